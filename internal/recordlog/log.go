@@ -1,0 +1,261 @@
+// Package recordlog stores checksummed records in an append-only file.
+//
+// After a crash a log holds every record that [Log.Sync] confirmed, followed by a prefix of the
+// later ones. Damage to synced bytes costs only the records that it touches, and is reported.
+// docs/formats/record-log.md describes the file.
+package recordlog
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"courier/internal/vfs"
+)
+
+var (
+	// ErrFormat reports an intact log of another [Format], such as one from a newer release.
+	ErrFormat = errors.New("unsupported log format")
+	// ErrDamaged reports synced bytes that fail their checksum.
+	ErrDamaged = errors.New("log is damaged")
+)
+
+// Log is an open record log. It is safe for concurrent use.
+type Log struct {
+	fileSystem vfs.FS
+	path       string
+	format     Format
+
+	// Locks are taken in the order of their declaration.
+	appendMutex sync.Mutex // excludes Append during Rewrite
+
+	writeMutex         sync.Mutex // serializes changes to the file
+	needsTruncate      bool       // the file may have discarded frames after syncedBytes
+	needsDirectorySync bool       // the file's name may not be durable
+
+	fileMutex sync.RWMutex // held by readers, so that Rewrite does not close the file under them
+	file      vfs.File
+
+	mutex         sync.Mutex // never held during I/O
+	syncedBytes   int64
+	pending       []byte // frames that follow syncedBytes
+	lastRecordEnd int64  // greater than syncedBytes if pending has a record
+}
+
+// AppendFunc adds a record to the log that [Log.Rewrite] is building, and returns its offset.
+type AppendFunc func(record []byte) (offset int64, err error)
+
+// Create durably creates an empty log at path, replacing any existing file.
+func Create(fileSystem vfs.FS, path string, format Format) error {
+	header, err := format.encodeHeader()
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomic(fileSystem, path, header, 0o600)
+}
+
+// Open passes the records of the log at path to visit, which may be nil, and returns the log ready
+// for appending. When it succeeds, the visited records are durable. It needs no free disk space.
+// It never creates a log: if there is none, the error wraps [os.ErrNotExist].
+func Open(fileSystem vfs.FS, path string, format Format, visit Visitor) (*Log, Recovery, error) {
+	file, err := fileSystem.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, Recovery{}, err
+	}
+	log := &Log{fileSystem: fileSystem, path: path, format: format, file: file, needsDirectorySync: true}
+	recovery, err := log.recoverRecords(visit)
+	if err != nil {
+		return nil, Recovery{}, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
+	}
+	return log, recovery, nil
+}
+
+func (l *Log) recoverRecords(visit Visitor) (Recovery, error) {
+	sizeBytes, err := l.file.Size()
+	if err != nil {
+		return Recovery{}, err
+	}
+	var header [headerBytes]byte
+	if _, err := l.file.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return Recovery{}, err
+	}
+	var recovery Recovery
+	if err := l.format.checkHeader(header); errors.Is(err, ErrDamaged) {
+		recovery.DamagedBytes = headerBytes
+	} else if err != nil {
+		return Recovery{}, err
+	}
+	frames := scanner{source: l.file, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
+	end, damagedBytes, err := frames.replayRecords(0, visit)
+	if err != nil {
+		return Recovery{}, err
+	}
+	recovery.DamagedBytes += damagedBytes
+	recovery.TornBytes = max(0, sizeBytes-end)
+	l.syncedBytes, l.needsTruncate = end, recovery.TornBytes > 0
+	// A killed process can leave records that are readable but not yet on the disk.
+	return recovery, l.writeDurably(nil, end)
+}
+
+// Append queues a copy of record for the next Sync and returns its offset. It does no I/O, and
+// fails only if record is longer than [MaxRecordBytes].
+func (l *Log) Append(record []byte) (offset int64, err error) {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	offset = l.syncedBytes + int64(len(l.pending))
+	if l.pending, err = appendRecord(l.pending, record, offset); err != nil {
+		return 0, fmt.Errorf("append to log %s: %w", l.path, err)
+	}
+	l.lastRecordEnd = l.syncedBytes + int64(len(l.pending))
+	return offset, nil
+}
+
+// Sync makes every record that was appended before the call durable. Concurrent calls share one
+// fsync, and a call with nothing queued does no I/O.
+//
+// After an error the records may or may not survive a crash. They stay queued, and the next Sync
+// writes them again, unless [Log.DiscardPending] is called.
+func (l *Log) Sync() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	batch, offset, hasRecords := l.pending, l.syncedBytes, l.lastRecordEnd > l.syncedBytes
+	l.mutex.Unlock()
+	if !hasRecords && !l.needsTruncate && !l.needsDirectorySync {
+		return nil
+	}
+	if err := l.writeDurably(batch, offset); err != nil {
+		return fmt.Errorf("sync log %s: %w", l.path, err)
+	}
+
+	l.mutex.Lock()
+	l.syncedBytes += int64(len(batch))
+	l.pending = l.pending[len(batch):]
+	var marker []byte
+	if len(l.pending) == 0 {
+		marker = appendFrame(nil, markerFrame, l.syncedBytes)
+		l.pending = marker
+	}
+	l.mutex.Unlock()
+	if marker != nil {
+		// The marker only distinguishes later damage from a torn write. It stays queued, so the
+		// next Sync writes it again and reports any error.
+		_, _ = l.file.WriteAt(marker, offset+int64(len(batch)))
+	}
+	return nil
+}
+
+// writeDurably makes the file end with batch at offset.
+func (l *Log) writeDurably(batch []byte, offset int64) error {
+	if l.needsTruncate {
+		// Synced separately, or a crash could leave discarded frames after the new ones.
+		if err := errors.Join(l.file.Truncate(offset), l.file.Sync()); err != nil {
+			return err
+		}
+		l.needsTruncate = false
+	}
+	if len(batch) > 0 {
+		if _, err := l.file.WriteAt(batch, offset); err != nil {
+			return err
+		}
+	}
+	if err := l.file.Sync(); err != nil {
+		return err
+	}
+	return l.syncName()
+}
+
+func (l *Log) syncName() error {
+	if !l.needsDirectorySync {
+		return nil
+	}
+	err := l.fileSystem.SyncDirectory(filepath.Dir(l.path))
+	l.needsDirectorySync = err != nil
+	return err
+}
+
+// DiscardPending drops every record that Sync has not confirmed, including those of other
+// goroutines. Records of a failed Sync can still reappear after a crash until a Sync succeeds.
+func (l *Log) DiscardPending() {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.pending, l.lastRecordEnd = appendFrame(nil, markerFrame, l.syncedBytes), 0
+	l.needsTruncate = true
+}
+
+// Size returns the length of the log in bytes, including queued records.
+func (l *Log) Size() int64 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.syncedBytes + int64(len(l.pending))
+}
+
+// Rewrite atomically and durably replaces all records, including queued ones, with those that
+// write appends. Write may call ReadRecord and Scan, which see the old records; Append and Sync
+// block until Rewrite returns. Offsets of the old records become invalid.
+//
+// After an error the log is unchanged. If only the final sync of the directory fails, Rewrite
+// succeeds and the next Sync retries it; call Sync to confirm records that the old log lacked.
+func (l *Log) Rewrite(write func(appendRecord AppendFunc) error) error {
+	l.appendMutex.Lock()
+	defer l.appendMutex.Unlock()
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	var sizeBytes int64
+	file, err := vfs.ReplaceFile(l.fileSystem, l.path, 0o600, func(file vfs.File) (err error) {
+		sizeBytes, err = writeLog(file, l.format, write)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("rewrite log %s: %w", l.path, err)
+	}
+	l.fileMutex.Lock()
+	_ = l.file.Close() // already unlinked
+	l.mutex.Lock()
+	l.file, l.syncedBytes, l.pending, l.lastRecordEnd = file, sizeBytes, nil, 0
+	l.mutex.Unlock()
+	l.fileMutex.Unlock()
+	l.needsTruncate, l.needsDirectorySync = false, true
+	_ = l.syncName() // retried and reported by Sync
+	return nil
+}
+
+// writeLog writes a complete log to file and returns its length.
+func writeLog(file vfs.File, format Format, write func(AppendFunc) error) (int64, error) {
+	output := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), readAheadBytes)
+	var sizeBytes int64
+	writeEncoded := func(encoded []byte, err error) (int64, error) {
+		if err != nil {
+			return 0, err
+		}
+		offset := sizeBytes
+		sizeBytes += int64(len(encoded))
+		_, err = output.Write(encoded)
+		return offset, err
+	}
+	if _, err := writeEncoded(format.encodeHeader()); err != nil {
+		return 0, err
+	}
+	err := write(func(record []byte) (int64, error) {
+		return writeEncoded(appendRecord(output.AvailableBuffer(), record, sizeBytes))
+	})
+	if _, err := writeEncoded(appendFrame(nil, markerFrame, sizeBytes), err); err != nil {
+		return 0, err
+	}
+	return sizeBytes, output.Flush()
+}
+
+// Close closes the file without syncing: queued records are dropped.
+func (l *Log) Close() error {
+	l.writeMutex.Lock()
+	defer l.writeMutex.Unlock()
+	return l.file.Close()
+}

@@ -1,0 +1,69 @@
+package recordlog
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+)
+
+// typicalRecordBytes is the read size that fetches most records together with their frame.
+const typicalRecordBytes = 1024
+
+// A snapshot reads the synced part of a log from its file, and the rest from memory.
+type snapshot struct {
+	file        io.ReaderAt
+	syncedBytes int64
+	pending     []byte
+}
+
+func (s snapshot) ReadAt(data []byte, offset int64) (int, error) {
+	fileBytes := int(max(0, min(int64(len(data)), s.syncedBytes-offset)))
+	if fileBytes > 0 {
+		if count, err := s.file.ReadAt(data[:fileBytes], offset); err != nil || count == len(data) {
+			return count, err
+		}
+	}
+	count, err := bytes.NewReader(s.pending).ReadAt(data[fileBytes:], max(0, offset-s.syncedBytes))
+	return fileBytes + count, err
+}
+
+// newScanner returns a scanner over the current records. The caller holds fileMutex.
+func (l *Log) newScanner(windowBytes int) scanner {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return scanner{
+		source:      snapshot{file: l.file, syncedBytes: l.syncedBytes, pending: l.pending},
+		sizeBytes:   l.syncedBytes + int64(len(l.pending)),
+		windowBytes: windowBytes,
+	}
+}
+
+// ReadRecord returns the synced or queued record at offset. The caller owns the result.
+// If no valid record starts at offset, the error wraps [ErrDamaged].
+func (l *Log) ReadRecord(offset int64) ([]byte, error) {
+	l.fileMutex.RLock()
+	defer l.fileMutex.RUnlock()
+	frames := l.newScanner(typicalRecordBytes)
+	record, isMarker, isValid := frames.readFrame(offset)
+	if isValid && !isMarker {
+		return record, nil
+	}
+	if frames.err == nil {
+		frames.err = ErrDamaged
+	}
+	return nil, fmt.Errorf("read record at offset %d of %s: %w", offset, l.path, frames.err)
+}
+
+// Scan visits, in order, the records that were appended before the call. It does not block Append
+// or Sync. If it skips damaged records, it visits the rest and returns an error wrapping
+// [ErrDamaged]. If Rewrite may run concurrently, visit must not call methods of the log.
+func (l *Log) Scan(visit Visitor) error {
+	l.fileMutex.RLock()
+	defer l.fileMutex.RUnlock()
+	frames := l.newScanner(readAheadBytes)
+	_, damagedBytes, err := frames.replayRecords(frames.sizeBytes, visit)
+	if err == nil && damagedBytes > 0 {
+		return fmt.Errorf("scan %s: %w: %d bytes fail their checksum", l.path, ErrDamaged, damagedBytes)
+	}
+	return err
+}

@@ -1,0 +1,112 @@
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS is the operating system's file system.
+var OS FS = osFS{}
+
+type osFS struct{}
+
+func (osFS) OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
+	file, err := os.OpenFile(path, flag, mode)
+	if err != nil {
+		return nil, err
+	}
+	return &osFile{File: file}, nil
+}
+
+func (osFS) Rename(oldPath, newPath string) error       { return os.Rename(oldPath, newPath) }
+func (osFS) Remove(path string) error                   { return os.Remove(path) }
+func (osFS) Mkdir(path string, mode fs.FileMode) error  { return os.Mkdir(path, mode) }
+func (osFS) ReadDir(path string) ([]fs.DirEntry, error) { return os.ReadDir(path) }
+func (osFS) Stat(path string) (fs.FileInfo, error)      { return os.Stat(path) }
+func (osFS) Lstat(path string) (fs.FileInfo, error)     { return os.Lstat(path) }
+func (osFS) Chmod(path string, mode fs.FileMode) error  { return os.Chmod(path, mode) }
+
+func (osFS) Chtimes(path string, modTime time.Time) error {
+	// os.Chtimes converts through UnixNano, which overflows outside the years 1678 to 2262.
+	timespec, err := unix.TimeToTimespec(modTime)
+	if err == nil {
+		err = unix.UtimesNano(path, []unix.Timespec{timespec, timespec})
+	}
+	return wrapPathError(OpChtimes, path, err)
+}
+
+func (osFS) RenameNoReplace(oldPath, newPath string) error {
+	err := renameNoReplace(oldPath, newPath)
+	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		// NFS and many FUSE file systems reject the flag. There the check is a separate step.
+		if _, err = os.Lstat(newPath); errors.Is(err, fs.ErrNotExist) {
+			return os.Rename(oldPath, newPath)
+		} else if err == nil {
+			err = unix.EEXIST
+		}
+	}
+	if err != nil {
+		return &os.LinkError{Op: string(OpRename), Old: oldPath, New: newPath, Err: err}
+	}
+	return nil
+}
+
+func (osFS) SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (osFS) GetSpace(path string) (Space, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(path, &stat); err != nil {
+		return Space{}, wrapPathError(OpGetSpace, path, err)
+	}
+	blockBytes := getBlockBytes(&stat)
+	return Space{TotalBytes: int64(stat.Blocks * blockBytes), FreeBytes: int64(stat.Bavail * blockBytes)}, nil
+}
+
+func (osFS) Lock(path string) (io.Closer, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			err = ErrLocked
+		}
+		return nil, errors.Join(wrapPathError(OpLock, path, err), file.Close())
+	}
+	return file, nil
+}
+
+type osFile struct {
+	*os.File
+}
+
+func (f *osFile) WriteBulkAt(data []byte, offset int64) (int, error) {
+	return f.WriteAt(data, offset)
+}
+
+func (f *osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+// wrapPathError adds op and path to err. It returns nil if err is nil.
+func wrapPathError(op Op, path string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &fs.PathError{Op: string(op), Path: path, Err: err}
+}

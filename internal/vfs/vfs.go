@@ -1,0 +1,74 @@
+// Package vfs is the file system interface behind all of courier's disk I/O.
+//
+// [OS] is the real file system. [Memory] models what survives a power loss, and [Inject] fails
+// chosen operations of either. Package vfstest combines the two.
+//
+// Callers may rely only on this durability model, which [Memory] enforces:
+//   - A file's contents and size are durable after [File.Sync]. Until then any subset of the
+//     written sectors may survive a power loss.
+//   - A created, renamed or removed name is durable after [FS.SyncDirectory] of its directory.
+//   - After a failed [File.Sync] the unsynced bytes may stay readable and yet never reach the
+//     disk, even if a later Sync succeeds. They must be written again or abandoned.
+package vfs
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"syscall"
+	"time"
+)
+
+// ErrLocked reports that [FS.Lock] found the lock already held.
+var ErrLocked = errors.New("locked by another process")
+
+// FS is a file system. Methods without a comment behave like their namesakes in package os.
+// Implementations are safe for concurrent use.
+type FS interface {
+	// OpenFile accepts an access mode combined with os.O_CREATE, os.O_EXCL and os.O_TRUNC.
+	OpenFile(path string, flag int, mode fs.FileMode) (File, error)
+	Rename(oldPath, newPath string) error
+	// RenameNoReplace is Rename, but fails with [fs.ErrExist] if newPath exists.
+	RenameNoReplace(oldPath, newPath string) error
+	Remove(path string) error
+	Mkdir(path string, mode fs.FileMode) error
+	ReadDir(path string) ([]fs.DirEntry, error)
+	Stat(path string) (fs.FileInfo, error)
+	Lstat(path string) (fs.FileInfo, error)
+	// Chtimes sets the modification time of path.
+	Chtimes(path string, modTime time.Time) error
+	Chmod(path string, mode fs.FileMode) error
+	// SyncDirectory makes the names in the directory at path durable.
+	SyncDirectory(path string) error
+	// GetSpace returns the capacity of the file system that contains path.
+	GetSpace(path string) (Space, error)
+	// Lock creates path if necessary and locks it until Close or the end of the process.
+	// It does not wait: if the lock is held, the error wraps [ErrLocked].
+	Lock(path string) (io.Closer, error)
+}
+
+// File is an open regular file. It has no cursor and is safe for concurrent use.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	// WriteBulkAt is WriteAt for data that will not be read soon, and may bypass the page cache.
+	// Use it through [BulkWriter], which aligns the writes.
+	WriteBulkAt(data []byte, offset int64) (int, error)
+	Truncate(sizeBytes int64) error
+	// Sync makes the file's contents, size and attributes durable, but not its name.
+	Sync() error
+	Stat() (fs.FileInfo, error)
+	Size() (int64, error)
+}
+
+// Space is the capacity of a file system.
+type Space struct {
+	TotalBytes int64
+	FreeBytes  int64 // available to an unprivileged user
+}
+
+// IsNoSpace reports whether err means that the disk, or the user's disk quota, is full.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
