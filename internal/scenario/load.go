@@ -1,0 +1,187 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Limits of the values in a scenario.
+const (
+	// MaxSeconds limits times, durations and clock steps to 100 years.
+	MaxSeconds       = 100 * 365 * Day
+	MaxMbitPerSecond = 1e9
+	maxLossTolerance = 255
+)
+
+var (
+	nodesSchema    = schema{"nodes.csv", []string{"name", "role", "disk_bytes"}, []string{"kind"}}
+	contactsSchema = schema{"contacts.csv", []string{"start_s", "end_s", "node_a", "node_b", "mbit_s"}, []string{"rtt_ms", "loss_percent"}}
+	filesSchema    = schema{"files.csv", []string{"time_s", "station", "path", "size_bytes"}, []string{"content", "priority", "loss_tolerance"}}
+	faultsSchema   = schema{"faults.csv", []string{"time_s", "node", "fault"}, []string{"duration_s", "value"}}
+
+	nodeNamePattern = regexp.MustCompile(`^[a-z0-9-]+$`)
+)
+
+// IsValidName reports whether name can name a node.
+func IsValidName(name string) bool { return nodeNamePattern.MatchString(name) }
+
+// Load reads and validates the scenario in directory. An error names the file, and the line and
+// value if one row is the cause.
+func Load(directory string) (*Scenario, error) {
+	l := loader{nodeIndexes: map[string]int{}, paths: map[stationPath]bool{}}
+	read := func(layout schema, parseRow func(*row)) error {
+		return readTable(filepath.Join(directory, layout.fileName), layout, parseRow)
+	}
+	if err := read(nodesSchema, l.parseNode); err != nil {
+		return nil, err
+	}
+	if baseCount, stationCount := l.CountNodes(RoleBase), l.CountNodes(RoleStation); baseCount != 1 || stationCount == 0 {
+		return nil, fmt.Errorf("%s has %d bases and %d stations, expected 1 base and at least 1 station",
+			filepath.Join(directory, nodesSchema.fileName), baseCount, stationCount)
+	}
+	if err := read(contactsSchema, l.parseContact); err != nil {
+		return nil, err
+	}
+	if err := read(filesSchema, l.parseFile); err != nil {
+		return nil, err
+	}
+	if err := read(faultsSchema, l.parseFault); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	loaded := l.Scenario
+	loaded.Sort()
+	if err := loaded.checkOverlaps(); err != nil {
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, contactsSchema.fileName), err)
+	}
+	return &loaded, nil
+}
+
+type stationPath struct {
+	station int
+	path    string
+}
+
+type loader struct {
+	Scenario
+	nodeIndexes map[string]int
+	paths       map[stationPath]bool
+	totalBytes  int64
+}
+
+func (l *loader) parseNode(r *row) {
+	node := Node{
+		Name:      strings.ToLower(r.getText("name")),
+		Role:      getChoice(r, "role", "", RoleStation, RoleRelay, RoleBase),
+		Kind:      r.getText("kind"),
+		DiskBytes: r.getCount("disk_bytes", MaxBytes),
+	}
+	if !IsValidName(node.Name) {
+		r.setError("name is %q, expected only a-z, 0-9 and -", node.Name)
+	}
+	if _, exists := l.nodeIndexes[node.Name]; exists {
+		r.setError("name %q is not unique", node.Name)
+	}
+	l.nodeIndexes[node.Name] = len(l.Nodes)
+	l.Nodes = append(l.Nodes, node)
+}
+
+func (l *loader) getNodeIndex(r *row, column string) int {
+	index, exists := l.nodeIndexes[strings.ToLower(r.getText(column))]
+	if !exists {
+		r.setError("%s %q is not in %s", column, r.getText(column), nodesSchema.fileName)
+	}
+	return index
+}
+
+func (l *loader) parseContact(r *row) {
+	contact := Contact{
+		StartSeconds:    r.getNumber("start_s", 0, MaxSeconds),
+		EndSeconds:      r.getNumber("end_s", 0, MaxSeconds),
+		NodeA:           l.getNodeIndex(r, "node_a"),
+		NodeB:           l.getNodeIndex(r, "node_b"),
+		MbitPerSecond:   r.getNumber("mbit_s", 0, MaxMbitPerSecond),
+		RTTMilliseconds: r.getOptionalNumber("rtt_ms", 0, 1000*Day, DefaultRTTMilliseconds),
+		LossPercent:     r.getOptionalNumber("loss_percent", 0, 100, 0),
+	}
+	if contact.EndSeconds < contact.StartSeconds {
+		r.setError("end_s %s is before start_s %s", r.getText("end_s"), r.getText("start_s"))
+	}
+	if contact.NodeA == contact.NodeB {
+		r.setError("node_a and node_b are both %q", r.getText("node_a"))
+	}
+	if contact.MbitPerSecond == 0 {
+		r.setError("mbit_s is 0, expected a rate above 0")
+	}
+	l.Contacts = append(l.Contacts, contact)
+}
+
+func (l *loader) parseFile(r *row) {
+	file := File{
+		TimeSeconds:   r.getNumber("time_s", 0, MaxSeconds),
+		Station:       l.getNodeIndex(r, "station"),
+		Path:          strings.Clone(r.getText("path")),
+		SizeBytes:     r.getCount("size_bytes", MaxBytes),
+		Content:       getChoice(r, "content", ContentRandom, ContentRandom, ContentTrace),
+		Priority:      getChoice(r, "priority", PriorityNormal, PriorityUrgent, PriorityNormal, PriorityBulk),
+		LossTolerance: DefaultLossTolerance,
+	}
+	if r.getText("loss_tolerance") != "" {
+		file.LossTolerance = int(r.getCount("loss_tolerance", maxLossTolerance))
+	}
+	if node := l.Nodes[file.Station]; node.Role != RoleStation {
+		r.setError("station %q has the role %s", node.Name, node.Role)
+	}
+	if slices.ContainsFunc(strings.Split(file.Path, "/"), func(name string) bool { return name == "" || name == "." || name == ".." }) {
+		r.setError(`path is %q, expected a relative path without empty, "." or ".." components`, file.Path)
+	}
+	key := stationPath{file.Station, file.Path}
+	if l.paths[key] {
+		r.setError("path %q is not unique at station %q", file.Path, r.getText("station"))
+	}
+	l.paths[key] = true
+	if l.totalBytes += file.SizeBytes; l.totalBytes > MaxBytes {
+		r.setError("the sum of size_bytes exceeds the limit of %d", MaxBytes)
+	}
+	l.Files = append(l.Files, file)
+}
+
+func (l *loader) parseFault(r *row) {
+	fault := Fault{
+		TimeSeconds: r.getNumber("time_s", 0, MaxSeconds),
+		Node:        l.getNodeIndex(r, "node"),
+		Kind: getChoice(r, "fault", "", FaultDestroy, FaultCrash, FaultPause, FaultWipe,
+			FaultRollback, FaultCorrupt, FaultClockSkew, FaultDiskFull),
+		DurationSeconds: r.getOptionalNumber("duration_s", 0, MaxSeconds, 0),
+	}
+	const maxCorruptedBytes = 1_000_000
+	switch fault.Kind {
+	case FaultRollback:
+		fault.Value = r.getNumber("value", 0, MaxSeconds)
+	case FaultCorrupt:
+		fault.Value = float64(r.getCount("value", maxCorruptedBytes))
+	case FaultClockSkew:
+		fault.Value = r.getNumber("value", -MaxSeconds, MaxSeconds)
+	default: // The other faults have no value.
+	}
+	l.Faults = append(l.Faults, fault)
+}
+
+// checkOverlaps returns an error if a pair of nodes has two contacts at once. Contacts must be sorted.
+func (s *Scenario) checkOverlaps() error {
+	latest := map[[2]int]Contact{}
+	for _, contact := range s.Contacts {
+		if previous := latest[contact.Pair()]; contact.StartSeconds < previous.EndSeconds {
+			return fmt.Errorf("the contacts of %s and %s at %s to %s s and at %s to %s s overlap",
+				s.Nodes[contact.NodeA].Name, s.Nodes[contact.NodeB].Name,
+				formatNumber(previous.StartSeconds), formatNumber(previous.EndSeconds),
+				formatNumber(contact.StartSeconds), formatNumber(contact.EndSeconds))
+		}
+		latest[contact.Pair()] = contact
+	}
+	return nil
+}

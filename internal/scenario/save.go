@@ -1,0 +1,55 @@
+package scenario
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+)
+
+// Save writes the four CSV files of s into directory, which it creates if necessary.
+func (s *Scenario) Save(directory string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	getName := func(index int) string { return s.Nodes[index].Name }
+	return errors.Join(
+		writeTable(directory, nodesSchema, s.Nodes, func(n Node) []string {
+			return []string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}
+		}),
+		writeTable(directory, contactsSchema, s.Contacts, func(c Contact) []string {
+			return []string{
+				formatNumber(c.StartSeconds), formatNumber(c.EndSeconds), getName(c.NodeA), getName(c.NodeB),
+				formatNumber(c.MbitPerSecond), formatNumber(c.RTTMilliseconds), formatNumber(c.LossPercent),
+			}
+		}),
+		writeTable(directory, filesSchema, s.Files, func(f File) []string {
+			return []string{
+				formatNumber(f.TimeSeconds), getName(f.Station), f.Path, strconv.FormatInt(f.SizeBytes, 10),
+				string(f.Content), string(f.Priority), strconv.Itoa(f.LossTolerance),
+			}
+		}),
+		writeTable(directory, faultsSchema, s.Faults, func(f Fault) []string {
+			return []string{formatNumber(f.TimeSeconds), getName(f.Node), string(f.Kind), formatNumber(f.DurationSeconds), formatNumber(f.Value)}
+		}),
+	)
+}
+
+// writeTable writes one CSV file. formatRow returns the required cells of layout, then the optional ones.
+func writeTable[T any](directory string, layout schema, rows []T, formatRow func(T) []string) error {
+	records := [][]string{slices.Concat(layout.required, layout.optional)}
+	for _, value := range rows {
+		records = append(records, formatRow(value))
+	}
+	var buffer bytes.Buffer
+	if err := csv.NewWriter(&buffer).WriteAll(records); err != nil {
+		return fmt.Errorf("encode %s: %w", layout.fileName, err)
+	}
+	return os.WriteFile(filepath.Join(directory, layout.fileName), buffer.Bytes(), 0o644)
+}
+
+func formatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

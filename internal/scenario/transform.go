@@ -1,0 +1,99 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// MaxBytes limits a quota, a file size and the sum of all file sizes, so that byte counters cannot overflow.
+const MaxBytes int64 = 1e18
+
+// CheckFactor returns an error unless factor is a valid argument of Scale and MultiplyLoad.
+// name identifies the factor in the message.
+func (s *Scenario) CheckFactor(name string, factor float64) error {
+	if !(factor > 0) || math.IsInf(factor, 0) {
+		return fmt.Errorf("%s is %g, expected a finite number above 0", name, factor)
+	}
+	if totalBytes := float64(s.OfferedBytes()) * factor; totalBytes > float64(MaxBytes) {
+		return fmt.Errorf("%s %g makes the files total %.3g bytes, above the limit of %d", name, factor, totalBytes, MaxBytes)
+	}
+	return nil
+}
+
+// Scale returns a scenario with file sizes, quotas and link rates multiplied by factor. To keep
+// each file's k, the caller multiplies the minimum piece size by the same factor.
+func (s *Scenario) Scale(factor float64) *Scenario {
+	scaled := s.MultiplyLoad(factor)
+	scaled.Nodes, scaled.Contacts = slices.Clone(s.Nodes), slices.Clone(s.Contacts)
+	for i := range scaled.Nodes {
+		scaled.Nodes[i].DiskBytes = ScaleBytes(scaled.Nodes[i].DiskBytes, factor)
+	}
+	for i := range scaled.Contacts {
+		scaled.Contacts[i].MbitPerSecond *= factor
+	}
+	return scaled
+}
+
+// MultiplyLoad returns a scenario with only the file sizes multiplied by factor.
+func (s *Scenario) MultiplyLoad(factor float64) *Scenario {
+	loaded := *s
+	loaded.Files = slices.Clone(s.Files)
+	for i := range loaded.Files {
+		loaded.Files[i].SizeBytes = ScaleBytes(loaded.Files[i].SizeBytes, factor)
+	}
+	return &loaded
+}
+
+// ScaleBytes returns byteCount multiplied by factor and rounded. A positive count stays within 1 to MaxBytes.
+func ScaleBytes(byteCount int64, factor float64) int64 {
+	if byteCount == 0 {
+		return 0
+	}
+	return int64(min(max(math.Round(float64(byteCount)*factor), 1), float64(MaxBytes)))
+}
+
+// LimitOfferedDays returns a scenario without the files that are offered after dayCount days.
+// A dayCount of 0 keeps every file.
+func (s *Scenario) LimitOfferedDays(dayCount float64) *Scenario {
+	limited := *s
+	if index := slices.IndexFunc(s.Files, func(file File) bool { return file.TimeSeconds >= dayCount*Day }); dayCount > 0 && index >= 0 {
+		limited.Files = slices.Clip(s.Files[:index])
+	}
+	return &limited
+}
+
+// MergeSmallFiles returns a scenario with the same bytes in fewer files, which simulates faster.
+// Consecutive files below thresholdBytes of one station, priority and loss tolerance are merged
+// until they reach it, and are offered at the time of the last. Urgent files are not merged.
+func (s *Scenario) MergeSmallFiles(thresholdBytes int64) *Scenario {
+	type class struct {
+		station       int
+		priority      Priority
+		lossTolerance int
+	}
+	getClass := func(file File) class { return class{file.Station, file.Priority, file.LossTolerance} }
+	isSmall := func(file File) bool { return file.SizeBytes < thresholdBytes && file.Priority != PriorityUrgent }
+
+	lastIndexes := map[class]int{}
+	for index, file := range s.Files {
+		if isSmall(file) {
+			lastIndexes[getClass(file)] = index
+		}
+	}
+	merged := *s
+	merged.Files = nil
+	pendingBytes := map[class]int64{}
+	for index, file := range s.Files {
+		if isSmall(file) {
+			key := getClass(file)
+			pendingBytes[key] += file.SizeBytes
+			if pendingBytes[key] < thresholdBytes && index != lastIndexes[key] {
+				continue
+			}
+			file.SizeBytes, pendingBytes[key] = pendingBytes[key], 0
+		}
+		merged.Files = append(merged.Files, file)
+	}
+	return &merged
+}
