@@ -1,0 +1,30 @@
+// Package piece defines the unit that relays carry: its identity, the encryption of its blocks, its
+// signature, and the interfaces through which a contact moves it between stores.
+package piece
+
+import (
+	"fmt"
+
+	"courier/internal/manifest"
+)
+
+// ID identifies a piece. Every copy of a piece has the same bytes.
+type ID struct {
+	File  manifest.FileID
+	Index uint8
+}
+
+func (id ID) String() string { return fmt.Sprintf("%s.%d", id.File, id.Index) }
+
+// Range is the part of a piece from FirstStripe to its end.
+type Range struct {
+	Index       uint8
+	FirstStripe int
+}
+
+// Prefix is the start of a piece whose transfer was cut. StripeCount is at least 1 and less than
+// the file's stripe count.
+type Prefix struct {
+	ID
+	StripeCount int
+}
