@@ -90,14 +90,21 @@ func (l *Log) recoverRecords(visit Visitor) (Recovery, error) {
 		return Recovery{}, err
 	}
 	frames := scanner{source: l.file, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
-	end, damagedBytes, err := frames.replayRecords(0, visit)
+	end, damagedBytes, err := frames.replayRecords(headerBytes, 0, visit)
 	if err != nil {
 		return Recovery{}, err
 	}
 	recovery.DamagedBytes += damagedBytes
 	recovery.TornBytes = max(0, sizeBytes-end)
 	l.syncedBytes, l.needsTruncate = end, recovery.TornBytes > 0
-	// A killed process can leave records that are readable but not yet on the disk.
+	if start := max(headerBytes, frames.markerOffset+FrameBytes); start < end {
+		// The previous process was killed before its fsync, or the fsync failed. In the second
+		// case only writing the records again brings them to the disk.
+		_, err := io.Copy(io.NewOffsetWriter(l.file, start), io.NewSectionReader(l.file, start, end-start))
+		if err != nil && !vfs.IsNoSpace(err) {
+			return Recovery{}, err
+		}
+	}
 	return recovery, l.writeDurably(nil, end)
 }
 

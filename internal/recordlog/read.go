@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"math"
 )
 
 // typicalRecordBytes is the read size that fetches most records together with their frame.
@@ -58,10 +59,17 @@ func (l *Log) ReadRecord(offset int64) ([]byte, error) {
 // or Sync. If it skips damaged records, it visits the rest and returns an error wrapping
 // [ErrDamaged]. If Rewrite may run concurrently, visit must not call methods of the log.
 func (l *Log) Scan(visit Visitor) error {
+	return l.ScanRange(0, math.MaxInt64, visit)
+}
+
+// ScanRange is Scan for the records from offset start up to, and excluding, offset end.
+// Each bound is the offset of a record, a result of Size, or beyond that end of the log.
+func (l *Log) ScanRange(start, end int64, visit Visitor) error {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
 	frames := l.newScanner(readAheadBytes)
-	_, damagedBytes, err := frames.replayRecords(frames.sizeBytes, visit)
+	frames.sizeBytes = min(frames.sizeBytes, end)
+	_, damagedBytes, err := frames.replayRecords(max(start, headerBytes), frames.sizeBytes, visit)
 	if err == nil && damagedBytes > 0 {
 		return fmt.Errorf("scan %s: %w: %d bytes fail their checksum", l.path, ErrDamaged, damagedBytes)
 	}

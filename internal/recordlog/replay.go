@@ -27,6 +27,7 @@ type scanner struct {
 	windowBytes  int // minimum size of a read
 	window       []byte
 	windowOffset int64
+	markerOffset int64 // of the last sync marker that replayRecords passed
 	err          error // first read error
 }
 
@@ -76,10 +77,9 @@ func (s *scanner) findMarker(offset int64) (int64, bool) {
 	return 0, false
 }
 
-// replayRecords visits the valid records and returns the offset at which the torn tail starts.
+// replayRecords visits the valid records from offset on, and returns where the torn tail starts.
 // Invalid bytes are damage, and are skipped, if they precede syncedBytes or a sync marker.
-func (s *scanner) replayRecords(syncedBytes int64, visit Visitor) (end, damagedBytes int64, err error) {
-	offset := int64(headerBytes)
+func (s *scanner) replayRecords(offset, syncedBytes int64, visit Visitor) (end, damagedBytes int64, err error) {
 	for s.err == nil && offset < s.sizeBytes {
 		record, isMarker, isValid := s.readFrame(offset)
 		if !isValid {
@@ -93,7 +93,9 @@ func (s *scanner) replayRecords(syncedBytes int64, visit Visitor) (end, damagedB
 			offset++
 			continue
 		}
-		if !isMarker && visit != nil {
+		if isMarker {
+			s.markerOffset = offset
+		} else if visit != nil {
 			if err := visit(offset, record); err != nil {
 				return 0, 0, err
 			}

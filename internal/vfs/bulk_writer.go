@@ -13,9 +13,14 @@ const (
 )
 
 var bulkBuffers = sync.Pool{New: func() any {
-	buffer := make([]byte, bulkBufferBytes+bulkAlignmentBytes)
-	return (*[bulkBufferBytes]byte)(buffer[bulkAlignmentBytes-getMisalignment(buffer):])
+	return (*[bulkBufferBytes]byte)(NewAlignedBuffer(bulkBufferBytes))
 }}
+
+// NewAlignedBuffer returns length zero bytes at an address that suits [File.WriteBulkAt].
+func NewAlignedBuffer(length int) []byte {
+	buffer := make([]byte, length+bulkAlignmentBytes)
+	return buffer[bulkAlignmentBytes-getMisalignment(buffer):][:length]
+}
 
 // getMisalignment returns the address of data modulo bulkAlignmentBytes.
 func getMisalignment(data []byte) int {

@@ -12,22 +12,23 @@ type Op string
 
 // The operations that [Inject] reports.
 const (
-	OpOpen          Op = "open"
-	OpCreate        Op = "create" // OpenFile with os.O_CREATE or os.O_TRUNC
-	OpRead          Op = "read"
-	OpWrite         Op = "write"
-	OpTruncate      Op = "truncate"
-	OpSync          Op = "sync"
-	OpSyncDirectory Op = "syncdir"
-	OpRename        Op = "rename" // reported with the new path
-	OpRemove        Op = "remove"
-	OpMkdir         Op = "mkdir"
-	OpReadDir       Op = "readdir"
-	OpStat          Op = "stat"
-	OpChtimes       Op = "chtimes"
-	OpChmod         Op = "chmod"
-	OpGetSpace      Op = "statfs"
-	OpLock          Op = "lock"
+	OpOpen           Op = "open"
+	OpCreate         Op = "create" // OpenFile with os.O_CREATE or os.O_TRUNC
+	OpRead           Op = "read"
+	OpWrite          Op = "write"
+	OpTruncate       Op = "truncate"
+	OpSync           Op = "sync"
+	OpSyncDirectory  Op = "syncdir"
+	OpSyncFileSystem Op = "syncfs"
+	OpRename         Op = "rename" // reported with the new path
+	OpRemove         Op = "remove"
+	OpMkdir          Op = "mkdir"
+	OpReadDir        Op = "readdir"
+	OpStat           Op = "stat"
+	OpChtimes        Op = "chtimes"
+	OpChmod          Op = "chmod"
+	OpGetSpace       Op = "statfs"
+	OpLock           Op = "lock"
 )
 
 // NeedsSpace reports whether the operation allocates disk space, and so fails on a full disk.
@@ -94,6 +95,14 @@ func (i *injectedFS) Rename(oldPath, newPath string) error {
 
 func (i *injectedFS) RenameNoReplace(oldPath, newPath string) error {
 	return i.hook.runOperation(OpRename, newPath, func() error { return i.inner.RenameNoReplace(oldPath, newPath) })
+}
+
+func (i *injectedFS) Exchange(firstPath, secondPath string) error {
+	return i.hook.runOperation(OpRename, secondPath, func() error { return i.inner.Exchange(firstPath, secondPath) })
+}
+
+func (i *injectedFS) SyncFileSystem(path string) error {
+	return i.hook.runOperation(OpSyncFileSystem, path, func() error { return i.inner.SyncFileSystem(path) })
 }
 
 func (i *injectedFS) Remove(path string) error {

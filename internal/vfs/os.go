@@ -50,18 +50,26 @@ func (osFS) RenameNoReplace(oldPath, newPath string) error {
 			err = unix.EEXIST
 		}
 	}
-	if err != nil {
-		return &os.LinkError{Op: string(OpRename), Old: oldPath, New: newPath, Err: err}
-	}
-	return nil
+	return wrapLinkError(oldPath, newPath, err)
 }
 
-func (osFS) SyncDirectory(path string) error {
+func (osFS) Exchange(firstPath, secondPath string) error {
+	err := exchangeNames(firstPath, secondPath)
+	if errors.Is(err, unix.EINVAL) {
+		err = errors.ErrUnsupported
+	}
+	return wrapLinkError(firstPath, secondPath, err)
+}
+
+func (osFS) SyncDirectory(path string) error  { return syncPath(path, (*os.File).Sync) }
+func (osFS) SyncFileSystem(path string) error { return syncPath(path, syncFileSystem) }
+
+func syncPath(path string, sync func(*os.File) error) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(sync(directory), directory.Close())
 }
 
 func (osFS) GetSpace(path string) (Space, error) {
@@ -95,8 +103,10 @@ func (f *osFile) WriteBulkAt(data []byte, offset int64) (int, error) {
 	return f.WriteAt(data, offset)
 }
 
-func (f *osFile) Size() (int64, error) {
-	info, err := f.Stat()
+func (f *osFile) Size() (int64, error) { return getSize(f) }
+
+func getSize(file File) (int64, error) {
+	info, err := file.Stat()
 	if err != nil {
 		return 0, err
 	}
@@ -109,4 +119,12 @@ func wrapPathError(op Op, path string, err error) error {
 		return nil
 	}
 	return &fs.PathError{Op: string(op), Path: path, Err: err}
+}
+
+// wrapLinkError adds the paths of a rename to err. It returns nil if err is nil.
+func wrapLinkError(oldPath, newPath string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return &os.LinkError{Op: string(OpRename), Old: oldPath, New: newPath, Err: err}
 }

@@ -1,6 +1,19 @@
 package vfs
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func syncFileSystem(file *os.File) error {
+	return wrapPathError(OpSyncFileSystem, file.Name(), errors.ErrUnsupported)
+}
+
+func exchangeNames(firstPath, secondPath string) error {
+	return unix.RenamexNp(firstPath, secondPath, unix.RENAME_SWAP)
+}
 
 func renameNoReplace(oldPath, newPath string) error {
 	return unix.RenamexNp(oldPath, newPath, unix.RENAME_EXCL)

@@ -30,6 +30,9 @@ type FS interface {
 	Rename(oldPath, newPath string) error
 	// RenameNoReplace is Rename, but fails with [fs.ErrExist] if newPath exists.
 	RenameNoReplace(oldPath, newPath string) error
+	// Exchange atomically swaps two existing names. On a file system that cannot, the error wraps
+	// [errors.ErrUnsupported].
+	Exchange(firstPath, secondPath string) error
 	Remove(path string) error
 	Mkdir(path string, mode fs.FileMode) error
 	ReadDir(path string) ([]fs.DirEntry, error)
@@ -40,6 +43,10 @@ type FS interface {
 	Chmod(path string, mode fs.FileMode) error
 	// SyncDirectory makes the names in the directory at path durable.
 	SyncDirectory(path string) error
+	// SyncFileSystem makes every file and name on the file system that contains path durable.
+	// On macOS the error wraps [errors.ErrUnsupported]. Linux reports write errors since 5.8, and
+	// only those that no other caller has seen, so only [File.Sync] confirms a particular file.
+	SyncFileSystem(path string) error
 	// GetSpace returns the capacity of the file system that contains path.
 	GetSpace(path string) (Space, error)
 	// Lock creates path if necessary and locks it until Close or the end of the process.
@@ -53,7 +60,8 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	// WriteBulkAt is WriteAt for data that will not be read soon, and may bypass the page cache.
-	// Use it through [BulkWriter], which aligns the writes.
+	// That needs the address of data and offset to be congruent modulo 4096: use [BulkWriter], or
+	// [NewAlignedBuffer] with an aligned offset.
 	WriteBulkAt(data []byte, offset int64) (int, error)
 	Truncate(sizeBytes int64) error
 	// Sync makes the file's contents, size and attributes durable, but not its name.
