@@ -1,0 +1,124 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 250 * time.Millisecond
+)
+
+// httpClient ignores proxy environment variables, unlike [http.DefaultClient].
+var httpClient = &http.Client{
+	Transport:     &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: idleTimeout / 2},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+// Client calls the daemon of one node directory. It reads the access file for
+// each request, so it stays valid across restarts of the daemon. Its methods
+// return an error wrapping [ErrNotRunning] when there is no daemon. It is safe
+// for concurrent use.
+type Client struct {
+	nodeDirectory string
+}
+
+// NewClient returns a client for nodeDirectory without contacting the daemon.
+func NewClient(nodeDirectory string) *Client { return &Client{nodeDirectory: nodeDirectory} }
+
+// GetStatus calls [Node.GetStatus].
+func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	return statusEndpoint.Call(ctx, c, Empty{})
+}
+
+// GetContacts calls [Node.GetContacts].
+func (c *Client) GetContacts(ctx context.Context) ([]Contact, error) {
+	return contactsEndpoint.Call(ctx, c, Empty{})
+}
+
+// ListFiles calls [Node.ListFiles].
+func (c *Client) ListFiles(ctx context.Context, query FileQuery, visit func(File) error) error {
+	return filesEndpoint.Stream(ctx, c, query, visit)
+}
+
+// SendFiles offers files to a station. Unless it returns an error, visit
+// receives exactly one event with File or Error set for each source, in any order.
+func (c *Client) SendFiles(ctx context.Context, request SendRequest, visit func(SendEvent) error) error {
+	return sendEndpoint.Stream(ctx, c, request, visit)
+}
+
+// Connect calls [Node.Connect].
+func (c *Client) Connect(ctx context.Context, address string) (peerName string, err error) {
+	return connectEndpoint.Call(ctx, c, address)
+}
+
+// Disconnect calls [Node.Disconnect].
+func (c *Client) Disconnect(ctx context.Context, peerName string) error {
+	_, err := disconnectEndpoint.Call(ctx, c, peerName)
+	return err
+}
+
+// ExpireFiles calls [Node.ExpireFiles].
+func (c *Client) ExpireFiles(ctx context.Context, ids []string) ([]File, error) {
+	return expireEndpoint.Call(ctx, c, ids)
+}
+
+// Wait blocks until condition holds or ctx ends. While no daemon runs it
+// retries, and if ctx ends in that state the error also wraps [ErrNotRunning].
+func (c *Client) Wait(ctx context.Context, condition Condition) error {
+	for retryDelay := minRetryDelay; ; retryDelay = min(retryDelay*5/4, maxRetryDelay) {
+		_, err := waitEndpoint.Call(ctx, c, condition)
+		if !errors.Is(err, ErrNotRunning) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		case <-time.After(retryDelay):
+		}
+	}
+}
+
+func (c *Client) postRequest(ctx context.Context, endpointName string, request any) (io.ReadCloser, error) {
+	credentials, err := readAccessFile(c.nodeDirectory)
+	if err != nil {
+		return nil, err
+	}
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s request: %w", endpointName, err)
+	}
+	url := "http://" + credentials.Address + pathPrefix + endpointName
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	if err != nil {
+		return nil, fmt.Errorf("create %s request: %w", endpointName, err)
+	}
+	httpRequest.Header.Set("Authorization", "Bearer "+credentials.Token)
+	response, err := httpClient.Do(httpRequest)
+	if err != nil {
+		return nil, c.wrapConnectionError(ctx, errors.Unwrap(err)) // Unwrap drops the URL.
+	}
+	switch {
+	case response.Header.Get(serverTokenHeader) != credentials.ServerToken:
+		err = c.wrapConnectionError(ctx, fmt.Errorf("another process listens on %s", credentials.Address))
+	case response.StatusCode != http.StatusOK:
+		err = fmt.Errorf("the running node does not support the %s request (%s): check its role and version", endpointName, response.Status)
+	default:
+		return response.Body, nil
+	}
+	return nil, errors.Join(err, response.Body.Close())
+}
+
+func (c *Client) wrapConnectionError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return fmt.Errorf("%w in %q: %w", ErrNotRunning, c.nodeDirectory, err)
+}

@@ -1,0 +1,76 @@
+package api
+
+import "time"
+
+// State is the position of a file in its life cycle, as one node knows it.
+type State string
+
+// The states of a [File].
+const (
+	// StateAccepted: the station has durably stored the file.
+	StateAccepted State = "accepted"
+	// StateProtected: the file survives the loss of the station and of LossTolerance relays.
+	StateProtected State = "protected"
+	// StateDelivered: the base has verified and stored the file.
+	StateDelivered State = "delivered"
+	// StateExpired: an operator gave the file up.
+	StateExpired State = "expired"
+	// StateSourceLost: the station no longer has an intact copy of the undelivered file.
+	StateSourceLost State = "source-lost"
+	// StateRefused: the station had no space; the source is untouched.
+	StateRefused State = "refused"
+	// StateFailed: the file was not accepted for the reason in File.Reason.
+	StateFailed State = "failed"
+	// StateSkipped: the path is not a regular file.
+	StateSkipped State = "skipped"
+)
+
+// File describes one version of a path. A relay knows neither Path nor SHA256.
+type File struct {
+	ID        string `json:"id"`
+	Path      Path   `json:"path"`
+	SizeBytes int64  `json:"size_bytes"`
+	// SHA256 is the hexadecimal hash of the content.
+	SHA256 string `json:"sha256"`
+	State  State  `json:"state"`
+	// Reason explains a state that needs attention.
+	Reason string `json:"reason,omitempty"`
+	// Duplicate reports that send found this version already accepted.
+	Duplicate bool `json:"duplicate,omitempty"`
+
+	Station     string    `json:"station,omitempty"`
+	Priority    string    `json:"priority,omitempty"`
+	ModifiedAt  time.Time `json:"modified_at,omitzero"`
+	AcceptedAt  time.Time `json:"accepted_at,omitzero"`
+	DeliveredAt time.Time `json:"delivered_at,omitzero"`
+	// Destination is where the base wrote the file.
+	Destination Path `json:"destination,omitempty"`
+
+	// RequiredPieces is k, the number of distinct pieces that rebuild the file.
+	RequiredPieces int `json:"required_pieces,omitempty"`
+	// PieceCount counts the pieces in the store of this relay or base.
+	PieceCount int `json:"piece_count,omitempty"`
+	// BasePieces counts the distinct pieces known to be at the base.
+	BasePieces int `json:"base_pieces,omitempty"`
+	// DistinctPieces counts the distinct pieces known to be on relays or at the base.
+	DistinctPieces int      `json:"distinct_pieces,omitempty"`
+	Holders        []Holder `json:"holders,omitempty"`
+}
+
+// Holder is a relay that reported custody of pieces of a file.
+type Holder struct {
+	Name       string    `json:"name"`
+	PieceCount int       `json:"piece_count"`
+	ReportedAt time.Time `json:"reported_at,omitzero"`
+}
+
+// FileQuery selects files. A zero field matches every file.
+type FileQuery struct {
+	// Pattern is a file ID, a path, a directory or a glob.
+	Pattern Path   `json:"pattern,omitempty"`
+	Station string `json:"station,omitempty"`
+	State   State  `json:"state,omitempty"`
+	// Since (inclusive) and Until (exclusive) bound the acceptance time.
+	Since time.Time `json:"since,omitzero"`
+	Until time.Time `json:"until,omitzero"`
+}

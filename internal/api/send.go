@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// acceptConcurrency is the number of files of one request that are in
+	// acceptance at once, and so can share a group commit.
+	acceptConcurrency = 256
+	// progressStepBytes is the distance between the progress events of a file.
+	progressStepBytes = 8 << 20
+)
+
+// Source is a file to accept.
+type Source struct {
+	// SourcePath is the absolute path from which the daemon reads the file.
+	SourcePath Path `json:"source_path"`
+	// Path is the slash-separated relative path under which the base delivers it.
+	Path Path `json:"path"`
+}
+
+// SendOptions apply to every file of a [SendRequest].
+type SendOptions struct {
+	// Priority is "urgent", "normal" or "bulk"; empty means "normal".
+	Priority string `json:"priority,omitempty"`
+	// LossTolerance overrides the configured loss tolerance unless it is nil.
+	LossTolerance *int `json:"loss_tolerance,omitempty"`
+	// Again delivers a file even if the same version was accepted before.
+	Again bool `json:"again,omitempty"`
+}
+
+// SendRequest offers a batch of files to a station.
+type SendRequest struct {
+	SendOptions
+	Sources []Source `json:"sources"`
+}
+
+// SendEvent reports on Sources[Index]: its acceptance if File is set, its
+// failure if Error is set, and otherwise its progress.
+type SendEvent struct {
+	Index     int    `json:"index"`
+	ReadBytes int64  `json:"read_bytes,omitempty"`
+	File      *File  `json:"file,omitempty"`
+	Error     *Error `json:"error,omitempty"`
+}
+
+// acceptFiles accepts the sources of request concurrently, and continues past a file that fails.
+func acceptFiles(ctx context.Context, node Node, request SendRequest, emit func(SendEvent) error) error {
+	if request.Priority == "" {
+		request.Priority = "normal"
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(acceptConcurrency)
+	for index := range request.Sources {
+		group.Go(func() error {
+			if err := groupContext.Err(); err != nil {
+				return err
+			}
+			return acceptFile(groupContext, node, request, index, emit)
+		})
+	}
+	return group.Wait()
+}
+
+// acceptFile returns only the errors that end the whole request.
+func acceptFile(ctx context.Context, node Node, request SendRequest, index int, emit func(SendEvent) error) error {
+	var reportedStep atomic.Int64
+	file, err := node.AcceptFile(ctx, request.Sources[index], request.SendOptions, func(readBytes int64) {
+		if step := readBytes / progressStepBytes; reportedStep.Swap(step) != step {
+			_ = emit(SendEvent{Index: index, ReadBytes: readBytes}) // The final event reports a broken connection.
+		}
+	})
+	switch {
+	case err == nil:
+		return emit(SendEvent{Index: index, File: &file})
+	case errors.Is(err, ErrWrongRole) || ctx.Err() != nil:
+		return err
+	default:
+		return emit(SendEvent{Index: index, Error: encodeError(err)})
+	}
+}

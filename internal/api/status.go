@@ -1,0 +1,73 @@
+package api
+
+import "time"
+
+// Status is a node's summary. The same value is rendered as text, JSON, HTML and metrics.
+type Status struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Kind    string `json:"kind,omitempty"`
+	Version string `json:"version"`
+	// Time is the node's estimate of fleet time, which is the reference for the other times.
+	Time time.Time `json:"time"`
+	// ListenAddress is the bound address on which the node accepts contacts.
+	ListenAddress string `json:"listen_address"`
+	StatusURL     string `json:"status_url,omitempty"`
+
+	UsedBytes  int64 `json:"used_bytes"`
+	QuotaBytes int64 `json:"quota_bytes"`
+	PieceCount int   `json:"piece_count"`
+	// PendingFiles counts the files in this node's store that are neither acked nor expired.
+	PendingFiles int   `json:"pending_files"`
+	PendingBytes int64 `json:"pending_bytes"`
+	// DeliveredFiles counts the files that this node knows to be acked; at a station, its own.
+	DeliveredFiles int `json:"delivered_files"`
+
+	Contacts []Contact `json:"contacts"`
+	// Totals is the traffic of all contacts, open or ended, since the daemon started.
+	Totals   Traffic   `json:"totals"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// Traffic counts bytes on links. Payload is piece data; control is everything else.
+type Traffic struct {
+	SentPayloadBytes     int64 `json:"sent_payload_bytes"`
+	ReceivedPayloadBytes int64 `json:"received_payload_bytes"`
+	SentControlBytes     int64 `json:"sent_control_bytes"`
+	ReceivedControlBytes int64 `json:"received_control_bytes"`
+}
+
+// Contact is an open connection to another node.
+type Contact struct {
+	Peer      string    `json:"peer"`
+	PeerRole  string    `json:"peer_role"`
+	StartedAt time.Time `json:"started_at"`
+	// Done reports that neither side has more that is worth sending and that all is fsynced.
+	Done bool `json:"done"`
+	// Drained reports that every received byte has been processed, including
+	// the commits, deliveries and replies that it caused.
+	Drained bool `json:"drained"`
+	// SentBytes and ReceivedBytes count all bytes of the contact protocol.
+	SentBytes     int64 `json:"sent_bytes"`
+	ReceivedBytes int64 `json:"received_bytes"`
+	Traffic
+}
+
+// Severity orders warnings.
+type Severity string
+
+// The severities of a [Warning].
+const (
+	// SeverityWarning needs attention, but data still moves.
+	SeverityWarning Severity = "warning"
+	// SeverityFault stops this node from storing or delivering data.
+	SeverityFault Severity = "fault"
+)
+
+// Warning is a condition that an operator should know about.
+type Warning struct {
+	// Code is a stable snake_case identifier.
+	Code     string   `json:"code"`
+	Severity Severity `json:"severity"`
+	Message  string   `json:"message"`
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/config"
+)
+
+func newConfigCommand() *cobra.Command {
+	check := &cobra.Command{
+		Use:   "check",
+		Short: "Check courier.toml without starting the node",
+		Long: `Check the node's courier.toml. An error names the line and the key.
+
+Exit codes: 0 valid, 1 invalid or unreadable, 2 invalid usage.`,
+		Example: "  courier config check -d /var/lib/courier/node",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, _, err := loadConfig(command)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(directory, config.FileName), "is valid")
+			return err
+		},
+	}
+	addNodeDirectoryFlag(check)
+	command := &cobra.Command{Use: "config", Short: "Check a node's configuration"}
+	command.AddCommand(check)
+	return command
+}

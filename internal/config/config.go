@@ -1,0 +1,122 @@
+// Package config defines, reads and validates a node's courier.toml.
+package config
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+	"time"
+)
+
+// FileName is the name of the configuration file in a node directory.
+const FileName = "courier.toml"
+
+// MaxLossTolerance is the largest accepted loss tolerance.
+const MaxLossTolerance = 15
+
+// Config holds a node's settings. Start from [Default]. The comment tags
+// become the comments of the file that [Write] creates.
+type Config struct {
+	Listen         string   `toml:"listen" comment:"HOST:PORT on which the node accepts contacts."`
+	Peers          []string `toml:"peers" comment:"HOST:PORT addresses to dial, in addition to discovered nodes."`
+	Discovery      bool     `toml:"discovery" comment:"Find nodes of the fleet by multicast on the local networks."`
+	ContactTimeout Duration `toml:"contact_timeout" comment:"A contact ends when the peer has been silent for this long."`
+
+	Quota  Size   `toml:"quota" comment:"Disk space for undelivered data."`
+	Policy string `toml:"policy" comment:"Scheduling policy; empty selects the default."`
+
+	LossTolerance int  `toml:"loss_tolerance" comment:"Station: number of lost relays that a protected file survives."`
+	MaxFileBytes  Size `toml:"max_file_bytes" comment:"Station: larger files are refused."`
+	MinPieceBytes Size `toml:"min_piece_bytes" comment:"Station: small files are split into fewer pieces of at least this size."`
+
+	OutputDirectory string `toml:"output_directory" comment:"Base: files are delivered to OUTPUT_DIRECTORY/STATION/PATH."`
+
+	StatusListen string     `toml:"status_listen" comment:"HOST:PORT of the read-only status page and metrics. Port 0 selects a free port; empty disables them."`
+	ContactHook  []string   `toml:"contact_hook" comment:"Program and arguments to run when the contact state changes."`
+	LogLevel     slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
+	LogFormat    string     `toml:"log_format" comment:"text (key=value) or json."`
+}
+
+// Default returns the settings that apply to keys absent from the file.
+func Default() Config {
+	return Config{
+		Listen:          ":7420",
+		Discovery:       true,
+		ContactTimeout:  Duration{10 * time.Second},
+		Quota:           2e12,
+		LossTolerance:   2,
+		MaxFileBytes:    64e9,
+		MinPieceBytes:   256 << 10,
+		OutputDirectory: "delivered",
+		StatusListen:    "127.0.0.1:0",
+		LogFormat:       "text",
+	}
+}
+
+// ResolvePath interprets a configured path relative to nodeDirectory.
+func ResolvePath(nodeDirectory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(nodeDirectory, path)
+}
+
+// KeyError reports an invalid value. Key is the dotted TOML key, with a
+// zero-based index after each array of tables: "watch[1].directory".
+type KeyError struct {
+	Key     string
+	Message string
+}
+
+func (e *KeyError) Error() string { return e.Key + ": " + e.Message }
+
+func newKeyError(key, format string, arguments ...any) error {
+	return &KeyError{Key: key, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// Validate returns a [*KeyError] for the first invalid setting.
+func (c *Config) Validate() error {
+	if err := validateAddress("listen", c.Listen, 0); err != nil {
+		return err
+	}
+	for _, peer := range c.Peers {
+		if err := validateAddress("peers", peer, 1); err != nil {
+			return err
+		}
+	}
+	if c.StatusListen != "" {
+		if err := validateAddress("status_listen", c.StatusListen, 0); err != nil {
+			return err
+		}
+	}
+	switch {
+	case c.ContactTimeout.Duration < time.Second:
+		return newKeyError("contact_timeout", "%s is shorter than 1s", c.ContactTimeout)
+	case c.Quota <= 0:
+		return newKeyError("quota", "size %s is not positive", c.Quota)
+	case c.MaxFileBytes <= 0:
+		return newKeyError("max_file_bytes", "size %s is not positive", c.MaxFileBytes)
+	case c.MinPieceBytes <= 0:
+		return newKeyError("min_piece_bytes", "size %s is not positive", c.MinPieceBytes)
+	case c.LossTolerance < 0 || c.LossTolerance > MaxLossTolerance:
+		return newKeyError("loss_tolerance", "%d is outside the range 0 to %d", c.LossTolerance, MaxLossTolerance)
+	case c.OutputDirectory == "":
+		return newKeyError("output_directory", "the path is empty")
+	case c.LogFormat != "text" && c.LogFormat != "json":
+		return newKeyError("log_format", "unknown format %q: expected text or json", c.LogFormat)
+	}
+	return nil
+}
+
+func validateAddress(key, address string, minPort uint64) error {
+	_, portText, err := net.SplitHostPort(address)
+	if err != nil {
+		return newKeyError(key, "invalid address %q: expected HOST:PORT", address)
+	}
+	if port, err := strconv.ParseUint(portText, 10, 16); err != nil || port < minPort {
+		return newKeyError(key, "invalid address %q: expected a port from %d to 65535", address, minPort)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Load reads and validates the configuration file in nodeDirectory. A missing
+// file gives an error wrapping [os.ErrNotExist].
+func Load(nodeDirectory string) (Config, error) {
+	path := filepath.Join(nodeDirectory, FileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, fmt.Errorf("read configuration: %w", err)
+	}
+	return Parse(path, content)
+}
+
+// Parse decodes content over [Default] and validates the result. Content is
+// UTF-8, or UTF-16 with a byte order mark. Errors start with "path:line:".
+func Parse(path string, content []byte) (Config, error) {
+	document, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	settings := Default()
+	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(&settings); err != nil {
+		return Config{}, locateError(path, document, err)
+	}
+	if err := settings.Validate(); err != nil {
+		return Config{}, locateError(path, document, err)
+	}
+	return settings, nil
+}
+
+// locateError prefixes a decoding or validation error with its path, line and key.
+func locateError(path string, document []byte, err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		var keyErrors []error
+		for _, entry := range unknown.Errors {
+			line, _ := entry.Position()
+			keyErrors = append(keyErrors, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(entry.Key(), ".")))
+		}
+		return errors.Join(keyErrors...)
+	}
+	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := malformed.Position()
+		lines := bytes.Split(document, []byte("\n"))
+		text := bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1])
+		return fmt.Errorf("%s:%d: %#.200q: %s", path, line, text, strings.TrimPrefix(malformed.Error(), "toml: "))
+	}
+	if invalid, ok := errors.AsType[*KeyError](err); ok {
+		lines := indexKeyLines(document)
+		// A required key that is absent is reported at its table's header.
+		for key := invalid.Key; key != ""; key = key[:max(strings.LastIndexAny(key, ".["), 0)] {
+			if line, found := lines[key]; found {
+				return fmt.Errorf("%s:%d: %w", path, line, err)
+			}
+		}
+	}
+	return fmt.Errorf("%s: %w", path, err)
+}
+
+// indexKeyLines maps each key and table of a well-formed document, spelled as
+// in [KeyError], to its line number.
+func indexKeyLines(document []byte) map[string]int {
+	lines := map[string]int{}
+	tableCounts := map[string]int{}
+	currentTable := ""
+	var parser unstable.Parser
+	for parser.Reset(document); parser.NextExpression(); {
+		expression := parser.Expression()
+		key, line := "", 0
+		if expression.Kind == unstable.KeyValue {
+			key = currentTable
+		}
+		for parts := expression.Key(); parts.Next(); {
+			line = parser.Shape(parts.Node().Raw).Start.Line
+			key = strings.TrimPrefix(key+"."+strings.ToLower(string(parts.Node().Data)), ".")
+			if expression.Kind == unstable.ArrayTable && parts.IsLast() {
+				tableCounts[key]++
+			}
+			if count := tableCounts[key]; count > 0 {
+				key = fmt.Sprintf("%s[%d]", key, count-1)
+			}
+		}
+		if expression.Kind != unstable.KeyValue {
+			currentTable = key
+		}
+		lines[key] = line
+	}
+	return lines
+}
