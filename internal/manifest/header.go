@@ -99,7 +99,9 @@ func (h Header) StripeOffset(stripe int) int64 {
 }
 
 // BlockSize returns the plaintext size of each block of a stripe, including padding.
-func (h Header) BlockSize(stripe int) int { return int(h.PlainOffset(stripe+1) - h.PlainOffset(stripe)) }
+func (h Header) BlockSize(stripe int) int {
+	return int(h.PlainOffset(stripe+1) - h.PlainOffset(stripe))
+}
 
 // PlainOffset returns the plaintext bytes of a piece that precede a stripe.
 func (h Header) PlainOffset(stripe int) int64 {

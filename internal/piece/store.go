@@ -14,16 +14,6 @@ var (
 	ErrQuotaExceeded = errors.New("quota exceeded")
 )
 
-// Usage is the disk use of a store. QuotaBytes is the configured quota, or less while the file
-// system has less space.
-type Usage struct {
-	UsedBytes  int64
-	QuotaBytes int64
-}
-
-// FreeBytes returns the unused part of the quota.
-func (u Usage) FreeBytes() int64 { return max(u.QuotaBytes-u.UsedBytes, 0) }
-
 // Store is the durable state of a station, a relay or the base. All methods of a store are safe for
 // concurrent use, and an error leaves it usable.
 type Store interface {

@@ -27,6 +27,12 @@ func AppendUvarint[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64](b []b
 	return binary.AppendUvarint(b, uint64(value))
 }
 
+// maxSize limits a number of bytes, so that sums of sizes do not overflow.
+const maxSize = 1 << 56
+
+// AppendSize appends a number of bytes, clamped to the range from 0 to 2^56.
+func AppendSize(b []byte, size int64) []byte { return AppendUvarint(b, min(max(size, 0), maxSize)) }
+
 // AppendVarint appends a signed value.
 func AppendVarint[T ~int64](b []byte, value T) []byte { return binary.AppendVarint(b, int64(value)) }
 
@@ -134,8 +140,8 @@ func (d *Decoder) ReadBounded(limit uint64) uint64 {
 // ReadInt reads a uvarint that fits in an int on every platform.
 func (d *Decoder) ReadInt() int { return int(d.ReadBounded(math.MaxInt32)) }
 
-// ReadSize reads a number of bytes, limited to 2^56 so that sums of sizes do not overflow.
-func (d *Decoder) ReadSize() int64 { return int64(d.ReadBounded(1 << 56)) }
+// ReadSize reverses [AppendSize].
+func (d *Decoder) ReadSize() int64 { return int64(d.ReadBounded(maxSize)) }
 
 // ReadVarint reverses [AppendVarint].
 func (d *Decoder) ReadVarint() int64 {

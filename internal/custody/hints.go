@@ -1,0 +1,240 @@
+package custody
+
+import (
+	"iter"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"courier/internal/fleet"
+)
+
+// MaxAuthorBytes limits the memory that the hints of another node can occupy. Hints beyond it are
+// ignored.
+const MaxAuthorBytes = 64 << 20
+
+// author is the hints of one node's newest known incarnation.
+type author struct {
+	id          fleet.NodeID
+	incarnation Incarnation
+	feeds       []*feed // ascending by station
+	hints       map[hintKey]*Record
+	memoryBytes int
+}
+
+// feed is one author's hints about one station. Hints travel in counter order, so one counter says
+// how much of a feed a node has.
+type feed struct {
+	station fleet.NodeID
+	counter uint64
+	records []*Record // ascending by counter
+}
+
+type hintKey struct {
+	subject Chunk
+	kind    Kind
+}
+
+// findAfter returns the position of the first record whose counter exceeds counter.
+func (f *feed) findAfter(counter uint64) int {
+	return sort.Search(len(f.records), func(i int) bool { return f.records[i].Version.Counter > counter })
+}
+
+func (a *author) ensureFeed(station fleet.NodeID) *feed {
+	i := sort.Search(len(a.feeds), func(i int) bool { return a.feeds[i].station >= station })
+	if i == len(a.feeds) || a.feeds[i].station != station {
+		a.feeds = slices.Insert(a.feeds, i, &feed{station: station})
+	}
+	return a.feeds[i]
+}
+
+func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
+	a := l.authorByID[id]
+	if a == nil {
+		a = &author{id: id, hints: map[hintKey]*Record{}}
+		l.authorByID[id] = a
+		l.authors = slices.Insert(l.authors, sort.Search(len(l.authors), func(i int) bool { return l.authors[i].id > id }), a)
+	}
+	return a
+}
+
+// GetHint returns a node's hint of one kind and subject, or nil.
+func (l *Ledger) GetHint(node fleet.NodeID, kind Kind, subject Chunk) Body {
+	if a := l.authorByID[node]; a != nil {
+		if record := a.hints[hintKey{subject, kind}]; record != nil {
+			return record.Body
+		}
+	}
+	return nil
+}
+
+// GetProfile returns a node's profile, or nil.
+func (l *Ledger) GetProfile(node fleet.NodeID) *Profile {
+	profile, _ := l.GetHint(node, KindProfile, Chunk{}).(*Profile)
+	return profile
+}
+
+// GetHoldings returns what a node stores of a chunk, or nil.
+func (l *Ledger) GetHoldings(node fleet.NodeID, chunk Chunk) *Holdings {
+	holdings, _ := l.GetHint(node, KindHoldings, chunk).(*Holdings)
+	return holdings
+}
+
+// ListHolders returns every node's [Holdings] of a chunk, including this node's. The slice is
+// immutable: a change of the chunk replaces it.
+func (l *Ledger) ListHolders(chunk Chunk) []*Record { return l.holders[chunk] }
+
+// Profiles iterates over the known profiles, including this node's, in ascending order of ID.
+func (l *Ledger) Profiles() iter.Seq2[fleet.NodeID, *Profile] {
+	return func(yield func(fleet.NodeID, *Profile) bool) {
+		for _, a := range l.authors {
+			if profile := l.GetProfile(a.id); profile != nil && !yield(a.id, profile) {
+				return
+			}
+		}
+	}
+}
+
+// ConflictCount returns how often this node has had to republish above another incarnation of
+// itself: once after a restart, once more after a lost store, and repeatedly if it has a clone.
+func (l *Ledger) ConflictCount() int { return l.conflictCount }
+
+// Publish replaces this node's hint of the same kind and subject, and retains hint.
+func (l *Ledger) Publish(hint Hint) {
+	l.counter++
+	l.storeHint(l.self, newRecord(l.self.id, Version{l.self.incarnation, l.counter}, hint, l.signer), hint)
+}
+
+// PublishHoldings publishes what this node stores of a chunk, unless that is unchanged. It retains
+// files, which ascend by offset.
+func (l *Ledger) PublishHoldings(chunk Chunk, files []Holding) {
+	var holdings Holdings
+	if previous := l.GetHoldings(l.self.id, chunk); previous != nil {
+		holdings = *previous
+	}
+	if slices.Equal(holdings.Files, files) {
+		return
+	}
+	if len(files) > 0 {
+		holdings.maxOffset = max(holdings.maxOffset, files[len(files)-1].Offset)
+	}
+	holdings.Chunk, holdings.Files = chunk, files
+	l.Publish(&holdings)
+}
+
+// PurgeAuthor forgets the hints and the incarnation of another node, whose key was revoked.
+func (l *Ledger) PurgeAuthor(node fleet.NodeID) {
+	if a := l.authorByID[node]; a != nil && a != l.self {
+		l.resetAuthor(a, Incarnation{})
+	}
+}
+
+func (l *Ledger) mergeHint(record *Record, hint Hint) {
+	a := l.ensureAuthor(record.Author)
+	if a == l.self {
+		l.supersedeOwnHint(record, hint)
+		return
+	}
+	switch record.Version.compare(a.incarnation) {
+	case -1:
+		return
+	case 1:
+		l.resetAuthor(a, record.Version.Incarnation)
+	}
+	l.storeHint(a, record, hint)
+}
+
+// supersedeOwnHint handles a hint from another run of this node by publishing above it.
+func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
+	current := l.self.incarnation
+	if record.Version.Epoch == current.Epoch {
+		return
+	}
+	if record.Version.Generation >= current.Generation {
+		var own []*Record
+		for _, f := range l.self.feeds {
+			own = append(own, f.records...)
+		}
+		l.conflictCount++
+		l.resetAuthor(l.self, Incarnation{record.Version.Generation + 1, current.Epoch})
+		for _, previous := range own {
+			l.Publish(previous.Body.(Hint))
+		}
+	}
+	if hint.Kind() == KindProfile && l.GetProfile(l.self.id) == nil {
+		l.Publish(hint) // the contact history outlives a restart
+	}
+}
+
+func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
+	l.removeHints(a, func(Hint) bool { return true })
+	a.incarnation, a.feeds = incarnation, nil
+}
+
+func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
+	key := hintKey{hint.Subject(), hint.Kind()}
+	previous := a.hints[key]
+	if previous != nil && previous.Version.Counter >= record.Version.Counter {
+		return
+	}
+	const feedBytes = 1024 // also bounds the size of a summary
+	if a != l.self && a.memoryBytes+len(a.feeds)*feedBytes+estimateMemory(record)-estimateMemory(previous) > MaxAuthorBytes {
+		return
+	}
+	f := a.ensureFeed(key.subject.Station)
+	f.counter = max(f.counter, record.Version.Counter)
+	if previous != nil {
+		f.records = slices.DeleteFunc(f.records, func(r *Record) bool { return r == previous })
+	}
+	if hint.isObsolete(l.settled) {
+		record = nil
+	} else {
+		f.records = slices.Insert(f.records, f.findAfter(record.Version.Counter), record)
+	}
+	if previous != record {
+		l.indexHint(a, key, previous, record)
+	}
+}
+
+func (l *Ledger) removeHints(a *author, isRemoved func(Hint) bool) {
+	for _, f := range a.feeds {
+		f.records = slices.DeleteFunc(f.records, func(record *Record) bool {
+			hint := record.Body.(Hint)
+			if !isRemoved(hint) {
+				return false
+			}
+			l.indexHint(a, hintKey{hint.Subject(), hint.Kind()}, record, nil)
+			return true
+		})
+	}
+}
+
+// indexHint replaces removed with added, either of which may be nil, in the lookup tables.
+func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
+	a.memoryBytes += estimateMemory(added) - estimateMemory(removed)
+	if a.hints[key] = added; added == nil {
+		delete(a.hints, key)
+	}
+	if key.kind == KindHoldings {
+		holders := slices.DeleteFunc(slices.Clone(l.holders[key.subject]), func(r *Record) bool { return r == removed })
+		if added != nil {
+			holders = append(holders, added)
+		}
+		if l.holders[key.subject] = holders; len(holders) == 0 {
+			delete(l.holders, key.subject)
+		}
+	}
+	l.notifyWatchers(removed, added)
+}
+
+// estimateMemory returns the bytes that a record occupies, encoded and decoded.
+func estimateMemory(record *Record) int {
+	if record == nil {
+		return 0
+	}
+	const fixedBytes = 256
+	if holdings, ok := record.Body.(*Holdings); ok {
+		return fixedBytes + len(record.Encoded) + len(holdings.Files)*int(unsafe.Sizeof(Holding{}))
+	}
+	return fixedBytes + 2*len(record.Encoded)
+}

@@ -1,0 +1,106 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+	"courier/internal/wire"
+)
+
+// ChunkSize is the number of consecutive file IDs in a [Chunk].
+const ChunkSize = 256
+
+// Chunk is a range of file IDs, named by the first. Hints about files are split by chunk, so that a
+// change sends one chunk instead of everything that the author holds.
+type Chunk manifest.FileID
+
+// LocateFile returns the chunk of id and the offset of id within it.
+func LocateFile(id manifest.FileID) (chunk Chunk, offset uint8) {
+	offset = uint8(id.Sequence % ChunkSize)
+	id.Sequence -= uint32(offset)
+	return Chunk(id), offset
+}
+
+// FileID reverses [LocateFile].
+func (c Chunk) FileID(offset uint8) manifest.FileID {
+	c.Sequence += uint32(offset)
+	return manifest.FileID(c)
+}
+
+func readChunk(d *wire.Decoder) Chunk {
+	chunk, offset := LocateFile(manifest.ReadFileID(d))
+	if offset != 0 {
+		d.Failf("chunk starts at offset %d", offset)
+	}
+	return chunk
+}
+
+// Holdings lists the complete pieces that the author stores of the files in one chunk: the custody
+// of a relay, or the progress of the base. It may list files that have since been settled.
+type Holdings struct {
+	Chunk Chunk
+	// Files ascend by offset.
+	Files []Holding
+
+	// maxOffset is the highest offset in this or any earlier version. Once every file up to it is
+	// settled, all versions are obsolete, so the record can be dropped without a tombstone.
+	maxOffset uint8
+}
+
+// Holding is what one node stores of one file.
+type Holding struct {
+	Indexes piece.IndexSet
+	Offset  uint8
+	// ExtraCount is the number of pieces beyond k that the base requires.
+	ExtraCount uint8
+}
+
+// Find returns the holding at offset, which has no indexes if the file is not listed.
+func (h *Holdings) Find(offset uint8) Holding {
+	i, found := slices.BinarySearchFunc(h.Files, offset, func(file Holding, offset uint8) int {
+		return cmp.Compare(file.Offset, offset)
+	})
+	if !found {
+		return Holding{Offset: offset}
+	}
+	return h.Files[i]
+}
+
+// Kind implements [Body].
+func (*Holdings) Kind() Kind { return KindHoldings }
+
+// IsAuthorized implements [Body].
+func (*Holdings) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleRelay || role == fleet.RoleBase
+}
+
+// Subject implements [Hint].
+func (h *Holdings) Subject() Chunk { return h.Chunk }
+
+func (h *Holdings) isObsolete(settled IDSet) bool {
+	return settled.ContainsRange(h.Chunk.FileID(0), int(h.maxOffset)+1)
+}
+
+func (h *Holdings) appendTo(b []byte) []byte {
+	b = append(manifest.AppendFileID(b, h.Chunk.FileID(0)), h.maxOffset)
+	return wire.AppendList(b, h.Files, func(b []byte, file Holding) []byte {
+		return piece.AppendIndexSet(append(b, file.Offset, file.ExtraCount), file.Indexes)
+	})
+}
+
+func readHoldings(d *wire.Decoder) Body {
+	h := &Holdings{Chunk: readChunk(d), maxOffset: d.ReadUint8()}
+	previous := -1
+	h.Files = wire.ReadList(d, func(d *wire.Decoder) Holding {
+		file := Holding{Offset: d.ReadUint8(), ExtraCount: d.ReadUint8(), Indexes: piece.ReadIndexSet(d)}
+		if int(file.Offset) <= previous || file.Offset > h.maxOffset {
+			d.Failf("file offset %d follows %d, with the maximum %d", file.Offset, previous, h.maxOffset)
+		}
+		previous = int(file.Offset)
+		return file
+	})
+	return h
+}

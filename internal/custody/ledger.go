@@ -1,0 +1,145 @@
+// Package custody is what a node knows about the fleet: signed records that spread by gossip and
+// merge in any order. It does no I/O and verifies no signature.
+//
+// A [Fact] is permanent, and only facts can make a node delete data. A [Hint] describes its author's
+// present state; a wrong or stale hint costs time, never a file.
+//
+// Two ledgers synchronize by exchanging a [Summary], after which each sends the records that
+// [Ledger.ListMissing] returns and passes what it receives to [Ledger.Merge].
+package custody
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+)
+
+// Ledger holds the newest known records. It is not safe for concurrent use. Iteration order depends
+// only on the calls made, so simulations are reproducible.
+type Ledger struct {
+	self   *author
+	signer manifest.Signer
+
+	facts     []*Record // ascending by kind; none implies another
+	delivered IDSet
+	settled   IDSet
+
+	authors    []*author // ascending by ID
+	authorByID map[fleet.NodeID]*author
+	holders    map[Chunk][]*Record
+
+	counter       uint64
+	revision      uint64
+	conflictCount int
+	watchers      []func(removed, added *Record)
+}
+
+// NewLedger returns an empty ledger for one run of the node self. With a nil signer, its records
+// have zero signatures.
+func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
+	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
+	l.self = l.ensureAuthor(self)
+	l.self.incarnation = Incarnation{Generation: 1, Epoch: epoch}
+	return l
+}
+
+// Revision increases with every change.
+func (l *Ledger) Revision() uint64 { return l.revision }
+
+// Watch calls watcher after each change, with the record that left the ledger, the record that
+// entered it, or both. watcher must not modify the ledger.
+func (l *Ledger) Watch(watcher func(removed, added *Record)) {
+	l.watchers = append(l.watchers, watcher)
+}
+
+func (l *Ledger) notifyWatchers(removed, added *Record) {
+	l.revision++
+	for _, watcher := range l.watchers {
+		watcher(removed, added)
+	}
+}
+
+// Delivered returns the files that have an ack.
+func (l *Ledger) Delivered() IDSet { return l.delivered }
+
+// Settled returns the files that have an ack or an expiry.
+func (l *Ledger) Settled() IDSet { return l.settled }
+
+// Facts returns the facts in the order of their kinds. The slice is valid until the next change.
+func (l *Ledger) Facts() []*Record { return l.facts }
+
+// Records iterates over all records, in an order in which [Ledger.Merge] restores them.
+func (l *Ledger) Records() iter.Seq[*Record] {
+	urgent, other := l.ListMissing(NewSummary(fleet.Authority))
+	return slices.Values(append(urgent, other...))
+}
+
+// Merge adds a record whose signature and authorization the caller has checked, and reports whether
+// the ledger changed. Merging is commutative and idempotent.
+func (l *Ledger) Merge(record *Record) bool {
+	revision := l.revision
+	switch body := record.Body.(type) {
+	case Fact:
+		l.mergeFact(record, body)
+	case Hint:
+		l.mergeHint(record, body)
+	}
+	return l.revision != revision
+}
+
+// Acknowledge publishes, for each station in files, an ack of everything delivered so far.
+func (l *Ledger) Acknowledge(files IDSet) {
+	for _, station := range files.Subtract(l.delivered).ListStations() {
+		l.Merge(NewFact(l.self.id, &Ack{l.delivered.SelectStation(station).Union(files.SelectStation(station))}, l.signer))
+	}
+}
+
+// Expire publishes an expiry of files, together with those that this node expired before.
+func (l *Ledger) Expire(files IDSet) {
+	for _, record := range l.facts {
+		if expiry, ok := record.Body.(*Expiry); ok && record.Author == l.self.id {
+			files = files.Union(expiry.Files)
+		}
+	}
+	if !files.IsEmpty() {
+		l.Merge(NewFact(l.self.id, &Expiry{files}, l.signer))
+	}
+}
+
+func (l *Ledger) mergeFact(record *Record, fact Fact) {
+	var redundant []*Record
+	for _, known := range l.facts {
+		switch {
+		case known.Author != record.Author:
+		case known.factID == record.factID || known.Body.(Fact).implies(fact):
+			return
+		case fact.implies(known.Body):
+			redundant = append(redundant, known)
+		}
+	}
+	l.facts = slices.DeleteFunc(l.facts, func(known *Record) bool { return slices.Contains(redundant, known) })
+	position := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].Body.Kind() > fact.Kind() })
+	l.facts = slices.Insert(l.facts, position, record)
+
+	switch fact := fact.(type) {
+	case *Ack:
+		l.delivered = l.delivered.Union(fact.Files)
+		l.settleFiles(fact.Files)
+	case *Expiry:
+		l.settleFiles(fact.Files)
+	}
+	for _, known := range redundant {
+		l.notifyWatchers(known, nil)
+	}
+	l.notifyWatchers(nil, record)
+}
+
+func (l *Ledger) settleFiles(files IDSet) {
+	l.settled = l.settled.Union(files)
+	for _, a := range l.authors {
+		l.removeHints(a, func(hint Hint) bool { return hint.isObsolete(l.settled) })
+	}
+}

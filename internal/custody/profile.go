@@ -1,0 +1,81 @@
+package custody
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/piece"
+	"courier/internal/wire"
+)
+
+// MaxVisitCount limits the contact history in a [Profile].
+const MaxVisitCount = 1024
+
+// Profile is what a node says about itself.
+type Profile struct {
+	Role fleet.Role
+	// VehicleKind is the operator's label, such as "drone".
+	VehicleKind string
+	// Time is the author's clock when it published the profile.
+	Time  fleet.Time
+	Usage piece.Usage
+	// Stations are those whose files the author handles. Empty means all.
+	Stations []fleet.NodeID
+	// Visits are the author's recent contacts, oldest first.
+	Visits []Visit
+	// PolicyState is routing state that only the author's policy interprets.
+	PolicyState []byte
+}
+
+// Visit is one contact. DurationSeconds and LinkBytes are zero until it ends.
+type Visit struct {
+	Peer            fleet.NodeID
+	PeerRole        fleet.Role
+	Start           fleet.Time
+	DurationSeconds int
+	LinkBytes       int64
+}
+
+// Kind implements [Body].
+func (*Profile) Kind() Kind { return KindProfile }
+
+// IsAuthorized implements [Body].
+func (p *Profile) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == p.Role }
+
+// Subject implements [Hint].
+func (*Profile) Subject() Chunk { return Chunk{} }
+
+func (*Profile) isObsolete(IDSet) bool { return false }
+
+func (p *Profile) appendTo(b []byte) []byte {
+	b = wire.AppendBytes(append(b, byte(p.Role)), p.VehicleKind)
+	b = wire.AppendVarint(b, p.Time)
+	b = piece.AppendUsage(b, p.Usage)
+	b = wire.AppendList(b, p.Stations, wire.AppendUint32)
+	b = wire.AppendList(b, p.Visits, func(b []byte, visit Visit) []byte {
+		b = append(wire.AppendUint32(b, visit.Peer), byte(visit.PeerRole))
+		b = wire.AppendVarint(b, p.Time-visit.Start)
+		return wire.AppendUvarint(wire.AppendUvarint(b, max(visit.DurationSeconds, 0)), visit.LinkBytes)
+	})
+	return wire.AppendBytes(b, p.PolicyState)
+}
+
+func readProfile(d *wire.Decoder) Body {
+	p := &Profile{
+		Role:        readRole(d),
+		VehicleKind: d.ReadString(),
+		Time:        fleet.Time(d.ReadVarint()),
+		Usage:       piece.ReadUsage(d),
+		Stations:    wire.ReadList(d, readNodeID),
+	}
+	p.Visits = wire.ReadList(d, func(d *wire.Decoder) Visit {
+		return Visit{readNodeID(d), readRole(d), p.Time - fleet.Time(d.ReadVarint()), d.ReadInt(), d.ReadSize()}
+	})
+	if len(p.Visits) > MaxVisitCount {
+		d.Failf("%d visits exceed the limit %d", len(p.Visits), MaxVisitCount)
+	}
+	p.PolicyState = d.ReadBytes()
+	return p
+}
+
+func readNodeID(d *wire.Decoder) fleet.NodeID { return fleet.NodeID(d.ReadUint32()) }
+
+func readRole(d *wire.Decoder) fleet.Role { return fleet.Role(d.ReadBounded(uint64(fleet.RoleBase))) }

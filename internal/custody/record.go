@@ -1,0 +1,172 @@
+package custody
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/wire"
+)
+
+const (
+	recordFormatVersion = 1
+	// MaxRecordBytes limits the encoded size of a record.
+	MaxRecordBytes = 4 << 20
+)
+
+// Kind is the type of a record's body. Facts are sent in the order of their kinds, so that a
+// certificate or a revocation precedes the records that it affects.
+type Kind uint8
+
+// The kinds. Their values are part of the wire and disk formats.
+const (
+	KindCertificate Kind = 1
+	KindRevocation  Kind = 2
+	KindAck         Kind = 3
+	KindExpiry      Kind = 4
+
+	KindProfile  Kind = 16
+	KindHoldings Kind = 17
+)
+
+var bodyReaders = map[Kind]func(*wire.Decoder) Body{
+	KindCertificate: readCertificate,
+	KindRevocation:  readRevocation,
+	KindAck:         readAck,
+	KindExpiry:      readExpiry,
+
+	KindProfile:  readProfile,
+	KindHoldings: readHoldings,
+}
+
+// Body is the immutable content of a record: a [Fact] or a [Hint].
+type Body interface {
+	Kind() Kind
+	// IsAuthorized reports whether an author with this role may state the body.
+	IsAuthorized(author fleet.NodeID, role fleet.Role) bool
+	appendTo(b []byte) []byte
+}
+
+// Fact is a permanent statement. It has no version, so an author that lost its state cannot
+// withdraw it.
+type Fact interface {
+	Body
+	// implies reports whether the fact makes another of the same author redundant.
+	implies(other Body) bool
+}
+
+// Hint is a statement about the present, which its author's next version replaces.
+type Hint interface {
+	Body
+	// Subject distinguishes the hints of one author and kind. Only nodes that serve its station
+	// receive the hint. The zero subject concerns no particular station.
+	Subject() Chunk
+	// isObsolete reports whether this and every earlier version concern only settled files.
+	isObsolete(settled IDSet) bool
+}
+
+// Incarnation is one run of an author's daemon. A newer incarnation withdraws every hint of the
+// older ones.
+type Incarnation struct {
+	Generation uint64
+	Epoch      fleet.Epoch
+}
+
+func (i Incarnation) compare(other Incarnation) int {
+	return cmp.Or(cmp.Compare(i.Generation, other.Generation), cmp.Compare(i.Epoch, other.Epoch))
+}
+
+func appendIncarnation(b []byte, i Incarnation) []byte {
+	return wire.AppendUvarint(wire.AppendUvarint(b, i.Generation), i.Epoch)
+}
+
+func readIncarnation(d *wire.Decoder) Incarnation {
+	return Incarnation{d.ReadBounded(math.MaxInt64), fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch)))}
+}
+
+// Version orders the hints of one author. It is zero in a fact.
+type Version struct {
+	Incarnation
+	Counter uint64
+}
+
+// Record is a signed body. It is immutable, so ledgers may share it.
+type Record struct {
+	Author  fleet.NodeID
+	Version Version
+	Body    Body
+	// Encoded is the form that is stored and sent. It ends with the signature.
+	Encoded []byte
+
+	factID factID
+}
+
+// factID is a hash of a fact without its signature.
+type factID uint64
+
+// NewFact returns a record of fact. With a nil signer, the signature is zero.
+func NewFact(author fleet.NodeID, fact Fact, signer manifest.Signer) *Record {
+	return newRecord(author, Version{}, fact, signer)
+}
+
+func newRecord(author fleet.NodeID, version Version, body Body, signer manifest.Signer) *Record {
+	encoded := wire.AppendUint32([]byte{recordFormatVersion, byte(body.Kind())}, author)
+	encoded = wire.AppendUvarint(appendIncarnation(encoded, version.Incarnation), version.Counter)
+	encoded = append(body.appendTo(encoded), make([]byte, manifest.SignatureBytes)...)
+	record := &Record{Author: author, Version: version, Body: body, Encoded: encoded}
+	if signer != nil {
+		message, signature := record.SplitSignature()
+		copy(signature, signer.Sign(message))
+	}
+	record.setFactID()
+	return record
+}
+
+// DecodeRecord parses encoded and retains it. It does not check the signature.
+func DecodeRecord(encoded []byte) (*Record, error) {
+	d := wire.NewDecoder(encoded)
+	formatVersion, kind := d.ReadUint8(), Kind(d.ReadUint8())
+	readBody := bodyReaders[kind]
+	if formatVersion != recordFormatVersion || readBody == nil || len(encoded) > MaxRecordBytes {
+		return nil, fmt.Errorf("decode record: %w: version %d, kind %d, %d bytes",
+			wire.ErrMalformed, formatVersion, kind, len(encoded))
+	}
+	record := &Record{
+		Author:  fleet.NodeID(d.ReadUint32()),
+		Version: Version{readIncarnation(d), d.ReadUvarint()},
+		Body:    readBody(d),
+		Encoded: encoded,
+	}
+	d.ReadFixed(manifest.SignatureBytes)
+	if record.IsFact() != (record.Version == Version{}) {
+		d.Failf("version %v does not fit the kind", record.Version)
+	}
+	if err := d.Finish(); err != nil {
+		return nil, fmt.Errorf("decode record of kind %d: %w", kind, err)
+	}
+	record.setFactID()
+	return record, nil
+}
+
+// IsFact reports whether the body is a [Fact].
+func (r *Record) IsFact() bool {
+	_, isFact := r.Body.(Fact)
+	return isFact
+}
+
+// SplitSignature returns the message that the author signs, and the signature.
+func (r *Record) SplitSignature() (message, signature []byte) {
+	offset := len(r.Encoded) - manifest.SignatureBytes
+	return append([]byte("courier record\x00"), r.Encoded[:offset]...), r.Encoded[offset:]
+}
+
+func (r *Record) setFactID() {
+	if r.IsFact() {
+		digest := sha256.Sum256(r.Encoded[:len(r.Encoded)-manifest.SignatureBytes])
+		r.factID = factID(binary.BigEndian.Uint64(digest[:]))
+	}
+}

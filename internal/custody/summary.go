@@ -1,0 +1,183 @@
+package custody
+
+import (
+	"fmt"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/wire"
+)
+
+// Summary says which records a peer has. During a contact it is the cursor of the gossip:
+// [Ledger.ListMissing] advances it over what is sent, and [Summary.Add] over what is received.
+type Summary struct {
+	node     fleet.NodeID
+	stations []fleet.NodeID
+	facts    map[factID]bool
+	authors  map[fleet.NodeID]*authorCursor
+}
+
+type authorCursor struct {
+	incarnation Incarnation
+	feeds       []feedCursor
+}
+
+type feedCursor struct {
+	station fleet.NodeID
+	counter uint64
+}
+
+// NewSummary returns the summary of a node that has no records.
+func NewSummary(node fleet.NodeID) *Summary {
+	return &Summary{node: node, facts: map[factID]bool{}, authors: map[fleet.NodeID]*authorCursor{}}
+}
+
+// Summarize returns the summary that this node sends at the start of a contact.
+func (l *Ledger) Summarize() *Summary {
+	s := NewSummary(l.self.id)
+	if profile := l.GetProfile(l.self.id); profile != nil {
+		s.stations = profile.Stations
+	}
+	for _, record := range l.facts {
+		s.facts[record.factID] = true
+	}
+	for _, a := range l.authors {
+		cursor := &authorCursor{a.incarnation, make([]feedCursor, len(a.feeds))}
+		for i, f := range a.feeds {
+			cursor.feeds[i] = feedCursor{f.station, f.counter}
+		}
+		s.authors[a.id] = cursor
+	}
+	return s
+}
+
+// Add notes that the peer has record, because it sent it.
+func (s *Summary) Add(record *Record) {
+	hint, isHint := record.Body.(Hint)
+	if !isHint {
+		s.facts[record.factID] = true
+		return
+	}
+	s.advanceFeed(record.Author, hint.Subject().Station, record.Version)
+	if profile, ok := hint.(*Profile); ok && record.Author == s.node {
+		s.stations = profile.Stations
+	}
+}
+
+// advanceFeed notes that the peer has a feed up to version, and returns the counter after which it
+// lacked the records of that incarnation.
+func (s *Summary) advanceFeed(author, station fleet.NodeID, version Version) uint64 {
+	cursor := s.authors[author]
+	if cursor == nil || cursor.incarnation.compare(version.Incarnation) < 0 {
+		cursor = &authorCursor{incarnation: version.Incarnation}
+		s.authors[author] = cursor
+	}
+	if cursor.incarnation != version.Incarnation {
+		return version.Counter
+	}
+	for i, f := range cursor.feeds {
+		if f.station == station {
+			cursor.feeds[i].counter = max(f.counter, version.Counter)
+			return f.counter
+		}
+	}
+	cursor.feeds = append(cursor.feeds, feedCursor{station, version.Counter})
+	return 0
+}
+
+// ListMissing returns the records that peer lacks and has a use for, and adds them to peer. urgent
+// has the facts and this node's hints, which precede any payload; other has the hints of third
+// nodes. Each list must be sent in order, and may be cut anywhere.
+func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
+	for _, record := range l.facts {
+		if peer.facts[record.factID] {
+			continue
+		}
+		if certificate, ok := record.Body.(*Certificate); ok && l.isUnrelatedRelay(certificate.Node, peer) {
+			continue
+		}
+		peer.facts[record.factID] = true
+		urgent = append(urgent, record)
+	}
+	peer.forgetRedundantFacts(l.facts)
+
+	for _, a := range l.authors {
+		if l.isUnrelatedRelay(a.id, peer) {
+			continue
+		}
+		list := &other
+		if a == l.self || a.id == peer.node {
+			list = &urgent
+		}
+		for _, f := range a.feeds {
+			if f.station == 0 || peer.servesStation(f.station) {
+				counter := peer.advanceFeed(a.id, f.station, Version{a.incarnation, f.counter})
+				*list = append(*list, f.records[f.findAfter(counter):]...)
+			}
+		}
+	}
+	return urgent, other
+}
+
+// forgetRedundantFacts keeps the summary from growing with every ack of a contact that never ends.
+func (s *Summary) forgetRedundantFacts(current []*Record) {
+	const slack = 4096
+	if len(s.facts) <= len(current)+slack {
+		return
+	}
+	facts := make(map[factID]bool, len(current))
+	for _, record := range current {
+		facts[record.factID] = s.facts[record.factID]
+	}
+	s.facts = facts
+}
+
+func (s *Summary) servesStation(station fleet.NodeID) bool {
+	return len(s.stations) == 0 || slices.Contains(s.stations, station)
+}
+
+// isUnrelatedRelay reports whether node is a third relay that serves none of peer's stations.
+func (l *Ledger) isUnrelatedRelay(node fleet.NodeID, peer *Summary) bool {
+	if node == l.self.id || node == peer.node {
+		return false
+	}
+	profile := l.GetProfile(node)
+	return profile != nil && profile.Role == fleet.RoleRelay && len(profile.Stations) > 0 &&
+		!slices.ContainsFunc(profile.Stations, peer.servesStation)
+}
+
+// AppendSummary appends the encoding of a result of [Ledger.Summarize].
+func AppendSummary(b []byte, s *Summary) []byte {
+	b = wire.AppendList(b, s.stations, wire.AppendUint32)
+	b = wire.AppendUvarint(b, len(s.facts))
+	for id := range s.facts {
+		b = wire.AppendUint64(b, id)
+	}
+	b = wire.AppendUvarint(b, len(s.authors))
+	for id, cursor := range s.authors {
+		b = appendIncarnation(wire.AppendUint32(b, id), cursor.incarnation)
+		b = wire.AppendList(b, cursor.feeds, func(b []byte, f feedCursor) []byte {
+			return wire.AppendUvarint(wire.AppendUint32(b, f.station), f.counter)
+		})
+	}
+	return b
+}
+
+// DecodeSummary reverses [AppendSummary] for the summary that node sent.
+func DecodeSummary(node fleet.NodeID, encoded []byte) (*Summary, error) {
+	d, s := wire.NewDecoder(encoded), NewSummary(node)
+	s.stations = wire.ReadList(d, readNodeID)
+	for range d.ReadCount() {
+		s.facts[factID(d.ReadUint64())] = true
+	}
+	for count := d.ReadCount(); count > 0 && d.Err() == nil; count-- {
+		id, incarnation := readNodeID(d), readIncarnation(d)
+		s.authors[id] = &authorCursor{incarnation, wire.ReadList(d, func(d *wire.Decoder) feedCursor {
+			return feedCursor{readNodeID(d), d.ReadUvarint()}
+		})}
+	}
+	if err := d.Finish(); err != nil {
+		return nil, fmt.Errorf("decode summary: %w", err)
+	}
+	return s, nil
+}
