@@ -51,11 +51,15 @@ type AppendFunc func(record []byte) (offset int64, err error)
 
 // Create durably creates an empty log at path, replacing any existing file.
 func Create(fileSystem vfs.FS, path string, format Format) error {
-	header, err := format.encodeHeader()
-	if err != nil {
+	return Write(fileSystem, path, format, func(AppendFunc) error { return nil })
+}
+
+// Write is [Create] for a log with the records that write appends. It is atomic.
+func Write(fileSystem vfs.FS, path string, format Format, write func(appendRecord AppendFunc) error) error {
+	return vfs.FillFileAtomic(fileSystem, path, 0o600, func(file vfs.File) error {
+		_, err := writeLog(file, format, write)
 		return err
-	}
-	return vfs.WriteFileAtomic(fileSystem, path, header, 0o600)
+	})
 }
 
 // Open passes the records of the log at path to visit, which may be nil, and returns the log ready

@@ -30,10 +30,15 @@ func ReadFile(fileSystem FS, path string) (data []byte, err error) {
 // WriteFileAtomic durably replaces the file at path with data. After a crash or an error, path has
 // either its old or its new contents. Calls for the same path must not overlap.
 func WriteFileAtomic(fileSystem FS, path string, data []byte, mode fs.FileMode) error {
-	file, err := ReplaceFile(fileSystem, path, mode, func(file File) error {
+	return FillFileAtomic(fileSystem, path, mode, func(file File) error {
 		_, err := file.WriteAt(data, 0)
 		return err
 	})
+}
+
+// FillFileAtomic is [WriteFileAtomic] for contents that write produces.
+func FillFileAtomic(fileSystem FS, path string, mode fs.FileMode, write func(File) error) error {
+	file, err := ReplaceFile(fileSystem, path, mode, write)
 	if err != nil {
 		return err
 	}

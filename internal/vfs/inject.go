@@ -17,6 +17,7 @@ const (
 	OpRead           Op = "read"
 	OpWrite          Op = "write"
 	OpTruncate       Op = "truncate"
+	OpPunchHole      Op = "punch"
 	OpSync           Op = "sync"
 	OpSyncDirectory  Op = "syncdir"
 	OpSyncFileSystem Op = "syncfs"
@@ -165,6 +166,10 @@ func (f *injectedFile) WriteBulkAt(data []byte, offset int64) (int, error) {
 
 func (f *injectedFile) Truncate(sizeBytes int64) error {
 	return f.hook.runOperation(OpTruncate, f.path, func() error { return f.inner.Truncate(sizeBytes) })
+}
+
+func (f *injectedFile) PunchHole(offset, length int64) error {
+	return f.hook.runOperation(OpPunchHole, f.path, func() error { return f.inner.PunchHole(offset, length) })
 }
 
 func (f *injectedFile) Stat() (fs.FileInfo, error) {

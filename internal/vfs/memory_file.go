@@ -154,6 +154,11 @@ func (f *memoryFile) Truncate(sizeBytes int64) error {
 	})
 }
 
+// PunchHole fails as on FAT and exFAT: every byte of a memoryFile counts against the capacity.
+func (f *memoryFile) PunchHole(_, _ int64) error {
+	return wrapPathError(OpPunchHole, f.path, syscall.EOPNOTSUPP)
+}
+
 func (f *memoryFile) Sync() error {
 	return f.runLocked(OpSync, 0, func() error {
 		f.node.syncContents()

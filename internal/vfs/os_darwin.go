@@ -21,3 +21,7 @@ func renameNoReplace(oldPath, newPath string) error {
 
 // getBlockBytes returns the unit of the block counts in stat.
 func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Bsize) }
+
+func (f *osFile) PunchHole(_, _ int64) error {
+	return wrapPathError(OpPunchHole, f.Name(), errors.ErrUnsupported)
+}

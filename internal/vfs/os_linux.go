@@ -20,3 +20,8 @@ func renameNoReplace(oldPath, newPath string) error {
 
 // getBlockBytes returns the unit of the block counts in stat.
 func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Frsize) }
+
+func (f *osFile) PunchHole(offset, length int64) error {
+	err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	return wrapPathError(OpPunchHole, f.Name(), err)
+}

@@ -64,6 +64,9 @@ type File interface {
 	// [NewAlignedBuffer] with an aligned offset.
 	WriteBulkAt(data []byte, offset int64) (int, error)
 	Truncate(sizeBytes int64) error
+	// PunchHole frees the disk blocks of a range, which then reads as zeros. On a file system
+	// without sparse files the error wraps [errors.ErrUnsupported].
+	PunchHole(offset, length int64) error
 	// Sync makes the file's contents, size and attributes durable, but not its name.
 	Sync() error
 	Stat() (fs.FileInfo, error)

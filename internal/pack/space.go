@@ -1,0 +1,172 @@
+package pack
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"courier/internal/piece"
+	"courier/internal/vfs"
+)
+
+const (
+	// The heap leaves 1/reserveDivisor of the file system, up to maxReserveBytes, to the caller's
+	// index and to the acks that will free the space.
+	reserveDivisor  = 50
+	maxReserveBytes = 256 << 20
+
+	// punchAlignmentBytes avoids partial file system blocks, which a punch would have to rewrite.
+	punchAlignmentBytes = 4096
+)
+
+// GetUsage returns the allocated bytes, and the quota limited by the file system's free space.
+func (h *Heap) GetUsage() piece.Usage {
+	// A file system that cannot be queried, such as an unmounted one, has no free space.
+	space, _ := h.options.FS.GetSpace(h.options.Directory)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	availableBytes := max(0, space.FreeBytes-min(space.TotalBytes/reserveDivisor, maxReserveBytes))
+	if h.keepsFreeRanges {
+		availableBytes += h.fileBytes - h.usedBytes
+	}
+	return piece.Usage{UsedBytes: h.usedBytes, QuotaBytes: min(h.options.QuotaBytes, h.usedBytes+availableBytes)}
+}
+
+// allocateExtents returns extents with room for exactly sizeBytes.
+func (h *Heap) allocateExtents(sizeBytes int64) ([]Extent, error) {
+	quotaBytes := h.GetUsage().QuotaBytes
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var extents []Extent
+	for remainingBytes := sizeBytes; remainingBytes > 0; {
+		if h.usedBytes+headerBytes+remainingBytes > quotaBytes {
+			h.releaseExtents(extents)
+			return nil, fmt.Errorf("%w: %d bytes required, %d available", piece.ErrQuotaExceeded,
+				sizeBytes+int64(len(extents)+1)*headerBytes, max(0, quotaBytes-h.usedBytes))
+		}
+		extent := h.allocateLowest(headerBytes + remainingBytes)
+		extents = append(extents, extent)
+		remainingBytes -= extent.getPayloadBytes()
+	}
+	return extents, nil
+}
+
+// allocateLowest returns up to maxBytes of the lowest free range, in a new pack if all are full.
+func (h *Heap) allocateLowest(maxBytes int64) Extent {
+	for ; ; h.fullPackCount++ {
+		for h.fullPackCount == len(h.packs) {
+			if id := h.options.GenerateID(); h.packsByID[id] == nil {
+				h.addPack(id).free = freeList{{byteRange: byteRange{0, h.options.PackBytes}}}
+			}
+		}
+		pack := h.packs[h.fullPackCount]
+		if taken, isFound := pack.free.takeLowest(maxBytes); isFound {
+			h.usedBytes += int64(taken.getLength())
+			h.resizePack(pack, max(pack.sizeBytes, taken.end))
+			return Extent{PackID: pack.id, Offset: taken.start, Length: taken.getLength()}
+		}
+	}
+}
+
+// Release makes extents available to later objects. It does no I/O.
+func (h *Heap) Release(extents []Extent) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.releaseExtents(extents)
+}
+
+func (h *Heap) releaseExtents(extents []Extent) {
+	rangesByPack := map[uint32][]freeRange{}
+	for _, extent := range extents {
+		rangesByPack[extent.PackID] = append(rangesByPack[extent.PackID], freeRange{byteRange: extent.getRange()})
+		h.usedBytes -= int64(extent.Length)
+	}
+	for id, ranges := range rangesByPack {
+		pack := h.packsByID[id]
+		pack.free.insertRanges(ranges)
+		pack.needsTrim, h.needsTrim, h.fullPackCount = true, true, 0
+	}
+}
+
+// Trim returns released space to the file system: it removes empty packs, truncates free tails
+// and, where the file system can, punches holes. It writes no data, and does no I/O if nothing was
+// released. Space that an error leaves in a file is still reused.
+func (h *Heap) Trim() (err error) {
+	h.mutex.Lock()
+	var packs []*packFile
+	if h.needsTrim {
+		packs, h.needsTrim = slices.Clone(h.packs), false
+	}
+	h.mutex.Unlock()
+	for _, pack := range packs {
+		err = errors.Join(err, h.trimPack(pack))
+	}
+	return err
+}
+
+// trimPack holds mutex throughout, so that no range is allocated while it is being removed.
+func (h *Heap) trimPack(pack *packFile) (err error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	switch {
+	case !pack.needsTrim || len(pack.free) == 0:
+	case pack.free[0].getLength() == h.options.PackBytes:
+		err = h.removePack(pack)
+	default:
+		err = h.deallocateFreeRanges(pack)
+	}
+	pack.needsTrim = err != nil
+	h.needsTrim = h.needsTrim || pack.needsTrim
+	return err
+}
+
+func (h *Heap) removePack(pack *packFile) error {
+	if err := vfs.RemoveIfExists(h.options.FS, h.getPath(pack.id)); err != nil {
+		return err
+	}
+	h.resizePack(pack, 0)
+	delete(h.packsByID, pack.id)
+	h.packs = slices.DeleteFunc(h.packs, func(other *packFile) bool { return other == pack })
+	h.fullPackCount = 0
+	return nil
+}
+
+func (h *Heap) deallocateFreeRanges(pack *packFile) (err error) {
+	file, err := h.options.FS.OpenFile(h.getPath(pack.id), os.O_RDWR, 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil // allocated, but not yet written
+	} else if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	sizeBytes, err := file.Size()
+	// The tail comes first because, on a full disk, a punch can need a block to split an extent.
+	for index := len(pack.free) - 1; index >= 0 && err == nil; index-- {
+		free := &pack.free[index]
+		if free.end < h.options.PackBytes {
+			err = h.punchRange(file, free)
+			continue
+		}
+		h.resizePack(pack, free.start)
+		if sizeBytes > int64(free.start) {
+			err = file.Truncate(int64(free.start))
+		}
+	}
+	return err
+}
+
+func (h *Heap) punchRange(file vfs.File, free *freeRange) error {
+	start := (int64(free.start) + punchAlignmentBytes - 1) &^ (punchAlignmentBytes - 1)
+	end := int64(free.end) &^ (punchAlignmentBytes - 1)
+	if h.keepsFreeRanges || free.isPunched || start >= end {
+		return nil
+	}
+	err := file.PunchHole(start, end-start)
+	if errors.Is(err, errors.ErrUnsupported) {
+		h.keepsFreeRanges = true
+		return nil
+	}
+	free.isPunched = err == nil
+	return err
+}
