@@ -1,9 +1,6 @@
 package custody
 
 import (
-	"cmp"
-	"slices"
-
 	"courier/internal/fleet"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -58,15 +55,27 @@ type Holding struct {
 	ExtraCount uint8
 }
 
-// Find returns the holding at offset, which has no indexes if the file is not listed.
+// Find returns the holding at offset, which has no indexes if h is nil or does not list the file.
 func (h *Holdings) Find(offset uint8) Holding {
-	i, found := slices.BinarySearchFunc(h.Files, offset, func(file Holding, offset uint8) int {
-		return cmp.Compare(file.Offset, offset)
-	})
-	if !found {
+	if h == nil || len(h.Files) == 0 {
 		return Holding{Offset: offset}
 	}
-	return h.Files[i]
+	// Offsets are distinct, so the distances to the first and the last one bound the position. For
+	// consecutive files, the usual case, the bounds are equal.
+	last := len(h.Files) - 1
+	low := max(last-(int(h.Files[last].Offset)-int(offset)), 0)
+	high := min(int(offset)-int(h.Files[0].Offset), last)
+	for low <= high {
+		switch middle := (low + high) / 2; {
+		case h.Files[middle].Offset < offset:
+			low = middle + 1
+		case h.Files[middle].Offset > offset:
+			high = middle - 1
+		default:
+			return h.Files[middle]
+		}
+	}
+	return Holding{Offset: offset}
 }
 
 // Kind implements [Body].

@@ -32,7 +32,13 @@ type Visit struct {
 	Start           fleet.Time
 	DurationSeconds int
 	LinkBytes       int64
+	// IsCut is true if the contact ended during a transfer. Otherwise the link had idle time, and
+	// LinkBytes is only a lower bound of its capacity.
+	IsCut bool
 }
+
+// End returns when the contact ended, or its start while it lasts.
+func (v Visit) End() fleet.Time { return v.Start + fleet.Time(v.DurationSeconds) }
 
 // Kind implements [Body].
 func (*Profile) Kind() Kind { return KindProfile }
@@ -53,7 +59,8 @@ func (p *Profile) appendTo(b []byte) []byte {
 	b = wire.AppendList(b, p.Visits, func(b []byte, visit Visit) []byte {
 		b = append(wire.AppendUint32(b, visit.Peer), byte(visit.PeerRole))
 		b = wire.AppendVarint(b, p.Time-visit.Start)
-		return wire.AppendUvarint(wire.AppendUvarint(b, max(visit.DurationSeconds, 0)), visit.LinkBytes)
+		b = wire.AppendUvarint(wire.AppendUvarint(b, max(visit.DurationSeconds, 0)), visit.LinkBytes)
+		return wire.AppendBool(b, visit.IsCut)
 	})
 	return wire.AppendBytes(b, p.PolicyState)
 }
@@ -67,7 +74,7 @@ func readProfile(d *wire.Decoder) Body {
 		Stations:    wire.ReadList(d, readNodeID),
 	}
 	p.Visits = wire.ReadList(d, func(d *wire.Decoder) Visit {
-		return Visit{readNodeID(d), readRole(d), p.Time - fleet.Time(d.ReadVarint()), d.ReadInt(), d.ReadSize()}
+		return Visit{readNodeID(d), readRole(d), p.Time - fleet.Time(d.ReadVarint()), d.ReadInt(), d.ReadSize(), d.ReadBool()}
 	})
 	if len(p.Visits) > MaxVisitCount {
 		d.Failf("%d visits exceed the limit %d", len(p.Visits), MaxVisitCount)

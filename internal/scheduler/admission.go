@@ -1,0 +1,169 @@
+package scheduler
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+const (
+	// pieceOverheadBytes covers the header and the signature that a store adds to a piece.
+	pieceOverheadBytes = 128
+	// reserveDivisor sets the share of a relay's quota that stays available to files which are
+	// certain to complete.
+	reserveDivisor = 8
+)
+
+// reservation is the admitted pieces of one file.
+type reservation struct {
+	header  manifest.Header
+	indexes piece.IndexSet
+}
+
+func estimateStoredBytes(header manifest.Header, pieceCount int) int64 {
+	return int64(pieceCount) * (header.PieceBytes() + pieceOverheadBytes)
+}
+
+// Admit answers an offer with the indexes that this node takes: at most count of offered, first
+// those in resumable, of which the store has a prefix. They stay reserved against the offers of
+// every contact until [Contact.Release] or [Contact.End].
+func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count int, resumable piece.IndexSet) piece.IndexSet {
+	s := c.scheduler
+	if s.config.Role == fleet.RoleStation || s.settled.Contains(header.ID) {
+		return piece.IndexSet{}
+	}
+	f, incoming := s.inventory.find(header.ID), s.incoming[header.ID].indexes
+	covered, requiredCount := s.getCoverage(header, f)
+	covered = covered.Union(incoming)
+	missingCount := requiredCount - covered.Len()
+
+	candidates, admittedCount := offered.Subtract(covered), min(count, missingCount)
+	resumed := candidates.Intersect(resumable).TakeLowest(admittedCount)
+	admitted := extendSelection(resumed, candidates, admittedCount)
+
+	// A prefix already counts in the store's usage.
+	missingBytes := estimateStoredBytes(header, missingCount-resumable.Subtract(covered).Len())
+	var grantedBytes int64
+	if s.config.Role == fleet.RoleBase {
+		grantedBytes = s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount)
+	} else {
+		grantedBytes = s.grantSpaceAtRelay(missingBytes, header, f)
+	}
+	if grantedBytes < missingBytes {
+		grantedCount := int(grantedBytes / estimateStoredBytes(header, 1))
+		admitted = extendSelection(resumed.TakeLowest(grantedCount), admitted, grantedCount)
+	}
+	c.hasDeclined = c.hasDeclined || admitted.Len() < count
+	if !admitted.IsEmpty() {
+		s.incoming[header.ID] = reservation{header, incoming.Union(admitted)}
+		c.admitted[header.ID] = reservation{header, c.admitted[header.ID].indexes.Union(admitted)}
+		s.incomingBytes += estimateStoredBytes(header, admitted.Len())
+	}
+	return admitted
+}
+
+// getCoverage returns the indexes that this node or the base stores, and how many the base requires.
+// f is the file's inventory entry, or nil.
+func (s *Scheduler) getCoverage(header manifest.Header, f *File) (covered piece.IndexSet, requiredCount int) {
+	requiredCount = int(header.K)
+	if f != nil {
+		covered, requiredCount = f.Indexes, requiredCount+int(f.extraCount)
+	}
+	if s.config.Role != fleet.RoleBase {
+		base := s.GetBaseHolding(header.ID)
+		covered, requiredCount = covered.Union(base.Indexes), requiredCount+int(base.ExtraCount)
+	}
+	return covered, requiredCount
+}
+
+func (s *Scheduler) getFreeBytes() int64 { return s.usage.FreeBytes() - s.incomingBytes }
+
+// grantSpaceAtRelay grants space only if missingBytes, all that the file still needs, fit. That excludes
+// deadlock, as in the banker's algorithm: the incomplete file that was extended last can be completed
+// on this relay alone, its ack then restores the space that the one before it had, and so on.
+//
+// Two kinds of file are outside that argument, and are kept out of a reserve: a file larger than the
+// quota, which needs several relays, and a file that a nearly full base may refuse to start.
+func (s *Scheduler) grantSpaceAtRelay(missingBytes int64, header manifest.Header, f *File) int64 {
+	freeBytes, storedBytes := s.getFreeBytes(), int64(0)
+	unreservedBytes := freeBytes - s.usage.QuotaBytes/reserveDivisor
+	if missingBytes <= unreservedBytes {
+		return missingBytes
+	}
+	if f != nil {
+		storedBytes = estimateStoredBytes(header, f.Indexes.Len())
+	}
+	if storedBytes+missingBytes > s.usage.QuotaBytes {
+		return max(unreservedBytes, 0)
+	}
+	if missingBytes > freeBytes || s.mayBaseRefuse(header, f) {
+		return 0
+	}
+	return missingBytes
+}
+
+// mayBaseRefuse reports whether the base has not started the file and, when last heard of, lacked the
+// space for it and for the other files on this relay.
+func (s *Scheduler) mayBaseRefuse(header manifest.Header, f *File) bool {
+	requiredBytes := s.inventory.completeBytes + s.incomingBytes
+	if f == nil {
+		requiredBytes += estimateStoredBytes(header, int(header.K))
+	}
+	base := s.ledger.GetProfile(s.baseID)
+	return base != nil && base.Usage.UsedBytes > 0 && base.Usage.FreeBytes() < requiredBytes &&
+		s.GetBaseHolding(header.ID).Indexes.IsEmpty()
+}
+
+// grantSpaceAtBase grants space only if missingBytes fit. isCompleting is false for an offer that starts
+// a file without completing it. Such files may together claim half of the quota, so that they do not
+// block the files that a relay holds in full.
+func (s *Scheduler) grantSpaceAtBase(missingBytes int64, isCompleting bool) int64 {
+	claimedBytes := s.inventory.completeBytes + s.incomingBytes
+	isWithinShare := claimedBytes == 0 || claimedBytes+missingBytes <= s.usage.QuotaBytes/2
+	if missingBytes > s.getFreeBytes() || !isCompleting && !isWithinShare {
+		return 0
+	}
+	return missingBytes
+}
+
+// Release ends the reservation of admitted pieces, after [Scheduler.AddPieces] has reported them or
+// after they failed.
+func (c *Contact) Release(header manifest.Header, admitted piece.IndexSet) {
+	s := c.scheduler
+	if admitted = admitted.Intersect(c.admitted[header.ID].indexes); admitted.IsEmpty() {
+		return
+	}
+	releaseIndexes(c.admitted, header, admitted)
+	releaseIndexes(s.incoming, header, admitted)
+	s.incomingBytes -= estimateStoredBytes(header, admitted.Len())
+	if f := s.inventory.find(header.ID); f != nil && admitted.Subtract(f.Indexes).IsEmpty() || s.settled.Contains(header.ID) {
+		s.allowRetries(nil)
+	} else {
+		s.allowRetries(c) // an immediate retry of a failed write would never end
+	}
+}
+
+func releaseIndexes(reservations map[manifest.FileID]reservation, header manifest.Header, indexes piece.IndexSet) {
+	if remaining := reservations[header.ID].indexes.Subtract(indexes); remaining.IsEmpty() {
+		delete(reservations, header.ID)
+	} else {
+		reservations[header.ID] = reservation{header, remaining}
+	}
+}
+
+// allowRetries notes that offers which any contact but excluded has declined may now be admitted.
+func (s *Scheduler) allowRetries(excluded *Contact) {
+	for _, c := range s.contacts {
+		if c != excluded && c.hasDeclined {
+			c.hasDeclined, c.isRetryDue = false, true
+		}
+	}
+}
+
+// TakeRetry reports, once, that this node has declined an offer and has since freed space or a
+// reservation. The caller then sends its [PeerState] again.
+func (c *Contact) TakeRetry() bool {
+	isRetryDue := c.isRetryDue
+	c.isRetryDue = false
+	return isRetryDue
+}

@@ -1,0 +1,37 @@
+// Package policy names the scheduling policies that a daemon can run.
+package policy
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"courier/internal/scheduler"
+)
+
+// DefaultName is the policy of a node that configures none.
+const DefaultName = "first"
+
+var factories = map[string]scheduler.PolicyFactory{
+	"first":        newFactory(rankFirst),
+	"exact":        newFactory(rankExactData),
+	"exact-parity": newFactory(rankExactParity),
+}
+
+func newFactory(rank scheduler.RankFunc) scheduler.PolicyFactory {
+	return func(*scheduler.Scheduler) scheduler.Policy { return rank }
+}
+
+// ListNames returns the names that [Find] accepts, in alphabetical order.
+func ListNames() []string { return slices.Sorted(maps.Keys(factories)) }
+
+// Find returns the policy with the given name. The empty name selects [DefaultName].
+func Find(name string) (scheduler.PolicyFactory, error) {
+	factory := factories[cmp.Or(name, DefaultName)]
+	if factory == nil {
+		return nil, fmt.Errorf("unknown policy %q: expected one of %s", name, strings.Join(ListNames(), ", "))
+	}
+	return factory, nil
+}

@@ -1,0 +1,112 @@
+package scheduler
+
+import (
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+)
+
+const (
+	// maxVisitCount is about two weeks of a relay's contacts in the reference deployment.
+	maxVisitCount = 128
+	// reconnectSeconds is the longest gap after which a contact continues the peer's previous
+	// visit, so that an unstable link does not overwrite the history.
+	reconnectSeconds = 120
+)
+
+// SetPolicyState replaces the routing state that the profile carries, and retains state.
+func (s *Scheduler) SetPolicyState(state []byte) {
+	s.profile.PolicyState, s.isProfileDirty = state, true
+}
+
+func (s *Scheduler) restoreProfile() {
+	if previous := s.ledger.GetProfile(s.config.Self); previous != nil {
+		s.profile = cloneProfile(previous)
+	}
+	s.profile.Role, s.profile.VehicleKind, s.isProfileDirty = s.config.Role, s.config.Kind, true
+	if s.config.Role == fleet.RoleStation {
+		s.profile.Stations = []fleet.NodeID{s.config.Self}
+	}
+}
+
+func cloneProfile(profile *custody.Profile) custody.Profile {
+	clone := *profile
+	clone.Stations, clone.Visits = slices.Clone(profile.Stations), slices.Clone(profile.Visits)
+	return clone
+}
+
+func (s *Scheduler) publishProfile(now fleet.Time) {
+	if !s.isProfileDirty {
+		return
+	}
+	s.profile.Time, s.profile.Usage, s.isProfileDirty = now, s.usage, false
+	profile := cloneProfile(&s.profile)
+	s.ledger.Publish(&profile)
+}
+
+// findVisit returns the newest visit of peer, or nil.
+func (s *Scheduler) findVisit(peer fleet.NodeID) *custody.Visit {
+	for i, visit := range slices.Backward(s.profile.Visits) {
+		if visit.Peer == peer {
+			return &s.profile.Visits[i]
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) beginVisit(now fleet.Time, peer Peer) {
+	s.isProfileDirty = true
+	if peer.Role == fleet.RoleStation {
+		s.addStation(peer.ID)
+	}
+	previous := s.findVisit(peer.ID)
+	if previous != nil && now >= previous.Start && now <= previous.End()+reconnectSeconds {
+		return
+	}
+	visits := s.profile.Visits
+	if len(visits) >= maxVisitCount {
+		// The last visit of the base stays, because it shows that this relay reaches the base.
+		oldest := 0
+		if isBaseVisit(visits[0]) && !slices.ContainsFunc(visits[1:], isBaseVisit) {
+			oldest = 1
+		}
+		visits = slices.Delete(visits, oldest, oldest+1)
+	}
+	s.profile.Visits = append(visits, custody.Visit{Peer: peer.ID, PeerRole: peer.Role, Start: now})
+}
+
+func isBaseVisit(visit custody.Visit) bool { return visit.PeerRole == fleet.RoleBase }
+
+func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut bool) {
+	s.isProfileDirty = true
+	if visit := s.findVisit(peer.ID); visit != nil {
+		const maxDurationSeconds = 365 * 24 * 3600
+		visit.DurationSeconds = int(min(max(now-visit.Start, 0), maxDurationSeconds))
+		visit.LinkBytes += linkBytes
+		visit.IsCut = isCut
+	}
+	switch {
+	case s.config.Role != fleet.RoleRelay:
+	case peer.Role == fleet.RoleStation:
+		s.profile.Stations = slices.DeleteFunc(s.profile.Stations, s.isFormerStation)
+	case len(s.profile.Stations) == 0:
+		// A relay that meets no station serves those of the first relay that it meets.
+		if profile := s.ledger.GetProfile(peer.ID); profile != nil {
+			s.profile.Stations = slices.Clone(profile.Stations)
+		}
+	}
+}
+
+// addStation subscribes a relay to the hints about a station.
+func (s *Scheduler) addStation(station fleet.NodeID) {
+	if s.config.Role == fleet.RoleRelay && !slices.Contains(s.profile.Stations, station) {
+		s.profile.Stations, s.isProfileDirty = append(s.profile.Stations, station), true
+	}
+}
+
+// isFormerStation reports whether station is in neither the history nor the inventory.
+func (s *Scheduler) isFormerStation(station fleet.NodeID) bool {
+	return s.findVisit(station) == nil &&
+		!slices.ContainsFunc(s.inventory.chunks, func(chunk *fileChunk) bool { return chunk.id.Station == station })
+}

@@ -1,0 +1,131 @@
+package scheduler
+
+import (
+	"iter"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+// Holder is a relay and its pieces of one file.
+type Holder struct {
+	ID      fleet.NodeID
+	Indexes piece.IndexSet
+}
+
+// FileState is what a node knows about an unsettled file.
+type FileState struct {
+	// Protected is the result of [Scheduler.IsProtected], and false for a file outside the inventory.
+	Protected bool
+	// Holders are the relays that have published pieces of the file.
+	Holders     []Holder
+	BaseIndexes piece.IndexSet
+}
+
+// Describe returns what the node knows about a file.
+func (s *Scheduler) Describe(id manifest.FileID) FileState {
+	f := s.inventory.find(id)
+	return FileState{
+		Protected:   f != nil && s.IsProtected(f.Header),
+		Holders:     slices.Collect(s.publishedHolders(id)),
+		BaseIndexes: s.GetBaseHolding(id).Indexes,
+	}
+}
+
+// GetBaseHolding returns the last known progress of a file at the base.
+func (s *Scheduler) GetBaseHolding(id manifest.FileID) custody.Holding {
+	chunk, offset := custody.LocateFile(id)
+	return s.ledger.GetHoldings(s.baseID, chunk).Find(offset)
+}
+
+func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {
+	return func(yield func(Holder) bool) {
+		chunk, offset := custody.LocateFile(id)
+		for _, record := range s.ledger.ListHolders(chunk) {
+			indexes := record.Body.(*custody.Holdings).Find(offset).Indexes
+			if record.Author != s.baseID && !indexes.IsEmpty() && !yield(Holder{record.Author, indexes}) {
+				return
+			}
+		}
+	}
+}
+
+// Holders iterates over the relays that have published pieces of a file, this node included, and
+// then over this node's unconfirmed transfers to relays. A relay can occur in both parts.
+func (s *Scheduler) Holders(id manifest.FileID) iter.Seq[Holder] {
+	return func(yield func(Holder) bool) {
+		for holder := range s.publishedHolders(id) {
+			if !yield(holder) {
+				return
+			}
+		}
+		for _, c := range s.contacts {
+			transfer, isOffered := c.offered[id]
+			if isOffered && c.peer.Role == fleet.RoleRelay && !yield(Holder{c.peer.ID, transfer.Indexes}) {
+				return
+			}
+		}
+	}
+}
+
+// GetHopCount returns the fewest contacts over which a relay is known to reach the base without a
+// station: 1 if it has met the base, and 0 if no path is known.
+func (s *Scheduler) GetHopCount(relay fleet.NodeID) int {
+	if s.hopCounts == nil {
+		s.hopCounts = s.computeHopCounts()
+	}
+	return s.hopCounts[relay]
+}
+
+// computeHopCounts is a breadth-first search from the base over the visits that relays have published.
+func (s *Scheduler) computeHopCounts() map[fleet.NodeID]int {
+	hopCounts := map[fleet.NodeID]int{}
+	for hopCount, previousSize := 1, -1; len(hopCounts) > previousSize; hopCount++ {
+		previousSize = len(hopCounts)
+		isCloser := func(visit custody.Visit) bool {
+			return isBaseVisit(visit) || hopCount > 1 && hopCounts[visit.Peer] == hopCount-1
+		}
+		for id, profile := range s.ledger.Profiles() {
+			if profile.Role == fleet.RoleRelay && hopCounts[id] == 0 && slices.ContainsFunc(profile.Visits, isCloser) {
+				hopCounts[id] = hopCount
+			}
+		}
+	}
+	return hopCounts
+}
+
+// IsProtected reports whether k distinct indexes remain after the loss of the station and of any
+// header.LossTolerance relays. It counts the base and the relays that are known to reach it.
+func (s *Scheduler) IsProtected(header manifest.Header) bool {
+	var holders []piece.IndexSet
+	for holder := range s.publishedHolders(header.ID) {
+		if s.GetHopCount(holder.ID) > 0 {
+			holders = append(holders, holder.Indexes)
+		}
+	}
+	slices.SortFunc(holders, func(a, b piece.IndexSet) int { return b.Len() - a.Len() })
+	base := s.GetBaseHolding(header.ID)
+	search := lossSearch{requiredCount: int(header.K) + int(base.ExtraCount), remainingSteps: 1 << 14}
+	return search.survivesLosses(base.Indexes, holders, int(header.LossTolerance))
+}
+
+// lossSearch looks for a set of lost holders that leaves too few indexes. The problem is NP-hard, so
+// a search that exceeds its steps reports the file as unprotected.
+type lossSearch struct {
+	requiredCount  int
+	remainingSteps int
+}
+
+func (l *lossSearch) survivesLosses(surviving piece.IndexSet, holders []piece.IndexSet, lossCount int) bool {
+	if surviving.Len() >= l.requiredCount {
+		return true
+	}
+	if l.remainingSteps--; len(holders) <= lossCount || l.remainingSteps < 0 {
+		return false
+	}
+	return (lossCount == 0 || l.survivesLosses(surviving, holders[1:], lossCount-1)) &&
+		l.survivesLosses(surviving.Union(holders[0]), holders[1:], lossCount)
+}

@@ -1,0 +1,173 @@
+// Package scheduler decides what a node sends and what it accepts. It does no I/O and receives time
+// and randomness as parameters, so the daemon and the simulator run the same code.
+//
+// A [Scheduler] mirrors the node's store, and publishes that state to a [custody.Ledger]. Each link
+// has a [Contact], through which the sender plans transfers and the receiver admits them. A [Policy]
+// only orders transfers; index selection, reservations and admission are the same for all policies.
+//
+// Nothing in this package is safe for concurrent use.
+package scheduler
+
+import (
+	"math/rand/v2"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+// Config describes the node that a [Scheduler] runs on.
+type Config struct {
+	Self fleet.NodeID
+	Role fleet.Role
+	// Kind is the operator's label of a relay, such as "drone".
+	Kind string
+	// NewPolicy is called once, by [New]. Package policy looks it up by name.
+	NewPolicy PolicyFactory
+	Seed      uint64
+}
+
+// Scheduler is the decision logic of one node.
+type Scheduler struct {
+	config Config
+	ledger *custody.Ledger
+	policy Policy
+	random *rand.Rand
+
+	inventory inventory
+	usage     piece.Usage
+	// settled is the ledger's settled set as of the last removal from the inventory.
+	settled custody.IDSet
+	baseID  fleet.NodeID
+
+	contacts []*Contact
+	// incoming is what all contacts have admitted and not released.
+	incoming map[manifest.FileID]reservation
+	// incomingBytes is the space that the pieces in incoming will occupy.
+	incomingBytes int64
+
+	profile        custody.Profile
+	isProfileDirty bool
+	// hopCounts caches computeHopCounts, and is nil after a profile has changed.
+	hopCounts map[fleet.NodeID]int
+}
+
+// New returns a scheduler with an empty inventory. It restores the contact history from ledger, so
+// the caller merges its stored records first.
+func New(config Config, ledger *custody.Ledger) *Scheduler {
+	s := &Scheduler{
+		config:    config,
+		ledger:    ledger,
+		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
+		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
+		settled:   ledger.Settled(),
+		incoming:  map[manifest.FileID]reservation{},
+	}
+	for id, profile := range ledger.Profiles() {
+		s.noteRole(id, profile.Role)
+	}
+	s.noteRole(config.Self, config.Role)
+	s.restoreProfile()
+	ledger.Watch(s.handleRecord)
+	s.policy = config.NewPolicy(s)
+	return s
+}
+
+// Config returns the configuration passed to [New].
+func (s *Scheduler) Config() Config { return s.config }
+
+// Ledger returns the ledger passed to [New].
+func (s *Scheduler) Ledger() *custody.Ledger { return s.ledger }
+
+// Random returns the node's seeded generator.
+func (s *Scheduler) Random() *rand.Rand { return s.random }
+
+// BaseID returns the ID of the base, or 0 until the node has heard of it.
+func (s *Scheduler) BaseID() fleet.NodeID { return s.baseID }
+
+// SetUsage reports the store's disk use.
+func (s *Scheduler) SetUsage(usage piece.Usage) {
+	if usage.FreeBytes() > s.usage.FreeBytes() {
+		s.allowRetries(nil)
+	}
+	s.usage = usage
+}
+
+// Publish writes the holdings and the profile to the ledger, if they have changed.
+func (s *Scheduler) Publish(now fleet.Time) {
+	s.publishProfile(now)
+	for _, chunk := range s.inventory.takeDirtyChunks() {
+		if s.config.Role != fleet.RoleStation {
+			s.ledger.PublishHoldings(chunk.id, chunk.listHoldings())
+		}
+	}
+}
+
+func (s *Scheduler) noteRole(id fleet.NodeID, role fleet.Role) {
+	if role == fleet.RoleBase {
+		s.baseID = id
+	}
+}
+
+// handleRecord is the ledger's watcher.
+func (s *Scheduler) handleRecord(removed, added *custody.Record) {
+	record := added
+	if record == nil {
+		record = removed
+	}
+	switch body := record.Body.(type) {
+	case *custody.Ack, *custody.Expiry:
+		if added != nil {
+			s.removeSettled()
+		}
+	case *custody.Profile:
+		s.noteRole(record.Author, body.Role)
+		s.hopCounts = nil
+	case *custody.Holdings:
+		if removed != nil && record.Author != s.config.Self && s.isPlanning() {
+			s.reconsiderWithdrawn(removed, added)
+		}
+	}
+}
+
+func (s *Scheduler) removeSettled() {
+	previous := s.settled
+	s.settled = s.ledger.Settled()
+	s.inventory.removeFiles(s.settled.Subtract(previous))
+}
+
+// reconsiderWithdrawn plans again the files of which a node has lost pieces or requires more. Other
+// changes of holdings can only lower a rank, which planners notice when a file's turn comes.
+func (s *Scheduler) reconsiderWithdrawn(removed, added *custody.Record) {
+	previous := removed.Body.(*custody.Holdings)
+	var current *custody.Holdings
+	if added != nil {
+		current = added.Body.(*custody.Holdings)
+	}
+	for _, before := range previous.Files {
+		after := current.Find(before.Offset)
+		if after.ExtraCount > before.ExtraCount || !before.Indexes.Subtract(after.Indexes).IsEmpty() {
+			s.reconsiderFile(s.inventory.find(previous.Chunk.FileID(before.Offset)))
+		}
+	}
+}
+
+// reconsiderFile makes every contact plan f again. f may be nil.
+func (s *Scheduler) reconsiderFile(f *File) {
+	if f == nil {
+		return
+	}
+	for _, c := range s.contacts {
+		c.reconsiderFile(f)
+	}
+}
+
+func (s *Scheduler) isPlanning() bool {
+	for _, c := range s.contacts {
+		if c.hasPlan {
+			return true
+		}
+	}
+	return false
+}

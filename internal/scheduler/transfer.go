@@ -1,0 +1,119 @@
+package scheduler
+
+import (
+	"maps"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+// replanSeconds is how often an idle contact ranks every file again and repeats declined offers,
+// because ranks change with time and a peer's failure can end without notice.
+const replanSeconds = 60
+
+// Transfer is an offer: the peer takes up to Count of Indexes.
+type Transfer struct {
+	Header  manifest.Header
+	Indexes piece.IndexSet
+	Count   int
+	// Rank orders the transfers of both directions of a link; the higher one goes first.
+	Rank float64
+
+	// peerStateCount identifies the PeerState under which the transfer was planned.
+	peerStateCount int
+}
+
+// PlanTransfer returns the best next offer and reserves it until [Contact.FinishTransfer] or
+// [Contact.End]. It returns false when nothing is worth sending now; the caller calls again after
+// any change of the ledger or the inventory, and periodically.
+func (c *Contact) PlanTransfer(now fleet.Time) (Transfer, bool) {
+	if c.scheduler.config.Role == fleet.RoleBase || c.peer.Role == fleet.RoleStation {
+		return Transfer{}, false
+	}
+	c.now = now
+	if c.hasPlan {
+		transfer, ok := c.takeProposal()
+		if ok || max(now-c.plannedAt, c.plannedAt-now) < replanSeconds {
+			return transfer, ok
+		}
+	}
+	c.hasPlan, c.plannedAt = true, now
+	clear(c.declined)
+	c.planner.Reset()
+	return c.takeProposal()
+}
+
+// takeProposal converts the planner's first proposal that the peer has a use for into a transfer.
+func (c *Contact) takeProposal() (Transfer, bool) {
+	for {
+		proposal, ok := c.planner.Next()
+		if !ok {
+			return Transfer{}, false
+		}
+		f := proposal.File
+		demand := c.GetDemand(f)
+		if !proposal.Indexes.IsEmpty() {
+			demand.Indexes = demand.Indexes.Intersect(proposal.Indexes)
+		}
+		count := min(proposal.Count, demand.Count, demand.Indexes.Len())
+		if count <= 0 {
+			continue
+		}
+		transfer := Transfer{f.Header, demand.Indexes, count, proposal.Rank, c.peerStateCount}
+		if c.peer.Role == fleet.RoleRelay { // the base selects indexes itself
+			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
+		}
+		c.offered[f.ID] = transfer
+		c.plannedAt = c.now
+		return transfer, true
+	}
+}
+
+// FinishTransfer reports that the peer has confirmed a transfer, of which it admitted some indexes.
+// The caller has merged the holdings that the peer published before confirming. If the peer declined
+// a part or stored nothing, the file is not offered again until something changes.
+func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
+	s := c.scheduler
+	delete(c.offered, transfer.Header.ID)
+	f := s.inventory.find(transfer.Header.ID)
+	if f == nil {
+		return
+	}
+	if c.peer.Role == fleet.RoleRelay {
+		f.issued = f.issued.Subtract(transfer.Indexes.Subtract(admitted))
+	}
+	stored := c.GetPeerIndexes(f).Intersect(admitted)
+	if observer, ok := s.policy.(Observer); ok {
+		observer.ObserveTransfer(c, f, stored)
+	}
+	// A newer PeerState may have overtaken the confirmation, and then permits one more offer.
+	if (admitted.Len() < transfer.Count || stored.IsEmpty()) && transfer.peerStateCount == c.peerStateCount {
+		c.declined[f] = true
+	} else {
+		c.reconsiderFile(f)
+	}
+}
+
+func (c *Contact) reconsiderFile(f *File) {
+	if !c.hasPlan {
+		return
+	}
+	delete(c.declined, f)
+	if c.GetDemand(f).Count > 0 {
+		c.planner.Update(f)
+	}
+}
+
+func (c *Contact) retryDeclined() {
+	compareIDs := func(a, b *File) int { return a.ID.Compare(b.ID) }
+	for _, f := range slices.SortedFunc(maps.Keys(c.declined), compareIDs) {
+		c.reconsiderFile(f)
+	}
+}
+
+// sortFileIDs returns the keys of files in a reproducible order.
+func sortFileIDs[V any](files map[manifest.FileID]V) []manifest.FileID {
+	return slices.SortedFunc(maps.Keys(files), manifest.FileID.Compare)
+}
