@@ -1,0 +1,48 @@
+package transport
+
+import (
+	"net"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/identity"
+)
+
+// Conn is an authenticated connection to a node of the same fleet.
+type Conn struct {
+	// Conn is the TLS stream.
+	net.Conn
+	// TCP is the socket under the TLS stream.
+	TCP  *net.TCPConn
+	Peer *identity.Certificate
+	// Version is the highest contact protocol version that both nodes implement.
+	Version int
+
+	monitor *silenceMonitor
+}
+
+// processStart is the origin of the monotonic timestamps in [silenceMonitor].
+var processStart = time.Now()
+
+// silenceMonitor measures how long a Read has been waiting for the network. Time in which the
+// application does not read, for example during an fsync, is not silence.
+type silenceMonitor struct {
+	net.Conn
+	readStart atomic.Int64 // nanoseconds since processStart; 0 while no Read is in progress
+}
+
+func (m *silenceMonitor) Read(buffer []byte) (int, error) {
+	m.readStart.Store(int64(time.Since(processStart)))
+	defer m.readStart.Store(0)
+	return m.Conn.Read(buffer)
+}
+
+// isSilent reports whether a Read has been blocked for longer than SilenceTimeout.
+func (m *silenceMonitor) isSilent() bool {
+	readStart := time.Duration(m.readStart.Load())
+	return readStart != 0 && time.Since(processStart)-readStart > SilenceTimeout
+}
+
+func getRemoteHost(socket net.Conn) string {
+	return socket.RemoteAddr().(*net.TCPAddr).IP.String()
+}

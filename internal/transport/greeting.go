@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"courier/internal/identity"
+)
+
+// Reasons for refusing an authenticated peer.
+var (
+	ErrTooManyContacts = errors.New("contact limit reached")
+	ErrClone           = errors.New("identity is in use by two machines")
+
+	errDuplicate = errors.New("already in contact")
+	errSelf      = errors.New("address belongs to this node")
+	errStopped   = errors.New("node is stopping")
+)
+
+// instanceID is a random number that distinguishes the processes that have used one identity.
+type instanceID uint64
+
+// greeting is the first message in each direction after the TLS handshake. It exists because a
+// TLS 1.3 client finishes its handshake before the server has judged its certificate.
+type greeting struct {
+	Instance instanceID
+	// Code is dialAutomatic or dialExplicit from the dialer; from the listener, an index of verdicts.
+	Code uint8
+}
+
+const (
+	dialAutomatic = 0
+	dialExplicit  = 1 // replaces the current contact even if that has only just begun
+)
+
+// verdicts maps the listener's code to its meaning. Indexes are part of the wire format.
+var verdicts = []error{
+	0: nil,
+	1: errDuplicate,
+	2: ErrTooManyContacts,
+	3: identity.ErrRevoked,
+	4: identity.ErrSuperseded,
+	5: ErrClone,
+	6: errSelf,
+	7: errStopped,
+}
+
+const unknownVerdict = 255
+
+func encodeVerdict(err error) uint8 {
+	for code, verdict := range verdicts {
+		if errors.Is(err, verdict) {
+			return uint8(code)
+		}
+	}
+	return unknownVerdict
+}
+
+func decodeVerdict(code uint8) error {
+	if int(code) >= len(verdicts) {
+		return fmt.Errorf("unknown refusal code %d", code)
+	}
+	return verdicts[code]
+}
+
+func writeGreeting(writer io.Writer, message greeting) error {
+	if err := binary.Write(writer, binary.BigEndian, message); err != nil {
+		return fmt.Errorf("send greeting: %w", err)
+	}
+	return nil
+}
+
+func readGreeting(reader io.Reader) (greeting, error) {
+	var message greeting
+	if err := binary.Read(reader, binary.BigEndian, &message); err != nil {
+		return message, fmt.Errorf("receive greeting: %w", err)
+	}
+	return message, nil
+}

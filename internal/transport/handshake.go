@@ -1,0 +1,156 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/identity"
+)
+
+// Connect dials address once and returns the peer's certificate when its contact starts. The new
+// contact replaces any current one with that peer. ctx covers only the handshake.
+func (t *Transport) Connect(ctx context.Context, address string) (*identity.Certificate, error) {
+	conn, err := t.dialPeer(ctx, address, handshakeTimeout)
+	if err == nil {
+		err = t.requestContact(ctx, conn, dialExplicit)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", address, err)
+	}
+	return conn.Peer, nil
+}
+
+// dialPeer opens an authenticated connection to address. Its deadline is that of the handshake.
+func (t *Transport) dialPeer(ctx context.Context, address string, connectTimeout time.Duration) (*Conn, error) {
+	dialer := net.Dialer{Timeout: connectTimeout, Control: tuneSocket}
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return t.authenticatePeer(ctx, socket.(*net.TCPConn), tls.Client)
+}
+
+// requestContact is the dialer's half of the greeting. It starts the contact or closes conn.
+func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uint8) (err error) {
+	closeSocket := func() { conn.TCP.Close() }
+	defer context.AfterFunc(ctx, closeSocket)()
+	defer func() {
+		if err != nil {
+			closeSocket()
+		}
+	}()
+	if err := t.options.Keyring.CheckPeer(conn.Peer); err != nil {
+		return err
+	}
+	if err := writeGreeting(conn, greeting{t.instance, dialCode}); err != nil {
+		return err
+	}
+	reply, err := readGreeting(conn)
+	if err != nil {
+		return err
+	}
+	if err := t.checkPeer(conn.Peer, reply.Instance); err != nil {
+		return err
+	}
+	if err := decodeVerdict(reply.Code); err != nil {
+		return fmt.Errorf("%q refused this node: %w", conn.Peer.Name, err)
+	}
+	admitted := &contact{conn: conn, instance: reply.Instance, isOutgoing: true, isExplicit: dialCode == dialExplicit}
+	if err := t.contacts.admit(t.lifetime, admitted); err != nil {
+		return err
+	}
+	go t.runContact(admitted)
+	select {
+	case <-admitted.started:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// acceptContact is the listener's side of the handshake and the greeting. It starts the contact
+// or closes socket. It calls endHandshake when it no longer waits for the peer.
+func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) error {
+	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
+	conn, err := t.authenticatePeer(t.lifetime, socket, tls.Server)
+	var request greeting
+	if err == nil {
+		request, err = readGreeting(conn)
+	}
+	endHandshake()
+	if err != nil {
+		socket.Close()
+		return err
+	}
+	admitted := &contact{conn: conn, instance: request.Instance, isExplicit: request.Code == dialExplicit}
+	refusal := t.checkPeer(conn.Peer, request.Instance)
+	if refusal == nil {
+		refusal = t.contacts.admit(t.lifetime, admitted)
+	}
+	err = cmp.Or(refusal, writeGreeting(conn, greeting{t.instance, encodeVerdict(refusal)}))
+	if err != nil {
+		socket.Close()
+	}
+	if refusal == nil { // an admitted contact must run, if only to leave the table
+		go t.runContact(admitted)
+	}
+	return err
+}
+
+// checkPeer refuses a revoked or superseded key, this process, and a clone of this node.
+func (t *Transport) checkPeer(peer *identity.Certificate, instance instanceID) error {
+	if err := t.options.Keyring.CheckPeer(peer); err != nil {
+		return err
+	}
+	self := t.options.Identity
+	switch {
+	case peer.ID != self.ID:
+		return nil
+	case instance == t.instance:
+		return errSelf
+	case peer.Generation > self.Generation:
+		return fmt.Errorf("this node's %w", identity.ErrSuperseded)
+	}
+	t.contacts.clones.add(peer)
+	return fmt.Errorf("node %q: %w", peer.Name, ErrClone)
+}
+
+// handshakeSet bounds the incoming connections that have not finished their handshake. A full
+// set evicts instead of refusing, so stalled connections cannot lock out a relay.
+type handshakeSet struct {
+	limit   int
+	mutex   sync.Mutex
+	sockets []net.Conn // oldest first
+}
+
+// add inserts socket. If that exceeds the limit, it closes the oldest socket of the host that has most.
+func (s *handshakeSet) add(socket net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sockets = append(s.sockets, socket)
+	if len(s.sockets) <= s.limit {
+		return
+	}
+	countByHost := map[string]int{}
+	evictedIndex, maxCount := 0, 0
+	for index, pending := range slices.Backward(s.sockets) {
+		host := getRemoteHost(pending)
+		if countByHost[host]++; countByHost[host] >= maxCount {
+			evictedIndex, maxCount = index, countByHost[host]
+		}
+	}
+	s.sockets[evictedIndex].Close()
+	s.sockets = slices.Delete(s.sockets, evictedIndex, evictedIndex+1)
+}
+
+func (s *handshakeSet) remove(socket net.Conn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sockets = slices.DeleteFunc(s.sockets, func(pending net.Conn) bool { return pending == socket })
+}

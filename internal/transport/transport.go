@@ -1,0 +1,181 @@
+// Package transport turns static addresses, discovery beacons and incoming connections into
+// authenticated connections, at most one per peer.
+//
+// A connection is TCP with mutual TLS 1.3 against the fleet key. Links go silent without a FIN or
+// RST, so a new connection from a peer replaces the current one at once, and a peer is dialed
+// again as soon as its connection has been silent for [SilenceTimeout].
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"courier/internal/identity"
+)
+
+// Limits and timeouts, also listed in docs/security.md.
+const (
+	// SilenceTimeout is how long a Read may block before the peer is dialed again.
+	// Handle must make its peer send something at least once a second.
+	SilenceTimeout = 2500 * time.Millisecond
+	// DefaultMaxContacts is the default of [Options.MaxContacts].
+	DefaultMaxContacts = 256
+
+	maxIncomingHandshakes = 128
+	handshakeTimeout      = 10 * time.Second
+	acceptRetryInterval   = 100 * time.Millisecond
+)
+
+// Options configures a [Transport].
+type Options struct {
+	// Address is the HOST:PORT to listen on. Port 0 selects a free port.
+	Address string
+	// Peers are HOST:PORT addresses that are dialed whenever their node is not in contact.
+	Peers []string
+	// Discovery enables multicast beacons. It has no effect if Address is a loopback address.
+	Discovery bool
+	// MaxContacts limits simultaneous contacts. Further peers are refused and dial again.
+	MaxContacts int
+	// Versions lists the contact protocol versions that Handle implements. The default is 1.
+	Versions []int
+
+	Identity *identity.Identity
+	Keyring  *identity.Keyring
+	Logger   *slog.Logger
+
+	// Handle runs one contact. Calls for the same peer never overlap. ctx is canceled, and conn
+	// closed, when the peer connects again or is revoked, or the transport stops; [context.Cause]
+	// tells which.
+	Handle func(ctx context.Context, conn *Conn)
+}
+
+// Transport is a node's listener and dialers. Its methods are safe for concurrent use.
+type Transport struct {
+	options  Options
+	listener *net.TCPListener
+	instance instanceID
+	contacts *contactTable
+	failures *failureLog
+
+	// lifetime is canceled when the transport stops.
+	lifetime context.Context
+	stop     context.CancelFunc
+}
+
+// Listen binds options.Address. Connections wait in the kernel's backlog until [Transport.Run].
+func Listen(options Options) (*Transport, error) {
+	for _, address := range options.Peers {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("invalid peer, expected HOST:PORT: %w", err)
+		}
+	}
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.MaxContacts = cmp.Or(options.MaxContacts, DefaultMaxContacts)
+	if len(options.Versions) == 0 {
+		options.Versions = []int{1}
+	}
+	config := net.ListenConfig{Control: tuneSocket}
+	config.SetMultipathTCP(false) // Go's default for listeners; MPTCP sockets lack some TCP options
+	listener, err := config.Listen(context.Background(), "tcp", options.Address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for contacts: %w", err)
+	}
+	transport := &Transport{
+		options:  options,
+		listener: listener.(*net.TCPListener),
+		instance: instanceID(rand.Uint64()),
+		contacts: newContactTable(options.Identity.ID, options.MaxContacts),
+		failures: newFailureLog(options.Logger),
+	}
+	transport.lifetime, transport.stop = context.WithCancel(context.Background())
+	return transport, nil
+}
+
+// Address returns the HOST:PORT on which the transport listens.
+func (t *Transport) Address() string { return t.listener.Addr().String() }
+
+// Run accepts, dials and discovers peers until ctx is canceled or Close is called. It returns
+// after every Handle call has returned.
+func (t *Transport) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(t.acceptConnections)
+	for _, address := range t.options.Peers {
+		loops.Go(func() { t.redialAddress(t.lifetime, address) })
+	}
+	if t.options.Discovery {
+		loops.Go(t.discoverPeers)
+	}
+	select {
+	case <-ctx.Done():
+	case <-t.lifetime.Done():
+	}
+	t.Close()
+	loops.Wait()
+}
+
+// Close stops the transport and waits for every Handle call. It may be called more than once.
+func (t *Transport) Close() {
+	t.stop()
+	t.listener.Close()
+	t.contacts.close()
+}
+
+func (t *Transport) acceptConnections() {
+	var handshakes sync.WaitGroup
+	defer handshakes.Wait()
+	pending := &handshakeSet{limit: maxIncomingHandshakes}
+	for {
+		socket, err := t.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // for example EMFILE
+			t.failures.report("accept failed", t.Address(), err)
+			time.Sleep(acceptRetryInterval)
+			continue
+		}
+		pending.add(socket)
+		handshakes.Go(func() {
+			if err := t.acceptContact(socket, func() { pending.remove(socket) }); err != nil {
+				t.failures.report("incoming connection failed", getRemoteHost(socket), err)
+			}
+		})
+	}
+}
+
+// runContact waits for the contact that current replaces, then calls Handle.
+func (t *Transport) runContact(current *contact) {
+	defer t.contacts.remove(current)
+	defer current.cancel(nil)
+	go t.closeWhenInvalid(current)
+	if current.previousDone != nil {
+		<-current.previousDone
+	}
+	close(current.started)
+	if current.ctx.Err() == nil && current.conn.SetDeadline(time.Time{}) == nil {
+		t.options.Handle(current.ctx, current.conn)
+	}
+}
+
+// closeWhenInvalid closes the contact's socket once it is canceled or the keyring refuses its peer.
+func (t *Transport) closeWhenInvalid(current *contact) {
+	// Closing the TLS connection instead could block on writing an alert to a silent link.
+	defer current.conn.TCP.Close()
+	for {
+		changed := t.options.Keyring.WatchChanges()
+		if err := t.options.Keyring.CheckPeer(current.conn.Peer); err != nil {
+			current.cancel(err)
+		}
+		select {
+		case <-current.ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
