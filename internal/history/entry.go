@@ -1,0 +1,107 @@
+package history
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/wire"
+)
+
+// Outcome is how a file was settled. The values are part of the disk format.
+type Outcome uint8
+
+// The outcomes. A station records only Delivered and Expired.
+const (
+	// Delivered: the file took its path.
+	Delivered Outcome = iota
+	// Expired: an operator gave the file up.
+	Expired
+	// Duplicate: an identical file had been delivered, so nothing was written.
+	Duplicate
+	// Late: the file went to the versions directory, because its version was not the newest.
+	Late
+	// Conflict: the file went to the versions directory, because its path could not be created.
+	Conflict
+)
+
+// Entry describes a settled file.
+type Entry struct {
+	ID         manifest.FileID
+	Path       string
+	SizeBytes  int64
+	ModTime    time.Time
+	SHA256     [sha256.Size]byte
+	Version    uint64
+	AcceptedAt fleet.Time
+	SettledAt  fleet.Time
+	Priority   manifest.Priority
+	Outcome    Outcome
+	// StationName is the directory that the base delivered to. A station leaves it empty.
+	StationName string
+
+	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
+	// It is set by lookups and scans, and not stored.
+	IsSuperseded bool
+}
+
+// AppendEntry appends the encoding of entry. The fields that a [Filter] tests come first.
+func AppendEntry(b []byte, entry Entry) []byte {
+	b = manifest.AppendFileID(b, entry.ID)
+	b = wire.AppendVarint(b, entry.AcceptedAt)
+	b = wire.AppendBytes(b, entry.Path)
+	b = wire.AppendSize(b, entry.SizeBytes)
+	b = wire.AppendVarint(b, entry.ModTime.Unix())
+	b = wire.AppendUvarint(b, entry.ModTime.Nanosecond())
+	b = append(b, entry.SHA256[:]...)
+	b = wire.AppendUvarint(b, entry.Version)
+	b = wire.AppendVarint(b, entry.SettledAt)
+	b = append(b, byte(entry.Priority), byte(entry.Outcome))
+	return wire.AppendBytes(b, entry.StationName)
+}
+
+// DecodeEntry reverses [AppendEntry].
+func DecodeEntry(record []byte) (Entry, error) {
+	d := wire.NewDecoder(record)
+	entry := Entry{
+		ID:          manifest.ReadFileID(d),
+		AcceptedAt:  fleet.Time(d.ReadVarint()),
+		Path:        d.ReadString(),
+		SizeBytes:   d.ReadSize(),
+		ModTime:     time.Unix(d.ReadVarint(), int64(d.ReadBounded(uint64(time.Second-1)))),
+		SHA256:      [sha256.Size]byte(d.ReadFixed(sha256.Size)),
+		Version:     d.ReadUvarint(),
+		SettledAt:   fleet.Time(d.ReadVarint()),
+		Priority:    manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk))),
+		Outcome:     Outcome(d.ReadBounded(uint64(Conflict))),
+		StationName: d.ReadString(),
+	}
+	if err := d.Finish(); err != nil {
+		return Entry{}, fmt.Errorf("decode history entry: %w", err)
+	}
+	return entry, nil
+}
+
+// PathKey identifies the versions of one path.
+type PathKey struct {
+	Station fleet.NodeID
+	Path    string
+}
+
+// ContentKey is equal for files that are duplicates of each other.
+type ContentKey struct {
+	PathKey
+	modTimeSeconds     int64
+	modTimeNanoseconds int
+	sha256             [sha256.Size]byte
+}
+
+// PathKey returns the entry's station and path.
+func (e *Entry) PathKey() PathKey { return PathKey{e.ID.Station, e.Path} }
+
+// ContentKey returns the entry's station, path, modification time and hash.
+func (e *Entry) ContentKey() ContentKey {
+	return ContentKey{e.PathKey(), e.ModTime.Unix(), e.ModTime.Nanosecond(), e.SHA256}
+}
