@@ -26,6 +26,7 @@ type Ledger struct {
 	facts     []*Record // ascending by kind; none implies another
 	delivered IDSet
 	settled   IDSet
+	marks     map[fleet.NodeID]Mark
 
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
@@ -41,6 +42,7 @@ type Ledger struct {
 // have zero signatures.
 func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
+	l.marks = map[fleet.NodeID]Mark{}
 	l.self = l.ensureAuthor(self)
 	l.self.incarnation = Incarnation{Generation: 1, Epoch: epoch}
 	return l
@@ -128,6 +130,8 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	case *Ack:
 		l.delivered = l.delivered.Union(fact.Files)
 		l.settleFiles(fact.Files)
+	case *Mark:
+		l.applyMark(fact)
 	case *Expiry:
 		l.settleFiles(fact.Files)
 	}

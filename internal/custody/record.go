@@ -28,6 +28,7 @@ const (
 	KindRevocation  Kind = 2
 	KindAck         Kind = 3
 	KindExpiry      Kind = 4
+	KindMark        Kind = 5
 
 	KindProfile  Kind = 16
 	KindHoldings Kind = 17
@@ -38,6 +39,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindRevocation:  readRevocation,
 	KindAck:         readAck,
 	KindExpiry:      readExpiry,
+	KindMark:        readMark,
 
 	KindProfile:  readProfile,
 	KindHoldings: readHoldings,
