@@ -37,14 +37,15 @@ func buildFreeList(claims []byteRange, packBytes uint32) (freeList, error) {
 	return free, nil
 }
 
-// takeLowest removes up to maxBytes from the lowest range that has at least minExtentBytes.
-func (l *freeList) takeLowest(maxBytes int64) (taken byteRange, isFound bool) {
-	index := slices.IndexFunc(*l, func(r freeRange) bool { return r.getLength() >= minExtentBytes })
+// takeLowest removes up to maxBytes from the lowest range that has minExtentBytes before
+// endOffset.
+func (l *freeList) takeLowest(maxBytes int64, endOffset uint32) (taken byteRange, isFound bool) {
+	index := slices.IndexFunc(*l, func(r freeRange) bool { return r.start+minExtentBytes <= min(r.end, endOffset) })
 	if index < 0 {
 		return byteRange{}, false
 	}
 	source := &(*l)[index]
-	taken = byteRange{source.start, source.start + uint32(min(int64(source.getLength()), maxBytes))}
+	taken = byteRange{source.start, source.start + uint32(min(int64(min(source.end, endOffset)-source.start), maxBytes))}
 	if source.start = taken.end; source.getLength() == 0 {
 		// Few ranges precede index and many may follow it, so shift the ones before.
 		copy((*l)[1:], (*l)[:index])

@@ -1,8 +1,8 @@
 // Package pack stores variable-size objects in a few large files, and frees them in any order
 // without moving a byte.
 //
-// An object is a list of extents. Allocation always takes the lowest free range and splits the
-// object if the range is too short, so freed space is reused before any file grows and no
+// An object is a list of extents. Allocation takes the first free range and splits the object
+// if the range is too short, so freed space is reused before any file grows and no
 // compaction is needed. The caller keeps the durable list of objects and checksums their contents.
 // Each extent starts with a header from which [Heap.Scan] finds the objects without that list.
 // docs/formats/relay-store.md describes the files.
@@ -47,7 +47,8 @@ type Heap struct {
 	mutex              sync.Mutex
 	packs              []*packFile // in allocation order
 	packsByID          map[uint32]*packFile
-	fullPackCount      int   // leading packs that are known to have no usable range
+	holeCursor         int   // earlier packs have no usable range inside the file
+	tailCursor         int   // earlier packs have no usable range at all
 	usedBytes          int64 // sum of all allocated extents
 	fileBytes          int64 // sum of all sizeBytes
 	keepsFreeRanges    bool  // the file system cannot punch holes

@@ -45,28 +45,39 @@ func (h *Heap) allocateExtents(sizeBytes int64) ([]Extent, error) {
 			return nil, fmt.Errorf("%w: %d bytes required, %d available", piece.ErrQuotaExceeded,
 				sizeBytes+int64(len(extents)+1)*headerBytes, max(0, quotaBytes-h.usedBytes))
 		}
-		extent := h.allocateLowest(headerBytes + remainingBytes)
+		extent := h.allocateExtent(headerBytes + remainingBytes)
 		extents = append(extents, extent)
 		remainingBytes -= extent.getPayloadBytes()
 	}
 	return extents, nil
 }
 
-// allocateLowest returns up to maxBytes of the lowest free range, in a new pack if all are full.
-func (h *Heap) allocateLowest(maxBytes int64) Extent {
-	for ; ; h.fullPackCount++ {
-		for h.fullPackCount == len(h.packs) {
+// allocateExtent returns up to maxBytes. It extends a file only if none has a free range inside it,
+// which keeps the total length of the files within the quota.
+func (h *Heap) allocateExtent(maxBytes int64) Extent {
+	for ; h.holeCursor < len(h.packs); h.holeCursor++ {
+		pack := h.packs[h.holeCursor]
+		if extent, isFound := h.takeExtent(pack, maxBytes, pack.sizeBytes); isFound {
+			return extent
+		}
+	}
+	for ; ; h.tailCursor++ {
+		for h.tailCursor == len(h.packs) {
 			if id := h.options.GenerateID(); h.packsByID[id] == nil {
 				h.addPack(id).free = freeList{{byteRange: byteRange{0, h.options.PackBytes}}}
 			}
 		}
-		pack := h.packs[h.fullPackCount]
-		if taken, isFound := pack.free.takeLowest(maxBytes); isFound {
-			h.usedBytes += int64(taken.getLength())
-			h.resizePack(pack, max(pack.sizeBytes, taken.end))
-			return Extent{PackID: pack.id, Offset: taken.start, Length: taken.getLength()}
+		if extent, isFound := h.takeExtent(h.packs[h.tailCursor], maxBytes, h.options.PackBytes); isFound {
+			return extent
 		}
 	}
+}
+
+func (h *Heap) takeExtent(pack *packFile, maxBytes int64, endOffset uint32) (Extent, bool) {
+	taken, isFound := pack.free.takeLowest(maxBytes, endOffset)
+	h.usedBytes += int64(taken.getLength())
+	h.resizePack(pack, max(pack.sizeBytes, taken.end))
+	return Extent{PackID: pack.id, Offset: taken.start, Length: taken.getLength()}, isFound
 }
 
 // Release makes extents available to later objects. It does no I/O.
@@ -85,7 +96,8 @@ func (h *Heap) releaseExtents(extents []Extent) {
 	for id, ranges := range rangesByPack {
 		pack := h.packsByID[id]
 		pack.free.insertRanges(ranges)
-		pack.needsTrim, h.needsTrim, h.fullPackCount = true, true, 0
+		pack.needsTrim, h.needsTrim = true, true
+		h.holeCursor, h.tailCursor = 0, 0
 	}
 }
 
@@ -128,7 +140,7 @@ func (h *Heap) removePack(pack *packFile) error {
 	h.resizePack(pack, 0)
 	delete(h.packsByID, pack.id)
 	h.packs = slices.DeleteFunc(h.packs, func(other *packFile) bool { return other == pack })
-	h.fullPackCount = 0
+	h.holeCursor, h.tailCursor = 0, 0
 	return nil
 }
 
@@ -140,6 +152,8 @@ func (h *Heap) deallocateFreeRanges(pack *packFile) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	// A punch beyond the end of the file changes nothing, and shows whether punching works.
+	h.keepsFreeRanges = h.keepsFreeRanges || errors.Is(file.PunchHole(int64(h.options.PackBytes), punchAlignmentBytes), errors.ErrUnsupported)
 	sizeBytes, err := file.Size()
 	// The tail comes first because, on a full disk, a punch can need a block to split an extent.
 	for index := len(pack.free) - 1; index >= 0 && err == nil; index-- {
@@ -163,10 +177,6 @@ func (h *Heap) punchRange(file vfs.File, free *freeRange) error {
 		return nil
 	}
 	err := file.PunchHole(start, end-start)
-	if errors.Is(err, errors.ErrUnsupported) {
-		h.keepsFreeRanges = true
-		return nil
-	}
 	free.isPunched = err == nil
 	return err
 }

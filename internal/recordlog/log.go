@@ -35,6 +35,7 @@ type Log struct {
 
 	writeMutex         sync.Mutex // serializes changes to the file
 	needsTruncate      bool       // the file may have discarded frames after syncedBytes
+	unmarkedBytes      int64      // replayed records that may not be durable
 	needsDirectorySync bool       // the file's name may not be durable
 
 	fileMutex sync.RWMutex // held by readers, so that Rewrite does not close the file under them
@@ -63,8 +64,9 @@ func Write(fileSystem vfs.FS, path string, format Format, write func(appendRecor
 }
 
 // Open passes the records of the log at path to visit, which may be nil, and returns the log ready
-// for appending. When it succeeds, the visited records are durable. It needs no free disk space.
-// It never creates a log: if there is none, the error wraps [os.ErrNotExist].
+// for appending. It syncs the visited records, and works on a full disk; there, records whose fsync
+// had failed become durable only with the next Sync. Open never creates a log: if there is none,
+// the error wraps [os.ErrNotExist].
 func Open(fileSystem vfs.FS, path string, format Format, visit Visitor) (*Log, Recovery, error) {
 	file, err := fileSystem.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -101,15 +103,29 @@ func (l *Log) recoverRecords(visit Visitor) (Recovery, error) {
 	recovery.DamagedBytes += damagedBytes
 	recovery.TornBytes = max(0, sizeBytes-end)
 	l.syncedBytes, l.needsTruncate = end, recovery.TornBytes > 0
-	if start := max(headerBytes, frames.markerOffset+FrameBytes); start < end {
-		// The previous process was killed before its fsync, or the fsync failed. In the second
-		// case only writing the records again brings them to the disk.
-		_, err := io.Copy(io.NewOffsetWriter(l.file, start), io.NewSectionReader(l.file, start, end-start))
-		if err != nil && !vfs.IsNoSpace(err) {
-			return Recovery{}, err
-		}
+	l.unmarkedBytes = end - max(headerBytes, frames.markerOffset+FrameBytes)
+	if err := l.rewriteUnmarked(); err != nil && !vfs.IsNoSpace(err) {
+		return Recovery{}, err
 	}
 	return recovery, l.writeDurably(nil, end)
+}
+
+// rewriteUnmarked makes the records durable that Open found after the last sync marker. Their
+// process was killed before its fsync, or the fsync failed, in which case only writing them again
+// brings them to the disk.
+func (l *Log) rewriteUnmarked() error {
+	if l.unmarkedBytes == 0 {
+		return nil
+	}
+	start := l.syncedBytes - l.unmarkedBytes
+	_, err := io.Copy(io.NewOffsetWriter(l.file, start), io.NewSectionReader(l.file, start, l.unmarkedBytes))
+	if err == nil {
+		err = l.file.Sync()
+	}
+	if err == nil {
+		l.unmarkedBytes = 0
+	}
+	return err
 }
 
 // Append queues a copy of record for the next Sync and returns its offset. It does no I/O, and
@@ -138,10 +154,14 @@ func (l *Log) Sync() error {
 	l.mutex.Lock()
 	batch, offset, hasRecords := l.pending, l.syncedBytes, l.lastRecordEnd > l.syncedBytes
 	l.mutex.Unlock()
-	if !hasRecords && !l.needsTruncate && !l.needsDirectorySync {
+	if !hasRecords && !l.needsTruncate && !l.needsDirectorySync && l.unmarkedBytes == 0 {
 		return nil
 	}
-	if err := l.writeDurably(batch, offset); err != nil {
+	err := l.rewriteUnmarked()
+	if err == nil {
+		err = l.writeDurably(batch, offset)
+	}
+	if err != nil {
 		return fmt.Errorf("sync log %s: %w", l.path, err)
 	}
 
