@@ -77,7 +77,8 @@ func TestIndexIsRebuiltFromPacks(t *testing.T) {
 	store := createStore(t, memory, testQuotaBytes, pieces[:2]...)
 	oldIndex, err := vfs.ReadFile(memory, testIndexPath)
 	requireSuccess(t, err, store.commitPieces(pieces[2:6]...), store.cutPiece(pieces[6], 13), store.commitPieces(pieces[7]))
-	requireSuccess(t, store.settleFiles(1), store.commitPieces(pieces[6:]...), store.Close(), memory.SyncFileSystem("/"))
+	requireSuccess(t, store.settleFiles(1), store.commitPieces(pieces[6]), store.commitPieces(pieces[8:]...))
+	requireSuccess(t, store.Close(), memory.SyncFileSystem("/"))
 	expected := slices.Concat(pieces[:2], pieces[4:])
 
 	for name, edit := range map[string]func([]byte) []byte{
