@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -97,10 +98,24 @@ func (osFS) Lock(path string) (io.Closer, error) {
 
 type osFile struct {
 	*os.File
+	direct     *os.File
+	cacheMutex sync.RWMutex
+}
+
+var (
+	writeBulk    = (*osFile).WriteAt
+	writesBehind = false
+)
+
+func (f *osFile) Close() error {
+	if f.direct != nil {
+		return errors.Join(f.direct.Close(), f.File.Close())
+	}
+	return f.File.Close()
 }
 
 func (f *osFile) WriteBulkAt(data []byte, offset int64) (int, error) {
-	return f.WriteAt(data, offset)
+	return writeBulk(f, data, offset)
 }
 
 func (f *osFile) Size() (int64, error) { return getSize(f) }
