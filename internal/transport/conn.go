@@ -46,3 +46,6 @@ func (m *silenceMonitor) isSilent() bool {
 func getRemoteHost(socket net.Conn) string {
 	return socket.RemoteAddr().(*net.TCPAddr).IP.String()
 }
+
+// Close closes the socket without a TLS alert, whose write would block on a silent link.
+func (c *Conn) Close() error { return c.TCP.Close() }

@@ -1,0 +1,122 @@
+package contact
+
+import (
+	"slices"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/node"
+	"courier/internal/piece"
+	"courier/internal/vfs"
+)
+
+const (
+	minRetryDelay = time.Second
+	maxRetryDelay = time.Minute
+	// maxAnnouncedPrefixes keeps a capacity message small. Unannounced prefixes are still resumed
+	// when their piece is offered.
+	maxAnnouncedPrefixes = 4096
+)
+
+type commitResult struct {
+	offerCount int
+	err        error
+}
+
+// retryState schedules the capacity message that makes the peer offer again what was not stored.
+type retryState struct {
+	deadline   time.Time // zero if no retry is due
+	delay      time.Duration
+	isDiskFull bool
+}
+
+func (r *retryState) scheduleAfter(delay time.Duration) {
+	if deadline := time.Now().Add(delay); r.deadline.IsZero() || deadline.Before(r.deadline) {
+		r.deadline = deadline
+	}
+}
+
+// startCommit commits, in the background, the offers that have ended since the last commit began.
+// The duration of one commit thus sets the size of the next group.
+func (c *Contact) startCommit() {
+	r := &c.receiver
+	r.isCommitting = true
+	offerCount := r.endedCount - r.committedCount
+	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit()} })
+}
+
+func (c *Contact) finishCommit(result commitResult) {
+	c.receiver.isCommitting = false
+	c.receiver.committedCount += result.offerCount
+	if result.err != nil {
+		c.reportStoreResult(result.err)
+	}
+}
+
+func (c *Contact) reportStoreResult(err error) {
+	c.node.ReportResult(node.OperationReceive, err)
+	if vfs.IsNoSpace(err) && !c.retry.isDiskFull {
+		c.retry.isDiskFull = true
+		c.retry.scheduleAfter(c.retry.delay)
+		c.sendCapacity()
+	}
+}
+
+// releaseCommitted returns the reservations of the committed offers to the scheduler, and reports
+// whether all that they admitted was stored. The holdings have been published.
+func (c *Contact) releaseCommitted(s *node.State) (isStored bool) {
+	storedCount, failedCount := 0, 0
+	for _, offer := range c.receiver.offers[:c.receiver.committedCount] {
+		c.plan.Release(offer.manifest.Header, offer.admitted)
+		switch id := offer.manifest.ID; {
+		case offer.admitted.IsEmpty():
+			c.retry.scheduleAfter(maxRetryDelay)
+		case s.Ledger.Settled().Contains(id) || offer.admitted.Subtract(c.findOwnIndexes(s.Ledger, offer)).IsEmpty():
+			storedCount++
+		default:
+			failedCount++
+			c.retry.scheduleAfter(c.retry.delay)
+		}
+	}
+	return storedCount > 0 && failedCount == 0
+}
+
+func (c *Contact) findOwnIndexes(ledger *custody.Ledger, offer receivedOffer) piece.IndexSet {
+	chunk, offset := custody.LocateFile(offer.manifest.ID)
+	if holdings := ledger.GetHoldings(c.node.Identity.ID, chunk); holdings != nil {
+		return holdings.Find(offset).Indexes
+	}
+	return piece.IndexSet{}
+}
+
+// confirmCommitted must follow the records that show the outcome of the committed offers.
+func (c *Contact) confirmCommitted() {
+	r := &c.receiver
+	if r.committedCount == 0 {
+		return
+	}
+	c.sendMessage(confirmMessage(r.committedCount))
+	r.offers = slices.Delete(r.offers, 0, r.committedCount)
+	r.endedCount -= r.committedCount
+	r.committedCount = 0
+}
+
+func (c *Contact) sendCapacity() {
+	capacity := capacityMessage{Usage: c.receiver.sink.GetUsage()}
+	if c.retry.isDiskFull {
+		capacity.Usage.UsedBytes = capacity.Usage.QuotaBytes
+	} else {
+		prefixes := c.receiver.sink.ListPrefixes()
+		capacity.Prefixes = prefixes[:min(len(prefixes), maxAnnouncedPrefixes)]
+	}
+	c.sendMessage(capacity)
+}
+
+// retryIfDue invites every peer to offer again, because another one may have been declined the
+// pieces that this contact had reserved and failed to store.
+func (c *Contact) retryIfDue(now time.Time) {
+	if !c.retry.deadline.IsZero() && !now.Before(c.retry.deadline) {
+		c.retry = retryState{delay: min(2*c.retry.delay, maxRetryDelay)}
+		c.node.WithState((*node.State).NotifyCapacity)
+	}
+}

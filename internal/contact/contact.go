@@ -1,0 +1,293 @@
+// Package contact runs the protocol between two nodes over one authenticated connection.
+//
+// The protocol is symmetric. After a hello, each side sends the records that the other lacks, and
+// keeps doing so as its ledger changes. Pieces move in four pipelined steps:
+//
+//	sender                        receiver
+//	offer: manifest, indexes  ->
+//	                          <-  request: the admitted indexes, and where each resumes
+//	blocks, signatures        ->  (group commit)
+//	                          <-  new holdings or acks, then a confirmation
+//
+// Nothing in the protocol deletes data or transfers responsibility, so the link may be cut at any
+// byte. One goroutine, the event loop, owns all protocol state; others read the connection, write
+// it, read the store and commit.
+package contact
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/identity"
+	"courier/internal/node"
+	"courier/internal/piece"
+	"courier/internal/scheduler"
+)
+
+var (
+	// ErrProtocol is wrapped by the error of a contact whose peer violated the protocol.
+	ErrProtocol = errors.New("protocol violation")
+	// ErrStalled is wrapped by the error of a contact whose peer is connected but makes no progress.
+	ErrStalled = errors.New("peer is stalled")
+)
+
+const (
+	tickInterval = time.Second
+	// replanInterval is how often a lasting contact plans again only because time has passed.
+	replanInterval = 5 * time.Second
+	// windowPieceCount is the size of the offer window, in pieces of [Options.MinPieceBytes]. At the
+	// default size that is 32 MiB, or 270 ms at 1 Gbit/s.
+	windowPieceCount = 128
+)
+
+// Options configures a [Contact].
+type Options struct {
+	// Timeout ends the contact when the link has been silent for this long.
+	Timeout time.Duration
+	// MinPieceBytes is the fleet's smallest piece size, which scales the offer window.
+	MinPieceBytes int64
+	// OnDone, unless nil, is called whenever the contact is found done. It must not block.
+	OnDone func()
+}
+
+// Contact is one connection to a peer.
+type Contact struct {
+	node    *node.Node
+	peer    *identity.Certificate
+	conn    net.Conn
+	options Options
+	logger  *slog.Logger
+
+	workers              sync.WaitGroup
+	inbound              inbound
+	outbound             outbound
+	streamer             streamer
+	commitResults        chan commitResult
+	snapshot             atomic.Pointer[snapshot]
+	receivedPayloadBytes atomic.Int64
+
+	// The event loop owns the remaining fields. The peer's hello sets the first two.
+	plan        *scheduler.Contact
+	peerSummary *custody.Summary
+	sender      sender
+	receiver    receiver
+	retry       retryState
+
+	nodeChanged      <-chan struct{}
+	isNodeFlushed    bool
+	needsAdvance     bool
+	lastAdvance      time.Time
+	capacityRevision uint64 // at the last capacity message
+
+	sentCount, receivedCount   uint64
+	sentIdle                   idleMessage
+	peerIdle                   *idleMessage
+	handledFrameCount          uint64
+	payloadStall, confirmStall stallTimer
+	hasReportedInvalidData     bool
+}
+
+// New returns the contact of self with the authenticated peer at the other end of conn.
+func New(self *node.Node, peer *identity.Certificate, conn net.Conn, options Options) *Contact {
+	source, _ := self.Store.(piece.Source)
+	sink, _ := self.Store.(piece.Sink)
+	logger := self.Logger.With("peer", peer.Name)
+	payload := make(chan *frameBuffer, pipelineDepth)
+	return &Contact{
+		node: self, peer: peer, conn: conn, options: options, logger: logger,
+		inbound:  inbound{conn: conn, timeout: options.Timeout, frames: make(chan *frameBuffer, pipelineDepth)},
+		outbound: outbound{conn: conn, timeout: options.Timeout, payload: payload, queued: newSignal()},
+		streamer: streamer{
+			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: payload,
+			windowBytes: windowPieceCount * options.MinPieceBytes, windowOpened: newSignal(),
+		},
+		commitResults: make(chan commitResult, 1),
+		sender:        sender{announcedRank: noRank, peerRank: noRank},
+		receiver:      receiver{sink: sink},
+		retry:         retryState{delay: minRetryDelay},
+	}
+}
+
+// Run runs the contact until ctx ends or the connection fails, and returns the reason. When it
+// returns, the connection is closed and all that was received has been committed.
+func (c *Contact) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	c.node.WithState(func(s *node.State) {
+		c.sendMessage(helloMessage{s.Clock.Read(), custody.AppendSummary(nil, s.Ledger.Summarize())})
+	})
+	c.workers.Go(func() { c.inbound.run(ctx) })
+	c.workers.Go(func() { cancel(c.outbound.run(ctx)) })
+	c.workers.Go(func() { c.streamer.run(ctx) })
+
+	cancel(c.runEventLoop(ctx))
+	c.conn.Close()
+	c.workers.Wait()
+	c.finish()
+	return context.Cause(ctx)
+}
+
+func (c *Contact) runEventLoop(ctx context.Context) error {
+	ticks := time.Tick(tickInterval)
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case frame := <-c.inbound.frames:
+			err = c.handleFrame(frame)
+			for count := len(c.inbound.frames); count > 0 && err == nil; count-- {
+				err = c.handleFrame(<-c.inbound.frames)
+			}
+		case result := <-c.commitResults:
+			c.finishCommit(result)
+			c.needsAdvance = true
+		case <-c.nodeChanged:
+			c.needsAdvance = true
+		case <-c.streamer.windowOpened:
+			c.sendOffers()
+		case <-ticks:
+			err = c.handleTick(time.Now())
+		}
+		if err := errors.Join(err, c.outbound.checkBacklog()); err != nil {
+			return err
+		}
+		if c.needsAdvance && c.plan != nil {
+			c.advance()
+		}
+		if r := &c.receiver; r.endedCount > r.committedCount && !r.isCommitting {
+			c.startCommit()
+		}
+		c.publishStatus()
+	}
+}
+
+func (c *Contact) handleTick(now time.Time) error {
+	c.needsAdvance = c.needsAdvance || now.Sub(c.lastAdvance) >= replanInterval
+	c.retryIfDue(now)
+	if c.receiver.expectsPayload() && !c.receiver.isCommitting {
+		c.startCommit() // the finished pieces of an offer that takes minutes
+	}
+	return c.checkProgress(now)
+}
+
+// advance brings the peer up to date with the node. The order of the messages matters: the peer
+// must have the holdings before the confirmation that ends its reservations, and before the first
+// capacity message, which starts its planning.
+func (c *Contact) advance() {
+	var (
+		urgent, other           []*custody.Record
+		isStored, needsCapacity bool
+	)
+	usage, isFirst := c.node.Store.GetUsage(), c.lastAdvance.IsZero()
+	c.node.WithState(func(s *node.State) {
+		s.Scheduler.SetUsage(usage)
+		s.Scheduler.Publish(s.Now())
+		isStored = c.releaseCommitted(s)
+		urgent, other = s.Ledger.ListMissing(c.peerSummary)
+		needsCapacity = c.plan.TakeRetry() || isFirst || c.capacityRevision != s.CapacityRevision()
+		c.nodeChanged, c.isNodeFlushed, c.capacityRevision = s.Changed(), s.IsFlushed(), s.CapacityRevision()
+	})
+	c.needsAdvance, c.lastAdvance = false, time.Now()
+	if isStored {
+		c.retry.delay = minRetryDelay
+		c.reportStoreResult(nil)
+	}
+
+	c.sendRecords(urgent, other, isFirst)
+	c.confirmCommitted()
+	if c.receiver.sink != nil && needsCapacity {
+		c.sendCapacity()
+	}
+	c.sendOffers()
+}
+
+func (c *Contact) sendMessage(m message) {
+	c.sentCount++
+	c.outbound.queueControl(m)
+}
+
+// handleFrame processes a frame, or the nil that follows the last one.
+func (c *Contact) handleFrame(frame *frameBuffer) error {
+	if frame == nil {
+		return c.inbound.err
+	}
+	defer frame.release()
+	c.handledFrameCount++
+	m, err := decodeMessage(frame.data)
+	if err != nil {
+		return err
+	}
+	if _, isHello := m.(helloMessage); isHello != (c.plan == nil) {
+		return fmt.Errorf("%w: frame %d has type %d", ErrProtocol, c.handledFrameCount, frame.data[0])
+	}
+	switch m := m.(type) {
+	case heartbeatMessage:
+	case idleMessage:
+		c.peerIdle = &m
+	case blockMessage, signatureMessage, abortMessage:
+		return c.handlePayload(m)
+	case recordsMessage:
+		c.receivedCount += uint64(len(m))
+		c.needsAdvance = true
+		c.handleRecords(m)
+	default:
+		c.receivedCount++
+		c.needsAdvance = true
+		return c.handleControl(m)
+	}
+	return nil
+}
+
+func (c *Contact) handleControl(m message) error {
+	switch m := m.(type) {
+	case helloMessage:
+		return c.handleHello(m)
+	case capacityMessage:
+		c.handleCapacity(m)
+	case rankMessage:
+		c.sender.peerRank = m
+	case offerMessage:
+		return c.handleOffer(m)
+	case requestMessage:
+		return c.handleRequest(m)
+	case confirmMessage:
+		return c.handleConfirm(int(m))
+	}
+	return nil
+}
+
+// reportInvalidData logs once per contact, so that a peer cannot fill the log.
+func (c *Contact) reportInvalidData(err error) {
+	if !c.hasReportedInvalidData {
+		c.hasReportedInvalidData = true
+		c.logger.Warn("peer sent invalid data", "error", err)
+	}
+}
+
+// finish keeps what arrived before the cut, and returns the contact's reservations.
+func (c *Contact) finish() {
+	c.snapshot.Store(nil)
+	if c.plan == nil {
+		return
+	}
+	if c.receiver.abortWriter(); len(c.receiver.offers) > 0 {
+		if err := c.receiver.sink.Commit(); err != nil {
+			c.node.ReportResult(node.OperationReceive, err)
+		}
+	}
+	usage, status := c.node.Store.GetUsage(), c.GetStatus()
+	c.node.WithState(func(s *node.State) {
+		c.plan.End(s.Now(), status.SentBytes+status.ReceivedBytes)
+		s.Scheduler.SetUsage(usage)
+		s.Scheduler.Publish(s.Now())
+		s.NotifyCapacity()
+	})
+	c.node.RequestFlush()
+}

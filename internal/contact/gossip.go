@@ -1,0 +1,76 @@
+package contact
+
+import (
+	"bytes"
+	"fmt"
+
+	"courier/internal/custody"
+	"courier/internal/node"
+	"courier/internal/scheduler"
+)
+
+const (
+	// gossipFrameBytes is the size at which a frame of records is closed.
+	gossipFrameBytes = 64 << 10
+	// openingFrameCount is how many frames of third nodes' hints precede the peer's first plan, which
+	// they improve. They take 84 ms at 100 Mbit/s.
+	openingFrameCount = 16
+)
+
+func (c *Contact) handleHello(hello helloMessage) (err error) {
+	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
+		return fmt.Errorf("%w: %w", ErrProtocol, err)
+	}
+	c.node.WithState(func(s *node.State) {
+		s.Clock.Adjust(hello.clock)
+		c.plan = s.Scheduler.BeginContact(s.Now(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind})
+	})
+	return nil
+}
+
+// handleRecords skips invalid records without ending the contact: an honest peer may be forwarding
+// those of a newer version, or of an author whose revocation it has not seen.
+func (c *Contact) handleRecords(encodedRecords recordsMessage) {
+	var records []*custody.Record
+	for _, encoded := range encodedRecords {
+		if record, err := custody.DecodeRecord(bytes.Clone(encoded)); err != nil {
+			c.reportInvalidData(err)
+		} else {
+			records = append(records, record)
+		}
+	}
+	records, err := c.node.MergeRecords(records...)
+	if err != nil {
+		c.reportInvalidData(err)
+	}
+	for _, record := range records {
+		c.peerSummary.Add(record)
+	}
+}
+
+func (c *Contact) sendRecords(urgent, other []*custody.Record, isOpening bool) {
+	c.sentCount += uint64(len(urgent) + len(other))
+	control, background := groupRecords(urgent), groupRecords(other)
+	if isOpening {
+		count := min(len(background), openingFrameCount)
+		control, background = append(control, background[:count]...), background[count:]
+	}
+	c.outbound.queueControl(control...)
+	c.outbound.queueBackground(background...)
+}
+
+// groupRecords packs records into messages of about gossipFrameBytes.
+func groupRecords(records []*custody.Record) []message {
+	var messages []message
+	for len(records) > 0 {
+		var group recordsMessage
+		for size := 0; len(records) > 0; records = records[1:] {
+			if size += len(records[0].Encoded); size > gossipFrameBytes && len(group) > 0 {
+				break
+			}
+			group = append(group, records[0].Encoded)
+		}
+		messages = append(messages, group)
+	}
+	return messages
+}

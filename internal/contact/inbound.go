@@ -1,0 +1,103 @@
+package contact
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/custody"
+)
+
+const (
+	// lengthBytes is the size of the length that precedes a frame.
+	lengthBytes = 4
+	// MaxFrameBytes limits the size of a frame.
+	MaxFrameBytes = custody.MaxRecordBytes + 16
+	// pipelineDepth is the number of frames between two goroutines of a contact.
+	pipelineDepth = 8
+)
+
+// frameBuffer holds encoded frames on their way to or from a connection.
+type frameBuffer struct{ data []byte }
+
+var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
+
+func acquireFrameBuffer() *frameBuffer { return frameBuffers.Get().(*frameBuffer) }
+
+func (f *frameBuffer) release() {
+	f.data = f.data[:0]
+	frameBuffers.Put(f)
+}
+
+// inbound reads frames from a connection, so that decryption overlaps their processing.
+type inbound struct {
+	conn    net.Conn
+	timeout time.Duration
+	// frames is closed after err is set.
+	frames chan *frameBuffer
+	err    error
+
+	byteCount  atomic.Int64
+	frameCount atomic.Uint64
+	isWaiting  atomic.Bool
+}
+
+func (in *inbound) run(ctx context.Context) {
+	defer close(in.frames)
+	reader := bufio.NewReader(in)
+	for {
+		frame := acquireFrameBuffer()
+		if frame.data, in.err = readFrame(reader, frame.data); in.err != nil {
+			return
+		}
+		in.frameCount.Add(1)
+		select {
+		case in.frames <- frame:
+		case <-ctx.Done():
+			in.err = context.Cause(ctx)
+			return
+		}
+	}
+}
+
+// Read reads from the connection, and fails after the timeout passes in silence.
+func (in *inbound) Read(buffer []byte) (int, error) {
+	if err := in.conn.SetReadDeadline(time.Now().Add(in.timeout)); err != nil {
+		return 0, err
+	}
+	in.isWaiting.Store(true)
+	count, err := in.conn.Read(buffer)
+	in.isWaiting.Store(false)
+	in.byteCount.Add(int64(count))
+	return count, err
+}
+
+// readFrame reads one frame into buffer's memory, without its length.
+func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {
+	buffer = slices.Grow(buffer[:0], lengthBytes)[:lengthBytes]
+	if _, err := io.ReadFull(reader, buffer); err != nil {
+		return nil, err
+	}
+	length := binary.BigEndian.Uint32(buffer)
+	if length > MaxFrameBytes {
+		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit %d", ErrProtocol, length, MaxFrameBytes)
+	}
+	buffer = slices.Grow(buffer[:0], int(length))[:length]
+	_, err := io.ReadFull(reader, buffer)
+	return buffer, err
+}
+
+// appendFrame appends the length and the encoding of m.
+func appendFrame(b []byte, m message) []byte {
+	start := len(b) + lengthBytes
+	b = m.appendTo(append(b, make([]byte, lengthBytes)...))
+	binary.BigEndian.PutUint32(b[start-lengthBytes:], uint32(len(b)-start))
+	return b
+}

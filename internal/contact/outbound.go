@@ -1,0 +1,129 @@
+package contact
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// writeBytes must leave within the timeout, which makes a stalled peer an error.
+	writeBytes = 64 << 10
+	// maxQueuedMessages bounds the memory that a peer can occupy by not reading.
+	maxQueuedMessages = 4 * maxOpenOffers
+)
+
+// outbound writes frames to a connection. Control messages go first; background gossip and payload
+// alternate in the remaining time. Queueing a message never blocks, so that two peers that both
+// write always keep reading.
+type outbound struct {
+	conn    net.Conn
+	timeout time.Duration
+	payload chan *frameBuffer
+	queued  signal
+
+	mutex      sync.Mutex
+	control    []message
+	background []message
+
+	byteCount atomic.Int64
+}
+
+// signal wakes one goroutine. Notifications that it has not yet received coalesce.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (out *outbound) queueControl(messages ...message) { out.queueMessages(&out.control, messages) }
+
+func (out *outbound) queueBackground(messages ...message) {
+	out.queueMessages(&out.background, messages)
+}
+
+func (out *outbound) queueMessages(queue *[]message, messages []message) {
+	if len(messages) == 0 {
+		return
+	}
+	out.mutex.Lock()
+	defer out.mutex.Unlock()
+	*queue = append(*queue, messages...)
+	out.queued.notify()
+}
+
+func (out *outbound) checkBacklog() error {
+	out.mutex.Lock()
+	defer out.mutex.Unlock()
+	if count := len(out.control) + len(out.background); count > maxQueuedMessages {
+		return fmt.Errorf("%w: %d messages are unread", ErrStalled, count)
+	}
+	return nil
+}
+
+// takeMessages dequeues all control messages and one background message.
+func (out *outbound) takeMessages() []message {
+	out.mutex.Lock()
+	defer out.mutex.Unlock()
+	messages := out.control
+	out.control = nil
+	if len(out.background) > 0 {
+		messages = append(messages, out.background[0])
+		out.background = slices.Delete(out.background, 0, 1)
+		out.queued.notify()
+	}
+	return messages
+}
+
+func (out *outbound) run(ctx context.Context) error {
+	heartbeatInterval := min(out.timeout/4, time.Second)
+	heartbeat := time.NewTimer(heartbeatInterval)
+	for {
+		var payload *frameBuffer
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case payload = <-out.payload:
+		case <-out.queued:
+		case <-heartbeat.C:
+			out.queueControl(heartbeatMessage{})
+		}
+		frames := acquireFrameBuffer()
+		for _, m := range out.takeMessages() {
+			frames.data = appendFrame(frames.data, m)
+		}
+		if err := out.writeFrames(frames); err != nil {
+			return err
+		}
+		if payload != nil {
+			if err := out.writeFrames(payload); err != nil {
+				return err
+			}
+		}
+		heartbeat.Reset(heartbeatInterval)
+	}
+}
+
+func (out *outbound) writeFrames(frames *frameBuffer) error {
+	defer frames.release()
+	for chunk := range slices.Chunk(frames.data, writeBytes) {
+		if err := out.conn.SetWriteDeadline(time.Now().Add(out.timeout)); err != nil {
+			return err
+		}
+		count, err := out.conn.Write(chunk)
+		out.byteCount.Add(int64(count))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,148 @@
+package contact
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"courier/internal/manifest"
+	"courier/internal/node"
+	"courier/internal/piece"
+)
+
+// receiver is the state of the pieces that arrive at this node.
+type receiver struct {
+	sink piece.Sink // nil at a station
+
+	// offers are not yet confirmed, oldest first. Of these the first endedCount expect no more
+	// payload, and the first committedCount have been through a commit.
+	offers         []receivedOffer
+	endedCount     int
+	committedCount int
+	isCommitting   bool
+
+	// writer stores the range that is arriving. It is nil before the range's first block, and after
+	// an error, when the rest of the range is discarded.
+	writer     piece.Writer
+	blockCount int
+}
+
+type receivedOffer struct {
+	manifest *manifest.Manifest
+	admitted piece.IndexSet
+	// ranges have not ended yet.
+	ranges []piece.Range
+}
+
+// handleOffer requests the offered pieces that the scheduler admits, from where their prefixes end.
+func (c *Contact) handleOffer(offer offerMessage) error {
+	r := &c.receiver
+	if r.sink == nil || len(r.offers) >= maxOpenOffers {
+		return fmt.Errorf("%w: offer to a %s with %d open offers", ErrProtocol, c.node.Identity.Role, len(r.offers))
+	}
+	received := receivedOffer{manifest: offer.manifest}
+	if err := offer.manifest.Verify(c.node.Keyring); err != nil {
+		c.reportInvalidData(err)
+	} else if !c.retry.isDiskFull {
+		received.admitted, received.ranges = c.admitRanges(offer)
+	}
+	r.offers = append(r.offers, received)
+	r.skipEndedOffers()
+	c.sendMessage(requestMessage(received.ranges))
+	return nil
+}
+
+func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, ranges []piece.Range) {
+	ranges = c.receiver.sink.ListResumable(offer.manifest.ID)
+	var resumable piece.IndexSet
+	for _, r := range ranges {
+		resumable.Add(r.Index)
+	}
+	usage := c.receiver.sink.GetUsage()
+	c.node.WithState(func(s *node.State) {
+		s.Scheduler.SetUsage(usage)
+		admitted = c.plan.Admit(offer.manifest.Header, offer.indexes, offer.count, resumable)
+	})
+	ranges = slices.DeleteFunc(ranges, func(r piece.Range) bool { return !admitted.Contains(r.Index) })
+	for index := range admitted.Subtract(resumable).All() {
+		ranges = append(ranges, piece.Range{Index: index})
+	}
+	return admitted, ranges
+}
+
+func (r *receiver) skipEndedOffers() {
+	for r.expectsPayload() && len(r.offers[r.endedCount].ranges) == 0 {
+		r.endedCount++
+	}
+}
+
+func (r *receiver) expectsPayload() bool { return r.endedCount < len(r.offers) }
+
+// handlePayload applies a block, a signature or an abort to the oldest range that has not ended.
+func (c *Contact) handlePayload(m message) error {
+	r := &c.receiver
+	if !r.expectsPayload() {
+		return fmt.Errorf("%w: payload without a request", ErrProtocol)
+	}
+	offer := &r.offers[r.endedCount]
+	header, stripe := offer.manifest.Header, offer.ranges[0].FirstStripe+r.blockCount
+
+	switch m := m.(type) {
+	case blockMessage:
+		if stripe == header.StripeCount() || len(m) != header.SealedBlockSize(stripe) {
+			return fmt.Errorf("%w: block of %d bytes at stripe %d of file %s", ErrProtocol, len(m), stripe, header.ID)
+		}
+		c.writeBlock(offer, m)
+		return nil
+	case signatureMessage:
+		if stripe != header.StripeCount() {
+			return fmt.Errorf("%w: signature at stripe %d of file %s", ErrProtocol, stripe, header.ID)
+		}
+		if r.writer != nil {
+			c.checkWrite(r.writer.Finish(m))
+		}
+		offer.ranges = offer.ranges[1:]
+	default:
+		r.abortWriter()
+		offer.ranges = nil
+	}
+	r.writer, r.blockCount = nil, 0
+	r.skipEndedOffers()
+	return nil
+}
+
+func (c *Contact) writeBlock(offer *receivedOffer, sealed []byte) {
+	r := &c.receiver
+	c.receivedPayloadBytes.Add(int64(len(sealed)))
+	if r.blockCount++; r.blockCount == 1 {
+		if writer, err := r.sink.CreatePiece(offer.manifest, offer.ranges[0]); c.checkWrite(err) {
+			r.writer = writer
+		}
+	}
+	if r.writer != nil && !c.checkWrite(r.writer.WriteBlock(sealed)) {
+		r.abortWriter()
+	}
+}
+
+func (r *receiver) abortWriter() {
+	if r.writer != nil {
+		r.writer.Abort()
+		r.writer = nil
+	}
+}
+
+// checkWrite reports whether err is nil. An error costs one piece and does not end the contact,
+// which may be bringing the ack that frees the disk.
+func (c *Contact) checkWrite(err error) bool {
+	switch {
+	case err == nil:
+		return true
+	case errors.Is(err, piece.ErrCorrupt):
+		c.reportInvalidData(err)
+	case errors.Is(err, piece.ErrQuotaExceeded), errors.Is(err, piece.ErrNotFound):
+		c.logger.Debug("piece refused", "error", err)
+	default:
+		c.reportStoreResult(err)
+	}
+	return false
+}

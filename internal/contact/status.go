@@ -1,0 +1,92 @@
+package contact
+
+import (
+	"fmt"
+	"time"
+)
+
+// A peer that sends only heartbeats holds reservations that other contacts could use. These are the
+// multiples of the timeout for which it may withhold requested payload, and a confirmation. The
+// base confirms a file only after it has verified all of it.
+const (
+	payloadStallFactor = 3
+	confirmStallFactor = 60
+)
+
+// Status is a snapshot of a contact.
+type Status struct {
+	// IsDone reports that neither side has more that is worth sending, and that both have made
+	// everything durable.
+	IsDone bool
+	// IsDrained reports that everything read from the connection has been processed and committed.
+	IsDrained bool
+	// SentBytes and ReceivedBytes count all frames; the payload counts include only blocks.
+	SentBytes, SentPayloadBytes         int64
+	ReceivedBytes, ReceivedPayloadBytes int64
+}
+
+// snapshot is what the event loop last knew.
+type snapshot struct {
+	isDone, isDrained bool
+	frameCount        uint64
+	nodeChanged       <-chan struct{}
+}
+
+// GetStatus is safe for concurrent use. A contact stops being done at the instant that its node
+// changes, before the event loop has noticed.
+func (c *Contact) GetStatus() Status {
+	status := Status{ReceivedPayloadBytes: c.receivedPayloadBytes.Load()}
+	status.SentBytes, status.ReceivedBytes = c.outbound.byteCount.Load(), c.inbound.byteCount.Load()
+	status.SentPayloadBytes = min(c.streamer.sentBytes.Load(), status.SentBytes)
+	if last := c.snapshot.Load(); last != nil {
+		select {
+		case <-last.nodeChanged:
+		default:
+			status.IsDone = last.isDone
+			status.IsDrained = last.isDrained && c.inbound.isWaiting.Load() && c.inbound.frameCount.Load() == last.frameCount
+		}
+	}
+	return status
+}
+
+// publishStatus tells the peer when this side is idle. The contact is done when both sides are idle
+// and agree on the number of messages in each direction, so that none is on its way.
+func (c *Contact) publishStatus() {
+	counts := idleMessage{c.sentCount, c.receivedCount}
+	isDrained := c.plan != nil && c.isNodeFlushed && !c.receiver.isCommitting
+	isIdle := isDrained && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil
+	if isIdle && c.sentIdle != counts {
+		c.sentIdle = counts
+		c.outbound.queueControl(counts)
+	}
+	isDone := isIdle && c.peerIdle != nil && *c.peerIdle == idleMessage{c.receivedCount, c.sentCount}
+	c.snapshot.Store(&snapshot{isDone, isDrained, c.handledFrameCount, c.nodeChanged})
+	if isDone && c.options.OnDone != nil {
+		c.options.OnDone()
+	}
+}
+
+// stallTimer measures how long a counter has stood still while progress was expected.
+type stallTimer struct {
+	progress int64
+	since    time.Time
+}
+
+func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64) time.Duration {
+	if !isExpected || progress != t.progress || t.since.IsZero() {
+		t.progress, t.since = progress, now
+	}
+	return now.Sub(t.since)
+}
+
+func (c *Contact) checkProgress(now time.Time) error {
+	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload(), c.receivedPayloadBytes.Load())
+	if stall > payloadStallFactor*c.options.Timeout {
+		return fmt.Errorf("%w: no payload for %s", ErrStalled, stall.Round(time.Second))
+	}
+	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, c.streamer.sentBytes.Load())
+	if stall > confirmStallFactor*c.options.Timeout {
+		return fmt.Errorf("%w: no confirmation for %s", ErrStalled, stall.Round(time.Second))
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/gossip"
+)
+
+const (
+	maintenanceInterval = time.Second
+	// hintFlushInterval bounds the hints that a power loss during a long contact discards.
+	hintFlushInterval  = time.Minute
+	flushRetryInterval = time.Second
+)
+
+// The operations whose last error [State.ListErrors] reports.
+const (
+	OperationFlush    = "flush"
+	OperationMaintain = "maintain"
+	OperationReceive  = "receive"
+)
+
+// Run saves new facts, frees the space of settled files and maintains the store until ctx ends.
+// isIdle reports that no contact is transferring.
+func (n *Node) Run(ctx context.Context, isIdle func() bool) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() {
+		repeatUntilDone(ctx, n.flushRequests, func() time.Duration {
+			if n.Flush() != nil {
+				return flushRetryInterval
+			}
+			return hintFlushInterval
+		})
+	})
+	repeatUntilDone(ctx, nil, func() time.Duration {
+		freeBytes := n.Store.GetUsage().FreeBytes()
+		if err := n.Store.Maintain(ctx, isIdle()); ctx.Err() == nil {
+			n.ReportResult(OperationMaintain, err)
+		}
+		if n.Store.GetUsage().FreeBytes() > freeBytes+freeBytes/8 {
+			n.WithState((*State).NotifyCapacity)
+		}
+		return maintenanceInterval
+	})
+}
+
+// repeatUntilDone calls step, then again after the delay that it returns or on a request.
+func repeatUntilDone(ctx context.Context, requests <-chan struct{}, step func() time.Duration) {
+	for ctx.Err() == nil {
+		delay := step()
+		select {
+		case <-ctx.Done():
+		case <-requests:
+		case <-time.After(delay):
+		}
+	}
+}
+
+// countFact is a watcher of the ledger.
+func (n *Node) countFact(_, added *custody.Record) {
+	if added == nil || !added.IsFact() {
+		return
+	}
+	n.state.factCount++
+	if kind := added.Body.Kind(); kind == custody.KindAck || kind == custody.KindExpiry {
+		n.state.needsRemoval = true
+	}
+	n.RequestFlush()
+}
+
+// RequestFlush makes [Node.Run] call [Node.Flush]. It does not block.
+func (n *Node) RequestFlush() {
+	select {
+	case n.flushRequests <- struct{}{}:
+	default:
+	}
+}
+
+// Flush makes the ledger durable, then removes the settled files from the store. It removes them
+// even if saving fails, because on a full disk that is what makes room for the ack.
+func (n *Node) Flush() error {
+	n.flushMutex.Lock()
+	defer n.flushMutex.Unlock()
+
+	var (
+		batch        gossip.Batch
+		settled      custody.IDSet
+		factCount    uint64
+		needsRemoval bool
+	)
+	n.WithState(func(s *State) {
+		batch, settled, factCount = n.archive.CollectChanges(s.Ledger), s.Ledger.Settled(), s.factCount
+		needsRemoval, s.needsRemoval = s.needsRemoval, false
+	})
+	err := n.archive.Save(batch)
+	if needsRemoval {
+		err = errors.Join(err, n.Store.RemoveSettled(settled.Contains))
+	}
+	n.ReportResult(OperationFlush, err)
+	n.WithState(func(s *State) {
+		s.flushedFactCount = factCount
+		if needsRemoval {
+			s.needsRemoval = s.needsRemoval || err != nil
+			s.NotifyCapacity()
+		}
+		s.NotifyChange()
+	})
+	return err
+}
+
+// IsFlushed reports whether [Node.Flush] has run since the newest fact arrived. If it failed,
+// [State.ListErrors] says so.
+func (s *State) IsFlushed() bool { return s.flushedFactCount == s.factCount }
+
+// ReportResult records the result of an operation on the store, and logs the start and the end of a
+// series of failures.
+func (n *Node) ReportResult(operation string, err error) {
+	var previous error
+	n.WithState(func(s *State) {
+		previous = s.errorsByOperation[operation]
+		if s.errorsByOperation[operation] = err; err == nil {
+			delete(s.errorsByOperation, operation)
+		}
+	})
+	switch {
+	case err != nil && previous == nil:
+		n.Logger.Error("store operation failed", "operation", operation, "error", err)
+	case err == nil && previous != nil:
+		n.Logger.Info("store operation recovered", "operation", operation)
+	}
+}
+
+// ListErrors returns the error of each operation whose last attempt failed.
+func (s *State) ListErrors() map[string]error { return maps.Clone(s.errorsByOperation) }

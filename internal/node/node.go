@@ -1,0 +1,165 @@
+// Package node joins a ledger, a scheduler and a store into the state that all contacts of one
+// process share.
+//
+// One mutex guards the ledger and the scheduler, and no I/O happens under it. Stores report to the
+// node while they hold their own locks, so code that holds the node's mutex must not call the store.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+
+	"courier/internal/clock"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/gossip"
+	"courier/internal/identity"
+	"courier/internal/piece"
+	"courier/internal/scheduler"
+	"courier/internal/scheduler/policy"
+	"courier/internal/vfs"
+)
+
+// Options configures [Open].
+type Options struct {
+	Identity       *identity.Identity
+	FS             vfs.FS
+	StoreDirectory string
+	Clock          clock.Source
+	Logger         *slog.Logger
+	// Policy names the scheduling policy. Empty selects the default.
+	Policy string
+	// OpenStore opens the store of the node's role, with the node as its [piece.Observer].
+	OpenStore func(*Node) (piece.Store, error)
+}
+
+// Node is a running station, relay or base. It is safe for concurrent use.
+type Node struct {
+	Identity *identity.Identity
+	Keyring  *identity.Keyring
+	Store    piece.Store
+	Logger   *slog.Logger
+
+	mutex sync.Mutex
+	state State
+
+	flushMutex    sync.Mutex // guards archive; taken before mutex
+	archive       *gossip.Archive
+	flushRequests chan struct{}
+}
+
+// State is the part of a node that [Node.WithState] lends to one caller at a time.
+type State struct {
+	Ledger    *custody.Ledger
+	Scheduler *scheduler.Scheduler
+	Clock     *clock.Estimator
+
+	changed           chan struct{}
+	capacityRevision  uint64
+	factCount         uint64 // facts merged so far
+	flushedFactCount  uint64
+	needsRemoval      bool // the store may hold settled files
+	errorsByOperation map[string]error
+}
+
+// Open restores a node from disk. The caller starts [Node.Run] before any contact.
+func Open(options Options) (*Node, error) {
+	newPolicy, err := policy.Find(options.Policy)
+	if err != nil {
+		return nil, err
+	}
+	self, epoch := options.Identity, fleet.GenerateEpoch()
+	n := &Node{
+		Identity:      self,
+		Keyring:       identity.NewKeyring(self),
+		Logger:        options.Logger,
+		flushRequests: make(chan struct{}, 1),
+		state: State{
+			Ledger:            custody.NewLedger(self.ID, epoch, self),
+			changed:           make(chan struct{}),
+			errorsByOperation: map[string]error{},
+		},
+	}
+	ledger := n.state.Ledger
+	ledger.Watch(n.countFact)
+	if n.archive, err = gossip.OpenArchive(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
+		return nil, err
+	}
+	ledger.Merge(gossip.NewCertificateRecord(&self.Certificate))
+
+	var savedTime fleet.Time
+	if profile := ledger.GetProfile(self.ID); profile != nil {
+		savedTime = profile.Time
+	}
+	n.state.Clock = clock.NewEstimator(options.Clock, self.Role, savedTime)
+	n.state.Scheduler = scheduler.New(scheduler.Config{
+		Self: self.ID, Role: self.Role, Kind: self.Kind, NewPolicy: newPolicy, Seed: uint64(epoch),
+	}, ledger)
+	if n.Store, err = options.OpenStore(n); err != nil {
+		return nil, errors.Join(err, n.archive.Close())
+	}
+	return n, nil
+}
+
+// Close saves the ledger and closes the store. Contacts and [Node.Run] must have ended.
+func (n *Node) Close() error {
+	if err := errors.Join(n.Flush(), n.archive.Close(), n.Store.Close()); err != nil {
+		return fmt.Errorf("close node %s: %w", n.Identity.Name, err)
+	}
+	return nil
+}
+
+// WithState calls use under the node's mutex. use must not block or call the store. If it changes
+// the ledger, every contact and waiter is notified.
+func (n *Node) WithState(use func(*State)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	s := &n.state
+	revision := s.Ledger.Revision()
+	use(s)
+	if s.Ledger.Revision() != revision {
+		s.NotifyChange()
+	}
+}
+
+// MergeRecords verifies records in order, merges the valid ones and returns them. The error
+// describes the first that is not valid.
+func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record, firstErr error) {
+	for _, record := range records {
+		if err := gossip.VerifyRecord(record, n.Keyring); err == nil {
+			valid = append(valid, record)
+		} else if firstErr == nil {
+			firstErr = err
+		}
+	}
+	n.WithState(func(s *State) {
+		for _, record := range valid {
+			s.Ledger.Merge(record)
+		}
+	})
+	return valid, firstErr
+}
+
+// Now returns the node's estimate of the time.
+func (s *State) Now() fleet.Time { return s.Clock.Read().Time }
+
+// Changed returns a channel that is closed at the next change of the state.
+func (s *State) Changed() <-chan struct{} { return s.changed }
+
+// NotifyChange makes every contact plan again and every waiter check its condition.
+func (s *State) NotifyChange() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// CapacityRevision counts the calls of [State.NotifyCapacity].
+func (s *State) CapacityRevision() uint64 { return s.capacityRevision }
+
+// NotifyCapacity tells every peer that the node may now admit pieces that it has declined.
+func (s *State) NotifyCapacity() {
+	s.capacityRevision++
+	s.NotifyChange()
+}
