@@ -1,0 +1,70 @@
+package custody
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/wire"
+)
+
+func generateIDs(random *rand.Rand, count int) []manifest.FileID {
+	ids := make([]manifest.FileID, count)
+	for i := range ids {
+		// The sequences straddle the largest value and zero.
+		ids[i] = manifest.FileID{Station: fleet.NodeID(1 + random.IntN(2)), Epoch: fleet.Epoch(random.IntN(2)), Sequence: math.MaxUint32 - 3 + random.Uint32N(20)}
+	}
+	return ids
+}
+
+func TestIDSetMatchesAList(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 1000 {
+		first, second := generateIDs(random, random.IntN(150)), generateIDs(random, random.IntN(150))
+		a, b := NewIDSet(first...), NewIDSet(second...)
+		difference := slices.DeleteFunc(slices.Clone(first), func(id manifest.FileID) bool { return slices.Contains(second, id) })
+		for operation, sets := range map[string][2]IDSet{
+			"union":      {a.Union(b), NewIDSet(slices.Concat(first, second)...)},
+			"difference": {a.Subtract(b), NewIDSet(difference...)},
+			"iteration":  {NewIDSet(slices.Collect(a.All())...), a},
+			"encoding":   {ReadIDSet(wire.NewDecoder(AppendIDSet(nil, a))), a},
+			"selection":  {a.SelectStation(1), a.Subtract(a.SelectStation(2))},
+		} {
+			if !slices.Equal(sets[0].runs, sets[1].runs) {
+				t.Fatalf("%s of %v and %v = %v, expected %v", operation, a, b, sets[0], sets[1])
+			}
+		}
+		for _, id := range second {
+			if a.Contains(id) != slices.Contains(first, id) {
+				t.Fatalf("%v contains %s: %t", a, id, a.Contains(id))
+			}
+		}
+	}
+}
+
+func TestAckOfAThousandEpochsIsUnder8kB(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var files IDSet
+	for range 1000 {
+		first := manifest.FileID{Station: 7, Epoch: fleet.Epoch(random.Uint64()) & fleet.MaxEpoch}
+		files = files.Union(IDSet{[]idRun{{first, random.Uint32N(7300)}}}) // a year's files in total
+	}
+	size := len(NewFact(1, &Ack{files}, nil).Encoded)
+	if t.Logf("%d files in %d bytes", files.Len(), size); size >= 8000 {
+		t.Error("the ack exceeds 8000 bytes")
+	}
+}
+
+func FuzzReadIDSet(f *testing.F) {
+	f.Add(AppendIDSet(nil, NewIDSet(generateIDs(rand.New(rand.NewPCG(5, 6)), 30)...)))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		d := wire.NewDecoder(input)
+		s := ReadIDSet(d)
+		if again := ReadIDSet(wire.NewDecoder(AppendIDSet(nil, s.Union(s)))); d.Finish() == nil && !slices.Equal(again.runs, s.runs) {
+			t.Errorf("%v is not in normal form: %v", s, again)
+		}
+	})
+}

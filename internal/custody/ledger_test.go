@@ -1,0 +1,219 @@
+package custody
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+// sendGossip passes at most limit records through their wire formats, and returns their number.
+func sendGossip(t *testing.T, from, to *Ledger, limit int) int {
+	t.Helper()
+	summary, err := DecodeSummary(to.self.id, AppendSummary(nil, to.Summarize()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	records := slices.Concat(from.ListMissing(summary))
+	records = records[:min(len(records), limit)]
+	for _, record := range records {
+		decoded, err := DecodeRecord(record.Encoded)
+		if err != nil {
+			t.Fatal(err)
+		}
+		to.Merge(decoded)
+	}
+	return len(records)
+}
+
+const noLimit = 1 << 20
+
+func listEncoded(l *Ledger) []string {
+	var encoded []string
+	for record := range l.Records() {
+		encoded = append(encoded, string(record.Encoded))
+	}
+	slices.Sort(encoded)
+	return encoded
+}
+
+func holdPiece(l *Ledger, id manifest.FileID, index uint8) {
+	chunk, offset := LocateFile(id)
+	l.PublishHoldings(chunk, []Holding{{Offset: offset, Indexes: piece.NewIndexSet(index)}})
+}
+
+func changeLedger(random *rand.Rand, l *Ledger) {
+	id := manifest.FileID{Station: fleet.NodeID(100 + random.IntN(2)), Sequence: random.Uint32N(8)*ChunkSize + random.Uint32N(2)}
+	switch random.IntN(8) {
+	case 0:
+		l.Acknowledge(NewIDSet(id))
+	case 1:
+		l.Expire(NewIDSet(id))
+	case 2:
+		l.Publish(&Profile{Role: fleet.RoleRelay, Time: fleet.Time(random.IntN(1000))})
+	default:
+		holdPiece(l, id, uint8(random.IntN(256)))
+	}
+}
+
+func TestMergeIsCommutativeAndIdempotent(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		var records []*Record
+		for run := range 6 { // three authors that each lose their state once
+			author := NewLedger(fleet.NodeID(1+run%3), fleet.Epoch(random.Uint32()), nil)
+			author.Watch(func(_, added *Record) {
+				if added != nil {
+					records = append(records, added, added)
+				}
+			})
+			for range 20 {
+				changeLedger(random, author)
+			}
+		}
+		var results [2][]string
+		for i := range results {
+			l := NewLedger(9, 0, nil)
+			for _, position := range random.Perm(len(records)) {
+				l.Merge(records[position])
+			}
+			if slices.ContainsFunc(records, l.Merge) {
+				t.Fatalf("seed %d: a repeated merge changed the ledger", seed)
+			}
+			results[i] = listEncoded(l)
+		}
+		if !slices.Equal(results[0], results[1]) {
+			t.Fatalf("seed %d: two merge orders give %d and %d different records", seed, len(results[0]), len(results[1]))
+		}
+	}
+}
+
+func TestGossipConvergesAcrossCutsAndLostStores(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		ledgers := make([]*Ledger, 5)
+		for step := range 400 {
+			i := step % len(ledgers)
+			if ledgers[i] == nil || random.IntN(40) == 0 {
+				ledgers[i] = NewLedger(fleet.NodeID(1+i), fleet.Epoch(random.Uint32()), nil)
+				ledgers[i].Publish(&Profile{Role: fleet.RoleRelay})
+			}
+			changeLedger(random, ledgers[i])
+			if peer := ledgers[random.IntN(len(ledgers))]; peer != nil && peer != ledgers[i] {
+				sendGossip(t, ledgers[i], peer, random.IntN(30))
+			}
+		}
+		for round := range 4 {
+			for _, from := range ledgers {
+				for _, to := range ledgers {
+					if count := sendGossip(t, from, to, noLimit); count > 0 && round == 3 {
+						t.Fatalf("seed %d: converged ledgers still exchange %d records", seed, count)
+					}
+				}
+			}
+		}
+		for _, l := range ledgers {
+			if !slices.Equal(listEncoded(l), listEncoded(ledgers[0])) {
+				t.Fatalf("seed %d: ledger %s differs from the first", seed, l.self.id)
+			}
+		}
+	}
+}
+
+func TestWipedRelayWithdrawsItsCustodyInEitherEpochOrder(t *testing.T) {
+	id := manifest.FileID{Station: 1}
+	for _, newEpoch := range []fleet.Epoch{4, 6} {
+		station, relay := NewLedger(1, 0, nil), NewLedger(2, 5, nil)
+		holdPiece(relay, id, 0)
+		if sendGossip(t, relay, station, noLimit); len(station.ListHolders(Chunk(id))) != 1 {
+			t.Fatal("the station did not learn of the custody")
+		}
+		relay = NewLedger(2, newEpoch, nil)
+		relay.Publish(&Profile{Role: fleet.RoleRelay})
+		sendGossip(t, station, relay, noLimit)
+		if sendGossip(t, relay, station, noLimit); len(station.ListHolders(Chunk(id))) != 0 {
+			t.Errorf("epoch %d after epoch 5: the station still counts the wiped relay", newEpoch)
+		}
+	}
+}
+
+func TestAckRemovesHoldingsWithoutATombstone(t *testing.T) {
+	l, id := NewLedger(1, 0, nil), manifest.FileID{Station: 3}
+	holdPiece(l, id, 0)
+	l.Acknowledge(NewIDSet(id))
+	if count := len(listEncoded(l)); count != 1 {
+		t.Errorf("the ledger has %d records, expected only the ack", count)
+	}
+}
+
+func TestOnlyTheRightRoleMaySettleAFile(t *testing.T) {
+	const station = 3
+	files := NewIDSet(manifest.FileID{Station: station})
+	for name, test := range map[string]struct {
+		body     Body
+		author   fleet.NodeID
+		role     fleet.Role
+		expected bool
+	}{
+		"ack by the base":           {&Ack{files}, 1, fleet.RoleBase, true},
+		"ack by a relay":            {&Ack{files}, 2, fleet.RoleRelay, false},
+		"ack by the station":        {&Ack{files}, station, fleet.RoleStation, false},
+		"expiry by the station":     {&Expiry{files}, station, fleet.RoleStation, true},
+		"expiry by the fleet key":   {&Expiry{files}, fleet.Authority, fleet.RoleAuthority, true},
+		"expiry by another station": {&Expiry{files}, 4, fleet.RoleStation, false},
+		"expiry by a relay":         {&Expiry{files}, 2, fleet.RoleRelay, false},
+		"revocation by a relay":     {&Revocation{Node: station}, 2, fleet.RoleRelay, false},
+		"relay posing as the base":  {&Profile{Role: fleet.RoleBase}, 2, fleet.RoleRelay, false},
+	} {
+		if actual := test.body.IsAuthorized(test.author, test.role); actual != test.expected {
+			t.Errorf("%s: IsAuthorized = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}
+
+func generateLedger() *Ledger {
+	l, random := NewLedger(1, 5, nil), rand.New(rand.NewPCG(7, 8))
+	l.Merge(NewFact(fleet.Authority, &Certificate{1, []byte("DER")}, nil))
+	l.Merge(NewFact(fleet.Authority, &Revocation{2, []byte("key")}, nil))
+	for range 30 {
+		changeLedger(random, l)
+	}
+	return l
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	for record := range generateLedger().Records() {
+		f.Add(record.Encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		record, err := DecodeRecord(encoded)
+		if err != nil {
+			return
+		}
+		again, err := DecodeRecord(newRecord(record.Author, record.Version, record.Body, nil).Encoded)
+		if err != nil || !bytes.Equal(again.Body.appendTo(nil), record.Body.appendTo(nil)) {
+			t.Fatalf("%+v does not survive encoding: %v", record.Body, err)
+		}
+		l := generateLedger()
+		if l.Merge(record); l.Merge(record) {
+			t.Errorf("merging %+v is not idempotent", record.Body)
+		}
+	})
+}
+
+func FuzzDecodeSummary(f *testing.F) {
+	l := generateLedger()
+	f.Add(AppendSummary(nil, l.Summarize()))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if summary, err := DecodeSummary(2, encoded); err == nil {
+			l.ListMissing(summary)
+			if repeated := slices.Concat(l.ListMissing(summary)); len(repeated) > 0 {
+				t.Errorf("%d records are sent twice", len(repeated))
+			}
+		}
+	})
+}
