@@ -2,6 +2,7 @@ package custody
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"sort"
 	"unsafe"
@@ -84,6 +85,9 @@ func (l *Ledger) GetHoldings(node fleet.NodeID, chunk Chunk) *Holdings {
 // immutable: a change of the chunk replaces it.
 func (l *Ledger) ListHolders(chunk Chunk) []*Record { return l.holders[chunk] }
 
+// HeldChunks iterates, in no fixed order, over the chunks that have holders.
+func (l *Ledger) HeldChunks() iter.Seq[Chunk] { return maps.Keys(l.holders) }
+
 // Profiles iterates over the known profiles, including this node's, in ascending order of ID.
 func (l *Ledger) Profiles() iter.Seq2[fleet.NodeID, *Profile] {
 	return func(yield func(fleet.NodeID, *Profile) bool) {
@@ -119,6 +123,7 @@ func (l *Ledger) PublishHoldings(chunk Chunk, files []Holding) {
 		holdings.maxOffset = max(holdings.maxOffset, files[len(files)-1].Offset)
 	}
 	holdings.Chunk, holdings.Files = chunk, files
+	holdings.computeLevels()
 	l.Publish(&holdings)
 }
 

@@ -1,6 +1,8 @@
 package custody
 
 import (
+	"slices"
+
 	"courier/internal/fleet"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -45,6 +47,7 @@ type Holdings struct {
 	// maxOffset is the highest offset in this or any earlier version. Once every file up to it is
 	// settled, all versions are obsolete, so the record can be dropped without a tombstone.
 	maxOffset uint8
+	levels    [LevelCount]piece.IndexSet
 }
 
 // Holding is what one node stores of one file.
@@ -53,6 +56,43 @@ type Holding struct {
 	Offset  uint8
 	// ExtraCount is the number of pieces beyond k that the base requires.
 	ExtraCount uint8
+	Outline    Outline
+}
+
+// LevelCount is the number of sets that [Holdings.Levels] returns.
+const LevelCount = 5
+
+// Levels returns sets of offsets: element n has the files of which the author stores at least one
+// piece and at least n quarters of k pieces.
+func (h *Holdings) Levels() *[LevelCount]piece.IndexSet { return &h.levels }
+
+func (h *Holdings) computeLevels() {
+	h.levels = [LevelCount]piece.IndexSet{}
+	for i := range h.Files {
+		if file := &h.Files[i]; !file.Indexes.IsEmpty() {
+			level := (LevelCount - 1) * file.Indexes.Len() / max(int(file.Outline.K), 1)
+			h.levels[min(level, LevelCount-1)].Add(file.Offset)
+		}
+	}
+	for level := LevelCount - 1; level > 0; level-- {
+		h.levels[level-1] = h.levels[level-1].Union(h.levels[level])
+	}
+}
+
+// AddHoldings returns a copy of h that also has the indexes in files. h may be nil.
+func (h *Holdings) AddHoldings(files []Holding) *Holdings {
+	var byOffset [ChunkSize]Holding
+	var merged Holdings
+	if h != nil {
+		files = slices.Concat(files, h.Files)
+	}
+	for _, file := range files {
+		file.Indexes = file.Indexes.Union(byOffset[file.Offset].Indexes)
+		byOffset[file.Offset] = file
+	}
+	merged.Files = slices.Clone(slices.DeleteFunc(byOffset[:], func(file Holding) bool { return file.Indexes.IsEmpty() }))
+	merged.computeLevels()
+	return &merged
 }
 
 // Find returns the holding at offset, which has no indexes if h is nil or does not list the file.
@@ -95,21 +135,29 @@ func (h *Holdings) isObsolete(settled IDSet) bool {
 
 func (h *Holdings) appendTo(b []byte) []byte {
 	b = append(manifest.AppendFileID(b, h.Chunk.FileID(0)), h.maxOffset)
+	var previousTick uint32
 	return wire.AppendList(b, h.Files, func(b []byte, file Holding) []byte {
-		return piece.AppendIndexSet(append(b, file.Offset, file.ExtraCount), file.Indexes)
+		b = append(b, file.Offset, file.ExtraCount, file.Outline.K, file.Outline.sizeClass)
+		b = wire.AppendVarint(b, int64(int32(file.Outline.getTick()-previousTick)))
+		previousTick = file.Outline.getTick()
+		return piece.AppendIndexSet(b, file.Indexes)
 	})
 }
 
 func readHoldings(d *wire.Decoder) Body {
 	h := &Holdings{Chunk: readChunk(d), maxOffset: d.ReadUint8()}
-	previous := -1
+	previous, tick := -1, uint32(0)
 	h.Files = wire.ReadList(d, func(d *wire.Decoder) Holding {
-		file := Holding{Offset: d.ReadUint8(), ExtraCount: d.ReadUint8(), Indexes: piece.ReadIndexSet(d)}
+		file := Holding{Offset: d.ReadUint8(), ExtraCount: d.ReadUint8(), Outline: Outline{K: d.ReadUint8(), sizeClass: d.ReadUint8()}}
+		tick += uint32(d.ReadVarint())
+		file.Outline.setTick(tick)
+		file.Indexes = piece.ReadIndexSet(d)
 		if int(file.Offset) <= previous || file.Offset > h.maxOffset {
 			d.Failf("file offset %d follows %d, with the maximum %d", file.Offset, previous, h.maxOffset)
 		}
 		previous = int(file.Offset)
 		return file
 	})
+	h.computeLevels()
 	return h
 }

@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/manifest"
+	"courier/internal/piece"
 	"courier/internal/wire"
 )
 
@@ -71,6 +72,20 @@ func (s IDSet) ContainsRange(first manifest.FileID, count int) bool {
 	i := sort.Search(len(s.runs), func(i int) bool { return s.runs[i].first.Compare(first) > 0 }) - 1
 	return i >= 0 && isSameEpoch(s.runs[i].first, first) &&
 		int64(s.runs[i].lastSequence) >= int64(first.Sequence)+int64(count)-1
+}
+
+// SelectChunk returns the offsets of the IDs of s that are in chunk.
+func (s IDSet) SelectChunk(chunk Chunk) (offsets piece.IndexSet) {
+	first, last := chunk.FileID(0), chunk.FileID(ChunkSize-1)
+	start := sort.Search(len(s.runs), func(i int) bool { return s.runs[i].last().Compare(first) >= 0 })
+	for _, run := range s.runs[start:] {
+		if run.first.Compare(last) > 0 {
+			break
+		}
+		low, high := max(run.first.Sequence, first.Sequence), min(run.lastSequence, last.Sequence)
+		offsets = offsets.Union(piece.NewIndexRange(uint8(low-first.Sequence), int(high-low)+1))
+	}
+	return offsets
 }
 
 // Union returns the IDs that are in s or in other.

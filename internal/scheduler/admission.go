@@ -7,8 +7,9 @@ import (
 )
 
 const (
-	// pieceOverheadBytes covers the header and the signature that a store adds to a piece.
-	pieceOverheadBytes = 128
+	// A store adds the manifest and a signature to each piece, and a checksum to each block.
+	pieceOverheadBytes = 512
+	blockOverheadBytes = 4
 	// reserveDivisor sets the share of a relay's quota that stays available to files which are
 	// certain to complete.
 	reserveDivisor = 8
@@ -21,7 +22,7 @@ type reservation struct {
 }
 
 func estimateStoredBytes(header manifest.Header, pieceCount int) int64 {
-	return int64(pieceCount) * (header.PieceBytes() + pieceOverheadBytes)
+	return int64(pieceCount) * (header.PieceBytes() + pieceOverheadBytes + blockOverheadBytes*int64(header.StripeCount()))
 }
 
 // Admit answers an offer with the indexes that this node takes: at most count of offered, first
@@ -29,7 +30,7 @@ func estimateStoredBytes(header manifest.Header, pieceCount int) int64 {
 // every contact until [Contact.Release] or [Contact.End].
 func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count int, resumable piece.IndexSet) piece.IndexSet {
 	s := c.scheduler
-	if s.config.Role == fleet.RoleStation || s.settled.Contains(header.ID) {
+	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.settled.Contains(header.ID) {
 		return piece.IndexSet{}
 	}
 	f, incoming := s.inventory.find(header.ID), s.incoming[header.ID].indexes

@@ -22,7 +22,11 @@ type File struct {
 	// issued is what a station has given to relays since it last ran out of fresh indexes.
 	issued     piece.IndexSet
 	extraCount uint8
+	outline    custody.Outline
 }
+
+// Outline returns what the node's holdings say about the file.
+func (f *File) Outline() custody.Outline { return f.outline }
 
 // AddSource reports a file of which the station can produce any piece.
 func (s *Scheduler) AddSource(header manifest.Header) { s.AddPieces(header, allIndexes) }
@@ -75,6 +79,17 @@ func (s *Scheduler) FileCount() int { return s.inventory.fileCount }
 // Files iterates over the inventory in ascending order of ID.
 func (s *Scheduler) Files() iter.Seq[*File] { return s.inventory.all }
 
+// Chunks iterates over the inventory by chunk, in ascending order. The array is indexed by offset.
+func (s *Scheduler) Chunks() iter.Seq2[custody.Chunk, *[custody.ChunkSize]*File] {
+	return func(yield func(custody.Chunk, *[custody.ChunkSize]*File) bool) {
+		for _, chunk := range s.inventory.chunks {
+			if !yield(chunk.id, &chunk.files) {
+				return
+			}
+		}
+	}
+}
+
 // inventory indexes files by the chunks in which their holdings are published.
 type inventory struct {
 	chunks      []*fileChunk // ascending by ID
@@ -96,7 +111,7 @@ func (c *fileChunk) listHoldings() []custody.Holding {
 	holdings := make([]custody.Holding, 0, c.fileCount)
 	for offset, f := range &c.files {
 		if f != nil {
-			holdings = append(holdings, custody.Holding{Indexes: f.Indexes, Offset: uint8(offset), ExtraCount: f.extraCount})
+			holdings = append(holdings, custody.Holding{Indexes: f.Indexes, Offset: uint8(offset), ExtraCount: f.extraCount, Outline: f.outline})
 		}
 	}
 	return holdings
@@ -135,7 +150,7 @@ func (v *inventory) add(header manifest.Header) *File {
 		v.chunkByID[chunkID] = chunk
 		v.chunks = slices.Insert(v.chunks, v.findPosition(chunkID), chunk)
 	}
-	chunk.files[offset] = &File{Header: header}
+	chunk.files[offset] = &File{Header: header, outline: custody.NewOutline(header)}
 	chunk.fileCount++
 	v.fileCount++
 	v.completeBytes += estimateStoredBytes(header, int(header.K))

@@ -20,6 +20,22 @@ func (s *Scheduler) SetPolicyState(state []byte) {
 	s.profile.PolicyState, s.isProfileDirty = state, true
 }
 
+// IsConnected reports whether this node has a contact with node.
+func (s *Scheduler) IsConnected(node fleet.NodeID) bool {
+	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node })
+}
+
+// GetNewsTime returns the time up to which the contacts of node are known, or 0 if it is unknown.
+func (s *Scheduler) GetNewsTime(node fleet.NodeID, now fleet.Time) fleet.Time {
+	if node == s.config.Self || s.IsConnected(node) {
+		return now
+	}
+	if profile := s.ledger.GetProfile(node); profile != nil {
+		return min(profile.Time, now)
+	}
+	return 0
+}
+
 func (s *Scheduler) restoreProfile() {
 	if previous := s.ledger.GetProfile(s.config.Self); previous != nil {
 		s.profile = cloneProfile(previous)

@@ -54,11 +54,12 @@ func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {
 }
 
 // Holders iterates over the relays that have published pieces of a file, this node included, and
-// then over this node's unconfirmed transfers to relays. A relay can occur in both parts.
+// then over this node's unconfirmed transfers to relays. A relay can occur in both parts. Relays
+// that are marked as lost are left out.
 func (s *Scheduler) Holders(id manifest.FileID) iter.Seq[Holder] {
 	return func(yield func(Holder) bool) {
 		for holder := range s.publishedHolders(id) {
-			if !yield(holder) {
+			if s.ledger.GetMark(holder.ID).State != custody.RelayLost && !yield(holder) {
 				return
 			}
 		}
@@ -97,12 +98,23 @@ func (s *Scheduler) computeHopCounts() map[fleet.NodeID]int {
 	return hopCounts
 }
 
+// isInService reports whether node is marked neither as lost nor as retired.
+func (s *Scheduler) isInService(node fleet.NodeID) bool {
+	state := s.ledger.GetMark(node).State
+	return state != custody.RelayLost && state != custody.RelayRetired
+}
+
+// CanProtect reports whether a relay is in service and known to reach the base without a station.
+func (s *Scheduler) CanProtect(relay fleet.NodeID) bool {
+	return s.GetHopCount(relay) > 0 && s.isInService(relay)
+}
+
 // IsProtected reports whether k distinct indexes remain after the loss of the station and of any
-// header.LossTolerance relays. It counts the base and the relays that are known to reach it.
+// header.LossTolerance relays. It counts the base and the relays of [Scheduler.CanProtect].
 func (s *Scheduler) IsProtected(header manifest.Header) bool {
 	var holders []piece.IndexSet
 	for holder := range s.publishedHolders(header.ID) {
-		if s.GetHopCount(holder.ID) > 0 {
+		if s.CanProtect(holder.ID) {
 			holders = append(holders, holder.Indexes)
 		}
 	}

@@ -121,6 +121,8 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		if added != nil {
 			s.removeSettled()
 		}
+	case *custody.Mark:
+		s.discardPlans()
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)
 		s.hopCounts = nil
@@ -160,6 +162,13 @@ func (s *Scheduler) reconsiderFile(f *File) {
 	}
 	for _, c := range s.contacts {
 		c.reconsiderFile(f)
+	}
+}
+
+// discardPlans makes every contact rank all files again.
+func (s *Scheduler) discardPlans() {
+	for _, c := range s.contacts {
+		c.hasPlan = false
 	}
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -29,7 +30,7 @@ type Transfer struct {
 // [Contact.End]. It returns false when nothing is worth sending now; the caller calls again after
 // any change of the ledger or the inventory, and periodically.
 func (c *Contact) PlanTransfer(now fleet.Time) (Transfer, bool) {
-	if c.scheduler.config.Role == fleet.RoleBase || c.peer.Role == fleet.RoleStation {
+	if c.scheduler.config.Role == fleet.RoleBase || c.peer.Role == fleet.RoleStation || !c.scheduler.isInService(c.peer.ID) {
 		return Transfer{}, false
 	}
 	c.now = now
@@ -40,7 +41,7 @@ func (c *Contact) PlanTransfer(now fleet.Time) (Transfer, bool) {
 		}
 	}
 	c.hasPlan, c.plannedAt = true, now
-	clear(c.declined)
+	c.retryDeclined()
 	c.planner.Reset()
 	return c.takeProposal()
 }
@@ -110,6 +111,19 @@ func (c *Contact) retryDeclined() {
 	compareIDs := func(a, b *File) int { return a.ID.Compare(b.ID) }
 	for _, f := range slices.SortedFunc(maps.Keys(c.declined), compareIDs) {
 		c.reconsiderFile(f)
+	}
+}
+
+// Offers iterates, in no fixed order, over the unconfirmed transfers of every contact.
+func (s *Scheduler) Offers() iter.Seq2[Peer, Transfer] {
+	return func(yield func(Peer, Transfer) bool) {
+		for _, c := range s.contacts {
+			for _, transfer := range c.offered {
+				if !yield(c.peer, transfer) {
+					return
+				}
+			}
+		}
 	}
 }
 
