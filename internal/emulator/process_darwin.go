@@ -1,0 +1,10 @@
+package emulator
+
+import "syscall"
+
+// setParentDeathSignal does nothing: macOS has no such signal. A paused daemon gets SIGHUP and
+// SIGCONT when its process group is orphaned.
+func setParentDeathSignal(*syscall.SysProcAttr) {}
+
+// measureResources returns zeros: macOS has no /proc.
+func (*process) measureResources() Resources { return Resources{} }
