@@ -23,7 +23,12 @@ const (
 	StateFailed State = "failed"
 	// StateSkipped: the path is not a regular file.
 	StateSkipped State = "skipped"
+	// StatePlanned: a dry run found the file.
+	StatePlanned State = "planned"
 )
+
+// ListedStates are the states that [Node.ListFiles] can report.
+var ListedStates = []State{StateRefused, StateAccepted, StateProtected, StateDelivered, StateExpired, StateSourceLost}
 
 // File describes one version of a path. A relay knows neither Path nor SHA256.
 type File struct {

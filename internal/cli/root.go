@@ -27,9 +27,16 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		SilenceUsage:  true,
 	}
 	addCommandGroup(root, "Set up and run nodes:",
+		newConnectCommand(),
 		newConfigCommand(),
 	)
-	addCommandGroup(root, "Send and track files:")
+	addCommandGroup(root, "Send and track files:",
+		newSendCommand(),
+		newStatusCommand(),
+		newFilesCommand(),
+		newWaitCommand(),
+		newExpireCommand(),
+	)
 	addCommandGroup(root, "Manage the fleet:")
 	addCommandGroup(root, "Emulate with real processes:")
 	addCommandGroup(root, "Plan with the simulator:")

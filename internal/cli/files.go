@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/api"
+	"courier/internal/display"
+)
+
+// tableBlockRows bounds the rows that are buffered to align their columns.
+const tableBlockRows = 1000
+
+func newFilesCommand() *cobra.Command {
+	var (
+		query  api.FileQuery
+		isJSON bool
+	)
+	command := &cobra.Command{
+		Use:   "files [flags] [PATTERN]",
+		Short: "List files with their state and last known holders",
+		Long: `List the files that the node knows. PATTERN is a file ID, a path, a directory or a
+glob (*, ?, **); without a slash it matches a name at any depth. PIECES is the number
+of distinct pieces known to have left the station, out of those that rebuild the file.
+A relay knows no paths. Times are UTC.
+
+Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
+		Example: `  courier files -d base '*.2027.005'
+  courier files -d base --since 2027-01-05 --until 2027-01-06 --json`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			client, err := newClient(command)
+			if err != nil {
+				return err
+			}
+			if len(arguments) == 1 {
+				query.Pattern = api.Path(arguments[0])
+			}
+			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
+			if isJSON {
+				err := client.ListFiles(command.Context(), query, func(file api.File) error { return printJSON(output, file) })
+				return errors.Join(err, output.Flush())
+			}
+			summary, err := printFileTable(command.Context(), client, query, output)
+			if err := errors.Join(err, output.Flush()); err != nil {
+				return err
+			}
+			command.PrintErrln(summary)
+			return nil
+		},
+	}
+	addNodeDirectoryFlag(command)
+	addFileQueryFlags(command, &query)
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
+	return command
+}
+
+func addFileQueryFlags(command *cobra.Command, query *api.FileQuery) {
+	command.Flags().StringVar(&query.Station, "station", "", "only files of the station with this `NAME`")
+	addChoiceFlag(command, (*string)(&query.State), "state", "only files in this `STATE`", api.ListedStates...)
+	command.Flags().Var((*timeValue)(&query.Since), "since", "only files accepted at or after this date, time or age")
+	command.Flags().Var((*timeValue)(&query.Until), "until", "only files accepted before this date, time or age")
+}
+
+// printFileTable prints the files that match query and returns their totals by state.
+func printFileTable(ctx context.Context, client *api.Client, query api.FileQuery, output io.Writer) (summary string, err error) {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return "", err
+	}
+	table, rowCount, totalBytes, countByState := newTableWriter(output), 0, int64(0), map[api.State]int{}
+	err = client.ListFiles(ctx, query, func(file api.File) error {
+		if rowCount == 0 {
+			fmt.Fprintln(table, "ID\tSTATE\tSIZE\tACCEPTED\tPIECES\tSTATION\tPATH")
+		}
+		rowCount++
+		totalBytes += file.SizeBytes
+		countByState[file.State]++
+		fmt.Fprintln(table, formatFileRow(file, status.Time))
+		if rowCount%tableBlockRows == 0 {
+			return table.Flush()
+		}
+		return nil
+	})
+	summary = fmt.Sprintf("%s (%s)", display.FormatCount(rowCount, "file"), display.FormatBytes(totalBytes))
+	for _, state := range api.ListedStates {
+		if count := countByState[state]; count > 0 {
+			summary += fmt.Sprintf(", %d %s", count, state)
+		}
+	}
+	return summary, errors.Join(err, table.Flush())
+}
+
+func formatFileRow(file api.File, now time.Time) string {
+	accepted, pieces := "-", "-"
+	if !file.AcceptedAt.IsZero() {
+		accepted = file.AcceptedAt.UTC().Format("2006-01-02T15:04")
+	}
+	if file.RequiredPieces > 0 {
+		pieces = fmt.Sprintf("%d/%d", file.DistinctPieces, file.RequiredPieces)
+	}
+	row := strings.Join([]string{
+		cmp.Or(file.ID, "-"), string(file.State), display.FormatBytes(file.SizeBytes), accepted, pieces,
+		cmp.Or(file.Station, "-"), cmp.Or(file.Path.Quote(), "-"),
+	}, "\t")
+
+	var details []string
+	if file.Reason != "" {
+		details = append(details, display.EscapeControl(file.Reason))
+	}
+	if file.BasePieces > 0 {
+		details = append(details, fmt.Sprintf("%d at the base", file.BasePieces))
+	}
+	for _, holder := range file.Holders {
+		detail := fmt.Sprintf("%d on %s", holder.PieceCount, holder.Name)
+		if !holder.ReportedAt.IsZero() {
+			detail += " " + display.FormatAge(now, holder.ReportedAt)
+		}
+		details = append(details, detail)
+	}
+	if len(details) > 0 {
+		row += "  (" + strings.Join(details, ", ") + ")"
+	}
+	return row
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/api"
+	"courier/internal/config"
+)
+
+// sendBatchSize keeps a request with the longest possible paths within the API's size limit.
+const sendBatchSize = 4096
+
+type sendFlags struct {
+	api.SendOptions
+	root          string
+	lossTolerance int
+	isJSON        bool
+	isDryRun      bool
+}
+
+func newSendCommand() *cobra.Command {
+	flags := sendFlags{SendOptions: api.SendOptions{Priority: "normal"}}
+	command := &cobra.Command{
+		Use:   "send [flags] PATH...",
+		Short: "Accept files at a station for delivery to the base",
+		Long: `Store a copy of each file durably at the station, and print its ID and path.
+Directories are sent recursively; symbolic links and special files inside them are
+reported and skipped. Sources are never modified. A file that fails does not stop the
+others, and repeating the command creates no second copy of an unchanged file.
+
+Exit codes: 0 all accepted, 1 a file failed or the node is not running, 2 invalid usage,
+3 a file was refused because the quota is full.`,
+		Example: `  courier send -d station camera2/frame-0412.jpg
+  courier send -d station --root /data/sds --priority urgent /data/sds/2027/NZ`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: flags.runSend,
+	}
+	addNodeDirectoryFlag(command)
+	command.Flags().StringVar(&flags.root, "root", "", "deliver paths relative to this `DIRECTORY` (default: the parent of each PATH)")
+	addChoiceFlag(command, &flags.Priority, "priority", "delivery priority", "urgent", "normal", "bulk")
+	command.Flags().IntVar(&flags.lossTolerance, "loss-tolerance", 0, "protect the files against the loss of `F` relays (default: from courier.toml)")
+	command.Flags().BoolVar(&flags.Again, "again", false, "deliver files even if they were sent before")
+	command.Flags().BoolVarP(&flags.isDryRun, "dry-run", "n", false, "list the files and their delivery paths, and send nothing")
+	command.Flags().BoolVar(&flags.isJSON, "json", false, "print one JSON object per file")
+	return command
+}
+
+func (f *sendFlags) runSend(command *cobra.Command, arguments []string) error {
+	if f.lossTolerance < 0 || f.lossTolerance > config.MaxLossTolerance {
+		return newUsageError("--loss-tolerance %d is outside the range 0 to %d", f.lossTolerance, config.MaxLossTolerance)
+	}
+	if command.Flags().Changed("loss-tolerance") {
+		f.LossTolerance = &f.lossTolerance
+	}
+	directory, err := getNodeDirectory(command)
+	if err != nil {
+		return err
+	}
+	ctx, client := command.Context(), api.NewClient(directory)
+	if !f.isDryRun {
+		// Report a stopped daemon before walking a large tree.
+		if _, err := client.GetContacts(ctx); err != nil {
+			return err
+		}
+	}
+	list, err := listSources(ctx, arguments, f.root, directory)
+	if err != nil {
+		return err
+	}
+	report := newSendReport(command.OutOrStdout(), command.ErrOrStderr(), f.isJSON, list)
+	for _, file := range list.excluded {
+		if err := report.printResult(file); err != nil {
+			return err
+		}
+	}
+	if f.isDryRun {
+		return previewSources(list, report)
+	}
+	return sendSources(ctx, client, f.SendOptions, list, report)
+}
+
+func sendSources(ctx context.Context, client *api.Client, options api.SendOptions, list *sourceList, report *sendReport) error {
+	for first := 0; first < len(list.sources); first += sendBatchSize {
+		request := api.SendRequest{SendOptions: options, Sources: list.sources[first:min(first+sendBatchSize, len(list.sources))]}
+		err := client.SendFiles(ctx, request, func(event api.SendEvent) error { return report.handleEvent(first+event.Index, event) })
+		report.eraseProgress()
+		if err != nil && report.finishedCount > 0 {
+			return addHint(err, "the files listed above are accepted; repeat the command to send the rest")
+		} else if err != nil {
+			return err
+		}
+	}
+	return report.printSummary("accepted")
+}
+
+// previewSources reports each source as planned, or as failed if it is unreadable.
+func previewSources(list *sourceList, report *sendReport) error {
+	for index, source := range list.sources {
+		result := api.File{Path: source.Path, SizeBytes: list.sizes[index], State: api.StatePlanned}
+		file, err := os.Open(string(source.SourcePath))
+		if err == nil {
+			err = file.Close()
+		}
+		if err != nil {
+			result.State, result.Reason = api.StateFailed, err.Error()
+		}
+		if err := report.printResult(result); err != nil {
+			return err
+		}
+	}
+	return report.printSummary("dry run: would offer")
+}
