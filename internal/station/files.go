@@ -1,0 +1,163 @@
+package station
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"courier/internal/history"
+	"courier/internal/manifest"
+	"courier/internal/recordlog"
+)
+
+// State is what the station's store knows about a file.
+type State uint8
+
+// The states of a [File].
+const (
+	// StatePending: the station has an intact copy and no ack.
+	StatePending State = iota
+	// StateSourceLost: the file is not settled, and its copy cannot be read.
+	StateSourceLost
+	StateDelivered
+	StateExpired
+)
+
+// File describes one accepted version of a path. Entry.Outcome and Entry.SettledAt are valid only
+// for a settled file.
+type File struct {
+	history.Entry
+	State State
+	// Reason explains StateSourceLost.
+	Reason string
+	// K is the number of pieces that rebuild the file, or 0 once it is settled.
+	K uint8
+}
+
+// MatchesAttributes reports whether info has the file's size and modification time.
+func (f *File) MatchesAttributes(info fs.FileInfo) bool {
+	return f.SizeBytes == info.Size() && f.ModTime.Equal(info.ModTime())
+}
+
+func (s *Station) openHistory() (err error) {
+	s.history, err = history.Open(history.Options{
+		FS:     s.options.FS,
+		Paths:  []string{filepath.Join(s.options.Directory, historyFileName)},
+		Logger: s.options.Logger,
+		ReportLoss: func() error {
+			s.options.Logger.Warn("history lost entries; files that are offered again travel again, and the base discards them")
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow)}, func(entry *history.Entry) error {
+		s.intake.addFile(entry.AcceptedAt, entry.SizeBytes)
+		return nil
+	})
+	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it
+		return nil
+	}
+	return err
+}
+
+// describeFile returns the file of a source, without its loss.
+func (src *source) describeFile() File {
+	return File{K: src.K, Entry: history.Entry{
+		ID:         src.ID,
+		Path:       src.secret.Path,
+		SizeBytes:  src.SizeBytes,
+		ModTime:    src.secret.ModTime,
+		SHA256:     src.secret.SHA256,
+		Version:    src.secret.Version,
+		AcceptedAt: src.AcceptedAt,
+		Priority:   src.Priority,
+	}}
+}
+
+// describeState is describeFile with the loss. The caller holds Station.mutex.
+func (src *source) describeState() *File {
+	if src == nil {
+		return nil
+	}
+	file := src.describeFile()
+	if src.loss != nil {
+		file.State, file.Reason = StateSourceLost, src.loss.reason
+	}
+	return &file
+}
+
+func (s *Station) describeSettled(entry *history.Entry) *File {
+	if entry == nil {
+		return nil
+	}
+	if entry.Outcome == history.Expired && !s.options.IsDelivered(entry.ID) { // an ack overrides an expiry
+		return &File{Entry: *entry, State: StateExpired}
+	}
+	return &File{Entry: *entry, State: StateDelivered}
+}
+
+// GetFile returns the file of id, or nil.
+func (s *Station) GetFile(id manifest.FileID) (*File, error) {
+	s.mutex.Lock()
+	pending := s.sources[id].describeState()
+	s.mutex.Unlock()
+	if pending != nil {
+		return pending, nil
+	}
+	entry, err := s.history.GetEntry(id)
+	return s.describeSettled(entry), err
+}
+
+// GetLatest returns the newest version of path, or nil.
+func (s *Station) GetLatest(path string) (*File, error) {
+	s.mutex.Lock()
+	pending := s.newestSources[path].describeState()
+	s.mutex.Unlock()
+	entry, err := s.history.GetLatest(history.PathKey{Station: s.options.Self, Path: path})
+	if errors.Is(err, recordlog.ErrDamaged) { // at worst the file is accepted again
+		entry, err = nil, nil
+	}
+	if entry == nil || pending != nil && pending.Version > entry.Version {
+		return pending, err
+	}
+	return s.describeSettled(entry), err
+}
+
+// ListPending returns the files that are not settled and match filter, in the order of acceptance.
+func (s *Station) ListPending(filter history.Filter) []*File {
+	var files []*File
+	s.mutex.Lock()
+	for _, src := range s.sources {
+		if filter.Matches(src.ID, src.AcceptedAt, src.secret.Path) {
+			files = append(files, src.describeState())
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(files, func(a, b *File) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
+	return files
+}
+
+// ListFiles visits each file that matches filter once: the settled files, then the others. It holds
+// no lock during visit, and stops at visit's first error.
+func (s *Station) ListFiles(ctx context.Context, filter history.Filter, visit func(*File) error) error {
+	pending := s.ListPending(filter)
+	isPending := make(map[manifest.FileID]bool, len(pending))
+	for _, file := range pending {
+		isPending[file.ID] = true
+	}
+	err := s.history.Scan(ctx, filter, func(entry *history.Entry) error {
+		if isPending[entry.ID] { // settled since ListPending
+			return nil
+		}
+		return visit(s.describeSettled(entry))
+	})
+	for ; err == nil && len(pending) > 0; pending = pending[1:] {
+		err = visit(pending[0])
+	}
+	return err
+}
