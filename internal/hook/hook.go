@@ -1,0 +1,66 @@
+// Package hook runs a program that the operator configured for an event.
+package hook
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	maxStderrBytes = 512
+	// stderrCloseTimeout limits the wait for a background child that inherited standard error.
+	stderrCloseTimeout = 200 * time.Millisecond
+)
+
+// Command is a program to run without a shell.
+type Command struct {
+	// Arguments starts with the program and must not be empty.
+	Arguments []string
+	// Directory is the working directory, against which a relative program path is resolved.
+	Directory string
+	Timeout   time.Duration
+}
+
+// Run runs the program with variables added to its environment, and returns an error unless it
+// exits with status 0. At the timeout, or when ctx ends, it kills the program's process group.
+func (c Command) Run(ctx context.Context, variables map[string]string) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("timeout after %s", c.Timeout))
+	defer cancel()
+	command := exec.CommandContext(ctx, c.Arguments[0], c.Arguments[1:]...)
+	command.Dir = c.Directory
+	command.Env = command.Environ()
+	for name, value := range variables {
+		command.Env = append(command.Env, name+"="+value)
+	}
+	var stderr tailBuffer
+	command.Stderr = &stderr
+	command.WaitDelay = stderrCloseTimeout
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+
+	err := command.Run()
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
+		return nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	if text := strings.TrimSpace(string(stderr)); text != "" {
+		err = fmt.Errorf("%w; stderr: %q", err, text)
+	}
+	return fmt.Errorf("run hook %q: %w", c.Arguments[0], err)
+}
+
+// A tailBuffer keeps the last maxStderrBytes that were written to it.
+type tailBuffer []byte
+
+func (b *tailBuffer) Write(data []byte) (int, error) {
+	*b = append(*b, data...)
+	*b = (*b)[max(0, len(*b)-maxStderrBytes):]
+	return len(data), nil
+}
