@@ -22,6 +22,7 @@ const (
 	OpSyncDirectory  Op = "syncdir"
 	OpSyncFileSystem Op = "syncfs"
 	OpRename         Op = "rename" // reported with the new path
+	OpLink           Op = "link"   // reported with the new path
 	OpRemove         Op = "remove"
 	OpMkdir          Op = "mkdir"
 	OpReadDir        Op = "readdir"
@@ -98,8 +99,8 @@ func (i *injectedFS) RenameNoReplace(oldPath, newPath string) error {
 	return i.hook.runOperation(OpRename, newPath, func() error { return i.inner.RenameNoReplace(oldPath, newPath) })
 }
 
-func (i *injectedFS) Exchange(firstPath, secondPath string) error {
-	return i.hook.runOperation(OpRename, secondPath, func() error { return i.inner.Exchange(firstPath, secondPath) })
+func (i *injectedFS) Link(oldPath, newPath string) error {
+	return i.hook.runOperation(OpLink, newPath, func() error { return i.inner.Link(oldPath, newPath) })
 }
 
 func (i *injectedFS) SyncFileSystem(path string) error {

@@ -190,13 +190,16 @@ func (m *Memory) RenameNoReplace(oldPath, newPath string) error {
 	})
 }
 
-// Exchange implements [FS].
-func (m *Memory) Exchange(firstPath, secondPath string) error {
-	return m.moveInode(firstPath, secondPath, func(_, target *inode) (*inode, error) {
-		if target == nil {
-			return nil, syscall.ENOENT
+// Link implements [FS].
+func (m *Memory) Link(oldPath, newPath string) error {
+	return m.moveInode(oldPath, newPath, func(source, target *inode) (*inode, error) {
+		switch {
+		case target != nil:
+			return nil, syscall.EEXIST
+		case source.mode.IsDir():
+			return nil, syscall.EPERM
 		}
-		return target, nil
+		return source, nil
 	})
 }
 

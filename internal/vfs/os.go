@@ -54,13 +54,7 @@ func (osFS) RenameNoReplace(oldPath, newPath string) error {
 	return wrapLinkError(oldPath, newPath, err)
 }
 
-func (osFS) Exchange(firstPath, secondPath string) error {
-	err := exchangeNames(firstPath, secondPath)
-	if errors.Is(err, unix.EINVAL) {
-		err = errors.ErrUnsupported
-	}
-	return wrapLinkError(firstPath, secondPath, err)
-}
+func (osFS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
 
 func (osFS) SyncDirectory(path string) error  { return syncPath(path, (*os.File).Sync) }
 func (osFS) SyncFileSystem(path string) error { return syncPath(path, syncFileSystem) }

@@ -11,10 +11,6 @@ func syncFileSystem(file *os.File) error {
 	return wrapPathError(OpSyncFileSystem, file.Name(), errors.ErrUnsupported)
 }
 
-func exchangeNames(firstPath, secondPath string) error {
-	return unix.RenamexNp(firstPath, secondPath, unix.RENAME_SWAP)
-}
-
 func renameNoReplace(oldPath, newPath string) error {
 	return unix.RenamexNp(oldPath, newPath, unix.RENAME_EXCL)
 }

@@ -10,10 +10,6 @@ func syncFileSystem(file *os.File) error {
 	return wrapPathError(OpSyncFileSystem, file.Name(), unix.Syncfs(int(file.Fd())))
 }
 
-func exchangeNames(firstPath, secondPath string) error {
-	return unix.Renameat2(unix.AT_FDCWD, firstPath, unix.AT_FDCWD, secondPath, unix.RENAME_EXCHANGE)
-}
-
 func renameNoReplace(oldPath, newPath string) error {
 	return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
 }

@@ -30,9 +30,8 @@ type FS interface {
 	Rename(oldPath, newPath string) error
 	// RenameNoReplace is Rename, but fails with [fs.ErrExist] if newPath exists.
 	RenameNoReplace(oldPath, newPath string) error
-	// Exchange atomically swaps two existing names. On a file system that cannot, the error wraps
-	// [errors.ErrUnsupported].
-	Exchange(firstPath, secondPath string) error
+	// Link creates a hard link. It fails on file systems that have none, such as exFAT.
+	Link(oldPath, newPath string) error
 	Remove(path string) error
 	Mkdir(path string, mode fs.FileMode) error
 	ReadDir(path string) ([]fs.DirEntry, error)

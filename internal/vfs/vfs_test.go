@@ -152,16 +152,13 @@ func TestLockIsExclusiveUntilClosed(t *testing.T) {
 	}
 }
 
-func TestExchangeSwapsContentsAndAttributes(t *testing.T) {
+func TestLinkSharesContentsAndAttributes(t *testing.T) {
 	modTime := time.Unix(1_700_000_000, 0)
 	for root, fileSystem := range map[string]FS{t.TempDir(): OS, "/": NewMemory()} {
 		first, second := filepath.Join(root, "first"), filepath.Join(root, "second")
 		createFile(t, fileSystem, first, []byte("abc"))
 		createFile(t, fileSystem, second, nil)
-		err := errors.Join(fileSystem.Chtimes(first, modTime), fileSystem.Chmod(first, 0o640), fileSystem.Exchange(first, second))
-		if errors.Is(err, errors.ErrUnsupported) {
-			continue
-		}
+		err := errors.Join(fileSystem.Link(first, second), fileSystem.Chtimes(first, modTime), fileSystem.Chmod(first, 0o640))
 		info, statErr := fileSystem.Stat(second)
 		requireSuccess(t, err, statErr)
 		if info.Size() != 3 || info.Mode() != 0o640 || !info.ModTime().Equal(modTime) {
