@@ -1,0 +1,170 @@
+package base
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"courier/internal/piece"
+	"courier/internal/vfs"
+)
+
+const (
+	// After a hash mismatch, random subsets are tried until either limit is reached.
+	maxRandomSubsets     = 1000
+	maxRandomSubsetBytes = 4 << 30
+)
+
+var (
+	errHashMismatch = errors.New("the pieces do not decode to the file's SHA-256")
+	errTooFewBlocks = errors.New("a stripe has fewer than k intact blocks")
+)
+
+// isReadyForAssembly requires mutex.
+func (s *Store) isReadyForAssembly(file *stagedFile) bool {
+	return file.needsAssembly && !file.isVerified && !s.isUnconfirmed && file.isDecodable()
+}
+
+// assembleIfReady verifies a file that has enough blocks, so that the next commit delivers it.
+func (s *Store) assembleIfReady(file *stagedFile) {
+	s.mutex.Lock()
+	isReady := s.isReadyForAssembly(file)
+	file.needsAssembly = file.needsAssembly && !isReady
+	s.mutex.Unlock()
+	if !isReady {
+		return
+	}
+	file.ioMutex.Lock()
+	defer file.ioMutex.Unlock()
+	s.mutex.Lock()
+	pieces, syncFailureCount, isVerified := slices.Clone(file.pieces), file.syncFailureCount, file.isVerified
+	s.mutex.Unlock()
+	if isVerified {
+		return
+	}
+	err := s.assembleFile(file, pieces)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file.isDetached || s.lifetime.Err() != nil {
+		return
+	}
+	s.markChanged(file)
+	if err == nil && file.syncFailureCount != syncFailureCount {
+		err = errors.New("an fsync failed during assembly")
+	}
+	switch {
+	case err == nil:
+		file.isVerified, file.hasHashMismatch = true, false
+	case errors.Is(err, errTooFewBlocks):
+		delete(s.failures, file.ID)
+	case errors.Is(err, errHashMismatch):
+		delete(s.failures, file.ID)
+		file.hasHashMismatch = true
+		extraCount := max(file.findCompletePieces(blockWritten).Len()-int(file.K), 0) + 1
+		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID, "extra_pieces", extraCount)
+		s.options.Observer.RequireExtraPieces(file.ID, extraCount)
+	default:
+		s.writeErr = cmp.Or(s.writeErr, s.postponeDelivery(file, fmt.Errorf("assemble: %w", err)))
+	}
+}
+
+// assembleFile makes file.data the complete file, with its final attributes.
+func (s *Store) assembleFile(file *stagedFile, pieces []*stagedPiece) error {
+	dataFirst := slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
+	err := s.decodeFile(file, dataFirst, storeDecodedBlocks)
+	if errors.Is(err, errHashMismatch) && len(pieces) > int(file.K) {
+		// Decoding from another subset overwrites received data blocks, so it is tried without writing.
+		randomCount := int(min(maxRandomSubsets, maxRandomSubsetBytes/(file.SizeBytes+1)))
+		for order := range generateOrders(pieces, int(file.K), randomCount) {
+			if err = s.decodeFile(file, order, discardDecodedBlocks); err == nil {
+				err = s.decodeFile(file, order, storeDecodedBlocks)
+			}
+			if !errors.Is(err, errHashMismatch) {
+				break
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return file.data.write(func(data vfs.File) error { return s.setAttributes(file, data) })
+}
+
+// generateOrders yields permutations of pieces whose first k elements are distinct subsets. The
+// rotations come first: one of them omits any single wrong piece, or any run of pieces that arrived
+// together. Random permutations follow.
+func generateOrders(pieces []*stagedPiece, k, randomCount int) iter.Seq[[]*stagedPiece] {
+	return func(yield func([]*stagedPiece) bool) {
+		random := rand.New(rand.NewPCG(uint64(len(pieces)), uint64(k)))
+		isTried := map[piece.IndexSet]bool{}
+		for attempt := range len(pieces) + randomCount {
+			first := (len(pieces) - k + attempt) % len(pieces)
+			order := slices.Concat(pieces[first:], pieces[:first])
+			if attempt >= len(pieces) {
+				random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+			}
+			var subset piece.IndexSet
+			for _, p := range order[:k] {
+				subset.Add(p.index)
+			}
+			if !isTried[subset] && !yield(order) {
+				return
+			}
+			isTried[subset] = true
+		}
+	}
+}
+
+func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
+	sizeBytes, err := data.Size()
+	if err == nil && sizeBytes != file.SizeBytes {
+		err = data.Truncate(file.SizeBytes)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.setMode(file.data.path, s.options.FileMode); err != nil {
+		return err
+	}
+	return s.fs.Chtimes(file.data.path, file.secret.ModTime)
+}
+
+// setMode succeeds on a file system that has no modes, such as exFAT.
+func (s *Store) setMode(path string, mode fs.FileMode) error {
+	err := s.fs.Chmod(path, mode)
+	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
+
+// assembleReadyFiles retries, in the background, every file that has enough blocks.
+func (s *Store) assembleReadyFiles() {
+	var ready []*stagedFile
+	s.mutex.Lock()
+	for _, file := range s.files {
+		if s.isReadyForAssembly(file) {
+			ready = append(ready, file)
+		}
+	}
+	s.mutex.Unlock()
+	s.tasks.startTask(func() {
+		for batch := range slices.Chunk(ready, maxUncommittedFiles) {
+			runConcurrently(batch, func(file *stagedFile) error {
+				s.assembleIfReady(file)
+				return nil
+			})
+			if s.lifetime.Err() != nil {
+				return
+			}
+			if err := s.commitChanges(); err != nil {
+				s.options.Logger.Error("delivery failed", "error", err)
+			}
+		}
+	})
+}

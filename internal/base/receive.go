@@ -1,0 +1,203 @@
+package base
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+const (
+	// maxQueuedBlocks bounds the memory of blocks that wait for the disk. The limit per file keeps
+	// one file that is being assembled from blocking the others.
+	maxQueuedBlocks        = 128
+	maxQueuedBlocksPerFile = 16
+	// maxTaskCount bounds the pieces whose writes or assembly are still running.
+	maxTaskCount = 128
+	// maxUncommittedFiles bounds the open descriptors.
+	maxUncommittedFiles = 1024
+)
+
+// CreatePiece implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
+func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, error) {
+	if r.FirstStripe < 0 || r.FirstStripe >= m.StripeCount() {
+		return nil, fmt.Errorf("receive file %s: first stripe %d is outside its %d stripes", m.ID, r.FirstStripe, m.StripeCount())
+	}
+	s.mutex.Lock()
+	file, uncommittedCount := s.files[m.ID], len(s.changed)
+	s.mutex.Unlock()
+	if uncommittedCount >= maxUncommittedFiles {
+		if err := s.commitChanges(); err != nil {
+			return nil, err
+		}
+	}
+	var secret manifest.Secret
+	var err error
+	if file != nil {
+		secret = file.secret
+	} else if secret, err = m.Open(s.options.Key); err != nil {
+		return nil, err
+	}
+	cipher, err := piece.NewCipher(m.Cipher, secret.Key)
+	if err != nil {
+		return nil, err
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unlogged[m.ID] != nil || s.history.Contains(m.ID) || s.isSettled(m.ID) {
+		return discardWriter{}, nil
+	}
+	if file = s.files[m.ID]; file == nil {
+		file = s.newStagedFile(m.Header, secret)
+		s.files[m.ID] = file
+	}
+	if file.Header != m.Header {
+		return nil, fmt.Errorf("receive file %s: header %+v differs from the staged header %+v", m.ID, m.Header, file.Header)
+	}
+	p := file.getOrAddPiece(r.Index)
+	p.writerCount++
+	return &pieceWriter{store: s, file: file, piece: p, cipher: cipher, nextStripe: r.FirstStripe}, nil
+}
+
+// A pieceWriter authenticates blocks on the caller's goroutine and writes them on others.
+type pieceWriter struct {
+	store      *Store
+	file       *stagedFile
+	piece      *stagedPiece
+	cipher     *piece.Cipher
+	nextStripe int
+	writes     sync.WaitGroup
+	writeErr   atomic.Pointer[error]
+}
+
+func (w *pieceWriter) WriteBlock(sealed []byte) error {
+	if err := w.writeErr.Load(); err != nil {
+		return *err
+	}
+	stripe := w.nextStripe
+	if stripe >= w.file.StripeCount() || len(sealed) != w.file.SealedBlockSize(stripe) {
+		return fmt.Errorf("receive file %s: %w: unexpected block of %d bytes at stripe %d", w.file.ID, piece.ErrCorrupt, len(sealed), stripe)
+	}
+	content := acquireBuffer(w.file.BlockSize(stripe))
+	if _, err := w.cipher.Open(content.bytes[:0], w.piece.index, stripe, sealed); err != nil {
+		releaseBuffer(content)
+		return fmt.Errorf("receive file %s: %w", w.file.ID, err)
+	}
+	w.nextStripe++
+	w.file.writeSlots.acquireSlot()
+	w.store.writeSlots.acquireSlot()
+	w.writes.Go(func() {
+		if err := w.store.storeBlock(w.file, w.piece, stripe, content.bytes); err != nil {
+			w.writeErr.Store(&err)
+		}
+		releaseBuffer(content)
+		w.store.writeSlots.releaseSlot()
+		w.file.writeSlots.releaseSlot()
+	})
+	return nil
+}
+
+// Finish ignores the signature, because every block was authenticated with the file key.
+func (w *pieceWriter) Finish([]byte) error {
+	w.store.tasks.startTask(func() {
+		w.closePiece()
+		w.store.assembleIfReady(w.file)
+	})
+	return nil
+}
+
+// Abort returns when the prefix can be resumed. The prefix may have replaced a damaged block and so
+// completed the file.
+func (w *pieceWriter) Abort() {
+	w.closePiece()
+	w.store.tasks.startTask(func() { w.store.assembleIfReady(w.file) })
+}
+
+func (w *pieceWriter) closePiece() {
+	w.writes.Wait()
+	w.store.mutex.Lock()
+	defer w.store.mutex.Unlock()
+	w.piece.writerCount--
+	w.store.markChanged(w.file)
+}
+
+// storeBlock writes an authenticated block, unless the file no longer needs it.
+func (s *Store) storeBlock(file *stagedFile, p *stagedPiece, stripe int, content []byte) error {
+	file.ioMutex.RLock()
+	defer file.ioMutex.RUnlock()
+	s.mutex.Lock()
+	isVerified, syncFailureCount := file.isVerified, file.syncFailureCount
+	s.mutex.Unlock()
+	if isVerified {
+		return nil
+	}
+	checksum, err := file.writeBlock(p, stripe, content)
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch {
+	case file.isDetached:
+		return nil
+	case err != nil:
+		err = fmt.Errorf("stage piece %s: %w", piece.ID{File: file.ID, Index: p.index}, err)
+		s.writeErr = cmp.Or(s.writeErr, err)
+	case file.syncFailureCount == syncFailureCount:
+		s.setBlock(file, p, stripe, block{checksum, blockWritten})
+		file.needsAssembly = true
+	}
+	s.markChanged(file)
+	return err
+}
+
+// markChanged requires mutex.
+func (s *Store) markChanged(file *stagedFile) {
+	if !file.isDetached {
+		s.changed[file.ID] = file
+	}
+}
+
+type discardWriter struct{}
+
+func (discardWriter) WriteBlock([]byte) error { return nil }
+func (discardWriter) Finish([]byte) error     { return nil }
+func (discardWriter) Abort()                  {}
+
+// ListPrefixes implements [piece.Sink].
+func (s *Store) ListPrefixes() []piece.Prefix {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var prefixes []piece.Prefix
+	for id, file := range s.files {
+		for _, r := range file.listResumable() {
+			prefixes = append(prefixes, piece.Prefix{ID: piece.ID{File: id, Index: r.Index}, StripeCount: r.FirstStripe})
+		}
+	}
+	return prefixes
+}
+
+// ListResumable implements [piece.Sink].
+func (s *Store) ListResumable(id manifest.FileID) []piece.Range {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file := s.files[id]; file != nil {
+		return file.listResumable()
+	}
+	return nil
+}
+
+func (f *stagedFile) listResumable() []piece.Range {
+	var ranges []piece.Range
+	for _, p := range f.pieces {
+		if p.writerCount > 0 || f.reported.Contains(p.index) {
+			continue
+		}
+		if blockCount := p.countPrefixBlocks(blockWritten); blockCount > 0 && blockCount < len(p.blocks) {
+			ranges = append(ranges, piece.Range{Index: p.index, FirstStripe: blockCount})
+		}
+	}
+	return ranges
+}

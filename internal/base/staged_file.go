@@ -1,0 +1,221 @@
+package base
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"syscall"
+
+	"courier/internal/manifest"
+	"courier/internal/piece"
+	"courier/internal/vfs"
+)
+
+// errBlockDamaged is wrapped by errors that report a staged block that no longer has its bytes.
+var errBlockDamaged = errors.New("staged block is damaged")
+
+type blockState uint8
+
+const (
+	blockMissing blockState = iota
+	blockWritten
+	blockSyncing // written before the running fsync began
+	blockDurable
+)
+
+type block struct {
+	checksum uint32
+	state    blockState
+}
+
+// A stagedPiece tracks each block separately, so damage to one leaves the others usable.
+type stagedPiece struct {
+	blocks      []block // by stripe
+	writerCount int
+	index       uint8
+	slot        uint8 // the position of a parity piece in the parity payload
+}
+
+// countPrefixBlocks returns the number of leading blocks that have reached minState.
+func (p *stagedPiece) countPrefixBlocks(minState blockState) int {
+	if stripe := slices.IndexFunc(p.blocks, func(b block) bool { return b.state < minState }); stripe >= 0 {
+		return stripe
+	}
+	return len(p.blocks)
+}
+
+// A stagedFile is an undelivered file of which the base has, or is receiving, blocks.
+type stagedFile struct {
+	manifest.Header
+	secret       manifest.Secret
+	data, parity payload
+	writeSlots   slotPool
+	// ioMutex is shared by writes of blocks and held exclusively by reads, so that no write can
+	// change a file between its verification and its delivery.
+	ioMutex sync.RWMutex
+
+	// The remaining fields are guarded by Store.mutex.
+	pieces           []*stagedPiece // in the order of arrival
+	reported         piece.IndexSet // what the observer knows
+	syncFailureCount int
+	needsAssembly    bool // blocks have arrived since the last attempt, or it failed
+	isVerified       bool // data has the file's hash and attributes, and takes no more writes
+	hasHashMismatch  bool
+	isJournaled      bool
+	isDetached       bool
+}
+
+func (s *Store) newStagedFile(header manifest.Header, secret manifest.Secret) *stagedFile {
+	return &stagedFile{
+		Header:     header,
+		secret:     secret,
+		data:       payload{fs: s.fs, path: s.layout.stagedPath(header.ID, dataSuffix)},
+		parity:     payload{fs: s.fs, path: s.layout.stagedPath(header.ID, paritySuffix)},
+		writeSlots: make(slotPool, maxQueuedBlocksPerFile),
+	}
+}
+
+// getOrAddPiece requires Store.mutex.
+func (f *stagedFile) getOrAddPiece(index uint8) *stagedPiece {
+	var usedSlots piece.IndexSet
+	for _, p := range f.pieces {
+		if p.index == index {
+			return p
+		}
+		if p.index >= f.K {
+			usedSlots.Add(p.slot)
+		}
+	}
+	p := &stagedPiece{index: index, blocks: make([]block, f.StripeCount())}
+	for usedSlots.Contains(p.slot) {
+		p.slot++
+	}
+	f.pieces = append(f.pieces, p)
+	return p
+}
+
+// findCompletePieces returns the pieces whose blocks have all reached minState. It requires Store.mutex.
+func (f *stagedFile) findCompletePieces(minState blockState) piece.IndexSet {
+	var complete piece.IndexSet
+	for _, p := range f.pieces {
+		if p.countPrefixBlocks(minState) == len(p.blocks) {
+			complete.Add(p.index)
+		}
+	}
+	return complete
+}
+
+// isDecodable reports whether every stripe has k blocks. It requires Store.mutex.
+func (f *stagedFile) isDecodable() bool {
+	for stripe := f.StripeCount() - 1; stripe >= 0; stripe-- {
+		blockCount := 0
+		for _, p := range f.pieces {
+			if p.blocks[stripe].state != blockMissing {
+				blockCount++
+			}
+		}
+		if blockCount < int(f.K) {
+			return false
+		}
+	}
+	return true
+}
+
+// locateBlock returns where a block is stored. The padding of a data block is not stored.
+func (f *stagedFile) locateBlock(p *stagedPiece, stripe int) (target *payload, offset int64, sizeBytes int) {
+	blockBytes := int64(f.BlockSize(stripe))
+	if p.index >= f.K {
+		return &f.parity, (int64(p.slot)*int64(f.StripeCount()) + int64(stripe)) * int64(f.BlockSize(0)), int(blockBytes)
+	}
+	offset = min(f.StripeOffset(stripe)+int64(p.index)*blockBytes, f.SizeBytes)
+	return &f.data, offset, int(min(blockBytes, f.SizeBytes-offset))
+}
+
+// writeBlock stores a block and returns the checksum of the stored bytes.
+func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uint32, error) {
+	target, offset, sizeBytes := f.locateBlock(p, stripe)
+	content = content[:sizeBytes]
+	return piece.ComputeChecksum(content), target.write(func(file vfs.File) error {
+		_, err := file.WriteAt(content, offset)
+		return err
+	})
+}
+
+// readBlock fills content with a block and its padding.
+func (f *stagedFile) readBlock(p *stagedPiece, stripe int, checksum uint32, content []byte) error {
+	source, offset, sizeBytes := f.locateBlock(p, stripe)
+	clear(content[sizeBytes:])
+	if sizeBytes == 0 {
+		return nil
+	}
+	err := source.read(func(file vfs.File) error {
+		_, err := file.ReadAt(content[:sizeBytes], offset)
+		return err
+	})
+	switch {
+	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO):
+		return fmt.Errorf("%w: %w", errBlockDamaged, err)
+	case err == nil && piece.ComputeChecksum(content[:sizeBytes]) != checksum:
+		return fmt.Errorf("%w: checksum mismatch at offset %d of %s", errBlockDamaged, offset, source.path)
+	}
+	return err
+}
+
+func (f *stagedFile) removePayloads() error { return errors.Join(f.data.remove(), f.parity.remove()) }
+
+// setBlock changes a block and accounts for its bytes. It requires mutex.
+func (s *Store) setBlock(file *stagedFile, p *stagedPiece, stripe int, b block) {
+	wasMissing := p.blocks[stripe].state == blockMissing
+	p.blocks[stripe] = b
+	if wasMissing == (b.state == blockMissing) {
+		return
+	}
+	_, _, changeBytes := file.locateBlock(p, stripe)
+	if !wasMissing {
+		changeBytes = -changeBytes
+	}
+	if p.index < file.K {
+		s.dataBytes += int64(changeBytes)
+	} else {
+		s.parityBytes += int64(changeBytes)
+	}
+}
+
+// discardBlock forgets a block, and withdraws its piece so that the base pulls a replacement.
+// It requires mutex.
+func (s *Store) discardBlock(file *stagedFile, p *stagedPiece, stripe int) {
+	s.setBlock(file, p, stripe, block{})
+	if file.reported.Contains(p.index) && !file.isDetached {
+		file.reported.Remove(p.index)
+		s.options.Observer.RemovePieces(file.ID, piece.NewIndexSet(p.index))
+	}
+}
+
+// loadBlock returns a block, or nil if it is missing. A damaged block is discarded and counts as
+// missing. The caller holds file.ioMutex exclusively.
+func (s *Store) loadBlock(file *stagedFile, p *stagedPiece, stripe int) (*buffer, error) {
+	s.mutex.Lock()
+	stored := p.blocks[stripe]
+	s.mutex.Unlock()
+	if stored.state == blockMissing {
+		return nil, nil
+	}
+	content := acquireBuffer(file.BlockSize(stripe))
+	err := file.readBlock(p, stripe, stored.checksum, content.bytes)
+	if err == nil {
+		return content, nil
+	}
+	releaseBuffer(content)
+	if !errors.Is(err, errBlockDamaged) {
+		return nil, err
+	}
+	s.options.Logger.Warn("staged block discarded", "file", file.ID, "index", p.index, "stripe", stripe, "error", err)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.discardBlock(file, p, stripe)
+	s.damagedBlockCount++
+	return nil, nil
+}
