@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"time"
 )
@@ -28,10 +29,18 @@ var httpClient = &http.Client{
 // for concurrent use.
 type Client struct {
 	nodeDirectory string
+	httpClient    *http.Client
 }
 
 // NewClient returns a client for nodeDirectory without contacting the daemon.
-func NewClient(nodeDirectory string) *Client { return &Client{nodeDirectory: nodeDirectory} }
+func NewClient(nodeDirectory string) *Client { return &Client{nodeDirectory, httpClient} }
+
+// WithDialer returns a client that connects through dial, for a daemon in another network namespace.
+func (c *Client) WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) *Client {
+	client, transport := *c.httpClient, c.httpClient.Transport.(*http.Transport).Clone()
+	client.Transport, transport.DialContext = transport, dial
+	return &Client{c.nodeDirectory, &client}
+}
 
 // GetStatus calls [Node.GetStatus].
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
@@ -101,7 +110,7 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 		return nil, fmt.Errorf("create %s request: %w", endpointName, err)
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+credentials.Token)
-	response, err := httpClient.Do(httpRequest)
+	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, c.wrapConnectionError(ctx, errors.Unwrap(err)) // Unwrap drops the URL.
 	}

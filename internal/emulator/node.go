@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,12 +56,15 @@ type node struct {
 
 func newNode(e *emulation, index int) *node {
 	directory := filepath.Join(e.OutputDirectory, "nodes", e.Scenario.Nodes[index].Name)
+	dialDaemon := func(ctx context.Context, _, address string) (net.Conn, error) {
+		return e.Network.DialNode(ctx, e.Scenario.Nodes[index].Name, address)
+	}
 	return &node{
 		Node:      e.Scenario.Nodes[index],
 		emulation: e,
 		index:     index,
 		directory: directory,
-		client:    api.NewClient(directory),
+		client:    api.NewClient(directory).WithDialer(dialDaemon),
 		faults:    faultState{actions: planFaultActions(e.Scenario.Faults, index)},
 		offers:    newOfferQueue(e.Scenario.Files, index),
 		keptPaths: map[string]bool{},

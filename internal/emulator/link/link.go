@@ -3,6 +3,7 @@ package link
 
 import (
 	"context"
+	"net"
 	"os/exec"
 	"time"
 )
@@ -12,6 +13,8 @@ type Network interface {
 	// AttachNode adds to command, an unstarted "courier run", whatever makes the daemon of the named
 	// node listen on this network. It is called again for each restart.
 	AttachNode(name string, command *exec.Cmd) error
+	// DialNode connects to a loopback address of the named node, such as that of its local API.
+	DialNode(ctx context.Context, name, address string) (net.Conn, error)
 	// OpenLink brings up a link.
 	OpenLink(ctx context.Context, spec Spec) (Link, error)
 }

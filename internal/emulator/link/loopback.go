@@ -34,6 +34,11 @@ func (Loopback) AttachNode(_ string, command *exec.Cmd) error {
 	return nil
 }
 
+// DialNode implements [Network].
+func (Loopback) DialNode(ctx context.Context, _, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 // OpenLink implements [Network].
 func (Loopback) OpenLink(ctx context.Context, spec Spec) (Link, error) {
 	listenConfig := net.ListenConfig{Control: limitReceiveBuffer}
