@@ -1,0 +1,97 @@
+//go:build linux
+
+// Goodput measures the payload that one contact window moves over a packet-level link, through the
+// courier binary or through a bare transport. table.sh runs the cases of docs/goodput.md.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"courier/internal/netlab"
+)
+
+// experiment is one window between a sender and a receiver.
+type experiment struct {
+	conditions        netlab.Conditions
+	window            time.Duration
+	congestionControl string
+	connectionCount   int
+	executable        string
+	killsReceiver     bool
+
+	sender, receiver *netlab.Namespace
+}
+
+// result is what arrived in the window.
+type result struct {
+	payloadBytes int64
+	details      string
+}
+
+var transports = map[string]func(*experiment, context.Context) (result, error){
+	"courier": (*experiment).measureCourier,
+	"tcp":     (*experiment).measureTCP,
+	"quic":    (*experiment).measureQUIC,
+}
+
+func main() {
+	if err := runExperiment(); err != nil {
+		fmt.Fprintln(os.Stderr, "goodput:", err)
+		os.Exit(1)
+	}
+}
+
+func runExperiment() (err error) {
+	var e experiment
+	transport := flag.String("transport", "courier", "courier, tcp or quic")
+	megabits := flag.Float64("mbit", 100, "link rate in Mbit/s")
+	flag.DurationVar(&e.conditions.RoundTripTime, "rtt", 30*time.Millisecond, "round-trip time")
+	flag.Float64Var(&e.conditions.LossPercent, "loss", 0, "packet loss in percent, in each direction")
+	flag.Uint64Var(&e.conditions.Seed, "seed", 1, "seed of the packet loss and the file sizes")
+	flag.DurationVar(&e.window, "window", 2*time.Minute, "time from link up to the cut")
+	flag.StringVar(&e.congestionControl, "congestion", "cubic", "tcp: congestion control algorithm")
+	flag.IntVar(&e.connectionCount, "connections", 1, "tcp: number of parallel connections")
+	flag.StringVar(&e.executable, "executable", "courier", "courier: path of the binary")
+	flag.BoolVar(&e.killsReceiver, "kill", false, "courier: send SIGKILL to the relay at the cut")
+	flag.Parse()
+	measure := transports[*transport]
+	if measure == nil || *megabits <= 0 || e.window <= 0 {
+		return fmt.Errorf("invalid -transport %q, -mbit %g or -window %s", *transport, *megabits, e.window)
+	}
+	e.conditions.BytesPerSecond = *megabits * 1e6 / 8
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if e.sender, err = netlab.CreateNamespace(); err != nil {
+		return err
+	}
+	if e.receiver, err = netlab.CreateNamespace(); err != nil {
+		return err
+	}
+	measured, err := measure(&e, ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%.2f Mbit/s%s\n", float64(measured.payloadBytes)*8/1e6/e.window.Seconds(), measured.details)
+	return nil
+}
+
+// openWindow brings the link up. When the returned context ends, the link is silent.
+func (e *experiment) openWindow(ctx context.Context) (*netlab.Link, context.Context, error) {
+	link, err := netlab.OpenLink(e.sender, e.receiver, e.conditions)
+	if err != nil {
+		return nil, nil, err
+	}
+	window, cancel := context.WithCancel(ctx)
+	time.AfterFunc(e.window, func() {
+		link.SetSilent(true)
+		cancel()
+	})
+	return link, window, nil
+}
