@@ -10,7 +10,7 @@ import (
 )
 
 // deviceQueuePackets is large enough that only the shaper drops packets.
-const deviceQueuePackets = 50000
+const deviceQueuePackets = 30000
 
 // unshareNetwork moves the calling thread into a new namespace and returns the namespace's path.
 func unshareNetwork() (string, error) {
