@@ -17,16 +17,65 @@ type Status struct {
 	UsedBytes  int64 `json:"used_bytes"`
 	QuotaBytes int64 `json:"quota_bytes"`
 	PieceCount int   `json:"piece_count"`
-	// PendingFiles counts the files in this node's store that are neither acked nor expired.
-	PendingFiles int   `json:"pending_files"`
-	PendingBytes int64 `json:"pending_bytes"`
+	Backlog
 	// DeliveredFiles counts the files that this node knows to be acked; at a station, its own.
 	DeliveredFiles int `json:"delivered_files"`
+	// DeliveredBytes and ExpiredFiles are known at a station and at the base.
+	DeliveredBytes int64 `json:"delivered_bytes"`
+	ExpiredFiles   int   `json:"expired_files"`
+	// DamagedPieces counts the stored pieces that failed verification since the daemon started.
+	DamagedPieces int `json:"damaged_pieces"`
+	// ClockSkewSeconds is the system clock minus Time.
+	ClockSkewSeconds int64 `json:"clock_skew_s"`
 
-	Contacts []Contact `json:"contacts"`
+	Departure Departure `json:"departure"`
+	Contacts  []Contact `json:"contacts"`
 	// Totals is the traffic of all contacts, open or ended, since the daemon started.
 	Totals   Traffic   `json:"totals"`
 	Warnings []Warning `json:"warnings"`
+	// Fleet lists the other known nodes: the base, stations, then relays, each by name.
+	Fleet []Member `json:"fleet"`
+}
+
+// Backlog describes the files in a node's store that are neither acked nor expired.
+type Backlog struct {
+	PendingFiles    int       `json:"pending_files"`
+	PendingBytes    int64     `json:"pending_bytes"`
+	OldestPendingAt time.Time `json:"oldest_pending_at,omitzero"`
+
+	// The remaining fields are set only for a station.
+
+	// UnprotectedFiles counts the pending files that are not in [StateProtected].
+	UnprotectedFiles int   `json:"unprotected_files"`
+	UnprotectedBytes int64 `json:"unprotected_bytes"`
+	// ExposedFiles counts the pending files that would be lost with the station's disk.
+	ExposedFiles int   `json:"exposed_files"`
+	ExposedBytes int64 `json:"exposed_bytes"`
+	// RefusedFiles counts the watched files that wait for space.
+	RefusedFiles    int       `json:"refused_files"`
+	OldestRefusedAt time.Time `json:"oldest_refused_at,omitzero"`
+	// DaysUntilFull assumes the recent intake rate and no ack. It is nil without recent intake.
+	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
+}
+
+// DepartureState answers "Can I drive off?". Leaving never loses data; the state says whether staying helps.
+type DepartureState string
+
+// The states of a [Departure].
+const (
+	DepartureNoContact    DepartureState = "no-contact"
+	DepartureTransferring DepartureState = "transferring"
+	DepartureDone         DepartureState = "done"
+	DepartureFault        DepartureState = "fault"
+)
+
+// Departure summarizes all contacts for a driver.
+type Departure struct {
+	State DepartureState `json:"state"`
+	// Message is one line of English.
+	Message string `json:"message"`
+	// RemainingSeconds is a relay's upper estimate of the transfer time left, or 0 if unknown.
+	RemainingSeconds int64 `json:"remaining_s,omitempty"`
 }
 
 // Traffic counts bytes on links. Payload is piece data; control is everything else.
