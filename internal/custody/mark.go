@@ -56,6 +56,14 @@ func (*Mark) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
 	return role == fleet.RoleBase || role == fleet.RoleStation
 }
 
+// GetReturnTime returns the time from which a relay that would be available at start can deliver.
+func (m Mark) GetReturnTime(start fleet.Time) fleet.Time {
+	if m.State == RelayAway {
+		return max(start, m.Until)
+	}
+	return start
+}
+
 func (m *Mark) isLaterThan(other Mark) bool {
 	return cmp.Or(cmp.Compare(m.Sequence, other.Sequence), cmp.Compare(m.Time, other.Time),
 		cmp.Compare(m.State, other.State), cmp.Compare(m.Until, other.Until)) > 0

@@ -104,11 +104,11 @@ func (s *Scheduler) grantSpaceAtRelay(missingBytes int64, header manifest.Header
 }
 
 // mayBaseRefuse reports whether the base has not started the file and, when last heard of, lacked the
-// space for it and for the other files on this relay.
+// space for it. A file that is new to this relay queues behind the others that it holds.
 func (s *Scheduler) mayBaseRefuse(header manifest.Header, f *File) bool {
-	requiredBytes := s.inventory.completeBytes + s.incomingBytes
+	requiredBytes := estimateStoredBytes(header, int(header.K))
 	if f == nil {
-		requiredBytes += estimateStoredBytes(header, int(header.K))
+		requiredBytes += s.inventory.completeBytes + s.incomingBytes
 	}
 	base := s.ledger.GetProfile(s.baseID)
 	return base != nil && base.Usage.UsedBytes > 0 && base.Usage.FreeBytes() < requiredBytes &&

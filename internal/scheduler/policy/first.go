@@ -21,7 +21,7 @@ func rankFirst(c *scheduler.Contact, f *scheduler.File, demand scheduler.Demand)
 	rank := priorityDays[f.Priority] - float64(f.AcceptedAt)/secondsPerDay
 	if c.Peer().Role != fleet.RoleBase {
 		for holder := range s.Holders(f.ID) {
-			if holder.ID != c.Peer().ID {
+			if holder.ID != c.Peer().ID && s.Ledger().GetMark(holder.ID).GetReturnTime(c.Now()) == c.Now() {
 				rank -= min(float64(holder.Indexes.Len())/float64(f.K), 1)
 			}
 		}
