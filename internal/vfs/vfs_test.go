@@ -207,3 +207,17 @@ func TestBulkWriterErrorIsPermanent(t *testing.T) {
 		t.Errorf("Sync after a failed Flush = %v, expected ENOSPC", err)
 	}
 }
+
+// BenchmarkBulkWriter writes a large file with a single fsync at its end, as acceptance does.
+func BenchmarkBulkWriter(b *testing.B) {
+	const blockCount = 4096
+	block := generateBytes(256 << 10)
+	b.SetBytes(blockCount * int64(len(block)))
+	for b.Loop() {
+		writer := NewBulkWriter(createFile(b, OS, filepath.Join(b.TempDir(), "file"), nil), 0)
+		for range blockCount {
+			_, _ = writer.Write(block) // reported by Sync
+		}
+		requireSuccess(b, writer.Sync())
+	}
+}
