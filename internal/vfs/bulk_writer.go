@@ -1,7 +1,6 @@
 package vfs
 
 import (
-	"cmp"
 	"sync"
 	"unsafe"
 )
@@ -37,7 +36,6 @@ type BulkWriter struct {
 	buffer     *[bulkBufferBytes]byte
 	start, end int // buffer[start:end] is not yet written
 	err        error
-	inFlight   chan error
 }
 
 // NewBulkWriter returns a writer whose first byte goes to offset in file.
@@ -62,12 +60,7 @@ func (w *BulkWriter) Write(data []byte) (int, error) {
 		writtenBytes += copiedBytes
 		w.end += copiedBytes
 		w.offset += int64(copiedBytes)
-		if w.end == bulkBufferBytes && writesBehind {
-			w.waitForWrite()
-			full, inFlight := *w, make(chan error, 1)
-			go func() { inFlight <- full.Flush() }()
-			w.buffer, w.inFlight = nil, inFlight
-		} else if w.end == bulkBufferBytes {
+		if w.end == bulkBufferBytes {
 			w.err = w.Flush()
 		}
 	}
@@ -76,7 +69,7 @@ func (w *BulkWriter) Write(data []byte) (int, error) {
 
 // Flush passes all buffered bytes to the file.
 func (w *BulkWriter) Flush() error {
-	if w.waitForWrite(); w.buffer != nil && w.err == nil {
+	if w.buffer != nil {
 		_, w.err = w.file.WriteBulkAt(w.buffer[w.start:w.end], w.offset-int64(w.end-w.start))
 		bulkBuffers.Put(w.buffer)
 		w.buffer = nil
@@ -90,10 +83,4 @@ func (w *BulkWriter) Sync() error {
 		w.err = w.file.Sync()
 	}
 	return w.err
-}
-
-func (w *BulkWriter) waitForWrite() {
-	if w.inFlight != nil {
-		w.err, w.inFlight = cmp.Or(w.err, <-w.inFlight), nil
-	}
 }

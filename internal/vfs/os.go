@@ -5,7 +5,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -92,24 +91,16 @@ func (osFS) Lock(path string) (io.Closer, error) {
 
 type osFile struct {
 	*os.File
-	direct     *os.File
-	cacheMutex sync.RWMutex
-}
-
-var (
-	writeBulk    = (*osFile).WriteAt
-	writesBehind = false
-)
-
-func (f *osFile) Close() error {
-	if f.direct != nil {
-		return errors.Join(f.direct.Close(), f.File.Close())
-	}
-	return f.File.Close()
 }
 
 func (f *osFile) WriteBulkAt(data []byte, offset int64) (int, error) {
-	return writeBulk(f, data, offset)
+	// Shorter writes are left to the kernel, which can merge them.
+	const minWritebackBytes = 128 << 10
+	count, err := f.WriteAt(data, offset)
+	if err == nil && count >= minWritebackBytes {
+		err = f.startWriteback(offset, int64(count))
+	}
+	return count, err
 }
 
 func (f *osFile) Size() (int64, error) { return getSize(f) }

@@ -21,3 +21,6 @@ func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Bsize) }
 func (f *osFile) PunchHole(_, _ int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), errors.ErrUnsupported)
 }
+
+// startWriteback does nothing, because macOS has no sync_file_range.
+func (f *osFile) startWriteback(_, _ int64) error { return nil }

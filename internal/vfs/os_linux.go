@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -20,4 +21,13 @@ func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Frsize) }
 func (f *osFile) PunchHole(offset, length int64) error {
 	err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	return wrapPathError(OpPunchHole, f.Name(), err)
+}
+
+// startWriteback does not wait, so it leaves any write error for fsync to report.
+func (f *osFile) startWriteback(offset, length int64) error {
+	err := unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil // WSL 1 and some sandboxes lack the system call
+	}
+	return wrapPathError(OpWrite, f.Name(), err)
 }

@@ -58,9 +58,8 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// WriteBulkAt is WriteAt for data that will not be read soon, and may bypass the page cache.
-	// That needs the address of data and offset to be congruent modulo 4096: use [BulkWriter], or
-	// [NewAlignedBuffer] with an aligned offset.
+	// WriteBulkAt is WriteAt for data that will not be overwritten soon. It starts the transfer to
+	// the disk at once, which shortens the next Sync (journal/payload-writes.md).
 	WriteBulkAt(data []byte, offset int64) (int, error)
 	Truncate(sizeBytes int64) error
 	// PunchHole frees the disk blocks of a range, which then reads as zeros. On a file system
