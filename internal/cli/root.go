@@ -38,7 +38,10 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newExpireCommand(),
 	)
 	addCommandGroup(root, "Manage the fleet:")
-	addCommandGroup(root, "Emulate with real processes:")
+	addCommandGroup(root, "Emulate with real processes:",
+		newDemoCommand(),
+		newEmulateCommand(),
+	)
 	addCommandGroup(root, "Plan with the simulator:")
 	return root
 }

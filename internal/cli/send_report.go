@@ -38,17 +38,23 @@ type sendReport struct {
 }
 
 func newSendReport(stdout, stderr io.Writer, isJSON bool, list *sourceList) *sendReport {
-	report := &sendReport{
+	return &sendReport{
 		stdout: stdout, stderr: stderr, isJSON: isJSON, list: list, startedAt: time.Now(),
 		countByState: map[api.State]int{}, readBytesByIndex: make([]int64, len(list.sources)),
+		terminalWidth: getTerminalWidth(stderr),
 	}
-	if file, ok := stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
-		report.terminalWidth = 80 // A serial console reports a width of 0.
-		if width, _, _ := term.GetSize(int(file.Fd())); width > 0 {
-			report.terminalWidth = width
-		}
+}
+
+// getTerminalWidth returns the column count of output, or 0 unless it is a terminal.
+func getTerminalWidth(output io.Writer) int {
+	file, ok := output.(*os.File)
+	if !ok || !term.IsTerminal(int(file.Fd())) {
+		return 0
 	}
-	return report
+	if width, _, _ := term.GetSize(int(file.Fd())); width > 0 {
+		return width
+	}
+	return 80 // A serial console reports a width of 0.
 }
 
 // handleEvent records an event of the source with the given index in the list.

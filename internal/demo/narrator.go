@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
-
+	"courier/internal/display"
 	"courier/internal/emulator/audit"
 	"courier/internal/scenario"
 )
@@ -59,7 +57,7 @@ func (n *Narrator) NarrateEvent(event audit.Event) {
 		n.filesByID[event.Accepted.ID] = n.files[event.Accepted.Path]
 		n.acceptedBytes += event.Accepted.SizeBytes
 		if len(n.filesByID) == n.fileCount {
-			n.printLine("accept", "%s stored %s (%s)", StationName, formatFileCount(n.fileCount), formatBytes(n.acceptedBytes))
+			n.printLine("accept", "%s stored %s (%s)", StationName, formatFileCount(n.fileCount), display.FormatBytes(n.acceptedBytes))
 		}
 	case event.Delivered != nil:
 		if file := n.files[event.Delivered.Path]; file != nil && !file.isDelivered && file.sha256 == event.Delivered.SHA256 {
@@ -132,7 +130,7 @@ func (n *Narrator) narrateDeliveries() {
 func (n *Narrator) narrateAcks() {
 	if status := n.stationStatus; status.DeliveredFiles > n.narratedAckCount {
 		n.printLine("ack", "%s -> %s: %d/%d files acked, %s still stored",
-			n.peers[StationName], StationName, status.DeliveredFiles, n.fileCount, formatBytes(status.UsedBytes))
+			n.peers[StationName], StationName, status.DeliveredFiles, n.fileCount, display.FormatBytes(status.UsedBytes))
 		n.narratedAckCount = status.DeliveredFiles
 	}
 }
@@ -153,6 +151,5 @@ func (n *Narrator) printLine(label, format string, arguments ...any) {
 		1+minutes/60/24, minutes/60%24, minutes%60, label, fmt.Sprintf(format, arguments...))
 }
 
-func formatFileCount(count int) string  { return english.Plural(count, "file", "") }
-func formatPieceCount(count int) string { return english.Plural(count, "piece", "") }
-func formatBytes(count int64) string    { return humanize.Bytes(uint64(count)) }
+func formatFileCount(count int) string  { return display.FormatCount(count, "file") }
+func formatPieceCount(count int) string { return display.FormatCount(count, "piece") }

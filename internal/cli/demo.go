@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/demo"
+	"courier/internal/display"
+	"courier/internal/emulator"
+	"courier/internal/emulator/audit"
+	"courier/internal/emulator/link"
+	"courier/internal/scenario"
+	"courier/internal/vfs"
+)
+
+func newDemoCommand() *cobra.Command {
+	options := emulator.Options{Network: link.Loopback{}, Scale: 1}
+	command := &cobra.Command{
+		Use:   "demo [DIRECTORY]",
+		Short: "Watch files cross a small fleet that loses relays",
+		Long: `Run a station, 12 relays and a base as real processes on this computer. Three
+relays are destroyed with the pieces that they carry; the station repairs the
+loss, and every file is verified at the base.
+
+With DIRECTORY, the fleet carries its files instead of generated ones. They are
+only read. Nothing is left on disk unless --output-directory is given.`,
+		Example: "  courier demo\n  courier demo ~/Pictures/trip --output-directory demo-run",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			files := demo.ListSampleFiles()
+			if len(arguments) > 0 {
+				options.SourceDirectory = arguments[0]
+				if files, err = listDemoFiles(command, options.SourceDirectory); err != nil {
+					return err
+				}
+			}
+			options.Scenario = demo.NewScenario(files)
+			if options.KeepDelivered = options.OutputDirectory != ""; !options.KeepDelivered {
+				if options.OutputDirectory, err = os.MkdirTemp("", "courier-demo-"); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, os.RemoveAll(options.OutputDirectory)) }()
+			}
+			if err := checkDemoSpace(options.OutputDirectory, options.Scenario); err != nil {
+				return err
+			}
+			return runDemo(command, options)
+		},
+	}
+	command.Flags().StringVar(&options.OutputDirectory, "output-directory", "", "keep the nodes and the delivered files in this empty or new `DIR`")
+	addEmulatedNodeFlags(command, &options)
+	return command
+}
+
+// listDemoFiles returns the regular files under directory, and reports what else is there.
+func listDemoFiles(command *cobra.Command, directory string) ([]scenario.File, error) {
+	if info, err := os.Stat(directory); err != nil || !info.IsDir() {
+		return nil, cmp.Or(err, newUsageError("%q is not a directory", directory))
+	}
+	list, err := listSources(command.Context(), []string{directory}, directory, "")
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range list.excluded {
+		fmt.Fprintf(command.ErrOrStderr(), "courier: skipped %q: %s\n", file.Path, display.EscapeControl(file.Reason))
+	}
+	if len(list.sources) == 0 {
+		return nil, fmt.Errorf("%q contains no regular file", directory)
+	}
+	files := make([]scenario.File, len(list.sources))
+	for index, source := range list.sources {
+		files[index] = scenario.File{Path: string(source.Path), SizeBytes: list.sizes[index]}
+	}
+	return files, nil
+}
+
+func checkDemoSpace(directory string, s *scenario.Scenario) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	space, err := vfs.OS.GetSpace(directory)
+	if requiredBytes := demo.EstimateDiskBytes(s); err == nil && requiredBytes > space.FreeBytes {
+		err = fmt.Errorf("%d nodes that carry %s need up to %s, but %q has %s free", len(s.Nodes),
+			display.FormatBytes(s.OfferedBytes()), display.FormatBytes(requiredBytes), directory, display.FormatBytes(space.FreeBytes))
+		return addHint(err, "pass a smaller DIRECTORY, or an --output-directory on a larger disk")
+	}
+	return err
+}
+
+func runDemo(command *cobra.Command, options emulator.Options) error {
+	stdout := command.OutOrStdout()
+	fmt.Fprintf(stdout, "Starting %d courier processes: station %s, base %s and %d relays.\n",
+		len(options.Scenario.Nodes), demo.StationName, demo.BaseName, demo.RelayCount)
+	fmt.Fprint(stdout, "The station and the base never meet, and each link is cut after 5 minutes.\n\n")
+	narrator := demo.NewNarrator(stdout, len(options.Scenario.Files))
+	options.Observe = func(event audit.Event, _ emulator.Progress) { narrator.NarrateEvent(event) }
+	result, err := runEmulator(command.Context(), options)
+	if err != nil {
+		return err
+	}
+	if err := reportViolations(command.ErrOrStderr(), result.Violations); err != nil {
+		return err
+	}
+	if result.DeliveredFiles < result.OfferedFiles {
+		return fmt.Errorf("only %d of %d files were delivered", result.DeliveredFiles, result.OfferedFiles)
+	}
+	fmt.Fprintf(stdout, "\nDelivered %d of %d files (%s), each verified and exactly once, in %.1f s.\n",
+		result.DeliveredFiles, result.OfferedFiles, display.FormatBytes(result.DeliveredBytes), result.WallSeconds)
+	fmt.Fprintf(stdout, "%d of them had lost pieces on the %d destroyed relays.\n", narrator.CountFilesDeliveredAfterLoss(), result.FaultCount)
+	if options.KeepDelivered {
+		fmt.Fprintln(stdout, "The files are in", filepath.Join(options.OutputDirectory, "nodes", demo.BaseName, "delivered", demo.StationName))
+	}
+	return nil
+}

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/display"
+	"courier/internal/emulator"
+	"courier/internal/emulator/link"
+	"courier/internal/scenario"
+	"courier/internal/scheduler/policy"
+)
+
+// A scenario within both limits keeps its delivered files by default.
+const (
+	maxKeptFiles = 1000
+	maxKeptBytes = 1e9
+)
+
+func newEmulateCommand() *cobra.Command {
+	var (
+		options     = emulator.Options{Network: link.Loopback{}, InventoryIntervalSeconds: 12 * scenario.Hour}
+		offeredDays float64
+		isJSON      bool
+	)
+	command := &cobra.Command{
+		Use:   "emulate SCENARIO --output-directory DIR",
+		Short: "Run a scenario on real processes and check the promises",
+		Long: `Start every node of SCENARIO as its own process behind emulated links, offer the
+files, inject the faults and verify each delivered byte. The run ends when every
+file is acked at its station or the contacts end.
+
+DIR receives each node's directory and log in nodes/NAME, and history.jsonl.
+Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`,
+		Example: "  courier emulate govan --output-directory run --offered-days 2 --scale 0.002",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if options.OutputDirectory == "" {
+				return newUsageError("--output-directory is required")
+			}
+			if command.Flags().Changed("offered-days") && !(offeredDays > 0) {
+				return newUsageError("--offered-days %v is not positive", offeredDays)
+			}
+			loaded, err := scenario.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			options.Scenario = loaded.LimitOfferedDays(offeredDays)
+			if err := options.Scenario.CheckFactor("--scale", options.Scale); err != nil {
+				return usageError{err}
+			}
+			if !command.Flags().Changed("keep-delivered") {
+				options.KeepDelivered = len(options.Scenario.Files) <= maxKeptFiles &&
+					float64(options.Scenario.OfferedBytes())*options.Scale <= maxKeptBytes
+			}
+			return emulateScenario(command, options, isJSON)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.OutputDirectory, "output-directory", "", "empty or new `DIR` for the nodes and the history")
+	flags.Float64Var(&options.Scale, "scale", 1, "multiply sizes, quotas and rates by `X`")
+	flags.Float64Var(&offeredDays, "offered-days", 0, "offer only the files of the first `N` days")
+	flags.BoolVar(&options.RealTime, "real-time", false, "pace links and scenario time by the host's clock")
+	flags.BoolVar(&options.KeepDelivered, "keep-delivered", false, "leave verified files at the base (default: if at most 1,000 files and 1 GB)")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed `N` of the file contents and the corrupted offsets")
+	flags.StringVar(&options.Executable, "executable", "", "`PATH` of the courier binary that the nodes run (default: this one)")
+	flags.BoolVar(&isJSON, "json", false, "print the result as one JSON object")
+	addEmulatedNodeFlags(command, &options)
+	return command
+}
+
+func addEmulatedNodeFlags(command *cobra.Command, options *emulator.Options) {
+	addChoiceFlag(command, &options.Policy, "policy", "scheduling policy", policy.ListNames()...)
+	command.Flags().StringVar(&options.StatusListen, "status-listen", "", "serve the base's status page on `HOST:PORT`")
+}
+
+func emulateScenario(command *cobra.Command, options emulator.Options, isJSON bool) error {
+	progress := startEmulationProgress(command.ErrOrStderr(), options.Scenario)
+	options.Observe = progress.update
+	result, err := runEmulator(command.Context(), options)
+	progress.erase()
+	if err != nil {
+		return err
+	}
+	if isJSON {
+		err = printJSON(command.OutOrStdout(), result)
+	} else {
+		err = printEmulationResult(command.OutOrStdout(), result)
+	}
+	if err != nil {
+		return err
+	}
+	return reportViolations(command.ErrOrStderr(), result.Violations)
+}
+
+// runEmulator runs the nodes with this binary unless options names another.
+func runEmulator(ctx context.Context, options emulator.Options) (result emulator.Result, err error) {
+	if options.Executable == "" {
+		if options.Executable, err = os.Executable(); err != nil {
+			return result, fmt.Errorf("find the courier binary: %w", err)
+		}
+	}
+	return emulator.Run(ctx, options)
+}
+
+// reportViolations prints each violation, and returns an error if there is any.
+func reportViolations(stderr io.Writer, violations []string) error {
+	for _, violation := range violations {
+		fmt.Fprintln(stderr, "violation:", violation)
+	}
+	if len(violations) > 0 {
+		return fmt.Errorf("the run has %s", display.FormatCount(len(violations), "violation"))
+	}
+	return nil
+}
