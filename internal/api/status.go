@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Status is a node's summary. The same value is rendered as text, JSON, HTML and metrics.
 type Status struct {
@@ -54,6 +57,8 @@ type Backlog struct {
 	// RefusedFiles counts the watched files that wait for space.
 	RefusedFiles    int       `json:"refused_files"`
 	OldestRefusedAt time.Time `json:"oldest_refused_at,omitzero"`
+	// BaseNewsAt is the time of the newest report from the base. Acks issued after it have not arrived.
+	BaseNewsAt time.Time `json:"base_news_at,omitzero"`
 	// DaysUntilFull assumes the recent intake rate and no ack. It is nil without recent intake.
 	DaysUntilFull *float64 `json:"days_until_full,omitempty"`
 }
@@ -119,4 +124,13 @@ type Warning struct {
 	Code     string   `json:"code"`
 	Severity Severity `json:"severity"`
 	Message  string   `json:"message"`
+}
+
+// ListWarningCodes returns the distinct codes of warnings in ascending order.
+func ListWarningCodes(warnings []Warning) (codes []string) {
+	for _, warning := range warnings {
+		codes = append(codes, warning.Code)
+	}
+	slices.Sort(codes)
+	return slices.Compact(codes)
 }

@@ -32,6 +32,7 @@ const (
 
 	KindProfile  Kind = 16
 	KindHoldings Kind = 17
+	KindHealth   Kind = 21
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -43,6 +44,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 
 	KindProfile:  readProfile,
 	KindHoldings: readHoldings,
+	KindHealth:   readHealth,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

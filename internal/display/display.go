@@ -38,6 +38,14 @@ func FormatDuration(duration time.Duration) string {
 	}
 }
 
+// FormatDays formats a forecast, which is meaningless beyond a year.
+func FormatDays(days float64) string {
+	if days >= 365 {
+		return "over a year"
+	}
+	return FormatDuration(time.Duration(days * 24 * float64(time.Hour)))
+}
+
 // FormatAge returns how long before now an event happened, or "never" for the zero time.
 func FormatAge(now, event time.Time) string {
 	if event.IsZero() {

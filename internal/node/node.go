@@ -56,6 +56,8 @@ type State struct {
 	Ledger    *custody.Ledger
 	Scheduler *scheduler.Scheduler
 	Clock     *clock.Estimator
+	// DamagedPieceCount counts the pieces that the store has withdrawn in this run.
+	DamagedPieceCount int
 
 	changed           chan struct{}
 	capacityRevision  uint64

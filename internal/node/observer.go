@@ -38,6 +38,7 @@ func (n *Node) RemoveSource(id manifest.FileID) {
 func (n *Node) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	n.WithState(func(s *State) {
 		s.Scheduler.RemovePieces(id, indexes)
+		s.DamagedPieceCount += indexes.Len()
 		s.NotifyCapacity()
 	})
 }

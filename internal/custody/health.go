@@ -1,0 +1,102 @@
+package custody
+
+import (
+	"regexp"
+
+	"courier/internal/fleet"
+	"courier/internal/wire"
+)
+
+const maxWarningCodes = 64
+
+// labelPattern admits no text that needs escaping in a terminal or a metric label.
+var labelPattern = regexp.MustCompile(`^[\w.+-]{1,64}$`)
+
+// Health is what a node reports to the operators at the base, beyond its [Profile]. Relays can read
+// it, so it has no path and no free text.
+type Health struct {
+	SoftwareVersion  string
+	ClockSkewSeconds int64
+	DamagedPieces    int
+	// WarningCodes are distinct and ascend.
+	WarningCodes []string
+	// Backlog is nil unless the author is a station.
+	Backlog *Backlog
+}
+
+// Backlog summarizes a station's undelivered files. An absent time is 0.
+type Backlog struct {
+	PendingFiles, UnprotectedFiles, ExposedFiles, RefusedFiles int
+	PendingBytes, UnprotectedBytes, ExposedBytes               int64
+	OldestPendingAt, OldestRefusedAt, BaseNewsAt               fleet.Time
+	// HoursUntilFull is negative if it is unknown.
+	HoursUntilFull int64
+}
+
+// Kind implements [Body].
+func (*Health) Kind() Kind { return KindHealth }
+
+// IsAuthorized implements [Body].
+func (h *Health) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation || role != fleet.RoleAuthority && h.Backlog == nil
+}
+
+// Subject implements [Hint].
+func (*Health) Subject() Chunk { return Chunk{} }
+
+func (*Health) isObsolete(IDSet) bool { return false }
+
+func (h *Health) appendTo(b []byte) []byte {
+	b = wire.AppendBytes(b, h.SoftwareVersion)
+	b = wire.AppendUvarint(wire.AppendVarint(b, h.ClockSkewSeconds), h.DamagedPieces)
+	b = wire.AppendList(b, h.WarningCodes, wire.AppendBytes[string])
+	backlog := h.Backlog
+	if b = wire.AppendBool(b, backlog != nil); backlog == nil {
+		return b
+	}
+	b = wire.AppendSize(wire.AppendUvarint(b, backlog.PendingFiles), backlog.PendingBytes)
+	b = wire.AppendSize(wire.AppendUvarint(b, backlog.UnprotectedFiles), backlog.UnprotectedBytes)
+	b = wire.AppendSize(wire.AppendUvarint(b, backlog.ExposedFiles), backlog.ExposedBytes)
+	b = wire.AppendVarint(wire.AppendUvarint(b, backlog.RefusedFiles), backlog.OldestRefusedAt)
+	b = wire.AppendVarint(wire.AppendVarint(b, backlog.OldestPendingAt), backlog.BaseNewsAt)
+	return wire.AppendVarint(b, backlog.HoursUntilFull)
+}
+
+func readHealth(d *wire.Decoder) Body {
+	health := &Health{
+		SoftwareVersion:  readLabel(d),
+		ClockSkewSeconds: d.ReadVarint(),
+		DamagedPieces:    d.ReadInt(),
+		WarningCodes:     wire.ReadList(d, readLabel),
+	}
+	for index := 1; index < len(health.WarningCodes) && d.Err() == nil; index++ {
+		if index >= maxWarningCodes || health.WarningCodes[index-1] >= health.WarningCodes[index] {
+			d.Failf("warning code %d is out of order or beyond the limit %d", index, maxWarningCodes)
+		}
+	}
+	if d.ReadBool() {
+		health.Backlog = &Backlog{
+			PendingFiles: d.ReadInt(), PendingBytes: d.ReadSize(),
+			UnprotectedFiles: d.ReadInt(), UnprotectedBytes: d.ReadSize(),
+			ExposedFiles: d.ReadInt(), ExposedBytes: d.ReadSize(),
+			RefusedFiles: d.ReadInt(), OldestRefusedAt: fleet.Time(d.ReadVarint()),
+			OldestPendingAt: fleet.Time(d.ReadVarint()), BaseNewsAt: fleet.Time(d.ReadVarint()),
+			HoursUntilFull: d.ReadVarint(),
+		}
+	}
+	return health
+}
+
+func readLabel(d *wire.Decoder) string {
+	label := d.ReadString()
+	if !labelPattern.MatchString(label) {
+		d.Failf("label %.80q does not match %s", label, labelPattern)
+	}
+	return label
+}
+
+// GetHealth returns a node's health report, or nil.
+func (l *Ledger) GetHealth(node fleet.NodeID) *Health {
+	health, _ := l.GetHint(node, KindHealth, Chunk{}).(*Health)
+	return health
+}

@@ -1,0 +1,127 @@
+// Package metrics exposes a node's [api.Status] to Prometheus.
+package metrics
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"courier/internal/api"
+)
+
+// NewHandler returns a handler that calls getStatus once per scrape.
+func NewHandler(getStatus func(context.Context) (api.Status, error)) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		status, err := getStatus(request.Context())
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(statusCollector(status), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(response, request)
+	}
+}
+
+// statusCollector labels every metric with the node that it describes, so that the same rule
+// applies to the scraped node and to the nodes whose health was carried to it.
+type statusCollector api.Status
+
+// Describe sends nothing, which makes this an unchecked collector.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (s statusCollector) Collect(output chan<- prometheus.Metric) {
+	self := api.Member{
+		Name: s.Name, Role: s.Role, Kind: s.Kind, Version: s.Version, State: api.MemberActive, LastSeenAt: s.Time, ReportedAt: s.Time,
+		UsedBytes: s.UsedBytes, QuotaBytes: s.QuotaBytes, DamagedPieces: s.DamagedPieces, ClockSkewSeconds: s.ClockSkewSeconds,
+		WarningCodes: api.ListWarningCodes(s.Warnings), Backlog: &s.Backlog,
+	}
+	for _, member := range append([]api.Member{self}, s.Fleet...) {
+		writer{output, member, s.Time}.writeMember()
+	}
+
+	w := writer{output, self, s.Time}
+	w.writeGauge("pieces", "Complete pieces in the store.", float64(s.PieceCount))
+	w.writeGauge("open_contacts", "Open contacts.", float64(len(s.Contacts)))
+	w.writeCounter("delivered_files_total", "Files known to be delivered.", int64(s.DeliveredFiles))
+	w.writeCounter("delivered_bytes_total", "Size of the delivered files.", s.DeliveredBytes)
+	const trafficHelp = "Bytes on links since the daemon started."
+	w.writeCounter("link_bytes_total", trafficHelp, s.Totals.SentPayloadBytes, "direction", "sent", "content", "payload")
+	w.writeCounter("link_bytes_total", trafficHelp, s.Totals.SentControlBytes, "direction", "sent", "content", "control")
+	w.writeCounter("link_bytes_total", trafficHelp, s.Totals.ReceivedPayloadBytes, "direction", "received", "content", "payload")
+	w.writeCounter("link_bytes_total", trafficHelp, s.Totals.ReceivedControlBytes, "direction", "received", "content", "control")
+}
+
+// writer emits the metrics of one node.
+type writer struct {
+	output chan<- prometheus.Metric
+	member api.Member
+	now    time.Time
+}
+
+func (w writer) writeMember() {
+	member := w.member
+	w.writeGauge("node_info", "Always 1.", 1, "kind", member.Kind, "version", member.Version, "state", string(member.State))
+	w.writeAge("last_seen_age_seconds", "Time since the node's newest known contact.", member.LastSeenAt)
+	if member.ReportedAt.IsZero() {
+		return
+	}
+	w.writeAge("report_age_seconds", "Age of the report from which the node's other metrics come.", member.ReportedAt)
+	w.writeGauge("used_bytes", "Disk space used by undelivered data.", float64(member.UsedBytes))
+	w.writeGauge("quota_bytes", "The quota, or less if the file system has less space.", float64(member.QuotaBytes))
+	w.writeGauge("clock_skew_seconds", "System clock minus fleet time.", float64(member.ClockSkewSeconds))
+	w.writeCounter("damaged_pieces_total", "Stored pieces that failed verification since the daemon started.", int64(member.DamagedPieces))
+	for _, code := range member.WarningCodes {
+		w.writeGauge("warning", "1 for each active warning.", 1, "code", code)
+	}
+	if member.Backlog != nil {
+		w.writeBacklog(member.Backlog)
+	}
+}
+
+func (w writer) writeBacklog(backlog *api.Backlog) {
+	w.writeGauge("pending_files", "Stored files without an ack or an expiry.", float64(backlog.PendingFiles))
+	w.writeGauge("pending_bytes", "Size of the pending files.", float64(backlog.PendingBytes))
+	w.writeAge("oldest_pending_age_seconds", "Time since the oldest pending file was accepted.", backlog.OldestPendingAt)
+	if w.member.Role != "station" {
+		return
+	}
+	w.writeGauge("unprotected_files", "Pending files that are not protected.", float64(backlog.UnprotectedFiles))
+	w.writeGauge("unprotected_bytes", "Size of the unprotected files.", float64(backlog.UnprotectedBytes))
+	w.writeGauge("exposed_files", "Pending files that would be lost with the station's disk.", float64(backlog.ExposedFiles))
+	w.writeGauge("exposed_bytes", "Size of the exposed files.", float64(backlog.ExposedBytes))
+	w.writeGauge("refused_files", "Watched files that wait for space.", float64(backlog.RefusedFiles))
+	w.writeAge("oldest_refused_age_seconds", "Age of the oldest refused file.", backlog.OldestRefusedAt)
+	w.writeAge("base_news_age_seconds", "Ack lag: age of the newest report from the base that has reached the station.", backlog.BaseNewsAt)
+	if days := backlog.DaysUntilFull; days != nil {
+		w.writeGauge("time_until_full_seconds", "Time until the quota is full if no ack arrives.", *days*24*3600)
+	}
+}
+
+// writeAge emits nothing for the zero time.
+func (w writer) writeAge(name, help string, event time.Time) {
+	if !event.IsZero() {
+		w.writeGauge(name, help, max(w.now.Sub(event), 0).Seconds())
+	}
+}
+
+func (w writer) writeGauge(name, help string, value float64, labelPairs ...string) {
+	w.writeMetric(name, help, prometheus.GaugeValue, value, labelPairs)
+}
+
+func (w writer) writeCounter(name, help string, value int64, labelPairs ...string) {
+	w.writeMetric(name, help, prometheus.CounterValue, float64(value), labelPairs)
+}
+
+func (w writer) writeMetric(name, help string, valueType prometheus.ValueType, value float64, labelPairs []string) {
+	labels := prometheus.Labels{"node": w.member.Name, "role": w.member.Role}
+	for pair := range slices.Chunk(labelPairs, 2) {
+		labels[pair[0]] = pair[1]
+	}
+	w.output <- prometheus.MustNewConstMetric(prometheus.NewDesc("courier_"+name, help, nil, labels), valueType, value)
+}

@@ -1,0 +1,55 @@
+package monitor
+
+import (
+	"context"
+	"time"
+
+	"courier/internal/api"
+)
+
+const (
+	hookPollInterval  = 500 * time.Millisecond
+	hookRetryInterval = 10 * time.Second
+	hookStopTimeout   = 2 * time.Second
+)
+
+// runContactHook runs the hook with the initial departure state and after each change, one call at
+// a time. At shutdown it reports "no-contact", so that a lamp does not keep showing "done".
+func (m *Monitor) runContactHook(ctx context.Context) {
+	var reported, failed api.DepartureState
+	for ctx.Err() == nil {
+		delay := hookPollInterval
+		if departure := describeDeparture(m.getLocalStatus(), 0); departure.State != reported {
+			if err := m.reportDeparture(ctx, departure); err == nil {
+				reported, failed = departure.State, ""
+			} else {
+				if failed != departure.State && ctx.Err() == nil {
+					m.Node.Logger.Warn("contact hook failed", "state", departure.State, "error", err)
+				}
+				reported, failed, delay = "", departure.State, hookRetryInterval
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(delay):
+		}
+	}
+	if reported != api.DepartureNoContact {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), hookStopTimeout)
+		defer cancel()
+		_ = m.reportDeparture(ctx, describeDeparture(api.Status{}, 0)) // The daemon stops regardless.
+	}
+}
+
+func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure) error {
+	err := m.ContactHook.Run(ctx, map[string]string{
+		"COURIER_CONTACT_STATE":   string(departure.State),
+		"COURIER_CONTACT_MESSAGE": departure.Message,
+	})
+	if err == nil {
+		m.hookWarning.Store(nil)
+	} else {
+		m.hookWarning.Store(new(newWarning("contact_hook_failed", "contact_hook: %v", err)))
+	}
+	return err
+}

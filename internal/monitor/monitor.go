@@ -1,0 +1,122 @@
+// Package monitor turns a node's state into what operators need to know: the complete
+// [api.Status], the health report that gossip carries to the base, and the driver's signal.
+// Nothing here influences a transfer or a deletion.
+package monitor
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/clock"
+	"courier/internal/fleet"
+	"courier/internal/hook"
+	"courier/internal/node"
+)
+
+const (
+	sampleInterval = time.Second
+	// healthInterval limits the reports during a lasting contact.
+	healthInterval = time.Minute
+)
+
+// Options configures [New].
+type Options struct {
+	Node  *node.Node
+	Clock clock.Source
+	// GetStoreStatus returns the fields of the status that come from the store and the contacts.
+	GetStoreStatus func() api.Status
+	// ListContacts returns the open contacts and the traffic of all contacts so far.
+	ListContacts func() ([]api.Contact, api.Traffic)
+	// ContactHook runs when the departure state changes, unless it has no arguments.
+	ContactHook hook.Command
+}
+
+// Monitor observes one node. It is safe for concurrent use.
+type Monitor struct {
+	Options
+	inventory   inventoryCache
+	throughput  throughputMeter
+	hookWarning atomic.Pointer[api.Warning]
+}
+
+// New returns a monitor. The caller starts [Monitor.Run].
+func New(options Options) *Monitor { return &Monitor{Options: options} }
+
+// Run measures throughput, runs the contact hook and keeps the health report current, until ctx ends.
+func (m *Monitor) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	if len(m.ContactHook.Arguments) > 0 {
+		group.Go(func() { m.runContactHook(ctx) })
+	}
+	samples, refreshes, reports := time.Tick(sampleInterval), time.Tick(refreshInterval), time.Tick(healthInterval)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-samples:
+			contacts, totals := m.ListContacts()
+			m.throughput.addSample(time.Now(), totals.SentPayloadBytes+totals.ReceivedPayloadBytes, len(selectTransferring(contacts)) > 0)
+		case <-refreshes:
+			m.inventory.refreshSummary(m.Node)
+		case <-reports:
+			if contacts, _ := m.ListContacts(); len(contacts) > 0 {
+				m.PublishHealth()
+			}
+		}
+	}
+}
+
+// GetStatus returns the complete status.
+func (m *Monitor) GetStatus() api.Status {
+	status := m.getLocalStatus()
+	m.addInventory(&status)
+	status.Fleet = m.takeFleetSnapshot().listMembers()
+	if m.Node.Identity.Role != fleet.RoleRelay {
+		status.Warnings = append(status.Warnings, listFleetWarnings(status.Fleet)...)
+	}
+	status.Departure = describeDeparture(status, m.estimateRemainingTime(status))
+	return status
+}
+
+func (m *Monitor) addInventory(status *api.Status) {
+	summary := m.inventory.getSummary(m.Node)
+	status.PieceCount, status.OldestPendingAt = summary.pieceCount, convertToTime(summary.oldestAcceptedAt)
+	status.UnprotectedFiles, status.UnprotectedBytes = summary.unprotectedFiles, summary.unprotectedBytes
+	status.ExposedFiles, status.ExposedBytes = summary.exposedFiles, summary.exposedBytes
+}
+
+// getLocalStatus returns the part of the status whose cost is independent of the files and the fleet.
+func (m *Monitor) getLocalStatus() api.Status {
+	status := m.GetStoreStatus()
+	var storeErrors map[string]error
+	m.Node.WithState(func(s *node.State) {
+		// Whole minutes keep the health report from changing with every rounding difference.
+		status.ClockSkewSeconds = (m.Clock.Now().Unix() - int64(s.Now())) / 60 * 60
+		status.DamagedPieces, storeErrors = s.DamagedPieceCount, s.ListErrors()
+		if m.Node.Identity.Role == fleet.RoleStation {
+			status.BaseNewsAt = convertToTime(s.Scheduler.GetNewsTime(s.Scheduler.BaseID(), s.Now()))
+		}
+	})
+	status.Warnings = append(listOwnWarnings(status, storeErrors), status.Warnings...)
+	if warning := m.hookWarning.Load(); warning != nil {
+		status.Warnings = append(status.Warnings, *warning)
+	}
+	return status
+}
+
+// convertToTime maps the absent time 0 to the zero [time.Time].
+func convertToTime(t fleet.Time) time.Time {
+	if t <= 0 {
+		return time.Time{}
+	}
+	// A peer can report any value, and JSON cannot represent years after 9999.
+	const maxTime = 253402300799
+	return min(t, maxTime).UTC()
+}
+
+// convertFromTime reverses [convertToTime].
+func convertFromTime(t time.Time) fleet.Time { return max(fleet.ConvertTime(t), 0) }

@@ -1,0 +1,70 @@
+package monitor
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/display"
+)
+
+const (
+	quotaWarningFraction = 0.9
+	maxClockSkew         = 10 * time.Minute
+	maxListedNames       = 10
+)
+
+func newWarning(code, format string, arguments ...any) api.Warning {
+	return api.Warning{Code: code, Severity: api.SeverityWarning, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func listOwnWarnings(status api.Status, storeErrors map[string]error) []api.Warning {
+	warnings := []api.Warning{}
+	for _, operation := range slices.Sorted(maps.Keys(storeErrors)) {
+		message := fmt.Sprintf("disk error (%s): %v", operation, storeErrors[operation])
+		warnings = append(warnings, api.Warning{Code: "store_error", Severity: api.SeverityFault, Message: message})
+	}
+	if float64(status.UsedBytes) >= quotaWarningFraction*float64(status.QuotaBytes) {
+		warnings = append(warnings, newWarning("quota_low", "only %s of %s is free",
+			display.FormatBytes(status.QuotaBytes-status.UsedBytes), display.FormatBytes(status.QuotaBytes)))
+	}
+	if status.DamagedPieces > 0 {
+		warnings = append(warnings, newWarning("damaged_pieces", "%s failed verification since the node started; check its disk",
+			display.FormatCount(status.DamagedPieces, "piece")))
+	}
+	if skew := (time.Duration(status.ClockSkewSeconds) * time.Second).Abs(); skew >= maxClockSkew {
+		warnings = append(warnings, newWarning("clock_skew", "the system clock is wrong by %s; transfers are not affected", display.FormatDuration(skew)))
+	}
+	return warnings
+}
+
+// listFleetWarnings summarizes the members that need an operator.
+func listFleetWarnings(members []api.Member) (warnings []api.Warning) {
+	var overdue, unhealthy []string
+	for _, member := range members {
+		// A relay without a real-time clock is normal.
+		codes := slices.DeleteFunc(slices.Clone(member.WarningCodes), func(code string) bool { return code == "clock_skew" })
+		if member.State == api.MemberOverdue {
+			overdue = append(overdue, member.Name)
+		} else if member.State == api.MemberActive && len(codes) > 0 {
+			unhealthy = append(unhealthy, fmt.Sprintf("%s (%s)", member.Name, joinNames(codes)))
+		}
+	}
+	if len(overdue) > 0 {
+		warnings = append(warnings, newWarning("member_overdue", "%s overdue: %s", display.FormatCount(len(overdue), "node"), joinNames(overdue)))
+	}
+	if len(unhealthy) > 0 {
+		warnings = append(warnings, newWarning("member_unhealthy", "problems reported by %s", joinNames(unhealthy)))
+	}
+	return warnings
+}
+
+func joinNames(names []string) string {
+	if len(names) > maxListedNames {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
+	}
+	return strings.Join(names, ", ")
+}
