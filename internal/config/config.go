@@ -30,6 +30,7 @@ type Config struct {
 	LossTolerance int  `toml:"loss_tolerance" comment:"Station: number of lost relays that a protected file survives."`
 	MaxFileBytes  Size `toml:"max_file_bytes" comment:"Station: larger files are refused."`
 	MinPieceBytes Size `toml:"min_piece_bytes" comment:"Station: small files are split into fewer pieces of at least this size."`
+	MinFreeSpace  Size `toml:"min_free_space" comment:"Station: disk space that is left to other programs. 0 selects 5% of the disk, up to 1GB."`
 
 	OutputDirectory string `toml:"output_directory" comment:"Base: files are delivered to OUTPUT_DIRECTORY/STATION/PATH."`
 
@@ -37,6 +38,8 @@ type Config struct {
 	ContactHook  []string   `toml:"contact_hook" comment:"Program and arguments to run when the contact state changes."`
 	LogLevel     slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat    string     `toml:"log_format" comment:"text (key=value) or json."`
+
+	Watches []Watch `toml:"watch,omitempty"`
 }
 
 // Default returns the settings that apply to keys absent from the file.
@@ -107,7 +110,7 @@ func (c *Config) Validate() error {
 	case c.LogFormat != "text" && c.LogFormat != "json":
 		return newKeyError("log_format", "unknown format %q: expected text or json", c.LogFormat)
 	}
-	return nil
+	return validateWatches(c.Watches)
 }
 
 func validateAddress(key, address string, minPort uint64) error {

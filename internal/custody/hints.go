@@ -166,8 +166,8 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 			l.Publish(previous.Body.(Hint))
 		}
 	}
-	if hint.Kind() == KindProfile && l.GetProfile(l.self.id) == nil {
-		l.Publish(hint) // the contact history outlives a restart
+	if kind := hint.Kind(); (kind == KindProfile || kind == KindRequest) && l.GetHint(l.self.id, kind, hint.Subject()) == nil {
+		l.Publish(hint) // the contact history and the operator's requests outlive a restart
 	}
 }
 
@@ -219,6 +219,9 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	a.memoryBytes += estimateMemory(added) - estimateMemory(removed)
 	if a.hints[key] = added; added == nil {
 		delete(a.hints, key)
+	}
+	if key.kind == KindRequest {
+		l.indexRequest(removed, added)
 	}
 	if key.kind == KindHoldings {
 		holders := slices.DeleteFunc(slices.Clone(l.holders[key.subject]), func(r *Record) bool { return r == removed })

@@ -31,6 +31,7 @@ type Ledger struct {
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
 	holders    map[Chunk][]*Record
+	requested  Request // the union over all stations
 
 	counter       uint64
 	revision      uint64

@@ -30,9 +30,12 @@ const (
 	KindExpiry      Kind = 4
 	KindMark        Kind = 5
 
-	KindProfile  Kind = 16
-	KindHoldings Kind = 17
-	KindHealth   Kind = 21
+	KindProfile    Kind = 16
+	KindHoldings   Kind = 17
+	KindCatalogue  Kind = 18
+	KindExceptions Kind = 19
+	KindRequest    Kind = 20
+	KindHealth     Kind = 21
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -42,9 +45,12 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindExpiry:      readExpiry,
 	KindMark:        readMark,
 
-	KindProfile:  readProfile,
-	KindHoldings: readHoldings,
-	KindHealth:   readHealth,
+	KindProfile:    readProfile,
+	KindHoldings:   readHoldings,
+	KindCatalogue:  readCatalogue,
+	KindExceptions: readExceptions,
+	KindRequest:    readRequest,
+	KindHealth:     readHealth,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

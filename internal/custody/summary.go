@@ -105,11 +105,11 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		if l.isUnrelatedRelay(a.id, peer) {
 			continue
 		}
-		list := &other
-		if a == l.self || a.id == peer.node {
-			list = &urgent
-		}
 		for _, f := range a.feeds {
+			list := &other
+			if isCatalogue := f.station == a.id; !isCatalogue && (a == l.self || a.id == peer.node) {
+				list = &urgent
+			}
 			if f.station == 0 || peer.servesStation(f.station) {
 				counter := peer.advanceFeed(a.id, f.station, Version{a.incarnation, f.counter})
 				*list = append(*list, f.records[f.findAfter(counter):]...)

@@ -41,6 +41,8 @@ type Entry struct {
 	Outcome    Outcome
 	// StationName is the directory that the base delivered to. A station leaves it empty.
 	StationName string
+	// Origin is where a station read the file, in the encoding of package station. The base leaves it empty.
+	Origin string
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -59,7 +61,7 @@ func AppendEntry(b []byte, entry Entry) []byte {
 	b = wire.AppendUvarint(b, entry.Version)
 	b = wire.AppendVarint(b, entry.SettledAt)
 	b = append(b, byte(entry.Priority), byte(entry.Outcome))
-	return wire.AppendBytes(b, entry.StationName)
+	return wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.Origin)
 }
 
 // DecodeEntry reverses [AppendEntry].
@@ -77,6 +79,7 @@ func DecodeEntry(record []byte) (Entry, error) {
 		Priority:    manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk))),
 		Outcome:     Outcome(d.ReadBounded(uint64(Conflict))),
 		StationName: d.ReadString(),
+		Origin:      d.ReadString(),
 	}
 	if err := d.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("decode history entry: %w", err)

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"courier/internal/fleet"
@@ -84,11 +83,6 @@ func (s *Station) acceptFile(ctx context.Context, request Request) (Result, erro
 		return Result{}, err
 	}
 	defer in.file.Close()
-	if request.Expected != nil {
-		if err := checkUnchanged(request.Expected, in.info); err != nil {
-			return Result{}, err
-		}
-	}
 	if in.info.Size() > s.options.MaxFileBytes {
 		return Result{}, fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
 	}
@@ -150,12 +144,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		}
 		defer releaseStream()
 	}
-	digest, buffer := sha256.New(), acquireBuffer(64<<10)
-	defer releaseBuffer(buffer)
-	if _, err := io.CopyBuffer(digest, io.LimitReader(a, latest.SizeBytes), buffer); err != nil {
-		return false, err
-	}
-	return [sha256.Size]byte(digest.Sum(nil)) == latest.SHA256, a.finishReading()
+	return a.matchPrefix(latest)
 }
 
 // storeFile admits the input and copies it.
@@ -182,7 +171,7 @@ func (s *Station) createSource(a *acceptance, digest [sha256.Size]byte) (*source
 	}
 	if a.lost != nil && a.lost.secret.SHA256 == digest {
 		// The same manifest and key keep the pieces that are already on relays useful.
-		return &source{Manifest: a.lost.Manifest, secret: a.lost.secret}, nil
+		return &source{Manifest: a.lost.Manifest, secret: a.lost.secret, origin: encodeOrigin(a.Request)}, nil
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{
@@ -208,5 +197,5 @@ func (s *Station) createSource(a *acceptance, digest [sha256.Size]byte) (*source
 	if err != nil {
 		return nil, err
 	}
-	return &source{Manifest: m, secret: secret}, nil
+	return &source{Manifest: m, secret: secret, origin: encodeOrigin(a.Request)}, nil
 }

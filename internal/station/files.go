@@ -76,6 +76,7 @@ func (src *source) describeFile() File {
 		Version:    src.secret.Version,
 		AcceptedAt: src.AcceptedAt,
 		Priority:   src.Priority,
+		Origin:     src.origin,
 	}}
 }
 
@@ -139,6 +140,18 @@ func (s *Station) ListPending(filter history.Filter) []*File {
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(files, func(a, b *File) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
+	return files
+}
+
+// ListLost returns the files in StateSourceLost, in the order of their IDs.
+func (s *Station) ListLost() []*File {
+	var files []*File
+	s.mutex.Lock()
+	for _, src := range s.lostSources {
+		files = append(files, src.describeState())
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(files, func(a, b *File) int { return a.ID.Compare(b.ID) })
 	return files
 }
 

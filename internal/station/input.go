@@ -33,6 +33,9 @@ func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input,
 		return nil, err
 	}
 	info, err := file.Stat()
+	if err == nil && request.Expected != nil {
+		err = checkUnchanged(request.Expected, info)
+	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}

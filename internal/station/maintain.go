@@ -110,7 +110,7 @@ func (s *Station) compactSpool() error {
 		if err := errors.Join(err, reader.content.Close()); err != nil {
 			return ignoreNotFound(err)
 		}
-		moved := &source{Manifest: src.Manifest, secret: src.secret}
+		moved := &source{Manifest: src.Manifest, secret: src.secret, origin: src.origin}
 		payloads = append(payloads, payload{source: moved, data: data, replaced: src, releaseSpace: func() {}})
 	}
 	if len(payloads) == 0 {

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/spool"
 	"courier/internal/vfs"
@@ -156,4 +157,16 @@ func TestCompactionFreesAPartlySettledSpool(t *testing.T) {
 	requireNoError(t, checkRebuild(f.Station, results[2].ID, 9, generateContent("c", sizeBytes)))
 	f.acknowledgeFiles(results[2])
 	f.requireEmptyStore()
+}
+
+func FuzzDecodeDirectory(f *testing.F) {
+	secret := manifest.Secret{Path: "a", ModTime: testTime}
+	m, err := manifest.Seal(manifest.Header{K: 1, BlockBytes: manifest.DefaultBlockBytes}, secret, testBaseKey.PublicKey(), testKey)
+	requireNoError(f, err)
+	f.Add(appendDirectory(nil, &spoolFile{sources: []*source{{Manifest: m, secret: secret, origin: "/input/"}}}))
+	f.Fuzz(func(t *testing.T, directory []byte) {
+		if file, err := decodeDirectory("name", directory); err == nil && !bytes.Equal(appendDirectory(nil, file), directory) {
+			t.Errorf("directory %x encodes back to %x", directory, appendDirectory(nil, file))
+		}
+	})
 }

@@ -15,6 +15,7 @@ const spoolSuffix = ".spool"
 type source struct {
 	*manifest.Manifest
 	secret manifest.Secret
+	origin string // the result of encodeOrigin
 	spool  *spoolFile
 	offset int64 // of the payload in the spool's content
 
@@ -54,7 +55,7 @@ func appendDirectory(b []byte, file *spoolFile) []byte {
 	b = wire.AppendSize(b, file.payloadBytes)
 	return wire.AppendList(b, file.sources, func(b []byte, src *source) []byte {
 		b = wire.AppendBytes(wire.AppendSize(b, src.offset), src.Encoded)
-		b = manifest.AppendSecret(b, src.secret)
+		b = wire.AppendBytes(manifest.AppendSecret(b, src.secret), src.origin)
 		if src.loss == nil || !src.loss.isPermanent {
 			return wire.AppendBytes(b, "")
 		}
@@ -72,7 +73,7 @@ func decodeDirectory(name string, directory []byte) (*spoolFile, error) {
 		if err != nil {
 			d.Failf("%v", err)
 		}
-		src := &source{Manifest: m, secret: manifest.ReadSecret(d), spool: file, offset: offset}
+		src := &source{Manifest: m, secret: manifest.ReadSecret(d), origin: d.ReadString(), spool: file, offset: offset}
 		if reason := d.ReadString(); reason != "" {
 			src.loss = &loss{reason: reason, isPermanent: true}
 		}

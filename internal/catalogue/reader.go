@@ -1,0 +1,66 @@
+package catalogue
+
+import (
+	"cmp"
+	"crypto/hpke"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+
+	"courier/internal/custody"
+	"courier/internal/history"
+)
+
+// Reader opens the catalogue at the base, and keeps what it has opened. It is safe for concurrent use.
+type Reader struct {
+	BaseKey hpke.PrivateKey
+	Logger  *slog.Logger
+
+	mutex  sync.Mutex
+	opened map[*custody.Record][]Entry
+}
+
+// ListEntries returns the files that match filter, in the order of acceptance, from the result of
+// [custody.Ledger.ListCatalogueRecords]. Each ID occurs once, as an exception if it has one. An
+// entry may have been settled since the station described it.
+func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) []Entry {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var matches []Entry
+	opened := make(map[*custody.Record][]Entry, len(records))
+	for _, record := range records {
+		entries, isOpen := r.opened[record]
+		if !isOpen {
+			entries = r.openRecord(record)
+		}
+		opened[record] = entries
+		for _, entry := range entries {
+			if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
+				matches = append(matches, entry)
+			}
+		}
+	}
+	r.opened = opened
+	slices.SortFunc(matches, func(a, b Entry) int {
+		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID),
+			cmp.Compare(b.State, a.State), strings.Compare(a.Path, b.Path))
+	})
+	return slices.CompactFunc(matches, func(a, b Entry) bool { return a.ID == b.ID && a.HasID() && b.HasID() })
+}
+
+// openRecord skips a record that cannot be opened, so that one station cannot hide the others.
+func (r *Reader) openRecord(record *custody.Record) []Entry {
+	var sealed []byte
+	switch body := record.Body.(type) {
+	case *custody.Catalogue:
+		sealed = body.Sealed
+	case *custody.Exceptions:
+		sealed = body.Sealed
+	}
+	entries, err := openEntries(record.Author, sealed, r.BaseKey)
+	if err != nil {
+		r.Logger.Warn("cannot open a catalogue record", "station", record.Author, "error", err)
+	}
+	return entries
+}

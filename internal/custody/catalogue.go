@@ -1,0 +1,91 @@
+package custody
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/wire"
+)
+
+// Catalogue tells the base the names of pending files ahead of their data.
+type Catalogue struct {
+	// First is the first ID of the range that the record covers.
+	First manifest.FileID
+	// Files are the files of the range that were pending when it was published.
+	Files IDSet
+	// Sealed describes Files. Package catalogue opens it with the base's key.
+	Sealed []byte
+}
+
+// Kind implements [Body].
+func (*Catalogue) Kind() Kind { return KindCatalogue }
+
+// IsAuthorized implements [Body].
+func (c *Catalogue) IsAuthorized(author fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation && author == c.First.Station
+}
+
+// Subject implements [Hint].
+func (c *Catalogue) Subject() Chunk { return Chunk(c.First) }
+
+func (c *Catalogue) isObsolete(settled IDSet) bool {
+	for id := range c.Files.All() {
+		if !settled.Contains(id) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *Catalogue) appendTo(b []byte) []byte {
+	return wire.AppendBytes(AppendIDSet(manifest.AppendFileID(b, c.First), c.Files), c.Sealed)
+}
+
+func readCatalogue(d *wire.Decoder) Body {
+	return &Catalogue{manifest.ReadFileID(d), ReadIDSet(d), d.ReadBytes()}
+}
+
+// Exceptions tells the base about files that are not on their way, such as refused or expired ones.
+type Exceptions struct {
+	Station fleet.NodeID
+	// Sealed has the encoding of Catalogue.Sealed.
+	Sealed []byte
+}
+
+// Kind implements [Body].
+func (*Exceptions) Kind() Kind { return KindExceptions }
+
+// IsAuthorized implements [Body].
+func (e *Exceptions) IsAuthorized(author fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation && author == e.Station
+}
+
+// Subject implements [Hint].
+func (e *Exceptions) Subject() Chunk { return Chunk{Station: e.Station} }
+
+func (*Exceptions) isObsolete(IDSet) bool { return false }
+
+func (e *Exceptions) appendTo(b []byte) []byte {
+	return wire.AppendBytes(wire.AppendUint32(b, e.Station), e.Sealed)
+}
+
+func readExceptions(d *wire.Decoder) Body {
+	return &Exceptions{fleet.NodeID(d.ReadUint32()), d.ReadBytes()}
+}
+
+// ListCatalogueRecords returns every station's [Catalogue] and [Exceptions] records.
+func (l *Ledger) ListCatalogueRecords() []*Record {
+	var records []*Record
+	for _, a := range l.authors {
+		for _, f := range a.feeds {
+			if f.station != a.id {
+				continue
+			}
+			for _, record := range f.records {
+				if kind := record.Body.Kind(); kind == KindCatalogue || kind == KindExceptions {
+					records = append(records, record)
+				}
+			}
+		}
+	}
+	return records
+}
