@@ -26,17 +26,17 @@ var (
 
 // isReadyForAssembly requires mutex.
 func (s *Store) isReadyForAssembly(file *stagedFile) bool {
-	return file.needsAssembly && !file.isVerified && !s.isUnconfirmed && file.isDecodable()
+	return file.needsAssembly && !file.isVerified && !s.isUnconfirmed.Load() && file.isDecodable()
 }
 
 // assembleIfReady verifies a file that has enough blocks, so that the next commit delivers it.
-func (s *Store) assembleIfReady(file *stagedFile) {
+func (s *Store) assembleIfReady(file *stagedFile) error {
 	s.mutex.Lock()
 	isReady := s.isReadyForAssembly(file)
 	file.needsAssembly = file.needsAssembly && !isReady
 	s.mutex.Unlock()
 	if !isReady {
-		return
+		return nil
 	}
 	file.ioMutex.Lock()
 	defer file.ioMutex.Unlock()
@@ -44,14 +44,14 @@ func (s *Store) assembleIfReady(file *stagedFile) {
 	pieces, syncFailureCount, isVerified := slices.Clone(file.pieces), file.syncFailureCount, file.isVerified
 	s.mutex.Unlock()
 	if isVerified {
-		return
+		return nil
 	}
 	err := s.assembleFile(file, pieces)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if file.isDetached || s.lifetime.Err() != nil {
-		return
+		return nil
 	}
 	s.markChanged(file)
 	if err == nil && file.syncFailureCount != syncFailureCount {
@@ -69,8 +69,9 @@ func (s *Store) assembleIfReady(file *stagedFile) {
 		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID, "extra_pieces", extraCount)
 		s.options.Observer.RequireExtraPieces(file.ID, extraCount)
 	default:
-		s.writeErr = cmp.Or(s.writeErr, s.postponeDelivery(file, fmt.Errorf("assemble: %w", err)))
+		return s.postponeDelivery(file, fmt.Errorf("assemble: %w", err))
 	}
+	return nil
 }
 
 // assembleFile makes file.data the complete file, with its final attributes.
@@ -78,21 +79,32 @@ func (s *Store) assembleFile(file *stagedFile, pieces []*stagedPiece) error {
 	dataFirst := slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
 	err := s.decodeFile(file, dataFirst, storeDecodedBlocks)
 	if errors.Is(err, errHashMismatch) && len(pieces) > int(file.K) {
-		// Decoding from another subset overwrites received data blocks, so it is tried without writing.
-		randomCount := int(min(maxRandomSubsets, maxRandomSubsetBytes/(file.SizeBytes+1)))
-		for order := range generateOrders(pieces, int(file.K), randomCount) {
-			if err = s.decodeFile(file, order, discardDecodedBlocks); err == nil {
-				err = s.decodeFile(file, order, storeDecodedBlocks)
-			}
-			if !errors.Is(err, errHashMismatch) {
-				break
-			}
-		}
+		err = s.decodeOtherSubsets(file, pieces)
 	}
 	if err != nil {
 		return err
 	}
 	return file.data.write(func(data vfs.File) error { return s.setAttributes(file, data) })
+}
+
+// decodeOtherSubsets overwrites received data blocks, so it writes only from a subset that has
+// produced the right hash, and only once that subset is durable.
+func (s *Store) decodeOtherSubsets(file *stagedFile, pieces []*stagedPiece) error {
+	randomCount := int(min(maxRandomSubsets, maxRandomSubsetBytes/(file.SizeBytes+1)))
+	for order := range generateOrders(pieces, int(file.K), randomCount) {
+		err := s.decodeFile(file, order, discardDecodedBlocks)
+		if errors.Is(err, errHashMismatch) {
+			continue
+		}
+		if err == nil {
+			err = s.commitChanges()
+		}
+		if err != nil {
+			return err
+		}
+		return s.decodeFile(file, order, storeDecodedBlocks)
+	}
+	return errHashMismatch
 }
 
 // generateOrders yields permutations of pieces whose first k elements are distinct subsets. The
@@ -155,14 +167,11 @@ func (s *Store) assembleReadyFiles() {
 	s.mutex.Unlock()
 	s.tasks.startTask(func() {
 		for batch := range slices.Chunk(ready, maxUncommittedFiles) {
-			runConcurrently(batch, func(file *stagedFile) error {
-				s.assembleIfReady(file)
-				return nil
-			})
+			assemblyErr := cmp.Or(runConcurrently(batch, s.assembleIfReady)...)
 			if s.lifetime.Err() != nil {
 				return
 			}
-			if err := s.commitChanges(); err != nil {
+			if err := cmp.Or(assemblyErr, s.commitChanges()); err != nil {
 				s.options.Logger.Error("delivery failed", "error", err)
 			}
 		}

@@ -12,9 +12,9 @@ import (
 func (s *Store) Commit() error {
 	s.tasks.waitForStarted()
 	err := s.commitChanges()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	err, s.writeErr = cmp.Or(s.writeErr, err), nil
+	if backgroundErr := s.backgroundErr.Swap(nil); backgroundErr != nil {
+		return *backgroundErr
+	}
 	return err
 }
 

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"courier/internal/custody"
 	"courier/internal/history"
 	"courier/internal/manifest"
 )
@@ -148,11 +149,7 @@ func (s *Store) logDeliveries() error {
 	if err != nil {
 		return fmt.Errorf("log %d deliveries: %w", len(ids), err)
 	}
-	s.options.Observer.MarkDelivered(ids)
-	select {
-	case s.deliveryEvents <- struct{}{}:
-	default:
-	}
+	s.reportDelivered(ids)
 	for _, d := range deliveries {
 		if d.entry.Outcome == history.Conflict {
 			s.options.Logger.Warn("path is unavailable, file delivered to the versions directory",
@@ -181,4 +178,15 @@ func (s *Store) writeHistory(ids []manifest.FileID) error {
 		}
 	}
 	return s.history.Sync()
+}
+
+func (s *Store) reportDelivered(ids []manifest.FileID) {
+	s.mutex.Lock()
+	s.delivered = s.delivered.Union(custody.NewIDSet(ids...))
+	s.mutex.Unlock()
+	s.options.Observer.MarkDelivered(ids)
+	select {
+	case s.deliveryEvents <- struct{}{}:
+	default:
+	}
 }

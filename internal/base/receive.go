@@ -1,7 +1,6 @@
 package base
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -93,6 +92,7 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 	w.writes.Go(func() {
 		if err := w.store.storeBlock(w.file, w.piece, stripe, content.bytes); err != nil {
 			w.writeErr.Store(&err)
+			w.store.backgroundErr.CompareAndSwap(nil, &err)
 		}
 		releaseBuffer(content)
 		w.store.writeSlots.releaseSlot()
@@ -105,7 +105,7 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 func (w *pieceWriter) Finish([]byte) error {
 	w.store.tasks.startTask(func() {
 		w.closePiece()
-		w.store.assembleIfReady(w.file)
+		w.assembleFile()
 	})
 	return nil
 }
@@ -114,7 +114,13 @@ func (w *pieceWriter) Finish([]byte) error {
 // completed the file.
 func (w *pieceWriter) Abort() {
 	w.closePiece()
-	w.store.tasks.startTask(func() { w.store.assembleIfReady(w.file) })
+	w.store.tasks.startTask(w.assembleFile)
+}
+
+func (w *pieceWriter) assembleFile() {
+	if err := w.store.assembleIfReady(w.file); err != nil {
+		w.store.backgroundErr.CompareAndSwap(nil, &err)
+	}
 }
 
 func (w *pieceWriter) closePiece() {
@@ -144,7 +150,6 @@ func (s *Store) storeBlock(file *stagedFile, p *stagedPiece, stripe int, content
 		return nil
 	case err != nil:
 		err = fmt.Errorf("stage piece %s: %w", piece.ID{File: file.ID, Index: p.index}, err)
-		s.writeErr = cmp.Or(s.writeErr, err)
 	case file.syncFailureCount == syncFailureCount:
 		s.setBlock(file, p, stripe, block{checksum, blockWritten})
 		file.needsAssembly = true

@@ -45,6 +45,7 @@ func (s *Store) recoverState() error {
 	}
 	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
 	s.reportPastDeliveries()
+	s.deliveredBeforeOpen = s.delivered
 	for _, file := range s.files {
 		s.reportPieces(file)
 	}
@@ -55,10 +56,12 @@ func (s *Store) recoverState() error {
 	return nil
 }
 
-func (s *Store) openHistory() (err error) {
-	if s.isUnconfirmed, err = existsAny(s.fs, s.layout.unconfirmedPaths()...); err != nil {
+func (s *Store) openHistory() error {
+	isUnconfirmed, err := existsAny(s.fs, s.layout.unconfirmedPaths()...)
+	if err != nil {
 		return err
 	}
+	s.isUnconfirmed.Store(isUnconfirmed)
 	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: s.suspendDelivery, Logger: s.options.Logger})
 	return err
 }
@@ -119,21 +122,19 @@ func (s *Store) reportPastDeliveries() {
 	var ids []manifest.FileID
 	for id := range s.history.IterateIDs {
 		if ids = append(ids, id); len(ids) == reportBatchLength {
-			s.options.Observer.MarkDelivered(ids)
+			s.reportDelivered(ids)
 			ids = nil
 		}
 	}
 	if len(ids) > 0 {
-		s.options.Observer.MarkDelivered(ids)
+		s.reportDelivered(ids)
 	}
 }
 
 // suspendDelivery durably stops deliveries, because the base no longer knows which would be repeats.
 func (s *Store) suspendDelivery() error {
 	s.options.Logger.Error(`the delivery log and the index are both missing or damaged, delivery waits for "courier confirm"`)
-	s.mutex.Lock()
-	s.isUnconfirmed = true
-	s.mutex.Unlock()
+	s.isUnconfirmed.Store(true)
 	for _, path := range s.layout.unconfirmedPaths() {
 		if err := vfs.WriteFileAtomic(s.fs, path, nil, 0o600); err != nil {
 			return err
@@ -146,7 +147,7 @@ func (s *Store) suspendDelivery() error {
 // reports whether it was suspended. A file that was delivered before the loss, and whose ack has
 // not come back by gossip, may then be delivered again.
 func (s *Store) ConfirmHistoryLoss() (wasSuspended bool, err error) {
-	if !s.GetSummary().IsUnconfirmed {
+	if !s.isUnconfirmed.Load() {
 		return false, nil
 	}
 	for _, path := range s.layout.unconfirmedPaths() {
@@ -154,9 +155,7 @@ func (s *Store) ConfirmHistoryLoss() (wasSuspended bool, err error) {
 			return true, fmt.Errorf("confirm the loss of the history: %w", err)
 		}
 	}
-	s.mutex.Lock()
-	s.isUnconfirmed = false
-	s.mutex.Unlock()
+	s.isUnconfirmed.Store(false)
 	s.assembleReadyFiles()
 	return true, nil
 }

@@ -32,10 +32,11 @@ func (s *Store) GetSummary() Summary {
 		Delivered:     s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict),
 		ConflictFiles: s.history.GetTotal(history.Conflict).FileCount,
 		DeliveryErr:   s.layout.checkMounted(s.fs),
+		IsUnconfirmed: s.isUnconfirmed.Load(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary.PendingFiles, summary.DamagedBlocks, summary.IsUnconfirmed = len(s.files), s.damagedBlockCount, s.isUnconfirmed
+	summary.PendingFiles, summary.DamagedBlocks = len(s.files), s.damagedBlockCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.loggingErr)
 	for id, file := range s.files {
 		summary.PendingBytes += file.SizeBytes

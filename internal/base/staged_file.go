@@ -139,7 +139,7 @@ func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uin
 	target, offset, sizeBytes := f.locateBlock(p, stripe)
 	content = content[:sizeBytes]
 	return piece.ComputeChecksum(content), target.write(func(file vfs.File) error {
-		_, err := file.WriteAt(content, offset)
+		_, err := file.WriteBulkAt(content, offset)
 		return err
 	})
 }

@@ -20,9 +20,11 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/history"
 	"courier/internal/manifest"
@@ -69,9 +71,12 @@ type Store struct {
 	assemblyBytes  int64         // the capacity of assemblyMemory
 	deliveryEvents chan struct{} // signalled after deliveries are logged
 
-	maintenance maintenanceState
+	deliveredBeforeOpen custody.IDSet
+	maintenance         maintenanceState
+	isUnconfirmed       atomic.Bool
+	backgroundErr       atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
 
-	// Locks are taken in the order commitMutex, stagedFile.ioMutex, mutex.
+	// Locks are taken in the order stagedFile.ioMutex, commitMutex, mutex.
 	commitMutex sync.Mutex // serializes syncs, deliveries, removals and changes to the journal
 	mutex       sync.Mutex // guards the fields below and the metadata of every staged file
 	files       fileSet
@@ -81,13 +86,12 @@ type Store struct {
 	// an intent without a data file as proof of delivery, so their data files must not be removed.
 	intents           map[manifest.FileID]bool
 	unlogged          map[manifest.FileID]*delivery // delivered, but not yet durably in the history
-	writeErr          error                         // for the next Commit to return
 	loggingErr        error                         // why unlogged is not empty
+	delivered         custody.IDSet                 // what the observer has been told
 	dataBytes         int64
 	parityBytes       int64
 	damagedBlockCount int
 	isSettled         func(manifest.FileID) bool
-	isUnconfirmed     bool
 	needsCompaction   bool
 }
 
