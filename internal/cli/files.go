@@ -90,7 +90,7 @@ func printFileTable(ctx context.Context, client *api.Client, query api.FileQuery
 		}
 		return nil
 	})
-	summary = fmt.Sprintf("%s (%s)", display.FormatCount(rowCount, "file"), display.FormatBytes(totalBytes))
+	summary = formatFileTotal(rowCount, totalBytes)
 	for _, state := range api.ListedStates {
 		if count := countByState[state]; count > 0 {
 			summary += fmt.Sprintf(", %d %s", count, state)

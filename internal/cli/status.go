@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -11,15 +13,20 @@ import (
 )
 
 func newStatusCommand() *cobra.Command {
-	var isJSON bool
+	var isJSON, isBrief, isFleet bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show a node's backlog, contacts and warnings",
 		Long: `Show the state of the running node.
 
+--brief prints a line that starts with "no contact", "transferring", "done" or "fault".
+Leaving during a transfer never loses data; the line says whether staying helps.
+
 Exit codes: 0 shown, 1 the node is not running, 2 invalid usage.`,
-		Example: "  courier status -d station",
-		Args:    cobra.NoArgs,
+		Example: `  courier status -d station
+  courier status -d base --fleet
+  watch courier status -d truck-1 --brief`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			client, err := newClient(command)
 			if err != nil {
@@ -29,25 +36,95 @@ Exit codes: 0 shown, 1 the node is not running, 2 invalid usage.`,
 			if err != nil {
 				return err
 			}
-			if isJSON {
-				return printJSON(command.OutOrStdout(), status)
+			switch output := command.OutOrStdout(); {
+			case isJSON:
+				return printJSON(output, status)
+			case isBrief:
+				_, err := fmt.Fprintln(output, status.Departure.Message)
+				return err
+			case isFleet:
+				return printFleet(output, status)
+			default:
+				return printStatus(output, status)
 			}
-			return printStatus(command.OutOrStdout(), status)
 		},
 	}
 	addNodeDirectoryFlag(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")
+	command.Flags().BoolVar(&isBrief, "brief", false, `print one line that answers "Can I drive off?"`)
+	command.Flags().BoolVar(&isFleet, "fleet", false, "list the other nodes as last reported")
+	command.MarkFlagsMutuallyExclusive("brief", "fleet")
 	return command
 }
 
 func printStatus(output io.Writer, status api.Status) error {
 	table := newTableWriter(output)
-	fmt.Fprintf(table, "Node\t%s (%s), listening on %s\n", status.Name, status.Role, status.ListenAddress)
-	fmt.Fprintf(table, "Disk\t%s of %s\n", display.FormatBytes(status.UsedBytes), display.FormatBytes(status.QuotaBytes))
-	fmt.Fprintf(table, "Pending\t%s (%s)\n", display.FormatCount(status.PendingFiles, "file"), display.FormatBytes(status.PendingBytes))
-	fmt.Fprintf(table, "Delivered\t%s\n", display.FormatCount(status.DeliveredFiles, "file"))
+	printRow := func(label, format string, arguments ...any) {
+		fmt.Fprintf(table, "%s:\t%s\n", label, display.EscapeControl(fmt.Sprintf(format, arguments...)))
+	}
+	printRow("Node", "%s (%s), version %s, listening on %s", status.Name, status.Role, status.Version, status.ListenAddress)
+	printRow("Contact", "%s", status.Departure.Message)
+	disk := formatDiskUse(status.UsedBytes, status.QuotaBytes)
+	if status.DaysUntilFull != nil {
+		disk += fmt.Sprintf(", full in %s without acks", display.FormatDays(*status.DaysUntilFull))
+	}
+	printRow("Disk", "%s", disk)
+	pending := formatFileTotal(status.PendingFiles, status.PendingBytes)
+	if status.PieceCount > 0 {
+		pending = display.FormatCount(status.PieceCount, "piece") + " of " + pending
+	}
+	if !status.OldestPendingAt.IsZero() {
+		pending += ", the oldest accepted " + display.FormatAge(status.Time, status.OldestPendingAt)
+	}
+	printRow("Pending", "%s", pending)
+	if status.UnprotectedFiles > 0 {
+		printRow("Unprotected", "%s, of which %s would be lost with this disk",
+			formatFileTotal(status.UnprotectedFiles, status.UnprotectedBytes), formatFileTotal(status.ExposedFiles, status.ExposedBytes))
+	}
+	if status.RefusedFiles > 0 {
+		printRow("Refused", "%s, the oldest from %s", display.FormatCount(status.RefusedFiles, "file"), display.FormatAge(status.Time, status.OldestRefusedAt))
+	}
+	printRow("Delivered", "%s", formatFileTotal(status.DeliveredFiles, status.DeliveredBytes))
+	if status.ExpiredFiles > 0 {
+		printRow("Expired", "%s", display.FormatCount(status.ExpiredFiles, "file"))
+	}
+	printRow("Fleet", "%s known; --fleet lists them", display.FormatCount(len(status.Fleet), "other node"))
+	if status.StatusURL != "" {
+		printRow("Status page", "%s", status.StatusURL)
+	}
 	for _, warning := range status.Warnings {
-		fmt.Fprintf(table, "Warning\t%s\n", display.EscapeControl(warning.Message))
+		printRow(strings.ToUpper(string(warning.Severity)), "%s", warning.Message)
 	}
 	return table.Flush()
+}
+
+func printFleet(output io.Writer, status api.Status) error {
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "NAME\tROLE\tSTATE\tLAST SEEN\tDISK\tVERSION\tNOTES")
+	for _, member := range status.Fleet {
+		disk, notes := "-", member.WarningCodes
+		if !member.ReportedAt.IsZero() {
+			disk = formatDiskUse(member.UsedBytes, member.QuotaBytes)
+		}
+		if backlog := member.Backlog; backlog != nil {
+			notes = append(notes, fmt.Sprintf("%d pending, %d unprotected, %d refused", backlog.PendingFiles, backlog.UnprotectedFiles, backlog.RefusedFiles))
+		}
+		fmt.Fprintln(table, strings.Join([]string{
+			member.Name, member.Role, string(member.State), display.FormatAge(status.Time, member.LastSeenAt),
+			disk, cmp.Or(member.Version, "-"), strings.Join(notes, ", "),
+		}, "\t"))
+	}
+	return table.Flush()
+}
+
+func formatDiskUse(usedBytes, quotaBytes int64) string {
+	return display.FormatBytes(usedBytes) + " of " + display.FormatBytes(quotaBytes)
+}
+
+// formatFileTotal omits a size of 0, which is what a relay knows of delivered files.
+func formatFileTotal(fileCount int, sizeBytes int64) string {
+	if sizeBytes == 0 {
+		return display.FormatCount(fileCount, "file")
+	}
+	return fmt.Sprintf("%s (%s)", display.FormatCount(fileCount, "file"), display.FormatBytes(sizeBytes))
 }

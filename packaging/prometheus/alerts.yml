@@ -1,0 +1,50 @@
+# Example alert rules for a Prometheus that scrapes the base. The thresholds suit a fleet in which
+# relays reach the base daily; scale them to your routes.
+groups:
+  - name: courier
+    rules:
+      - alert: CourierDown
+        expr: up{job="courier"} == 0
+        for: 10m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: CourierNodeWarning
+        expr: >
+          courier_warning{code!~"clock_skew|member_overdue|member_unhealthy"}
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} reports {{ $labels.code }}."}
+
+      - alert: CourierStationRefusesFiles
+        expr: courier_refused_files > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.node }} has no space for {{ $value }} files."}
+
+      - alert: CourierStationFillsUp
+        # The forecast is as old as the report that carried it.
+        expr: courier_time_until_full_seconds - courier_report_age_seconds < 2 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is full within 2 days unless an ack reaches it."}
+
+      - alert: CourierFileIsLate
+        expr: courier_oldest_pending_age_seconds{role="station"} - courier_report_age_seconds > 7 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "A file at {{ $labels.node }} has had no ack for over 7 days."}
+
+      - alert: CourierDataExistsOnlyAtStation
+        expr: courier_exposed_bytes > 0.25 * courier_quota_bytes
+        for: 12h
+        labels: {severity: warning}
+        annotations: {summary: "Relays are not keeping up with {{ $labels.node }}."}
+
+      - alert: CourierAcksLag
+        expr: courier_base_news_age_seconds - courier_report_age_seconds > 5 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "Acks take over 5 days to reach {{ $labels.node }}."}
+
+      - alert: CourierNodeOverdue
+        expr: max by (job, instance, node) (courier_node_info{state="overdue"})
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has been silent for longer than usual."}

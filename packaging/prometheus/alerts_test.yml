@@ -1,0 +1,33 @@
+# Run with: promtool test rules packaging/prometheus/alerts_test.yml
+# In each test, only the node "bad" is expected to alert.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="courier", node="bad"}', values: 0x800}
+      - {series: 'up{job="courier", node="good"}', values: 1x800}
+      - {series: 'courier_node_info{node="bad", state="overdue"}', values: 1x800}
+      - {series: 'courier_node_info{node="good", state="active"}', values: 1x800}
+      - {series: 'courier_node_info{node="wrecked", state="lost"}', values: 1x800}
+      - {series: 'courier_warning{node="bad", code="store_error"}', values: 1x800}
+      - {series: 'courier_warning{node="good", code="clock_skew"}', values: 1x800}
+      - {series: 'courier_warning{node="wrecked", code="store_error"}', values: 1x800}
+      - {series: 'courier_refused_files{node="bad"}', values: 3x800}
+      - {series: 'courier_refused_files{node="good"}', values: 0x800}
+      - {series: 'courier_report_age_seconds{node="bad", role="station"}', values: 100000x800}
+      - {series: 'courier_report_age_seconds{node="good", role="station"}', values: 100000x800}
+      - {series: 'courier_time_until_full_seconds{node="bad", role="station"}', values: 250000x800}
+      - {series: 'courier_time_until_full_seconds{node="good", role="station"}', values: 300000x800}
+      - {series: 'courier_oldest_pending_age_seconds{node="bad", role="station"}', values: 750000x800}
+      - {series: 'courier_oldest_pending_age_seconds{node="good", role="station"}', values: 650000x800}
+      - {series: 'courier_base_news_age_seconds{node="bad", role="station"}', values: 550000x800}
+      - {series: 'courier_base_news_age_seconds{node="good", role="station"}', values: 500000x800}
+      - {series: 'courier_quota_bytes{node="bad"}', values: 100x800}
+      - {series: 'courier_quota_bytes{node="good"}', values: 100x800}
+      - {series: 'courier_exposed_bytes{node="bad"}', values: 30x800}
+      - {series: 'courier_exposed_bytes{node="good"}', values: 20x800}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertstate="firing"})
+        eval_time: 13h
+        exp_samples:
+          - {labels: '{node="bad"}', value: 8}
