@@ -65,6 +65,9 @@ func runConcurrently[T any](items []T, operation func(T) error) []error {
 				errs[i] = operation(items[i])
 			}
 		})
+		if variant == "serial-fsync" {
+			break
+		}
 	}
 	group.Wait()
 	return errs
