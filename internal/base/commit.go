@@ -73,9 +73,6 @@ func (s *Store) syncPayloads(files []*stagedFile) (firstErr error) {
 	if len(files) == 0 {
 		return nil
 	}
-	if variant == "syncfs" && len(files) >= 32 {
-		_ = s.fs.SyncFileSystem(s.layout.stagingDirectory()) // each fsync reports its file's errors
-	}
 	errs := runConcurrently(files, func(file *stagedFile) error { return errors.Join(file.data.sync(), file.parity.sync()) })
 	directoryErr := s.fs.SyncDirectory(s.layout.stagingDirectory())
 

@@ -65,9 +65,6 @@ func runConcurrently[T any](items []T, operation func(T) error) []error {
 				errs[i] = operation(items[i])
 			}
 		})
-		if variant == "serial-fsync" {
-			break
-		}
 	}
 	group.Wait()
 	return errs

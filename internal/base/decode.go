@@ -104,9 +104,6 @@ func (d *fileDecoder) startStripes(ctx context.Context, stripes chan<- *decodedS
 			result.blocks, result.err = d.decodeStripe(stripe, &result.buffers)
 			close(result.done)
 		}()
-		if variant == "serial-decode" {
-			<-result.done
-		}
 		stripes <- result
 	}
 }

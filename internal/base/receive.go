@@ -98,9 +98,6 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 		w.store.writeSlots.releaseSlot()
 		w.file.writeSlots.releaseSlot()
 	})
-	if variant == "inline-write" {
-		w.writes.Wait()
-	}
 	return nil
 }
 
@@ -110,12 +107,6 @@ func (w *pieceWriter) Finish([]byte) error {
 		w.closePiece()
 		w.assembleFile()
 	})
-	if variant == "inline-assembly" && (w.piece.index+1)%w.file.K == 0 {
-		w.store.tasks.waitForStarted()
-	}
-	if variant == "commit-per-file" && (w.piece.index+1)%w.file.K == 0 {
-		return w.store.Commit()
-	}
 	return nil
 }
 

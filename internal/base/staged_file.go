@@ -139,10 +139,6 @@ func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uin
 	target, offset, sizeBytes := f.locateBlock(p, stripe)
 	content = content[:sizeBytes]
 	return piece.ComputeChecksum(content), target.write(func(file vfs.File) error {
-		if variant == "no-writeback" {
-			_, err := file.WriteAt(content, offset)
-			return err
-		}
 		_, err := file.WriteBulkAt(content, offset)
 		return err
 	})
