@@ -27,6 +27,8 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		SilenceUsage:  true,
 	}
 	addCommandGroup(root, "Set up and run nodes:",
+		newInitCommand(),
+		newRunCommand(),
 		newConnectCommand(),
 		newConfigCommand(),
 	)

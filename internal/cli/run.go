@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"io"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/clock"
+	"courier/internal/config"
+	"courier/internal/daemon"
+	"courier/internal/vfs"
+)
+
+// runFlags are the settings that the command line can override.
+type runFlags struct {
+	listen       string
+	peers        []string
+	noDiscovery  bool
+	statusListen string
+	quota        config.Size
+	policy       string
+}
+
+func newRunCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run a node in the foreground",
+		Long: `Run a station, a relay or the base until SIGINT or SIGTERM. Killing the process or
+cutting its power loses no accepted file. Flags override courier.toml. Logs go to
+standard error.
+
+Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
+		Example: `  courier run -d truck-1
+  courier run -d truck-1 --no-discovery --peer 10.0.0.2:7420 --peer 10.1.0.2:7420`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			directory, settings, err := loadConfig(command)
+			if err != nil {
+				return err
+			}
+			if err := flags.overrideConfig(command, &settings); err != nil {
+				return usageError{err}
+			}
+			options := daemon.Options{
+				Directory: directory, Config: settings, FS: vfs.OS, Clock: clock.System,
+				Logger: newLogger(command.ErrOrStderr(), settings),
+			}
+			return daemon.Run(command.Context(), options)
+		},
+	}
+	addNodeDirectoryFlag(command)
+	command.Flags().StringVar(&flags.listen, "listen", "", "accept contacts on `HOST:PORT`")
+	command.Flags().StringArrayVar(&flags.peers, "peer", nil, "keep dialing `HOST:PORT` (repeatable)")
+	command.Flags().BoolVar(&flags.noDiscovery, "no-discovery", false, "disable multicast discovery")
+	command.Flags().StringVar(&flags.statusListen, "status-listen", "", "serve the status page and metrics on `HOST:PORT`")
+	command.Flags().Var(&flags.quota, "quota", "disk space for undelivered data, such as 2TB")
+	command.Flags().StringVar(&flags.policy, "policy", "", "scheduling policy `NAME`")
+	return command
+}
+
+func (f *runFlags) overrideConfig(command *cobra.Command, settings *config.Config) error {
+	overrideSetting(command, "listen", &settings.Listen, f.listen)
+	overrideSetting(command, "peer", &settings.Peers, f.peers)
+	overrideSetting(command, "no-discovery", &settings.Discovery, !f.noDiscovery)
+	overrideSetting(command, "status-listen", &settings.StatusListen, f.statusListen)
+	overrideSetting(command, "quota", &settings.Quota, f.quota)
+	overrideSetting(command, "policy", &settings.Policy, f.policy)
+	return settings.Validate()
+}
+
+func overrideSetting[T any](command *cobra.Command, flagName string, setting *T, value T) {
+	if command.Flags().Changed(flagName) {
+		*setting = value
+	}
+}
+
+func newLogger(output io.Writer, settings config.Config) *slog.Logger {
+	options := &slog.HandlerOptions{Level: settings.LogLevel}
+	if settings.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}

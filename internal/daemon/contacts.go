@@ -1,0 +1,161 @@
+package daemon
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/contact"
+	"courier/internal/transport"
+)
+
+// contactSet is the open contacts, and the traffic of those that have ended.
+type contactSet struct {
+	mutex   sync.Mutex
+	open    []*openContact
+	ended   api.Traffic
+	changed chan struct{} // nil while nobody waits
+}
+
+type openContact struct {
+	*contact.Contact
+	conn      *transport.Conn
+	startedAt time.Time
+	ended     chan struct{}
+}
+
+func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
+	c := &openContact{conn: conn, startedAt: d.Clock.Now(), ended: make(chan struct{})}
+	c.Contact = contact.New(d.node, conn.Peer, conn, contact.Options{
+		Timeout:       d.Config.ContactTimeout.Duration,
+		MinPieceBytes: int64(d.Config.MinPieceBytes),
+		OnDone:        d.contacts.notifyChange,
+	})
+	d.contacts.add(c)
+	defer d.contacts.remove(c)
+	d.Logger.Info("contact started", "peer", conn.Peer.Name, "peer_role", conn.Peer.Role)
+
+	startUptime := d.Clock.Uptime()
+	reason := c.Run(ctx)
+	status := c.GetStatus()
+	d.Logger.Info("contact ended", "peer", conn.Peer.Name, "duration_s", int((d.Clock.Uptime() - startUptime).Seconds()),
+		"sent_bytes", status.SentBytes, "received_bytes", status.ReceivedBytes, "reason", reason)
+}
+
+func (c *openContact) describe() api.Contact {
+	status := c.GetStatus()
+	return api.Contact{
+		Peer: c.conn.Peer.Name, PeerRole: c.conn.Peer.Role.String(), StartedAt: c.startedAt,
+		Done: status.IsDone, Drained: status.IsDrained,
+		SentBytes: status.SentBytes, ReceivedBytes: status.ReceivedBytes,
+		Traffic: api.Traffic{
+			SentPayloadBytes:     status.SentPayloadBytes,
+			ReceivedPayloadBytes: status.ReceivedPayloadBytes,
+			SentControlBytes:     status.SentBytes - status.SentPayloadBytes,
+			ReceivedControlBytes: status.ReceivedBytes - status.ReceivedPayloadBytes,
+		},
+	}
+}
+
+func addTraffic(total *api.Traffic, traffic api.Traffic) {
+	total.SentPayloadBytes += traffic.SentPayloadBytes
+	total.ReceivedPayloadBytes += traffic.ReceivedPayloadBytes
+	total.SentControlBytes += traffic.SentControlBytes
+	total.ReceivedControlBytes += traffic.ReceivedControlBytes
+}
+
+func (s *contactSet) add(c *openContact) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.open = append(s.open, c)
+}
+
+func (s *contactSet) remove(c *openContact) {
+	s.mutex.Lock()
+	s.open = slices.DeleteFunc(s.open, func(other *openContact) bool { return other == c })
+	addTraffic(&s.ended, c.describe().Traffic)
+	s.mutex.Unlock()
+	close(c.ended)
+	s.notifyChange()
+}
+
+// list returns the open contacts, oldest first, and the traffic of all contacts so far.
+func (s *contactSet) list() ([]api.Contact, api.Traffic) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	contacts, totals := make([]api.Contact, len(s.open)), s.ended
+	for i, c := range s.open {
+		contacts[i] = c.describe()
+		addTraffic(&totals, contacts[i].Traffic)
+	}
+	return contacts, totals
+}
+
+func (s *contactSet) find(peerName string) *openContact {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, c := range s.open {
+		if c.conn.Peer.Name == peerName {
+			return c
+		}
+	}
+	return nil
+}
+
+func areAllDone(contacts []api.Contact) bool {
+	return !slices.ContainsFunc(contacts, func(c api.Contact) bool { return !c.Done })
+}
+
+func (s *contactSet) isIdle() bool {
+	contacts, _ := s.list()
+	return areAllDone(contacts)
+}
+
+// subscribe returns a channel that is closed when a contact next ends or is found done.
+func (s *contactSet) subscribe() <-chan struct{} {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed
+}
+
+func (s *contactSet) notifyChange() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
+}
+
+func (d *daemon) GetContacts(context.Context) ([]api.Contact, error) {
+	contacts, _ := d.contacts.list()
+	return contacts, nil
+}
+
+func (d *daemon) Connect(ctx context.Context, address string) (string, error) {
+	peer, err := d.transport.Connect(ctx, address)
+	if err != nil {
+		return "", err
+	}
+	return peer.Name, nil
+}
+
+func (d *daemon) Disconnect(ctx context.Context, peerName string) error {
+	c := d.contacts.find(peerName)
+	if c == nil {
+		return nil
+	}
+	// The contact reads what the kernel has buffered, then EOF. An error means that it is already closed.
+	_ = c.conn.TCP.CloseRead()
+	select {
+	case <-c.ended:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,94 @@
+// Package daemon is one courier process: it opens a node directory, accepts and dials contacts, and
+// serves the local API.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/api"
+	"courier/internal/base"
+	"courier/internal/clock"
+	"courier/internal/config"
+	"courier/internal/identity"
+	"courier/internal/node"
+	"courier/internal/station"
+	"courier/internal/transport"
+	"courier/internal/vfs"
+)
+
+// Options configures [Run].
+type Options struct {
+	// Directory is the node directory.
+	Directory string
+	Config    config.Config
+	FS        vfs.FS
+	Clock     clock.Source
+	Logger    *slog.Logger
+}
+
+// daemon implements [api.Node].
+type daemon struct {
+	Options
+	identity  *identity.Identity
+	node      *node.Node
+	transport *transport.Transport
+	contacts  contactSet
+
+	// The node's store, if it has that role.
+	station *station.Station
+	base    *base.Store
+}
+
+// Run serves the node until ctx ends, and then returns nil.
+func Run(ctx context.Context, options Options) (err error) {
+	d := &daemon{Options: options}
+	if d.identity, err = identity.Load(d.Directory); err != nil {
+		return err
+	}
+	lock, err := d.FS.Lock(filepath.Join(d.Directory, "daemon.lock"))
+	if err != nil {
+		return fmt.Errorf("lock node directory %q: %w", d.Directory, err)
+	}
+	defer lock.Close()
+
+	d.node, err = node.Open(node.Options{
+		Identity: d.identity, FS: d.FS, StoreDirectory: filepath.Join(d.Directory, StoreDirectoryName),
+		Clock: d.Clock, Logger: d.Logger, Policy: d.Config.Policy, OpenStore: d.openStore,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.node.Close()) }()
+
+	d.transport, err = transport.Listen(transport.Options{
+		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery,
+		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger, Handle: d.runContact,
+	})
+	if err != nil {
+		return err
+	}
+	defer d.transport.Close()
+	return d.serve(ctx)
+}
+
+// serve runs the daemon's services until ctx ends or one of them fails.
+func (d *daemon) serve(ctx context.Context) error {
+	server := api.NewServer(d)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
+	group.Go(func() error { d.transport.Run(ctx); return nil })
+	group.Go(func() error { return server.Serve(ctx, d.Directory) })
+	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())
+	return group.Wait()
+}
+
+func (d *daemon) newRoleError(operation string) error {
+	err := fmt.Errorf("%s needs a station, and %q is a %s", operation, d.identity.Name, d.identity.Role)
+	return api.MarkError(err, api.ErrWrongRole)
+}

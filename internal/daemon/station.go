@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/custody"
+	"courier/internal/history"
+	"courier/internal/manifest"
+	"courier/internal/node"
+	"courier/internal/piece"
+	"courier/internal/station"
+)
+
+var stationStates = map[station.State]api.State{
+	station.StatePending:    api.StateAccepted,
+	station.StateSourceLost: api.StateSourceLost,
+	station.StateDelivered:  api.StateDelivered,
+	station.StateExpired:    api.StateExpired,
+}
+
+func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
+	if d.station == nil {
+		return api.File{}, d.newRoleError("send")
+	}
+	priority, err := manifest.ParsePriority(options.Priority)
+	if err != nil {
+		return api.File{}, api.MarkError(err, api.ErrInvalidRequest)
+	}
+	lossTolerance := d.Config.LossTolerance
+	if options.LossTolerance != nil {
+		lossTolerance = *options.LossTolerance
+	}
+	if lossTolerance < 0 || lossTolerance > config.MaxLossTolerance {
+		return api.File{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
+			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
+	}
+	result, err := d.station.Accept(ctx, station.Request{
+		SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
+		LossTolerance: uint8(lossTolerance), Again: options.Again, Progress: reportProgress,
+	})
+	if errors.Is(err, piece.ErrQuotaExceeded) {
+		err = api.MarkError(err, api.ErrQuotaExceeded)
+	}
+	if err != nil {
+		return api.File{}, err
+	}
+	file := d.describeStationFile(&result.File)
+	file.Duplicate = result.IsDuplicate
+	return file, nil
+}
+
+func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, error) {
+	if d.station == nil {
+		return nil, d.newRoleError("expire")
+	}
+	var ids []manifest.FileID
+	var expired []api.File
+	for _, text := range texts {
+		id, err := manifest.ParseFileID(text)
+		if err != nil {
+			return nil, api.MarkError(err, api.ErrInvalidRequest)
+		}
+		file, err := d.station.GetFile(id)
+		switch {
+		case err != nil:
+			return nil, err
+		case file == nil:
+			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
+		case file.State == station.StatePending || file.State == station.StateSourceLost:
+			ids, expired = append(ids, id), append(expired, d.describeEntry(&file.Entry, api.StateExpired))
+		}
+	}
+	d.node.WithState(func(s *node.State) { s.Ledger.Expire(custody.NewIDSet(ids...)) })
+	return expired, d.node.Flush()
+}
+
+func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, emit func(api.File) error) error {
+	return d.station.ListFiles(ctx, filter, func(file *station.File) error { return emit(d.describeStationFile(file)) })
+}
+
+func (d *daemon) describeStationFile(file *station.File) api.File {
+	described := d.describeEntry(&file.Entry, stationStates[file.State])
+	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
+	if file.State == station.StatePending || file.State == station.StateSourceLost {
+		d.addCustody(&described, file.ID)
+	}
+	return described
+}

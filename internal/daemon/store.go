@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"path/filepath"
+
+	"courier/internal/base"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/node"
+	"courier/internal/piece"
+	"courier/internal/relay"
+	"courier/internal/station"
+	"courier/internal/vfs"
+)
+
+// StoreDirectoryName is the subdirectory of a node directory that holds its index and payload.
+const StoreDirectoryName = "store"
+
+// InitializeStore creates the empty store of a node, and leaves an existing one unchanged. isNewNode
+// states that no machine has run under the node's name, so that a base has no history to lose.
+func InitializeStore(fileSystem vfs.FS, directory string, role fleet.Role, settings config.Config, isNewNode bool) error {
+	if err := vfs.MkdirAllSynced(fileSystem, filepath.Join(directory, StoreDirectoryName), 0o700); err != nil {
+		return err
+	}
+	switch role {
+	case fleet.RoleStation:
+		return station.Initialize(fileSystem, locateStore(directory, role))
+	case fleet.RoleBase:
+		return base.Initialize(fileSystem, locateBase(directory, settings), isNewNode)
+	default:
+		return relay.Initialize(fileSystem, locateStore(directory, role))
+	}
+}
+
+func locateStore(directory string, role fleet.Role) string {
+	return filepath.Join(directory, StoreDirectoryName, role.String())
+}
+
+func locateBase(directory string, settings config.Config) base.Layout {
+	return base.Layout{
+		IndexDirectory:  locateStore(directory, fleet.RoleBase),
+		OutputDirectory: config.ResolvePath(directory, settings.OutputDirectory),
+	}
+}
+
+func (d *daemon) openStore(self *node.Node) (piece.Store, error) {
+	switch d.identity.Role {
+	case fleet.RoleStation:
+		return d.openStation(self)
+	case fleet.RoleBase:
+		return d.openBase(self)
+	default:
+		return relay.Open(relay.Options{
+			FS: d.FS, Directory: locateStore(d.Directory, fleet.RoleRelay), QuotaBytes: int64(d.Config.Quota),
+			Verifier: self.Keyring, Observer: self, Logger: d.Logger,
+		})
+	}
+}
+
+func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
+	d.station, err = station.Open(station.Options{
+		FS: d.FS, Directory: locateStore(d.Directory, fleet.RoleStation), Logger: d.Logger, Now: d.Clock.Now,
+		Self: d.identity.ID, Signer: d.identity, BaseKey: d.identity.BasePublicKey, Observer: self,
+		IsDelivered: func(id manifest.FileID) (isDelivered bool) {
+			self.WithState(func(s *node.State) { isDelivered = s.Ledger.Delivered().Contains(id) })
+			return isDelivered
+		},
+		QuotaBytes:    int64(d.Config.Quota),
+		MaxFileBytes:  int64(d.Config.MaxFileBytes),
+		MinPieceBytes: int64(d.Config.MinPieceBytes),
+	})
+	return d.station, err
+}
+
+func (d *daemon) openBase(self *node.Node) (_ piece.Store, err error) {
+	d.base, err = base.Open(base.Options{
+		FS: d.FS, Layout: locateBase(d.Directory, d.Config), QuotaBytes: int64(d.Config.Quota),
+		Key: d.identity.BasePrivateKey, Observer: self, Logger: d.Logger,
+		Now: func() fleet.Time { return fleet.ConvertTime(d.Clock.Now()) },
+		GetStationName: func(id fleet.NodeID) (string, bool) {
+			if certificate, ok := self.Keyring.GetCertificate(id); ok {
+				return certificate.Name, true
+			}
+			return "", false
+		},
+	})
+	return d.base, err
+}
