@@ -41,9 +41,7 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 			if err != nil {
 				return err
 			}
-			if len(arguments) == 1 {
-				query.Pattern = api.Path(arguments[0])
-			}
+			query.Pattern = getPatternArgument(arguments)
 			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 			if isJSON {
 				err := client.ListFiles(command.Context(), query, func(file api.File) error { return printJSON(output, file) })
@@ -63,9 +61,22 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 	return command
 }
 
+// getPatternArgument returns the optional PATTERN of a command.
+func getPatternArgument(arguments []string) api.Path {
+	if len(arguments) == 0 {
+		return ""
+	}
+	return api.Path(arguments[0])
+}
+
 func addFileQueryFlags(command *cobra.Command, query *api.FileQuery) {
-	command.Flags().StringVar(&query.Station, "station", "", "only files of the station with this `NAME`")
+	addFileFilterFlags(command, query)
 	addChoiceFlag(command, (*string)(&query.State), "state", "only files in this `STATE`", api.ListedStates...)
+}
+
+// addFileFilterFlags adds the flags of a query other than --state.
+func addFileFilterFlags(command *cobra.Command, query *api.FileQuery) {
+	command.Flags().StringVar(&query.Station, "station", "", "only files of the station with this `NAME`")
 	command.Flags().Var((*timeValue)(&query.Since), "since", "only files accepted at or after this date, time or age")
 	command.Flags().Var((*timeValue)(&query.Until), "until", "only files accepted before this date, time or age")
 }

@@ -39,6 +39,11 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newWaitCommand(),
 		newExpireCommand(),
 	)
+	addCommandGroup(root, "Operate the base:",
+		newVerifyCommand(),
+		newChecksumsCommand(),
+		newConfirmCommand(),
+	)
 	addCommandGroup(root, "Manage the fleet:")
 	addCommandGroup(root, "Emulate with real processes:",
 		newDemoCommand(),

@@ -32,7 +32,11 @@ type Config struct {
 	MinPieceBytes Size `toml:"min_piece_bytes" comment:"Station: small files are split into fewer pieces of at least this size."`
 	MinFreeSpace  Size `toml:"min_free_space" comment:"Station: disk space that is left to other programs. 0 selects 5% of the disk, up to 1GB."`
 
-	OutputDirectory string `toml:"output_directory" comment:"Base: files are delivered to OUTPUT_DIRECTORY/STATION/PATH."`
+	OutputDirectory     string   `toml:"output_directory" comment:"Base: files are delivered to OUTPUT_DIRECTORY/STATION/PATH."`
+	WorkDirectory       string   `toml:"work_directory" comment:"Base: holds staging/, versions/ and delivery-log/, on the file system of output_directory. Empty selects its parent."`
+	FileMode            FileMode `toml:"file_mode" comment:"Base: octal permissions of delivered files."`
+	DeliveryHook        []string `toml:"delivery_hook" comment:"Base: program and arguments to run after each delivery."`
+	DeliveryHookTimeout Duration `toml:"delivery_hook_timeout" comment:"Base: a delivery hook that runs longer is killed and retried."`
 
 	StatusListen string     `toml:"status_listen" comment:"HOST:PORT of the read-only status page and metrics. Port 0 selects a free port; empty disables them."`
 	ContactHook  []string   `toml:"contact_hook" comment:"Program and arguments to run when the contact state changes."`
@@ -45,16 +49,18 @@ type Config struct {
 // Default returns the settings that apply to keys absent from the file.
 func Default() Config {
 	return Config{
-		Listen:          ":7420",
-		Discovery:       true,
-		ContactTimeout:  Duration{10 * time.Second},
-		Quota:           2e12,
-		LossTolerance:   2,
-		MaxFileBytes:    64e9,
-		MinPieceBytes:   256 << 10,
-		OutputDirectory: "delivered",
-		StatusListen:    "127.0.0.1:0",
-		LogFormat:       "text",
+		Listen:              ":7420",
+		Discovery:           true,
+		ContactTimeout:      Duration{10 * time.Second},
+		Quota:               2e12,
+		LossTolerance:       2,
+		MaxFileBytes:        64e9,
+		MinPieceBytes:       256 << 10,
+		OutputDirectory:     "delivered",
+		FileMode:            FileMode{0o644},
+		DeliveryHookTimeout: Duration{time.Minute},
+		StatusListen:        "127.0.0.1:0",
+		LogFormat:           "text",
 	}
 }
 
@@ -105,10 +111,11 @@ func (c *Config) Validate() error {
 		return newKeyError("min_piece_bytes", "size %s is not positive", c.MinPieceBytes)
 	case c.LossTolerance < 0 || c.LossTolerance > MaxLossTolerance:
 		return newKeyError("loss_tolerance", "%d is outside the range 0 to %d", c.LossTolerance, MaxLossTolerance)
-	case c.OutputDirectory == "":
-		return newKeyError("output_directory", "the path is empty")
 	case c.LogFormat != "text" && c.LogFormat != "json":
 		return newKeyError("log_format", "unknown format %q: expected text or json", c.LogFormat)
+	}
+	if err := c.validateDelivery(); err != nil {
+		return err
 	}
 	return validateWatches(c.Watches)
 }

@@ -1,0 +1,38 @@
+package config
+
+import (
+	"fmt"
+	"io/fs"
+	"strconv"
+)
+
+// FileMode is a set of permissions written as an octal string, such as "0640". It is a struct so
+// that a bare TOML integer is rejected instead of being read as decimal.
+type FileMode struct{ fs.FileMode }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (m FileMode) MarshalText() ([]byte, error) {
+	return fmt.Appendf(nil, "%04o", uint32(m.FileMode)), nil
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (m *FileMode) UnmarshalText(text []byte) error {
+	mode, err := strconv.ParseUint(string(text), 8, 9)
+	if err != nil || mode&0o400 == 0 {
+		return fmt.Errorf(`invalid mode %q: expected octal permissions that let the owner read, such as "0644"`, text)
+	}
+	m.FileMode = fs.FileMode(mode)
+	return nil
+}
+
+func (c *Config) validateDelivery() error {
+	switch {
+	case c.OutputDirectory == "":
+		return newKeyError("output_directory", "the path is empty")
+	case len(c.DeliveryHook) > 0 && c.DeliveryHook[0] == "":
+		return newKeyError("delivery_hook", "the program is empty")
+	case c.DeliveryHookTimeout.Duration <= 0:
+		return newKeyError("delivery_hook_timeout", "%s is not positive", c.DeliveryHookTimeout)
+	}
+	return nil
+}
