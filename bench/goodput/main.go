@@ -37,7 +37,6 @@ type result struct {
 var transports = map[string]func(*experiment, context.Context) (result, error){
 	"courier": (*experiment).measureCourier,
 	"tcp":     (*experiment).measureTCP,
-	"quic":    (*experiment).measureQUIC,
 }
 
 func main() {
@@ -49,7 +48,7 @@ func main() {
 
 func runExperiment() (err error) {
 	var e experiment
-	transport := flag.String("transport", "courier", "courier, tcp or quic")
+	transport := flag.String("transport", "courier", "courier or tcp")
 	megabits := flag.Float64("mbit", 100, "link rate in Mbit/s")
 	flag.DurationVar(&e.conditions.RoundTripTime, "rtt", 30*time.Millisecond, "round-trip time")
 	flag.Float64Var(&e.conditions.LossPercent, "loss", 0, "packet loss in percent, in each direction")

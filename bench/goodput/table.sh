@@ -10,7 +10,7 @@ case "${1:-}" in
 transports)
 	cases=()
 	for link in "-mbit 100" "-mbit 1000" "-mbit 100 -loss 1"; do
-		for transport in "tcp" "tcp -congestion bbr" "tcp -connections 16" "quic"; do
+		for transport in "tcp" "tcp -congestion bbr" "tcp -connections 16"; do
 			cases+=("$link -transport $transport")
 		done
 	done

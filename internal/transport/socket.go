@@ -14,9 +14,24 @@ const unsentLimitBytes = 256 << 10
 
 // tuneSocket configures a socket before it connects or listens. Accepted sockets inherit the options.
 func tuneSocket(_, _ string, socket syscall.RawConn) error {
-	var optionError error
-	err := socket.Control(func(descriptor uintptr) {
-		optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimitBytes)
+	return setSocketOptions(socket, func(descriptor int) error {
+		_ = selectBBR(descriptor) // a slow contact is better than none; CheckCongestionControl reports it
+		return cmp.Or(enlargeSendBuffer(descriptor), unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimitBytes))
 	})
-	return cmp.Or(err, os.NewSyscallError("setsockopt TCP_NOTSENT_LOWAT", optionError))
+}
+
+// CheckCongestionControl returns an error if contacts cannot use BBR, and so use the system's
+// default. The error wraps [errors.ErrUnsupported] on systems other than Linux.
+func (t *Transport) CheckCongestionControl() error {
+	socket, err := t.listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	return setSocketOptions(socket, selectBBR)
+}
+
+func setSocketOptions(socket syscall.RawConn, setOptions func(descriptor int) error) error {
+	var optionError error
+	err := socket.Control(func(descriptor uintptr) { optionError = setOptions(int(descriptor)) })
+	return cmp.Or(err, os.NewSyscallError("setsockopt", optionError))
 }
