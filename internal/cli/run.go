@@ -9,6 +9,7 @@ import (
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/daemon"
+	"courier/internal/emulator/control"
 	"courier/internal/vfs"
 )
 
@@ -23,7 +24,10 @@ type runFlags struct {
 }
 
 func newRunCommand() *cobra.Command {
-	var flags runFlags
+	var (
+		flags       runFlags
+		controlPath string
+	)
 	command := &cobra.Command{
 		Use:   "run",
 		Short: "Run a node in the foreground",
@@ -47,6 +51,11 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 				Directory: directory, Config: settings, FS: vfs.OS, Clock: clock.System,
 				Logger: newLogger(command.ErrOrStderr(), settings),
 			}
+			if controlPath != "" {
+				if options.FS, options.Clock, err = control.Attach(controlPath); err != nil {
+					return err
+				}
+			}
 			return daemon.Run(command.Context(), options)
 		},
 	}
@@ -57,6 +66,8 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 	command.Flags().StringVar(&flags.statusListen, "status-listen", "", "serve the status page and metrics on `HOST:PORT`")
 	command.Flags().Var(&flags.quota, "quota", "disk space for undelivered data, such as 2TB")
 	command.Flags().StringVar(&flags.policy, "policy", "", "scheduling policy `NAME`")
+	command.Flags().StringVar(&controlPath, control.FlagName, "", "run under the emulator that wrote this control `FILE`")
+	cobra.CheckErr(command.Flags().MarkHidden(control.FlagName))
 	return command
 }
 

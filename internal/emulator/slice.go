@@ -18,6 +18,8 @@ const (
 
 	minPollInterval = 500 * time.Microsecond
 	maxPollInterval = 20 * time.Millisecond
+	// minProgressBytes is more than the heartbeats of a stalled slice.
+	minProgressBytes = 1 << 20
 )
 
 // statusSet holds one status for each end of the connections of a slice.
@@ -68,15 +70,13 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 // without a new budget. Statuses are not read at one instant, so they count only if no link moved
 // a byte from before the first to after the last.
 func waitUntilSettled(ctx context.Context, connections []*connection) (statusSet, error) {
-	states, changedAt := getLinkStates(connections), time.Now()
+	states := getLinkStates(connections)
 	hasChanged := func() bool {
 		previous := states
-		if states = getLinkStates(connections); slices.Equal(previous, states) {
-			return false
-		}
-		changedAt = time.Now()
-		return true
+		states = getLinkStates(connections)
+		return !slices.Equal(previous, states)
 	}
+	progressBytes, progressAt := sumSentBytes(states), time.Now()
 	for start := time.Now(); ctx.Err() == nil; {
 		time.Sleep(min(minPollInterval+time.Since(start)/8, maxPollInterval))
 		if hasChanged() {
@@ -91,8 +91,10 @@ func waitUntilSettled(ctx context.Context, connections []*connection) (statusSet
 		case hasChanged():
 		case busyIndex < 0:
 			return statuses, nil
-		case time.Since(changedAt) > stallTimeout:
-			return nil, fmt.Errorf("no traffic for %v although %s", stallTimeout, connections[busyIndex].describeStall(statuses))
+		case sumSentBytes(states) > progressBytes+minProgressBytes:
+			progressBytes, progressAt = sumSentBytes(states), time.Now()
+		case time.Since(progressAt) > stallTimeout:
+			return nil, fmt.Errorf("no progress for %v although %s", stallTimeout, connections[busyIndex].describeStall(statuses))
 		}
 	}
 	return nil, context.Cause(ctx)
@@ -104,6 +106,13 @@ func getLinkStates(connections []*connection) []link.State {
 		states[index] = c.link.GetState()
 	}
 	return states
+}
+
+func sumSentBytes(states []link.State) (totalBytes int64) {
+	for _, state := range states {
+		totalBytes += state.SentBytes[0] + state.SentBytes[1]
+	}
+	return totalBytes
 }
 
 func fetchStatuses(ctx context.Context, connections []*connection) (statusSet, error) {
