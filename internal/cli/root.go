@@ -49,7 +49,9 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newDemoCommand(),
 		newEmulateCommand(),
 	)
-	addCommandGroup(root, "Plan with the simulator:")
+	addCommandGroup(root, "Plan with the simulator:",
+		newSimulateCommand(),
+	)
 	return root
 }
 

@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/display"
+	"courier/internal/scheduler/policy"
+	"courier/internal/simulator/compare"
+)
+
+func newSimulateCommand() *cobra.Command {
+	var flags simulationFlags
+	var policyName string
+	command := &cobra.Command{
+		Use:   "simulate SCENARIO",
+		Short: "Run one routing policy on a scenario at full size, without payload",
+		Long: `Simulate the fleet in the directory SCENARIO with the daemon's own gossip and
+scheduler, and print latency and link use. The same arguments give the same result.
+
+The policy "bound" gives latencies that no policy can beat. A baseline takes
+parameters as NAME:PARAMETER=VALUE,... and prints those that it used.
+
+Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
+		Example: `  courier scenario generate govan govan
+  courier simulate govan --merge-below 500MB
+  courier simulate govan --policy spray:copies=8 --json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := compare.CheckPolicy(policyName); err != nil {
+				return usageError{err}
+			}
+			s, runner, err := flags.prepareRun(arguments[0])
+			if err != nil {
+				return err
+			}
+			outcome, err := runner.EvaluatePolicy(command.Context(), s, policyName)
+			if err != nil {
+				return err
+			}
+			if flags.isJSON {
+				err = printJSON(command.OutOrStdout(), outcome)
+			} else {
+				err = printRows(command, outcome.ListDetails())
+			}
+			if err != nil {
+				return err
+			}
+			return checkViolations(outcome)
+		},
+	}
+	command.Flags().StringVar(&policyName, "policy", policy.DefaultName, "policy `NAME`: "+strings.Join(compare.ListPolicyNames(), ", "))
+	command.Flags().BoolVar(&flags.runner.IsTuned, "tune", false, "search for a baseline's best parameters first")
+	command.Flags().BoolVar(&flags.runner.DeathOracle, "death-oracle", false, "tell every node at once when a relay is destroyed")
+	command.Flags().BoolVar(&flags.runner.IsIndexBlind, "index-blind", false, "copy random pieces of a fixed code instead of fresh or rarest indexes")
+	flags.addTo(command)
+	return command
+}
+
+func printRows(command *cobra.Command, rows [][]string) error {
+	table := newTableWriter(command.OutOrStdout())
+	for _, row := range rows {
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	return table.Flush()
+}
+
+func checkViolations(outcomes ...*compare.Outcome) error {
+	for _, outcome := range outcomes {
+		if violations := outcome.Violations; len(violations) > 0 {
+			return fmt.Errorf("policy %s has %s, the first %s", outcome.Policy, display.FormatCount(len(violations), "violation"), violations[0])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/config"
+	"courier/internal/manifest"
+	"courier/internal/scenario"
+	"courier/internal/simulator/compare"
+)
+
+// simulationFlags are the flags that simulate and compare share.
+type simulationFlags struct {
+	runner                   compare.Runner
+	load, scale, offeredDays float64
+	mergeBelow               config.Size
+	deadline                 config.Duration
+	isJSON                   bool
+}
+
+func (f *simulationFlags) addTo(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Float64Var(&f.load, "load", 1, "multiply file sizes by `X`")
+	flags.Float64Var(&f.scale, "scale", 1, "multiply file sizes, quotas and link rates by `X`, keeping each file's k")
+	flags.Float64Var(&f.offeredDays, "offered-days", 0, "offer only the files of the first `N` days")
+	flags.Var(&f.mergeBelow, "merge-below", "merge files smaller than this, for a faster approximate run")
+	flags.Var(&f.deadline, "deadline", "find the sustained load: the largest --load with a byte_p99 within this time")
+	flags.Uint64Var(&f.runner.Seed, "seed", 1, "seed the nodes' random choices with `N`")
+	flags.BoolVar(&f.runner.ResetRelayClocks, "reset-relay-clocks", false, "set each relay's clock to 1970 between contacts")
+	flags.BoolVar(&f.runner.RestartRelays, "restart-relays", false, "reset each relay's clock and restart its daemon between contacts")
+	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
+}
+
+// prepareRun returns the scenario in directory and a runner, both adjusted by the flags.
+func (f *simulationFlags) prepareRun(directory string) (*scenario.Scenario, compare.Runner, error) {
+	runner := f.runner
+	if !(f.offeredDays >= 0) {
+		return nil, runner, newUsageError("--offered-days is %g, expected at least 0", f.offeredDays)
+	}
+	s, err := scenario.Load(directory)
+	if err != nil {
+		return nil, runner, err
+	}
+	if err := errors.Join(s.CheckFactor("--load", f.load), s.CheckFactor("--scale", f.scale)); err != nil {
+		return nil, runner, usageError{err}
+	}
+	if err := s.CheckFactor("--load times --scale", f.load*f.scale); err != nil {
+		return nil, runner, usageError{err}
+	}
+	runner.MinPieceBytes = scenario.ScaleBytes(manifest.DefaultMinPieceBytes, f.scale)
+	runner.DeadlineSeconds = f.deadline.Seconds()
+	return s.LimitOfferedDays(f.offeredDays).MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale), runner, nil
+}

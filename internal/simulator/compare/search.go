@@ -1,0 +1,94 @@
+package compare
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"courier/internal/scenario"
+	"courier/internal/simulator/baseline"
+	"courier/internal/simulator/bound"
+)
+
+const (
+	// tuningFileCount is about the number of files to which a larger workload is merged for tuning.
+	tuningFileCount = 8000
+	// tuningPassCount limits how often the search visits each parameter.
+	tuningPassCount = 2
+	// loadTolerance is the relative precision of a policy's sustained load.
+	loadTolerance = 0.02
+)
+
+// compareOutcomes orders by byte_p99, then by bytes undelivered, then by byte_p50.
+func compareOutcomes(a, b *Outcome) int {
+	return cmp.Or(cmp.Compare(a.ByteP99, b.ByteP99), cmp.Compare(b.DeliveredBytes, a.DeliveredBytes), cmp.Compare(a.ByteP50, b.ByteP50))
+}
+
+// TunePolicy returns the name of a baseline with the parameters that give it the lowest byte_p99
+// on s, found by coordinate descent. It returns any other policyName, including a baseline that
+// has parameters, unchanged.
+func (r Runner) TunePolicy(ctx context.Context, s *scenario.Scenario, policyName string) (string, error) {
+	if !slices.Contains(baseline.ListNames(), policyName) {
+		return policyName, nil
+	}
+	best, err := baseline.Parse(policyName)
+	if err != nil {
+		return "", err
+	}
+	if len(s.Files) > 2*tuningFileCount {
+		s = s.MergeSmallFiles(s.OfferedBytes() / tuningFileCount)
+	}
+	outcomes := map[string]*Outcome{}
+	for step := range tuningPassCount * best.ParameterCount() {
+		// The first variant of the first step is best itself.
+		for _, variant := range best.VaryParameter(step % best.ParameterCount()) {
+			if outcomes[variant.String()] != nil {
+				continue
+			}
+			outcome, err := r.RunPolicy(ctx, s, variant.String())
+			if err != nil {
+				return "", err
+			}
+			if outcomes[variant.String()] = outcome; compareOutcomes(outcome, outcomes[best.String()]) < 0 {
+				best = variant
+			}
+		}
+	}
+	return best.String(), nil
+}
+
+// FindSustainedLoad returns the largest multiple of the file sizes of s at which the policy's
+// byte_p99 is at most deadlineSeconds, within the range of [bound.SearchLoad].
+func (r Runner) FindSustainedLoad(ctx context.Context, s *scenario.Scenario, policyName string, deadlineSeconds float64) (load float64, err error) {
+	if policyName == BoundName {
+		return bound.New(s).FindSustainedLoad(deadlineSeconds), nil
+	}
+	load = bound.SearchLoad(s, loadTolerance, func(load float64) bool {
+		if err != nil {
+			return false
+		}
+		var outcome *Outcome
+		outcome, err = r.RunPolicy(ctx, s.MultiplyLoad(load), policyName)
+		return err == nil && float64(outcome.ByteP99) <= deadlineSeconds
+	})
+	return load, err
+}
+
+// EvaluatePolicy runs a policy, after tuning it if IsTuned is set, and then finds its sustained
+// load if DeadlineSeconds is set.
+func (r Runner) EvaluatePolicy(ctx context.Context, s *scenario.Scenario, policyName string) (outcome *Outcome, err error) {
+	if r.IsTuned {
+		if policyName, err = r.TunePolicy(ctx, s, policyName); err != nil {
+			return nil, err
+		}
+	}
+	if outcome, err = r.RunPolicy(ctx, s, policyName); err != nil || r.DeadlineSeconds == 0 {
+		return outcome, err
+	}
+	load, err := r.FindSustainedLoad(ctx, s, policyName, r.DeadlineSeconds)
+	if err != nil {
+		return nil, err
+	}
+	outcome.SustainedLoad = &load
+	return outcome, nil
+}
