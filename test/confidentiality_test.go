@@ -1,0 +1,57 @@
+package test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"courier/internal/clitest"
+)
+
+func TestNodeOfAnotherFleetIsRefused(t *testing.T) {
+	t.Parallel()
+	station, relay, _ := startChain(t)
+	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "file"), 1000))
+	// The foreign relay has the name, and therefore the ID, of an enrolled one.
+	foreign := clitest.NewFleet(t).AddNode(relay.Name, "relay").Start()
+
+	requireExit(t, foreign.Run("connect", station.Address), 1, "fleet")
+	requireExit(t, station.Run("connect", foreign.Address), 1, "fleet")
+
+	if status := foreign.GetStatus(); status.PieceCount != 0 || status.Totals.ReceivedControlBytes != 0 {
+		t.Errorf("status of the foreign relay = %+v, expected no piece and no traffic", status)
+	}
+	if relay.Visit(station); relay.GetStatus().PieceCount == 0 {
+		t.Error("the enrolled relay received no piece")
+	}
+}
+
+func TestRelayDiskRevealsNoPathOrContent(t *testing.T) {
+	t.Parallel()
+	station, relay, _ := startChain(t)
+	content := bytes.Repeat([]byte("CONFIDENTIAL"), 400_000)
+	digest := sha256.Sum256(content)
+	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "embargoed", "eruption-forecast"), 0)
+	requireSuccess(t, os.WriteFile(source, content, 0o600))
+	station.Send(filepath.Dir(source))
+	relay.Visit(station)
+	visible := []byte(relay.MustRun("files", "--json") + relay.MustRun("status", "--json") + relay.ReadLog())
+	relay.Stop()
+
+	for path := range clitest.SummarizeTree(t, relay.Directory) {
+		stored, err := os.ReadFile(filepath.Join(relay.Directory, path))
+		requireSuccess(t, err)
+		visible = append(append(visible, path...), stored...)
+	}
+	if len(visible) < len(content) {
+		t.Fatalf("the relay stores %d bytes, expected at least the file's %d", len(visible), len(content))
+	}
+	for _, secret := range []string{"CONFIDENTIAL", "embargoed", "eruption", string(digest[:]), hex.EncodeToString(digest[:])} {
+		if bytes.Contains(visible, []byte(secret)) {
+			t.Errorf("the relay reveals %q", secret)
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"courier/internal/api"
+	"courier/internal/clitest"
+	"courier/internal/manifest"
+)
+
+func TestBoundarySizesArriveIntact(t *testing.T) {
+	t.Parallel()
+	station, relay, base := startChain(t)
+	const stripeBytes = manifest.DefaultK * manifest.DefaultBlockBytes
+	sizes := []int64{0, 1, manifest.DefaultBlockBytes + 1, stripeBytes - 1, stripeBytes, stripeBytes + 1}
+	source := filepath.Join(t.TempDir(), "sizes")
+	for _, sizeBytes := range sizes {
+		clitest.WriteRandomFile(t, filepath.Join(source, fmt.Sprint(sizeBytes)), sizeBytes)
+	}
+	station.Send(source)
+
+	makeRoundTrip(relay, station, base)
+
+	clitest.CompareTrees(t, base.GetDeliveredPath("station", "sizes"), source)
+	for _, node := range []*clitest.Node{station, relay, base} {
+		if status := node.GetStatus(); status.DeliveredFiles != len(sizes) || status.PendingFiles != 0 || status.PieceCount != 0 || status.UsedBytes != 0 {
+			t.Errorf("status of %s = %+v, expected %d delivered files and an empty store", node.Name, status, len(sizes))
+		}
+	}
+}
+
+func TestLargeFileResumesAcrossCutContacts(t *testing.T) {
+	if os.Getenv("COURIER_TEST_LARGE") == "" {
+		t.Skip("set COURIER_TEST_LARGE=1; the test needs Linux and 22 GB of disk")
+	}
+	const (
+		sizeBytes        = 4<<30 + 1
+		contactBytes     = 1_000_000_000
+		contactCount     = sizeBytes/contactBytes + 1
+		maxResidentBytes = 256 << 20
+	)
+	station, relay, base := startChain(t)
+	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "survey.segy"), sizeBytes)
+	station.Send(source)
+
+	for _, hop := range []struct{ sender, receiver *clitest.Node }{{station, relay}, {relay, base}} {
+		for range contactCount - 1 {
+			runCutContact(t, hop.sender, hop.receiver, contactBytes)
+		}
+		hop.receiver.Visit(hop.sender)
+		receivedBytes := hop.receiver.GetStatus().Totals.ReceivedPayloadBytes
+		t.Logf("%s received %d payload bytes in %d contacts", hop.receiver.Name, receivedBytes, contactCount)
+		if receivedBytes > sizeBytes+sizeBytes/100 {
+			t.Errorf("%s received %d payload bytes, expected at most 1%% more than the file", hop.receiver.Name, receivedBytes)
+		}
+	}
+	relay.Visit(station)
+	station.Wait(api.ConditionDelivered)
+
+	clitest.CompareTrees(t, base.GetDeliveredPath("station", "survey.segy"), source)
+	for _, node := range []*clitest.Node{station, relay, base} {
+		residentBytes := readPeakResidentBytes(t, node)
+		t.Logf("peak RSS of %s: %d MiB", node.Name, residentBytes>>20)
+		if residentBytes > maxResidentBytes {
+			t.Errorf("peak RSS of %s = %d bytes, expected at most %d", node.Name, residentBytes, maxResidentBytes)
+		}
+	}
+}
+
+// runCutContact connects two nodes through a proxy that closes after byteLimit bytes from sender.
+func runCutContact(t *testing.T, sender, receiver *clitest.Node, byteLimit int64) {
+	t.Helper()
+	forwarded := make(chan error, 1)
+	connectThroughProxy(t, sender, receiver, func(toReceiver io.Writer, fromSender io.Reader) {
+		_, err := io.CopyN(toReceiver, fromSender, byteLimit)
+		forwarded <- err
+	})
+	requireSuccess(t, <-forwarded)
+	clitest.WaitUntil(t, "both nodes notice the cut", func() bool {
+		return len(sender.GetStatus().Contacts)+len(receiver.GetStatus().Contacts) == 0
+	})
+}
+
+// connectThroughProxy starts a contact in which forward copies the sender's bytes. The link closes when it returns.
+func connectThroughProxy(t *testing.T, sender, receiver *clitest.Node, forward func(toReceiver io.Writer, fromSender io.Reader)) {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	requireSuccess(t, err)
+	defer listener.Close()
+	senderConn, err := net.Dial("tcp", sender.Address)
+	requireSuccess(t, err)
+	go func() {
+		defer senderConn.Close()
+		receiverConn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer receiverConn.Close()
+		go func() { _, _ = io.Copy(senderConn, receiverConn) }()
+		forward(receiverConn, senderConn)
+	}()
+	receiver.MustRun("connect", listener.Addr().String())
+}
+
+func readPeakResidentBytes(t *testing.T, node *clitest.Node) int64 {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.Process().Pid))
+	requireSuccess(t, err)
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int64
+	_, err = fmt.Sscan(field, &kibibytes)
+	requireSuccess(t, err)
+	return kibibytes << 10
+}
