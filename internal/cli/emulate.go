@@ -23,9 +23,10 @@ const (
 
 func newEmulateCommand() *cobra.Command {
 	var (
-		options     = emulator.Options{Network: link.Loopback{}, InventoryIntervalSeconds: 12 * scenario.Hour}
-		offeredDays float64
-		isJSON      bool
+		options       = emulator.Options{Network: link.Loopback{}, InventoryIntervalSeconds: 12 * scenario.Hour}
+		offeredDays   float64
+		isJSON        bool
+		isPacketLevel bool
 	)
 	command := &cobra.Command{
 		Use:   "emulate SCENARIO --output-directory DIR",
@@ -57,6 +58,11 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 				options.KeepDelivered = len(options.Scenario.Files) <= maxKeptFiles &&
 					float64(options.Scenario.OfferedBytes())*options.Scale <= maxKeptBytes
 			}
+			if isPacketLevel {
+				network := new(link.PacketNetwork)
+				defer network.Close()
+				options.Network, options.RealTime = network, true
+			}
 			return emulateScenario(command, options, isJSON)
 		},
 	}
@@ -65,6 +71,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 	flags.Float64Var(&options.Scale, "scale", 1, "multiply sizes, quotas and rates by `X`")
 	flags.Float64Var(&offeredDays, "offered-days", 0, "offer only the files of the first `N` days")
 	flags.BoolVar(&options.RealTime, "real-time", false, "pace links and scenario time by the host's clock")
+	flags.BoolVar(&isPacketLevel, "packet-level", false, "--real-time in network namespaces, with packet loss and discovery (Linux; root or 'unshare --map-root-user')")
 	flags.BoolVar(&options.KeepDelivered, "keep-delivered", false, "leave verified files at the base (default: if at most 1,000 files and 1 GB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed `N` of the file contents and the corrupted offsets")
 	flags.StringVar(&options.Executable, "executable", "", "`PATH` of the courier binary that the nodes run (default: this one)")

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
+	"courier/internal/custody"
 	"courier/internal/display"
 	"courier/internal/manifest"
 )
@@ -16,10 +17,13 @@ func newExpireCommand() *cobra.Command {
 	var isConfirmed, isJSON bool
 	command := &cobra.Command{
 		Use:   "expire [flags] ID|PATTERN...",
-		Short: "Give up undelivered files at a station",
+		Short: "Give up undelivered files",
 		Long: `Permanently give up undelivered files. The station deletes its copy at once, and each
 relay deletes its pieces when the expiry reaches it. A file whose pieces reach the base
 first is still delivered. The original source is not touched.
+
+Run it at the files' station. If that is destroyed or revoked, run it at another node
+with --fleet, which signs the expiry with the fleet key.
 
 A PATTERN, as in 'courier files', only lists its matches unless --yes is given.
 
@@ -43,7 +47,7 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
 				err := newUsageError("nothing was expired: the patterns match %s", display.FormatCount(len(matches), "undelivered file"))
 				return addHint(err, "an expiry is permanent; add --yes to confirm it")
 			}
-			expired, err := client.ExpireFiles(command.Context(), ids)
+			expired, err := expireFiles(command, client, ids)
 			if err != nil {
 				return err
 			}
@@ -51,9 +55,43 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
 		},
 	}
 	addNodeDirectoryFlag(command)
+	addFleetDirectoryFlag(command)
 	command.Flags().BoolVar(&isConfirmed, "yes", false, "expire every undelivered file that a PATTERN matches")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
 	return command
+}
+
+// expireFiles has the station sign the expiry, or with --fleet signs it here.
+func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]api.File, error) {
+	ctx := command.Context()
+	if !command.Flags().Changed(fleetDirectoryFlag) {
+		return client.ExpireFiles(ctx, ids)
+	}
+	authority, err := openFleet(command)
+	if err != nil {
+		return nil, err
+	}
+	var expired []api.File
+	var expiredIDs []manifest.FileID
+	for _, text := range ids {
+		var file api.File
+		if err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(text)}, func(match api.File) error { file = match; return nil }); err != nil {
+			return nil, err
+		}
+		// A mistyped ID could belong to a file that the station has yet to accept.
+		id, err := manifest.ParseFileID(file.ID)
+		if err != nil {
+			return nil, fmt.Errorf("nothing was expired: this node has not heard of file %s", text)
+		}
+		if file.State != api.StateDelivered {
+			file.State = api.StateExpired
+			expired, expiredIDs = append(expired, file), append(expiredIDs, id)
+		}
+	}
+	if len(expired) == 0 {
+		return nil, nil
+	}
+	return expired, publishFact(ctx, client, authority, &custody.Expiry{Files: custody.NewIDSet(expiredIDs...)})
 }
 
 // selectUndeliveredFiles returns the distinct IDs that arguments name or match,

@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 
 	"github.com/spf13/cobra"
 
+	"courier/internal/api"
+	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/identity"
 )
 
@@ -27,4 +31,10 @@ func openFleet(command *cobra.Command) (*identity.Fleet, error) {
 		err = addHint(err, "--fleet is the directory that 'courier init fleet' created")
 	}
 	return authority, err
+}
+
+// publishFact signs fact with the fleet key and returns once the client's node has saved it.
+func publishFact(ctx context.Context, client *api.Client, authority *identity.Fleet, fact custody.Fact) error {
+	_, err := api.PublishEndpoint.Call(ctx, client, custody.NewFact(fleet.Authority, fact, authority).Encoded)
+	return err
 }

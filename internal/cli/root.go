@@ -44,7 +44,11 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newChecksumsCommand(),
 		newConfirmCommand(),
 	)
-	addCommandGroup(root, "Manage the fleet:")
+	addCommandGroup(root, "Manage the fleet:",
+		newRelayCommand(),
+		newRevokeCommand(),
+		newDiskCommand(),
+	)
 	addCommandGroup(root, "Emulate with real processes:",
 		newDemoCommand(),
 		newEmulateCommand(),

@@ -127,13 +127,6 @@ func (l *Ledger) PublishHoldings(chunk Chunk, files []Holding) {
 	l.Publish(&holdings)
 }
 
-// PurgeAuthor forgets the hints and the incarnation of another node, whose key was revoked.
-func (l *Ledger) PurgeAuthor(node fleet.NodeID) {
-	if a := l.authorByID[node]; a != nil && a != l.self {
-		l.resetAuthor(a, Incarnation{})
-	}
-}
-
 func (l *Ledger) mergeHint(record *Record, hint Hint) {
 	a := l.ensureAuthor(record.Author)
 	if a == l.self {

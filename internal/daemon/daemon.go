@@ -80,6 +80,7 @@ func Run(ctx context.Context, options Options) (err error) {
 // serve runs the daemon's services until ctx ends or one of them fails.
 func (d *daemon) serve(ctx context.Context) error {
 	server := api.NewServer(d)
+	d.serveMembership(server)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })

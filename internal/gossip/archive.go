@@ -60,7 +60,7 @@ func OpenArchive(fileSystem vfs.FS, directory string, ledger *custody.Ledger, ke
 		return nil, fmt.Errorf("open the gossip archive: %w", err)
 	}
 	a.log = log
-	if recovery.DamagedBytes == 0 {
+	if isPurged := PurgeRevoked(ledger, keyring); !isPurged && recovery.DamagedBytes == 0 {
 		a.saved = saved
 	}
 	for record := range ledger.Records() {

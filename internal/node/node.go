@@ -130,6 +130,7 @@ func (n *Node) WithState(use func(*State)) {
 // MergeRecords verifies records in order, merges the valid ones and returns them. The error
 // describes the first that is not valid.
 func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record, firstErr error) {
+	keyringChanged := n.Keyring.WatchChanges()
 	for _, record := range records {
 		if err := gossip.VerifyRecord(record, n.Keyring); err == nil {
 			valid = append(valid, record)
@@ -140,6 +141,11 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 	n.WithState(func(s *State) {
 		for _, record := range valid {
 			s.Ledger.Merge(record)
+		}
+		select {
+		case <-keyringChanged: // possibly by a revocation, in this call or a concurrent one
+			gossip.PurgeRevoked(s.Ledger, n.Keyring)
+		default:
 		}
 	})
 	return valid, firstErr

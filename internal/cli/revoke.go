@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/api"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/identity"
+	"courier/internal/manifest"
+)
+
+// revokeOptions holds the flags of "revoke".
+type revokeOptions struct {
+	generation     int
+	lastValidFile  string
+	keepKnownFiles bool
+}
+
+func newRevokeCommand() *cobra.Command {
+	var options revokeOptions
+	command := &cobra.Command{
+		Use:   "revoke NAME --fleet FLEET_DIRECTORY",
+		Short: "Permanently lock a stolen node out of the fleet",
+		Long: `Sign a revocation of NAME's key and give it to any running node, from which it spreads
+through contacts. A node that has it refuses NAME and discards its records, so the
+pieces that NAME held are replaced. This cannot be undone: for a relay that may
+return, use 'courier relay mark NAME lost'.
+
+A station's key also signs its files, so revoking it needs a cut-off: --last-valid-file
+or --keep-known-files. Later files are not delivered, but relays keep their pieces, and
+repeating the command with a later cut-off makes them valid again.`,
+		Example: `  courier revoke truck-07 --fleet fleet -d base
+  courier revoke ridge --fleet fleet -d base --last-valid-file 9f3a11c2-3fa9c01b22-17`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.revokeNode(command, arguments[0])
+		},
+	}
+	addNodeDirectoryFlag(command)
+	addFleetDirectoryFlag(command)
+	flags := command.Flags()
+	flags.IntVar(&options.generation, "generation", 0, "revoke the first `N` keys of a name that has been replaced")
+	flags.StringVar(&options.lastValidFile, "last-valid-file", "", "a station's files stay valid up to this `ID`")
+	flags.BoolVar(&options.keepKnownFiles, "keep-known-files", false, "a station's files stay valid if 'courier files' lists them on this node")
+	return command
+}
+
+func (o *revokeOptions) revokeNode(command *cobra.Command, name string) error {
+	client, err := newClient(command)
+	if err != nil {
+		return err
+	}
+	authority, err := openFleet(command)
+	if err != nil {
+		return err
+	}
+	certificate, err := o.selectCertificate(authority, name)
+	if err != nil {
+		return err
+	}
+	revocation := identity.Revocation{Node: certificate.ID, Generation: certificate.Generation}
+	if revocation.LastValidFiles, err = o.resolveCutOff(command.Context(), client, certificate); err != nil {
+		return err
+	}
+	if err := publishFact(command.Context(), client, authority, &custody.Revocation{Node: certificate.ID, Statement: revocation.Encode()}); err != nil {
+		return err
+	}
+	output := command.OutOrStdout()
+	fmt.Fprintf(output, "revoked %s %s (generation %d); other nodes learn of it through contacts\n", certificate.Role, name, certificate.Generation)
+	for _, id := range revocation.LastValidFiles {
+		fmt.Fprintln(output, "files stay valid up to", id)
+	}
+	return nil
+}
+
+// selectCertificate returns the newest certificate to revoke. It does not guess whether a
+// replacement was stolen too.
+func (o *revokeOptions) selectCertificate(authority *identity.Fleet, name string) (*identity.Certificate, error) {
+	certificates, err := authority.ListCertificates(name)
+	switch count := len(certificates); {
+	case err != nil:
+		return nil, err
+	case o.generation < 0 || o.generation > count:
+		return nil, newUsageError("--generation %d is outside the range 1 to %d", o.generation, count)
+	case o.generation == 0 && count > 1:
+		return nil, addHint(newUsageError("%q has had %d keys", name, count),
+			"pass --generation %d to keep the newest machine, or --generation %d to revoke it too", count-1, count)
+	}
+	return certificates[max(o.generation, 1)-1], nil
+}
+
+// resolveCutOff returns [identity.Revocation.LastValidFiles].
+func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, certificate *identity.Certificate) ([]manifest.FileID, error) {
+	hasLastFile := o.lastValidFile != ""
+	if certificate.Role != fleet.RoleStation {
+		if hasLastFile || o.keepKnownFiles {
+			return nil, newUsageError("a cut-off applies to a station, and %q is a %s", certificate.Name, certificate.Role)
+		}
+		return nil, nil
+	}
+	if hasLastFile == o.keepKnownFiles {
+		return nil, newUsageError("%q is a station: pass either --last-valid-file ID or --keep-known-files", certificate.Name)
+	}
+	query := api.FileQuery{Station: certificate.Name}
+	if o.keepKnownFiles {
+		return findLastFiles(ctx, client, query)
+	}
+	last, err := manifest.ParseFileID(o.lastValidFile)
+	if err != nil || last.Station != certificate.ID {
+		return nil, newUsageError("--last-valid-file %q is not the ID of a file of %q", o.lastValidFile, certificate.Name)
+	}
+	// Only the acceptance time orders the files of other epochs against this one.
+	if err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(last.String())}, func(file api.File) error {
+		query.Until = file.AcceptedAt.Add(time.Second)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	lastFiles, err := findLastFiles(ctx, client, query)
+	return append(slices.DeleteFunc(lastFiles, func(id manifest.FileID) bool { return id.Epoch == last.Epoch }), last), err
+}
+
+// findLastFiles returns, for each epoch, the highest ID that matches query.
+func findLastFiles(ctx context.Context, client *api.Client, query api.FileQuery) ([]manifest.FileID, error) {
+	lastByEpoch := map[fleet.Epoch]manifest.FileID{}
+	err := client.ListFiles(ctx, query, func(file api.File) error {
+		// A refused file has no ID.
+		if id, err := manifest.ParseFileID(file.ID); err == nil && id.Sequence >= lastByEpoch[id.Epoch].Sequence {
+			lastByEpoch[id.Epoch] = id
+		}
+		return nil
+	})
+	return slices.SortedFunc(maps.Values(lastByEpoch), manifest.FileID.Compare), err
+}

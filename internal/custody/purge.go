@@ -1,0 +1,42 @@
+package custody
+
+import (
+	"slices"
+
+	"courier/internal/fleet"
+)
+
+// PurgeAuthor forgets the records of another node that a revoked key signed, and reports whether
+// there were any. Files that those records settled stay settled. Hints are kept or dropped
+// together, judged by the newest of each feed, because isRevoked checks a signature.
+func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bool {
+	if node == l.self.id {
+		return false
+	}
+	revision := l.revision
+	endsRevoked := func(f *feed) bool { return len(f.records) > 0 && isRevoked(f.records[len(f.records)-1]) }
+	if a := l.authorByID[node]; a != nil && slices.ContainsFunc(a.feeds, endsRevoked) {
+		l.resetAuthor(a, Incarnation{})
+	}
+	l.removeFacts(func(record *Record) bool { return record.Author == node && isRevoked(record) })
+	return l.revision != revision
+}
+
+func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
+	var kept, removed []*Record
+	clear(l.marks)
+	for _, record := range l.facts {
+		if isRemoved(record) {
+			removed = append(removed, record)
+			continue
+		}
+		kept = append(kept, record)
+		if mark, ok := record.Body.(*Mark); ok {
+			l.applyMark(mark)
+		}
+	}
+	l.facts = kept
+	for _, record := range removed {
+		l.notifyWatchers(record, nil)
+	}
+}

@@ -1,0 +1,148 @@
+// Package disk lets a removable disk without a computer act as a relay.
+//
+// The disk holds an ordinary relay's node directory. [Sync] lends it a process for one contact with
+// a node on this machine, so there is no second store format or protocol.
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/api"
+	"courier/internal/clock"
+	"courier/internal/config"
+	"courier/internal/daemon"
+	"courier/internal/fleet"
+	"courier/internal/identity"
+	"courier/internal/vfs"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	// The smaller of these amounts stays free for the index and the acks.
+	maxReserveBytes = 1 << 30
+	reservePercent  = 5
+)
+
+// Options configures [Sync].
+type Options struct {
+	// Directory is the relay's node directory on the disk.
+	Directory string
+	// PeerAddress is where the node on this machine accepts contacts.
+	PeerAddress string
+	Logger      *slog.Logger
+	// ReportProgress receives the disk's status during the contact.
+	ReportProgress func(api.Status)
+}
+
+// Sync runs one complete contact and returns the disk's final status. When it returns, with or
+// without an error, all that the disk received is fsynced and no file on it is open.
+func Sync(ctx context.Context, options Options) (status api.Status, err error) {
+	settings, err := inspectDisk(options.Directory)
+	if err != nil {
+		return status, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	lifetime, stopRelay := context.WithCancel(ctx)
+	defer stopRelay()
+	group.Go(func() error {
+		return daemon.Run(lifetime, daemon.Options{
+			Directory: options.Directory, Config: settings, FS: vfs.OS, Clock: clock.System, Logger: options.Logger,
+		})
+	})
+	group.Go(func() (err error) {
+		defer stopRelay()
+		status, err = runContact(ctx, options)
+		return err
+	})
+	err = group.Wait()
+	return status, err
+}
+
+// inspectDisk returns the settings for the relay in directory. The disk has been in other hands, so
+// only its quota is taken from its courier.toml, which could also name a hook to run.
+func inspectDisk(directory string) (config.Config, error) {
+	settings := config.Default()
+	settings.Listen, settings.Discovery, settings.StatusListen = "127.0.0.1:0", false, ""
+	allocatedBytes, err := measureTree(directory)
+	if err != nil {
+		return settings, err
+	}
+	self, err := identity.Load(directory)
+	if err != nil {
+		return settings, err
+	}
+	if self.Role != fleet.RoleRelay {
+		return settings, fmt.Errorf("%q holds the %s %q, expected a relay", directory, self.Role, self.Name)
+	}
+	stored, err := config.Load(directory)
+	if err != nil {
+		return settings, err
+	}
+	space, err := vfs.OS.GetSpace(directory)
+	reserveBytes := min(maxReserveBytes, space.TotalBytes/100*reservePercent)
+	settings.Quota = min(stored.Quota, config.Size(max(1, allocatedBytes+space.FreeBytes-reserveBytes)))
+	return settings, err
+}
+
+// measureTree returns the space allocated below directory. It refuses symbolic links and special
+// files, through which the relay would write outside the disk.
+func measureTree(directory string) (allocatedBytes int64, err error) {
+	// The trailing separator lets directory itself be a link.
+	err = filepath.WalkDir(filepath.Clean(directory)+"/", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if !entry.Type().IsRegular() {
+			return fmt.Errorf("%q is a symbolic link or a special file, which courier never creates", path)
+		}
+		info, err := entry.Info()
+		if err == nil {
+			allocatedBytes += 512 * info.Sys().(*syscall.Stat_t).Blocks
+		}
+		return err
+	})
+	return allocatedBytes, err
+}
+
+func runContact(ctx context.Context, options Options) (api.Status, error) {
+	client := api.NewClient(options.Directory)
+	if err := client.Wait(ctx, api.ConditionReady); err != nil {
+		return api.Status{}, err
+	}
+	if _, err := client.Connect(ctx, options.PeerAddress); err != nil {
+		return api.Status{}, err
+	}
+	for ; ; time.Sleep(pollInterval) {
+		status, err := client.GetStatus(ctx)
+		switch {
+		case err != nil:
+			return status, err
+		case len(status.Contacts) == 0:
+			return status, errors.New("the contact ended before it was done; what was copied is kept, so repeat the command")
+		case status.Contacts[0].Done:
+			return checkFinalStatus(ctx, client)
+		}
+		options.ReportProgress(status)
+	}
+}
+
+// checkFinalStatus turns a fault into an error, because a contact is also done when the disk can
+// store nothing.
+func checkFinalStatus(ctx context.Context, client *api.Client) (api.Status, error) {
+	status, err := client.GetStatus(ctx)
+	for _, warning := range status.Warnings {
+		if warning.Severity == api.SeverityFault {
+			return status, errors.New(warning.Message)
+		}
+	}
+	return status, err
+}
