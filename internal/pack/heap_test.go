@@ -66,9 +66,18 @@ func measureFiles(t *testing.T, options Options) (lengthBytes, diskBytes int64) 
 }
 
 func TestRandomChurnKeepsObjectsIntactAndFilesWithinQuota(t *testing.T) {
+	t.Run("small objects without hole punching", func(t *testing.T) {
+		checkRandomChurn(t, Options{FS: vfs.NewMemory(), Directory: "/", QuotaBytes: 100_000, PackBytes: 16_000}, 3000)
+	})
+	t.Run("large objects on disk", func(t *testing.T) {
+		checkRandomChurn(t, Options{FS: vfs.OS, Directory: t.TempDir(), QuotaBytes: 15 << 20, PackBytes: 4 << 20}, 150)
+	})
+}
+
+func checkRandomChurn(t *testing.T, options Options, stepCount int) {
 	source := rand.NewChaCha8([32]byte{})
 	random := rand.New(source)
-	options := Options{FS: vfs.NewMemory(), Directory: "/", QuotaBytes: 100_000, PackBytes: 16_000, GenerateID: random.Uint32}
+	options.GenerateID = random.Uint32
 	heap := openHeap(t, options, nil)
 	var objects []testObject
 	releaseRandomObject := func() {
@@ -86,8 +95,8 @@ func TestRandomChurnKeepsObjectsIntactAndFilesWithinQuota(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for step := range 3000 {
-		data := make([]byte, 1+random.IntN(1<<random.IntN(16)))
+	for step := range stepCount {
+		data := make([]byte, 1+random.Int64N(options.QuotaBytes/3>>random.IntN(10)))
 		_, _ = source.Read(data)
 		switch object, err := writeObject(heap, data, random.IntN(2)*random.IntN(len(data))); {
 		case errors.Is(err, piece.ErrQuotaExceeded):

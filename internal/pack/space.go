@@ -15,9 +15,6 @@ const (
 	// index and to the acks that will free the space.
 	reserveDivisor  = 50
 	maxReserveBytes = 256 << 20
-
-	// punchAlignmentBytes avoids partial file system blocks, which a punch would have to rewrite.
-	punchAlignmentBytes = 4096
 )
 
 // GetUsage returns the allocated bytes, and the quota limited by the file system's free space.
@@ -153,7 +150,7 @@ func (h *Heap) deallocateFreeRanges(pack *packFile) (err error) {
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	// A punch beyond the end of the file changes nothing, and shows whether punching works.
-	h.keepsFreeRanges = h.keepsFreeRanges || errors.Is(file.PunchHole(int64(h.options.PackBytes), punchAlignmentBytes), errors.ErrUnsupported)
+	h.keepsFreeRanges = h.keepsFreeRanges || errors.Is(file.PunchHole(int64(h.options.PackBytes), vfs.BulkAlignmentBytes), errors.ErrUnsupported)
 	sizeBytes, err := file.Size()
 	// The tail comes first because, on a full disk, a punch can need a block to split an extent.
 	for index := len(pack.free) - 1; index >= 0 && err == nil; index-- {
@@ -171,8 +168,8 @@ func (h *Heap) deallocateFreeRanges(pack *packFile) (err error) {
 }
 
 func (h *Heap) punchRange(file vfs.File, free *freeRange) error {
-	start := (int64(free.start) + punchAlignmentBytes - 1) &^ (punchAlignmentBytes - 1)
-	end := int64(free.end) &^ (punchAlignmentBytes - 1)
+	// A punch would have to rewrite a partial file system block.
+	start, end := alignUp(int64(free.start)), alignDown(int64(free.end))
 	if h.keepsFreeRanges || free.isPunched || start >= end {
 		return nil
 	}
@@ -180,3 +177,6 @@ func (h *Heap) punchRange(file vfs.File, free *freeRange) error {
 	free.isPunched = err == nil
 	return err
 }
+
+func alignDown(offset int64) int64 { return offset &^ (vfs.BulkAlignmentBytes - 1) }
+func alignUp(offset int64) int64   { return alignDown(offset + vfs.BulkAlignmentBytes - 1) }

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// bulkAlignmentBytes is a multiple of every common logical block size, to which direct I/O
+	// BulkAlignmentBytes is a multiple of every common logical block size, to which direct I/O
 	// must align addresses, offsets and lengths.
-	bulkAlignmentBytes = 4096
+	BulkAlignmentBytes = 4096
 	bulkBufferBytes    = 1 << 20
 )
 
@@ -18,23 +18,25 @@ var bulkBuffers = sync.Pool{New: func() any {
 
 // NewAlignedBuffer returns length zero bytes at an address that suits [File.WriteBulkAt].
 func NewAlignedBuffer(length int) []byte {
-	buffer := make([]byte, length+bulkAlignmentBytes)
-	return buffer[bulkAlignmentBytes-getMisalignment(buffer):][:length]
+	buffer := make([]byte, length+BulkAlignmentBytes)
+	return buffer[BulkAlignmentBytes-getMisalignment(buffer):][:length]
 }
 
-// getMisalignment returns the address of data modulo bulkAlignmentBytes.
+// getMisalignment returns the address of data modulo BulkAlignmentBytes.
 func getMisalignment(data []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(data))) % bulkAlignmentBytes)
+	return int(uintptr(unsafe.Pointer(unsafe.SliceData(data))) % BulkAlignmentBytes)
 }
 
-// BulkWriter writes payload sequentially in large aligned chunks. It holds a pooled buffer only
-// between a Write and the next Flush, and needs no Close. The first error is permanent: every
-// later call returns it. A BulkWriter is not safe for concurrent use.
+// BulkWriter writes payload sequentially in large aligned chunks, and fills the next chunk while the
+// previous one is being written. It holds buffers and a goroutine only between a Write and the next
+// Flush, so call Flush before closing the file or reusing the range. The first error is permanent:
+// every later call returns it. A BulkWriter is not safe for concurrent use.
 type BulkWriter struct {
 	file       File
 	offset     int64 // file offset of buffer[end]
 	buffer     *[bulkBufferBytes]byte
-	start, end int // buffer[start:end] is not yet written
+	start, end int        // buffer[start:end] is not yet written
+	inFlight   chan error // result of the chunk that is being written, or nil
 	err        error
 }
 
@@ -53,7 +55,7 @@ func (w *BulkWriter) Write(data []byte) (int, error) {
 		if w.buffer == nil {
 			// Addresses are congruent to file offsets, so both become aligned at the same byte.
 			w.buffer = bulkBuffers.Get().(*[bulkBufferBytes]byte)
-			w.start = int(w.offset % bulkAlignmentBytes)
+			w.start = int(w.offset % BulkAlignmentBytes)
 			w.end = w.start
 		}
 		copiedBytes := copy(w.buffer[w.end:], data[writtenBytes:])
@@ -61,19 +63,38 @@ func (w *BulkWriter) Write(data []byte) (int, error) {
 		w.end += copiedBytes
 		w.offset += int64(copiedBytes)
 		if w.end == bulkBufferBytes {
-			w.err = w.Flush()
+			w.startChunk()
 		}
 	}
 	return writtenBytes, w.err
 }
 
+// startChunk writes the buffer in the background, unless the previous chunk failed.
+func (w *BulkWriter) startChunk() {
+	w.waitForChunk()
+	if w.buffer == nil || w.err != nil {
+		return
+	}
+	buffer, chunk, result := w.buffer, w.buffer[w.start:w.end], make(chan error, 1)
+	offset := w.offset - int64(len(chunk))
+	w.buffer, w.inFlight = nil, result
+	go func() {
+		_, err := w.file.WriteBulkAt(chunk, offset)
+		bulkBuffers.Put(buffer)
+		result <- err
+	}()
+}
+
+func (w *BulkWriter) waitForChunk() {
+	if w.inFlight != nil {
+		w.err, w.inFlight = <-w.inFlight, nil
+	}
+}
+
 // Flush passes all buffered bytes to the file.
 func (w *BulkWriter) Flush() error {
-	if w.buffer != nil {
-		_, w.err = w.file.WriteBulkAt(w.buffer[w.start:w.end], w.offset-int64(w.end-w.start))
-		bulkBuffers.Put(w.buffer)
-		w.buffer = nil
-	}
+	w.startChunk()
+	w.waitForChunk()
 	return w.err
 }
 

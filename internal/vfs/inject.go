@@ -157,6 +157,10 @@ func (f *injectedFile) ReadAt(data []byte, offset int64) (int, error) {
 	return runQuery(f.hook, OpRead, f.path, func() (int, error) { return f.inner.ReadAt(data, offset) })
 }
 
+func (f *injectedFile) ReadBulkAt(data []byte, offset int64) (int, error) {
+	return runQuery(f.hook, OpRead, f.path, func() (int, error) { return f.inner.ReadBulkAt(data, offset) })
+}
+
 func (f *injectedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return runQuery(f.hook, OpWrite, f.path, func() (int, error) { return f.inner.WriteAt(data, offset) })
 }

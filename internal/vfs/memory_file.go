@@ -123,6 +123,10 @@ func (f *memoryFile) ReadAt(data []byte, offset int64) (count int, err error) {
 	return count, err
 }
 
+func (f *memoryFile) ReadBulkAt(data []byte, offset int64) (int, error) {
+	return f.ReadAt(data, offset)
+}
+
 func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	err = f.runLocked(OpWrite, offset, func() error {
 		if end := int(min(offset+int64(len(data)), f.getMaxSize())); int64(end) > offset {

@@ -20,7 +20,7 @@ func (osFS) OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &osFile{File: file}, nil
+	return &osFile{File: file, accessMode: flag & unix.O_ACCMODE}, nil
 }
 
 func (osFS) Rename(oldPath, newPath string) error       { return os.Rename(oldPath, newPath) }
@@ -87,30 +87,6 @@ func (osFS) Lock(path string) (io.Closer, error) {
 		return nil, errors.Join(wrapPathError(OpLock, path, err), file.Close())
 	}
 	return file, nil
-}
-
-type osFile struct {
-	*os.File
-}
-
-func (f *osFile) WriteBulkAt(data []byte, offset int64) (int, error) {
-	// Shorter writes are left to the kernel, which can merge them.
-	const minWritebackBytes = 128 << 10
-	count, err := f.WriteAt(data, offset)
-	if err == nil && count >= minWritebackBytes {
-		err = f.startWriteback(offset, int64(count))
-	}
-	return count, err
-}
-
-func (f *osFile) Size() (int64, error) { return getSize(f) }
-
-func getSize(file File) (int64, error) {
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return info.Size(), nil
 }
 
 // wrapPathError adds op and path to err. It returns nil if err is nil.

@@ -24,3 +24,6 @@ func (f *osFile) PunchHole(_, _ int64) error {
 
 // startWriteback does nothing, because macOS has no sync_file_range.
 func (f *osFile) startWriteback(_, _ int64) error { return nil }
+
+// reopenDirect returns nil, because macOS has no O_DIRECT.
+func (f *osFile) reopenDirect() *os.File { return nil }

@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"errors"
+	"fmt"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -30,4 +31,13 @@ func (f *osFile) startWriteback(offset, length int64) error {
 		return nil // WSL 1 and some sandboxes lack the system call
 	}
 	return wrapPathError(OpWrite, f.Name(), err)
+}
+
+// reopenDirect returns a second descriptor with O_DIRECT, or nil. The file may have been renamed.
+func (f *osFile) reopenDirect() *os.File {
+	descriptor, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", f.Fd()), f.accessMode|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(descriptor), f.Name())
 }

@@ -58,8 +58,13 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
-	// WriteBulkAt is WriteAt for data that will not be overwritten soon. It starts the transfer to
-	// the disk at once, which shortens the next Sync (journal/payload-writes.md).
+	// ReadBulkAt is ReadAt for data that will not be read again soon. It bypasses the page cache,
+	// and so has no read-ahead, if data has at least 128 KiB, comes from [NewAlignedBuffer], and
+	// offset is a multiple of [BulkAlignmentBytes].
+	ReadBulkAt(data []byte, offset int64) (int, error)
+	// WriteBulkAt is WriteAt for data that will not be read soon. Under the conditions of ReadBulkAt
+	// it bypasses the page cache and waits for the disk. Otherwise it starts the writeback of a
+	// large write, which shortens the next Sync. [BulkWriter] aligns sequential writes.
 	WriteBulkAt(data []byte, offset int64) (int, error)
 	Truncate(sizeBytes int64) error
 	// PunchHole frees the disk blocks of a range, which then reads as zeros. On a file system
