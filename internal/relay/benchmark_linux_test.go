@@ -222,7 +222,7 @@ func BenchmarkRestart(b *testing.B) {
 	for _, pieceCount := range []int{640_000, 6_400_000} {
 		for _, piecesPerFile := range []int{16, 1} {
 			b.Run(fmt.Sprintf("%dx%d", pieceCount/piecesPerFile, piecesPerFile), func(b *testing.B) {
-				directory := fillInChildProcess(b, pieceCount/piecesPerFile, piecesPerFile)
+				directory := fillInChildProcess(b, pieceCount/piecesPerFile, piecesPerFile, 64)
 				store := reportOpen(b, "open", directory, pieceCount)
 				ackSeconds, _ := measureSeconds(b, func() {
 					requireSuccess(b, store.RemoveSettled(func(manifest.FileID) bool { return false }))
@@ -235,10 +235,10 @@ func BenchmarkRestart(b *testing.B) {
 	}
 }
 
-func fillInChildProcess(b *testing.B, fileCount, piecesPerFile int) (directory string) {
+func fillInChildProcess(b *testing.B, fileCount, piecesPerFile int, pieceBytes int64) (directory string) {
 	if directory := os.Getenv(fillDirectoryVariable); directory != "" {
 		store, _ := openDiskStore(b, directory, unlimitedQuotaBytes)
-		requireSuccess(b, newPieceGenerator(b, 64).sendFiles(store, 1, fileCount, piecesPerFile))
+		requireSuccess(b, newPieceGenerator(b, pieceBytes).sendFiles(store, 1, fileCount, piecesPerFile))
 		b.Fatal(syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	}
 	directory = b.TempDir()
@@ -274,7 +274,7 @@ func evictPageCache(b *testing.B, directory string) {
 // BenchmarkMaintenance rebuilds the index of 2 GiB of 256 KiB pieces, and then scrubs them from disk.
 func BenchmarkMaintenance(b *testing.B) {
 	const pieceCount, callCount = 8192, 500
-	directory := fillInChildProcess(b, pieceCount/manifest.DefaultK, manifest.DefaultK)
+	directory := fillInChildProcess(b, pieceCount/manifest.DefaultK, manifest.DefaultK, 256<<10)
 	requireSuccess(b, os.Remove(filepath.Join(directory, indexFileName)))
 	store := reportOpen(b, "rebuild", directory, pieceCount)
 	requireSuccess(b, store.Maintain(b.Context(), false))

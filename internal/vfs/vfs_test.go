@@ -157,7 +157,6 @@ func TestLinkSharesContentsAndAttributes(t *testing.T) {
 	for root, fileSystem := range map[string]FS{t.TempDir(): OS, "/": NewMemory()} {
 		first, second := filepath.Join(root, "first"), filepath.Join(root, "second")
 		createFile(t, fileSystem, first, []byte("abc"))
-		createFile(t, fileSystem, second, nil)
 		err := errors.Join(fileSystem.Link(first, second), fileSystem.Chtimes(first, modTime), fileSystem.Chmod(first, 0o640))
 		info, statErr := fileSystem.Stat(second)
 		requireSuccess(t, err, statErr)
