@@ -117,6 +117,9 @@ func (s *Store) appendIntent(d *delivery) error {
 func (s *Store) markUnlogged(d *delivery) {
 	s.unlogged[d.entry.ID] = d
 	delete(s.intents, d.entry.ID)
+	if d.entry.Outcome == history.Conflict {
+		s.conflictCount++
+	}
 	if d.file != nil {
 		s.detachFile(d.file)
 		d.file.data.mayExist = d.entry.Outcome == history.Duplicate

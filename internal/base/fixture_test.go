@@ -139,14 +139,18 @@ func newLayout(root string) Layout {
 
 var memoryLayout = newLayout("/")
 
-func openStore(fileSystem vfs.FS, layout Layout) (*Store, *recorder, error) {
+func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Store, *recorder, error) {
 	observed := &recorder{pieces: map[manifest.FileID]piece.IndexSet{}, extraCounts: map[manifest.FileID]int{}, delivered: map[manifest.FileID]bool{}}
-	store, err := Open(Options{
+	options := Options{
 		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed,
 		GetStationName: func(fleet.NodeID) (string, bool) { return "north", true },
 		Now:            func() fleet.Time { return 1_800_000_000 },
 		Logger:         slog.New(slog.DiscardHandler),
-	})
+	}
+	for _, edit := range edits {
+		edit(&options)
+	}
+	store, err := Open(options)
 	return store, observed, err
 }
 
@@ -222,11 +226,11 @@ func (x *fixture) closeStore() {
 	}
 }
 
-func (x *fixture) restartStore() {
+func (x *fixture) restartStore(edits ...func(*Options)) {
 	x.t.Helper()
 	x.closeStore()
 	var err error
-	x.store, x.observed, err = openStore(x.fs, newLayout(x.root))
+	x.store, x.observed, err = openStore(x.fs, newLayout(x.root), edits...)
 	requireSuccess(x.t, err)
 	requireSuccess(x.t, x.store.Commit())
 }

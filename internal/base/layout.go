@@ -91,16 +91,27 @@ func (l Layout) deliveryPath(entry *history.Entry) treePath {
 	return l.versionPath(entry)
 }
 
+func (l Layout) currentPath(entry *history.Entry) treePath {
+	if entry.IsSuperseded {
+		return l.versionPath(entry)
+	}
+	return l.deliveryPath(entry)
+}
+
 // LocateFile returns the path of a delivered file, unless another program has moved it.
 // A duplicate has none.
 func (l Layout) LocateFile(entry *history.Entry) string {
-	switch {
-	case entry.Outcome == history.Duplicate:
+	if entry.Outcome == history.Duplicate {
 		return ""
-	case entry.IsSuperseded:
-		return l.versionPath(entry).String()
 	}
-	return l.deliveryPath(entry).String()
+	return l.currentPath(entry).String()
+}
+
+// LocateRelative is [Layout.LocateFile] relative to the output directory, or to the versions
+// directory if isVersion.
+func (l Layout) LocateRelative(entry *history.Entry) (path string, isVersion bool) {
+	current := l.currentPath(entry)
+	return current.relative, current.root != l.OutputDirectory
 }
 
 // Initialize creates whatever is missing of layout and changes nothing that exists. isFirstBase

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"courier/internal/custody"
@@ -28,41 +27,38 @@ const (
 	maxConsecutiveFailures = 8
 )
 
-// Notifier announces each delivery at least once, also across restarts. It follows the history, so
-// it never delays a delivery or an ack.
-type Notifier struct {
+// A notifier follows the history and calls [Options.Notify].
+type notifier struct {
 	store    *Store
 	notified custody.IDSet
 	failed   custody.IDSet // wait until every other pending file has had an attempt
 	isSaved  bool
-
-	mutex        sync.Mutex
-	pendingCount int64
-	lastErr      error
 }
 
 func (l Layout) notifiedPath() string { return filepath.Join(l.logDirectory(), "notified") }
 
-// OpenNotifier resumes notifications. If they were disabled, they start with the next delivery.
-// A store has at most one notifier.
-func (s *Store) OpenNotifier() (*Notifier, error) {
-	n := &Notifier{store: s}
+// startNotifier resumes notifications. If the previous run had none, they start with the next delivery.
+func (s *Store) startNotifier() error {
+	n := &notifier{store: s, notified: s.delivered}
 	encoded, err := vfs.ReadFile(s.fs, s.layout.notifiedPath())
-	if errors.Is(err, fs.ErrNotExist) {
-		n.notified = s.deliveredBeforeOpen
-		return n, n.saveProgress()
-	} else if err != nil {
-		return nil, err
+	switch n.isSaved = err == nil; {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case s.options.Notify == nil && n.isSaved:
+		return s.fs.Remove(s.layout.notifiedPath())
+	case s.options.Notify == nil:
+		return nil
+	case n.isSaved:
+		if n.notified, err = decodeNotified(encoded); err != nil {
+			s.options.Logger.Warn("hook progress is damaged, every delivery will be announced again", "error", err)
+		}
 	}
-	if n.notified, err = decodeNotified(encoded); err != nil {
-		s.options.Logger.Warn("hook progress is damaged, every delivery will be announced again", "error", err)
+	if err := n.saveProgress(); err != nil {
+		return err
 	}
-	n.isSaved = true
-	return n, nil
+	s.notifierGroup.Go(func() { n.run(s.lifetime) })
+	return nil
 }
-
-// DisableNotifier forgets which deliveries are still to be announced.
-func (s *Store) DisableNotifier() error { return vfs.RemoveIfExists(s.fs, s.layout.notifiedPath()) }
 
 func encodeNotified(ids custody.IDSet) []byte {
 	body := custody.AppendIDSet([]byte{notifiedFormatVersion}, ids)
@@ -86,7 +82,7 @@ func decodeNotified(encoded []byte) (custody.IDSet, error) {
 	return ids, nil
 }
 
-func (n *Notifier) saveProgress() error {
+func (n *notifier) saveProgress() error {
 	if n.isSaved {
 		return nil
 	}
@@ -95,13 +91,13 @@ func (n *Notifier) saveProgress() error {
 	return err
 }
 
-// Run calls notify for one delivered file at a time until ctx ends. It retries failures with
+// run announces one delivered file at a time until ctx ends. It retries failures with
 // exponential backoff, and a file that always fails does not block the others.
-func (n *Notifier) Run(ctx context.Context, notify func(context.Context, *history.Entry) error) {
+func (n *notifier) run(ctx context.Context) {
 	var retryDelay time.Duration
 	var retry <-chan time.Time
 	for {
-		err := cmp.Or(n.notifyPending(ctx, notify), n.saveProgress())
+		err := cmp.Or(n.notifyPending(ctx), n.saveProgress())
 		if ctx.Err() != nil {
 			return
 		}
@@ -124,16 +120,16 @@ func (n *Notifier) Run(ctx context.Context, notify func(context.Context, *histor
 	}
 }
 
-func (n *Notifier) findPending() custody.IDSet {
+func (n *notifier) findPending() custody.IDSet {
 	n.store.mutex.Lock()
 	defer n.store.mutex.Unlock()
 	return n.store.delivered.Subtract(n.notified)
 }
 
-func (n *Notifier) notifyPending(ctx context.Context, notify func(context.Context, *history.Entry) error) (lastErr error) {
+func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 	savedAt, failureCount := time.Now(), 0
 	for id := range n.findPending().Subtract(n.failed).All() {
-		if err := n.notifyFile(ctx, id, notify); err != nil {
+		if err := n.notifyFile(ctx, id); err != nil {
 			n.failed = n.failed.Union(custody.NewIDSet(id))
 			if ctx.Err() != nil {
 				break
@@ -153,29 +149,22 @@ func (n *Notifier) notifyPending(ctx context.Context, notify func(context.Contex
 	return lastErr
 }
 
-func (n *Notifier) notifyFile(ctx context.Context, id manifest.FileID, notify func(context.Context, *history.Entry) error) error {
+func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) error {
 	entry, err := n.store.history.GetEntry(id)
 	if entry == nil || entry.Outcome == history.Duplicate {
 		return err
 	}
-	return notify(ctx, entry)
+	return n.store.options.Notify(ctx, entry)
 }
 
 // updateStatus keeps the latest error until nothing is pending, and returns it.
-func (n *Notifier) updateStatus(err error) error {
+func (n *notifier) updateStatus(err error) error {
 	pendingCount := n.findPending().Len()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if n.pendingCount = pendingCount; err != nil || pendingCount == 0 {
-		n.lastErr = err
+	s := n.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.unnotifiedCount = int(pendingCount); err != nil || pendingCount == 0 {
+		s.notifyErr = err
 	}
-	return n.lastErr
-}
-
-// GetFailure returns the latest unresolved error, or nil, and the number of files then pending.
-// It is safe for concurrent use.
-func (n *Notifier) GetFailure() (pendingCount int64, err error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	return n.pendingCount, n.lastErr
+	return s.notifyErr
 }

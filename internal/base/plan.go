@@ -45,18 +45,16 @@ func (s *Store) describeFile(file *stagedFile) (history.Entry, error) {
 	if !isKnown {
 		return history.Entry{}, fmt.Errorf("the certificate of station %s is unknown", file.ID.Station)
 	}
+	entry := file.newEntry()
+	entry.SettledAt, entry.StationName = s.options.Now(), stationName
+	return entry, nil
+}
+
+func (f *stagedFile) newEntry() history.Entry {
 	return history.Entry{
-		ID:          file.ID,
-		Path:        file.secret.Path,
-		SizeBytes:   file.SizeBytes,
-		ModTime:     file.secret.ModTime,
-		SHA256:      file.secret.SHA256,
-		Version:     file.secret.Version,
-		AcceptedAt:  file.AcceptedAt,
-		SettledAt:   s.options.Now(),
-		Priority:    file.Priority,
-		StationName: stationName,
-	}, nil
+		ID: f.ID, SizeBytes: f.SizeBytes, AcceptedAt: f.AcceptedAt, Priority: f.Priority,
+		Path: f.secret.Path, ModTime: f.secret.ModTime, SHA256: f.secret.SHA256, Version: f.secret.Version,
+	}
 }
 
 // claimDestination reports whether entry is independent of the batch so far, and if so adds it.

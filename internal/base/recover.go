@@ -15,7 +15,7 @@ import (
 // reportBatchLength bounds the IDs of one report of past deliveries.
 const reportBatchLength = 1 << 16
 
-// recoverState runs before the store is shared, so it accesses fields without locks.
+// recoverState accesses staged files without locks, because nothing else can until its last step.
 func (s *Store) recoverState() error {
 	if err := errors.Join(s.layout.checkSeparation(), s.layout.checkMounted(s.fs)); err != nil {
 		return err
@@ -45,7 +45,9 @@ func (s *Store) recoverState() error {
 	}
 	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
 	s.reportPastDeliveries()
-	s.deliveredBeforeOpen = s.delivered
+	if err := s.startNotifier(); err != nil {
+		return err
+	}
 	for _, file := range s.files {
 		s.reportPieces(file)
 	}

@@ -2,45 +2,43 @@ package base
 
 import (
 	"cmp"
+	"errors"
 
 	"courier/internal/history"
-	"courier/internal/manifest"
 )
+
+var errUnconfirmed = errors.New(`waiting for "courier confirm"`)
 
 // Summary is the state of the base that an operator monitors.
 type Summary struct {
-	PendingFiles int
-	PendingBytes int64
-	PieceCount   int
-	// Delivered includes duplicates and the files that went to the versions directory.
-	Delivered history.Total
-	// ConflictFiles counts the files that could not take their path.
+	// DeliveredBytes includes duplicates and the files that went to the versions directory.
+	DeliveredBytes int64
+	// ConflictFiles counts the files that could not take their path since the store was opened.
 	ConflictFiles int
 	// MismatchedFiles counts the files that wait for extra pieces after a hash mismatch.
 	MismatchedFiles int
-	// DamagedBlocks counts the staged blocks that were discarded since the store was opened.
-	DamagedBlocks int
 	// DeliveryErr is a reason why the base currently cannot deliver, or nil.
 	DeliveryErr error
 	// IsUnconfirmed reports that delivery waits for [Store.ConfirmHistoryLoss].
 	IsUnconfirmed bool
+	// NotifyErr is the latest unresolved error of [Options.Notify], or nil, and UnnotifiedFiles
+	// counts the deliveries that were pending after the latest attempt.
+	NotifyErr       error
+	UnnotifiedFiles int
 }
 
 // GetSummary takes time proportional to the staged files, and independent of the history.
 func (s *Store) GetSummary() Summary {
 	summary := Summary{
-		Delivered:     s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict),
-		ConflictFiles: s.history.GetTotal(history.Conflict).FileCount,
-		DeliveryErr:   s.layout.checkMounted(s.fs),
-		IsUnconfirmed: s.isUnconfirmed.Load(),
+		DeliveredBytes: s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict).SizeBytes,
+		DeliveryErr:    s.layout.checkMounted(s.fs),
+		IsUnconfirmed:  s.isUnconfirmed.Load(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary.PendingFiles, summary.DamagedBlocks = len(s.files), s.damagedBlockCount
+	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.loggingErr)
 	for id, file := range s.files {
-		summary.PendingBytes += file.SizeBytes
-		summary.PieceCount += file.reported.Len()
 		summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.failures[id])
 		if file.hasHashMismatch {
 			summary.MismatchedFiles++
@@ -51,24 +49,29 @@ func (s *Store) GetSummary() Summary {
 
 // PendingFile describes an undelivered file of which the base has blocks.
 type PendingFile struct {
-	Header     manifest.Header
-	Secret     manifest.Secret
-	PieceCount int
+	// Entry has only the fields that come from the manifest.
+	history.Entry
+	K, PieceCount int
 	// Err is why a file that has enough pieces is not delivered, or nil.
 	Err error
 }
 
-// ListPending returns the staged files in no particular order.
-func (s *Store) ListPending() []PendingFile {
+// ListPending returns the staged files that match filter, in no particular order.
+func (s *Store) ListPending(filter history.Filter) []PendingFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	pending := make([]PendingFile, 0, len(s.files))
+	var pending []PendingFile
 	for id, file := range s.files {
+		if !filter.Matches(id, file.AcceptedAt, file.secret.Path) {
+			continue
+		}
 		err := s.failures[id]
 		if file.hasHashMismatch {
 			err = cmp.Or(err, errHashMismatch)
+		} else if s.isUnconfirmed.Load() && file.isDecodable() {
+			err = errUnconfirmed
 		}
-		pending = append(pending, PendingFile{file.Header, file.secret, file.reported.Len(), err})
+		pending = append(pending, PendingFile{file.newEntry(), int(file.K), file.reported.Len(), err})
 	}
 	return pending
 }

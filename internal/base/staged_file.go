@@ -216,6 +216,5 @@ func (s *Store) loadBlock(file *stagedFile, p *stagedPiece, stripe int) (*buffer
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardBlock(file, p, stripe)
-	s.damagedBlockCount++
 	return nil, nil
 }

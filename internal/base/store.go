@@ -51,6 +51,9 @@ type Options struct {
 	Now            func() fleet.Time
 	Observer       piece.Observer
 	Logger         *slog.Logger
+	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
+	// succeeds, also across restarts. It never delays a delivery or an ack.
+	Notify func(context.Context, *history.Entry) error
 }
 
 type fileSet map[manifest.FileID]*stagedFile
@@ -68,13 +71,13 @@ type Store struct {
 	tasks          *taskGroup
 	writeSlots     slotPool
 	assemblyMemory *semaphore.Weighted
-	assemblyBytes  int64         // the capacity of assemblyMemory
+	assemblyBytes  int64 // the capacity of assemblyMemory
+	notifierGroup  sync.WaitGroup
 	deliveryEvents chan struct{} // signalled after deliveries are logged
 
-	deliveredBeforeOpen custody.IDSet
-	maintenance         maintenanceState
-	isUnconfirmed       atomic.Bool
-	backgroundErr       atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
+	maintenance   maintenanceState
+	isUnconfirmed atomic.Bool
+	backgroundErr atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
 
 	// Locks are taken in the order stagedFile.ioMutex, commitMutex, mutex.
 	commitMutex sync.Mutex // serializes syncs, deliveries, removals and changes to the journal
@@ -84,15 +87,17 @@ type Store struct {
 	failures    map[manifest.FileID]error // why complete files are not delivered
 	// intents holds the undelivered files of which the journal may have an intent. Recovery takes
 	// an intent without a data file as proof of delivery, so their data files must not be removed.
-	intents           map[manifest.FileID]bool
-	unlogged          map[manifest.FileID]*delivery // delivered, but not yet durably in the history
-	loggingErr        error                         // why unlogged is not empty
-	delivered         custody.IDSet                 // what the observer has been told
-	dataBytes         int64
-	parityBytes       int64
-	damagedBlockCount int
-	isSettled         func(manifest.FileID) bool
-	needsCompaction   bool
+	intents         map[manifest.FileID]bool
+	unlogged        map[manifest.FileID]*delivery // delivered, but not yet durably in the history
+	loggingErr      error                         // why unlogged is not empty
+	delivered       custody.IDSet                 // what the observer has been told
+	dataBytes       int64
+	parityBytes     int64
+	conflictCount   int
+	unnotifiedCount int
+	notifyErr       error
+	isSettled       func(manifest.FileID) bool
+	needsCompaction bool
 }
 
 var _ piece.Sink = (*Store)(nil)
@@ -185,6 +190,7 @@ func (s *Store) detachFile(file *stagedFile) {
 func (s *Store) Close() (err error) {
 	s.endLifetime()
 	s.tasks.waitForStarted()
+	s.notifierGroup.Wait()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.mutex.Lock()

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
-	"courier/internal/base"
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/identity"
@@ -42,7 +41,7 @@ type daemon struct {
 
 	// The node's store, if it has that role.
 	station *station.Station
-	base    *base.Store
+	base    *baseRole
 }
 
 // Run serves the node until ctx ends, and then returns nil.
@@ -80,6 +79,7 @@ func Run(ctx context.Context, options Options) (err error) {
 // serve runs the daemon's services until ctx ends or one of them fails.
 func (d *daemon) serve(ctx context.Context) error {
 	server := api.NewServer(d)
+	d.registerBaseEndpoints(server)
 	d.serveMembership(server)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })

@@ -26,9 +26,7 @@ func (d *daemon) ListFiles(ctx context.Context, query api.FileQuery, emit func(a
 	case fleet.RoleStation:
 		return d.listStationFiles(ctx, filter, emitMatching)
 	case fleet.RoleBase:
-		return d.base.History().Scan(ctx, filter, func(entry *history.Entry) error {
-			return emitMatching(d.describeEntry(entry, api.StateDelivered))
-		})
+		return d.listBaseFiles(ctx, filter, query.State, emitMatching)
 	default:
 		return d.listRelayFiles(filter, emitMatching)
 	}

@@ -25,6 +25,9 @@ func (d *daemon) GetStatus(context.Context) (api.Status, error) {
 			}
 		}
 	})
+	if d.base != nil {
+		d.addBaseStatus(&status)
+	}
 	if d.station != nil {
 		status.DeliveredFiles = d.station.GetStatistics().Delivered.FileCount
 	}

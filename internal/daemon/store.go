@@ -38,10 +38,14 @@ func locateStore(directory string, role fleet.Role) string {
 }
 
 func locateBase(directory string, settings config.Config) base.Layout {
-	return base.Layout{
+	layout := base.Layout{
 		IndexDirectory:  locateStore(directory, fleet.RoleBase),
 		OutputDirectory: config.ResolvePath(directory, settings.OutputDirectory),
 	}
+	if settings.WorkDirectory != "" {
+		layout.WorkDirectory = config.ResolvePath(directory, settings.WorkDirectory)
+	}
+	return layout
 }
 
 func (d *daemon) openStore(self *node.Node) (piece.Store, error) {
@@ -71,19 +75,4 @@ func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
 		MinPieceBytes: int64(d.Config.MinPieceBytes),
 	})
 	return d.station, err
-}
-
-func (d *daemon) openBase(self *node.Node) (_ piece.Store, err error) {
-	d.base, err = base.Open(base.Options{
-		FS: d.FS, Layout: locateBase(d.Directory, d.Config), QuotaBytes: int64(d.Config.Quota),
-		Key: d.identity.BasePrivateKey, Observer: self, Logger: d.Logger,
-		Now: func() fleet.Time { return fleet.ConvertTime(d.Clock.Now()) },
-		GetStationName: func(id fleet.NodeID) (string, bool) {
-			if certificate, ok := self.Keyring.GetCertificate(id); ok {
-				return certificate.Name, true
-			}
-			return "", false
-		},
-	})
-	return d.base, err
 }

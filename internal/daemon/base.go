@@ -1,0 +1,103 @@
+package daemon
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"courier/internal/api"
+	"courier/internal/base"
+	"courier/internal/catalogue"
+	"courier/internal/display"
+	"courier/internal/fleet"
+	"courier/internal/history"
+	"courier/internal/hook"
+	"courier/internal/node"
+	"courier/internal/piece"
+)
+
+// baseRole is the store of a base and what the daemon keeps beside it.
+type baseRole struct {
+	*base.Store
+	catalogue catalogue.Reader
+}
+
+func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
+	directory, err := filepath.Abs(d.Directory) // clients and hooks have other working directories
+	if err != nil {
+		return nil, err
+	}
+	options := base.Options{
+		FS: d.FS, Layout: locateBase(directory, d.Config), QuotaBytes: int64(d.Config.Quota), FileMode: d.Config.FileMode.FileMode,
+		Key: d.identity.BasePrivateKey, Observer: self, Logger: d.Logger,
+		Now: func() fleet.Time { return fleet.ConvertTime(d.Clock.Now()) },
+		GetStationName: func(id fleet.NodeID) (string, bool) {
+			if certificate, ok := self.Keyring.GetCertificate(id); ok {
+				return certificate.Name, true
+			}
+			return "", false
+		},
+	}
+	if len(d.Config.DeliveryHook) > 0 {
+		command := hook.Command{Arguments: d.Config.DeliveryHook, Directory: directory, Timeout: d.Config.DeliveryHookTimeout.Duration}
+		options.Notify = func(ctx context.Context, entry *history.Entry) error {
+			return command.Run(ctx, buildHookVariables(options.Layout, entry))
+		}
+	}
+	store, err := base.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	d.base = &baseRole{store, catalogue.Reader{BaseKey: d.identity.BasePrivateKey, Logger: d.Logger}}
+	return store, nil
+}
+
+func buildHookVariables(layout base.Layout, entry *history.Entry) map[string]string {
+	return map[string]string{
+		"COURIER_FILE_ID":     entry.ID.String(),
+		"COURIER_STATION":     entry.StationName,
+		"COURIER_PATH":        strings.ReplaceAll(entry.Path, "\x00", "_"), // an environment cannot hold NUL
+		"COURIER_DESTINATION": layout.LocateFile(entry),
+		"COURIER_SHA256":      hex.EncodeToString(entry.SHA256[:]),
+		"COURIER_SIZE_BYTES":  strconv.FormatInt(entry.SizeBytes, 10),
+	}
+}
+
+func (d *daemon) registerBaseEndpoints(server *api.Server) {
+	api.ChecksumsEndpoint.HandleStream(server, d.exportChecksums)
+	api.VerifyEndpoint.HandleStream(server, d.verifyDelivered)
+	api.ConfirmEndpoint.Handle(server, func(context.Context, api.Empty) (bool, error) {
+		if d.base == nil {
+			return false, d.newBaseRoleError("confirm")
+		}
+		return d.base.ConfirmHistoryLoss()
+	})
+}
+
+func (d *daemon) newBaseRoleError(operation string) error {
+	err := fmt.Errorf("%s needs the base, and %q is a %s", operation, d.identity.Name, d.identity.Role)
+	return api.MarkError(err, api.ErrWrongRole)
+}
+
+func (d *daemon) addBaseStatus(status *api.Status) {
+	summary := d.base.GetSummary()
+	status.DeliveredBytes = summary.DeliveredBytes
+	d.node.WithState(func(s *node.State) { status.ExpiredFiles = int(s.Ledger.Settled().Len() - s.Ledger.Delivered().Len()) })
+	addWarning := func(applies bool, code string, severity api.Severity, format string, arguments ...any) {
+		if applies {
+			status.Warnings = append(status.Warnings, api.Warning{Code: code, Severity: severity, Message: fmt.Sprintf(format, arguments...)})
+		}
+	}
+	addWarning(summary.IsUnconfirmed, "history_lost", api.SeverityFault,
+		"nothing is delivered, because both the delivery log and the index were lost: see 'courier confirm --help'")
+	addWarning(summary.DeliveryErr != nil, "delivery_blocked", api.SeverityFault, "%v", summary.DeliveryErr)
+	addWarning(summary.MismatchedFiles > 0, "hash_mismatch", api.SeverityWarning,
+		"extra pieces are needed for %s whose SHA-256 did not match", display.FormatCount(summary.MismatchedFiles, "file"))
+	addWarning(summary.ConflictFiles > 0, "path_conflict", api.SeverityWarning,
+		"since the start, %s went to the versions directory because of an unavailable path", display.FormatCount(summary.ConflictFiles, "file"))
+	addWarning(summary.NotifyErr != nil, "delivery_hook_failed", api.SeverityWarning,
+		"the delivery hook is pending for %s: %v", display.FormatCount(summary.UnnotifiedFiles, "file"), summary.NotifyErr)
+}
