@@ -65,7 +65,9 @@ func (n *Narrator) NarrateEvent(event audit.Event) {
 			n.arrivalCount++
 		}
 	case event.Status != nil && event.Node == StationName:
-		n.stationStatus = *event.Status
+		if n.stationStatus = *event.Status; n.stationStatus.PendingFiles == 0 {
+			n.narrateAcks() // The run ends before this contact does.
+		}
 	case event.Contact != nil:
 		n.peers[event.Node], n.peers[event.Contact.Peer] = event.Contact.Peer, event.Node
 		n.narrateDeliveries()
