@@ -1,9 +1,6 @@
 package api
 
-import (
-	"context"
-	"time"
-)
+import "time"
 
 // MemberState is "active", "away", "lost" or "retired" as marked by an operator, or one of the constants.
 type MemberState string
@@ -42,12 +39,4 @@ type Visit struct {
 	Peer      string    `json:"peer"`
 	PeerRole  string    `json:"peer_role"`
 	StartedAt time.Time `json:"started_at"`
-}
-
-// VisitsEndpoint streams the recent contacts of all known relays.
-var VisitsEndpoint = Endpoint[Empty, Visit]{Name: "visits"}
-
-// ListVisits calls [VisitsEndpoint].
-func (c *Client) ListVisits(ctx context.Context, visit func(Visit) error) error {
-	return VisitsEndpoint.Stream(ctx, c, Empty{}, visit)
 }

@@ -38,6 +38,7 @@ type daemon struct {
 	node      *node.Node
 	transport *transport.Transport
 	contacts  contactSet
+	monitoring
 
 	// The node's store, if it has that role.
 	station *station.Station
@@ -82,6 +83,8 @@ func (d *daemon) serve(ctx context.Context) error {
 	d.registerBaseEndpoints(server)
 	d.serveMembership(server)
 	group, ctx := errgroup.WithContext(ctx)
+	d.prepareMonitoring()
+	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error { return server.Serve(ctx, d.Directory) })

@@ -1,14 +1,14 @@
 package daemon
 
 import (
-	"context"
-
 	"courier/internal/api"
 	"courier/internal/node"
 	"courier/internal/version"
 )
 
-func (d *daemon) GetStatus(context.Context) (api.Status, error) {
+// getStoreStatus returns the part of the status that comes from the store and the contacts. The
+// monitor adds the rest, and calls this before every contact, so it must be fast.
+func (d *daemon) getStoreStatus() api.Status {
 	usage := d.node.Store.GetUsage()
 	status := api.Status{
 		Name: d.identity.Name, Role: d.identity.Role.String(), Kind: d.identity.Kind, Version: version.String(),
@@ -17,19 +17,15 @@ func (d *daemon) GetStatus(context.Context) (api.Status, error) {
 	status.Contacts, status.Totals = d.contacts.list()
 	d.node.WithState(func(s *node.State) {
 		status.Time, status.DeliveredFiles = s.Now().UTC(), int(s.Ledger.Delivered().Len())
-		for file := range s.Scheduler.Files() {
-			status.PendingFiles++
-			status.PendingBytes += file.SizeBytes
-			if d.station == nil {
-				status.PieceCount += file.Indexes.Len()
-			}
-		}
 	})
 	if d.base != nil {
 		d.addBaseStatus(&status)
 	}
 	if d.station != nil {
-		status.DeliveredFiles = d.station.GetStatistics().Delivered.FileCount
+		statistics := d.station.GetStatistics()
+		status.DeliveredFiles = statistics.Delivered.FileCount
+		status.PendingFiles, status.PendingBytes = statistics.Pending.FileCount, statistics.Pending.SizeBytes
 	}
-	return status, nil
+	d.addStatusPage(&status)
+	return status
 }

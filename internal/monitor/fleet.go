@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -118,7 +117,7 @@ func computeUsualSilence(visits []custody.Visit) fleet.Time {
 }
 
 // ListVisits calls emit for the recent contacts of all known relays.
-func (m *Monitor) ListVisits(_ context.Context, emit func(api.Visit) error) error {
+func (m *Monitor) ListVisits(emit func(api.Visit) error) error {
 	nodes := m.takeFleetSnapshot().nodes
 	for _, records := range nodes {
 		if records.certificate.Role != fleet.RoleRelay {

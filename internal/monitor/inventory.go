@@ -21,7 +21,8 @@ const (
 )
 
 type inventorySummary struct {
-	pieceCount                     int
+	pendingBytes                   int64
+	pendingFiles, pieceCount       int
 	oldestAcceptedAt               fleet.Time
 	unprotectedFiles, exposedFiles int
 	unprotectedBytes, exposedBytes int64
@@ -50,6 +51,8 @@ func summarizeInventory(n *node.Node) (summary inventorySummary) {
 			summary.oldestAcceptedAt = file.AcceptedAt
 		}
 		if n.Identity.Role != fleet.RoleStation {
+			summary.pendingFiles++
+			summary.pendingBytes += file.SizeBytes
 			summary.pieceCount += file.Indexes.Len()
 			return
 		}

@@ -84,6 +84,9 @@ func (m *Monitor) GetStatus() api.Status {
 
 func (m *Monitor) addInventory(status *api.Status) {
 	summary := m.inventory.getSummary(m.Node)
+	if m.Node.Identity.Role != fleet.RoleStation {
+		status.PendingFiles, status.PendingBytes = summary.pendingFiles, summary.pendingBytes
+	}
 	status.PieceCount, status.OldestPendingAt = summary.pieceCount, convertToTime(summary.oldestAcceptedAt)
 	status.UnprotectedFiles, status.UnprotectedBytes = summary.unprotectedFiles, summary.unprotectedBytes
 	status.ExposedFiles, status.ExposedBytes = summary.exposedFiles, summary.exposedBytes

@@ -19,7 +19,7 @@ import (
 	"courier/internal/metrics"
 )
 
-// Source provides the content of the pages. [api.Client] implements it.
+// Source provides the content of the pages.
 type Source interface {
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListFiles(ctx context.Context, query api.FileQuery, visit func(api.File) error) error

@@ -1,0 +1,99 @@
+package daemon
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/hook"
+	"courier/internal/monitor"
+	"courier/internal/statuspage"
+)
+
+const (
+	contactHookTimeout      = 10 * time.Second
+	statusPageRetryInterval = 2 * time.Second
+)
+
+// monitoring is the daemon's monitor and the state of its status page.
+type monitoring struct {
+	monitor    *monitor.Monitor
+	statusPage atomic.Pointer[listenResult] // nil if the page is disabled
+}
+
+type listenResult struct {
+	listener net.Listener
+	err      error
+}
+
+// prepareMonitoring precedes the first contact and the first request. The caller must then call runMonitoring.
+func (d *daemon) prepareMonitoring() {
+	d.monitor = monitor.New(monitor.Options{
+		Node: d.node, Clock: d.Clock, GetStoreStatus: d.getStoreStatus, ListContacts: d.contacts.list,
+		ContactHook: hook.Command{Arguments: d.Config.ContactHook, Directory: d.Directory, Timeout: contactHookTimeout},
+	})
+	if d.Config.StatusListen != "" {
+		d.bindStatusPage()
+	}
+}
+
+// runMonitoring runs the monitor, the status page and the systemd notifications until ctx ends.
+func (d *daemon) runMonitoring(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { d.monitor.Run(ctx) })
+	group.Go(func() { d.notifySystemd(ctx) })
+	if d.Config.StatusListen != "" {
+		group.Go(func() { d.serveStatusPage(ctx) })
+	}
+	group.Wait()
+}
+
+func (d *daemon) bindStatusPage() {
+	listener, err := net.Listen("tcp", d.Config.StatusListen)
+	if previous := d.statusPage.Swap(&listenResult{listener, err}); err == nil {
+		d.Logger.Info("status page started", "url", formatStatusURL(listener))
+	} else if previous == nil || previous.err == nil {
+		d.Logger.Warn("status page unavailable", "error", err)
+	}
+}
+
+// serveStatusPage retries instead of failing: a vehicle's Wi-Fi address may appear after the node
+// has started, and the node must carry data without it.
+func (d *daemon) serveStatusPage(ctx context.Context) {
+	for {
+		if listener := d.statusPage.Load().listener; listener != nil {
+			if err := api.ServeHTTP(ctx, listener, statuspage.NewHandler(d)); err != nil {
+				d.Logger.Warn("status page stopped", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(statusPageRetryInterval):
+			d.bindStatusPage()
+		}
+	}
+}
+
+func (d *daemon) addStatusPage(status *api.Status) {
+	switch page := d.statusPage.Load(); {
+	case page == nil:
+	case page.err == nil:
+		status.StatusURL = formatStatusURL(page.listener)
+	default:
+		status.Warnings = append(status.Warnings, api.Warning{
+			Code: "status_page_unavailable", Severity: api.SeverityWarning, Message: "status page: " + page.err.Error(),
+		})
+	}
+}
+
+func formatStatusURL(listener net.Listener) string { return "http://" + listener.Addr().String() + "/" }
+
+func (d *daemon) GetStatus(context.Context) (api.Status, error) { return d.monitor.GetStatus(), nil }
+
+func (d *daemon) ListVisits(_ context.Context, emit func(api.Visit) error) error {
+	return d.monitor.ListVisits(emit)
+}

@@ -1,0 +1,44 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"time"
+
+	systemd "github.com/coreos/go-systemd/v22/daemon"
+
+	"courier/internal/api"
+)
+
+// notifySystemd implements Type=notify and WatchdogSec. Both notifications follow a successful
+// request to the node's own API, so a node that is deadlocked gets restarted.
+func (d *daemon) notifySystemd(ctx context.Context) {
+	client := api.NewClient(d.Directory)
+	if os.Getenv("NOTIFY_SOCKET") == "" || client.Wait(ctx, api.ConditionReady) != nil {
+		return
+	}
+	d.sendSystemdState(systemd.SdNotifyReady)
+	defer d.sendSystemdState(systemd.SdNotifyStopping)
+
+	timeout, err := systemd.SdWatchdogEnabled(false)
+	if err != nil {
+		d.Logger.Warn("systemd watchdog disabled", "error", err)
+	}
+	ticks := time.Tick(timeout / 4) // nil without a watchdog
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			if status, err := client.GetStatus(ctx); err == nil {
+				d.sendSystemdState(systemd.SdNotifyWatchdog + "\nSTATUS=" + status.Departure.Message)
+			}
+		}
+	}
+}
+
+func (d *daemon) sendSystemdState(state string) {
+	if _, err := systemd.SdNotify(false, state); err != nil {
+		d.Logger.Warn("systemd notification failed", "error", err)
+	}
+}
