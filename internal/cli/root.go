@@ -54,6 +54,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newEmulateCommand(),
 	)
 	addCommandGroup(root, "Plan with the simulator:",
+		newScenarioCommand(),
 		newSimulateCommand(),
 	)
 	return root

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"courier/internal/display"
 	"courier/internal/scheduler/policy"
 	"courier/internal/simulator/compare"
 )
@@ -48,7 +47,7 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 			if err != nil {
 				return err
 			}
-			return checkViolations(outcome)
+			return reportViolations(command.ErrOrStderr(), outcome.Violations)
 		},
 	}
 	command.Flags().StringVar(&policyName, "policy", policy.DefaultName, "policy `NAME`: "+strings.Join(compare.ListPolicyNames(), ", "))
@@ -65,13 +64,4 @@ func printRows(command *cobra.Command, rows [][]string) error {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	return table.Flush()
-}
-
-func checkViolations(outcomes ...*compare.Outcome) error {
-	for _, outcome := range outcomes {
-		if violations := outcome.Violations; len(violations) > 0 {
-			return fmt.Errorf("policy %s has %s, the first %s", outcome.Policy, display.FormatCount(len(violations), "violation"), violations[0])
-		}
-	}
-	return nil
 }

@@ -13,9 +13,10 @@ import (
 // Limits of the values in a scenario.
 const (
 	// MaxSeconds limits times, durations and clock steps to 100 years.
-	MaxSeconds       = 100 * 365 * Day
-	MaxMbitPerSecond = 1e9
-	maxLossTolerance = 255
+	MaxSeconds         = 100 * 365 * Day
+	MaxMbitPerSecond   = 1e9
+	MaxRTTMilliseconds = 1000 * Day
+	maxLossTolerance   = 255
 )
 
 var (
@@ -105,7 +106,7 @@ func (l *loader) parseContact(r *row) {
 		NodeA:           l.getNodeIndex(r, "node_a"),
 		NodeB:           l.getNodeIndex(r, "node_b"),
 		MbitPerSecond:   r.getNumber("mbit_s", 0, MaxMbitPerSecond),
-		RTTMilliseconds: r.getOptionalNumber("rtt_ms", 0, 1000*Day, DefaultRTTMilliseconds),
+		RTTMilliseconds: r.getOptionalNumber("rtt_ms", 0, MaxRTTMilliseconds, DefaultRTTMilliseconds),
 		LossPercent:     r.getOptionalNumber("loss_percent", 0, 100, 0),
 	}
 	if contact.EndSeconds < contact.StartSeconds {
