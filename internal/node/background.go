@@ -38,12 +38,15 @@ func (n *Node) Run(ctx context.Context, isIdle func() bool) {
 			return hintFlushInterval
 		})
 	})
+	minFreeBytes := n.Store.GetUsage().FreeBytes()
 	repeatUntilDone(ctx, nil, func() time.Duration {
-		freeBytes := n.Store.GetUsage().FreeBytes()
 		if err := n.Store.Maintain(ctx, isIdle()); ctx.Err() == nil {
 			n.ReportResult(OperationMaintain, err)
 		}
-		if n.Store.GetUsage().FreeBytes() > freeBytes+freeBytes/8 {
+		// Maintenance frees space, and so do other programs, such as the base's uplink.
+		freeBytes := n.Store.GetUsage().FreeBytes()
+		if minFreeBytes = min(minFreeBytes, freeBytes); freeBytes > minFreeBytes+minFreeBytes/8 {
+			minFreeBytes = freeBytes
 			n.WithState((*State).NotifyCapacity)
 		}
 		return maintenanceInterval
