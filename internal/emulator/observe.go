@@ -115,7 +115,8 @@ func (n *node) recordFinalState(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if payloadBytes == 0 || status.PendingFiles > 0 || time.Now().After(deadline) {
+		mayLackAcks := status.UsedBytes > 0 && status.DeliveredFiles < len(n.emulation.Scenario.Files)
+		if payloadBytes == 0 || mayLackAcks || time.Now().After(deadline) {
 			err := n.recordStatus(status)
 			n.recordEvent(audit.Event{Disk: &audit.Disk{PayloadBytes: payloadBytes}})
 			return err

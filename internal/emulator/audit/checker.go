@@ -230,7 +230,8 @@ func (c *Checker) checkInventory(relay *nodeState, pieceCounts map[string]int) {
 func (c *Checker) checkDisk(node *nodeState, payloadBytes int64) {
 	acceptedCount, _ := c.countFiles(node)
 	switch {
-	case node.status.PendingFiles > 0 && node.status.DeliveredFiles < acceptedCount: // An ack may be missing.
+	case (node.status.PendingFiles > 0 || node.status.UsedBytes > 0) && node.status.DeliveredFiles < acceptedCount:
+		// It may lack the ack of a pending file, or of one of which it has only the prefix of a piece.
 	case node.status.PendingFiles > 0 || payloadBytes > 0:
 		c.addViolation("reclamation", "%d pending files and %d payload bytes remain on disk after their acks",
 			node.status.PendingFiles, payloadBytes)

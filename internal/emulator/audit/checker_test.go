@@ -43,6 +43,7 @@ func TestChecker(t *testing.T) {
 		"evicted piece":        {[]Event{reportPieces(4), reportPieces(3)}, "3 pieces"},
 		"corrupt piece":        {[]Event{reportPieces(4), injectFault("relay", scenario.FaultCorrupt), reportPieces(3)}, ""},
 		"payload without ack":  {[]Event{delivery, reportStatus("relay", Status{PendingFiles: 1}), findPayload(10)}, ""},
+		"prefix without ack":   {[]Event{reportStatus("relay", Status{UsedBytes: 10}), findPayload(10)}, ""},
 		"payload after ack":    {[]Event{delivery, reportStatus("relay", Status{DeliveredFiles: 1}), findPayload(10)}, "reclamation"},
 		"pending after ack": {[]Event{
 			delivery, reportStatus("relay", Status{PendingFiles: 1, DeliveredFiles: 1}), findPayload(0),
