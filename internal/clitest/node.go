@@ -13,6 +13,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/netlab"
 )
 
 // Fleet is a fleet directory and the nodes enrolled in it, under a temporary directory.
@@ -81,10 +82,24 @@ func (n *Node) Configure(edit func(*config.Config)) *Node {
 // Start runs the daemon on a free loopback port and returns once it is ready.
 func (n *Node) Start(runFlags ...string) *Node {
 	n.t.Helper()
+	return n.startCommand(exec.Command(GetBinary(n.t), append([]string{"run", "-d", n.Directory, "--listen", "127.0.0.1:0", "--no-discovery"}, runFlags...)...))
+}
+
+// StartInNamespace runs the daemon in a network namespace, with its configured listen address and
+// discovery. Only n.Client can reach it there.
+func (n *Node) StartInNamespace(namespace *netlab.Namespace) *Node {
+	n.t.Helper()
+	command := exec.Command(GetBinary(n.t), "run", "-d", n.Directory)
+	n.requireSuccess("enter namespace", namespace.WrapCommand(command))
+	n.Client = n.Client.WithDialer(namespace.DialContext)
+	return n.startCommand(command)
+}
+
+func (n *Node) startCommand(command *exec.Cmd) *Node {
+	n.t.Helper()
 	log, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	n.requireSuccess("open log", err)
 	defer log.Close()
-	command := exec.Command(GetBinary(n.t), append([]string{"run", "-d", n.Directory, "--listen", "127.0.0.1:0", "--no-discovery"}, runFlags...)...)
 	command.Stdout, command.Stderr = log, log
 	n.requireSuccess("start", command.Start())
 	lifetime, endLifetime := context.WithCancelCause(context.Background())
@@ -94,7 +109,9 @@ func (n *Node) Start(runFlags ...string) *Node {
 	ctx, cancel := context.WithTimeout(lifetime, Timeout)
 	defer cancel()
 	n.requireSuccess("wait until ready", n.Client.Wait(ctx, api.ConditionReady))
-	n.Address = n.GetStatus().ListenAddress
+	status, err := n.Client.GetStatus(ctx)
+	n.requireSuccess("get status", err)
+	n.Address = status.ListenAddress
 	return n
 }
 

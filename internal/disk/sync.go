@@ -11,7 +11,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,12 +24,7 @@ import (
 	"courier/internal/vfs"
 )
 
-const (
-	pollInterval = 100 * time.Millisecond
-	// The smaller of these amounts stays free for the index and the acks.
-	maxReserveBytes = 1 << 30
-	reservePercent  = 5
-)
+const pollInterval = 100 * time.Millisecond
 
 // Options configures [Sync].
 type Options struct {
@@ -72,8 +66,7 @@ func Sync(ctx context.Context, options Options) (status api.Status, err error) {
 func inspectDisk(directory string) (config.Config, error) {
 	settings := config.Default()
 	settings.Listen, settings.Discovery, settings.StatusListen = "127.0.0.1:0", false, ""
-	allocatedBytes, err := measureTree(directory)
-	if err != nil {
+	if err := checkFileTypes(directory); err != nil {
 		return settings, err
 	}
 	self, err := identity.Load(directory)
@@ -84,33 +77,23 @@ func inspectDisk(directory string) (config.Config, error) {
 		return settings, fmt.Errorf("%q holds the %s %q, expected a relay", directory, self.Role, self.Name)
 	}
 	stored, err := config.Load(directory)
-	if err != nil {
-		return settings, err
-	}
-	space, err := vfs.OS.GetSpace(directory)
-	reserveBytes := min(maxReserveBytes, space.TotalBytes/100*reservePercent)
-	settings.Quota = min(stored.Quota, config.Size(max(1, allocatedBytes+space.FreeBytes-reserveBytes)))
+	settings.Quota = stored.Quota
 	return settings, err
 }
 
-// measureTree returns the space allocated below directory. It refuses symbolic links and special
-// files, through which the relay would write outside the disk.
-func measureTree(directory string) (allocatedBytes int64, err error) {
-	// The trailing separator lets directory itself be a link.
-	err = filepath.WalkDir(filepath.Clean(directory)+"/", func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		if !entry.Type().IsRegular() {
+// checkFileTypes refuses symbolic links and special files, through which the relay would write
+// outside the disk. The trailing separator lets directory itself be a link.
+func checkFileTypes(directory string) error {
+	return filepath.WalkDir(filepath.Clean(directory)+"/", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.IsDir() && entry.Name() == "lost+found": // readable only by root
+			return fs.SkipDir
+		case !entry.IsDir() && !entry.Type().IsRegular():
 			return fmt.Errorf("%q is a symbolic link or a special file, which courier never creates", path)
-		}
-		info, err := entry.Info()
-		if err == nil {
-			allocatedBytes += 512 * info.Sys().(*syscall.Stat_t).Blocks
 		}
 		return err
 	})
-	return allocatedBytes, err
 }
 
 func runContact(ctx context.Context, options Options) (api.Status, error) {

@@ -19,6 +19,14 @@ type Conn struct {
 	Version int
 
 	monitor *silenceMonitor
+	// reportStart is set once the handshake is over, and may be called repeatedly.
+	reportStart func()
+}
+
+// Write writes to the TLS stream. The first call tells [Transport.Connect] that the contact has started.
+func (c *Conn) Write(data []byte) (int, error) {
+	c.reportStart()
+	return c.Conn.Write(data)
 }
 
 // processStart is the origin of the monotonic timestamps in [silenceMonitor].

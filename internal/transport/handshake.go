@@ -13,8 +13,8 @@ import (
 	"courier/internal/identity"
 )
 
-// Connect dials address once and returns the peer's certificate when its contact starts. The new
-// contact replaces any current one with that peer. ctx covers only the handshake.
+// Connect dials address once and returns the peer's certificate when Handle first writes or returns.
+// The new contact replaces any current one with that peer. ctx covers only the handshake.
 func (t *Transport) Connect(ctx context.Context, address string) (*identity.Certificate, error) {
 	conn, err := t.dialPeer(ctx, address, handshakeTimeout)
 	if err == nil {
@@ -48,7 +48,7 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 	if err := t.options.Keyring.CheckPeer(conn.Peer); err != nil {
 		return err
 	}
-	if err := writeGreeting(conn, greeting{t.instance, dialCode}); err != nil {
+	if err := writeGreeting(conn.Conn, greeting{t.instance, dialCode}); err != nil {
 		return err
 	}
 	reply, err := readGreeting(conn)
@@ -93,7 +93,7 @@ func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) erro
 	if refusal == nil {
 		refusal = t.contacts.admit(t.lifetime, admitted)
 	}
-	err = cmp.Or(refusal, writeGreeting(conn, greeting{t.instance, encodeVerdict(refusal)}))
+	err = cmp.Or(refusal, writeGreeting(conn.Conn, greeting{t.instance, encodeVerdict(refusal)}))
 	if err != nil {
 		socket.Close()
 	}

@@ -157,7 +157,8 @@ func (t *Transport) runContact(current *contact) {
 	if current.previousDone != nil {
 		<-current.previousDone
 	}
-	close(current.started)
+	current.conn.reportStart = sync.OnceFunc(func() { close(current.started) })
+	defer current.conn.reportStart()
 	if current.ctx.Err() == nil && current.conn.SetDeadline(time.Time{}) == nil {
 		t.options.Handle(current.ctx, current.conn)
 	}

@@ -1,0 +1,54 @@
+package test
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"courier/internal/api"
+	"courier/internal/clitest"
+	"courier/internal/config"
+)
+
+// COURIER_TEST_DISK names a directory on the file system to test, such as a mounted exFAT image.
+func TestDiskCarriesFilesAndAcks(t *testing.T) {
+	t.Parallel()
+	fleet := clitest.NewFleet(t)
+	base, station := fleet.Base.Start(), fleet.AddNode("station", "station").Start()
+	disk, err := os.MkdirTemp(cmp.Or(os.Getenv("COURIER_TEST_DISK"), t.TempDir()), "courier")
+	requireSuccess(t, err)
+	defer os.RemoveAll(disk)
+	clitest.MustRun(t, "init", "node", disk, "--fleet", fleet.Directory, "--name", "usb", "--role", "relay", "--kind", "disk")
+	for _, name := range []string{"first", "second"} {
+		source, id := sendRandomFile(t, station, name)
+		station.MustRun("disk", "sync", disk)
+		if output := base.MustRun("disk", "sync", disk); !strings.Contains(output, "carries 0 B") {
+			t.Errorf("output = %q, expected an empty disk", output)
+		}
+		clitest.CompareTrees(t, base.GetDeliveredPath("station", name), source)
+		station.MustRun("disk", "sync", disk)
+		expectFileState(t, station, id, api.StateDelivered)
+	}
+	base.MustRun("revoke", "usb", "--fleet", fleet.Directory)
+	requireExit(t, base.Run("disk", "sync", disk), 1, "revoked")
+}
+
+func TestDiskSyncDistrustsTheDisk(t *testing.T) {
+	t.Parallel()
+	fleet := clitest.NewFleet(t)
+	base, disk := fleet.Base.Start(), fleet.AddNode("usb", "relay")
+	requireExit(t, base.Run("disk", "sync", t.TempDir()), 1, "mount the disk")
+	requireExit(t, base.Run("disk", "sync", base.Directory), 1, "expected a relay")
+	requireExit(t, base.Run("disk", "sync", clitest.NewFleet(t).AddNode("usb", "relay").Directory), 1, "another fleet")
+
+	markerPath := filepath.Join(t.TempDir(), "marker")
+	disk.Configure(func(settings *config.Config) { settings.ContactHook = []string{"touch", markerPath} })
+	base.MustRun("disk", "sync", disk.Directory)
+	if _, err := os.Stat(markerPath); err == nil {
+		t.Error("disk sync ran the hook in the disk's courier.toml")
+	}
+	requireSuccess(t, os.Symlink(t.TempDir(), filepath.Join(disk.Directory, "store", "link")))
+	requireExit(t, base.Run("disk", "sync", disk.Directory), 1, "symbolic link")
+}
