@@ -21,6 +21,10 @@ const (
 	StateRefused State = "refused"
 	// StateFailed: the file was not accepted for the reason in File.Reason.
 	StateFailed State = "failed"
+	// StateChanging: a watched file has not stayed unchanged for its settle time.
+	StateChanging State = "changing"
+	// StateIgnored: a watched path is excluded for the reason in File.Reason.
+	StateIgnored State = "ignored"
 	// StateSkipped: the path is not a regular file.
 	StateSkipped State = "skipped"
 	// StatePlanned: a dry run found the file.
@@ -28,7 +32,7 @@ const (
 )
 
 // ListedStates are the states that [Node.ListFiles] can report.
-var ListedStates = []State{StateRefused, StateAccepted, StateProtected, StateDelivered, StateExpired, StateSourceLost}
+var ListedStates = []State{StateIgnored, StateChanging, StateFailed, StateRefused, StateAccepted, StateProtected, StateDelivered, StateExpired, StateSourceLost}
 
 // File describes one version of a path. A relay knows neither Path nor SHA256.
 type File struct {

@@ -36,6 +36,7 @@ type Status struct {
 	// Totals is the traffic of all contacts, open or ended, since the daemon started.
 	Totals   Traffic   `json:"totals"`
 	Warnings []Warning `json:"warnings"`
+	Watches  []Watch   `json:"watches,omitempty"`
 	// Fleet lists the other known nodes: the base, stations, then relays, each by name.
 	Fleet []Member `json:"fleet"`
 }

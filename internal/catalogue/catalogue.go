@@ -30,6 +30,7 @@ type State uint8
 // The states of an [Entry]. All but StatePending are exceptions.
 const (
 	StatePending State = iota
+	// StateSourceLost travels with only an ID, and [Reader] applies it to that pending file.
 	StateSourceLost
 	StateExpired
 	// StateRefused: a watched file found no space. It has no ID.
@@ -37,6 +38,7 @@ const (
 	// StateFailed: a watched file could not be read. It has no ID.
 	StateFailed
 	// StateUnavailable: the base asked for a settled file again, and its source is gone or changed.
+	// It has only an ID and a reason.
 	StateUnavailable
 )
 

@@ -71,11 +71,11 @@ func TestCatalogueReachesTheBaseAndEndsWithTheAck(t *testing.T) {
 		t.Errorf("%d files take %d bytes, expected at most 25 each", len(ids), sizeBytes)
 	}
 
-	expected[5].State, expected[5].Reason = StateSourceLost, "damaged"
+	expected[5].State = StateSourceLost
 	for _, path := range []string{"a", "b\xff"} {
 		expected = append(expected, Entry{ID: manifest.FileID{Station: stationID}, Path: path, State: StateRefused, AcceptedAt: 2e9})
 	}
-	exceptions, err := SealExceptions(stationID, slices.Concat(expected[5:6], expected[len(ids):]), baseKey.PublicKey())
+	exceptions, err := SealExceptions(stationID, slices.Concat([]Entry{{ID: ids[5], State: StateSourceLost}}, expected[len(ids):]), baseKey.PublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}

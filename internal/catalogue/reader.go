@@ -10,6 +10,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/history"
+	"courier/internal/manifest"
 )
 
 // Reader opens the catalogue at the base, and keeps what it has opened. It is safe for concurrent use.
@@ -22,12 +23,12 @@ type Reader struct {
 }
 
 // ListEntries returns the files that match filter, in the order of acceptance, from the result of
-// [custody.Ledger.ListCatalogueRecords]. Each ID occurs once, as an exception if it has one. An
+// [custody.Ledger.ListCatalogueRecords]. Apart from StateUnavailable, each ID occurs once. An
 // entry may have been settled since the station described it.
 func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) []Entry {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var matches []Entry
+	lostIDs := map[manifest.FileID]bool{}
 	opened := make(map[*custody.Record][]Entry, len(records))
 	for _, record := range records {
 		entries, isOpen := r.opened[record]
@@ -36,12 +37,25 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 		}
 		opened[record] = entries
 		for _, entry := range entries {
-			if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
-				matches = append(matches, entry)
+			if entry.State == StateSourceLost {
+				lostIDs[entry.ID] = true
 			}
 		}
 	}
 	r.opened = opened
+
+	var matches []Entry
+	for _, entries := range opened {
+		for _, entry := range entries {
+			if entry.State == StateSourceLost || !filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
+				continue
+			}
+			if entry.State == StatePending && lostIDs[entry.ID] {
+				entry.State = StateSourceLost
+			}
+			matches = append(matches, entry)
+		}
+	}
 	slices.SortFunc(matches, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID),
 			cmp.Compare(b.State, a.State), strings.Compare(a.Path, b.Path))

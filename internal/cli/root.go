@@ -40,6 +40,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newExpireCommand(),
 	)
 	addCommandGroup(root, "Operate the base:",
+		newRequestCommand(),
 		newVerifyCommand(),
 		newChecksumsCommand(),
 		newConfirmCommand(),

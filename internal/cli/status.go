@@ -81,6 +81,10 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Unprotected", "%s, of which %s would be lost with this disk",
 			formatFileTotal(status.UnprotectedFiles, status.UnprotectedBytes), formatFileTotal(status.ExposedFiles, status.ExposedBytes))
 	}
+	for _, watch := range status.Watches {
+		printRow("Watching", "%s: %d changing, %d refused, %d failed, %d ignored",
+			watch.Directory.Quote(), watch.ChangingFiles, watch.RefusedFiles, watch.FailedFiles, watch.IgnoredFiles)
+	}
 	if status.RefusedFiles > 0 {
 		printRow("Refused", "%s, the oldest from %s", display.FormatCount(status.RefusedFiles, "file"), display.FormatAge(status.Time, status.OldestRefusedAt))
 	}

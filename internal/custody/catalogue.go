@@ -1,6 +1,9 @@
 package custody
 
 import (
+	"iter"
+	"slices"
+
 	"courier/internal/fleet"
 	"courier/internal/manifest"
 	"courier/internal/wire"
@@ -36,12 +39,24 @@ func (c *Catalogue) isObsolete(settled IDSet) bool {
 	return true
 }
 
+// getLastID orders the versions of a range, since files only join it at the end.
+func (c *Catalogue) getLastID() (last manifest.FileID) {
+	for id := range c.Files.All() {
+		last = id
+	}
+	return last
+}
+
 func (c *Catalogue) appendTo(b []byte) []byte {
 	return wire.AppendBytes(AppendIDSet(manifest.AppendFileID(b, c.First), c.Files), c.Sealed)
 }
 
 func readCatalogue(d *wire.Decoder) Body {
-	return &Catalogue{manifest.ReadFileID(d), ReadIDSet(d), d.ReadBytes()}
+	c := &Catalogue{manifest.ReadFileID(d), ReadIDSet(d), d.ReadBytes()}
+	if count := c.Files.Len(); count > ChunkSize || count != c.Files.SelectStation(c.First.Station).Len() {
+		d.Failf("catalogue lists %d files, expected at most %d, all of station %s", count, ChunkSize, c.First.Station)
+	}
+	return c
 }
 
 // Exceptions tells the base about files that are not on their way, such as refused or expired ones.
@@ -88,4 +103,34 @@ func (l *Ledger) ListCatalogueRecords() []*Record {
 		}
 	}
 	return records
+}
+
+// IterateMentionedFiles iterates over the unsettled files of a station that its catalogue or any
+// holdings list, with repetitions and in no particular order. The iterator is a snapshot, which may
+// be used concurrently with the ledger.
+func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.FileID] {
+	records, settled := l.ListCatalogueRecords(), l.settled
+	for chunk, holders := range l.holders {
+		if chunk.Station == station {
+			records = append(records, holders...)
+		}
+	}
+	return func(yield func(manifest.FileID) bool) {
+		var ids []manifest.FileID
+		for _, record := range records {
+			switch ids = ids[:0]; body := record.Body.(type) {
+			case *Catalogue:
+				ids = slices.AppendSeq(ids, body.Files.SelectStation(station).All())
+			case *Holdings:
+				for _, holding := range body.Files {
+					ids = append(ids, body.Chunk.FileID(holding.Offset))
+				}
+			}
+			for _, id := range ids {
+				if !settled.Contains(id) && !yield(id) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -159,9 +159,22 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 			l.Publish(previous.Body.(Hint))
 		}
 	}
-	if kind := hint.Kind(); (kind == KindProfile || kind == KindRequest) && l.GetHint(l.self.id, kind, hint.Subject()) == nil {
-		l.Publish(hint) // the contact history and the operator's requests outlive a restart
+	if l.shouldInherit(hint) {
+		l.Publish(hint)
 	}
+}
+
+// shouldInherit reports whether a hint from another run of this node says something that this run
+// cannot derive from its store: contact history, the operator's requests, or the names of lost files.
+func (l *Ledger) shouldInherit(hint Hint) bool {
+	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
+	switch hint := hint.(type) {
+	case *Profile, *Request:
+		return own == nil
+	case *Catalogue:
+		return own == nil || hint.getLastID().Compare(own.(*Catalogue).getLastID()) > 0
+	}
+	return false
 }
 
 func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {

@@ -28,6 +28,7 @@ type openContact struct {
 
 func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	d.monitor.PublishHealth()
+	d.publishCatalogue()
 	c := &openContact{conn: conn, startedAt: d.Clock.Now(), ended: make(chan struct{})}
 	c.Contact = contact.New(d.node, conn.Peer, conn, contact.Options{
 		Timeout:       d.Config.ContactTimeout.Duration,

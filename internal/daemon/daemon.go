@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
+	"courier/internal/catalogue"
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/identity"
@@ -43,6 +44,9 @@ type daemon struct {
 	// The node's store, if it has that role.
 	station *station.Station
 	base    *baseRole
+
+	stationServices
+	catalogue catalogue.Reader // at the base
 }
 
 // Run serves the node until ctx ends, and then returns nil.
@@ -51,6 +55,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if d.identity, err = identity.Load(d.Directory); err != nil {
 		return err
 	}
+	d.catalogue = catalogue.Reader{BaseKey: d.identity.BasePrivateKey, Logger: d.Logger}
 	lock, err := d.FS.Lock(filepath.Join(d.Directory, "daemon.lock"))
 	if err != nil {
 		return fmt.Errorf("lock node directory %q: %w", d.Directory, err)
@@ -79,13 +84,18 @@ func Run(ctx context.Context, options Options) (err error) {
 
 // serve runs the daemon's services until ctx ends or one of them fails.
 func (d *daemon) serve(ctx context.Context) error {
+	if err := d.createWatchers(); err != nil {
+		return err
+	}
 	server := api.NewServer(d)
 	d.registerBaseEndpoints(server)
 	d.serveMembership(server)
+	api.RequestEndpoint.Handle(server, d.changeRequests)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
+	group.Go(func() error { d.runStationServices(ctx); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error { return server.Serve(ctx, d.Directory) })
 	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())

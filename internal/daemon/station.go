@@ -8,6 +8,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/config"
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/history"
 	"courier/internal/manifest"
 	"courier/internal/node"
@@ -59,6 +60,7 @@ func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, err
 	}
 	var ids []manifest.FileID
 	var expired []api.File
+	unknownIDs := custody.NewIDSet(d.listUnknownFiles()...)
 	for _, text := range texts {
 		id, err := manifest.ParseFileID(text)
 		if err != nil {
@@ -68,6 +70,8 @@ func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, err
 		switch {
 		case err != nil:
 			return nil, err
+		case unknownIDs.Contains(id):
+			ids, expired = append(ids, id), append(expired, api.File{ID: id.String(), State: api.StateExpired})
 		case file == nil:
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
 		case file.State == station.StatePending || file.State == station.StateSourceLost:
@@ -79,7 +83,22 @@ func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, err
 }
 
 func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, emit func(api.File) error) error {
-	return d.station.ListFiles(ctx, filter, func(file *station.File) error { return emit(d.describeStationFile(file)) })
+	err := d.station.ListFiles(ctx, filter, func(file *station.File) error { return emit(d.describeStationFile(file)) })
+	for _, id := range d.listUnknownFiles() {
+		if err == nil && filter.Matches(id, 0, "") {
+			err = emit(api.File{ID: id.String(), State: api.StateSourceLost, Station: d.identity.Name,
+				Reason: "other nodes know the file, and this store does not; the base has its name"})
+		}
+	}
+	for _, watcher := range d.watchers {
+		for _, file := range watcher.ListFiles() {
+			if err == nil && filter.Matches(manifest.FileID{Station: d.identity.ID}, fleet.ConvertTime(file.ModTime), file.Path) {
+				err = emit(api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: file.ModTime.UTC(),
+					State: api.State(file.State), Reason: file.Reason, Station: d.identity.Name})
+			}
+		}
+	}
+	return err
 }
 
 func (d *daemon) describeStationFile(file *station.File) api.File {

@@ -22,9 +22,7 @@ func (d *daemon) getStoreStatus() api.Status {
 		d.addBaseStatus(&status)
 	}
 	if d.station != nil {
-		statistics := d.station.GetStatistics()
-		status.DeliveredFiles = statistics.Delivered.FileCount
-		status.PendingFiles, status.PendingBytes = statistics.Pending.FileCount, statistics.Pending.SizeBytes
+		d.addStationStatus(&status)
 	}
 	d.addStatusPage(&status)
 	return status

@@ -6,7 +6,6 @@ import (
 	"courier/internal/base"
 	"courier/internal/config"
 	"courier/internal/fleet"
-	"courier/internal/manifest"
 	"courier/internal/node"
 	"courier/internal/piece"
 	"courier/internal/relay"
@@ -60,19 +59,4 @@ func (d *daemon) openStore(self *node.Node) (piece.Store, error) {
 			Verifier: self.Keyring, Observer: self, Logger: d.Logger,
 		})
 	}
-}
-
-func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
-	d.station, err = station.Open(station.Options{
-		FS: d.FS, Directory: locateStore(d.Directory, fleet.RoleStation), Logger: d.Logger, Now: d.Clock.Now,
-		Self: d.identity.ID, Signer: d.identity, BaseKey: d.identity.BasePublicKey, Observer: self,
-		IsDelivered: func(id manifest.FileID) (isDelivered bool) {
-			self.WithState(func(s *node.State) { isDelivered = s.Ledger.Delivered().Contains(id) })
-			return isDelivered
-		},
-		QuotaBytes:    int64(d.Config.Quota),
-		MaxFileBytes:  int64(d.Config.MaxFileBytes),
-		MinPieceBytes: int64(d.Config.MinPieceBytes),
-	})
-	return d.station, err
 }

@@ -46,5 +46,6 @@ func (d *daemon) checkDelivered() (isMet bool, changed <-chan struct{}) {
 	d.node.WithState(func(s *node.State) {
 		isMet, changed = s.Scheduler.FileCount() == 0 && s.IsFlushed(), s.Changed()
 	})
-	return isMet, changed
+	// A file whose source is lost has left the scheduler without an ack.
+	return isMet && (d.station == nil || d.station.GetStatistics().LostFileCount == 0), changed
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"iter"
 	"path/filepath"
 	"slices"
 
@@ -173,4 +174,35 @@ func (s *Station) ListFiles(ctx context.Context, filter history.Filter, visit fu
 		err = visit(pending[0])
 	}
 	return err
+}
+
+// ListRange returns the files among count consecutive IDs from first that are not settled.
+func (s *Station) ListRange(first manifest.FileID, count int) []*File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var files []*File
+	for id := first; int(id.Sequence-first.Sequence) < count; id.Sequence++ {
+		if src := s.sources[id]; src != nil {
+			files = append(files, src.describeState())
+		}
+	}
+	return files
+}
+
+// SelectUnknown returns the distinct IDs, in ascending order, of which the store has no record.
+func (s *Station) SelectUnknown(ids iter.Seq[manifest.FileID]) []manifest.FileID {
+	var unknown []manifest.FileID
+	for id := range ids {
+		if id.Epoch == s.epoch {
+			continue
+		}
+		s.mutex.Lock()
+		isPending := s.sources[id] != nil
+		s.mutex.Unlock()
+		if !isPending && !s.history.Contains(id) {
+			unknown = append(unknown, id)
+		}
+	}
+	slices.SortFunc(unknown, manifest.FileID.Compare)
+	return slices.Compact(unknown)
 }

@@ -26,6 +26,13 @@ func (s *Station) GetUsage() piece.Usage {
 	return piece.Usage{UsedBytes: s.usedBytes, QuotaBytes: quotaBytes}
 }
 
+func (s *Station) getQuotaBytes(priority manifest.Priority) int64 {
+	if priority == manifest.PriorityUrgent {
+		return s.options.QuotaBytes
+	}
+	return s.options.QuotaBytes - s.options.QuotaBytes/urgentShareDivisor
+}
+
 // measureSpareDisk returns the free space of the file system above the reserve, which is negative
 // if other programs have used the reserve.
 func (s *Station) measureSpareDisk() (int64, error) {
@@ -44,12 +51,8 @@ func (s *Station) measureSpareDisk() (int64, error) {
 // reserveSpace admits a file of sizeBytes until release is called. A copy that replaces a lost
 // one is already counted in the quota, and only needs disk space.
 func (s *Station) reserveSpace(sizeBytes int64, priority manifest.Priority, isReplacement bool) (release func(), err error) {
-	limitBytes := s.options.QuotaBytes
-	if priority != manifest.PriorityUrgent {
-		limitBytes -= limitBytes / urgentShareDivisor
-	}
 	s.mutex.Lock()
-	availableBytes, otherBytes := limitBytes-s.usedBytes-s.reservedBytes, s.reservedBytes
+	availableBytes, otherBytes := s.getQuotaBytes(priority)-s.usedBytes-s.reservedBytes, s.reservedBytes
 	if sizeBytes > availableBytes && !isReplacement {
 		s.mutex.Unlock()
 		return nil, fmt.Errorf("backlog %w: %s required, %s available",

@@ -3,13 +3,18 @@ package station
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
 
 	"courier/internal/manifest"
+	"courier/internal/piece"
 	"courier/internal/vfs"
 )
+
+// ErrPending reports a call of [Station.Resend] before the file's ack or expiry was processed.
+var ErrPending = errors.New("the file is not settled")
 
 // encodeOrigin shortens a source path that ends in the delivered path, as most do, to the directory
 // before it. Only a shortened origin ends in a slash.
@@ -30,8 +35,8 @@ func (f *File) GetSourcePath() string {
 
 // Resend accepts a settled file again from its source, under a new ID that the base delivers
 // although it has seen the content. It fails unless the source is unchanged, so a request can never
-// obtain anything that was not sent before. It returns nil without an error if the file is pending
-// or its path has a newer version, which makes a repeated call harmless.
+// obtain anything that was not sent before. It returns nil without an error if the path has a
+// newer version, which makes a repeated call harmless.
 func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8) (*File, error) {
 	file, err := s.GetFile(id)
 	if err != nil {
@@ -40,11 +45,16 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if file == nil {
 		return nil, fmt.Errorf("the station has no record of file %s", id)
 	}
-	if latest, err := s.GetLatest(file.Path); err != nil || latest != nil && latest.ID != id || file.State == StatePending {
+	if file.State == StatePending || file.State == StateSourceLost {
+		return nil, ErrPending
+	}
+	if latest, err := s.GetLatest(file.Path); err != nil || latest != nil && latest.ID != id {
 		return nil, err
 	}
-	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance}
-	request.Again = file.State != StateSourceLost // a lost copy is restored under its own ID
+	if file.SizeBytes > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
+		return nil, piece.ErrQuotaExceeded
+	}
+	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true}
 	if request.Expected, err = s.options.FS.Stat(request.SourcePath); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/history"
+	"courier/internal/manifest"
 )
 
 const (
@@ -24,13 +25,18 @@ type Statistics struct {
 	RepairedPageCount int64
 	// UnreadableSpools are the paths of spool files of which not even the file list could be read.
 	UnreadableSpools []string
+	// AvailableBytes is the free quota without the urgent share.
+	AvailableBytes int64
 	// IntakeBytesPerDay is the mean rate of acceptance over the last 7 days.
 	IntakeBytesPerDay float64
 }
 
 // GetStatistics returns a summary at a cost that is independent of the number of files.
 func (s *Station) GetStatistics() Statistics {
+	usage := s.GetUsage()
+	usage.QuotaBytes = min(usage.QuotaBytes, s.getQuotaBytes(manifest.PriorityNormal))
 	statistics := Statistics{
+		AvailableBytes:    usage.FreeBytes(),
 		Delivered:         s.history.GetTotal(history.Delivered),
 		Expired:           s.history.GetTotal(history.Expired),
 		RepairedPageCount: s.repairedPageCount.Load(),

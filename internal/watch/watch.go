@@ -144,9 +144,8 @@ func (w *Watcher) ListFiles() []File {
 
 // Summary counts the results of [Watcher.ListFiles].
 type Summary struct {
-	Directory    string
-	FileCounts   map[State]int
-	RefusedBytes int64
+	Directory  string
+	FileCounts map[State]int
 	// OldestRefused is the earliest modification time of a refused file.
 	OldestRefused time.Time
 	// Err is why the last scan could not read the directory itself.
@@ -163,7 +162,6 @@ func (w *Watcher) GetSummary() Summary {
 			summary.FileCounts[tracked.State]++
 		}
 		if tracked.State == StateRefused {
-			summary.RefusedBytes += tracked.SizeBytes
 			if summary.OldestRefused.IsZero() || tracked.ModTime.Before(summary.OldestRefused) {
 				summary.OldestRefused = tracked.ModTime
 			}

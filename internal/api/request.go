@@ -1,0 +1,31 @@
+package api
+
+// RequestAction is what the base asks a station to do with a file.
+type RequestAction string
+
+// The actions of a [FileRequest].
+const (
+	// RequestExpedite makes every node rank an undelivered file as urgent.
+	RequestExpedite RequestAction = "expedite"
+	// RequestResend makes the station accept a settled file again from its source.
+	RequestResend RequestAction = "resend"
+	// RequestCancel withdraws either.
+	RequestCancel RequestAction = "cancel"
+	// RequestList changes nothing.
+	RequestList RequestAction = "list"
+)
+
+// FileRequest applies an action to the files that match a query and to which it can apply.
+type FileRequest struct {
+	Action RequestAction `json:"action"`
+	FileQuery
+}
+
+// RequestedFile is a file with an open request. Reason is set if the station cannot fulfil it.
+type RequestedFile struct {
+	File
+	Request RequestAction `json:"request"`
+}
+
+// RequestEndpoint durably changes the base's requests, and returns the files concerned.
+var RequestEndpoint = Endpoint[FileRequest, []RequestedFile]{Name: "request"}

@@ -1,0 +1,86 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/api"
+	"courier/internal/display"
+)
+
+func newRequestCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "request",
+		Short: "Ask a station to expedite files or to send them again",
+		Long: `Ask a station, from the base, to expedite files or to send them again. The request
+travels on the relays, and stays open until the file is delivered or it is cancelled.
+Files are selected as in 'courier files'.
+
+Exit codes: 0 success, 1 failure or no match, 2 invalid usage.`,
+		Example: `  courier request expedite -d base 'events/2027-01-05*'
+  courier request resend -d base camera2/frame-0412.jpg
+  courier request list -d base`,
+	}
+	command.AddCommand(
+		newRequestActionCommand(api.RequestExpedite, "Rank undelivered files as urgent on every node", "undelivered file"),
+		newRequestActionCommand(api.RequestResend, "Deliver the newest version of files again, from their unchanged sources",
+			"delivered or expired file that is the newest version of its path"),
+		newRequestActionCommand(api.RequestCancel, "Withdraw requests", "open request"),
+		newRequestActionCommand(api.RequestList, "List open requests, and why a station cannot fulfil one", "open request"),
+	)
+	return command
+}
+
+// newRequestActionCommand returns the command of one action. subject names what it applies to.
+func newRequestActionCommand(action api.RequestAction, summary, subject string) *cobra.Command {
+	request, isJSON := api.FileRequest{Action: action}, false
+	command := &cobra.Command{
+		Use:   string(action) + " [flags] [PATTERN]",
+		Short: summary,
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			request.Pattern = getPatternArgument(arguments)
+			if request.FileQuery == (api.FileQuery{}) && action != api.RequestList {
+				return newUsageError("select files with a PATTERN, --station, --since or --until; '*' selects all")
+			}
+			client, err := newClient(command)
+			if err != nil {
+				return err
+			}
+			files, err := api.RequestEndpoint.Call(command.Context(), client, request)
+			switch {
+			case err != nil:
+				return err
+			case len(files) == 0 && action != api.RequestList:
+				return fmt.Errorf("the selection matches no %s", subject)
+			case len(files) == 0 && !isJSON:
+				command.PrintErrln("no", subject)
+			}
+			return printRequestedFiles(command, files, isJSON)
+		},
+	}
+	addNodeDirectoryFlag(command)
+	addFileFilterFlags(command, &request.FileQuery)
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
+	return command
+}
+
+func printRequestedFiles(command *cobra.Command, files []api.RequestedFile, isJSON bool) (err error) {
+	for _, file := range files {
+		if isJSON {
+			err = printJSON(command.OutOrStdout(), file)
+		} else {
+			line := fmt.Sprintf("%s  %s  %s  %s", file.ID, file.Request, file.Station, cmp.Or(file.Path.Quote(), "-"))
+			if file.Reason != "" {
+				line += "  (" + display.EscapeControl(file.Reason) + ")"
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), line)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

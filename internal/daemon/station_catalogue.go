@@ -1,0 +1,179 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/catalogue"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/history"
+	"courier/internal/manifest"
+	"courier/internal/node"
+	"courier/internal/piece"
+	"courier/internal/station"
+	"courier/internal/watch"
+)
+
+const (
+	// maxExceptionsPerList limits the named files that the base learns of each kind of exception.
+	maxExceptionsPerList = 1000
+	// exceptionPauseFactor keeps the search for exceptions to 0.5% of the time.
+	exceptionPauseFactor = 200
+)
+
+// cataloguePublisher is the store's observer. It notes the files that the catalogue may lack.
+type cataloguePublisher struct {
+	piece.Observer
+	publishMutex sync.Mutex // keeps an older record of a range from replacing a newer one
+	mutex        sync.Mutex
+	addedIDs     []manifest.FileID
+}
+
+func (p *cataloguePublisher) AddSource(header manifest.Header) {
+	p.Observer.AddSource(header)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.addedIDs = append(p.addedIDs, header.ID)
+}
+
+// publishCatalogue adds the files accepted so far to the catalogue. On another role there are none.
+func (d *daemon) publishCatalogue() {
+	p := &d.publisher
+	p.publishMutex.Lock()
+	defer p.publishMutex.Unlock()
+	p.mutex.Lock()
+	ids := p.addedIDs
+	p.addedIDs = nil
+	p.mutex.Unlock()
+	for _, id := range ids {
+		var isPublished bool
+		d.node.WithState(func(s *node.State) { isPublished = catalogue.IsPublished(s.Ledger, id) })
+		if isPublished {
+			continue
+		}
+		var entries []catalogue.Entry
+		for _, file := range d.station.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
+			entries = append(entries, newCatalogueEntry(file, catalogue.StatePending, ""))
+		}
+		if len(entries) > 0 {
+			d.publishSealed(catalogue.SealRange(entries, d.identity.BasePublicKey))
+		}
+	}
+}
+
+func (d *daemon) publishSealed(hint custody.Hint, sealErr error) {
+	if sealErr != nil {
+		d.Logger.Error("cannot seal a catalogue record", "error", sealErr)
+		return
+	}
+	d.node.WithState(func(s *node.State) { s.Ledger.Publish(hint) })
+}
+
+func newCatalogueEntry(file *station.File, state catalogue.State, reason string) catalogue.Entry {
+	return catalogue.Entry{
+		ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: fleet.ConvertTime(file.ModTime),
+		AcceptedAt: file.AcceptedAt, K: file.K, Priority: file.Priority, State: state, Reason: reason,
+	}
+}
+
+// exceptionReport is the state of publishExceptions between its calls.
+type exceptionReport struct {
+	nextSearchAt time.Time
+	published    []catalogue.Entry
+	// expired is the newest part of the history's expiredCount expired files.
+	expired      []catalogue.Entry
+	expiredCount int
+}
+
+// publishExceptions tells the base about the files that are not on their way, if they have changed.
+func (d *daemon) publishExceptions(ctx context.Context, report *exceptionReport) {
+	start := time.Now()
+	if start.Before(report.nextSearchAt) {
+		return
+	}
+	if count := d.station.GetStatistics().Expired.FileCount; count != report.expiredCount {
+		report.expired, report.expiredCount = d.listExpiredEntries(ctx), count
+	}
+	entries := slices.Concat(d.listUnavailableEntries(), d.listWatchEntries(), report.expired, d.listLostEntries())
+	if !slices.Equal(entries, report.published) {
+		report.published = entries
+		d.publishSealed(catalogue.SealExceptions(d.identity.ID, entries, d.identity.BasePublicKey))
+	}
+	report.nextSearchAt = start.Add(min(exceptionPauseFactor*time.Since(start), time.Minute))
+}
+
+func (d *daemon) listExpiredEntries(ctx context.Context) []catalogue.Entry {
+	var entries []catalogue.Entry
+	err := d.station.ListFiles(ctx, history.Filter{}, func(file *station.File) error {
+		if file.State == station.StateExpired {
+			entries = append(entries[len(entries)/maxExceptionsPerList:], newCatalogueEntry(file, catalogue.StateExpired, ""))
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		d.Logger.Warn("the base may not learn the name of every expired file", "error", err)
+	}
+	return entries
+}
+
+func (d *daemon) listUnavailableEntries() []catalogue.Entry {
+	var entries []catalogue.Entry
+	for id, result := range d.resendResults.Range {
+		if err, hasFailed := result.(error); hasFailed {
+			entries = append(entries, catalogue.Entry{ID: id.(manifest.FileID), State: catalogue.StateUnavailable, Reason: err.Error()})
+		}
+	}
+	slices.SortFunc(entries, func(a, b catalogue.Entry) int { return a.ID.Compare(b.ID) })
+	return entries[:min(len(entries), maxExceptionsPerList)]
+}
+
+// listWatchEntries returns the oldest refused and failed files. It omits the reason of a refusal,
+// which changes with every freed byte.
+func (d *daemon) listWatchEntries() []catalogue.Entry {
+	var entries []catalogue.Entry
+	for _, watcher := range d.watchers {
+		for _, file := range watcher.ListFiles() {
+			modTime := fleet.ConvertTime(file.ModTime)
+			entry := catalogue.Entry{
+				ID: manifest.FileID{Station: d.identity.ID}, Path: file.Path, SizeBytes: file.SizeBytes,
+				ModTime: modTime, AcceptedAt: modTime, State: catalogue.StateRefused,
+			}
+			if file.State == watch.StateFailed {
+				entry.State, entry.Reason = catalogue.StateFailed, file.Reason
+			} else if file.State != watch.StateRefused {
+				continue
+			}
+			entries = append(entries, entry)
+		}
+	}
+	slices.SortStableFunc(entries, func(a, b catalogue.Entry) int { return cmp.Compare(a.ModTime, b.ModTime) })
+	return entries[:min(len(entries), maxExceptionsPerList)]
+}
+
+// listLostEntries returns only IDs, because the catalogue already has the names of pending files.
+func (d *daemon) listLostEntries() []catalogue.Entry {
+	ids := d.listUnknownFiles()
+	for _, file := range d.station.ListLost() {
+		ids = append(ids, file.ID)
+	}
+	entries := make([]catalogue.Entry, len(ids))
+	for i, id := range ids {
+		entries[i] = catalogue.Entry{ID: id, State: catalogue.StateSourceLost}
+	}
+	return entries
+}
+
+// listUnknownFiles returns the unsettled files of this station that gossip mentions and its store
+// lacks, because the store was emptied or restored from a backup.
+func (d *daemon) listUnknownFiles() []manifest.FileID {
+	var mentioned iter.Seq[manifest.FileID]
+	d.node.WithState(func(s *node.State) { mentioned = s.Ledger.IterateMentionedFiles(d.identity.ID) })
+	ids := d.station.SelectUnknown(mentioned)
+	d.unknownFileCount.Store(int64(len(ids)))
+	return ids
+}
