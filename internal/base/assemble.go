@@ -59,12 +59,13 @@ func (s *Store) assembleIfReady(file *stagedFile) error {
 	}
 	switch {
 	case err == nil:
-		file.isVerified, file.hasHashMismatch = true, false
+		file.isVerified = true
+		delete(s.mismatched, file.ID)
 	case errors.Is(err, errTooFewBlocks):
 		delete(s.failures, file.ID)
 	case errors.Is(err, errHashMismatch):
 		delete(s.failures, file.ID)
-		file.hasHashMismatch = true
+		s.mismatched[file.ID] = file
 		extraCount := max(file.findCompletePieces(blockWritten).Len()-int(file.K), 0) + 1
 		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID, "extra_pieces", extraCount)
 		s.options.Observer.RequireExtraPieces(file.ID, extraCount)

@@ -6,16 +6,24 @@ import (
 	"os"
 	"sync"
 
+	"courier/internal/manifest"
 	"courier/internal/vfs"
 )
 
-const stagedMode = 0o600
+const (
+	stagedMode = 0o600
+	// maxInodeLockUsers limits the concurrent writes to one file and the concurrent creations in one
+	// directory. The kernel serializes them, and further threads would spin on its lock.
+	maxInodeLockUsers = 2
+)
 
 // A payload is a file in the staging directory. It is open only while it is in use or has unsynced
 // writes, so the number of staged files is not limited by descriptors. It is safe for concurrent use.
 type payload struct {
-	fs   vfs.FS
-	path string
+	fs            vfs.FS
+	path          string
+	creationSlots slotPool // shared by the payloads of the directory
+	writerSlots   slotPool
 
 	mutex     sync.Mutex
 	file      vfs.File
@@ -25,11 +33,19 @@ type payload struct {
 	isClosed  bool
 }
 
+func (s *Store) newPayload(id manifest.FileID, suffix string) payload {
+	return payload{fs: s.fs, path: s.layout.stagedPath(id, suffix), creationSlots: s.creationSlots, writerSlots: make(slotPool, maxInodeLockUsers)}
+}
+
 // read calls operation with the file, which must exist.
 func (p *payload) read(operation func(vfs.File) error) error { return p.useFile(false, operation) }
 
 // write calls operation with the file, which it creates if necessary.
-func (p *payload) write(operation func(vfs.File) error) error { return p.useFile(true, operation) }
+func (p *payload) write(operation func(vfs.File) error) error {
+	p.writerSlots.acquireSlot()
+	defer p.writerSlots.releaseSlot()
+	return p.useFile(true, operation)
+}
 
 func (p *payload) useFile(isWrite bool, operation func(vfs.File) error) error {
 	file, err := p.acquireFile(isWrite)
@@ -47,6 +63,10 @@ func (p *payload) acquireFile(mayCreate bool) (vfs.File, error) {
 		return nil, fs.ErrClosed
 	}
 	if p.file == nil {
+		if mayCreate && !p.mayExist {
+			p.creationSlots.acquireSlot()
+			defer p.creationSlots.releaseSlot()
+		}
 		flag := os.O_RDWR
 		if mayCreate {
 			flag, p.mayExist = flag|os.O_CREATE, true

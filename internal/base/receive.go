@@ -87,16 +87,16 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 		return fmt.Errorf("receive file %s: %w", w.file.ID, err)
 	}
 	w.nextStripe++
-	w.file.writeSlots.acquireSlot()
-	w.store.writeSlots.acquireSlot()
+	w.file.queueSlots.acquireSlot()
+	w.store.queueSlots.acquireSlot()
 	w.writes.Go(func() {
 		if err := w.store.storeBlock(w.file, w.piece, stripe, content.bytes); err != nil {
 			w.writeErr.Store(&err)
 			w.store.backgroundErr.CompareAndSwap(nil, &err)
 		}
 		releaseBuffer(content)
-		w.store.writeSlots.releaseSlot()
-		w.file.writeSlots.releaseSlot()
+		w.store.queueSlots.releaseSlot()
+		w.file.queueSlots.releaseSlot()
 	})
 	return nil
 }

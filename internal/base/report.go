@@ -27,7 +27,7 @@ type Summary struct {
 	UnnotifiedFiles int
 }
 
-// GetSummary takes time proportional to the staged files, and independent of the history.
+// GetSummary takes constant time.
 func (s *Store) GetSummary() Summary {
 	summary := Summary{
 		DeliveredBytes: s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict).SizeBytes,
@@ -38,12 +38,11 @@ func (s *Store) GetSummary() Summary {
 	defer s.mutex.Unlock()
 	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.loggingErr)
-	for id, file := range s.files {
-		summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.failures[id])
-		if file.hasHashMismatch {
-			summary.MismatchedFiles++
-		}
+	for _, err := range s.failures {
+		summary.DeliveryErr = cmp.Or(summary.DeliveryErr, err)
+		break
 	}
+	summary.MismatchedFiles = len(s.mismatched)
 	return summary
 }
 
@@ -66,7 +65,7 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 			continue
 		}
 		err := s.failures[id]
-		if file.hasHashMismatch {
+		if s.mismatched[id] != nil {
 			err = cmp.Or(err, errHashMismatch)
 		} else if s.isUnconfirmed.Load() && file.isDecodable() {
 			err = errUnconfirmed

@@ -52,7 +52,7 @@ type stagedFile struct {
 	manifest.Header
 	secret       manifest.Secret
 	data, parity payload
-	writeSlots   slotPool
+	queueSlots   slotPool
 	// ioMutex is shared by writes of blocks and held exclusively by reads, so that no write can
 	// change a file between its verification and its delivery.
 	ioMutex sync.RWMutex
@@ -63,7 +63,6 @@ type stagedFile struct {
 	syncFailureCount int
 	needsAssembly    bool // blocks have arrived since the last attempt, or it failed
 	isVerified       bool // data has the file's hash and attributes, and takes no more writes
-	hasHashMismatch  bool
 	isJournaled      bool
 	isDetached       bool
 }
@@ -72,9 +71,9 @@ func (s *Store) newStagedFile(header manifest.Header, secret manifest.Secret) *s
 	return &stagedFile{
 		Header:     header,
 		secret:     secret,
-		data:       payload{fs: s.fs, path: s.layout.stagedPath(header.ID, dataSuffix)},
-		parity:     payload{fs: s.fs, path: s.layout.stagedPath(header.ID, paritySuffix)},
-		writeSlots: make(slotPool, maxQueuedBlocksPerFile),
+		data:       s.newPayload(header.ID, dataSuffix),
+		parity:     s.newPayload(header.ID, paritySuffix),
+		queueSlots: make(slotPool, maxQueuedBlocksPerFile),
 	}
 }
 

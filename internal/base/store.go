@@ -69,7 +69,8 @@ type Store struct {
 	lifetime       context.Context // ends at Close
 	endLifetime    context.CancelFunc
 	tasks          *taskGroup
-	writeSlots     slotPool
+	queueSlots     slotPool
+	creationSlots  slotPool
 	assemblyMemory *semaphore.Weighted
 	assemblyBytes  int64 // the capacity of assemblyMemory
 	notifierGroup  sync.WaitGroup
@@ -84,6 +85,7 @@ type Store struct {
 	mutex       sync.Mutex // guards the fields below and the metadata of every staged file
 	files       fileSet
 	changed     fileSet                   // the files that the next commit must examine
+	mismatched  fileSet                   // the files that wait for extra pieces after a hash mismatch
 	failures    map[manifest.FileID]error // why complete files are not delivered
 	// intents holds the undelivered files of which the journal may have an intent. Recovery takes
 	// an intent without a data file as proof of delivery, so their data files must not be removed.
@@ -111,11 +113,13 @@ func Open(options Options) (*Store, error) {
 		fs:             options.FS,
 		layout:         options.Layout,
 		tasks:          newTaskGroup(maxTaskCount),
-		writeSlots:     make(slotPool, maxQueuedBlocks),
+		queueSlots:     make(slotPool, maxQueuedBlocks),
+		creationSlots:  make(slotPool, maxInodeLockUsers),
 		assemblyBytes:  min(int64(runtime.GOMAXPROCS(0))*assemblyBytesPerCore, maxAssemblyBytes),
 		deliveryEvents: make(chan struct{}, 1),
 		files:          fileSet{},
 		changed:        fileSet{},
+		mismatched:     fileSet{},
 		failures:       map[manifest.FileID]error{},
 		intents:        map[manifest.FileID]bool{},
 		unlogged:       map[manifest.FileID]*delivery{},
@@ -183,6 +187,7 @@ func (s *Store) detachFile(file *stagedFile) {
 	file.parity.close()
 	delete(s.files, file.ID)
 	delete(s.changed, file.ID)
+	delete(s.mismatched, file.ID)
 	delete(s.failures, file.ID)
 }
 
