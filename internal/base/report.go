@@ -50,7 +50,8 @@ func (s *Store) GetSummary() Summary {
 type PendingFile struct {
 	// Entry has only the fields that come from the manifest.
 	history.Entry
-	K, PieceCount int
+	K, LossTolerance uint8
+	PieceCount       int
 	// Err is why a file that has enough pieces is not delivered, or nil.
 	Err error
 }
@@ -70,7 +71,7 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 		} else if s.isUnconfirmed.Load() && file.isDecodable() {
 			err = errUnconfirmed
 		}
-		pending = append(pending, PendingFile{file.newEntry(), int(file.K), file.reported.Len(), err})
+		pending = append(pending, PendingFile{file.newEntry(), file.K, file.LossTolerance, file.reported.Len(), err})
 	}
 	return pending
 }

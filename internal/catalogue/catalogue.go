@@ -50,11 +50,12 @@ type Entry struct {
 	SizeBytes int64
 	ModTime   fleet.Time
 	// AcceptedAt equals ModTime if the file was never accepted.
-	AcceptedAt fleet.Time
-	K          uint8
-	Priority   manifest.Priority
-	State      State
-	Reason     string
+	AcceptedAt    fleet.Time
+	K             uint8
+	LossTolerance uint8
+	Priority      manifest.Priority
+	State         State
+	Reason        string
 }
 
 // HasID reports whether the station accepted the file.
@@ -105,7 +106,7 @@ func encodeEntries(entries []Entry) []byte {
 		b = wire.AppendBytes(b, entry.Path)
 		b = wire.AppendVarint(b, entry.AcceptedAt-previous.AcceptedAt)
 		b = wire.AppendVarint(b, entry.AcceptedAt-entry.ModTime)
-		b = append(wire.AppendSize(b, entry.SizeBytes), entry.K)
+		b = append(wire.AppendSize(b, entry.SizeBytes), entry.K, entry.LossTolerance)
 		if len(b) > maxPlaintextBytes {
 			return b[:entryOffset]
 		}
@@ -130,7 +131,7 @@ func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
 		entry.Path = d.ReadString()
 		entry.AcceptedAt += fleet.Time(d.ReadVarint())
 		entry.ModTime = entry.AcceptedAt - fleet.Time(d.ReadVarint())
-		entry.SizeBytes, entry.K = d.ReadSize(), d.ReadUint8()
+		entry.SizeBytes, entry.K, entry.LossTolerance = d.ReadSize(), d.ReadUint8(), d.ReadUint8()
 		entries = append(entries, entry)
 	}
 	if err := d.Finish(); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base"
-	"courier/internal/catalogue"
 	"courier/internal/display"
 	"courier/internal/fleet"
 	"courier/internal/history"
@@ -18,12 +17,6 @@ import (
 	"courier/internal/node"
 	"courier/internal/piece"
 )
-
-// baseRole is the store of a base and what the daemon keeps beside it.
-type baseRole struct {
-	*base.Store
-	catalogue catalogue.Reader
-}
 
 func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
 	directory, err := filepath.Abs(d.Directory) // clients and hooks have other working directories
@@ -47,12 +40,8 @@ func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
 			return command.Run(ctx, buildHookVariables(options.Layout, entry))
 		}
 	}
-	store, err := base.Open(options)
-	if err != nil {
-		return nil, err
-	}
-	d.base = &baseRole{store, catalogue.Reader{BaseKey: d.identity.BasePrivateKey, Logger: d.Logger}}
-	return store, nil
+	d.base, err = base.Open(options)
+	return d.base, err
 }
 
 func buildHookVariables(layout base.Layout, entry *history.Entry) map[string]string {
@@ -71,15 +60,10 @@ func (d *daemon) registerBaseEndpoints(server *api.Server) {
 	api.VerifyEndpoint.HandleStream(server, d.verifyDelivered)
 	api.ConfirmEndpoint.Handle(server, func(context.Context, api.Empty) (bool, error) {
 		if d.base == nil {
-			return false, d.newBaseRoleError("confirm")
+			return false, d.newRoleError("confirm", "the base")
 		}
 		return d.base.ConfirmHistoryLoss()
 	})
-}
-
-func (d *daemon) newBaseRoleError(operation string) error {
-	err := fmt.Errorf("%s needs the base, and %q is a %s", operation, d.identity.Name, d.identity.Role)
-	return api.MarkError(err, api.ErrWrongRole)
 }
 
 func (d *daemon) addBaseStatus(status *api.Status) {

@@ -32,7 +32,7 @@ var reasonsByOutcome = map[history.Outcome]string{
 }
 
 type undeliveredFile struct {
-	id manifest.FileID
+	header manifest.Header // only ID, K and LossTolerance
 	api.File
 }
 
@@ -42,7 +42,7 @@ func (d *daemon) listBaseFiles(ctx context.Context, filter history.Filter, state
 	undelivered := d.collectUndelivered(filter)
 	isEmitted := make(map[manifest.FileID]bool, len(undelivered))
 	for _, file := range undelivered {
-		isEmitted[file.id] = false
+		isEmitted[file.header.ID] = false
 	}
 	if state == "" || state == api.StateDelivered {
 		err := d.base.History().Scan(ctx, filter, func(entry *history.Entry) error {
@@ -56,12 +56,19 @@ func (d *daemon) listBaseFiles(ctx context.Context, filter history.Filter, state
 		}
 	}
 	for _, file := range undelivered {
-		if isEmitted[file.id] {
+		if isEmitted[file.header.ID] {
 			continue
 		}
 		if file.ID != "" {
-			d.addCustody(&file.File, file.id)
+			file.RequiredPieces = int(file.header.K)
+			d.addCustody(&file.File, file.header.ID)
 		}
+		// The scheduler's inventory lacks the files of which the base has no piece.
+		d.node.WithState(func(s *node.State) {
+			if file.State == api.StateAccepted && s.Scheduler.IsProtected(file.header) {
+				file.State = api.StateProtected
+			}
+		})
 		if err := emit(file.File); err != nil {
 			return err
 		}
@@ -85,11 +92,12 @@ func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
 	isStaged := map[manifest.FileID]bool{}
 	for _, staged := range d.base.ListPending(filter) {
 		file := d.describeEntry(&staged.Entry, api.StateAccepted)
-		file.RequiredPieces, file.PieceCount = staged.K, staged.PieceCount
+		file.PieceCount = staged.PieceCount
 		if staged.Err != nil {
 			file.Reason = staged.Err.Error()
 		}
-		files, isStaged[staged.ID] = append(files, undeliveredFile{staged.ID, file}), true
+		header := manifest.Header{ID: staged.ID, K: staged.K, LossTolerance: staged.LossTolerance}
+		files, isStaged[staged.ID] = append(files, undeliveredFile{header, file}), true
 	}
 
 	var records []*custody.Record
@@ -97,7 +105,7 @@ func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
 	d.node.WithState(func(s *node.State) {
 		records, acked, settled = s.Ledger.ListCatalogueRecords(), s.Ledger.Delivered(), s.Ledger.Settled()
 	})
-	for _, entry := range d.base.catalogue.ListEntries(records, filter) {
+	for _, entry := range d.catalogue.ListEntries(records, filter) {
 		state, isListed := statesByCatalogueState[entry.State]
 		if !isListed || isStaged[entry.ID] || d.base.History().Contains(entry.ID) {
 			continue
@@ -108,22 +116,25 @@ func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
 		}
 		if entry.HasID() {
 			file.ID, file.AcceptedAt = entry.ID.String(), entry.AcceptedAt.UTC()
-			file.Priority, file.RequiredPieces = entry.Priority.String(), int(entry.K)
+			file.Priority = entry.Priority.String()
 		}
 		if acked.Contains(entry.ID) {
 			file.State, file.Reason = api.StateDelivered, "acked before the history was lost"
 		} else if settled.Contains(entry.ID) {
 			file.State = api.StateExpired
 		}
-		files = append(files, undeliveredFile{entry.ID, file})
+		header := manifest.Header{ID: entry.ID, K: entry.K, LossTolerance: entry.LossTolerance}
+		files = append(files, undeliveredFile{header, file})
 	}
-	slices.SortStableFunc(files, func(a, b undeliveredFile) int { return cmp.Or(a.AcceptedAt.Compare(b.AcceptedAt), a.id.Compare(b.id)) })
+	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
+		return cmp.Or(a.AcceptedAt.Compare(b.AcceptedAt), a.header.ID.Compare(b.header.ID))
+	})
 	return files
 }
 
 func (d *daemon) exportChecksums(ctx context.Context, query api.ChecksumQuery, emit func(api.Checksum) error) error {
 	if d.base == nil {
-		return d.newBaseRoleError("checksums")
+		return d.newRoleError("checksums", "the base")
 	}
 	filter, err := parseFileQuery(query.FileQuery)
 	if err != nil {
@@ -140,7 +151,7 @@ func (d *daemon) exportChecksums(ctx context.Context, query api.ChecksumQuery, e
 
 func (d *daemon) verifyDelivered(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
 	if d.base == nil {
-		return d.newBaseRoleError("verify")
+		return d.newRoleError("verify", "the base")
 	}
 	filter, err := parseFileQuery(query)
 	if err != nil {

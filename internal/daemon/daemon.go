@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
+	"courier/internal/base"
 	"courier/internal/catalogue"
 	"courier/internal/clock"
 	"courier/internal/config"
@@ -43,7 +44,7 @@ type daemon struct {
 
 	// The node's store, if it has that role.
 	station *station.Station
-	base    *baseRole
+	base    *base.Store
 
 	stationServices
 	catalogue catalogue.Reader // at the base
@@ -102,7 +103,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (d *daemon) newRoleError(operation string) error {
-	err := fmt.Errorf("%s needs a station, and %q is a %s", operation, d.identity.Name, d.identity.Role)
+func (d *daemon) newRoleError(operation, requiredRole string) error {
+	err := fmt.Errorf("%s needs %s, and %q is a %s", operation, requiredRole, d.identity.Name, d.identity.Role)
 	return api.MarkError(err, api.ErrWrongRole)
 }

@@ -29,7 +29,7 @@ func (d *daemon) publishRecord(_ context.Context, encoded []byte) (api.Empty, er
 
 func (d *daemon) markRelays(_ context.Context, mark api.RelayMark) (api.Empty, error) {
 	if d.identity.Role == fleet.RoleRelay {
-		return api.Empty{}, api.MarkError(fmt.Errorf("relay mark needs the base or a station, and %q is a relay", d.identity.Name), api.ErrWrongRole)
+		return api.Empty{}, d.newRoleError("relay mark", "the base or a station")
 	}
 	state, err := custody.ParseRelayState(mark.State)
 	if err != nil {

@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"context"
-	"fmt"
 
 	"courier/internal/api"
 	"courier/internal/catalogue"
@@ -15,7 +14,7 @@ import (
 // changeRequests implements [api.RequestEndpoint].
 func (d *daemon) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
 	if d.base == nil {
-		return nil, api.MarkError(fmt.Errorf("request needs the base, and %q is a %s", d.identity.Name, d.identity.Role), api.ErrWrongRole)
+		return nil, d.newRoleError("request", "the base")
 	}
 	files, ids, err := d.selectRequestedFiles(ctx, request)
 	if err != nil || request.Action == api.RequestList {

@@ -25,7 +25,7 @@ var stationStates = map[station.State]api.State{
 
 func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
 	if d.station == nil {
-		return api.File{}, d.newRoleError("send")
+		return api.File{}, d.newRoleError("send", "a station")
 	}
 	priority, err := manifest.ParsePriority(options.Priority)
 	if err != nil {
@@ -56,7 +56,7 @@ func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.
 
 func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, error) {
 	if d.station == nil {
-		return nil, d.newRoleError("expire")
+		return nil, d.newRoleError("expire", "a station")
 	}
 	var ids []manifest.FileID
 	var expired []api.File

@@ -77,7 +77,7 @@ func (d *daemon) publishSealed(hint custody.Hint, sealErr error) {
 func newCatalogueEntry(file *station.File, state catalogue.State, reason string) catalogue.Entry {
 	return catalogue.Entry{
 		ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: fleet.ConvertTime(file.ModTime),
-		AcceptedAt: file.AcceptedAt, K: file.K, Priority: file.Priority, State: state, Reason: reason,
+		AcceptedAt: file.AcceptedAt, K: file.K, LossTolerance: file.LossTolerance, Priority: file.Priority, State: state, Reason: reason,
 	}
 }
 

@@ -48,7 +48,7 @@ func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
 
 func (d *daemon) createWatchers() error {
 	if len(d.Config.Watches) > 0 && d.station == nil {
-		return d.newRoleError("[[watch]] in " + config.FileName)
+		return d.newRoleError("[[watch]] in "+config.FileName, "a station")
 	}
 	var ownDirectories []fs.FileInfo
 	for _, name := range []string{"", StoreDirectoryName} { // The store may be a link to another disk.

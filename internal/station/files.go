@@ -35,7 +35,7 @@ type File struct {
 	// Reason explains StateSourceLost.
 	Reason string
 	// K is the number of pieces that rebuild the file, or 0 once it is settled.
-	K uint8
+	K, LossTolerance uint8
 }
 
 // MatchesAttributes reports whether info has the file's size and modification time.
@@ -68,7 +68,7 @@ func (s *Station) openHistory() (err error) {
 
 // describeFile returns the file of a source, without its loss.
 func (src *source) describeFile() File {
-	return File{K: src.K, Entry: history.Entry{
+	return File{K: src.K, LossTolerance: src.LossTolerance, Entry: history.Entry{
 		ID:         src.ID,
 		Path:       src.secret.Path,
 		SizeBytes:  src.SizeBytes,
