@@ -2,9 +2,11 @@ package contact
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 
 	"courier/internal/custody"
+	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/scheduler"
 )
@@ -22,6 +24,7 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	c.node.WithState(func(s *node.State) {
+		s.Ledger.RenewConflictLimit()
 		s.Clock.Adjust(hello.clock)
 		c.plan = s.Scheduler.BeginContact(s.Now(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind})
 	})
@@ -40,7 +43,7 @@ func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 		}
 	}
 	records, err := c.node.MergeRecords(records...)
-	if err != nil {
+	if err != nil && !errors.Is(err, identity.ErrRevoked) {
 		c.reportInvalidData(err)
 	}
 	for _, record := range records {

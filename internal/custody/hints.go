@@ -99,10 +99,6 @@ func (l *Ledger) Profiles() iter.Seq2[fleet.NodeID, *Profile] {
 	}
 }
 
-// ConflictCount returns how often this node has had to republish above another incarnation of
-// itself: once after a restart, once more after a lost store, and repeatedly if it has a clone.
-func (l *Ledger) ConflictCount() int { return l.conflictCount }
-
 // Publish replaces this node's hint of the same kind and subject, and retains hint.
 func (l *Ledger) Publish(hint Hint) {
 	l.counter++
@@ -148,12 +144,11 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 	if record.Version.Epoch == current.Epoch {
 		return
 	}
-	if record.Version.Generation >= current.Generation {
+	if record.Version.Generation >= current.Generation && l.conflicts.admitConflict() {
 		var own []*Record
 		for _, f := range l.self.feeds {
 			own = append(own, f.records...)
 		}
-		l.conflictCount++
 		l.resetAuthor(l.self, Incarnation{record.Version.Generation + 1, current.Epoch})
 		for _, previous := range own {
 			l.Publish(previous.Body.(Hint))

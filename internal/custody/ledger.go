@@ -33,10 +33,10 @@ type Ledger struct {
 	holders    map[Chunk][]*Record
 	requested  Request // the union over all stations
 
-	counter       uint64
-	revision      uint64
-	conflictCount int
-	watchers      []func(removed, added *Record)
+	counter   uint64
+	revision  uint64
+	conflicts conflictCounter
+	watchers  []func(removed, added *Record)
 }
 
 // NewLedger returns an empty ledger for one run of the node self. With a nil signer, its records

@@ -3,9 +3,12 @@ package daemon
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/display"
 	"courier/internal/fleet"
 	"courier/internal/node"
 )
@@ -50,4 +53,30 @@ func (d *daemon) markRelays(_ context.Context, mark api.RelayMark) (api.Empty, e
 		}
 	})
 	return api.Empty{}, d.node.Flush()
+}
+
+// listMembershipWarnings reports cloned keys and the progress of a retirement.
+func (d *daemon) listMembershipWarnings() (warnings []api.Warning) {
+	addWarning := func(code, format string, arguments ...any) {
+		warnings = append(warnings, api.Warning{Code: code, Severity: api.SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
+	}
+	clones := d.transport.ListClones()
+	var isRetired bool
+	var fileCount int
+	d.node.WithState(func(s *node.State) {
+		isRetired, fileCount = s.Ledger.GetMark(d.identity.ID).State == custody.RelayRetired, s.Scheduler.FileCount()
+		if s.Ledger.SuspectsClone() && !slices.Contains(clones, d.identity.Name) {
+			clones = append(clones, d.identity.Name)
+		}
+	})
+	if len(clones) > 0 {
+		addWarning("cloned_identity", "several machines seem to use the key of %s; enroll each under its own name", strings.Join(clones, ", "))
+	}
+	// Only acks and expiries count here. Copies on other relays are hints, which may be stale.
+	if isRetired && fileCount == 0 {
+		addWarning("retired_empty", "this relay is retired and holds no undelivered data: it is safe to wipe")
+	} else if isRetired {
+		addWarning("retired_not_empty", "this relay is retired; do not wipe it yet: it has no ack for %s", display.FormatCount(fileCount, "file"))
+	}
+	return warnings
 }

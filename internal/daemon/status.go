@@ -14,6 +14,7 @@ func (d *daemon) getStoreStatus() api.Status {
 		Name: d.identity.Name, Role: d.identity.Role.String(), Kind: d.identity.Kind, Version: version.String(),
 		ListenAddress: d.transport.Address(), UsedBytes: usage.UsedBytes, QuotaBytes: usage.QuotaBytes,
 	}
+	status.Warnings = d.listMembershipWarnings()
 	status.Contacts, status.Totals = d.contacts.list()
 	d.node.WithState(func(s *node.State) {
 		status.Time, status.DeliveredFiles = s.Now().UTC(), int(s.Ledger.Delivered().Len())

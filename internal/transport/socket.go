@@ -15,14 +15,14 @@ const unsentLimitBytes = 256 << 10
 // tuneSocket configures a socket before it connects or listens. Accepted sockets inherit the options.
 func tuneSocket(_, _ string, socket syscall.RawConn) error {
 	return setSocketOptions(socket, func(descriptor int) error {
-		_ = selectBBR(descriptor) // a slow contact is better than none; CheckCongestionControl reports it
+		_ = selectBBR(descriptor) // a slow contact is better than none; checkCongestionControl reports it
 		return cmp.Or(enlargeSendBuffer(descriptor), unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimitBytes))
 	})
 }
 
-// CheckCongestionControl returns an error if contacts cannot use BBR, and so use the system's
+// checkCongestionControl returns an error if contacts cannot use BBR, and so use the system's
 // default. The error wraps [errors.ErrUnsupported] on systems other than Linux.
-func (t *Transport) CheckCongestionControl() error {
+func (t *Transport) checkCongestionControl() error {
 	socket, err := t.listener.SyscallConn()
 	if err != nil {
 		return err

@@ -104,6 +104,9 @@ func (t *Transport) Address() string { return t.listener.Addr().String() }
 // Run accepts, dials and discovers peers until ctx is canceled or Close is called. It returns
 // after every Handle call has returned.
 func (t *Transport) Run(ctx context.Context) {
+	if err := t.checkCongestionControl(); err != nil && !t.listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		t.options.Logger.Warn("BBR is unavailable, so contacts will be slow on lossy links; on Linux, run 'modprobe tcp_bbr'", "error", err)
+	}
 	var loops sync.WaitGroup
 	loops.Go(t.acceptConnections)
 	for _, address := range t.options.Peers {
