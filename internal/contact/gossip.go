@@ -23,9 +23,11 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
+	usage := c.node.Store.GetUsage()
 	c.node.WithState(func(s *node.State) {
 		s.Ledger.RenewConflictLimit()
 		s.Clock.Adjust(hello.clock)
+		s.Scheduler.SetUsage(usage)
 		c.plan = s.Scheduler.BeginContact(s.Now(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind})
 	})
 	return nil
