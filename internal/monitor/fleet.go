@@ -58,6 +58,13 @@ func (m *Monitor) takeFleetSnapshot() fleetSnapshot {
 	return snapshot
 }
 
+func (f fleetSnapshot) getNodeName(id fleet.NodeID) string {
+	if records, found := f.nodes[id]; found {
+		return records.certificate.Name
+	}
+	return id.String()
+}
+
 func (f fleetSnapshot) listMembers() []api.Member {
 	lastSeenByNode := map[fleet.NodeID]fleet.Time{}
 	for _, records := range f.nodes {
@@ -118,17 +125,16 @@ func computeUsualSilence(visits []custody.Visit) fleet.Time {
 
 // ListVisits calls emit for the recent contacts of all known relays.
 func (m *Monitor) ListVisits(emit func(api.Visit) error) error {
-	nodes := m.takeFleetSnapshot().nodes
-	for _, records := range nodes {
+	snapshot := m.takeFleetSnapshot()
+	for _, records := range snapshot.nodes {
 		if records.certificate.Role != fleet.RoleRelay {
 			continue
 		}
 		for _, visit := range records.profile.Visits {
-			peerName := visit.Peer.String()
-			if peer, found := nodes[visit.Peer]; found {
-				peerName = peer.certificate.Name
-			}
-			err := emit(api.Visit{Relay: records.certificate.Name, Peer: peerName, PeerRole: visit.PeerRole.String(), StartedAt: convertToTime(visit.Start)})
+			err := emit(api.Visit{
+				Relay: records.certificate.Name, Peer: snapshot.getNodeName(visit.Peer),
+				PeerRole: visit.PeerRole.String(), StartedAt: convertToTime(visit.Start),
+			})
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,5 @@
 // Package monitor turns a node's state into what operators need to know: the complete
 // [api.Status], the health report that gossip carries to the base, and the driver's signal.
-// Nothing here influences a transfer or a deletion.
 package monitor
 
 import (
@@ -74,9 +73,11 @@ func (m *Monitor) Run(ctx context.Context) {
 func (m *Monitor) GetStatus() api.Status {
 	status := m.getLocalStatus()
 	m.addInventory(&status)
-	status.Fleet = m.takeFleetSnapshot().listMembers()
+	snapshot := m.takeFleetSnapshot()
+	status.Fleet = snapshot.listMembers()
 	if m.Node.Identity.Role != fleet.RoleRelay {
 		status.Warnings = append(status.Warnings, listFleetWarnings(status.Fleet)...)
+		status.Warnings = append(status.Warnings, snapshot.listClockWarnings()...)
 	}
 	status.Departure = describeDeparture(status, m.estimateRemainingTime(status))
 	return status

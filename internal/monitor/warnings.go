@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/custody"
 	"courier/internal/display"
+	"courier/internal/fleet"
 )
 
 const (
@@ -67,4 +69,29 @@ func joinNames(names []string) string {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
 	}
 	return strings.Join(names, ", ")
+}
+
+// listClockWarnings compares the clocks of the base and the stations, which never meet. A relay dates
+// each visit by its host's clock, so the clocks disagree if its last round trip runs backwards.
+func (f fleetSnapshot) listClockWarnings() []api.Warning {
+	ownVisits := f.nodes[f.self].profile.Visits
+	if len(ownVisits) == 0 {
+		return nil
+	}
+	var later custody.Visit
+	remainingLegs := 2
+	for _, visit := range slices.Backward(f.nodes[ownVisits[len(ownVisits)-1].Peer].profile.Visits) {
+		if visit.PeerRole == fleet.RoleRelay || remainingLegs == 0 {
+			continue
+		}
+		if later.Peer != 0 && later.Peer != visit.Peer {
+			if skew := visit.Start.UTC().Sub(later.Start.UTC()); skew >= maxClockSkew {
+				return []api.Warning{newWarning("clocks_disagree", "the clock of %s is at least %s ahead of the clock of %s",
+					f.getNodeName(visit.Peer), display.FormatDuration(skew), f.getNodeName(later.Peer))}
+			}
+			remainingLegs--
+		}
+		later = visit
+	}
+	return nil
 }

@@ -1,0 +1,87 @@
+package statuspage
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"courier/internal/api"
+)
+
+func TestChartValues(t *testing.T) {
+	axis := timeAxis{start: 100, bucketSeconds: 10, bucketCount: 3}
+	spans := []fileSpan{{acceptedAt: 50, deliveredAt: 115, sizeBytes: 1}, {105, 112, 20}, {111, 113, 300}, {125, 0, 4000}}
+	visits := []api.Visit{{PeerRole: "relay"}, {PeerRole: "relay"}, {PeerRole: "station"}, {PeerRole: "base", StartedAt: time.Unix(129, 0)}}
+	for name, test := range map[string]struct {
+		series   series
+		expected []float64
+	}{
+		"backlog":        {newBacklogChart(axis, spans).Series[0], []float64{21, 0, 4000}},
+		"tail latency":   {newLatencyChart(axis, spans, "base").Series[0], []float64{0, 65, 0}},
+		"median latency": {newLatencyChart(axis, spans, "base").Series[1], []float64{0, 7, 0}},
+		"all contacts":   {newContactChart(axis, visits).Series[0], []float64{2, 0, 1}},
+		"base contacts":  {newContactChart(axis, visits).Series[2], []float64{0, 0, 1}},
+	} {
+		if !slices.Equal(test.series.values, test.expected) {
+			t.Errorf("%s = %v, expected %v", name, test.series.values, test.expected)
+		}
+	}
+}
+
+func TestTimeAxisCoversItsWindow(t *testing.T) {
+	const now = 1_799_000_123
+	for age := int64(1); age < now; age *= 3 {
+		axis := newTimeAxis(now-age, now)
+		if !axis.containsTime(now) || !axis.containsTime(now-min(age, int64(maxWindow.Seconds()))) || axis.bucketCount > maxBucketCount {
+			t.Errorf("axis for an age of %d s = %+v", age, axis)
+		}
+	}
+}
+
+func TestFileSummaryListsTheOldestUnprotectedFiles(t *testing.T) {
+	var summary fileSummary
+	for index := range 100 {
+		second := int64(index * 37 % 100)
+		state := []api.State{api.StateAccepted, api.StateProtected}[second%2]
+		summary.addFile(api.File{ID: fmt.Sprint(second), State: state, AcceptedAt: time.Unix(second, 0)}, time.Time{})
+	}
+	if summary.AtRiskCount != 50 || summary.InTransitCount != 100 || len(summary.AtRisk) != maxListedFiles {
+		t.Fatalf("summary = %+v, expected 50 of 100 files at risk", summary)
+	}
+	for index, file := range summary.AtRisk {
+		if expected := fmt.Sprint(2 * index); file.ID != expected {
+			t.Errorf("file %d has ID %s, expected %s", index, file.ID, expected)
+		}
+	}
+}
+
+func TestHandlerIsReadOnlyAndChecksTheHost(t *testing.T) {
+	server := httptest.NewServer(NewHandler(struct{ Source }{}))
+	defer server.Close()
+	for _, test := range []struct {
+		method, host string
+		expectedCode int
+	}{
+		{http.MethodGet, "localhost:8080", http.StatusOK},
+		{http.MethodGet, "[::1]:8080", http.StatusOK},
+		{http.MethodGet, "rebound.example", http.StatusMisdirectedRequest},
+		{http.MethodPost, "localhost", http.StatusMethodNotAllowed},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, server.URL+"/assets/style.css", nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Host = test.host
+		response, err := server.Client().Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		if response.StatusCode != test.expectedCode {
+			t.Errorf("%s with Host %s: status %d, expected %d", test.method, test.host, response.StatusCode, test.expectedCode)
+		}
+	}
+}

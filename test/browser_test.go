@@ -1,0 +1,110 @@
+package test
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"courier/internal/clitest"
+)
+
+// browser is a tab of headless Chromium.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func startBrowser(t *testing.T) browser {
+	t.Helper()
+	path, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skipf("the test needs Chromium: %v", err)
+	}
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true),
+		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.WSURLReadTimeout(clitest.Timeout))
+	allocator, stopBrowser := chromedp.NewExecAllocator(context.Background(), options...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(allocator)
+	t.Cleanup(closeTab)
+	return browser{t, ctx}
+}
+
+func runInBrowser[T any](b browser, action chromedp.Action[T]) T {
+	b.t.Helper()
+	result, err := chromedp.Run(b.ctx, action)
+	requireSuccess(b.t, err)
+	return result
+}
+
+// waitForText returns the visible text once it contains expected. It never reloads the page.
+func (b browser) waitForText(expected string) (text string) {
+	b.t.Helper()
+	clitest.WaitUntil(b.t, fmt.Sprintf("the page shows %q", expected), func() bool {
+		text = runInBrowser(b, chromedp.Evaluate[string]("document.body.innerText"))
+		return strings.Contains(text, expected)
+	})
+	return text
+}
+
+// checkLayout checks the page at phone and desktop width. If COURIER_TEST_SCREENSHOTS names a
+// directory, it saves screenshots there.
+func (b browser) checkLayout(name string) {
+	b.t.Helper()
+	for _, width := range []int64{360, 1280} {
+		runInBrowser(b, chromedp.EmulateViewport(width, 720))
+		if contentWidth := runInBrowser(b, chromedp.Evaluate[int64]("document.documentElement.scrollWidth")); contentWidth > width {
+			b.t.Errorf("%s is %d px wide in a viewport of %d px", name, contentWidth, width)
+		}
+		if directory := os.Getenv("COURIER_TEST_SCREENSHOTS"); directory != "" {
+			image := runInBrowser(b, chromedp.FullScreenshot(100))
+			requireSuccess(b.t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%s-%d.png", name, width)), image, 0o644))
+		}
+	}
+	const listForeignResources = `performance.getEntriesByType("resource").map(entry => entry.name).filter(url => !url.startsWith(location.origin))`
+	if urls := runInBrowser(b, chromedp.Evaluate[[]string](listForeignResources)); len(urls) > 0 {
+		b.t.Errorf("%s loads %q from other hosts", name, urls)
+	}
+}
+
+func TestPagesFollowADeliveryInChromium(t *testing.T) {
+	t.Parallel()
+	tab := startBrowser(t)
+	station, relay, base := startChain(t)
+	markupName := `<img src=x onerror=alert(1)>` + strings.Repeat("w", 100)
+	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), markupName), 30_000_000))
+
+	runInBrowser(tab, chromedp.Navigate(station.GetStatus().StatusURL))
+	checkContains(t, tab.waitForText("Files at risk"), markupName, "0/16")
+	tab.checkLayout("station")
+
+	runInBrowser(tab, chromedp.Navigate(relay.GetStatus().StatusURL+"drive"))
+	tab.waitForText("Not connected")
+	removeLimit := startThrottledContact(t, station, relay)
+	checkContains(t, tab.waitForText(" left"), "Stay if you can")
+	tab.checkLayout("drive-transferring")
+	removeLimit()
+	tab.waitForText("Done")
+	tab.checkLayout("drive-done")
+	relay.Kill()
+	if text := tab.waitForText("No answer"); strings.Contains(text, "Done") {
+		t.Errorf("the page of a stopped relay still shows %q", text)
+	}
+
+	runInBrowser(tab, chromedp.Navigate(relay.Start().GetStatus().StatusURL))
+	tab.waitForText("16 pieces")
+	tab.checkLayout("relay")
+
+	runInBrowser(tab, chromedp.Navigate(base.GetStatus().StatusURL))
+	relay.Visit(base)
+	clitest.WaitUntil(t, "the latency chart has a bar", func() bool {
+		return runInBrowser(tab, chromedp.Evaluate[bool](`document.querySelector(".bars.secondary").getBBox().height > 0`))
+	})
+	tab.checkLayout("base")
+}
