@@ -1,0 +1,99 @@
+package test
+
+import (
+	"flag"
+	"fmt"
+	"log/slog"
+	"os/exec"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"courier/internal/clitest"
+	"courier/internal/fleet"
+	"courier/internal/history"
+	"courier/internal/manifest"
+	"courier/internal/vfs"
+)
+
+var (
+	historyDays     = flag.Int("history-days", 365, "days of history in BenchmarkHistory, at least 6")
+	historyVersions = flag.Int("history-versions", 1, "versions of each path in BenchmarkHistory, a divisor of 100")
+)
+
+const historyFilesPerDay = 10_000
+
+// writeHistory fills the log and the index of a base with SDS day files from 1 January 2027 on.
+func writeHistory(baseDirectory string) error {
+	h, err := history.Open(history.Options{
+		FS: vfs.OS, Paths: []string{baseDirectory + "/store/base/index.log", baseDirectory + "/delivery-log/deliveries.log"},
+		Logger: slog.Default(), ReportLoss: func() error { return fmt.Errorf("%s has no history", baseDirectory) },
+	})
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	station := fleet.ComputeNodeID("north")
+	for day := range *historyDays {
+		date, epoch := time.Date(2027, 1, 1+day, 12, 0, 0, 0, time.UTC), fleet.GenerateEpoch()
+		for sequence := range historyFilesPerDay {
+			channel := sequence / *historyVersions * *historyVersions
+			err := h.Append(history.Entry{
+				ID:        manifest.FileID{Station: station, Epoch: epoch, Sequence: uint32(sequence)},
+				Path:      fmt.Sprintf("sds/%[1]d/XX/S%03[2]d/H%02[3]d.D/XX.S%03[2]d..H%02[3]d.D.%[1]d.%03[4]d", date.Year(), channel/100, channel%100, date.YearDay()),
+				SizeBytes: 40e6, ModTime: date.Add(time.Duration(sequence)), Version: uint64(date.UnixMicro()) + uint64(sequence),
+				AcceptedAt: fleet.ConvertTime(date), SettledAt: fleet.ConvertTime(date), StationName: "north",
+			})
+			if err != nil {
+				return err
+			}
+		}
+		if err := h.Sync(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// BenchmarkHistory times whole commands against a base with a long history under TMPDIR.
+func BenchmarkHistory(b *testing.B) {
+	base := clitest.NewFleet(b).Base
+	if err := writeHistory(base.Directory); err != nil {
+		b.Fatal(err)
+	}
+	base.Start()
+	b.Run("restart", func(b *testing.B) {
+		for b.Loop() {
+			base.Kill()
+			base.Start()
+		}
+		output, _ := exec.Command("ps", "-o", "rss=", "-p", strconv.Itoa(base.Process().Pid)).Output()
+		residentKiB, err := strconv.ParseFloat(strings.TrimSpace(string(output)), 64)
+		if err != nil {
+			b.Fatalf("read the RSS from ps: %v", err)
+		}
+		b.ReportMetric(residentKiB/1024, "rss-MiB")
+	})
+	for _, query := range []struct {
+		name              string
+		arguments         []string
+		expectedLineCount int
+	}{
+		{"status", []string{"status"}, 1},
+		{"name", []string{"files", "XX.S042..H00.D.2027.005"}, *historyVersions},
+		{"day-glob", []string{"files", "*.2027.005"}, historyFilesPerDay},
+		{"path-glob", []string{"files", "sds/2027/**/XX.S042.*.005"}, 100},
+		{"short-literals", []string{"files", "*.S04?.*.202[7].00[5]"}, 1000},
+		{"dates", []string{"files", "--since", "2027-01-05", "--until", "2027-01-06"}, historyFilesPerDay},
+	} {
+		b.Run(query.name, func(b *testing.B) {
+			for b.Loop() {
+				output := clitest.MustRun(b, append(query.arguments, "--json", "-d", base.Directory)...)
+				if lineCount := strings.Count(output, "\n"); lineCount != query.expectedLineCount {
+					b.Fatalf("%q printed %d lines, expected %d", query.arguments, lineCount, query.expectedLineCount)
+				}
+			}
+		})
+	}
+}
