@@ -37,7 +37,7 @@ func TestBoundarySizesArriveIntact(t *testing.T) {
 
 func TestLargeFileResumesAcrossCutContacts(t *testing.T) {
 	if os.Getenv("COURIER_TEST_LARGE") == "" {
-		t.Skip("set COURIER_TEST_LARGE=1; the test needs Linux and 22 GB of disk")
+		t.Skip("set COURIER_TEST_LARGE=1; the test needs Linux and 20 GB of disk")
 	}
 	const (
 		sizeBytes        = 4<<30 + 1
@@ -45,9 +45,11 @@ func TestLargeFileResumesAcrossCutContacts(t *testing.T) {
 		contactCount     = sizeBytes/contactBytes + 1
 		maxResidentBytes = 256 << 20
 	)
-	station, relay, base := startChain(t)
+	station, relay, base := startChain(t, "--quota", "6GB") // The quota bounds the parity cache.
 	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "survey.segy"), sizeBytes)
+	expected := clitest.SummarizeTree(t, source)["."]
 	station.Send(source)
+	requireSuccess(t, os.Remove(source))
 
 	for _, hop := range []struct{ sender, receiver *clitest.Node }{{station, relay}, {relay, base}} {
 		for range contactCount - 1 {
@@ -63,7 +65,9 @@ func TestLargeFileResumesAcrossCutContacts(t *testing.T) {
 	relay.Visit(station)
 	station.Wait(api.ConditionDelivered)
 
-	clitest.CompareTrees(t, base.GetDeliveredPath("station", "survey.segy"), source)
+	if actual := clitest.SummarizeTree(t, base.GetDeliveredPath("station", "survey.segy"))["."]; actual != expected {
+		t.Errorf("delivered file = %+v, expected %+v", actual, expected)
+	}
 	for _, node := range []*clitest.Node{station, relay, base} {
 		residentBytes := readPeakResidentBytes(t, node)
 		t.Logf("peak RSS of %s: %d MiB", node.Name, residentBytes>>20)
