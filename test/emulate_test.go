@@ -121,6 +121,12 @@ func TestEmulatorOffersRefusedFilesAgain(t *testing.T) {
 	}
 }
 
+func TestEmulatorFindsAFileWhosePathIsTaken(t *testing.T) {
+	s := newShuttleScenario(2, 10, 20)
+	s.Files[1].Path = s.Files[0].Path + "/below"
+	emulateScenario(t, s, 2, "--keep-delivered")
+}
+
 func TestEmulatorRunsInRealTime(t *testing.T) {
 	s := newShuttleScenario(0, 1e6)
 	s.Contacts = []scenario.Contact{{EndSeconds: 600, NodeA: shuttleStation, NodeB: shuttleBase, MbitPerSecond: 16, RTTMilliseconds: 10}}

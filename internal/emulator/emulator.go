@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -75,6 +76,8 @@ type emulation struct {
 	nodes    []*node
 	timeline *timeline
 	recorder *recorder
+
+	outputPathsByID sync.Map // the STATION/PATH of each accepted file
 }
 
 // Run emulates a scenario until every file is acked at its station or the contacts end. A broken

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"courier/internal/api"
@@ -71,32 +72,51 @@ func (n *node) recordInventory(ctx context.Context) error {
 	return err
 }
 
-// collectDeliveries acts as the base's uplink: it hashes each new file in the output tree, records
-// it, and removes it unless files are kept. At other nodes it does nothing.
+// collectDeliveries acts as the base's uplink. It also reads the versions directory, which receives
+// the files whose path is taken, such as a second delivery. At other nodes it does nothing.
 func (n *node) collectDeliveries() error {
 	if n.Role != scenario.RoleBase {
 		return nil
 	}
 	root := config.ResolvePath(n.directory, n.settings.OutputDirectory)
-	err := walkFiles(root, func(path string) error {
-		if n.keptPaths[path] {
-			return nil
-		}
-		delivered, err := describeFile(path, filepath.ToSlash(path[len(root)+1:]))
-		if err != nil {
-			return err
-		}
-		n.recordEvent(audit.Event{Delivered: &delivered})
-		if n.emulation.KeepDelivered {
-			n.keptPaths[path] = true
-			return nil
-		}
-		return os.Remove(path)
-	})
+	err := errors.Join(
+		walkFiles(root, func(path string) error { return n.collectFile(path, filepath.ToSlash(path[len(root)+1:])) }),
+		walkFiles(filepath.Join(n.directory, "versions"), func(path string) error {
+			return n.collectFile(path, n.emulation.resolveVersion(path))
+		}),
+	)
 	if err != nil {
 		return fmt.Errorf("collect deliveries: %w", err)
 	}
 	return nil
+}
+
+// collectFile records a new file as the delivery of outputPath, and removes it unless files are kept.
+func (n *node) collectFile(path, outputPath string) error {
+	if n.keptPaths[path] {
+		return nil
+	}
+	delivered, err := describeFile(path, outputPath)
+	if err != nil {
+		return err
+	}
+	n.recordEvent(audit.Event{Delivered: &delivered})
+	if n.emulation.KeepDelivered {
+		n.keptPaths[path] = true
+		return nil
+	}
+	return os.Remove(path)
+}
+
+// resolveVersion returns the STATION/PATH of the version named ID-NAME at path, or path if no
+// accepted file has that ID.
+func (e *emulation) resolveVersion(path string) string {
+	for name := filepath.Base(path); name != ""; name = name[:max(0, strings.LastIndex(name, "-"))] {
+		if outputPath, ok := e.outputPathsByID.Load(name); ok {
+			return outputPath.(string)
+		}
+	}
+	return path
 }
 
 // recordFinalState records the node's state and the payload that is left on its disk.

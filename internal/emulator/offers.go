@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sort"
 	"strconv"
 
 	"golang.org/x/sync/errgroup"
@@ -62,12 +63,15 @@ func (q *offerQueue) getNextSeconds() float64 {
 	return min(q.retrySeconds, q.future[0].TimeSeconds)
 }
 
-// getNextBatchSeconds returns when a node without a contact next makes offers, or +Inf.
+// getNextBatchSeconds returns when a node without a contact next makes offers, or +Inf. A batch is
+// offered at the time of its last file.
 func (n *node) getNextBatchSeconds() float64 {
-	if n.emulation.RealTime {
+	future := n.offers.future
+	if n.emulation.RealTime || len(future) == 0 {
 		return n.offers.getNextSeconds()
 	}
-	return min(n.offers.retrySeconds, n.offers.getNextSeconds()+batchSeconds)
+	count := sort.Search(len(future), func(i int) bool { return future[i].TimeSeconds > future[0].TimeSeconds+batchSeconds })
+	return min(n.offers.retrySeconds, future[count-1].TimeSeconds)
 }
 
 // offerDueFiles retries the refused files if that is due, and then offers the new ones.
@@ -205,6 +209,7 @@ func (n *node) sendRequest(ctx context.Context, offers []*offer) error {
 		switch {
 		case event.File != nil:
 			o.isAccepted = true
+			n.emulation.outputPathsByID.Store(event.File.ID, outputPath)
 			n.recordEvent(audit.Event{Accepted: &audit.File{
 				Path: outputPath, ID: event.File.ID, SizeBytes: event.File.SizeBytes, SHA256: event.File.SHA256,
 			}})
