@@ -123,8 +123,13 @@ func (e *experiment) createSources(directory string) error {
 	return nil
 }
 
+// runCourier runs a command in the station's namespace, where its local API is.
 func (e *experiment) runCourier(ctx context.Context, arguments ...string) error {
-	if output, err := exec.CommandContext(ctx, e.executable, arguments...).CombinedOutput(); err != nil {
+	command := exec.CommandContext(ctx, e.executable, arguments...)
+	if err := e.sender.WrapCommand(command); err != nil {
+		return err
+	}
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("courier %q: %w: %s", arguments, err, output)
 	}
 	return nil
