@@ -16,9 +16,11 @@ import (
 var ErrUnreadable = errors.New("unreadable extent")
 
 const (
-	// minBulkReadBytes is the shortest read that bypasses the page cache and reads ahead.
-	minBulkReadBytes = 128 << 10
-	windowBytes      = 2 << 20
+	// Long reads of long extents bypass the page cache. Short extents do better with the kernel's
+	// read-ahead, which spans several of them (journal/payload-writes.md).
+	minBulkReadBytes   = 128 << 10
+	minBulkExtentBytes = 1 << 20
+	windowBytes        = 2 << 20
 )
 
 var windowBuffers = sync.Pool{New: func() any { return (*[windowBytes]byte)(vfs.NewAlignedBuffer(windowBytes)) }}
@@ -60,9 +62,9 @@ func (r *Reader) ReadObject(extents []Extent, data []byte, offset int64) error {
 	return fmt.Errorf("%w: the object ends %d bytes early", ErrUnreadable, len(data))
 }
 
-// readExtent fills data from a pack offset inside extent, through the window if data is long.
+// readExtent fills data from a pack offset inside extent, through the window if both are long.
 func (r *Reader) readExtent(extent Extent, data []byte, offset int64) error {
-	isBulk := len(data) >= minBulkReadBytes
+	isBulk := len(data) >= minBulkReadBytes && extent.Length >= minBulkExtentBytes
 	for len(data) > 0 {
 		if !r.containsOffset(extent.PackID, offset) && (!isBulk || !r.fillWindow(extent, offset)) {
 			return r.readPack(extent.PackID, data, offset)
