@@ -46,8 +46,13 @@ func loadConfig(command *cobra.Command) (string, config.Config, error) {
 		return "", config.Config{}, err
 	}
 	settings, err := config.Load(directory)
+	return directory, settings, addMountHint(err)
+}
+
+// addMountHint gives the remedy for a missing courier.toml, and returns other values of err unchanged.
+func addMountHint(err error) error {
 	if errors.Is(err, os.ErrNotExist) {
-		err = addHint(err, "if the node's disk is not mounted, mount it; 'courier init node' creates a new node")
+		return addHint(err, "if the node's disk is not mounted, mount it; 'courier init node' creates a new node")
 	}
-	return directory, settings, err
+	return err
 }

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"strconv"
 	"time"
+
+	"courier/internal/scheduler/policy"
 )
 
 // FileName is the name of the configuration file in a node directory.
@@ -64,14 +65,6 @@ func Default() Config {
 	}
 }
 
-// ResolvePath interprets a configured path relative to nodeDirectory.
-func ResolvePath(nodeDirectory, path string) string {
-	if filepath.IsAbs(path) {
-		return path
-	}
-	return filepath.Join(nodeDirectory, path)
-}
-
 // KeyError reports an invalid value. Key is the dotted TOML key, with a
 // zero-based index after each array of tables: "watch[1].directory".
 type KeyError struct {
@@ -113,6 +106,9 @@ func (c *Config) Validate() error {
 		return newKeyError("loss_tolerance", "%d is outside the range 0 to %d", c.LossTolerance, MaxLossTolerance)
 	case c.LogFormat != "text" && c.LogFormat != "json":
 		return newKeyError("log_format", "unknown format %q: expected text or json", c.LogFormat)
+	}
+	if _, err := policy.Find(c.Policy); err != nil {
+		return newKeyError("policy", "%v", err)
 	}
 	if err := c.validateDelivery(); err != nil {
 		return err

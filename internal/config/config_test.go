@@ -40,6 +40,9 @@ func TestParseErrorNamesLineAndKey(t *testing.T) {
 		`listen = ":70000"`:              "listen: invalid address",
 		`discovery = "no"`:               `discovery = "no"`,
 		`loss_tolerance = 300`:           "loss_tolerance: 300 is outside",
+		`policy = "fastest"`:             "policy: ",
+		`quota = “2TB”`:                  "U+201C",
+		`loss_tolerance = "3"`:           "expected int, found string",
 		`log_level = "loud"`:             "log_level",
 		"output_directory = \"caf\xe9\"": "UTF-8",
 	} {
@@ -47,7 +50,6 @@ func TestParseErrorNamesLineAndKey(t *testing.T) {
 		if err == nil || !strings.HasPrefix(err.Error(), "courier.toml:3: ") || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Parse(%q) error = %v, expected line 3 and %q", line, err, expected)
 		}
-		t.Log(err)
 	}
 }
 

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
@@ -16,18 +19,27 @@ import (
 
 // Load reads and validates the configuration file in nodeDirectory. A missing
 // file gives an error wrapping [os.ErrNotExist].
-func Load(nodeDirectory string) (Config, error) {
+func Load(nodeDirectory string) (Config, error) { return loadFile(nodeDirectory) }
+
+// Check is [Load], and also requires the hook programs and watched directories to exist. A node
+// starts without them, because a disk may be mounted later.
+func Check(nodeDirectory string) error {
+	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.checkPaths(nodeDirectory) })
+	return err
+}
+
+func loadFile(nodeDirectory string, checks ...func(*Config) error) (Config, error) {
 	path := filepath.Join(nodeDirectory, FileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}
-	return Parse(path, content)
+	return Parse(path, content, checks...)
 }
 
-// Parse decodes content over [Default] and validates the result. Content is
+// Parse decodes content over [Default] and validates the result, also with checks. Content is
 // UTF-8, or UTF-16 with a byte order mark. Errors start with "path:line:".
-func Parse(path string, content []byte) (Config, error) {
+func Parse(path string, content []byte, checks ...func(*Config) error) (Config, error) {
 	document, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
@@ -36,8 +48,10 @@ func Parse(path string, content []byte) (Config, error) {
 	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(&settings); err != nil {
 		return Config{}, locateError(path, document, err)
 	}
-	if err := settings.Validate(); err != nil {
-		return Config{}, locateError(path, document, err)
+	for _, check := range slices.Insert(checks, 0, (*Config).Validate) {
+		if err := check(&settings); err != nil {
+			return Config{}, locateError(path, document, err)
+		}
 	}
 	return settings, nil
 }
@@ -53,10 +67,11 @@ func locateError(path string, document []byte, err error) error {
 		return errors.Join(keyErrors...)
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := malformed.Position()
-		lines := bytes.Split(document, []byte("\n"))
-		text := bytes.TrimSpace(lines[min(max(line, 1), len(lines))-1])
-		return fmt.Errorf("%s:%d: %#.200q: %s", path, line, text, strings.TrimPrefix(malformed.Error(), "toml: "))
+		line, column := malformed.Position()
+		lines := strings.Split(string(document), "\n")
+		text := lines[min(max(line, 1), len(lines))-1]
+		cause := explainDecodeError(malformed, text[min(max(column-1, 0), len(text)):])
+		return fmt.Errorf("%s:%d: %s in %#.200q", path, line, cause, strings.TrimSpace(text))
 	}
 	if invalid, ok := errors.AsType[*KeyError](err); ok {
 		lines := indexKeyLines(document)
@@ -68,6 +83,18 @@ func locateError(path string, document []byte, err error) error {
 		}
 	}
 	return fmt.Errorf("%s: %w", path, err)
+}
+
+// typeErrorPattern matches the decoder's message for a value of the wrong type, which names Go fields.
+var typeErrorPattern = regexp.MustCompile(`cannot decode TOML (.+) into struct field \S+ of type (\S+)`)
+
+// explainDecodeError returns the cause of err in an operator's terms. rest is the line from the error's position.
+func explainDecodeError(err *toml.DecodeError, rest string) string {
+	if character, size := utf8.DecodeRuneInString(rest); size > 1 {
+		// Word processors substitute typographic quotes and no-break spaces.
+		return fmt.Sprintf("unexpected character %#U (use ASCII quotes and spaces)", character)
+	}
+	return typeErrorPattern.ReplaceAllString(strings.TrimPrefix(err.Error(), "toml: "), "expected $2, found $1")
 }
 
 // indexKeyLines maps each key and table of a well-formed document, spelled as
