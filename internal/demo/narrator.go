@@ -131,8 +131,8 @@ func (n *Narrator) narrateDeliveries() {
 
 func (n *Narrator) narrateAcks() {
 	if status := n.stationStatus; status.DeliveredFiles > n.narratedAckCount {
-		n.printLine("ack", "%s -> %s: %d/%d files acked, %s still stored",
-			n.peers[StationName], StationName, status.DeliveredFiles, n.fileCount, display.FormatBytes(status.UsedBytes))
+		n.printLine("ack", "%s has the acks for %d/%d files and still stores %s",
+			StationName, status.DeliveredFiles, n.fileCount, display.FormatBytes(status.UsedBytes))
 		n.narratedAckCount = status.DeliveredFiles
 	}
 }
