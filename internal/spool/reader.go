@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 
+	"courier/internal/buffer"
 	"courier/internal/vfs"
 	"courier/internal/wire"
 )
@@ -64,11 +65,11 @@ func (r *Reader) ReadDirectory() ([]byte, error) {
 	return r.ReadContent(nil, trailerOffset-int64(directoryBytes), int(directoryBytes))
 }
 
-// ReadContent returns length bytes from offset. The result is part of buffer if that has a capacity
+// ReadContent returns length bytes from offset. The result is part of scratch if that has a capacity
 // of length + [ReadSlackBytes]. The error wraps [ErrDamaged] only if every page could be read, so
 // that retrying cannot help.
-func (r *Reader) ReadContent(buffer []byte, offset int64, length int) ([]byte, error) {
-	return r.readContent(buffer, offset, length, func(pages []byte, segmentOffset int64, firstIndex int) error {
+func (r *Reader) ReadContent(scratch []byte, offset int64, length int) ([]byte, error) {
+	return r.readContent(scratch, offset, length, func(pages []byte, segmentOffset int64, firstIndex int) error {
 		if r.readIntactPages(pages, segmentOffset, firstIndex) {
 			return nil
 		}
@@ -79,10 +80,10 @@ func (r *Reader) ReadContent(buffer []byte, offset int64, length int) ([]byte, e
 // ScrubContent is ReadContent without a result, for at most [SegmentDataBytes]. It also verifies
 // and repairs the parity that protects the range.
 func (r *Reader) ScrubContent(offset int64, length int) error {
-	buffer, parityBuffer := segmentBuffers.Get().(*[segmentBytes]byte), segmentBuffers.Get().(*[segmentBytes]byte)
-	defer segmentBuffers.Put(buffer)
-	defer segmentBuffers.Put(parityBuffer)
-	_, err := r.readContent(buffer[:], offset, length, func(pages []byte, segmentOffset int64, firstIndex int) error {
+	scratch, parityBuffer := buffer.Acquire(length+ReadSlackBytes), buffer.Acquire(segmentBytes-SegmentDataBytes)
+	defer buffer.Release(scratch)
+	defer buffer.Release(parityBuffer)
+	_, err := r.readContent(scratch, offset, length, func(pages []byte, segmentOffset int64, firstIndex int) error {
 		dataPageCount := countDataPages(r.getSegmentBytes(segmentOffset))
 		parity := parityBuffer[:countColumns(dataPageCount)*PageBytes]
 		if r.readIntactPages(pages, segmentOffset, firstIndex) && r.readIntactPages(parity, segmentOffset, dataPageCount) {
@@ -96,18 +97,18 @@ func (r *Reader) ScrubContent(offset int64, length int) error {
 // pageReader fills pages from the segment at segmentOffset, starting at its page firstIndex.
 type pageReader func(pages []byte, segmentOffset int64, firstIndex int) error
 
-func (r *Reader) readContent(buffer []byte, offset int64, length int, readPages pageReader) ([]byte, error) {
+func (r *Reader) readContent(scratch []byte, offset int64, length int, readPages pageReader) ([]byte, error) {
 	if offset < 0 || length < 0 || offset+int64(length) > r.getContentBytes() {
 		return nil, fmt.Errorf("%s is %w: its %d bytes of content exclude offset=%d, length=%d",
 			r.path, ErrDamaged, r.getContentBytes(), offset, length)
 	}
 	if length == 0 {
-		return buffer[:0], nil
+		return scratch[:0], nil
 	}
 	skippedBytes := int(offset % PageBytes)
 	alignedBytes := (skippedBytes + length + PageBytes - 1) &^ (PageBytes - 1)
-	buffer = slices.Grow(buffer[:0], alignedBytes)[:alignedBytes]
-	for rest, position := buffer, offset-int64(skippedBytes); len(rest) > 0; {
+	scratch = slices.Grow(scratch[:0], alignedBytes)[:alignedBytes]
+	for rest, position := scratch, offset-int64(skippedBytes); len(rest) > 0; {
 		start := int(position % SegmentDataBytes)
 		pages := rest[:min(len(rest), SegmentDataBytes-start)]
 		if err := readPages(pages, position/SegmentDataBytes*segmentBytes, start/PageBytes); err != nil {
@@ -115,7 +116,7 @@ func (r *Reader) readContent(buffer []byte, offset int64, length int, readPages 
 		}
 		rest, position = rest[len(pages):], position+int64(len(pages))
 	}
-	return buffer[skippedBytes:][:length], nil
+	return scratch[skippedBytes:][:length], nil
 }
 
 func (r *Reader) getSegmentBytes(segmentOffset int64) int {
@@ -124,9 +125,9 @@ func (r *Reader) getSegmentBytes(segmentOffset int64) int {
 
 // readRepairedPages is a [pageReader] that repairs the whole segment first.
 func (r *Reader) readRepairedPages(pages []byte, segmentOffset int64, firstIndex int) error {
-	buffer := segmentBuffers.Get().(*[segmentBytes]byte)
-	defer segmentBuffers.Put(buffer)
-	s := segment(buffer[:r.getSegmentBytes(segmentOffset)])
+	scratch := buffer.Acquire(segmentBytes)
+	defer buffer.Release(scratch)
+	s := segment(scratch[:r.getSegmentBytes(segmentOffset)])
 	readErr := r.readEachPage(s, segmentOffset)
 	repaired, damaged := s.repairPages()
 	if len(repaired) > 0 {
@@ -149,7 +150,7 @@ func (r *Reader) readRepairedPages(pages []byte, segmentOffset int64, firstIndex
 func (r *Reader) readIntactPages(pages []byte, segmentOffset int64, firstIndex int) bool {
 	checksumOffset := segmentOffset + int64(r.getSegmentBytes(segmentOffset)-PageBytes+firstIndex*checksumBytes)
 	checksums := make([]byte, len(pages)/PageBytes*checksumBytes)
-	if _, err := r.file.ReadAt(pages, segmentOffset+int64(firstIndex*PageBytes)); err != nil {
+	if _, err := r.file.ReadBulkAt(pages, segmentOffset+int64(firstIndex*PageBytes)); err != nil {
 		return false
 	}
 	if _, err := r.file.ReadAt(checksums, checksumOffset); err != nil {

@@ -12,10 +12,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	"courier/internal/piece"
-	"courier/internal/vfs"
 )
 
 const (
@@ -42,10 +40,6 @@ var (
 	// ErrFormat is wrapped by errors that report an intact file of another format version.
 	ErrFormat = errors.New("unsupported spool format")
 )
-
-var segmentBuffers = sync.Pool{New: func() any {
-	return (*[segmentBytes]byte)(vfs.NewAlignedBuffer(segmentBytes))
-}}
 
 // EstimateFileBytes returns an upper bound of the disk space that contentBytes take.
 func EstimateFileBytes(contentBytes int64) int64 {

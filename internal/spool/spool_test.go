@@ -125,6 +125,10 @@ func (f badSectorFile) ReadAt(data []byte, offset int64) (int, error) {
 	return f.File.ReadAt(data, offset)
 }
 
+func (f badSectorFile) ReadBulkAt(data []byte, offset int64) (int, error) {
+	return f.ReadAt(data, offset)
+}
+
 func TestUnreadableSectors(t *testing.T) {
 	content, encoded := encodeSpool(t, 10*PageBytes)
 	reader := openEncoded(t, encoded)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/buffer"
 	"courier/internal/vfs"
 	"courier/internal/wire"
 )
@@ -18,6 +19,10 @@ import (
 // one is filled.
 const maxSegmentsInFlight = 3
 
+// segmentSlots limits the buffers of all writers to 40 MiB. A writer waits for a slot only after it
+// has passed its last buffer to a write, so waiting writers hold nothing that they need to continue.
+var segmentSlots = make(chan struct{}, 10)
+
 // Writer creates one spool file. Reading, hashing and writing of successive segments overlap. The
 // caller ends it with Commit or Abort. It is not safe for concurrent use.
 type Writer struct {
@@ -25,7 +30,7 @@ type Writer struct {
 	path       string
 	file       vfs.File
 
-	buffer       *[segmentBytes]byte // the segment being filled, or nil
+	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
 	hashed       chan struct{} // closed once all bytes that CopyFrom read are hashed
 	writes       *errgroup.Group
@@ -85,7 +90,8 @@ func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest hash.Hash) e
 // getFreeSpace returns the unfilled data bytes of the current segment.
 func (w *Writer) getFreeSpace() []byte {
 	if w.buffer == nil {
-		w.buffer = segmentBuffers.Get().(*[segmentBytes]byte)
+		segmentSlots <- struct{}{}
+		w.buffer = buffer.Acquire(segmentBytes)
 	}
 	return w.buffer[w.contentBytes%SegmentDataBytes : SegmentDataBytes]
 }
@@ -99,16 +105,20 @@ func (w *Writer) advanceOffset(filledBytes int) {
 
 // flushSegment seals and writes the current segment in the background.
 func (w *Writer) flushSegment() {
-	buffer, hashed := w.buffer, w.hashed
 	segmentIndex := (w.contentBytes - 1) / SegmentDataBytes
-	data := buffer[:w.contentBytes-segmentIndex*SegmentDataBytes]
+	data, hashed := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes], w.hashed
 	w.buffer = nil
 	w.writes.Go(func() error {
 		_, err := w.file.WriteBulkAt(sealSegment(data), segmentIndex*segmentBytes)
 		<-hashed
-		segmentBuffers.Put(buffer)
+		releaseSegment(data)
 		return err
 	})
+}
+
+func releaseSegment(data []byte) {
+	buffer.Release(data)
+	<-segmentSlots
 }
 
 // Commit ends the content with directory, and returns once the file and its name are durable.
@@ -139,6 +149,9 @@ func (w *Writer) Commit(directory []byte) error {
 
 // Abort removes the incomplete file.
 func (w *Writer) Abort() error {
+	if w.buffer != nil {
+		releaseSegment(w.buffer)
+	}
 	_ = w.writes.Wait() // The content is discarded, so its write errors do not matter.
 	return errors.Join(w.file.Close(), w.fileSystem.Remove(w.path+vfs.TemporarySuffix))
 }

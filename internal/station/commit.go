@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/spool"
 )
@@ -14,14 +15,14 @@ const (
 	// A file up to maxSmallFileBytes is read into memory and shares a spool file with others.
 	maxSmallFileBytes = 4 << 20
 	// smallFileMemoryBytes limits the small files that are read and not yet durable.
-	smallFileMemoryBytes = 64 << 20
+	smallFileMemoryBytes = 32 << 20
 
-	maxBatchBytes        = 16 << 20
+	maxBatchBytes        = 8 << 20
 	maxBatchFileCount    = 1024
 	maxConcurrentBatches = 3
 
-	// maxStreamCount limits the large files that are copied at once; each has up to 16 MiB of
-	// buffers. Urgent files have streams of their own.
+	// maxStreamCount limits the large files that are copied at once. Urgent files have streams of
+	// their own.
 	maxStreamCount       = 6
 	maxUrgentStreamCount = 2
 )
@@ -86,8 +87,8 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 		return nil, err
 	}
 	defer s.smallFileMemory.Release(a.info.Size())
-	data := acquireBuffer(int(a.info.Size()))
-	defer releaseBuffer(data)
+	data := buffer.Acquire(int(a.info.Size()))
+	defer buffer.Release(data)
 	if _, err := io.ReadFull(a, data); err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"courier/internal/buffer"
 	"courier/internal/erasure"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -12,7 +13,7 @@ import (
 
 const (
 	// maxEncodingStripes limits the stripes that are in memory together with their parity.
-	maxEncodingStripes = 8
+	maxEncodingStripes = 4
 	maxEncoderCount    = 1024
 )
 
@@ -55,14 +56,14 @@ func (c *encoderCache) getEncoder(key encoderKey) (*erasure.Transform, error) {
 func (r *sourceReader) encodeStripe(stripe int, indexes piece.IndexSet, consume func(rows []byte)) error {
 	r.station.encodingSlots <- struct{}{}
 	defer func() { <-r.station.encodingSlots }()
-	dataBlocks, buffer, err := r.readStripe(stripe)
+	dataBlocks, scratch, err := r.readStripe(stripe)
 	if err != nil {
 		return err
 	}
-	rows := acquireBuffer(indexes.Len() * r.BlockSize(stripe))
-	defer releaseBuffer(rows)
+	rows := buffer.Acquire(indexes.Len() * r.BlockSize(stripe))
+	defer buffer.Release(rows)
 	err = r.station.encoders.computeRows(dataBlocks, indexes, rows)
-	releaseBuffer(buffer)
+	buffer.Release(scratch)
 	if err == nil {
 		consume(rows)
 	}
@@ -132,7 +133,7 @@ func (g *parityGroup) readBlock(reader *sourceReader, block []byte, index uint8,
 	offset := g.getStripeOffset(stripe) + int64(row*len(block))
 	if g.path == "" {
 		copy(block, g.memory[offset:])
-	} else if _, err := g.file.ReadAt(block, offset); err != nil {
+	} else if _, err := g.file.ReadBulkAt(block, offset); err != nil {
 		return false
 	}
 	return piece.ComputeChecksum(block) == g.stripes[stripe].checksums[row]

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"courier/internal/buffer"
 	"courier/internal/erasure"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -129,7 +130,7 @@ func (c *parityCache) acquireGroups(header manifest.Header, indexes piece.IndexS
 		group := newParityGroup(header, indexes.TakeLowest(maxGroupRowCount))
 		switch sizeBytes := group.getSizeBytes(); {
 		case sizeBytes <= memoryBytes:
-			group.memory = acquireBuffer(int(sizeBytes))
+			group.memory = buffer.Acquire(int(sizeBytes))
 			memoryBytes -= sizeBytes
 		case sizeBytes <= roomBytes && c.storeGroup(file, group):
 			roomBytes -= sizeBytes
@@ -176,7 +177,7 @@ func (c *parityCache) releaseGroups(groups []*parityGroup) {
 	defer c.mutex.Unlock()
 	for _, group := range groups {
 		if group.path == "" {
-			releaseBuffer(group.memory)
+			buffer.Release(group.memory)
 		} else if group.useCount--; group.useCount == 0 {
 			c.logError(group.file.Close())
 			c.removeIfUnused(group)

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"runtime"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/spool"
@@ -35,11 +36,14 @@ func (s *Station) openSource(id manifest.FileID) (*sourceReader, error) {
 	return &sourceReader{src, s, content}, nil
 }
 
+// acquireScratch returns length bytes, with the extra capacity that reading a spool needs.
+func acquireScratch(length int) []byte { return buffer.Acquire(length + spool.ReadSlackBytes)[:length] }
+
 // readPadded returns length bytes from offset, with zeros past the end of the file. The result is
-// part of buffer, which comes from acquireBuffer(length).
-func (r *sourceReader) readPadded(buffer []byte, offset int64, length int) ([]byte, error) {
+// part of scratch, which comes from acquireScratch(length).
+func (r *sourceReader) readPadded(scratch []byte, offset int64, length int) ([]byte, error) {
 	offset = min(offset, r.SizeBytes)
-	data, err := r.content.ReadContent(buffer, r.offset+offset, int(min(int64(length), r.SizeBytes-offset)))
+	data, err := r.content.ReadContent(scratch, r.offset+offset, int(min(int64(length), r.SizeBytes-offset)))
 	if err != nil {
 		return nil, r.station.handleReadError(r.source, err)
 	}
@@ -47,15 +51,15 @@ func (r *sourceReader) readPadded(buffer []byte, offset int64, length int) ([]by
 	return data[:length], nil
 }
 
-// readStripe returns the k data blocks of a stripe, which are valid until buffer is released.
-func (r *sourceReader) readStripe(stripe int) (blocks [][]byte, buffer []byte, err error) {
-	buffer = acquireBuffer(int(r.K) * r.BlockSize(stripe))
-	data, err := r.readPadded(buffer, r.StripeOffset(stripe), len(buffer))
+// readStripe returns the k data blocks of a stripe, which are valid until scratch is released.
+func (r *sourceReader) readStripe(stripe int) (blocks [][]byte, scratch []byte, err error) {
+	scratch = acquireScratch(int(r.K) * r.BlockSize(stripe))
+	data, err := r.readPadded(scratch, r.StripeOffset(stripe), len(scratch))
 	if err != nil {
-		releaseBuffer(buffer)
+		buffer.Release(scratch)
 		return nil, nil, err
 	}
-	return splitBlocks(data, int(r.K)), buffer, nil
+	return splitBlocks(data, int(r.K)), scratch, nil
 }
 
 func splitBlocks(data []byte, blockCount int) [][]byte {
@@ -66,9 +70,9 @@ func splitBlocks(data []byte, blockCount int) [][]byte {
 	return blocks
 }
 
-// blockReader returns the plaintext of one block, for which it may use buffer. It is safe for
+// blockReader returns the plaintext of one block, for which it may use scratch. It is safe for
 // concurrent use.
-type blockReader func(buffer []byte, index uint8, stripe int) ([]byte, error)
+type blockReader func(scratch []byte, index uint8, stripe int) ([]byte, error)
 
 // newBlockReader returns the cheapest way to produce ranges, and a function that frees its resources.
 func (r *sourceReader) newBlockReader(ranges []piece.Range) (readBlock blockReader, release func(), err error) {
@@ -80,25 +84,25 @@ func (r *sourceReader) newBlockReader(ranges []piece.Range) (readBlock blockRead
 	}
 	if r.StripeCount() == 1 && !parityIndexes.IsEmpty() {
 		blocks, stripeBuffer, err := r.readStripe(0)
-		return func(buffer []byte, index uint8, _ int) ([]byte, error) {
+		return func(scratch []byte, index uint8, _ int) ([]byte, error) {
 			if index < r.K {
 				return blocks[index], nil
 			}
-			return buffer, r.station.encoders.computeRows(blocks, piece.NewIndexSet(index), buffer)
-		}, func() { releaseBuffer(stripeBuffer) }, err
+			return scratch, r.station.encoders.computeRows(blocks, piece.NewIndexSet(index), scratch)
+		}, func() { buffer.Release(stripeBuffer) }, err
 	}
 
 	groups := r.station.cache.acquireGroups(r.Header, parityIndexes, r.station.measureCacheRoom())
-	return func(buffer []byte, index uint8, stripe int) ([]byte, error) {
+	return func(scratch []byte, index uint8, stripe int) ([]byte, error) {
 		if index < r.K {
-			return r.readPadded(buffer, r.StripeOffset(stripe)+int64(index)*int64(len(buffer)), len(buffer))
+			return r.readPadded(scratch, r.StripeOffset(stripe)+int64(index)*int64(len(scratch)), len(scratch))
 		}
 		for _, group := range groups {
-			if group.indexes.Contains(index) && group.readBlock(r, buffer, index, stripe) {
-				return buffer, nil
+			if group.indexes.Contains(index) && group.readBlock(r, scratch, index, stripe) {
+				return scratch, nil
 			}
 		}
-		return buffer, r.encodeStripe(stripe, piece.NewIndexSet(index), func(rows []byte) { copy(buffer, rows) })
+		return scratch, r.encodeStripe(stripe, piece.NewIndexSet(index), func(rows []byte) { copy(scratch, rows) })
 	}, func() { r.station.cache.releaseGroups(groups) }, nil
 }
 
@@ -106,7 +110,7 @@ func (r *sourceReader) newBlockReader(ranges []piece.Range) (readBlock blockRead
 type sealedBlock struct {
 	pieceRange piece.Range
 	stripe     int
-	buffer     []byte
+	scratch    []byte
 
 	done   chan struct{} // closed once the following fields are set
 	sealed []byte
@@ -119,11 +123,11 @@ type sealedBlock struct {
 func sealBlocks(header manifest.Header, ranges []piece.Range, readBlock blockReader, cipher *piece.Cipher) iter.Seq[*sealedBlock] {
 	sealBlock := func(b *sealedBlock) {
 		defer close(b.done)
-		buffer := acquireBuffer(header.BlockSize(b.stripe))
-		defer releaseBuffer(buffer)
+		scratch := acquireScratch(header.BlockSize(b.stripe))
+		defer buffer.Release(scratch)
 		var plaintext []byte
-		if plaintext, b.err = readBlock(buffer, b.pieceRange.Index, b.stripe); b.err == nil {
-			b.sealed = cipher.Seal(b.buffer[:0], b.pieceRange.Index, b.stripe, plaintext)
+		if plaintext, b.err = readBlock(scratch, b.pieceRange.Index, b.stripe); b.err == nil {
+			b.sealed = cipher.Seal(b.scratch[:0], b.pieceRange.Index, b.stripe, plaintext)
 			b.hash = piece.HashBlock(b.sealed)
 		}
 	}
@@ -134,13 +138,13 @@ func sealBlocks(header manifest.Header, ranges []piece.Range, readBlock blockRea
 			for ; len(queue) > maxLength; queue = queue[1:] {
 				<-queue[0].done
 				isStopped = isStopped || !yield(queue[0])
-				releaseBuffer(queue[0].buffer)
+				buffer.Release(queue[0].scratch)
 			}
 		}
 		for i, pieceRange := range ranges {
 			for stripe := pieceRange.FirstStripe; stripe < header.StripeCount() && !isStopped; stripe++ {
 				b := &sealedBlock{pieceRange: pieceRange, stripe: stripe,
-					buffer: acquireBuffer(header.BlockSize(stripe)), done: make(chan struct{})}
+					scratch: buffer.Acquire(header.SealedBlockSize(stripe)), done: make(chan struct{})}
 				queue = append(queue, b)
 				if len(queue) == 1 && i == len(ranges)-1 && stripe == header.StripeCount()-1 {
 					sealBlock(b) // a lone block has nothing to overlap with

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/vfs"
@@ -84,9 +85,9 @@ func (in *input) matchPrefix(file *File) (bool, error) {
 	if in.info.Size() < file.SizeBytes {
 		return false, nil
 	}
-	digest, buffer := sha256.New(), acquireBuffer(64<<10)
-	defer releaseBuffer(buffer)
-	if _, err := io.CopyBuffer(digest, io.LimitReader(in, file.SizeBytes), buffer); err != nil {
+	digest, scratch := sha256.New(), buffer.Acquire(64<<10)
+	defer buffer.Release(scratch)
+	if _, err := io.CopyBuffer(digest, io.LimitReader(in, file.SizeBytes), scratch); err != nil {
 		return false, err
 	}
 	return [sha256.Size]byte(digest.Sum(nil)) == file.SHA256, in.finishReading()
