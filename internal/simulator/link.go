@@ -16,6 +16,8 @@ const (
 	minStepsPerContact = 4
 	// wakesPerStep limits how often an idle link reacts to new files and records.
 	wakesPerStep = 6
+	// idleStepShare lengthens the steps of a link that stays idle, in proportion to its idle time.
+	idleStepShare = 0.25
 	// unconfirmedStepShare is the part of a step before a cut whose pieces the receiver stores
 	// without the sender hearing of it.
 	unconfirmedStepShare = 1.0 / 120
@@ -39,6 +41,7 @@ type link struct {
 
 	stepSeconds                      float64
 	lastStepSeconds, nextStepSeconds float64
+	idleSinceSeconds                 float64
 	// stepNumber identifies the scheduled step; an event with another number is obsolete.
 	stepNumber int
 }
@@ -65,6 +68,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 	l := &link{
 		Contact:          contact,
 		sim:              sim,
+		idleSinceSeconds: sim.nowSeconds,
 		busyUntilSeconds: sim.nowSeconds + handshakeRoundTrips*contact.RTTMilliseconds/1000,
 		stepSeconds:      min(maxStepSeconds, (contact.EndSeconds-contact.StartSeconds)/minStepsPerContact),
 	}
@@ -167,6 +171,9 @@ func (l *link) runStep() {
 	l.fillQueue(min(nextSeconds, l.EndSeconds))
 	if len(l.queue) > 0 {
 		nextSeconds = min(nextSeconds, l.busyUntilSeconds+l.RTTMilliseconds/1000+commitSeconds)
+		l.idleSinceSeconds = nextSeconds
+	} else {
+		nextSeconds = max(nextSeconds, nowSeconds+(nowSeconds-l.idleSinceSeconds)*idleStepShare)
 	}
 	if lastSeconds := l.EndSeconds - l.stepSeconds*unconfirmedStepShare; nowSeconds < lastSeconds {
 		nextSeconds = min(nextSeconds, lastSeconds)

@@ -81,8 +81,8 @@ func (c *converter) listRelaysByContactCount() (relays []int) {
 	return relays
 }
 
-// selectStation picks a node that needs relays: of those with a path to the base, the one with the
-// fewest direct contacts to it, then the most contacts.
+// selectStation picks a node that has a path to the base and needs relays for it: preferably, of
+// the half with the most contacts, the one that meets the base least often.
 func (c *converter) selectStation() error {
 	base, directCounts := c.scenario.BaseIndex(), make([]int, len(c.scenario.Nodes))
 	for _, contact := range c.scenario.Contacts {
@@ -91,7 +91,7 @@ func (c *converter) selectStation() error {
 		}
 	}
 	relays := c.listRelaysByContactCount()
-	slices.SortStableFunc(relays, func(a, b int) int { return directCounts[a] - directCounts[b] })
+	slices.SortStableFunc(relays[:(len(relays)+1)/2], func(a, b int) int { return directCounts[a] - directCounts[b] })
 	for _, relay := range relays {
 		if _, _, hasPath := c.findDeliverablePeriod(relay); hasPath {
 			c.scenario.Nodes[relay].Role = scenario.RoleStation
