@@ -12,9 +12,8 @@ import (
 
 const (
 	stagedMode = 0o600
-	// maxInodeLockUsers limits the concurrent writes to one file and the concurrent creations in one
-	// directory. The kernel serializes them, and further threads would spin on its lock.
-	maxInodeLockUsers = 2
+	// The kernel serializes creations in one directory, and further threads would spin on its lock.
+	maxConcurrentCreations = 2
 )
 
 // A payload is a file in the staging directory. It is open only while it is in use or has unsynced
@@ -23,7 +22,6 @@ type payload struct {
 	fs            vfs.FS
 	path          string
 	creationSlots slotPool // shared by the payloads of the directory
-	writerSlots   slotPool
 
 	mutex     sync.Mutex
 	file      vfs.File
@@ -34,18 +32,14 @@ type payload struct {
 }
 
 func (s *Store) newPayload(id manifest.FileID, suffix string) payload {
-	return payload{fs: s.fs, path: s.layout.stagedPath(id, suffix), creationSlots: s.creationSlots, writerSlots: make(slotPool, maxInodeLockUsers)}
+	return payload{fs: s.fs, path: s.layout.stagedPath(id, suffix), creationSlots: s.creationSlots}
 }
 
 // read calls operation with the file, which must exist.
 func (p *payload) read(operation func(vfs.File) error) error { return p.useFile(false, operation) }
 
 // write calls operation with the file, which it creates if necessary.
-func (p *payload) write(operation func(vfs.File) error) error {
-	p.writerSlots.acquireSlot()
-	defer p.writerSlots.releaseSlot()
-	return p.useFile(true, operation)
-}
+func (p *payload) write(operation func(vfs.File) error) error { return p.useFile(true, operation) }
 
 func (p *payload) useFile(isWrite bool, operation func(vfs.File) error) error {
 	file, err := p.acquireFile(isWrite)

@@ -114,7 +114,7 @@ func Open(options Options) (*Store, error) {
 		layout:         options.Layout,
 		tasks:          newTaskGroup(maxTaskCount),
 		queueSlots:     make(slotPool, maxQueuedBlocks),
-		creationSlots:  make(slotPool, maxInodeLockUsers),
+		creationSlots:  make(slotPool, maxConcurrentCreations),
 		assemblyBytes:  min(int64(runtime.GOMAXPROCS(0))*assemblyBytesPerCore, maxAssemblyBytes),
 		deliveryEvents: make(chan struct{}, 1),
 		files:          fileSet{},
