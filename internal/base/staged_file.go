@@ -55,8 +55,7 @@ type stagedFile struct {
 	queueSlots   slotPool
 	// ioMutex is shared by writes of blocks and held exclusively by reads, so that no write can
 	// change a file between its verification and its delivery.
-	ioMutex     sync.RWMutex
-	writerSlots slotPool
+	ioMutex sync.RWMutex
 
 	// The remaining fields are guarded by Store.mutex.
 	pieces           []*stagedPiece // in the order of arrival
@@ -70,12 +69,11 @@ type stagedFile struct {
 
 func (s *Store) newStagedFile(header manifest.Header, secret manifest.Secret) *stagedFile {
 	return &stagedFile{
-		Header:      header,
-		secret:      secret,
-		data:        s.newPayload(header.ID, dataSuffix),
-		parity:      s.newPayload(header.ID, paritySuffix),
-		writerSlots: make(slotPool, 2),
-		queueSlots:  make(slotPool, maxQueuedBlocksPerFile),
+		Header:     header,
+		secret:     secret,
+		data:       s.newPayload(header.ID, dataSuffix),
+		parity:     s.newPayload(header.ID, paritySuffix),
+		queueSlots: make(slotPool, maxQueuedBlocksPerFile),
 	}
 }
 
@@ -140,15 +138,7 @@ func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uin
 	target, offset, sizeBytes := f.locateBlock(p, stripe)
 	content = content[:sizeBytes]
 	return piece.ComputeChecksum(content), target.write(func(file vfs.File) error {
-		if limitsWriters {
-			f.writerSlots.acquireSlot()
-			defer f.writerSlots.releaseSlot()
-		}
-		write := file.WriteBulkAt
-		if usesPageCache {
-			write = file.WriteAt
-		}
-		_, err := write(content, offset)
+		_, err := file.WriteBulkAt(content, offset)
 		return err
 	})
 }
@@ -161,11 +151,7 @@ func (f *stagedFile) readBlock(p *stagedPiece, stripe int, checksum uint32, cont
 		return nil
 	}
 	err := source.read(func(file vfs.File) error {
-		read := file.ReadBulkAt
-		if usesPageCache {
-			read = file.ReadAt
-		}
-		_, err := read(content[:sizeBytes], offset)
+		_, err := file.ReadAt(content[:sizeBytes], offset)
 		return err
 	})
 	switch {
