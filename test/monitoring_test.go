@@ -80,6 +80,7 @@ func TestHealthOfUnconnectedNodesReachesBaseMetrics(t *testing.T) {
 		`courier_warning{code="contact_hook_failed",node="drone",role="relay"} 1`,
 		`courier_delivered_files_total{node="base",role="base"} 1`)
 	checkContains(t, base.MustRun("status", "--fleet"), "contact_hook_failed", "1 pending")
+	requireExit(t, base.Run("files", "--station", "staton"), 1, `no station named "staton"`)
 
 	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "next.jpg"), 1000))
 	truck.Visit(station)

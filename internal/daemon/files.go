@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
@@ -16,7 +17,9 @@ func (d *daemon) ListFiles(ctx context.Context, query api.FileQuery, emit func(a
 	if err != nil {
 		return err
 	}
+	_, isStationKnown := d.node.Keyring.GetCertificate(filter.Station)
 	emitMatching := func(file api.File) error {
+		isStationKnown = true
 		if query.State != "" && file.State != query.State {
 			return nil
 		}
@@ -24,12 +27,17 @@ func (d *daemon) ListFiles(ctx context.Context, query api.FileQuery, emit func(a
 	}
 	switch d.identity.Role {
 	case fleet.RoleStation:
-		return d.listStationFiles(ctx, filter, emitMatching)
+		err = d.listStationFiles(ctx, filter, emitMatching)
 	case fleet.RoleBase:
-		return d.listBaseFiles(ctx, filter, query.State, emitMatching)
+		err = d.listBaseFiles(ctx, filter, query.State, emitMatching)
 	default:
-		return d.listRelayFiles(filter, emitMatching)
+		err = d.listRelayFiles(filter, emitMatching)
 	}
+	if err == nil && query.Station != "" && !isStationKnown {
+		// An empty list for a misspelled name would suggest that nothing is missing.
+		return fmt.Errorf("%s knows no station named %q", d.identity.Name, query.Station)
+	}
+	return err
 }
 
 func parseFileQuery(query api.FileQuery) (history.Filter, error) {

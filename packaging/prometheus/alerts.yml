@@ -45,6 +45,7 @@ groups:
         annotations: {summary: "Acks take over 5 days to reach {{ $labels.node }}."}
 
       - alert: CourierNodeOverdue
-        expr: max by (job, instance, node) (courier_node_info{state="overdue"})
+        # Vehicles are often parked for a few days.
+        expr: courier_last_seen_age_seconds > 7 * 86400 and on (job, instance, node) courier_node_info{state="overdue"}
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.node }} has been silent for longer than usual."}
+        annotations: {summary: "{{ $labels.node }} has been silent for over 7 days."}

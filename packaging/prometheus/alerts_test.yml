@@ -12,6 +12,8 @@ tests:
       - {series: 'courier_warning{node="bad", code="store_error"}', values: 1x800}
       - {series: 'courier_warning{node="good", code="clock_skew"}', values: 1x800}
       - {series: 'courier_warning{node="wrecked", code="store_error"}', values: 1x800}
+      - {series: 'courier_last_seen_age_seconds{node="bad"}', values: 700000x800}
+      - {series: 'courier_last_seen_age_seconds{node="wrecked"}', values: 700000x800}
       - {series: 'courier_refused_files{node="bad"}', values: 3x800}
       - {series: 'courier_refused_files{node="good"}', values: 0x800}
       - {series: 'courier_report_age_seconds{node="bad", role="station"}', values: 100000x800}
