@@ -22,6 +22,7 @@ type experiment struct {
 	window            time.Duration
 	congestionControl string
 	connectionCount   int
+	restartInterval   time.Duration
 	executable        string
 	killsReceiver     bool
 
@@ -56,6 +57,7 @@ func runExperiment() (err error) {
 	flag.DurationVar(&e.window, "window", 2*time.Minute, "time from link up to the cut")
 	flag.StringVar(&e.congestionControl, "congestion", "cubic", "tcp: congestion control algorithm")
 	flag.IntVar(&e.connectionCount, "connections", 1, "tcp: number of parallel connections")
+	flag.DurationVar(&e.restartInterval, "restart", 0, "tcp: restart the congestion control at this interval, which avoids BBR's ProbeRTT")
 	flag.StringVar(&e.executable, "executable", "courier", "courier: path of the binary")
 	flag.BoolVar(&e.killsReceiver, "kill", false, "courier: send SIGKILL to the relay at the cut")
 	flag.Parse()

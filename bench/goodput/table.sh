@@ -1,9 +1,9 @@
 #!/bin/bash
 # Prints one table of docs/goodput.md, with one line per case and one result per seed.
 # The cases of a seed run at the same time, so the host needs about 32 cores and, for
-# the courier table, 70 GB in $TMPDIR.
+# 1000 Mbit/s, 35 GB in $TMPDIR.
 #
-# Usage: [SEEDS="1 2 3"] bench/goodput/table.sh transports|courier [goodput flags]
+# Usage: [SEEDS="1 2 3"] bench/goodput/table.sh transports|100|1000 [goodput flags]
 set -euo pipefail
 
 case "${1:-}" in
@@ -16,11 +16,14 @@ transports)
 	done
 	cases+=("-mbit 100 -loss 1 -transport tcp -connections "{4,32})
 	;;
-courier)
-	cases=("-mbit "{100,1000}{""," -kill"} "-mbit 100 -loss "{1,5})
+100)
+	cases=("-transport tcp" "-loss "{0,1,5} "-kill")
+	;;
+1000)
+	cases=("-mbit 1000"{" -transport tcp"," -transport tcp -connections 16",""})
 	;;
 *)
-	echo "usage: $0 transports|courier [goodput flags]" >&2
+	echo "usage: $0 transports|100|1000 [goodput flags]" >&2
 	exit 2
 	;;
 esac

@@ -10,6 +10,7 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -44,6 +45,7 @@ func (e *experiment) measureTCP(ctx context.Context) (result, error) {
 			conn, err := dialer.DialContext(window, "tcp4", net.JoinHostPort(link.Addresses[1].String(), port))
 			if err == nil {
 				go sendBytes(conn)
+				go e.restartCongestionControl(conn.(*net.TCPConn))
 			}
 			return err
 		}); err != nil {
@@ -60,6 +62,17 @@ func (e *experiment) setCongestionControl(_, _ string, socket syscall.RawConn) e
 		optionError = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, e.congestionControl)
 	})
 	return cmp.Or(err, os.NewSyscallError("setsockopt TCP_CONGESTION "+e.congestionControl, optionError))
+}
+
+func (e *experiment) restartCongestionControl(conn *net.TCPConn) {
+	socket, _ := conn.SyscallConn()
+	for range time.Tick(e.restartInterval) {
+		_ = socket.Control(func(descriptor uintptr) {
+			for _, algorithm := range []string{"reno", e.congestionControl} {
+				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
+			}
+		})
+	}
 }
 
 // sendBytes writes until the stream fails.
