@@ -35,12 +35,12 @@ const (
 
 // ListSampleFiles returns a day of a station's output, for the emulator to generate.
 func ListSampleFiles() []scenario.File {
-	files := []scenario.File{{Path: "survey/line-07.segy", SizeBytes: 24e6}}
+	files := []scenario.File{{Path: "survey/line-07.segy", SizeBytes: 12e6}}
 	for hour := range 24 {
-		files = append(files, scenario.File{Path: fmt.Sprintf("seismic/hour-%02d.mseed", hour), SizeBytes: 1.5e6})
+		files = append(files, scenario.File{Path: fmt.Sprintf("seismic/hour-%02d.mseed", hour), SizeBytes: 750e3})
 	}
 	for index := range 5 {
-		files = append(files, scenario.File{Path: fmt.Sprintf("camera/clip-%d.mp4", index), SizeBytes: 8e6})
+		files = append(files, scenario.File{Path: fmt.Sprintf("camera/clip-%d.mp4", index), SizeBytes: 4e6})
 	}
 	return files
 }
