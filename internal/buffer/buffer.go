@@ -13,16 +13,22 @@ import (
 	"courier/internal/vfs"
 )
 
+// maxRetainedBytes of the latest releases survive a collection. With none, allocating the buffers
+// again would soon start the next collection.
+const maxRetainedBytes = 24 << 20
+
 var (
 	mutex          sync.Mutex
 	freeByCapacity = map[int][]weak.Pointer[[]byte]{}
+	retained       []*[]byte // oldest first
+	retainedBytes  int
 )
 
 // Acquire returns length bytes of arbitrary content at an address that suits direct I/O. The
 // capacity exceeds length by at most a quarter or 4 KiB.
 func Acquire(length int) []byte {
 	step := max(1<<bits.Len(uint(length))/8, vfs.BulkAlignmentBytes)
-	capacity := (length + step - 1) / step * step
+	capacity := (max(length, 1) + step - 1) / step * step
 	if data := takeFree(capacity); data != nil {
 		return (*data)[:length]
 	}
@@ -46,4 +52,9 @@ func Release(data []byte) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	freeByCapacity[cap(data)] = append(freeByCapacity[cap(data)], pointer)
+	retained, retainedBytes = append(retained, &data), retainedBytes+cap(data)
+	for retainedBytes > maxRetainedBytes {
+		retainedBytes -= cap(*retained[0])
+		retained[0], retained = nil, retained[1:]
+	}
 }

@@ -24,8 +24,9 @@ func TestReleasedBufferIsReusedUntilACollection(t *testing.T) {
 		t.Errorf("first bytes = %d and %d, expected exactly one reuse", second[0], third[0])
 	}
 	Release(second)
+	Release(Acquire(maxRetainedBytes))
 	runtime.GC()
 	if Acquire(100_000)[0] != 0 {
-		t.Error("a free buffer survived a collection")
+		t.Error("a free buffer beyond maxRetainedBytes survived a collection")
 	}
 }
