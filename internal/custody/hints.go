@@ -17,6 +17,7 @@ const MaxAuthorBytes = 64 << 20
 // author is the hints of one node's newest known incarnation.
 type author struct {
 	id          fleet.NodeID
+	revision    uint64 // of the ledger, before the last hint was stored
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
 	hints       map[hintKey]*Record
@@ -173,6 +174,7 @@ func (l *Ledger) shouldInherit(hint Hint) bool {
 }
 
 func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
+	l.membershipRevision = l.revision
 	l.removeHints(a, func(Hint) bool { return true })
 	a.incarnation, a.feeds = incarnation, nil
 }
@@ -186,6 +188,10 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	const feedBytes = 1024 // also bounds the size of a summary
 	if a != l.self && a.memoryBytes+len(a.feeds)*feedBytes+estimateMemory(record)-estimateMemory(previous) > MaxAuthorBytes {
 		return
+	}
+	a.revision = l.revision
+	if profile, ok := hint.(*Profile); ok && (previous == nil || !slices.Equal(profile.Stations, previous.Body.(*Profile).Stations)) {
+		l.membershipRevision = l.revision
 	}
 	f := a.ensureFeed(key.subject.Station)
 	f.counter = max(f.counter, record.Version.Counter)

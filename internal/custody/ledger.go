@@ -37,6 +37,10 @@ type Ledger struct {
 	revision  uint64
 	conflicts conflictCounter
 	watchers  []func(removed, added *Record)
+
+	// membershipRevision is the revision before the last change of the certificates, or of the
+	// stations that some node serves.
+	membershipRevision uint64
 }
 
 // NewLedger returns an empty ledger for one run of the node self. With a nil signer, its records
@@ -128,6 +132,8 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	l.facts = slices.Insert(l.facts, position, record)
 
 	switch fact := fact.(type) {
+	case *Certificate:
+		l.membershipRevision = l.revision
 	case *Ack:
 		l.delivered = l.delivered.Union(fact.Files)
 		l.settleFiles(fact.Files)

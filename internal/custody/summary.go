@@ -15,6 +15,9 @@ type Summary struct {
 	stations []fleet.NodeID
 	facts    map[factID]bool
 	authors  map[fleet.NodeID]*authorCursor
+	// listedRevision is the ledger's revision at the last ListMissing for the present stations. What
+	// has not changed since is not examined again.
+	listedRevision uint64
 }
 
 type authorCursor struct {
@@ -59,8 +62,8 @@ func (s *Summary) Add(record *Record) {
 		return
 	}
 	s.advanceFeed(record.Author, hint.Subject().Station, record.Version)
-	if profile, ok := hint.(*Profile); ok && record.Author == s.node {
-		s.stations = profile.Stations
+	if profile, ok := hint.(*Profile); ok && record.Author == s.node && !slices.Equal(s.stations, profile.Stations) {
+		s.stations, s.listedRevision = profile.Stations, 0
 	}
 }
 
@@ -90,10 +93,11 @@ func (s *Summary) advanceFeed(author, station fleet.NodeID, version Version) uin
 // nodes. Each list must be sent in order, and may be cut anywhere.
 func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	for _, record := range l.facts {
-		if peer.facts[record.factID] {
+		certificate, isCertificate := record.Body.(*Certificate)
+		if isCertificate && l.membershipRevision < peer.listedRevision || peer.facts[record.factID] {
 			continue
 		}
-		if certificate, ok := record.Body.(*Certificate); ok && l.isUnrelatedRelay(certificate.Node, peer) {
+		if isCertificate && l.isUnrelatedRelay(certificate.Node, peer) {
 			continue
 		}
 		peer.facts[record.factID] = true
@@ -102,7 +106,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	peer.forgetRedundantFacts(l.facts)
 
 	for _, a := range l.authors {
-		if l.isUnrelatedRelay(a.id, peer) {
+		if a.revision < peer.listedRevision || l.isUnrelatedRelay(a.id, peer) {
 			continue
 		}
 		for _, f := range a.feeds {
@@ -116,6 +120,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			}
 		}
 	}
+	peer.listedRevision = l.revision
 	return urgent, other
 }
 
