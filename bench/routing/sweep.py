@@ -7,12 +7,15 @@ interrupted sweep resumes, and deleting files repeats their runs.
 
 import argparse
 import json
+import math
 import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from fnmatch import fnmatch
 from pathlib import Path
 
 REFERENCE_PRESETS = ("govan", "dropout", "acklag", "funnel")
@@ -29,6 +32,8 @@ IMPORTS = {
 }
 SCENARIOS = (*REFERENCE_PRESETS, *OTHER_PRESETS, *IMPORTS, *HEADROOM_PRESETS)
 BASELINES = ("custody", "spray", "epidemic", "prophet", "maxprop", "fixed-code", "first")
+# On OTHER_PRESETS, only this many baselines, the best on the first seed, run on the other seeds.
+FINALIST_COUNT = 3
 HEADROOM_BASELINES = ("custody", "epidemic", "prophet")
 
 
@@ -90,29 +95,53 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--data-directory", type=Path, help="has plans/ and traces/; without it they are omitted")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS, metavar="NAME")
     parser.add_argument("--seeds", nargs="+", type=int, default=range(101, 106))
-    parser.add_argument("--runs", nargs="+", default=[""], metavar="PREFIX", help="only runs whose names start so")
+    parser.add_argument("--runs", nargs="+", default=["*"], metavar="PATTERN", help="only runs with matching names")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent runs; each needs 1 GiB or more")
     return parser.parse_args()
 
 
-def main() -> int:
-    options = parse_options()
-    options.result_directory.mkdir(parents=True, exist_ok=True)
+def list_runs(options: argparse.Namespace) -> list[Run]:
     runs = [
         Run(scenario, seed, name, arguments)
         for scenario in options.scenarios
         if options.data_directory or scenario not in IMPORTS
         for seed in options.seeds
         for name, arguments in list_run_arguments(scenario).items()
-        if name.startswith(tuple(options.runs))
+        if any(fnmatch(name, pattern) for pattern in options.runs)
     ]
-    runs = [run for run in runs if not run.get_result_path(options.result_directory).exists()]
-    runs.sort(key=lambda run: not run.name.endswith("-sustained"))  # the longest first
+    return sorted(runs, key=lambda run: not run.name.endswith("-sustained"))  # the longest first
+
+
+def select_finalists(options: argparse.Namespace, runs: list[Run]) -> Iterator[Run]:
+    """Yield the runs of the baselines that were best on the first seed, with the parameters found there."""
+    for run in runs:
+        paths = {
+            name: replace(run, seed=options.seeds[0], name=name).get_result_path(options.result_directory)
+            for name in BASELINES
+        }
+        results = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
+        ranking = sorted((r["byte_p99_s"] or math.inf, -r["delivered_bytes"], name) for name, r in results.items())
+        if run.name in [name for *_, name in ranking[:FINALIST_COUNT]]:
+            yield replace(run, arguments=(results[run.name]["policy"],))
+
+
+def simulate_missing_runs(options: argparse.Namespace, runs: Iterable[Run]) -> bool:
+    missing = [run for run in runs if not run.get_result_path(options.result_directory).exists()]
     with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(options.jobs) as pool:
-        directories = {(run.scenario, run.seed): Path(scratch, f"{run.scenario}.{run.seed}") for run in runs}
+        directories = {(run.scenario, run.seed): Path(scratch, f"{run.scenario}.{run.seed}") for run in missing}
         list(pool.map(lambda key: create_scenario(options, *key, directories[key]), directories))
-        successes = list(pool.map(lambda run: simulate_run(options, run, directories[run.scenario, run.seed]), runs))
-    return 0 if all(successes) else 1
+        successes = list(pool.map(lambda run: simulate_run(options, run, directories[run.scenario, run.seed]), missing))
+    return all(successes)
+
+
+def main() -> int:
+    options = parse_options()
+    options.result_directory.mkdir(parents=True, exist_ok=True)
+    runs = list_runs(options)
+    later = [r for r in runs if r.scenario in OTHER_PRESETS and r.name in BASELINES and r.seed != options.seeds[0]]
+    is_successful = simulate_missing_runs(options, [run for run in runs if run not in later])
+    is_successful &= simulate_missing_runs(options, select_finalists(options, later))
+    return 0 if is_successful else 1
 
 
 if __name__ == "__main__":

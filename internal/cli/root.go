@@ -57,6 +57,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 	addCommandGroup(root, "Plan with the simulator:",
 		newScenarioCommand(),
 		newSimulateCommand(),
+		newCompareCommand(),
 	)
 	return root
 }

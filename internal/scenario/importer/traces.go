@@ -69,27 +69,47 @@ func (c *converter) readDTNSim2(_, text string) error {
 	return err
 }
 
-// pairEvents adds a window from each up event of a pair that is down to the pair's next down event.
+// pairEvents converts up and down events into windows.
 func (c *converter) pairEvents(events []linkEvent) {
 	slices.SortStableFunc(events, func(a, b linkEvent) int { return cmp.Compare(a.startSeconds, b.startSeconds) })
-	open := map[[2]string]window{}
+	hasLostEvents := findUnbalancedPairs(events)
+	open := map[[2]string][]window{}
 	for _, event := range events {
-		switch w, isOpen := open[event.getPair()]; {
-		case event.isUp && isOpen:
-			c.countNote("up events of a link that is up ignored")
+		switch pair := event.getPair(); {
+		case event.isUp && len(open[pair]) > 0 && hasLostEvents[pair]:
+			// Waiting for the next down event would invent a contact of days or months.
+			c.countNote("up events without a down event omitted")
+			open[pair][0] = event.window
 		case event.isUp:
-			open[event.getPair()] = event.window
-		case isOpen:
-			w.endSeconds = event.startSeconds
-			c.windows = append(c.windows, w)
-			delete(open, event.getPair())
+			open[pair] = append(open[pair], event.window)
+		case len(open[pair]) > 0:
+			open[pair][0].endSeconds = event.startSeconds
+			c.windows, open[pair] = append(c.windows, open[pair][0]), open[pair][1:]
 		default:
-			c.countNote("down events of a link that is down ignored")
+			c.countNote("down events without an up event omitted")
 		}
 	}
-	for range open {
-		c.countNote("contacts that never end omitted")
+	for _, windows := range open {
+		for range windows {
+			c.countNote("up events without a down event omitted")
+		}
 	}
+}
+
+// findUnbalancedPairs returns the pairs with unequal numbers of up and down events. For any other
+// pair, consecutive up events are overlapping contacts.
+func findUnbalancedPairs(events []linkEvent) map[[2]string]bool {
+	balances, isUnbalanced := map[[2]string]int{}, map[[2]string]bool{}
+	for _, event := range events {
+		pair := event.getPair()
+		if event.isUp {
+			balances[pair]++
+		} else {
+			balances[pair]--
+		}
+		isUnbalanced[pair] = balances[pair] != 0
+	}
+	return isUnbalanced
 }
 
 // parseDieselNetDay returns the day that the name of a DieselNet file, MDDYYYY, states.

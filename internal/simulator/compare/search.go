@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// tuningFileCount is about the number of files to which a larger workload is merged for tuning.
-	tuningFileCount = 8000
+	// searchFileCount is about the number of files to which a larger workload is merged for a search.
+	searchFileCount = 8000
 	// tuningPassCount limits how often the search visits each parameter.
 	tuningPassCount = 2
 	// loadTolerance is the relative precision of a policy's sustained load.
@@ -22,6 +22,14 @@ const (
 // compareOutcomes orders by byte_p99, then by bytes undelivered, then by byte_p50.
 func compareOutcomes(a, b *Outcome) int {
 	return cmp.Or(cmp.Compare(a.ByteP99, b.ByteP99), cmp.Compare(b.DeliveredBytes, a.DeliveredBytes), cmp.Compare(a.ByteP50, b.ByteP50))
+}
+
+// reduceWorkload returns s with few enough files for a search that runs it many times.
+func reduceWorkload(s *scenario.Scenario) *scenario.Scenario {
+	if len(s.Files) <= 2*searchFileCount {
+		return s
+	}
+	return s.MergeSmallFiles(s.OfferedBytes() / searchFileCount)
 }
 
 // TunePolicy returns the name of a baseline with the parameters that give it the lowest byte_p99
@@ -35,9 +43,7 @@ func (r Runner) TunePolicy(ctx context.Context, s *scenario.Scenario, policyName
 	if err != nil {
 		return "", err
 	}
-	if len(s.Files) > 2*tuningFileCount {
-		s = s.MergeSmallFiles(s.OfferedBytes() / tuningFileCount)
-	}
+	s = reduceWorkload(s)
 	outcomes := map[string]*Outcome{}
 	for step := range tuningPassCount * best.ParameterCount() {
 		// The first variant of the first step is best itself.
@@ -82,13 +88,18 @@ func (r Runner) EvaluatePolicy(ctx context.Context, s *scenario.Scenario, policy
 			return nil, err
 		}
 	}
-	if outcome, err = r.RunPolicy(ctx, s, policyName); err != nil || r.DeadlineSeconds == 0 {
-		return outcome, err
-	}
-	load, err := r.FindSustainedLoad(ctx, s, policyName, r.DeadlineSeconds)
-	if err != nil {
+	if outcome, err = r.RunPolicy(ctx, s, policyName); err != nil {
 		return nil, err
 	}
+	return outcome, r.addSustainedLoad(ctx, s, outcome, r.DeadlineSeconds)
+}
+
+// addSustainedLoad sets the SustainedLoad of outcome, unless deadlineSeconds is 0.
+func (r Runner) addSustainedLoad(ctx context.Context, s *scenario.Scenario, outcome *Outcome, deadlineSeconds float64) error {
+	if deadlineSeconds == 0 {
+		return nil
+	}
+	load, err := r.FindSustainedLoad(ctx, s, outcome.Policy, deadlineSeconds)
 	outcome.SustainedLoad = &load
-	return outcome, nil
+	return err
 }

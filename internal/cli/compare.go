@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/config"
+	"courier/internal/scheduler/policy"
+	"courier/internal/simulator/baseline"
+	"courier/internal/simulator/compare"
+)
+
+func newCompareCommand() *cobra.Command {
+	var (
+		flags       = simulationFlags{deadline: config.Duration{Duration: 72 * time.Hour}}
+		policyNames []string
+		reportPath  string
+		workerCount int
+	)
+	command := &cobra.Command{
+		Use:   "compare SCENARIO",
+		Short: "Compare routing policies on a scenario and write an HTML report",
+		Long: `Simulate the default policy, each baseline with its best parameters, and the bound.
+Print a table, say whether the fleet meets the deadline, and write one
+self-contained HTML report. --deadline 0 omits the search for sustained loads.`,
+		Example: `  courier compare smoke
+  courier compare govan --policy ` + policy.DefaultName + ` --policy bound --deadline 48h --output govan.html`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if err := checkCompareFlags(policyNames, reportPath, workerCount); err != nil {
+				return usageError{err}
+			}
+			s, runner, err := flags.prepareRun(arguments[0])
+			if err != nil {
+				return err
+			}
+			var violations []string
+			comparison, err := runner.ComparePolicies(command.Context(), s, policyNames, workerCount, func(outcome *compare.Outcome) {
+				fmt.Fprintf(command.ErrOrStderr(), "finished %s: byte_p99 %s\n", outcome.Name(), outcome.ByteP99)
+				violations = append(violations, outcome.Violations...)
+			})
+			if err != nil {
+				return err
+			}
+			if err := printComparison(command, comparison, flags.isJSON); err != nil {
+				return err
+			}
+			var report bytes.Buffer
+			if err := comparison.WriteReport(&report, filepath.Base(arguments[0])); err != nil {
+				return err
+			}
+			if err := os.WriteFile(reportPath, report.Bytes(), 0o644); err != nil {
+				return err
+			}
+			fmt.Fprintln(command.ErrOrStderr(), "wrote", reportPath)
+			return reportViolations(command.ErrOrStderr(), violations)
+		},
+	}
+	defaultNames := slices.Compact(slices.Concat([]string{policy.DefaultName, "first"}, baseline.ListNames(), []string{compare.BoundName}))
+	command.Flags().StringArrayVar(&policyNames, "policy", defaultNames, "policy `NAME`, as in simulate; repeatable")
+	command.Flags().StringVarP(&reportPath, "output", "o", "comparison.html", "`PATH` of the report")
+	command.Flags().IntVar(&workerCount, "jobs", runtime.GOMAXPROCS(0), "run `N` simulations at once")
+	command.Flags().BoolVar(&flags.runner.IsTuned, "tune", true, "search for each baseline's best parameters")
+	flags.addTo(command)
+	return command
+}
+
+// checkCompareFlags finds errors before a comparison, which can take many minutes.
+func checkCompareFlags(policyNames []string, reportPath string, workerCount int) error {
+	if workerCount < 1 {
+		return fmt.Errorf("--jobs is %d, expected at least 1", workerCount)
+	}
+	if _, err := os.Stat(filepath.Dir(reportPath)); err != nil {
+		return fmt.Errorf("--output: %w", err)
+	}
+	for _, policyName := range policyNames {
+		if err := compare.CheckPolicy(policyName); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func printComparison(command *cobra.Command, comparison *compare.Comparison, isJSON bool) error {
+	if isJSON {
+		return printJSON(command.OutOrStdout(), comparison.Outcomes)
+	}
+	if err := printRows(command, compare.BuildTable(comparison.Outcomes)); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(command.OutOrStdout(), "\n%s\n", comparison.Summarize())
+	return err
+}
