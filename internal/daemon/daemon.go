@@ -31,6 +31,8 @@ type Options struct {
 	FS        vfs.FS
 	Clock     clock.Source
 	Logger    *slog.Logger
+	// Control, unless nil, is called instead of serving the local API. If it fails, the node stops.
+	Control func(context.Context, api.Node) error
 }
 
 // daemon implements [api.Node].
@@ -98,7 +100,12 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
 	group.Go(func() error { d.runStationServices(ctx); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
-	group.Go(func() error { return server.Serve(ctx, d.Directory) })
+	group.Go(func() error {
+		if d.Control != nil {
+			return d.Control(ctx, d)
+		}
+		return server.Serve(ctx, d.Directory)
+	})
 	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())
 	return group.Wait()
 }

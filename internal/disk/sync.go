@@ -13,8 +13,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"courier/internal/api"
 	"courier/internal/clock"
 	"courier/internal/config"
@@ -44,20 +42,16 @@ func Sync(ctx context.Context, options Options) (status api.Status, err error) {
 	if err != nil {
 		return status, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	lifetime, stopRelay := context.WithCancel(ctx)
+	ctx, stopRelay := context.WithCancel(ctx)
 	defer stopRelay()
-	group.Go(func() error {
-		return daemon.Run(lifetime, daemon.Options{
-			Directory: options.Directory, Config: settings, FS: vfs.OS, Clock: clock.System, Logger: options.Logger,
-		})
+	err = daemon.Run(ctx, daemon.Options{
+		Directory: options.Directory, Config: settings, FS: vfs.OS, Clock: clock.System, Logger: options.Logger,
+		Control: func(ctx context.Context, relay api.Node) (err error) {
+			defer stopRelay()
+			status, err = runContact(ctx, relay, options)
+			return err
+		},
 	})
-	group.Go(func() (err error) {
-		defer stopRelay()
-		status, err = runContact(ctx, options)
-		return err
-	})
-	err = group.Wait()
 	return status, err
 }
 
@@ -96,23 +90,19 @@ func checkFileTypes(directory string) error {
 	})
 }
 
-func runContact(ctx context.Context, options Options) (api.Status, error) {
-	client := api.NewClient(options.Directory)
-	if err := client.Wait(ctx, api.ConditionReady); err != nil {
-		return api.Status{}, err
-	}
-	if _, err := client.Connect(ctx, options.PeerAddress); err != nil {
+func runContact(ctx context.Context, relay api.Node, options Options) (api.Status, error) {
+	if _, err := relay.Connect(ctx, options.PeerAddress); err != nil {
 		return api.Status{}, err
 	}
 	for ; ; time.Sleep(pollInterval) {
-		status, err := client.GetStatus(ctx)
+		status, err := relay.GetStatus(ctx)
 		switch {
 		case err != nil:
 			return status, err
 		case len(status.Contacts) == 0:
 			return status, errors.New("the contact ended before it was done; what was copied is kept, so repeat the command")
 		case status.Contacts[0].Done:
-			return checkFinalStatus(ctx, client)
+			return checkFinalStatus(ctx, relay)
 		}
 		options.ReportProgress(status)
 	}
@@ -120,8 +110,8 @@ func runContact(ctx context.Context, options Options) (api.Status, error) {
 
 // checkFinalStatus turns a fault into an error, because a contact is also done when the disk can
 // store nothing.
-func checkFinalStatus(ctx context.Context, client *api.Client) (api.Status, error) {
-	status, err := client.GetStatus(ctx)
+func checkFinalStatus(ctx context.Context, relay api.Node) (api.Status, error) {
+	status, err := relay.GetStatus(ctx)
 	for _, warning := range status.Warnings {
 		if warning.Severity == api.SeverityFault {
 			return status, errors.New(warning.Message)
