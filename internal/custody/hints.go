@@ -21,6 +21,7 @@ type author struct {
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
 	hints       map[hintKey]*Record
+	profile     *Profile // the one in hints, which is read far more often than the others
 	memoryBytes int
 }
 
@@ -72,8 +73,10 @@ func (l *Ledger) GetHint(node fleet.NodeID, kind Kind, subject Chunk) Body {
 
 // GetProfile returns a node's profile, or nil.
 func (l *Ledger) GetProfile(node fleet.NodeID) *Profile {
-	profile, _ := l.GetHint(node, KindProfile, Chunk{}).(*Profile)
-	return profile
+	if a := l.authorByID[node]; a != nil {
+		return a.profile
+	}
+	return nil
 }
 
 // GetHoldings returns what a node stores of a chunk, or nil.
@@ -93,7 +96,7 @@ func (l *Ledger) HeldChunks() iter.Seq[Chunk] { return maps.Keys(l.holders) }
 func (l *Ledger) Profiles() iter.Seq2[fleet.NodeID, *Profile] {
 	return func(yield func(fleet.NodeID, *Profile) bool) {
 		for _, a := range l.authors {
-			if profile := l.GetProfile(a.id); profile != nil && !yield(a.id, profile) {
+			if a.profile != nil && !yield(a.id, a.profile) {
 				return
 			}
 		}
@@ -229,6 +232,9 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	}
 	if key.kind == KindRequest {
 		l.indexRequest(removed, added)
+	}
+	if key.kind == KindProfile {
+		a.profile, _ = l.GetHint(a.id, KindProfile, Chunk{}).(*Profile)
 	}
 	if key.kind == KindHoldings {
 		holders := slices.DeleteFunc(slices.Clone(l.holders[key.subject]), func(r *Record) bool { return r == removed })

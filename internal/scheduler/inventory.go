@@ -73,6 +73,17 @@ func (s *Scheduler) RequireExtraPieces(id manifest.FileID, count int) {
 // FindFile returns a file of the inventory, or nil.
 func (s *Scheduler) FindFile(id manifest.FileID) *File { return s.inventory.find(id) }
 
+// GetPriority returns the priority of f, which is urgent while the base asks to expedite it.
+func (s *Scheduler) GetPriority(f *File) manifest.Priority {
+	if expedited := s.ledger.Expedited(); !expedited.IsEmpty() && expedited.Contains(f.ID) {
+		return manifest.PriorityUrgent
+	}
+	return f.Priority
+}
+
+// FileBytes returns the total size of the files in the inventory, as k pieces each.
+func (s *Scheduler) FileBytes() int64 { return s.inventory.completeBytes }
+
 // FileCount returns the number of files in the inventory.
 func (s *Scheduler) FileCount() int { return s.inventory.fileCount }
 

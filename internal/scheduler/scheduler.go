@@ -121,7 +121,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		if added != nil {
 			s.removeSettled()
 		}
-	case *custody.Mark:
+	case *custody.Mark, *custody.Request:
 		s.discardPlans()
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)

@@ -18,7 +18,7 @@ var priorityDays = [...]float64{manifest.PriorityUrgent: 30, manifest.PriorityNo
 // The base first gets the files that this node completes.
 func rankFirst(c *scheduler.Contact, f *scheduler.File, demand scheduler.Demand) (scheduler.Proposal, bool) {
 	s := c.Scheduler()
-	rank := priorityDays[f.Priority] - float64(f.AcceptedAt)/secondsPerDay
+	rank := priorityDays[s.GetPriority(f)] - float64(f.AcceptedAt)/secondsPerDay
 	if c.Peer().Role != fleet.RoleBase {
 		for holder := range s.Holders(f.ID) {
 			if holder.ID != c.Peer().ID && s.Ledger().GetMark(holder.ID).GetReturnTime(c.Now()) == c.Now() {
