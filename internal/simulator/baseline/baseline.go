@@ -45,15 +45,15 @@ var (
 
 	definitions = []definition{
 		{"custody", []parameter{resendParameter, relaysParameter}, newCustodyFactory},
-		{"spray", []parameter{newNumber("copies", "4 2 3 6 8 16", 1, 1000), resendParameter, orderParameter}, newSprayFactory},
+		{"spray", []parameter{newNumber("copies", "4 2 3 6 8 16 64", 1, 1000), resendParameter, orderParameter}, newSprayFactory},
 		{"epidemic", []parameter{orderParameter}, newEpidemicFactory},
 		{"prophet", []parameter{
-			newNumber("half_life_hours", "96 6 24 384", 0.001, maxHours), newNumber("beta", "0.9 0.25 0.6", 0, 1),
-			newNumber("interval_hours", "12 1 48", 0.001, maxHours), orderParameter,
+			newNumber("half_life_hours", "96 6 24 384 1536", 0.001, maxHours), newNumber("beta", "0.25 0.05 0.6 0.9", 0, 1),
+			newNumber("interval_hours", "1 0.1 12 48", 0.001, maxHours), orderParameter,
 		}, newProphetFactory},
 		{"maxprop", []parameter{orderParameter}, newMaxPropFactory},
 		{"fixed-code", []parameter{
-			newNumber("expansion", "1.5 1.25 2 3", 1, 4), newNumber("shares", "4 2 8 16", 1, 256), resendParameter, relaysParameter,
+			newNumber("expansion", "1.5 1.25 2 3", 1, 4), newNumber("shares", "16 2 4 8 32", 1, 256), resendParameter, relaysParameter,
 		}, newFixedCodeFactory},
 	}
 )
