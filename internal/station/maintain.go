@@ -169,12 +169,13 @@ func (s *Station) scrubRange(id manifest.FileID, offset int64) (checkedBytes int
 }
 
 // prefillCache computes the parity pieces that the next contacts will probably ask for. It leaves
-// half of the cache's room to the passes of those contacts.
+// three quarters of the cache's room to the passes of those contacts.
 func (s *Station) prefillCache(ctx context.Context) {
 	m := &s.maintenance
 	for budgetBytes := int64(prefillBytesPerCall); budgetBytes > 0 && ctx.Err() == nil; {
 		if m.prefillGroup == nil {
-			roomBytes := (s.measureCacheRoom() - s.cache.sizeBytes.Load()) / 2
+			cacheBytes := s.cache.sizeBytes.Load()
+			roomBytes := (s.measureCacheRoom()+cacheBytes)/4 - cacheBytes
 			if m.prefillGroup = s.cache.acquirePrefillGroup(roomBytes); m.prefillGroup == nil {
 				return
 			}

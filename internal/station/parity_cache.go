@@ -127,7 +127,8 @@ func (c *parityCache) acquireGroups(header manifest.Header, indexes piece.IndexS
 		}
 	}
 	for memoryBytes := int64(maxMemoryGroupBytes); indexes.Len() > 1; {
-		group := newParityGroup(header, indexes.TakeLowest(maxGroupRowCount))
+		rowCount := min(max(max(memoryBytes, roomBytes)/header.PieceBytes(), 2), maxGroupRowCount)
+		group := newParityGroup(header, indexes.TakeLowest(int(rowCount)))
 		switch sizeBytes := group.getSizeBytes(); {
 		case sizeBytes <= memoryBytes:
 			group.memory = buffer.Acquire(int(sizeBytes))

@@ -84,10 +84,12 @@ func (s *Station) reserveSpace(sizeBytes int64, priority manifest.Priority, isRe
 }
 
 // measureCacheRoom returns by how much the parity cache may grow, or must shrink if negative. The
-// cache takes at most an eighth of the quota, and half of the space that the backlog leaves.
+// cache takes at most half of the quota and of the disk that the backlog leaves. It may always borrow
+// the urgent share, so that a full station, which needs its contacts most, still computes rows in groups.
 func (s *Station) measureCacheRoom() int64 {
-	usage := s.GetUsage()
-	return min(usage.QuotaBytes/8, usage.FreeBytes()/2) - s.cache.sizeBytes.Load()
+	quotaBytes, cacheBytes := s.options.QuotaBytes, s.cache.sizeBytes.Load()
+	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes)/2, quotaBytes/urgentShareDivisor)
+	return min(limitBytes, (s.spareDiskBytes.Load()+cacheBytes)/2) - cacheBytes
 }
 
 func formatBytes(sizeBytes int64) string { return humanize.Bytes(uint64(max(sizeBytes, 0))) }
