@@ -49,7 +49,8 @@ func BuildTable(outcomes []*Outcome) [][]string {
 		_, parameters, _ := strings.Cut(o.Policy, ":")
 		rows = append(rows, []string{
 			o.Name(), fmt.Sprintf("%d/%d", o.DeliveredFiles, o.OfferedFiles), o.ByteP50.String(), o.ByteP99.String(), o.P99.String(),
-			o.formatUrgentP99(), o.formatPerByte(o.LinkBytes()), o.formatControlShare(), o.formatSustainedLoad(), parameters,
+			o.formatUrgentP99(), o.formatPerByte(o.LinkBytes()), o.formatControlShare(), o.formatSustainedLoad(),
+			strings.ReplaceAll(parameters, ",", ", "),
 		})
 	}
 	return rows

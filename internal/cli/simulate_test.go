@@ -1,0 +1,40 @@
+package cli
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+)
+
+// TestPlanningCommands runs its command lines in order in one directory.
+func TestPlanningCommands(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("plan.ionrc", []byte("a contact +0 +60 1 2 1000000\na contact +90 +150 2 3 1000000\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		commandLine    string
+		expectedCode   int
+		expectedOutput string
+	}{
+		{"scenario presets", 0, "route-change"},
+		{"scenario generate smoke smoke", 0, "200 files"},
+		{"scenario generate smoke smoke", 1, "is not empty"},
+		{"scenario import plan.ionrc plan --station 1 --base 3 --file-count 7", 0, "one-way contacts made two-way: 2"},
+		{"simulate plan", 0, "7 of 7 files"},
+		{"simulate smoke --json --offered-days 1 --scale 0.5", 0, `"offered_files":100,"delivered_files":100`},
+		{"simulate smoke --json --policy bound --load 1000", 0, `"byte_p99_s":null`},
+		{"simulate smoke --policy flood", 2, `unknown policy "flood"`},
+		{"simulate smoke --load 0", 2, "--load is 0"},
+		{"simulate missing", 1, "nodes.csv"},
+		{"compare plan --deadline 0", 0, "wrote comparison.html"},
+		{"compare plan --output missing/report.html", 2, "--output"},
+	} {
+		var output bytes.Buffer
+		code := Execute(t.Context(), strings.Fields(test.commandLine), &output, &output)
+		if code != test.expectedCode || !strings.Contains(output.String(), test.expectedOutput) {
+			t.Errorf("courier %s exited %d with %q, expected %d with %q", test.commandLine, code, &output, test.expectedCode, test.expectedOutput)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package bound
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"courier/internal/scenario"
+	"courier/internal/scenario/scenariotest"
+)
+
+// TestMaxFlowEqualsMinimumCut compares with an enumeration of all cuts.
+func TestMaxFlowEqualsMinimumCut(t *testing.T) {
+	const vertexCount = 9
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 500 {
+		supplies, edges := make([]int64, vertexCount), make([]edge, 14)
+		for vertex := sinkVertex + 1; vertex < vertexCount; vertex++ {
+			supplies[vertex] = random.Int64N(8)
+		}
+		for i := range edges {
+			ends := random.Perm(vertexCount)
+			edges[i] = edge{int32(ends[0]), int32(ends[1]), random.Int64N(15), random.Int64N(15)}
+		}
+		minimumCut := int64(math.MaxInt64)
+		for sourceSide := int64(0); sourceSide < 1<<vertexCount; sourceSide += 2 {
+			var cut int64
+			for vertex, supply := range supplies {
+				cut += supply * (1 - sourceSide>>vertex&1)
+			}
+			for _, e := range edges {
+				from, to := sourceSide>>e.from&1, sourceSide>>e.to&1
+				cut += e.forwardBytes*(from&^to) + e.backwardBytes*(to&^from)
+			}
+			minimumCut = min(minimumCut, cut)
+		}
+		if flow := computeMaxFlow(slices.Clone(supplies), edges); flow != minimumCut {
+			t.Fatalf("computeMaxFlow(%v, %v) = %d, expected %d", supplies, edges, flow, minimumCut)
+		}
+	}
+}
+
+func TestComputeEarliestArrivals(t *testing.T) {
+	s := scenariotest.NewBuilder().
+		AddContact(50, 100, "b", "base").AddContact(60, 100, "a", "b").AddContact(100, 100, "station", "a").
+		AddContact(180, 10, "station", "lost").AddContact(300, 10, "lost", "base").AddFault(250, "lost", scenario.FaultDestroy, 0, 0).
+		AddContact(500, 10, "a", "base").
+		AddFile(0, 1).AddFile(120, 1).AddFile(170, 1).AddFile(201, 1).Build()
+	if arrivals, expected := ComputeEarliestArrivals(s), []float64{100, 120, 500, math.Inf(1)}; !slices.Equal(arrivals, expected) {
+		t.Errorf("ComputeEarliestArrivals = %v, expected %v", arrivals, expected)
+	}
+}
+
+func TestBoundFollowsCapacity(t *testing.T) {
+	// 60 MB can arrive from 1,000 s on, and 140 MB more from 5,000 s on.
+	b := New(scenariotest.NewBuilder().AddFile(0, 100).
+		AddContact(0, 60, "station", "fast").AddContact(1000, 500, "fast", "base").
+		AddContact(0, 500, "station", "slow").AddContact(5000, 140, "slow", "base").Build())
+	for name, test := range map[string]struct{ actual, expected float64 }{
+		"byte_p50":                 {float64(b.FindByteQuantile(0.5)), 1050},
+		"byte_p99":                 {float64(b.FindByteQuantile(0.99)), 5039},
+		"sustained load at 2000 s": {b.FindSustainedLoad(2000), 0.6 / 0.99},
+		"sustained load at 9000 s": {b.FindSustainedLoad(9000), 2 / 0.99},
+	} {
+		if test.actual > test.expected*1.0001 || test.actual < test.expected*(1-2*tolerance) {
+			t.Errorf("%s = %g, expected %g or slightly less", name, test.actual, test.expected)
+		}
+	}
+	if latency := New(b.scenario.MultiplyLoad(3)).FindByteQuantile(0.99); !latency.IsInfinite() {
+		t.Errorf("byte_p99 above the capacity = %s, expected infinite", latency)
+	}
+}
