@@ -26,7 +26,7 @@ HEADROOM_PRESETS = ("blackout-30", "tenfold")
 IMPORTS = {
     "dieselnet": ("traces/dieselnet-spring2007", "--rate-factor", "100"),
     "hyccups": ("traces/hyccups-one.txt",),
-    "mit-reality": ("traces/mit-reality.txt", "--start", "260d", "--end", "350d"),
+    "mit-reality": ("traces/mit-reality.txt", "--start", "260d", "--end", "281d"),
     "ion-cgr-test": ("plans/ion-cgr-test.ionrc", "--station", "8", "--base", "1"),
     "hdtn-10nodes": ("plans/hdtn-10nodes.json",),
 }

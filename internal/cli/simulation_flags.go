@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -43,6 +44,9 @@ func (f *simulationFlags) prepareRun(directory string) (*scenario.Scenario, comp
 	if err != nil {
 		return nil, runner, err
 	}
+	if s = s.LimitOfferedDays(f.offeredDays); len(s.Files) == 0 || len(s.Contacts) == 0 {
+		return nil, runner, fmt.Errorf("%s has %d offered files and %d contacts, expected at least 1 of each", directory, len(s.Files), len(s.Contacts))
+	}
 	if err := errors.Join(s.CheckFactor("--load", f.load), s.CheckFactor("--scale", f.scale)); err != nil {
 		return nil, runner, usageError{err}
 	}
@@ -51,5 +55,5 @@ func (f *simulationFlags) prepareRun(directory string) (*scenario.Scenario, comp
 	}
 	runner.MinPieceBytes = scenario.ScaleBytes(manifest.DefaultMinPieceBytes, f.scale)
 	runner.DeadlineSeconds = f.deadline.Seconds()
-	return s.LimitOfferedDays(f.offeredDays).MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale), runner, nil
+	return s.MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale), runner, nil
 }

@@ -124,6 +124,9 @@ func LoadDescription(source string) (*Description, error) {
 
 // ParseDescription reads and validates a description in TOML.
 func ParseDescription(text string) (*Description, error) {
+	if strings.TrimSpace(text) == "" {
+		return nil, errors.New("the description is empty")
+	}
 	rootText, err := ReadPreset(rootPreset)
 	if err != nil {
 		return nil, err

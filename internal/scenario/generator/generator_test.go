@@ -124,6 +124,7 @@ func TestWeatherGroundsOnlyItsKinds(t *testing.T) {
 func TestParseDescriptionNamesTheCause(t *testing.T) {
 	for text, expectedError := range map[string]string{
 		"\nofered_days = 3":              "line 2: unknown key ofered_days",
+		"\n":                             "is empty",
 		"relay_bytes = 'large'":          `invalid size "large"`,
 		"extends = 'mars'":               `unknown preset "mars"`,
 		"files_per_day = 10":             "outside min_file_bytes",
