@@ -57,11 +57,19 @@ type Options struct {
 	OnDone func()
 }
 
+// Conn is a stream whose Read and Write are encrypted and authenticated. ReadRaw and WriteRaw, which
+// are neither, carry blocks between those bytes, because the station has already sealed them.
+type Conn interface {
+	net.Conn
+	ReadRaw(buffer []byte) (int, error)
+	WriteRaw(data []byte) (int, error)
+}
+
 // Contact is one connection to a peer.
 type Contact struct {
 	node    *node.Node
 	peer    *identity.Certificate
-	conn    net.Conn
+	conn    Conn
 	options Options
 	logger  *slog.Logger
 
@@ -95,7 +103,7 @@ type Contact struct {
 }
 
 // New returns the contact of self with the authenticated peer at the other end of conn.
-func New(self *node.Node, peer *identity.Certificate, conn net.Conn, options Options) *Contact {
+func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options) *Contact {
 	source, _ := self.Store.(piece.Source)
 	sink, _ := self.Store.(piece.Sink)
 	logger := self.Logger.With("peer", peer.Name)

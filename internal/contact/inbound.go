@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,20 +24,24 @@ const (
 )
 
 // frameBuffer holds encoded frames on their way to or from a connection.
-type frameBuffer struct{ data []byte }
+type frameBuffer struct {
+	data []byte
+	// rawBytes at the end of data are a block that the last frame announces.
+	rawBytes int
+}
 
 var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 func acquireFrameBuffer() *frameBuffer { return frameBuffers.Get().(*frameBuffer) }
 
 func (f *frameBuffer) release() {
-	f.data = f.data[:0]
+	*f = frameBuffer{data: f.data[:0]}
 	frameBuffers.Put(f)
 }
 
 // inbound reads frames from a connection, so that decryption overlaps their processing.
 type inbound struct {
-	conn    net.Conn
+	conn    Conn
 	timeout time.Duration
 	// frames is closed after err is set.
 	frames chan *frameBuffer
@@ -54,7 +57,7 @@ func (in *inbound) run(ctx context.Context) {
 	reader := bufio.NewReader(in)
 	for {
 		frame := acquireFrameBuffer()
-		if frame.data, in.err = readFrame(reader, frame.data); in.err != nil {
+		if frame.data, in.err = in.receiveFrame(reader, frame.data); in.err != nil {
 			return
 		}
 		in.frameCount.Add(1)
@@ -67,13 +70,39 @@ func (in *inbound) run(ctx context.Context) {
 	}
 }
 
-// Read reads from the connection, and fails after the timeout passes in silence.
-func (in *inbound) Read(buffer []byte) (int, error) {
+// receiveFrame is [readFrame], except that it returns a raw block as a block frame.
+func (in *inbound) receiveFrame(reader *bufio.Reader, buffer []byte) ([]byte, error) {
+	frame, err := readFrame(reader, buffer)
+	if err != nil || len(frame) == 0 || frameType(frame[0]) != frameRawBlock {
+		return frame, err
+	}
+	m, err := decodeMessage(frame)
+	if err != nil {
+		return nil, err
+	}
+	if reader.Buffered() > 0 {
+		return nil, fmt.Errorf("%w: %d bytes follow a raw block frame in its TLS record", ErrProtocol, reader.Buffered())
+	}
+	length := 1 + int(m.(rawBlockMessage))
+	frame = append(slices.Grow(frame[:0], length), byte(frameBlock))
+	for len(frame) < length && err == nil {
+		var count int
+		count, err = in.readWithTimeout(in.conn.ReadRaw, frame[len(frame):length])
+		frame = frame[:len(frame)+count]
+	}
+	return frame, err
+}
+
+// Read implements [io.Reader].
+func (in *inbound) Read(buffer []byte) (int, error) { return in.readWithTimeout(in.conn.Read, buffer) }
+
+// readWithTimeout calls read, which fails after the timeout passes in silence.
+func (in *inbound) readWithTimeout(read func([]byte) (int, error), buffer []byte) (int, error) {
 	if err := in.conn.SetReadDeadline(time.Now().Add(in.timeout)); err != nil {
 		return 0, err
 	}
 	in.isWaiting.Store(true)
-	count, err := in.conn.Read(buffer)
+	count, err := read(buffer)
 	in.isWaiting.Store(false)
 	in.byteCount.Add(int64(count))
 	return count, err

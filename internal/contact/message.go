@@ -30,6 +30,7 @@ const (
 	frameAbort
 	frameConfirm
 	frameIdle
+	frameRawBlock
 )
 
 // message is the decoded body of a frame.
@@ -62,6 +63,8 @@ type (
 	requestMessage []piece.Range
 	// blockMessage is the next sealed block of the oldest unfinished range.
 	blockMessage []byte
+	// rawBlockMessage is the size of a block that follows outside TLS, in place of a blockMessage.
+	rawBlockMessage int
 	// signatureMessage ends a range.
 	signatureMessage []byte
 	// abortMessage gives up the remaining ranges of the oldest unfinished request.
@@ -110,6 +113,10 @@ func (m requestMessage) appendTo(b []byte) []byte {
 
 func (m blockMessage) appendTo(b []byte) []byte { return append(append(b, byte(frameBlock)), m...) }
 
+func (m rawBlockMessage) appendTo(b []byte) []byte {
+	return wire.AppendUvarint(append(b, byte(frameRawBlock)), m)
+}
+
 func (m signatureMessage) appendTo(b []byte) []byte {
 	return append(append(b, byte(frameSignature)), m...)
 }
@@ -156,6 +163,8 @@ func readMessage(d *wire.Decoder, kind frameType) message {
 		}))
 	case frameBlock:
 		return blockMessage(d.ReadRest())
+	case frameRawBlock:
+		return rawBlockMessage(d.ReadBounded(manifest.MaxBlockBytes + manifest.SealOverheadBytes))
 	case frameSignature:
 		return signatureMessage(d.ReadFixed(manifest.SignatureBytes))
 	case frameAbort:

@@ -31,6 +31,7 @@ func listSampleMessages(t testing.TB) []message {
 		offerMessage{unsigned, piece.NewIndexRange(250, 10), 4},
 		requestMessage{{Index: 255, FirstStripe: 1000}, {Index: 0}},
 		blockMessage("block"),
+		rawBlockMessage(minRawBlockBytes),
 		signatureMessage(signature),
 		abortMessage{},
 		confirmMessage(300),

@@ -2,8 +2,9 @@ package contact
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,7 +22,7 @@ const (
 // alternate in the remaining time. Queueing a message never blocks, so that two peers that both
 // write always keep reading.
 type outbound struct {
-	conn    net.Conn
+	conn    Conn
 	timeout time.Duration
 	payload chan *frameBuffer
 	queued  signal
@@ -115,15 +116,28 @@ func (out *outbound) run(ctx context.Context) error {
 
 func (out *outbound) writeFrames(frames *frameBuffer) error {
 	defer frames.release()
-	for chunk := range slices.Chunk(frames.data, writeBytes) {
-		if err := out.conn.SetWriteDeadline(time.Now().Add(out.timeout)); err != nil {
-			return err
-		}
-		count, err := out.conn.Write(chunk)
-		out.byteCount.Add(int64(count))
-		if err != nil {
+	rawOffset := len(frames.data) - frames.rawBytes
+	for chunk := range slices.Chunk(frames.data[:rawOffset], writeBytes) {
+		if _, err := out.writeWithTimeout(out.conn.Write, chunk); err != nil {
 			return err
 		}
 	}
+	// Unlike a TLS write, a raw one can continue after a timeout, so it needs no chunks.
+	for block := frames.data[rawOffset:]; len(block) > 0; {
+		count, err := out.writeWithTimeout(out.conn.WriteRaw, block)
+		if err != nil && (count < writeBytes || !errors.Is(err, os.ErrDeadlineExceeded)) {
+			return err
+		}
+		block = block[count:]
+	}
 	return nil
+}
+
+func (out *outbound) writeWithTimeout(write func([]byte) (int, error), data []byte) (int, error) {
+	if err := out.conn.SetWriteDeadline(time.Now().Add(out.timeout)); err != nil {
+		return 0, err
+	}
+	count, err := write(data)
+	out.byteCount.Add(int64(count))
+	return count, err
 }

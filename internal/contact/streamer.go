@@ -10,6 +10,10 @@ import (
 	"courier/internal/piece"
 )
 
+// minRawBlockBytes is the size from which a block bypasses TLS. Smaller blocks share system calls
+// with other frames instead. See journal/payload-beside-tls.md.
+const minRawBlockBytes = 16 << 10
+
 // streamer reads requested ranges from the store and turns them into frames. It is the
 // [piece.Writer] of all those ranges.
 type streamer struct {
@@ -79,10 +83,12 @@ func (s *streamer) releaseWindow(byteCount int64) {
 
 // WriteBlock implements [piece.Writer].
 func (s *streamer) WriteBlock(sealed []byte) error {
-	s.pending.data = appendFrame(s.pending.data, blockMessage(sealed))
 	s.sentBytes.Add(int64(len(sealed)))
 	s.releaseWindow(int64(len(sealed)))
-	if len(s.pending.data) < writeBytes {
+	if len(sealed) >= minRawBlockBytes {
+		s.pending.data = append(appendFrame(s.pending.data, rawBlockMessage(len(sealed))), sealed...)
+		s.pending.rawBytes = len(sealed)
+	} else if s.pending.data = appendFrame(s.pending.data, blockMessage(sealed)); len(s.pending.data) < writeBytes {
 		return nil
 	}
 	return s.flushFrames()

@@ -29,6 +29,13 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// WriteRaw writes data to the socket between two TLS records, neither encrypted nor authenticated.
+// The preceding Write must tell the peer its length. After a timeout the rest can still be written.
+func (c *Conn) WriteRaw(data []byte) (int, error) { return c.TCP.Write(data) }
+
+// ReadRaw reads what the peer passed to WriteRaw, after Read has returned all that preceded it.
+func (c *Conn) ReadRaw(buffer []byte) (int, error) { return c.monitor.Read(buffer) }
+
 // processStart is the origin of the monotonic timestamps in [silenceMonitor].
 var processStart = time.Now()
 

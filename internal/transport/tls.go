@@ -34,7 +34,7 @@ func (t *Transport) authenticatePeer(ctx context.Context, socket *net.TCPConn, n
 	self := t.options.Identity
 	protocols := listProtocols(t.options.Versions)
 	var offeredProtocols []string
-	stream := newTLSConn(conn.monitor, &tls.Config{
+	stream := newTLSConn(&recordReader{Conn: conn.monitor}, &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{{Certificate: [][]byte{self.DER}, PrivateKey: self.GetTLSKey()}},
 		NextProtos:   protocols,
