@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"courier/internal/buffer"
 	"courier/internal/erasure"
 	"courier/internal/piece"
 )
@@ -40,7 +41,7 @@ type fileDecoder struct {
 type decodedStripe struct {
 	done        chan struct{}
 	blocks      [][]byte // the k data blocks
-	buffers     []*buffer
+	buffers     [][]byte
 	memoryBytes int64
 	err         error
 }
@@ -68,7 +69,7 @@ func (s *Store) decodeFile(file *stagedFile, pieces []*stagedPiece, mode decodeM
 			remainingBytes -= int64(len(content))
 		}
 		for _, b := range stripe.buffers {
-			releaseBuffer(b)
+			buffer.Release(b)
 		}
 		s.assemblyMemory.Release(stripe.memoryBytes)
 	}
@@ -110,7 +111,7 @@ func (d *fileDecoder) startStripes(ctx context.Context, stripes chan<- *decodedS
 
 // decodeStripe returns the data blocks of a stripe, or nil if it has fewer than k intact blocks.
 // It appends the buffers that it acquires to buffers.
-func (d *fileDecoder) decodeStripe(stripe int, buffers *[]*buffer) ([][]byte, error) {
+func (d *fileDecoder) decodeStripe(stripe int, buffers *[][]byte) ([][]byte, error) {
 	data := make([][]byte, d.file.K)
 	var inputs, outputs [][]byte
 	var inputIndexes, outputIndexes []uint8
@@ -123,7 +124,7 @@ func (d *fileDecoder) decodeStripe(stripe int, buffers *[]*buffer) ([][]byte, er
 			continue
 		}
 		*buffers = append(*buffers, content)
-		inputs, inputIndexes = append(inputs, content.bytes), append(inputIndexes, p.index)
+		inputs, inputIndexes = append(inputs, content), append(inputIndexes, p.index)
 		if len(inputs) == len(data) {
 			break
 		}
@@ -136,10 +137,10 @@ func (d *fileDecoder) decodeStripe(stripe int, buffers *[]*buffer) ([][]byte, er
 			data[index] = inputs[position]
 			continue
 		}
-		content := acquireBuffer(d.file.BlockSize(stripe))
+		content := buffer.Acquire(d.file.BlockSize(stripe))
 		*buffers = append(*buffers, content)
-		data[index] = content.bytes
-		outputs, outputIndexes = append(outputs, content.bytes), append(outputIndexes, index)
+		data[index] = content
+		outputs, outputIndexes = append(outputs, content), append(outputIndexes, index)
 	}
 	if len(outputs) == 0 {
 		return data, nil

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"courier/internal/buffer"
 )
 
 // Intervals count calls of Maintain, of which there is about one a second.
@@ -113,8 +115,8 @@ func (s *Store) scrubStripe(file *stagedFile, stripe int) (readBytes int, err er
 			return readBytes, err
 		}
 		if content != nil {
-			readBytes += len(content.bytes)
-			releaseBuffer(content)
+			readBytes += len(content)
+			buffer.Release(content)
 		}
 	}
 	return readBytes, nil

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 )
@@ -81,20 +82,20 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 	if stripe >= w.file.StripeCount() || len(sealed) != w.file.SealedBlockSize(stripe) {
 		return fmt.Errorf("receive file %s: %w: unexpected block of %d bytes at stripe %d", w.file.ID, piece.ErrCorrupt, len(sealed), stripe)
 	}
-	content := acquireBuffer(w.file.BlockSize(stripe))
-	if _, err := w.cipher.Open(content.bytes[:0], w.piece.index, stripe, sealed); err != nil {
-		releaseBuffer(content)
+	content := buffer.Acquire(w.file.BlockSize(stripe))
+	if _, err := w.cipher.Open(content[:0], w.piece.index, stripe, sealed); err != nil {
+		buffer.Release(content)
 		return fmt.Errorf("receive file %s: %w", w.file.ID, err)
 	}
 	w.nextStripe++
 	w.file.queueSlots.acquireSlot()
 	w.store.queueSlots.acquireSlot()
 	w.writes.Go(func() {
-		if err := w.store.storeBlock(w.file, w.piece, stripe, content.bytes); err != nil {
+		if err := w.store.storeBlock(w.file, w.piece, stripe, content); err != nil {
 			w.writeErr.Store(&err)
 			w.store.backgroundErr.CompareAndSwap(nil, &err)
 		}
-		releaseBuffer(content)
+		buffer.Release(content)
 		w.store.queueSlots.releaseSlot()
 		w.file.queueSlots.releaseSlot()
 	})

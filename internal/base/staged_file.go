@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/vfs"
@@ -133,12 +134,13 @@ func (f *stagedFile) locateBlock(p *stagedPiece, stripe int) (target *payload, o
 	return &f.data, offset, int(min(blockBytes, f.SizeBytes-offset))
 }
 
-// writeBlock stores a block and returns the checksum of the stored bytes.
+// writeBlock stores a block and returns the checksum of the stored bytes. It writes through the
+// page cache, from which assembly reads the block back (journal/base-assembly.md).
 func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uint32, error) {
 	target, offset, sizeBytes := f.locateBlock(p, stripe)
 	content = content[:sizeBytes]
 	return piece.ComputeChecksum(content), target.write(func(file vfs.File) error {
-		_, err := file.WriteBulkAt(content, offset)
+		_, err := file.WriteAt(content, offset)
 		return err
 	})
 }
@@ -195,19 +197,19 @@ func (s *Store) discardBlock(file *stagedFile, p *stagedPiece, stripe int) {
 
 // loadBlock returns a block, or nil if it is missing. A damaged block is discarded and counts as
 // missing. The caller holds file.ioMutex exclusively.
-func (s *Store) loadBlock(file *stagedFile, p *stagedPiece, stripe int) (*buffer, error) {
+func (s *Store) loadBlock(file *stagedFile, p *stagedPiece, stripe int) ([]byte, error) {
 	s.mutex.Lock()
 	stored := p.blocks[stripe]
 	s.mutex.Unlock()
 	if stored.state == blockMissing {
 		return nil, nil
 	}
-	content := acquireBuffer(file.BlockSize(stripe))
-	err := file.readBlock(p, stripe, stored.checksum, content.bytes)
+	content := buffer.Acquire(file.BlockSize(stripe))
+	err := file.readBlock(p, stripe, stored.checksum, content)
 	if err == nil {
 		return content, nil
 	}
-	releaseBuffer(content)
+	buffer.Release(content)
 	if !errors.Is(err, errBlockDamaged) {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 
+	"courier/internal/buffer"
 	"courier/internal/history"
 	"courier/internal/vfs"
 )
@@ -140,13 +141,13 @@ func hashFile(ctx context.Context, fileSystem vfs.FS, path string) (digest [sha2
 		return digest, err
 	}
 	defer file.Close()
-	chunk := acquireBuffer(1 << 20)
-	defer releaseBuffer(chunk)
+	chunk := buffer.Acquire(1 << 20)
+	defer buffer.Release(chunk)
 	hash := sha256.New()
-	for offset := int64(0); err == nil; offset += int64(len(chunk.bytes)) {
+	for offset := int64(0); err == nil; offset += int64(len(chunk)) {
 		var readBytes int
-		readBytes, err = file.ReadAt(chunk.bytes, offset)
-		hash.Write(chunk.bytes[:readBytes])
+		readBytes, err = file.ReadAt(chunk, offset)
+		hash.Write(chunk[:readBytes])
 		err = cmp.Or(ctx.Err(), err)
 	}
 	if !errors.Is(err, io.EOF) {
