@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"time"
@@ -34,9 +35,9 @@ func (f *Filter) matchesHeader(id manifest.FileID, acceptedAt fleet.Time) bool {
 type Pattern struct {
 	id   *manifest.FileID
 	text string
-	// substring occurs in every matching path. Searching for it is much faster than matching a glob.
-	substring string
-	isGlob    bool
+	// literals occur in every matching path. Searching for them is much faster than matching a glob.
+	literals [][]byte
+	isGlob   bool
 }
 
 // ParsePattern accepts a file ID, or a path or glob that matches a file or one of its ancestor
@@ -51,25 +52,32 @@ func ParsePattern(text string) (Pattern, error) {
 	}
 	text = strings.TrimSuffix(strings.TrimPrefix(text, "./"), "/")
 	if !strings.ContainsAny(text, `*?[{\`) || !doublestar.ValidatePattern(text) {
-		return Pattern{text: text, substring: text}, nil
+		return Pattern{text: text, literals: [][]byte{[]byte(text)}}, nil
 	}
-	return Pattern{text: text, substring: findLongestLiteral(text), isGlob: true}, nil
+	return Pattern{text: text, literals: findLiterals(text), isGlob: true}, nil
 }
 
-// findLongestLiteral returns the longest run of ordinary characters before the first or after the
+// findLiterals returns the runs of ordinary characters before the first and after the
 // last class, alternative or escape of glob.
-func findLongestLiteral(glob string) string {
+func findLiterals(glob string) [][]byte {
 	if first := strings.IndexAny(glob, `[{\`); first >= 0 {
 		glob = glob[:first] + "*" + glob[strings.LastIndexAny(glob, `]}\`)+1:]
 	}
-	longest := ""
+	var literals [][]byte
 	for literal := range strings.FieldsFuncSeq(glob, func(r rune) bool { return r == '*' || r == '?' }) {
-		// The slash next to ** may match nothing.
-		if literal = strings.Trim(literal, "/"); len(literal) >= len(longest) {
-			longest = literal
+		literals = append(literals, []byte(strings.Trim(literal, "/"))) // a slash next to ** may match nothing
+	}
+	return literals
+}
+
+// containsLiterals is true for every path that p matches, and false for most others.
+func (p *Pattern) containsLiterals(path []byte) bool {
+	for _, literal := range p.literals {
+		if !bytes.Contains(path, literal) {
+			return false
 		}
 	}
-	return longest
+	return true
 }
 
 func (p *Pattern) matchesFile(id manifest.FileID, path string) bool {
@@ -86,7 +94,7 @@ func (p *Pattern) matchesFile(id manifest.FileID, path string) bool {
 		if !isAnchored {
 			name = path[slash+1:]
 		}
-		if name == p.text || p.isGlob && strings.Contains(name, p.substring) && doublestar.MatchUnvalidated(p.text, name) {
+		if name == p.text || p.isGlob && doublestar.MatchUnvalidated(p.text, name) {
 			return true
 		}
 		if slash < 0 {

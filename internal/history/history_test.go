@@ -159,7 +159,7 @@ func TestScanAppliesFilters(t *testing.T) {
 	checkFilter(Filter{Station: 2}, nil)
 }
 
-func TestEveryMatchOfAGlobContainsItsLiteral(t *testing.T) {
+func TestEveryMatchOfAGlobContainsItsLiterals(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	generateText := func(tokens ...string) (text string) {
 		for range 1 + random.IntN(5) {
@@ -169,8 +169,8 @@ func TestEveryMatchOfAGlobContainsItsLiteral(t *testing.T) {
 	}
 	for range 100_000 {
 		glob, path := generateText("a", "b", "/", "*", "**", "?", "[ab]", "{a,b/}", "{,a}", `\*`, `\a`, "]", ","), generateText("a", "b", "/", "*", "]", ",")
-		if literal := findLongestLiteral(glob); doublestar.MatchUnvalidated(glob, path) && !bytes.Contains([]byte(path), []byte(literal)) {
-			t.Fatalf("%q matches %q, which lacks the literal %q", glob, path, literal)
+		if pattern := (Pattern{literals: findLiterals(glob)}); doublestar.MatchUnvalidated(glob, path) && !pattern.containsLiterals([]byte(path)) {
+			t.Fatalf("%q matches %q, which lacks one of the literals %q", glob, path, pattern.literals)
 		}
 	}
 }

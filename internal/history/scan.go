@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -67,11 +66,10 @@ func (h *History) splitLog() (*index, []int64) {
 
 func (h *History) filterSegment(x *index, start, end int64, filter *Filter) ([]*Entry, error) {
 	var matches []*Entry
-	substring := []byte(filter.Pattern.substring)
 	err := x.log.ScanRange(start, end, func(_ int64, record []byte) error {
 		d := wire.NewDecoder(record)
 		id, acceptedAt, path := manifest.ReadFileID(d), fleet.Time(d.ReadVarint()), d.ReadBytes()
-		if !bytes.Contains(path, substring) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {
+		if !filter.Pattern.containsLiterals(path) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {
 			return nil
 		}
 		entry, err := DecodeEntry(record)
