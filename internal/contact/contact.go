@@ -107,13 +107,13 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 	source, _ := self.Store.(piece.Source)
 	sink, _ := self.Store.(piece.Sink)
 	logger := self.Logger.With("peer", peer.Name)
-	payload := make(chan *frameBuffer, pipelineDepth)
-	return &Contact{
+	streams := make(chan chan *frameBuffer, maxStreamsAhead-1) // the streamer holds one more
+	c := &Contact{
 		node: self, peer: peer, conn: conn, options: options, logger: logger,
 		inbound:  inbound{conn: conn, timeout: options.Timeout, frames: make(chan *frameBuffer, pipelineDepth)},
-		outbound: outbound{conn: conn, timeout: options.Timeout, payload: payload, queued: newSignal()},
+		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: newSignal()},
 		streamer: streamer{
-			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: payload,
+			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: streams,
 			windowBytes: windowPieceCount * options.MinPieceBytes, windowOpened: newSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
@@ -121,6 +121,8 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		receiver:      receiver{sink: sink},
 		retry:         retryState{delay: minRetryDelay},
 	}
+	c.outbound.onPayload = c.streamer.countSentPayload
+	return c
 }
 
 // Run runs the contact until ctx ends or the connection fails, and returns the reason. When it

@@ -28,6 +28,8 @@ type frameBuffer struct {
 	data []byte
 	// rawBytes at the end of data are a block that the last frame announces.
 	rawBytes int
+	// payloadBytes is the total size of the outgoing blocks in data.
+	payloadBytes int64
 }
 
 var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}

@@ -24,8 +24,10 @@ const (
 type outbound struct {
 	conn    Conn
 	timeout time.Duration
-	payload chan *frameBuffer
 	queued  signal
+	// streams has the payload frames of one request after another.
+	streams   chan chan *frameBuffer
+	onPayload func(byteCount int64)
 
 	mutex      sync.Mutex
 	control    []message
@@ -88,12 +90,24 @@ func (out *outbound) takeMessages() []message {
 func (out *outbound) run(ctx context.Context) error {
 	heartbeatInterval := min(out.timeout/4, time.Second)
 	heartbeat := time.NewTimer(heartbeatInterval)
-	for {
+	var stream chan *frameBuffer // nil between two requests
+	for ctx.Err() == nil {
 		var payload *frameBuffer
+		nextStreams := out.streams
+		if stream != nil {
+			nextStreams = nil
+		}
 		select {
 		case <-ctx.Done():
-			return context.Cause(ctx)
-		case payload = <-out.payload:
+			continue
+		case stream = <-nextStreams:
+			continue
+		case payload = <-stream:
+			if payload == nil {
+				stream = nil
+				continue
+			}
+			out.onPayload(payload.payloadBytes)
 		case <-out.queued:
 		case <-heartbeat.C:
 			out.queueControl(heartbeatMessage{})
@@ -112,6 +126,7 @@ func (out *outbound) run(ctx context.Context) error {
 		}
 		heartbeat.Reset(heartbeatInterval)
 	}
+	return context.Cause(ctx)
 }
 
 func (out *outbound) writeFrames(frames *frameBuffer) error {
