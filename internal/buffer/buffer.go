@@ -58,3 +58,10 @@ func Release(data []byte) {
 		retained[0], retained = nil, retained[1:]
 	}
 }
+
+// DropRetained lets the next collection free every released buffer.
+func DropRetained() {
+	mutex.Lock()
+	defer mutex.Unlock()
+	retained, retainedBytes = nil, 0
+}

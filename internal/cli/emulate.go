@@ -74,6 +74,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 	flags.BoolVar(&isPacketLevel, "packet-level", false, "--real-time in network namespaces, with packet loss and discovery (Linux; root or 'unshare --map-root-user')")
 	flags.BoolVar(&options.KeepDelivered, "keep-delivered", false, "leave verified files at the base (default: if at most 1,000 files and 1 GB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed `N` of the file contents and the corrupted offsets")
+	flags.DurationVar(&options.Cooldown, "cooldown", 0, "leave the nodes idle for `DURATION` before measuring their final resources")
 	flags.StringVar(&options.Executable, "executable", "", "`PATH` of the courier binary that the nodes run (default: this one)")
 	flags.BoolVar(&isJSON, "json", false, "print the result as one JSON object")
 	addEmulatedNodeFlags(command, &options)

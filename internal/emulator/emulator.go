@@ -49,6 +49,8 @@ type Options struct {
 	// InventoryIntervalSeconds is the least scenario time between two listings of a relay's pieces
 	// after its contacts. Relays are also listed around each fault and at the end.
 	InventoryIntervalSeconds float64
+	// Cooldown is how long, in real time, the daemons are idle before their final footprint is measured.
+	Cooldown time.Duration
 
 	// Observe, unless nil, receives each event of the history in order, one call at a time.
 	Observe func(audit.Event, Progress)
@@ -152,10 +154,21 @@ func (e *emulation) runPhases(ctx context.Context) error {
 	if err := e.startFleet(ctx); err != nil {
 		return err
 	}
+	if err := e.forEachNode(ctx, (*node).recordInitialFootprint); err != nil {
+		return err
+	}
 	if err := e.playScenario(ctx); err != nil {
 		return err
 	}
-	return e.forEachNode(ctx, (*node).recordFinalState)
+	if err := e.forEachNode(ctx, (*node).recordFinalState); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(e.Cooldown):
+		return e.forEachNode(ctx, (*node).recordFinalFootprint)
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 func (e *emulation) startFleet(ctx context.Context) error {

@@ -16,22 +16,6 @@ import (
 // logTailBytes is how much of a daemon's log an error quotes.
 const logTailBytes = 2000
 
-// Resources is what a set of daemons used. Peaks are those of the largest single process, and are
-// measured on Linux only.
-type Resources struct {
-	PeakRSSBytes    int64   `json:"peak_rss_bytes,omitempty"`
-	PeakDescriptors int     `json:"peak_descriptors,omitempty"` // sampled after each slice
-	CPUSeconds      float64 `json:"cpu_s"`
-}
-
-func (r Resources) merge(other Resources) Resources {
-	return Resources{
-		PeakRSSBytes:    max(r.PeakRSSBytes, other.PeakRSSBytes),
-		PeakDescriptors: max(r.PeakDescriptors, other.PeakDescriptors),
-		CPUSeconds:      r.CPUSeconds + other.CPUSeconds,
-	}
-}
-
 // process is one run of a daemon. It does not outlive the emulator, even if that is killed.
 type process struct {
 	command *exec.Cmd

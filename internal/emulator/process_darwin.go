@@ -6,5 +6,5 @@ import "syscall"
 // SIGCONT when its process group is orphaned.
 func setParentDeathSignal(*syscall.SysProcAttr) {}
 
-// measureResources returns zeros: macOS has no /proc.
-func (*process) measureResources() Resources { return Resources{} }
+// readUsage returns zeros: macOS has no /proc.
+func (*process) readUsage() (footprint Footprint, peakRSSBytes int64) { return Footprint{}, 0 }

@@ -10,23 +10,28 @@ import (
 // setParentDeathSignal covers a paused daemon, which cannot notice that its standard input closed.
 func setParentDeathSignal(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }
 
-// measureResources returns the peak RSS and the open descriptors, or zeros after the exit. It reads
+// readUsage returns the RSS, the open descriptors and the peak RSS, or zeros after the exit. It reads
 // /proc because the ru_maxrss of a child starts at the RSS of its parent.
-func (p *process) measureResources() Resources {
-	var resources Resources
+func (p *process) readUsage() (footprint Footprint, peakRSSBytes int64) {
 	if p.lifetime.Err() != nil {
-		return resources
+		return Footprint{}, 0
 	}
 	directory := fmt.Sprintf("/proc/%d/", p.command.Process.Pid)
 	if status, err := os.ReadFile(directory + "status"); err == nil {
-		_, value, _ := strings.Cut(string(status), "VmHWM:")
-		var kibibytes int64
-		if _, err := fmt.Sscan(value, &kibibytes); err == nil {
-			resources.PeakRSSBytes = kibibytes << 10
-		}
+		footprint.RSSBytes, peakRSSBytes = parseStatusBytes(string(status), "VmRSS:"), parseStatusBytes(string(status), "VmHWM:")
 	}
 	if descriptors, err := os.ReadDir(directory + "fd"); err == nil {
-		resources.PeakDescriptors = len(descriptors)
+		footprint.Descriptors = len(descriptors)
 	}
-	return resources
+	return footprint, peakRSSBytes
+}
+
+// parseStatusBytes returns a size from /proc/PID/status, or 0 if an exiting process no longer has it.
+func parseStatusBytes(status, key string) int64 {
+	_, value, _ := strings.Cut(status, key)
+	var kibibytes int64
+	if _, err := fmt.Sscan(value, &kibibytes); err != nil {
+		return 0
+	}
+	return kibibytes << 10
 }

@@ -1,0 +1,83 @@
+package emulator
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"syscall"
+)
+
+// Resources is what a set of daemons used. CPUSeconds is their total, and every other figure is
+// that of the largest. Memory and descriptors are measured on Linux only.
+type Resources struct {
+	PeakRSSBytes    int64     `json:"peak_rss_bytes,omitempty"`
+	PeakDescriptors int       `json:"peak_descriptors,omitempty"` // sampled after each slice
+	CPUSeconds      float64   `json:"cpu_s"`
+	Initial         Footprint `json:"initial"` // before the first offer or contact
+	Final           Footprint `json:"final"`   // after [Options.Cooldown], of the nodes that are up
+}
+
+// Footprint is what a daemon holds at one time.
+type Footprint struct {
+	RSSBytes    int64 `json:"rss_bytes,omitempty"`
+	Descriptors int   `json:"descriptors,omitempty"`
+	DiskBytes   int64 `json:"disk_bytes"` // allocated to payload and metadata
+}
+
+func (r Resources) merge(other Resources) Resources {
+	return Resources{
+		PeakRSSBytes:    max(r.PeakRSSBytes, other.PeakRSSBytes),
+		PeakDescriptors: max(r.PeakDescriptors, other.PeakDescriptors),
+		CPUSeconds:      r.CPUSeconds + other.CPUSeconds,
+		Initial:         r.Initial.merge(other.Initial),
+		Final:           r.Final.merge(other.Final),
+	}
+}
+
+func (f Footprint) merge(other Footprint) Footprint {
+	return Footprint{
+		RSSBytes:    max(f.RSSBytes, other.RSSBytes),
+		Descriptors: max(f.Descriptors, other.Descriptors),
+		DiskBytes:   max(f.DiskBytes, other.DiskBytes),
+	}
+}
+
+func (n *node) recordInitialFootprint(context.Context) (err error) {
+	n.resources.Initial, err = n.measureFootprint()
+	return err
+}
+
+func (n *node) recordFinalFootprint(context.Context) (err error) {
+	n.resources.Final, err = n.measureFootprint()
+	return err
+}
+
+// measureFootprint returns the zero value for a node that is down.
+func (n *node) measureFootprint() (Footprint, error) {
+	if n.process == nil {
+		return Footprint{}, nil
+	}
+	footprint, _ := n.process.readUsage()
+	addFile := func(path string) error {
+		info, err := os.Lstat(path)
+		if err == nil {
+			footprint.DiskBytes += info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+		}
+		return err
+	}
+	for _, name := range payloadDirectories {
+		if err := walkFiles(filepath.Join(n.directory, name), addFile); err != nil {
+			return Footprint{}, err
+		}
+	}
+	return footprint, nil
+}
+
+// statBlockBytes is the unit of st_blocks.
+const statBlockBytes = 512
+
+// measureResources returns the peak RSS and the open descriptors, or zeros after the exit.
+func (p *process) measureResources() Resources {
+	footprint, peakRSSBytes := p.readUsage()
+	return Resources{PeakRSSBytes: peakRSSBytes, PeakDescriptors: footprint.Descriptors}
+}
