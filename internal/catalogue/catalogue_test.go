@@ -92,6 +92,23 @@ func TestCatalogueReachesTheBaseAndEndsWithTheAck(t *testing.T) {
 	}
 }
 
+func TestEmptiedStationInheritsItsCatalogue(t *testing.T) {
+	entries := generateEntries(1)
+	for _, newEpoch := range []fleet.Epoch{4, 6} {
+		before, base := custody.NewLedger(stationID, 5, nil), custody.NewLedger(baseID, 1, nil)
+		publishEntries(t, before, entries)
+		copyRecords(t, base, before)
+		emptied := custody.NewLedger(stationID, newEpoch, nil)
+		urgent, other := base.ListMissing(emptied.Summarize())
+		for _, record := range append(urgent, other...) {
+			emptied.Merge(record)
+		}
+		if !IsPublished(emptied, entries[0].ID) {
+			t.Errorf("epoch %d after epoch 5: the catalogue was not returned to the station", newEpoch)
+		}
+	}
+}
+
 func FuzzDecodeEntries(f *testing.F) {
 	f.Add(encodeEntries(generateEntries(3)))
 	f.Fuzz(func(t *testing.T, plaintext []byte) {

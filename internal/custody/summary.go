@@ -109,6 +109,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		if a.revision < peer.listedRevision || l.isUnrelatedRelay(a.id, peer) {
 			continue
 		}
+		isForgotten := peer.listedRevision == 0 && peer.hasForgotten(a)
 		for _, f := range a.feeds {
 			list := &other
 			if isCatalogue := f.station == a.id; !isCatalogue && (a == l.self || a.id == peer.node) {
@@ -116,12 +117,23 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			}
 			if f.station == 0 || peer.servesStation(f.station) {
 				counter := peer.advanceFeed(a.id, f.station, Version{a.incarnation, f.counter})
+				if isForgotten {
+					counter = 0
+				}
 				*list = append(*list, f.records[f.findAfter(counter):]...)
 			}
 		}
 	}
 	peer.listedRevision = l.revision
 	return urgent, other
+}
+
+// hasForgotten reports whether a is an earlier run of the peer itself that the peer does not know,
+// although its random epoch outranks it. A restart with an intact store raises the generation.
+func (s *Summary) hasForgotten(a *author) bool {
+	cursor := s.authors[a.id]
+	return a.id == s.node && cursor != nil &&
+		cursor.incarnation.Generation == a.incarnation.Generation && cursor.incarnation.Epoch > a.incarnation.Epoch
 }
 
 // forgetRedundantFacts keeps the summary from growing with every ack of a contact that never ends.
