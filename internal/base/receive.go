@@ -23,27 +23,35 @@ const (
 
 // CreatePiece implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
 func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, error) {
+	return s.PrepareFile(m)(r)
+}
+
+// PrepareFile implements [piece.Sink].
+func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
+	var cipher *piece.Cipher
+	secret, err := m.Open(s.options.Key)
+	if err == nil {
+		cipher, err = piece.NewCipher(m.Cipher, secret.Key)
+	}
+	return func(r piece.Range) (piece.Writer, error) {
+		if err != nil {
+			return nil, err
+		}
+		return s.createWriter(m, secret, cipher, r)
+	}
+}
+
+func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, cipher *piece.Cipher, r piece.Range) (piece.Writer, error) {
 	if r.FirstStripe < 0 || r.FirstStripe >= m.StripeCount() {
 		return nil, fmt.Errorf("receive file %s: first stripe %d is outside its %d stripes", m.ID, r.FirstStripe, m.StripeCount())
 	}
 	s.mutex.Lock()
-	file, uncommittedCount := s.files[m.ID], len(s.changed)
+	uncommittedCount := len(s.changed)
 	s.mutex.Unlock()
 	if uncommittedCount >= maxUncommittedFiles {
 		if err := s.commitChanges(); err != nil {
 			return nil, err
 		}
-	}
-	var secret manifest.Secret
-	var err error
-	if file != nil {
-		secret = file.secret
-	} else if secret, err = m.Open(s.options.Key); err != nil {
-		return nil, err
-	}
-	cipher, err := piece.NewCipher(m.Cipher, secret.Key)
-	if err != nil {
-		return nil, err
 	}
 
 	s.mutex.Lock()
@@ -51,7 +59,8 @@ func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, 
 	if s.unlogged[m.ID] != nil || s.history.Contains(m.ID) || s.isSettled(m.ID) {
 		return discardWriter{}, nil
 	}
-	if file = s.files[m.ID]; file == nil {
+	file := s.files[m.ID]
+	if file == nil {
 		file = s.newStagedFile(m.Header, secret)
 		s.files[m.ID] = file
 	}

@@ -155,6 +155,8 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 			for count := len(c.inbound.frames); count > 0 && err == nil; count-- {
 				err = c.handleFrame(<-c.inbound.frames)
 			}
+		case <-c.receiver.watchVerification():
+			c.answerVerifiedOffers()
 		case result := <-c.commitResults:
 			c.finishCommit(result)
 			c.needsAdvance = true

@@ -14,6 +14,8 @@ import (
 type receiver struct {
 	sink piece.Sink // nil at a station
 
+	// unanswered offers are being verified on other goroutines, oldest first.
+	unanswered []*unansweredOffer
 	// offers are not yet confirmed, oldest first. Of these the first endedCount expect no more
 	// payload, and the first committedCount have been through a commit.
 	offers         []receivedOffer
@@ -27,29 +29,70 @@ type receiver struct {
 	blockCount int
 }
 
+type unansweredOffer struct {
+	offerMessage
+	// verified is closed once createPiece or err is set.
+	verified    chan struct{}
+	createPiece piece.CreateFunc
+	err         error
+}
+
 type receivedOffer struct {
-	manifest *manifest.Manifest
-	admitted piece.IndexSet
+	manifest    *manifest.Manifest
+	createPiece piece.CreateFunc
+	admitted    piece.IndexSet
 	// ranges have not ended yet.
 	ranges []piece.Range
 }
 
-// handleOffer requests the offered pieces that the scheduler admits, from where their prefixes end.
-func (c *Contact) handleOffer(offer offerMessage) error {
+// handleOffer verifies the manifest in the background. For a tiny file that takes longer than all
+// the work on its payload.
+func (c *Contact) handleOffer(m offerMessage) error {
 	r := &c.receiver
-	if r.sink == nil || len(r.offers) >= maxOpenOffers {
-		return fmt.Errorf("%w: offer to a %s with %d open offers", ErrProtocol, c.node.Identity.Role, len(r.offers))
+	if openCount := len(r.unanswered) + len(r.offers); r.sink == nil || openCount >= maxOpenOffers {
+		return fmt.Errorf("%w: offer to a %s with %d open offers", ErrProtocol, c.node.Identity.Role, openCount)
 	}
-	received := receivedOffer{manifest: offer.manifest}
-	if err := offer.manifest.Verify(c.node.Keyring); err != nil {
-		c.reportInvalidData(err)
-	} else if !c.retry.isDiskFull {
-		received.admitted, received.ranges = c.admitRanges(offer)
-	}
-	r.offers = append(r.offers, received)
-	r.skipEndedOffers()
-	c.sendMessage(requestMessage(received.ranges))
+	offer := &unansweredOffer{offerMessage: m, verified: make(chan struct{})}
+	r.unanswered = append(r.unanswered, offer)
+	c.workers.Go(func() {
+		defer close(offer.verified)
+		if offer.err = m.manifest.Verify(c.node.Keyring); offer.err == nil {
+			offer.createPiece = r.sink.PrepareFile(m.manifest)
+		}
+	})
 	return nil
+}
+
+// watchVerification returns a channel that is ready when the oldest unanswered offer can be answered.
+func (r *receiver) watchVerification() <-chan struct{} {
+	if len(r.unanswered) == 0 {
+		return nil
+	}
+	return r.unanswered[0].verified
+}
+
+func (c *Contact) answerVerifiedOffers() {
+	for r := &c.receiver; ; r.unanswered = r.unanswered[1:] {
+		select {
+		case <-r.watchVerification():
+			c.answerOffer(r.unanswered[0])
+		default:
+			return
+		}
+	}
+}
+
+// answerOffer requests the offered pieces that the scheduler admits, from where their prefixes end.
+func (c *Contact) answerOffer(offer *unansweredOffer) {
+	received := receivedOffer{manifest: offer.manifest, createPiece: offer.createPiece}
+	if offer.err != nil {
+		c.reportInvalidData(offer.err)
+	} else if !c.retry.isDiskFull {
+		received.admitted, received.ranges = c.admitRanges(offer.offerMessage)
+	}
+	c.receiver.offers = append(c.receiver.offers, received)
+	c.receiver.skipEndedOffers()
+	c.sendMessage(requestMessage(received.ranges))
 }
 
 func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, ranges []piece.Range) {
@@ -115,7 +158,7 @@ func (c *Contact) writeBlock(offer *receivedOffer, sealed []byte) {
 	r := &c.receiver
 	c.receivedPayloadBytes.Add(int64(len(sealed)))
 	if r.blockCount++; r.blockCount == 1 {
-		if writer, err := r.sink.CreatePiece(offer.manifest, offer.ranges[0]); c.checkWrite(err) {
+		if writer, err := offer.createPiece(offer.ranges[0]); c.checkWrite(err) {
 			r.writer = writer
 		}
 	}

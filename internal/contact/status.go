@@ -53,7 +53,7 @@ func (c *Contact) GetStatus() Status {
 // and agree on the number of messages in each direction, so that none is on its way.
 func (c *Contact) publishStatus() {
 	counts := idleMessage{c.sentCount, c.receivedCount}
-	isDrained := c.plan != nil && c.isNodeFlushed && !c.receiver.isCommitting
+	isDrained := c.plan != nil && c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
 	isIdle := isDrained && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil
 	if isIdle && c.sentIdle != counts {
 		c.sentIdle = counts

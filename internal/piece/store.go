@@ -49,6 +49,9 @@ type Source interface {
 	ReadPieces(id manifest.FileID, ranges []Range, open func(Range) Writer) error
 }
 
+// CreateFunc is [Sink.CreatePiece] for one manifest.
+type CreateFunc func(Range) (Writer, error)
+
 // Sink is a store that receives pieces: a relay or the base.
 type Sink interface {
 	Store
@@ -59,6 +62,9 @@ type Sink interface {
 	// CreatePiece opens a range of a file whose manifest the caller has verified. A FirstStripe of
 	// 0 replaces any prefix; another value must be the one that ListResumable returned.
 	CreatePiece(m *manifest.Manifest, r Range) (Writer, error)
+	// PrepareFile returns CreatePiece for one manifest, having done the public-key work that all
+	// pieces of the file share. It changes nothing in the store.
+	PrepareFile(m *manifest.Manifest) CreateFunc
 	// Commit returns once every writer that ended before the call is durable and reported to the
 	// [Observer]. At the base, the files that those pieces complete are delivered and reported too.
 	// Writers and other commits proceed meanwhile. Pieces that fail to become durable are dropped

@@ -65,6 +65,11 @@ func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, 
 	return w, nil
 }
 
+// PrepareFile implements [piece.Sink]. A relay cannot open a manifest, so it has no such work.
+func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
+	return func(r piece.Range) (piece.Writer, error) { return s.CreatePiece(m, r) }
+}
+
 func (w *pieceWriter) beginRange(m *manifest.Manifest) (err error) {
 	s := w.store
 	var preamble []byte
