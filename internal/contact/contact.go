@@ -80,6 +80,8 @@ type Contact struct {
 	commitResults        chan commitResult
 	snapshot             atomic.Pointer[snapshot]
 	receivedPayloadBytes atomic.Int64
+	createdAt            time.Time
+	firstBlockNanos      atomic.Int64
 
 	// The event loop owns the remaining fields. The peer's hello sets the first two.
 	plan        *scheduler.Contact
@@ -109,7 +111,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 	logger := self.Logger.With("peer", peer.Name)
 	streams := make(chan chan *frameBuffer, maxStreamsAhead-1) // the streamer holds one more
 	c := &Contact{
-		node: self, peer: peer, conn: conn, options: options, logger: logger,
+		node: self, peer: peer, conn: conn, options: options, logger: logger, createdAt: time.Now(),
 		inbound:  inbound{conn: conn, timeout: options.Timeout, frames: make(chan *frameBuffer, pipelineDepth)},
 		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: newSignal()},
 		streamer: streamer{

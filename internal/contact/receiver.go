@@ -156,7 +156,7 @@ func (c *Contact) handlePayload(m message) error {
 
 func (c *Contact) writeBlock(offer *receivedOffer, sealed []byte) {
 	r := &c.receiver
-	c.receivedPayloadBytes.Add(int64(len(sealed)))
+	c.countReceivedBlock(len(sealed))
 	if r.blockCount++; r.blockCount == 1 {
 		if writer, err := offer.createPiece(offer.ranges[0]); c.checkWrite(err) {
 			r.writer = writer

@@ -23,6 +23,8 @@ type Status struct {
 	// SentBytes and ReceivedBytes count all frames; the payload counts include only blocks.
 	SentBytes, SentPayloadBytes         int64
 	ReceivedBytes, ReceivedPayloadBytes int64
+	// FirstBlockDelay is the time from [New] to the first received block, or 0 if none has arrived.
+	FirstBlockDelay time.Duration
 }
 
 // snapshot is what the event loop last knew.
@@ -35,7 +37,7 @@ type snapshot struct {
 // GetStatus is safe for concurrent use. A contact stops being done at the instant that its node
 // changes, before the event loop has noticed.
 func (c *Contact) GetStatus() Status {
-	status := Status{ReceivedPayloadBytes: c.receivedPayloadBytes.Load()}
+	status := Status{ReceivedPayloadBytes: c.receivedPayloadBytes.Load(), FirstBlockDelay: time.Duration(c.firstBlockNanos.Load())}
 	status.SentBytes, status.ReceivedBytes = c.outbound.byteCount.Load(), c.inbound.byteCount.Load()
 	status.SentPayloadBytes = min(c.streamer.sentBytes.Load(), status.SentBytes)
 	if last := c.snapshot.Load(); last != nil {
@@ -47,6 +49,12 @@ func (c *Contact) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+func (c *Contact) countReceivedBlock(sizeBytes int) {
+	if c.receivedPayloadBytes.Add(int64(sizeBytes)) == int64(sizeBytes) {
+		c.firstBlockNanos.Store(int64(time.Since(c.createdAt)))
+	}
 }
 
 // publishStatus tells the peer when this side is idle. The contact is done when both sides are idle

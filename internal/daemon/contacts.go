@@ -43,7 +43,8 @@ func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	reason := c.Run(ctx)
 	status := c.GetStatus()
 	d.Logger.Info("contact ended", "peer", conn.Peer.Name, "duration_s", int((d.Clock.Uptime() - startUptime).Seconds()),
-		"sent_bytes", status.SentBytes, "received_bytes", status.ReceivedBytes, "reason", reason)
+		"sent_bytes", status.SentBytes, "received_bytes", status.ReceivedBytes, "first_block_ms", status.FirstBlockDelay.Milliseconds(),
+		"reason", reason)
 }
 
 func (c *openContact) describe() api.Contact {

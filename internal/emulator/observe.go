@@ -7,8 +7,11 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -79,11 +82,23 @@ func (n *node) collectDeliveries() error {
 		return nil
 	}
 	root := config.ResolvePath(n.directory, n.settings.OutputDirectory)
+	var collections errgroup.Group
+	collections.SetLimit(runtime.GOMAXPROCS(0))
+	startCollection := func(path, outputPath string) error {
+		if !n.keptPaths[path] {
+			collections.Go(func() error { return n.collectFile(path, outputPath) })
+		}
+		if n.emulation.KeepDelivered {
+			n.keptPaths[path] = true
+		}
+		return nil
+	}
 	err := errors.Join(
-		walkFiles(root, func(path string) error { return n.collectFile(path, filepath.ToSlash(path[len(root)+1:])) }),
+		walkFiles(root, func(path string) error { return startCollection(path, filepath.ToSlash(path[len(root)+1:])) }),
 		walkFiles(filepath.Join(n.directory, "versions"), func(path string) error {
-			return n.collectFile(path, n.emulation.resolveVersion(path))
+			return startCollection(path, n.emulation.resolveVersion(path))
 		}),
+		collections.Wait(),
 	)
 	if err != nil {
 		return fmt.Errorf("collect deliveries: %w", err)
@@ -91,18 +106,14 @@ func (n *node) collectDeliveries() error {
 	return nil
 }
 
-// collectFile records a new file as the delivery of outputPath, and removes it unless files are kept.
+// collectFile records a file as the delivery of outputPath, and removes it unless files are kept.
 func (n *node) collectFile(path, outputPath string) error {
-	if n.keptPaths[path] {
-		return nil
-	}
 	delivered, err := describeFile(path, outputPath)
 	if err != nil {
 		return err
 	}
 	n.recordEvent(audit.Event{Delivered: &delivered})
 	if n.emulation.KeepDelivered {
-		n.keptPaths[path] = true
 		return nil
 	}
 	return os.Remove(path)

@@ -174,22 +174,18 @@ func (n *node) sendBatch(ctx context.Context, batch []*offer) error {
 }
 
 // prepareSource provides the file at o.sourcePath, generating it in directory if necessary.
-func (n *node) prepareSource(o *offer, directory string) error {
+func (n *node) prepareSource(o *offer, directory string) (err error) {
 	e := n.emulation
 	isFirstAttempt, outputPath := o.sourcePath == "", getOutputPath(e.Scenario, o.fileIndex)
-	if e.SourceDirectory != "" {
-		o.sourcePath = filepath.Join(e.SourceDirectory, filepath.FromSlash(o.Path))
-	} else {
+	var offered audit.File
+	if e.SourceDirectory == "" {
 		o.sourcePath = filepath.Join(directory, strconv.Itoa(o.fileIndex))
-		if err := generateFile(o.sourcePath, o.File, newRandomSource(e.Seed, outputPath)); err != nil {
-			return err
-		}
+		offered, err = generateFile(o.sourcePath, outputPath, o.File, e.Seed)
+	} else if isFirstAttempt {
+		o.sourcePath = filepath.Join(e.SourceDirectory, filepath.FromSlash(o.Path))
+		offered, err = describeFile(o.sourcePath, outputPath)
 	}
-	if !isFirstAttempt {
-		return nil
-	}
-	offered, err := describeFile(o.sourcePath, outputPath)
-	if err == nil {
+	if isFirstAttempt && err == nil {
 		n.recordEvent(audit.Event{Offered: &offered})
 	}
 	return err

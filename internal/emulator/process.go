@@ -67,6 +67,7 @@ func (p *process) kill() Resources {
 	_ = p.command.Process.Kill() // It fails only if the process has already exited.
 	<-p.lifetime.Done()
 	resources.CPUSeconds = (p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()).Seconds()
+	resources.WrittenBytes = countWrittenBytes(p.command.ProcessState)
 	return resources
 }
 

@@ -1,6 +1,9 @@
 package emulator
 
-import "syscall"
+import (
+	"os"
+	"syscall"
+)
 
 // setParentDeathSignal does nothing: macOS has no such signal. A paused daemon gets SIGHUP and
 // SIGCONT when its process group is orphaned.
@@ -8,3 +11,6 @@ func setParentDeathSignal(*syscall.SysProcAttr) {}
 
 // readUsage returns zeros: macOS has no /proc.
 func (*process) readUsage() (footprint Footprint, peakRSSBytes int64) { return Footprint{}, 0 }
+
+// countWrittenBytes returns 0: macOS counts operations in ru_oublock.
+func countWrittenBytes(*os.ProcessState) int64 { return 0 }

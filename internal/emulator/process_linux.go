@@ -35,3 +35,7 @@ func parseStatusBytes(status, key string) int64 {
 	}
 	return kibibytes << 10
 }
+
+func countWrittenBytes(state *os.ProcessState) int64 {
+	return int64(state.SysUsage().(*syscall.Rusage).Oublock) * blockBytes //nolint:unconvert // It has 32 bits on ARM.
+}

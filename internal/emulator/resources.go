@@ -7,14 +7,18 @@ import (
 	"syscall"
 )
 
-// Resources is what a set of daemons used. CPUSeconds is their total, and every other figure is
-// that of the largest. Memory and descriptors are measured on Linux only.
+// blockBytes is the unit of st_blocks and, on Linux, of ru_oublock.
+const blockBytes = 512
+
+// Resources is what a set of daemons used. CPUSeconds and WrittenBytes are their totals, and every
+// other figure is that of the largest. Memory, descriptors and writes are measured on Linux only.
 type Resources struct {
 	PeakRSSBytes    int64     `json:"peak_rss_bytes,omitempty"`
 	PeakDescriptors int       `json:"peak_descriptors,omitempty"` // sampled after each slice
 	CPUSeconds      float64   `json:"cpu_s"`
-	Initial         Footprint `json:"initial"` // before the first offer or contact
-	Final           Footprint `json:"final"`   // after [Options.Cooldown], of the nodes that are up
+	WrittenBytes    int64     `json:"written_bytes,omitempty"` // to block devices
+	Initial         Footprint `json:"initial"`                 // before the first offer or contact
+	Final           Footprint `json:"final"`                   // after [Options.Cooldown], of the nodes that are up
 }
 
 // Footprint is what a daemon holds at one time.
@@ -29,6 +33,7 @@ func (r Resources) merge(other Resources) Resources {
 		PeakRSSBytes:    max(r.PeakRSSBytes, other.PeakRSSBytes),
 		PeakDescriptors: max(r.PeakDescriptors, other.PeakDescriptors),
 		CPUSeconds:      r.CPUSeconds + other.CPUSeconds,
+		WrittenBytes:    r.WrittenBytes + other.WrittenBytes,
 		Initial:         r.Initial.merge(other.Initial),
 		Final:           r.Final.merge(other.Final),
 	}
@@ -61,7 +66,7 @@ func (n *node) measureFootprint() (Footprint, error) {
 	addFile := func(path string) error {
 		info, err := os.Lstat(path)
 		if err == nil {
-			footprint.DiskBytes += info.Sys().(*syscall.Stat_t).Blocks * statBlockBytes
+			footprint.DiskBytes += info.Sys().(*syscall.Stat_t).Blocks * blockBytes
 		}
 		return err
 	}
@@ -72,9 +77,6 @@ func (n *node) measureFootprint() (Footprint, error) {
 	}
 	return footprint, nil
 }
-
-// statBlockBytes is the unit of st_blocks.
-const statBlockBytes = 512
 
 // measureResources returns the peak RSS and the open descriptors, or zeros after the exit.
 func (p *process) measureResources() Resources {
