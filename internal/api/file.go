@@ -59,6 +59,8 @@ type File struct {
 	RequiredPieces int `json:"required_pieces,omitempty"`
 	// PieceCount counts the pieces in the store of this relay or base.
 	PieceCount int `json:"piece_count,omitempty"`
+	// PieceIndexes lists those pieces in ascending order.
+	PieceIndexes []int `json:"piece_indexes,omitempty"`
 	// BasePieces counts the distinct pieces known to be at the base.
 	BasePieces int `json:"base_pieces,omitempty"`
 	// DistinctPieces counts the distinct pieces known to be on relays or at the base.

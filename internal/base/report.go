@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"courier/internal/history"
+	"courier/internal/piece"
 )
 
 var errUnconfirmed = errors.New(`waiting for "courier confirm"`)
@@ -51,7 +52,7 @@ type PendingFile struct {
 	// Entry has only the fields that come from the manifest.
 	history.Entry
 	K, LossTolerance uint8
-	PieceCount       int
+	Indexes          piece.IndexSet
 	// Err is why a file that has enough pieces is not delivered, or nil.
 	Err error
 }
@@ -71,7 +72,7 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 		} else if s.isUnconfirmed.Load() && file.isDecodable() {
 			err = errUnconfirmed
 		}
-		pending = append(pending, PendingFile{file.newEntry(), file.K, file.LossTolerance, file.reported.Len(), err})
+		pending = append(pending, PendingFile{file.newEntry(), file.K, file.LossTolerance, file.reported, err})
 	}
 	return pending
 }

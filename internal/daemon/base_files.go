@@ -92,7 +92,7 @@ func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
 	isStaged := map[manifest.FileID]bool{}
 	for _, staged := range d.base.ListPending(filter) {
 		file := d.describeEntry(&staged.Entry, api.StateAccepted)
-		file.PieceCount = staged.PieceCount
+		addOwnPieces(&file, staged.Indexes)
 		if staged.Err != nil {
 			file.Reason = staged.Err.Error()
 		}

@@ -10,6 +10,7 @@ import (
 	"courier/internal/history"
 	"courier/internal/manifest"
 	"courier/internal/node"
+	"courier/internal/piece"
 )
 
 func (d *daemon) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
@@ -55,13 +56,13 @@ func parseFileQuery(query api.FileQuery) (history.Filter, error) {
 func (d *daemon) listRelayFiles(filter history.Filter, emit func(api.File) error) error {
 	type heldFile struct {
 		manifest.Header
-		pieceCount int
+		indexes piece.IndexSet
 	}
 	var files []heldFile
 	d.node.WithState(func(s *node.State) {
 		for file := range s.Scheduler.Files() {
 			if filter.Matches(file.ID, file.AcceptedAt, "") {
-				files = append(files, heldFile{file.Header, file.Indexes.Len()})
+				files = append(files, heldFile{file.Header, file.Indexes})
 			}
 		}
 	})
@@ -69,8 +70,9 @@ func (d *daemon) listRelayFiles(filter history.Filter, emit func(api.File) error
 		file := api.File{
 			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: api.StateAccepted,
 			Station: d.getNodeName(held.ID.Station), Priority: held.Priority.String(), AcceptedAt: held.AcceptedAt.UTC(),
-			RequiredPieces: int(held.K), PieceCount: held.pieceCount,
+			RequiredPieces: int(held.K),
 		}
+		addOwnPieces(&file, held.indexes)
 		d.addCustody(&file, held.ID)
 		if err := emit(file); err != nil {
 			return err
@@ -89,6 +91,14 @@ func (d *daemon) describeEntry(entry *history.Entry, state api.State) api.File {
 		file.DeliveredAt = entry.SettledAt.UTC()
 	}
 	return file
+}
+
+// addOwnPieces adds the pieces that are in this node's store.
+func addOwnPieces(file *api.File, indexes piece.IndexSet) {
+	file.PieceCount = indexes.Len()
+	for index := range indexes.All() {
+		file.PieceIndexes = append(file.PieceIndexes, int(index))
+	}
 }
 
 // addCustody adds what gossip says about the pieces of an unsettled file.

@@ -1,0 +1,273 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+)
+
+type faultKind string
+
+const (
+	// The faults of a scenario.
+	faultDestroy   faultKind = "destroy"
+	faultCrash     faultKind = "crash"
+	faultPause     faultKind = "pause"
+	faultWipe      faultKind = "wipe"
+	faultRollback  faultKind = "rollback"
+	faultCorrupt   faultKind = "corrupt"
+	faultClockSkew faultKind = "clock_skew"
+	faultDiskFull  faultKind = "disk_full"
+
+	faultRecoveryCrash faultKind = "crash_in_recovery"
+	faultFullRestart   faultKind = "crash_with_disk_full"
+	faultIndexDamage   faultKind = "index_damage"
+	faultTerminate     faultKind = "terminate"
+	faultTheft         faultKind = "theft"
+	faultUnplug        faultKind = "unplug"
+
+	faultCut           faultKind = "cut"
+	faultSilence       faultKind = "silence"
+	faultOneWaySilence faultKind = "one_way_silence"
+)
+
+// listFaultKinds returns the faults that strike a node of role in each round.
+func listFaultKinds(role string) []faultKind {
+	kinds := []faultKind{faultDestroy, faultWipe, faultRollback, faultCorrupt, faultIndexDamage}
+	if role != roleDisk {
+		kinds = append(kinds, faultCrash, faultCrash, faultPause, faultClockSkew, faultDiskFull, faultRecoveryCrash, faultFullRestart, faultTerminate)
+	}
+	if role == roleRelay || role == roleDisk {
+		kinds = append(kinds, faultTheft)
+	}
+	return kinds
+}
+
+// injectFaults injects each of the node's faults roundCount times, in random order. It lists the
+// node's files before and after each, so the events of one node never overlap.
+func (n *node) injectFaults(ctx context.Context, roundCount int) error {
+	t := n.trial
+	kinds := slices.Repeat(listFaultKinds(n.role), roundCount)
+	for number, kindIndex := range t.newRandom(n.label, "faults").Perm(len(kinds)) {
+		random := t.newRandom(n.label, "fault", number)
+		if err := errors.Join(t.loadProgress.waitUntilNear(ctx, number, len(kinds)), n.awaitTraffic(ctx, random)); err != nil {
+			return err
+		}
+		if err := n.injectFault(ctx, random, kinds[kindIndex]); err != nil {
+			return fmt.Errorf("fault %s on %s: %w", kinds[kindIndex], n.label, err)
+		}
+		if _, err := n.recordListing(ctx); err != nil {
+			return err
+		}
+		t.faultProgress.completedCount.Add(1)
+	}
+	return nil
+}
+
+// awaitTraffic lets the node work for a random time, in the middle of which it lists its files.
+func (n *node) awaitTraffic(ctx context.Context, random *rand.Rand) error {
+	if n.role == roleDisk {
+		hosts := n.trial.listNodes(roleStation, roleRelay, roleBase)
+		unplugDelay := 1 + time.Duration(random.Float64()*float64(3*n.startDuration))
+		station := selectOne(random, n.trial.listNodes(roleStation))
+		if err := n.syncDisk(ctx, unplugDelay, selectOne(random, hosts), n.trial.base, station); err != nil {
+			return err
+		}
+	}
+	sleepErr := sleepUpTo(ctx, random, 1500*time.Millisecond)
+	_, err := n.recordListing(ctx)
+	if n.role == roleRelay || n.role == roleDisk {
+		err = errors.Join(err, n.searchPlainText())
+	}
+	return errors.Join(sleepErr, err, n.awaitWrite(ctx, random))
+}
+
+// awaitWrite returns shortly after the node's next write, or after a second, so that faults tend to
+// strike in the middle of an operation.
+func (n *node) awaitWrite(ctx context.Context, random *rand.Rand) error {
+	startTime, hasWritten := time.Now(), false
+	for !hasWritten && time.Since(startTime) < time.Second && n.role != roleDisk {
+		time.Sleep(3 * time.Millisecond)
+		if err := n.walkStoredFiles(func(path string) error {
+			info, err := os.Stat(path)
+			hasWritten = hasWritten || err == nil && info.ModTime().After(startTime) && filepath.Base(filepath.Dir(path)) != "gossip"
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return sleepUpTo(ctx, random, time.Duration(drawLogUniform(random, 50))*time.Millisecond)
+}
+
+func (n *node) recordFault(fault faultEvent) {
+	fault.Node, fault.Role = n.name, n.role
+	n.trial.history.recordEvent(fault)
+}
+
+// injectFault returns once the fault has ended and the node serves requests again.
+func (n *node) injectFault(ctx context.Context, random *rand.Rand, kind faultKind) error {
+	fault := faultEvent{Kind: kind}
+	switch kind {
+	case faultPause:
+		n.recordFault(fault)
+		return n.runWhilePaused(func() error { return sleepUpTo(ctx, random, silenceDuration) })
+	case faultClockSkew:
+		n.recordFault(fault)
+		const maxSeconds = 10 * 365 * 24 * 3600
+		offset := time.Duration(drawLogUniform(random, maxSeconds)*selectOne(random, []int{-1, 1})) * time.Second
+		n.page.StepWallClock(offset - n.clockOffset)
+		n.clockOffset = offset
+		return nil
+	case faultDiskFull:
+		n.recordFault(fault)
+		n.page.SetDiskFull(true)
+		defer n.page.SetDiskFull(false)
+		return n.awaitTraffic(ctx, random)
+	case faultCorrupt:
+		// A running base may be between a file's hash check and its rename, where a flip damages a
+		// verified file. So its bytes are flipped while it is down; see journal/promise-check.md.
+		if n.role != roleBase {
+			return n.runWhilePaused(func() error { return n.corruptPayload(random) })
+		}
+		n.stopDaemon(syscall.SIGKILL)
+		return errors.Join(n.corruptPayload(random), n.startDaemon(ctx))
+	case faultRollback:
+		fault.SnapshotIndex = n.trial.history.getLastIndex()
+		copyStore := func() error { return os.CopyFS(n.directory+".snapshot", os.DirFS(n.getStoreDirectory())) }
+		if err := errors.Join(n.runWhilePaused(copyStore), n.awaitTraffic(ctx, random)); err != nil {
+			return err
+		}
+	case faultFullRestart:
+		n.page.SetDiskFull(true)
+		if err := sleepUpTo(ctx, random, time.Second); err != nil {
+			return err
+		}
+	case faultTerminate:
+		n.stopDaemon(syscall.SIGTERM)
+	default: // The others start with the kill.
+	}
+	n.stopDaemon(syscall.SIGKILL)
+	n.recordFault(fault)
+	if err := n.injectWhileDown(ctx, random, kind); err != nil {
+		return err
+	}
+	return n.startDaemon(ctx)
+}
+
+// injectWhileDown is the part of a fault between the end of the daemon and its restart.
+func (n *node) injectWhileDown(ctx context.Context, random *rand.Rand, kind faultKind) error {
+	switch kind {
+	case faultDestroy:
+		return n.replaceMachine(ctx)
+	case faultTheft:
+		return errors.Join(n.stealMachine(ctx), n.replaceMachine(ctx))
+	case faultWipe:
+		return errors.Join(os.RemoveAll(n.getStoreDirectory()), n.runCommand(ctx, "init", "store").err)
+	case faultRollback:
+		return errors.Join(os.RemoveAll(n.getStoreDirectory()), os.Rename(n.directory+".snapshot", n.getStoreDirectory()))
+	case faultIndexDamage:
+		return errors.Join(n.damageIndex(random), n.crashDuringStart(ctx, random, n.startDuration, false))
+	case faultFullRestart:
+		defer n.page.SetDiskFull(false)
+		return n.crashDuringStart(ctx, random, 4*n.startDuration, true)
+	case faultRecoveryCrash:
+		return errors.Join(n.crashDuringStart(ctx, random, n.startDuration/2, false), n.crashDuringStart(ctx, random, n.startDuration, false))
+	default:
+		return nil
+	}
+}
+
+// crashDuringStart starts the daemon and kills it within maxDelay.
+func (n *node) crashDuringStart(ctx context.Context, random *rand.Rand, maxDelay time.Duration, mayExit bool) error {
+	defer n.stopDaemon(syscall.SIGKILL)
+	return errors.Join(n.spawnDaemon(mayExit), sleepUpTo(ctx, random, maxDelay))
+}
+
+// replaceMachine deletes the node directory and enrolls another machine: a relay under a new name,
+// and a station or the base with --replace. The base's archive disk survives.
+func (n *node) replaceMachine(ctx context.Context) error {
+	if err := os.RemoveAll(n.directory); err != nil {
+		return err
+	}
+	if n.role == roleRelay || n.role == roleDisk {
+		n.replacementCount++
+		n.name = fmt.Sprint(n.label, ".", n.replacementCount)
+		return n.enrollMachine(ctx)
+	}
+	if err := n.enrollMachine(ctx, "--replace"); err != nil || n.role == roleStation {
+		return err
+	}
+	defer n.stopDaemon(syscall.SIGKILL)
+	return errors.Join(n.startDaemon(ctx), n.runCommand(ctx, "confirm").err)
+}
+
+// walkStoredFiles visits the store and, at the base, the staging directory.
+func (n *node) walkStoredFiles(visit func(path string) error) error {
+	err := walkFiles(n.getStoreDirectory(), visit)
+	if n.role == roleBase {
+		err = errors.Join(err, walkFiles(n.trial.getPath("archive", "staging"), visit))
+	}
+	return err
+}
+
+// corruptPayload flips up to 8 bytes in the payload files. A node without payload has no fault.
+func (n *node) corruptPayload(random *rand.Rand) error {
+	var paths []string
+	err := n.walkStoredFiles(func(path string) error {
+		info, err := os.Stat(path)
+		if err == nil && info.Size() > 0 && slices.Contains([]string{".pack", ".spool", ".parity", ".part"}, filepath.Ext(path)) {
+			paths = append(paths, path)
+		}
+		return err
+	})
+	if len(paths) == 0 {
+		return err
+	}
+	fault := faultEvent{Kind: faultCorrupt, FlippedBytes: 1 + random.IntN(8)}
+	for range fault.FlippedBytes {
+		path := selectOne(random, paths)
+		fault.ExceedsParity = fault.ExceedsParity || n.damagedPaths[path]
+		n.damagedPaths[path] = true
+		err = errors.Join(err, flipByte(random, path))
+	}
+	n.recordFault(fault)
+	return err
+}
+
+// damageIndex deletes the store's index or flips a byte in it.
+func (n *node) damageIndex(random *rand.Rand) error {
+	paths, err := filepath.Glob(filepath.Join(n.getStoreDirectory(), "*", "index.log"))
+	if err != nil || len(paths) != 1 {
+		return errors.Join(err, fmt.Errorf("the store has the indexes %q, expected one", paths))
+	}
+	if random.IntN(3) == 0 {
+		return os.Remove(paths[0])
+	}
+	return flipByte(random, paths[0])
+}
+
+// flipByte inverts one byte of a file that is not empty.
+func flipByte(random *rand.Rand, path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sizeBytes, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	value, offset := []byte{0}, random.Int64N(sizeBytes)
+	if _, err := file.ReadAt(value, offset); err != nil {
+		return err
+	}
+	_, err = file.WriteAt([]byte{^value[0]}, offset)
+	return err
+}
