@@ -9,12 +9,14 @@ import (
 	"strings"
 
 	"courier/internal/scheduler"
+	"courier/internal/scheduler/utility"
 )
 
 // DefaultName is the policy of a node that configures none.
-const DefaultName = "first"
+const DefaultName = "utility"
 
 var factories = map[string]scheduler.PolicyFactory{
+	"utility":      utility.New,
 	"first":        newFactory(rankFirst),
 	"exact":        newFactory(rankExactData),
 	"exact-parity": newFactory(rankExactParity),

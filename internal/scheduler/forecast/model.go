@@ -1,0 +1,308 @@
+// Package forecast predicts when, and with how much capacity, each relay will reach the base. It
+// learns only from the contact histories that gossip has brought.
+//
+// A relay is a semi-Markov process. In each state three events compete: meeting a station, meeting
+// the base, and handing off to a relay that is closer to the base. Each has a hazard function that is
+// fitted with censoring, and shrunk from the relay towards its kind, the fleet and a heavy-tailed
+// prior. A sample is conditioned on silence only as far as news of that event could have arrived, so
+// an overdue relay fades without ever being declared dead.
+package forecast
+
+import (
+	"math"
+	"math/rand/v2"
+	"sort"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/scheduler/tune"
+)
+
+const (
+	secondsPerHour = 3600
+	// minDelayHours keeps the time scale above the resolution of the hazards.
+	minDelayHours = 2
+)
+
+var (
+	priorShape = tune.Get("shape", 1.3)
+	// priorExposure is the weight of a prior, in observed durations.
+	priorExposure = tune.Get("exposure", 1)
+	// priorEventCount is the weight of a kind's rate against one relay's own, in events.
+	priorEventCount  = tune.Get("frailty", 5)
+	priorMedianHours = tune.Get("median", 12)
+)
+
+var (
+	likelyPrior   = newLogLogistic(priorMedianHours, 1)
+	possiblePrior = newLogLogistic(priorMedianHours, 0.4)
+	unlikelyPrior = newLogLogistic(priorMedianHours, 0.02)
+	neverPrior    = &hazard{}
+
+	eventPriors = [routeCount][eventCount]*hazard{
+		routeUnknown:  {eventStation: possiblePrior, eventBase: likelyPrior, eventHandoff: unlikelyPrior},
+		routeDirect:   {eventStation: possiblePrior, eventBase: likelyPrior, eventHandoff: neverPrior},
+		routeIndirect: {eventStation: possiblePrior, eventBase: unlikelyPrior, eventHandoff: likelyPrior},
+		routeIsolated: {eventStation: likelyPrior, eventBase: unlikelyPrior, eventHandoff: unlikelyPrior},
+	}
+)
+
+// Knowledge is what a node knows about the fleet. A scheduler implements it.
+type Knowledge interface {
+	Ledger() *custody.Ledger
+	Random() *rand.Rand
+	BaseID() fleet.NodeID
+	GetHopCount(relay fleet.NodeID) int
+	// GetNewsTime returns the time up to which the contacts of node are known.
+	GetNewsTime(node fleet.NodeID, now fleet.Time) fleet.Time
+}
+
+// Model is the result of [Fit]. It is not safe for concurrent use.
+type Model struct {
+	knowledge Knowledge
+	relays    map[fleet.NodeID]*relayModel
+	kinds     map[string]*kindModel
+	// fleet pools all kinds.
+	fleet *kindModel
+	// handoffs has the carrier of every observed hand-off.
+	handoffs     []*carrier
+	delayHours   float64
+	historyHours float64
+}
+
+// kindModel describes the relays of one kind.
+type kindModel struct {
+	parent *kindModel
+	states map[state]*stateModel
+	// carriers are by hop count.
+	carriers map[int]*carrier
+	// capacities are by the event of the visit; for a hand-off, this kind is the receiver.
+	capacities [eventCount]capacity
+}
+
+type stateModel struct {
+	parent       *stateModel
+	route        route
+	observations [eventCount]observations
+	hazards      [eventCount]*hazard // fitted on first use
+}
+
+// carrier describes the time from a hand-off to the base, for receivers of one kind and hop count.
+type carrier struct {
+	kind         *kindModel
+	observations observations
+	delay        *hazard // fitted on first use
+}
+
+// relayModel is one relay's history, and how it differs from its kind.
+type relayModel struct {
+	id        fleet.NodeID
+	kind      *kindModel
+	hopCount  int
+	intervals []interval
+	// deliveries are the visits that were base or hand-off events.
+	deliveries []custody.Visit
+	// departures are the times of the last visit of each stay at a station.
+	departures []fleet.Time
+	handoffs   []*carrier
+	rates      *relativeRates // fitted on first use
+}
+
+// interval is the time from entering a state to the next event.
+type interval struct {
+	state state
+	start fleet.Time
+	event event
+	ends  [eventCount]position
+}
+
+// Fit learns a model from the profiles in the ledger.
+func Fit(knowledge Knowledge, now fleet.Time) *Model {
+	m := &Model{
+		knowledge: knowledge,
+		relays:    map[fleet.NodeID]*relayModel{},
+		kinds:     map[string]*kindModel{},
+		fleet:     newKindModel(nil),
+	}
+	var relays []*relayModel
+	for id, profile := range knowledge.Ledger().Profiles() {
+		if profile.Role == fleet.RoleRelay {
+			m.relays[id] = m.observeRelay(id, profile, now)
+			relays = append(relays, m.relays[id])
+		}
+	}
+	var trips observations
+	baseNews := knowledge.GetNewsTime(knowledge.BaseID(), now)
+	for _, relay := range relays {
+		if len(relay.intervals) > 0 {
+			m.historyHours = max(m.historyHours, subtractHours(now, relay.intervals[0].start))
+		}
+		m.observeHandoffs(relay, baseNews)
+		for _, departure := range relay.departures {
+			m.observeDelay(&trips, relay, departure, baseNews)
+		}
+	}
+	m.delayHours = min(max(trips.fitHazard(likelyPrior).findHours(tune.Get("dq", 0.7)), minDelayHours), binStartHours[binCount])
+	if d := tune.Get("delay", 0); d > 0 {
+		m.delayHours = d
+	}
+	if tune.Get("debug", 0) > 0 {
+		println(now/3600%1000, int(m.delayHours))
+	}
+	return m
+}
+
+// DelayHours returns the median time from leaving a station to reaching the base, which is the
+// fleet's time scale.
+func (m *Model) DelayHours() float64 { return m.delayHours }
+
+// HistoryHours returns the age of the oldest known visit.
+func (m *Model) HistoryHours() float64 { return m.historyHours }
+
+func newKindModel(parent *kindModel) *kindModel {
+	return &kindModel{parent: parent, states: map[state]*stateModel{}, carriers: map[int]*carrier{}}
+}
+
+func (m *Model) ensureKind(name string) *kindModel {
+	if m.kinds[name] == nil {
+		m.kinds[name] = newKindModel(m.fleet)
+	}
+	return m.kinds[name]
+}
+
+func (k *kindModel) ensureState(s state) *stateModel {
+	model := k.states[s]
+	if model == nil {
+		model = &stateModel{route: s.route}
+		if k.parent != nil {
+			model.parent = k.parent.ensureState(s)
+		}
+		k.states[s] = model
+	}
+	return model
+}
+
+func (s *stateModel) getHazard(e event) *hazard {
+	if s.hazards[e] == nil {
+		prior := eventPriors[s.route][e]
+		if s.parent != nil {
+			prior = s.parent.getHazard(e)
+		}
+		s.hazards[e] = s.observations[e].fitHazard(prior)
+	}
+	return s.hazards[e]
+}
+
+// getNewsTimes returns, for each event, the time up to which it is known whether a relay had it.
+func (m *Model) getNewsTimes(id fleet.NodeID, profile *custody.Profile, now fleet.Time) [eventCount]fleet.Time {
+	own := m.knowledge.GetNewsTime(id, now)
+	stations := now
+	for _, station := range profile.Stations {
+		stations = min(stations, m.knowledge.GetNewsTime(station, now))
+	}
+	base := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
+	return [eventCount]fleet.Time{eventStation: max(own, stations), eventBase: max(own, base), eventHandoff: own}
+}
+
+func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now fleet.Time) *relayModel {
+	relay := &relayModel{id: id, kind: m.ensureKind(profile.VehicleKind), hopCount: m.knowledge.GetHopCount(id)}
+	relay.intervals = make([]interval, 0, len(profile.Visits))
+	baseNews := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
+	t, firstOpen := tracker{state: state{lastEvent: eventNone}}, 0
+	for _, visit := range profile.Visits {
+		previous := t
+		e := t.applyVisit(visit, relay.hopCount, m.knowledge.GetHopCount(visit.Peer))
+		if e != eventNone {
+			// After the base's news, only relays that did not go there have reported, so that time
+			// is no evidence against meeting the base.
+			ends := [eventCount]fleet.Time{eventStation: visit.Start, eventBase: min(visit.Start, baseNews), eventHandoff: visit.Start}
+			ends[e] = visit.Start
+			relay.closeIntervals(firstOpen, e, ends)
+			firstOpen = len(relay.intervals)
+			relay.observeEvent(e, visit, t.isRepeat)
+		}
+		if e == eventNone && t.since == previous.since && len(relay.intervals) > firstOpen {
+			relay.intervals[len(relay.intervals)-1].state = t.state
+		} else {
+			relay.intervals = append(relay.intervals, interval{state: t.state, start: t.since})
+		}
+	}
+	relay.closeIntervals(firstOpen, eventNone, m.getNewsTimes(id, profile, now))
+	return relay
+}
+
+func (r *relayModel) observeEvent(e event, visit custody.Visit, isRepeat bool) {
+	if e != eventHandoff {
+		r.kind.addCapacity(e, visit)
+	}
+	switch {
+	case e != eventStation:
+		r.deliveries = append(r.deliveries, visit)
+	case r.hopCount == 0:
+	case isRepeat:
+		r.departures[len(r.departures)-1] = visit.Start
+	default:
+		r.departures = append(r.departures, visit.Start)
+	}
+}
+
+// closeIntervals ends the intervals from index first with event e. ends has the time up to which each
+// event could have been observed.
+func (r *relayModel) closeIntervals(first int, e event, ends [eventCount]fleet.Time) {
+	for i := first; i < len(r.intervals); i++ {
+		interval := &r.intervals[i]
+		interval.event = e
+		model := r.kind.ensureState(interval.state)
+		for candidate, end := range ends {
+			if candidate > 0 && end == ends[0] {
+				interval.ends[candidate] = interval.ends[0]
+			} else {
+				interval.ends[candidate] = convertHours(subtractHours(end, interval.start))
+			}
+			model.observations[candidate].addDuration(interval.ends[candidate], event(candidate) == e)
+			model.parent.observations[candidate].addDuration(interval.ends[candidate], event(candidate) == e)
+		}
+	}
+}
+
+func (m *Model) observeHandoffs(relay *relayModel, baseNews fleet.Time) {
+	for _, visit := range relay.deliveries {
+		receiver := m.relays[visit.Peer]
+		if receiver == nil {
+			continue
+		}
+		c := receiver.kind.carriers[receiver.hopCount]
+		if c == nil {
+			c = &carrier{kind: receiver.kind}
+			receiver.kind.carriers[receiver.hopCount] = c
+		}
+		receiver.kind.addCapacity(eventHandoff, visit)
+		m.observeDelay(&c.observations, receiver, visit.Start, baseNews)
+		relay.handoffs, m.handoffs = append(relay.handoffs, c), append(m.handoffs, c)
+	}
+}
+
+// observeDelay adds the time that data on relay at start took to reach the base.
+func (m *Model) observeDelay(delays *observations, relay *relayModel, start, baseNews fleet.Time) {
+	arrival := m.findArrival(relay, start)
+	delays.addDuration(convertHours(subtractHours(min(arrival, baseNews), start)), arrival <= baseNews)
+}
+
+// findArrival follows each relay's next base visit or hand-off from start. It returns the largest
+// time if that path has not reached the base.
+func (m *Model) findArrival(relay *relayModel, start fleet.Time) fleet.Time {
+	next := sort.Search(len(relay.deliveries), func(i int) bool { return relay.deliveries[i].End() >= start })
+	for _, visit := range relay.deliveries[next:] {
+		if visit.PeerRole == fleet.RoleBase {
+			return max(visit.Start, start)
+		}
+		if receiver := m.relays[visit.Peer]; receiver != nil && receiver.hopCount < relay.hopCount {
+			return m.findArrival(receiver, max(visit.Start, start))
+		}
+	}
+	return math.MaxInt64
+}
+
+func subtractHours(end, start fleet.Time) float64 {
+	return (float64(end) - float64(start)) / secondsPerHour
+}

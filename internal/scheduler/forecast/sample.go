@@ -1,0 +1,240 @@
+package forecast
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/scheduler/tune"
+)
+
+// WindowCount is the number of windows in a [Future].
+const WindowCount = 3
+
+var failureProbability = tune.Get("failure", 0.02)
+
+var handoffFailure = tune.Get("hfail", 0.25)
+
+const maxStepCount = 8
+
+var horizonDelays = tune.Get("horizon", 8)
+
+// handoffShare is the part of a hand-off that the receiver delivers beside its own load.
+var handoffShare = float32(tune.Get("handoff", 0.5))
+
+// Window is an opportunity to deliver Bytes to the base, Hours from now. Hours is negative if the
+// window has passed without news of it.
+type Window struct {
+	Hours     float32
+	Bytes     float32
+	IsHandoff bool
+}
+
+// Future is one sample of a relay's next windows in ascending order of time. Unused elements are at
+// infinity.
+type Future [WindowCount]Window
+
+// NoFuture is the future of a relay that never delivers.
+var NoFuture = func() (future Future) {
+	for i := range future {
+		future[i] = Window{float32(math.Inf(1)), math.MaxFloat32, false}
+	}
+	return future
+}()
+
+// Insert adds a window and drops the latest one.
+func (f *Future) Insert(window Window) {
+	for i := range f {
+		if window.Hours < f[i].Hours {
+			f[i], window = window, f[i]
+		}
+	}
+}
+
+// relativeRates are one relay's hazards relative to those of its kind, by last event, repetition and
+// next event.
+type relativeRates [eventCount + 1][2][eventCount]float64
+
+func (r *relativeRates) selectState(s state) *[eventCount]float64 {
+	if s.isRepeat {
+		return &r[s.lastEvent][1]
+	}
+	return &r[s.lastEvent][0]
+}
+
+// getRates returns the ratios of observed to expected events, shrunk towards 1.
+func (r *relayModel) getRates() *relativeRates {
+	if r.rates != nil {
+		return r.rates
+	}
+	var observed, expected relativeRates
+	for _, interval := range r.intervals {
+		if interval.state.stopCount > 0 {
+			continue // overlaps the interval that began at the last event
+		}
+		model := r.kind.ensureState(interval.state)
+		for e := range eventCount {
+			expected.selectState(interval.state)[e] += model.getHazard(e).evaluateAt(interval.ends[e])
+		}
+		if interval.event != eventNone {
+			observed.selectState(interval.state)[interval.event]++
+		}
+	}
+	for i := range observed {
+		for j := range observed[i] {
+			for e := range eventCount {
+				observed[i][j][e] = (observed[i][j][e] + priorEventCount) / (expected[i][j][e] + priorEventCount)
+			}
+		}
+	}
+	r.rates = &observed
+	return r.rates
+}
+
+// sampler draws the futures of one relay. Its times are hours from now.
+type sampler struct {
+	model        *Model
+	random       *rand.Rand
+	relay        *relayModel
+	newsHours    [eventCount]float64
+	handoffShare float32
+}
+
+// step is a node in the tree of event sequences, which the samples of one relay share.
+type step struct {
+	tracker tracker
+	hazards [eventCount]*hazard
+	rates   *[eventCount]float64
+	next    [eventCount]*step
+	// silences caches the cumulative hazards that news excludes, for a state entered at startHours.
+	silences   [eventCount]float64
+	startHours float64
+}
+
+// SampleFutures fills futures with independent samples for a relay, conditioned on the newest
+// knowledge, which may be newer than the model.
+func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, futures []Future) {
+	profile := m.knowledge.Ledger().GetProfile(id)
+	if profile == nil {
+		profile = &custody.Profile{}
+	}
+	s := sampler{model: m, random: m.knowledge.Random(), relay: m.relays[id]}
+	if s.relay == nil {
+		s.relay = &relayModel{id: id, kind: m.ensureKind(profile.VehicleKind)}
+	}
+	for e, news := range m.getNewsTimes(id, profile, now) {
+		s.newsHours[e] = subtractHours(news, now)
+	}
+	t, hopCount := tracker{state: state{lastEvent: eventNone}, since: now}, m.knowledge.GetHopCount(id)
+	for _, visit := range profile.Visits {
+		t.applyVisit(visit, hopCount, m.knowledge.GetHopCount(visit.Peer))
+	}
+	if o := tune.Oracle[uint32(id)]; o != nil { // ORACLE
+		f := NoFuture
+		for _, w := range o {
+			if h := (w[0] - float64(now)) / 3600; h > s.newsHours[eventBase] {
+				f.Insert(Window{float32(h), float32(w[1]), false})
+			}
+		}
+		for i := range futures {
+			futures[i] = f
+			if s.random.Float64() < failureProbability {
+				futures[i] = NoFuture
+			}
+		}
+		return
+	}
+	source := rand.NewPCG(0, 0)
+	shared := rand.New(source)
+	root, start := s.newStep(t), m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now))
+	for i := range futures {
+		if s.random = m.knowledge.Random(); tune.Convoy > 0 && (i%4 > 0) {
+			source.Seed(uint64(t.since/1200)<<8|uint64(t.lastEvent), uint64(i)<<32|uint64(len(profile.VehicleKind)))
+			s.random = shared
+		}
+		quantile := (float64(i) + 0.5) / float64(len(futures))
+		s.handoffShare = handoffShare
+		if handoffFailure > 0 {
+			s.handoffShare *= 2 * float32(max(quantile-handoffFailure, 0)/(1-handoffFailure))
+		}
+		futures[i] = s.sampleFuture(root, subtractHours(start, now))
+	}
+}
+
+func (s *sampler) newStep(t tracker) *step {
+	next := &step{tracker: t, startHours: math.Inf(-1), rates: s.relay.getRates().selectState(t.state)}
+	model := s.relay.kind.ensureState(t.state)
+	for e := range eventCount {
+		next.hazards[e] = model.getHazard(e)
+	}
+	return next
+}
+
+func (s *sampler) sampleFuture(current *step, hours float64) Future {
+	future := NoFuture
+	if s.random.Float64() < failureProbability {
+		return future
+	}
+	for stepCount, windowCount := 0, 0; stepCount < maxStepCount && windowCount < WindowCount; stepCount++ {
+		e, waitHours := s.sampleEvent(current, hours)
+		if hours += waitHours; hours > horizonDelays*s.model.delayHours {
+			break
+		}
+		switch e {
+		case eventBase:
+			future.Insert(Window{float32(hours), s.relay.kind.getCapacity(e).sampleBytes(s.random), false})
+			windowCount++
+		case eventHandoff:
+			if s.handoffShare > 0 {
+				future.Insert(s.sampleHandoff(hours))
+			}
+			windowCount++
+		}
+		if current.next[e] == nil {
+			t := current.tracker
+			t.applyEvent(e)
+			current.next[e] = s.newStep(t)
+		}
+		current = current.next[e]
+	}
+	return future
+}
+
+// sampleEvent returns the first of the competing events of a state that was entered at hours.
+func (s *sampler) sampleEvent(current *step, hours float64) (first event, waitHours float64) {
+	if start := min(hours, 0); start != current.startHours {
+		current.startHours = start
+		for e, h := range current.hazards {
+			current.silences[e] = h.evaluateAt(convertHours(s.newsHours[e] - start))
+		}
+	}
+	first, waitHours = eventNone, math.Inf(1)
+	for e, h := range current.hazards {
+		if h[binCount] == 0 {
+			continue
+		}
+		if candidate := h.findHours(current.silences[e] + s.random.ExpFloat64()/current.rates[e]); candidate < waitHours {
+			first, waitHours = event(e), candidate
+		}
+	}
+	return first, waitHours
+}
+
+func (s *sampler) sampleHandoff(hours float64) Window {
+	const minHandoffCount = 8
+	random, handoffs := s.random, s.relay.handoffs
+	if len(handoffs) < minHandoffCount {
+		handoffs = s.model.handoffs
+	}
+	delay, kind := likelyPrior, s.relay.kind
+	if len(handoffs) > 0 {
+		c := handoffs[random.IntN(len(handoffs))]
+		if c.delay == nil {
+			c.delay = c.observations.fitHazard(likelyPrior)
+		}
+		delay, kind = c.delay, c.kind
+	}
+	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + random.ExpFloat64())
+	return Window{float32(hours), s.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random), true}
+}
