@@ -172,8 +172,8 @@ func (l *testLink) storePieces(header manifest.Header, indexes piece.IndexSet) {
 }
 
 func (l *testLink) endContact() {
-	l.sending.End(l.now, 0)
-	l.receiving.End(l.now, 0)
+	l.sending.End(l.now, megabyte)
+	l.receiving.End(l.now, megabyte)
 }
 
 func (f *testFleet) runContact(sender, receiver *testNode, maxPieceCount int) []manifest.Header {

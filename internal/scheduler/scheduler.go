@@ -38,8 +38,9 @@ type Scheduler struct {
 	inventory inventory
 	usage     piece.Usage
 	// settled is the ledger's settled set as of the last removal from the inventory.
-	settled custody.IDSet
-	baseID  fleet.NodeID
+	settled        custody.IDSet
+	baseID         fleet.NodeID
+	directiveCount int
 
 	contacts []*Contact
 	// incoming is what all contacts have admitted and not released.
@@ -86,6 +87,9 @@ func (s *Scheduler) Random() *rand.Rand { return s.random }
 // BaseID returns the ID of the base, or 0 until the node has heard of it.
 func (s *Scheduler) BaseID() fleet.NodeID { return s.baseID }
 
+// DirectiveCount increases whenever an operator's relay mark or request changes.
+func (s *Scheduler) DirectiveCount() int { return s.directiveCount }
+
 // SetUsage reports the store's disk use.
 func (s *Scheduler) SetUsage(usage piece.Usage) {
 	if usage.FreeBytes() > s.usage.FreeBytes() {
@@ -122,6 +126,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 			s.removeSettled()
 		}
 	case *custody.Mark, *custody.Request:
+		s.directiveCount++
 		s.discardPlans()
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)

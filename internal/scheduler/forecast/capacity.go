@@ -1,18 +1,17 @@
 package forecast
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 
 	"courier/internal/custody"
-	"courier/internal/scheduler/tune"
 )
 
 // minCutCount is the number of cut visits from which a capacity needs no help from other events.
 const minCutCount = 6
 
-var capScale = float32(tune.Get("cap", 1))
+// UnlimitedBytes is the capacity of contacts of which none has been cut.
+const UnlimitedBytes = 1e30
 
 // capacity is the distribution of the bytes that a contact can carry.
 type capacity struct {
@@ -58,8 +57,8 @@ func (c *capacity) listBytes(random *rand.Rand) []float32 {
 	if c.bytes != nil {
 		return c.bytes
 	}
-	if len(c.samples) == 0 || c.cutCount == 0 && tune.Get("finite", 0) == 0 {
-		c.bytes = []float32{math.MaxFloat32}
+	if c.cutCount == 0 {
+		c.bytes = []float32{UnlimitedBytes}
 		return c.bytes
 	}
 	slices.Sort(c.samples)
@@ -79,11 +78,10 @@ func (c *capacity) listBytes(random *rand.Rand) []float32 {
 
 func (c *capacity) sampleBytes(random *rand.Rand) float32 {
 	bytes := c.listBytes(random)
-	return capScale * bytes[random.IntN(len(bytes))]
+	return bytes[random.IntN(len(bytes))]
 }
 
-// GetContactBytes returns the median capacity of a contact of the base with a relay of a kind. It is
-// the largest float32 if no contact has been cut yet.
+// GetContactBytes returns the median capacity of a contact of the base with a relay of a kind.
 func (m *Model) GetContactBytes(kind string) float32 {
 	bytes := m.ensureKind(kind).getCapacity(eventBase).listBytes(m.knowledge.Random())
 	return bytes[len(bytes)/2]

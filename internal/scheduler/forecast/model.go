@@ -15,22 +15,12 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/scheduler/tune"
 )
 
 const (
 	secondsPerHour = 3600
 	// minDelayHours keeps the time scale above the resolution of the hazards.
 	minDelayHours = 2
-)
-
-var (
-	priorShape = tune.Get("shape", 1.3)
-	// priorExposure is the weight of a prior, in observed durations.
-	priorExposure = tune.Get("exposure", 1)
-	// priorEventCount is the weight of a kind's rate against one relay's own, in events.
-	priorEventCount  = tune.Get("frailty", 5)
-	priorMedianHours = tune.Get("median", 12)
 )
 
 var (
@@ -96,7 +86,6 @@ type carrier struct {
 
 // relayModel is one relay's history, and how it differs from its kind.
 type relayModel struct {
-	id        fleet.NodeID
 	kind      *kindModel
 	hopCount  int
 	intervals []interval
@@ -142,13 +131,7 @@ func Fit(knowledge Knowledge, now fleet.Time) *Model {
 			m.observeDelay(&trips, relay, departure, baseNews)
 		}
 	}
-	m.delayHours = min(max(trips.fitHazard(likelyPrior).findHours(tune.Get("dq", 0.7)), minDelayHours), binStartHours[binCount])
-	if d := tune.Get("delay", 0); d > 0 {
-		m.delayHours = d
-	}
-	if tune.Get("debug", 0) > 0 {
-		println(now/3600%1000, int(m.delayHours))
-	}
+	m.delayHours = min(max(trips.fitHazard(likelyPrior).findHours(math.Ln2), minDelayHours), binStartHours[binCount])
 	return m
 }
 
@@ -205,7 +188,7 @@ func (m *Model) getNewsTimes(id fleet.NodeID, profile *custody.Profile, now flee
 }
 
 func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now fleet.Time) *relayModel {
-	relay := &relayModel{id: id, kind: m.ensureKind(profile.VehicleKind), hopCount: m.knowledge.GetHopCount(id)}
+	relay := &relayModel{kind: m.ensureKind(profile.VehicleKind), hopCount: m.knowledge.GetHopCount(id)}
 	relay.intervals = make([]interval, 0, len(profile.Visits))
 	baseNews := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
 	t, firstOpen := tracker{state: state{lastEvent: eventNone}}, 0

@@ -6,28 +6,20 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/scheduler/tune"
 )
 
 // WindowCount is the number of windows in a [Future].
 const WindowCount = 3
 
-var failureProbability = tune.Get("failure", 0.02)
-
-var handoffFailure = tune.Get("hfail", 0.25)
-
+// maxStepCount limits the events of one sample.
 const maxStepCount = 8
-
-var horizonDelays = tune.Get("horizon", 8)
-
-// handoffShare is the part of a hand-off that the receiver delivers beside its own load.
-var handoffShare = float32(tune.Get("handoff", 0.5))
 
 // Window is an opportunity to deliver Bytes to the base, Hours from now. Hours is negative if the
 // window has passed without news of it.
 type Window struct {
-	Hours     float32
-	Bytes     float32
+	Hours float32
+	Bytes float32
+	// IsHandoff is true if the delivery is through other relays.
 	IsHandoff bool
 }
 
@@ -38,7 +30,7 @@ type Future [WindowCount]Window
 // NoFuture is the future of a relay that never delivers.
 var NoFuture = func() (future Future) {
 	for i := range future {
-		future[i] = Window{float32(math.Inf(1)), math.MaxFloat32, false}
+		future[i] = Window{float32(math.Inf(1)), UnlimitedBytes, false}
 	}
 	return future
 }()
@@ -112,16 +104,16 @@ type step struct {
 	startHours float64
 }
 
-// SampleFutures fills futures with independent samples for a relay, conditioned on the newest
+// SampleFutures returns sampleCount samples for a relay, conditioned on the newest
 // knowledge, which may be newer than the model.
-func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, futures []Future) {
+func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) []Future {
 	profile := m.knowledge.Ledger().GetProfile(id)
 	if profile == nil {
 		profile = &custody.Profile{}
 	}
 	s := sampler{model: m, random: m.knowledge.Random(), relay: m.relays[id]}
 	if s.relay == nil {
-		s.relay = &relayModel{id: id, kind: m.ensureKind(profile.VehicleKind)}
+		s.relay = &relayModel{kind: m.ensureKind(profile.VehicleKind)}
 	}
 	for e, news := range m.getNewsTimes(id, profile, now) {
 		s.newsHours[e] = subtractHours(news, now)
@@ -130,36 +122,14 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, futures []Future)
 	for _, visit := range profile.Visits {
 		t.applyVisit(visit, hopCount, m.knowledge.GetHopCount(visit.Peer))
 	}
-	if o := tune.Oracle[uint32(id)]; o != nil { // ORACLE
-		f := NoFuture
-		for _, w := range o {
-			if h := (w[0] - float64(now)) / 3600; h > s.newsHours[eventBase] {
-				f.Insert(Window{float32(h), float32(w[1]), false})
-			}
-		}
-		for i := range futures {
-			futures[i] = f
-			if s.random.Float64() < failureProbability {
-				futures[i] = NoFuture
-			}
-		}
-		return
-	}
-	source := rand.NewPCG(0, 0)
-	shared := rand.New(source)
 	root, start := s.newStep(t), m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now))
+	futures := make([]Future, sampleCount)
 	for i := range futures {
-		if s.random = m.knowledge.Random(); tune.Convoy > 0 && (i%4 > 0) {
-			source.Seed(uint64(t.since/1200)<<8|uint64(t.lastEvent), uint64(i)<<32|uint64(len(profile.VehicleKind)))
-			s.random = shared
-		}
-		quantile := (float64(i) + 0.5) / float64(len(futures))
-		s.handoffShare = handoffShare
-		if handoffFailure > 0 {
-			s.handoffShare *= 2 * float32(max(quantile-handoffFailure, 0)/(1-handoffFailure))
-		}
+		quantile := (float64(i) + 0.5) / float64(sampleCount)
+		s.handoffShare = float32(maxHandoffShare * max(quantile-handoffFailureProbability, 0) / (1 - handoffFailureProbability))
 		futures[i] = s.sampleFuture(root, subtractHours(start, now))
 	}
+	return futures
 }
 
 func (s *sampler) newStep(t tracker) *step {

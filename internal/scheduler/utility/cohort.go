@@ -14,7 +14,7 @@ import (
 // offsetSet is a set of files of one chunk.
 type offsetSet = piece.IndexSet
 
-// cohort is files of one chunk that have the same priority and the same holders. They are ranked
+// cohort is files of one chunk that have the same priority, loss tolerance and holders. They are ranked
 // together, by the pieces of their largest file.
 type cohort struct {
 	offsets offsetSet
@@ -32,6 +32,19 @@ type cohort struct {
 	partialBytes float32
 	// demandBytes is what the peer can use of this node's pieces.
 	demandBytes float32
+	// isCompleting is true if the peer would then hold everything that the base lacks.
+	isCompleting bool
+}
+
+// listFiles returns the files of c that are still in the inventory.
+func (c *cohort) listFiles() []*scheduler.File {
+	files := make([]*scheduler.File, 0, c.offsets.Len())
+	for offset := range c.offsets.All() {
+		if f := c.files[offset]; f != nil {
+			files = append(files, f)
+		}
+	}
+	return files
 }
 
 // member is a relay's part of a cohort, without the pieces that the base has.
@@ -46,6 +59,8 @@ type snapshot struct {
 	cohorts []cohort
 	// holders are the relays that occur in cohorts. The peer is first.
 	holders []fleet.NodeID
+	// directiveCount is the scheduler's at the time of the snapshot.
+	directiveCount int
 
 	holderIndexes map[fleet.NodeID]int32
 	members       []member
@@ -70,6 +85,13 @@ type holderView struct {
 	holdings *custody.Holdings
 }
 
+// fileClass is the files of a chunk that have the same settings.
+type fileClass struct {
+	priority      manifest.Priority
+	lossTolerance uint8
+	offsets       offsetSet
+}
+
 // cohortBuilder fills a snapshot, one chunk at a time.
 type cohortBuilder struct {
 	*snapshot
@@ -80,6 +102,7 @@ type cohortBuilder struct {
 	offerable  offsetSet
 	files      *[custody.ChunkSize]*scheduler.File
 	relays     []holderView
+	classes    []fileClass
 	base, peer *custody.Holdings
 	outlines   [custody.ChunkSize]custody.Outline
 }
@@ -89,6 +112,10 @@ type cohortBuilder struct {
 func (s *snapshot) groupFiles(c *scheduler.Contact, maxBytes float32) {
 	s.cohorts, s.members, s.holders = s.cohorts[:0], s.members[:0], append(s.holders[:0], c.Peer().ID)
 	s.holderIndexes = map[fleet.NodeID]int32{c.Peer().ID: peerIndex}
+	s.directiveCount = c.Scheduler().DirectiveCount()
+	if c.Scheduler().FileCount() == 0 {
+		return
+	}
 	builder := cohortBuilder{snapshot: s, contact: c, maxBytes: maxBytes}
 	for _, chunk := range listChunks(c.Scheduler()) {
 		builder.addChunk(chunk)
@@ -159,12 +186,12 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 	b.loadHolders(chunk, settled)
 	b.files = chunk.files
 	var own offsetSet
-	var priorities [manifest.PriorityBulk + 1]offsetSet
+	b.classes = b.classes[:0]
 	if chunk.files != nil {
 		for offset, f := range chunk.files {
 			if f != nil {
 				own.Add(uint8(offset))
-				priorities[f.Priority].Add(uint8(offset))
+				b.ensureClass(f).offsets.Add(uint8(offset))
 				b.outlines[offset] = f.Outline()
 			}
 		}
@@ -192,8 +219,8 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 		b.offerable = own.Subtract(b.peer.Levels()[custody.LevelCount-1].Subtract(b.base.Levels()[0]))
 	}
 	b.groups = append(b.groups[:0], unsettled)
-	for _, offsets := range priorities {
-		b.splitGroups(offsets)
+	for _, class := range b.classes {
+		b.splitGroups(class.offsets)
 	}
 	b.splitGroups(ledger.Expedited().SelectChunk(chunk.id))
 	b.splitByLevels(b.base, unsettled)
@@ -203,6 +230,16 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 	for _, group := range b.groups {
 		b.addGroup(group, 0, custody.ChunkSize)
 	}
+}
+
+func (b *cohortBuilder) ensureClass(f *scheduler.File) *fileClass {
+	for i := range b.classes {
+		if class := &b.classes[i]; class.priority == f.Priority && class.lossTolerance == f.LossTolerance {
+			return class
+		}
+	}
+	b.classes = append(b.classes, fileClass{priority: f.Priority, lossTolerance: f.LossTolerance})
+	return &b.classes[len(b.classes)-1]
 }
 
 func (b *cohortBuilder) splitByLevels(holdings *custody.Holdings, unsettled offsetSet) {
@@ -290,7 +327,9 @@ func (b *cohortBuilder) addCohort(c cohort) {
 	if b.offerable.Contains(c.largest) {
 		f := b.files[c.largest]
 		covered := base.Indexes.Union(b.peer.Find(c.largest).Indexes)
-		demandCount := min(int(f.K)+int(base.ExtraCount)-covered.Len(), f.Indexes.Subtract(covered).Len())
+		uncoveredCount := int(f.K) + int(base.ExtraCount) - covered.Len()
+		demandCount := min(uncoveredCount, f.Indexes.Subtract(covered).Len())
+		c.isCompleting = demandCount == uncoveredCount
 		c.files, c.priority, c.demandBytes = b.files, b.contact.Scheduler().GetPriority(f), pieceBytes*float32(max(demandCount, 0))
 	}
 	b.cohorts = append(b.cohorts, c)

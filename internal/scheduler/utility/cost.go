@@ -3,34 +3,25 @@ package utility
 import (
 	"math"
 	"sync"
-
-	"courier/internal/scheduler/tune"
 )
 
-// Times are in units of the fleet's median delay, and quantized by their square root.
+// Times and ages are multiples of the time scale, quantized by their square root.
 const (
 	tickCount    = 128
 	ticksPerRoot = 32
 	neverTick    = tickCount - 1
+	ageCount     = 512
 	agesPerRoot  = 24
 )
 
-var (
-	costExponent   = tune.Get("exponent", 3)
-	linearCost     = tune.Get("linear", 0.5)
-	costKnee       = tune.Get("knee", 1000)
-	kneeSlope      = tune.Get("kneeslope", 0.5)
-	fallbackDelays = tune.Get("fallback", 1)
-)
-
-// tick is a quantized time from now.
+// tick is a quantized time from now. All of the past is tick 0.
 type tick uint8
 
-func convertDelays(delays float32) tick {
-	if delays <= 0 {
+func quantizeTime(time float32) tick {
+	if time <= 0 {
 		return 0
 	}
-	return tick(min(math.Ceil(ticksPerRoot*math.Sqrt(float64(delays))), neverTick))
+	return tick(min(math.Ceil(ticksPerRoot*math.Sqrt(float64(time))), neverTick))
 }
 
 // costCurve is, for a file of one age, the expected cost per byte that is added if its present holders
@@ -40,31 +31,32 @@ type costCurve [tickCount]float32
 // computeCostRate returns the cost of one more unit of time for a file of the given latency.
 func computeCostRate(latency float64) float64 {
 	if latency > costKnee {
-		return computeCostRate(costKnee) * math.Pow(latency/costKnee, kneeSlope)
+		return computeCostRate(costKnee) * math.Pow(latency/costKnee, tailExponent)
 	}
 	return linearCost + math.Pow(latency, costExponent)
 }
 
-// newCostCurve discounts each instant by the probability that no copy made in a later contact has
-// arrived by then.
+// newCostCurve integrates the cost rate, weighted by the probability that no copy from a later contact
+// has arrived yet.
 func newCostCurve(age float64) *costCurve {
 	var curve costCurve
 	for t := 1; t < tickCount; t++ {
-		start, end := math.Pow(float64(t-1)/ticksPerRoot, 2), math.Pow(float64(t)/ticksPerRoot, 2)
+		start, end := square(float64(t-1)/ticksPerRoot), square(float64(t)/ticksPerRoot)
 		middle := (start + end) / 2
-		survival := math.Exp(-math.Pow(middle/fallbackDelays, tune.Get("fshape", 1)))
-		curve[t] = curve[t-1] + float32(computeCostRate(age+middle)*survival*(end-start))
+		curve[t] = curve[t-1] + float32(computeCostRate(age+middle)*math.Exp(-middle/fallbackTime)*(end-start))
 	}
 	return &curve
 }
 
-var costCurves = func() (curves [512]func() *costCurve) {
+func square(value float64) float64 { return value * value }
+
+var costCurves = func() (curves [ageCount]func() *costCurve) {
 	for i := range curves {
-		curves[i] = sync.OnceValue(func() *costCurve { return newCostCurve(math.Pow(float64(i)/agesPerRoot, 2)) })
+		curves[i] = sync.OnceValue(func() *costCurve { return newCostCurve(square(float64(i) / agesPerRoot)) })
 	}
 	return curves
 }()
 
 func getCostCurve(age float32) *costCurve {
-	return costCurves[int(min(agesPerRoot*math.Sqrt(float64(age)), float64(len(costCurves)-1)))]()
+	return costCurves[int(min(agesPerRoot*math.Sqrt(float64(age)), ageCount-1))]()
 }

@@ -2,274 +2,219 @@ package utility
 
 import (
 	"math"
+	"slices"
 
-	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/manifest"
 	"courier/internal/scheduler"
-	"courier/internal/scheduler/tune"
-)
-
-var (
-	linkPrice       = tune.Get("price", 0.2)
-	stationPrice    = tune.Get("sprice", 0.02)
-	forwardPrice    = tune.Get("forward", 0.2)
-	feederPrice     = tune.Get("feeder", 1)
-	directScale     = float32(tune.Get("dscale", 1))
-	baseFIFO        = tune.Get("fifo", 0)
-	diskPrice       = tune.Get("disk", 0.6)
-	cohortsPerVisit = float32(tune.Get("cohorts", 8))
-	plansPerVisit   = float32(tune.Get("plans", 2))
-	overdueDelays   = float32(tune.Get("overdue", 6))
-	protect         = tune.Get("protect", 1) > 0
 )
 
 const (
-	planSeconds    = 1800
-	maxCohortCount = 256
-	urgentRank     = 1e9
+	// planSeconds is how long the plan of an idle contact stays valid.
+	planSeconds = 1800
+	// urgentRank exceeds every gain. Urgent files are copied to every peer.
+	urgentRank = 1e9
+	// floorRank orders the cohorts that gain nothing in any sample: those with few holders first.
+	floorRank = 1e-4
 )
 
 // planner plans one contact.
 type planner struct {
-	policy  *policy
-	contact *scheduler.Contact
+	policy    *policy
+	contact   *scheduler.Contact
+	isStation bool
 
-	valuation
-	queue scheduler.Queue[candidate]
-	// ready are the proposals of the cohort that was chosen last.
-	ready  []scheduler.Proposal
-	urgent []*scheduler.File
-	// arrivals are the other files that changed since the plan was made.
-	arrivals []*scheduler.File
+	snapshot  snapshot
+	valuation valuation
+	prices    prices
+	plannedAt fleet.Time
+	// budgetBytes is how much may be sent, or arrive, before the plan is made again.
+	budgetBytes float32
 
-	plannedAt    fleet.Time
-	budgetBytes  float32
-	sentBytes    float32
-	arrivedBytes float32
-	peerBytes    float32
-	price        float64
-	overdueHours float32
-}
+	// queue has indexes into valuation.loads.
+	queue scheduler.Queue[int]
+	// chosen are the remaining files of the cohort that left the queue last, with rank chosenRank.
+	chosen     []*scheduler.File
+	chosenRank float64
+	// urgent and arrivals are the files that changed since the plan was made.
+	urgent, arrivals []*scheduler.File
+	// overdueFiles and then overdueCohorts are the overdue files, oldest first.
+	overdueFiles   []*scheduler.File
+	overdueCohorts []*cohort
 
-type candidate struct {
-	cohort *cohort
-	load   int // index into valuation.loads, or -1
+	rankedBytes, overdueBytes float32
 }
 
 // Reset implements [scheduler.Planner].
 func (p *planner) Reset() {
-	isCurrent := p.price > 0 && !isOlderThan(p.plannedAt, p.contact.Now(), planSeconds) && p.arrivedBytes < p.budgetBytes
-	if !isCurrent {
+	isCurrent := p.prices.link > 0 && p.budgetBytes >= 0 && !isOlderThan(p.plannedAt, p.contact.Now(), planSeconds)
+	if !isCurrent || p.snapshot.directiveCount != p.policy.scheduler.DirectiveCount() {
 		p.makePlan()
 	}
 }
 
 // Update implements [scheduler.Planner].
 func (p *planner) Update(f *scheduler.File) {
-	if f.Priority == manifest.PriorityUrgent {
+	if p.policy.scheduler.GetPriority(f) == manifest.PriorityUrgent {
 		p.urgent = append(p.urgent, f)
 	} else {
 		p.arrivals = append(p.arrivals, f)
-		p.arrivedBytes += f.Outline().SizeBytes()
+		p.budgetBytes -= float32(p.contact.GetDemand(f).Count) * float32(f.PieceBytes()) / 2
 	}
-}
-
-func takeFirst[T any](elements *[]T) T {
-	first := (*elements)[0]
-	*elements = (*elements)[1:]
-	return first
 }
 
 // Next implements [scheduler.Planner].
 func (p *planner) Next() (scheduler.Proposal, bool) {
-	if len(p.urgent) > 0 {
-		return scheduler.Proposal{File: takeFirst(&p.urgent), Count: math.MaxInt, Rank: urgentRank}, true
+	f, rank := p.takeFile()
+	return scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}, f != nil
+}
+
+func (p *planner) takeFile() (*scheduler.File, float64) {
+	if p.isStation && p.policy.guaranteedBytes > 0 {
+		if f := p.takeOverdue(); f != nil {
+			p.policy.guaranteedBytes -= f.Outline().SizeBytes()
+			return f, floorRank
+		}
+		p.policy.guaranteedBytes = 0
 	}
-	for len(p.ready) == 0 && p.queue.Len() > 0 {
+	if f, rank := p.takeRanked(); f != nil {
+		p.policy.guaranteedBytes += guaranteedShare * f.Outline().SizeBytes()
+		return f, rank
+	}
+	if p.prices.getDiskShare() > freeDiskShare {
+		if p.overdueBytes > guaranteedDiskShare*p.prices.quotaBytes {
+			return nil, 0
+		}
+	} else if p.prices.link == 0 || isPeerCloser(p.contact) {
+		if f := p.takeDemanded(&p.arrivals); f != nil {
+			return f, floorRank
+		}
+	}
+	return p.takeOverdue(), floorRank
+}
+
+// takeDemanded removes files up to the first that the peer can use, and returns that one or nil.
+func (p *planner) takeDemanded(files *[]*scheduler.File) *scheduler.File {
+	for len(*files) > 0 {
+		f := (*files)[0]
+		if *files = (*files)[1:]; p.contact.GetDemand(f).Count > 0 {
+			return f
+		}
+	}
+	return nil
+}
+
+func (p *planner) takeOverdue() *scheduler.File {
+	for {
+		if f := p.takeDemanded(&p.overdueFiles); f != nil {
+			p.overdueBytes += f.Outline().SizeBytes()
+			p.prices.storedBytes += f.Outline().SizeBytes()
+			return f
+		}
+		if len(p.overdueCohorts) == 0 {
+			return nil
+		}
+		p.overdueFiles, p.overdueCohorts = p.overdueCohorts[0].listFiles(), p.overdueCohorts[1:]
+	}
+}
+
+func (p *planner) takeRanked() (*scheduler.File, float64) {
+	if f := p.takeDemanded(&p.urgent); f != nil {
+		return f, urgentRank
+	}
+	f := p.takeDemanded(&p.chosen)
+	for f == nil && p.queue.Len() > 0 {
 		if p.budgetBytes < 0 {
 			p.makePlan()
 		} else {
-			p.chooseCohort()
+			f = p.chooseCohort()
 		}
 	}
-	if len(p.ready) > 0 {
-		return takeFirst(&p.ready), true
-	}
-	s := p.policy.scheduler
-	if len(p.arrivals) > 0 && (p.price == 0 || s.Config().Role == fleet.RoleStation && s.CanProtect(p.contact.Peer().ID)) {
-		return scheduler.Proposal{File: takeFirst(&p.arrivals), Count: math.MaxInt}, true
-	}
-	return scheduler.Proposal{}, false
-}
-
-func (p *planner) hasDemand(c *cohort) bool {
-	if c.files == nil {
-		return false
-	}
-	for offset := range c.offsets.All() {
-		if f := c.files[offset]; f != nil && p.contact.GetDemand(f).Count > 0 {
-			return true
-		}
-	}
-	return false
+	return f, p.chosenRank
 }
 
 func (p *planner) makePlan() {
-	s, now := p.policy.scheduler, p.contact.Now()
+	node, peer, now := p.policy.scheduler, p.contact.Peer(), p.contact.Now()
 	p.queue.Clear()
-	p.ready, p.urgent, p.arrivals, p.arrivedBytes, p.plannedAt = nil, nil, nil, 0, now
-	if s.FileCount() == 0 {
-		return
-	}
-	p.policy.refreshForecast(now)
-	model := p.policy.model
-	delayHours := float32(model.DelayHours())
-	totalBytes := float32(s.FileBytes())
-	kind := p.contact.Peer().Kind
-	if p.contact.Peer().Role == fleet.RoleBase {
-		kind = s.Config().Kind
-	}
-	visitBytes := min(model.GetContactBytes(kind), totalBytes)
-	cohortBytes := max(visitBytes/cohortsPerVisit, totalBytes/maxCohortCount)
-	p.budgetBytes = max(visitBytes/plansPerVisit, p.sentBytes/2)
-	p.price = p.computePrice()
-	silentHours := float32(now-s.GetNewsTime(s.BaseID(), now)) / secondsPerHour
-	p.overdueHours = overdueDelays*delayHours + min(silentHours, 7*24)
+	p.chosen, p.urgent, p.arrivals, p.overdueFiles, p.overdueCohorts = nil, nil, nil, nil, nil
+	model := p.policy.refreshModel(now)
 
-	p.groupFiles(p.contact, cohortBytes)
-	if p.policy.scaleHours == 0 {
-		var sum, total float32
-		for i := range p.cohorts {
-			c := &p.cohorts[i]
-			if age := c.ageHours - silentHours; age > 0 && c.priority != manifest.PriorityBulk {
-				sum, total = sum+c.missingBytes*age, total+c.missingBytes
-			}
+	kind := peer.Kind
+	if peer.Role == fleet.RoleBase {
+		kind = node.Config().Kind
+	}
+	totalBytes := float32(node.FileBytes())
+	contactBytes := min(model.GetContactBytes(kind), totalBytes)
+	p.snapshot.groupFiles(p.contact, max(contactBytes/cohortsPerContact, totalBytes/maxCohortCount))
+	p.prices = computePrices(p.contact, &p.snapshot, model.HistoryHours())
+	if isOlderThan(p.plannedAt, now, planSeconds) {
+		p.rankedBytes, p.overdueBytes = 0, 0
+	}
+	// A contact that outlasts its forecast is planned at geometric intervals.
+	p.plannedAt, p.budgetBytes = now, max(contactBytes/plansPerContact, p.rankedBytes/2)
+
+	handoffFactor := float32(1)
+	if peer.Role == fleet.RoleBase || node.GetHopCount(peer.ID) == 1 {
+		handoffFactor = rivalHandoffFactor
+	}
+	p.valuation.orderLoads(&p.snapshot, p.policy.refreshFutures(now, &p.snapshot))
+	p.valuation.simulateFutures(&p.snapshot, handoffFactor, p.policy.getFutures)
+	overdueHours := p.policy.getOverdueHours(now)
+	for index, l := range p.valuation.loads {
+		if l.files == nil {
+			continue
 		}
-		p.policy.scaleHours = max(delayHours, float32(tune.Get("backlog", 0.7))*sum/max(total, 1))
-	}
-	p.price *= math.Pow(float64(delayHours/p.policy.scaleHours), tune.Get("ppow", 1))
-	p.orderLoads(p.policy.scaleHours)
-	p.peerBytes = 0
-	p.isStation = s.Config().Role == fleet.RoleStation
-	for i := range p.cohorts {
-		for _, m := range p.cohorts[i].members {
-			if m.holder == peerIndex {
-				p.peerBytes += m.bytes
-			}
+		if rank, isWorthSending := p.rankLoad(index); isWorthSending {
+			p.queue.Push(index, rank)
 		}
-	}
-	p.shareCount, p.handoffScale = 1, 1
-	if s.GetHopCount(p.contact.Peer().ID) == 1 || p.contact.Peer().Role == fleet.RoleBase {
-		p.handoffScale = directScale
-	}
-	if s.Config().Role == fleet.RoleStation && p.contact.Peer().Role == fleet.RoleRelay {
-		p.shareCount = stationShareCount
-	}
-	p.simulateFutures(func(node fleet.NodeID) []future { return p.policy.getFutures(node, now) })
-	for i, l := range p.loads {
-		if l.demandBytes > 0 {
-			p.queueCandidate(candidate{l.cohort, i})
-		}
-	}
-	for i := range p.cohorts {
-		if c := &p.cohorts[i]; c.demandBytes == 0 && c.files != nil && p.isExempt(c) && p.hasDemand(c) {
-			p.queueCandidate(candidate{c, -1})
+		if l.ageHours > overdueHours {
+			p.overdueCohorts = append(p.overdueCohorts, l.cohort)
 		}
 	}
 }
 
-var stationShareCount = int(tune.Get("shares", 1))
-
-func (p *planner) computePrice() float64 {
-	s := p.policy.scheduler
-	if p.contact.Peer().Role == fleet.RoleBase || s.Ledger().GetMark(s.Config().Self).State == custody.RelayRetired ||
-		p.policy.model.HistoryHours() < tune.Get("history", 48) {
-		return 0
+func (p *planner) rankLoad(index int) (rank float64, isWorthSending bool) {
+	l, gain := &p.valuation.loads[index], p.valuation.computeGain(index)
+	rank = float64(gain) + floorRank*float64(l.weight)/float64(1+len(l.members))
+	if l.priority == manifest.PriorityUrgent {
+		return urgentRank + rank, true
 	}
-	price := linkPrice
-	if s.Config().Role == fleet.RoleStation {
-		price = stationPrice
-	} else if own, peer := s.GetHopCount(s.Config().Self), s.GetHopCount(p.contact.Peer().ID); peer > 0 && (own == 0 || peer < own) {
-		price *= forwardPrice
-	} else if peer != 1 {
-		price *= feederPrice
+	// Admission is free of deadlock only if a station completes the files that a relay has started.
+	if p.isStation && slices.ContainsFunc(l.members, func(m member) bool { return m.holder == peerIndex }) {
+		return rank, true
 	}
-	return price
-}
-
-var diskStart, diskPower, stationDisk = tune.Get("dstart", 0.3), tune.Get("dpow", 1), tune.Get("sdisk", 0.5)
-
-func (p *planner) getFill() float64 {
-	if p.contact.Peer().Role == fleet.RoleBase || p.policy.model.HistoryHours() < 1 {
-		return 0
-	}
-	return float64(p.peerBytes) / float64(max(p.contact.PeerUsage().QuotaBytes, 1))
-}
-
-func (p *planner) isExempt(c *cohort) bool {
-	return p.price == 0 || c.priority == manifest.PriorityUrgent || c.ageHours > p.overdueHours
+	return rank, gain >= p.prices.getDiskPrice(l) && (rank > p.prices.link || p.needsProtection(l.cohort))
 }
 
 func (p *planner) needsProtection(c *cohort) bool {
-	s, f := p.policy.scheduler, c.files[c.largest]
-	return protect && s.Config().Role == fleet.RoleStation && s.CanProtect(p.contact.Peer().ID) && f != nil && !s.IsProtected(f.Header)
+	node, f := p.policy.scheduler, c.files[c.largest]
+	return p.isStation && f != nil && node.CanProtect(p.contact.Peer().ID) && !node.IsProtected(f.Header)
 }
 
-func (p *planner) rankCandidate(c candidate) (rank float64, share int, isWorthSending bool) {
-	var gain float32
-	if c.load >= 0 {
-		gain, share = p.computeGain(c.load)
+// chooseCohort is one step of a lazy greedy search. It ranks the head of the queue again, and if that
+// is still about the best, chooses it and returns its first file.
+func (p *planner) chooseCohort() *scheduler.File {
+	const rankTolerance = 0.95
+	index, _ := p.queue.Pop()
+	rank, isWorthSending := p.rankLoad(index)
+	if !isWorthSending {
+		return nil
 	}
-	rank = float64(gain) + 1e-4/float64(1+len(c.cohort.members))
-	if baseFIFO > 0 && c.load >= 0 && p.contact.Peer().Role == fleet.RoleBase {
-		rank += baseFIFO * float64(p.loads[c.load].computeCost(neverTick))
+	if rank < rankTolerance*p.queue.PeekRank() {
+		p.queue.Push(index, rank)
+		return nil
 	}
-	isWorthSending = rank > p.price || p.isExempt(c.cohort) || p.needsProtection(c.cohort)
-	if c.cohort.priority == manifest.PriorityUrgent {
-		rank += urgentRank
-	} else if fill := p.getFill(); c.load >= 0 && fill > diskStart {
-		share := diskPrice * math.Pow((min(fill, 1)-diskStart)/(1-diskStart), diskPower)
-		if p.policy.scheduler.Config().Role == fleet.RoleStation {
-			share *= stationDisk
-		}
-		isWorthSending = isWorthSending && gain >= float32(share)*p.loads[c.load].computeCost(neverTick)
+	c := p.valuation.loads[index].cohort
+	p.chosen, p.chosenRank = c.listFiles(), rank
+	f := p.takeDemanded(&p.chosen)
+	if f == nil {
+		return nil
 	}
-	return rank, share, isWorthSending
-}
-
-func (p *planner) queueCandidate(c candidate) {
-	if rank, _, ok := p.rankCandidate(c); ok {
-		p.queue.Push(c, rank)
-	}
-}
-
-func (p *planner) chooseCohort() {
-	c, queuedRank := p.queue.Pop()
-	rank, share, ok := p.rankCandidate(c)
-	if !ok || !p.hasDemand(c.cohort) {
-		return
-	}
-	if rank < queuedRank && rank < 0.95*p.queue.PeekRank() {
-		p.queue.Push(c, rank)
-		return
-	}
-	if c.load >= 0 {
-		p.commitLoad(c.load, share)
-	}
-	for offset := range c.cohort.offsets.All() {
-		if f := c.cohort.files[offset]; f != nil {
-			count := int(math.Ceil(float64(shares[share]) * float64(p.contact.GetDemand(f).Count)))
-			p.ready = append(p.ready, scheduler.Proposal{File: f, Count: count, Rank: rank})
-		}
-	}
-	if tune.Get("log", 0) > 0 {
-		println("C", p.contact.Now()-1_798_761_600, p.policy.scheduler.Config().Self, p.contact.Peer().ID, int(c.cohort.demandBytes/1e6), int(c.cohort.ageHours*10), len(c.cohort.members), rank)
-	}
-	p.budgetBytes -= shares[share] * c.cohort.demandBytes
-	p.peerBytes += shares[share] * c.cohort.demandBytes
-	if p.getFill() > 1 {
+	p.valuation.commitLoad(index)
+	p.budgetBytes -= c.demandBytes
+	p.rankedBytes += c.demandBytes
+	if p.prices.storedBytes += c.demandBytes; p.prices.getDiskShare() > 1 {
 		p.queue.Clear()
 	}
-	p.sentBytes += shares[share] * c.cohort.demandBytes
+	return f
 }

@@ -4,17 +4,15 @@ import (
 	"math"
 
 	"courier/internal/scheduler/forecast"
-	"courier/internal/scheduler/tune"
 )
-
-var priceWeight = float32(tune.Get("dual", 1))
 
 // window is a [forecast.Window] within one rollout.
 type window struct {
-	// time increases with the window's time, also in the past.
+	// time orders windows more finely than tick, and also in the past.
 	time      uint32
-	bytes     float32
 	freeBytes float32
+	// uncommittedBytes is the capacity minus what the current plan has added for this window.
+	uncommittedBytes float32
 	// price is the cost that one more byte of capacity would save.
 	price     float32
 	tick      tick
@@ -27,11 +25,12 @@ const windowStride = forecast.WindowCount + 1
 // future is a [forecast.Future] in the form that rollouts use.
 type future [windowStride]window
 
-func convertFuture(sample forecast.Future, delayHours float32) (converted future) {
+func convertFuture(sample forecast.Future, scaleHours float32) (converted future) {
 	const maxHours, stepsPerHour = 1 << 16, 64
 	for i, w := range sample {
 		time := uint32((min(max(w.Hours, -maxHours), maxHours) + maxHours) * stepsPerHour)
-		converted[i] = window{isHandoff: w.IsHandoff, time: time, bytes: w.Bytes, freeBytes: w.Bytes, tick: convertDelays(w.Hours / delayHours)}
+		bytes := capacityFactor * w.Bytes
+		converted[i] = window{time, bytes, bytes, 0, quantizeTime(w.Hours / scaleHours), w.IsHandoff}
 	}
 	converted[forecast.WindowCount] = window{time: math.MaxUint32, freeBytes: math.MaxFloat32, tick: neverTick}
 	return converted
@@ -42,6 +41,8 @@ type load struct {
 	*cohort
 	curve  *costCurve
 	weight float32
+	// precedence is the sort key.
+	precedence float32
 }
 
 func (l *load) computeCost(t tick) float32 { return l.weight * l.curve[t%tickCount] }
@@ -50,13 +51,9 @@ func (l *load) computeCost(t tick) float32 { return l.weight * l.curve[t%tickCou
 type outcome struct {
 	// price is that of the window that completes the cohort.
 	price float32
-	// tick is when the cohort is complete, and shareTicks when each share of the demand is all that it lacks.
-	tick       tick
-	shareTicks [len(shares)]tick
+	// tick is when the cohort is complete.
+	tick tick
 }
-
-// shares are the parts of the peer's demand that one step can send.
-var shares = [...]float32{1, 0.5, 0.25}
 
 // rollout simulates the base's pulls in one sampled future. It holds only scratch memory.
 type rollout struct {
@@ -74,11 +71,11 @@ type overflow struct {
 	window, load int32
 }
 
-// simulate assigns each load, in order, to the earliest windows of its holders that have capacity, and
+// assignLoads assigns each load, in order, to the earliest windows of its holders that have capacity, and
 // writes outcomes[i] for loads[i]. It then sets each full window's price to what its first excluded byte
 // loses by taking the next best window, including the price of that one. These are the dual variables
 // of the assignment, so they value a transfer by its effect on all files.
-func (r *rollout) simulate(loads []load, windows []window, outcomes []outcome) {
+func (r *rollout) assignLoads(loads []load, windows []window, outcomes []outcome) {
 	r.cursors, r.times, r.completions, r.overflows = r.cursors[:0], r.times[:0], r.completions[:0], r.overflows[:0]
 	for i := 0; i < len(windows); i += windowStride {
 		r.cursors, r.times = append(r.cursors, int32(i)), append(r.times, windows[i].time)
@@ -89,25 +86,23 @@ func (r *rollout) simulate(loads []load, windows []window, outcomes []outcome) {
 			m := &c.members[r.findEarliest(c.members)]
 			if cursor := r.cursors[m.holder]; !m.isPartial && windows[cursor].freeBytes >= c.missingBytes {
 				windows[cursor].freeBytes -= c.missingBytes
-				outcomes[i], r.completions = newOutcome(windows[cursor].tick), append(r.completions, cursor)
+				r.completions = append(r.completions, cursor)
 				continue
 			}
 		}
-		r.completions = append(r.completions, r.assignLoad(int32(i), c, windows, &outcomes[i]))
+		r.completions = append(r.completions, r.splitLoad(int32(i), c, windows))
 	}
 	for i := len(r.overflows) - 1; i >= 0; i-- {
 		overflow := r.overflows[i]
 		l, full, last := &loads[overflow.load], &windows[overflow.window], &windows[r.completions[overflow.load]]
 		if full.tick > 0 && full != last {
-			full.price = priceWeight * (l.computeCost(last.tick) + last.price - l.computeCost(full.tick))
+			full.price = l.computeCost(last.tick) + last.price - l.computeCost(full.tick)
 		}
 	}
 	for i, completion := range r.completions {
-		outcomes[i].price = windows[completion].price
+		outcomes[i] = outcome{windows[completion].price, windows[completion].tick}
 	}
 }
-
-func newOutcome(t tick) outcome { return outcome{tick: t, shareTicks: [len(shares)]tick{t, t, t}} }
 
 // findEarliest returns the position of the member whose next window is first. The position is packed
 // below the time, which avoids a branch that the processor cannot predict.
@@ -119,20 +114,18 @@ func (r *rollout) findEarliest(members []member) int {
 	return int(uint32(earliest))
 }
 
-// assignLoad returns the window that completes c.
-func (r *rollout) assignLoad(index int32, c *cohort, windows []window, result *outcome) int32 {
+// splitLoad assigns c to as many windows as it needs, and returns the one that completes it.
+func (r *rollout) splitLoad(index int32, c *cohort, windows []window) int32 {
 	const neverWindow = windowStride - 1
 	members, missingBytes, partialBytes := c.members, c.missingBytes, c.partialBytes
 	tolerance := missingBytes / 1024
-	*result = newOutcome(neverTick)
 	for isCopied := false; len(members) > 0; {
 		earliest := r.findEarliest(members)
 		m := members[earliest]
 		cursor := r.cursors[m.holder]
 		w := &windows[cursor]
 		availableBytes := m.bytes
-		isPartial := m.isPartial
-		if isPartial {
+		if m.isPartial {
 			availableBytes = min(availableBytes, partialBytes)
 		}
 		takenBytes := min(missingBytes, availableBytes)
@@ -143,16 +136,10 @@ func (r *rollout) assignLoad(index int32, c *cohort, windows []window, result *o
 		}
 		w.freeBytes -= takenBytes
 		missingBytes -= takenBytes
-		for i, share := range shares {
-			if missingBytes <= share*c.demandBytes+tolerance {
-				result.shareTicks[i] = min(result.shareTicks[i], w.tick)
-			}
-		}
 		if missingBytes <= tolerance {
-			result.tick = w.tick
 			return cursor
 		}
-		if isPartial {
+		if m.isPartial {
 			partialBytes -= takenBytes
 		}
 		if !isCopied {

@@ -2,33 +2,17 @@ package utility
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"courier/internal/fleet"
 	"courier/internal/manifest"
 	"courier/internal/scheduler/forecast"
-	"courier/internal/scheduler/tune"
 )
 
-var (
-	saturation    = float32(tune.Get("sat", 0))
-	satAll        = tune.Get("satall", 0) > 0
-	floorPrice    = float32(tune.Get("floor", 0))
-	partialCredit = float32(tune.Get("credit", 0.5))
-
-	priorityWeights = [...]float32{manifest.PriorityUrgent: 1, manifest.PriorityNormal: 1, manifest.PriorityBulk: 0.05}
-)
-
-// valuation estimates what each cohort gains from a copy on the peer.
+// valuation estimates what each cohort of a snapshot gains from a copy on the peer.
 type valuation struct {
-	snapshot
-	isStation bool
 	// loads are in the order in which the base is assumed to pull.
-	loads        []load
-	sampleCount  int
-	shareCount   int
-	handoffScale float32
+	loads []load
 	// outcomes is indexed by sample, then load.
 	outcomes []outcome
 	// peerWindows is indexed by sample.
@@ -39,116 +23,93 @@ type valuation struct {
 }
 
 // orderLoads sorts the cohorts by priority and age.
-func (v *valuation) orderLoads(delayHours float32) {
-	v.loads = v.loads[:0]
-	for i := range v.cohorts {
-		if c := &v.cohorts[i]; c.missingBytes > 0 {
-			v.loads = append(v.loads, load{c, getCostCurve(c.ageHours / delayHours), priorityWeights[c.priority]})
+func (v *valuation) orderLoads(s *snapshot, scaleHours float32) {
+	v.loads = resizeSlice(v.loads, len(s.cohorts))
+	for i := range s.cohorts {
+		c := &s.cohorts[i]
+		v.loads[i] = load{cohort: c, curve: getCostCurve(c.ageHours / scaleHours), weight: 1, precedence: c.ageHours}
+		switch c.priority {
+		case manifest.PriorityUrgent:
+			v.loads[i].precedence += 100 * scaleHours
+		case manifest.PriorityBulk:
+			v.loads[i].weight, v.loads[i].precedence = bulkWeight, c.ageHours/3
+		case manifest.PriorityNormal:
 		}
 	}
-	slices.SortFunc(v.loads, func(a, b load) int { return cmp.Compare(b.computeUrgency(), a.computeUrgency()) })
+	slices.SortFunc(v.loads, func(a, b load) int { return cmp.Compare(b.precedence, a.precedence) })
 }
 
-func (c *cohort) computeUrgency() float32 {
-	switch c.priority {
-	case manifest.PriorityUrgent:
-		return c.ageHours + 1000
-	case manifest.PriorityBulk:
-		return c.ageHours / 4
-	}
-	return c.ageHours
-}
-
-// simulateFutures runs one rollout for each sample of getFutures.
-func (v *valuation) simulateFutures(getFutures func(fleet.NodeID) []future) {
-	futures := make([][]future, len(v.holders))
-	futures[peerIndex] = getFutures(v.holders[peerIndex])
-	for _, l := range v.loads {
-		for _, m := range l.members {
-			if futures[m.holder] == nil {
-				futures[m.holder] = getFutures(v.holders[m.holder])
-			}
+// simulateFutures runs one rollout for each sample, with the capacity of hand-offs multiplied by
+// handoffFactor.
+func (v *valuation) simulateFutures(s *snapshot, handoffFactor float32, getFutures func(fleet.NodeID) []future) {
+	futures := make([][]future, len(s.holders))
+	futures[peerIndex] = getFutures(s.holders[peerIndex])
+	for _, m := range s.members {
+		if futures[m.holder] == nil {
+			futures[m.holder] = getFutures(s.holders[m.holder])
 		}
 	}
-	v.sampleCount = len(futures[peerIndex])
-	v.outcomes = resize(v.outcomes, v.sampleCount*len(v.loads))
-	v.peerWindows = resize(v.peerWindows, v.sampleCount)
-	v.windows = resize(v.windows, len(v.holders)*windowStride)
-	for sample := range v.sampleCount {
+	v.peerWindows = resizeSlice(v.peerWindows, len(futures[peerIndex]))
+	v.outcomes = resizeSlice(v.outcomes, len(v.peerWindows)*len(v.loads))
+	v.windows = resizeSlice(v.windows, len(s.holders)*windowStride)
+	for sample := range v.peerWindows {
 		for holder, samples := range futures {
-			if samples != nil {
-				*(*future)(v.windows[holder*windowStride:]) = samples[sample]
+			if samples == nil {
+				continue
 			}
-		}
-		if v.handoffScale != 1 {
-			for i := range v.windows {
-				if w := &v.windows[i]; w.isHandoff {
-					w.freeBytes *= v.handoffScale
+			for i, w := range &samples[sample] {
+				if w.isHandoff {
+					w.freeBytes *= handoffFactor
 				}
+				v.windows[holder*windowStride+i] = w
 			}
 		}
-		v.rollout.simulate(v.loads, v.windows, v.outcomes[sample*len(v.loads):][:len(v.loads)])
+		v.rollout.assignLoads(v.loads, v.windows, v.outcomes[sample*len(v.loads):][:len(v.loads)])
 		copy(v.peerWindows[sample][:], v.windows[peerIndex*windowStride:])
 	}
 }
 
-func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
+func resizeSlice[T any](elements []T, length int) []T {
+	return slices.Grow(elements[:0], length)[:length]
+}
 
 // computeSampleGain returns the gain per byte sent in one sample, and the peer's window that yields it.
-func (v *valuation) computeSampleGain(index, share, sample int) (gain float32, best *window) {
-	l, result := &v.loads[index], &v.outcomes[sample*len(v.loads)+index]
+func (v *valuation) computeSampleGain(index, sample int) (gain float32, best *window) {
+	l, result := &v.loads[index], v.outcomes[sample*len(v.loads)+index]
 	for i := range v.peerWindows[sample] {
 		w := &v.peerWindows[sample][i]
 		if w.tick >= result.tick {
 			break
 		}
-		if w.bytes <= 0 {
-			continue
-		}
-		cost := l.computeCost(result.tick)
-		saved := (cost - l.computeCost(w.tick)) * l.sizeBytes / l.missingBytes
-		if sentBytes := shares[share] * l.demandBytes; sentBytes < l.missingBytes {
-			completed := (cost - l.computeCost(max(w.tick, result.shareTicks[share]))) * l.sizeBytes / sentBytes
-			saved = partialCredit*saved + (1-partialCredit)*completed
-		}
-		if net := saved + max(result.price, floorPrice) - w.price; net > gain {
-			gain, best = net, w
+		savedCost := (l.computeCost(result.tick) - l.computeCost(w.tick)) * l.sizeBytes / l.missingBytes
+		if netGain := savedCost + result.price - w.price; netGain > gain && w.uncommittedBytes > 0 {
+			gain, best = netGain, w
 		}
 	}
 	return gain, best
 }
 
-// computeGain returns the highest expected gain per byte of a load, and the share that has it.
-func (v *valuation) computeGain(index int) (gain float32, bestShare int) {
-	for share := range v.shareCount {
-		var sum float32
-		for sample := range v.sampleCount {
-			sampleGain, _ := v.computeSampleGain(index, share, sample)
-			sum += sampleGain
-		}
-		if mean := sum / float32(v.sampleCount); mean > gain*1.01 {
-			gain, bestShare = mean, share
-		}
+// computeGain returns the expected gain per byte of sending a load to the peer.
+func (v *valuation) computeGain(index int) (gain float32) {
+	if v.loads[index].demandBytes == 0 {
+		return 0
 	}
-	if saturation > 0 && gain > 0 && (v.isStation || satAll) {
-		var sum float32
-		for sample := range v.sampleCount {
-			result := &v.outcomes[sample*len(v.loads)+index]
-			sum += v.loads[index].computeCost(result.tick) + result.price
-		}
-		before := max(sum/float32(v.sampleCount), gain)
-		gain = saturation * float32(math.Log(float64((saturation+before)/(saturation+before-gain))))
+	for sample := range v.peerWindows {
+		sampleGain, _ := v.computeSampleGain(index, sample)
+		gain += sampleGain
 	}
-	return gain, bestShare
+	if !v.loads[index].isCompleting {
+		gain *= partialCredit
+	}
+	return gain / float32(len(v.peerWindows))
 }
 
 // commitLoad charges a transfer to the peer's windows, which lowers the gain of the loads that would
 // need them in the same samples.
-func (v *valuation) commitLoad(index, share int) {
-	sentBytes := shares[share] * v.loads[index].demandBytes
-	for sample := range v.sampleCount {
-		if _, w := v.computeSampleGain(index, share, sample); w != nil {
-			w.bytes -= sentBytes
+func (v *valuation) commitLoad(index int) {
+	for sample := range v.peerWindows {
+		if _, w := v.computeSampleGain(index, sample); w != nil {
+			w.uncommittedBytes -= v.loads[index].demandBytes
 		}
 	}
 }

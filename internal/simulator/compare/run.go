@@ -12,6 +12,7 @@ import (
 	"courier/internal/scenario"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/policy"
+	"courier/internal/scheduler/utility"
 	"courier/internal/simulator"
 	"courier/internal/simulator/baseline"
 	"courier/internal/simulator/bound"
@@ -19,6 +20,12 @@ import (
 
 // BoundName selects the max-flow bound in place of a policy.
 const BoundName = "bound"
+
+// repairVariants are the extremes between which the utility policy's treatment of silent relays lies.
+var repairVariants = map[string]scheduler.PolicyFactory{
+	"utility-repair-everything": utility.NewRepairEverything,
+	"utility-never-repair":      utility.NewNeverRepair,
+}
 
 // Outcome is the result of one policy on one scenario.
 type Outcome struct {
@@ -71,6 +78,9 @@ func findPolicy(policyName string) (string, scheduler.PolicyFactory, error) {
 			return "", nil, err
 		}
 		return variant.String(), variant.NewFactory(), nil
+	}
+	if factory := repairVariants[policyName]; factory != nil {
+		return policyName, factory, nil
 	}
 	factory, err := policy.Find(policyName)
 	if err != nil {

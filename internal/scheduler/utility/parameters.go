@@ -1,0 +1,62 @@
+package utility
+
+// One set of values serves every fleet. Times are multiples of the time scale, which each node
+// learns. journal/utility-ranking.md and journal/link-and-disk-price.md have the effect of each.
+const (
+	// One more unit of time costs linearCost + latency^costExponent per byte. Beyond costKnee the
+	// exponent is tailExponent, so that a slight risk to very old files does not displace new ones.
+	linearCost   float64 = 0.5
+	costExponent float64 = 3
+	costKnee     float64 = 6
+	tailExponent float64 = 0.5
+	// fallbackTime is the mean time in which a copy that some later contact makes would arrive.
+	fallbackTime float64 = 1
+
+	// The time scale is the fleet's median delay, or backlogWeight times the mean age of the bytes
+	// that the base is known to lack, or newsWeight times the age of that knowledge, if larger.
+	backlogWeight float32 = 0.8
+	newsWeight    float32 = 0
+
+	// capacityFactor corrects for the rollouts' order, oldest first: a relay in fact first delivers
+	// what no other relay will bring, which makes better use of a window.
+	capacityFactor float32 = 1.2
+	// rivalHandoffFactor discounts other hand-offs when the peer is, or meets, the base. Otherwise
+	// every holder leaves a widely copied file to the others.
+	rivalHandoffFactor float32 = 0.3
+	// partialCredit is the value of pieces that do not complete a file, relative to those that do.
+	partialCredit float32 = 0.5
+	bulkWeight    float32 = 0.05
+
+	// The least gain per byte for which a station sends, a relay sends to one that is closer to the
+	// base, and a relay sends to any other.
+	stationPrice float64 = 0.02
+	forwardPrice float64 = 0.002
+	lateralPrice float64 = 0.2
+	// A relay's disk is free up to freeDiskShare. Beyond it a transfer must remove a share of its
+	// files' possible cost, which rises to fullDiskPrice.
+	freeDiskShare float32 = 0.3
+	fullDiskPrice float32 = 0.6
+	// stationDiskFactor lowers that share for a station, whose contacts are the scarcer ones.
+	stationDiskFactor float32 = 0.5
+
+	// A file is overdue after overdueDelays median delays, not counting the time, up to
+	// maxNewsHours, for which the base has not been heard of.
+	overdueDelays float32 = 6
+	maxNewsHours  float32 = 168
+	// guaranteedShare of a station's bytes goes to overdue files, whatever their holders claim.
+	guaranteedShare float32 = 0.03
+	// guaranteedDiskShare of a relay's quota is available to overdue files in each idle contact.
+	guaranteedDiskShare float32 = 0.005
+	// Without minHistoryHours of contact history the forecast is not trusted to withhold a transfer
+	// from an idle link; the price of a disk applies after minDiskHistoryHours.
+	minHistoryHours     float64 = 24
+	minDiskHistoryHours float64 = 1
+
+	stationSampleCount int = 96
+	relaySampleCount   int = 24
+	// A typical contact carries about cohortsPerContact cohorts in plansPerContact plans, unless the
+	// inventory would then be split into more than maxCohortCount.
+	cohortsPerContact float32 = 8
+	plansPerContact   float32 = 1.5
+	maxCohortCount    float32 = 256
+)

@@ -1,0 +1,79 @@
+package utility
+
+import (
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/scheduler"
+)
+
+// prices are what a transfer must gain to be worth the link's energy and the peer's disk.
+type prices struct {
+	// link is a gain per byte. If it is 0, every file that the peer can use is sent.
+	link float64
+	// fullDisk is the share of a load's possible cost that a transfer to a full disk must remove.
+	fullDisk float32
+	// storedBytes is what the peer holds or has been planned to receive.
+	storedBytes float32
+	quotaBytes  float32
+}
+
+func computePrices(c *scheduler.Contact, s *snapshot, historyHours float64) prices {
+	node := c.Scheduler()
+	if c.Peer().Role == fleet.RoleBase || node.Ledger().GetMark(node.Config().Self).State == custody.RelayRetired {
+		return prices{}
+	}
+	p := prices{link: lateralPrice, fullDisk: fullDiskPrice, quotaBytes: float32(max(c.PeerUsage().QuotaBytes, 1))}
+	if node.Config().Role == fleet.RoleStation {
+		p.link, p.fullDisk = stationPrice, stationDiskFactor*fullDiskPrice
+	} else if isPeerCloser(c) {
+		p.link = forwardPrice
+	}
+	if historyHours < minHistoryHours || isPeerAtBase(c) {
+		p.link = 0
+	}
+	if historyHours < minDiskHistoryHours {
+		p.fullDisk = 0
+	}
+	for _, m := range s.members {
+		if m.holder == peerIndex {
+			p.storedBytes += m.bytes
+		}
+	}
+	return p
+}
+
+// isPeerCloser reports whether the peer has a shorter known path to the base than this node.
+func isPeerCloser(c *scheduler.Contact) bool {
+	node := c.Scheduler()
+	own, peer := node.GetHopCount(node.Config().Self), node.GetHopCount(c.Peer().ID)
+	return peer > 0 && (own == 0 || peer < own)
+}
+
+// isPeerAtBase reports whether the peer's latest visit of the base has not ended, as on a fixed link.
+func isPeerAtBase(c *scheduler.Contact) bool {
+	if profile := c.Scheduler().Ledger().GetProfile(c.Peer().ID); profile != nil {
+		for _, visit := range slices.Backward(profile.Visits) {
+			if visit.PeerRole == fleet.RoleBase {
+				return visit.LinkBytes == 0
+			}
+		}
+	}
+	return false
+}
+
+// getDiskShare returns the used share of the peer's quota, or 0 if its disk has no price.
+func (p *prices) getDiskShare() float32 {
+	if p.fullDisk == 0 {
+		return 0
+	}
+	return p.storedBytes / p.quotaBytes
+}
+
+// getDiskPrice returns the gain per byte that l must have at the present fill of the peer's disk. It is
+// relative to the cost of l, because a copy occupies the disk until its ack returns, however old it is.
+func (p *prices) getDiskPrice(l *load) float32 {
+	excessShare := max(min(p.getDiskShare(), 1)-freeDiskShare, 0) / (1 - freeDiskShare)
+	return p.fullDisk * excessShare * l.computeCost(neverTick)
+}
