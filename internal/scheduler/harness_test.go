@@ -19,7 +19,7 @@ const (
 
 // testFleet connects schedulers directly. Its clock advances only when a test says so.
 type testFleet struct {
-	t             *testing.T
+	t             testing.TB
 	newPolicy     scheduler.PolicyFactory
 	now           fleet.Time
 	nodeCount     fleet.NodeID
@@ -32,7 +32,7 @@ type testNode struct {
 	quotaBytes int64
 }
 
-func newTestFleet(t *testing.T, policyName string) *testFleet {
+func newTestFleet(t testing.TB, policyName string) *testFleet {
 	t.Helper()
 	newPolicy, err := policy.Find(policyName)
 	if err != nil {

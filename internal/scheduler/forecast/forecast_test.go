@@ -1,0 +1,118 @@
+package forecast_test
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/scheduler"
+	"courier/internal/scheduler/forecast"
+	"courier/internal/scheduler/utility"
+)
+
+const (
+	hour = 3600
+	day  = 24 * hour
+	// departure is when the relays last left the station, after 20 daily trips.
+	departure = 20 * day
+
+	stationID, baseID, truckID, feederID fleet.NodeID = 1, 2, 3, 4
+)
+
+func newStation(profiles map[fleet.NodeID]*custody.Profile) *scheduler.Scheduler {
+	ledger := custody.NewLedger(stationID, 1, nil)
+	for id, profile := range profiles {
+		author := custody.NewLedger(id, 1, nil)
+		author.Publish(profile)
+		for record := range author.Records() {
+			ledger.Merge(record)
+		}
+	}
+	return scheduler.New(scheduler.Config{Self: stationID, Role: fleet.RoleStation, NewPolicy: utility.New}, ledger)
+}
+
+// newDailyFleet has a truck that reaches the base 10 hours after the station, and a feeder that hands
+// off to it on the way.
+func newDailyFleet(baseNews fleet.Time) *scheduler.Scheduler {
+	truck := &custody.Profile{Role: fleet.RoleRelay, VehicleKind: "truck", Time: departure}
+	feeder := &custody.Profile{Role: fleet.RoleRelay, VehicleKind: "drone", Time: departure}
+	addVisit := func(profile *custody.Profile, peer fleet.NodeID, role fleet.Role, start fleet.Time) {
+		if start <= departure {
+			profile.Visits = append(profile.Visits, custody.Visit{Peer: peer, PeerRole: role, Start: start, LinkBytes: 1000 * int64(role), IsCut: true})
+		}
+	}
+	for start := fleet.Time(0); start <= departure; start += day {
+		addVisit(truck, stationID, fleet.RoleStation, start)
+		addVisit(truck, feederID, fleet.RoleRelay, start+3*hour)
+		addVisit(truck, baseID, fleet.RoleBase, start+10*hour)
+		addVisit(feeder, stationID, fleet.RoleStation, start)
+		addVisit(feeder, truckID, fleet.RoleRelay, start+3*hour)
+	}
+	return newStation(map[fleet.NodeID]*custody.Profile{
+		truckID: truck, feederID: feeder, baseID: {Role: fleet.RoleBase, Time: baseNews},
+	})
+}
+
+func TestShareOfFirstWindowsInInterval(t *testing.T) {
+	for name, test := range map[string]struct {
+		relay               fleet.NodeID
+		now, baseNews       fleet.Time
+		lowHours, highHours float32
+		minShare, maxShare  float64
+	}{
+		"direct trip":                  {truckID, departure, departure, 7, 13, 0.8, 1},
+		"through a hand-off":           {feederID, departure, departure, 7, 13, 0.5, 1},
+		"arrived without news":         {truckID, departure + 16*hour, departure, -9, -3, 0.8, 1},
+		"news excludes a past arrival": {truckID, departure + 3*day, departure + 3*day, -1000, 0, 0, 0},
+		"overdue is not dead":          {truckID, departure + 3*day, departure + 3*day, 0, 100, 0.5, 0.9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			futures := forecast.Fit(newDailyFleet(test.baseNews), test.now).SampleFutures(test.relay, test.now, 1000)
+			futures = slices.DeleteFunc(futures, func(f forecast.Future) bool {
+				return f[0].Hours < test.lowHours || f[0].Hours >= test.highHours
+			})
+			if share := float64(len(futures)) / 1000; share < test.minShare || share > test.maxShare {
+				t.Errorf("share %.3f in [%g, %g) hours, expected %g to %g", share, test.lowHours, test.highHours, test.minShare, test.maxShare)
+			}
+		})
+	}
+}
+
+func TestModelLearnsTimeScaleAndCapacity(t *testing.T) {
+	model := forecast.Fit(newDailyFleet(departure), departure)
+	if hours := model.DelayHours(); hours < 8 || hours > 12 {
+		t.Errorf("DelayHours() = %g, expected about 10", hours)
+	}
+	if bytes, expected := model.GetContactBytes("truck"), 1000*float32(fleet.RoleBase); bytes != expected {
+		t.Errorf("GetContactBytes(truck) = %g, expected %g", bytes, expected)
+	}
+}
+
+func TestArbitraryProfilesGiveValidFutures(t *testing.T) {
+	extremes := []int64{math.MinInt64, -1, 0, hour, day, departure, math.MaxInt64}
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		drawValue := func() int64 { return extremes[random.IntN(len(extremes))] }
+		profiles := map[fleet.NodeID]*custody.Profile{baseID: {Role: fleet.RoleBase, Time: fleet.Time(drawValue())}}
+		for id := truckID; id < 8; id++ {
+			profiles[id] = &custody.Profile{Role: fleet.RoleRelay, Time: fleet.Time(drawValue())}
+			for range random.IntN(20) {
+				profiles[id].Visits = append(profiles[id].Visits, custody.Visit{
+					Peer: fleet.NodeID(random.IntN(9)), PeerRole: fleet.Role(random.IntN(4)), Start: fleet.Time(drawValue()),
+					DurationSeconds: random.IntN(day), LinkBytes: max(drawValue(), 0), IsCut: random.IntN(2) == 0,
+				})
+			}
+		}
+		model := forecast.Fit(newStation(profiles), departure)
+		for id := range fleet.NodeID(9) {
+			for _, f := range model.SampleFutures(id, departure, 10) {
+				if isValid := f[0].Hours <= f[1].Hours && f[1].Hours <= f[2].Hours && f[0].Bytes >= 0; !isValid {
+					t.Fatalf("seed %d: future %v of relay %d, expected ascending times", seed, f, id)
+				}
+			}
+		}
+	}
+}
