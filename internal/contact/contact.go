@@ -154,7 +154,9 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 			err = context.Cause(ctx)
 		case frame := <-c.inbound.frames:
 			err = c.handleFrame(frame)
-			for count := len(c.inbound.frames); count > 0 && err == nil; count-- {
+			// The hello is answered alone: the peer's next records would withdraw the hints of its
+			// previous run, which it needs back if it has lost its store.
+			for count := len(c.inbound.frames); count > 0 && err == nil && !c.lastAdvance.IsZero(); count-- {
 				err = c.handleFrame(<-c.inbound.frames)
 			}
 		case <-c.receiver.watchVerification():

@@ -87,7 +87,7 @@ func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, em
 	for _, id := range d.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
 			err = emit(api.File{ID: id.String(), State: api.StateSourceLost, Station: d.identity.Name,
-				Reason: "other nodes know the file, and this store does not; the base has its name"})
+				Reason: "other nodes know the file, and this store does not; the base may have its name"})
 		}
 	}
 	for _, watcher := range d.watchers {
