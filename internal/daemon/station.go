@@ -54,7 +54,7 @@ func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.
 	return file, nil
 }
 
-func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, error) {
+func (d *daemon) ExpireFiles(ctx context.Context, texts []string) ([]api.File, error) {
 	if d.station == nil {
 		return nil, d.newRoleError("expire", "a station")
 	}
@@ -79,7 +79,9 @@ func (d *daemon) ExpireFiles(_ context.Context, texts []string) ([]api.File, err
 		}
 	}
 	d.node.WithState(func(s *node.State) { s.Ledger.Expire(custody.NewIDSet(ids...)) })
-	return expired, d.node.Flush()
+	err := d.node.Flush()
+	d.publishExceptions(ctx) // so that the next relay carries the names with the expiry
+	return expired, err
 }
 
 func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, emit func(api.File) error) error {

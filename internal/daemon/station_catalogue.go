@@ -32,6 +32,7 @@ type cataloguePublisher struct {
 	publishMutex sync.Mutex // keeps an older record of a range from replacing a newer one
 	mutex        sync.Mutex
 	addedIDs     []manifest.FileID
+	exceptions   exceptionReport
 }
 
 func (p *cataloguePublisher) AddSource(header manifest.Header) {
@@ -83,6 +84,7 @@ func newCatalogueEntry(file *station.File, state catalogue.State, reason string)
 
 // exceptionReport is the state of publishExceptions between its calls.
 type exceptionReport struct {
+	mutex        sync.Mutex
 	nextSearchAt time.Time
 	published    []catalogue.Entry
 	// expired is the newest part of the history's expiredCount expired files.
@@ -91,13 +93,15 @@ type exceptionReport struct {
 }
 
 // publishExceptions tells the base about the files that are not on their way, if they have changed.
-func (d *daemon) publishExceptions(ctx context.Context, report *exceptionReport) {
+func (d *daemon) publishExceptions(ctx context.Context) {
+	report := &d.publisher.exceptions
+	report.mutex.Lock()
+	defer report.mutex.Unlock()
 	start := time.Now()
-	if start.Before(report.nextSearchAt) {
-		return
-	}
 	if count := d.station.GetStatistics().Expired.FileCount; count != report.expiredCount {
 		report.expired, report.expiredCount = d.listExpiredEntries(ctx), count
+	} else if start.Before(report.nextSearchAt) {
+		return
 	}
 	entries := slices.Concat(d.listUnavailableEntries(), d.listWatchEntries(), report.expired, d.listLostEntries())
 	if !slices.Equal(entries, report.published) {

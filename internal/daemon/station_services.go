@@ -87,10 +87,9 @@ func (d *daemon) runStationServices(ctx context.Context) {
 		group.Go(func() { watcher.Run(ctx) })
 	}
 	group.Go(func() { repeatEverySecond(ctx, func() { d.resendRequestedFiles(ctx) }) })
-	var exceptions exceptionReport
 	repeatEverySecond(ctx, func() {
 		d.publishCatalogue()
-		d.publishExceptions(ctx, &exceptions)
+		d.publishExceptions(ctx)
 	})
 }
 
