@@ -91,7 +91,7 @@ func TestTuningAndSustainedLoad(t *testing.T) {
 
 func TestReportIsSelfContainedAndEscaped(t *testing.T) {
 	for load, expectedText := range map[float64]string{1: "meets the deadline", 1000: "This fleet is not enough"} {
-		s := scenariotest.Generate(t, "extends = 'smoke'", 1).MultiplyLoad(load)
+		s := scenariotest.NewBuilder().AddFile(0, 10).AddContact(0, 60, "station", "relay").AddContact(90, 60, "relay", "base").Build().MultiplyLoad(load)
 		comparison, err := compare.Runner{DeadlineSeconds: 3 * scenario.Day}.
 			ComparePolicies(t.Context(), s, []string{"first", "custody", compare.BoundName}, 2, func(*compare.Outcome) {})
 		if err != nil {
