@@ -100,7 +100,7 @@ type Contact struct {
 	// Done reports that neither side has more that is worth sending and that all is fsynced.
 	Done bool `json:"done"`
 	// Drained reports that every received byte has been processed, including
-	// the commits, deliveries and replies that it caused.
+	// the commits, deliveries and replies that it has started.
 	Drained bool `json:"drained"`
 	// SentBytes and ReceivedBytes count all bytes of the contact protocol.
 	SentBytes     int64 `json:"sent_bytes"`

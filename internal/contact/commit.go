@@ -16,6 +16,8 @@ const (
 	// maxAnnouncedPrefixes keeps a capacity message small. Unannounced prefixes are still resumed
 	// when their piece is offered.
 	maxAnnouncedPrefixes = 4096
+	// minCommitBytes keeps the holdings that follow each commit, up to 3 kB, near 1% of the payload.
+	minCommitBytes = 256 << 10
 )
 
 type commitResult struct {
@@ -36,11 +38,19 @@ func (r *retryState) scheduleAfter(delay time.Duration) {
 	}
 }
 
+// isCommitDue reports whether ended offers should be committed now. While more payload is on its
+// way a small group waits for it, at most until the next tick.
+func (c *Contact) isCommitDue() bool {
+	r := &c.receiver
+	return r.endedCount > r.committedCount && !r.isCommitting &&
+		(!r.expectsPayload() || c.receivedPayloadBytes.Load()-r.payloadBytesAtCommit >= minCommitBytes)
+}
+
 // startCommit commits, in the background, the offers that have ended since the last commit began.
 // The duration of one commit thus sets the size of the next group.
 func (c *Contact) startCommit() {
 	r := &c.receiver
-	r.isCommitting = true
+	r.isCommitting, r.payloadBytesAtCommit = true, c.receivedPayloadBytes.Load()
 	offerCount := r.endedCount - r.committedCount
 	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit()} })
 }

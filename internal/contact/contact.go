@@ -45,6 +45,8 @@ const (
 	// windowPieceCount is the size of the offer window, in pieces of [Options.MinPieceBytes]. At the
 	// default size that is 32 MiB, or 270 ms at 1 Gbit/s.
 	windowPieceCount = 128
+	// minWindowBytes keeps a fleet with very small pieces from needing a round trip for each file.
+	minWindowBytes = 512 << 10
 )
 
 // Options configures a [Contact].
@@ -116,7 +118,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: newSignal()},
 		streamer: streamer{
 			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: streams,
-			windowBytes: windowPieceCount * options.MinPieceBytes, windowOpened: newSignal(),
+			windowBytes: max(windowPieceCount*options.MinPieceBytes, minWindowBytes), windowOpened: newSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
 		sender:        sender{announcedRank: noRank, peerRank: noRank},
@@ -177,7 +179,7 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 		if c.needsAdvance && c.plan != nil {
 			c.advance()
 		}
-		if r := &c.receiver; r.endedCount > r.committedCount && !r.isCommitting {
+		if c.isCommitDue() {
 			c.startCommit()
 		}
 		c.publishStatus()

@@ -22,6 +22,8 @@ type receiver struct {
 	endedCount     int
 	committedCount int
 	isCommitting   bool
+	// payloadBytesAtCommit is what had been received when the latest commit began.
+	payloadBytesAtCommit int64
 
 	// writer stores the range that is arriving. It is nil before the range's first block, and after
 	// an error, when the rest of the range is discarded.

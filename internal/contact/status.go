@@ -18,7 +18,7 @@ type Status struct {
 	// IsDone reports that neither side has more that is worth sending, and that both have made
 	// everything durable.
 	IsDone bool
-	// IsDrained reports that everything read from the connection has been processed and committed.
+	// IsDrained reports that everything read from the connection has been processed, and no commit is running.
 	IsDrained bool
 	// SentBytes and ReceivedBytes count all frames; the payload counts include only blocks.
 	SentBytes, SentPayloadBytes         int64
