@@ -16,9 +16,11 @@ import (
 
 const (
 	anyLoopbackPort = "127.0.0.1:0"
-	// bufferBytes sizes the proxy's socket and copy buffers. They are small so that a daemon
-	// decides what to send about when the link can carry it.
-	bufferBytes = 64 << 10
+	// The proxy's socket and copy buffers are small so that a daemon decides what to send about when
+	// the link can carry it. Unless the link runs in real time, they grow to bufferSeconds of its rate.
+	minBufferBytes = 64 << 10
+	maxBufferBytes = 2 << 20
+	bufferSeconds  = 0.05
 	// maxFramesInFlight bounds the delay line of a real-time link.
 	maxFramesInFlight = 8192
 )
@@ -41,29 +43,34 @@ func (Loopback) DialNode(ctx context.Context, _, address string) (net.Conn, erro
 
 // OpenLink implements [Network].
 func (Loopback) OpenLink(ctx context.Context, spec Spec) (Link, error) {
-	listenConfig := net.ListenConfig{Control: limitReceiveBuffer}
+	p := &proxy{medium: newMedium(spec), bufferBytes: minBufferBytes}
+	if !spec.RealTime {
+		p.bufferBytes = int(min(max(spec.BytesPerSecond*bufferSeconds, minBufferBytes), maxBufferBytes))
+	}
+	listenConfig := net.ListenConfig{Control: p.limitReceiveBuffer}
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(ctx, "tcp", anyLoopbackPort)
 	if err != nil {
 		return nil, fmt.Errorf("open link from %s to %s: %w", spec.Nodes[0], spec.Nodes[1], err)
 	}
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	p := &proxy{medium: newMedium(spec), listener: listener, cancel: cancel}
+	p.listener = listener
+	ctx, p.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	p.goroutines.Go(func() { p.acceptConnections(ctx) })
 	return p, nil
 }
 
 // limitReceiveBuffer runs before the TCP handshake, so that the segment size fits the window.
-func limitReceiveBuffer(_, _ string, socket syscall.RawConn) error {
+func (p *proxy) limitReceiveBuffer(_, _ string, socket syscall.RawConn) error {
 	var optionErr error
 	err := socket.Control(func(descriptor uintptr) {
-		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, bufferBytes)
+		optionErr = syscall.SetsockoptInt(int(descriptor), syscall.SOL_SOCKET, syscall.SO_RCVBUF, p.bufferBytes)
 	})
 	return errors.Join(err, optionErr)
 }
 
 type proxy struct {
 	*medium
+	bufferBytes     int
 	listener        net.Listener
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
@@ -102,7 +109,7 @@ func (p *proxy) serveConnection(ctx context.Context, accepted net.Conn) {
 	p.connectionCount.Add(1)
 	defer p.connectionCount.Add(-1)
 	defer accepted.Close()
-	dialed, err := (&net.Dialer{Control: limitReceiveBuffer}).DialContext(ctx, "tcp", p.spec.ListenAddress)
+	dialed, err := (&net.Dialer{Control: p.limitReceiveBuffer}).DialContext(ctx, "tcp", p.spec.ListenAddress)
 	if err != nil {
 		return
 	}
@@ -134,7 +141,7 @@ func (p *proxy) forwardStream(sender int, source io.Reader, destination io.Write
 		shaped = paced
 	}
 	// The wrapper hides the socket's WriteTo, which would ignore the buffer.
-	_, _ = io.CopyBuffer(shaped, struct{ io.Reader }{source}, make([]byte, bufferBytes))
+	_, _ = io.CopyBuffer(shaped, struct{ io.Reader }{source}, make([]byte, p.bufferBytes))
 }
 
 // budgetWriter forwards bytes as fast as the medium's budget allows.
