@@ -171,11 +171,11 @@ func AppendIDSet(b []byte, s IDSet) []byte {
 		length := uint64(run.lastSequence-run.first.Sequence) << runFormBits
 		switch {
 		case isSameEpoch(previous, run.first):
-			b = wire.AppendUvarint(wire.AppendUvarint(b, length|runAfterGap), run.first.Sequence-previous.Sequence)
+			b = wire.AppendUvarint(wire.AppendUvarint(b, length+runAfterGap), run.first.Sequence-previous.Sequence)
 		case previous.Station == run.first.Station && run.first.Sequence == 0:
-			b = wire.AppendUvarint(wire.AppendUvarint(b, length|runStartsEpoch), run.first.Epoch-previous.Epoch)
+			b = wire.AppendUvarint(wire.AppendUvarint(b, length+runStartsEpoch), run.first.Epoch-previous.Epoch)
 		default:
-			b = manifest.AppendFileID(wire.AppendUvarint(b, length|runAtID), run.first)
+			b = manifest.AppendFileID(wire.AppendUvarint(b, length+runAtID), run.first)
 		}
 		previous = run.last()
 		return b

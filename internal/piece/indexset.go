@@ -87,7 +87,7 @@ func (s IndexSet) All() iter.Seq[uint8] {
 	}
 }
 
-func (s IndexSet) String() string { return fmt.Sprint(slices.Collect(s.All())) }
+func (s IndexSet) String() string { return fmt.Sprintf("%d", slices.Collect(s.All())) }
 
 // AppendIndexSet appends the indexes at which membership changes, so that a run of consecutive
 // indexes, the usual case, takes three bytes.
