@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any
 
-from sweep import BASELINES, HEADROOM_PRESETS, REFERENCE_PRESETS, SCENARIOS
+from sweep import BASELINES, HEADROOM_PRESETS, REFERENCE_PRESETS, SCENARIOS, SEEDS
 
 Result = dict[str, Any]
 # The results of one scenario and seed, by run name.
@@ -47,7 +47,7 @@ def load_trials(result_directory: Path) -> dict[str, list[Trial]]:
 
 
 def format_cell(trials: list[Trial], measure: Measure, value_format: str) -> str:
-    """Return the median and the highest value over the seeds that have every run that measure needs."""
+    """Return "median (highest) [number of seeds, if too few]" over the seeds that have the runs for measure."""
     values = []
     for trial in trials:
         try:
@@ -56,10 +56,9 @@ def format_cell(trials: list[Trial], measure: Measure, value_format: str) -> str
             continue
     if not values:
         return "-"
-    if len(values) == 1:
-        return value_format.format(values[0])
-    suffix = "" if len(values) == len(trials) else f", {len(values)} seeds"
-    return f"{value_format.format(statistics.median(values))} ({value_format.format(max(values))}{suffix})"
+    median, worst = value_format.format(statistics.median(values)), value_format.format(max(values))
+    text = median if worst == median else f"{median} ({worst})"
+    return text if len(values) >= len(SEEDS) else f"{text} [{len(values)}]"
 
 
 def print_table(title: str, trials: dict[str, list[Trial]], names: Iterable[str], columns: Sequence[Column]) -> None:
@@ -98,7 +97,10 @@ def list_dropout_columns(key: str) -> list[Column]:
 
 def print_latency_tables(trials: dict[str, list[Trial]]) -> None:
     runs = ("bound", "utility", *BASELINES)
-    print_table("byte_p99 in hours", trials, SCENARIOS, [make_hours_column(run, run) for run in runs])
+    print_table("byte_p99 in hours", trials, SCENARIOS, [
+        make_column("files, thousands", lambda r: r["offered_files"] / 1000, "{:.0f}", "bound"),
+        *(make_hours_column(run, run) for run in runs),
+    ])
     print_table("byte_p99 of utility relative to others", trials, SCENARIOS, [
         *(make_ratio_column(run, "utility", run) for run in ("custody", "spray", "bound")),
         make_ratio_column("best baseline", "utility", "best"),

@@ -18,6 +18,7 @@ from dataclasses import dataclass, replace
 from fnmatch import fnmatch
 from pathlib import Path
 
+SEEDS = range(101, 106)
 REFERENCE_PRESETS = ("govan", "dropout", "acklag", "funnel")
 OTHER_PRESETS = ("blackout", "weather", "route-change", "chain", "small-disk", "three", "convoy", "daylight", "shared")
 # Too large to tune every baseline on.
@@ -32,8 +33,6 @@ IMPORTS = {
 }
 SCENARIOS = (*REFERENCE_PRESETS, *OTHER_PRESETS, *IMPORTS, *HEADROOM_PRESETS)
 BASELINES = ("custody", "spray", "epidemic", "prophet", "maxprop", "fixed-code", "first")
-# On OTHER_PRESETS, only this many baselines, the best on the first seed, run on the other seeds.
-FINALIST_COUNT = 3
 HEADROOM_BASELINES = ("custody", "epidemic", "prophet")
 
 
@@ -77,6 +76,7 @@ def create_scenario(options: argparse.Namespace, scenario: str, seed: int, direc
 def simulate_run(options: argparse.Namespace, run: Run, directory: Path) -> bool:
     """Store the result of run with its CPU time and peak memory, and return whether it succeeded."""
     command = [options.courier, "simulate", directory, "--json", "--seed", str(run.seed), "--policy", *run.arguments]
+    command += ["--merge-below", options.merge_below]
     with tempfile.TemporaryFile() as output, subprocess.Popen(command, stdout=output) as process:
         _, status, usage = os.wait4(process.pid, 0)
         if status != 0:
@@ -94,9 +94,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--courier", default="courier", help="path of the binary")
     parser.add_argument("--data-directory", type=Path, help="has plans/ and traces/; without it they are omitted")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS, metavar="NAME")
-    parser.add_argument("--seeds", nargs="+", type=int, default=range(101, 106))
+    parser.add_argument("--seeds", nargs="+", type=int, default=SEEDS)
     parser.add_argument("--runs", nargs="+", default=["*"], metavar="PATTERN", help="only runs with matching names")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent runs; each needs 1 GiB or more")
+    parser.add_argument("--finalists", type=int, metavar="N", help="tune on the first seed; repeat only the N best")
+    parser.add_argument("--merge-below", default="0", metavar="SIZE", help="passed to every run")
     return parser.parse_args()
 
 
@@ -121,7 +123,7 @@ def select_finalists(options: argparse.Namespace, runs: list[Run]) -> Iterator[R
         }
         results = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
         ranking = sorted((r["byte_p99_s"] or math.inf, -r["delivered_bytes"], name) for name, r in results.items())
-        if run.name in [name for *_, name in ranking[:FINALIST_COUNT]]:
+        if run.name in [name for *_, name in ranking[: options.finalists]]:
             yield replace(run, arguments=(results[run.name]["policy"],))
 
 
@@ -138,7 +140,7 @@ def main() -> int:
     options = parse_options()
     options.result_directory.mkdir(parents=True, exist_ok=True)
     runs = list_runs(options)
-    later = [r for r in runs if r.scenario in OTHER_PRESETS and r.name in BASELINES and r.seed != options.seeds[0]]
+    later = [r for r in runs if options.finalists and r.name in BASELINES and r.seed != options.seeds[0]]
     is_successful = simulate_missing_runs(options, [run for run in runs if run not in later])
     is_successful &= simulate_missing_runs(options, select_finalists(options, later))
     return 0 if is_successful else 1

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 	"unicode"
+
+	"courier/internal/scenario"
 )
 
 // linkEvent is a line of a trace that reports a link going up or down.
@@ -82,6 +84,9 @@ func (c *converter) pairEvents(events []linkEvent) {
 			open[pair][0] = event.window
 		case event.isUp:
 			open[pair] = append(open[pair], event.window)
+		case len(open[pair]) > 0 && len(hasLostEvents) > 0 && event.startSeconds-open[pair][0].startSeconds > scenario.Day:
+			c.countNote("contacts of over a day omitted because the trace has lost events")
+			open[pair] = nil
 		case len(open[pair]) > 0:
 			open[pair][0].endSeconds = event.startSeconds
 			c.windows, open[pair] = append(c.windows, open[pair][0]), open[pair][1:]
@@ -96,8 +101,8 @@ func (c *converter) pairEvents(events []linkEvent) {
 	}
 }
 
-// findUnbalancedPairs returns the pairs with unequal numbers of up and down events. For any other
-// pair, consecutive up events are overlapping contacts.
+// findUnbalancedPairs returns the pairs with an up or down event that lacks its counterpart. For
+// any other pair, consecutive up events are overlapping contacts.
 func findUnbalancedPairs(events []linkEvent) map[[2]string]bool {
 	balances, isUnbalanced := map[[2]string]int{}, map[[2]string]bool{}
 	for _, event := range events {
@@ -107,7 +112,14 @@ func findUnbalancedPairs(events []linkEvent) map[[2]string]bool {
 		} else {
 			balances[pair]--
 		}
-		isUnbalanced[pair] = balances[pair] != 0
+		if balances[pair] < 0 {
+			isUnbalanced[pair] = true
+		}
+	}
+	for pair, balance := range balances {
+		if balance > 0 {
+			isUnbalanced[pair] = true
+		}
 	}
 	return isUnbalanced
 }

@@ -39,12 +39,13 @@ type definition struct {
 const maxHours = 1e6
 
 var (
-	resendParameter = newNumber("resend_hours", "24 6 12 48 96 192", 0, maxHours)
-	relaysParameter = newChoice("relays", "nearest any")
-	orderParameter  = newChoice("order", "least-sent oldest random")
+	resendParameter      = newNumber("resend_hours", "24 6 12 48 96 192 0", 0, maxHours)
+	relaysParameter      = newChoice("relays", "nearest any")
+	orderParameter       = newChoice("order", "least-sent oldest random")
+	resendOrderParameter = newChoice("order", "least-sent oldest")
 
 	definitions = []definition{
-		{"custody", []parameter{resendParameter, relaysParameter}, newCustodyFactory},
+		{"custody", []parameter{resendParameter, relaysParameter, resendOrderParameter}, newCustodyFactory},
 		{"spray", []parameter{newNumber("copies", "4 2 3 6 8 16 64", 1, 1000), resendParameter, orderParameter}, newSprayFactory},
 		{"epidemic", []parameter{orderParameter}, newEpidemicFactory},
 		{"prophet", []parameter{
@@ -53,7 +54,8 @@ var (
 		}, newProphetFactory},
 		{"maxprop", []parameter{orderParameter}, newMaxPropFactory},
 		{"fixed-code", []parameter{
-			newNumber("expansion", "1.5 1.25 2 3", 1, 4), newNumber("shares", "16 2 4 8 32", 1, 256), resendParameter, relaysParameter,
+			newNumber("expansion", "1.5 1.25 2 3", 1, 4), newNumber("shares", "16 2 4 8 32", 1, 256),
+			resendParameter, relaysParameter, resendOrderParameter,
 		}, newFixedCodeFactory},
 	}
 )

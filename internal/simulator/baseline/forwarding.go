@@ -19,11 +19,14 @@ type forwarding struct {
 	resendSeconds         float64
 	// isNearestOnly makes the station use only those of its visitors with the fewest hops to the base.
 	isNearestOnly bool
+	// isLeastSentFirst puts new files before resent ones.
+	isLeastSentFirst bool
 }
 
 type forwardedPieces struct {
 	resendTimer
-	indexes piece.IndexSet
+	indexes     piece.IndexSet
+	resendCount int
 }
 
 // newCustodyFactory is custody transfer as in NNCP or the Bundle Protocol: one uncoded copy.
@@ -38,6 +41,7 @@ func newFixedCodeFactory(v Variant) scheduler.PolicyFactory {
 
 func newForwardingFactory(v Variant, settings forwarding) scheduler.PolicyFactory {
 	settings.resendSeconds, settings.isNearestOnly = v.getSeconds("resend_hours"), v.getText("relays") == "nearest"
+	settings.isLeastSentFirst = v.getText("order") == "least-sent"
 	return newFactory(func(state *nodeState[forwardedPieces]) rules {
 		r := settings
 		r.nodeState = state
@@ -52,13 +56,16 @@ func (r *forwarding) beginContact(c *scheduler.Contact) scheduler.RankFunc {
 			return scheduler.Proposal{}, false
 		}
 		forwarded := r.getForwarded(c, f)
-		proposal := scheduler.Proposal{File: f, Rank: computeRank(f, 0, float64(f.AcceptedAt))}
+		if !r.isLeastSentFirst {
+			forwarded.resendCount = 0
+		}
+		proposal := scheduler.Proposal{File: f, Rank: computeRank(f, forwarded.resendCount, float64(f.AcceptedAt))}
 		if r.isStation && r.isCoded {
 			totalCount := math.Ceil(r.expansion * float64(f.K))
-			proposal.Count = min(int(totalCount)-forwarded.Len(), int(math.Ceil(totalCount/r.shareCount))-c.GetPeerIndexes(f).Len())
+			proposal.Count = min(int(totalCount)-forwarded.indexes.Len(), int(math.Ceil(totalCount/r.shareCount))-c.GetPeerIndexes(f).Len())
 			return proposal, proposal.Count > 0
 		}
-		if proposal.Indexes = demand.Indexes.Subtract(forwarded); !r.isCoded {
+		if proposal.Indexes = demand.Indexes.Subtract(forwarded.indexes); !r.isCoded {
 			proposal.Indexes = proposal.Indexes.Intersect(listDataIndexes(f))
 		}
 		proposal.Count = proposal.Indexes.Len()
@@ -89,13 +96,17 @@ func isNearer(hopCount, otherHopCount int) bool {
 	return hopCount > 0 && (otherHopCount == 0 || hopCount < otherHopCount)
 }
 
-func (r *forwarding) getForwarded(c *scheduler.Contact, f *scheduler.File) piece.IndexSet {
-	if state := r.getState(f); !state.hasExpired(c.Now(), r.resendSeconds) {
-		return state.indexes
+// getForwarded returns what has been passed on since the last timeout.
+func (r *forwarding) getForwarded(c *scheduler.Contact, f *scheduler.File) forwardedPieces {
+	state := r.getState(f)
+	if !state.indexes.IsEmpty() && state.hasExpired(c.Now(), r.resendSeconds) {
+		return forwardedPieces{resendCount: min(state.resendCount+1, maxCopyCount)}
 	}
-	return piece.IndexSet{}
+	return *state
 }
 
 func (r *forwarding) recordCopy(c *scheduler.Contact, f *scheduler.File, stored piece.IndexSet) {
-	*r.getState(f) = forwardedPieces{resendTimer{c.Now()}, r.getForwarded(c, f).Union(stored)}
+	forwarded := r.getForwarded(c, f)
+	forwarded.sentAt, forwarded.indexes = c.Now(), forwarded.indexes.Union(stored)
+	*r.getState(f) = forwarded
 }
