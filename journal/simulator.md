@@ -1,0 +1,53 @@
+# Simulating the product, not a model of it
+
+**Problem.** The prototype merged files into 4 GB objects, made contacts instantaneous, charged nothing for gossip and
+told the forecaster the truth. Its numbers could not be claimed for the daemon. The simulator has to run the daemon's
+ledger and scheduler on all 210,000 files of `govan` within 2 minutes and 4 GiB.
+
+## Granularity of events
+
+| option | cost | verdict |
+| --- | --- | --- |
+| one event per contact | 8,000 events | not built: overlapping contacts would not see each other's reservations, and a file accepted during a contact would miss it |
+| one event per transfer, each with a commit and gossip | about 2.5 million transfers under flooding, each encoding a chunk of 256 holdings | not built: estimated at several minutes |
+| steps of at most 60 s per link, with exact arrival times inside a step | 58 CPU s and 0.5 GiB for flooding on `govan` | chosen |
+
+A step commits what has arrived, gossips both ways, confirms, and plans until the link is busy for the next step. Delivery
+times are exact; only knowledge is up to 60 s late, against latencies of hours. A last step 0.5 s before the cut lets
+the sender learn nearly everything that arrived, as a daemon's frequent commits do.
+
+Against real processes (`govan`, 2 days, `--scale 0.002`, policy `first`), emulator / simulator: `byte_p50` 50,836 /
+51,251 s, `byte_p99` 142,447 / 130,760 s, link bytes 24.33 / 24.04 GB. Control bytes differ more, 1,247 / 572 MB: the
+emulator's figure includes TLS records and the partial block at each cut, and a daemon publishes more often.
+
+## What was slower than expected
+
+- **Merging files helps less than the file count suggests.** 21 times fewer files (`--merge-below 1GB`) made a run
+  about 7 times faster. The rest is per contact. In that profile `Ledger.ListMissing` was 28% of 7.7 CPU s, because every
+  call examined every author and certificate. It now skips what has not changed since its last call on that contact;
+  the daemon calls it after every commit too. The gain was not timed separately, as both machines were saturated.
+- **Idle links.** Ranking every file again each minute suits contacts of 2 to 20 minutes. The HYCCUPS phone trace has
+  contacts of many hours, and took 132 CPU s for 1,198 files. An idle link now waits a quarter of its idle time between
+  steps; new files and records still wake it within 10 s.
+- **Permanently connected meshes** remain slow: each contact's start and end floods a profile over every open link. A
+  week with about 120 links open at all times did not finish in 100 s. It turned out to be an import error
+  (`scenario-import.md`), so the simulator was left alone.
+
+## The bound
+
+A true bound on `byte_p99` is a multi-commodity flow, since every file has its own deadline. The relaxation used is one
+flow in which files supply bytes at their offer and the base demands them a deadline later. Alone, that lets a late byte
+meet another file's demand, so files whose earliest arrival already misses the deadline are removed first. With
+several stations, one station's early bytes could cover another's, so the flow is also solved per station and the lower
+total applies.
+
+| seed 1, `byte_p50` / `byte_p99` in hours | prototype | here |
+| --- | --- | --- |
+| govan | 5.6 / 16.6 | 5.6 / 16.6 |
+| funnel | 10.9 / 35.1 | 10.8 / 34.8 |
+| blackout | 23 / 351 | 19.6 / 350.0 |
+
+Treating a contact as one instant is no bound where contacts overlap for hours, as in satellite plans. Time is cut into
+slots of a third of the mean contact instead. Push-relabel was chosen over Dinic without measuring the latter: paths in
+a time-expanded graph have thousands of distinct lengths, and Dinic needs a phase for each. Both percentiles of `govan`
+take 5 CPU s, and those of `tenfold` 28 s.
