@@ -18,6 +18,8 @@ const (
 	maxAnnouncedPrefixes = 4096
 	// minCommitBytes keeps the holdings that follow each commit, up to 3 kB, near 1% of the payload.
 	minCommitBytes = 256 << 10
+	// minCommitInterval keeps fsyncs from interrupting the large writes of a fast link.
+	minCommitInterval = 100 * time.Millisecond
 )
 
 type commitResult struct {
@@ -42,15 +44,18 @@ func (r *retryState) scheduleAfter(delay time.Duration) {
 // way a small group waits for it, at most until the next tick.
 func (c *Contact) isCommitDue() bool {
 	r := &c.receiver
-	return r.endedCount > r.committedCount && !r.isCommitting &&
-		(!r.expectsPayload() || c.receivedPayloadBytes.Load()-r.payloadBytesAtCommit >= minCommitBytes)
+	if r.endedCount == r.committedCount || r.isCommitting {
+		return false
+	}
+	return !r.expectsPayload() ||
+		c.receivedPayloadBytes.Load()-r.payloadBytesAtCommit >= minCommitBytes && time.Since(r.commitTime) >= minCommitInterval
 }
 
 // startCommit commits, in the background, the offers that have ended since the last commit began.
 // The duration of one commit thus sets the size of the next group.
 func (c *Contact) startCommit() {
 	r := &c.receiver
-	r.isCommitting, r.payloadBytesAtCommit = true, c.receivedPayloadBytes.Load()
+	r.isCommitting, r.commitTime, r.payloadBytesAtCommit = true, time.Now(), c.receivedPayloadBytes.Load()
 	offerCount := r.endedCount - r.committedCount
 	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit()} })
 }

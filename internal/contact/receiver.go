@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"courier/internal/manifest"
 	"courier/internal/node"
@@ -22,7 +23,8 @@ type receiver struct {
 	endedCount     int
 	committedCount int
 	isCommitting   bool
-	// payloadBytesAtCommit is what had been received when the latest commit began.
+	// commitTime is when the latest commit began, and payloadBytesAtCommit what had been received.
+	commitTime           time.Time
 	payloadBytesAtCommit int64
 
 	// writer stores the range that is arriving. It is nil before the range's first block, and after
