@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"courier/internal/buffer"
 	"courier/internal/erasure"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -22,12 +23,12 @@ const (
 
 // repeatOnBuffer returns a function that covers sampleBytes by calling process with one buffer, which
 // thus stays in the processor's cache.
-func repeatOnBuffer(bufferBytes int, process func(buffer []byte, offset int64)) func() {
-	buffer := vfs.NewAlignedBuffer(bufferBytes)
-	rand.Read(buffer)
+func repeatOnBuffer(bufferBytes int, process func(data []byte, offset int64)) func() {
+	data := buffer.Acquire(bufferBytes)
+	rand.Read(data)
 	return func() {
 		for offset := int64(0); offset < sampleBytes; offset += int64(bufferBytes) {
-			process(buffer, offset)
+			process(data, offset)
 		}
 	}
 }

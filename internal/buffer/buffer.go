@@ -8,10 +8,16 @@ package buffer
 import (
 	"math/bits"
 	"sync"
+	"unsafe"
 	"weak"
-
-	"courier/internal/vfs"
 )
+
+// AlignmentBytes is a multiple of every common logical block size, to which direct I/O must align
+// addresses, offsets and lengths.
+const AlignmentBytes = 4096
+
+// minHugePageBufferBytes keeps a node that handles only small blocks from occupying huge pages.
+const minHugePageBufferBytes = 128 << 10
 
 // maxRetainedBytes of the latest releases survive a collection. With none, allocating the buffers
 // again would soon start the next collection.
@@ -27,13 +33,22 @@ var (
 // Acquire returns length bytes of arbitrary content at an address that suits direct I/O. The
 // capacity exceeds length by at most a quarter or 4 KiB.
 func Acquire(length int) []byte {
-	step := max(1<<bits.Len(uint(length))/8, vfs.BulkAlignmentBytes)
+	step := max(1<<bits.Len(uint(length))/8, AlignmentBytes)
 	capacity := (max(length, 1) + step - 1) / step * step
 	if data := takeFree(capacity); data != nil {
 		return (*data)[:length]
 	}
-	return vfs.NewAlignedBuffer(capacity)[:length:capacity]
+	data := make([]byte, capacity+AlignmentBytes)
+	if capacity >= minHugePageBufferBytes {
+		adviseHugePages(data)
+	}
+	return data[AlignmentBytes-getAddress(data)%AlignmentBytes:][:length:capacity]
 }
+
+// IsAligned reports whether the address of data suits direct I/O.
+func IsAligned(data []byte) bool { return getAddress(data)%AlignmentBytes == 0 }
+
+func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
 func takeFree(capacity int) (data *[]byte) {
 	mutex.Lock()

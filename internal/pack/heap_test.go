@@ -124,6 +124,38 @@ func checkRandomChurn(t *testing.T, options Options, stepCount int) {
 	}
 }
 
+func TestAdjacentExpectedExtentsShareReads(t *testing.T) {
+	var readCount int
+	fileSystem := vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
+		if op == vfs.OpRead {
+			readCount++
+		}
+		return nil
+	})
+	const objectBytes, objectCount = 300_001, 20
+	heap := openHeap(t, Options{FS: fileSystem, Directory: "/", QuotaBytes: 1 << 30, PackBytes: DefaultPackBytes}, nil)
+	var objects []testObject
+	var extents []Extent
+	for index := range byte(objectCount) {
+		object, err := writeObject(heap, bytes.Repeat([]byte{index}, objectBytes), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		objects, extents = append(objects, object), append(extents, object.extents...)
+	}
+	actual, reader := make([]byte, objectBytes), heap.NewReader()
+	defer reader.Close()
+	reader.ExpectExtents(extents)
+	for index, object := range objects {
+		if err := reader.ReadObject(object.extents, actual, 0); err != nil || !bytes.Equal(actual, object.data) {
+			t.Fatalf("object %d differs: %v", index, err)
+		}
+	}
+	if expected := objectCount*objectBytes/maxWindowBytes + 1; readCount != expected {
+		t.Errorf("%d objects took %d reads, expected %d", objectCount, readCount, expected)
+	}
+}
+
 func TestTrimPunchesHoles(t *testing.T) {
 	const objectBytes = 1 << 20
 	options := Options{FS: vfs.OS, Directory: t.TempDir(), QuotaBytes: 1 << 30, PackBytes: DefaultPackBytes}

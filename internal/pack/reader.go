@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"sync"
+	"slices"
 	"syscall"
 
+	"courier/internal/buffer"
 	"courier/internal/vfs"
 )
 
@@ -16,14 +17,11 @@ import (
 var ErrUnreadable = errors.New("unreadable extent")
 
 const (
-	// Long reads of long extents bypass the page cache. Short extents do better with the kernel's
-	// read-ahead, which spans several of them (journal/payload-writes.md).
-	minBulkReadBytes   = 128 << 10
-	minBulkExtentBytes = 1 << 20
-	windowBytes        = 2 << 20
+	// Adjacent extents of at least minRunBytes bypass the page cache. Shorter runs do better with the
+	// kernel's read-ahead, which spans several of them (journal/payload-writes.md).
+	minRunBytes    = 512 << 10
+	maxWindowBytes = 4 << 20
 )
-
-var windowBuffers = sync.Pool{New: func() any { return (*[windowBytes]byte)(vfs.NewAlignedBuffer(windowBytes)) }}
 
 // Reader reads objects and keeps the latest pack open until Close. It does not keep an object from
 // being released and overwritten, which the caller's checksums must detect. A Reader is not safe
@@ -33,23 +31,34 @@ type Reader struct {
 	packID uint32
 	file   vfs.File
 
-	buffer       *[windowBytes]byte
-	window       []byte // read ahead, in buffer
+	runs         []Extent // the expected bytes that are read through the window
+	window       []byte   // read ahead; from package buffer
 	windowOffset int64
 }
 
 // NewReader returns a reader of the heap's objects.
 func (h *Heap) NewReader() *Reader { return &Reader{heap: h} }
 
-// ReadObject fills data from offset in the object that consists of extents. The first read of each
-// object must be at offset 0, which discards what was read ahead.
-func (r *Reader) ReadObject(extents []Extent, data []byte, offset int64) error {
-	if offset == 0 {
-		r.window = nil
+// ExpectExtents announces that the extents, which are already written, will be read completely. The
+// reader then reads ahead within them. It discards what an earlier call had read ahead.
+func (r *Reader) ExpectExtents(extents []Extent) {
+	r.releaseWindow()
+	r.runs = nil
+	for _, extent := range extents {
+		if last := len(r.runs) - 1; last >= 0 && r.runs[last].PackID == extent.PackID && r.runs[last].getRange().end == extent.Offset {
+			r.runs[last].Length += extent.Length
+		} else {
+			r.runs = append(r.runs, extent)
+		}
 	}
+	r.runs = slices.DeleteFunc(r.runs, func(run Extent) bool { return run.Length < minRunBytes })
+}
+
+// ReadObject fills data from offset in the object that consists of extents.
+func (r *Reader) ReadObject(extents []Extent, data []byte, offset int64) error {
 	for _, extent := range extents {
 		if length := min(int64(len(data)), extent.getPayloadBytes()-offset); length > 0 {
-			if err := r.readExtent(extent, data[:length], int64(extent.Offset)+headerBytes+offset); err != nil {
+			if err := r.readRange(extent.PackID, data[:length], int64(extent.Offset)+headerBytes+offset); err != nil {
 				return err
 			}
 			data = data[length:]
@@ -62,12 +71,11 @@ func (r *Reader) ReadObject(extents []Extent, data []byte, offset int64) error {
 	return fmt.Errorf("%w: the object ends %d bytes early", ErrUnreadable, len(data))
 }
 
-// readExtent fills data from a pack offset inside extent, through the window if both are long.
-func (r *Reader) readExtent(extent Extent, data []byte, offset int64) error {
-	isBulk := len(data) >= minBulkReadBytes && extent.Length >= minBulkExtentBytes
+// readRange fills data from offset in a pack, through the window if the bytes belong to a run.
+func (r *Reader) readRange(packID uint32, data []byte, offset int64) error {
 	for len(data) > 0 {
-		if !r.containsOffset(extent.PackID, offset) && (!isBulk || !r.fillWindow(extent, offset)) {
-			return r.readPack(extent.PackID, data, offset)
+		if !r.containsOffset(packID, offset) && !r.fillWindow(packID, offset) {
+			return r.readPack(packID, data, offset)
 		}
 		copiedBytes := copy(data, r.window[offset-r.windowOffset:])
 		data, offset = data[copiedBytes:], offset+int64(copiedBytes)
@@ -79,20 +87,28 @@ func (r *Reader) containsOffset(packID uint32, offset int64) bool {
 	return r.packID == packID && offset >= r.windowOffset && offset < r.windowOffset+int64(len(r.window))
 }
 
-// fillWindow reads ahead, up to the end of extent, and reports whether it got the byte at offset.
+// fillWindow reads ahead, up to the end of a run, and reports whether it got the byte at offset.
 // It ignores errors: readPack meets them again if they concern bytes that are needed.
-func (r *Reader) fillWindow(extent Extent, offset int64) bool {
-	if r.openPack(extent.PackID) != nil {
+func (r *Reader) fillWindow(packID uint32, offset int64) bool {
+	index := slices.IndexFunc(r.runs, func(run Extent) bool {
+		return run.PackID == packID && int64(run.Offset) <= offset && offset < int64(run.getRange().end)
+	})
+	if index < 0 || r.openPack(packID) != nil {
 		return false
 	}
-	if r.buffer == nil {
-		r.buffer = windowBuffers.Get().(*[windowBytes]byte)
-	}
+	r.releaseWindow()
 	r.windowOffset = alignDown(offset)
-	length := min(windowBytes, alignUp(int64(extent.getRange().end))-r.windowOffset)
-	count, _ := r.file.ReadBulkAt(r.buffer[:length], r.windowOffset)
-	r.window = r.buffer[:count]
-	return r.containsOffset(extent.PackID, offset)
+	r.window = buffer.Acquire(int(min(maxWindowBytes, alignUp(int64(r.runs[index].getRange().end))-r.windowOffset)))
+	count, _ := r.file.ReadBulkAt(r.window, r.windowOffset)
+	r.window = r.window[:count]
+	return r.containsOffset(packID, offset)
+}
+
+func (r *Reader) releaseWindow() {
+	if r.window != nil {
+		buffer.Release(r.window)
+		r.window = nil
+	}
 }
 
 func (r *Reader) readPack(packID uint32, data []byte, offset int64) error {
@@ -133,8 +149,6 @@ func (r *Reader) Close() {
 	if r.file != nil {
 		_ = r.file.Close() // read-only, so no data depends on the result
 	}
-	if r.buffer != nil {
-		windowBuffers.Put(r.buffer)
-	}
-	*r = Reader{heap: r.heap}
+	r.file = nil
+	r.releaseWindow()
 }

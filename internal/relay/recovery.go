@@ -115,6 +115,7 @@ func (s *Store) rebuildIndex() error {
 	reader := s.heap.NewReader()
 	defer reader.Close()
 	generation, err := s.heap.Scan(func(extents []pack.Extent) (bool, error) {
+		reader.ExpectExtents(extents)
 		stored, err := openStoredPiece(reader, extents)
 		if err == nil {
 			err = stored.copyRange(0, discardWriter{})

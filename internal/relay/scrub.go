@@ -98,6 +98,7 @@ func (s *Store) scrubSections(reader *pack.Reader, budgetBytes *int) (isDone boo
 	if err != nil {
 		return false, err
 	}
+	reader.ExpectExtents(stored.extents)
 	buffer := sectionBuffers.Get().(*[]byte)
 	defer sectionBuffers.Put(buffer)
 	for ; position.stripe <= stored.manifest.StripeCount(); position.stripe++ {

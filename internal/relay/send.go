@@ -32,6 +32,7 @@ func (s *Store) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 func (s *Store) ReadPieces(id manifest.FileID, ranges []piece.Range, open func(piece.Range) piece.Writer) error {
 	reader := s.heap.NewReader()
 	defer reader.Close()
+	reader.ExpectExtents(s.listExtents(id, ranges))
 	for _, r := range ranges {
 		stored, err := s.openPiece(reader, piece.ID{File: id, Index: r.Index})
 		if err != nil {
@@ -47,6 +48,15 @@ func (s *Store) ReadPieces(id manifest.FileID, ranges []piece.Range, open func(p
 		}
 	}
 	return nil
+}
+
+func (s *Store) listExtents(id manifest.FileID, ranges []piece.Range) (extents []pack.Extent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, r := range ranges {
+		extents = append(extents, s.index.getExtents(piece.ID{File: id, Index: r.Index})...)
+	}
+	return extents
 }
 
 func (s *Store) getIndexes(id manifest.FileID) piece.IndexSet {

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/buffer"
 	"courier/internal/history"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -122,10 +123,10 @@ func writeBulkFile(path string, sizeBytes int64) error {
 		return err
 	}
 	defer file.Close()
-	buffer := vfs.NewAlignedBuffer(4 << 20)
-	copy(buffer, generateContent("a", len(buffer)))
-	for offset := int64(0); offset < sizeBytes; offset += int64(len(buffer)) {
-		if _, err := file.WriteBulkAt(buffer, offset); err != nil {
+	chunk := buffer.Acquire(4 << 20)
+	copy(chunk, generateContent("a", len(chunk)))
+	for offset := int64(0); offset < sizeBytes; offset += int64(len(chunk)) {
+		if _, err := file.WriteBulkAt(chunk, offset); err != nil {
 			return err
 		}
 	}

@@ -1,31 +1,12 @@
 package vfs
 
-import (
-	"sync"
-	"unsafe"
-)
+import "courier/internal/buffer"
 
 const (
-	// BulkAlignmentBytes is a multiple of every common logical block size, to which direct I/O
-	// must align addresses, offsets and lengths.
-	BulkAlignmentBytes = 4096
-	bulkBufferBytes    = 1 << 20
+	// BulkAlignmentBytes is the unit of the offsets and lengths that can bypass the page cache.
+	BulkAlignmentBytes = buffer.AlignmentBytes
+	bulkBufferBytes    = 4 << 20
 )
-
-var bulkBuffers = sync.Pool{New: func() any {
-	return (*[bulkBufferBytes]byte)(NewAlignedBuffer(bulkBufferBytes))
-}}
-
-// NewAlignedBuffer returns length zero bytes at an address that suits [File.WriteBulkAt].
-func NewAlignedBuffer(length int) []byte {
-	buffer := make([]byte, length+BulkAlignmentBytes)
-	return buffer[BulkAlignmentBytes-getMisalignment(buffer):][:length]
-}
-
-// getMisalignment returns the address of data modulo BulkAlignmentBytes.
-func getMisalignment(data []byte) int {
-	return int(uintptr(unsafe.Pointer(unsafe.SliceData(data))) % BulkAlignmentBytes)
-}
 
 // BulkWriter writes payload sequentially in large aligned chunks, and fills the next chunk while the
 // previous one is being written. It holds buffers and a goroutine only between a Write and the next
@@ -34,7 +15,7 @@ func getMisalignment(data []byte) int {
 type BulkWriter struct {
 	file       File
 	offset     int64 // file offset of buffer[end]
-	buffer     *[bulkBufferBytes]byte
+	buffer     []byte
 	start, end int        // buffer[start:end] is not yet written
 	inFlight   chan error // result of the chunk that is being written, or nil
 	err        error
@@ -54,7 +35,7 @@ func (w *BulkWriter) Write(data []byte) (int, error) {
 	for w.err == nil && writtenBytes < len(data) {
 		if w.buffer == nil {
 			// Addresses are congruent to file offsets, so both become aligned at the same byte.
-			w.buffer = bulkBuffers.Get().(*[bulkBufferBytes]byte)
+			w.buffer = buffer.Acquire(bulkBufferBytes)
 			w.start = int(w.offset % BulkAlignmentBytes)
 			w.end = w.start
 		}
@@ -75,12 +56,12 @@ func (w *BulkWriter) startChunk() {
 	if w.buffer == nil || w.err != nil {
 		return
 	}
-	buffer, chunk, result := w.buffer, w.buffer[w.start:w.end], make(chan error, 1)
+	memory, chunk, result := w.buffer, w.buffer[w.start:w.end], make(chan error, 1)
 	offset := w.offset - int64(len(chunk))
 	w.buffer, w.inFlight = nil, result
 	go func() {
 		_, err := w.file.WriteBulkAt(chunk, offset)
-		bulkBuffers.Put(buffer)
+		buffer.Release(memory)
 		result <- err
 	}()
 }

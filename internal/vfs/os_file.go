@@ -5,6 +5,8 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"courier/internal/buffer"
 )
 
 // The sizes from which bulk I/O bypasses the page cache; see journal/payload-writes.md.
@@ -34,7 +36,7 @@ func (f *osFile) WriteAt(data []byte, offset int64) (int, error) {
 // transferDirect reads or writes the whole pages at the start of data, and returns how many bytes
 // that was. It returns 0 if data is short or unaligned, or if the file system refuses direct I/O.
 func (f *osFile) transferDirect(transfer func(*os.File, []byte, int64) (int, error), data []byte, offset int64) (int, error) {
-	if len(data) < minDirectBytes || getMisalignment(data) != 0 || offset%BulkAlignmentBytes != 0 {
+	if len(data) < minDirectBytes || !buffer.IsAligned(data) || offset%BulkAlignmentBytes != 0 {
 		return 0, nil
 	}
 	f.directOnce.Do(func() { f.direct = f.reopenDirect() })

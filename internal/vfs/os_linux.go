@@ -39,5 +39,7 @@ func (f *osFile) reopenDirect() *os.File {
 	if err != nil {
 		return nil
 	}
+	// Cached reads now fetch only edges and checksums, and read-ahead would read the payload twice.
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM)
 	return os.NewFile(uintptr(descriptor), f.Name())
 }

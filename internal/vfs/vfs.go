@@ -59,7 +59,7 @@ type File interface {
 	io.WriterAt
 	io.Closer
 	// ReadBulkAt is ReadAt for data that will not be read again soon. It bypasses the page cache,
-	// and so has no read-ahead, if data has at least 128 KiB, comes from [NewAlignedBuffer], and
+	// and so has no read-ahead, if data has at least 128 KiB, comes from package buffer, and
 	// offset is a multiple of [BulkAlignmentBytes].
 	ReadBulkAt(data []byte, offset int64) (int, error)
 	// WriteBulkAt is WriteAt for data that will not be read soon. Under the conditions of ReadBulkAt

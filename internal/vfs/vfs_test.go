@@ -169,12 +169,12 @@ func TestLinkSharesContentsAndAttributes(t *testing.T) {
 // Adjacent writers share pages at their edges, and readers fill the page cache meanwhile.
 func TestConcurrentBulkWritersShareAFile(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	expected := generateBytes(8 << 20)
+	expected := generateBytes(8 * bulkBufferBytes)
 	file := createFile(t, OS, path, make([]byte, len(expected)/2))
 	random := rand.New(rand.NewPCG(1, 1))
 	var group sync.WaitGroup
 	for offset := 0; offset < len(expected); {
-		start, data := offset, expected[offset:min(len(expected), offset+1+random.IntN(1<<random.IntN(22)))]
+		start, data := offset, expected[offset:min(len(expected), offset+1+random.IntN(2*bulkBufferBytes>>random.IntN(24)))]
 		offset += len(data)
 		group.Go(func() {
 			writer := NewBulkWriter(file, int64(start))
