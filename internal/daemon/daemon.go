@@ -99,7 +99,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
 	group.Go(func() error { d.runStationServices(ctx); return nil })
-	group.Go(func() error { releaseIdleMemory(ctx); return nil })
+	group.Go(func() error { manageMemory(ctx); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error {
 		if d.Control != nil {

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"os"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -15,26 +16,42 @@ const (
 	maxIdleAllocationBytes = 1 << 20
 	// minReleaseAllocationBytes is how much is allocated between two releases, at least.
 	minReleaseAllocationBytes = 16 << 20
+
+	// Garbage may grow to the size of the live heap, as by default, but beyond maxGarbageBytes only to
+	// minGarbagePercent of it.
+	maxGarbageBytes   = 64 << 20
+	minGarbagePercent = 40
 )
 
-// releaseIdleMemory returns unused memory to the system after each period of work, until ctx ends.
-// An idle Go process would keep its garbage for 2 minutes, and twice its live heap for ever.
-func releaseIdleMemory(ctx context.Context) {
-	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+// manageMemory limits the garbage beside a large index, and returns unused memory to the system
+// after each period of work, until ctx ends. See journal/daemon-memory.md.
+func manageMemory(ctx context.Context) {
 	var bytesAtCheck, bytesAtRelease uint64
 	for ticks := time.Tick(memoryCheckInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(computeGarbagePercent(readMetric("/gc/heap/live:bytes")))
 		}
-		metrics.Read(sample)
-		allocatedBytes := sample[0].Value.Uint64()
+		allocatedBytes := readMetric("/gc/heap/allocs:bytes")
 		if allocatedBytes-bytesAtCheck < maxIdleAllocationBytes && allocatedBytes-bytesAtRelease >= minReleaseAllocationBytes {
 			buffer.DropRetained()
 			debug.FreeOSMemory()
 			bytesAtRelease = allocatedBytes
 		}
 		bytesAtCheck = allocatedBytes
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
 	}
+}
+
+func computeGarbagePercent(liveBytes uint64) int {
+	return max(int(100*maxGarbageBytes/max(liveBytes, maxGarbageBytes)), minGarbagePercent)
+}
+
+func readMetric(name string) uint64 {
+	samples := []metrics.Sample{{Name: name}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
