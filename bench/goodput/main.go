@@ -22,7 +22,6 @@ type experiment struct {
 	window            time.Duration
 	congestionControl string
 	connectionCount   int
-	restartInterval   time.Duration
 	executable        string
 	killsReceiver     bool
 
@@ -53,12 +52,10 @@ func runExperiment() (err error) {
 	megabits := flag.Float64("mbit", 100, "link rate in Mbit/s")
 	flag.DurationVar(&e.conditions.RoundTripTime, "rtt", 30*time.Millisecond, "round-trip time")
 	flag.Float64Var(&e.conditions.LossPercent, "loss", 0, "packet loss in percent, in each direction")
-	flag.DurationVar(&e.conditions.ExtraRoundTripTime, "extra-rtt", 0, "added to the round-trip time after 5 s")
 	flag.Uint64Var(&e.conditions.Seed, "seed", 1, "seed of the packet loss and the file sizes")
 	flag.DurationVar(&e.window, "window", 2*time.Minute, "time from link up to the cut")
 	flag.StringVar(&e.congestionControl, "congestion", "cubic", "tcp: congestion control algorithm")
 	flag.IntVar(&e.connectionCount, "connections", 1, "tcp: number of parallel connections")
-	flag.DurationVar(&e.restartInterval, "restart", 0, "tcp: restart the congestion control at this interval, which avoids BBR's ProbeRTT")
 	flag.StringVar(&e.executable, "executable", "courier", "courier: path of the binary")
 	flag.BoolVar(&e.killsReceiver, "kill", false, "courier: send SIGKILL to the relay at the cut")
 	flag.Parse()

@@ -5,13 +5,11 @@ package main
 import (
 	"cmp"
 	"context"
-	"flag"
 	"io"
 	"net"
 	"os"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -19,12 +17,6 @@ import (
 const (
 	port        = "7420"
 	bufferBytes = 256 << 10
-)
-
-var (
-	isGuarded        = flag.Bool("guard", false, "tcp: restart only while the smoothed RTT is within 25% of the minimum")
-	sendBufferBytes  = flag.Int("send-buffer", 0, "tcp: SO_SNDBUF")
-	unsentLimitBytes = flag.Int("unsent-limit", 0, "tcp: TCP_NOTSENT_LOWAT")
 )
 
 // measureTCP counts the bytes that plain TCP connections deliver: no TLS, framing or disk.
@@ -52,7 +44,6 @@ func (e *experiment) measureTCP(ctx context.Context) (result, error) {
 			conn, err := dialer.DialContext(window, "tcp4", net.JoinHostPort(link.Addresses[1].String(), port))
 			if err == nil {
 				go sendBytes(conn)
-				go e.restartCongestionControl(conn.(*net.TCPConn))
 			}
 			return err
 		}); err != nil {
@@ -66,27 +57,9 @@ func (e *experiment) measureTCP(ctx context.Context) (result, error) {
 func (e *experiment) setCongestionControl(_, _ string, socket syscall.RawConn) error {
 	var optionError error
 	err := socket.Control(func(descriptor uintptr) {
-		if *sendBufferBytes > 0 {
-			_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_SNDBUF, *sendBufferBytes)
-		}
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, *unsentLimitBytes)
 		optionError = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, e.congestionControl)
 	})
 	return cmp.Or(err, os.NewSyscallError("setsockopt TCP_CONGESTION "+e.congestionControl, optionError))
-}
-
-func (e *experiment) restartCongestionControl(conn *net.TCPConn) {
-	socket, _ := conn.SyscallConn()
-	for range time.Tick(e.restartInterval) {
-		_ = socket.Control(func(descriptor uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil || *isGuarded && info.Rtt > info.Min_rtt+info.Min_rtt/4 {
-				return
-			}
-			for _, algorithm := range []string{"reno", e.congestionControl} {
-				_ = unix.SetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
-			}
-		})
-	}
 }
 
 // sendBytes writes until the stream fails.

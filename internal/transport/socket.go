@@ -2,10 +2,8 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,19 +28,6 @@ func (t *Transport) checkCongestionControl() error {
 		return err
 	}
 	return setSocketOptions(socket, selectBBR)
-}
-
-// postponeRTTProbes runs until ctx ends. Every 10 s BBR nearly stops for 200 ms to measure the round
-// trip, which costs 2% of a contact. See journal/congestion-control.md.
-func postponeRTTProbes(ctx context.Context, conn syscall.Conn) {
-	const interval = 9 * time.Second
-	for socket, err := conn.SyscallConn(); err == nil; err = setSocketOptions(socket, postponeRTTProbe) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(interval):
-		}
-	}
 }
 
 func setSocketOptions(socket syscall.RawConn, setOptions func(descriptor int) error) error {

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"os"
 	"strconv"
 	"strings"
@@ -33,20 +32,4 @@ func enlargeSendBuffer(descriptor int) error {
 // radio loss as congestion: at 1% loss it uses 4% of a 100 Mbit/s link, and BBR 97%.
 func selectBBR(descriptor int) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-}
-
-// postponeRTTProbe restarts BBR, which resets its ProbeRTT timer, if the smoothed round trip is
-// within 25% of the known minimum: the probe would then find neither a queue nor a longer path.
-// Without that condition, a link whose delay has grown would keep a window that is far too small.
-func postponeRTTProbe(descriptor int) error {
-	algorithm, err := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
-	if err != nil || algorithm != "bbr" {
-		return err
-	}
-	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil || info.Rtt > info.Min_rtt+info.Min_rtt/4 {
-		return err
-	}
-	// Selecting the current algorithm does nothing, and Reno is always available.
-	return cmp.Or(unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno"), selectBBR(descriptor))
 }

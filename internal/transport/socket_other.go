@@ -7,5 +7,3 @@ import "errors"
 func enlargeSendBuffer(int) error { return nil }
 
 func selectBBR(int) error { return errors.ErrUnsupported }
-
-func postponeRTTProbe(int) error { return errors.ErrUnsupported }
