@@ -22,6 +22,9 @@ const (
 // maxPlausibleDowntime separates a relay's working real-time clock from one that is set at random.
 const maxPlausibleDowntime = fleet.Time(60 * 24 * time.Hour / time.Second)
 
+// maxPlausibleTime is in the year 6325. It keeps sums and differences of times from overflowing.
+const maxPlausibleTime fleet.Time = 1 << 37
+
 // Reading is a node's estimate of the time.
 type Reading struct {
 	Time    fleet.Time
@@ -60,6 +63,9 @@ func (e *Estimator) Read() Reading {
 // Adjust adopts a peer's reading if it is better. Of two guesses the later is better, because a
 // guess omits the time that the relay was switched off.
 func (e *Estimator) Adjust(peer Reading) {
+	if peer.Time < 0 || peer.Time > maxPlausibleTime {
+		return
+	}
 	if peer.Quality > e.quality || e.quality == QualityGuessed && peer.Time > e.Read().Time {
 		e.quality, e.startTime = min(peer.Quality, QualityDerived), peer.Time-e.getUptime()
 	}

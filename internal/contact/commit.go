@@ -135,3 +135,12 @@ func (c *Contact) retryIfDue(now time.Time) {
 		c.node.WithState((*node.State).NotifyCapacity)
 	}
 }
+
+// ageConflictsIfDue counts, in timeouts, how long this link has been idle while another contact had
+// reserved what the peer offered.
+func (c *Contact) ageConflictsIfDue(now time.Time) {
+	if !c.receiver.expectsPayload() && now.Sub(c.conflictsAgedAt) >= c.options.Timeout {
+		c.conflictsAgedAt, c.needsAdvance = now, true
+		c.node.WithState(func(*node.State) { c.plan.AgeConflicts() })
+	}
+}

@@ -96,6 +96,7 @@ type Contact struct {
 	isNodeFlushed    bool
 	needsAdvance     bool
 	lastAdvance      time.Time
+	conflictsAgedAt  time.Time
 	capacityRevision uint64 // at the last capacity message
 
 	sentCount, receivedCount   uint64
@@ -188,6 +189,10 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 
 func (c *Contact) handleTick(now time.Time) error {
 	c.needsAdvance = c.needsAdvance || now.Sub(c.lastAdvance) >= replanInterval
+	if c.plan != nil {
+		c.needsAdvance = c.needsAdvance || c.peerSummary.IsBacklogged
+		c.ageConflictsIfDue(now)
+	}
 	c.retryIfDue(now)
 	if c.receiver.expectsPayload() && !c.receiver.isCommitting {
 		c.startCommit() // the finished pieces of an offer that takes minutes
@@ -203,6 +208,7 @@ func (c *Contact) advance() {
 		urgent, other           []*custody.Record
 		isStored, needsCapacity bool
 	)
+	c.peerSummary.IsBacklogged = c.outbound.isBackgroundFull()
 	usage, isFirst := c.node.Store.GetUsage(), c.lastAdvance.IsZero()
 	c.node.WithState(func(s *node.State) {
 		s.Scheduler.SetUsage(usage)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"courier/internal/clock"
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/scheduler"
@@ -22,6 +24,9 @@ const (
 func (c *Contact) handleHello(hello helloMessage) (err error) {
 	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
+	}
+	if c.peer.Role == fleet.RoleRelay {
+		hello.clock.Quality = min(hello.clock.Quality, clock.QualityDerived)
 	}
 	usage := c.node.Store.GetUsage()
 	c.node.WithState(func(s *node.State) {

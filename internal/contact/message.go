@@ -152,13 +152,13 @@ func readMessage(d *wire.Decoder, kind frameType) message {
 	case frameRecords:
 		return recordsMessage(wire.ReadList(d, readEncodedRecord))
 	case frameCapacity:
-		return capacityMessage{Usage: piece.ReadUsage(d), Prefixes: wire.ReadList(d, readPrefix)}
+		return capacityMessage{Usage: piece.ReadUsage(d), Prefixes: wire.ReadBoundedList(d, maxAnnouncedPrefixes, readPrefix)}
 	case frameRank:
 		return rankMessage(d.ReadVarint())
 	case frameOffer:
 		return readOffer(d)
 	case frameRequest:
-		return requestMessage(wire.ReadList(d, func(d *wire.Decoder) piece.Range {
+		return requestMessage(wire.ReadBoundedList(d, erasure.IndexCount, func(d *wire.Decoder) piece.Range {
 			return piece.Range{Index: d.ReadUint8(), FirstStripe: d.ReadInt()}
 		}))
 	case frameBlock:

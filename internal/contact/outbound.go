@@ -16,6 +16,8 @@ const (
 	writeBytes = 64 << 10
 	// maxQueuedMessages bounds the memory that a peer can occupy by not reading.
 	maxQueuedMessages = 4 * maxOpenOffers
+	// maxBackgroundMessages is the queue length from which no more hints of third nodes are added.
+	maxBackgroundMessages = 128
 )
 
 // outbound writes frames to a connection. Control messages go first; background gossip and payload
@@ -71,6 +73,12 @@ func (out *outbound) checkBacklog() error {
 		return fmt.Errorf("%w: %d messages are unread", ErrStalled, count)
 	}
 	return nil
+}
+
+func (out *outbound) isBackgroundFull() bool {
+	out.mutex.Lock()
+	defer out.mutex.Unlock()
+	return len(out.background) >= maxBackgroundMessages
 }
 
 // takeMessages dequeues all control messages and one background message.

@@ -101,17 +101,13 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 
 func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, ranges []piece.Range) {
 	ranges = c.receiver.sink.ListResumable(offer.manifest.ID)
-	var resumable piece.IndexSet
-	for _, r := range ranges {
-		resumable.Add(r.Index)
-	}
 	usage := c.receiver.sink.GetUsage()
 	c.node.WithState(func(s *node.State) {
 		s.Scheduler.SetUsage(usage)
-		admitted = c.plan.Admit(offer.manifest.Header, offer.indexes, offer.count, resumable)
+		admitted = c.plan.Admit(offer.manifest.Header, offer.indexes, offer.count, ranges)
 	})
 	ranges = slices.DeleteFunc(ranges, func(r piece.Range) bool { return !admitted.Contains(r.Index) })
-	for index := range admitted.Subtract(resumable).All() {
+	for index := range admitted.Subtract(piece.CollectIndexes(ranges)).All() {
 		ranges = append(ranges, piece.Range{Index: index})
 	}
 	return admitted, ranges

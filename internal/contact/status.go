@@ -62,7 +62,7 @@ func (c *Contact) countReceivedBlock(sizeBytes int) {
 func (c *Contact) publishStatus() {
 	counts := idleMessage{c.sentCount, c.receivedCount}
 	isDrained := c.plan != nil && c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
-	isIdle := isDrained && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil
+	isIdle := isDrained && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged
 	if isIdle && c.sentIdle != counts {
 		c.sentIdle = counts
 		c.outbound.queueControl(counts)

@@ -67,11 +67,11 @@ func readHealth(d *wire.Decoder) Body {
 		SoftwareVersion:  readLabel(d),
 		ClockSkewSeconds: d.ReadVarint(),
 		DamagedPieces:    d.ReadInt(),
-		WarningCodes:     wire.ReadList(d, readLabel),
+		WarningCodes:     wire.ReadBoundedList(d, maxWarningCodes, readLabel),
 	}
 	for index := 1; index < len(health.WarningCodes) && d.Err() == nil; index++ {
-		if index >= maxWarningCodes || health.WarningCodes[index-1] >= health.WarningCodes[index] {
-			d.Failf("warning code %d is out of order or beyond the limit %d", index, maxWarningCodes)
+		if health.WarningCodes[index-1] >= health.WarningCodes[index] {
+			d.Failf("warning code %d is out of order", index)
 		}
 	}
 	if d.ReadBool() {

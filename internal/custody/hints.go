@@ -14,6 +14,9 @@ import (
 // ignored.
 const MaxAuthorBytes = 64 << 20
 
+// maxFeedCount bounds the part of a [Summary] that describes one author. Station 0 has a feed too.
+const maxFeedCount = MaxStationCount + 1
+
 // author is the hints of one node's newest known incarnation.
 type author struct {
 	id          fleet.NodeID
@@ -43,9 +46,13 @@ func (f *feed) findAfter(counter uint64) int {
 	return sort.Search(len(f.records), func(i int) bool { return f.records[i].Version.Counter > counter })
 }
 
+// ensureFeed returns nil if the feed is new and a already has maxFeedCount.
 func (a *author) ensureFeed(station fleet.NodeID) *feed {
 	i := sort.Search(len(a.feeds), func(i int) bool { return a.feeds[i].station >= station })
 	if i == len(a.feeds) || a.feeds[i].station != station {
+		if len(a.feeds) == maxFeedCount {
+			return nil
+		}
 		a.feeds = slices.Insert(a.feeds, i, &feed{station: station})
 	}
 	return a.feeds[i]
@@ -188,15 +195,17 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	if previous != nil && previous.Version.Counter >= record.Version.Counter {
 		return
 	}
-	const feedBytes = 1024 // also bounds the size of a summary
-	if a != l.self && a.memoryBytes+len(a.feeds)*feedBytes+estimateMemory(record)-estimateMemory(previous) > MaxAuthorBytes {
+	if a != l.self && a.memoryBytes+estimateMemory(record)-estimateMemory(previous) > MaxAuthorBytes {
+		return
+	}
+	f := a.ensureFeed(key.subject.Station)
+	if f == nil {
 		return
 	}
 	a.revision = l.revision
 	if profile, ok := hint.(*Profile); ok && (previous == nil || !slices.Equal(profile.Stations, previous.Body.(*Profile).Stations)) {
 		l.membershipRevision = l.revision
 	}
-	f := a.ensureFeed(key.subject.Station)
 	f.counter = max(f.counter, record.Version.Counter)
 	if previous != nil {
 		f.records = slices.DeleteFunc(f.records, func(r *Record) bool { return r == previous })

@@ -6,8 +6,16 @@ import (
 	"courier/internal/wire"
 )
 
-// MaxVisitCount limits the contact history in a [Profile].
-const MaxVisitCount = 1024
+const (
+	// MaxVisitCount limits the contact history in a [Profile], and so the weight of one relay in a
+	// forecast. It is about two weeks of contacts in the reference deployment.
+	MaxVisitCount = 128
+	// MaxStationCount limits the stations that one node serves or has hints about.
+	MaxStationCount = 1024
+
+	maxVehicleKindBytes = 64
+	maxPolicyStateBytes = 64 << 10
+)
 
 // Profile is what a node says about itself.
 type Profile struct {
@@ -68,18 +76,15 @@ func (p *Profile) appendTo(b []byte) []byte {
 func readProfile(d *wire.Decoder) Body {
 	p := &Profile{
 		Role:        readRole(d),
-		VehicleKind: d.ReadString(),
+		VehicleKind: string(d.ReadFixed(d.ReadBoundedCount(maxVehicleKindBytes))),
 		Time:        fleet.Time(d.ReadVarint()),
 		Usage:       piece.ReadUsage(d),
-		Stations:    wire.ReadList(d, readNodeID),
+		Stations:    wire.ReadBoundedList(d, MaxStationCount, readNodeID),
 	}
-	p.Visits = wire.ReadList(d, func(d *wire.Decoder) Visit {
+	p.Visits = wire.ReadBoundedList(d, MaxVisitCount, func(d *wire.Decoder) Visit {
 		return Visit{readNodeID(d), readRole(d), p.Time - fleet.Time(d.ReadVarint()), d.ReadInt(), d.ReadSize(), d.ReadBool()}
 	})
-	if len(p.Visits) > MaxVisitCount {
-		d.Failf("%d visits exceed the limit %d", len(p.Visits), MaxVisitCount)
-	}
-	p.PolicyState = d.ReadBytes()
+	p.PolicyState = d.ReadFixed(d.ReadBoundedCount(maxPolicyStateBytes))
 	return p
 }
 

@@ -8,6 +8,9 @@ import (
 	"courier/internal/wire"
 )
 
+// maxAuthorCount bounds the memory of a decoded [Summary].
+const maxAuthorCount = 1 << 16
+
 // Summary says which records a peer has. During a contact it is the cursor of the gossip:
 // [Ledger.ListMissing] advances it over what is sent, and [Summary.Add] over what is received.
 type Summary struct {
@@ -18,6 +21,9 @@ type Summary struct {
 	// listedRevision is the ledger's revision at the last ListMissing for the present stations. What
 	// has not changed since is not examined again.
 	listedRevision uint64
+	// IsBacklogged makes ListMissing postpone the hints of third nodes. A slow peer then gets their
+	// newest versions later, instead of a queue of all versions.
+	IsBacklogged bool
 }
 
 type authorCursor struct {
@@ -84,6 +90,9 @@ func (s *Summary) advanceFeed(author, station fleet.NodeID, version Version) uin
 			return f.counter
 		}
 	}
+	if len(cursor.feeds) == maxFeedCount {
+		return version.Counter // the peer would ignore the feed
+	}
 	cursor.feeds = append(cursor.feeds, feedCursor{station, version.Counter})
 	return 0
 }
@@ -109,6 +118,9 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		if a.revision < peer.listedRevision || l.isUnrelatedRelay(a.id, peer) {
 			continue
 		}
+		if peer.IsBacklogged && a != l.self && a.id != peer.node {
+			continue
+		}
 		isForgotten := peer.listedRevision == 0 && peer.hasForgotten(a)
 		for _, f := range a.feeds {
 			list := &other
@@ -124,7 +136,9 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			}
 		}
 	}
-	peer.listedRevision = l.revision
+	if !peer.IsBacklogged {
+		peer.listedRevision = l.revision
+	}
 	return urgent, other
 }
 
@@ -183,13 +197,13 @@ func AppendSummary(b []byte, s *Summary) []byte {
 // DecodeSummary reverses [AppendSummary] for the summary that node sent.
 func DecodeSummary(node fleet.NodeID, encoded []byte) (*Summary, error) {
 	d, s := wire.NewDecoder(encoded), NewSummary(node)
-	s.stations = wire.ReadList(d, readNodeID)
+	s.stations = wire.ReadBoundedList(d, MaxStationCount, readNodeID)
 	for range d.ReadCount() {
 		s.facts[factID(d.ReadUint64())] = true
 	}
-	for count := d.ReadCount(); count > 0 && d.Err() == nil; count-- {
+	for count := d.ReadBoundedCount(maxAuthorCount); count > 0 && d.Err() == nil; count-- {
 		id, incarnation := readNodeID(d), readIncarnation(d)
-		s.authors[id] = &authorCursor{incarnation, wire.ReadList(d, func(d *wire.Decoder) feedCursor {
+		s.authors[id] = &authorCursor{incarnation, wire.ReadBoundedList(d, maxFeedCount, func(d *wire.Decoder) feedCursor {
 			return feedCursor{readNodeID(d), d.ReadUvarint()}
 		})}
 	}

@@ -76,6 +76,8 @@ func (d *daemon) ExpireFiles(ctx context.Context, texts []string) ([]api.File, e
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
 		case file.State == station.StatePending || file.State == station.StateSourceLost:
 			ids, expired = append(ids, id), append(expired, d.describeEntry(&file.Entry, api.StateExpired))
+		case file.State == station.StateExpired:
+			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
 		}
 	}
 	d.node.WithState(func(s *node.State) { s.Ledger.Expire(custody.NewIDSet(ids...)) })

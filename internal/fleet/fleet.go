@@ -60,8 +60,12 @@ type Time int64
 // ConvertTime truncates t to seconds.
 func ConvertTime(t time.Time) Time { return Time(t.Unix()) }
 
-// UTC returns t as a [time.Time].
-func (t Time) UTC() time.Time { return time.Unix(int64(t), 0).UTC() }
+// UTC returns t as a [time.Time] within the years 1 to 9999. A peer can report any value, and JSON
+// cannot represent other years.
+func (t Time) UTC() time.Time {
+	const minTime, maxTime = -62135596800, 253402300799
+	return time.Unix(int64(min(max(t, minTime), maxTime)), 0).UTC()
+}
 
 // Epoch identifies one run of a daemon. It is random, so a node that is restored from a backup
 // does not repeat the identifiers that it issued after the backup.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"syscall"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -56,11 +57,15 @@ func OpenArchive(fileSystem vfs.FS, directory string, ledger *custody.Ledger, ke
 	if errors.Is(err, fs.ErrNotExist) {
 		return a, nil
 	}
-	if err != nil {
+	isDamaged := recovery.DamagedBytes > 0 || errors.Is(err, syscall.EIO)
+	if err != nil && !isDamaged {
 		return nil, fmt.Errorf("open the gossip archive: %w", err)
 	}
 	a.log = log
-	if isPurged := PurgeRevoked(ledger, keyring); !isPurged && recovery.DamagedBytes == 0 {
+	if isDamaged {
+		ledger.ForgetOtherNodesHints()
+	}
+	if isPurged := PurgeRevoked(ledger, keyring); !isPurged && !isDamaged {
 		a.saved = saved
 	}
 	for record := range ledger.Records() {

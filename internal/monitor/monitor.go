@@ -117,9 +117,7 @@ func convertToTime(t fleet.Time) time.Time {
 	if t <= 0 {
 		return time.Time{}
 	}
-	// A peer can report any value, and JSON cannot represent years after 9999.
-	const maxTime = 253402300799
-	return min(t, maxTime).UTC()
+	return t.UTC()
 }
 
 // convertFromTime reverses [convertToTime].

@@ -22,6 +22,14 @@ type Range struct {
 	FirstStripe int
 }
 
+// CollectIndexes returns the indexes of ranges.
+func CollectIndexes(ranges []Range) (indexes IndexSet) {
+	for _, r := range ranges {
+		indexes.Add(r.Index)
+	}
+	return indexes
+}
+
 // Prefix is the start of a piece whose transfer was cut. StripeCount is at least 1 and less than
 // the file's stripe count.
 type Prefix struct {

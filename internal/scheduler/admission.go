@@ -27,23 +27,30 @@ func estimateStoredBytes(header manifest.Header, pieceCount int) int64 {
 
 // Admit answers an offer with the indexes that this node takes: at most count of offered, first
 // those in resumable, of which the store has a prefix. They stay reserved against the offers of
-// every contact until [Contact.Release] or [Contact.End].
-func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count int, resumable piece.IndexSet) piece.IndexSet {
+// every contact until [Contact.Release] or [Contact.End], but see [Contact.AgeConflicts].
+func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count int, resumable []piece.Range) piece.IndexSet {
 	s := c.scheduler
 	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.settled.Contains(header.ID) {
 		return piece.IndexSet{}
 	}
-	f, incoming := s.inventory.find(header.ID), s.incoming[header.ID].indexes
+	f, own, conflicting := s.inventory.find(header.ID), c.admitted[header.ID].indexes, c.getConflictingIndexes(header.ID)
 	covered, requiredCount := s.getCoverage(header, f)
-	covered = covered.Union(incoming)
+	covered = covered.Union(own).Union(conflicting)
 	missingCount := requiredCount - covered.Len()
 
 	candidates, admittedCount := offered.Subtract(covered), min(count, missingCount)
-	resumed := candidates.Intersect(resumable).TakeLowest(admittedCount)
+	prefixes := piece.CollectIndexes(resumable).Subtract(covered)
+	resumed := candidates.Intersect(prefixes).TakeLowest(admittedCount)
 	admitted := extendSelection(resumed, candidates, admittedCount)
 
-	// A prefix already counts in the store's usage.
-	missingBytes := estimateStoredBytes(header, missingCount-resumable.Subtract(covered).Len())
+	// The prefixes that will complete the file already count in the store's usage.
+	missingBytes := estimateStoredBytes(header, missingCount)
+	completing := extendSelection(admitted, prefixes, missingCount)
+	for _, r := range resumable {
+		if completing.Contains(r.Index) {
+			missingBytes -= header.SealedOffset(r.FirstStripe) + pieceOverheadBytes + blockOverheadBytes*int64(r.FirstStripe)
+		}
+	}
 	var grantedBytes int64
 	if s.config.Role == fleet.RoleBase {
 		grantedBytes = s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount)
@@ -55,9 +62,9 @@ func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count in
 		admitted = extendSelection(resumed.TakeLowest(grantedCount), admitted, grantedCount)
 	}
 	c.hasDeclined = c.hasDeclined || admitted.Len() < count
+	c.noteConflict(header.ID, admitted.Len() < count && !conflicting.IsEmpty())
 	if !admitted.IsEmpty() {
-		s.incoming[header.ID] = reservation{header, incoming.Union(admitted)}
-		c.admitted[header.ID] = reservation{header, c.admitted[header.ID].indexes.Union(admitted)}
+		c.admitted[header.ID] = reservation{header, own.Union(admitted)}
 		s.incomingBytes += estimateStoredBytes(header, admitted.Len())
 	}
 	return admitted
@@ -134,21 +141,16 @@ func (c *Contact) Release(header manifest.Header, admitted piece.IndexSet) {
 	if admitted = admitted.Intersect(c.admitted[header.ID].indexes); admitted.IsEmpty() {
 		return
 	}
-	releaseIndexes(c.admitted, header, admitted)
-	releaseIndexes(s.incoming, header, admitted)
+	if remaining := c.admitted[header.ID].indexes.Subtract(admitted); remaining.IsEmpty() {
+		delete(c.admitted, header.ID)
+	} else {
+		c.admitted[header.ID] = reservation{header, remaining}
+	}
 	s.incomingBytes -= estimateStoredBytes(header, admitted.Len())
 	if f := s.inventory.find(header.ID); f != nil && admitted.Subtract(f.Indexes).IsEmpty() || s.settled.Contains(header.ID) {
 		s.allowRetries(nil)
 	} else {
 		s.allowRetries(c) // an immediate retry of a failed write would never end
-	}
-}
-
-func releaseIndexes(reservations map[manifest.FileID]reservation, header manifest.Header, indexes piece.IndexSet) {
-	if remaining := reservations[header.ID].indexes.Subtract(indexes); remaining.IsEmpty() {
-		delete(reservations, header.ID)
-	} else {
-		reservations[header.ID] = reservation{header, remaining}
 	}
 }
 

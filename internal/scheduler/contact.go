@@ -39,7 +39,8 @@ type Contact struct {
 	declined map[*File]bool
 	holdings holdingsCache
 
-	admitted map[manifest.FileID]reservation
+	admitted     map[manifest.FileID]reservation
+	conflictAges map[manifest.FileID]int
 	// hasDeclined is set when Admit refuses pieces for a reason that can end.
 	hasDeclined bool
 	isRetryDue  bool
@@ -56,6 +57,8 @@ func (s *Scheduler) BeginContact(now fleet.Time, peer Peer) *Contact {
 		offered:   map[manifest.FileID]Transfer{},
 		declined:  map[*File]bool{},
 		admitted:  map[manifest.FileID]reservation{},
+
+		conflictAges: map[manifest.FileID]int{},
 	}
 	s.noteRole(peer.ID, peer.Role)
 	s.beginVisit(now, peer)

@@ -140,7 +140,7 @@ func (l *testLink) transferPieces(maxPieceCount int) (sent []manifest.Header) {
 			return sent
 		}
 		header := transfer.Header
-		admitted := l.receiving.Admit(header, transfer.Indexes, transfer.Count, piece.IndexSet{})
+		admitted := l.receiving.Admit(header, transfer.Indexes, transfer.Count, nil)
 		stored := admitted.TakeLowest(maxPieceCount)
 		if maxPieceCount -= stored.Len(); !stored.IsEmpty() {
 			sent = append(sent, header)

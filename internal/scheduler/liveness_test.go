@@ -72,7 +72,7 @@ func TestFullFleetKeepsDelivering(t *testing.T) {
 				l := f.openLink(f.station, receiver)
 				for _, i := range random.Perm(len(headers)) {
 					incompleteCount := 1 + random.IntN(int(headers[i].K)-1)
-					admitted := l.receiving.Admit(headers[i], f.station.getIndexes(headers[i]), incompleteCount, noIndexes)
+					admitted := l.receiving.Admit(headers[i], f.station.getIndexes(headers[i]), incompleteCount, nil)
 					l.storePieces(headers[i], admitted)
 					l.receiving.Release(headers[i], admitted)
 				}

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// maxVisitCount is about two weeks of a relay's contacts in the reference deployment.
-	maxVisitCount = 128
 	// reconnectSeconds is the longest gap after which a contact continues the peer's previous
 	// visit, so that an unstable link does not overwrite the history.
 	reconnectSeconds = 120
@@ -81,7 +79,7 @@ func (s *Scheduler) beginVisit(now fleet.Time, peer Peer) {
 		return
 	}
 	visits := s.profile.Visits
-	if len(visits) >= maxVisitCount {
+	if len(visits) >= custody.MaxVisitCount {
 		// The last visit of the base stays, because it shows that this relay reaches the base.
 		oldest := 0
 		if isBaseVisit(visits[0]) && !slices.ContainsFunc(visits[1:], isBaseVisit) {
@@ -117,7 +115,9 @@ func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut b
 // addStation subscribes a relay to the hints about a station.
 func (s *Scheduler) addStation(station fleet.NodeID) {
 	if s.config.Role == fleet.RoleRelay && !slices.Contains(s.profile.Stations, station) {
-		s.profile.Stations, s.isProfileDirty = append(s.profile.Stations, station), true
+		// The list can be full if it was copied from another relay.
+		kept := s.profile.Stations[max(len(s.profile.Stations)+1-custody.MaxStationCount, 0):]
+		s.profile.Stations, s.isProfileDirty = append(kept, station), true
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/manifest"
 	"courier/internal/piece"
 )
 
@@ -43,9 +42,7 @@ type Scheduler struct {
 	directiveCount int
 
 	contacts []*Contact
-	// incoming is what all contacts have admitted and not released.
-	incoming map[manifest.FileID]reservation
-	// incomingBytes is the space that the pieces in incoming will occupy.
+	// incomingBytes is the space for what all contacts have admitted and not released.
 	incomingBytes int64
 
 	profile        custody.Profile
@@ -63,7 +60,6 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
 		settled:   ledger.Settled(),
-		incoming:  map[manifest.FileID]reservation{},
 	}
 	for id, profile := range ledger.Profiles() {
 		s.noteRole(id, profile.Role)

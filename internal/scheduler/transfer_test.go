@@ -10,8 +10,6 @@ import (
 	"courier/internal/scheduler"
 )
 
-var noIndexes piece.IndexSet
-
 func checkIndexes(t *testing.T, subject string, actual, expected piece.IndexSet) {
 	t.Helper()
 	if actual != expected {
@@ -35,7 +33,7 @@ func TestPrefixPrecedesFreshIndex(t *testing.T) {
 	l.sending.UpdatePeer(scheduler.PeerState{Prefixes: []piece.Prefix{{ID: piece.ID{File: header.ID, Index: 77}, StripeCount: 1}}})
 	transfer, _ := l.sending.PlanTransfer(f.now)
 	checkIndexes(t, "offer", transfer.Indexes, piece.NewIndexSet(0, 77))
-	checkIndexes(t, "admitted", l.receiving.Admit(header, transfer.Indexes, 1, piece.NewIndexSet(77)), piece.NewIndexSet(77))
+	checkIndexes(t, "admitted", l.receiving.Admit(header, transfer.Indexes, 1, []piece.Range{{Index: 77, FirstStripe: 1}}), piece.NewIndexSet(77))
 }
 
 func TestRelayCopiesRarestIndexes(t *testing.T) {
@@ -65,7 +63,7 @@ func TestBasePullsFromSecondRelayOnlyAfterFirstIsCut(t *testing.T) {
 		f.runContact(f.station, first, unlimited)
 		f.runContact(f.station, second, unlimited)
 		stalled, waiting := f.openLink(first, f.base), f.openLink(second, f.base)
-		stalled.receiving.Admit(header, first.getIndexes(header), 4, noIndexes)
+		stalled.receiving.Admit(header, first.getIndexes(header), 4, nil)
 		if sent := waiting.transferPieces(unlimited); len(sent) > 0 {
 			t.Fatal("the base pulled a file that another contact has reserved")
 		}
@@ -90,7 +88,7 @@ func TestBasePullsExtraPieces(t *testing.T) {
 		f.base.RequireExtraPieces(header.ID, 2)
 		l.exchangeGossip()
 		transfer, _ := l.sending.PlanTransfer(f.now)
-		checkIndexes(t, "admitted", l.receiving.Admit(header, transfer.Indexes, transfer.Count, noIndexes), piece.NewIndexSet(4, 5))
+		checkIndexes(t, "admitted", l.receiving.Admit(header, transfer.Indexes, transfer.Count, nil), piece.NewIndexSet(4, 5))
 	})
 }
 

@@ -64,11 +64,8 @@ func (l *link) selectSender() *endpoint {
 func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	f, receiver := l.sim.fileByID[offer.Header.ID], sender.peer
 	t := &transfer{link: l, sender: sender, file: f, offer: offer, resumed: receiver.store.listResumable(f)}
-	var resumable piece.IndexSet
-	for _, r := range t.resumed {
-		resumable.Add(r.Index)
-	}
-	t.admitted = receiver.contact.Admit(f.header, offer.Indexes, offer.Count, resumable)
+	resumable := piece.CollectIndexes(t.resumed)
+	t.admitted = receiver.contact.Admit(f.header, offer.Indexes, offer.Count, t.resumed)
 	if t.admitted.Len() > offer.Count || !t.admitted.Subtract(offer.Indexes).IsEmpty() {
 		l.sim.reportViolation("%s admitted pieces %v of %s from an offer of %d of %v", receiver.Name, t.admitted, f.Path, offer.Count, offer.Indexes)
 	}

@@ -159,6 +159,16 @@ func (d *Decoder) ReadCount() int {
 	return int(count)
 }
 
+// ReadBoundedCount is [Decoder.ReadCount] for at most maxCount items.
+func (d *Decoder) ReadBoundedCount(maxCount int) int {
+	count := d.ReadCount()
+	if count > maxCount {
+		d.Failf("count %d exceeds the limit %d", count, maxCount)
+		return 0
+	}
+	return count
+}
+
 // ReadBytes reverses [AppendBytes].
 func (d *Decoder) ReadBytes() []byte { return d.ReadFixed(d.ReadCount()) }
 
@@ -167,7 +177,12 @@ func (d *Decoder) ReadString() string { return string(d.ReadBytes()) }
 
 // ReadList reverses [AppendList]. It stops at the first error.
 func ReadList[T any](d *Decoder, readItem func(*Decoder) T) []T {
-	count := d.ReadCount()
+	return ReadBoundedList(d, math.MaxInt, readItem)
+}
+
+// ReadBoundedList is [ReadList] for at most maxCount items.
+func ReadBoundedList[T any](d *Decoder, maxCount int, readItem func(*Decoder) T) []T {
+	count := d.ReadBoundedCount(maxCount)
 	if count == 0 {
 		return nil
 	}

@@ -71,6 +71,8 @@ const (
 	peerIndex = 0
 	// A cohort that the peer cannot use is left out if it is this many times smaller than the maximum.
 	negligibleDivisor = 16
+	// Beyond maxSnapshotCohorts, chunks outside the inventory are left out: a relay can invent them.
+	maxSnapshotCohorts = 1 << 15
 )
 
 // chunkView is what is known about one chunk.
@@ -118,7 +120,9 @@ func (s *snapshot) groupFiles(c *scheduler.Contact, maxBytes float32) {
 	}
 	builder := cohortBuilder{snapshot: s, contact: c, maxBytes: maxBytes}
 	for _, chunk := range listChunks(c.Scheduler()) {
-		builder.addChunk(chunk)
+		if chunk.files != nil || len(s.cohorts) < maxSnapshotCohorts {
+			builder.addChunk(chunk)
+		}
 	}
 }
 

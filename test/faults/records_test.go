@@ -1,0 +1,211 @@
+package faults
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/clitest"
+	"courier/internal/clock"
+	"courier/internal/config"
+	"courier/internal/custody"
+	"courier/internal/erasure"
+	"courier/internal/fleet"
+	"courier/internal/identity"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+var (
+	stationID = fleet.ComputeNodeID("station")
+	relayID   = fleet.ComputeNodeID("relay")
+	baseID    = fleet.ComputeNodeID("base")
+)
+
+// claimChunk returns holdings of every index of 256 files like header, starting at its ID.
+func claimChunk(header manifest.Header) custody.Hint {
+	files := make([]custody.Holding, custody.ChunkSize)
+	for offset := range files {
+		files[offset] = custody.Holding{Offset: uint8(offset), Indexes: piece.NewIndexRange(0, erasure.IndexCount), Outline: custody.NewOutline(header)}
+	}
+	ledger := custody.NewLedger(relayID, 1, nil)
+	ledger.PublishHoldings(custody.Chunk(header.ID), files)
+	return ledger.GetHoldings(relayID, custody.Chunk(header.ID))
+}
+
+func TestForgedRecordsAreSkipped(t *testing.T) {
+	r := newRoute(t, mebibyte).startNodes()
+	r.sendFiles(1000)
+	r.relay.Visit(r.base)
+	r.relay.Visit(r.station)
+	mock := r.enrollMockRelay("mock")
+	file := mock.fetchFiles(r.station, 1)[0]
+	files := custody.NewIDSet(file.ID)
+
+	forged := slices.Concat(
+		mock.signHints(baseID, claimChunk(file.Header)),
+		mock.signHints(mock.ID, &custody.Profile{Role: fleet.RoleBase}, &custody.Request{Station: stationID, Resend: files}),
+	)
+	revocation := identity.Revocation{Node: relayID, Generation: 1}
+	for _, author := range []fleet.NodeID{mock.ID, stationID, baseID, fleet.Authority} {
+		for _, fact := range []custody.Fact{
+			&custody.Ack{Files: files},
+			&custody.Expiry{Files: files},
+			&custody.Mark{Relay: relayID, State: custody.RelayLost, Sequence: 1},
+			&custody.Revocation{Node: relayID, Statement: revocation.Encode()},
+			&custody.Certificate{Node: baseID, DER: mock.DER},
+		} {
+			forged = append(forged, custody.NewFact(author, fact, mock))
+		}
+	}
+	for _, node := range []*clitest.Node{r.station, r.relay, r.base} {
+		mock.spreadRecords(node, append(forged, &custody.Record{Encoded: make([]byte, 100)})...)
+		for _, record := range mock.fetchRecords(node) {
+			if slices.ContainsFunc(forged, func(other *custody.Record) bool { return slices.Equal(other.Encoded, record.Encoded) }) {
+				t.Errorf("%s gossips the forged %T of author %s", node.Name, record.Body, record.Author)
+			}
+		}
+	}
+	requirePieceCount(t, r.relay, 1)
+	r.requireDelivery(1)
+}
+
+func TestFalseCustodyAndHistoryDoNotStopDelivery(t *testing.T) {
+	now := fleet.ConvertTime(time.Now())
+	for name, getStart := range map[string]func(index fleet.Time) fleet.Time{
+		"a round trip every hour": func(index fleet.Time) fleet.Time { return now - 1800*(custody.MaxVisitCount-index) },
+		"a round trip every year": func(index fleet.Time) fleet.Time { return now - 16e6*(custody.MaxVisitCount-index) },
+		"times that overflow":     func(index fleet.Time) fleet.Time { return math.MaxInt64 / 3 * index },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoute(t, 4*kibibyte).startNodes()
+			r.relay.Visit(r.base)
+			r.sendFiles(0, 20_000, 100_000)
+			mock := r.enrollMockRelay("mock")
+			header := mock.fetchFiles(r.station, 3)[0].Header
+			header.ID.Sequence = 0
+			profile := &custody.Profile{Role: fleet.RoleRelay, Time: getStart(custody.MaxVisitCount)}
+			for index := range fleet.Time(custody.MaxVisitCount / 2) {
+				profile.Visits = append(profile.Visits,
+					custody.Visit{Peer: baseID, PeerRole: fleet.RoleBase, Start: getStart(2 * index), LinkBytes: 1 << 56, IsCut: true},
+					custody.Visit{Peer: stationID, PeerRole: fleet.RoleStation, Start: getStart(2*index + 1), LinkBytes: 1, IsCut: true})
+			}
+			for _, node := range []*clitest.Node{r.station, r.relay, r.base} {
+				mock.spreadRecords(node, mock.signHints(mock.ID, profile, claimChunk(header))...)
+				node.MustRun("status")
+			}
+			for _, file := range r.station.ListFiles() {
+				if len(file.Holders) != 1 || file.State != api.StateAccepted {
+					t.Errorf("%s is %s with holders %+v, expected accepted with the mock", file.Path, file.State, file.Holders)
+				}
+			}
+			r.requireDelivery(1)
+		})
+	}
+}
+
+func TestRelayCannotFalsifyAnotherRelaysTime(t *testing.T) {
+	r := newRoute(t, mebibyte).startNodes()
+	r.sendFiles(1000)
+	mock := r.enrollMockRelay("mock")
+	announceTime := func(falseTime fleet.Time) {
+		c := mock.dialNode(r.relay)
+		c.sendHello(clock.Reading{Time: falseTime, Quality: clock.QualityReference})
+		c.waitUntilIdle()
+		c.endContact()
+	}
+
+	announceTime(math.MaxInt64 / 2)
+	r.relay.GetStatus() // must work with whatever a relay without a reference time has adopted
+	r.relay.Visit(r.station)
+	announceTime(1)
+	if skew := time.Since(r.relay.GetStatus().Time).Abs(); skew > time.Hour {
+		t.Errorf("the relay's time is wrong by %s, expected the station's time", skew)
+	}
+	r.requireDelivery(1)
+}
+
+func TestOldRecordsDoNotReplaceNewerOnes(t *testing.T) {
+	r := newRoute(t, mebibyte).startNodes()
+	mock := r.enrollMockRelay("mock")
+	r.sendFiles(1000)
+	r.requireDelivery(1)
+	r.sendFiles(1000)
+	r.relay.Visit(r.station)
+	oldRecords := mock.fetchRecords(r.station)
+	r.requireDelivery(1)
+	r.sendFiles(1000)
+	r.relay.Stop()
+	r.relay.Start().Visit(r.station)
+
+	for _, node := range []*clitest.Node{r.station, r.relay, r.base} {
+		mock.spreadRecords(node, oldRecords...)
+		if count := node.GetStatus().DeliveredFiles; count != 2 {
+			t.Errorf("%s knows %d delivered files, expected 2", node.Name, count)
+		}
+	}
+	requireHolderCount(t, r.station, "file-3", 1)
+	r.requireDelivery(1)
+}
+
+func readPeakMemoryBytes(t *testing.T, node *clitest.Node) int64 {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.Process().Pid))
+	requireSuccess(t, err)
+	_, value, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int64
+	_, err = fmt.Sscan(value, &kibibytes)
+	requireSuccess(t, err)
+	return kibibytes * kibibyte
+}
+
+func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs /proc")
+	}
+	r := newRoute(t, mebibyte).startNodes()
+	r.sendFiles(1000)
+	mock := r.enrollMockRelay("mock")
+	hints := make([]custody.Hint, custody.MaxAuthorBytes/(10*kibibyte))
+	for index := range hints {
+		id := manifest.FileID{Station: stationID, Epoch: fleet.Epoch(index)}
+		hints[index] = claimChunk(manifest.Header{ID: id, SizeBytes: 1 << 35, BlockBytes: manifest.DefaultBlockBytes, K: 16})
+	}
+	mock.spreadRecords(r.relay, mock.signHints(mock.ID, hints...)...)
+	if count := len(mock.fetchRecords(r.relay)); count < 100 || count >= len(hints) {
+		t.Errorf("the relay has %d records after %d hints, expected a part of them", count, len(hints))
+	}
+	r.requireDelivery(1)
+	for _, node := range []*clitest.Node{r.station, r.relay, r.base} {
+		peakMebibytes := readPeakMemoryBytes(t, node) / mebibyte
+		if t.Logf("%s: peak RSS %d MiB", node.Name, peakMebibytes); peakMebibytes > 256 {
+			t.Errorf("%s exceeds 256 MiB", node.Name)
+		}
+	}
+}
+
+func TestReplacedHintsDoNotAccumulateForASlowPeer(t *testing.T) {
+	const versionCount = 800
+	r := newRoute(t, mebibyte)
+	r.relay.Configure(func(c *config.Config) { c.ContactTimeout.Duration = clitest.Timeout }).Start()
+	slow, fast := r.enrollMockRelay("slow").beginContact(r.relay), r.enrollMockRelay("fast").beginContact(r.relay)
+	slow.waitUntilIdle()
+	profile := &custody.Profile{Role: fleet.RoleRelay, PolicyState: make([]byte, 60*kibibyte)}
+	for _, record := range fast.signHints(fast.ID, slices.Repeat([]custody.Hint{profile}, versionCount)...) {
+		fast.sendRecords(record)
+		fast.waitUntilIdle()
+	}
+	var forwarded []*custody.Record
+	for len(forwarded) == 0 || forwarded[len(forwarded)-1].Version.Counter < versionCount {
+		forwarded = append(forwarded, slices.DeleteFunc(slow.waitUntilIdle(), func(record *custody.Record) bool { return record.Author != fast.ID })...)
+	}
+	if t.Logf("%d of %d versions were forwarded", len(forwarded), versionCount); len(forwarded) > versionCount*3/4 {
+		t.Error("expected only those that fit in the socket buffers and the queue")
+	}
+}
