@@ -47,6 +47,7 @@ const (
 	windowPieceCount = 128
 	// minWindowBytes keeps a fleet with very small pieces from needing a round trip for each file.
 	minWindowBytes = 512 << 10
+	maxWindowBytes = 256 << 20
 )
 
 // Options configures a [Contact].
@@ -119,7 +120,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: newSignal()},
 		streamer: streamer{
 			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: streams,
-			windowBytes: max(windowPieceCount*options.MinPieceBytes, minWindowBytes), windowOpened: newSignal(),
+			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: newSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
 		sender:        sender{announcedRank: noRank, peerRank: noRank},

@@ -11,6 +11,10 @@ import (
 	"courier/internal/piece"
 )
 
+// maxPendingBytes keeps a peer from reserving a whole quota. Offers are declined while more payload
+// than this is requested and has not arrived, which a sender that respects its window never reaches.
+const maxPendingBytes = 4 * maxWindowBytes
+
 // receiver is the state of the pieces that arrive at this node.
 type receiver struct {
 	sink piece.Sink // nil at a station
@@ -23,6 +27,7 @@ type receiver struct {
 	endedCount     int
 	committedCount int
 	isCommitting   bool
+	pendingBytes   int64 // the sum over offers
 	// commitTime is when the latest commit began, and payloadBytesAtCommit what had been received.
 	commitTime           time.Time
 	payloadBytesAtCommit int64
@@ -47,6 +52,8 @@ type receivedOffer struct {
 	admitted    piece.IndexSet
 	// ranges have not ended yet.
 	ranges []piece.Range
+	// pendingBytes of payload have not arrived yet.
+	pendingBytes int64
 }
 
 // handleOffer verifies the manifest in the background. For a tiny file that takes longer than all
@@ -91,8 +98,9 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 	received := receivedOffer{manifest: offer.manifest, createPiece: offer.createPiece}
 	if offer.err != nil {
 		c.reportInvalidData(offer.err)
-	} else if !c.retry.isDiskFull {
+	} else if !c.retry.isDiskFull && c.receiver.pendingBytes <= maxPendingBytes {
 		received.admitted, received.ranges = c.admitRanges(offer.offerMessage)
+		c.receiver.addPendingBytes(&received, streamRequest{offer.manifest.Header, received.ranges}.countBytes())
 	}
 	c.receiver.offers = append(c.receiver.offers, received)
 	c.receiver.skipEndedOffers()
@@ -111,6 +119,11 @@ func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, rang
 		ranges = append(ranges, piece.Range{Index: index})
 	}
 	return admitted, ranges
+}
+
+func (r *receiver) addPendingBytes(offer *receivedOffer, byteCount int64) {
+	offer.pendingBytes += byteCount
+	r.pendingBytes += byteCount
 }
 
 func (r *receiver) skipEndedOffers() {
@@ -135,6 +148,7 @@ func (c *Contact) handlePayload(m message) error {
 		if stripe == header.StripeCount() || len(m) != header.SealedBlockSize(stripe) {
 			return fmt.Errorf("%w: block of %d bytes at stripe %d of file %s", ErrProtocol, len(m), stripe, header.ID)
 		}
+		r.addPendingBytes(offer, -int64(len(m)))
 		c.writeBlock(offer, m)
 		return nil
 	case signatureMessage:
@@ -147,6 +161,7 @@ func (c *Contact) handlePayload(m message) error {
 		offer.ranges = offer.ranges[1:]
 	default:
 		r.abortWriter()
+		r.addPendingBytes(offer, -offer.pendingBytes)
 		offer.ranges = nil
 	}
 	r.writer, r.blockCount = nil, 0

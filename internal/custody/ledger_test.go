@@ -186,8 +186,24 @@ func generateLedger() *Ledger {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	for record := range generateLedger().Records() {
+	seeds, files := generateLedger(), NewIDSet(manifest.FileID{Station: 1})
+	seeds.MarkRelay(2, RelayAway, 100, 200)
+	for _, hint := range []Hint{
+		&Profile{Stations: []fleet.NodeID{1}, Visits: []Visit{{Peer: 2, IsCut: true}}},
+		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},
+		&Exceptions{1, []byte("sealed")},
+		&Request{1, files, files},
+		&Health{SoftwareVersion: "1.0", WarningCodes: []string{"a", "b"}, Backlog: &Backlog{}},
+	} {
+		seeds.Publish(hint)
+	}
+	kinds := map[Kind]bool{}
+	for record := range seeds.Records() {
 		f.Add(record.Encoded)
+		kinds[record.Body.Kind()] = true
+	}
+	if len(kinds) != len(bodyReaders) {
+		f.Fatalf("the seeds have the kinds %v, expected all %d", kinds, len(bodyReaders))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		record, err := DecodeRecord(encoded)

@@ -44,3 +44,19 @@ func TestInventedStationsDoNotGrowSummaries(t *testing.T) {
 		}
 	}
 }
+
+func TestHintsBeyondTheMemoryLimitAreSkipped(t *testing.T) {
+	l, files := NewLedger(2, 1, nil), make([]Holding, ChunkSize)
+	mergeChunk := func(author fleet.NodeID, index int) (memoryBytes int, isMerged bool) {
+		record := &Record{Author: author, Version: Version{Counter: uint64(1 + index)}, Body: &Holdings{Chunk: Chunk{Epoch: fleet.Epoch(index)}, Files: files}}
+		return estimateMemory(record), l.Merge(record)
+	}
+	for index := range 10_000 {
+		if memoryBytes, isMerged := mergeChunk(1, index); isMerged != ((1+index)*memoryBytes <= 64<<20) {
+			t.Fatalf("hint %d of %d bytes: merged = %t", index, memoryBytes, isMerged)
+		}
+	}
+	if _, isMerged := mergeChunk(3, 0); !isMerged {
+		t.Error("the hint of another author was skipped")
+	}
+}

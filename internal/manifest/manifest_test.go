@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"courier/internal/wire"
 )
 
 type testKey struct{ private ed25519.PrivateKey }
@@ -121,6 +123,16 @@ func FuzzParseFileID(f *testing.F) {
 		id, err := ParseFileID(text)
 		if (err == nil && id == testHeader.ID) != strings.EqualFold(text, testHeader.ID.String()) {
 			t.Errorf("ParseFileID(%q) = %s, %v", text, id, err)
+		}
+	})
+}
+
+func FuzzReadSecret(f *testing.F) {
+	f.Add(AppendSecret(nil, testSecret))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		d := wire.NewDecoder(encoded)
+		if again := AppendSecret(nil, ReadSecret(d)); d.Finish() == nil && !bytes.Equal(again, encoded) {
+			t.Errorf("%x encodes back to %x", encoded, again)
 		}
 	})
 }

@@ -30,8 +30,8 @@ func TestRenewedReservationIsIgnoredAfterThreeIntervals(t *testing.T) {
 	})
 }
 
-// A lying relay claims every file and a visit of the base every hour. With a long history the policy
-// withholds transfers that it expects to be useless, so only its guarantees get the file through.
+// A lying relay claims every file and a visit of the base every hour. The history is long enough for the
+// policy to withhold the transfers that it expects to be useless.
 func TestLyingRelayDelaysAChainByABoundedTime(t *testing.T) {
 	const maxHours = 72
 	for name, inventedChunkCount := range map[string]int{"false custody": 0, "and an invented backlog": 4} {

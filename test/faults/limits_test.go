@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/identity"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/wire"
@@ -121,7 +122,8 @@ func TestTricklingRelayCannotKeepAFileReserved(t *testing.T) {
 	r.relay.Start("--peer", r.base.Address)
 	for _, decoy := range files[:decoyCount] {
 		for range decoy.K {
-			if r.base.GetStatus().DeliveredFiles == 1 {
+			status, err := r.base.Client.GetStatus(t.Context())
+			if requireSuccess(t, err); status.DeliveredFiles == 1 {
 				return
 			}
 			c.sendFrame(frameBlock, make([]byte, decoy.SealedBlockSize(0)))
@@ -130,4 +132,30 @@ func TestTricklingRelayCannotKeepAFileReserved(t *testing.T) {
 		}
 	}
 	t.Error("the base did not pull the reserved file from the honest relay")
+}
+
+func TestOnePeerCannotReserveTheWholeQuota(t *testing.T) {
+	const fileBytes = 100 * mebibyte
+	r := newRoute(t, mebibyte).startNodes()
+	if r.relay.GetStatus().QuotaBytes < 20*fileBytes {
+		t.Skip("needs 2 GB of free disk space, which it does not use")
+	}
+	station, err := identity.Load(r.station.Directory)
+	requireSuccess(t, err)
+	c := r.enrollMockRelay("mock").beginContact(r.relay)
+	reserveFile := func(sequence uint32) bool {
+		id := manifest.FileID{Station: stationID, Sequence: sequence}
+		header := manifest.Header{ID: id, SizeBytes: fileBytes, BlockBytes: manifest.DefaultBlockBytes, K: 1}
+		signed, err := manifest.Seal(header, manifest.Secret{Path: "large"}, station.BasePublicKey, station)
+		requireSuccess(t, err)
+		return len(c.offerPieces(&carriedFile{Manifest: signed}, piece.NewIndexSet(0))) > 0
+	}
+	for sequence := range uint32(13) {
+		if isReserved := reserveFile(sequence); isReserved != (sequence*fileBytes <= 1024*mebibyte) {
+			t.Errorf("file %d of 100 MiB: reserved = %t, expected reservations up to 1 GiB", sequence, isReserved)
+		}
+	}
+	if c.sendFrame(frameAbort, nil); !reserveFile(13) {
+		t.Error("an abort made no room for another offer")
+	}
 }

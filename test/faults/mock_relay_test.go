@@ -198,17 +198,21 @@ func (c *mockContact) skipToFrame(expectedType byte) *wire.Decoder {
 	}
 }
 
+func (c *mockContact) decodeRecords(body *wire.Decoder) []*custody.Record {
+	return wire.ReadList(body, func(d *wire.Decoder) *custody.Record {
+		record, err := custody.DecodeRecord(d.ReadBytes())
+		requireSuccess(c.t, err)
+		return record
+	})
+}
+
 // waitUntilIdle returns the records that arrive before the peer has processed all that was sent.
 func (c *mockContact) waitUntilIdle() (records []*custody.Record) {
 	c.t.Helper()
 	for {
 		switch frameType, body := c.readFrame(); frameType {
 		case frameRecords:
-			for _, encoded := range wire.ReadList(body, (*wire.Decoder).ReadBytes) {
-				record, err := custody.DecodeRecord(encoded)
-				requireSuccess(c.t, err)
-				records = append(records, record)
-			}
+			records = append(records, c.decodeRecords(body)...)
 		case frameIdle:
 			if _, receivedCount := body.ReadUvarint(), body.ReadUvarint(); receivedCount == c.sentCount {
 				return records
@@ -217,7 +221,7 @@ func (c *mockContact) waitUntilIdle() (records []*custody.Record) {
 	}
 }
 
-// fetchRecords returns every record that peer gossips.
+// fetchRecords returns the records that peer gossips first: all, unless they exceed 1 MiB.
 func (m *mockRelay) fetchRecords(peer *clitest.Node) []*custody.Record {
 	m.t.Helper()
 	c := m.beginContact(peer)

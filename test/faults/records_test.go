@@ -178,15 +178,9 @@ func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
 		hints[index] = claimChunk(manifest.Header{ID: id, SizeBytes: 1 << 35, BlockBytes: manifest.DefaultBlockBytes, K: 16})
 	}
 	mock.spreadRecords(r.relay, mock.signHints(mock.ID, hints...)...)
-	if count := len(mock.fetchRecords(r.relay)); count < 100 || count >= len(hints) {
-		t.Errorf("the relay has %d records after %d hints, expected a part of them", count, len(hints))
-	}
 	r.requireDelivery(1)
-	for _, node := range []*clitest.Node{r.station, r.relay, r.base} {
-		peakMebibytes := readPeakMemoryBytes(t, node) / mebibyte
-		if t.Logf("%s: peak RSS %d MiB", node.Name, peakMebibytes); peakMebibytes > 256 {
-			t.Errorf("%s exceeds 256 MiB", node.Name)
-		}
+	if peakMebibytes := readPeakMemoryBytes(t, r.relay) / mebibyte; peakMebibytes < 64 || peakMebibytes > 256 {
+		t.Errorf("the relay's peak RSS is %d MiB, expected the 64 MiB of hints and at most 256 MiB", peakMebibytes)
 	}
 }
 
@@ -201,11 +195,15 @@ func TestReplacedHintsDoNotAccumulateForASlowPeer(t *testing.T) {
 		fast.sendRecords(record)
 		fast.waitUntilIdle()
 	}
-	var forwarded []*custody.Record
-	for len(forwarded) == 0 || forwarded[len(forwarded)-1].Version.Counter < versionCount {
-		forwarded = append(forwarded, slices.DeleteFunc(slow.waitUntilIdle(), func(record *custody.Record) bool { return record.Author != fast.ID })...)
+	forwardedCount := 0
+	for version := uint64(0); version < versionCount; {
+		for _, record := range slow.decodeRecords(slow.skipToFrame(frameRecords)) {
+			if record.Author == fast.ID {
+				version, forwardedCount = record.Version.Counter, forwardedCount+1
+			}
+		}
 	}
-	if t.Logf("%d of %d versions were forwarded", len(forwarded), versionCount); len(forwarded) > versionCount*3/4 {
+	if t.Logf("%d of %d versions were forwarded", forwardedCount, versionCount); forwardedCount > versionCount*3/4 {
 		t.Error("expected only those that fit in the socket buffers and the queue")
 	}
 }

@@ -139,3 +139,18 @@ func TestParseDescriptionNamesTheCause(t *testing.T) {
 		}
 	}
 }
+
+func FuzzParseDescription(f *testing.F) {
+	for _, name := range ListPresets() {
+		text, err := ReadPreset(name)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		if description, err := ParseDescription(text); err == nil && description == nil {
+			t.Error("ParseDescription returned neither a description nor an error")
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package contact
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"time"
+)
+
+// plainConn is a [Conn] without TLS, whose peer has sent fixed bytes and never reads.
+type plainConn struct {
+	net.Conn
+	input, rawInput *bytes.Reader
+}
+
+func newPlainConn(t *testing.T, input, rawInput []byte) plainConn {
+	local, remote := net.Pipe()
+	t.Cleanup(func() { remote.Close() })
+	return plainConn{local, bytes.NewReader(input), bytes.NewReader(rawInput)}
+}
+
+func (c plainConn) Read(buffer []byte) (int, error)    { return c.input.Read(buffer) }
+func (c plainConn) ReadRaw(buffer []byte) (int, error) { return c.rawInput.Read(buffer) }
+func (c plainConn) WriteRaw(data []byte) (int, error)  { return c.Write(data) }
+
+func TestWithheldConfirmationEndsTheContact(t *testing.T) {
+	c := &Contact{options: Options{Timeout: time.Second}, sender: sender{offers: make([]sentOffer, 1)}}
+	start := time.Now()
+	for seconds := range time.Duration(62) {
+		if err := c.checkProgress(start.Add(seconds * time.Second)); errors.Is(err, ErrStalled) != (seconds > 60) {
+			t.Fatalf("after %d timeouts: checkProgress = %v", seconds, err)
+		}
+	}
+}
+
+func TestPeerThatDoesNotReadEndsTheContact(t *testing.T) {
+	out := &outbound{conn: newPlainConn(t, nil, nil), timeout: time.Millisecond, queued: newSignal()}
+	for _, rawBytes := range []int{0, 100} {
+		if err := out.writeFrames(&frameBuffer{data: make([]byte, 100), rawBytes: rawBytes}); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("writeFrames with %d raw bytes = %v, expected a timeout", rawBytes, err)
+		}
+	}
+	out.queueControl(make([]message, maxQueuedMessages+1)...)
+	if err := out.checkBacklog(); !errors.Is(err, ErrStalled) {
+		t.Errorf("checkBacklog = %v, expected ErrStalled", err)
+	}
+}
+
+func FuzzReceiveFrame(f *testing.F) {
+	f.Add(appendFrame(appendFrame(nil, heartbeatMessage{}), rawBlockMessage(5)), []byte("block"))
+	f.Fuzz(func(t *testing.T, input, rawInput []byte) {
+		in := &inbound{conn: newPlainConn(t, input, rawInput), timeout: time.Millisecond}
+		reader, totalBytes := bufio.NewReader(in), 0
+		for {
+			frame, err := in.receiveFrame(reader, nil)
+			if err != nil {
+				return
+			}
+			if totalBytes += len(frame); totalBytes > len(input)+len(rawInput) || bytes.HasPrefix(frame, []byte{byte(frameRawBlock)}) {
+				t.Fatalf("receiveFrame = % x, which is not in the input or is an unresolved raw block", frame)
+			}
+		}
+	})
+}
