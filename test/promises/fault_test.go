@@ -57,7 +57,7 @@ func (n *node) injectFaults(ctx context.Context, roundCount int) error {
 	kinds := slices.Repeat(listFaultKinds(n.role), roundCount)
 	for number, kindIndex := range t.newRandom(n.label, "faults").Perm(len(kinds)) {
 		random := t.newRandom(n.label, "fault", number)
-		if err := errors.Join(t.loadProgress.waitUntilNear(ctx, number, len(kinds)), n.awaitTraffic(ctx, random)); err != nil {
+		if err := errors.Join(n.waitForLoad(ctx), n.awaitTraffic(ctx, random)); err != nil {
 			return err
 		}
 		if err := n.injectFault(ctx, random, kinds[kindIndex]); err != nil {
@@ -66,7 +66,7 @@ func (n *node) injectFaults(ctx context.Context, roundCount int) error {
 		if _, err := n.recordListing(ctx); err != nil {
 			return err
 		}
-		t.faultProgress.completedCount.Add(1)
+		n.endedFaultCount.Add(1)
 	}
 	return nil
 }
@@ -94,7 +94,7 @@ func (n *node) awaitTraffic(ctx context.Context, random *rand.Rand) error {
 func (n *node) awaitWrite(ctx context.Context, random *rand.Rand) error {
 	startTime, hasWritten := time.Now(), false
 	for !hasWritten && time.Since(startTime) < time.Second && n.role != roleDisk {
-		time.Sleep(3 * time.Millisecond)
+		time.Sleep(5 * time.Millisecond)
 		if err := n.walkStoredFiles(func(path string) error {
 			info, err := os.Stat(path)
 			hasWritten = hasWritten || err == nil && info.ModTime().After(startTime) && filepath.Base(filepath.Dir(path)) != "gossip"

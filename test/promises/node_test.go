@@ -64,13 +64,15 @@ func decodeFileLines(output []byte) (lines []fileLine, err error) {
 // node is a position in the fleet, and the machine that currently fills it. Any goroutine may use
 // runCommand and the fields of the first group. The others belong to the goroutine that injects its faults.
 type node struct {
-	trial      *trial
-	label      string // names the position
-	role       string
-	directory  string
-	quotaBytes int64
-	page       *control.Page
-	address    atomic.Pointer[string] // nil while the daemon is down
+	trial           *trial
+	label           string // names the position
+	role            string
+	directory       string
+	quotaBytes      int64
+	page            *control.Page
+	address         atomic.Pointer[string] // nil while the daemon is down
+	faultCount      int                    // in the whole trial
+	endedFaultCount atomic.Int64
 
 	name             string // as enrolled; a relay's replacement has a new one
 	replacementCount int

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -45,24 +46,27 @@ type trial struct {
 	instruments []*instrument
 	elapsed     time.Duration // on the nodes' clocks
 
-	// The load and the faults wait for each other, so they overlap at any speed of the machine.
-	loadProgress, faultProgress progress
+	fileCount    int
+	offeredCount atomic.Int64
 
 	stolenMutex sync.Mutex
 	stolen      []*node
 }
 
-// progress counts the steps of a group of goroutines.
-type progress struct {
-	completedCount atomic.Int64
-	totalCount     int
+// paceClient delays the next newCount files of a client that has created createdCount of fileCount.
+// It waits for the slowest node's faults, and spreads the files over the duration of a fault.
+func (t *trial) paceClient(ctx context.Context, random *rand.Rand, createdCount, newCount, fileCount int) error {
+	const typicalFaultDuration = 1500 * time.Millisecond
+	meanDelay := typicalFaultDuration * time.Duration(t.base.faultCount*newCount) / time.Duration(fileCount)
+	isBehind := func(n *node) bool { return int(n.endedFaultCount.Load()+1)*fileCount <= createdCount*n.faultCount }
+	return errors.Join(waitUntil(ctx, func() bool { return !slices.ContainsFunc(t.nodes, isBehind) }), sleepUpTo(ctx, random, 2*meanDelay))
 }
 
-// waitUntilNear blocks a caller that has done completedCount of totalCount steps while it is ahead of p.
-func (p *progress) waitUntilNear(ctx context.Context, completedCount, totalCount int) error {
-	const maxLead = 0.03
+// waitForLoad blocks while the node's faults are more than a sixth of the trial ahead of the load.
+func (n *node) waitForLoad(ctx context.Context) error {
+	faultFraction := float64(n.endedFaultCount.Load()) / float64(n.faultCount)
 	return waitUntil(ctx, func() bool {
-		return float64(completedCount)/float64(totalCount) <= float64(p.completedCount.Load())/float64(p.totalCount)+maxLead
+		return faultFraction <= float64(n.trial.offeredCount.Load())/float64(n.trial.fileCount)+1.0/6
 	})
 }
 
@@ -167,13 +171,14 @@ func (t *trial) createFleet(ctx context.Context) error {
 	return nil
 }
 
-// runLoadWithFaults returns when about fileCount files are offered and all faults have ended.
+// runLoadWithFaults returns when about fileCount files are offered and all faults have ended. The
+// load and the faults wait for each other, so they overlap at any speed of the machine.
 func (t *trial) runLoadWithFaults(ctx context.Context, fileCount, roundCount int) {
 	const clientCount = 3 // at each station, besides its instrument
 	shareCount := max(fileCount/len(t.instruments)/(clientCount+1), 1)
-	t.loadProgress.totalCount = shareCount * len(t.instruments) * (clientCount + 1)
+	t.fileCount = shareCount * len(t.instruments) * (clientCount + 1)
 	for _, n := range t.nodes {
-		t.faultProgress.totalCount += roundCount * len(listFaultKinds(n.role))
+		n.faultCount = roundCount * len(listFaultKinds(n.role))
 	}
 
 	var work, background sync.WaitGroup

@@ -77,10 +77,10 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 	t, random := n.trial, n.trial.newRandom(n.label, clientName)
 	var accepted, batch []creationEvent
 	for createdCount := 0; createdCount < fileCount; {
-		if err := t.faultProgress.waitUntilNear(ctx, createdCount, fileCount); err != nil {
+		newCount := min(drawLogUniform(random, 1+2*fileCount/n.faultCount), fileCount-createdCount)
+		if err := t.paceClient(ctx, random, createdCount, newCount, fileCount); err != nil {
 			return err
 		}
-		newCount := min(drawLogUniform(random, 64), fileCount-createdCount)
 		for range newCount {
 			file := creationEvent{fileKey: fileKey{Station: n.label, Path: formatPath(clientName, createdCount)}}
 			if draw := random.IntN(8); draw == 0 && len(accepted) > 0 {
@@ -106,7 +106,7 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 			}
 			return random.IntN(4) == 0 || ids[file.Path] != ""
 		})
-		t.loadProgress.completedCount.Add(int64(newCount))
+		t.offeredCount.Add(int64(newCount))
 	}
 	return nil
 }
@@ -170,7 +170,7 @@ type instrument struct {
 func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 	t, random := i.station.trial, i.station.trial.newRandom(i.station.label, "instrument")
 	for number := range fileCount {
-		if err := t.faultProgress.waitUntilNear(ctx, number, fileCount); err != nil {
+		if err := t.paceClient(ctx, random, number, 1, fileCount); err != nil {
 			return err
 		}
 		file, list := creationEvent{fileKey: fileKey{Station: i.station.label, Path: formatPath(keptDirectory, number)}, IsWatched: true}, &i.kept
@@ -185,7 +185,7 @@ func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 		if err := errors.Join(writeSource(i.station.getWatchRoot(), file), i.recordRemovals()); err != nil {
 			return err
 		}
-		t.loadProgress.completedCount.Add(1)
+		t.offeredCount.Add(1)
 	}
 	return nil
 }
