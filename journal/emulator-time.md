@@ -66,7 +66,7 @@ Two days of `govan` at scale 0.002, one run:
 | simulator | 51,251 | 130,760 | 24.04 | 572 | 1,277,355 |
 
 The emulator's control bytes are all link bytes except whole received blocks, so they include TLS, framing and the
-partial block at each cut. I have not broken the factor of 2.2 down.
+partial block at each cut. [commit-size.md](commit-size.md) breaks the factor of 2.2 down.
 
 ## Mistakes
 
