@@ -4,26 +4,30 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 )
 
 // AccessFileName is the file in a node directory through which clients find the daemon.
 const AccessFileName = "api.json"
 
-const (
-	accessFileBytes   = 256
-	serverTokenHeader = "Courier-Server-Token"
-)
+const accessFileBytes = 256
 
 // access is the content of the access file. It is empty after a clean shutdown.
 type access struct {
-	Address string `json:"address,omitempty"`
+	Port int `json:"port,omitempty"`
 	// Token authenticates the client.
 	Token string `json:"token,omitempty"`
-	// ServerToken authenticates the daemon: after a crash, another process may
-	// own Address, and its response must not be taken for an acceptance.
-	ServerToken string `json:"server_token,omitempty"`
+	// ServerKey authenticates the daemon. After a crash another process may own
+	// Port, and it must neither receive a request nor answer one.
+	ServerKey string `json:"server_key,omitempty"`
+}
+
+// formatURL uses the key as the host, so that a pooled connection is reused only for the same key.
+func (a access) formatURL(endpointName string) string {
+	return "https://" + net.JoinHostPort(a.ServerKey, strconv.Itoa(a.Port)) + pathPrefix + endpointName
 }
 
 // writeAccessFile overwrites the file in place at a fixed length. That
@@ -50,7 +54,7 @@ func readAccessFile(nodeDirectory string) (access, error) {
 		return access{}, fmt.Errorf("read API token: %w", err)
 	}
 	var content access
-	if json.Unmarshal(encoded, &content) != nil || content.Address == "" {
+	if json.Unmarshal(encoded, &content) != nil || content.ServerKey == "" {
 		return access{}, fmt.Errorf("%w in %q", ErrNotRunning, nodeDirectory)
 	}
 	return content, nil

@@ -5,10 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"unicode/utf8"
@@ -83,36 +84,51 @@ func TestServerRequiresThePrivateToken(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	response, err := httpClient.Post("http://"+credentials.Address+pathPrefix+"status", "", nil)
+	response, err := httpClient.Post(credentials.formatURL("status"), "", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusUnauthorized || response.Header.Get(serverTokenHeader) != "" {
-		t.Errorf("response without a token = %+v, expected 401 without the server token", response)
+	if response.StatusCode != http.StatusUnauthorized {
+		t.Errorf("response without a token = %+v, expected 401", response)
 	}
 }
 
-func TestClientRejectsForeignAndTruncatedResponses(t *testing.T) {
-	for name, test := range map[string]struct{ serverToken, body string }{
-		"another process owns the port": {"", `{"item":{"name":"x"}} {"end":true}`},
-		"daemon killed before the end":  {"secret", `{"item":{"name":"x"}}`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-				response.Header().Set(serverTokenHeader, test.serverToken)
-				fmt.Fprint(response, test.body)
-			}))
-			defer server.Close()
-			directory := t.TempDir()
-			if err := writeAccessFile(directory, access{Address: server.Listener.Addr().String(), ServerToken: "secret"}); err != nil {
-				t.Fatal(err)
-			}
-			if _, err := NewClient(directory).GetStatus(t.Context()); !errors.Is(err, ErrNotRunning) {
-				t.Errorf("GetStatus error = %v, expected ErrNotRunning", err)
-			}
+// requireNotRunning serves handler on listener, and requests the status with an access file that has serverKey.
+func requireNotRunning(t *testing.T, listener net.Listener, serverKey string, handler http.HandlerFunc) {
+	t.Helper()
+	go func() { _ = ServeHTTP(t.Context(), listener, handler) }()
+	directory := t.TempDir()
+	if err := writeAccessFile(directory, access{listener.Addr().(*net.TCPAddr).Port, "token", serverKey}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := NewClient(directory).GetStatus(t.Context()); !errors.Is(err, ErrNotRunning) {
+		t.Errorf("GetStatus error = %v, expected ErrNotRunning", err)
+	}
+}
+
+func TestStaleAccessFileSendsNoRequestToAnotherProcess(t *testing.T) {
+	plainListener, plainErr := net.Listen("tcp", "127.0.0.1:0")
+	otherDaemon, keyedErr := listenWithNewKey()
+	if err := errors.Join(plainErr, keyedErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, listener := range []net.Listener{plainListener, otherDaemon} {
+		requireNotRunning(t, listener, strings.Repeat("ab", 32), func(response http.ResponseWriter, request *http.Request) {
+			t.Errorf("the %T received %s with %v", listener, request.URL, request.Header)
+			fmt.Fprint(response, `{"item":{"name":"x"}} {"end":true}`)
 		})
 	}
+}
+
+func TestClientRejectsTruncatedResponse(t *testing.T) {
+	listener, err := listenWithNewKey()
+	if err != nil {
+		t.Fatal(err)
+	}
+	requireNotRunning(t, listener, listener.serverKey, func(response http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(response, `{"item":{"name":"x"}}`)
+	})
 }
 
 func TestWaitContinuesAcrossRestart(t *testing.T) {

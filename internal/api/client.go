@@ -17,11 +17,7 @@ const (
 	maxRetryDelay = 250 * time.Millisecond
 )
 
-// httpClient ignores proxy environment variables, unlike [http.DefaultClient].
-var httpClient = &http.Client{
-	Transport:     &http.Transport{MaxIdleConnsPerHost: 8, IdleConnTimeout: idleTimeout / 2},
-	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-}
+var httpClient = newHTTPClient((&net.Dialer{}).DialContext)
 
 // Client calls the daemon of one node directory. It reads the access file for
 // each request, so it stays valid across restarts of the daemon. Its methods
@@ -36,10 +32,8 @@ type Client struct {
 func NewClient(nodeDirectory string) *Client { return &Client{nodeDirectory, httpClient} }
 
 // WithDialer returns a client that connects through dial, for a daemon in another network namespace.
-func (c *Client) WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) *Client {
-	client, transport := *c.httpClient, c.httpClient.Transport.(*http.Transport).Clone()
-	client.Transport, transport.DialContext = transport, dial
-	return &Client{c.nodeDirectory, &client}
+func (c *Client) WithDialer(dial DialFunc) *Client {
+	return &Client{c.nodeDirectory, newHTTPClient(dial)}
 }
 
 // GetStatus calls [Node.GetStatus].
@@ -104,8 +98,7 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 	if err != nil {
 		return nil, fmt.Errorf("encode %s request: %w", endpointName, err)
 	}
-	url := "http://" + credentials.Address + pathPrefix + endpointName
-	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
+	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodPost, credentials.formatURL(endpointName), bytes.NewReader(body))
 	if err != nil {
 		return nil, fmt.Errorf("create %s request: %w", endpointName, err)
 	}
@@ -114,14 +107,10 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 	if err != nil {
 		return nil, c.wrapConnectionError(ctx, errors.Unwrap(err)) // Unwrap drops the URL.
 	}
-	switch {
-	case response.Header.Get(serverTokenHeader) != credentials.ServerToken:
-		err = c.wrapConnectionError(ctx, fmt.Errorf("another process listens on %s", credentials.Address))
-	case response.StatusCode != http.StatusOK:
-		err = fmt.Errorf("the running node does not support the %s request (%s): check its role and version", endpointName, response.Status)
-	default:
+	if response.StatusCode == http.StatusOK {
 		return response.Body, nil
 	}
+	err = fmt.Errorf("the running node does not support the %s request (%s): check its role and version", endpointName, response.Status)
 	return nil, errors.Join(err, response.Body.Close())
 }
 

@@ -33,12 +33,12 @@ func NewServer(node Node) *Server {
 // Serve publishes the access file in nodeDirectory and serves until ctx ends.
 // It returns after every handler has returned. The caller must hold the node's lock.
 func (s *Server) Serve(ctx context.Context, nodeDirectory string) error {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := listenWithNewKey()
 	if err != nil {
 		return fmt.Errorf("listen for the local API: %w", err)
 	}
 	defer listener.Close()
-	credentials := access{Address: listener.Addr().String(), Token: rand.Text(), ServerToken: rand.Text()}
+	credentials := access{Port: listener.port, Token: rand.Text(), ServerKey: listener.serverKey}
 	if err := writeAccessFile(nodeDirectory, credentials); err != nil {
 		return fmt.Errorf("publish the local API address: %w", err)
 	}
@@ -54,7 +54,6 @@ func requireToken(credentials access, next http.Handler) http.Handler {
 			http.Error(response, "missing or invalid bearer token", http.StatusUnauthorized)
 			return
 		}
-		response.Header().Set(serverTokenHeader, credentials.ServerToken)
 		next.ServeHTTP(response, request)
 	})
 }
