@@ -141,15 +141,14 @@ func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
 	if err != nil {
 		return err
 	}
-	if err := s.setMode(file.data.path, s.options.FileMode); err != nil {
+	if err := ignoreUnsupportedMode(s.fs.Chmod(file.data.path, s.options.FileMode)); err != nil {
 		return err
 	}
 	return s.fs.Chtimes(file.data.path, file.secret.ModTime)
 }
 
-// setMode succeeds on a file system that has no modes, such as exFAT.
-func (s *Store) setMode(path string, mode fs.FileMode) error {
-	err := s.fs.Chmod(path, mode)
+// ignoreUnsupportedMode drops the error of Chmod on a file system that has no modes, such as exFAT.
+func ignoreUnsupportedMode(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

@@ -1,9 +1,11 @@
 package base
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -89,6 +91,43 @@ func TestUnavailablePathsGoToVersions(t *testing.T) {
 	x.expectTree(expected)
 	if entries := requireValue(os.ReadDir(outside)); len(entries) > 0 {
 		t.Errorf("%v escaped from the output directory", entries)
+	}
+}
+
+func TestDirectorySwappedForALinkRedirectsNothing(t *testing.T) {
+	for name, test := range map[string]struct {
+		swapOp vfs.Op
+		path   string
+	}{
+		"new file":           {vfs.OpRename, "d/new"},
+		"new version":        {vfs.OpRename, "d/day"},
+		"superseded version": {vfs.OpLink, "d/day"},
+		"new directory":      {vfs.OpMkdir, "d/deep/new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			root, outside := t.TempDir(), t.TempDir()
+			directory := root + "/delivered/north/d"
+			var isArmed atomic.Bool
+			x := newFixture(t, vfs.Inject(vfs.OS, func(op vfs.Op, _ string) error {
+				if op == test.swapOp && isArmed.Swap(false) {
+					return errors.Join(os.RemoveAll(directory), os.Symlink(outside, directory))
+				}
+				return nil
+			}), root)
+			x.sendFiles(newSource(1, "d/day", 10))
+			requireSuccess(t, os.WriteFile(outside+"/day", []byte("private"), 0o600))
+			isArmed.Store(true)
+			file := newSource(2, test.path, 20)
+			x.sendFiles(file)
+
+			if content, err := os.ReadFile(filepath.Join(root, file.versionName(filepath.Base(test.path)))); !bytes.Equal(content, file.content) {
+				t.Errorf("the versions directory has %q (%v), expected the new file", content, err)
+			}
+			entries, content := requireValue(os.ReadDir(outside)), requireValue(os.ReadFile(outside+"/day"))
+			if len(entries) != 1 || string(content) != "private" {
+				t.Errorf("the link's target has %v and day is %q, expected no change", entries, content)
+			}
+		})
 	}
 }
 

@@ -62,6 +62,7 @@ type fileSet map[manifest.FileID]*stagedFile
 type Store struct {
 	options Options
 	fs      vfs.FS
+	output  vfs.Tree // fs, confined to the output directory
 	layout  Layout
 	history *history.History
 	journal *recordlog.Log
@@ -111,6 +112,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:        options,
 		fs:             options.FS,
+		output:         options.FS.Confine(options.Layout.OutputDirectory),
 		layout:         options.Layout,
 		tasks:          newTaskGroup(maxTaskCount),
 		queueSlots:     make(slotPool, maxQueuedBlocks),

@@ -55,14 +55,14 @@ func (s *Store) createDirectory(path string) error {
 		return err
 	}
 	mode := s.options.FileMode | s.options.FileMode&0o444>>2 | 0o700
-	if err := s.fs.Mkdir(path, mode); err != nil {
+	if err := s.output.Mkdir(path, mode); err != nil {
 		return err
 	}
 	info, err := s.fs.Lstat(path)
 	if err != nil || info.Mode().Perm() == mode {
 		return err
 	}
-	return s.setMode(path, mode|info.Mode()&fs.ModeSetgid) // reverses the umask
+	return ignoreUnsupportedMode(s.output.Chmod(path, mode|info.Mode()&fs.ModeSetgid)) // reverses the umask
 }
 
 // prepareDestination creates the ancestors of d's destination and links the version that it
@@ -76,7 +76,7 @@ func (s *Store) prepareDestination(d *delivery, directories directorySet) error 
 	if err := walkDirectories(archive.parent(), directories, s.createDirectory); err != nil {
 		return err
 	}
-	_ = s.fs.Link(destination.String(), archive.String()) // vacateDestination checks the result
+	_ = s.output.Link(destination.String(), archive.String()) // vacateDestination checks the result
 	return nil
 }
 
@@ -88,9 +88,9 @@ func (s *Store) publishFile(d *delivery) error {
 		return err
 	}
 	if mayReplace {
-		err = s.fs.Rename(d.file.data.path, destination)
+		err = s.output.Rename(d.file.data.path, destination)
 	} else {
-		err = s.fs.RenameNoReplace(d.file.data.path, destination)
+		err = s.output.RenameNoReplace(d.file.data.path, destination)
 	}
 	if errors.Is(err, syscall.EIO) {
 		// POSIX leaves open whether a rename that fails with EIO took effect.
@@ -121,7 +121,7 @@ func (s *Store) vacateDestination(d *delivery, destination string) (mayReplace b
 	if link, err := s.fs.Lstat(archive); err == nil && link.Size() == occupant.Size() && link.ModTime().Equal(occupant.ModTime()) {
 		return true, nil
 	}
-	return false, s.fs.RenameNoReplace(destination, archive)
+	return false, s.output.RenameNoReplace(destination, archive)
 }
 
 // syncDirectories ignores a directory that an uplink has moved or removed.

@@ -52,7 +52,7 @@ func (op Op) IsMutation() bool {
 // returns an error, the operation has no effect and fails with an [fs.PathError] that wraps it.
 // Operations on a file report the path that it was opened with. Hook may be called concurrently.
 func Inject(fileSystem FS, hook func(op Op, path string) error) FS {
-	return &injectedFS{inner: fileSystem, hook: hook}
+	return &injectedFS{injectedTree{fileSystem, hook}, fileSystem}
 }
 
 type injectionHook func(op Op, path string) error
@@ -74,10 +74,17 @@ func runQuery[T any](hook injectionHook, op Op, path string, query func() (T, er
 	return result, err
 }
 
-type injectedFS struct {
-	inner FS
+type injectedTree struct {
+	inner Tree
 	hook  injectionHook
 }
+
+type injectedFS struct {
+	injectedTree
+	inner FS
+}
+
+func (i *injectedFS) Confine(root string) Tree { return &injectedTree{i.inner.Confine(root), i.hook} }
 
 func (i *injectedFS) OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
 	op := OpOpen
@@ -91,15 +98,15 @@ func (i *injectedFS) OpenFile(path string, flag int, mode fs.FileMode) (File, er
 	return &injectedFile{inner: file, path: path, hook: i.hook}, nil
 }
 
-func (i *injectedFS) Rename(oldPath, newPath string) error {
+func (i *injectedTree) Rename(oldPath, newPath string) error {
 	return i.hook.runOperation(OpRename, newPath, func() error { return i.inner.Rename(oldPath, newPath) })
 }
 
-func (i *injectedFS) RenameNoReplace(oldPath, newPath string) error {
+func (i *injectedTree) RenameNoReplace(oldPath, newPath string) error {
 	return i.hook.runOperation(OpRename, newPath, func() error { return i.inner.RenameNoReplace(oldPath, newPath) })
 }
 
-func (i *injectedFS) Link(oldPath, newPath string) error {
+func (i *injectedTree) Link(oldPath, newPath string) error {
 	return i.hook.runOperation(OpLink, newPath, func() error { return i.inner.Link(oldPath, newPath) })
 }
 
@@ -111,7 +118,7 @@ func (i *injectedFS) Remove(path string) error {
 	return i.hook.runOperation(OpRemove, path, func() error { return i.inner.Remove(path) })
 }
 
-func (i *injectedFS) Mkdir(path string, mode fs.FileMode) error {
+func (i *injectedTree) Mkdir(path string, mode fs.FileMode) error {
 	return i.hook.runOperation(OpMkdir, path, func() error { return i.inner.Mkdir(path, mode) })
 }
 
@@ -119,7 +126,7 @@ func (i *injectedFS) Chtimes(path string, modTime time.Time) error {
 	return i.hook.runOperation(OpChtimes, path, func() error { return i.inner.Chtimes(path, modTime) })
 }
 
-func (i *injectedFS) Chmod(path string, mode fs.FileMode) error {
+func (i *injectedTree) Chmod(path string, mode fs.FileMode) error {
 	return i.hook.runOperation(OpChmod, path, func() error { return i.inner.Chmod(path, mode) })
 }
 

@@ -190,6 +190,9 @@ func (m *Memory) RenameNoReplace(oldPath, newPath string) error {
 	})
 }
 
+// Confine implements [FS]. Memory has no symbolic links.
+func (m *Memory) Confine(string) Tree { return m }
+
 // Link implements [FS].
 func (m *Memory) Link(oldPath, newPath string) error {
 	return m.moveInode(oldPath, newPath, func(source, target *inode) (*inode, error) {

@@ -41,16 +41,7 @@ func (osFS) Chtimes(path string, modTime time.Time) error {
 }
 
 func (osFS) RenameNoReplace(oldPath, newPath string) error {
-	err := renameNoReplace(oldPath, newPath)
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		// NFS and many FUSE file systems reject the flag. There the check is a separate step.
-		if _, err = os.Lstat(newPath); errors.Is(err, fs.ErrNotExist) {
-			return os.Rename(oldPath, newPath)
-		} else if err == nil {
-			err = unix.EEXIST
-		}
-	}
-	return wrapLinkError(oldPath, newPath, err)
+	return osTree{}.RenameNoReplace(oldPath, newPath)
 }
 
 func (osFS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }

@@ -11,8 +11,8 @@ func syncFileSystem(file *os.File) error {
 	return wrapPathError(OpSyncFileSystem, file.Name(), errors.ErrUnsupported)
 }
 
-func renameNoReplace(oldPath, newPath string) error {
-	return unix.RenamexNp(oldPath, newPath, unix.RENAME_EXCL)
+func renameNoReplace(oldEntry, newEntry entry) error {
+	return unix.RenameatxNp(oldEntry.directory, oldEntry.name, newEntry.directory, newEntry.name, unix.RENAME_EXCL)
 }
 
 // getBlockBytes returns the unit of the block counts in stat.

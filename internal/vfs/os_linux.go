@@ -12,8 +12,8 @@ func syncFileSystem(file *os.File) error {
 	return wrapPathError(OpSyncFileSystem, file.Name(), unix.Syncfs(int(file.Fd())))
 }
 
-func renameNoReplace(oldPath, newPath string) error {
-	return unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+func renameNoReplace(oldEntry, newEntry entry) error {
+	return unix.Renameat2(oldEntry.directory, oldEntry.name, newEntry.directory, newEntry.name, unix.RENAME_NOREPLACE)
 }
 
 // getBlockBytes returns the unit of the block counts in stat.

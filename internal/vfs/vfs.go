@@ -51,6 +51,19 @@ type FS interface {
 	// Lock creates path if necessary and locks it until Close or the end of the process.
 	// It does not wait: if the lock is held, the error wraps [ErrLocked].
 	Lock(path string) (io.Closer, error)
+	// Confine returns the operations that change a tree to which other programs can write.
+	Confine(root string) Tree
+}
+
+// Tree has operations of [FS] that follow no symbolic link below a root directory, even one that
+// appears during the call. They fail with ENOTDIR instead. Paths outside the root resolve as usual.
+type Tree interface {
+	Rename(oldPath, newPath string) error
+	RenameNoReplace(oldPath, newPath string) error
+	Link(oldPath, newPath string) error
+	Mkdir(path string, mode fs.FileMode) error
+	// Chmod requires path to be a directory.
+	Chmod(path string, mode fs.FileMode) error
 }
 
 // File is an open regular file. It has no cursor and is safe for concurrent use.
