@@ -82,6 +82,8 @@ type parityGroup struct {
 	memory []byte   // the content, if path is empty
 	path   string   // the content's file
 	file   vfs.File // open while useCount is positive
+	// isTransient marks a file that is read and removed at once, and so need never leave the page cache.
+	isTransient bool
 
 	// These fields are guarded by parityCache.mutex.
 	unsent    piece.IndexSet
@@ -105,15 +107,33 @@ func (g *parityGroup) getStripeOffset(stripe int) int64 {
 
 func (g *parityGroup) getSizeBytes() int64 { return g.getStripeOffset(len(g.stripes)) }
 
+func (g *parityGroup) writeContent(data []byte, offset int64) (int, error) {
+	switch {
+	case g.path == "":
+		return copy(g.memory[offset:], data), nil
+	case g.isTransient:
+		return g.file.WriteAt(data, offset)
+	}
+	return g.file.WriteBulkAt(data, offset)
+}
+
+func (g *parityGroup) readContent(data []byte, offset int64) (int, error) {
+	switch {
+	case g.path == "":
+		return copy(data, g.memory[offset:]), nil
+	case g.isTransient:
+		return g.file.ReadAt(data, offset)
+	}
+	return g.file.ReadBulkAt(data, offset)
+}
+
 // fillStripe computes and stores a stripe's rows on the first call, and reports whether that succeeded.
 func (g *parityGroup) fillStripe(reader *sourceReader, stripe int) bool {
 	state := &g.stripes[stripe]
 	state.once.Do(func() {
 		// After an error the caller computes its block directly, which reports any read error.
 		_ = reader.encodeStripe(stripe, g.indexes, func(rows []byte) {
-			if g.path == "" {
-				copy(g.memory[g.getStripeOffset(stripe):], rows)
-			} else if _, err := g.file.WriteBulkAt(rows, g.getStripeOffset(stripe)); err != nil {
+			if _, err := g.writeContent(rows, g.getStripeOffset(stripe)); err != nil {
 				return
 			}
 			for _, row := range splitBlocks(rows, g.indexes.Len()) {
@@ -131,9 +151,7 @@ func (g *parityGroup) readBlock(reader *sourceReader, block []byte, index uint8,
 	}
 	row := g.indexes.Intersect(piece.NewIndexRange(0, int(index))).Len()
 	offset := g.getStripeOffset(stripe) + int64(row*len(block))
-	if g.path == "" {
-		copy(block, g.memory[offset:])
-	} else if _, err := g.file.ReadBulkAt(block, offset); err != nil {
+	if _, err := g.readContent(block, offset); err != nil {
 		return false
 	}
 	return piece.ComputeChecksum(block) == g.stripes[stripe].checksums[row]

@@ -20,8 +20,10 @@ const (
 	paritySuffix = ".parity"
 	// maxMemoryGroupBytes limits the parity that one ReadPieces call keeps in memory.
 	maxMemoryGroupBytes = 16 << 20
-	maxGroupRowCount    = 16
-	maxGroupsPerFile    = 4
+	// maxTransientGroupBytes is what the page cache of a small computer can be expected to hold.
+	maxTransientGroupBytes = 1 << 30
+	maxGroupRowCount       = 16
+	maxGroupsPerFile       = 4
 )
 
 // parityCache owns the parity groups that are stored in files. It is an optimization: whenever it
@@ -135,6 +137,7 @@ func (c *parityCache) acquireGroups(header manifest.Header, indexes piece.IndexS
 			memoryBytes -= sizeBytes
 		case sizeBytes <= roomBytes && c.storeGroup(file, group):
 			roomBytes -= sizeBytes
+			group.isTransient = sizeBytes <= maxTransientGroupBytes
 		default:
 			return groups
 		}
