@@ -23,8 +23,8 @@ func (s *Store) Commit() error {
 func (s *Store) commitChanges() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	changed, verified := s.takeChanges()
-	syncErr := s.syncPayloads(changed)
+	changed, verified, withoutParity := s.takeChanges()
+	syncErr := s.syncPayloads(changed, withoutParity)
 	deliveryErr := s.deliverFiles(verified)
 	journalErr := s.journal.Sync()
 
@@ -44,17 +44,26 @@ func (s *Store) commitChanges() error {
 			s.reportPieces(file)
 		}
 	}
+	for _, file := range withoutParity {
+		s.markChanged(file) // unless it was delivered, it still needs its parity
+	}
 	return err
 }
 
 // takeChanges fixes what this commit covers: later writes and verifications wait for the next.
-func (s *Store) takeChanges() (changed, verified []*stagedFile) {
+// It omits the parity of the files in withoutParity, which their delivery is about to remove.
+func (s *Store) takeChanges() (changed, verified []*stagedFile, withoutParity fileSet) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	changed = slices.SortedFunc(maps.Values(s.changed), func(a, b *stagedFile) int { return a.ID.Compare(b.ID) })
 	clear(s.changed)
+	withoutParity = fileSet{}
 	for _, file := range changed {
 		for _, p := range file.pieces {
+			if p.index >= file.K && file.isVerified && s.failures[file.ID] == nil {
+				withoutParity[file.ID] = file
+				continue
+			}
 			for stripe, b := range p.blocks {
 				if b.state == blockWritten {
 					p.blocks[stripe].state = blockSyncing
@@ -65,15 +74,20 @@ func (s *Store) takeChanges() (changed, verified []*stagedFile) {
 			verified = append(verified, file)
 		}
 	}
-	return changed, verified
+	return changed, verified, withoutParity
 }
 
 // syncPayloads makes the contents and names of files durable, and queues their journal records.
-func (s *Store) syncPayloads(files []*stagedFile) (firstErr error) {
+func (s *Store) syncPayloads(files []*stagedFile, withoutParity fileSet) (firstErr error) {
 	if len(files) == 0 {
 		return nil
 	}
-	errs := runConcurrently(files, func(file *stagedFile) error { return errors.Join(file.data.sync(), file.parity.sync()) })
+	errs := runConcurrently(files, func(file *stagedFile) error {
+		if withoutParity[file.ID] != nil {
+			return file.data.sync()
+		}
+		return errors.Join(file.data.sync(), file.parity.sync())
+	})
 	directoryErr := s.fs.SyncDirectory(s.layout.stagingDirectory())
 
 	s.mutex.Lock()
