@@ -103,6 +103,9 @@ func (d *fileDecoder) startStripes(ctx context.Context, stripes chan<- *decodedS
 		}
 		go func() {
 			result.blocks, result.err = d.decodeStripe(stripe, &result.buffers)
+			if result.blocks != nil && result.err == nil && d.mode == storeDecodedBlocks {
+				result.err = d.file.startWriteback(stripe)
+			}
 			close(result.done)
 		}()
 		stripes <- result

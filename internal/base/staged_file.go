@@ -145,6 +145,14 @@ func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uin
 	})
 }
 
+// startWriteback lets the disk write a complete stripe while the file is being hashed.
+func (f *stagedFile) startWriteback(stripe int) error {
+	if f.StripeCount() == 1 {
+		return nil // the fsync follows at once
+	}
+	return f.data.read(func(file vfs.File) error { return file.StartWriteback(f.StripeOffset(stripe), f.StripeBytes()) })
+}
+
 // readBlock fills content with a block and its padding.
 func (f *stagedFile) readBlock(p *stagedPiece, stripe int, checksum uint32, content []byte) error {
 	source, offset, sizeBytes := f.locateBlock(p, stripe)

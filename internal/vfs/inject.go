@@ -180,6 +180,10 @@ func (f *injectedFile) Truncate(sizeBytes int64) error {
 	return f.hook.runOperation(OpTruncate, f.path, func() error { return f.inner.Truncate(sizeBytes) })
 }
 
+func (f *injectedFile) StartWriteback(offset, length int64) error {
+	return f.inner.StartWriteback(offset, length)
+}
+
 func (f *injectedFile) PunchHole(offset, length int64) error {
 	return f.hook.runOperation(OpPunchHole, f.path, func() error { return f.inner.PunchHole(offset, length) })
 }

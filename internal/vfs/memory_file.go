@@ -163,6 +163,9 @@ func (f *memoryFile) PunchHole(_, _ int64) error {
 	return wrapPathError(OpPunchHole, f.path, syscall.EOPNOTSUPP)
 }
 
+// StartWriteback does nothing, because a crash may keep any unsynced sector anyway.
+func (f *memoryFile) StartWriteback(_, _ int64) error { return nil }
+
 func (f *memoryFile) Sync() error {
 	return f.runLocked(OpSync, 0, func() error {
 		f.node.syncContents()

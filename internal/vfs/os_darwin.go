@@ -22,8 +22,8 @@ func (f *osFile) PunchHole(_, _ int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), errors.ErrUnsupported)
 }
 
-// startWriteback does nothing, because macOS has no sync_file_range.
-func (f *osFile) startWriteback(_, _ int64) error { return nil }
+// StartWriteback does nothing, because macOS has no sync_file_range.
+func (f *osFile) StartWriteback(_, _ int64) error { return nil }
 
 // reopenDirect returns nil, because macOS has no O_DIRECT.
 func (f *osFile) reopenDirect() *os.File { return nil }

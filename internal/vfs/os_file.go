@@ -73,7 +73,7 @@ func (f *osFile) WriteBulkAt(data []byte, offset int64) (count int, err error) {
 	}
 	cachedBytes, err := f.WriteAt(data[count:], offset+int64(count))
 	if err == nil && cachedBytes >= minDirectBytes {
-		err = f.startWriteback(offset+int64(count), int64(cachedBytes))
+		err = f.StartWriteback(offset+int64(count), int64(cachedBytes))
 	}
 	return count + cachedBytes, err
 }

@@ -24,8 +24,8 @@ func (f *osFile) PunchHole(offset, length int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), err)
 }
 
-// startWriteback does not wait, so it leaves any write error for fsync to report.
-func (f *osFile) startWriteback(offset, length int64) error {
+// StartWriteback does not wait, so it leaves any write error for fsync to report.
+func (f *osFile) StartWriteback(offset, length int64) error {
 	err := unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil // WSL 1 and some sandboxes lack the system call

@@ -79,6 +79,9 @@ type File interface {
 	// it bypasses the page cache and waits for the disk. Otherwise it starts the writeback of a
 	// large write, which shortens the next Sync. [BulkWriter] aligns sequential writes.
 	WriteBulkAt(data []byte, offset int64) (int, error)
+	// StartWriteback begins to write a range to the disk, which shortens the next Sync. It makes
+	// nothing durable.
+	StartWriteback(offset, length int64) error
 	Truncate(sizeBytes int64) error
 	// PunchHole frees the disk blocks of a range, which then reads as zeros. On a file system
 	// without sparse files the error wraps [errors.ErrUnsupported].
