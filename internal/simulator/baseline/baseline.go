@@ -128,6 +128,18 @@ func (v Variant) NewFactory() scheduler.PolicyFactory { return v.newFactory(v) }
 // ParameterCount returns the number of parameters.
 func (v Variant) ParameterCount() int { return len(v.parameters) }
 
+// ListSearchStarts returns v, and v set up to drain a backlog: oldest first, with few copies and late
+// resends. Changing one parameter at a time does not lead from the first to the second.
+func (v Variant) ListSearchStarts() []Variant {
+	draining := Variant{v.definition, slices.Clone(v.values)}
+	for name, value := range map[string]string{"order": "oldest", "resend_hours": "96", "copies": "2", "expansion": "1.25"} {
+		if index := v.findParameter(name); index >= 0 {
+			draining.values[index] = value
+		}
+	}
+	return []Variant{v, draining}
+}
+
 // VaryParameter returns v with each of the search values of the parameter at index.
 func (v Variant) VaryParameter(index int) []Variant {
 	var variants []Variant

@@ -39,28 +39,46 @@ func (r Runner) TunePolicy(ctx context.Context, s *scenario.Scenario, policyName
 	if !slices.Contains(baseline.ListNames(), policyName) {
 		return policyName, nil
 	}
-	best, err := baseline.Parse(policyName)
+	initial, err := baseline.Parse(policyName)
 	if err != nil {
 		return "", err
 	}
-	s = reduceWorkload(s)
-	outcomes := map[string]*Outcome{}
-	for step := range tuningPassCount * best.ParameterCount() {
-		// The first variant of the first step is best itself.
-		for _, variant := range best.VaryParameter(step % best.ParameterCount()) {
-			if outcomes[variant.String()] != nil {
-				continue
-			}
-			outcome, err := r.RunPolicy(ctx, s, variant.String())
-			if err != nil {
+	t := tuner{runner: r, scenario: reduceWorkload(s), outcomes: map[string]*Outcome{}, best: initial}
+	for _, start := range initial.ListSearchStarts() {
+		if err := t.tryVariants(ctx, start); err != nil {
+			return "", err
+		}
+		for step := range tuningPassCount * start.ParameterCount() {
+			if err := t.tryVariants(ctx, t.best.VaryParameter(step%start.ParameterCount())...); err != nil {
 				return "", err
-			}
-			if outcomes[variant.String()] = outcome; compareOutcomes(outcome, outcomes[best.String()]) < 0 {
-				best = variant
 			}
 		}
 	}
-	return best.String(), nil
+	return t.best.String(), nil
+}
+
+// tuner keeps the best of the variants that it has run.
+type tuner struct {
+	runner   Runner
+	scenario *scenario.Scenario
+	outcomes map[string]*Outcome
+	best     baseline.Variant // initially the first that will be tried
+}
+
+func (t *tuner) tryVariants(ctx context.Context, variants ...baseline.Variant) error {
+	for _, variant := range variants {
+		if t.outcomes[variant.String()] != nil {
+			continue
+		}
+		outcome, err := t.runner.RunPolicy(ctx, t.scenario, variant.String())
+		if err != nil {
+			return err
+		}
+		if t.outcomes[variant.String()] = outcome; compareOutcomes(outcome, t.outcomes[t.best.String()]) < 0 {
+			t.best = variant
+		}
+	}
+	return nil
 }
 
 // FindSustainedLoad returns the largest multiple of the file sizes of s at which the policy's
