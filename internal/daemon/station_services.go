@@ -43,6 +43,9 @@ func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
 		MaxFileBytes:  int64(d.Config.MaxFileBytes),
 		MinPieceBytes: int64(d.Config.MinPieceBytes),
 	})
+	if err == nil {
+		d.trackContactEnds(self)
+	}
 	return d.station, err
 }
 

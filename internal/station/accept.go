@@ -175,10 +175,8 @@ func (s *Station) createSource(a *acceptance, digest [sha256.Size]byte) (*source
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{
-		Path: a.Path,
-		// The clock orders versions across a restored or emptied store, and the count orders
-		// them across a step of the clock.
-		Version: max(a.latest.Version+1, uint64(max(now.UnixMilli(), 0))),
+		Path:    a.Path,
+		Version: s.chooseVersion(a, now),
 		ModTime: a.info.ModTime(),
 		SHA256:  digest,
 		Again:   a.Again,

@@ -65,16 +65,17 @@ type Station struct {
 	history *history.History
 
 	// Acceptance.
-	fileCount       atomic.Uint32 // IDs issued in this epoch
-	spoolNumber     atomic.Int64  // of the newest spool file
-	spareDiskBytes  atomic.Int64  // the last result of measureSpareDisk
-	lockedPaths     sync.Map      // from a path to a channel that is closed when it is unlocked
-	smallFileMemory *semaphore.Weighted
-	streams         *semaphore.Weighted
-	urgentStreams   *semaphore.Weighted
-	batchSlots      chan struct{}
-	batchMutex      sync.Mutex
-	openBatch       *batch
+	fileCount        atomic.Uint32 // IDs issued in this epoch
+	contactEndMillis atomic.Int64  // the latest argument of RecordContactEnd
+	spoolNumber      atomic.Int64  // of the newest spool file
+	spareDiskBytes   atomic.Int64  // the last result of measureSpareDisk
+	lockedPaths      sync.Map      // from a path to a channel that is closed when it is unlocked
+	smallFileMemory  *semaphore.Weighted
+	streams          *semaphore.Weighted
+	urgentStreams    *semaphore.Weighted
+	batchSlots       chan struct{}
+	batchMutex       sync.Mutex
+	openBatch        *batch
 
 	// Piece production.
 	cache         parityCache
