@@ -1,9 +1,14 @@
 package test
 
 import (
+	"cmp"
+	"io/fs"
+	"maps"
 	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -46,4 +51,67 @@ func TestEveryCommandIsDocumented(t *testing.T) {
 func TestDeploymentGuideEnrollsAFleet(t *testing.T) {
 	t.Parallel()
 	runScript(t, t.TempDir(), readShellBlocks(t, "../docs/deployment.md", "Enroll the fleet"))
+}
+
+// readFiles returns the text of the files below root that have suffix, by path.
+func readFiles(t *testing.T, root, suffix string) map[string]string {
+	t.Helper()
+	texts := map[string]string{}
+	requireSuccess(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && strings.HasSuffix(path, suffix) {
+			texts[path] = readText(t, path)
+		}
+		return err
+	}))
+	return texts
+}
+
+func readPages(t *testing.T) map[string]string {
+	t.Helper()
+	pages := readFiles(t, "../docs", ".md")
+	pages["../README.md"] = readText(t, "../README.md")
+	return pages
+}
+
+// listAnchors returns the fragments that GitHub derives from the headings of a page.
+func listAnchors(page string) []string {
+	anchors := findSubmatches(`(?m)^#+ (.+)$`, strings.ToLower(page))
+	for index, heading := range anchors {
+		anchors[index] = strings.ReplaceAll(regexp.MustCompile(`[^\w -]`).ReplaceAllString(heading, ""), " ", "-")
+	}
+	return anchors
+}
+
+func TestEveryRelativeLinkResolves(t *testing.T) {
+	for pagePath, page := range readPages(t) {
+		for _, link := range findSubmatches(`(?:\]\(|src=")([^:)"\s]+)[)"]`, page) {
+			relativePath, anchor, hasAnchor := strings.Cut(link, "#")
+			target := filepath.Join(filepath.Dir(pagePath), cmp.Or(relativePath, filepath.Base(pagePath)))
+			if _, err := os.Stat(target); err != nil {
+				t.Errorf("%s links to %s: %v", pagePath, link, err)
+			} else if hasAnchor && !slices.Contains(listAnchors(readText(t, target)), anchor) {
+				t.Errorf("%s links to %s, but %s has no such heading", pagePath, link, target)
+			}
+		}
+	}
+}
+
+// A page writes a test of test/ as `TestName`, and any other as `package.TestName`.
+func TestEveryNamedTestExists(t *testing.T) {
+	sources := readFiles(t, "../internal", "_test.go")
+	maps.Copy(sources, readFiles(t, "../test", "_test.go"))
+	maps.Copy(sources, readFiles(t, "../bench", "_test.go"))
+	exists := map[string]bool{}
+	for path, source := range sources {
+		for _, name := range findSubmatches(`(?m)^func (\w+)\(`, source) {
+			exists[strings.TrimPrefix(filepath.Base(filepath.Dir(path))+"."+name, "test.")] = true
+		}
+	}
+	for pagePath, page := range readPages(t) {
+		for _, name := range findSubmatches("`((?:\\w+\\.)?(?:Test|Fuzz)[A-Z]\\w*)`", page) {
+			if !exists[name] {
+				t.Errorf("%s names %s, which does not exist", pagePath, name)
+			}
+		}
+	}
 }

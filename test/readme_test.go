@@ -36,25 +36,41 @@ func TestReadmeWalkthrough(t *testing.T) {
 	}
 }
 
-// readShellBlocks returns the "sh" code blocks under a second-level heading of a Markdown file.
-func readShellBlocks(t *testing.T, path, heading string) string {
+func readText(t *testing.T, path string) string {
 	t.Helper()
-	document, err := os.ReadFile(path)
+	content, err := os.ReadFile(path)
 	requireSuccess(t, err)
-	_, section, _ := strings.Cut(string(document), "## "+heading+"\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	var script strings.Builder
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(section, -1) {
-		script.WriteString(block[1])
-	}
-	if script.Len() == 0 {
-		t.Fatalf("%s has no sh block under %q", path, heading)
-	}
-	return script.String()
+	return string(content)
 }
 
-// runScript runs script in directory, with its loopback ports replaced by free ones.
-func runScript(t *testing.T, directory, script string) {
+// findSubmatches returns the first group of each match of pattern in text.
+func findSubmatches(pattern, text string) (groups []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		groups = append(groups, match[1])
+	}
+	return groups
+}
+
+// listShellBlocks returns the "sh" code blocks under a second-level heading of a Markdown file.
+func listShellBlocks(t *testing.T, path, heading string) []string {
+	t.Helper()
+	_, section, _ := strings.Cut(readText(t, path), "## "+heading+"\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	blocks := findSubmatches("(?s)```sh\n(.*?)```", section)
+	if len(blocks) == 0 {
+		t.Fatalf("%s has no sh block under %q", path, heading)
+	}
+	return blocks
+}
+
+// readShellBlocks joins the results of [listShellBlocks] into one script.
+func readShellBlocks(t *testing.T, path, heading string) string {
+	t.Helper()
+	return strings.Join(listShellBlocks(t, path, heading), "")
+}
+
+// runScript runs script in directory, with its loopback ports replaced by free ones, and returns its output.
+func runScript(t *testing.T, directory, script string) string {
 	t.Helper()
 	binary := clitest.GetBinary(t)
 	ctx, cancel := context.WithTimeout(t.Context(), clitest.Timeout)
@@ -64,12 +80,14 @@ func runScript(t *testing.T, directory, script string) {
 	shell.Env = append(shell.Environ(), "PATH="+filepath.Dir(binary)+":"+os.Getenv("PATH"))
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	shell.WaitDelay = time.Second
-	if output, err := shell.CombinedOutput(); err != nil {
+	output, err := shell.CombinedOutput()
+	if err != nil {
 		if shell.Process != nil {
 			_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // Ends the script's background daemons.
 		}
 		t.Fatalf("script failed: %v\n%s", err, output)
 	}
+	return string(output)
 }
 
 func replacePorts(t *testing.T, script string) string {

@@ -126,4 +126,9 @@ func TestExpiryFreesStationAndRelay(t *testing.T) {
 	if usedBytes := station.GetStatus().UsedBytes + relay.GetStatus().UsedBytes; usedBytes != 0 {
 		t.Errorf("station and relay use %d bytes, expected 0", usedBytes)
 	}
+	for _, node := range []*clitest.Node{station, base} {
+		if status := node.GetStatus(); status.DeliveredFiles != 1 || status.ExpiredFiles != 1 {
+			t.Errorf("%s counts %d delivered and %d expired files, expected 1 of each", node.Name, status.DeliveredFiles, status.ExpiredFiles)
+		}
+	}
 }

@@ -106,8 +106,12 @@ func connectThroughProxy(t *testing.T, sender, receiver *clitest.Node, forward f
 			return
 		}
 		defer receiverConn.Close()
-		go func() { _, _ = io.Copy(senderConn, receiverConn) }()
-		forward(receiverConn, senderConn)
+		go func() {
+			forward(receiverConn, senderConn)
+			// A reset would also discard the bytes that have arrived and are not yet read.
+			_ = receiverConn.(*net.TCPConn).CloseWrite()
+		}()
+		_, _ = io.Copy(senderConn, receiverConn)
 	}()
 	receiver.MustRun("connect", listener.Addr().String())
 }

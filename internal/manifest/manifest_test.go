@@ -88,6 +88,20 @@ func TestStripesCoverTheFileWithLessThanKBytesOfPadding(t *testing.T) {
 	}
 }
 
+func TestSizesAround32BitsSurviveEncodingAndStriping(t *testing.T) {
+	for _, sizeBytes := range []int64{1<<31 - 1, 1 << 31, 1<<32 - 1, 1 << 32, 1<<32 + 1, DefaultK<<32 + 1} {
+		original := Header{SizeBytes: sizeBytes, K: DefaultK, BlockBytes: DefaultBlockBytes}
+		h := ReadHeader(wire.NewDecoder(AppendHeader(nil, original)))
+		var codedBytes int64
+		for stripe := range h.StripeCount() {
+			codedBytes += int64(h.BlockSize(stripe)) * DefaultK
+		}
+		if h.SizeBytes != sizeBytes || codedBytes < sizeBytes || codedBytes >= sizeBytes+DefaultK || h.PieceBytes() < sizeBytes/DefaultK {
+			t.Errorf("size %d decodes to %+v, with %d coded bytes and pieces of %d", sizeBytes, h, codedBytes, h.PieceBytes())
+		}
+	}
+}
+
 func TestValidatePath(t *testing.T) {
 	for path, isValid := range map[string]bool{
 		"a": true, "a/MN.VLC..LHN": true, "..a/b:c\\\xff": true,

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -210,5 +211,20 @@ func TestConcurrentContactsAcksAndScrubbing(t *testing.T) {
 	restarted.requirePieces(t, pieces[2*settledCount:]...)
 	if actual, expected := store.GetUsage(), restarted.GetUsage(); actual != expected {
 		t.Errorf("usage = %+v, expected %+v as after a restart", actual, expected)
+	}
+}
+
+func TestOpenReadsNoPack(t *testing.T) {
+	memory, pieces := vfs.NewMemory(), generatePieces(t, 1, 40)
+	createStore(t, memory, testQuotaBytes, pieces...)
+	store, err := openStore(vfs.Inject(memory.Crash(nil), func(op vfs.Op, path string) error {
+		if op == vfs.OpRead && filepath.Ext(path) == ".pack" {
+			t.Errorf("Open read %s after a power loss, expected it to read only the index", path)
+		}
+		return nil
+	}), testQuotaBytes)
+	requireSuccess(t, err)
+	if len(store.held) != len(pieces) {
+		t.Errorf("Open reported %d pieces, expected %d", len(store.held), len(pieces))
 	}
 }

@@ -132,6 +132,17 @@ func TestPrioritiesOrderTransfers(t *testing.T) {
 	})
 }
 
+func TestOldBulkFileOvertakesNewNormalFiles(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		bulk := f.acceptFile(4, manifest.PriorityBulk)
+		f.now += 40 * 24 * hour
+		f.acceptFile(4, manifest.PriorityNormal)
+		if sent := f.runContact(f.station, f.addRelay(), unlimited); sent[0] != bulk {
+			t.Errorf("sent %v, expected the old file %v first", sent, bulk.ID)
+		}
+	})
+}
+
 func TestMarkedRelayGetsNothingUntilActive(t *testing.T) {
 	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
 		f.acceptFile(4, manifest.PriorityNormal)
