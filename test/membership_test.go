@@ -53,7 +53,7 @@ func TestOnlyInitStoreRecreatesMissingStore(t *testing.T) {
 	source, _ := sendRandomFile(t, station, "event")
 	relay.Stop()
 	requireSuccess(t, os.RemoveAll(filepath.Join(relay.Directory, "store")))
-	requireExit(t, relay.Run("run", "--listen", "127.0.0.1:0", "--no-discovery"), 1, "store")
+	requireExit(t, relay.Run("run", "--listen", "127.0.0.1:0", "--no-discovery"), 1, "courier init store")
 	relay.MustRun("init", "store")
 	relay.Start().Visit(station)
 	relay.Stop()
@@ -91,6 +91,9 @@ func TestRevocationSpreadsEndsContactAndPurgesCustody(t *testing.T) {
 		}
 		station.Kill()
 		station.Start()
+	}
+	if line := stolen.MustRun("status", "--brief"); !strings.HasPrefix(line, "fault") || !strings.Contains(line, "revoked") {
+		t.Errorf("the revoked relay tells its driver %q, expected a fault with the cause", line)
 	}
 
 	replacement := fleet.AddNode(stolen.Name, "relay", "--replace").Start()

@@ -50,8 +50,12 @@ func writeAccessFile(nodeDirectory string, content access) error {
 // readAccessFile returns an error wrapping [ErrNotRunning] if the file is missing, empty or torn.
 func readAccessFile(nodeDirectory string) (access, error) {
 	encoded, err := os.ReadFile(filepath.Join(nodeDirectory, AccessFileName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return access{}, fmt.Errorf("read API token: %w", err)
+	if errors.Is(err, os.ErrNotExist) {
+		if _, err := os.Stat(nodeDirectory); err != nil {
+			return access{}, fmt.Errorf("%w: directory %q does not exist", ErrNotRunning, nodeDirectory)
+		}
+	} else if err != nil {
+		return access{}, fmt.Errorf("read the API token, which needs the node's user or root: %w", err)
 	}
 	var content access
 	if json.Unmarshal(encoded, &content) != nil || content.ServerKey == "" {

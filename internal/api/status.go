@@ -19,7 +19,9 @@ type Status struct {
 
 	UsedBytes  int64 `json:"used_bytes"`
 	QuotaBytes int64 `json:"quota_bytes"`
-	PieceCount int   `json:"piece_count"`
+	// IsLimitedByDisk reports that QuotaBytes is below the configured quota, for lack of free space.
+	IsLimitedByDisk bool `json:"limited_by_disk,omitempty"`
+	PieceCount      int  `json:"piece_count"`
 	Backlog
 	// DeliveredFiles counts the files that this node knows to be acked; at a station, its own.
 	DeliveredFiles int `json:"delivered_files"`

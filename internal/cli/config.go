@@ -7,25 +7,30 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/config"
+	"courier/internal/identity"
 )
 
 func newConfigCommand() *cobra.Command {
 	check := &cobra.Command{
 		Use:   "check",
 		Short: "Check courier.toml without starting the node",
-		Long: `Check the node's courier.toml, and that its hook programs and watched directories
-exist. An error names the line and the key.
+		Long: `Check the node's courier.toml and identity.pem, and that its hook programs and its watched
+and output directories exist. An error names the line and the key.
 
 Exit codes: 0 valid, 1 invalid or unreadable, 2 invalid usage.`,
 		Example: "  courier config check -d /var/lib/courier/node",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, err := getNodeDirectory(command)
+			directory, _, err := loadConfig(command)
 			if err != nil {
 				return err
 			}
-			if err := config.Check(directory); err != nil {
-				return addMountHint(err)
+			self, err := identity.Load(directory)
+			if err != nil {
+				return err
+			}
+			if err := config.Check(directory, self.Role); err != nil {
+				return err
 			}
 			_, err = fmt.Fprintln(command.OutOrStdout(), filepath.Join(directory, config.FileName), "is valid")
 			return err

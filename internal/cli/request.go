@@ -37,9 +37,11 @@ Exit codes: 0 success, 1 failure or no match, 2 invalid usage.`,
 func newRequestActionCommand(action api.RequestAction, summary, subject string) *cobra.Command {
 	request, isJSON := api.FileRequest{Action: action}, false
 	command := &cobra.Command{
-		Use:   string(action) + " [flags] [PATTERN]",
-		Short: summary,
-		Args:  cobra.MaximumNArgs(1),
+		Use:     string(action) + " [flags] [PATTERN]",
+		Short:   summary,
+		Long:    summary + ".\nRun it at the base. PATTERN is as in 'courier files'.",
+		Example: "  courier request " + string(action) + " -d base '*.2027.005'",
+		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Pattern = getPatternArgument(arguments)
 			if request.FileQuery == (api.FileQuery{}) && action != api.RequestList {

@@ -31,6 +31,7 @@ func TestExecuteExitCodesAndMessages(t *testing.T) {
 		"status":                           {2, nodeDirectoryVariable},
 		"status -d node --jsno":            {2, "unknown flag"},
 		"status -d node":                   {1, "not running"},
+		"status -d typo":                   {1, `directory "typo" does not exist`},
 		"wait -d node":                     {2, `"until" not set`},
 		"wait -d node --until done":        {2, "contact-done"},
 		"files -d node --since 01/02/2027": {2, "expected a date"},

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -56,7 +59,7 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 					return err
 				}
 			}
-			return daemon.Run(command.Context(), options)
+			return addStartHint(daemon.Run(command.Context(), options))
 		},
 	}
 	addNodeDirectoryFlag(command)
@@ -93,4 +96,16 @@ func newLogger(output io.Writer, settings config.Config) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(output, options))
 	}
 	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// addStartHint gives the remedy for the usual reasons why a node does not start.
+func addStartHint(err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return addHint(err, "mount the node's disk; if the disk is new, 'courier init store' creates an empty store, and 'courier init node --replace' a new key")
+	case errors.Is(err, fs.ErrPermission) && errors.As(err, new(*fs.PathError)):
+		return addHint(err, "the node runs as user ID %d and must own its directories; after 'courier init' as root, use 'chown -R'", os.Getuid())
+	default:
+		return err
+	}
 }

@@ -65,6 +65,9 @@ func printStatus(output io.Writer, status api.Status) error {
 	printRow("Node", "%s (%s), version %s, listening on %s", status.Name, status.Role, status.Version, status.ListenAddress)
 	printRow("Contact", "%s", status.Departure.Message)
 	disk := formatDiskUse(status.UsedBytes, status.QuotaBytes)
+	if status.IsLimitedByDisk {
+		disk += " (free space limits the quota)"
+	}
 	if status.DaysUntilFull != nil {
 		disk += fmt.Sprintf(", full in %s without acks", display.FormatDays(*status.DaysUntilFull))
 	}
@@ -97,7 +100,7 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Status page", "%s", status.StatusURL)
 	}
 	for _, warning := range status.Warnings {
-		printRow(strings.ToUpper(string(warning.Severity)), "%s", warning.Message)
+		printRow(strings.ToUpper(string(warning.Severity)), "%s [%s]", warning.Message, warning.Code)
 	}
 	return table.Flush()
 }

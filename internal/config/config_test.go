@@ -37,6 +37,7 @@ func TestParseErrorNamesLineAndKey(t *testing.T) {
 		`quota = -5`:                     "quota",
 		`quota = "99EB"`:                 `invalid size "99EB"`,
 		`peers = ["truck"]`:              `peers: invalid address "truck"`,
+		`peers = "a:1"`:                  "expected a list",
 		`listen = ":70000"`:              "listen: invalid address",
 		`discovery = "no"`:               `discovery = "no"`,
 		`loss_tolerance = 300`:           "loss_tolerance: 300 is outside",

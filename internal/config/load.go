@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,16 +16,18 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"courier/internal/fleet"
 )
 
 // Load reads and validates the configuration file in nodeDirectory. A missing
 // file gives an error wrapping [os.ErrNotExist].
 func Load(nodeDirectory string) (Config, error) { return loadFile(nodeDirectory) }
 
-// Check is [Load], and also requires the hook programs and watched directories to exist. A node
-// starts without them, because a disk may be mounted later.
-func Check(nodeDirectory string) error {
-	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.checkPaths(nodeDirectory) })
+// Check is [Load], and also requires the settings to suit role, and the programs and directories
+// that they name to exist.
+func Check(nodeDirectory string, role fleet.Role) error {
+	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.checkPaths(nodeDirectory, role) })
 	return err
 }
 
@@ -62,16 +65,13 @@ func locateError(path string, document []byte, err error) error {
 		var keyErrors []error
 		for _, entry := range unknown.Errors {
 			line, _ := entry.Position()
-			keyErrors = append(keyErrors, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(entry.Key(), ".")))
+			keyErrors = append(keyErrors, fmt.Errorf("%s:%d: %s", path, line, explainUnknownKey(entry.Key())))
 		}
 		return errors.Join(keyErrors...)
 	}
 	if malformed, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, column := malformed.Position()
-		lines := strings.Split(string(document), "\n")
-		text := lines[min(max(line, 1), len(lines))-1]
-		cause := explainDecodeError(malformed, text[min(max(column-1, 0), len(text)):])
-		return fmt.Errorf("%s:%d: %s in %#.200q", path, line, cause, strings.TrimSpace(text))
+		line, explanation := ExplainDecodeError(malformed, document)
+		return fmt.Errorf("%s:%d: %s", path, line, explanation)
 	}
 	if invalid, ok := errors.AsType[*KeyError](err); ok {
 		lines := indexKeyLines(document)
@@ -88,13 +88,29 @@ func locateError(path string, document []byte, err error) error {
 // typeErrorPattern matches the decoder's message for a value of the wrong type, which names Go fields.
 var typeErrorPattern = regexp.MustCompile(`cannot decode TOML (.+) into struct field \S+ of type (\S+)`)
 
-// explainDecodeError returns the cause of err in an operator's terms. rest is the line from the error's position.
-func explainDecodeError(err *toml.DecodeError, rest string) string {
-	if character, size := utf8.DecodeRuneInString(rest); size > 1 {
+// ExplainDecodeError returns the line of document that caused err, and the cause in an operator's terms.
+func ExplainDecodeError(err *toml.DecodeError, document []byte) (line int, explanation string) {
+	line, column := err.Position()
+	lines := strings.Split(string(document), "\n")
+	text := lines[min(max(line, 1), len(lines))-1]
+	cause := typeErrorPattern.ReplaceAllString(strings.TrimPrefix(err.Error(), "toml: "), "expected $2, found $1")
+	cause = strings.Replace(cause, "[]string", `a list such as ["a", "b"]`, 1)
+	if character, size := utf8.DecodeRuneInString(text[min(max(column-1, 0), len(text)):]); size > 1 {
 		// Word processors substitute typographic quotes and no-break spaces.
-		return fmt.Sprintf("unexpected character %#U (use ASCII quotes and spaces)", character)
+		cause = fmt.Sprintf("unexpected character %#U (use ASCII quotes and spaces)", character)
 	}
-	return typeErrorPattern.ReplaceAllString(strings.TrimPrefix(err.Error(), "toml: "), "expected $2, found $1")
+	return line, fmt.Sprintf("%s in %#.200q", cause, strings.TrimSpace(text))
+}
+
+// explainUnknownKey recognizes a top-level key that was appended after a table, and so joined it.
+func explainUnknownKey(key toml.Key) string {
+	name := key[len(key)-1]
+	for field := range reflect.TypeFor[Config]().Fields() {
+		if field.Tag.Get("toml") == name {
+			return fmt.Sprintf("key %q must come before the first table, such as [[watch]]", name)
+		}
+	}
+	return fmt.Sprintf("unknown key %q", strings.Join(key, "."))
 }
 
 // indexKeyLines maps each key and table of a well-formed document, spelled as

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+
+	"courier/internal/fleet"
 )
 
 // ResolvePath interprets a configured path relative to nodeDirectory.
@@ -17,19 +19,30 @@ func ResolvePath(nodeDirectory, path string) string {
 	return filepath.Join(nodeDirectory, path)
 }
 
-// checkPaths returns a [*KeyError] for the first hook program or watched directory that is unusable.
-func (c *Config) checkPaths(nodeDirectory string) error {
+// checkPaths returns a [*KeyError] for the first program or directory that a node of role cannot use.
+func (c *Config) checkPaths(nodeDirectory string, role fleet.Role) error {
 	nodeDirectory, err := filepath.Abs(nodeDirectory)
 	if err != nil {
 		return err
 	}
+	if len(c.Watches) > 0 && role != fleet.RoleStation {
+		return newKeyError("watch[0]", "only a station watches directories, and this node is a %s", role)
+	}
 	for index, watch := range c.Watches {
-		// The trailing "/." fails unless the path is a directory that this user can enter.
-		if _, err := os.Stat(ResolvePath(nodeDirectory, watch.Directory) + "/."); err != nil {
+		if err := checkDirectory(nodeDirectory, watch.Directory); err != nil {
 			return newKeyError(fmt.Sprintf("watch[%d].directory", index), "%v", err)
 		}
 	}
+	if err := checkDirectory(nodeDirectory, c.OutputDirectory); err != nil && role == fleet.RoleBase {
+		return newKeyError("output_directory", "%v: mount its disk, or create it with 'courier init store'", err)
+	}
 	return cmp.Or(checkProgram("contact_hook", c.ContactHook, nodeDirectory), checkProgram("delivery_hook", c.DeliveryHook, nodeDirectory))
+}
+
+func checkDirectory(nodeDirectory, path string) error {
+	// The trailing "/." fails unless the path is a directory that this user can enter.
+	_, err := os.Stat(ResolvePath(nodeDirectory, path) + "/.")
+	return err
 }
 
 func checkProgram(key string, arguments []string, nodeDirectory string) error {

@@ -55,10 +55,13 @@ func (d *daemon) markRelays(_ context.Context, mark api.RelayMark) (api.Empty, e
 	return api.Empty{}, d.node.Flush()
 }
 
-// listMembershipWarnings reports cloned keys and the progress of a retirement.
+// listMembershipWarnings reports refused and cloned keys and the progress of a retirement.
 func (d *daemon) listMembershipWarnings() (warnings []api.Warning) {
 	addWarning := func(code, format string, arguments ...any) {
 		warnings = append(warnings, api.Warning{Code: code, Severity: api.SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if err := d.transport.GetKeyRefusal(); err != nil {
+		warnings = append(warnings, api.Warning{Code: "key_refused", Severity: api.SeverityFault, Message: err.Error() + "; enroll this machine again"})
 	}
 	clones := d.transport.ListClones()
 	var isRetired bool

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -45,6 +46,8 @@ func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.
 	})
 	if errors.Is(err, piece.ErrQuotaExceeded) {
 		err = api.MarkError(err, api.ErrQuotaExceeded)
+	} else if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("%w for the daemon's user ID %d", err, os.Getuid())
 	}
 	if err != nil {
 		return api.File{}, err

@@ -13,6 +13,7 @@ func (d *daemon) getStoreStatus() api.Status {
 	status := api.Status{
 		Name: d.identity.Name, Role: d.identity.Role.String(), Kind: d.identity.Kind, Version: version.String(),
 		ListenAddress: d.transport.Address(), UsedBytes: usage.UsedBytes, QuotaBytes: usage.QuotaBytes,
+		IsLimitedByDisk: usage.QuotaBytes < int64(d.Config.Quota),
 	}
 	status.Warnings = d.listMembershipWarnings()
 	status.Contacts, status.Totals = d.contacts.list()

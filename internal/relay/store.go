@@ -107,7 +107,7 @@ func Open(options Options) (*Store, error) {
 	}
 	_, err := options.FS.Stat(s.getPath(packDirectoryName))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w in %s (is its disk mounted?): %w", ErrNotInitialized, options.Directory, err)
+		return nil, fmt.Errorf("%w in %s: %w", ErrNotInitialized, options.Directory, err)
 	}
 	if s.lock, err = options.FS.Lock(s.getPath(lockFileName)); err != nil {
 		return nil, fmt.Errorf("open relay store: %w", err)

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"sync"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/identity"
 )
 
@@ -59,7 +61,11 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 		return err
 	}
 	if err := decodeVerdict(reply.Code); err != nil {
-		return fmt.Errorf("%q refused this node: %w", conn.Peer.Name, err)
+		err = fmt.Errorf("%q refused this node: %w", conn.Peer.Name, err)
+		if conn.Peer.Role != fleet.RoleRelay && (errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrSuperseded)) {
+			t.keyRefusal.Store(&err)
+		}
+		return err
 	}
 	admitted := &contact{conn: conn, instance: reply.Instance, isOutgoing: true, isExplicit: dialCode == dialExplicit}
 	if err := t.contacts.admit(t.lifetime, admitted); err != nil {
@@ -72,6 +78,15 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// GetKeyRefusal returns why a station or the base has refused this node's key, or nil. A relay's
+// refusal does not count, because a stolen relay could invent it.
+func (t *Transport) GetKeyRefusal() error {
+	if err := t.keyRefusal.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // acceptContact is the listener's side of the handshake and the greeting. It starts the contact

@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/identity"
@@ -58,11 +59,12 @@ type Options struct {
 
 // Transport is a node's listener and dialers. Its methods are safe for concurrent use.
 type Transport struct {
-	options  Options
-	listener *net.TCPListener
-	instance instanceID
-	contacts *contactTable
-	failures *failureLog
+	options    Options
+	listener   *net.TCPListener
+	instance   instanceID
+	contacts   *contactTable
+	failures   *failureLog
+	keyRefusal atomic.Pointer[error]
 
 	// lifetime is canceled when the transport stops.
 	lifetime context.Context

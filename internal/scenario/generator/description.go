@@ -191,8 +191,8 @@ func decodeDescription(text string) (*Description, error) {
 		return nil, fmt.Errorf("line %d: unknown key %s", line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
 	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := invalid.Position()
-		return nil, fmt.Errorf("line %d: %w", line, err)
+		line, explanation := config.ExplainDecodeError(invalid, []byte(text))
+		return nil, fmt.Errorf("line %d: %s", line, explanation)
 	}
 	return &description, err
 }

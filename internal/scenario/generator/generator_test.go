@@ -126,6 +126,8 @@ func TestParseDescriptionNamesTheCause(t *testing.T) {
 		"\nofered_days = 3":              "line 2: unknown key ofered_days",
 		"\n":                             "is empty",
 		"relay_bytes = 'large'":          `invalid size "large"`,
+		"offered_days = '3'":             "found string in",
+		"extends = “smoke”":              "use ASCII quotes",
 		"extends = 'mars'":               `unknown preset "mars"`,
 		"files_per_day = 10":             "outside min_file_bytes",
 		"files_per_day = 2000000000":     "files_per_day is 2000000000",
