@@ -87,6 +87,16 @@ func TestScrubWithdrawsADamagedPiece(t *testing.T) {
 	}
 }
 
+func TestWithdrawnPieceStaysWithdrawnAfterARestart(t *testing.T) {
+	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
+	x.sendPieces(f, 0, 1)
+	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 3*1500+500)
+	x.runMaintenance() // finds the damage
+	x.runMaintenance() // rewrites the journal
+	x.restartStore()
+	x.expectPieces(f, 0)
+}
+
 func TestHashMismatchDecodesOtherSubsets(t *testing.T) {
 	arrivals := []uint8{0, 40, 2, 41, 1, 42}
 	for name, wrongIndexes := range map[string][]uint8{

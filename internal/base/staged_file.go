@@ -225,5 +225,6 @@ func (s *Store) loadBlock(file *stagedFile, p *stagedPiece, stripe int) ([]byte,
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.discardBlock(file, p, stripe)
+	s.needsCompaction = true // Otherwise the journal would restore the block at the next start.
 	return nil, nil
 }
