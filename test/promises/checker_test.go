@@ -57,13 +57,18 @@ type idState struct {
 	protectedBy []holder // the holders when the station last called the file protected
 }
 
-// withdrawal is the disappearance of pieces from a node's listing, which the verdict judges,
-// because the file of the ID may not be known yet.
+type pieceID struct {
+	id    *idState
+	index int
+}
+
+// withdrawal is the disappearance of a piece from a node's listing. The verdict judges it, because
+// the file of the ID may not be known yet.
 type withdrawal struct {
-	id                *idState
-	index, pieceCount int
-	// flippedBytes and lossCount are those of the node at that event.
-	flippedBytes, lossCount int
+	piece      pieceID
+	eventIndex int
+	// flippedBytes and emptiedIndex are those of the node at that event.
+	flippedBytes, emptiedIndex int
 }
 
 type nodeState struct {
@@ -73,7 +78,9 @@ type nodeState struct {
 	losses []int               // the events at which the node lost all or part of its store
 	// damageIndex is the latest fault that could take pieces.
 	damageIndex int
-	// Each flipped byte excuses the withdrawal of one piece.
+	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
+	// excuses the loss of one piece.
+	emptiedIndex  int
 	flippedBytes  int
 	withdrawals   []withdrawal
 	exceedsParity bool
@@ -266,16 +273,13 @@ func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[str
 // checkPieces compares the listing of a relay or the base with its previous one.
 func (c *checker) checkPieces(node *nodeState, lines map[string]fileLine) {
 	for _, previous := range node.lines {
-		id, missingCount := c.getID(previous.ID), 0
+		id := c.getID(previous.ID)
 		for _, index := range previous.PieceIndexes {
-			if !slices.Contains(lines[id.id].PieceIndexes, index) {
-				missingCount++
+			if !slices.Contains(lines[id.id].PieceIndexes, index) && !id.isSettledBefore(c.index) {
+				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex})
 			}
 		}
 		c.counts["pieces compared"] += len(previous.PieceIndexes)
-		if missingCount > 0 && !id.isSettledBefore(c.index) {
-			node.withdrawals = append(node.withdrawals, withdrawal{id, c.index, missingCount, node.flippedBytes, len(node.losses)})
-		}
 	}
 }
 
@@ -348,8 +352,9 @@ func (e faultEvent) applyTo(c *checker) {
 	case faultDestroy, faultTheft, faultWipe, faultRollback:
 		node.damageIndex, node.lines = c.index, nil
 		node.losses = append(node.losses, c.index)
-		if e.Kind != faultRollback { // which may restore damage
-			node.flippedBytes, node.exceedsParity = 0, false
+		// A rollback may restore damage, and the base stages pieces outside its store.
+		if e.Kind != faultRollback && e.Role != roleBase {
+			node.emptiedIndex, node.flippedBytes, node.exceedsParity = c.index, 0, false
 		}
 		for _, id := range node.held {
 			if id.heldIndex > e.SnapshotIndex {

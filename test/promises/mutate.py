@@ -55,6 +55,10 @@ MUTATIONS = {
     "epoch-change": Mutation(
         "internal/station", "fleet.GenerateEpoch()", "fleet.Epoch(1)",
         (Test("internal/station", "TestOldAckCoversNoFileOfARestoredStation"), PROMISE_CHECK)),
+    "early-ack": Mutation(
+        "internal/node", "files := custody.NewIDSet(ids...)",
+        "next := ids[0]; next.Sequence++; files := custody.NewIDSet(next).Union(custody.NewIDSet(ids...))",
+        (PROMISE_CHECK,)),
 }
 
 

@@ -158,16 +158,18 @@ func (c *checker) computeVerdict() (counts, []violation) {
 // listEarlyWithdrawals returns the pieces that were dropped before their file was settled.
 func (c *checker) listEarlyWithdrawals() (violations []violation) {
 	for name, node := range c.nodes {
-		excusedCounts := map[int]int{} // by lossCount, because a rollback can restore a damaged piece
+		excused, emptiedIndex := map[pieceID]bool{}, 0
 		for _, w := range node.withdrawals {
-			if w.id.isSettledBefore(w.index) {
-				continue
+			if w.emptiedIndex != emptiedIndex {
+				excused, emptiedIndex = map[pieceID]bool{}, w.emptiedIndex
 			}
-			if excusedCounts[w.lossCount]+w.pieceCount <= w.flippedBytes {
-				excusedCounts[w.lossCount] += w.pieceCount
-				continue
+			switch {
+			case w.piece.id.isSettledBefore(w.eventIndex) || excused[w.piece]:
+			case len(excused) < w.flippedBytes:
+				excused[w.piece] = true
+			default:
+				violations = append(violations, newViolation(ruleRetention, "event %d: %s dropped piece %d of %s", w.eventIndex, name, w.piece.index, w.piece.id))
 			}
-			violations = append(violations, newViolation(ruleRetention, "event %d: %s dropped %d pieces of %s", w.index, name, w.pieceCount, w.id))
 		}
 	}
 	return violations
