@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"courier/internal/recordlog"
 	"courier/internal/spool"
@@ -97,12 +98,18 @@ func (s *Station) listSpoolNames() ([]string, error) {
 // openIndex returns the last record of each spool file.
 func (s *Station) openIndex() (map[string]*spoolFile, error) {
 	path := filepath.Join(s.options.Directory, indexFileName)
-	if _, err := s.options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
-		s.options.Logger.Warn("rebuilding the missing index from the spool files", "index", path)
-		if err := recordlog.Create(s.options.FS, path, indexFormat); err != nil {
-			return nil, err
-		}
+	files, err := s.replayIndex(path)
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+		return files, err
 	}
+	s.options.Logger.Warn("rebuilding the unreadable index from the spool files", "error", err)
+	if err := recordlog.Create(s.options.FS, path, indexFormat); err != nil {
+		return nil, err
+	}
+	return s.replayIndex(path)
+}
+
+func (s *Station) replayIndex(path string) (map[string]*spoolFile, error) {
 	files := map[string]*spoolFile{}
 	index, recovery, err := recordlog.Open(s.options.FS, path, indexFormat, func(_ int64, record []byte) error {
 		d := wire.NewDecoder(record)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -169,4 +170,20 @@ func FuzzDecodeDirectory(f *testing.F) {
 			t.Errorf("directory %x encodes back to %x", directory, appendDirectory(nil, file))
 		}
 	})
+}
+
+func TestUnreadableIndexIsRebuilt(t *testing.T) {
+	f := newFixture(t)
+	result := f.acceptContent("a", generateContent("a", 1000))
+	var isReplaced atomic.Bool
+	f.hook = func(op vfs.Op, path string) error {
+		if op == vfs.OpRename {
+			isReplaced.Store(true)
+		} else if op == vfs.OpRead && path == indexPath && !isReplaced.Load() {
+			return syscall.EIO
+		}
+		return nil
+	}
+	f.restartStation()
+	f.requireState(result.ID, StatePending)
 }
