@@ -57,6 +57,14 @@ age conflicts, so its duplicate figures do not include this cost.
   rot in payload all passed at the first run.
 - The first test of bug 6 hung on both versions. It waited for an idle frame, which overtakes queued hints.
 
+## Fuzzing and repeats
+
+All 32 fuzz tests ran for 15 s each, and five of them for another 60 s, without a failure. Some at first reported only
+4 to 6 executions, which looked like a hang: Go spends up to a minute minimizing each new input. With
+`-fuzzminimizetime 1x` the planner's test made 70,961.
+
+`test/faults` passed 15 of 15 runs on a 32-core VM with a load average above 200. One run uses 31 s of CPU time.
+
 ## Not solved
 
 - A summary has one counter per feed. A relay that forwards only an author's newest hint hides the earlier ones until they
