@@ -12,6 +12,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/gossip"
 	"courier/internal/identity"
 	"courier/internal/manifest"
 )
@@ -107,6 +108,10 @@ func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, c
 	}
 	if hasLastFile == o.keepKnownFiles {
 		return nil, newUsageError("%q is a station: pass either --last-valid-file ID or --keep-known-files", certificate.Name)
+	}
+	// The node may never have heard of the station, and refuses a query for an unknown one.
+	if _, err := api.PublishEndpoint.Call(ctx, client, gossip.NewCertificateRecord(certificate).Encoded); err != nil {
+		return nil, err
 	}
 	query := api.FileQuery{Station: certificate.Name}
 	if o.keepKnownFiles {

@@ -1,6 +1,7 @@
 package netlab
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -73,9 +74,13 @@ func attachDevice(descriptor int, address netip.Prefix) error {
 		return os.NewSyscallError("ioctl TUNSETIFF", err)
 	}
 	// SetInet4Addr fails only for a length other than 4.
+	// In a user namespace the kernel refuses this, and the queue keeps its 500 packets.
+	err = bringUpInterface(request.Name(), interfaceSetting{unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(deviceQueuePackets) }})
+	if err != nil && !errors.Is(err, unix.EPERM) {
+		return err
+	}
 	return bringUpInterface(request.Name(),
 		interfaceSetting{unix.SIOCSIFADDR, func(r *unix.Ifreq) { _ = r.SetInet4Addr(address.Addr().AsSlice()) }},
 		interfaceSetting{unix.SIOCSIFNETMASK, func(r *unix.Ifreq) { _ = r.SetInet4Addr(net.CIDRMask(address.Bits(), 32)) }},
-		interfaceSetting{unix.SIOCSIFTXQLEN, func(r *unix.Ifreq) { r.SetUint32(deviceQueuePackets) }},
 	)
 }
