@@ -10,7 +10,8 @@ Chosen by reasoning, without measurements:
 
 - A Unix socket needs no token, but fails on exFAT and in directories whose path exceeds 107 bytes.
 - Loopback TCP with a token file works everywhere, and has three failure modes of its own:
-  - After a crash, another process can own the recorded port. The daemon therefore returns a second token.
+  - After a crash, another process can own the recorded port. The daemon therefore returned a second token,
+    which came too late; [first-deployment.md](first-deployment.md) has its replacement.
   - Replacing the token file by rename needs a free block, so a node with a full disk could not start
     and receive the ack that frees it. The file has a fixed length and is overwritten in place.
   - A killed daemon ends a stream early, which would look like a short file list. Every response ends

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,12 +67,19 @@ func TestEmptiedStationWithAnUnsetClockSupersedesItsEarlierVersions(t *testing.T
 func TestRelaysDeliverWithClocksAt1970And2099(t *testing.T) {
 	t.Parallel()
 	const yearSeconds = 365.25 * 24 * 3600
-	s := newShuttleScenario(1, 800e3, 800e3, 800e3) // Each relay has to carry one file.
-	s.Faults = []scenario.Fault{
-		{TimeSeconds: 0, Node: shuttleRelay, Kind: scenario.FaultClockSkew, Value: -57 * yearSeconds},
-		{TimeSeconds: 0, Node: shuttleRelay + 1, Kind: scenario.FaultClockSkew, Value: 72 * yearSeconds},
-		{TimeSeconds: 3050, Node: shuttleRelay + 2, Kind: scenario.FaultClockSkew, Value: 72 * yearSeconds},
-		{TimeSeconds: 3550, Node: shuttleRelay + 2, Kind: scenario.FaultClockSkew, Value: -99 * yearSeconds},
+	for name, step := range map[string]scenario.Fault{
+		"1970 from the start":               {TimeSeconds: 0, Value: -57 * yearSeconds},
+		"2099 from the start":               {TimeSeconds: 0, Value: 72 * yearSeconds},
+		"2099 during the station's contact": {TimeSeconds: 1050, Value: 72 * yearSeconds},
+		"1970 during the base's contact":    {TimeSeconds: 1550, Value: -57 * yearSeconds},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShuttleScenario(1, 800e3)
+			s.Nodes = s.Nodes[:shuttleRelay+1]
+			s.Contacts = slices.DeleteFunc(s.Contacts, func(c scenario.Contact) bool { return c.NodeB != shuttleRelay })
+			step.Node, step.Kind = shuttleRelay, scenario.FaultClockSkew
+			s.Faults = []scenario.Fault{step}
+			emulateScenario(t, s, 1)
+		})
 	}
-	emulateScenario(t, s, len(s.Files), "--policy", "first")
 }

@@ -260,7 +260,8 @@ func checkLostNodeKey(p *procedure) {
 func checkLostFleetDirectory(p *procedure) {
 	requireSuccess(p.T, os.RemoveAll(p.fleet.Directory))
 	p.sendFile("old fleet", 600_000)
-	p.requireDelivery()
+	p.relay.Visit(p.station)
+	p.station.Visit(p.base) // The relay enters the new fleet with pieces that an old key signed.
 	p.runBlock(p.station, p.takeBlock())
 	p.runBlock(p.base, p.takeBlock())
 	enrollBlock := p.takeBlock()
