@@ -77,12 +77,12 @@ def write_overlay(mutation: Mutation, directory: Path) -> Path:
 def run_test(test: Test, mutation: Mutation | None = None) -> str | None:
     """Returns the first message of a test that fails, or None if it passes. A build error ends the script."""
     with tempfile.TemporaryDirectory() as directory:
-        environment = dict(os.environ)
+        environment = dict(os.environ, TMPDIR=directory)  # A failed trial keeps its files there.
         if mutation:
             # GOFLAGS also reaches the "go build" that process-level tests run.
             environment["GOFLAGS"] = f"{environment.get('GOFLAGS', '')} -overlay={write_overlay(mutation, Path(directory))}"
         result = subprocess.run(
-            ["go", "test", "-vet=off", "-count=1", "-run", f"^{test.name}$", f"./{test.package}"],
+            ["go", "test", "-vet=off", "-count=1", "-timeout=0", "-run", f"^{test.name}$", f"./{test.package}"],
             cwd=ROOT, env=environment, capture_output=True, text=True, errors="replace", check=False)
     if result.returncode == 0:
         return None
