@@ -1,0 +1,63 @@
+# The independent promise check
+
+## Problem
+
+The store tests and the emulator were written with the code, and share its assumptions. The emulator also strikes only
+between time slices, never during a commit. The check in `test/promises` was written separately, by a model that wrote none
+of the product, starting from this list of what the design and `docs/` promise.
+
+| Promise | Observable consequence | Rule |
+| --- | --- | --- |
+| P1 | An ID has the offered size and SHA-256, and names one file for good. A repeated `send` creates no second ID. | wrong acceptance |
+| P1 | A refused file is never stored. The exit code agrees with the lines. No node exceeds its quota. | quota |
+| P2 | Whatever appears has an offered path, content and mtime. | corrupt |
+| P2 | It appears once, also when it is sent again after its station lost its store. | delivered twice |
+| P2, P3 | Nothing is listed as delivered before it appears. Every accepted file and the last content of every watched path appears. | lost |
+| P3 | k distinct pieces anywhere suffice, and `protected` holds within its tolerance. | lost |
+| P3 | Acks return, and acks and expiries free every piece. | stalled |
+| P4 | No source, piece index or watched file vanishes before its file appears or is expired. | dropped early |
+| P5 | The newest version takes the path, and an older one never does afterwards. | version order |
+| P6 | A relay's directory and listing have no path or content. A stolen relay cannot send or expire. A revocation at the base locks it out everywhere. | theft |
+
+Not covered here, but by other tests: power loss (`vfs` tests in the stores), forged protocol messages (`test/faults`),
+`send --again`, a revoked station's cut-off, and a base that loses both copies of its history.
+
+## Decisions
+
+**Which files a station's lost store excuses.** Three options:
+
+- Excuse everything pending at the loss. That would hide a fleet that never delivers without its station.
+- Stop all traffic after the loss and count pieces. That is exact, but takes the load away from the recovery.
+- Count distinct pieces at the end, and separately forbid any piece to vanish without a fault. Chosen: together the two
+  are exact for every piece that a listing has seen, and need no pause.
+
+`files --json` had a node's piece count and the gossiped `distinct_pieces`. The first cannot tell copies from distinct
+pieces, and the second is the product's own opinion, so it gained `piece_indexes`.
+
+**"Before" without a clock.** The uplink empties the output tree between the end of each listing and its event. If a
+piece is missing legitimately, the appearance therefore precedes the listing in the history, at any speed.
+
+**Work, not time, ends a trial.** The load and the faults wait for each other. The two default trials passed in 330 s on
+2 cores with a load average of up to 69.
+
+**Faults wait for a write.** A node is idle most of the time, so each fault strikes within 50 ms of a change in the store,
+or after a second without one.
+
+## Bugs in the product
+
+1. **The base claimed a damaged piece again after every restart** (seeds 113 and 201). Discarding a block changed only
+   memory, and the journal restored it. Until the next scrub, which needs an idle base, the base declined a replacement and
+   counted the piece towards `protected`. No wrong byte could be delivered, because assembly checks every block. A discard
+   now triggers a rewrite of the journal; `TestWithdrawnPieceStaysWithdrawnAfterARestart` fails without that.
+
+## Errors in the check
+
+1. **It corrupted files that were already verified.** Seeds 4 and 5 reported 4 corrupt files. The check had paused the base
+   and flipped bytes in staged files that had passed the hash check and waited for the group commit; they appeared
+   as soon as it continued. A second hash before the rename would only move that window, at the cost of a second pass over
+   every byte. The limit is now stated under P2, and the base's bytes are flipped while it is down. No rule changed.
+2. **It assumed that wiping the base ends bit rot.** Staging is outside `store/` and survives. This is what turned bug 1
+   into a report. A flipped byte now excuses one distinct piece until the payload is really gone. That no longer counts the
+   same damaged piece twice, so the unit test guards bug 1; and it is stricter after a rollback, which used to renew the allowance.
+3. **The last faults struck an idle fleet.** The load followed the mean progress of all nodes, and the base was slowest.
+   A run of seeds 100 to 123 was stopped for this after 15 minutes, without a verdict. The load now follows the slowest node.
