@@ -82,7 +82,7 @@ func (r *sourceReader) newBlockReader(ranges []piece.Range) (readBlock blockRead
 			parityIndexes.Add(pieceRange.Index)
 		}
 	}
-	if r.StripeCount() == 1 && (!parityIndexes.IsEmpty() || 2*len(ranges) > int(r.K)) {
+	if r.StripeCount() == 1 && !parityIndexes.IsEmpty() {
 		blocks, stripeBuffer, err := r.readStripe(0)
 		return func(scratch []byte, index uint8, _ int) ([]byte, error) {
 			if index < r.K {
