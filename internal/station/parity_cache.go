@@ -20,10 +20,8 @@ const (
 	paritySuffix = ".parity"
 	// maxMemoryGroupBytes limits the parity that one ReadPieces call keeps in memory.
 	maxMemoryGroupBytes = 16 << 20
-	// maxTransientGroupBytes is what the page cache of a small computer can be expected to hold.
-	maxTransientGroupBytes = 1 << 30
-	maxGroupRowCount       = 16
-	maxGroupsPerFile       = 4
+	maxGroupRowCount    = 16
+	maxGroupsPerFile    = 4
 )
 
 // parityCache owns the parity groups that are stored in files. It is an optimization: whenever it
@@ -137,7 +135,7 @@ func (c *parityCache) acquireGroups(header manifest.Header, indexes piece.IndexS
 			memoryBytes -= sizeBytes
 		case sizeBytes <= roomBytes && c.storeGroup(file, group):
 			roomBytes -= sizeBytes
-			group.isTransient = sizeBytes <= maxTransientGroupBytes
+			group.isTransient = true
 		default:
 			return groups
 		}
