@@ -254,7 +254,7 @@ func (l *Log) Rewrite(write func(appendRecord AppendFunc) error) error {
 	l.file, l.syncedBytes, l.pending, l.lastRecordEnd = file, sizeBytes, nil, 0
 	l.mutex.Unlock()
 	l.fileMutex.Unlock()
-	l.needsTruncate, l.needsDirectorySync = false, true
+	l.needsTruncate, l.unmarkedBytes, l.needsDirectorySync = false, 0, true
 	_ = l.syncName() // retried and reported by Sync
 	return nil
 }

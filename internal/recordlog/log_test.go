@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"courier/internal/vfs"
@@ -216,4 +217,27 @@ func FuzzOpen(f *testing.F) {
 	f.Add(encodeLog(f, "first", "", "last"))
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, encoded []byte) { recoverEncoded(t, encoded) })
+}
+
+// A full copy-on-write file system refuses even the overwrite by which Open secures unmarked records.
+func TestRewriteAfterOpeningOnAFullDisk(t *testing.T) {
+	memory, encoded := vfs.NewMemory(), encodeLog(t, strings.Repeat("x", 200))
+	writeErr := vfs.WriteFileAtomic(memory, testPath, encoded[:len(encoded)-FrameBytes], 0o600)
+	isFull := true
+	log, _, err := Open(vfs.Inject(memory, func(op vfs.Op, _ string) error {
+		if isFull && op.NeedsSpace() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), testPath, testFormat, nil)
+	if err := errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	isFull = false
+	if err := errors.Join(log.Rewrite(appendAll("a")), commitRecords(log, "b")); err != nil {
+		t.Fatal(err)
+	}
+	if records, _, err := reopenLog(memory.Crash(nil)); !slices.Equal(records, []string{"a", "b"}) {
+		t.Errorf("records = %q, %v, expected a and b", records, err)
+	}
 }
