@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"time"
 
@@ -34,6 +35,9 @@ func (osFS) Chmod(path string, mode fs.FileMode) error  { return os.Chmod(path, 
 func (osFS) Chtimes(path string, modTime time.Time) error {
 	// os.Chtimes converts through UnixNano, which overflows outside the years 1678 to 2262.
 	timespec, err := unix.TimeToTimespec(modTime)
+	if errors.Is(err, unix.ERANGE) { // 32-bit seconds
+		timespec, err = unix.TimeToTimespec(time.Unix(min(max(modTime.Unix(), math.MinInt32), math.MaxInt32), 0))
+	}
 	if err == nil {
 		err = unix.UtimesNano(path, []unix.Timespec{timespec, timespec})
 	}

@@ -37,7 +37,7 @@ type FS interface {
 	ReadDir(path string) ([]fs.DirEntry, error)
 	Stat(path string) (fs.FileInfo, error)
 	Lstat(path string) (fs.FileInfo, error)
-	// Chtimes sets the modification time of path.
+	// Chtimes sets the modification time of path, clamped to the range that the system can store.
 	Chtimes(path string, modTime time.Time) error
 	Chmod(path string, mode fs.FileMode) error
 	// SyncDirectory makes the names in the directory at path durable.

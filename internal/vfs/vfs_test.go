@@ -220,3 +220,14 @@ func BenchmarkBulkWriter(b *testing.B) {
 		requireSuccess(b, writer.Sync())
 	}
 }
+
+func TestChtimesClampsATimeOutOfRange(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	createFile(t, OS, path, nil)
+	requireSuccess(t, OS.Chtimes(path, time.Date(2107, 1, 1, 0, 0, 0, 0, time.UTC)))
+	info, err := OS.Stat(path)
+	requireSuccess(t, err)
+	if year := info.ModTime().UTC().Year(); year < 2038 || year > 2107 {
+		t.Errorf("modification time = %s, expected a year from 2038 to 2107", info.ModTime())
+	}
+}
