@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
-	"syscall"
 
 	"courier/internal/buffer"
 	"courier/internal/manifest"
@@ -165,7 +164,7 @@ func (f *stagedFile) readBlock(p *stagedPiece, stripe int, checksum uint32, cont
 		return err
 	})
 	switch {
-	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO):
+	case errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(err):
 		return fmt.Errorf("%w: %w", errBlockDamaged, err)
 	case err == nil && piece.ComputeChecksum(content[:sizeBytes]) != checksum:
 		return fmt.Errorf("%w: checksum mismatch at offset %d of %s", errBlockDamaged, offset, source.path)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -57,7 +56,7 @@ func OpenArchive(fileSystem vfs.FS, directory string, ledger *custody.Ledger, ke
 	if errors.Is(err, fs.ErrNotExist) {
 		return a, nil
 	}
-	isDamaged := recovery.DamagedBytes > 0 || errors.Is(err, syscall.EIO)
+	isDamaged := recovery.DamagedBytes > 0 || vfs.IsUnreadable(err)
 	if err != nil && !isDamaged {
 		return nil, fmt.Errorf("open the gossip archive: %w", err)
 	}

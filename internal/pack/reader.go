@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"syscall"
 
 	"courier/internal/buffer"
 	"courier/internal/vfs"
@@ -113,10 +112,10 @@ func (r *Reader) releaseWindow() {
 
 func (r *Reader) readPack(packID uint32, data []byte, offset int64) error {
 	err := r.readFile(packID, data, offset)
-	if errors.Is(err, syscall.EIO) {
+	if vfs.IsUnreadable(err) {
 		err = r.readFile(packID, data, offset) // a bus reset fails one read; a bad sector fails both
 	}
-	isGone := errors.Is(err, syscall.EIO) || errors.Is(err, io.EOF)
+	isGone := vfs.IsUnreadable(err) || errors.Is(err, io.EOF)
 	if errors.Is(err, os.ErrNotExist) {
 		_, statErr := r.heap.options.FS.Stat(r.heap.options.Directory)
 		isGone = statErr == nil

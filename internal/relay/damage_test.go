@@ -37,20 +37,24 @@ func TestFlippedPackByteIsNeverSentAndThePieceIsReplaced(t *testing.T) {
 }
 
 func TestOnlyARepeatedReadErrorWithdrawsAPiece(t *testing.T) {
-	failureCount := 0
-	fileSystem := vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
-		if op != vfs.OpRead || failureCount == 0 {
-			return nil
-		}
-		failureCount--
-		return syscall.EIO
-	})
-	pieces := generatePieces(t, 2)
-	store := createStore(t, fileSystem, testQuotaBytes, pieces...)
-	failureCount = 1
-	store.requirePieces(t, pieces...)
-	failureCount = 2
-	store.requirePieces(t, pieces[1])
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			failureCount := 0
+			fileSystem := vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
+				if op != vfs.OpRead || failureCount == 0 {
+					return nil
+				}
+				failureCount--
+				return errno
+			})
+			pieces := generatePieces(t, 2)
+			store := createStore(t, fileSystem, testQuotaBytes, pieces...)
+			failureCount = 1
+			store.requirePieces(t, pieces...)
+			failureCount = 2
+			store.requirePieces(t, pieces[1])
+		})
+	}
 }
 
 func TestScrubIsRateLimitedAndNeverWrites(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
 
 	"courier/internal/pack"
 	"courier/internal/piece"
@@ -19,16 +18,19 @@ var errIndexMismatch = errors.New("index does not match the packs")
 // recoverIndex sets s.index and s.heap, after a rebuild if the index cannot be trusted.
 func (s *Store) recoverIndex() error {
 	err := s.loadIndex()
-	for _, cause := range []error{fs.ErrNotExist, syscall.EIO, recordlog.ErrDamaged, wire.ErrMalformed, errIndexMismatch} {
-		if errors.Is(err, cause) {
-			s.options.Logger.Warn("rebuilding the relay index from the packs", "error", err)
-			if err := s.rebuildIndex(); err != nil {
-				return fmt.Errorf("rebuild index: %w", err)
-			}
-			return s.loadIndex()
-		}
+	if !needsRebuild(err) {
+		return err
 	}
-	return err
+	s.options.Logger.Warn("rebuilding the relay index from the packs", "error", err)
+	if err := s.rebuildIndex(); err != nil {
+		return fmt.Errorf("rebuild index: %w", err)
+	}
+	return s.loadIndex()
+}
+
+func needsRebuild(err error) bool {
+	return vfs.IsUnreadable(err) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, recordlog.ErrDamaged) ||
+		errors.Is(err, wire.ErrMalformed) || errors.Is(err, errIndexMismatch)
 }
 
 func (s *Store) openHeap() (err error) {

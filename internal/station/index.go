@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"courier/internal/recordlog"
 	"courier/internal/spool"
@@ -99,7 +98,7 @@ func (s *Station) listSpoolNames() ([]string, error) {
 func (s *Station) openIndex() (map[string]*spoolFile, error) {
 	path := filepath.Join(s.options.Directory, indexFileName)
 	files, err := s.replayIndex(path)
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+	if !errors.Is(err, fs.ErrNotExist) && !vfs.IsUnreadable(err) {
 		return files, err
 	}
 	s.options.Logger.Warn("rebuilding the unreadable index from the spool files", "error", err)

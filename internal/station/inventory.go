@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"courier/internal/fleet"
 	"courier/internal/history"
@@ -161,7 +160,7 @@ func (s *Station) removeObsoleteSpools() error {
 // returns err with the file's path, wrapping [piece.ErrNotFound] in that case.
 func (s *Station) handleReadError(src *source, err error) error {
 	isDamaged := errors.Is(err, spool.ErrDamaged)
-	if !isDamaged && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
+	if !isDamaged && !errors.Is(err, fs.ErrNotExist) && !vfs.IsUnreadable(err) {
 		return fmt.Errorf("read %q: %w", src.secret.Path, err)
 	}
 	s.mutex.Lock()

@@ -11,6 +11,8 @@ func syncFileSystem(file *os.File) error {
 	return wrapPathError(OpSyncFileSystem, file.Name(), errors.ErrUnsupported)
 }
 
+var unreadableErrnos = []unix.Errno{unix.EIO, unix.EBADMSG}
+
 func renameNoReplace(oldEntry, newEntry entry) error {
 	return unix.RenameatxNp(oldEntry.directory, oldEntry.name, newEntry.directory, newEntry.name, unix.RENAME_EXCL)
 }

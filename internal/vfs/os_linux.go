@@ -12,6 +12,10 @@ func syncFileSystem(file *os.File) error {
 	return wrapPathError(OpSyncFileSystem, file.Name(), unix.Syncfs(int(file.Fd())))
 }
 
+// unreadableErrnos includes EBADMSG and EUCLEAN, which ext4 and XFS define as EFSBADCRC and
+// EFSCORRUPTED and return for damaged metadata.
+var unreadableErrnos = []unix.Errno{unix.EIO, unix.EBADMSG, unix.EUCLEAN}
+
 func renameNoReplace(oldEntry, newEntry entry) error {
 	return unix.Renameat2(oldEntry.directory, oldEntry.name, newEntry.directory, newEntry.name, unix.RENAME_NOREPLACE)
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -101,4 +102,11 @@ type Space struct {
 // IsNoSpace reports whether err means that the disk, or the user's disk quota, is full.
 func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsUnreadable reports whether err means that the disk or the file system is damaged, as opposed to
+// a missing name, a denied access or a lack of resources.
+func IsUnreadable(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains(unreadableErrnos, errno)
 }
