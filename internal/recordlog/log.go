@@ -34,7 +34,6 @@ type Log struct {
 	appendMutex sync.Mutex // excludes Append during Rewrite
 
 	writeMutex         sync.Mutex // serializes changes to the file
-	needsTruncate      bool       // the file may have discarded frames after syncedBytes
 	unmarkedBytes      int64      // replayed records that may not be durable
 	needsDirectorySync bool       // the file's name may not be durable
 
@@ -102,11 +101,17 @@ func (l *Log) recoverRecords(visit Visitor) (Recovery, error) {
 	}
 	recovery.DamagedBytes += damagedBytes
 	recovery.TornBytes = max(0, sizeBytes-end)
-	l.syncedBytes, l.needsTruncate = end, recovery.TornBytes > 0
+	l.syncedBytes = end
 	l.unmarkedBytes = end - max(headerBytes, frames.markerOffset+FrameBytes)
 	if err := l.rewriteUnmarked(); err != nil && !vfs.IsNoSpace(err) {
 		return Recovery{}, err
 	}
+	if recovery.TornBytes > 0 {
+		if err := l.file.Truncate(end); err != nil {
+			return Recovery{}, err
+		}
+	}
+	// Without this sync, a crash could leave torn frames after new ones.
 	return recovery, l.writeDurably(nil, end)
 }
 
@@ -147,14 +152,14 @@ func (l *Log) Append(record []byte) (offset int64, err error) {
 // fsync, and a call with nothing queued does no I/O.
 //
 // After an error the records may or may not survive a crash. They stay queued, and the next Sync
-// writes them again, unless [Log.DiscardPending] is called.
+// writes them again.
 func (l *Log) Sync() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	l.mutex.Lock()
 	batch, offset, hasRecords := l.pending, l.syncedBytes, l.lastRecordEnd > l.syncedBytes
 	l.mutex.Unlock()
-	if !hasRecords && !l.needsTruncate && !l.needsDirectorySync && l.unmarkedBytes == 0 {
+	if !hasRecords && !l.needsDirectorySync && l.unmarkedBytes == 0 {
 		return nil
 	}
 	err := l.rewriteUnmarked()
@@ -184,13 +189,6 @@ func (l *Log) Sync() error {
 
 // writeDurably makes the file end with batch at offset.
 func (l *Log) writeDurably(batch []byte, offset int64) error {
-	if l.needsTruncate {
-		// Synced separately, or a crash could leave discarded frames after the new ones.
-		if err := errors.Join(l.file.Truncate(offset), l.file.Sync()); err != nil {
-			return err
-		}
-		l.needsTruncate = false
-	}
 	if len(batch) > 0 {
 		if _, err := l.file.WriteAt(batch, offset); err != nil {
 			return err
@@ -209,17 +207,6 @@ func (l *Log) syncName() error {
 	err := l.fileSystem.SyncDirectory(filepath.Dir(l.path))
 	l.needsDirectorySync = err != nil
 	return err
-}
-
-// DiscardPending drops every record that Sync has not confirmed, including those of other
-// goroutines. Records of a failed Sync can still reappear after a crash until a Sync succeeds.
-func (l *Log) DiscardPending() {
-	l.writeMutex.Lock()
-	defer l.writeMutex.Unlock()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.pending, l.lastRecordEnd = appendFrame(nil, markerFrame, l.syncedBytes), 0
-	l.needsTruncate = true
 }
 
 // Size returns the length of the log in bytes, including queued records.
@@ -254,7 +241,7 @@ func (l *Log) Rewrite(write func(appendRecord AppendFunc) error) error {
 	l.file, l.syncedBytes, l.pending, l.lastRecordEnd = file, sizeBytes, nil, 0
 	l.mutex.Unlock()
 	l.fileMutex.Unlock()
-	l.needsTruncate, l.unmarkedBytes, l.needsDirectorySync = false, 0, true
+	l.unmarkedBytes, l.needsDirectorySync = 0, true
 	_ = l.syncName() // retried and reported by Sync
 	return nil
 }

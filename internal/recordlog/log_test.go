@@ -157,20 +157,6 @@ func TestFlippedByteCostsOneRecordAndIsReported(t *testing.T) {
 	}
 }
 
-func TestDiscardedRecordsStayDiscarded(t *testing.T) {
-	memory := vfs.NewMemory()
-	log := createLog(t, memory, "kept")
-	memory.SetCapacity(200)
-	if err := commitRecords(log, "a", "", "b", "c", strings.Repeat("x", 200)); !vfs.IsNoSpace(err) {
-		t.Fatalf("Sync on a full disk = %v, expected ENOSPC", err)
-	}
-	log.DiscardPending()
-	commitErr := commitRecords(log, "z")
-	if records, _, err := reopenLog(memory); !slices.Equal(records, []string{"kept", "z"}) {
-		t.Errorf("records = %q, %v, expected kept and z", records, errors.Join(commitErr, err))
-	}
-}
-
 func TestConcurrentAppendsAreReadableBeforeAndAfterSync(t *testing.T) {
 	const writerCount, recordCount = 8, 50
 	log := createLog(t, vfs.NewMemory())

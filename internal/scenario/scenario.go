@@ -66,11 +66,6 @@ type Contact struct {
 // BytesPerSecond returns the link rate, which both directions share.
 func (c Contact) BytesPerSecond() float64 { return c.MbitPerSecond * 1e6 / 8 }
 
-// CapacityBytes returns the rate multiplied by the duration.
-func (c Contact) CapacityBytes() float64 {
-	return c.BytesPerSecond() * (c.EndSeconds - c.StartSeconds)
-}
-
 // Pair returns the indexes of both ends, the lower first.
 func (c Contact) Pair() [2]int { return [2]int{min(c.NodeA, c.NodeB), max(c.NodeA, c.NodeB)} }
 

@@ -98,8 +98,10 @@ func prepareDirectories(fileSystem vfs.FS) error {
 
 func writeSource(fileSystem vfs.FS, path string, content []byte) error {
 	path = filepath.Join(sourceDirectory, path)
-	return errors.Join(vfs.WriteFileAtomic(fileSystem, path, content, 0o600),
-		fileSystem.Chtimes(path, testTime), fileSystem.SyncFileSystem(path))
+	return vfs.FillFileAtomic(fileSystem, path, 0o600, func(file vfs.File) error {
+		_, err := file.WriteAt(content, 0)
+		return errors.Join(err, fileSystem.Chtimes(path+vfs.TemporarySuffix, testTime))
+	})
 }
 
 // receivedPiece is a [piece.Writer] that collects a range, and fails after maxBlockCount blocks if

@@ -110,10 +110,6 @@ func (i *injectedTree) Link(oldPath, newPath string) error {
 	return i.hook.runOperation(OpLink, newPath, func() error { return i.inner.Link(oldPath, newPath) })
 }
 
-func (i *injectedFS) SyncFileSystem(path string) error {
-	return i.hook.runOperation(OpSyncFileSystem, path, func() error { return i.inner.SyncFileSystem(path) })
-}
-
 func (i *injectedFS) Remove(path string) error {
 	return i.hook.runOperation(OpRemove, path, func() error { return i.inner.Remove(path) })
 }

@@ -266,7 +266,7 @@ func (m *Memory) SyncDirectory(path string) error {
 	})
 }
 
-// SyncFileSystem implements [FS].
+// SyncFileSystem makes every file and name durable.
 func (m *Memory) SyncFileSystem(path string) error {
 	return m.accessInode(OpSyncFileSystem, path, true, func(*inode) {
 		m.root.syncTree()

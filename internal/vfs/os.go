@@ -50,15 +50,12 @@ func (osFS) RenameNoReplace(oldPath, newPath string) error {
 
 func (osFS) Link(oldPath, newPath string) error { return os.Link(oldPath, newPath) }
 
-func (osFS) SyncDirectory(path string) error  { return syncPath(path, (*os.File).Sync) }
-func (osFS) SyncFileSystem(path string) error { return syncPath(path, syncFileSystem) }
-
-func syncPath(path string, sync func(*os.File) error) error {
+func (osFS) SyncDirectory(path string) error {
 	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(sync(directory), directory.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (osFS) GetSpace(path string) (Space, error) {

@@ -7,10 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func syncFileSystem(file *os.File) error {
-	return wrapPathError(OpSyncFileSystem, file.Name(), errors.ErrUnsupported)
-}
-
 var unreadableErrnos = []unix.Errno{unix.EIO, unix.EBADMSG}
 
 func renameNoReplace(oldEntry, newEntry entry) error {

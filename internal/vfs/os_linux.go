@@ -8,10 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func syncFileSystem(file *os.File) error {
-	return wrapPathError(OpSyncFileSystem, file.Name(), unix.Syncfs(int(file.Fd())))
-}
-
 // unreadableErrnos includes EBADMSG and EUCLEAN, which ext4 and XFS define as EFSBADCRC and
 // EFSCORRUPTED and return for damaged metadata.
 var unreadableErrnos = []unix.Errno{unix.EIO, unix.EBADMSG, unix.EUCLEAN}

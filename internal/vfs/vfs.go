@@ -43,10 +43,6 @@ type FS interface {
 	Chmod(path string, mode fs.FileMode) error
 	// SyncDirectory makes the names in the directory at path durable.
 	SyncDirectory(path string) error
-	// SyncFileSystem makes every file and name on the file system that contains path durable.
-	// On macOS the error wraps [errors.ErrUnsupported]. Linux reports write errors since 5.8, and
-	// only those that no other caller has seen, so only [File.Sync] confirms a particular file.
-	SyncFileSystem(path string) error
 	// GetSpace returns the capacity of the file system that contains path.
 	GetSpace(path string) (Space, error)
 	// Lock creates path if necessary and locks it until Close or the end of the process.
