@@ -156,7 +156,7 @@ func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Stor
 
 // writeBlocks writes sealed blocks as a contact does: it finishes a complete piece and aborts any other.
 func writeBlocks(store *Store, f *sourceFile, r piece.Range, blocks [][]byte) error {
-	writer, err := store.CreatePiece(f.manifest, r)
+	writer, err := store.PrepareFile(f.manifest)(r)
 	if err != nil {
 		return err
 	}

@@ -21,12 +21,7 @@ const (
 	maxUncommittedFiles = 1024
 )
 
-// CreatePiece implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
-func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, error) {
-	return s.PrepareFile(m)(r)
-}
-
-// PrepareFile implements [piece.Sink].
+// PrepareFile implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
 func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
 	var cipher *piece.Cipher
 	secret, err := m.Open(s.options.Key)
@@ -42,8 +37,8 @@ func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
 }
 
 func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, cipher *piece.Cipher, r piece.Range) (piece.Writer, error) {
-	if r.FirstStripe < 0 || r.FirstStripe >= m.StripeCount() {
-		return nil, fmt.Errorf("receive file %s: first stripe %d is outside its %d stripes", m.ID, r.FirstStripe, m.StripeCount())
+	if err := r.Validate(m.Header); err != nil {
+		return nil, err
 	}
 	s.mutex.Lock()
 	uncommittedCount := len(s.changed)
@@ -57,7 +52,7 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, ciphe
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.unlogged[m.ID] != nil || s.history.Contains(m.ID) || s.isSettled(m.ID) {
-		return discardWriter{}, nil
+		return piece.DiscardWriter{}, nil
 	}
 	file := s.files[m.ID]
 	if file == nil {
@@ -174,12 +169,6 @@ func (s *Store) markChanged(file *stagedFile) {
 		s.changed[file.ID] = file
 	}
 }
-
-type discardWriter struct{}
-
-func (discardWriter) WriteBlock([]byte) error { return nil }
-func (discardWriter) Finish([]byte) error     { return nil }
-func (discardWriter) Abort()                  {}
 
 // ListPrefixes implements [piece.Sink].
 func (s *Store) ListPrefixes() []piece.Prefix {

@@ -127,7 +127,7 @@ func TestHashMismatchDecodesOtherSubsets(t *testing.T) {
 
 func TestStalledWriterCannotChangeADeliveredFile(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 3000)
-	stalled := requireValue(x.store.CreatePiece(f.manifest, piece.Range{Index: 0}))
+	stalled := requireValue(x.store.PrepareFile(f.manifest)(piece.Range{Index: 0}))
 	requireSuccess(t, stalled.WriteBlock(f.sealPiece(0)[0]))
 	x.sendPieces(f, 5, 6, 7)
 	requireSuccess(t, stalled.WriteBlock(f.withFlippedBits().sealPiece(0)[1]), stalled.Finish(nil), x.store.Commit())

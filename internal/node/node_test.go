@@ -82,7 +82,7 @@ func newFixture(t *testing.T) *fixture {
 		requireSuccess(t, err)
 		fileManifest, err := source.GetManifest(result.ID)
 		requireSuccess(t, err)
-		writer, err := sink.CreatePiece(fileManifest, piece.Range{})
+		writer, err := sink.PrepareFile(fileManifest)(piece.Range{})
 		requireSuccess(t, err)
 		requireSuccess(t, readFirstPiece(sender, result.ID, writer), sink.Commit())
 		f.ids[index] = result.ID
@@ -90,12 +90,6 @@ func newFixture(t *testing.T) *fixture {
 	requireSuccess(t, sender.Close(), receiver.Close())
 	return f
 }
-
-type discardWriter struct{}
-
-func (discardWriter) WriteBlock([]byte) error { return nil }
-func (discardWriter) Finish([]byte) error     { return nil }
-func (discardWriter) Abort()                  {}
 
 func readFirstPiece(n *Node, id manifest.FileID, writer piece.Writer) error {
 	return n.Store.(piece.Source).ReadPieces(id, []piece.Range{{}}, func(piece.Range) piece.Writer { return writer })
@@ -141,7 +135,7 @@ func (f *fixture) checkStore(n *Node, minSettledCount int) error {
 		n.WithState(func(s *State) {
 			isSettled, isScheduled = s.Ledger.Settled().Contains(id), s.Scheduler.FindFile(id) != nil
 		})
-		err := readFirstPiece(n, id, discardWriter{})
+		err := readFirstPiece(n, id, piece.DiscardWriter{})
 		isRemoved, isKept := isSettled && !isScheduled && errors.Is(err, piece.ErrNotFound), !isSettled && isScheduled && err == nil
 		if index < minSettledCount && !isRemoved || index == pendingFile && !isKept {
 			return errors.Join(fmt.Errorf("file %d: settled %t, scheduled %t, readable %t", index, isSettled, isScheduled, err == nil), err)

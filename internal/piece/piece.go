@@ -22,6 +22,14 @@ type Range struct {
 	FirstStripe int
 }
 
+// Validate returns an error unless the range starts at a stripe of the file of header.
+func (r Range) Validate(header manifest.Header) error {
+	if r.FirstStripe < 0 || r.FirstStripe >= header.StripeCount() {
+		return fmt.Errorf("piece %s: first stripe %d is outside its %d stripes", ID{header.ID, r.Index}, r.FirstStripe, header.StripeCount())
+	}
+	return nil
+}
+
 // CollectIndexes returns the indexes of ranges.
 func CollectIndexes(ranges []Range) (indexes IndexSet) {
 	for _, r := range ranges {

@@ -40,6 +40,18 @@ type Writer interface {
 	Abort()
 }
 
+// DiscardWriter is a [Writer] that accepts every block and keeps none.
+type DiscardWriter struct{}
+
+// WriteBlock implements [Writer].
+func (DiscardWriter) WriteBlock([]byte) error { return nil }
+
+// Finish implements [Writer].
+func (DiscardWriter) Finish([]byte) error { return nil }
+
+// Abort implements [Writer].
+func (DiscardWriter) Abort() {}
+
 // Source is a store that sends pieces: a station or a relay.
 type Source interface {
 	Store
@@ -49,7 +61,8 @@ type Source interface {
 	ReadPieces(id manifest.FileID, ranges []Range, open func(Range) Writer) error
 }
 
-// CreateFunc is [Sink.CreatePiece] for one manifest.
+// CreateFunc opens a range of one file. A FirstStripe of 0 replaces any prefix; another value must
+// be the one that [Sink.ListResumable] returned.
 type CreateFunc func(Range) (Writer, error)
 
 // Sink is a store that receives pieces: a relay or the base.
@@ -59,11 +72,8 @@ type Sink interface {
 	ListPrefixes() []Prefix
 	// ListResumable returns the missing range of each cut piece of one file.
 	ListResumable(id manifest.FileID) []Range
-	// CreatePiece opens a range of a file whose manifest the caller has verified. A FirstStripe of
-	// 0 replaces any prefix; another value must be the one that ListResumable returned.
-	CreatePiece(m *manifest.Manifest, r Range) (Writer, error)
-	// PrepareFile returns CreatePiece for one manifest, having done the public-key work that all
-	// pieces of the file share. It changes nothing in the store.
+	// PrepareFile does the public-key work that all pieces of a file share. The caller has verified
+	// m. Only a call of the result changes the store.
 	PrepareFile(m *manifest.Manifest) CreateFunc
 	// Commit returns once every writer that ended before the call is durable and reported to the
 	// [Observer]. At the base, the files that those pieces complete are delivered and reported too.

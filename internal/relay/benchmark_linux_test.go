@@ -58,7 +58,7 @@ func (g *pieceGenerator) sendFile(sink piece.Sink, sequence, pieceCount int) err
 	header.ID = makeFileID(sequence)
 	m := &manifest.Manifest{Header: header, Encoded: slices.Concat(g.template.Encoded[:1], manifest.AppendHeader(nil, header), sealedPart)}
 	for index := range uint8(pieceCount) {
-		writer, err := sink.CreatePiece(m, piece.Range{Index: index})
+		writer, err := sink.PrepareFile(m)(piece.Range{Index: index})
 		if err != nil {
 			return err
 		}
@@ -116,7 +116,7 @@ func openDiskStore(b *testing.B, directory string, quotaBytes int64) (*Store, *p
 }
 
 func readFirstPiece(store *Store, sequence int) error {
-	return store.ReadPieces(makeFileID(sequence), []piece.Range{{}}, func(piece.Range) piece.Writer { return discardWriter{} })
+	return store.ReadPieces(makeFileID(sequence), []piece.Range{{}}, func(piece.Range) piece.Writer { return piece.DiscardWriter{} })
 }
 
 // readProcessCounter returns the number after key in a file of /proc/self.

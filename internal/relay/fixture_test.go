@@ -169,7 +169,7 @@ func (s *testStore) settleFiles(sequences ...uint32) error {
 
 // writeBlocks opens p and writes its blocks from firstStripe up to, and excluding, endStripe.
 func (s *testStore) writeBlocks(p *testPiece, firstStripe, endStripe int) (piece.Writer, error) {
-	writer, err := s.CreatePiece(p.manifest, piece.Range{Index: p.Index, FirstStripe: firstStripe})
+	writer, err := s.PrepareFile(p.manifest)(piece.Range{Index: p.Index, FirstStripe: firstStripe})
 	if err != nil {
 		return nil, err
 	}

@@ -53,10 +53,10 @@ type pieceWriter struct {
 	hasEnded       bool
 }
 
-// CreatePiece implements [piece.Sink]. It reserves the whole range at once: if that does not fit,
+// createPiece is a [piece.CreateFunc]. It reserves the whole range at once: if that does not fit,
 // the error wraps [piece.ErrQuotaExceeded]. If the prefix to resume is gone or open, it wraps
 // [piece.ErrNotFound]. Commit drops a duplicate, and a piece of a file that is settled by then.
-func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, error) {
+func (s *Store) createPiece(m *manifest.Manifest, r piece.Range) (piece.Writer, error) {
 	w := &pieceWriter{store: s, id: piece.ID{File: m.ID, Index: r.Index}, header: m.Header, stripeCount: r.FirstStripe}
 	if err := w.beginRange(m); err != nil {
 		w.discardRange()
@@ -67,7 +67,7 @@ func (s *Store) CreatePiece(m *manifest.Manifest, r piece.Range) (piece.Writer, 
 
 // PrepareFile implements [piece.Sink]. A relay cannot open a manifest, so it has no such work.
 func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
-	return func(r piece.Range) (piece.Writer, error) { return s.CreatePiece(m, r) }
+	return func(r piece.Range) (piece.Writer, error) { return s.createPiece(m, r) }
 }
 
 func (w *pieceWriter) beginRange(m *manifest.Manifest) (err error) {

@@ -120,7 +120,7 @@ func (s *Store) rebuildIndex() error {
 		reader.ExpectExtents(extents)
 		stored, err := openStoredPiece(reader, extents)
 		if err == nil {
-			err = stored.copyRange(0, discardWriter{})
+			err = stored.copyRange(0, piece.DiscardWriter{})
 		}
 		if isDamage(err) {
 			return false, nil
@@ -144,10 +144,3 @@ func (s *Store) rebuildIndex() error {
 	}
 	return recordlog.Write(s.options.FS, s.getPath(indexFileName), indexFormat, rebuilt.writeSnapshot)
 }
-
-// discardWriter consumes a piece that is read only for its checksums.
-type discardWriter struct{}
-
-func (discardWriter) WriteBlock([]byte) error { return nil }
-func (discardWriter) Finish([]byte) error     { return nil }
-func (discardWriter) Abort()                  {}

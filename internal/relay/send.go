@@ -38,8 +38,8 @@ func (s *Store) ReadPieces(id manifest.FileID, ranges []piece.Range, open func(p
 		if err != nil {
 			return err
 		}
-		if stripeCount := stored.manifest.StripeCount(); r.FirstStripe < 0 || r.FirstStripe >= stripeCount {
-			return fmt.Errorf("read piece %s: first stripe %d is outside its %d stripes", stored.id, r.FirstStripe, stripeCount)
+		if err := r.Validate(stored.manifest.Header); err != nil {
+			return err
 		}
 		if err := stored.copyRange(r.FirstStripe, open(r)); errors.As(err, new(readError)) {
 			return s.handleReadError(stored.id, stored.extents, err)

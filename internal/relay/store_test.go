@@ -48,13 +48,13 @@ func TestPrefixHasOneWriterAtItsOwnStripe(t *testing.T) {
 	store := createStore(t, vfs.NewMemory(), testQuotaBytes)
 	requireSuccess(t, store.cutPiece(p, 2), store.Commit())
 	for _, stripe := range []int{-1, 1, 3, 99} {
-		_, err := store.CreatePiece(p.manifest, piece.Range{FirstStripe: stripe})
-		requireError(t, "CreatePiece at another stripe", err, piece.ErrNotFound)
+		_, err := store.PrepareFile(p.manifest)(piece.Range{FirstStripe: stripe})
+		requireError(t, "createPiece at another stripe", err, piece.ErrNotFound)
 	}
 	writer, err := store.writeBlocks(p, 2, 3)
 	requireSuccess(t, err)
 	_, err = store.writeBlocks(p, 2, 3)
-	requireError(t, "CreatePiece on an open prefix", err, piece.ErrNotFound)
+	requireError(t, "createPiece on an open prefix", err, piece.ErrNotFound)
 
 	requireSuccess(t, store.commitPieces(p, p))
 	writer.Abort()
@@ -149,7 +149,7 @@ func TestReadOfReusedSpaceSendsNoForeignBlock(t *testing.T) {
 	store.requirePieces(t, pieces[2], pieces[4])
 }
 
-type rejectingWriter struct{ discardWriter }
+type rejectingWriter struct{ piece.DiscardWriter }
 
 func (rejectingWriter) Finish([]byte) error { return piece.ErrCorrupt }
 

@@ -81,7 +81,7 @@ func benchmarkWorkload(b *testing.B, fileCount int, sizeBytes int64) {
 				for j := range ranges {
 					ranges[j].Index = uint8(round*len(ranges) + j)
 				}
-				return s.ReadPieces(files[i].ID, ranges, func(piece.Range) piece.Writer { return discardWriter{} })
+				return s.ReadPieces(files[i].ID, ranges, func(piece.Range) piece.Writer { return piece.DiscardWriter{} })
 			})
 		})
 	}
@@ -132,9 +132,3 @@ func writeBulkFile(path string, sizeBytes int64) error {
 	}
 	return file.Sync()
 }
-
-type discardWriter struct{}
-
-func (discardWriter) WriteBlock([]byte) error { return nil }
-func (discardWriter) Finish([]byte) error     { return nil }
-func (discardWriter) Abort()                  {}

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"fmt"
 	"iter"
 	"runtime"
 
@@ -174,8 +173,8 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 	// except for those that a cut transfer in this run has already hashed.
 	computedRanges, chains := make([]piece.Range, len(ranges)), make([][]piece.Digest, len(ranges))
 	for i, pieceRange := range ranges {
-		if pieceRange.FirstStripe < 0 || pieceRange.FirstStripe >= reader.StripeCount() {
-			return fmt.Errorf("read file %s: first stripe %d is outside its %d stripes", id, pieceRange.FirstStripe, reader.StripeCount())
+		if err := pieceRange.Validate(reader.Header); err != nil {
+			return err
 		}
 		chains[i] = s.cutChains.getChain(piece.ID{File: id, Index: pieceRange.Index}, pieceRange.FirstStripe)
 		computedRanges[i] = piece.Range{Index: pieceRange.Index, FirstStripe: len(chains[i]) - 1}
