@@ -5,29 +5,25 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"courier/internal/concurrency"
 )
-
-// A slotPool is a counting semaphore.
-type slotPool chan struct{}
-
-func (p slotPool) acquireSlot() { p <- struct{}{} }
-func (p slotPool) releaseSlot() { <-p }
 
 // A taskGroup runs a bounded number of goroutines. Unlike with a [sync.WaitGroup], a waiter is not
 // delayed by the tasks that start after it.
 type taskGroup struct {
-	slots   slotPool
+	slots   concurrency.Semaphore
 	mutex   sync.Mutex
 	running map[chan struct{}]bool
 }
 
 func newTaskGroup(limit int) *taskGroup {
-	return &taskGroup{slots: make(slotPool, limit), running: map[chan struct{}]bool{}}
+	return &taskGroup{slots: concurrency.NewSemaphore(limit), running: map[chan struct{}]bool{}}
 }
 
 // startTask blocks while the group is full.
 func (g *taskGroup) startTask(task func()) {
-	g.slots.acquireSlot()
+	g.slots.Acquire()
 	done := make(chan struct{})
 	g.mutex.Lock()
 	g.running[done] = true
@@ -38,7 +34,7 @@ func (g *taskGroup) startTask(task func()) {
 		delete(g.running, done)
 		g.mutex.Unlock()
 		close(done)
-		g.slots.releaseSlot()
+		g.slots.Release()
 	}()
 }
 

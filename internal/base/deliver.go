@@ -188,8 +188,5 @@ func (s *Store) reportDelivered(ids []manifest.FileID) {
 	s.delivered = s.delivered.Union(custody.NewIDSet(ids...))
 	s.mutex.Unlock()
 	s.options.Observer.MarkDelivered(ids)
-	select {
-	case s.deliveryEvents <- struct{}{}:
-	default:
-	}
+	s.deliveryEvents.Notify()
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 
+	"courier/internal/concurrency"
 	"courier/internal/manifest"
 	"courier/internal/vfs"
 )
@@ -21,7 +22,7 @@ const (
 type payload struct {
 	fs            vfs.FS
 	path          string
-	creationSlots slotPool // shared by the payloads of the directory
+	creationSlots concurrency.Semaphore // shared by the payloads of the directory
 
 	mutex     sync.Mutex
 	file      vfs.File
@@ -58,8 +59,8 @@ func (p *payload) acquireFile(mayCreate bool) (vfs.File, error) {
 	}
 	if p.file == nil {
 		if mayCreate && !p.mayExist {
-			p.creationSlots.acquireSlot()
-			defer p.creationSlots.releaseSlot()
+			p.creationSlots.Acquire()
+			defer p.creationSlots.Release()
 		}
 		flag := os.O_RDWR
 		if mayCreate {

@@ -92,16 +92,16 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 		return fmt.Errorf("receive file %s: %w", w.file.ID, err)
 	}
 	w.nextStripe++
-	w.file.queueSlots.acquireSlot()
-	w.store.queueSlots.acquireSlot()
+	w.file.queueSlots.Acquire()
+	w.store.queueSlots.Acquire()
 	w.writes.Go(func() {
 		if err := w.store.storeBlock(w.file, w.piece, stripe, content); err != nil {
 			w.writeErr.Store(&err)
 			w.store.backgroundErr.CompareAndSwap(nil, &err)
 		}
 		buffer.Release(content)
-		w.store.queueSlots.releaseSlot()
-		w.file.queueSlots.releaseSlot()
+		w.store.queueSlots.Release()
+		w.file.queueSlots.Release()
 	})
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"courier/internal/buffer"
+	"courier/internal/concurrency"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/vfs"
@@ -52,7 +53,7 @@ type stagedFile struct {
 	manifest.Header
 	secret       manifest.Secret
 	data, parity payload
-	queueSlots   slotPool
+	queueSlots   concurrency.Semaphore
 	// ioMutex is shared by writes of blocks and held exclusively by reads, so that no write can
 	// change a file between its verification and its delivery.
 	ioMutex sync.RWMutex
@@ -73,7 +74,7 @@ func (s *Store) newStagedFile(header manifest.Header, secret manifest.Secret) *s
 		secret:     secret,
 		data:       s.newPayload(header.ID, dataSuffix),
 		parity:     s.newPayload(header.ID, paritySuffix),
-		queueSlots: make(slotPool, maxQueuedBlocksPerFile),
+		queueSlots: concurrency.NewSemaphore(maxQueuedBlocksPerFile),
 	}
 }
 

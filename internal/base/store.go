@@ -24,6 +24,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"courier/internal/concurrency"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/history"
@@ -70,12 +71,12 @@ type Store struct {
 	lifetime       context.Context // ends at Close
 	endLifetime    context.CancelFunc
 	tasks          *taskGroup
-	queueSlots     slotPool
-	creationSlots  slotPool
+	queueSlots     concurrency.Semaphore
+	creationSlots  concurrency.Semaphore
 	assemblyMemory *semaphore.Weighted
 	assemblyBytes  int64 // the capacity of assemblyMemory
 	notifierGroup  sync.WaitGroup
-	deliveryEvents chan struct{} // signalled after deliveries are logged
+	deliveryEvents concurrency.Signal // signalled after deliveries are logged
 
 	maintenance   maintenanceState
 	isUnconfirmed atomic.Bool
@@ -115,10 +116,10 @@ func Open(options Options) (*Store, error) {
 		output:         options.FS.Confine(options.Layout.OutputDirectory),
 		layout:         options.Layout,
 		tasks:          newTaskGroup(maxTaskCount),
-		queueSlots:     make(slotPool, maxQueuedBlocks),
-		creationSlots:  make(slotPool, maxConcurrentCreations),
+		queueSlots:     concurrency.NewSemaphore(maxQueuedBlocks),
+		creationSlots:  concurrency.NewSemaphore(maxConcurrentCreations),
 		assemblyBytes:  min(int64(runtime.GOMAXPROCS(0))*assemblyBytesPerCore, maxAssemblyBytes),
-		deliveryEvents: make(chan struct{}, 1),
+		deliveryEvents: concurrency.NewSignal(),
 		files:          fileSet{},
 		changed:        fileSet{},
 		mismatched:     fileSet{},

@@ -24,6 +24,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"courier/internal/concurrency"
 	"courier/internal/custody"
 	"courier/internal/identity"
 	"courier/internal/node"
@@ -117,10 +118,10 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 	c := &Contact{
 		node: self, peer: peer, conn: conn, options: options, logger: logger, createdAt: time.Now(),
 		inbound:  inbound{conn: conn, timeout: options.Timeout, frames: make(chan *frameBuffer, pipelineDepth)},
-		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: newSignal()},
+		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: concurrency.NewSignal()},
 		streamer: streamer{
 			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: streams,
-			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: newSignal(),
+			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
 		sender:        sender{announcedRank: noRank, peerRank: noRank},

@@ -8,6 +8,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"courier/internal/concurrency"
 )
 
 // plainConn is a [Conn] without TLS, whose peer has sent fixed bytes and never reads.
@@ -37,7 +39,7 @@ func TestWithheldConfirmationEndsTheContact(t *testing.T) {
 }
 
 func TestPeerThatDoesNotReadEndsTheContact(t *testing.T) {
-	out := &outbound{conn: newPlainConn(t, nil, nil), timeout: time.Millisecond, queued: newSignal()}
+	out := &outbound{conn: newPlainConn(t, nil, nil), timeout: time.Millisecond, queued: concurrency.NewSignal()}
 	for _, rawBytes := range []int{0, 100} {
 		if err := out.writeFrames(&frameBuffer{data: make([]byte, 100), rawBytes: rawBytes}); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("writeFrames with %d raw bytes = %v, expected a timeout", rawBytes, err)

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"courier/internal/concurrency"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 type outbound struct {
 	conn    Conn
 	timeout time.Duration
-	queued  signal
+	queued  concurrency.Signal
 	// streams has the payload frames of one request after another.
 	streams   chan chan *frameBuffer
 	onPayload func(byteCount int64)
@@ -36,18 +38,6 @@ type outbound struct {
 	background []message
 
 	byteCount atomic.Int64
-}
-
-// signal wakes one goroutine. Notifications that it has not yet received coalesce.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
 }
 
 func (out *outbound) queueControl(messages ...message) { out.queueMessages(&out.control, messages) }
@@ -63,7 +53,7 @@ func (out *outbound) queueMessages(queue *[]message, messages []message) {
 	out.mutex.Lock()
 	defer out.mutex.Unlock()
 	*queue = append(*queue, messages...)
-	out.queued.notify()
+	out.queued.Notify()
 }
 
 func (out *outbound) checkBacklog() error {
@@ -90,7 +80,7 @@ func (out *outbound) takeMessages() []message {
 	if len(out.background) > 0 {
 		messages = append(messages, out.background[0])
 		out.background = slices.Delete(out.background, 0, 1)
-		out.queued.notify()
+		out.queued.Notify()
 	}
 	return messages
 }

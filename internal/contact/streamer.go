@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"courier/internal/concurrency"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 )
@@ -32,7 +33,7 @@ type streamer struct {
 	unsentBytes atomic.Int64
 	windowBytes int64
 	// windowOpened is notified when unsentBytes falls below windowBytes.
-	windowOpened signal
+	windowOpened concurrency.Signal
 	sentBytes    atomic.Int64
 }
 
@@ -87,7 +88,7 @@ func (s *streamer) countSentPayload(byteCount int64) {
 
 func (s *streamer) releaseWindow(byteCount int64) {
 	if unsent := s.unsentBytes.Add(-byteCount); unsent < s.windowBytes && unsent+byteCount >= s.windowBytes {
-		s.windowOpened.notify()
+		s.windowOpened.Notify()
 	}
 }
 

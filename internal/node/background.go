@@ -79,10 +79,7 @@ func (n *Node) countFact(_, added *custody.Record) {
 
 // RequestFlush makes [Node.Run] call [Node.Flush]. It does not block.
 func (n *Node) RequestFlush() {
-	select {
-	case n.flushRequests <- struct{}{}:
-	default:
-	}
+	n.flushRequests.Notify()
 }
 
 // Flush makes the ledger durable, then removes the settled files from the store. It removes them

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"courier/internal/clock"
+	"courier/internal/concurrency"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/gossip"
@@ -48,7 +49,7 @@ type Node struct {
 
 	flushMutex    sync.Mutex // guards archive; taken before mutex
 	archive       *gossip.Archive
-	flushRequests chan struct{}
+	flushRequests concurrency.Signal
 }
 
 // State is the part of a node that [Node.WithState] lends to one caller at a time.
@@ -78,7 +79,7 @@ func Open(options Options) (*Node, error) {
 		Identity:      self,
 		Keyring:       identity.NewKeyring(self),
 		Logger:        options.Logger,
-		flushRequests: make(chan struct{}, 1),
+		flushRequests: concurrency.NewSignal(),
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
 			changed:           make(chan struct{}),

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/buffer"
+	"courier/internal/concurrency"
 	"courier/internal/vfs"
 	"courier/internal/wire"
 )
@@ -21,7 +22,7 @@ const maxSegmentsInFlight = 3
 
 // segmentSlots limits the buffers of all writers to 40 MiB. A writer waits for a slot only after it
 // has passed its last buffer to a write, so waiting writers hold nothing that they need to continue.
-var segmentSlots = make(chan struct{}, 10)
+var segmentSlots = concurrency.NewSemaphore(10)
 
 // Writer creates one spool file. Reading, hashing and writing of successive segments overlap. The
 // caller ends it with Commit or Abort. It is not safe for concurrent use.
@@ -90,7 +91,7 @@ func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest hash.Hash) e
 // getFreeSpace returns the unfilled data bytes of the current segment.
 func (w *Writer) getFreeSpace() []byte {
 	if w.buffer == nil {
-		segmentSlots <- struct{}{}
+		segmentSlots.Acquire()
 		w.buffer = buffer.Acquire(segmentBytes)
 	}
 	return w.buffer[w.contentBytes%SegmentDataBytes : SegmentDataBytes]
@@ -118,7 +119,7 @@ func (w *Writer) flushSegment() {
 
 func releaseSegment(data []byte) {
 	buffer.Release(data)
-	<-segmentSlots
+	segmentSlots.Release()
 }
 
 // Commit ends the content with directory, and returns once the file and its name are durable.

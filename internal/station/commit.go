@@ -114,14 +114,14 @@ func (s *Station) joinBatch(p payload) error {
 	s.batchMutex.Unlock()
 
 	if isFirst {
-		s.batchSlots <- struct{}{}
+		s.batchSlots.Acquire()
 		s.batchMutex.Lock()
 		if s.openBatch == b {
 			s.openBatch = nil
 		}
 		s.batchMutex.Unlock()
 		b.err = s.writeSpool(b.payloads)
-		<-s.batchSlots
+		s.batchSlots.Release()
 		close(b.done)
 	}
 	<-b.done

@@ -237,7 +237,7 @@ func (f *fixture) acceptBatch(sizeBytes int, paths ...string) []Result {
 // acceptTogether occupies the commit slots until each file, in order, has failed or joined the batch.
 func acceptTogether(s *Station, paths []string) ([]Result, []error) {
 	for range maxConcurrentBatches {
-		s.batchSlots <- struct{}{}
+		s.batchSlots.Acquire()
 	}
 	results, errs := make([]Result, len(paths)), make([]error, len(paths))
 	var group sync.WaitGroup
@@ -254,7 +254,7 @@ func acceptTogether(s *Station, paths []string) ([]Result, []error) {
 		}
 	}
 	for range maxConcurrentBatches {
-		<-s.batchSlots
+		s.batchSlots.Release()
 	}
 	group.Wait()
 	return results, errs

@@ -54,8 +54,8 @@ func (c *encoderCache) getEncoder(key encoderKey) (*erasure.Transform, error) {
 // encodeStripe reads a stripe once and passes its blocks at indexes to consume, which must not
 // retain them.
 func (r *sourceReader) encodeStripe(stripe int, indexes piece.IndexSet, consume func(rows []byte)) error {
-	r.station.encodingSlots <- struct{}{}
-	defer func() { <-r.station.encodingSlots }()
+	r.station.encodingSlots.Acquire()
+	defer r.station.encodingSlots.Release()
 	dataBlocks, scratch, err := r.readStripe(stripe)
 	if err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"courier/internal/concurrency"
 	"courier/internal/fleet"
 	"courier/internal/history"
 	"courier/internal/manifest"
@@ -73,14 +74,14 @@ type Station struct {
 	smallFileMemory  *semaphore.Weighted
 	streams          *semaphore.Weighted
 	urgentStreams    *semaphore.Weighted
-	batchSlots       chan struct{}
+	batchSlots       concurrency.Semaphore
 	batchMutex       sync.Mutex
 	openBatch        *batch
 
 	// Piece production.
 	cache         parityCache
 	encoders      encoderCache
-	encodingSlots chan struct{}
+	encodingSlots concurrency.Semaphore
 	cutChains     chainCache
 
 	// Background work.
@@ -135,8 +136,8 @@ func Open(options Options) (*Station, error) {
 		smallFileMemory: semaphore.NewWeighted(smallFileMemoryBytes),
 		streams:         semaphore.NewWeighted(maxStreamCount),
 		urgentStreams:   semaphore.NewWeighted(maxUrgentStreamCount),
-		batchSlots:      make(chan struct{}, maxConcurrentBatches),
-		encodingSlots:   make(chan struct{}, maxEncodingStripes),
+		batchSlots:      concurrency.NewSemaphore(maxConcurrentBatches),
+		encodingSlots:   concurrency.NewSemaphore(maxEncodingStripes),
 		cache: parityCache{
 			fileSystem: options.FS,
 			directory:  filepath.Join(options.Directory, spoolDirectoryName),
