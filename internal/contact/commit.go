@@ -11,11 +11,6 @@ import (
 )
 
 const (
-	minRetryDelay = time.Second
-	maxRetryDelay = time.Minute
-	// maxAnnouncedPrefixes keeps a capacity message small. Unannounced prefixes are still resumed
-	// when their piece is offered.
-	maxAnnouncedPrefixes = 4096
 	// minCommitBytes keeps the holdings that follow each commit, up to 3 kB, near 1% of the payload.
 	minCommitBytes = 256 << 10
 	// minCommitInterval keeps fsyncs from interrupting the large writes of a fast link.
@@ -25,19 +20,6 @@ const (
 type commitResult struct {
 	offerCount int
 	err        error
-}
-
-// retryState schedules the capacity message that makes the peer offer again what was not stored.
-type retryState struct {
-	deadline   time.Time // zero if no retry is due
-	delay      time.Duration
-	isDiskFull bool
-}
-
-func (r *retryState) scheduleAfter(delay time.Duration) {
-	if deadline := time.Now().Add(delay); r.deadline.IsZero() || deadline.Before(r.deadline) {
-		r.deadline = deadline
-	}
 }
 
 // isCommitDue reports whether ended offers should be committed now. While more payload is on its
@@ -114,33 +96,4 @@ func (c *Contact) confirmCommitted() {
 	r.offers = slices.Delete(r.offers, 0, r.committedCount)
 	r.endedCount -= r.committedCount
 	r.committedCount = 0
-}
-
-func (c *Contact) sendCapacity() {
-	capacity := capacityMessage{Usage: c.receiver.sink.GetUsage()}
-	if c.retry.isDiskFull {
-		capacity.Usage.UsedBytes = capacity.Usage.QuotaBytes
-	} else {
-		prefixes := c.receiver.sink.ListPrefixes()
-		capacity.Prefixes = prefixes[:min(len(prefixes), maxAnnouncedPrefixes)]
-	}
-	c.sendMessage(capacity)
-}
-
-// retryIfDue invites every peer to offer again, because another one may have been declined the
-// pieces that this contact had reserved and failed to store.
-func (c *Contact) retryIfDue(now time.Time) {
-	if !c.retry.deadline.IsZero() && !now.Before(c.retry.deadline) {
-		c.retry = retryState{delay: min(2*c.retry.delay, maxRetryDelay)}
-		c.node.WithState((*node.State).NotifyCapacity)
-	}
-}
-
-// ageConflictsIfDue counts, in timeouts, how long this link has been idle while another contact had
-// reserved what the peer offered.
-func (c *Contact) ageConflictsIfDue(now time.Time) {
-	if !c.receiver.expectsPayload() && now.Sub(c.conflictsAgedAt) >= c.options.Timeout {
-		c.conflictsAgedAt, c.needsAdvance = now, true
-		c.node.WithState(func(*node.State) { c.plan.AgeConflicts() })
-	}
 }

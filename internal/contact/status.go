@@ -1,17 +1,6 @@
 package contact
 
-import (
-	"fmt"
-	"time"
-)
-
-// A peer that sends only heartbeats holds reservations that other contacts could use. These are the
-// multiples of the timeout for which it may withhold requested payload, and a confirmation. The
-// base confirms a file only after it has verified all of it.
-const (
-	payloadStallFactor = 3
-	confirmStallFactor = 60
-)
+import "time"
 
 // Status is a snapshot of a contact.
 type Status struct {
@@ -72,29 +61,4 @@ func (c *Contact) publishStatus() {
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()
 	}
-}
-
-// stallTimer measures how long a counter has stood still while progress was expected.
-type stallTimer struct {
-	progress int64
-	since    time.Time
-}
-
-func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64) time.Duration {
-	if !isExpected || progress != t.progress || t.since.IsZero() {
-		t.progress, t.since = progress, now
-	}
-	return now.Sub(t.since)
-}
-
-func (c *Contact) checkProgress(now time.Time) error {
-	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload(), c.receivedPayloadBytes.Load())
-	if stall > payloadStallFactor*c.options.Timeout {
-		return fmt.Errorf("%w: no payload for %s", ErrStalled, stall.Round(time.Second))
-	}
-	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, c.streamer.sentBytes.Load())
-	if stall > confirmStallFactor*c.options.Timeout {
-		return fmt.Errorf("%w: no confirmation for %s", ErrStalled, stall.Round(time.Second))
-	}
-	return nil
 }

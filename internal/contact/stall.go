@@ -1,0 +1,50 @@
+package contact
+
+import (
+	"fmt"
+	"time"
+
+	"courier/internal/node"
+)
+
+// A peer that sends only heartbeats holds reservations that other contacts could use. These are the
+// multiples of the timeout for which it may withhold requested payload, and a confirmation. The
+// base confirms a file only after it has verified all of it.
+const (
+	payloadStallFactor = 3
+	confirmStallFactor = 60
+)
+
+// stallTimer measures how long a counter has stood still while progress was expected.
+type stallTimer struct {
+	progress int64
+	since    time.Time
+}
+
+func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64) time.Duration {
+	if !isExpected || progress != t.progress || t.since.IsZero() {
+		t.progress, t.since = progress, now
+	}
+	return now.Sub(t.since)
+}
+
+func (c *Contact) checkProgress(now time.Time) error {
+	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload(), c.receivedPayloadBytes.Load())
+	if stall > payloadStallFactor*c.options.Timeout {
+		return fmt.Errorf("%w: no payload for %s", ErrStalled, stall.Round(time.Second))
+	}
+	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, c.streamer.sentBytes.Load())
+	if stall > confirmStallFactor*c.options.Timeout {
+		return fmt.Errorf("%w: no confirmation for %s", ErrStalled, stall.Round(time.Second))
+	}
+	return nil
+}
+
+// ageConflictsIfDue counts, in timeouts, how long this link has been idle while another contact had
+// reserved what the peer offered.
+func (c *Contact) ageConflictsIfDue(now time.Time) {
+	if !c.receiver.expectsPayload() && now.Sub(c.conflictsAgedAt) >= c.options.Timeout {
+		c.conflictsAgedAt, c.needsAdvance = now, true
+		c.node.WithState(func(*node.State) { c.plan.AgeConflicts() })
+	}
+}
