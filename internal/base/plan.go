@@ -45,16 +45,9 @@ func (s *Store) describeFile(file *stagedFile) (history.Entry, error) {
 	if !isKnown {
 		return history.Entry{}, fmt.Errorf("the certificate of station %s is unknown", file.ID.Station)
 	}
-	entry := file.newEntry()
+	entry := history.NewEntry(file.Header, file.secret)
 	entry.SettledAt, entry.StationName = s.options.Now(), stationName
 	return entry, nil
-}
-
-func (f *stagedFile) newEntry() history.Entry {
-	return history.Entry{
-		ID: f.ID, SizeBytes: f.SizeBytes, AcceptedAt: f.AcceptedAt, Priority: f.Priority,
-		Path: f.secret.Path, ModTime: f.secret.ModTime, SHA256: f.secret.SHA256, Version: f.secret.Version,
-	}
 }
 
 // claimDestination reports whether entry is independent of the batch so far, and if so adds it.

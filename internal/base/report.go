@@ -72,7 +72,7 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 		} else if s.isUnconfirmed.Load() && file.isDecodable() {
 			err = errUnconfirmed
 		}
-		pending = append(pending, PendingFile{file.newEntry(), file.K, file.LossTolerance, file.reported, err})
+		pending = append(pending, PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, err})
 	}
 	return pending
 }

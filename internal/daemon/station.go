@@ -77,7 +77,7 @@ func (d *daemon) ExpireFiles(ctx context.Context, texts []string) ([]api.File, e
 			ids, expired = append(ids, id), append(expired, api.File{ID: id.String(), State: api.StateExpired})
 		case file == nil:
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
-		case file.State == station.StatePending || file.State == station.StateSourceLost:
+		case !file.IsSettled():
 			ids, expired = append(ids, id), append(expired, d.describeEntry(&file.Entry, api.StateExpired))
 		case file.State == station.StateExpired:
 			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
@@ -111,7 +111,7 @@ func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, em
 func (d *daemon) describeStationFile(file *station.File) api.File {
 	described := d.describeEntry(&file.Entry, stationStates[file.State])
 	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
-	if file.State == station.StatePending || file.State == station.StateSourceLost {
+	if !file.IsSettled() {
 		d.addCustody(&described, file.ID)
 	}
 	return described

@@ -49,14 +49,21 @@ type Entry struct {
 	IsSuperseded bool
 }
 
+// NewEntry returns an entry with the fields that come from a file's manifest.
+func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
+	return Entry{
+		ID: header.ID, SizeBytes: header.SizeBytes, AcceptedAt: header.AcceptedAt, Priority: header.Priority,
+		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version,
+	}
+}
+
 // AppendEntry appends the encoding of entry. The fields that a [Filter] tests come first.
 func AppendEntry(b []byte, entry Entry) []byte {
 	b = manifest.AppendFileID(b, entry.ID)
 	b = wire.AppendVarint(b, entry.AcceptedAt)
 	b = wire.AppendBytes(b, entry.Path)
 	b = wire.AppendSize(b, entry.SizeBytes)
-	b = wire.AppendVarint(b, entry.ModTime.Unix())
-	b = wire.AppendUvarint(b, entry.ModTime.Nanosecond())
+	b = wire.AppendTime(b, entry.ModTime)
 	b = append(b, entry.SHA256[:]...)
 	b = wire.AppendUvarint(b, entry.Version)
 	b = wire.AppendVarint(b, entry.SettledAt)
@@ -72,7 +79,7 @@ func DecodeEntry(record []byte) (Entry, error) {
 		AcceptedAt:  fleet.Time(d.ReadVarint()),
 		Path:        d.ReadString(),
 		SizeBytes:   d.ReadSize(),
-		ModTime:     time.Unix(d.ReadVarint(), int64(d.ReadBounded(uint64(time.Second-1)))),
+		ModTime:     d.ReadTime(),
 		SHA256:      [sha256.Size]byte(d.ReadFixed(sha256.Size)),
 		Version:     d.ReadUvarint(),
 		SettledAt:   fleet.Time(d.ReadVarint()),

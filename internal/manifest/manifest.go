@@ -121,8 +121,7 @@ func prefixDomain(message []byte) []byte { return append([]byte(domain), message
 func AppendSecret(b []byte, secret Secret) []byte {
 	b = wire.AppendBytes(b, secret.Path)
 	b = wire.AppendUvarint(b, secret.Version)
-	b = wire.AppendVarint(b, secret.ModTime.Unix())
-	b = wire.AppendUvarint(b, secret.ModTime.Nanosecond())
+	b = wire.AppendTime(b, secret.ModTime)
 	b = append(b, secret.SHA256[:]...)
 	b = append(b, secret.Key[:]...)
 	return wire.AppendBool(b, secret.Again)
@@ -133,7 +132,7 @@ func ReadSecret(d *wire.Decoder) Secret {
 	return Secret{
 		Path:    d.ReadString(),
 		Version: d.ReadUvarint(),
-		ModTime: time.Unix(d.ReadVarint(), int64(d.ReadBounded(uint64(time.Second-1)))),
+		ModTime: d.ReadTime(),
 		SHA256:  [sha256.Size]byte(d.ReadFixed(sha256.Size)),
 		Key:     [KeyBytes]byte(d.ReadFixed(KeyBytes)),
 		Again:   d.ReadBool(),

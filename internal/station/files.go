@@ -38,6 +38,9 @@ type File struct {
 	K, LossTolerance uint8
 }
 
+// IsSettled reports whether the store has processed the file's ack or expiry.
+func (f *File) IsSettled() bool { return f.State == StateDelivered || f.State == StateExpired }
+
 // MatchesAttributes reports whether info has the file's size and modification time.
 func (f *File) MatchesAttributes(info fs.FileInfo) bool {
 	return f.SizeBytes == info.Size() && f.ModTime.Equal(info.ModTime())
@@ -68,17 +71,9 @@ func (s *Station) openHistory() (err error) {
 
 // describeFile returns the file of a source, without its loss.
 func (src *source) describeFile() File {
-	return File{K: src.K, LossTolerance: src.LossTolerance, Entry: history.Entry{
-		ID:         src.ID,
-		Path:       src.secret.Path,
-		SizeBytes:  src.SizeBytes,
-		ModTime:    src.secret.ModTime,
-		SHA256:     src.secret.SHA256,
-		Version:    src.secret.Version,
-		AcceptedAt: src.AcceptedAt,
-		Priority:   src.Priority,
-		Origin:     src.origin,
-	}}
+	entry := history.NewEntry(src.Header, src.secret)
+	entry.Origin = src.origin
+	return File{Entry: entry, K: src.K, LossTolerance: src.LossTolerance}
 }
 
 // describeState is describeFile with the loss. The caller holds Station.mutex.

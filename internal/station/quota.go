@@ -3,8 +3,7 @@ package station
 import (
 	"fmt"
 
-	"github.com/dustin/go-humanize"
-
+	"courier/internal/display"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/spool"
@@ -56,7 +55,7 @@ func (s *Station) reserveSpace(sizeBytes int64, priority manifest.Priority, isRe
 	if sizeBytes > availableBytes && !isReplacement {
 		s.mutex.Unlock()
 		return nil, fmt.Errorf("backlog %w: %s required, %s available",
-			piece.ErrQuotaExceeded, formatBytes(sizeBytes), formatBytes(availableBytes))
+			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(availableBytes))
 	}
 	s.reservedBytes += sizeBytes
 	s.mutex.Unlock()
@@ -69,7 +68,7 @@ func (s *Station) reserveSpace(sizeBytes int64, priority manifest.Priority, isRe
 		missingBytes := spool.EstimateFileBytes(otherBytes+sizeBytes) - spareBytes
 		if missingBytes > s.cache.sizeBytes.Load() {
 			err = fmt.Errorf("disk %w: %s required, %s free above min_free_space in %s", piece.ErrQuotaExceeded,
-				formatBytes(spool.EstimateFileBytes(sizeBytes)), formatBytes(spareBytes-otherBytes), s.options.Directory)
+				display.FormatBytes(spool.EstimateFileBytes(sizeBytes)), display.FormatBytes(spareBytes-otherBytes), s.options.Directory)
 		} else {
 			s.cache.evictBytes(missingBytes)
 		}
@@ -91,5 +90,3 @@ func (s *Station) measureCacheRoom() int64 {
 	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes)/2, quotaBytes/urgentShareDivisor)
 	return min(limitBytes, (s.spareDiskBytes.Load()+cacheBytes)/2) - cacheBytes
 }
-
-func formatBytes(sizeBytes int64) string { return humanize.Bytes(uint64(max(sizeBytes, 0))) }

@@ -46,7 +46,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if file == nil {
 		return nil, fmt.Errorf("the station has no record of file %s", id)
 	}
-	if file.State == StatePending || file.State == StateSourceLost {
+	if !file.IsSettled() {
 		return nil, ErrPending
 	}
 	if latest, err := s.GetLatest(file.Path); err != nil || latest != nil && latest.ID != id {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 )
 
 // ErrMalformed is wrapped by every error of a [Decoder].
@@ -35,6 +36,11 @@ func AppendSize(b []byte, size int64) []byte { return AppendUvarint(b, min(max(s
 
 // AppendVarint appends a signed value.
 func AppendVarint[T ~int64](b []byte, value T) []byte { return binary.AppendVarint(b, int64(value)) }
+
+// AppendTime appends the Unix seconds and the nanoseconds of value.
+func AppendTime(b []byte, value time.Time) []byte {
+	return AppendUvarint(AppendVarint(b, value.Unix()), value.Nanosecond())
+}
 
 // AppendBool appends value as one byte.
 func AppendBool(b []byte, value bool) []byte {
@@ -147,6 +153,11 @@ func (d *Decoder) ReadSize() int64 { return int64(d.ReadBounded(maxSize)) }
 func (d *Decoder) ReadVarint() int64 {
 	zigzag := d.ReadUvarint()
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// ReadTime reverses [AppendTime].
+func (d *Decoder) ReadTime() time.Time {
+	return time.Unix(d.ReadVarint(), int64(d.ReadBounded(uint64(time.Second-1))))
 }
 
 // ReadCount reads the number of items that follow, of which each takes at least one byte.
