@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"slices"
 	"time"
 )
@@ -127,6 +128,26 @@ type Warning struct {
 	Code     string   `json:"code"`
 	Severity Severity `json:"severity"`
 	Message  string   `json:"message"`
+}
+
+// NewWarning returns a warning of [SeverityWarning] with a formatted message.
+func NewWarning(code, format string, arguments ...any) Warning {
+	return Warning{Code: code, Severity: SeverityWarning, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// NewFault returns a warning of [SeverityFault] with a formatted message.
+func NewFault(code, format string, arguments ...any) Warning {
+	return Warning{Code: code, Severity: SeverityFault, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// AddWarning appends the result of [NewWarning] to s.Warnings.
+func (s *Status) AddWarning(code, format string, arguments ...any) {
+	s.Warnings = append(s.Warnings, NewWarning(code, format, arguments...))
+}
+
+// AddFault appends the result of [NewFault] to s.Warnings.
+func (s *Status) AddFault(code, format string, arguments ...any) {
+	s.Warnings = append(s.Warnings, NewFault(code, format, arguments...))
 }
 
 // ListWarningCodes returns the distinct codes of warnings in ascending order.

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"encoding/hex"
-	"fmt"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -70,18 +69,23 @@ func (d *daemon) addBaseStatus(status *api.Status) {
 	summary := d.base.GetSummary()
 	status.DeliveredBytes = summary.DeliveredBytes
 	d.node.WithState(func(s *node.State) { status.ExpiredFiles = int(s.Ledger.Settled().Len() - s.Ledger.Delivered().Len()) })
-	addWarning := func(applies bool, code string, severity api.Severity, format string, arguments ...any) {
-		if applies {
-			status.Warnings = append(status.Warnings, api.Warning{Code: code, Severity: severity, Message: fmt.Sprintf(format, arguments...)})
-		}
+	if summary.IsUnconfirmed {
+		status.AddFault("history_lost",
+			"nothing is delivered, because both the delivery log and the index were lost: see 'courier confirm --help'")
 	}
-	addWarning(summary.IsUnconfirmed, "history_lost", api.SeverityFault,
-		"nothing is delivered, because both the delivery log and the index were lost: see 'courier confirm --help'")
-	addWarning(summary.DeliveryErr != nil, "delivery_blocked", api.SeverityFault, "%v", summary.DeliveryErr)
-	addWarning(summary.MismatchedFiles > 0, "hash_mismatch", api.SeverityWarning,
-		"extra pieces are needed for %s whose SHA-256 did not match", display.FormatCount(summary.MismatchedFiles, "file"))
-	addWarning(summary.ConflictFiles > 0, "path_conflict", api.SeverityWarning,
-		"since the start, %s went to the versions directory because of an unavailable path", display.FormatCount(summary.ConflictFiles, "file"))
-	addWarning(summary.NotifyErr != nil, "delivery_hook_failed", api.SeverityWarning,
-		"the delivery hook is pending for %s: %v", display.FormatCount(summary.UnnotifiedFiles, "file"), summary.NotifyErr)
+	if summary.DeliveryErr != nil {
+		status.AddFault("delivery_blocked", "%v", summary.DeliveryErr)
+	}
+	if summary.MismatchedFiles > 0 {
+		status.AddWarning("hash_mismatch",
+			"extra pieces are needed for %s whose SHA-256 did not match", display.FormatCount(summary.MismatchedFiles, "file"))
+	}
+	if summary.ConflictFiles > 0 {
+		status.AddWarning("path_conflict",
+			"since the start, %s went to the versions directory because of an unavailable path", display.FormatCount(summary.ConflictFiles, "file"))
+	}
+	if summary.NotifyErr != nil {
+		status.AddWarning("delivery_hook_failed",
+			"the delivery hook is pending for %s: %v", display.FormatCount(summary.UnnotifiedFiles, "file"), summary.NotifyErr)
+	}
 }

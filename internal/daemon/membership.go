@@ -55,13 +55,10 @@ func (d *daemon) markRelays(_ context.Context, mark api.RelayMark) (api.Empty, e
 	return api.Empty{}, d.node.Flush()
 }
 
-// listMembershipWarnings reports refused and cloned keys and the progress of a retirement.
-func (d *daemon) listMembershipWarnings() (warnings []api.Warning) {
-	addWarning := func(code, format string, arguments ...any) {
-		warnings = append(warnings, api.Warning{Code: code, Severity: api.SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
-	}
+// addMembershipWarnings reports refused and cloned keys and the progress of a retirement.
+func (d *daemon) addMembershipWarnings(status *api.Status) {
 	if err := d.transport.GetKeyRefusal(); err != nil {
-		warnings = append(warnings, api.Warning{Code: "key_refused", Severity: api.SeverityFault, Message: err.Error() + "; enroll this machine again"})
+		status.AddFault("key_refused", "%v; enroll this machine again", err)
 	}
 	clones := d.transport.ListClones()
 	var isRetired bool
@@ -73,13 +70,12 @@ func (d *daemon) listMembershipWarnings() (warnings []api.Warning) {
 		}
 	})
 	if len(clones) > 0 {
-		addWarning("cloned_identity", "several machines seem to use the key of %s; enroll each under its own name", strings.Join(clones, ", "))
+		status.AddWarning("cloned_identity", "several machines seem to use the key of %s; enroll each under its own name", strings.Join(clones, ", "))
 	}
 	// Only acks and expiries count here. Copies on other relays are hints, which may be stale.
 	if isRetired && fileCount == 0 {
-		addWarning("retired_empty", "this relay is retired and holds no undelivered data: it is safe to wipe")
+		status.AddWarning("retired_empty", "this relay is retired and holds no undelivered data: it is safe to wipe")
 	} else if isRetired {
-		addWarning("retired_not_empty", "this relay is retired; do not wipe it yet: it has no ack for %s", display.FormatCount(fileCount, "file"))
+		status.AddWarning("retired_not_empty", "this relay is retired; do not wipe it yet: it has no ack for %s", display.FormatCount(fileCount, "file"))
 	}
-	return warnings
 }

@@ -84,9 +84,7 @@ func (d *daemon) addStatusPage(status *api.Status) {
 	case page.err == nil:
 		status.StatusURL = formatStatusURL(page.listener)
 	default:
-		status.Warnings = append(status.Warnings, api.Warning{
-			Code: "status_page_unavailable", Severity: api.SeverityWarning, Message: "status page: " + page.err.Error(),
-		})
+		status.AddWarning("status_page_unavailable", "status page: %v", page.err)
 	}
 }
 

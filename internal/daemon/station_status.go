@@ -1,8 +1,6 @@
 package daemon
 
 import (
-	"fmt"
-
 	"courier/internal/api"
 	"courier/internal/display"
 	"courier/internal/watch"
@@ -10,9 +8,6 @@ import (
 
 // addStationStatus sets the fields and warnings that only a station has.
 func (d *daemon) addStationStatus(status *api.Status) {
-	addWarning := func(code, format string, arguments ...any) {
-		status.Warnings = append(status.Warnings, api.Warning{Code: code, Severity: api.SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
-	}
 	statistics := d.station.GetStatistics()
 	status.PendingFiles, status.PendingBytes = statistics.Pending.FileCount, statistics.Pending.SizeBytes
 	status.DeliveredFiles, status.DeliveredBytes = statistics.Delivered.FileCount, statistics.Delivered.SizeBytes
@@ -21,15 +16,15 @@ func (d *daemon) addStationStatus(status *api.Status) {
 		status.DaysUntilFull = new(float64(statistics.AvailableBytes) / statistics.IntakeBytesPerDay)
 	}
 	if count := statistics.LostFileCount + int(d.unknownFileCount.Load()); count > 0 {
-		addWarning("source_lost", "the station has lost its copy of %s; see 'courier files --state source-lost'",
+		status.AddWarning("source_lost", "the station has lost its copy of %s; see 'courier files --state source-lost'",
 			display.FormatCount(count, "undelivered file"))
 	}
 	if count := len(statistics.UnreadableSpools); count > 0 {
-		addWarning("spool_unreadable", "cannot identify the files in %s, such as %s",
+		status.AddWarning("spool_unreadable", "cannot identify the files in %s, such as %s",
 			display.FormatCount(count, "spool file"), statistics.UnreadableSpools[0])
 	}
 	if statistics.RepairedPageCount > 0 {
-		addWarning("spool_repaired", "repaired %s from parity; check the disk", display.FormatCount(int(statistics.RepairedPageCount), "damaged page"))
+		status.AddWarning("spool_repaired", "repaired %s from parity; check the disk", display.FormatCount(int(statistics.RepairedPageCount), "damaged page"))
 	}
 
 	var unreadable []error
@@ -51,12 +46,12 @@ func (d *daemon) addStationStatus(status *api.Status) {
 		}
 	}
 	if status.RefusedFiles > 0 {
-		addWarning("files_refused", "no space for %s; see 'courier files --state refused'", display.FormatCount(status.RefusedFiles, "watched file"))
+		status.AddWarning("files_refused", "no space for %s; see 'courier files --state refused'", display.FormatCount(status.RefusedFiles, "watched file"))
 	}
 	if failedCount > 0 {
-		addWarning("watch_failed", "cannot process %s; see 'courier files --state failed'", display.FormatCount(failedCount, "watched file"))
+		status.AddWarning("watch_failed", "cannot process %s; see 'courier files --state failed'", display.FormatCount(failedCount, "watched file"))
 	}
 	if len(unreadable) > 0 {
-		addWarning("watch_unreadable", "cannot read %d of the watched directories: %v; check that the disk is mounted", len(unreadable), unreadable[0])
+		status.AddWarning("watch_unreadable", "cannot read %d of the watched directories: %v; check that the disk is mounted", len(unreadable), unreadable[0])
 	}
 }

@@ -15,7 +15,7 @@ func (d *daemon) getStoreStatus() api.Status {
 		ListenAddress: d.transport.Address(), UsedBytes: usage.UsedBytes, QuotaBytes: usage.QuotaBytes,
 		IsLimitedByDisk: usage.QuotaBytes < int64(d.Config.Quota),
 	}
-	status.Warnings = d.listMembershipWarnings()
+	d.addMembershipWarnings(&status)
 	status.Contacts, status.Totals = d.contacts.list()
 	d.node.WithState(func(s *node.State) {
 		status.Time, status.DeliveredFiles = s.Now().UTC(), int(s.Ledger.Delivered().Len())

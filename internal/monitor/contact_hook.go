@@ -49,7 +49,7 @@ func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure) 
 	if err == nil {
 		m.hookWarning.Store(nil)
 	} else {
-		m.hookWarning.Store(new(newWarning("contact_hook_failed", "contact_hook: %v", err)))
+		m.hookWarning.Store(new(api.NewWarning("contact_hook_failed", "contact_hook: %v", err)))
 	}
 	return err
 }

@@ -16,7 +16,7 @@ func TestDescribeDeparture(t *testing.T) {
 	fault := api.Warning{Severity: api.SeverityFault, Message: "disk\nerror"}
 	for expected, status := range map[string]api.Status{
 		"no contact":                                {},
-		"done with base: everything is on disk":     {Contacts: []api.Contact{done}, Warnings: []api.Warning{newWarning("clock_skew", "skew")}},
+		"done with base: everything is on disk":     {Contacts: []api.Contact{done}, Warnings: []api.Warning{api.NewWarning("clock_skew", "skew")}},
 		"transferring with drone, up to 3 min left": {Contacts: []api.Contact{done, busy}},
 		`fault: disk\nerror`:                        {Contacts: []api.Contact{done}, Warnings: []api.Warning{fault}},
 	} {

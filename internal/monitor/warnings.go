@@ -19,26 +19,21 @@ const (
 	maxListedNames       = 10
 )
 
-func newWarning(code, format string, arguments ...any) api.Warning {
-	return api.Warning{Code: code, Severity: api.SeverityWarning, Message: fmt.Sprintf(format, arguments...)}
-}
-
 func listOwnWarnings(status api.Status, storeErrors map[string]error) []api.Warning {
 	warnings := []api.Warning{}
 	for _, operation := range slices.Sorted(maps.Keys(storeErrors)) {
-		message := fmt.Sprintf("disk error (%s): %v", operation, storeErrors[operation])
-		warnings = append(warnings, api.Warning{Code: "store_error", Severity: api.SeverityFault, Message: message})
+		warnings = append(warnings, api.NewFault("store_error", "disk error (%s): %v", operation, storeErrors[operation]))
 	}
 	if float64(status.UsedBytes) >= quotaWarningFraction*float64(status.QuotaBytes) {
-		warnings = append(warnings, newWarning("quota_low", "only %s of %s is free",
+		warnings = append(warnings, api.NewWarning("quota_low", "only %s of %s is free",
 			display.FormatBytes(status.QuotaBytes-status.UsedBytes), display.FormatBytes(status.QuotaBytes)))
 	}
 	if status.DamagedPieces > 0 {
-		warnings = append(warnings, newWarning("damaged_pieces", "%s failed verification since the node started; check its disk",
+		warnings = append(warnings, api.NewWarning("damaged_pieces", "%s failed verification since the node started; check its disk",
 			display.FormatCount(status.DamagedPieces, "piece")))
 	}
 	if skew := (time.Duration(status.ClockSkewSeconds) * time.Second).Abs(); skew >= maxClockSkew {
-		warnings = append(warnings, newWarning("clock_skew", "the system clock is wrong by %s; transfers are not affected", display.FormatDuration(skew)))
+		warnings = append(warnings, api.NewWarning("clock_skew", "the system clock is wrong by %s; transfers are not affected", display.FormatDuration(skew)))
 	}
 	return warnings
 }
@@ -56,10 +51,10 @@ func listFleetWarnings(members []api.Member) (warnings []api.Warning) {
 		}
 	}
 	if len(overdue) > 0 {
-		warnings = append(warnings, newWarning("member_overdue", "%s overdue: %s", display.FormatCount(len(overdue), "node"), joinNames(overdue)))
+		warnings = append(warnings, api.NewWarning("member_overdue", "%s overdue: %s", display.FormatCount(len(overdue), "node"), joinNames(overdue)))
 	}
 	if len(unhealthy) > 0 {
-		warnings = append(warnings, newWarning("member_unhealthy", "problems reported by %s", joinNames(unhealthy)))
+		warnings = append(warnings, api.NewWarning("member_unhealthy", "problems reported by %s", joinNames(unhealthy)))
 	}
 	return warnings
 }
@@ -86,7 +81,7 @@ func (f fleetSnapshot) listClockWarnings() []api.Warning {
 		}
 		if later.Peer != 0 && later.Peer != visit.Peer {
 			if skew := visit.Start.UTC().Sub(later.Start.UTC()); skew >= maxClockSkew {
-				return []api.Warning{newWarning("clocks_disagree", "the clock of %s is at least %s ahead of the clock of %s",
+				return []api.Warning{api.NewWarning("clocks_disagree", "the clock of %s is at least %s ahead of the clock of %s",
 					f.getNodeName(visit.Peer), display.FormatDuration(skew), f.getNodeName(later.Peer))}
 			}
 			remainingLegs--
