@@ -96,8 +96,8 @@ type Contact struct {
 
 	nodeChanged      <-chan struct{}
 	isNodeFlushed    bool
-	needsAdvance     bool
-	lastAdvance      time.Time
+	needsUpdate      bool
+	updatedAt        time.Time
 	conflictsAgedAt  time.Time
 	capacityRevision uint64 // at the last capacity message
 
@@ -161,16 +161,16 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 			err = c.handleFrame(frame)
 			// The hello is answered alone: the peer's next records would withdraw the hints of its
 			// previous run, which it needs back if it has lost its store.
-			for count := len(c.inbound.frames); count > 0 && err == nil && !c.lastAdvance.IsZero(); count-- {
+			for count := len(c.inbound.frames); count > 0 && err == nil && !c.updatedAt.IsZero(); count-- {
 				err = c.handleFrame(<-c.inbound.frames)
 			}
 		case <-c.receiver.watchVerification():
 			c.answerVerifiedOffers()
 		case result := <-c.commitResults:
 			c.finishCommit(result)
-			c.needsAdvance = true
+			c.needsUpdate = true
 		case <-c.nodeChanged:
-			c.needsAdvance = true
+			c.needsUpdate = true
 		case <-c.streamer.windowOpened:
 			c.sendOffers()
 		case <-ticks:
@@ -179,8 +179,8 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 		if err := errors.Join(err, c.outbound.checkBacklog()); err != nil {
 			return err
 		}
-		if c.needsAdvance && c.plan != nil {
-			c.advance()
+		if c.needsUpdate && c.plan != nil {
+			c.updatePeer()
 		}
 		if c.isCommitDue() {
 			c.startCommit()
@@ -190,9 +190,9 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 }
 
 func (c *Contact) handleTick(now time.Time) error {
-	c.needsAdvance = c.needsAdvance || now.Sub(c.lastAdvance) >= replanInterval
+	c.needsUpdate = c.needsUpdate || now.Sub(c.updatedAt) >= replanInterval
 	if c.plan != nil {
-		c.needsAdvance = c.needsAdvance || c.peerSummary.IsBacklogged
+		c.needsUpdate = c.needsUpdate || c.peerSummary.IsBacklogged
 		c.ageConflictsIfDue(now)
 	}
 	c.retryIfDue(now)
@@ -202,16 +202,16 @@ func (c *Contact) handleTick(now time.Time) error {
 	return c.checkProgress(now)
 }
 
-// advance brings the peer up to date with the node. The order of the messages matters: the peer
+// updatePeer brings the peer up to date with the node. The order of the messages matters: the peer
 // must have the holdings before the confirmation that ends its reservations, and before the first
 // capacity message, which starts its planning.
-func (c *Contact) advance() {
+func (c *Contact) updatePeer() {
 	var (
 		urgent, other           []*custody.Record
 		isStored, needsCapacity bool
 	)
 	c.peerSummary.IsBacklogged = c.outbound.isBackgroundFull()
-	usage, isFirst := c.node.Store.GetUsage(), c.lastAdvance.IsZero()
+	usage, isFirst := c.node.Store.GetUsage(), c.updatedAt.IsZero()
 	c.node.WithState(func(s *node.State) {
 		s.Scheduler.SetUsage(usage)
 		s.Scheduler.Publish(s.Now())
@@ -220,7 +220,7 @@ func (c *Contact) advance() {
 		needsCapacity = c.plan.TakeRetry() || isFirst || c.capacityRevision != s.CapacityRevision()
 		c.nodeChanged, c.isNodeFlushed, c.capacityRevision = s.Changed(), s.IsFlushed(), s.CapacityRevision()
 	})
-	c.needsAdvance, c.lastAdvance = false, time.Now()
+	c.needsUpdate, c.updatedAt = false, time.Now()
 	if isStored {
 		c.retry.delay = minRetryDelay
 		c.reportStoreResult(nil)
@@ -261,11 +261,11 @@ func (c *Contact) handleFrame(frame *frameBuffer) error {
 		return c.handlePayload(m)
 	case recordsMessage:
 		c.receivedCount += uint64(len(m))
-		c.needsAdvance = true
+		c.needsUpdate = true
 		c.handleRecords(m)
 	default:
 		c.receivedCount++
-		c.needsAdvance = true
+		c.needsUpdate = true
 		return c.handleControl(m)
 	}
 	return nil

@@ -44,7 +44,7 @@ func (c *Contact) checkProgress(now time.Time) error {
 // reserved what the peer offered.
 func (c *Contact) ageConflictsIfDue(now time.Time) {
 	if !c.receiver.expectsPayload() && now.Sub(c.conflictsAgedAt) >= c.options.Timeout {
-		c.conflictsAgedAt, c.needsAdvance = now, true
+		c.conflictsAgedAt, c.needsUpdate = now, true
 		c.node.WithState(func(*node.State) { c.plan.AgeConflicts() })
 	}
 }

@@ -116,8 +116,8 @@ func (s *contactSet) isIdle() bool {
 	return areAllDone(contacts)
 }
 
-// subscribe returns a channel that is closed when a contact next ends or is found done.
-func (s *contactSet) subscribe() <-chan struct{} {
+// watchChanges returns a channel that is closed when a contact next ends or is found done.
+func (s *contactSet) watchChanges() <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.changed == nil {

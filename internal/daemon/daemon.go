@@ -82,17 +82,17 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer d.transport.Close()
-	return d.serve(ctx)
+	return d.runServices(ctx)
 }
 
-// serve runs the daemon's services until ctx ends or one of them fails.
-func (d *daemon) serve(ctx context.Context) error {
+// runServices runs the daemon's services until ctx ends or one of them fails.
+func (d *daemon) runServices(ctx context.Context) error {
 	if err := d.createWatchers(); err != nil {
 		return err
 	}
 	server := api.NewServer(d)
 	d.registerBaseEndpoints(server)
-	d.serveMembership(server)
+	d.registerMembershipEndpoints(server)
 	api.RequestEndpoint.Handle(server, d.changeRequests)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()

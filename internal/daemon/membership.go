@@ -13,8 +13,8 @@ import (
 	"courier/internal/node"
 )
 
-// serveMembership registers the operations behind revoke, expire --fleet and relay mark.
-func (d *daemon) serveMembership(server *api.Server) {
+// registerMembershipEndpoints registers the operations behind revoke, expire --fleet and relay mark.
+func (d *daemon) registerMembershipEndpoints(server *api.Server) {
 	api.PublishEndpoint.Handle(server, d.publishRecord)
 	api.MarkRelayEndpoint.Handle(server, d.markRelays)
 }

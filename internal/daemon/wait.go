@@ -37,7 +37,7 @@ func waitUntil(ctx context.Context, check func() (bool, <-chan struct{})) error 
 }
 
 func (d *daemon) checkContactsDone() (bool, <-chan struct{}) {
-	changed := d.contacts.subscribe()
+	changed := d.contacts.watchChanges()
 	contacts, _ := d.contacts.list()
 	return len(contacts) > 0 && areAllDone(contacts), changed
 }

@@ -49,7 +49,7 @@ func (p *episode) borrowNodes(ctx context.Context) error {
 	}
 	for len(p.future.sessions) > 0 && p.future.sessions[0].startSeconds <= p.nowSeconds {
 		next := p.future.sessions[0]
-		if err := p.timeline.waitFor(ctx, next.ready); err != nil {
+		if err := p.timeline.waitForSignal(ctx, next.ready); err != nil {
 			return err
 		}
 		p.sessions, p.future.sessions = append(p.sessions, next), p.future.sessions[1:]

@@ -189,7 +189,7 @@ func (n *node) playSessions(ctx context.Context, sessions []*session, startEpiso
 			startEpisode(next.episode)
 		}
 		close(next.ready)
-		if err := n.emulation.timeline.waitFor(ctx, next.released); err != nil {
+		if err := n.emulation.timeline.waitForSignal(ctx, next.released); err != nil {
 			return err
 		}
 	}

@@ -74,7 +74,7 @@ func (t *timeline) setPosition(nodeIndex int, seconds float64) <-chan struct{} {
 
 // waitUntil blocks until a node that is in no episode may advance to seconds.
 func (t *timeline) waitUntil(ctx context.Context, nodeIndex int, seconds float64) error {
-	if err := t.waitFor(ctx, t.setPosition(nodeIndex, seconds)); err != nil {
+	if err := t.waitForSignal(ctx, t.setPosition(nodeIndex, seconds)); err != nil {
 		return err
 	}
 	return t.waitForHostClock(ctx, seconds)
@@ -88,11 +88,11 @@ func (t *timeline) waitForHostClock(ctx context.Context, seconds float64) error 
 	} else {
 		close(due)
 	}
-	return t.waitFor(ctx, due)
+	return t.waitForSignal(ctx, due)
 }
 
-// waitFor blocks until signal is closed. It returns [errFinished] if the run is over.
-func (t *timeline) waitFor(ctx context.Context, signal <-chan struct{}) error {
+// waitForSignal blocks until signal is closed. It returns [errFinished] if the run is over.
+func (t *timeline) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	select {
 	case <-signal:
 	case <-t.finished:
