@@ -1,7 +1,7 @@
 // Package catalogue carries the names of a station's files to the base ahead of their data.
 //
 // Entries are compressed in groups and sealed to the base's key, so that relays, which all carry
-// them, spend few bytes and learn no name. docs/formats/station.md describes the encoding.
+// them, spend few bytes and learn no name. docs/formats/records.md describes the encoding.
 package catalogue
 
 import (
