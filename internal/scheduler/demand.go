@@ -13,6 +13,8 @@ type Demand struct {
 	// Count is how many of them the peer needs to complete the file at the base without any other
 	// relay. It is 0 while the file has an unconfirmed or a declined transfer on this contact.
 	Count int
+	// IsCompleting is true if Indexes has enough for that.
+	IsCompleting bool
 }
 
 // holdingsCache keeps the records of the chunk used last, because planners visit files in order.
@@ -50,6 +52,7 @@ func (c *Contact) GetDemand(f *File) Demand {
 	}
 	if _, isOffered := c.offered[f.ID]; !isOffered && !c.declined[f] {
 		demand.Count = min(missingCount, demand.Indexes.Len())
+		demand.IsCompleting = demand.Count == missingCount
 	}
 	return demand
 }

@@ -55,9 +55,10 @@ type Model struct {
 	// fleet pools all kinds.
 	fleet *kindModel
 	// handoffs has the carrier of every observed hand-off.
-	handoffs     []*carrier
-	delayHours   float64
-	historyHours float64
+	handoffs             []*carrier
+	delayHours           float64
+	historyHours         float64
+	visitCount, cutCount int
 }
 
 // kindModel describes the relays of one kind.
@@ -142,6 +143,9 @@ func (m *Model) DelayHours() float64 { return m.delayHours }
 // HistoryHours returns the age of the oldest known visit.
 func (m *Model) HistoryHours() float64 { return m.historyHours }
 
+// CutShare returns the share of the known visits that ended during a transfer.
+func (m *Model) CutShare() float64 { return float64(m.cutCount) / float64(max(m.visitCount, 1)) }
+
 func newKindModel(parent *kindModel) *kindModel {
 	return &kindModel{parent: parent, states: map[state]*stateModel{}, carriers: map[int]*carrier{}}
 }
@@ -193,6 +197,9 @@ func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now flee
 	baseNews := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
 	t, firstOpen := tracker{state: state{lastEvent: eventNone}}, 0
 	for _, visit := range profile.Visits {
+		if m.visitCount++; visit.IsCut {
+			m.cutCount++
+		}
 		previous := t
 		e := t.applyVisit(visit, relay.hopCount, m.knowledge.GetHopCount(visit.Peer))
 		if e != eventNone {

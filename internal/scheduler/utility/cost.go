@@ -30,10 +30,7 @@ type costCurve [tickCount]float32
 
 // computeCostRate returns the cost of one more unit of time for a file of the given latency.
 func computeCostRate(latency float64) float64 {
-	if latency > costKnee {
-		return computeCostRate(costKnee) * math.Pow(latency/costKnee, tailExponent)
-	}
-	return linearCost + math.Pow(latency, costExponent)
+	return linearCost + math.Pow(min(latency, maxRateLatency), costExponent)
 }
 
 // newCostCurve integrates the cost rate, weighted by the probability that no copy from a later contact

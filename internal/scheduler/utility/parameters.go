@@ -3,19 +3,18 @@ package utility
 // One set of values serves every fleet. Times are multiples of the time scale, which each node
 // learns. journal/utility-ranking.md and journal/link-and-disk-price.md have the effect of each.
 const (
-	// One more unit of time costs linearCost + latency^costExponent per byte. Beyond costKnee the
-	// exponent is tailExponent, so that a slight risk to very old files does not displace new ones.
-	linearCost   float64 = 0.5
-	costExponent float64 = 3
-	costKnee     float64 = 6
-	tailExponent float64 = 0.5
+	// One more unit of time costs linearCost + min(latency, maxRateLatency)^costExponent per byte.
+	// The limit keeps a slight risk to very old files from displacing new ones.
+	linearCost     float64 = 0.5
+	costExponent   float64 = 3
+	maxRateLatency float64 = 5
 	// fallbackTime is the mean time in which a copy that some later contact makes would arrive.
 	fallbackTime float64 = 1
 
-	// The time scale is the fleet's median delay, or backlogWeight times the mean age of the bytes
-	// that the base is known to lack, or newsWeight times the age of that knowledge, if larger.
+	// The time scale is the larger of the fleet's median delay and the mean age of the bytes that the
+	// base is known to lack, each times its weight.
+	delayWeight   float32 = 0.6
 	backlogWeight float32 = 0.8
-	newsWeight    float32 = 0
 
 	// capacityFactor corrects for the rollouts' order, oldest first: a relay in fact first delivers
 	// what no other relay will bring, which makes better use of a window.
@@ -25,6 +24,7 @@ const (
 	rivalHandoffFactor float32 = 0.3
 	// partialCredit is the value of pieces that do not complete a file, relative to those that do.
 	partialCredit float32 = 0.5
+	dedupe        float64 = 1
 	bulkWeight    float32 = 0.05
 
 	// The least gain per byte for which a station sends, a relay sends to one that is closer to the
@@ -32,6 +32,10 @@ const (
 	stationPrice float64 = 0.02
 	forwardPrice float64 = 0.002
 	lateralPrice float64 = 0.2
+	// Those prices are 0 while at most idleCutShare of the fleet's contacts end during a transfer,
+	// because flooding is then fastest and uses little link time. They apply in full from busyCutShare.
+	idleCutShare float64 = 0.2
+	busyCutShare float64 = 0.35
 	// A relay's disk is free up to freeDiskShare. Beyond it a transfer must remove a share of its
 	// files' possible cost, which rises to fullDiskPrice.
 	freeDiskShare float32 = 0.3

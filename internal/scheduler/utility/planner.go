@@ -6,6 +6,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/manifest"
+	"courier/internal/piece"
 	"courier/internal/scheduler"
 )
 
@@ -66,7 +67,27 @@ func (p *planner) Update(f *scheduler.File) {
 // Next implements [scheduler.Planner].
 func (p *planner) Next() (scheduler.Proposal, bool) {
 	f, rank := p.takeFile()
-	return scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}, f != nil
+	proposal := scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}
+	if f != nil && dedupe > 0 && !p.isStation && p.prices.link > 0 && rank != floorRank && !p.contact.GetDemand(f).IsCompleting {
+		if proposal.Indexes = p.selectUnforwarded(f); proposal.Indexes.IsEmpty() {
+			proposal.Count = 0
+		}
+	}
+	return proposal, f != nil
+}
+
+// selectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
+// the base as the peer. Further copies of an incomplete holding would bring the base k pieces with
+// fewer than k distinct indexes.
+func (p *planner) selectUnforwarded(f *scheduler.File) piece.IndexSet {
+	node, indexes := p.policy.scheduler, f.Indexes
+	for holder := range node.Holders(f.ID) {
+		hopCount := node.GetHopCount(holder.ID)
+		if holder.ID != node.Config().Self && hopCount > 0 && hopCount <= node.GetHopCount(p.contact.Peer().ID) {
+			indexes = indexes.Subtract(holder.Indexes)
+		}
+	}
+	return indexes
 }
 
 func (p *planner) takeFile() (*scheduler.File, float64) {
@@ -146,7 +167,7 @@ func (p *planner) makePlan() {
 	totalBytes := float32(node.FileBytes())
 	contactBytes := min(model.GetContactBytes(kind), totalBytes)
 	p.snapshot.groupFiles(p.contact, max(contactBytes/cohortsPerContact, totalBytes/maxCohortCount))
-	p.prices = computePrices(p.contact, &p.snapshot, model.HistoryHours())
+	p.prices = computePrices(p.contact, &p.snapshot, model)
 	if isOlderThan(p.plannedAt, now, planSeconds) {
 		p.rankedBytes, p.overdueBytes = 0, 0
 	}

@@ -6,6 +6,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/scheduler"
+	"courier/internal/scheduler/forecast"
 )
 
 // prices are what a transfer must gain to be worth the link's energy and the peer's disk.
@@ -19,7 +20,7 @@ type prices struct {
 	quotaBytes  float32
 }
 
-func computePrices(c *scheduler.Contact, s *snapshot, historyHours float64) prices {
+func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) prices {
 	node := c.Scheduler()
 	if c.Peer().Role == fleet.RoleBase || node.Ledger().GetMark(node.Config().Self).State == custody.RelayRetired {
 		return prices{}
@@ -30,10 +31,11 @@ func computePrices(c *scheduler.Contact, s *snapshot, historyHours float64) pric
 	} else if isPeerCloser(c) {
 		p.link = forwardPrice
 	}
-	if historyHours < minHistoryHours || isPeerAtBase(c) {
+	p.link *= min(max(model.CutShare()-idleCutShare, 0)/(busyCutShare-idleCutShare), 1)
+	if model.HistoryHours() < minHistoryHours || isPeerAtBase(c) {
 		p.link = 0
 	}
-	if historyHours < minDiskHistoryHours {
+	if model.HistoryHours() < minDiskHistoryHours {
 		p.fullDisk = 0
 	}
 	for _, m := range s.members {

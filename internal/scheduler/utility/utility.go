@@ -113,8 +113,7 @@ func (p *policy) refreshFutures(now fleet.Time, s *snapshot) (scaleHours float32
 			totalBytes += c.missingBytes
 		}
 	}
-	p.scaleHours = max(float32(p.model.DelayHours()), backlogWeight*byteHours/max(totalBytes, 1))
-	p.scaleHours = max(p.scaleHours, newsWeight*min(newsHours, float32(p.model.HistoryHours())))
+	p.scaleHours = max(delayWeight*float32(p.model.DelayHours()), backlogWeight*byteHours/max(totalBytes, 1))
 	return p.scaleHours
 }
 
