@@ -123,13 +123,31 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) 
 		t.applyVisit(visit, hopCount, m.knowledge.GetHopCount(visit.Peer))
 	}
 	root, start := s.newStep(t), m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now))
-	futures := make([]Future, sampleCount)
+	startHours := subtractHours(start, now)
+	failedProbability, futures := s.computeFailure(root, startHours), make([]Future, sampleCount)
 	for i := range futures {
 		quantile := (float64(i) + 0.5) / float64(sampleCount)
 		s.handoffShare = float32(maxHandoffShare * max(quantile-handoffFailureProbability, 0) / (1 - handoffFailureProbability))
-		futures[i] = s.sampleFuture(root, subtractHours(start, now))
+		for range maxAttemptCount {
+			if futures[i] = NoFuture; s.random.Float64() < failedProbability {
+				break
+			}
+			var surprisal float64
+			if futures[i], surprisal = s.sampleFuture(root, startHours); surprisal < s.random.ExpFloat64() {
+				break
+			}
+		}
 	}
 	return futures
+}
+
+// computeFailure returns the posterior of failureProbability, given the silence since startHours.
+func (s *sampler) computeFailure(root *step, startHours float64) float64 {
+	var totalHazard float64
+	for e, h := range root.hazards {
+		totalHazard += root.rates[e] * h.evaluateAt(convertHours(s.newsHours[e]-startHours))
+	}
+	return failureProbability / (failureProbability + (1-failureProbability)*math.Exp(-bayes*totalHazard))
 }
 
 func (s *sampler) newStep(t tracker) *step {
@@ -141,13 +159,18 @@ func (s *sampler) newStep(t tracker) *step {
 	return next
 }
 
-func (s *sampler) sampleFuture(current *step, hours float64) Future {
-	future := NoFuture
-	if s.random.Float64() < failureProbability {
-		return future
-	}
+// sampleFuture also returns the negative logarithm of the probability that, after the sample's first
+// event, the relay stayed as silent as it did. A relay that has delivered without news of it would soon
+// have returned to its station, for example.
+func (s *sampler) sampleFuture(current *step, hours float64) (future Future, surprisal float64) {
+	future = NoFuture
 	for stepCount, windowCount := 0, 0; stepCount < maxStepCount && windowCount < WindowCount; stepCount++ {
 		e, waitHours := s.sampleEvent(current, hours)
+		if stepCount > 0 {
+			for candidate, silence := range current.silences {
+				surprisal += current.rates[candidate] * min(silence, current.hazards[candidate].evaluateAt(convertHours(min(waitHours, -hours))))
+			}
+		}
 		if hours += waitHours; hours > horizonDelays*s.model.delayHours {
 			break
 		}
@@ -168,7 +191,7 @@ func (s *sampler) sampleFuture(current *step, hours float64) Future {
 		}
 		current = current.next[e]
 	}
-	return future
+	return future, surprisal
 }
 
 // sampleEvent returns the first of the competing events of a state that was entered at hours.

@@ -29,6 +29,8 @@ type planner struct {
 	valuation valuation
 	prices    prices
 	plannedAt fleet.Time
+	// contactBytes is the expected capacity of the contact.
+	contactBytes float32
 	// budgetBytes is how much may be sent, or arrive, before the plan is made again.
 	budgetBytes float32
 
@@ -39,6 +41,8 @@ type planner struct {
 	chosenRank float64
 	// urgent and arrivals are the files that changed since the plan was made.
 	urgent, arrivals []*scheduler.File
+	// split are the files whose remaining indexes follow when the first offer is confirmed.
+	split []*scheduler.File
 	// overdueFiles and then overdueCohorts are the overdue files, oldest first.
 	overdueFiles   []*scheduler.File
 	overdueCohorts []*cohort
@@ -56,7 +60,9 @@ func (p *planner) Reset() {
 
 // Update implements [scheduler.Planner].
 func (p *planner) Update(f *scheduler.File) {
-	if p.policy.scheduler.GetPriority(f) == manifest.PriorityUrgent {
+	if position := slices.Index(p.split, f); position >= 0 {
+		p.split, p.urgent = slices.Delete(p.split, position, position+1), append(p.urgent, f)
+	} else if p.policy.scheduler.GetPriority(f) == manifest.PriorityUrgent {
 		p.urgent = append(p.urgent, f)
 	} else {
 		p.arrivals = append(p.arrivals, f)
@@ -68,17 +74,30 @@ func (p *planner) Update(f *scheduler.File) {
 func (p *planner) Next() (scheduler.Proposal, bool) {
 	f, rank := p.takeFile()
 	proposal := scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}
-	if f != nil && dedupe > 0 && !p.isStation && p.prices.link > 0 && rank != floorRank && !p.contact.GetDemand(f).IsCompleting {
-		if proposal.Indexes = p.selectUnforwarded(f); proposal.Indexes.IsEmpty() {
+	if f != nil && dedupe > 0 && p.isSplittable(f) {
+		demand := p.contact.GetDemand(f)
+		switch unforwarded := p.selectUnforwarded(f).Intersect(demand.Indexes); {
+		case !unforwarded.IsEmpty():
+			proposal.Indexes = unforwarded
+			if unforwarded.Len() < demand.Count && (demand.IsCompleting || rank == floorRank) {
+				p.split = append(p.split, f)
+			}
+		case !demand.IsCompleting && rank != floorRank:
 			proposal.Count = 0
 		}
 	}
 	return proposal, f != nil
 }
 
+// isSplittable reports whether f goes from relay to relay and is large enough that cuts often leave
+// a part of it.
+func (p *planner) isSplittable(f *scheduler.File) bool {
+	return !p.isStation && p.prices.fullDisk > 0 && f.Outline().SizeBytes() > p.contactBytes/64
+}
+
 // selectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
-// the base as the peer. Further copies of an incomplete holding would bring the base k pieces with
-// fewer than k distinct indexes.
+// the base as the peer. They are sent first, and the others only if they complete the file or it is
+// overdue. Otherwise every cut would leave the same lowest indexes.
 func (p *planner) selectUnforwarded(f *scheduler.File) piece.IndexSet {
 	node, indexes := p.policy.scheduler, f.Indexes
 	for holder := range node.Holders(f.ID) {
@@ -165,14 +184,14 @@ func (p *planner) makePlan() {
 		kind = node.Config().Kind
 	}
 	totalBytes := float32(node.FileBytes())
-	contactBytes := min(model.GetContactBytes(kind), totalBytes)
-	p.snapshot.groupFiles(p.contact, max(contactBytes/cohortsPerContact, totalBytes/maxCohortCount))
+	p.contactBytes = min(model.GetContactBytes(kind), totalBytes)
+	p.snapshot.groupFiles(p.contact, max(p.contactBytes/cohortsPerContact, totalBytes/maxCohortCount))
 	p.prices = computePrices(p.contact, &p.snapshot, model)
 	if isOlderThan(p.plannedAt, now, planSeconds) {
 		p.rankedBytes, p.overdueBytes = 0, 0
 	}
 	// A contact that outlasts its forecast is planned at geometric intervals.
-	p.plannedAt, p.budgetBytes = now, max(contactBytes/plansPerContact, p.rankedBytes/2)
+	p.plannedAt, p.budgetBytes = now, max(p.contactBytes/plansPerContact, p.rankedBytes/2)
 
 	handoffFactor := float32(1)
 	if peer.Role == fleet.RoleBase || node.GetHopCount(peer.ID) == 1 {
