@@ -3,6 +3,7 @@ package forecast
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -124,18 +125,12 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) 
 	}
 	root, start := s.newStep(t), m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now))
 	startHours := subtractHours(start, now)
-	failedProbability, futures := s.computeFailure(root, startHours), make([]Future, sampleCount)
+	failedProbability, futures := s.computeFailure(root, startHours), slices.Repeat([]Future{NoFuture}, sampleCount)
 	for i := range futures {
 		quantile := (float64(i) + 0.5) / float64(sampleCount)
 		s.handoffShare = float32(maxHandoffShare * max(quantile-handoffFailureProbability, 0) / (1 - handoffFailureProbability))
-		for range maxAttemptCount {
-			if futures[i] = NoFuture; s.random.Float64() < failedProbability {
-				break
-			}
-			var surprisal float64
-			if futures[i], surprisal = s.sampleFuture(root, startHours); surprisal < s.random.ExpFloat64() {
-				break
-			}
+		if s.random.Float64() >= failedProbability {
+			futures[i] = s.sampleFuture(root, startHours)
 		}
 	}
 	return futures
@@ -159,18 +154,10 @@ func (s *sampler) newStep(t tracker) *step {
 	return next
 }
 
-// sampleFuture also returns the negative logarithm of the probability that, after the sample's first
-// event, the relay stayed as silent as it did. A relay that has delivered without news of it would soon
-// have returned to its station, for example.
-func (s *sampler) sampleFuture(current *step, hours float64) (future Future, surprisal float64) {
-	future = NoFuture
+func (s *sampler) sampleFuture(current *step, hours float64) Future {
+	future := NoFuture
 	for stepCount, windowCount := 0, 0; stepCount < maxStepCount && windowCount < WindowCount; stepCount++ {
 		e, waitHours := s.sampleEvent(current, hours)
-		if stepCount > 0 {
-			for candidate, silence := range current.silences {
-				surprisal += current.rates[candidate] * min(silence, current.hazards[candidate].evaluateAt(convertHours(min(waitHours, -hours))))
-			}
-		}
 		if hours += waitHours; hours > horizonDelays*s.model.delayHours {
 			break
 		}
@@ -191,7 +178,7 @@ func (s *sampler) sampleFuture(current *step, hours float64) (future Future, sur
 		}
 		current = current.next[e]
 	}
-	return future, surprisal
+	return future
 }
 
 // sampleEvent returns the first of the competing events of a state that was entered at hours.
