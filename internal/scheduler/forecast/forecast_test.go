@@ -67,7 +67,7 @@ func TestShareOfFirstWindowsInInterval(t *testing.T) {
 		"through a hand-off":           {feederID, departure, departure, 7, 13, 0.5, 1},
 		"arrived without news":         {truckID, departure + 16*hour, departure, -9, -3, 0.8, 1},
 		"news excludes a past arrival": {truckID, departure + 3*day, departure + 3*day, -1000, 0, 0, 0},
-		"overdue is not dead":          {truckID, departure + 3*day, departure + 3*day, 0, 100, 0.5, 0.9},
+		"overdue is not dead":          {truckID, departure + 3*day, departure + 3*day, 0, 100, 0.25, 0.45},
 	} {
 		t.Run(name, func(t *testing.T) {
 			futures := forecast.Fit(newDailyFleet(test.baseNews), test.now).SampleFutures(test.relay, test.now, 1000)

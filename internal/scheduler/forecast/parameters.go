@@ -12,7 +12,6 @@ const (
 
 	// failureProbability covers what no history shows, such as a damaged disk or false custody.
 	failureProbability float64 = 0.03
-	bayes              float64 = 1
 	// horizonDelays ends a sample, in multiples of the median delay.
 	horizonDelays float64 = 16
 

@@ -136,13 +136,12 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) 
 	return futures
 }
 
-// computeFailure returns the posterior of failureProbability, given the silence since startHours.
+// computeFailure returns the posterior of failureProbability, given that the relay has not reached the
+// base since startHours. It is limited, so that silence never amounts to a verdict.
 func (s *sampler) computeFailure(root *step, startHours float64) float64 {
-	var totalHazard float64
-	for e, h := range root.hazards {
-		totalHazard += root.rates[e] * h.evaluateAt(convertHours(s.newsHours[e]-startHours))
-	}
-	return failureProbability / (failureProbability + (1-failureProbability)*math.Exp(-bayes*totalHazard))
+	const maxProbability = 0.5
+	silence := root.rates[eventBase] * root.hazards[eventBase].evaluateAt(convertHours(s.newsHours[eventBase]-startHours))
+	return min(failureProbability/(failureProbability+(1-failureProbability)*math.Exp(-silence)), maxProbability)
 }
 
 func (s *sampler) newStep(t tracker) *step {

@@ -11,10 +11,11 @@ const (
 	// fallbackTime is the mean time in which a copy that some later contact makes would arrive.
 	fallbackTime float64 = 1
 
-	// The time scale is the larger of the fleet's median delay and the mean age of the bytes that the
-	// base is known to lack, each times its weight.
+	// The time scale is the largest of three weighted times: the fleet's median delay, the mean age of
+	// the bytes that the base is known to lack, and the age of that knowledge.
 	delayWeight   float32 = 0.6
 	backlogWeight float32 = 0.8
+	newsWeight    float32 = 0.1
 
 	// capacityFactor corrects for the rollouts' order, oldest first: a relay in fact first delivers
 	// what no other relay will bring, which makes better use of a window.
@@ -24,13 +25,14 @@ const (
 	rivalHandoffFactor float32 = 0.3
 	// partialCredit is the value of pieces that do not complete a file, relative to those that do.
 	partialCredit float32 = 0.5
-	dedupe        float64 = 1
 	bulkWeight    float32 = 0.05
 
-	// The least gain per byte for which a station sends, a relay sends to one that is closer to the
-	// base, and a relay sends to any other.
+	// The least gain per byte for which a node sends to a relay.
 	stationPrice float64 = 0.02
-	forwardPrice float64 = 0.002
+	// forwardPrice applies if the peer is closer to the base than the sending relay.
+	forwardPrice float64 = 0.02
+	// Otherwise carrierPrice applies if the sender meets the base, and lateralPrice if it does not.
+	carrierPrice float64 = 0.8
 	lateralPrice float64 = 0.2
 	// Those prices are 0 while at most idleCutShare of the fleet's contacts end during a transfer,
 	// because flooding is then fastest and uses little link time. They apply in full from busyCutShare.

@@ -6,7 +6,6 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/manifest"
-	"courier/internal/piece"
 	"courier/internal/scheduler"
 )
 
@@ -17,6 +16,8 @@ const (
 	urgentRank = 1e9
 	// floorRank orders the cohorts that gain nothing in any sample: those with few holders first.
 	floorRank = 1e-4
+	// unrankedRank, which is below all others, is for files that are sent whatever their gain.
+	unrankedRank = 1e-12
 )
 
 // planner plans one contact.
@@ -74,46 +75,19 @@ func (p *planner) Update(f *scheduler.File) {
 func (p *planner) Next() (scheduler.Proposal, bool) {
 	f, rank := p.takeFile()
 	proposal := scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}
-	if f != nil && dedupe > 0 && p.isSplittable(f) {
-		demand := p.contact.GetDemand(f)
-		switch unforwarded := p.selectUnforwarded(f).Intersect(demand.Indexes); {
-		case !unforwarded.IsEmpty():
-			proposal.Indexes = unforwarded
-			if unforwarded.Len() < demand.Count && (demand.IsCompleting || rank == floorRank) {
-				p.split = append(p.split, f)
-			}
-		case !demand.IsCompleting && rank != floorRank:
-			proposal.Count = 0
-		}
+	if f != nil && p.isSplittable(f) {
+		p.avoidDuplicates(&proposal)
 	}
 	return proposal, f != nil
 }
 
-// isSplittable reports whether f goes from relay to relay and is large enough that cuts often leave
-// a part of it.
-func (p *planner) isSplittable(f *scheduler.File) bool {
-	return !p.isStation && p.prices.fullDisk > 0 && f.Outline().SizeBytes() > p.contactBytes/64
-}
-
-// selectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
-// the base as the peer. They are sent first, and the others only if they complete the file or it is
-// overdue. Otherwise every cut would leave the same lowest indexes.
-func (p *planner) selectUnforwarded(f *scheduler.File) piece.IndexSet {
-	node, indexes := p.policy.scheduler, f.Indexes
-	for holder := range node.Holders(f.ID) {
-		hopCount := node.GetHopCount(holder.ID)
-		if holder.ID != node.Config().Self && hopCount > 0 && hopCount <= node.GetHopCount(p.contact.Peer().ID) {
-			indexes = indexes.Subtract(holder.Indexes)
-		}
-	}
-	return indexes
-}
-
+// takeFile returns, in this order of preference, an overdue file that the guaranteed share covers, a
+// ranked file, and a file for a link that would otherwise be idle.
 func (p *planner) takeFile() (*scheduler.File, float64) {
 	if p.isStation && p.policy.guaranteedBytes > 0 {
 		if f := p.takeOverdue(); f != nil {
 			p.policy.guaranteedBytes -= f.Outline().SizeBytes()
-			return f, floorRank
+			return f, unrankedRank
 		}
 		p.policy.guaranteedBytes = 0
 	}
@@ -127,10 +101,10 @@ func (p *planner) takeFile() (*scheduler.File, float64) {
 		}
 	} else if p.prices.link == 0 || isPeerCloser(p.contact) {
 		if f := p.takeDemanded(&p.arrivals); f != nil {
-			return f, floorRank
+			return f, unrankedRank
 		}
 	}
-	return p.takeOverdue(), floorRank
+	return p.takeOverdue(), unrankedRank
 }
 
 // takeDemanded removes files up to the first that the peer can use, and returns that one or nil.

@@ -30,6 +30,8 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 		p.link, p.fullDisk = stationPrice, stationDiskFactor*fullDiskPrice
 	} else if isPeerCloser(c) {
 		p.link = forwardPrice
+	} else if node.GetHopCount(node.Config().Self) == 1 {
+		p.link = carrierPrice
 	}
 	p.link *= min(max(model.CutShare()-idleCutShare, 0)/(busyCutShare-idleCutShare), 1)
 	if model.HistoryHours() < minHistoryHours || isPeerAtBase(c) {

@@ -114,6 +114,7 @@ func (p *policy) refreshFutures(now fleet.Time, s *snapshot) (scaleHours float32
 		}
 	}
 	p.scaleHours = max(delayWeight*float32(p.model.DelayHours()), backlogWeight*byteHours/max(totalBytes, 1))
+	p.scaleHours = max(p.scaleHours, newsWeight*min(newsHours, maxNewsHours))
 	return p.scaleHours
 }
 
