@@ -32,7 +32,9 @@ func (v *valuation) orderLoads(s *snapshot, scaleHours float32) {
 		case manifest.PriorityUrgent:
 			v.loads[i].precedence += 100 * scaleHours
 		case manifest.PriorityBulk:
-			v.loads[i].weight, v.loads[i].precedence = bulkWeight, c.ageHours/3
+			// The weight grows once the cost rate is at its limit, so that bulk files do not starve.
+			v.loads[i].weight = min(bulkWeight*max(c.ageHours/scaleHours/float32(maxRateLatency), 1), 1)
+			v.loads[i].precedence /= 3
 		case manifest.PriorityNormal:
 		}
 	}
