@@ -55,9 +55,29 @@ or after a second without one.
 1. **It corrupted files that were already verified.** Seeds 4 and 5 reported 4 corrupt files. The check had paused the base
    and flipped bytes in staged files that had passed the hash check and waited for the group commit; they appeared
    as soon as it continued. A second hash before the rename would only move that window, at the cost of a second pass over
-   every byte. The limit is now stated under P2, and the base's bytes are flipped while it is down. No rule changed.
+   every byte. The limit is now stated under P2, and the base's bytes are flipped while it is down. No rule changed, but
+   this narrows the check: only `TestStagedBitRotCostsOnlyTheBlock` and its like now flip bytes under a running base.
 2. **It assumed that wiping the base ends bit rot.** Staging is outside `store/` and survives. This is what turned bug 1
    into a report. A flipped byte now excuses one distinct piece until the payload is really gone. That no longer counts the
    same damaged piece twice, so the unit test guards bug 1; and it is stricter after a rollback, which used to renew the allowance.
 3. **The last faults struck an idle fleet.** The load followed the mean progress of all nodes, and the base was slowest.
    A run of seeds 100 to 123 was stopped for this after 15 minutes, without a verdict. The load now follows the slowest node.
+
+A second model reviewed and accepted the first two replacements.
+
+## The checks can fail
+
+`test/promises/mutate.py` first requires each test to pass, then to fail with one safeguard removed. All did.
+
+| Removed | Test | First message |
+| --- | --- | --- |
+| acceptance fsync | `station.TestFaultsDuringAcceptanceAndAcks` | a torn spool file remains after every ack |
+| piece fsync | `relay.TestFaultsLoseNoConfirmedPiece` | a confirmed piece is lost or corrupt |
+| delivery fsync | `base.TestFaultAtEveryOperationDeliversExactlyOnce` | the uplink's file is partial or corrupt |
+| hash check | `base.TestHashMismatchDecodesOtherSubsets` | the wrong file is delivered |
+| duplicate check | `base.TestMovedFileIsDeliveredAgainOnlyOnRequest`; the promise check | a second copy; "delivered twice" |
+| epoch change | `station.TestOldAckCoversNoFileOfARestoredStation`; the promise check | an old ack covers the new file; contacts never become done |
+| (an ack also covers the next ID) | the promise check | a file is listed as delivered before it appears |
+
+The promise check cannot notice the first four. SIGKILL keeps the page cache, and every flipped byte is caught by a block's
+checksum before the hash sees it. `TestCheckerJudgesExampleHistories` makes each rule fail on a written-out history.

@@ -37,10 +37,10 @@ func generateContent(file creationEvent) []byte {
 // createVersion gives file a new size, content and modification time, and records it. The time
 // is random, so it says nothing about the order of versions.
 func (t *trial) createVersion(random *rand.Rand, file creationEvent) creationEvent {
-	switch draw := random.IntN(400); {
-	case draw == 0:
+	switch random.IntN(400) {
+	case 0:
 		file.SizeBytes = stripeBytes - 1 + random.IntN(3)
-	case draw == 1:
+	case 1:
 		file.SizeBytes = stripeBytes + random.IntN(stripeBytes/2)
 	default:
 		file.SizeBytes = drawLogUniform(random, 256<<10) - 1
