@@ -29,7 +29,7 @@ type Profile struct {
 	Stations []fleet.NodeID
 	// Visits are the author's recent contacts, oldest first.
 	Visits []Visit
-	// PolicyState is routing state that only the author's policy interprets.
+	// PolicyState is routing state that only the author's policy interprets. No built-in policy sets it.
 	PolicyState []byte
 }
 

@@ -13,11 +13,6 @@ const (
 	reconnectSeconds = 120
 )
 
-// SetPolicyState replaces the routing state that the profile carries, and retains state.
-func (s *Scheduler) SetPolicyState(state []byte) {
-	s.profile.PolicyState, s.isProfileDirty = state, true
-}
-
 // IsConnected reports whether this node has a contact with node.
 func (s *Scheduler) IsConnected(node fleet.NodeID) bool {
 	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node })

@@ -1,0 +1,56 @@
+# Put a price on link bytes and relay disks
+
+Figures are geometric means of `byte_p99`; method and noise as in [the ranking entry](utility-ranking.md).
+
+## Link bytes
+Filling every window moves 12.4 bytes per delivered byte on `govan`, which costs battery and flash wear.
+
+| prices: carrier, lateral, forward | link bytes per delivered byte | `byte_p99` |
+| --- | --- | --- |
+| 0, 0, 0 | 12.4 | 27.3 h |
+| 0.2, 0.2, 0.002 | 7.8 | 27.3 h |
+| **0.8, 0.2, 0.02** | **6.2** | **28.0 h** |
+| 0.8, 0.8, 0.05 | 6.1 | 28.1 h |
+| 2.5, 2.5, 0.3 | 4.9 | 30.0 h |
+
+```text
+30 h |  *
+29 h |
+28 h |      ** default
+27 h |             *                 *
+     +--5---6---7---8---9--10--11--12--  link bytes per delivered byte
+```
+
+The default is within 3% of the best. The next row saves 0.1 more, but copies between relays that do
+not meet the base matter in `funnel`: five times their price gave 64.8 h against 62.5. One price for
+all relays failed for the same reason; free forwarding took `funnel` from 62.5 to 59.4 h.
+
+On the lightly loaded `hyccups` trace flooding reaches the bound, and the price only cost time: a
+`byte_p50` of 110.6 h against 94.8. The price now falls to 0 when few contacts end during a transfer,
+which gave 94.8 h.
+
+## Disks
+With 200 GB disks and a 5-day ack lag (`small-disk`), a price added to the link price did nothing: the
+gains of old files are thousands of times larger, disks filled with fifth copies, and 2 of 3 seeds left
+files undelivered. The price is now a share of the file's own possible cost. Seeds 1 and 2:
+
+| price starts at fill | share at a full disk | `byte_p99` | `byte_p50` |
+| --- | --- | --- | --- |
+| 0.2 | 0.5 | 218 h | 86 h |
+| 0.2 | 1 | 207 h | 80 h |
+| 0 | 0.2 | 191 h | 72 h |
+| 0, square root | 0.6 | 185 h | 38 h |
+
+Least-sent epidemic took 620 h on seed 1, and did not deliver 99% on seed 2. An early price taxes fleets
+whose disks never fill: `acklag` took 72.0 h with a price from 0.3 and 67.9 h with none. The default starts
+at 0.3 and rises to 0.6; with the later time scale it gave 165 h on seed 1. The bound, which ignores
+quotas, is 36 h, and relays still refuse pieces for space there. A price from the forecast fill at the
+time of the ack was not tried.
+
+## Duplicate indexes
+A cut leaves the lowest indexes of a transfer, so two cut copies from one set overlap. Large files now
+send first the indexes that no relay as close to the base has, and an incomplete holding is forwarded
+only once. Files that reached the base as k pieces with fewer than k distinct fell from a median of 134 to 63
+a run on `funnel`, and from 160 to 60 on `govan`, at equal latency. The rest come from cuts that the
+sender has not heard of. Their number follows the cuts, not the files, so with 800 MB files on 5 GB
+windows they were still 1.8% of files.
