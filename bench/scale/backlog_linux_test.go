@@ -28,25 +28,34 @@ const (
 
 func TestMain(m *testing.M) { clitest.Main(m) }
 
-// BenchmarkBacklog queues files at a station, copies all their pieces to one relay, and measures both
-// nodes under the default configuration. Each case runs once, whatever -benchtime says.
-func BenchmarkBacklog(b *testing.B) {
-	for _, size := range []struct{ fileCount, k int }{{40_000, 16}, {320_000, 2}, {400_000, 16}, {3_200_000, 2}} {
+// BenchmarkStation measures a station with many queued files. Each case runs once.
+func BenchmarkStation(b *testing.B) {
+	for _, fileCount := range []int{300_000, 3_000_000} {
+		b.Run(fmt.Sprintf("files=%d", fileCount), func(b *testing.B) {
+			fleet := clitest.NewFleet(b)
+			station := fleet.AddNode("station", "station")
+			queueFiles(b, station, fileCount, 2)
+			measureStart(b, station)
+			measureContact(b, station, fleet.AddNode("relay", "relay"))
+			b.ReportMetric(readPeakMebibytes(b, station), "sending-MiB")
+		})
+	}
+}
+
+// BenchmarkRelay measures a relay that holds k pieces of many files. Each case runs once.
+func BenchmarkRelay(b *testing.B) {
+	for _, size := range []struct{ fileCount, k int }{{40_000, 16}, {320_000, 2}, {400_000, 16}} {
 		b.Run(fmt.Sprintf("pieces=%d/files=%d", size.fileCount*size.k, size.fileCount), func(b *testing.B) {
 			fleet := clitest.NewFleet(b)
-			station, relay := fleet.AddNode("station", "station"), fleet.AddNode("relay", "relay")
+			station, holder := fleet.AddNode("station", "station"), fleet.AddNode("holder", "relay")
 			queueFiles(b, station, size.fileCount, size.k)
-			measureStart(b, station)
-			measureContact(b, station, fleet.AddNode("first-peer", "relay"), "station-relay")
-			b.ReportMetric(readPeakMebibytes(b, station), "station-MiB")
-
-			fillRelay(b, station, relay, size.fileCount*size.k)
-			b.ReportMetric(readPeakMebibytes(b, relay), "relay-receiving-MiB")
-			measureStart(b, relay)
-			measureContact(b, relay, fleet.AddNode("second-peer", "relay"), "relay-relay")
-			measureContact(b, relay, fleet.Base, "relay-base")
-			b.ReportMetric(readPeakMebibytes(b, relay), "relay-sending-MiB")
-			measureIdleCost(b, relay)
+			fillRelay(b, station, holder, size.fileCount*size.k)
+			b.ReportMetric(readPeakMebibytes(b, holder), "receiving-MiB")
+			measureStart(b, holder)
+			measureContact(b, holder, fleet.AddNode("relay", "relay"))
+			measureContact(b, holder, fleet.Base)
+			b.ReportMetric(readPeakMebibytes(b, holder), "sending-MiB")
+			measureIdleCost(b, holder)
 		})
 	}
 }
@@ -87,12 +96,12 @@ func measureStart(b *testing.B, node *clitest.Node) {
 	node.Kill()
 	start := time.Now()
 	node.Start()
-	b.ReportMetric(time.Since(start).Seconds(), node.Name+"-start-s")
+	b.ReportMetric(time.Since(start).Seconds(), "start-s")
 }
 
 // measureContact reports the time from dialing until an empty receiver has its first block. The
 // contact then continues for contactTime.
-func measureContact(b *testing.B, sender, receiver *clitest.Node, label string) {
+func measureContact(b *testing.B, sender, receiver *clitest.Node) {
 	receiver.Start()
 	start := time.Now()
 	_, err := sender.Client.Connect(b.Context(), receiver.Address)
@@ -107,7 +116,7 @@ func measureContact(b *testing.B, sender, receiver *clitest.Node, label string) 
 			b.Fatalf("%s sent no payload to %s in %s", sender.Name, receiver.Name, clitest.Timeout)
 		}
 	}
-	b.ReportMetric(time.Since(start).Seconds(), label+"-first-block-s")
+	b.ReportMetric(time.Since(start).Seconds(), receiver.Name+"-first-block-s")
 	time.Sleep(contactTime)
 	sender.Disconnect(receiver)
 	receiver.Destroy()
