@@ -46,6 +46,10 @@ a link in between, all four cases of `base.TestDirectorySwappedForALinkRedirects
 - `openat2` with `RESOLVE_NO_SYMLINKS` needs Linux 5.6, and macOS would need a second implementation.
 - **Chosen:** open each component with `O_NOFOLLOW` and rename relative to the last descriptor.
 
+It costs CPU time. `BenchmarkDelivery/10kB` (10,000 files, tmpfs, 2 busy cores, alternating runs) took 2.58, 2.78 and
+2.81 CPU seconds before, and 3.34, 2.98 and 2.95 after. Wall time was 30 to 42% longer under a rising load, and was not
+measured on an idle machine. Keeping the descriptors for a whole batch should recover most of that.
+
 ## Version order after a restore with a wrong clock
 
 A restored station does not know the versions that it sent after the backup, and its clock was the only thing that
@@ -70,3 +74,5 @@ the usual reason for a restore.
   150 kB arrived. It now half-closes.
 - The first clock test needed three relays to carry three different files. It failed under load, probably because a
   custody report missed the cut and the next relay got the same file, which is allowed. Each case now has one relay.
+- In 25 repetitions on a 32-core VM with a load average near 300, the other new process-level tests failed once: a node
+  of another fleet on that VM dialed the proxy's port, and the proxy accepts only one connection.
