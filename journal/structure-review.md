@@ -19,6 +19,8 @@ Three could stop a file or a node, and are fixed. A fourth, about renames on exF
 | `unix.TimeToTimespec` accepts any time. | It returns ERANGE after 2038 on a 32-bit system. | A 32-bit base never delivered a file from an instrument with a wrong clock. The time is now clamped. | 77daed6 |
 | `recordlog.Open` leaves nothing to write again by the time of a rewrite. | A full copy-on-write file system refuses overwrites. | After a rewrite to a shorter log, every `Sync` failed until a restart. | 86a667b |
 
+Each has a test that fails when its fix is reverted. The second needs `GOARCH=386 go test ./internal/...`, which passes.
+
 ## Assumptions that hold
 
 | subject | why |
