@@ -1,0 +1,73 @@
+package compare_test
+
+import (
+	"testing"
+
+	"courier/internal/scenario/scenariotest"
+	"courier/internal/scheduler/policy"
+	"courier/internal/simulator"
+	"courier/internal/simulator/compare"
+)
+
+// These tests reduce the three failures that appear at scale to fleets of 16 to 30 relays. Each also
+// checks that a policy without the remedy does worse, so that it cannot pass by being too easy.
+
+const regressionWorkload = `
+offered_days = 6
+bytes_per_day = "80GB"
+weekly_loss = 0
+`
+
+func TestDeadOrAwayRelays(t *testing.T) {
+	s := scenariotest.Generate(t, regressionWorkload+`
+files_per_day = 600
+dropout_day = 3.5
+groups = [{ kind = "snowmobile", count = 30, route = ["station", "base"] }]
+site_km.base = 250`, 1)
+	outcome := runPolicy(t, compare.Runner{}, s, policy.DefaultName)
+	requireAllDelivered(t, outcome)
+	oracle := runPolicy(t, compare.Runner{Options: simulator.Options{DeathOracle: true}}, s, policy.DefaultName)
+	actual, expected := outcome.Dropout, oracle.Dropout
+	if actual.HeldByteP99 > 1.15*expected.HeldByteP99 || actual.OfferedByteP99 > 1.15*expected.OfferedByteP99 {
+		t.Errorf("byte_p99 of held and new files is %s and %s, expected within 1.15 times the oracle's %s and %s",
+			actual.HeldByteP99, actual.OfferedByteP99, expected.HeldByteP99, expected.OfferedByteP99)
+	}
+	if unrepaired := runPolicy(t, compare.Runner{}, s, "utility-never-repair").Dropout; unrepaired.HeldByteP99 <= 1.15*expected.HeldByteP99 {
+		t.Errorf("without repair the held files have a byte_p99 of %s: the scenario needs no repair", unrepaired.HeldByteP99)
+	}
+}
+
+func TestStaleAcks(t *testing.T) {
+	s := scenariotest.Generate(t, regressionWorkload+`
+extends = "acklag"
+files_per_day = 100
+drain_days = 25
+relay_bytes = "60GB"
+groups = [{ kind = "snowmobile", count = 16, route = ["station", "depot-a", "base"] }]`, 1)
+	outcome := runPolicy(t, compare.Runner{}, s, policy.DefaultName) // an eviction or an exceeded quota is a violation
+	requireAllDelivered(t, outcome)
+	if outcome.BaseCompletingRefusals > 0 || outcome.MaxAckBytes >= 8000 {
+		t.Errorf("the base refused %d completing offers and its ack has %d bytes, expected 0 and under 8000", outcome.BaseCompletingRefusals, outcome.MaxAckBytes)
+	}
+	if flooded := runPolicy(t, compare.Runner{}, s, "epidemic:order=oldest"); flooded.SpaceRefusals == 0 || flooded.ByteP99 <= outcome.ByteP99 {
+		t.Errorf("flooding has %d refusals for space and a byte_p99 of %s, expected full disks and more than %s", flooded.SpaceRefusals, flooded.ByteP99, outcome.ByteP99)
+	}
+}
+
+func TestDuplicatePieces(t *testing.T) {
+	s := scenariotest.Generate(t, regressionWorkload+`
+files_per_day = 600
+groups = [
+  { kind = "drone", count = 10, route = ["station", "depot-a"] },
+  { kind = "drone", count = 8, route = ["depot-a", "base"] },
+]`, 1)
+	outcome := runPolicy(t, compare.Runner{}, s, policy.DefaultName)
+	requireAllDelivered(t, outcome)
+	if outcome.DuplicateFiles*100 >= outcome.OfferedFiles || float64(outcome.BaseLinkBytes) > 1.02*float64(outcome.DeliveredBytes) {
+		t.Errorf("%d of %d files had duplicates and the base received %d bytes for %d, expected under 1%% and at most 1.02 times",
+			outcome.DuplicateFiles, outcome.OfferedFiles, outcome.BaseLinkBytes, outcome.DeliveredBytes)
+	}
+	if blind := runPolicy(t, compare.Runner{IsIndexBlind: true}, s, policy.DefaultName); 2*blind.DuplicateFiles <= 3*outcome.DuplicateFiles {
+		t.Errorf("index-blind copying gives %d files with duplicates, expected over 1.5 times the default's %d", blind.DuplicateFiles, outcome.DuplicateFiles)
+	}
+}
