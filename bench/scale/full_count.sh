@@ -15,10 +15,12 @@ scenario=$work_directory/scenario
 
 "$courier" scenario generate "$preset" "$scenario" --seed "${SEED:-1}"
 "$courier" simulate "$scenario" --json "$@" >"$result_directory/simulated.json" &
-simulator_id=$!
-"$courier" emulate "$scenario" --json "$@" --output-directory "$work_directory/run" >"$result_directory/emulated.json"
+simulator_id=$! exit_code=0
+"$courier" emulate "$scenario" --json "$@" --output-directory "$work_directory/run" >"$result_directory/emulated.json" ||
+    exit_code=$?
 wait "$simulator_id"
 grep '"contact":' "$work_directory/run/history.jsonl" >"$result_directory/contacts.jsonl"
 (cd "$work_directory/run/nodes" && grep 'contact ended' -- */courier.log) >"$result_directory/contacts.log"
 cp "$scenario/nodes.csv" "$result_directory"
+((exit_code == 0)) || exit "$exit_code"
 rm -r "$work_directory"

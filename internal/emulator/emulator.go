@@ -78,6 +78,7 @@ type emulation struct {
 	nodes    []*node
 	timeline *timeline
 	recorder *recorder
+	uplink   *uplink
 
 	outputPathsByID sync.Map // the STATION/PATH of each accepted file
 }
@@ -129,6 +130,7 @@ func newEmulation(options Options) (*emulation, error) {
 	for index := range e.Scenario.Nodes {
 		e.nodes = append(e.nodes, newNode(e, index))
 	}
+	e.uplink = &uplink{base: e.nodes[e.Scenario.BaseIndex()], keptPaths: map[string]bool{}}
 	return e, nil
 }
 

@@ -60,6 +60,7 @@ func (p *episode) borrowNodes(ctx context.Context) error {
 // playStep applies all that is due now, plays one slice, and moves nowSeconds to the next step.
 func (p *episode) playStep(ctx context.Context) error {
 	p.cutLinks()
+	p.updateBasePresence()
 	var advances errgroup.Group
 	for _, held := range p.sessions {
 		advances.Go(func() error { return p.nodes[held.nodeIndex].advanceTo(ctx, p.nowSeconds) })
@@ -124,21 +125,36 @@ func (p *episode) disconnectSilenced(ctx context.Context) error {
 	return disconnects.Wait()
 }
 
-// releaseNodes returns the nodes whose sessions end now to their own goroutines.
+// releaseNodes returns the nodes whose sessions end now to their own goroutines. They leave together,
+// so that none collects what the base delivers in a later episode.
 func (p *episode) releaseNodes(ctx context.Context) error {
-	var releases errgroup.Group
+	var ended []*session
+	var recordings errgroup.Group
 	p.sessions = slices.DeleteFunc(p.sessions, func(held *session) bool {
 		if held.endSeconds > p.nowSeconds {
 			return false
 		}
-		releases.Go(func() error {
-			defer close(held.released)
+		ended = append(ended, held)
+		recordings.Go(func() error {
 			n := p.nodes[held.nodeIndex]
 			return n.recordState(ctx, n.inventorySeconds+p.InventoryIntervalSeconds <= p.nowSeconds)
 		})
 		return true
 	})
-	return releases.Wait()
+	err := recordings.Wait()
+	p.updateBasePresence()
+	for _, held := range ended {
+		p.nodes[held.nodeIndex].sharesEpisodeWithBase = false
+		close(held.released)
+	}
+	return err
+}
+
+func (p *episode) updateBasePresence() {
+	hasBase := slices.ContainsFunc(p.sessions, func(held *session) bool { return p.nodes[held.nodeIndex].Role == scenario.RoleBase })
+	for _, held := range p.sessions {
+		p.nodes[held.nodeIndex].sharesEpisodeWithBase = hasBase
+	}
 }
 
 func (p *episode) canOpen(w *window) bool {

@@ -42,16 +42,16 @@ type node struct {
 	settings  config.Config
 	control   *control.Page
 
-	nowSeconds    float64
-	process       *process // nil while the node is down
-	isPaused      bool
-	listenAddress string
-	resources     Resources
+	nowSeconds            float64
+	process               *process // nil while the node is down
+	isPaused              bool
+	listenAddress         string
+	resources             Resources
+	sharesEpisodeWithBase bool
 
 	faults           faultState
-	offers           offerQueue      // of a station
-	keptPaths        map[string]bool // of the base: verified files that remain in the output tree
-	inventorySeconds float64         // of a relay: when its pieces were last listed
+	offers           offerQueue // of a station
+	inventorySeconds float64    // of a relay: when its pieces were last listed
 }
 
 func newNode(e *emulation, index int) *node {
@@ -67,7 +67,6 @@ func newNode(e *emulation, index int) *node {
 		client:    api.NewClient(directory).WithDialer(dialDaemon),
 		faults:    faultState{actions: planFaultActions(e.Scenario.Faults, index)},
 		offers:    newOfferQueue(e.Scenario.Files, index),
-		keptPaths: map[string]bool{},
 	}
 }
 

@@ -3,18 +3,11 @@ package emulator
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
-	"runtime"
-	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"courier/internal/api"
-	"courier/internal/config"
 	"courier/internal/emulator/audit"
 	"courier/internal/scenario"
 )
@@ -30,11 +23,8 @@ func (n *node) getStatus(ctx context.Context) (status api.Status, err error) {
 	return status, err
 }
 
-// recordStatus records status. At the base it first records the deliveries that status may count.
-func (n *node) recordStatus(status api.Status) error {
-	if err := n.collectDeliveries(); err != nil {
-		return err
-	}
+// recordStatus records status. The caller has collected the deliveries since fetching it.
+func (n *node) recordStatus(status api.Status) {
 	n.resources = n.resources.merge(n.process.measureResources())
 	n.recordEvent(audit.Event{Status: &audit.Status{
 		UsedBytes:      status.UsedBytes,
@@ -42,7 +32,6 @@ func (n *node) recordStatus(status api.Status) error {
 		PendingFiles:   status.PendingFiles,
 		DeliveredFiles: status.DeliveredFiles,
 	}})
-	return nil
 }
 
 // recordState records the status of a node that is up and, if withInventory, a relay's pieces.
@@ -54,8 +43,12 @@ func (n *node) recordState(ctx context.Context, withInventory bool) error {
 	if err != nil {
 		return err
 	}
-	if err := n.recordStatus(status); err != nil || !withInventory || n.Role != scenario.RoleRelay {
+	if err := n.collectDeliveries(); err != nil {
 		return err
+	}
+	n.recordStatus(status)
+	if !withInventory || n.Role != scenario.RoleRelay {
+		return nil
 	}
 	return n.callDaemon(ctx, "list files", n.recordInventory)
 }
@@ -68,66 +61,20 @@ func (n *node) recordInventory(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err == nil {
+	if err = errors.Join(err, n.collectDeliveries()); err == nil {
 		n.inventorySeconds = n.nowSeconds
 		n.recordEvent(audit.Event{Inventory: &audit.Inventory{PieceCounts: pieceCounts}})
 	}
 	return err
 }
 
-// collectDeliveries acts as the base's uplink. It also reads the versions directory, which receives
-// the files whose path is taken, such as a second delivery. At other nodes it does nothing.
+// collectDeliveries records the deliveries whose acks the node may have. A base can deliver at any
+// moment of a contact, so this comes between reading a node's state and recording it.
 func (n *node) collectDeliveries() error {
-	if n.Role != scenario.RoleBase {
+	if n.Role != scenario.RoleBase && !n.sharesEpisodeWithBase {
 		return nil
 	}
-	root := config.ResolvePath(n.directory, n.settings.OutputDirectory)
-	var collections errgroup.Group
-	collections.SetLimit(runtime.GOMAXPROCS(0))
-	startCollection := func(path, outputPath string) error {
-		if !n.keptPaths[path] {
-			collections.Go(func() error { return n.collectFile(path, outputPath) })
-		}
-		if n.emulation.KeepDelivered {
-			n.keptPaths[path] = true
-		}
-		return nil
-	}
-	err := errors.Join(
-		walkFiles(root, func(path string) error { return startCollection(path, filepath.ToSlash(path[len(root)+1:])) }),
-		walkFiles(filepath.Join(n.directory, "versions"), func(path string) error {
-			return startCollection(path, n.emulation.resolveVersion(path))
-		}),
-		collections.Wait(),
-	)
-	if err != nil {
-		return fmt.Errorf("collect deliveries: %w", err)
-	}
-	return nil
-}
-
-// collectFile records a file as the delivery of outputPath, and removes it unless files are kept.
-func (n *node) collectFile(path, outputPath string) error {
-	delivered, err := describeFile(path, outputPath)
-	if err != nil {
-		return err
-	}
-	n.recordEvent(audit.Event{Delivered: &delivered})
-	if n.emulation.KeepDelivered {
-		return nil
-	}
-	return os.Remove(path)
-}
-
-// resolveVersion returns the STATION/PATH of the version named ID-NAME at path, or path if no
-// accepted file has that ID.
-func (e *emulation) resolveVersion(path string) string {
-	for name := filepath.Base(path); name != ""; name = name[:max(0, strings.LastIndex(name, "-"))] {
-		if outputPath, ok := e.outputPathsByID.Load(name); ok {
-			return outputPath.(string)
-		}
-	}
-	return path
+	return n.emulation.uplink.collectDeliveries(n.nowSeconds)
 }
 
 // recordFinalState records the node's state and the payload that is left on its disk.
@@ -148,7 +95,8 @@ func (n *node) recordFinalState(ctx context.Context) error {
 		}
 		mayLackAcks := status.UsedBytes > 0 && status.DeliveredFiles < len(n.emulation.Scenario.Files)
 		if payloadBytes == 0 || mayLackAcks || time.Now().After(deadline) {
-			err := n.recordStatus(status)
+			err := n.collectDeliveries()
+			n.recordStatus(status)
 			n.recordEvent(audit.Event{Disk: &audit.Disk{PayloadBytes: payloadBytes}})
 			return err
 		}

@@ -50,18 +50,12 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 	for n := range statuses {
 		n.setTime(endSeconds)
 	}
-	// The base comes first, because its deliveries precede their acks at any node.
-	base := e.nodes[e.Scenario.BaseIndex()]
-	if status, ok := statuses[base]; ok {
-		if err := base.recordStatus(status); err != nil {
-			return false, err
-		}
-		delete(statuses, base)
+	// All ends are in one episode, so any of them collects for the others.
+	if err := connections[0].ends[0].collectDeliveries(); err != nil {
+		return false, err
 	}
 	for n, status := range statuses {
-		if err := n.recordStatus(status); err != nil {
-			return false, err
-		}
+		n.recordStatus(status)
 	}
 	return isIdle, nil
 }
