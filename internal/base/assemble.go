@@ -147,7 +147,7 @@ func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
 	return s.fs.Chtimes(file.data.path, file.secret.ModTime)
 }
 
-// ignoreUnsupportedMode drops the error of Chmod on a file system that has no modes, such as exFAT.
+// ignoreUnsupportedMode drops the error of Chmod on a file system that has no modes.
 func ignoreUnsupportedMode(err error) error {
 	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
 		return nil

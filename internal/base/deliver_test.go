@@ -26,14 +26,14 @@ func TestNewestVersionTakesThePathInAnyOrder(t *testing.T) {
 		return nil
 	}
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
-		together, separately, exFAT := newMemoryFixture(t), newMemoryFixture(t), newFixture(t, vfs.Inject(vfs.NewMemory(), withoutLinks), "/")
+		together, separately, unlinked := newMemoryFixture(t), newMemoryFixture(t), newFixture(t, vfs.Inject(vfs.NewMemory(), withoutLinks), "/")
 		together.sendFiles(versions[order[0]], versions[order[1]], versions[order[2]])
 		for _, i := range order {
 			separately.sendFiles(versions[i])
 			separately.restartStore()
-			exFAT.sendFiles(versions[i])
+			unlinked.sendFiles(versions[i])
 		}
-		for _, x := range []*fixture{together, separately, exFAT} {
+		for _, x := range []*fixture{together, separately, unlinked} {
 			x.expectAcks(versions...)
 			x.expectTree(map[string]*sourceFile{
 				versions[0].versionName("day"): versions[0],

@@ -26,7 +26,7 @@ func Initialize(fileSystem vfs.FS, layout Layout, isFirstBase bool) error {
 	if err := layout.createWorkDirectories(fileSystem); err != nil {
 		return err
 	}
-	if err := layout.checkSameMount(fileSystem); err != nil {
+	if err := layout.checkAtomicRename(fileSystem); err != nil {
 		return err
 	}
 	if err := createJournalIfMissing(fileSystem, layout); err != nil {
@@ -68,11 +68,21 @@ func (l Layout) checkSeparation() error {
 	return nil
 }
 
-// checkSameMount renames a name that does not exist, so nothing appears in the output tree. Linux
-// compares the mounts before it looks up the name; elsewhere the first delivery reports the error.
-func (l Layout) checkSameMount(fileSystem vfs.FS) error {
+// checkAtomicRename refuses a layout in which the rename from staging to the output tree is not
+// atomic. Recovery takes a missing staged file as proof of its delivery.
+func (l Layout) checkAtomicRename(fileSystem vfs.FS) error {
+	space, err := fileSystem.GetSpace(l.OutputDirectory)
+	if err != nil {
+		return err
+	}
+	if space.IsFAT {
+		return fmt.Errorf("output_directory %s is on FAT or exFAT, where a power loss can lose a delivered file: "+
+			"use a file system such as ext4, XFS or APFS", l.OutputDirectory)
+	}
+	// The name does not exist, so nothing appears in the output tree. Linux compares the mounts before
+	// it looks up the name; elsewhere the first delivery reports the error.
 	const name = "absent"
-	err := fileSystem.RenameNoReplace(filepath.Join(l.stagingDirectory(), name), filepath.Join(l.OutputDirectory, name))
+	err = fileSystem.RenameNoReplace(filepath.Join(l.stagingDirectory(), name), filepath.Join(l.OutputDirectory, name))
 	if errors.Is(err, syscall.EXDEV) {
 		return fmt.Errorf("output_directory %s and work_directory %s are on different mounts: "+
 			"set both to directories of the output disk, neither to its mount point", l.OutputDirectory, l.joinWorkPath())

@@ -23,7 +23,7 @@ func (s *Store) recoverState() error {
 	if err := s.layout.createWorkDirectories(s.fs); err != nil {
 		return err
 	}
-	if err := errors.Join(s.layout.checkSameMount(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
+	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
 		return err
 	}
 	if err := s.openHistory(); err != nil {

@@ -102,7 +102,7 @@ func (s *Store) publishFile(d *delivery) error {
 }
 
 // vacateDestination reports whether the file at destination may be replaced. If it is a superseded
-// version that could not be linked, as on exFAT, it is moved instead and the path is briefly absent.
+// version that could not be linked, it is moved instead and the path is briefly absent.
 func (s *Store) vacateDestination(d *delivery, destination string) (mayReplace bool, err error) {
 	if d.superseded == nil && d.entry.Outcome == history.Delivered {
 		return false, nil

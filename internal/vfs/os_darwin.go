@@ -16,6 +16,11 @@ func renameNoReplace(oldEntry, newEntry entry) error {
 // getBlockBytes returns the unit of the block counts in stat.
 func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Bsize) }
 
+func isFAT(stat *unix.Statfs_t) bool {
+	name := unix.ByteSliceToString(stat.Fstypename[:])
+	return name == "msdos" || name == "exfat"
+}
+
 func (f *osFile) PunchHole(_, _ int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), errors.ErrUnsupported)
 }

@@ -19,6 +19,10 @@ func renameNoReplace(oldEntry, newEntry entry) error {
 // getBlockBytes returns the unit of the block counts in stat.
 func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Frsize) }
 
+func isFAT(stat *unix.Statfs_t) bool {
+	return stat.Type == unix.MSDOS_SUPER_MAGIC || stat.Type == unix.EXFAT_SUPER_MAGIC
+}
+
 func (f *osFile) PunchHole(offset, length int64) error {
 	err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
 	return wrapPathError(OpPunchHole, f.Name(), err)

@@ -89,10 +89,13 @@ type File interface {
 	Size() (int64, error)
 }
 
-// Space is the capacity of a file system.
+// Space describes a file system.
 type Space struct {
 	TotalBytes int64
 	FreeBytes  int64 // available to an unprivileged user
+	// IsFAT reports a kernel driver for FAT or exFAT, on which a power loss during a rename between
+	// directories can remove both names.
+	IsFAT bool
 }
 
 // IsNoSpace reports whether err means that the disk, or the user's disk quota, is full.
