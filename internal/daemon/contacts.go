@@ -28,7 +28,9 @@ type openContact struct {
 
 func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	d.monitor.PublishHealth()
-	d.publishCatalogue()
+	catalogueCtx, cancel := context.WithTimeout(ctx, catalogueTimeout)
+	d.publishCatalogue(catalogueCtx)
+	cancel()
 	c := &openContact{conn: conn, startedAt: d.Clock.Now(), ended: make(chan struct{})}
 	c.Contact = contact.New(d.node, conn.Peer, conn, contact.Options{
 		Timeout:       d.Config.ContactTimeout.Duration,

@@ -24,6 +24,8 @@ const (
 	maxExceptionsPerList = 1000
 	// exceptionPauseFactor keeps the search for exceptions to 0.5% of the time.
 	exceptionPauseFactor = 200
+	// catalogueTimeout limits how long a contact waits for the catalogue. The rest follows during it.
+	catalogueTimeout = 100 * time.Millisecond
 )
 
 // cataloguePublisher is the store's observer. It notes the files that the catalogue may lack.
@@ -42,29 +44,55 @@ func (p *cataloguePublisher) AddSource(header manifest.Header) {
 	p.addedIDs = append(p.addedIDs, header.ID)
 }
 
-// publishCatalogue adds the files accepted so far to the catalogue. On another role there are none.
-func (d *daemon) publishCatalogue() {
-	p := &d.publisher
-	p.publishMutex.Lock()
-	defer p.publishMutex.Unlock()
+func (p *cataloguePublisher) countAddedIDs() int {
 	p.mutex.Lock()
-	ids := p.addedIDs
-	p.addedIDs = nil
-	p.mutex.Unlock()
-	for _, id := range ids {
-		var isPublished bool
-		d.node.WithState(func(s *node.State) { isPublished = catalogue.IsPublished(s.Ledger, id) })
-		if isPublished {
-			continue
-		}
-		var entries []catalogue.Entry
-		for _, file := range d.station.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
-			entries = append(entries, newCatalogueEntry(file, catalogue.StatePending, ""))
-		}
-		if len(entries) > 0 {
-			d.publishSealed(catalogue.SealRange(entries, d.identity.BasePublicKey))
+	defer p.mutex.Unlock()
+	return len(p.addedIDs)
+}
+
+func (p *cataloguePublisher) takeAddedID() (id manifest.FileID, isFound bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.addedIDs) == 0 {
+		p.addedIDs = nil // frees the array
+		return id, false
+	}
+	id, p.addedIDs = p.addedIDs[0], p.addedIDs[1:]
+	return id, true
+}
+
+// publishCatalogue adds the files accepted so far to the catalogue, until ctx ends. On another role
+// there are none.
+func (d *daemon) publishCatalogue(ctx context.Context) {
+	// Files that arrive meanwhile wait for the next call, so that a range is not sealed for each.
+	for range d.publisher.countAddedIDs() + 1 { // One more awaits a range that another call is sealing.
+		if ctx.Err() != nil || !d.publishNextRange() {
+			return
 		}
 	}
+}
+
+// publishNextRange makes the catalogue cover the next added file. It returns false if there is none.
+func (d *daemon) publishNextRange() bool {
+	d.publisher.publishMutex.Lock()
+	defer d.publisher.publishMutex.Unlock()
+	id, isFound := d.publisher.takeAddedID()
+	if !isFound {
+		return false
+	}
+	var isPublished bool
+	d.node.WithState(func(s *node.State) { isPublished = catalogue.IsPublished(s.Ledger, id) })
+	if isPublished {
+		return true
+	}
+	var entries []catalogue.Entry
+	for _, file := range d.station.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
+		entries = append(entries, newCatalogueEntry(file, catalogue.StatePending, ""))
+	}
+	if len(entries) > 0 {
+		d.publishSealed(catalogue.SealRange(entries, d.identity.BasePublicKey))
+	}
+	return true
 }
 
 func (d *daemon) publishSealed(hint custody.Hint, sealErr error) {

@@ -91,7 +91,7 @@ func (d *daemon) runStationServices(ctx context.Context) {
 	}
 	group.Go(func() { repeatEverySecond(ctx, func() { d.resendRequestedFiles(ctx) }) })
 	repeatEverySecond(ctx, func() {
-		d.publishCatalogue()
+		d.publishCatalogue(ctx)
 		d.publishExceptions(ctx)
 	})
 }
