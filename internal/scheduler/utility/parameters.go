@@ -51,6 +51,10 @@ const (
 	maxNewsHours  float32 = 168
 	// guaranteedShare of a station's bytes goes to overdue files, whatever their holders claim.
 	guaranteedShare float32 = 0.03
+	// After a burst of one contact's capacity, or maxUrgentBurstBytes, urgent files get
+	// urgentBytesRatio bytes for each byte of other files.
+	urgentBytesRatio    float64 = 4
+	maxUrgentBurstBytes float64 = 16e9
 	// guaranteedDiskShare of a relay's quota is available to overdue files in each idle contact.
 	guaranteedDiskShare float32 = 0.005
 	// Without minHistoryHours of contact history the forecast is not trusted to withhold a transfer

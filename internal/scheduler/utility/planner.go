@@ -30,13 +30,16 @@ type planner struct {
 	valuation valuation
 	prices    prices
 	plannedAt fleet.Time
-	// contactBytes is the expected capacity of the contact.
-	contactBytes float32
+	// capacityBytes is the contact's expected capacity, and contactBytes what the plan expects it to carry.
+	capacityBytes, contactBytes float32
 	// budgetBytes is how much may be sent, or arrive, before the plan is made again.
 	budgetBytes float32
 
 	// queue has indexes into valuation.loads.
 	queue scheduler.Queue[int]
+	// displacedFiles and then displacedLoads repeat the part of queue that is not urgent.
+	displacedFiles []*scheduler.File
+	displacedLoads scheduler.Queue[int]
 	// chosen are the remaining files of the cohort that left the queue last, with rank chosenRank.
 	chosen     []*scheduler.File
 	chosenRank float64
@@ -73,7 +76,7 @@ func (p *planner) Update(f *scheduler.File) {
 
 // Next implements [scheduler.Planner].
 func (p *planner) Next() (scheduler.Proposal, bool) {
-	f, rank := p.takeFile()
+	f, rank := p.takeSharedFile()
 	proposal := scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}
 	if f != nil && p.isSplittable(f) {
 		p.avoidDuplicates(&proposal)
@@ -147,10 +150,16 @@ func (p *planner) takeRanked() (*scheduler.File, float64) {
 	return f, p.chosenRank
 }
 
+// getContactBytes returns how much of the present inventory the contact is expected to carry.
+func (p *planner) getContactBytes() float32 {
+	return min(p.capacityBytes, float32(p.policy.scheduler.FileBytes()))
+}
+
 func (p *planner) makePlan() {
 	node, peer, now := p.policy.scheduler, p.contact.Peer(), p.contact.Now()
 	p.queue.Clear()
-	p.chosen, p.urgent, p.arrivals, p.overdueFiles, p.overdueCohorts = nil, nil, nil, nil, nil
+	p.displacedLoads.Clear()
+	p.chosen, p.urgent, p.arrivals, p.displacedFiles, p.overdueFiles, p.overdueCohorts = nil, nil, nil, nil, nil, nil
 	model := p.policy.refreshModel(now)
 
 	kind := peer.Kind
@@ -158,7 +167,8 @@ func (p *planner) makePlan() {
 		kind = node.Config().Kind
 	}
 	totalBytes := float32(node.FileBytes())
-	p.contactBytes = min(model.GetContactBytes(kind), totalBytes)
+	p.capacityBytes = model.GetContactBytes(kind)
+	p.contactBytes = p.getContactBytes()
 	p.snapshot.groupFiles(p.contact, max(p.contactBytes/cohortsPerContact, totalBytes/maxCohortCount))
 	p.prices = computePrices(p.contact, &p.snapshot, model)
 	if isOlderThan(p.plannedAt, now, planSeconds) {
@@ -180,6 +190,9 @@ func (p *planner) makePlan() {
 		}
 		if rank, isWorthSending := p.rankLoad(index); isWorthSending {
 			p.queue.Push(index, rank)
+			if rank < urgentRank {
+				p.displacedLoads.Push(index, rank)
+			}
 		}
 		if l.ageHours > overdueHours {
 			p.overdueCohorts = append(p.overdueCohorts, l.cohort)

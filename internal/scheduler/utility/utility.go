@@ -52,6 +52,9 @@ type policy struct {
 
 	// guaranteedBytes is what a station owes to overdue files.
 	guaranteedBytes float32
+	// excessUrgentBytes is, by the peer's role, what urgent files have had beyond their share since a
+	// contact last ran out of them.
+	excessUrgentBytes [fleet.RoleBase + 1]float64
 }
 
 type sampledFutures struct {
