@@ -50,5 +50,6 @@ Direct I/O for large transfers; the page cache with early writeback for the rest
 from memory. The costs: with warm memory, one contact wrote up to 27% slower and eight about 40% slower, and a
 benchmark that reads at once loses its cache hits. Both designs are several times faster than a 1 Gbit/s link.
 
-Not tried: preallocating packs, which should let ext4 run direct writes to one file concurrently; an ARM board; the
-whole pipeline both ways. For that comparison, make `reopenDirect` in `internal/vfs` return nil.
+Not tried: preallocating packs, which should let ext4 run direct writes to one file concurrently; an ARM board.
+[pipeline-speed.md](pipeline-speed.md) has the whole pipeline both ways, and the later change to huge pages and reads of
+adjacent extents.
