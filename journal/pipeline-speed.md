@@ -29,7 +29,7 @@ hashes showed no gain for data pieces (4.39 s against 4.30 s for the second hop 
 
 ## Huge pages
 
-I suspected copies and the event loop, and not this. `fio` showed that the disk moved only 1.2 to 1.4 GB/s at any queue
+I suspected copies and the event loop, and not this. `fio` showed that the disk wrote only 1.1 to 1.5 GB/s at any queue
 depth, about what a hop already used. A request holds 254 segments, and each 4 KiB page of a buffer is pinned and
 mapped alone. Direct I/O of 512 MiB on a 2-core VM, two runs, in ms:
 
