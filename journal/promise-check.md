@@ -81,3 +81,18 @@ A second model reviewed and accepted the first two replacements.
 
 The promise check cannot notice the first four. SIGKILL keeps the page cache, and every flipped byte is caught by a block's
 checksum before the hash sees it. `TestCheckerJudgesExampleHistories` makes each rule fail on a written-out history.
+
+## Runs
+
+All ran on a 32-core VM that other jobs kept at a load average of 40 to 640, so the wall times say little.
+No run had a lost file or a second delivery, apart from the four files of the check's first error.
+
+| Seeds | Stores on | Files accepted | Excused | Node faults | Link faults | Wall time | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 to 6 | tmpfs | 6,882 | 1,063 | 641 | 373 | 115 s | the check's error 1 |
+| 100 to 123 | tmpfs | 110,810 | 10,509 | 2,486 | 4,463 | 520 s | bug 1 and error 2, in one trial |
+| 200 to 215 | tmpfs | 61,533 | 5,113 | 3,318 | 4,261 | 644 s | the same; started before the fix |
+| 300 to 307 | tmpfs | 82,030 | 14,259 | 1,689 | 2,509 | 400 s | passed |
+| 400 to 415 | disk | 30,657 | 3,316 | 3,331 | 2,244 | 214 s | passed |
+| 500 to 503 | tmpfs | 5,579 | 1,038 | 423 | 265 | 126 s | passed, with the race detector in every process |
+| 1000 to 1023 | disk | 106,601 | 13,618 | 2,516 | 4,492 | 502 s | passed |
