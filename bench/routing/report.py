@@ -54,6 +54,7 @@ def format_cell(trials: list[Trial], measure: Measure, value_format: str) -> str
             values.append(measure(trial))
         except KeyError:
             continue
+    values = [value for value in values if not math.isnan(value)]
     if not values:
         return "-"
     median, worst = value_format.format(statistics.median(values)), value_format.format(max(values))
@@ -80,8 +81,16 @@ def make_column(heading: str, measure: Callable[[Result], float], value_format: 
 
 
 def measure_excess_ratio(trial: Trial) -> float:
+    """Return NaN if the best baseline is within 2% of the bound, because the ratio is then noise."""
     bound_hours = get_hours(trial["bound"])
+    if get_hours(trial["best"]) < 1.02 * bound_hours:
+        return math.nan
     return compute_ratio(get_hours(trial["utility"]) - bound_hours, get_hours(trial["best"]) - bound_hours)
+
+
+def measure_reset_ratio(trial: Trial) -> float:
+    keys = ("byte_p50_s", "byte_p99_s", "p99_s")
+    return max(compute_ratio(get_hours(trial["utility-reset"], key), get_hours(trial["utility"], key)) for key in keys)
 
 
 def list_dropout_columns(key: str) -> list[Column]:
@@ -111,7 +120,7 @@ def print_latency_tables(trials: dict[str, list[Trial]]) -> None:
         make_ratio_column("byte_p50 / best baseline's", "utility", "best", "byte_p50_s"),
         make_ratio_column("p99 / best baseline's", "utility", "best", "p99_s"),
         make_ratio_column("urgent_p99 / earliest", "utility", "bound", "urgent_p99_s"),
-        make_ratio_column("byte_p99 with / without clock resets", "utility-reset", "utility"),
+        ("with / without clock resets", measure_reset_ratio, "{:.2f}"),
         make_hours_column("hours until protected or delivered, p50", "utility", "protected_p50_s"),
         make_hours_column("p99", "utility", "protected_p99_s"),
     ])
@@ -147,7 +156,7 @@ def print_cost_tables(trials: dict[str, list[Trial]]) -> None:
         make_column("utility", lambda r: r["sustained_load"], "{:.2f}", "utility-sustained"),
         ("shortfall", measure_load_shortfall, "{:.0%}"),
     ])
-    print_table("Cost", trials, (*REFERENCE_PRESETS, *HEADROOM_PRESETS), [
+    print_table("Cost", trials, (*REFERENCE_PRESETS, "small-disk", *HEADROOM_PRESETS), [
         *(
             make_column(heading, lambda r: count_link_bytes(r) / r["delivered_bytes"], "{:.1f}", run)
             for heading, run in (("link bytes per delivered byte", "utility"), ("of the best baseline", "best"))

@@ -28,12 +28,12 @@ IMPORTS = {
     "dieselnet": ("traces/dieselnet-spring2007", "--rate-factor", "100"),
     "hyccups": ("traces/hyccups-one.txt",),
     "mit-reality": ("traces/mit-reality.txt", "--start", "260d", "--end", "281d"),
-    "ion-cgr-test": ("plans/ion-cgr-test.ionrc", "--station", "8", "--base", "1"),
-    "hdtn-10nodes": ("plans/hdtn-10nodes.json",),
+    "ion-cgr-test": ("plans/ion-cgr-test.ionrc",),
+    "hdtn-10nodes": ("plans/hdtn-10nodes.json", "--total-size", "1TB"),
 }
 SCENARIOS = (*REFERENCE_PRESETS, *OTHER_PRESETS, *IMPORTS, *HEADROOM_PRESETS)
 BASELINES = ("custody", "spray", "epidemic", "prophet", "maxprop", "fixed-code", "first")
-HEADROOM_BASELINES = ("custody", "epidemic", "prophet")
+HEADROOM_BASELINES = {"custody": ("custody:order=oldest",), "epidemic": ("epidemic",)}
 
 
 @dataclass(frozen=True)
@@ -51,7 +51,7 @@ def list_run_arguments(scenario: str) -> dict[str, tuple[str, ...]]:
     """Return the policy and the further options of `courier simulate` for each run on scenario."""
     runs: dict[str, tuple[str, ...]] = {"bound": ("bound",), "utility": ("utility",)}
     if scenario in HEADROOM_PRESETS:
-        return runs | {name: (name,) for name in HEADROOM_BASELINES}
+        return runs | HEADROOM_BASELINES
     runs |= {name: (name, "--tune") for name in BASELINES}
     runs["utility-reset"] = ("utility", "--reset-relay-clocks")
     if scenario == "govan":

@@ -15,6 +15,9 @@ import (
 // minUnixSeconds is the first time, in 1980, that is taken as a date instead of an offset.
 const minUnixSeconds = 3.2e8
 
+// handshakeRoundTrips precede the first payload byte of a contact.
+const handshakeRoundTrips = 4
+
 var invalidNameCharacters = regexp.MustCompile(`[^a-z0-9]`)
 
 // getNodeName returns the name in the scenario of the node that the input calls identifier.
@@ -130,6 +133,9 @@ func (c *converter) mergeWindows(group []window) scenario.Contact {
 	}
 	if first.isOneWay && !slices.ContainsFunc(group, func(w window) bool { return w.from != first.from }) {
 		c.countNote("one-way contacts made two-way")
+	}
+	if handshakeRoundTrips*rttMilliseconds/1000 >= endSeconds-first.startSeconds {
+		c.countNote("contacts that only the bound can use, because a handshake outlasts them")
 	}
 	if rttMilliseconds == 0 {
 		c.countNote(fmt.Sprintf("contacts with no light time given a round trip of %g ms", scenario.DefaultRTTMilliseconds))

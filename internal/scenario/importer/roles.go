@@ -22,6 +22,8 @@ const (
 	// The default file count keeps manifests small beside the files.
 	minDefaultMeanBytes = 100_000
 	maxDefaultFileCount = 2000
+	// maxDefaultTotalBytes keeps the largest of that many files under the 64 GB that a station accepts.
+	maxDefaultTotalBytes = 1e12
 )
 
 func (c *converter) assignRoles() error {
@@ -141,7 +143,7 @@ func (c *converter) addWorkload() error {
 		workload := generator.Workload{FileCount: c.FileCount, TotalBytes: c.TotalBytes, StartSeconds: startSeconds, EndSeconds: startSeconds + offeredSeconds}
 		if workload.TotalBytes == 0 {
 			share := defaultLoadShare / float64(c.scenario.CountNodes(scenario.RoleStation))
-			workload.TotalBytes = scenario.ScaleBytes(c.countDeliverableBytes(station, workload.EndSeconds), share)
+			workload.TotalBytes = min(scenario.ScaleBytes(c.countDeliverableBytes(station, workload.EndSeconds), share), maxDefaultTotalBytes)
 		}
 		if workload.TotalBytes == 0 {
 			return fmt.Errorf("the station %s has no path to the base at the end of its offers, %g s", node.Name, workload.EndSeconds)
