@@ -38,3 +38,29 @@ mean file, so the receiver often expected no more payload. I did not measure the
 Over the same first 267 contacts, control bytes fell from 402 MB to 235 MB, and link bytes from 4,026 MB to 3,927 MB. The whole
 run has 581 MB against the simulator's 398 MB, a factor of 1.46 that is 2% of the link bytes. The daemon still publishes
 holdings more often than the simulator does, and the simulator has no catalogue, health reports or TLS records.
+
+At this scale control bytes move the tail. Seven days of `govan` at the `baseline` commit, with the `first` policy:
+
+| | control share of link bytes | `byte_p99` h |
+| --- | --- | --- |
+| simulated at scale 0.001, three seeds | 4.7% | 46.5 to 47.2 |
+| emulated at scale 0.001 | 10.6% | 57.0 |
+| simulated at scale 0.0004 | 11.0% | 73.9 |
+
+That is consistent with control bytes causing the baseline's 21% disagreement, but does not prove it. The direct test, `first` on the
+new daemon, was stopped for lack of CPU. With `utility` the four scenarios agree within 3.1%.
+
+## What it broke
+
+The first 7-day `acklag` run (a2d4ba5) reported one violation: a relay had 39,342 acks after 39,341 deliveries. The missing delivery
+was the next line of the history, at the same scenario second. A postponed commit had run on the host's tick between the last
+slice and the cut, and the emulator then recorded the relay and the base concurrently. It had assumed that a drained base
+delivers nothing more. Since 9b8f43d it reads the output tree between fetching and recording the state of any node in the
+base's episode. The checker is unchanged.
+
+The earlier runs of the two scenarios that were repeated, at a2d4ba5, emulated / simulated:
+
+| | `byte_p50` h | `byte_p99` h | link GB |
+| --- | --- | --- | --- |
+| `govan` | 13.1 / 13.0 | 26.2 / 26.4 | 23.6 / 23.8 |
+| `acklag` | 19.8 / 20.5 | 68.9 / 63.2 (+9.0%) | 18.2 / 17.5 |

@@ -82,3 +82,18 @@ partial block at each cut. [commit-size.md](commit-size.md) breaks the factor of
 
 Three copies of `smoke --scale 0.1`, each with 150 random faults during or just after contacts (every kind except
 `destroy`; no `wipe`, `rollback` or `corrupt` at the station), each delivered 200 of 200 files without a violation.
+
+## Full-size files
+
+The 400 GB day first moved 53 MB/s, and the emulator used more CPU than any daemon. Each row adds to the previous one, and
+covers the first 10 to 15 GB under a load average of about 200.
+
+| change | MB/s |
+| --- | --- |
+| none | 53 |
+| AES-CTR content hashed while it is written, parallel verification, and a higher CPU weight | 82 |
+| proxy buffers of up to 2 MiB, contacts of 20 s instead of 138 s, `GOMAXPROCS=12` | 165 |
+
+The whole day averaged 125 MB/s. Half of the emulator's remaining CPU time is writing the offered files to the page cache.
+My first scenario rotated four relays. In the simulator the station then sent every file three times before its ack
+returned, which the disk could not have written in an hour, so the day has one relay at a time.

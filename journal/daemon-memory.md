@@ -1,0 +1,40 @@
+# A daemon's memory, and its first contact with a full backlog
+
+All figures are from `bench/scale`, on a 32-core VM with a load average above 100, one run unless stated.
+
+## Garbage beside a large index
+
+A relay may use 256 MiB with 640,000 pieces. Its cost is per file, about 350 bytes: 100 in the scheduler, 130 in the store's
+index and 80 in its own holdings. With 16 pieces of each file it peaked at 79 MiB. With 2 pieces of each of 320,000 files the
+live heap is 110 MB, and Go lets garbage double that.
+
+| peak RSS MiB | relay receiving | relay sending | station |
+| --- | --- | --- | --- |
+| default collector | 254 | **264** | 601 |
+| garbage limited to the larger of 64 MiB and 40% of the live heap (chosen) | 206 | 207 | 461 |
+
+I did not isolate the CPU cost; the host's load changed more than that between runs. Collection was 12 to 28% of the CPU
+time in the first seconds after a start. Rejected without building: a fixed `GOGC`, which would also burden the data path
+of a small heap, and `GOMEMLIMIT`, which collects continuously once a backlog outgrows it.
+
+A station keeps each pending file's manifest, key and source path in memory, 1 kB in all. Reading them from the spool
+would halve that, for one more read per offer. It was not built.
+
+## Memory after work
+
+An idle Go process keeps its garbage until the collection that is forced every 2 minutes. The daemon now drops its retained
+buffers and calls `FreeOSMemory` after 5 s with almost no allocation. After the 400 GB day, RSS fell from peaks of 205, 95 and
+171 MiB to 46, 56 and 36 MiB, against 18 MiB at the start.
+
+The probable remainder is two `sync.Pool`s of frame and section buffers. They held 12 to 14 MB in a heap profile, and a pool
+survives one collection. Collecting twice should free them; that is untested.
+
+## The first block after a crash
+
+With 300,000 queued files the first block left after 1.59 and 1.73 s. I suspected the new scheduler, but its plan did not
+reach 0.1 s in the profile. Hints are saved once a minute, so a station that is killed after a burst seals the catalogue
+of those files again, 1.1 s of compression, encryption and signing, and the contact waited for all of it. It now waits 100 ms, and the rest follows
+during the contact: 0.26, 0.27 and 0.40 s. With 3,000,000 files the delay is 2.05 s before and 1.94 s after, so something else dominates
+there; I did not profile it. The start took 14 s in the first of those runs and 20 s in the second, under more load.
+
+A relay with 3,200,000 files was not measured: filling it exhausted the shared VM's memory.
