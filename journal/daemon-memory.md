@@ -37,4 +37,4 @@ of those files again, 1.1 s of compression, encryption and signing, and the cont
 during the contact: 0.26, 0.27 and 0.40 s. With 3,000,000 files the delay is 2.05 s before and 1.94 s after, so something else dominates
 there; I did not profile it. The start took 14 s in the first of those runs and 20 s in the second, under more load.
 
-A relay with 3,200,000 files was not measured: filling it exhausted the shared VM's memory.
+A relay with 3,200,000 files was not measured: I stopped that run when the shared VM ran short of memory.
