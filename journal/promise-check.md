@@ -96,3 +96,4 @@ No run had a lost file or a second delivery, apart from the four files of the ch
 | 400 to 415 | disk | 30,657 | 3,316 | 3,331 | 2,244 | 214 s | passed |
 | 500 to 503 | tmpfs | 5,579 | 1,038 | 423 | 265 | 126 s | passed, with the race detector in every process |
 | 1000 to 1023 | disk | 106,601 | 13,618 | 2,516 | 4,492 | 502 s | passed |
+| 2000 to 2025 | disk | 114,467 | 14,799 | 2,713 | 4,113 | 242 s | passed, at commit 21c4a55 |
