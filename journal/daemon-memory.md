@@ -29,6 +29,11 @@ buffers and calls `FreeOSMemory` after 5 s with almost no allocation. After the 
 The probable remainder is two `sync.Pool`s of frame and section buffers. They held 12 to 14 MB in a heap profile, and a pool
 survives one collection. Collecting twice should free them; that is untested.
 
+RSS also rises again while a daemon stays idle. A base went from 86 to 24 MiB at the release, with a live heap of 3 MB, and
+then to 28, 42 and 46 MiB in the next 25 s without another collection. The probable cause is `khugepaged`: the data path's
+`MADV_HUGEPAGE` stays on a heap range after its buffer is freed, so the kernel refills any 2 MiB page in which one small page is
+in use. Withdrawing the advice at the release should prevent it; that is untested too.
+
 ## The first block after a crash
 
 With 300,000 queued files the first block left after 1.59 and 1.73 s. I suspected the new scheduler, but its plan did not
