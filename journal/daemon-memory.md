@@ -27,12 +27,21 @@ buffers and calls `FreeOSMemory` after 5 s with almost no allocation. After the 
 171 MiB to 46, 56 and 36 MiB, against 18 MiB at the start.
 
 The probable remainder is two `sync.Pool`s of frame and section buffers. They held 12 to 14 MB in a heap profile, and a pool
-survives one collection. Collecting twice should free them; that is untested.
+survives one collection.
 
 RSS also rises again while a daemon stays idle. A base went from 86 to 24 MiB at the release, with a live heap of 3 MB, and
 then to 28, 42 and 46 MiB in the next 25 s without another collection. The probable cause is `khugepaged`: the data path's
 `MADV_HUGEPAGE` stays on a heap range after its buffer is freed, so the kernel refills any 2 MiB page in which one small page is
-in use. Withdrawing the advice at the release should prevent it; that is untested too.
+in use.
+
+Both remedies are now applied. RSS in MiB of station, relay and base after 1 GB of mixed files, on 2 cores, one run each; all
+started at 18 or 19:
+
+| release | 15 s after the last ack | 45 s after |
+| --- | --- | --- |
+| one collection | 39, 40, 25 | 39, 51, 30 |
+| two collections | 27, 23, 22 | 27, 41, 22 |
+| two collections, and the advice withdrawn | 23, 26, 26 | 23, 26, 26 |
 
 ## The first block after a crash
 

@@ -76,6 +76,7 @@ func Release(data []byte) {
 
 // DropRetained lets the next collection free every released buffer.
 func DropRetained() {
+	withdrawHugePages()
 	mutex.Lock()
 	defer mutex.Unlock()
 	retained, retainedBytes = nil, 0

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -34,6 +35,7 @@ func manageMemory(ctx context.Context) {
 		allocatedBytes := readMetric("/gc/heap/allocs:bytes")
 		if allocatedBytes-bytesAtCheck < maxIdleAllocationBytes && allocatedBytes-bytesAtRelease >= minReleaseAllocationBytes {
 			buffer.DropRetained()
+			runtime.GC() // a sync.Pool keeps its contents through one collection
 			debug.FreeOSMemory()
 			bytesAtRelease = allocatedBytes
 		}
