@@ -63,7 +63,7 @@ or after a second without one.
 3. **The last faults struck an idle fleet.** The load followed the mean progress of all nodes, and the base was slowest.
    A run of seeds 100 to 123 was stopped for this after 15 minutes, without a verdict. The load now follows the slowest node.
 
-A second model reviewed and accepted the first two replacements.
+A second model reviewed and accepted the first two replacements, and the third from its description: it only adds load.
 
 ## The checks can fail
 
