@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"math"
 	"slices"
 )
 
@@ -351,6 +352,9 @@ func (e faultEvent) applyTo(c *checker) {
 		node.exceedsParity = node.exceedsParity || e.ExceedsParity
 	case faultDestroy, faultTheft, faultWipe, faultRollback:
 		node.damageIndex, node.lines = c.index, nil
+		if e.Kind == faultTheft {
+			node.damageIndex = math.MaxInt // what the thief collects before the revocation is lost too
+		}
 		node.losses = append(node.losses, c.index)
 		// A rollback may restore damage, and the base stages pieces outside its store.
 		if e.Kind != faultRollback && e.Role != roleBase {
