@@ -35,6 +35,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	newFault := func(name string, kind faultKind) event { return faultEvent{Node: name, Kind: kind, FlippedBytes: 1} }
 	accepted, delivered, wiped := newSend(first, "1"), newDelivery(first), newFault("north", faultWipe)
 	protected := listStation(newLine(first, "1", stateProtected, holder{"r1"}, holder{"r2"}))
+	secondAccepted, secondProtected := newSend(second, "2"), listStation(newLine(second, "2", stateProtected, holder{"r1"}, holder{"r2"}))
 
 	for name, test := range map[string]struct {
 		events        []event // after the creation of first
@@ -66,6 +67,11 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"wipe leaves k distinct pieces":     {[]event{accepted, wiped, listRelay("r1", 0), listRelay("r2", 1)}, []rule{ruleLost, ruleStalled}},
 		"protected, losses within":          {[]event{accepted, protected, wiped, newFault("r1", faultDestroy)}, []rule{ruleLost}},
 		"protected, losses above tolerance": {[]event{accepted, protected, wiped, newFault("r1", faultDestroy), newFault("r2", faultWipe)}, nil},
+
+		// The fault on r1 precedes the creation of second, whose loss tolerance is 1.
+		"earlier theft, losses within tolerance": {[]event{newFault("r1", faultTheft), second, secondAccepted, secondProtected, wiped}, []rule{ruleLost}},
+		"earlier theft, losses above tolerance":  {[]event{newFault("r1", faultTheft), second, secondAccepted, secondProtected, wiped, newFault("r2", faultDestroy)}, nil},
+		"earlier wipe is not a loss":             {[]event{newFault("r1", faultWipe), second, secondAccepted, secondProtected, wiped, newFault("r2", faultDestroy)}, []rule{ruleLost}},
 
 		"older version takes the path": {[]event{accepted, second, newSend(second, "2"), newDelivery(second), delivered}, []rule{ruleVersions}},
 		"newest version is filed away": {[]event{accepted, newAppearance(first, true, 1)}, []rule{ruleVersions}},
