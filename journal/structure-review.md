@@ -35,7 +35,7 @@ Each has a test that fails when its fix is reverted. The second needs `GOARCH=38
 
 ## Structure
 
-`duplicates` reported 97 pairs, nearly all import lists and struct shapes. `deadcode` reported only test support, because
+A search for repeated lines reported 97 pairs, nearly all import lists and struct shapes. `deadcode` reported only test support, because
 it counts an exported method as live once its type reaches an interface. Everything below came from reading, or from
 counting the uses of each identifier outside tests. I expected the tools to find most of it.
 

@@ -53,8 +53,8 @@ type acceptance struct {
 }
 
 // Accept copies a file into the spool and returns once the copy and its manifest are durable. If
-// the newest version of request.Path has the same modification time and content, Accept returns
-// that version instead, after restoring its copy if that was lost. The error wraps
+// the newest or a lost version of request.Path has the same modification time and content, Accept
+// returns that version instead, after restoring its copy if that was lost. The error wraps
 // [piece.ErrQuotaExceeded], [ErrChanged], [ErrTooLarge] or [manifest.ErrInvalidPath] where one
 // applies. Concurrent calls share commits, and their memory is bounded.
 func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
@@ -95,7 +95,7 @@ func (s *Station) acceptFile(ctx context.Context, request Request) (Result, erro
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{File: src.describeFile(), IsDuplicate: src.ID == a.latest.ID}, nil
+	return Result{File: src.describeFile(), IsDuplicate: a.lost != nil && src.ID == a.lost.ID}, nil
 }
 
 // lockPath serializes the acceptances of one path, so that versions are ordered and concurrent
@@ -126,13 +126,11 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		return false, err
 	}
 	a.latest = *latest
-	if a.Again || latest.State == StateExpired || !latest.MatchesAttributes(a.info) {
+	if a.Again {
 		return false, nil
 	}
-	if latest.State == StateSourceLost {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		a.lost = s.sources[latest.ID]
+	if latest.State == StateExpired || latest.State == StateSourceLost || !latest.MatchesAttributes(a.info) {
+		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
 
@@ -145,6 +143,23 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		defer releaseStream()
 	}
 	return a.matchPrefix(latest)
+}
+
+// findLostCopy returns a lost version of the input's path that has the input's attributes, or nil.
+// Under a new ID, an older version would supersede the newer ones at the base.
+func (s *Station) findLostCopy(a *acceptance) (lost *source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if a.latest.State == StateSourceLost && a.latest.MatchesAttributes(a.info) {
+		return s.sources[a.latest.ID]
+	}
+	for _, src := range s.lostSources {
+		if src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.info) &&
+			(lost == nil || src.secret.Version > lost.secret.Version) {
+			lost = src
+		}
+	}
+	return lost
 }
 
 // storeFile admits the input and copies it.

@@ -187,3 +187,25 @@ func TestUnreadableIndexIsRebuilt(t *testing.T) {
 	f.restartStation()
 	f.requireState(result.ID, StatePending)
 }
+
+func TestRestoredOlderVersionKeepsItsIDAndStaysOlder(t *testing.T) {
+	f := newFixture(t)
+	content := generateContent("older", spool.PageBytes)
+	older := f.acceptContent("day", content)
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, f.memory.Remove(paths[0]))
+	newerRequest := newRequest("newer")
+	requireNoError(t, writeSource(f.memory, newerRequest.Path, []byte("newer")))
+	newerRequest.Path = older.Path
+	newer := f.acceptRequest(newerRequest)
+	f.restartStation()
+	f.requireState(older.ID, StateSourceLost)
+
+	if restored := f.acceptRequest(newRequest(older.Path)); restored.ID != older.ID || !restored.IsDuplicate {
+		t.Errorf("restored ID = %s, duplicate: %t, expected %s again", restored.ID, restored.IsDuplicate, older.ID)
+	}
+	if latest, err := f.GetLatest(older.Path); err != nil || latest.ID != newer.ID {
+		t.Errorf("GetLatest = %+v, %v, expected %s", latest, err, newer.ID)
+	}
+	requireNoError(t, checkRebuild(f.Station, older.ID, 0, content))
+}
