@@ -104,7 +104,8 @@ class Check:
                 content = os.urandom(int(2 ** random.uniform(5, 22)))
                 (Path(directory) / hashlib.sha256(content).hexdigest()).write_bytes(content)
             self.append_record("accepted", run_courier("send", "-d", self.disk / "station", "--json", *Path(directory).iterdir()))
-        self.append_record("custody", self.list_files("relay"))
+        (self.records / "custody.new").write_text(self.list_files("relay"))
+        (self.records / "custody.new").replace(self.records / "custody")
 
     def connect_relay(self, role: str) -> None:
         run_courier("connect", "-d", self.disk / "relay", ADDRESSES[role])
