@@ -49,6 +49,12 @@ or after a second without one.
    memory, and the journal restored it. Until the next scrub, which needs an idle base, the base declined a replacement and
    counted the piece towards `protected`. No wrong byte could be delivered, because assembly checks every block. A discard
    now triggers a rewrite of the journal; `TestWithdrawnPieceStaysWithdrawnAfterARestart` fails without that.
+2. **Restoring an older version made it the newest.** Seeds 3007 and 3023 damaged a spooled file beyond repair after newer
+   versions of its path had been accepted. The station matched a repeated send only against the newest version, so the remedy
+   in the manual gave the file a new ID. Old content then superseded the newer at the base, and the old ID stayed
+   `source-lost`. It took about 630,000 files to meet this once. The station now also matches lost versions;
+   `TestRestoredOlderVersionKeepsItsIDAndStaysOlder` fails without that. That test is the evidence for the fix: the two later
+   runs restored only one damaged source each.
 
 ## Errors in the check
 
@@ -62,8 +68,13 @@ or after a second without one.
    same damaged piece twice, so the unit test guards bug 1; and it is stricter after a rollback, which used to renew the allowance.
 3. **The last faults struck an idle fleet.** The load followed the mean progress of all nodes, and the base was slowest.
    A run of seeds 100 to 123 was stopped for this after 15 minutes, without a verdict. The load now follows the slowest node.
+4. **A stolen relay was not a lost holder of later files.** Seed 3013 reported 7 lost files. A stolen disk had collected
+   them before its revocation reached the station. It was their only holder, which makes a file of tolerance 0 `protected`,
+   and the station was then destroyed. That is one loss more than they tolerate, but the check counted only faults that
+   followed a file's creation. A theft now counts for all files. This is slightly less strict: a station that kept counting
+   a holder after receiving its revocation would be excused, which `TestRevocationSpreadsEndsContactAndPurgesCustody` covers.
 
-A second model reviewed and accepted the first two replacements, and the third from its description: it only adds load.
+A second model reviewed and accepted each replacement; the third only from its description, as it only adds load.
 
 ## The checks can fail
 
@@ -85,7 +96,7 @@ checksum before the hash sees it. `TestCheckerJudgesExampleHistories` makes each
 ## Runs
 
 All ran on a 32-core VM that other jobs kept at a load average of 40 to 640, so the wall times say little.
-No run had a lost file or a second delivery, apart from the four files of the check's first error.
+No run had a lost file or a second delivery, apart from those of the check's errors 1 and 4.
 
 | Seeds | Stores on | Files accepted | Excused | Node faults | Link faults | Wall time | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -97,3 +108,7 @@ No run had a lost file or a second delivery, apart from the four files of the ch
 | 500 to 503 | tmpfs | 5,579 | 1,038 | 423 | 265 | 126 s | passed, with the race detector in every process |
 | 1000 to 1023 | disk | 106,601 | 13,618 | 2,516 | 4,492 | 502 s | passed |
 | 2000 to 2025 | disk | 114,467 | 14,799 | 2,713 | 4,113 | 242 s | passed, at commit 21c4a55 |
+| 3000 to 3025 | disk | 109,743 | 17,694 | 2,728 | 3,000 | 212 s | error 4 |
+| 3000 to 3025 | disk | 113,913 | 19,066 | 2,720 | 3,001 | 131 s | bug 2, in two trials |
+| 3000 to 3025 | disk | 112,071 | 19,584 | 2,740 | 2,984 | 130 s | passed, at commit 6712a05 |
+| 4000 to 4025 | disk | 110,273 | 16,260 | 2,739 | 2,962 | 139 s | passed, at commit 6712a05 |
