@@ -52,7 +52,7 @@ or after a second without one.
 2. **Restoring an older version made it the newest.** Seeds 3007 and 3023 damaged a spooled file beyond repair after newer
    versions of its path had been accepted. The station matched a repeated send only against the newest version, so the remedy
    in the manual gave the file a new ID. Old content then superseded the newer at the base, and the old ID stayed
-   `source-lost`. It took about 630,000 files to meet this once. The station now also matches lost versions;
+   `source-lost`. The earlier runs, of 630,000 files, had not met it. The station now also matches lost versions;
    `TestRestoredOlderVersionKeepsItsIDAndStaysOlder` fails without that. That test is the evidence for the fix: the two later
    runs restored only one damaged source each.
 
