@@ -32,7 +32,9 @@ admission and resume are then one function, `Contact.Admit`, and the simulator c
   The receiver discards the rest of that piece and invites new offers after a backoff.
 - **Commits have no timer.** A commit starts when the previous one ends, so the group grows with the
   disk's latency. The emulator depends on this: a real-time delay on this path would be multiplied
-  by the tens of thousands of steps of a run.
+  by the tens of thousands of steps of a run. That was too eager on a fast disk, which then
+  committed once per file. While more payload is on its way, a commit now waits for 256 KiB and
+  100 ms ([pipeline-speed.md](pipeline-speed.md)). The last commit of a burst still starts at once.
 - **Ranks are compared by binary exponent.** Both directions share one radio, so the side with the
   lower rank yields. With exact ranks, two interleaved rankings would move one offer per round trip.
 - **"Done" is termination detection.** Each side reports, when idle, how many messages it has sent
