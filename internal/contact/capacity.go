@@ -16,7 +16,7 @@ const (
 
 func (c *Contact) sendCapacity() {
 	capacity := capacityMessage{Usage: c.receiver.sink.GetUsage()}
-	if c.retry.isDiskFull {
+	if c.backoff.isDiskFull {
 		capacity.Usage.UsedBytes = capacity.Usage.QuotaBytes
 	} else {
 		prefixes := c.receiver.sink.ListPrefixes()
@@ -25,24 +25,22 @@ func (c *Contact) sendCapacity() {
 	c.sendMessage(capacity)
 }
 
-// retryState schedules the capacity message that makes the peer offer again what was not stored.
-type retryState struct {
-	deadline   time.Time // zero if no retry is due
+// writeBackoff delays the offers that follow a failed write, which would otherwise repeat at link speed.
+type writeBackoff struct {
+	deadline   time.Time // zero unless a write has failed
 	delay      time.Duration
 	isDiskFull bool
 }
 
-func (r *retryState) scheduleAfter(delay time.Duration) {
-	if deadline := time.Now().Add(delay); r.deadline.IsZero() || deadline.Before(r.deadline) {
-		r.deadline = deadline
+func (b *writeBackoff) start() {
+	if b.deadline.IsZero() {
+		b.deadline = time.Now().Add(b.delay)
 	}
 }
 
-// retryIfDue invites every peer to offer again, because another one may have been declined the
-// pieces that this contact had reserved and failed to store.
-func (c *Contact) retryIfDue(now time.Time) {
-	if !c.retry.deadline.IsZero() && !now.Before(c.retry.deadline) {
-		c.retry = retryState{delay: min(2*c.retry.delay, maxRetryDelay)}
-		c.node.WithState((*node.State).NotifyCapacity)
+func (c *Contact) endBackoffIfDue(now time.Time) {
+	if !c.backoff.deadline.IsZero() && !now.Before(c.backoff.deadline) {
+		c.backoff, c.needsUpdate = writeBackoff{delay: min(2*c.backoff.delay, maxRetryDelay)}, true
+		c.node.WithState(func(*node.State) { c.plan.AllowRetry() })
 	}
 }

@@ -52,9 +52,9 @@ func (c *Contact) finishCommit(result commitResult) {
 
 func (c *Contact) reportStoreResult(err error) {
 	c.node.ReportResult(node.OperationReceive, err)
-	if vfs.IsNoSpace(err) && !c.retry.isDiskFull {
-		c.retry.isDiskFull = true
-		c.retry.scheduleAfter(c.retry.delay)
+	if vfs.IsNoSpace(err) && !c.backoff.isDiskFull {
+		c.backoff.isDiskFull = true
+		c.backoff.start()
 		c.sendCapacity()
 	}
 }
@@ -67,12 +67,11 @@ func (c *Contact) releaseCommitted(s *node.State) (isStored bool) {
 		c.plan.Release(offer.manifest.Header, offer.admitted)
 		switch id := offer.manifest.ID; {
 		case offer.admitted.IsEmpty():
-			c.retry.scheduleAfter(maxRetryDelay)
 		case s.Ledger.Settled().Contains(id) || offer.admitted.Subtract(c.findOwnIndexes(s.Ledger, offer)).IsEmpty():
 			storedCount++
 		default:
 			failedCount++
-			c.retry.scheduleAfter(c.retry.delay)
+			c.backoff.start()
 		}
 	}
 	return storedCount > 0 && failedCount == 0

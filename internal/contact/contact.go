@@ -92,14 +92,13 @@ type Contact struct {
 	peerSummary *custody.Summary
 	sender      sender
 	receiver    receiver
-	retry       retryState
+	backoff     writeBackoff
 
-	nodeChanged      <-chan struct{}
-	isNodeFlushed    bool
-	needsUpdate      bool
-	updatedAt        time.Time
-	conflictsAgedAt  time.Time
-	capacityRevision uint64 // at the last capacity message
+	nodeChanged     <-chan struct{}
+	isNodeFlushed   bool
+	needsUpdate     bool
+	updatedAt       time.Time
+	conflictsAgedAt time.Time
 
 	sentCount, receivedCount   uint64
 	sentIdle                   idleMessage
@@ -126,7 +125,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		commitResults: make(chan commitResult, 1),
 		sender:        sender{announcedRank: noRank, peerRank: noRank},
 		receiver:      receiver{sink: sink},
-		retry:         retryState{delay: minRetryDelay},
+		backoff:       writeBackoff{delay: minRetryDelay},
 	}
 	c.outbound.onPayload = c.streamer.countSentPayload
 	return c
@@ -195,7 +194,7 @@ func (c *Contact) handleTick(now time.Time) error {
 		c.needsUpdate = c.needsUpdate || c.peerSummary.IsBacklogged
 		c.ageConflictsIfDue(now)
 	}
-	c.retryIfDue(now)
+	c.endBackoffIfDue(now)
 	if c.receiver.expectsPayload() && !c.receiver.isCommitting {
 		c.startCommit() // the finished pieces of an offer that takes minutes
 	}
@@ -217,12 +216,12 @@ func (c *Contact) updatePeer() {
 		s.Scheduler.Publish(s.Now())
 		isStored = c.releaseCommitted(s)
 		urgent, other = s.Ledger.ListMissing(c.peerSummary)
-		needsCapacity = c.plan.TakeRetry() || isFirst || c.capacityRevision != s.CapacityRevision()
-		c.nodeChanged, c.isNodeFlushed, c.capacityRevision = s.Changed(), s.IsFlushed(), s.CapacityRevision()
+		needsCapacity = c.plan.TakeRetry() || isFirst
+		c.nodeChanged, c.isNodeFlushed = s.Changed(), s.IsFlushed()
 	})
 	c.needsUpdate, c.updatedAt = false, time.Now()
 	if isStored {
-		c.retry.delay = minRetryDelay
+		c.backoff.delay = minRetryDelay
 		c.reportStoreResult(nil)
 	}
 
@@ -313,7 +312,7 @@ func (c *Contact) finish() {
 		c.plan.End(s.Now(), status.SentBytes+status.ReceivedBytes)
 		s.Scheduler.SetUsage(usage)
 		s.Scheduler.Publish(s.Now())
-		s.NotifyCapacity()
+		s.NotifyChange()
 	})
 	c.node.RequestFlush()
 }

@@ -98,7 +98,7 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 	received := receivedOffer{manifest: offer.manifest, createPiece: offer.createPiece}
 	if offer.err != nil {
 		c.reportInvalidData(offer.err)
-	} else if !c.retry.isDiskFull && c.receiver.pendingBytes <= maxPendingBytes {
+	} else if !c.backoff.isDiskFull && c.receiver.pendingBytes <= maxPendingBytes {
 		received.admitted, received.ranges = c.admitRanges(offer.offerMessage)
 		c.receiver.addPendingBytes(&received, streamRequest{offer.manifest.Header, received.ranges}.countBytes())
 	}

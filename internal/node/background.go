@@ -38,16 +38,9 @@ func (n *Node) Run(ctx context.Context, isIdle func() bool) {
 			return hintFlushInterval
 		})
 	})
-	minFreeBytes := n.Store.GetUsage().FreeBytes()
 	repeatUntilDone(ctx, nil, func() time.Duration {
 		if err := n.Store.Maintain(ctx, isIdle()); ctx.Err() == nil {
 			n.ReportResult(OperationMaintain, err)
-		}
-		// Maintenance frees space, and so do other programs, such as the base's uplink.
-		freeBytes := n.Store.GetUsage().FreeBytes()
-		if minFreeBytes = min(minFreeBytes, freeBytes); freeBytes > minFreeBytes+minFreeBytes/8 {
-			minFreeBytes = freeBytes
-			n.WithState((*State).NotifyCapacity)
 		}
 		return maintenanceInterval
 	})
@@ -105,10 +98,7 @@ func (n *Node) Flush() error {
 	n.ReportResult(OperationFlush, err)
 	n.WithState(func(s *State) {
 		s.flushedFactCount = factCount
-		if needsRemoval {
-			s.needsRemoval = s.needsRemoval || err != nil
-			s.NotifyCapacity()
-		}
+		s.needsRemoval = s.needsRemoval || needsRemoval && err != nil
 		s.NotifyChange()
 	})
 	return err

@@ -61,7 +61,6 @@ type State struct {
 	DamagedPieceCount int
 
 	changed           chan struct{}
-	capacityRevision  uint64
 	factCount         uint64 // facts merged so far
 	flushedFactCount  uint64
 	needsRemoval      bool // the store may hold settled files
@@ -162,13 +161,4 @@ func (s *State) Changed() <-chan struct{} { return s.changed }
 func (s *State) NotifyChange() {
 	close(s.changed)
 	s.changed = make(chan struct{})
-}
-
-// CapacityRevision counts the calls of [State.NotifyCapacity].
-func (s *State) CapacityRevision() uint64 { return s.capacityRevision }
-
-// NotifyCapacity tells every peer that the node may now admit pieces that it has declined.
-func (s *State) NotifyCapacity() {
-	s.capacityRevision++
-	s.NotifyChange()
 }

@@ -39,7 +39,7 @@ func (n *Node) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	n.WithState(func(s *State) {
 		s.Scheduler.RemovePieces(id, indexes)
 		s.DamagedPieceCount += indexes.Len()
-		s.NotifyCapacity()
+		s.NotifyChange()
 	})
 }
 
@@ -47,7 +47,7 @@ func (n *Node) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 func (n *Node) RequireExtraPieces(id manifest.FileID, count int) {
 	n.WithState(func(s *State) {
 		s.Scheduler.RequireExtraPieces(id, count)
-		s.NotifyCapacity()
+		s.NotifyChange()
 	})
 }
 

@@ -153,20 +153,3 @@ func (c *Contact) Release(header manifest.Header, admitted piece.IndexSet) {
 		s.allowRetries(c) // an immediate retry of a failed write would never end
 	}
 }
-
-// allowRetries notes that offers which any contact but excluded has declined may now be admitted.
-func (s *Scheduler) allowRetries(excluded *Contact) {
-	for _, c := range s.contacts {
-		if c != excluded && c.hasDeclined {
-			c.hasDeclined, c.isRetryDue = false, true
-		}
-	}
-}
-
-// TakeRetry reports, once, that this node has declined an offer and has since freed space or a
-// reservation. The caller then sends its [PeerState] again.
-func (c *Contact) TakeRetry() bool {
-	isRetryDue := c.isRetryDue
-	c.isRetryDue = false
-	return isRetryDue
-}

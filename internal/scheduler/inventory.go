@@ -60,6 +60,7 @@ func (s *Scheduler) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 		s.inventory.remove(f)
 	}
 	s.reconsiderFile(f)
+	s.allowRetries(nil)
 }
 
 // RequireExtraPieces makes the base pull k+count pieces of a file.
@@ -67,6 +68,7 @@ func (s *Scheduler) RequireExtraPieces(id manifest.FileID, count int) {
 	if f := s.inventory.find(id); f != nil {
 		f.extraCount = uint8(min(count, math.MaxUint8))
 		s.inventory.markDirty(f)
+		s.allowRetries(nil)
 	}
 }
 

@@ -36,6 +36,8 @@ type Scheduler struct {
 
 	inventory inventory
 	usage     piece.Usage
+	// minQuotaBytes is the smallest quota that a peer may have been told last.
+	minQuotaBytes int64
 	// settled is the ledger's settled set as of the last removal from the inventory.
 	settled        custody.IDSet
 	baseID         fleet.NodeID
@@ -91,6 +93,7 @@ func (s *Scheduler) SetUsage(usage piece.Usage) {
 	if usage.FreeBytes() > s.usage.FreeBytes() {
 		s.allowRetries(nil)
 	}
+	s.noteQuota(usage.QuotaBytes)
 	s.usage = usage
 }
 
