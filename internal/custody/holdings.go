@@ -47,7 +47,9 @@ type Holdings struct {
 	// maxOffset is the highest offset in this or any earlier version. Once every file up to it is
 	// settled, all versions are obsolete, so the record can be dropped without a tombstone.
 	maxOffset uint8
-	levels    [LevelCount]piece.IndexSet
+	// offsets and levels are derived from Files.
+	offsets piece.IndexSet
+	levels  [LevelCount]piece.IndexSet
 }
 
 // Holding is what one node stores of one file.
@@ -67,8 +69,9 @@ const LevelCount = 5
 func (h *Holdings) Levels() *[LevelCount]piece.IndexSet { return &h.levels }
 
 func (h *Holdings) computeLevels() {
-	h.levels = [LevelCount]piece.IndexSet{}
+	h.offsets, h.levels = piece.IndexSet{}, [LevelCount]piece.IndexSet{}
 	for i := range h.Files {
+		h.offsets.Add(h.Files[i].Offset)
 		if file := &h.Files[i]; !file.Indexes.IsEmpty() {
 			level := (LevelCount - 1) * file.Indexes.Len() / max(int(file.Outline.K), 1)
 			h.levels[min(level, LevelCount-1)].Add(file.Offset)
@@ -97,25 +100,10 @@ func (h *Holdings) AddHoldings(files []Holding) *Holdings {
 
 // Find returns the holding at offset, which has no indexes if h is nil or does not list the file.
 func (h *Holdings) Find(offset uint8) Holding {
-	if h == nil || len(h.Files) == 0 {
+	if h == nil || !h.offsets.Contains(offset) {
 		return Holding{Offset: offset}
 	}
-	// Offsets are distinct, so the distances to the first and the last one bound the position. For
-	// consecutive files, the usual case, the bounds are equal.
-	last := len(h.Files) - 1
-	low := max(last-(int(h.Files[last].Offset)-int(offset)), 0)
-	high := min(int(offset)-int(h.Files[0].Offset), last)
-	for low <= high {
-		switch middle := (low + high) / 2; {
-		case h.Files[middle].Offset < offset:
-			low = middle + 1
-		case h.Files[middle].Offset > offset:
-			high = middle - 1
-		default:
-			return h.Files[middle]
-		}
-	}
-	return Holding{Offset: offset}
+	return h.Files[h.offsets.CountBelow(offset)]
 }
 
 // Kind implements [Body].

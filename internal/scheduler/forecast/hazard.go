@@ -82,13 +82,18 @@ func (h *hazard) findHours(target float64) float64 {
 	if target >= h[binCount] {
 		return math.Inf(1)
 	}
-	low, high := 0, binCount
-	for high-low > 1 {
-		if middle := (low + high) / 2; h[middle] <= target {
-			low = middle
-		} else {
-			high = middle
-		}
-	}
+	const stride = 6
+	low := stride * h.countReached(target, 0, binCount, stride)
+	low += h.countReached(target, low, min(low+stride, binCount), 1)
+	high := low + 1
 	return binStartHours[low] + (target-h[low])/(h[high]-h[low])*(binStartHours[high]-binStartHours[low])
+}
+
+// countReached counts the bins first+stride, first+2*stride, ... below end that start at or below target.
+// Unlike a binary search, it has no branch that depends on the random target.
+func (h *hazard) countReached(target float64, first, end, stride int) (count int) {
+	for bin := first + stride; bin < end; bin += stride {
+		count += int(^math.Float64bits(target-h[bin]) >> 63)
+	}
+	return count
 }

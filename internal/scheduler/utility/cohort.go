@@ -265,9 +265,9 @@ func (b *cohortBuilder) splitByLevels(holdings *custody.Holdings, unsettled offs
 // splitGroups divides every group that is partly in offsets.
 func (b *cohortBuilder) splitGroups(offsets offsetSet) {
 	for i, group := range b.groups {
-		if inside := group.Intersect(offsets); !inside.IsEmpty() && inside != group {
+		if inside, outside := group.Intersect(offsets), group.Subtract(offsets); !inside.IsEmpty() && !outside.IsEmpty() {
 			b.groups[i] = inside
-			b.groups = append(b.groups, group.Subtract(inside))
+			b.groups = append(b.groups, outside)
 		}
 	}
 }

@@ -25,15 +25,15 @@ const windowStride = forecast.WindowCount + 1
 // future is a [forecast.Future] in the form that rollouts use.
 type future [windowStride]window
 
-func convertFuture(sample forecast.Future, scaleHours float32) (converted future) {
+func (f *future) convertSample(sample *forecast.Future, scaleHours float32) {
 	const maxHours, stepsPerHour = 1 << 16, 64
 	for i, w := range sample {
 		time := uint32((min(max(w.Hours, -maxHours), maxHours) + maxHours) * stepsPerHour)
 		bytes := capacityFactor * w.Bytes
-		converted[i] = window{time, bytes, bytes, 0, quantizeTime(w.Hours / scaleHours), w.IsHandoff}
+		f[i].time, f[i].freeBytes, f[i].uncommittedBytes = time, bytes, bytes
+		f[i].tick, f[i].isHandoff = quantizeTime(w.Hours/scaleHours), w.IsHandoff
 	}
-	converted[forecast.WindowCount] = window{time: math.MaxUint32, freeBytes: math.MaxFloat32, tick: neverTick}
-	return converted
+	f[forecast.WindowCount] = window{time: math.MaxUint32, freeBytes: math.MaxFloat32, tick: neverTick}
 }
 
 // load is a cohort in the order of a rollout.

@@ -139,9 +139,9 @@ func (p *policy) getFutures(node fleet.NodeID) []future {
 	if p.scheduler.Config().Role == fleet.RoleStation {
 		sampleCount = stationSampleCount
 	}
-	futures := make([]future, sampleCount)
-	for i, sample := range p.sampleFutures(node, sampleCount) {
-		futures[i] = convertFuture(sample, p.scaleHours)
+	futures, samples := make([]future, sampleCount), p.sampleFutures(node, sampleCount)
+	for i := range samples {
+		futures[i].convertSample(&samples[i], p.scaleHours)
 	}
 	p.futures[node] = sampledFutures{profile, mark, futures}
 	return futures

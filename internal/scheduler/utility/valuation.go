@@ -59,11 +59,12 @@ func (v *valuation) simulateFutures(s *snapshot, handoffFactor float32, getFutur
 			if samples == nil {
 				continue
 			}
-			for i, w := range &samples[sample] {
-				if w.isHandoff {
-					w.freeBytes *= handoffFactor
+			windows := (*future)(v.windows[holder*windowStride:])
+			*windows = samples[sample]
+			for i := range forecast.WindowCount {
+				if handoffFactor != 1 && windows[i].isHandoff {
+					windows[i].freeBytes *= handoffFactor
 				}
-				v.windows[holder*windowStride+i] = w
 			}
 		}
 		v.rollout.assignLoads(v.loads, v.windows, v.outcomes[sample*len(v.loads):][:len(v.loads)])

@@ -73,7 +73,7 @@ func (r *forwarding) beginContact(c *scheduler.Contact) scheduler.RankFunc {
 	}
 }
 
-func listDataIndexes(f *scheduler.File) piece.IndexSet { return piece.IndexSet{1<<f.K - 1} }
+func listDataIndexes(f *scheduler.File) piece.IndexSet { return piece.NewIndexRange(0, int(f.K)) }
 
 // isNextHop uses the hop counts that the scheduler derives from gossiped visits, in place of the
 // routes that an operator would configure.
