@@ -73,9 +73,9 @@ func (c *connection) beginSlice(ctx context.Context, sliceSeconds float64) {
 }
 
 // findContacts returns what each end reports about the other, or the zero value.
-func (c *connection) findContacts(statuses statusSet) (contacts [2]api.Contact) {
+func (c *connection) findContacts(reports contactReports) (contacts [2]api.Contact) {
 	for end, n := range c.ends {
-		listed := statuses[n].Contacts
+		listed := reports[n]
 		if index := slices.IndexFunc(listed, func(contact api.Contact) bool { return contact.Peer == c.ends[1-end].Name }); index >= 0 {
 			contacts[end] = listed[index]
 		}
@@ -84,23 +84,23 @@ func (c *connection) findContacts(statuses statusSet) (contacts [2]api.Contact) 
 }
 
 // isDone reports whether neither end has more to send, and each has read all that the other sent.
-func (c *connection) isDone(statuses statusSet) bool {
-	contacts := c.findContacts(statuses)
+func (c *connection) isDone(reports contactReports) bool {
+	contacts := c.findContacts(reports)
 	return contacts[0].Done && contacts[0].SentBytes == contacts[1].ReceivedBytes &&
 		contacts[1].Done && contacts[1].SentBytes == contacts[0].ReceivedBytes
 }
 
 // isSettled reports whether the connection can do no more in this slice: it is done, it has failed,
 // or its budget is spent and the receiver has processed what arrived.
-func (c *connection) isSettled(statuses statusSet) bool {
+func (c *connection) isSettled(reports contactReports) bool {
 	isDialing, state := c.isDialing.Load(), c.link.GetState()
 	if !state.Connected {
 		return !isDialing
 	}
 	if state.Blocked == [2]bool{} {
-		return c.isDone(statuses)
+		return c.isDone(reports)
 	}
-	for end, contact := range c.findContacts(statuses) {
+	for end, contact := range c.findContacts(reports) {
 		if contact.Peer != "" && !contact.Drained && !state.Blocked[end] {
 			return false
 		}
@@ -108,13 +108,13 @@ func (c *connection) isSettled(statuses statusSet) bool {
 	return true
 }
 
-func (c *connection) describeStall(statuses statusSet) string {
+func (c *connection) describeStall(reports contactReports) string {
 	return fmt.Sprintf("the contact of %s and %s at %.0f s is not done: link %+v, ends %+v",
-		c.ends[0].Name, c.ends[1].Name, c.ends[0].nowSeconds, c.link.GetState(), c.findContacts(statuses))
+		c.ends[0].Name, c.ends[1].Name, c.ends[0].nowSeconds, c.link.GetState(), c.findContacts(reports))
 }
 
-func (c *connection) countPayload(statuses statusSet) {
-	contacts := c.findContacts(statuses)
+func (c *connection) countPayload(reports contactReports) {
+	contacts := c.findContacts(reports)
 	c.payloadBytes = max(c.payloadBytes, c.earlierPayloadBytes+contacts[0].ReceivedPayloadBytes+contacts[1].ReceivedPayloadBytes)
 }
 

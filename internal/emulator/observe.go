@@ -23,14 +23,25 @@ func (n *node) getStatus(ctx context.Context) (status api.Status, err error) {
 	return status, err
 }
 
+// getContacts is for polling: unlike that of a status, its cost is independent of the files and the fleet.
+func (n *node) getContacts(ctx context.Context) (contacts []api.Contact, err error) {
+	err = n.callDaemon(ctx, "get contacts", func(ctx context.Context) error {
+		contacts, err = n.client.GetContacts(ctx)
+		return err
+	})
+	return contacts, err
+}
+
 // recordStatus records status. The caller has collected the deliveries since fetching it.
 func (n *node) recordStatus(status api.Status) {
-	n.resources = n.resources.merge(n.process.measureResources())
+	footprint, peakRSSBytes := n.process.readUsage()
+	n.resources = n.resources.merge(Resources{PeakRSSBytes: peakRSSBytes, PeakDescriptors: footprint.Descriptors})
 	n.recordEvent(audit.Event{Status: &audit.Status{
 		UsedBytes:      status.UsedBytes,
 		PieceCount:     status.PieceCount,
 		PendingFiles:   status.PendingFiles,
 		DeliveredFiles: status.DeliveredFiles,
+		RSSBytes:       footprint.RSSBytes,
 	}})
 }
 

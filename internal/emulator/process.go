@@ -63,7 +63,8 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 
 // kill sends SIGKILL, waits for the exit and returns what the process used.
 func (p *process) kill() Resources {
-	resources := p.measureResources()
+	var resources Resources
+	_, resources.PeakRSSBytes = p.readUsage()
 	_ = p.command.Process.Kill() // It fails only if the process has already exited.
 	<-p.lifetime.Done()
 	resources.CPUSeconds = (p.command.ProcessState.UserTime() + p.command.ProcessState.SystemTime()).Seconds()

@@ -77,9 +77,3 @@ func (n *node) measureFootprint() (Footprint, error) {
 	}
 	return footprint, nil
 }
-
-// measureResources returns the peak RSS and the open descriptors, or zeros after the exit.
-func (p *process) measureResources() Resources {
-	footprint, peakRSSBytes := p.readUsage()
-	return Resources{PeakRSSBytes: peakRSSBytes, PeakDescriptors: footprint.Descriptors}
-}

@@ -22,8 +22,8 @@ const (
 	minProgressBytes = 1 << 20
 )
 
-// statusSet holds one status for each end of the connections of a slice.
-type statusSet map[*node]api.Status
+// contactReports holds the open contacts of each end of the connections of a slice.
+type contactReports map[*node][]api.Contact
 
 // playSlice lets the connections carry the traffic from startSeconds to endSeconds, and records the
 // outcome. It reports whether they all ran out of traffic, so that scenario time may skip ahead.
@@ -31,10 +31,17 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 	for _, c := range connections {
 		c.beginSlice(ctx, endSeconds-startSeconds)
 	}
-	var statuses statusSet
-	if !e.RealTime {
-		statuses, err = waitUntilSettled(ctx, connections)
-	} else if statuses, err = fetchStatuses(ctx, connections); err == nil {
+	var reports contactReports
+	if e.RealTime {
+		reports, err = queryEnds(ctx, connections, (*node).getContacts)
+	} else {
+		reports, err = waitUntilSettled(ctx, connections)
+	}
+	if err != nil {
+		return false, err
+	}
+	statuses, err := queryEnds(ctx, connections, (*node).getStatus)
+	if err == nil && e.RealTime {
 		// Waiting comes last, so that a slow daemon does not delay a cut at endSeconds.
 		err = e.timeline.waitForHostClock(ctx, endSeconds)
 	}
@@ -44,8 +51,8 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 
 	isIdle = !e.RealTime
 	for _, c := range connections {
-		c.countPayload(statuses)
-		isIdle = isIdle && c.isDone(statuses)
+		c.countPayload(reports)
+		isIdle = isIdle && c.isDone(reports)
 	}
 	for n := range statuses {
 		n.setTime(endSeconds)
@@ -60,10 +67,10 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 	return isIdle, nil
 }
 
-// waitUntilSettled returns the statuses of the connections' ends once nothing more can happen
-// without a new budget. Statuses are not read at one instant, so they count only if no link moved
+// waitUntilSettled returns the reports of the connections' ends once nothing more can happen
+// without a new budget. Reports are not read at one instant, so they count only if no link moved
 // a byte from before the first to after the last.
-func waitUntilSettled(ctx context.Context, connections []*connection) (statusSet, error) {
+func waitUntilSettled(ctx context.Context, connections []*connection) (contactReports, error) {
 	states := getLinkStates(connections)
 	hasChanged := func() bool {
 		previous := states
@@ -76,19 +83,19 @@ func waitUntilSettled(ctx context.Context, connections []*connection) (statusSet
 		if hasChanged() {
 			continue
 		}
-		statuses, err := fetchStatuses(ctx, connections)
+		reports, err := queryEnds(ctx, connections, (*node).getContacts)
 		if err != nil {
 			return nil, err
 		}
-		busyIndex := slices.IndexFunc(connections, func(c *connection) bool { return !c.isSettled(statuses) })
+		busyIndex := slices.IndexFunc(connections, func(c *connection) bool { return !c.isSettled(reports) })
 		switch {
 		case hasChanged():
 		case busyIndex < 0:
-			return statuses, nil
+			return reports, nil
 		case sumSentBytes(states) > progressBytes+minProgressBytes:
 			progressBytes, progressAt = sumSentBytes(states), time.Now()
 		case time.Since(progressAt) > stallTimeout:
-			return nil, fmt.Errorf("no progress for %v although %s", stallTimeout, connections[busyIndex].describeStall(statuses))
+			return nil, fmt.Errorf("no progress for %v although %s", stallTimeout, connections[busyIndex].describeStall(reports))
 		}
 	}
 	return nil, context.Cause(ctx)
@@ -109,19 +116,22 @@ func sumSentBytes(states []link.State) (totalBytes int64) {
 	return totalBytes
 }
 
-func fetchStatuses(ctx context.Context, connections []*connection) (statusSet, error) {
-	statuses := statusSet{}
+// queryEnds calls query once for each node that is an end of any of the connections.
+func queryEnds[Response any](
+	ctx context.Context, connections []*connection, query func(*node, context.Context) (Response, error),
+) (map[*node]Response, error) {
+	responses := map[*node]Response{}
 	for _, c := range connections {
 		for _, n := range c.ends {
-			if _, ok := statuses[n]; ok {
+			if _, ok := responses[n]; ok {
 				continue
 			}
-			status, err := n.getStatus(ctx)
+			response, err := query(n, ctx)
 			if err != nil {
 				return nil, err
 			}
-			statuses[n] = status
+			responses[n] = response
 		}
 	}
-	return statuses, nil
+	return responses, nil
 }

@@ -57,6 +57,8 @@ type Status struct {
 	PieceCount     int   `json:"piece_count"`
 	PendingFiles   int   `json:"pending_files"`
 	DeliveredFiles int   `json:"delivered_files"`
+	// RSSBytes is what the kernel reported about the daemon, on Linux only.
+	RSSBytes int64 `json:"rss_bytes,omitempty"`
 }
 
 // Inventory is what a relay reported to hold.
