@@ -73,8 +73,24 @@ func TestIndexSetMatchesASortedList(t *testing.T) {
 		if lowest := slices.Collect(s.TakeLowest(count).All()); s.Len() != len(expected) || !slices.Equal(lowest, expected[:min(count, len(expected))]) {
 			t.Fatalf("the %d lowest of %v are %v; Len is %d", count, expected, lowest, s.Len())
 		}
+		index := uint8(count)
+		if position, isFound := slices.BinarySearch(expected, index); s.CountBelow(index) != position || s.Contains(index) != isFound {
+			t.Fatalf("in %v, CountBelow(%d) = %d and Contains = %t, expected %d and %t", s, index, s.CountBelow(index), s.Contains(index), position, isFound)
+		}
 		if decoded := ReadIndexSet(wire.NewDecoder(AppendIndexSet(nil, s))); decoded != s {
 			t.Fatalf("%v decodes to %v", s, decoded)
+		}
+	}
+}
+
+func TestIndexRangeWrapsAround(t *testing.T) {
+	for first := range 256 {
+		var expected IndexSet
+		for count := range 300 {
+			if actual := NewIndexRange(uint8(first), count); actual != expected {
+				t.Fatalf("NewIndexRange(%d, %d) = %v, expected %v", first, count, actual, expected)
+			}
+			expected.Add(uint8(first + count))
 		}
 	}
 }
