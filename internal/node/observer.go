@@ -26,10 +26,10 @@ func (n *Node) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 	})
 }
 
-// RemoveSource implements [piece.Observer].
-func (n *Node) RemoveSource(id manifest.FileID) {
+// RemoveFile implements [piece.Observer].
+func (n *Node) RemoveFile(id manifest.FileID) {
 	n.WithState(func(s *State) {
-		s.Scheduler.RemoveSource(id)
+		s.Scheduler.RemoveFile(id)
 		s.NotifyChange()
 	})
 }

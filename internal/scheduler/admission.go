@@ -7,29 +7,49 @@ import (
 )
 
 const (
-	// A store adds the manifest and a signature to each piece, and a checksum to each block.
-	pieceOverheadBytes = 512
+	// Besides the manifest, a relay adds a signature and headers to each piece, and a checksum to each block.
+	pieceOverheadBytes = 256
 	blockOverheadBytes = 4
+	// TypicalManifestBytes is the size of a manifest with a short path.
+	TypicalManifestBytes = 256
 	// reserveDivisor sets the share of a relay's quota that stays available to files which are
 	// certain to complete.
 	reserveDivisor = 8
 )
 
-// reservation is the admitted pieces of one file.
+// Offer is a [Transfer] as its receiver sees it.
+type Offer struct {
+	Header  manifest.Header
+	Indexes piece.IndexSet
+	Count   int
+	// ManifestBytes is the size of the encoded manifest, which grows with the file's path.
+	ManifestBytes int
+}
+
+// reservation is the admitted pieces of one file, and the space for each.
 type reservation struct {
-	header  manifest.Header
-	indexes piece.IndexSet
+	header     manifest.Header
+	indexes    piece.IndexSet
+	pieceBytes int64
 }
 
-func estimateStoredBytes(header manifest.Header, pieceCount int) int64 {
-	return int64(pieceCount) * (header.PieceBytes() + pieceOverheadBytes + blockOverheadBytes*int64(header.StripeCount()))
+func (r reservation) countBytes() int64 { return int64(r.indexes.Len()) * r.pieceBytes }
+
+// estimatePieceBytes returns the space for one piece.
+func estimatePieceBytes(header manifest.Header, manifestBytes int) int64 {
+	return header.PieceBytes() + int64(manifestBytes) + pieceOverheadBytes + blockOverheadBytes*int64(header.StripeCount())
 }
 
-// Admit answers an offer with the indexes that this node takes: at most count of offered, first
-// those in resumable, of which the store has a prefix. They stay reserved against the offers of
-// every contact until [Contact.Release] or [Contact.End], but see [Contact.AgeConflicts].
-func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count int, resumable []piece.Range) piece.IndexSet {
-	s := c.scheduler
+// estimateFileBytes returns the space for k pieces of a file whose manifest is not known.
+func estimateFileBytes(header manifest.Header) int64 {
+	return int64(header.K) * estimatePieceBytes(header, TypicalManifestBytes)
+}
+
+// Admit answers an offer with the indexes that this node takes, first those in resumable, of which the
+// store has a prefix. They stay reserved against the offers of every contact until [Contact.Release]
+// or [Contact.End], but see [Contact.AgeConflicts].
+func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
+	s, header, count := c.scheduler, offer.Header, offer.Count
 	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.settled.Contains(header.ID) {
 		return piece.IndexSet{}
 	}
@@ -38,36 +58,46 @@ func (c *Contact) Admit(header manifest.Header, offered piece.IndexSet, count in
 	covered = covered.Union(own).Union(conflicting)
 	missingCount := requiredCount - covered.Len()
 
-	candidates, admittedCount := offered.Subtract(covered), min(count, missingCount)
+	candidates, admittedCount := offer.Indexes.Subtract(covered), min(count, missingCount)
 	prefixes := piece.CollectIndexes(resumable).Subtract(covered)
 	resumed := candidates.Intersect(prefixes).TakeLowest(admittedCount)
 	admitted := extendSelection(resumed, candidates, admittedCount)
 
 	// The prefixes that will complete the file already count in the store's usage.
-	missingBytes := estimateStoredBytes(header, missingCount)
+	pieceBytes := estimatePieceBytes(header, offer.ManifestBytes)
+	missingBytes := int64(missingCount) * pieceBytes
 	completing := extendSelection(admitted, prefixes, missingCount)
 	for _, r := range resumable {
 		if completing.Contains(r.Index) {
-			missingBytes -= header.SealedOffset(r.FirstStripe) + pieceOverheadBytes + blockOverheadBytes*int64(r.FirstStripe)
+			missingBytes -= header.SealedOffset(r.FirstStripe) + int64(offer.ManifestBytes+blockOverheadBytes*r.FirstStripe) + pieceOverheadBytes/2
 		}
 	}
 	var grantedBytes int64
 	if s.config.Role == fleet.RoleBase {
 		grantedBytes = s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount)
+		if grantedBytes < missingBytes && admitted.Len() == missingCount && int64(requiredCount)*pieceBytes <= s.usage.QuotaBytes {
+			c.noteBlockedFile(header.ID)
+		}
 	} else {
-		grantedBytes = s.grantSpaceAtRelay(missingBytes, header, f)
+		grantedBytes = s.grantSpaceAtRelay(missingBytes, pieceBytes, header, f)
 	}
 	if grantedBytes < missingBytes {
-		grantedCount := int(grantedBytes / estimateStoredBytes(header, 1))
+		grantedCount := int(grantedBytes / pieceBytes)
 		admitted = extendSelection(resumed.TakeLowest(grantedCount), admitted, grantedCount)
 	}
 	c.hasDeclined = c.hasDeclined || admitted.Len() < count
 	c.noteConflict(header.ID, admitted.Len() < count && !conflicting.IsEmpty())
 	if !admitted.IsEmpty() {
-		c.admitted[header.ID] = reservation{header, own.Union(admitted)}
-		s.incomingBytes += estimateStoredBytes(header, admitted.Len())
+		c.setReservation(reservation{header, own.Union(admitted), pieceBytes})
 	}
 	return admitted
+}
+
+func (c *Contact) setReservation(r reservation) {
+	c.scheduler.incomingBytes += r.countBytes() - c.admitted[r.header.ID].countBytes()
+	if c.admitted[r.header.ID] = r; r.indexes.IsEmpty() {
+		delete(c.admitted, r.header.ID)
+	}
 }
 
 // getCoverage returns the indexes that this node or the base stores, and how many the base requires.
@@ -92,14 +122,14 @@ func (s *Scheduler) getFreeBytes() int64 { return s.usage.FreeBytes() - s.incomi
 //
 // Two kinds of file are outside that argument, and are kept out of a reserve: a file larger than the
 // quota, which needs several relays, and a file that a nearly full base may refuse to start.
-func (s *Scheduler) grantSpaceAtRelay(missingBytes int64, header manifest.Header, f *File) int64 {
+func (s *Scheduler) grantSpaceAtRelay(missingBytes, pieceBytes int64, header manifest.Header, f *File) int64 {
 	freeBytes, storedBytes := s.getFreeBytes(), int64(0)
 	unreservedBytes := freeBytes - s.usage.QuotaBytes/reserveDivisor
 	if missingBytes <= unreservedBytes {
 		return missingBytes
 	}
 	if f != nil {
-		storedBytes = estimateStoredBytes(header, f.Indexes.Len())
+		storedBytes = int64(f.Indexes.Len()) * pieceBytes
 	}
 	if storedBytes+missingBytes > s.usage.QuotaBytes {
 		return max(unreservedBytes, 0)
@@ -113,7 +143,7 @@ func (s *Scheduler) grantSpaceAtRelay(missingBytes int64, header manifest.Header
 // mayBaseRefuse reports whether the base has not started the file and, when last heard of, lacked the
 // space for it. A file that is new to this relay queues behind the others that it holds.
 func (s *Scheduler) mayBaseRefuse(header manifest.Header, f *File) bool {
-	requiredBytes := estimateStoredBytes(header, int(header.K))
+	requiredBytes := estimateFileBytes(header)
 	if f == nil {
 		requiredBytes += s.inventory.completeBytes + s.incomingBytes
 	}
@@ -137,16 +167,12 @@ func (s *Scheduler) grantSpaceAtBase(missingBytes int64, isCompleting bool) int6
 // Release ends the reservation of admitted pieces, after [Scheduler.AddPieces] has reported them or
 // after they failed.
 func (c *Contact) Release(header manifest.Header, admitted piece.IndexSet) {
-	s := c.scheduler
-	if admitted = admitted.Intersect(c.admitted[header.ID].indexes); admitted.IsEmpty() {
+	s, r := c.scheduler, c.admitted[header.ID]
+	if admitted = admitted.Intersect(r.indexes); admitted.IsEmpty() {
 		return
 	}
-	if remaining := c.admitted[header.ID].indexes.Subtract(admitted); remaining.IsEmpty() {
-		delete(c.admitted, header.ID)
-	} else {
-		c.admitted[header.ID] = reservation{header, remaining}
-	}
-	s.incomingBytes -= estimateStoredBytes(header, admitted.Len())
+	r.indexes = r.indexes.Subtract(admitted)
+	c.setReservation(r)
 	if f := s.inventory.find(header.ID); f != nil && admitted.Subtract(f.Indexes).IsEmpty() || s.settled.Contains(header.ID) {
 		s.allowRetries(nil)
 	} else {

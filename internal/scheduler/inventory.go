@@ -31,8 +31,8 @@ func (f *File) Outline() custody.Outline { return f.outline }
 // AddSource reports a file of which the station can produce any piece.
 func (s *Scheduler) AddSource(header manifest.Header) { s.AddPieces(header, allIndexes) }
 
-// RemoveSource reports a source that is damaged beyond repair.
-func (s *Scheduler) RemoveSource(id manifest.FileID) { s.RemovePieces(id, allIndexes) }
+// RemoveFile reports a source that is damaged beyond repair, or a file that the base has discarded.
+func (s *Scheduler) RemoveFile(id manifest.FileID) { s.RemovePieces(id, allIndexes) }
 
 // AddPieces reports durable pieces. The scheduler forgets them when the ledger settles their file.
 func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
@@ -45,6 +45,7 @@ func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 		s.addStation(header.ID.Station)
 	}
 	f.Indexes = f.Indexes.Union(indexes)
+	s.blockage.noteProgress(f.ID)
 	s.inventory.markDirty(f)
 	s.reconsiderFile(f)
 }
@@ -166,7 +167,7 @@ func (v *inventory) add(header manifest.Header) *File {
 	chunk.files[offset] = &File{Header: header, outline: custody.NewOutline(header)}
 	chunk.fileCount++
 	v.fileCount++
-	v.completeBytes += estimateStoredBytes(header, int(header.K))
+	v.completeBytes += estimateFileBytes(header)
 	return chunk.files[offset]
 }
 
@@ -175,7 +176,7 @@ func (v *inventory) remove(f *File) {
 	chunk := v.chunkByID[chunkID]
 	chunk.files[offset], f.Indexes = nil, piece.IndexSet{}
 	v.fileCount--
-	v.completeBytes -= estimateStoredBytes(f.Header, int(f.K))
+	v.completeBytes -= estimateFileBytes(f.Header)
 	if chunk.fileCount--; chunk.fileCount == 0 {
 		position := v.findPosition(chunkID)
 		v.chunks = slices.Delete(v.chunks, position, position+1)

@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/manifest"
+	"courier/internal/scheduler"
 )
 
 func TestFileIsDeliveredWithoutHistory(t *testing.T) {
@@ -72,7 +73,7 @@ func TestFullFleetKeepsDelivering(t *testing.T) {
 				l := f.openLink(f.station, receiver)
 				for _, i := range random.Perm(len(headers)) {
 					incompleteCount := 1 + random.IntN(int(headers[i].K)-1)
-					admitted := l.receiving.Admit(headers[i], f.station.getIndexes(headers[i]), incompleteCount, nil)
+					admitted := l.receiving.Admit(scheduler.Offer{Header: headers[i], Indexes: f.station.getIndexes(headers[i]), Count: incompleteCount}, nil)
 					l.storePieces(headers[i], admitted)
 					l.receiving.Release(headers[i], admitted)
 				}

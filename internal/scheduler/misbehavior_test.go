@@ -17,7 +17,7 @@ func TestRenewedReservationIsIgnoredAfterThreeIntervals(t *testing.T) {
 		f.runContact(f.station, honest, unlimited)
 		renewing, waiting := f.openLink(f.addRelay(), f.base), f.openLink(honest, f.base)
 		for age := range 4 {
-			reserved := renewing.receiving.Admit(header, honest.getIndexes(header), 4, nil)
+			reserved := renewing.receiving.Admit(scheduler.Offer{Header: header, Indexes: honest.getIndexes(header), Count: 4}, nil)
 			if waiting.receiving.TakeRetry() {
 				waiting.sending.UpdatePeer(scheduler.PeerState{})
 			}

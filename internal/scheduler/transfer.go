@@ -55,6 +55,12 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 		}
 		f := proposal.File
 		demand := c.GetDemand(f)
+		if demand.Count == 0 {
+			continue
+		}
+		if demand.Indexes = demand.Indexes.Intersect(c.selectPermitted(f)); demand.Indexes.IsEmpty() {
+			c.declined[f] = true
+		}
 		if !proposal.Indexes.IsEmpty() {
 			demand.Indexes = demand.Indexes.Intersect(proposal.Indexes)
 		}

@@ -33,7 +33,7 @@ func TestPrefixPrecedesFreshIndex(t *testing.T) {
 	l.sending.UpdatePeer(scheduler.PeerState{Prefixes: []piece.Prefix{{ID: piece.ID{File: header.ID, Index: 77}, StripeCount: 1}}})
 	transfer, _ := l.sending.PlanTransfer(f.now)
 	checkIndexes(t, "offer", transfer.Indexes, piece.NewIndexSet(0, 77))
-	checkIndexes(t, "admitted", l.receiving.Admit(header, transfer.Indexes, 1, []piece.Range{{Index: 77, FirstStripe: 1}}), piece.NewIndexSet(77))
+	checkIndexes(t, "admitted", l.receiving.Admit(scheduler.Offer{Header: header, Indexes: transfer.Indexes, Count: 1}, []piece.Range{{Index: 77, FirstStripe: 1}}), piece.NewIndexSet(77))
 }
 
 func TestRelayCopiesRarestIndexes(t *testing.T) {
@@ -63,7 +63,7 @@ func TestBasePullsFromSecondRelayOnlyAfterFirstIsCut(t *testing.T) {
 		f.runContact(f.station, first, unlimited)
 		f.runContact(f.station, second, unlimited)
 		stalled, waiting := f.openLink(first, f.base), f.openLink(second, f.base)
-		stalled.receiving.Admit(header, first.getIndexes(header), 4, nil)
+		stalled.receiving.Admit(scheduler.Offer{Header: header, Indexes: first.getIndexes(header), Count: 4}, nil)
 		if sent := waiting.transferPieces(unlimited); len(sent) > 0 {
 			t.Fatal("the base pulled a file that another contact has reserved")
 		}
@@ -88,7 +88,7 @@ func TestBasePullsExtraPieces(t *testing.T) {
 		f.base.RequireExtraPieces(header.ID, 2)
 		l.exchangeGossip()
 		transfer, _ := l.sending.PlanTransfer(f.now)
-		checkIndexes(t, "admitted", l.receiving.Admit(header, transfer.Indexes, transfer.Count, nil), piece.NewIndexSet(4, 5))
+		checkIndexes(t, "admitted", l.receiving.Admit(scheduler.Offer{Header: header, Indexes: transfer.Indexes, Count: transfer.Count}, nil), piece.NewIndexSet(4, 5))
 	})
 }
 

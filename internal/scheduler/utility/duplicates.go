@@ -1,9 +1,6 @@
 package utility
 
-import (
-	"courier/internal/piece"
-	"courier/internal/scheduler"
-)
+import "courier/internal/scheduler"
 
 // isSplittable reports whether f goes from relay to relay at a price, and is large enough that cuts
 // often leave a part of it.
@@ -18,24 +15,11 @@ func (p *planner) isSplittable(f *scheduler.File) bool {
 func (p *planner) avoidDuplicates(proposal *scheduler.Proposal) {
 	demand := p.contact.GetDemand(proposal.File)
 	isSentInFull := demand.IsCompleting || proposal.Rank == unrankedRank
-	proposal.Indexes = p.selectUnforwarded(proposal.File).Intersect(demand.Indexes)
+	proposal.Indexes = p.contact.SelectUnforwarded(proposal.File).Intersect(demand.Indexes)
 	switch count := proposal.Indexes.Len(); {
 	case count == 0 && !isSentInFull:
 		proposal.Count = 0
 	case count > 0 && count < demand.Count && isSentInFull:
 		p.split = append(p.split, proposal.File)
 	}
-}
-
-// selectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
-// the base as the peer.
-func (p *planner) selectUnforwarded(f *scheduler.File) piece.IndexSet {
-	node, indexes := p.policy.scheduler, f.Indexes
-	for holder := range node.Holders(f.ID) {
-		hopCount := node.GetHopCount(holder.ID)
-		if holder.ID != node.Config().Self && hopCount > 0 && hopCount <= node.GetHopCount(p.contact.Peer().ID) {
-			indexes = indexes.Subtract(holder.Indexes)
-		}
-	}
-	return indexes
 }

@@ -102,7 +102,7 @@ func (p *planner) takeFile() (*scheduler.File, float64) {
 		if p.overdueBytes > guaranteedDiskShare*p.prices.quotaBytes {
 			return nil, 0
 		}
-	} else if p.prices.link == 0 || isPeerCloser(p.contact) {
+	} else if p.prices.link == 0 || p.contact.IsPeerCloser() {
 		if f := p.takeDemanded(&p.arrivals); f != nil {
 			return f, unrankedRank
 		}

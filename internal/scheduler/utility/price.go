@@ -28,7 +28,7 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 	p := prices{link: lateralPrice, fullDisk: fullDiskPrice, quotaBytes: float32(max(c.PeerUsage().QuotaBytes, 1))}
 	if node.Config().Role == fleet.RoleStation {
 		p.link, p.fullDisk = stationPrice, stationDiskFactor*fullDiskPrice
-	} else if isPeerCloser(c) {
+	} else if c.IsPeerCloser() {
 		p.link = forwardPrice
 	} else if node.GetHopCount(node.Config().Self) == 1 {
 		p.link = carrierPrice
@@ -46,13 +46,6 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 		}
 	}
 	return p
-}
-
-// isPeerCloser reports whether the peer has a shorter known path to the base than this node.
-func isPeerCloser(c *scheduler.Contact) bool {
-	node := c.Scheduler()
-	own, peer := node.GetHopCount(node.Config().Self), node.GetHopCount(c.Peer().ID)
-	return peer > 0 && (own == 0 || peer < own)
 }
 
 // isPeerAtBase reports whether the peer's latest visit of the base has not ended, as on a fixed link.

@@ -1,0 +1,86 @@
+package scheduler_test
+
+import (
+	"slices"
+	"testing"
+
+	"courier/internal/manifest"
+)
+
+func (f *testFleet) addSmallRelay(quotaMegabytes int64) *testNode {
+	relay := f.addRelay()
+	relay.quotaBytes = quotaMegabytes * megabyte
+	return relay
+}
+
+// requireDelivery calls runRound up to roundCount times, until headers are delivered.
+func (f *testFleet) requireDelivery(roundCount int, runRound func(), headers ...manifest.Header) {
+	f.t.Helper()
+	for range roundCount {
+		runRound()
+		if headers = slices.DeleteFunc(headers, f.isDelivered); len(headers) == 0 {
+			return
+		}
+	}
+	f.t.Errorf("%d files are undelivered after %d rounds, expected 0", len(headers), roundCount)
+}
+
+// The base has room for the rest of one file and the relay is full with another.
+func TestBaseAndRelayDoNotWaitForEachOther(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		f.base.quotaBytes = 20 * megabyte
+		relay, carried := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
+		f.runContact(f.station, relay, unlimited)
+		staged := f.acceptFile(16, manifest.PriorityUrgent)
+		f.runContact(f.station, f.base, 8)
+		f.requireDelivery(5, func() { f.runTrip(relay) }, carried, staged)
+	})
+}
+
+// Each file needs several visits and is stalled during those of the other relay.
+func TestTwoFilesDoNotDiscardEachOtherForever(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		f.base.quotaBytes = 17 * megabyte
+		relays, headers := []*testNode{f.addSmallRelay(17), f.addSmallRelay(17)}, make([]manifest.Header, 2)
+		for i, relay := range relays {
+			headers[i] = f.acceptFile(16, manifest.PriorityNormal)
+			relay.AddPieces(headers[i], f.station.getIndexes(headers[i]).TakeLowest(16))
+		}
+		f.requireDelivery(10, func() {
+			for visit := range 12 {
+				f.runContact(relays[visit/6], f.base, 2)
+			}
+		}, headers...)
+	})
+}
+
+func TestFilesLargerThanEveryRelayDoNotBlockEachOther(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		relays := []*testNode{f.addSmallRelay(8), f.addSmallRelay(8), f.addSmallRelay(8)}
+		f.requireDelivery(4, func() {
+			for _, relay := range relays {
+				f.runContact(f.station, relay, unlimited)
+			}
+			for _, relay := range relays {
+				f.runContact(relay, f.base, unlimited)
+			}
+		}, f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal))
+	})
+}
+
+func TestCopiesDoNotBlockFileLargerThanEveryRelay(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		feeders, carriers := []*testNode{f.addSmallRelay(10), f.addSmallRelay(10)}, []*testNode{f.addSmallRelay(10), f.addSmallRelay(10)}
+		f.requireDelivery(4, func() {
+			for i, feeder := range feeders {
+				f.runContact(f.station, feeder, unlimited)
+				for _, receiver := range append(carriers, feeders[1-i]) {
+					f.runContact(feeder, receiver, unlimited)
+				}
+			}
+			for _, carrier := range carriers {
+				f.runContact(carrier, f.base, unlimited)
+			}
+		}, f.acceptFile(16, manifest.PriorityNormal))
+	})
+}

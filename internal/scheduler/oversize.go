@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"cmp"
+
+	"courier/internal/fleet"
+	"courier/internal/manifest"
+	"courier/internal/piece"
+)
+
+// maxOversizeSeconds is the age from which relays copy an oversize file whatever the hints say about
+// its holders and their paths, because those can be wrong.
+const maxOversizeSeconds = 30 * 24 * 3600
+
+// selectPermitted returns the indexes of f that the peer may be offered: all, unless f is oversize.
+//
+// An oversize file exceeds the peer's quota, so it needs the disks of several relays at once, and a
+// second such file or a duplicate index on one of them can block it for good. Large files therefore
+// take the disks in the order of their acceptance, and each index moves only towards the base.
+func (c *Contact) selectPermitted(f *File) piece.IndexSet {
+	switch {
+	case !c.isOversize(f):
+		return f.Indexes
+	case c.hasOlderLargeFile(f):
+		return piece.IndexSet{}
+	case c.scheduler.config.Role == fleet.RoleStation || c.now-f.AcceptedAt > maxOversizeSeconds:
+		return f.Indexes
+	case c.IsPeerCloser() || !c.scheduler.isInService(c.scheduler.config.Self):
+		return c.SelectUnforwarded(f)
+	}
+	return piece.IndexSet{}
+}
+
+func (c *Contact) isOversize(f *File) bool {
+	pieceBytes, quotaBytes := estimatePieceBytes(f.Header, manifest.MaxEncodedBytes), c.peerUsage.QuotaBytes
+	return c.peer.Role == fleet.RoleRelay && int64(f.K)*pieceBytes > quotaBytes &&
+		int64(int(f.K)-c.scheduler.GetBaseHolding(f.ID).Indexes.Len())*pieceBytes > quotaBytes
+}
+
+// hasOlderLargeFile reports whether a file that exceeds the peer's reserve precedes f.
+func (c *Contact) hasOlderLargeFile(f *File) bool {
+	isOlderAndLarge := func(other *File) bool {
+		return other.SizeBytes > c.peerUsage.QuotaBytes/reserveDivisor && !other.Indexes.IsEmpty() &&
+			cmp.Or(cmp.Compare(other.AcceptedAt, f.AcceptedAt), other.ID.Compare(f.ID)) < 0
+	}
+	if c.oldLargeFile != nil && isOlderAndLarge(c.oldLargeFile) {
+		return true
+	}
+	for other := range c.scheduler.Files() {
+		if isOlderAndLarge(other) {
+			c.oldLargeFile = other
+			return true
+		}
+	}
+	return false
+}
+
+// IsPeerCloser reports whether the peer has a shorter known path to the base than this node.
+func (c *Contact) IsPeerCloser() bool {
+	s := c.scheduler
+	own, peer := s.GetHopCount(s.config.Self), s.GetHopCount(c.peer.ID)
+	return peer > 0 && (own == 0 || peer < own)
+}
+
+// SelectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
+// the base as the peer.
+func (c *Contact) SelectUnforwarded(f *File) piece.IndexSet {
+	s, indexes := c.scheduler, f.Indexes
+	for holder := range s.Holders(f.ID) {
+		hopCount := s.GetHopCount(holder.ID)
+		if holder.ID != s.config.Self && hopCount > 0 && hopCount <= s.GetHopCount(c.peer.ID) {
+			indexes = indexes.Subtract(holder.Indexes)
+		}
+	}
+	return indexes
+}
