@@ -31,6 +31,8 @@ type Options struct {
 	RestartRelays bool
 	// DeathOracle marks a destroyed relay as lost in every ledger at once.
 	DeathOracle bool
+	// MaxByteP99, unless zero, lets a search end a run early. See [ErrDeadlineMissed].
+	MaxByteP99 scenario.Latency
 }
 
 type simulation struct {
@@ -45,13 +47,14 @@ type simulation struct {
 	files    []file // parallel to scenario.Files
 	fileByID map[manifest.FileID]*file
 	// unackedCount is the number of files, offered or not, whose station has not seen their ack.
-	unackedCount int
+	unackedCount      int
+	hasMissedDeadline bool
 
 	recorder recorder
 }
 
 // Run simulates s until every station has the acks of all its files or the contacts end. It returns
-// an error if ctx is cancelled or two node names have the same ID.
+// [ErrDeadlineMissed], or an error if ctx is cancelled or two node names have the same ID.
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
 	options.MinPieceBytes = cmp.Or(options.MinPieceBytes, manifest.DefaultMinPieceBytes)
 	sim := &simulation{
@@ -70,12 +73,16 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	}
 	sim.scheduleMeasurements()
 	sim.scheduleFaults()
+	sim.scheduleDeadlines()
 	scheduleInOrder(sim, sim.files, func(f *file) float64 { return f.TimeSeconds }, sim.offerFile)
 	scheduleInOrder(sim, s.ListUsableContacts(), func(c *scenario.Contact) float64 { return c.StartSeconds }, sim.openLink)
 
 	for endSeconds := s.EndSeconds(); sim.unackedCount > 0 && -sim.events.PeekRank() <= endSeconds; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
+		}
+		if sim.hasMissedDeadline {
+			return nil, ErrDeadlineMissed
 		}
 		handleEvent, rank := sim.events.Pop()
 		sim.nowSeconds = -rank

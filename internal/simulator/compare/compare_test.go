@@ -1,6 +1,7 @@
 package compare_test
 
 import (
+	"errors"
 	"math/rand/v2"
 	"reflect"
 	"strings"
@@ -86,6 +87,20 @@ func TestTuningAndSustainedLoad(t *testing.T) {
 		if latency := runPolicy(t, compare.Runner{}, s.MultiplyLoad(load), tuned.Policy).ByteP99; (latency <= deadlineSeconds) != expectedIsSustained {
 			t.Errorf("byte_p99 at %g times the sustained load is %s", factor, latency)
 		}
+	}
+}
+
+func TestRunEndsEarlyOnlyIfItMissesTheDeadline(t *testing.T) {
+	s := scenariotest.Generate(t, smoke, 1)
+	var runner compare.Runner
+	expected := runPolicy(t, runner, s, "custody")
+	runner.MaxByteP99 = expected.ByteP99
+	if outcome := runPolicy(t, runner, s, "custody"); !reflect.DeepEqual(outcome, expected) {
+		t.Errorf("with MaxByteP99 %s the outcome is %q, expected %q", runner.MaxByteP99, outcome.ListDetails(), expected.ListDetails())
+	}
+	runner.MaxByteP99--
+	if _, err := runner.RunPolicy(t.Context(), s, "custody"); !errors.Is(err, simulator.ErrDeadlineMissed) {
+		t.Errorf("with MaxByteP99 1 s below byte_p99 the error is %v, expected %v", err, simulator.ErrDeadlineMissed)
 	}
 }
 

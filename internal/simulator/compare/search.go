@@ -3,9 +3,11 @@ package compare
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"courier/internal/scenario"
+	"courier/internal/simulator"
 	"courier/internal/simulator/baseline"
 	"courier/internal/simulator/bound"
 )
@@ -43,7 +45,7 @@ func (r Runner) TunePolicy(ctx context.Context, s *scenario.Scenario, policyName
 	if err != nil {
 		return "", err
 	}
-	t := tuner{runner: r, scenario: reduceWorkload(s), outcomes: map[string]*Outcome{}, best: initial}
+	t := tuner{runner: r, scenario: reduceWorkload(s), isTried: map[string]bool{}}
 	for _, start := range initial.ListSearchStarts() {
 		if err := t.tryVariants(ctx, start); err != nil {
 			return "", err
@@ -57,25 +59,27 @@ func (r Runner) TunePolicy(ctx context.Context, s *scenario.Scenario, policyName
 	return t.best.String(), nil
 }
 
-// tuner keeps the best of the variants that it has run.
+// tuner keeps the best of the variants that it has run, and ends a run once it is certain to be worse.
 type tuner struct {
-	runner   Runner
-	scenario *scenario.Scenario
-	outcomes map[string]*Outcome
-	best     baseline.Variant // initially the first that will be tried
+	runner      Runner
+	scenario    *scenario.Scenario
+	isTried     map[string]bool
+	best        baseline.Variant
+	bestOutcome *Outcome
 }
 
 func (t *tuner) tryVariants(ctx context.Context, variants ...baseline.Variant) error {
 	for _, variant := range variants {
-		if t.outcomes[variant.String()] != nil {
+		if t.isTried[variant.String()] {
 			continue
 		}
-		outcome, err := t.runner.RunPolicy(ctx, t.scenario, variant.String())
-		if err != nil {
+		t.isTried[variant.String()] = true
+		switch outcome, err := t.runner.RunPolicy(ctx, t.scenario, variant.String()); {
+		case errors.Is(err, simulator.ErrDeadlineMissed):
+		case err != nil:
 			return err
-		}
-		if t.outcomes[variant.String()] = outcome; compareOutcomes(outcome, t.outcomes[t.best.String()]) < 0 {
-			t.best = variant
+		case t.bestOutcome == nil || compareOutcomes(outcome, t.bestOutcome) < 0:
+			t.best, t.bestOutcome, t.runner.MaxByteP99 = variant, outcome, outcome.ByteP99
 		}
 	}
 	return nil
@@ -87,13 +91,13 @@ func (r Runner) FindSustainedLoad(ctx context.Context, s *scenario.Scenario, pol
 	if policyName == BoundName {
 		return bound.New(s).FindSustainedLoad(deadlineSeconds), nil
 	}
+	r.MaxByteP99 = scenario.Latency(deadlineSeconds)
 	load = bound.SearchLoad(s, loadTolerance, func(load float64) bool {
-		if err != nil {
-			return false
+		outcome, runErr := r.RunPolicy(ctx, s.MultiplyLoad(load), policyName)
+		if !errors.Is(runErr, simulator.ErrDeadlineMissed) {
+			err = cmp.Or(err, runErr)
 		}
-		var outcome *Outcome
-		outcome, err = r.RunPolicy(ctx, s.MultiplyLoad(load), policyName)
-		return err == nil && float64(outcome.ByteP99) <= deadlineSeconds
+		return runErr == nil && outcome.ByteP99 <= r.MaxByteP99
 	})
 	return load, err
 }
