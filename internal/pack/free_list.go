@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 )
 
 // A byteRange is the offsets from start up to, and excluding, end.
@@ -14,6 +15,25 @@ func (r byteRange) getLength() uint32 { return r.end - r.start }
 type freeRange struct {
 	byteRange
 	isPunched bool
+	// followsAllocation marks the rest of a range that is being filled, so that consecutive objects
+	// share a page and its write.
+	followsAllocation bool
+}
+
+// trimFragments returns r without its fragments: the bytes at either end that share a page with an
+// older object, which writing them would write again. The result may be empty.
+func (r freeRange) trimFragments(packBytes uint32) byteRange {
+	if r.end == packBytes {
+		return r.byteRange
+	}
+	start, end := int64(r.start), alignDown(int64(r.end))
+	if !r.followsAllocation {
+		start = alignUp(start)
+	}
+	if end-start < minExtentBytes {
+		return byteRange{}
+	}
+	return byteRange{uint32(start), uint32(end)}
 }
 
 // A freeList is the unallocated part of a pack, as ascending ranges that do not touch. It includes
@@ -37,21 +57,28 @@ func buildFreeList(claims []byteRange, packBytes uint32) (freeList, error) {
 	return free, nil
 }
 
-// takeLowest removes up to maxBytes from the lowest range that has minExtentBytes before
-// endOffset.
-func (l *freeList) takeLowest(maxBytes int64, endOffset uint32) (taken byteRange, isFound bool) {
-	index := slices.IndexFunc(*l, func(r freeRange) bool { return r.start+minExtentBytes <= min(r.end, endOffset) })
-	if index < 0 {
-		return byteRange{}, false
+// countFragmentBytes sums what [freeRange.trimFragments] omits.
+func (l freeList) countFragmentBytes(packBytes uint32) (fragmentBytes int64) {
+	for _, free := range l {
+		fragmentBytes += int64(free.getLength() - free.trimFragments(packBytes).getLength())
 	}
-	source := &(*l)[index]
-	taken = byteRange{source.start, source.start + uint32(min(int64(min(source.end, endOffset)-source.start), maxBytes))}
-	if source.start = taken.end; source.getLength() == 0 {
-		// Few ranges precede index and many may follow it, so shift the ones before.
-		copy((*l)[1:], (*l)[:index])
-		*l = (*l)[1:]
-	}
-	return taken, true
+	return fragmentBytes
+}
+
+// findIndex returns the index of the first range that ends after offset.
+func (l freeList) findIndex(offset uint32) int {
+	return sort.Search(len(l), func(index int) bool { return l[index].end > offset })
+}
+
+// removeRange allocates taken, which is part of the range at index, and returns what it leaves of that range.
+func (l *freeList) removeRange(index int, taken byteRange) freeList {
+	source := (*l)[index]
+	rest := slices.DeleteFunc(freeList{
+		{byteRange: byteRange{source.start, taken.start}},
+		{byteRange: byteRange{taken.end, source.end}, isPunched: source.isPunched, followsAllocation: true},
+	}, func(r freeRange) bool { return r.getLength() == 0 })
+	*l = slices.Replace(*l, index, index+1, rest...)
+	return rest
 }
 
 // insertRanges adds allocated ranges and merges those that touch.

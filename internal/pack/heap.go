@@ -1,9 +1,10 @@
 // Package pack stores variable-size objects in a few large files, and frees them in any order
 // without moving a byte.
 //
-// An object is a list of extents. Allocation takes the first free range and splits the object
-// if the range is too short, so freed space is reused before any file grows and no
-// compaction is needed. The caller keeps the durable list of objects and checksums their contents.
+// An object is a list of extents. Allocation takes the first free pages and splits the object if
+// they are too few, so freed space is reused before any file grows and no compaction is needed.
+// Fragments, the free bytes that share a page with an object, are used last, because writing them
+// rewrites that page. The caller keeps the durable list of objects and checksums their contents.
 // Each extent starts with a header from which [Heap.Scan] finds the objects without that list.
 // docs/formats/relay-store.md describes the files.
 package pack
@@ -47,11 +48,11 @@ type Heap struct {
 	mutex              sync.Mutex
 	packs              []*packFile // in allocation order
 	packsByID          map[uint32]*packFile
-	holeCursor         int   // earlier packs have no usable range inside the file
-	tailCursor         int   // earlier packs have no usable range at all
-	usedBytes          int64 // sum of all allocated extents
-	fileBytes          int64 // sum of all sizeBytes
-	keepsFreeRanges    bool  // the file system cannot punch holes
+	cursors            [spaceKindCount]cursor // no space of that kind precedes the cursor
+	fragmentBytes      int64                  // of all free lists
+	usedBytes          int64                  // sum of all allocated extents
+	fileBytes          int64                  // sum of all sizeBytes
+	keepsFreeRanges    bool                   // the file system cannot punch holes
 	needsTrim          bool
 	needsDirectorySync bool
 	syncFailureCount   int
@@ -145,6 +146,7 @@ func (h *Heap) FinishClaims() error {
 			return fmt.Errorf("%s: %w", h.getPath(pack.id), err)
 		}
 		pack.free, pack.claims = free, nil
+		h.fragmentBytes += free.countFragmentBytes(h.options.PackBytes)
 	}
 	return nil
 }

@@ -119,8 +119,38 @@ func checkRandomChurn(t *testing.T, options Options, stepCount int) {
 	for len(objects) > 0 {
 		releaseRandomObject()
 	}
-	if lengthBytes, _ := measureFiles(t, options); lengthBytes != 0 || heap.GetUsage().UsedBytes != 0 {
-		t.Errorf("empty heap has %d bytes of packs and usage %+v, expected 0", lengthBytes, heap.GetUsage())
+	if lengthBytes, _ := measureFiles(t, options); lengthBytes != 0 || heap.GetUsage().UsedBytes != 0 || heap.fragmentBytes != 0 {
+		t.Errorf("empty heap has %d bytes of packs, %d of fragments and usage %+v, expected 0", lengthBytes, heap.fragmentBytes, heap.GetUsage())
+	}
+}
+
+func TestFragmentsAreWithheldAndUsedLast(t *testing.T) {
+	const pageBytes, objectBytes, objectCount = vfs.BulkAlignmentBytes, 10_000, 8
+	heap := openHeap(t, Options{FS: vfs.NewMemory(), Directory: "/", QuotaBytes: (objectCount + 1) * objectBytes}, nil)
+	allocateBytes := func(sizeBytes int) []Extent {
+		object, err := writeObject(heap, make([]byte, sizeBytes-headerBytes), 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return object.extents
+	}
+	var objects [][]Extent
+	for range objectCount {
+		objects = append(objects, allocateBytes(objectBytes))
+	}
+	heap.Release(objects[1])
+	if actual, expected := heap.GetUsage().FreeBytes(), int64(objectBytes+pageBytes); actual != expected {
+		t.Errorf("%d bytes are free, expected %d", actual, expected)
+	}
+	for _, step := range []struct{ sizeBytes, expectedOffset int }{
+		{1000, 3 * pageBytes},                    // the only free page
+		{pageBytes - 1000, 3*pageBytes + 1000},   // its rest
+		{objectBytes, objectCount * objectBytes}, // the file grows to the quota
+		{1000, objectBytes},                      // a fragment
+	} {
+		if extents := allocateBytes(step.sizeBytes); len(extents) != 1 || int(extents[0].Offset) != step.expectedOffset {
+			t.Errorf("%d bytes have extents %v, expected one at offset %d", step.sizeBytes, extents, step.expectedOffset)
+		}
 	}
 }
 

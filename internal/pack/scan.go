@@ -33,20 +33,9 @@ func ignoreUnreadable(err error) error {
 // one, which proves that the claims came from an outdated list. It reads only the first and last
 // free ranges, where allocation would have continued. Call it directly after FinishClaims.
 func (h *Heap) FindNewerGeneration(generation uint64) (bool, error) {
-	var probes []Extent
-	for _, pack := range h.packs {
-		for _, free := range pack.free {
-			if free.start < pack.sizeBytes && free.getLength() >= minExtentBytes {
-				probes = append(probes, Extent{pack.id, free.start, free.getLength()})
-			}
-		}
-	}
-	if len(probes) > 2*maxProbeCount {
-		probes = slices.Delete(probes, maxProbeCount, len(probes)-maxProbeCount)
-	}
 	reader := h.NewReader()
 	defer reader.Close()
-	for _, probe := range probes {
+	for _, probe := range slices.Concat(h.listProbes(freePages), h.listProbes(freeBytes)) {
 		for offset := int64(probe.Offset); offset < int64(probe.getRange().end); {
 			header, isValid, err := reader.readHeader(probe.PackID, uint32(offset))
 			if err != nil || isValid && header.generation > generation {
@@ -59,6 +48,26 @@ func (h *Heap) FindNewerGeneration(generation uint64) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// listProbes returns where allocation could have begun in the first and last spaces of a kind.
+func (h *Heap) listProbes(kind spaceKind) (probes []Extent) {
+	for _, pack := range h.packs {
+		for _, free := range pack.free {
+			space := h.selectSpace(kind, pack, free)
+			if space.getLength() < minExtentBytes {
+				continue
+			}
+			// A range that was being filled continues before its first whole page.
+			for _, start := range slices.Compact([]uint32{free.start, space.start}) {
+				probes = append(probes, Extent{pack.id, start, space.end - start})
+			}
+		}
+	}
+	if len(probes) > 2*maxProbeCount {
+		probes = slices.Delete(probes, maxProbeCount, len(probes)-maxProbeCount)
+	}
+	return probes
 }
 
 // Scan syncs and searches every pack, and calls visit for each object whose headers are complete.

@@ -2,7 +2,6 @@ package pack
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 
@@ -15,66 +14,35 @@ const (
 	// index and to the acks that will free the space.
 	reserveDivisor  = 50
 	maxReserveBytes = 256 << 20
+	// GetUsage withholds fragments up to 1/withheldFragmentDivisor of the files, which is all of them
+	// unless objects are shorter than a few pages. See journal/relay-packs.md.
+	withheldFragmentDivisor = 8
 )
 
-// GetUsage returns the allocated bytes, and the quota limited by the file system's free space.
+// GetUsage returns the allocated bytes, and the quota limited by the file system's free space. It
+// subtracts fragments from the quota, so that a caller who keeps to it does not rewrite their pages.
+// [Heap.Create] can still use them.
 func (h *Heap) GetUsage() piece.Usage {
+	diskBytes := h.measureFreeDisk()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	withheldBytes := min(h.fragmentBytes, h.fileBytes/withheldFragmentDivisor)
+	return piece.Usage{UsedBytes: h.usedBytes, QuotaBytes: max(0, h.computeCapacity(diskBytes, withheldBytes))}
+}
+
+// measureFreeDisk returns the free bytes of the file system beyond the reserve.
+func (h *Heap) measureFreeDisk() int64 {
 	// A file system that cannot be queried, such as an unmounted one, has no free space.
 	space, _ := h.options.FS.GetSpace(h.options.Directory)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	availableBytes := max(0, space.FreeBytes-min(space.TotalBytes/reserveDivisor, maxReserveBytes))
+	return max(0, space.FreeBytes-min(space.TotalBytes/reserveDivisor, maxReserveBytes))
+}
+
+// computeCapacity returns the value that usedBytes can reach without using excludedBytes of fragments.
+func (h *Heap) computeCapacity(diskBytes, excludedBytes int64) int64 {
 	if h.keepsFreeRanges {
-		availableBytes += h.fileBytes - h.usedBytes
+		return min(h.options.QuotaBytes, h.fileBytes+diskBytes) - excludedBytes
 	}
-	return piece.Usage{UsedBytes: h.usedBytes, QuotaBytes: min(h.options.QuotaBytes, h.usedBytes+availableBytes)}
-}
-
-// allocateExtents returns extents with room for exactly sizeBytes.
-func (h *Heap) allocateExtents(sizeBytes int64) ([]Extent, error) {
-	quotaBytes := h.GetUsage().QuotaBytes
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	var extents []Extent
-	for remainingBytes := sizeBytes; remainingBytes > 0; {
-		if h.usedBytes+headerBytes+remainingBytes > quotaBytes {
-			h.releaseExtents(extents)
-			return nil, fmt.Errorf("%w: %d bytes required, %d available", piece.ErrQuotaExceeded,
-				sizeBytes+int64(len(extents)+1)*headerBytes, max(0, quotaBytes-h.usedBytes))
-		}
-		extent := h.allocateExtent(headerBytes + remainingBytes)
-		extents = append(extents, extent)
-		remainingBytes -= extent.getPayloadBytes()
-	}
-	return extents, nil
-}
-
-// allocateExtent returns up to maxBytes. It extends a file only if none has a free range inside it,
-// which keeps the total length of the files within the quota.
-func (h *Heap) allocateExtent(maxBytes int64) Extent {
-	for ; h.holeCursor < len(h.packs); h.holeCursor++ {
-		pack := h.packs[h.holeCursor]
-		if extent, isFound := h.takeExtent(pack, maxBytes, pack.sizeBytes); isFound {
-			return extent
-		}
-	}
-	for ; ; h.tailCursor++ {
-		for h.tailCursor == len(h.packs) {
-			if id := h.options.GenerateID(); h.packsByID[id] == nil {
-				h.addPack(id).free = freeList{{byteRange: byteRange{0, h.options.PackBytes}}}
-			}
-		}
-		if extent, isFound := h.takeExtent(h.packs[h.tailCursor], maxBytes, h.options.PackBytes); isFound {
-			return extent
-		}
-	}
-}
-
-func (h *Heap) takeExtent(pack *packFile, maxBytes int64, endOffset uint32) (Extent, bool) {
-	taken, isFound := pack.free.takeLowest(maxBytes, endOffset)
-	h.usedBytes += int64(taken.getLength())
-	h.resizePack(pack, max(pack.sizeBytes, taken.end))
-	return Extent{PackID: pack.id, Offset: taken.start, Length: taken.getLength()}, isFound
+	return min(h.options.QuotaBytes-excludedBytes, h.usedBytes+diskBytes)
 }
 
 // Release makes extents available to later objects. It does no I/O.
@@ -92,9 +60,11 @@ func (h *Heap) releaseExtents(extents []Extent) {
 	}
 	for id, ranges := range rangesByPack {
 		pack := h.packsByID[id]
+		h.fragmentBytes -= pack.free.countFragmentBytes(h.options.PackBytes)
 		pack.free.insertRanges(ranges)
+		h.fragmentBytes += pack.free.countFragmentBytes(h.options.PackBytes)
 		pack.needsTrim, h.needsTrim = true, true
-		h.holeCursor, h.tailCursor = 0, 0
+		clear(h.cursors[:])
 	}
 }
 
@@ -137,7 +107,7 @@ func (h *Heap) removePack(pack *packFile) error {
 	h.resizePack(pack, 0)
 	delete(h.packsByID, pack.id)
 	h.packs = slices.DeleteFunc(h.packs, func(other *packFile) bool { return other == pack })
-	h.holeCursor, h.tailCursor = 0, 0
+	clear(h.cursors[:])
 	return nil
 }
 

@@ -167,9 +167,10 @@ func BenchmarkTransfer(b *testing.B) {
 }
 
 // BenchmarkChurn keeps a store full while five times its quota passes through it in pieces of
-// uneven sizes. Each ack frees a random fifth of the files.
+// uneven sizes. Like admission, it fills the space that the store reports. Each ack frees a random
+// fifth of the files.
 func BenchmarkChurn(b *testing.B) {
-	const quotaBytes = 1 << 30
+	const quotaBytes, slackBytes = 1 << 30, 16 << 10
 	for _, smallestKiB := range []int64{4, 256} {
 		b.Run(fmt.Sprintf("%dKiB-%dKiB", smallestKiB, 16*smallestKiB), func(b *testing.B) {
 			var generators []*pieceGenerator
@@ -178,17 +179,18 @@ func BenchmarkChurn(b *testing.B) {
 			}
 			store, _ := openDiskStore(b, b.TempDir(), quotaBytes)
 			random := rand.New(rand.NewPCG(1, 1))
-			var storedBytes int64
+			var storedBytes, fullBytes int64
 			var isSettled []bool
 			initialBytes := readProcessCounter(b, "io", "write_bytes")
 			for storedBytes < 5*quotaBytes {
 				generator := generators[random.IntN(len(generators))]
-				err := generator.sendFile(store, len(isSettled), 1)
-				if errors.Is(err, piece.ErrQuotaExceeded) {
+				pieceBytes := generator.template.PieceBytes()
+				if usage := store.GetUsage(); usage.FreeBytes() < pieceBytes+slackBytes {
+					fullBytes = usage.UsedBytes
 					requireSuccess(b, store.Commit(), settleRandomFiles(store, isSettled, random))
 					continue
 				}
-				pieceBytes := generator.template.PieceBytes()
+				err := generator.sendFile(store, len(isSettled), 1)
 				if storedBytes, isSettled = storedBytes+pieceBytes, append(isSettled, false); storedBytes%benchmarkCommitBytes < pieceBytes {
 					err = errors.Join(err, store.Commit())
 				}
@@ -196,6 +198,7 @@ func BenchmarkChurn(b *testing.B) {
 			}
 			requireSuccess(b, store.Commit())
 			b.ReportMetric((readProcessCounter(b, "io", "write_bytes")-initialBytes)/float64(storedBytes), "written/stored")
+			b.ReportMetric(float64(fullBytes)/quotaBytes, "used/quota")
 			extentCount := 0
 			for entry := range store.index.iterateFiles() {
 				requireSuccess(b, readFirstPiece(store, int(entry.header.ID.Sequence)))

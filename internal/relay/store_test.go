@@ -60,8 +60,8 @@ func TestPrefixHasOneWriterAtItsOwnStripe(t *testing.T) {
 	writer.Abort()
 	requireSuccess(t, store.commitPieces(p))
 	store.requirePieces(t, p)
-	if actual, expected := store.GetUsage(), createStore(t, vfs.NewMemory(), testQuotaBytes, p).GetUsage(); actual != expected {
-		t.Errorf("usage after duplicates = %+v, expected that of one copy, %+v", actual, expected)
+	if actual, expected := store.GetUsage().UsedBytes, createStore(t, vfs.NewMemory(), testQuotaBytes, p).GetUsage().UsedBytes; actual != expected {
+		t.Errorf("%d bytes are used after duplicates, expected the %d of one copy", actual, expected)
 	}
 }
 
@@ -137,7 +137,8 @@ func TestPieceOfAFileAckedDuringReceiptIsDropped(t *testing.T) {
 
 func TestReadOfReusedSpaceSendsNoForeignBlock(t *testing.T) {
 	pieces := generatePieces(t, 1, 1, 1)
-	store := createStore(t, vfs.NewMemory(), testQuotaBytes, pieces[0], pieces[2])
+	fullBytes := createStore(t, vfs.NewMemory(), testQuotaBytes, pieces[0], pieces[2]).GetUsage().UsedBytes
+	store := createStore(t, vfs.NewMemory(), fullBytes, pieces[0], pieces[2])
 	var received testPiece
 	err := store.ReadPieces(pieces[0].File, []piece.Range{{}}, func(piece.Range) piece.Writer {
 		requireSuccess(t, store.settleFiles(0), store.commitPieces(pieces[4]))
