@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/pack"
 	"courier/internal/piece"
@@ -99,13 +100,13 @@ func (s *Store) scrubSections(reader *pack.Reader, budgetBytes *int) (isDone boo
 		return false, err
 	}
 	reader.ExpectExtents(stored.extents)
-	buffer := sectionBuffers.Get().(*[]byte)
-	defer sectionBuffers.Put(buffer)
+	scratch := stored.acquireScratch()
+	defer buffer.Release(scratch)
 	for ; position.stripe <= stored.manifest.StripeCount(); position.stripe++ {
 		if *budgetBytes <= 0 {
 			return false, nil
 		}
-		section, err := stored.readSection(buffer, position.stripe)
+		section, err := stored.readSection(scratch, position.stripe)
 		if err != nil {
 			return false, s.handleReadError(stored.id, stored.extents, err)
 		}

@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
 
+	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/pack"
 	"courier/internal/piece"
@@ -19,8 +18,6 @@ const (
 	checksumBytes      = 4
 	preambleFixedBytes = 1 + 4
 )
-
-var sectionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // isDamage reports whether err means that stored bytes are wrong or gone.
 func isDamage(err error) bool {
@@ -65,17 +62,17 @@ type storedPiece struct {
 
 // openStoredPiece reads the preamble of the piece in extents.
 func openStoredPiece(reader *pack.Reader, extents []pack.Extent) (*storedPiece, error) {
-	buffer := make([]byte, preambleFixedBytes)
-	if err := reader.ReadObject(extents, buffer, 0); err != nil {
+	fixed := make([]byte, preambleFixedBytes)
+	if err := reader.ReadObject(extents, fixed, 0); err != nil {
 		return nil, err
 	}
-	d := wire.NewDecoder(buffer)
+	d := wire.NewDecoder(fixed)
 	index, manifestBytes := d.ReadUint8(), d.ReadUint32()
 	if manifestBytes > manifest.MaxEncodedBytes {
 		return nil, fmt.Errorf("%w: manifest length %d exceeds %d", piece.ErrCorrupt, manifestBytes, manifest.MaxEncodedBytes)
 	}
 	p := &storedPiece{reader: reader, extents: extents}
-	preamble, err := p.readChecked(&buffer, 0, preambleFixedBytes+int(manifestBytes), 0)
+	preamble, err := p.readChecked(make([]byte, preambleFixedBytes+manifestBytes+checksumBytes), 0, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -86,26 +83,30 @@ func openStoredPiece(reader *pack.Reader, extents []pack.Extent) (*storedPiece, 
 	return p, nil
 }
 
-// readChecked returns the length bytes at offset, in buffer, if the checksum after them matches.
-func (p *storedPiece) readChecked(buffer *[]byte, offset int64, length int, salt uint32) ([]byte, error) {
-	*buffer = slices.Grow((*buffer)[:0], length+checksumBytes)[:length+checksumBytes]
-	if err := p.reader.ReadObject(p.extents, *buffer, offset); err != nil {
+// readChecked fills stored from offset, and returns the section in it if the checksum at its end matches.
+func (p *storedPiece) readChecked(stored []byte, offset int64, salt uint32) ([]byte, error) {
+	if err := p.reader.ReadObject(p.extents, stored, offset); err != nil {
 		return nil, err
 	}
-	section, checksum := (*buffer)[:length], (*buffer)[length:]
+	section, checksum := stored[:len(stored)-checksumBytes], stored[len(stored)-checksumBytes:]
 	if !bytes.Equal(checksum, encodeChecksum(section, salt)) {
-		return nil, fmt.Errorf("%w: %d bytes at offset %d fail their checksum", piece.ErrCorrupt, length, offset)
+		return nil, fmt.Errorf("%w: %d bytes at offset %d fail their checksum", piece.ErrCorrupt, len(section), offset)
 	}
 	return section, nil
 }
 
-// readSection returns, in buffer, the sealed block of stripe, or the signature after the last.
-func (p *storedPiece) readSection(buffer *[]byte, stripe int) ([]byte, error) {
+// acquireScratch returns room for any section after the preamble, from package buffer.
+func (p *storedPiece) acquireScratch() []byte {
+	return buffer.Acquire(max(p.manifest.SealedBlockSize(0), manifest.SignatureBytes) + checksumBytes)
+}
+
+// readSection returns, in scratch, the sealed block of stripe, or the signature after the last.
+func (p *storedPiece) readSection(scratch []byte, stripe int) ([]byte, error) {
 	length := manifest.SignatureBytes
 	if stripe < p.manifest.StripeCount() {
 		length = p.manifest.SealedBlockSize(stripe)
 	}
-	return p.readChecked(buffer, p.preambleBytes+getSectionOffset(p.manifest.Header, stripe), length, computeSalt(p.id, stripe))
+	return p.readChecked(scratch[:length+checksumBytes], p.preambleBytes+getSectionOffset(p.manifest.Header, stripe), computeSalt(p.id, stripe))
 }
 
 // A readError distinguishes a failure of the store from a failure of the writer that it copies to,
@@ -116,10 +117,10 @@ func (e readError) Unwrap() error { return e.error }
 
 // copyRange copies the piece from firstStripe on to writer, and finishes or aborts it.
 func (p *storedPiece) copyRange(firstStripe int, writer piece.Writer) error {
-	buffer := sectionBuffers.Get().(*[]byte)
-	defer sectionBuffers.Put(buffer)
+	scratch := p.acquireScratch()
+	defer buffer.Release(scratch)
 	for stripe := firstStripe; ; stripe++ {
-		section, err := p.readSection(buffer, stripe)
+		section, err := p.readSection(scratch, stripe)
 		switch {
 		case err != nil:
 			err = readError{err}
