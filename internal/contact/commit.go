@@ -15,6 +15,8 @@ const (
 	minCommitBytes = 256 << 10
 	// minCommitInterval keeps fsyncs from interrupting the large writes of a fast link.
 	minCommitInterval = 100 * time.Millisecond
+	// checkpointInterval separates the commits within an offer, and so limits what a power loss costs.
+	checkpointInterval = 300 * time.Millisecond
 )
 
 type commitResult struct {
@@ -22,15 +24,20 @@ type commitResult struct {
 	err        error
 }
 
-// isCommitDue reports whether ended offers should be committed now. While more payload is on its
+// isCommitDue reports whether the received payload should be committed now. While more is on its
 // way a small group waits for it, at most until the next tick.
 func (c *Contact) isCommitDue() bool {
 	r := &c.receiver
-	if r.endedCount == r.committedCount || r.isCommitting {
+	hasEndedOffers, interval := r.endedCount > r.committedCount, checkpointInterval
+	switch {
+	case r.isCommitting:
 		return false
+	case !r.expectsPayload():
+		return hasEndedOffers
+	case hasEndedOffers:
+		interval = minCommitInterval
 	}
-	return !r.expectsPayload() ||
-		c.receivedPayloadBytes.Load()-r.payloadBytesAtCommit >= minCommitBytes && time.Since(r.commitTime) >= minCommitInterval
+	return c.receivedPayloadBytes.Load()-r.payloadBytesAtCommit >= minCommitBytes && time.Since(r.commitTime) >= interval
 }
 
 // startCommit commits, in the background, the offers that have ended since the last commit began.

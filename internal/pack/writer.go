@@ -38,7 +38,7 @@ func (s *stream) flushBuffer() error {
 }
 
 // Writer fills the space of one object. Its owner calls either [Writer.End] and then [Heap.Sync],
-// or [Writer.Discard]. The first error is permanent. A Writer is not safe for concurrent use.
+// or [Writer.Abandon]. The first error is permanent. A Writer is not safe for concurrent use.
 type Writer struct {
 	heap             *Heap
 	generation       uint64
@@ -128,7 +128,7 @@ func (w *Writer) End(excessBytes int64) []Extent {
 		w.stream = nil
 	}
 	unused := slices.Clone(w.extents[w.begunCount:])
-	w.extents = w.extents[:w.begunCount]
+	w.extents = slices.Clone(w.extents[:w.begunCount]) // checkpoints share the original
 	for excessBytes += w.unwrittenBytes; excessBytes > 0; {
 		last := &w.extents[len(w.extents)-1]
 		if excessBytes < last.getPayloadBytes() {
@@ -163,12 +163,14 @@ func (w *Writer) flushStream() {
 	w.err = cmp.Or(w.err, w.stream.flushBuffer())
 }
 
-// Discard releases all the space that Create allocated. It may follow End and Sync.
-func (w *Writer) Discard() {
+// Abandon ends the writer and returns all the space that it still owns, for the caller to release.
+// It may follow End and Sync.
+func (w *Writer) Abandon() []Extent {
 	w.flushStream()                  // a later flush would overwrite the next owner of the space
-	_ = w.heap.releaseFiles(w.packs) // an error could concern only the discarded bytes
-	w.heap.Release(w.extents)
+	_ = w.heap.releaseFiles(w.packs) // an error could concern only the abandoned bytes
+	extents := w.extents
 	w.packs, w.extents = nil, nil
+	return extents
 }
 
 // Err returns the first error. After [Heap.Sync], nil means that the written bytes are durable.

@@ -15,18 +15,22 @@ import (
 const maxPrefixCount = 64
 
 // Commit implements [piece.Sink]. If the packs were synced and only the index was not, the pieces
-// are kept, and reported by the next call that syncs the index.
+// are kept, and reported by the next call that syncs the index. The blocks of open writers become
+// durable too, and are a prefix after a restart.
 func (s *Store) Commit() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.mutex.Lock()
-	writers := s.endedWriters
+	writers, checkpoints := s.endedWriters, s.takeCheckpoints()
 	s.endedWriters = nil
 	s.mutex.Unlock()
 
-	outputs := make([]*pack.Writer, len(writers))
-	for i, w := range writers {
-		outputs[i] = w.output
+	var outputs []*pack.Writer
+	for _, w := range writers {
+		outputs = append(outputs, w.output)
+	}
+	for _, c := range checkpoints {
+		outputs = append(outputs, c.synced)
 	}
 	s.heap.Sync(outputs)
 	var firstErr error
@@ -36,6 +40,7 @@ func (s *Store) Commit() error {
 		}
 		w.discardRange()
 	}
+	s.logCheckpoints(checkpoints)
 	return errors.Join(firstErr, s.syncIndex())
 }
 
@@ -66,6 +71,7 @@ func (s *Store) indexWriters(writers []*pieceWriter) (rejected []*pieceWriter) {
 		} else {
 			s.index.retirePrefix(w.id) // left by a concurrent writer
 		}
+		s.revokeCheckpoints(w)
 	}
 	for _, w := range cut {
 		if !s.addPrefix(w) {
@@ -97,13 +103,7 @@ func (s *Store) addPrefix(w *pieceWriter) bool {
 			s.index.retirePrefix(oldest.ID)
 		}
 	}
-	prefix := prefixEntry{
-		Prefix:     piece.Prefix{ID: w.id, StripeCount: w.stripeCount},
-		digest:     w.digest,
-		generation: s.index.generation,
-		extents:    w.extents,
-	}
-	s.index.logRecord(prefix.encode())
+	s.index.logRecord(s.index.encodePrefix(w.id, w.stripeCount, w.digest, w.extents))
 	return true
 }
 

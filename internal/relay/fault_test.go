@@ -136,6 +136,24 @@ func replacePrefix(m *custodyModel, s *testStore) error {
 	return errors.Join(err, s.commitPieces(m.pieces[8]))
 }
 
+// reuseCheckpointedSpace commits while a piece is open. It then frees the piece, after a forged or
+// the real signature, and gives its space to other pieces.
+func reuseCheckpointedSpace(isForged bool) workload {
+	return func(m *custodyModel, s *testStore) error {
+		p := m.pieces[6]
+		writer, err := s.writeBlocks(p, 0, len(p.blocks))
+		if err != nil {
+			return err
+		}
+		if err = s.Commit(); isForged {
+			_ = writer.Finish(m.pieces[7].signature)
+		} else {
+			err = errors.Join(err, writer.Finish(p.signature), s.Commit(), m.settleFiles(s, p.File.Sequence))
+		}
+		return errors.Join(err, s.commitPieces(m.pieces[8:]...))
+	}
+}
+
 func reclaimPieces(m *custodyModel, s *testStore) error {
 	return errors.Join(
 		m.settleFiles(s, 1), s.commitPieces(m.pieces[8:10]...),
@@ -162,6 +180,8 @@ func TestFaultsLoseNoConfirmedPiece(t *testing.T) {
 	for name, test := range map[string]struct{ prepare, run workload }{
 		"receipt":            {prepareOneFile, receivePieces},
 		"prefix replacement": {prepareFourFiles, replacePrefix},
+		"forged checkpoint":  {prepareOneFile, reuseCheckpointedSpace(true)},
+		"acked checkpoint":   {prepareOneFile, reuseCheckpointedSpace(false)},
 		"reclamation":        {prepareFourFiles, reclaimPieces},
 		"index compaction":   {prepareCompaction, reclaimPieces},
 		"index rebuild":      {prepareRebuild, func(m *custodyModel, s *testStore) error { return s.commitPieces(m.pieces[4]) }},

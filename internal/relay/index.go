@@ -70,15 +70,21 @@ func (x *index) setFileRecord(id manifest.FileID, record []byte) {
 	}
 }
 
-// logRecord applies a record that this package encoded, and queues it in the log. During a rebuild
-// there is no log yet.
+// logRecord applies a record that this package encoded, and queues it in the log.
 func (x *index) logRecord(record []byte) {
-	err := x.applyRecord(record, &fileEntry{})
-	if err == nil && x.log != nil {
-		_, err = x.log.Append(record)
-	}
-	if err != nil {
+	if err := x.applyRecord(record, &fileEntry{}); err != nil {
 		panic(fmt.Sprintf("relay: encoded an invalid index record: %v", err))
+	}
+	x.appendRecord(record)
+}
+
+// appendRecord queues a record in the log without applying it. During a rebuild there is no log yet.
+func (x *index) appendRecord(record []byte) {
+	if x.log == nil {
+		return
+	}
+	if _, err := x.log.Append(record); err != nil {
+		panic(fmt.Sprintf("relay: encoded an oversized index record: %v", err))
 	}
 }
 
@@ -155,6 +161,21 @@ func (x *index) removePieces(entry *fileEntry, indexes piece.IndexSet) []pack.Ex
 		x.logRecord(manifest.AppendFileID([]byte{recordFileRemoval}, entry.header.ID))
 	}
 	return removed
+}
+
+// encodePrefix returns the record of a prefix of the current generation.
+func (x *index) encodePrefix(id piece.ID, stripeCount int, digest piece.Digest, extents []pack.Extent) []byte {
+	prefix := prefixEntry{Prefix: piece.Prefix{ID: id, StripeCount: stripeCount}, digest: digest, generation: x.generation, extents: extents}
+	return prefix.encode()
+}
+
+// restatePrefix logs the current prefix of id, or that there is none.
+func (x *index) restatePrefix(id piece.ID) {
+	if prefix := x.prefixes[id]; prefix != nil {
+		x.appendRecord(prefix.encode())
+	} else {
+		x.removePrefix(id)
+	}
 }
 
 // removePrefix forgets the prefix of id, but leaves its extents allocated.

@@ -51,6 +51,8 @@ type pieceWriter struct {
 	extents        []pack.Extent // those of resumed and, once the writer has ended, its own
 	isComplete     bool
 	hasEnded       bool
+
+	hasLoggedCheckpoint, areCheckpointsRevoked bool // guarded by Store.mutex
 }
 
 // createPiece is a [piece.CreateFunc]. It reserves the whole range at once: if that does not fit,
@@ -124,6 +126,7 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 	w.previousDigest = w.digest
 	w.digest.AddBlock(sealed)
 	w.stripeCount++
+	w.queueCheckpoint()
 	return nil
 }
 
@@ -180,16 +183,23 @@ func (w *pieceWriter) queueForCommit(excessBytes int64) {
 	w.extents = slices.Concat(w.extents, w.output.End(excessBytes))
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
+	delete(w.store.checkpoints, w)
 	w.store.endedWriters = append(w.store.endedWriters, w)
 }
 
 // discardRange frees what the writer wrote, and leaves the prefix that it resumed as it was.
 func (w *pieceWriter) discardRange() {
+	var extents []pack.Extent
 	if w.output != nil {
-		w.output.Discard()
+		extents = w.output.Abandon()
 	}
 	w.store.mutex.Lock()
 	defer w.store.mutex.Unlock()
+	if w.store.revokeCheckpoints(w) {
+		w.store.index.retiredExtents = append(w.store.index.retiredExtents, extents...)
+	} else {
+		w.store.heap.Release(extents)
+	}
 	if w.resumed != nil {
 		w.resumed.isOpen = false
 		if w.store.isObsolete(w.id) {

@@ -65,6 +65,7 @@ type Store struct {
 	durableGeneration uint64
 	isSettled         func(manifest.FileID) bool
 	endedWriters      []*pieceWriter                     // wait for the sync of the packs
+	checkpoints       map[*pieceWriter]checkpoint        // of open writers; wait for the sync of the packs
 	unreported        map[manifest.FileID]piece.IndexSet // wait for the sync of the index
 }
 
@@ -101,9 +102,10 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	s := &Store{
-		options:    options,
-		isSettled:  func(manifest.FileID) bool { return false },
-		unreported: map[manifest.FileID]piece.IndexSet{},
+		options:     options,
+		isSettled:   func(manifest.FileID) bool { return false },
+		checkpoints: map[*pieceWriter]checkpoint{},
+		unreported:  map[manifest.FileID]piece.IndexSet{},
 	}
 	_, err := options.FS.Stat(s.getPath(packDirectoryName))
 	if errors.Is(err, fs.ErrNotExist) {

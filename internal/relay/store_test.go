@@ -43,6 +43,24 @@ func TestCutPieceResumesAfterPowerLoss(t *testing.T) {
 	}
 }
 
+func TestOpenPieceResumesFromTheLastCommitAfterPowerLoss(t *testing.T) {
+	const stripeCount = 30
+	p := generatePieces(t, stripeCount)[0]
+	for endStripe := range stripeCount + 1 {
+		memory := vfs.NewMemory()
+		store := createStore(t, memory, testQuotaBytes)
+		requireSuccess(t, store.cutPiece(p, endStripe/3), store.Commit())
+		_, err := store.writeBlocks(p, endStripe/3, endStripe)
+		requireSuccess(t, err, store.Commit())
+		store = restartStore(t, memory)
+		if actual, expected := store.getResumeStripe(p), min(endStripe, stripeCount-1); actual != expected {
+			t.Fatalf("piece committed at stripe %d resumes at %d, expected %d", endStripe, actual, expected)
+		}
+		requireSuccess(t, store.commitPieces(p))
+		store.requirePieces(t, p)
+	}
+}
+
 func TestPrefixHasOneWriterAtItsOwnStripe(t *testing.T) {
 	p := generatePieces(t, 4)[0]
 	store := createStore(t, vfs.NewMemory(), testQuotaBytes)
