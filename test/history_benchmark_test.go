@@ -1,6 +1,7 @@
 package test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -49,7 +50,7 @@ func writeHistory(baseDirectory string) error {
 				return err
 			}
 		}
-		if err := h.Sync(); err != nil {
+		if err := errors.Join(h.Sync(), h.Maintain()); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	m := &s.maintenance
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	err := s.history.RepairDamage()
+	err := s.history.Maintain()
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := len(s.failures) > 0, s.needsCompaction

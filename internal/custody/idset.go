@@ -45,8 +45,11 @@ func appendRun(runs []idRun, run idRun) []idRun {
 
 // NewIDSet returns the set of ids.
 func NewIDSet(ids ...manifest.FileID) IDSet {
+	if !slices.IsSortedFunc(ids, manifest.FileID.Compare) {
+		ids = slices.SortedFunc(slices.Values(ids), manifest.FileID.Compare)
+	}
 	var runs []idRun
-	for _, id := range slices.SortedFunc(slices.Values(ids), manifest.FileID.Compare) {
+	for _, id := range ids {
 		runs = appendRun(runs, idRun{id, id.Sequence})
 	}
 	return IDSet{runs}

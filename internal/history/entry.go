@@ -27,6 +27,9 @@ const (
 	Conflict
 )
 
+// isVersion reports whether an entry with this outcome can be the latest of its path.
+func (o Outcome) isVersion() bool { return o == Delivered || o == Expired }
+
 // Entry describes a settled file.
 type Entry struct {
 	ID         manifest.FileID

@@ -1,17 +1,17 @@
 // Package history is the permanent record of the files that a station or the base has settled.
 //
 // Entries stay on disk in an append-only log, of which there may be several replicas that restore
-// each other. Memory holds only their offsets and hashes. docs/formats/history.md describes the file.
+// each other. Memory holds only their offsets and hashes, which a summary file saves for the next
+// start. docs/formats/history.md describes the files.
 package history
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
+	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"courier/internal/manifest"
 	"courier/internal/recordlog"
@@ -20,7 +20,7 @@ import (
 
 var logFormat = recordlog.Format{Name: "history", Version: 1}
 
-// Options configures [Open]. Every field is required.
+// Options configures [Open]. Every exported field is required.
 type Options struct {
 	FS vfs.FS
 	// Paths names the replicas. Lookups read the first.
@@ -29,6 +29,8 @@ type Options struct {
 	// the evidence. An error cancels the repair.
 	ReportLoss func() error
 	Logger     *slog.Logger
+
+	blockRows int // tests set it to get a summary of few entries
 }
 
 // History is an open history. It is safe for concurrent use.
@@ -36,10 +38,11 @@ type History struct {
 	options   Options
 	isDamaged atomic.Bool // a read has failed its checksum since the logs were opened
 
-	logsMutex sync.RWMutex // held for writing while the logs are replaced; taken before mutex
-	mutex     sync.RWMutex
-	logs      []*recordlog.Log
-	index     *index
+	// Locks are taken in the order of their declaration, and all are held while state is replaced.
+	maintenanceMutex sync.Mutex   // guards the summary and the scrub
+	logsMutex        sync.RWMutex // held for reading during a sync
+	mutex            sync.RWMutex // guards the index and appends
+	*state
 }
 
 // Total sums entries.
@@ -53,63 +56,21 @@ func Create(fileSystem vfs.FS, path string) error {
 	return recordlog.Create(fileSystem, path, logFormat)
 }
 
-// Open reads the replicas, and restores each that is missing, old or damaged from the others.
-// It creates no directory.
+// Open reads the replicas, and restores each that is missing, old or damaged from the others. If
+// they match their summary, it reads only their newest entries and leaves the rest to
+// [History.Maintain]. It creates no directory.
 func Open(options Options) (*History, error) {
-	h := &History{options: options}
-	if err := h.loadLogs(); err != nil {
-		return nil, err
-	}
-	return h, nil
-}
-
-// loadLogs replaces the logs and the index, or keeps them after an error.
-func (h *History) loadLogs() error {
-	var replicas []*replica
-	for _, path := range h.options.Paths {
-		replicas = append(replicas, &replica{path: path, ids: idTable{}})
-	}
-	err := restoreReplicas(h.options, replicas)
-	var logs []*recordlog.Log
-	for _, r := range replicas {
-		if r.log != nil {
-			logs = append(logs, r.log)
+	options.blockRows = cmp.Or(options.blockRows, segmentRows)
+	loaded, err := resumeState(options)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			options.Logger.Info("reading the whole history instead of its summary", "error", err)
+		}
+		if loaded, err = rebuildState(options); err != nil {
+			return nil, err
 		}
 	}
-	var rebuilt *index
-	if err == nil {
-		rebuilt, err = buildIndex(logs[0], replicas[0].recordCount)
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("open history: %w", err), closeLogs(logs))
-	}
-	previousLogs := h.logs
-	h.logs, h.index = logs, rebuilt
-	h.isDamaged.Store(false)
-	return closeLogs(previousLogs)
-}
-
-// RepairDamage repeats the work of [Open] if a read has found damage since. Otherwise it does no I/O.
-func (h *History) RepairDamage() error {
-	if !h.isDamaged.Load() {
-		return nil
-	}
-	h.logsMutex.Lock()
-	defer h.logsMutex.Unlock()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if err := syncLogs(h.logs); err != nil {
-		return err
-	}
-	return h.loadLogs()
-}
-
-// noteDamage schedules a repair if err reports damage, and returns err.
-func (h *History) noteDamage(err error) error {
-	if errors.Is(err, recordlog.ErrDamaged) {
-		h.isDamaged.Store(true)
-	}
-	return err
+	return &History{options: options, state: loaded}, nil
 }
 
 // Append adds entry, unless its ID already has one. Lookups see it at once, and [History.Sync] makes
@@ -118,29 +79,25 @@ func (h *History) Append(entry Entry) error {
 	record := AppendEntry(nil, entry)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.noteDamage(h.index.addEntry(&entry, func() (int64, error) {
-		for _, log := range h.logs[1:] {
-			if _, err := log.Append(record); err != nil {
+	err := h.index.addEntry(&entry, func() (int64, error) {
+		for _, r := range h.replicas {
+			if err := r.appendRecord(r.log.Append, record); err != nil {
 				return 0, err
 			}
 		}
-		return h.logs[0].Append(record)
-	}))
+		return h.replicas[0].last.offset, nil
+	})
+	if h.index.openBlock.rowCount >= h.options.blockRows {
+		h.index.closeBlock(h.listAnchors())
+	}
+	return h.noteDamage(err)
 }
 
 // Sync makes the appended entries durable in every replica. After an error they stay queued.
 func (h *History) Sync() error {
 	h.logsMutex.RLock()
 	defer h.logsMutex.RUnlock()
-	return syncLogs(h.logs)
-}
-
-func syncLogs(logs []*recordlog.Log) error {
-	var group errgroup.Group
-	for _, log := range logs {
-		group.Go(log.Sync)
-	}
-	return group.Wait()
+	return h.syncReplicas()
 }
 
 // Contains reports whether id has an entry. It does no I/O.
@@ -198,14 +155,7 @@ func (h *History) GetTotal(outcomes ...Outcome) Total {
 
 // Close closes the replicas and drops the entries that were not synced.
 func (h *History) Close() error {
-	h.logsMutex.Lock()
-	defer h.logsMutex.Unlock()
-	return closeLogs(h.logs)
-}
-
-func closeLogs(logs []*recordlog.Log) (err error) {
-	for _, log := range logs {
-		err = errors.Join(err, log.Close())
-	}
-	return err
+	h.maintenanceMutex.Lock()
+	defer h.maintenanceMutex.Unlock()
+	return h.closeFiles()
 }

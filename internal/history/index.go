@@ -1,52 +1,35 @@
 package history
 
 import (
-	"errors"
-	"hash/maphash"
+	"cmp"
 
+	"courier/internal/fleet"
 	"courier/internal/recordlog"
+	"courier/internal/wire"
 )
-
-var hashSeed = maphash.MakeSeed()
-
-func hashKey[Key comparable](key Key) uint32 { return uint32(maphash.Comparable(hashSeed, key)) }
 
 // An index locates the entries of a log by ID, path and content.
 type index struct {
 	log          *recordlog.Log
-	offsets      []int64 // by row - 1
-	isSuperseded []bool  // by row - 1
+	offsets      []int64      // by row - 1
+	isSuperseded []bool       // by row - 1
+	newestTimes  []fleet.Time // the latest acceptance in each segment
 	ids          idTable
 	latest       hashTable // by PathKey
 	others       hashTable // by ContentKey: the delivered entries that are not in latest
 	totals       [Conflict + 1]Total
+
+	// The changes that the summary lacks.
+	fullBlocks []block
+	openBlock  block
 }
 
-// buildIndex indexes the intact records of log, of which it expects about rowCount.
-func buildIndex(log *recordlog.Log, rowCount int) (*index, error) {
-	x := &index{log: log, ids: idTable{}, offsets: make([]int64, 0, rowCount)}
+// newIndex returns an empty index with room for rowCount entries and those of some more days.
+func newIndex(log *recordlog.Log, rowCount int) *index {
+	capacity := rowCount + rowCount/8
+	x := &index{log: log, ids: idTable{}, offsets: make([]int64, 0, capacity), isSuperseded: make([]bool, 0, capacity)}
 	x.latest.reserveSlots(rowCount)
-	err := scanIntact(log, func(offset int64, record []byte) error {
-		entry, err := DecodeEntry(record)
-		if err != nil {
-			return err
-		}
-		return x.addEntry(&entry, func() (int64, error) { return offset, nil })
-	})
-	return x, err
-}
-
-// scanIntact visits the records of log and ignores damage, which opening the log has reported.
-func scanIntact(log *recordlog.Log, visit recordlog.Visitor) error {
-	var visitErr error
-	err := log.Scan(func(offset int64, record []byte) error {
-		visitErr = visit(offset, record)
-		return visitErr
-	})
-	if errors.Is(err, recordlog.ErrDamaged) {
-		return visitErr
-	}
-	return err
+	return x
 }
 
 // addEntry indexes entry at the offset that store returns, unless its ID is already indexed.
@@ -55,39 +38,82 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) e
 	if x.ids.getRow(entry.ID) != 0 {
 		return nil
 	}
-	latest, latestSlot, err := findEntry(x, &x.latest, entry.PathKey(), (*Entry).PathKey)
+	latest, latestRow, err := findEntry(x, &x.latest, entry.PathKey(), (*Entry).PathKey)
 	if err != nil {
 		return err
 	}
-	offset, err := store()
-	if err != nil {
+	change := rowChange{id: entry.ID, acceptedAt: entry.AcceptedAt, sizeBytes: entry.SizeBytes, outcome: entry.Outcome}
+	if change.offset, err = store(); err != nil {
 		return err
 	}
-	isVersion := entry.Outcome == Delivered || entry.Outcome == Expired
-	isLatest := isVersion && (latest == nil || entry.Version > latest.Version)
-	x.offsets = append(x.offsets, offset)
-	x.isSuperseded = append(x.isSuperseded, isVersion && !isLatest)
-	row := rowNumber(len(x.offsets))
-	x.ids.setRow(entry.ID, row)
-	x.totals[entry.Outcome].FileCount++
-	x.totals[entry.Outcome].SizeBytes += entry.SizeBytes
-	switch {
-	case !isLatest:
-		x.addContent(entry, row)
-	case latest == nil:
-		x.latest.insertRow(hashKey(entry.PathKey()), row)
-	default:
-		x.addContent(latest, latestSlot.row)
-		x.isSuperseded[latestSlot.row-1] = true
-		latestSlot.row = row
+	other := entry
+	if entry.Outcome.isVersion() && (latest == nil || entry.Version > latest.Version) {
+		change.pathHash, change.replacedRow, other = entry.PathKey().computeHash(), latestRow, latest
 	}
+	if other != nil && other.Outcome != Expired && other.Outcome != Duplicate {
+		change.contentHash = other.ContentKey().computeHash()
+	}
+	x.applyChanges(change)
+	x.openBlock.changes = appendRowChange(x.openBlock.changes, &change)
+	x.openBlock.rowCount++
 	return nil
 }
 
-func (x *index) addContent(entry *Entry, row rowNumber) {
-	if entry.Outcome != Expired && entry.Outcome != Duplicate {
-		x.others.insertRow(hashKey(entry.ContentKey()), row)
+func (x *index) closeBlock(anchors []anchor) {
+	x.openBlock.anchors = anchors
+	x.fullBlocks, x.openBlock = append(x.fullBlocks, x.openBlock), block{}
+}
+
+// applyBlock applies a record of the summary.
+func (x *index) applyBlock(record []byte) error {
+	b, err := decodeBlock(record)
+	if err != nil {
+		return err
 	}
+	var buffer [256]rowChange
+	d := wire.NewDecoder(b.changes)
+	for remainingCount := b.rowCount; remainingCount > 0; remainingCount -= len(buffer) {
+		changes := buffer[:min(remainingCount, len(buffer))]
+		for i := range changes {
+			changes[i] = readRowChange(d, len(x.offsets)+i)
+		}
+		x.applyChanges(changes...)
+	}
+	return d.Finish()
+}
+
+// applyChanges adds a row for each change. The hash tables have a loop of their own, in which the
+// processor overlaps their cache misses.
+func (x *index) applyChanges(changes ...rowChange) {
+	firstRow := rowNumber(len(x.offsets) + 1)
+	for i := range changes {
+		x.appendRow(&changes[i])
+	}
+	for i := range changes {
+		c, row := &changes[i], firstRow+rowNumber(i)
+		if c.replacedRow != 0 {
+			x.latest.replaceRow(c.pathHash, c.replacedRow, row)
+			x.isSuperseded[c.replacedRow-1] = true
+		} else if c.pathHash != 0 {
+			x.latest.insertRow(c.pathHash, row)
+		}
+		if c.contentHash != 0 {
+			x.others.insertRow(c.contentHash, cmp.Or(c.replacedRow, row))
+		}
+	}
+}
+
+func (x *index) appendRow(c *rowChange) {
+	if segment := len(x.offsets) / segmentRows; segment == len(x.newestTimes) {
+		x.newestTimes = append(x.newestTimes, c.acceptedAt)
+	} else {
+		x.newestTimes[segment] = max(x.newestTimes[segment], c.acceptedAt)
+	}
+	x.offsets = append(x.offsets, c.offset)
+	x.isSuperseded = append(x.isSuperseded, c.outcome.isVersion() && c.pathHash == 0)
+	x.ids.setRow(c.id, rowNumber(len(x.offsets)))
+	x.totals[c.outcome].FileCount++
+	x.totals[c.outcome].SizeBytes += c.sizeBytes
 }
 
 // readRow returns nil for row 0.
@@ -107,9 +133,9 @@ func (x *index) readRow(row rowNumber) (*Entry, error) {
 	return &entry, nil
 }
 
-// findEntry returns the entry of table whose key is key and its slot, or nil.
-func findEntry[Key comparable](x *index, table *hashTable, key Key, getKey func(*Entry) Key) (*Entry, *hashSlot, error) {
-	hash := hashKey(key)
+// findEntry returns the entry of table whose key is key and its row, or nil.
+func findEntry[Key tableKey](x *index, table *hashTable, key Key, getKey func(*Entry) Key) (*Entry, rowNumber, error) {
+	hash := key.computeHash()
 	for slot := range table.probeSlots(hash) {
 		if slot.row == 0 {
 			break
@@ -118,8 +144,8 @@ func findEntry[Key comparable](x *index, table *hashTable, key Key, getKey func(
 			continue
 		}
 		if entry, err := x.readRow(slot.row); err != nil || getKey(entry) == key {
-			return entry, slot, err
+			return entry, slot.row, err
 		}
 	}
-	return nil, nil, nil
+	return nil, 0, nil
 }

@@ -2,7 +2,9 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -13,10 +15,16 @@ import (
 	"courier/internal/wire"
 )
 
-// A replica is one copy of the history while it is being opened.
+// A replica is one copy of the history. Its tail is the records that the summary did not cover when
+// it was opened, which without a summary is all of them.
 type replica struct {
 	path        string
 	log         *recordlog.Log // nil if the file is missing
+	last        anchor         // the last record, or zero
+	tailOffset  int64
+	scrubOffset int64 // records from here to tailOffset have not been verified
+
+	// The remaining fields describe the tail while the replica is being opened.
 	ids         idTable
 	recordCount int
 	isDamaged   bool
@@ -24,13 +32,55 @@ type replica struct {
 
 func readRecordID(record []byte) manifest.FileID { return manifest.ReadFileID(wire.NewDecoder(record)) }
 
+// openLog reads the records after r.last. If that is set, it fails unless the log has that record
+// and no damage after it.
 func (r *replica) openLog(fileSystem vfs.FS) error {
-	log, recovery, err := recordlog.Open(fileSystem, r.path, logFormat, func(_ int64, record []byte) error {
-		r.recordCount++
-		r.ids.setRow(readRecordID(record), rowNumber(r.recordCount))
+	start := r.last
+	log, recovery, err := recordlog.OpenAt(fileSystem, r.path, logFormat, start.offset, func(offset int64, record []byte) error {
+		switch r.last = (anchor{offset, readRecordID(record)}); {
+		case r.last == start:
+			r.tailOffset = offset + recordlog.FrameBytes + int64(len(record))
+		case offset == start.offset:
+			return fmt.Errorf("offset %d has file %s, expected %s", offset, r.last.id, start.id)
+		default:
+			r.countRecord(r.last.id)
+		}
 		return nil
 	})
 	r.log, r.isDamaged = log, recovery.DamagedBytes > 0
+	switch isResumed := start.offset > 0; {
+	case isResumed && r.isDamaged:
+		return fmt.Errorf("%s: %w", r.path, recordlog.ErrDamaged)
+	case !isResumed && errors.Is(err, fs.ErrNotExist):
+		return nil
+	}
+	return err
+}
+
+func (r *replica) countRecord(id manifest.FileID) {
+	r.recordCount++
+	r.ids.setRow(id, rowNumber(r.recordCount))
+}
+
+// appendRecord passes record to the Append of r's log, or to that of its rewrite.
+func (r *replica) appendRecord(appendToLog recordlog.AppendFunc, record []byte) error {
+	offset, err := appendToLog(record)
+	if err == nil {
+		r.last = anchor{offset, readRecordID(record)}
+	}
+	return err
+}
+
+// scanTail visits the records of the tail and ignores damage, which opening the log has reported.
+func (r *replica) scanTail(visit recordlog.Visitor) error {
+	var visitErr error
+	err := r.log.ScanRange(r.tailOffset, math.MaxInt64, func(offset int64, record []byte) error {
+		visitErr = visit(offset, record)
+		return visitErr
+	})
+	if errors.Is(err, recordlog.ErrDamaged) {
+		return visitErr
+	}
 	return err
 }
 
@@ -40,14 +90,13 @@ func (r *replica) copyMissing(source *replica) error {
 	if r.ids.containsAll(source.ids) {
 		return nil
 	}
-	err := scanIntact(source.log, func(_ int64, record []byte) error {
+	err := source.scanTail(func(_ int64, record []byte) error {
 		id := readRecordID(record)
 		if r.ids.getRow(id) != 0 {
 			return nil
 		}
-		r.recordCount++
-		r.ids.setRow(id, rowNumber(r.recordCount))
-		if _, err := r.log.Append(record); err != nil || r.recordCount%syncIntervalRecords != 0 {
+		r.countRecord(id)
+		if err := r.appendRecord(r.log.Append, record); err != nil || r.recordCount%syncIntervalRecords != 0 {
 			return err
 		}
 		return ignoreNoSpace(r.log.Sync())
@@ -57,12 +106,14 @@ func (r *replica) copyMissing(source *replica) error {
 
 // removeDamage rewrites the log with its intact records.
 func (r *replica) removeDamage() error {
-	return ignoreNoSpace(r.log.Rewrite(func(appendRecord recordlog.AppendFunc) error {
-		return scanIntact(r.log, func(_ int64, record []byte) error {
-			_, err := appendRecord(record)
-			return err
-		})
-	}))
+	previous := r.last
+	err := r.log.Rewrite(func(appendToLog recordlog.AppendFunc) error {
+		return r.scanTail(func(_ int64, record []byte) error { return r.appendRecord(appendToLog, record) })
+	})
+	if err != nil {
+		r.last = previous
+	}
+	return ignoreNoSpace(err)
 }
 
 // ignoreNoSpace lets a node start on a full disk. The next Sync or Open completes the repair.
@@ -89,10 +140,7 @@ func restoreReplicas(options Options, replicas []*replica) error {
 	var group errgroup.Group
 	for _, r := range replicas {
 		group.Go(func() error {
-			if err := r.openLog(options.FS); !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-			return nil
+			return r.openLog(options.FS)
 		})
 	}
 	if err := group.Wait(); err != nil {
@@ -110,7 +158,8 @@ func restoreReplicas(options Options, replicas []*replica) error {
 		if err := Create(options.FS, r.path); err != nil {
 			return err
 		}
-		if err := r.openLog(options.FS); err != nil {
+		var err error
+		if r.log, _, err = recordlog.Open(options.FS, r.path, logFormat, nil); err != nil {
 			return err
 		}
 	}

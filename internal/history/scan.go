@@ -6,6 +6,7 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/manifest"
@@ -27,14 +28,14 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 		}
 		return visit(entry)
 	}
-	x, bounds := h.splitLog()
+	x, segments := h.splitLog(filter.Since)
 	var damageErr error
-	for len(bounds) > 1 && ctx.Err() == nil {
-		segmentCount := min(runtime.GOMAXPROCS(0), len(bounds)-1)
+	for len(segments) > 0 && ctx.Err() == nil {
+		segmentCount := min(runtime.GOMAXPROCS(0), len(segments))
 		matches, errs := make([][]*Entry, segmentCount), make([]error, segmentCount)
 		var group sync.WaitGroup
 		for i := range segmentCount {
-			group.Go(func() { matches[i], errs[i] = h.filterSegment(x, bounds[i], bounds[i+1], &filter) })
+			group.Go(func() { matches[i], errs[i] = h.filterSegment(x, segments[i], &filter) })
 		}
 		group.Wait()
 		for i, err := range errs {
@@ -48,25 +49,34 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 				}
 			}
 		}
-		bounds = bounds[segmentCount:]
+		segments = segments[segmentCount:]
 	}
 	return cmp.Or(ctx.Err(), damageErr)
 }
 
-// splitLog returns the current index and the offsets that bound its segments.
-func (h *History) splitLog() (*index, []int64) {
+// A segment is the range of the log's offsets that holds segmentRows entries.
+type segment struct{ start, end int64 }
+
+// splitLog returns the current index and its segments, without those that were accepted before since.
+func (h *History) splitLog(since time.Time) (x *index, segments []segment) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	var bounds []int64
-	for row := 0; row < len(h.index.offsets); row += segmentRows {
-		bounds = append(bounds, h.index.offsets[row])
+	x = h.index
+	for i, newestTime := range x.newestTimes {
+		end := x.log.Size()
+		if nextRow := (i + 1) * segmentRows; nextRow < len(x.offsets) {
+			end = x.offsets[nextRow]
+		}
+		if since.IsZero() || !newestTime.UTC().Before(since) {
+			segments = append(segments, segment{x.offsets[i*segmentRows], end})
+		}
 	}
-	return h.index, append(bounds, h.index.log.Size())
+	return x, segments
 }
 
-func (h *History) filterSegment(x *index, start, end int64, filter *Filter) ([]*Entry, error) {
+func (h *History) filterSegment(x *index, s segment, filter *Filter) ([]*Entry, error) {
 	var matches []*Entry
-	err := x.log.ScanRange(start, end, func(_ int64, record []byte) error {
+	err := x.log.ScanRange(s.start, s.end, func(_ int64, record []byte) error {
 		d := wire.NewDecoder(record)
 		id, acceptedAt, path := manifest.ReadFileID(d), fleet.Time(d.ReadVarint()), d.ReadBytes()
 		if !filter.Pattern.containsLiterals(path) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {

@@ -105,6 +105,15 @@ func (t *hashTable) insertRow(hash uint32, row rowNumber) {
 	}
 }
 
+func (t *hashTable) replaceRow(hash uint32, previous, row rowNumber) {
+	for slot := range t.probeSlots(hash) {
+		if slot.row == previous {
+			slot.row = row
+			return
+		}
+	}
+}
+
 // reserveSlots resizes the table so that rowCount rows fill 60% of it.
 func (t *hashTable) reserveSlots(rowCount int) {
 	previous := t.slots

@@ -67,19 +67,25 @@ func Write(fileSystem vfs.FS, path string, format Format, write func(appendRecor
 // had failed become durable only with the next Sync. Open never creates a log: if there is none,
 // the error wraps [os.ErrNotExist].
 func Open(fileSystem vfs.FS, path string, format Format, visit Visitor) (*Log, Recovery, error) {
+	return OpenAt(fileSystem, path, format, 0, visit)
+}
+
+// OpenAt is [Open] without reading the records before startOffset, which is 0 or the offset of a
+// record that was synced. If no record is there, the error wraps [ErrDamaged] and the file is unchanged.
+func OpenAt(fileSystem vfs.FS, path string, format Format, startOffset int64, visit Visitor) (*Log, Recovery, error) {
 	file, err := fileSystem.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return nil, Recovery{}, err
 	}
 	log := &Log{fileSystem: fileSystem, path: path, format: format, file: file, needsDirectorySync: true}
-	recovery, err := log.recoverRecords(visit)
+	recovery, err := log.recoverRecords(startOffset, visit)
 	if err != nil {
 		return nil, Recovery{}, errors.Join(fmt.Errorf("open log %s: %w", path, err), file.Close())
 	}
 	return log, recovery, nil
 }
 
-func (l *Log) recoverRecords(visit Visitor) (Recovery, error) {
+func (l *Log) recoverRecords(startOffset int64, visit Visitor) (Recovery, error) {
 	sizeBytes, err := l.file.Size()
 	if err != nil {
 		return Recovery{}, err
@@ -95,14 +101,19 @@ func (l *Log) recoverRecords(visit Visitor) (Recovery, error) {
 		return Recovery{}, err
 	}
 	frames := scanner{source: l.file, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
-	end, damagedBytes, err := frames.replayRecords(headerBytes, 0, visit)
+	if startOffset == 0 {
+		startOffset = headerBytes
+	} else if _, err := frames.readRecord(startOffset); err != nil {
+		return Recovery{}, err
+	}
+	end, damagedBytes, err := frames.replayRecords(startOffset, 0, visit)
 	if err != nil {
 		return Recovery{}, err
 	}
 	recovery.DamagedBytes += damagedBytes
 	recovery.TornBytes = max(0, sizeBytes-end)
 	l.syncedBytes = end
-	l.unmarkedBytes = end - max(headerBytes, frames.markerOffset+FrameBytes)
+	l.unmarkedBytes = end - max(startOffset, frames.markerOffset+FrameBytes)
 	if err := l.rewriteUnmarked(); err != nil && !vfs.IsNoSpace(err) {
 		return Recovery{}, err
 	}

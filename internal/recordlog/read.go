@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -45,14 +46,11 @@ func (l *Log) ReadRecord(offset int64) ([]byte, error) {
 	l.fileMutex.RLock()
 	defer l.fileMutex.RUnlock()
 	frames := l.newScanner(typicalRecordBytes)
-	record, isMarker, isValid := frames.readFrame(offset)
-	if isValid && !isMarker {
-		return record, nil
+	record, err := frames.readRecord(offset)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", l.path, err)
 	}
-	if frames.err == nil {
-		frames.err = ErrDamaged
-	}
-	return nil, fmt.Errorf("read record at offset %d of %s: %w", offset, l.path, frames.err)
+	return record, nil
 }
 
 // Scan visits, in order, the records that were appended before the call. It does not block Append
@@ -74,4 +72,21 @@ func (l *Log) ScanRange(start, end int64, visit Visitor) error {
 		return fmt.Errorf("scan %s: %w: %d bytes fail their checksum", l.path, ErrDamaged, damagedBytes)
 	}
 	return err
+}
+
+// VerifyRange checks the frames from offset start, which is 0 or an earlier result, that begin before
+// offset end. It returns the offset of the next frame, or that of the first invalid one with an error
+// wrapping [ErrDamaged].
+func (l *Log) VerifyRange(start, end int64) (next int64, err error) {
+	l.fileMutex.RLock()
+	defer l.fileMutex.RUnlock()
+	frames := l.newScanner(readAheadBytes)
+	for next = max(start, headerBytes); next < end; {
+		record, _, isValid := frames.readFrame(next)
+		if !isValid {
+			return next, fmt.Errorf("verify %s at offset %d: %w", l.path, next, cmp.Or(frames.err, ErrDamaged))
+		}
+		next += FrameBytes + int64(len(record))
+	}
+	return next, nil
 }

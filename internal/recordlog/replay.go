@@ -1,6 +1,8 @@
 package recordlog
 
 import (
+	"cmp"
+	"fmt"
 	"io"
 	"slices"
 )
@@ -60,6 +62,15 @@ func (s *scanner) readFrame(offset int64) (record []byte, isMarker, isValid bool
 	}
 	record, isValid = s.readRange(offset+FrameBytes, int(f.length))
 	return record, false, isValid && newRecordFrame(record) == f
+}
+
+// readRecord returns the record at offset. If there is none, the error wraps [ErrDamaged].
+func (s *scanner) readRecord(offset int64) ([]byte, error) {
+	record, isMarker, isValid := s.readFrame(offset)
+	if !isValid || isMarker {
+		return nil, fmt.Errorf("record at offset %d: %w", offset, cmp.Or(s.err, ErrDamaged))
+	}
+	return record, nil
 }
 
 // findMarker returns the offset of the first sync marker at or after offset.
