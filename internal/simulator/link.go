@@ -69,7 +69,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 		Contact:          contact,
 		sim:              sim,
 		idleSinceSeconds: sim.nowSeconds,
-		busyUntilSeconds: sim.nowSeconds + handshakeRoundTrips*contact.RTTMilliseconds/1000,
+		busyUntilSeconds: sim.nowSeconds + HandshakeRoundTrips*contact.RTTMilliseconds/1000,
 		stepSeconds:      min(maxStepSeconds, (contact.EndSeconds-contact.StartSeconds)/minStepsPerContact),
 	}
 	l.controlUntilSeconds = l.busyUntilSeconds

@@ -1,11 +1,13 @@
 package simulator
 
+// HandshakeRoundTrips precede the payload of a contact: TCP, TLS, hello and the first offer.
+const HandshakeRoundTrips = 4
+
 // Costs of the contact protocol. Gossip records and summaries are charged at their encoded size;
 // these are the sizes of what the simulator does not encode.
 const (
-	handshakeRoundTrips = 4    // TCP, TLS, hello, first offer
-	handshakeBytes      = 4500 // mutual TLS 1.3 and both hellos
-	certificateBytes    = 350
+	handshakeBytes   = 4500 // mutual TLS 1.3 and both hellos
+	certificateBytes = 350
 
 	frameBytes     = 5
 	peerStateBytes = frameBytes + 14

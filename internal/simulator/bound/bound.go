@@ -17,8 +17,7 @@ const tolerance = 0.002
 // Bound answers queries about one scenario. It is safe for concurrent use.
 type Bound struct {
 	scenario *scenario.Scenario
-	// EarliestSeconds holds, for each file, the earliest time at which one byte of it can reach
-	// the base, or +Inf.
+	// EarliestSeconds holds, for each file, a time before which it cannot be delivered, or +Inf.
 	EarliestSeconds []float64
 	// partitions are alternative divisions of the stations into independent flow problems. All
 	// stations in one problem share link capacity but may meet each other's deadlines; one problem
@@ -27,20 +26,22 @@ type Bound struct {
 }
 
 // New prepares the bound of s.
-func New(s *scenario.Scenario) *Bound {
+func New(s *scenario.Scenario) *Bound { return newBound(s, ComputeEarliestArrivals(s), false) }
+
+func newBound(s *scenario.Scenario, earliestSeconds []float64, hasQuotas bool) *Bound {
 	contacts := s.ListUsableContacts()
-	b := &Bound{scenario: s, EarliestSeconds: ComputeEarliestArrivals(s)}
+	b := &Bound{scenario: s, EarliestSeconds: earliestSeconds}
 	var stations []int
 	for index, node := range s.Nodes {
 		if node.Role == scenario.RoleStation {
 			stations = append(stations, index)
 		}
 	}
-	b.partitions = [][]*network{{newNetwork(s, contacts, stations)}}
+	b.partitions = [][]*network{{newNetwork(s, contacts, stations, hasQuotas)}}
 	if len(stations) > 1 {
 		var separate []*network
 		for _, station := range stations {
-			separate = append(separate, newNetwork(s, contacts, []int{station}))
+			separate = append(separate, newNetwork(s, contacts, []int{station}, hasQuotas))
 		}
 		b.partitions = append(b.partitions, separate)
 	}

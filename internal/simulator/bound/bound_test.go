@@ -71,3 +71,27 @@ func TestBoundFollowsCapacity(t *testing.T) {
 		t.Errorf("byte_p99 above the capacity = %s, expected infinite", latency)
 	}
 }
+
+func TestProtocolBound(t *testing.T) {
+	for name, test := range map[string]struct {
+		fileMegabytes, quotaMegabytes int64
+		rttMilliseconds               float64
+		expectedByteP99, expectedP99  scenario.Latency
+	}{
+		"the first trip carries the file":   {50, 100, 0, 1049.5, 1000},
+		"the file exceeds the first window": {70, 100, 0, 5009.3, 5000},
+		"the handshake shortens the window": {50, 100, 5000, 5029.5, 5020},
+		"the file exceeds the quota":        {50, 30, 0, 5019.5, 1000},
+	} {
+		s := scenariotest.NewBuilder().AddFile(0, test.fileMegabytes).SetQuota("relay", test.quotaMegabytes).
+			AddContact(0, 60, "station", "relay").AddContact(1000, 100, "relay", "base").
+			AddContact(4000, 60, "station", "relay").AddContact(5000, 100, "relay", "base").Build()
+		for i := range s.Contacts {
+			s.Contacts[i].RTTMilliseconds = test.rttMilliseconds
+		}
+		result := NewForProtocol(s, 4).Measure()
+		if result.ByteP99 > test.expectedByteP99 || result.ByteP99 < test.expectedByteP99*(1-2*tolerance) || result.P99 != test.expectedP99 {
+			t.Errorf("%s: byte_p99 is %g s and p99 %g s, expected %g s or slightly less, and %g s", name, result.ByteP99, result.P99, test.expectedByteP99, test.expectedP99)
+		}
+	}
+}

@@ -22,12 +22,13 @@ const (
 // time slot in which the node has a contact. Data crosses any number of links within a slot, which
 // understates a latency by less than two slots.
 type network struct {
-	slotSeconds float64
-	base        int
-	stations    []int
-	timelines   [][]slotVertex // by node, in ascending order of slots
-	vertexCount int32
-	edges       []edge
+	slotSeconds  float64
+	base         int
+	stations     []int
+	timelines    [][]slotVertex // by node, in ascending order of slots
+	storageBytes []int64        // by node
+	vertexCount  int32
+	edges        []edge
 }
 
 type slotVertex struct {
@@ -42,8 +43,14 @@ type contactSlice struct {
 	capacityBytes int64
 }
 
-func newNetwork(s *scenario.Scenario, contacts []scenario.Contact, stations []int) *network {
+func newNetwork(s *scenario.Scenario, contacts []scenario.Contact, stations []int, hasQuotas bool) *network {
 	n := &network{base: s.BaseIndex(), stations: stations, timelines: make([][]slotVertex, len(s.Nodes)), vertexCount: sinkVertex + 1}
+	n.storageBytes = slices.Repeat([]int64{unlimitedBytes}, len(s.Nodes))
+	for index, node := range s.Nodes {
+		if hasQuotas && node.Role == scenario.RoleRelay {
+			n.storageBytes[index] = node.DiskBytes
+		}
+	}
 	contacts = n.selectReachable(contacts)
 	totalSeconds := 0.0
 	for _, contact := range contacts {
@@ -106,7 +113,7 @@ func (n *network) addVertex(node int, slot int64) int32 {
 		if last.slot == slot {
 			return last.vertex
 		}
-		n.edges = append(n.edges, edge{last.vertex, n.vertexCount, unlimitedBytes, 0})
+		n.edges = append(n.edges, edge{last.vertex, n.vertexCount, n.storageBytes[node], 0})
 	}
 	n.timelines[node] = append(timeline, slotVertex{slot, n.vertexCount})
 	n.vertexCount++

@@ -38,13 +38,17 @@ func requireAllDelivered(t *testing.T, outcome *compare.Outcome) {
 
 func TestPoliciesAreDeterministicAndAboveTheBound(t *testing.T) {
 	s := scenariotest.Generate(t, smoke, 1)
-	lowest := runPolicy(t, compare.Runner{}, s, compare.BoundName)
-	for _, policyName := range append(baseline.ListNames(), "first", policy.DefaultName) {
-		outcome := runPolicy(t, compare.Runner{}, s, policyName)
-		requireAllDelivered(t, outcome)
+	requireNoLower := func(outcome, lowest *compare.Outcome) {
 		if outcome.ByteP50 < lowest.ByteP50 || outcome.ByteP99 < lowest.ByteP99 || outcome.P99 < lowest.P99 {
 			t.Errorf("%q beats the bound %q", outcome.ListDetails(), lowest.ListDetails())
 		}
+	}
+	lowest := runPolicy(t, compare.Runner{}, s, "protocol-bound")
+	requireNoLower(lowest, runPolicy(t, compare.Runner{}, s, compare.BoundName))
+	for _, policyName := range append(baseline.ListNames(), "first", policy.DefaultName) {
+		outcome := runPolicy(t, compare.Runner{}, s, policyName)
+		requireAllDelivered(t, outcome)
+		requireNoLower(outcome, lowest)
 		if repeated := runPolicy(t, compare.Runner{}, s, policyName); !reflect.DeepEqual(outcome, repeated) {
 			t.Errorf("two runs differ: %q and %q", outcome.ListDetails(), repeated.ListDetails())
 		}
@@ -108,7 +112,7 @@ func TestReportIsSelfContainedAndEscaped(t *testing.T) {
 	for load, expectedText := range map[float64]string{1: "meets the deadline", 1000: "This fleet is not enough"} {
 		s := scenariotest.NewBuilder().AddFile(0, 10).AddContact(0, 60, "station", "relay").AddContact(90, 60, "relay", "base").Build().MultiplyLoad(load)
 		comparison, err := compare.Runner{DeadlineSeconds: 3 * scenario.Day}.
-			ComparePolicies(t.Context(), s, []string{"first", "custody", compare.BoundName}, 2, func(*compare.Outcome) {})
+			ComparePolicies(t.Context(), s, []string{"first", "custody", compare.BoundName, "protocol-bound"}, 2, func(*compare.Outcome) {})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -53,7 +53,7 @@ func (c *Comparison) Summarize() string {
 	switch lowest := c.boundLatencies[len(c.boundLatencies)-1]; {
 	case lowest.IsInfinite():
 		return "This fleet is not enough: no policy can deliver 99% of the bytes before the contacts end. Compare at a lower --load."
-	case deadline == 0 || first.Policy == BoundName:
+	case deadline == 0 || bounds[first.Policy] != nil:
 		return fmt.Sprintf("No policy can deliver 99%% of the bytes in less than %s.", lowest)
 	case lowest > deadline:
 		return fmt.Sprintf("This fleet is not enough for a deadline of %s: no policy can deliver 99%% of the bytes in less than %s.", deadline, lowest)
@@ -76,15 +76,19 @@ func (c *Comparison) buildLatencyChart() lineChart {
 	lines := make([]series, len(c.Outcomes))
 	for index, outcome := range c.Outcomes {
 		lines[index] = c.newSeries(index)
-		if outcome.Policy == BoundName {
+		switch {
+		case outcome.Policy == BoundName:
 			for i, latency := range c.boundLatencies {
 				lines[index].addPoint(float64(latency), boundFractions[i])
 			}
-			continue
-		}
-		for percent := range 100 {
-			fraction := float64(percent) / 100
-			lines[index].addPoint(float64(outcome.Latencies.ByteQuantile(fraction)), fraction)
+		case bounds[outcome.Policy] != nil:
+			lines[index].addPoint(float64(outcome.ByteP50), 0.5)
+			lines[index].addPoint(float64(outcome.ByteP99), 0.99)
+		default:
+			for percent := range 100 {
+				fraction := float64(percent) / 100
+				lines[index].addPoint(float64(outcome.Latencies.ByteQuantile(fraction)), fraction)
+			}
 		}
 	}
 	return newLineChart("Latency", "The share of bytes delivered within each latency, up to 99%. Further left is better.",

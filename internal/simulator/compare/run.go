@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -20,6 +21,14 @@ import (
 
 // BoundName selects the max-flow bound in place of a policy.
 const BoundName = "bound"
+
+// bounds are the lower bounds that can be named in place of a policy.
+var bounds = map[string]func(*scenario.Scenario) *bound.Bound{
+	BoundName: bound.New,
+	"protocol-bound": func(s *scenario.Scenario) *bound.Bound {
+		return bound.NewForProtocol(s, simulator.HandshakeRoundTrips)
+	},
+}
 
 // repairVariants are the extremes between which the utility policy's treatment of silent relays lies.
 var repairVariants = map[string]scheduler.PolicyFactory{
@@ -58,12 +67,12 @@ type Runner struct {
 
 // ListPolicyNames returns the names that [Runner.RunPolicy] accepts.
 func ListPolicyNames() []string {
-	return slices.Concat(policy.ListNames(), baseline.ListNames(), []string{BoundName})
+	return slices.Concat(policy.ListNames(), baseline.ListNames(), slices.Sorted(maps.Keys(bounds)))
 }
 
 // CheckPolicy returns an error unless [Runner.RunPolicy] accepts policyName.
 func CheckPolicy(policyName string) error {
-	if policyName == BoundName {
+	if bounds[policyName] != nil {
 		return nil
 	}
 	_, _, err := findPolicy(policyName)
@@ -91,8 +100,8 @@ func findPolicy(policyName string) (string, scheduler.PolicyFactory, error) {
 
 // RunPolicy runs a policy of the daemon, a baseline in the form of [baseline.Parse], or the bound.
 func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName string) (*Outcome, error) {
-	if policyName == BoundName {
-		return &Outcome{Policy: BoundName, Result: &simulator.Result{Result: bound.New(s).Measure()}}, nil
+	if newBound := bounds[policyName]; newBound != nil {
+		return &Outcome{Policy: policyName, Result: &simulator.Result{Result: newBound(s).Measure()}}, nil
 	}
 	fullName, factory, err := findPolicy(policyName)
 	if err != nil {
