@@ -139,8 +139,8 @@ func TestFragmentsAreWithheldAndUsedLast(t *testing.T) {
 		objects = append(objects, allocateBytes(objectBytes))
 	}
 	heap.Release(objects[1])
-	if actual, expected := heap.GetUsage().FreeBytes(), int64(objectBytes+pageBytes); actual != expected {
-		t.Errorf("%d bytes are free, expected %d", actual, expected)
+	if actual, expected := heap.GetUsage(), (piece.Usage{UsedBytes: objectCount*objectBytes - pageBytes, QuotaBytes: heap.options.QuotaBytes}); actual != expected {
+		t.Errorf("usage = %+v, expected %+v", actual, expected)
 	}
 	for _, step := range []struct{ sizeBytes, expectedOffset int }{
 		{1000, 3 * pageBytes},                    // the only free page

@@ -19,15 +19,15 @@ const (
 	withheldFragmentDivisor = 8
 )
 
-// GetUsage returns the allocated bytes, and the quota limited by the file system's free space. It
-// subtracts fragments from the quota, so that a caller who keeps to it does not rewrite their pages.
-// [Heap.Create] can still use them.
+// GetUsage returns the used bytes, and the quota limited by the file system's free space. Fragments
+// count as used, so that a caller who keeps to the quota does not rewrite their pages.
+// [Heap.Create] can still allocate them.
 func (h *Heap) GetUsage() piece.Usage {
 	diskBytes := h.measureFreeDisk()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	withheldBytes := min(h.fragmentBytes, h.fileBytes/withheldFragmentDivisor)
-	return piece.Usage{UsedBytes: h.usedBytes, QuotaBytes: max(0, h.computeCapacity(diskBytes, withheldBytes))}
+	return piece.Usage{UsedBytes: h.usedBytes + withheldBytes, QuotaBytes: h.computeCapacity(diskBytes, withheldBytes) + withheldBytes}
 }
 
 // measureFreeDisk returns the free bytes of the file system beyond the reserve.

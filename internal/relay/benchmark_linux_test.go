@@ -185,9 +185,10 @@ func BenchmarkChurn(b *testing.B) {
 			for storedBytes < 5*quotaBytes {
 				generator := generators[random.IntN(len(generators))]
 				pieceBytes := generator.template.PieceBytes()
-				if usage := store.GetUsage(); usage.FreeBytes() < pieceBytes+slackBytes {
-					fullBytes = usage.UsedBytes
-					requireSuccess(b, store.Commit(), settleRandomFiles(store, isSettled, random))
+				if store.GetUsage().FreeBytes() < pieceBytes+slackBytes {
+					requireSuccess(b, store.Commit())
+					fullBytes = sumExtentBytes(store)
+					requireSuccess(b, settleRandomFiles(store, isSettled, random))
 					continue
 				}
 				err := generator.sendFile(store, len(isSettled), 1)
@@ -198,7 +199,7 @@ func BenchmarkChurn(b *testing.B) {
 			}
 			requireSuccess(b, store.Commit())
 			b.ReportMetric((readProcessCounter(b, "io", "write_bytes")-initialBytes)/float64(storedBytes), "written/stored")
-			b.ReportMetric(float64(fullBytes)/quotaBytes, "used/quota")
+			b.ReportMetric(float64(fullBytes)/quotaBytes, "stored/quota")
 			extentCount := 0
 			for entry := range store.index.iterateFiles() {
 				requireSuccess(b, readFirstPiece(store, int(entry.header.ID.Sequence)))
@@ -208,6 +209,15 @@ func BenchmarkChurn(b *testing.B) {
 			requireSuccess(b, store.Close())
 		})
 	}
+}
+
+func sumExtentBytes(store *Store) (totalBytes int64) {
+	for entry := range store.index.iterateFiles() {
+		for _, extent := range entry.extents {
+			totalBytes += int64(extent.Length)
+		}
+	}
+	return totalBytes
 }
 
 func settleRandomFiles(store *Store, isSettled []bool, random *rand.Rand) error {

@@ -78,8 +78,9 @@ func TestPrefixHasOneWriterAtItsOwnStripe(t *testing.T) {
 	writer.Abort()
 	requireSuccess(t, store.commitPieces(p))
 	store.requirePieces(t, p)
-	if actual, expected := store.GetUsage().UsedBytes, createStore(t, vfs.NewMemory(), testQuotaBytes, p).GetUsage().UsedBytes; actual != expected {
-		t.Errorf("%d bytes are used after duplicates, expected the %d of one copy", actual, expected)
+	requireSuccess(t, store.settleFiles(0))
+	if usage := store.GetUsage(); usage.UsedBytes != 0 {
+		t.Errorf("usage after duplicates and the ack = %+v, expected 0 used bytes", usage)
 	}
 }
 
