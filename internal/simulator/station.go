@@ -100,6 +100,11 @@ func (n *node) acceptFile(f *file) bool {
 	n.scheduler.AddSource(f.header)
 	n.scheduler.SetUsage(n.getUsage())
 	n.wakeLinks(nil)
+	if f.header.Priority == manifest.PriorityUrgent { // its latency on an open link can be less than a step
+		for _, l := range n.links {
+			l.scheduleStep(n.sim.nowSeconds)
+		}
+	}
 	return true
 }
 
