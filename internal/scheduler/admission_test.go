@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"courier/internal/custody"
 	"courier/internal/manifest"
+	"courier/internal/scheduler"
 )
 
 func (f *testFleet) addSmallRelay(quotaMegabytes int64) *testNode {
@@ -82,5 +84,28 @@ func TestCopiesDoNotBlockFileLargerThanEveryRelay(t *testing.T) {
 				f.runContact(carrier, f.base, unlimited)
 			}
 		}, f.acceptFile(16, manifest.PriorityNormal))
+	})
+}
+
+func TestFullRelayIsOfferedNothingUntilAnAckFreesIt(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		relay, first := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
+		l := f.openLink(f.station, relay)
+		l.transferPieces(unlimited)
+		second := f.acceptFile(16, manifest.PriorityNormal)
+		if transfer, ok := l.sending.PlanTransfer(f.now); ok {
+			t.Fatalf("PlanTransfer() = %+v, expected no offer", transfer)
+		}
+		f.base.Ledger().Acknowledge(custody.NewIDSet(first.ID))
+		f.runContact(relay, f.base, 0)
+		usage := relay.reportUsage()
+		if !l.receiving.TakeRetry() {
+			t.Fatal("TakeRetry() = false after the ack, expected true")
+		}
+		l.exchangeGossip()
+		l.sending.UpdatePeer(scheduler.PeerState{Usage: usage})
+		if sent := l.transferPieces(unlimited); !slices.Equal(sent, []manifest.Header{second}) {
+			t.Errorf("sent %v, expected %v", sent, second)
+		}
 	})
 }

@@ -31,6 +31,7 @@ type Contact struct {
 	hasPlan   bool
 	plannedAt fleet.Time
 	peerUsage piece.Usage
+	space     peerSpace
 	// peerStateCount counts the calls of UpdatePeer.
 	peerStateCount int
 	prefixes       map[manifest.FileID]piece.IndexSet
@@ -89,6 +90,7 @@ func (c *Contact) Now() fleet.Time { return c.now }
 func (c *Contact) UpdatePeer(state PeerState) {
 	c.peerUsage = state.Usage
 	c.peerStateCount++
+	c.setPeerFreeBytes(state.Usage.FreeBytes())
 	clear(c.prefixes)
 	for _, prefix := range state.Prefixes {
 		c.prefixes[prefix.File] = c.prefixes[prefix.File].Union(piece.NewIndexSet(prefix.Index))

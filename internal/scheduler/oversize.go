@@ -34,7 +34,7 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 func (c *Contact) isOversize(f *File) bool {
 	pieceBytes, quotaBytes := estimatePieceBytes(f.Header, manifest.MaxEncodedBytes), c.peerUsage.QuotaBytes
 	return c.peer.Role == fleet.RoleRelay && int64(f.K)*pieceBytes > quotaBytes &&
-		int64(int(f.K)-c.scheduler.GetBaseHolding(f.ID).Indexes.Len())*pieceBytes > quotaBytes
+		int64(c.scheduler.countMissingAtBase(f))*pieceBytes > quotaBytes
 }
 
 // hasOlderLargeFile reports whether a file that exceeds the peer's reserve precedes f.

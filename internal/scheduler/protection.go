@@ -41,6 +41,11 @@ func (s *Scheduler) GetBaseHolding(id manifest.FileID) custody.Holding {
 	return s.ledger.GetHoldings(s.baseID, chunk).Find(offset)
 }
 
+func (s *Scheduler) countMissingAtBase(f *File) int {
+	base := s.GetBaseHolding(f.ID)
+	return int(f.K) + int(base.ExtraCount) - base.Indexes.Len()
+}
+
 func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {
 	return func(yield func(Holder) bool) {
 		chunk, offset := custody.LocateFile(id)

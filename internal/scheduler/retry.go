@@ -1,7 +1,12 @@
 package scheduler
 
+import (
+	"courier/internal/fleet"
+	"courier/internal/piece"
+)
+
 // TakeRetry reports, once, that the peer should offer again what this node has declined, or what the
-// peer has withheld because of its quota. The caller then sends its [PeerState] again. It calls
+// peer has withheld for lack of space. The caller then sends its [PeerState] again. It calls
 // TakeRetry after any change of the scheduler.
 func (c *Contact) TakeRetry() bool {
 	isRetryDue := c.isRetryDue
@@ -22,10 +27,18 @@ func (s *Scheduler) allowRetries(excluded *Contact) {
 	}
 }
 
-// noteQuota tells every peer when the quota has grown by an eighth, as when a full file system is cleared.
-func (s *Scheduler) noteQuota(quotaBytes int64) {
-	if s.minQuotaBytes = min(s.minQuotaBytes, quotaBytes); quotaBytes-s.minQuotaBytes > s.minQuotaBytes/8 {
-		s.minQuotaBytes = quotaBytes
+// noteUsage invites the offers that the step from the previous usage to this one makes room for. Senders
+// withhold what a relay has no room for, so a relay tells all of them. A quota that follows the free
+// space of a file system changes constantly, and counts when it has added an eighth of the free space.
+func (s *Scheduler) noteUsage(usage piece.Usage) {
+	s.minQuotaBytes = min(s.minQuotaBytes, usage.QuotaBytes)
+	if usage.FreeBytes() <= s.usage.FreeBytes() {
+		return
+	}
+	s.allowRetries(nil)
+	hasGrown := usage.QuotaBytes-s.minQuotaBytes > usage.FreeBytes()/8
+	if s.config.Role == fleet.RoleRelay && (usage.UsedBytes < s.usage.UsedBytes || hasGrown) {
+		s.minQuotaBytes = usage.QuotaBytes
 		for _, c := range s.contacts {
 			c.AllowRetry()
 		}

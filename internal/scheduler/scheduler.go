@@ -92,10 +92,7 @@ func (s *Scheduler) DirectiveCount() int { return s.directiveCount }
 
 // SetUsage reports the store's disk use.
 func (s *Scheduler) SetUsage(usage piece.Usage) {
-	if usage.FreeBytes() > s.usage.FreeBytes() {
-		s.allowRetries(nil)
-	}
-	s.noteQuota(usage.QuotaBytes)
+	s.noteUsage(usage)
 	s.usage = usage
 }
 

@@ -55,7 +55,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 		}
 		f := proposal.File
 		demand := c.GetDemand(f)
-		if demand.Count == 0 {
+		if demand.Count == 0 || c.withholdForSpace(f) {
 			continue
 		}
 		if demand.Indexes = demand.Indexes.Intersect(c.selectPermitted(f)); demand.Indexes.IsEmpty() {
@@ -73,6 +73,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
 		}
 		c.offered[f.ID] = transfer
+		c.space.freeBytes -= transfer.estimateBytes(count)
 		c.plannedAt = c.now
 		return transfer, true
 	}
@@ -84,6 +85,10 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 	s := c.scheduler
 	delete(c.offered, transfer.Header.ID)
+	isCurrent := transfer.peerStateCount == c.peerStateCount
+	if isCurrent {
+		c.setPeerFreeBytes(c.space.freeBytes + transfer.estimateBytes(transfer.Count-admitted.Len()))
+	}
 	f := s.inventory.find(transfer.Header.ID)
 	if f == nil {
 		return
@@ -96,7 +101,7 @@ func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 		observer.ObserveTransfer(c, f, stored)
 	}
 	// A newer PeerState may have overtaken the confirmation, and then permits one more offer.
-	if (admitted.Len() < transfer.Count || stored.IsEmpty()) && transfer.peerStateCount == c.peerStateCount {
+	if (admitted.Len() < transfer.Count || stored.IsEmpty()) && isCurrent {
 		c.declined[f] = true
 	} else {
 		c.reconsiderFile(f)

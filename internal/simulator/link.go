@@ -92,6 +92,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 	}
 	l.exchangeGossip()
 	for _, e := range l.listEnds() {
+		e.contact.TakeRetry() // the first state covers it
 		l.sendPeerState(e)
 		e.wakeLinks(l)
 	}

@@ -30,6 +30,8 @@ type planner struct {
 	valuation valuation
 	prices    prices
 	plannedAt fleet.Time
+	// peerFreeBytes is the peer's free space when the plan was made.
+	peerFreeBytes int64
 	// capacityBytes is the contact's expected capacity, and contactBytes what the plan expects it to carry.
 	capacityBytes, contactBytes float32
 	// budgetBytes is how much may be sent, or arrive, before the plan is made again.
@@ -57,7 +59,8 @@ type planner struct {
 // Reset implements [scheduler.Planner].
 func (p *planner) Reset() {
 	isCurrent := p.prices.link > 0 && p.budgetBytes >= 0 && !isOlderThan(p.plannedAt, p.contact.Now(), planSeconds)
-	if !isCurrent || p.snapshot.directiveCount != p.policy.scheduler.DirectiveCount() {
+	hasMoreSpace := p.contact.PeerUsage().FreeBytes() > p.peerFreeBytes+p.peerFreeBytes/8
+	if !isCurrent || hasMoreSpace || p.snapshot.directiveCount != p.policy.scheduler.DirectiveCount() {
 		p.makePlan()
 	}
 }
@@ -170,7 +173,7 @@ func (p *planner) makePlan() {
 	p.capacityBytes = model.GetContactBytes(kind)
 	p.contactBytes = p.getContactBytes()
 	p.snapshot.groupFiles(p.contact, max(p.contactBytes/cohortsPerContact, totalBytes/maxCohortCount))
-	p.prices = computePrices(p.contact, &p.snapshot, model)
+	p.prices, p.peerFreeBytes = computePrices(p.contact, &p.snapshot, model), p.contact.PeerUsage().FreeBytes()
 	if isOlderThan(p.plannedAt, now, planSeconds) {
 		p.rankedBytes, p.overdueBytes = 0, 0
 	}
