@@ -18,14 +18,13 @@ import (
 )
 
 const (
-	minFileBytes = 1e6
-	maxFileBytes = 256e6
 	// Upper bounds of the metadata in a relay's used_bytes: a manifest and a signature per piece,
 	// and a 4-byte checksum per block of at least 64 KiB.
-	pieceMetadataBytes = 1024
-	checksumShare      = 4.0 / (64 << 10)
-	pollInterval       = 5 * time.Millisecond
-	startTimeout       = time.Minute
+	pieceMetadataBytes  = 1024
+	checksumShare       = 4.0 / (64 << 10)
+	handshakeRoundTrips = 3 // TCP, TLS and the greeting precede a contact
+	pollInterval        = 5 * time.Millisecond
+	startTimeout        = time.Minute
 )
 
 // measureCourier lets a station with a backlog and an empty relay discover each other, cuts the link,
@@ -65,7 +64,9 @@ func (e *experiment) measureCourier(ctx context.Context) (result, error) {
 	sender, err := station.client.GetStatus(ctx)
 	// This includes what the station had buffered and not yet transmitted.
 	lostSeconds := float64(sender.Totals.SentPayloadBytes-durableBytes) / e.conditions.BytesPerSecond
-	return result{durableBytes, fmt.Sprintf(", contact %.2f s, first block %.2f s, lost %.2f s", contactSeconds, firstBlockSeconds, lostSeconds)}, err
+	connectedSeconds := (e.window + handshakeRoundTrips*e.conditions.RoundTripTime).Seconds() - contactSeconds
+	return result{durableBytes, fmt.Sprintf(", %.2f from the connection opening, contact %.2f s, first block %.2f s, lost %.2f s",
+		computeMegabitRate(durableBytes, connectedSeconds), contactSeconds, firstBlockSeconds, lostSeconds)}, err
 }
 
 func (e *experiment) measureDurableBytes(ctx context.Context, relay *daemon) (int64, error) {
@@ -111,7 +112,7 @@ func (e *experiment) createSources(directory string) error {
 	random := rand.New(rand.NewPCG(e.conditions.Seed, 1))
 	for index, totalBytes := 0, 0.0; totalBytes < e.conditions.BytesPerSecond*e.window.Seconds(); index++ {
 		path := filepath.Join(directory, strconv.Itoa(index))
-		sizeBytes := minFileBytes * math.Pow(maxFileBytes/minFileBytes, random.Float64())
+		sizeBytes := e.minFileBytes * math.Pow(e.maxFileBytes/e.minFileBytes, random.Float64())
 		if err := os.WriteFile(path, []byte(path), 0o644); err != nil {
 			return err
 		}

@@ -18,6 +18,8 @@ type Conditions struct {
 	// BytesPerSecond counts whole IP packets. It is positive, and both directions share it.
 	BytesPerSecond float64
 	RoundTripTime  time.Duration
+	// ExtraRoundTripTime is added 5 s after the link comes up.
+	ExtraRoundTripTime time.Duration
 	// LossPercent applies to each packet independently, in both directions. A lost packet uses airtime.
 	LossPercent float64
 	Seed        uint64
@@ -59,5 +61,9 @@ func (s *shaper) schedulePacket(now time.Duration, end, sizeBytes int) (arrivalT
 	if s.drainTime[1-end] > now {
 		s.drainTime[1-end] += airtime
 	}
-	return s.drainTime[end] + s.RoundTripTime/2, 100*s.random.Float64() >= s.LossPercent
+	delay := s.RoundTripTime / 2
+	if now > 5*time.Second {
+		delay += s.ExtraRoundTripTime / 2
+	}
+	return s.drainTime[end] + delay, 100*s.random.Float64() >= s.LossPercent
 }
