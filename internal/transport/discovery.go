@@ -17,6 +17,8 @@ const (
 	// maxDiscoveredAddresses bounds the dialing that unauthenticated beacons can cause.
 	maxDiscoveredAddresses = 1024
 	maxPortsPerHost        = 8
+	// ipv6DialDelay lets IPv4 win on a link that has both. Its shorter header carries 1.4% more payload.
+	ipv6DialDelay = 100 * time.Millisecond
 )
 
 // discoveredAddress is an address that is being dialed because of its beacons.
@@ -52,7 +54,7 @@ func (t *Transport) discoverPeers() {
 			} else if len(addresses) < maxDiscoveredAddresses && countPorts(addresses, address.Addr()) < maxPortsPerHost {
 				ctx, stopDialing := context.WithCancel(t.lifetime)
 				addresses[address] = &discoveredAddress{time.Now(), stopDialing}
-				tasks.Go(func() { t.redialAddress(ctx, address.String()) })
+				tasks.Go(func() { t.dialDiscovered(ctx, address) })
 			}
 		case <-expiry.C:
 			for address, known := range addresses {
@@ -63,6 +65,17 @@ func (t *Transport) discoverPeers() {
 			}
 		}
 	}
+}
+
+func (t *Transport) dialDiscovered(ctx context.Context, address netip.AddrPort) {
+	if address.Addr().Is6() {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(ipv6DialDelay):
+		}
+	}
+	t.redialAddress(ctx, address.String())
 }
 
 func countPorts(addresses map[netip.AddrPort]*discoveredAddress, host netip.Addr) (count int) {
