@@ -5,17 +5,9 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"courier/internal/fleet"
 )
-
-// MaxAuthorBytes limits the memory that the hints of another node can occupy. Hints beyond it are
-// ignored.
-const MaxAuthorBytes = 64 << 20
-
-// maxFeedCount bounds the part of a [Summary] that describes one author. Station 0 has a feed too.
-const maxFeedCount = MaxStationCount + 1
 
 // author is the hints of one node's newest known incarnation.
 type author struct {
@@ -24,16 +16,8 @@ type author struct {
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
 	hints       map[hintKey]*Record
-	profile     *Profile // the one in hints, which is read far more often than the others
-	memoryBytes int
-}
-
-// feed is one author's hints about one station. Hints travel in counter order, so one counter says
-// how much of a feed a node has.
-type feed struct {
-	station fleet.NodeID
-	counter uint64
-	records []*Record // ascending by counter
+	profile     *Profile  // the one in hints, which is read far more often than the others
+	usage       hintUsage // zero for this node, whose hints have no limit
 }
 
 type hintKey struct {
@@ -41,9 +25,8 @@ type hintKey struct {
 	kind    Kind
 }
 
-// findAfter returns the position of the first record whose counter exceeds counter.
-func (f *feed) findAfter(counter uint64) int {
-	return sort.Search(len(f.records), func(i int) bool { return f.records[i].Version.Counter > counter })
+func getHintKey(record *Record) hintKey {
+	return hintKey{record.Body.(Hint).Subject(), record.Body.Kind()}
 }
 
 // ensureFeed returns nil if the feed is new and a already has maxFeedCount.
@@ -190,16 +173,13 @@ func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 }
 
 func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
-	key := hintKey{hint.Subject(), hint.Kind()}
+	key := getHintKey(record)
 	previous := a.hints[key]
 	if previous != nil && previous.Version.Counter >= record.Version.Counter {
 		return
 	}
-	if a != l.self && a.memoryBytes+estimateMemory(record)-estimateMemory(previous) > MaxAuthorBytes {
-		return
-	}
 	f := a.ensureFeed(key.subject.Station)
-	if f == nil {
+	if f == nil || a != l.self && !l.reserveSpace(a, previous, record) {
 		return
 	}
 	a.revision = l.revision
@@ -208,12 +188,12 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	}
 	f.counter = max(f.counter, record.Version.Counter)
 	if previous != nil {
-		f.records = slices.DeleteFunc(f.records, func(r *Record) bool { return r == previous })
+		f.removeRecords(func(r *Record) bool { return r == previous })
 	}
 	if hint.isObsolete(l.settled) {
 		record = nil
 	} else {
-		f.records = slices.Insert(f.records, f.findAfter(record.Version.Counter), record)
+		f.insertRecord(record)
 	}
 	if previous != record {
 		l.indexHint(a, key, previous, record)
@@ -222,12 +202,11 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 
 func (l *Ledger) removeHints(a *author, isRemoved func(Hint) bool) {
 	for _, f := range a.feeds {
-		f.records = slices.DeleteFunc(f.records, func(record *Record) bool {
-			hint := record.Body.(Hint)
-			if !isRemoved(hint) {
+		f.removeRecords(func(record *Record) bool {
+			if !isRemoved(record.Body.(Hint)) {
 				return false
 			}
-			l.indexHint(a, hintKey{hint.Subject(), hint.Kind()}, record, nil)
+			l.indexHint(a, getHintKey(record), record, nil)
 			return true
 		})
 	}
@@ -235,7 +214,9 @@ func (l *Ledger) removeHints(a *author, isRemoved func(Hint) bool) {
 
 // indexHint replaces removed with added, either of which may be nil, in the lookup tables.
 func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
-	a.memoryBytes += estimateMemory(added) - estimateMemory(removed)
+	if a != l.self {
+		a.usage, l.usage = a.usage.replaceRecord(removed, added), l.usage.replaceRecord(removed, added)
+	}
 	if a.hints[key] = added; added == nil {
 		delete(a.hints, key)
 	}
@@ -255,16 +236,4 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 		}
 	}
 	l.notifyWatchers(removed, added)
-}
-
-// estimateMemory returns the bytes that a record occupies, encoded and decoded.
-func estimateMemory(record *Record) int {
-	if record == nil {
-		return 0
-	}
-	const fixedBytes = 256
-	if holdings, ok := record.Body.(*Holdings); ok {
-		return fixedBytes + len(record.Encoded) + len(holdings.Files)*int(unsafe.Sizeof(Holding{}))
-	}
-	return fixedBytes + 2*len(record.Encoded)
 }

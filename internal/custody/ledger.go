@@ -31,7 +31,8 @@ type Ledger struct {
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
 	holders    map[Chunk][]*Record
-	requested  Request // the union over all stations
+	requested  Request   // the union over all stations
+	usage      hintUsage // of the other nodes' hints
 
 	counter   uint64
 	revision  uint64

@@ -124,6 +124,45 @@ func TestGossipConvergesAcrossCutsAndLostStores(t *testing.T) {
 	}
 }
 
+// mergeSubset merges a random half of the records of from, as a relay that withholds the others would.
+func mergeSubset(random *rand.Rand, from, to *Ledger) {
+	for record := range from.Records() {
+		if random.IntN(2) == 0 {
+			to.Merge(record)
+		}
+	}
+}
+
+func TestHonestPeerSuppliesWithheldHints(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		author, honest, deceived, neighbor := NewLedger(1, 1, nil), NewLedger(2, 1, nil), NewLedger(3, 1, nil), NewLedger(4, 1, nil)
+		neighborSummary := neighbor.Summarize() // of a contact that stays open
+		updateNeighbor := func() {
+			for _, record := range slices.Concat(deceived.ListMissing(neighborSummary)) {
+				neighbor.Merge(record)
+			}
+		}
+		for range 3 {
+			for range 20 {
+				changeLedger(random, author)
+			}
+			mergeSubset(random, author, deceived)
+			updateNeighbor()
+		}
+		sendGossip(t, author, honest, noLimit)
+		for range 2 { // The first contact may only bring the ack that removes the newest hint.
+			sendGossip(t, honest, deceived, noLimit)
+		}
+		updateNeighbor()
+		for _, l := range []*Ledger{deceived, neighbor} {
+			if actual, expected := listEncoded(l), listEncoded(author); !slices.Equal(actual, expected) {
+				t.Fatalf("seed %d: the %d records of ledger %s differ from the author's %d", seed, len(actual), l.self.id, len(expected))
+			}
+		}
+	}
+}
+
 func TestWipedRelayWithdrawsItsCustodyInEitherEpochOrder(t *testing.T) {
 	id := manifest.FileID{Station: 1}
 	for _, newEpoch := range []fleet.Epoch{4, 6} {

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -58,5 +59,38 @@ func TestHintsBeyondTheMemoryLimitAreSkipped(t *testing.T) {
 	}
 	if _, isMerged := mergeChunk(3, 0); !isMerged {
 		t.Error("the hint of another author was skipped")
+	}
+}
+
+func TestFloodsShareTheLimitsOfANode(t *testing.T) {
+	for name, test := range map[string]struct {
+		role                 fleet.Role
+		fileCount, hintCount int
+	}{
+		"memory of a relay": {fleet.RoleRelay, ChunkSize, 5000},
+		"count at the base": {fleet.RoleBase, 1, maxHintCount/3 + 1000},
+	} {
+		l, files := NewLedger(9, 1, nil), make([]Holding, test.fileCount)
+		l.Publish(&Profile{Role: test.role})
+		for author, count := range []int{test.hintCount, test.hintCount, test.hintCount, 100} {
+			for index := range count {
+				chunk := Chunk{Station: fleet.NodeID(1 + index/1000), Epoch: fleet.Epoch(index)}
+				l.Merge(&Record{Author: fleet.NodeID(1 + author), Version: Version{Counter: uint64(1 + index)}, Body: &Holdings{Chunk: chunk, Files: files}})
+			}
+		}
+		var total hintUsage
+		counts := make([]int, 4)
+		for record := range l.Records() {
+			if record.Author != l.self.id {
+				total = total.replaceRecord(nil, record)
+				counts[record.Author-1]++
+			}
+		}
+		if share := l.computeShare(total); share < 0.99 || share > 1 {
+			t.Errorf("%s: the hints occupy %+v, or %.3f of the limit, expected all of it", name, total, share)
+		}
+		if counts[3] != 100 || slices.Max(counts[:3])-slices.Min(counts[:3]) > 2 {
+			t.Errorf("%s: the authors have %v hints, expected three equal shares and 100", name, counts)
+		}
 	}
 }

@@ -22,16 +22,6 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 	return l.revision != revision
 }
 
-// ForgetOtherNodesHints makes peers send those hints again. It repairs a ledger that was restored with
-// gaps, which a [Summary] cannot express.
-func (l *Ledger) ForgetOtherNodesHints() {
-	for _, a := range l.authors {
-		if a != l.self {
-			l.resetAuthor(a, Incarnation{})
-		}
-	}
-}
-
 func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 	var kept, removed []*Record
 	clear(l.marks)

@@ -8,8 +8,11 @@ import (
 	"courier/internal/wire"
 )
 
-// maxAuthorCount bounds the memory of a decoded [Summary].
-const maxAuthorCount = 1 << 16
+// These bound the memory of a decoded [Summary]. Its counters include those of the sender's own hints.
+const (
+	maxAuthorCount  = 1 << 16
+	maxCounterCount = 2 * maxHintCount
+)
 
 // Summary says which records a peer has. During a contact it is the cursor of the gossip:
 // [Ledger.ListMissing] advances it over what is sent, and [Summary.Add] over what is received.
@@ -31,11 +34,6 @@ type authorCursor struct {
 	feeds       []feedCursor
 }
 
-type feedCursor struct {
-	station fleet.NodeID
-	counter uint64
-}
-
 // NewSummary returns the summary of a node that has no records.
 func NewSummary(node fleet.NodeID) *Summary {
 	return &Summary{node: node, facts: map[factID]bool{}, authors: map[fleet.NodeID]*authorCursor{}}
@@ -53,7 +51,7 @@ func (l *Ledger) Summarize() *Summary {
 	for _, a := range l.authors {
 		cursor := &authorCursor{a.incarnation, make([]feedCursor, len(a.feeds))}
 		for i, f := range a.feeds {
-			cursor.feeds[i] = feedCursor{f.station, f.counter}
+			cursor.feeds[i] = newFeedCursor(f.station, f.listCounters())
 		}
 		s.authors[a.id] = cursor
 	}
@@ -67,34 +65,35 @@ func (s *Summary) Add(record *Record) {
 		s.facts[record.factID] = true
 		return
 	}
-	s.advanceFeed(record.Author, hint.Subject().Station, record.Version)
+	if cursor := s.ensureCursor(record.Author, record.Version.Incarnation, hint.Subject().Station); cursor != nil {
+		cursor.counter = max(cursor.counter, record.Version.Counter)
+	}
 	if profile, ok := hint.(*Profile); ok && record.Author == s.node && !slices.Equal(s.stations, profile.Stations) {
 		s.stations, s.listedRevision = profile.Stations, 0
 	}
 }
 
-// advanceFeed notes that the peer has a feed up to version, and returns the counter after which it
-// lacked the records of that incarnation.
-func (s *Summary) advanceFeed(author, station fleet.NodeID, version Version) uint64 {
+// ensureCursor returns what the peer has of a feed, or nil if the peer would ignore its records: it
+// knows a newer incarnation, or has maxFeedCount others.
+func (s *Summary) ensureCursor(author fleet.NodeID, incarnation Incarnation, station fleet.NodeID) *feedCursor {
 	cursor := s.authors[author]
-	if cursor == nil || cursor.incarnation.compare(version.Incarnation) < 0 {
-		cursor = &authorCursor{incarnation: version.Incarnation}
+	if cursor == nil || cursor.incarnation.compare(incarnation) < 0 {
+		cursor = &authorCursor{incarnation: incarnation}
 		s.authors[author] = cursor
 	}
-	if cursor.incarnation != version.Incarnation {
-		return version.Counter
+	if cursor.incarnation != incarnation {
+		return nil
 	}
-	for i, f := range cursor.feeds {
-		if f.station == station {
-			cursor.feeds[i].counter = max(f.counter, version.Counter)
-			return f.counter
+	for i := range cursor.feeds {
+		if cursor.feeds[i].station == station {
+			return &cursor.feeds[i]
 		}
 	}
 	if len(cursor.feeds) == maxFeedCount {
-		return version.Counter // the peer would ignore the feed
+		return nil
 	}
-	cursor.feeds = append(cursor.feeds, feedCursor{station, version.Counter})
-	return 0
+	cursor.feeds = append(cursor.feeds, feedCursor{station: station})
+	return &cursor.feeds[len(cursor.feeds)-1]
 }
 
 // ListMissing returns the records that peer lacks and has a use for, and adds them to peer. urgent
@@ -127,12 +126,13 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			if isCatalogue := f.station == a.id; !isCatalogue && (a == l.self || a.id == peer.node) {
 				list = &urgent
 			}
-			if f.station == 0 || peer.servesStation(f.station) {
-				counter := peer.advanceFeed(a.id, f.station, Version{a.incarnation, f.counter})
-				if isForgotten {
-					counter = 0
-				}
-				*list = append(*list, f.records[f.findAfter(counter):]...)
+			if f.station != 0 && !peer.servesStation(f.station) {
+				continue
+			}
+			if isForgotten {
+				*list = append(*list, f.records...)
+			} else if cursor := peer.ensureCursor(a.id, a.incarnation, f.station); cursor != nil {
+				*list = cursor.appendMissing(*list, f)
 			}
 		}
 	}
@@ -187,9 +187,7 @@ func AppendSummary(b []byte, s *Summary) []byte {
 	b = wire.AppendUvarint(b, len(s.authors))
 	for id, cursor := range s.authors {
 		b = appendIncarnation(wire.AppendUint32(b, id), cursor.incarnation)
-		b = wire.AppendList(b, cursor.feeds, func(b []byte, f feedCursor) []byte {
-			return wire.AppendUvarint(wire.AppendUint32(b, f.station), f.counter)
-		})
+		b = wire.AppendList(b, cursor.feeds, appendFeedCursor)
 	}
 	return b
 }
@@ -201,10 +199,13 @@ func DecodeSummary(node fleet.NodeID, encoded []byte) (*Summary, error) {
 	for range d.ReadCount() {
 		s.facts[factID(d.ReadUint64())] = true
 	}
+	remainingCount := maxCounterCount
 	for count := d.ReadBoundedCount(maxAuthorCount); count > 0 && d.Err() == nil; count-- {
 		id, incarnation := readNodeID(d), readIncarnation(d)
 		s.authors[id] = &authorCursor{incarnation, wire.ReadBoundedList(d, maxFeedCount, func(d *wire.Decoder) feedCursor {
-			return feedCursor{readNodeID(d), d.ReadUvarint()}
+			cursor := readFeedCursor(d, remainingCount)
+			remainingCount -= len(cursor.counters)
+			return cursor
 		})}
 	}
 	if err := d.Finish(); err != nil {

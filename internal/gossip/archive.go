@@ -61,9 +61,6 @@ func OpenArchive(fileSystem vfs.FS, directory string, ledger *custody.Ledger, ke
 		return nil, fmt.Errorf("open the gossip archive: %w", err)
 	}
 	a.log = log
-	if isDamaged {
-		ledger.ForgetOtherNodesHints()
-	}
 	if isPurged := PurgeRevoked(ledger, keyring); !isPurged && !isDamaged {
 		a.saved = saved
 	}

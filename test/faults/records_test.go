@@ -165,21 +165,29 @@ func readPeakMemoryBytes(t *testing.T, node *clitest.Node) int64 {
 	return kibibytes * kibibyte
 }
 
-func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
+func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) { floodRelayWithHints(t, 1) }
+
+func TestFloodsOfSeveralRelaysFitInARelaysMemory(t *testing.T) { floodRelayWithHints(t, 3) }
+
+// floodRelayWithHints has each of authorCount mock relays exceed the limit of one author.
+func floodRelayWithHints(t *testing.T, authorCount int) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs /proc")
 	}
 	r := newRoute(t, mebibyte).startNodes()
 	r.sendFiles(1000)
-	mock := r.enrollMockRelay("mock")
 	hints := make([]custody.Hint, custody.MaxAuthorBytes/(10*kibibyte))
 	for index := range hints {
 		id := manifest.FileID{Station: stationID, Epoch: fleet.Epoch(index)}
 		hints[index] = claimChunk(manifest.Header{ID: id, SizeBytes: 1 << 35, BlockBytes: manifest.DefaultBlockBytes, K: 16})
 	}
-	mock.spreadRecords(r.relay, mock.signHints(mock.ID, hints...)...)
+	for index := range authorCount {
+		mock := r.enrollMockRelay(fmt.Sprint("mock-", index))
+		mock.spreadRecords(r.relay, mock.signHints(mock.ID, hints...)...)
+	}
 	r.requireDelivery(1)
-	if peakMebibytes := readPeakMemoryBytes(t, r.relay) / mebibyte; peakMebibytes < 64 || peakMebibytes > 256 {
+	peakMebibytes := readPeakMemoryBytes(t, r.relay) / mebibyte
+	if t.Logf("peak RSS: %d MiB", peakMebibytes); peakMebibytes < 64 || peakMebibytes > 256 {
 		t.Errorf("the relay's peak RSS is %d MiB, expected the 64 MiB of hints and at most 256 MiB", peakMebibytes)
 	}
 }

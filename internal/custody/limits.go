@@ -1,0 +1,85 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+
+	"courier/internal/fleet"
+)
+
+// The limits on the hints of other nodes. See journal/facts-and-hints.md.
+const (
+	// MaxAuthorBytes limits the memory that the hints of one author occupy.
+	MaxAuthorBytes = 64 << 20
+	// maxRelayHintBytes limits the memory of all authors' hints on a relay, which has 256 MiB, and
+	// maxHintBytes on a station or the base.
+	maxRelayHintBytes = 64 << 20
+	maxHintBytes      = 1 << 30
+	// maxHintCount keeps a [Summary] within a frame.
+	maxHintCount = 1 << 18
+	// maxFeedCount limits the feeds of one author. Station 0 has a feed too.
+	maxFeedCount = MaxStationCount + 1
+)
+
+// hintUsage sums a set of hints.
+type hintUsage struct{ memoryBytes, count int }
+
+// replaceRecord returns the usage after added has replaced removed. Either may be nil.
+func (u hintUsage) replaceRecord(removed, added *Record) hintUsage {
+	if removed != nil {
+		u = hintUsage{u.memoryBytes - estimateMemory(removed), u.count - 1}
+	}
+	if added != nil {
+		u = hintUsage{u.memoryBytes + estimateMemory(added), u.count + 1}
+	}
+	return u
+}
+
+// estimateMemory returns the bytes that a record occupies, encoded and decoded.
+func estimateMemory(record *Record) int {
+	const fixedBytes = 256
+	if holdings, ok := record.Body.(*Holdings); ok {
+		return fixedBytes + len(record.Encoded) + len(holdings.Files)*int(unsafe.Sizeof(Holding{}))
+	}
+	return fixedBytes + 2*len(record.Encoded)
+}
+
+// computeShare returns the fraction of this node's limits that usage occupies.
+func (l *Ledger) computeShare(usage hintUsage) float64 {
+	maxBytes := float64(maxHintBytes)
+	if l.self.profile != nil && l.self.profile.Role == fleet.RoleRelay {
+		maxBytes = maxRelayHintBytes
+	}
+	return max(float64(usage.memoryBytes)/maxBytes, float64(usage.count)/maxHintCount)
+}
+
+// reserveSpace reports whether added may replace removed among the hints of another node a. At this
+// node's limits it drops hints of the author with the largest share, unless that would be a. A flood
+// therefore cannot displace an author that has less than an equal share.
+func (l *Ledger) reserveSpace(a *author, removed, added *Record) bool {
+	usage := a.usage.replaceRecord(removed, added)
+	if usage.memoryBytes > MaxAuthorBytes {
+		return false
+	}
+	for l.computeShare(l.usage.replaceRecord(removed, added)) > 1 {
+		largest := slices.MaxFunc(l.authors, func(x, y *author) int { return cmp.Compare(l.computeShare(x.usage), l.computeShare(y.usage)) })
+		if l.computeShare(largest.usage) <= l.computeShare(usage) {
+			return false
+		}
+		l.dropLastHint(largest)
+	}
+	return true
+}
+
+// dropLastHint removes the hint of a that peers send last, so that full nodes keep the same ones.
+func (l *Ledger) dropLastHint(a *author) {
+	for _, f := range slices.Backward(a.feeds) {
+		if len(f.records) > 0 {
+			last := f.records[len(f.records)-1]
+			f.removeRecords(func(record *Record) bool { return record == last })
+			l.indexHint(a, getHintKey(last), last, nil)
+			return
+		}
+	}
+}
