@@ -43,23 +43,33 @@ func startWithUnsetClock(t *testing.T, node *clitest.Node) {
 
 func TestEmptiedStationWithAnUnsetClockSupersedesItsEarlierVersions(t *testing.T) {
 	t.Parallel()
-	station, relay, base := startChain(t)
+	fleet := clitest.NewFleet(t)
+	base, station, relays := fleet.Base.Start(), fleet.AddNode("station", "station").Start(), startRelays(fleet, 2)
+	relay, slowRelay := relays[0], relays[1]
 	source := t.TempDir()
-	grownBefore, grownAfter := clitest.WriteRandomFile(t, source+"/before", 1000), clitest.WriteRandomFile(t, source+"/after", 1000)
-	station.Send("--root", source, source)
+	writeVersion := func(name string, sizeBytes int64, modTime time.Time) string {
+		path := clitest.WriteRandomFile(t, filepath.Join(source, name), sizeBytes)
+		requireSuccess(t, os.Chtimes(path, time.Time{}, modTime))
+		return path
+	}
+	now, unsetTime := time.Now(), time.Unix(60, 0)
+	station.Send(writeVersion("dated", 1000, now), writeVersion("before-contact", 1000, now), writeVersion("after-contact", 1000, now),
+		writeVersion("future", 1000, now.AddDate(5, 0, 0)))
 	makeRoundTrip(relay, station, base)
-	clitest.WriteRandomFile(t, grownBefore, 2000)
+	station.Send(writeVersion("overtaken", 1000, now))
+	slowRelay.Visit(station)
 	station.Kill()
 	requireSuccess(t, os.RemoveAll(filepath.Join(station.Directory, daemon.StoreDirectoryName)))
 	station.MustRun("init", "store")
 	startWithUnsetClock(t, station)
 
-	station.Send("--root", source, grownBefore) // before any contact, so only its modification time orders it
+	station.Send(writeVersion("dated", 2000, time.Now()), writeVersion("before-contact", 2000, unsetTime),
+		writeVersion("future", 2000, time.Now()), writeVersion("overtaken", 2000, unsetTime))
 	station.Visit(relay)
-	requireSuccess(t, os.Chtimes(clitest.WriteRandomFile(t, grownAfter, 2000), time.Time{}, time.Unix(60, 0)))
-	station.Send("--root", source, grownAfter) // only the relay's contact history orders it
+	station.Send(writeVersion("after-contact", 2000, unsetTime))
 	station.Visit(relay)
 	relay.Visit(base)
+	slowRelay.Visit(base)
 
 	clitest.CompareTrees(t, base.GetDeliveredPath("station", ""), source)
 }

@@ -222,3 +222,34 @@ func TestConnectedClonesStopRepublishing(t *testing.T) {
 		return receivedBytes <= maxHeartbeatBytes
 	})
 }
+
+func TestClonedBaseStopsAtTheFirstAckOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	fleet := clitest.NewFleet(t)
+	clone, original, station := startCopy(t, fleet.Base), fleet.Base.Start(), fleet.AddNode("station", "station").Start()
+	relays := startRelays(fleet, 2)
+	sendRandomFile(t, station, "first")
+	makeRoundTrip(relays[0], station, original)
+	sendRandomFile(t, station, "second")
+	relays[0].Visit(station)
+	relays[1].Visit(station)
+	relays[0].Visit(original)
+	for range 2 {
+		relays[1].Visit(clone) // has the ack of the first file and all pieces of the second
+		if files := clitest.SummarizeTree(t, clone.GetDeliveredPath("", "")); len(files) > 0 || !hasWarningCode(clone, "history_lost") {
+			t.Fatalf("the clone delivered %v and has the warnings %+v, expected nothing and history_lost", files, clone.GetStatus().Warnings)
+		}
+		clone.Kill()
+		clone.Start()
+	}
+	if hasWarningCode(original, "history_lost") {
+		t.Error("the original has stopped, although only it has delivered files")
+	}
+
+	original.Stop() // The clone is now a restored backup.
+	relays[0].Visit(clone)
+	clone.MustRun("confirm")
+	source, _ := sendRandomFile(t, station, "third")
+	makeRoundTrip(relays[1], station, clone)
+	clitest.CompareTrees(t, clone.GetDeliveredPath("station", ""), filepath.Dir(source))
+}

@@ -217,8 +217,18 @@ func checkRestoredBackup(p *procedure) {
 		p.sourceDirectory = p.TempDir()
 		p.runBlock(node, restoreBlock)
 		p.sendFile("after the restore of "+node.Name, 1000)
+		if node == p.base {
+			p.confirmHistory()
+		}
 		p.requireDelivery()
 	}
+}
+
+// confirmHistory returns the acks to a base whose history is incomplete, and runs the next block there.
+func (p *procedure) confirmHistory() {
+	makeRoundTrip(p.relay, p.station, p.base)
+	p.requireMatch(p.runBlock(p.base, p.takeBlock()), "delivery resumed")
+	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
 }
 
 func checkReplacedBase(p *procedure) {
@@ -242,9 +252,7 @@ func checkReplacedBase(p *procedure) {
 	p.requireMatch(replaceComputer("delivered", "staging", "versions", "delivery-log"), "nothing is delivered")
 	p.sourceDirectory = p.TempDir()
 	p.sendFile("without the output disk", 1000)
-	makeRoundTrip(p.relay, p.station, p.base)
-	p.runBlock(p.base, p.takeBlock())
-	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
+	p.confirmHistory()
 	p.requireDelivery()
 }
 

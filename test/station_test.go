@@ -186,6 +186,25 @@ func TestBaseRequestsFilesAgain(t *testing.T) {
 	}
 }
 
+func TestEmptiedStationLearnsOfLostFilesFromTheBase(t *testing.T) {
+	r := startRoute(t, nil)
+	id := r.station.Send(r.writeFile("survey.segy", 3_000_000))[0].ID
+	drone := r.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
+	drone.Visit(r.station)
+	r.station.Destroy()
+	r.station = r.fleet.AddNode(r.station.Name, "station", "--replace")
+	for range 2 { // A higher generation withdraws the catalogue before any relay has returned it.
+		r.station.Kill()
+		r.relay.Visit(r.station.Start())
+	}
+	drone.Visit(r.station)
+	drone.Visit(r.base)
+	drone.Visit(r.station)
+	if lost := r.station.ListFiles("--state", "source-lost"); len(lost) != 1 || lost[0].ID != id {
+		t.Errorf("lost files = %+v, expected %s", lost, id)
+	}
+}
+
 func TestEmptiedStationListsItsLostFiles(t *testing.T) {
 	r := startRoute(t, nil)
 	id := r.station.Send(r.writeFile("survey.segy", 3_000_000))[0].ID

@@ -83,7 +83,7 @@ func TestUnavailablePathsGoToVersions(t *testing.T) {
 		expected[f.versionName(name)] = f
 	}
 	parent, child := newSource(50, "a", 10), newSource(51, "a/b", 10)
-	unordered := newSource(52, "a/b", 10, func(f *sourceFile) { f.Version = child.Version })
+	unordered := newSource(52, "a/b", 10, func(f *sourceFile) { f.ID.Epoch, f.Version = child.ID.Epoch+1, child.Version })
 	unusual := newSource(53, "MN.VLC..LHN/caf\xe9:\n"+strings.Repeat("n", 249), 10)
 	x.sendFiles(parent, child, unordered, unusual)
 	expected[parent.versionName("a")], expected[child.outputName()] = parent, child

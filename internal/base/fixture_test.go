@@ -146,6 +146,7 @@ func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Stor
 	options := Options{
 		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed,
 		GetStationName: func(fleet.NodeID) (string, bool) { return "north", true },
+		CompareRuns:    func(fleet.NodeID, fleet.Epoch, fleet.Epoch) int { return 0 },
 		Now:            func() fleet.Time { return 1_800_000_000 },
 		Logger:         slog.New(slog.DiscardHandler),
 	}

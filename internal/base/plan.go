@@ -13,19 +13,20 @@ import (
 // file whose plan depends on another file of the batch waits for the next.
 type planner struct {
 	store          *Store
-	newestVersions map[history.PathKey]uint64
-	hasPath        map[history.PathKey]bool
+	newestVersions map[history.PathKey]*history.Entry
 	hasContent     map[history.ContentKey]bool
 	directories    directorySet // found to be directories, not symbolic links
 }
 
 // planBatch splits queue into the deliveries that have a plan or an error, and those that must wait.
 func (s *Store) planBatch(queue []*delivery) (batch, waiting []*delivery) {
-	p := planner{s, map[history.PathKey]uint64{}, map[history.PathKey]bool{}, map[history.ContentKey]bool{}, directorySet{}}
+	p := planner{s, map[history.PathKey]*history.Entry{}, map[history.ContentKey]bool{}, directorySet{}}
 	for _, d := range queue {
 		d.superseded = nil
 		d.entry, d.err = s.describeFile(d.file)
-		p.newestVersions[d.entry.PathKey()] = max(p.newestVersions[d.entry.PathKey()], d.entry.Version)
+		if newest := p.newestVersions[d.entry.PathKey()]; newest == nil || s.isNewer(&d.entry, newest) {
+			p.newestVersions[d.entry.PathKey()] = &d.entry
+		}
 	}
 	for _, d := range queue {
 		if d.err == nil {
@@ -53,12 +54,10 @@ func (s *Store) describeFile(file *stagedFile) (history.Entry, error) {
 // claimDestination reports whether entry is independent of the batch so far, and if so adds it.
 // The newest version of a path goes first, so that all others are late and share the next batch.
 func (p *planner) claimDestination(entry *history.Entry) bool {
-	pathKey, takesPath := entry.PathKey(), entry.Outcome == history.Delivered
-	if p.hasContent[entry.ContentKey()] || takesPath && (p.hasPath[pathKey] || entry.Version < p.newestVersions[pathKey]) {
+	if p.hasContent[entry.ContentKey()] || entry.Outcome == history.Delivered && entry != p.newestVersions[entry.PathKey()] {
 		return false
 	}
 	p.hasContent[entry.ContentKey()] = true
-	p.hasPath[pathKey] = p.hasPath[pathKey] || takesPath
 	return true
 }
 
@@ -75,12 +74,14 @@ func (p *planner) planDelivery(d *delivery) error {
 	switch {
 	case err != nil:
 		return err
-	case latest != nil && entry.Version <= latest.Version:
+	case latest != nil && !s.isNewer(entry, latest):
 		entry.Outcome = history.Late
 		return nil
 	case manifest.ValidatePath(entry.Path) != nil || d.conflictCount >= maxNameConflicts:
 		entry.Outcome = history.Conflict
 		return nil
+	case latest != nil:
+		entry.Version = max(entry.Version, latest.Version+1) // the history orders by number alone
 	}
 
 	destination := s.layout.outputPath(entry)

@@ -64,7 +64,8 @@ func (s *Store) openHistory() error {
 		return err
 	}
 	s.isUnconfirmed.Store(isUnconfirmed)
-	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: s.suspendDelivery, Logger: s.options.Logger})
+	reportLoss := func() error { return s.SuspendDelivery("the delivery log and the index are both missing or damaged") }
+	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: reportLoss, Logger: s.options.Logger})
 	return err
 }
 
@@ -133,10 +134,15 @@ func (s *Store) reportPastDeliveries() {
 	}
 }
 
-// suspendDelivery durably stops deliveries, because the base no longer knows which would be repeats.
-func (s *Store) suspendDelivery() error {
-	s.options.Logger.Error(`the delivery log and the index are both missing or damaged, delivery waits for "courier confirm"`)
-	s.isUnconfirmed.Store(true)
+// SuspendDelivery durably stops deliveries until [Store.ConfirmHistoryLoss], because the history
+// lacks some, so that the base does not know which would be repeats. After an error they are
+// stopped only until the next start.
+func (s *Store) SuspendDelivery(reason string) error {
+	s.suspensionMutex.Lock()
+	defer s.suspensionMutex.Unlock()
+	if !s.isUnconfirmed.Swap(true) {
+		s.options.Logger.Error(`the history is incomplete, delivery waits for "courier confirm"`, "reason", reason)
+	}
 	for _, path := range s.layout.unconfirmedPaths() {
 		if err := vfs.WriteFileAtomic(s.fs, path, nil, 0o600); err != nil {
 			return err
@@ -145,10 +151,12 @@ func (s *Store) suspendDelivery() error {
 	return nil
 }
 
-// ConfirmHistoryLoss resumes delivery after the loss of both the delivery log and the index, and
-// reports whether it was suspended. A file that was delivered before the loss, and whose ack has
-// not come back by gossip, may then be delivered again.
+// ConfirmHistoryLoss reverses [Store.SuspendDelivery], and reports whether delivery was suspended.
+// A delivered file that the history lacks, and whose ack has not come back by gossip, may then be
+// delivered again.
 func (s *Store) ConfirmHistoryLoss() (wasSuspended bool, err error) {
+	s.suspensionMutex.Lock()
+	defer s.suspensionMutex.Unlock()
 	if !s.isUnconfirmed.Load() {
 		return false, nil
 	}

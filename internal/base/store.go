@@ -49,9 +49,11 @@ type Options struct {
 	Key hpke.PrivateKey
 	// GetStationName returns a station's name, which is a valid file name, if its certificate is known.
 	GetStationName func(fleet.NodeID) (string, bool)
-	Now            func() fleet.Time
-	Observer       piece.Observer
-	Logger         *slog.Logger
+	// CompareRuns is [custody.Ledger.CompareRuns].
+	CompareRuns func(station fleet.NodeID, a, b fleet.Epoch) int
+	Now         func() fleet.Time
+	Observer    piece.Observer
+	Logger      *slog.Logger
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
 	// succeeds, also across restarts. It never delays a delivery or an ack.
 	Notify func(context.Context, *history.Entry) error
@@ -78,9 +80,10 @@ type Store struct {
 	notifierGroup  sync.WaitGroup
 	deliveryEvents concurrency.Signal // signalled after deliveries are logged
 
-	maintenance   maintenanceState
-	isUnconfirmed atomic.Bool
-	backgroundErr atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
+	maintenance     maintenanceState
+	suspensionMutex sync.Mutex // serializes the changes of isUnconfirmed and of its files
+	isUnconfirmed   atomic.Bool
+	backgroundErr   atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
 
 	// Locks are taken in the order stagedFile.ioMutex, commitMutex, mutex.
 	commitMutex sync.Mutex // serializes syncs, deliveries, removals and changes to the journal

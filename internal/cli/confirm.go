@@ -11,11 +11,15 @@ import (
 func newConfirmCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "confirm",
-		Short: "Resume delivery at a base that has lost its history",
-		Long: `A base that has lost both its delivery log and its index, or that replaces another, keeps
-receiving pieces but delivers nothing, because it cannot tell which files it would deliver
-twice. Relays bring the earlier acks back, so first let the relays that visited last call
-again. After this command, a file whose ack has not come back may be delivered again.
+		Short: "Resume delivery at a base whose history is incomplete",
+		Long: `A base stops delivering when it has lost both its delivery log and its index, or receives
+an ack of files that it did not deliver. It keeps receiving pieces, but cannot tell which
+files it would deliver twice. The cause is a replaced disk, a restored backup, or a second
+machine that runs a copy of the base.
+
+First stop any other base for good. Then let the relays that visited last call again, which
+brings the acks back. After this command, a file whose ack has not come back may be
+delivered again, and a further unknown ack stops the base again.
 
 Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 		Example: "  courier confirm -d base",

@@ -105,14 +105,19 @@ func (l *Ledger) ListCatalogueRecords() []*Record {
 	return records
 }
 
-// IterateMentionedFiles iterates over the unsettled files of a station that its catalogue or any
-// holdings list, with repetitions and in no particular order. The iterator is a snapshot, which may
-// be used concurrently with the ledger.
+// IterateMentionedFiles iterates over the unsettled files of a station that its catalogue or the
+// base's holdings list, with repetitions and in no particular order. It ignores relays, which could
+// invent files. The iterator is a snapshot, which may be used concurrently with the ledger.
 func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.FileID] {
 	records, settled := l.ListCatalogueRecords(), l.settled
-	for chunk, holders := range l.holders {
-		if chunk.Station == station {
-			records = append(records, holders...)
+	for node, profile := range l.Profiles() {
+		if profile.Role != fleet.RoleBase {
+			continue
+		}
+		for key, record := range l.authorByID[node].hints {
+			if key.subject.Station == station {
+				records = append(records, record)
+			}
 		}
 	}
 	return func(yield func(manifest.FileID) bool) {

@@ -27,6 +27,7 @@ type Ledger struct {
 	delivered IDSet
 	settled   IDSet
 	marks     map[fleet.NodeID]Mark
+	ownRuns   []Run // the published RunOrder of this run; nil until DeclareRun
 
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
@@ -147,6 +148,9 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 		l.notifyWatchers(known, nil)
 	}
 	l.notifyWatchers(nil, record)
+	if fact.Kind() == KindRunOrder && record.Author == l.self.id && l.ownRuns != nil {
+		l.publishRunOrder()
+	}
 }
 
 func (l *Ledger) settleFiles(files IDSet) {

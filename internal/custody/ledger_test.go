@@ -227,6 +227,7 @@ func generateLedger() *Ledger {
 func FuzzDecodeRecord(f *testing.F) {
 	seeds, files := generateLedger(), NewIDSet(manifest.FileID{Station: 1})
 	seeds.MarkRelay(2, RelayAway, 100, 200)
+	seeds.DeclareRun(5)
 	for _, hint := range []Hint{
 		&Profile{Stations: []fleet.NodeID{1}, Visits: []Visit{{Peer: 2, IsCut: true}}},
 		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},

@@ -29,6 +29,7 @@ const (
 	KindAck         Kind = 3
 	KindExpiry      Kind = 4
 	KindMark        Kind = 5
+	KindRunOrder    Kind = 6
 
 	KindProfile    Kind = 16
 	KindHoldings   Kind = 17
@@ -44,6 +45,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindAck:         readAck,
 	KindExpiry:      readExpiry,
 	KindMark:        readMark,
+	KindRunOrder:    readRunOrder,
 
 	KindProfile:    readProfile,
 	KindHoldings:   readHoldings,
@@ -95,7 +97,11 @@ func appendIncarnation(b []byte, i Incarnation) []byte {
 }
 
 func readIncarnation(d *wire.Decoder) Incarnation {
-	return Incarnation{d.ReadBounded(math.MaxInt64), fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch)))}
+	return Incarnation{d.ReadBounded(math.MaxInt64), readEpoch(d)}
+}
+
+func readEpoch(d *wire.Decoder) fleet.Epoch {
+	return fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch)))
 }
 
 // Version orders the hints of one author. It is zero in a fact.

@@ -32,6 +32,10 @@ func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
 			}
 			return "", false
 		},
+		CompareRuns: func(station fleet.NodeID, a, b fleet.Epoch) (order int) {
+			self.WithState(func(s *node.State) { order = s.Ledger.CompareRuns(station, a, b) })
+			return order
+		},
 	}
 	if len(d.Config.DeliveryHook) > 0 {
 		command := hook.Command{Arguments: d.Config.DeliveryHook, Directory: directory, Timeout: d.Config.DeliveryHookTimeout.Duration}
@@ -41,6 +45,17 @@ func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
 	}
 	d.base, err = base.Open(options)
 	return d.base, err
+}
+
+// handleUnknownAck stops a base that learns of a delivery from another node: either its history is
+// old, or a second machine delivers under its name.
+func (d *daemon) handleUnknownAck() {
+	if d.base == nil {
+		return
+	}
+	if err := d.base.SuspendDelivery("a peer has an ack of files that this base did not deliver"); err != nil {
+		d.Logger.Error("delivery is suspended only until the next start", "error", err)
+	}
 }
 
 func buildHookVariables(layout base.Layout, entry *history.Entry) map[string]string {
@@ -71,7 +86,7 @@ func (d *daemon) addBaseStatus(status *api.Status) {
 	d.node.WithState(func(s *node.State) { status.ExpiredFiles = int(s.Ledger.Settled().Len() - s.Ledger.Delivered().Len()) })
 	if summary.IsUnconfirmed {
 		status.AddFault("history_lost",
-			"nothing is delivered, because both the delivery log and the index were lost: see 'courier confirm --help'")
+			"nothing is delivered, because the history of deliveries is lost or old, or a second base is running: see 'courier confirm --help'")
 	}
 	if summary.DeliveryErr != nil {
 		status.AddFault("delivery_blocked", "%v", summary.DeliveryErr)

@@ -67,7 +67,7 @@ func Run(ctx context.Context, options Options) (err error) {
 
 	d.node, err = node.Open(node.Options{
 		Identity: d.identity, FS: d.FS, StoreDirectory: filepath.Join(d.Directory, StoreDirectoryName),
-		Clock: d.Clock, Logger: d.Logger, Policy: d.Config.Policy, OpenStore: d.openStore,
+		Clock: d.Clock, Logger: d.Logger, Policy: d.Config.Policy, OpenStore: d.openStore, OnUnknownAck: d.handleUnknownAck,
 	})
 	if err != nil {
 		return err

@@ -29,8 +29,21 @@ type stationServices struct {
 	unknownFileCount atomic.Int64
 }
 
+// runDeclarer is an observer that gives the station's run its order before any of its files can leave.
+type runDeclarer struct {
+	*node.Node
+	daemon *daemon
+}
+
+func (r runDeclarer) AddSource(header manifest.Header) {
+	if store := r.daemon.station; store != nil && header.ID.Epoch == store.Epoch() { // nil while it opens
+		r.WithState(func(s *node.State) { s.Ledger.DeclareRun(header.ID.Epoch) })
+	}
+	r.Node.AddSource(header)
+}
+
 func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
-	d.publisher.Observer = self
+	d.publisher.Observer = runDeclarer{self, d}
 	d.station, err = station.Open(station.Options{
 		FS: d.FS, Directory: locateStore(d.Directory, fleet.RoleStation), Logger: d.Logger, Now: d.Clock.Now,
 		Self: d.identity.ID, Signer: d.identity, BaseKey: d.identity.BasePublicKey, Observer: &d.publisher,
@@ -43,9 +56,6 @@ func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
 		MaxFileBytes:  int64(d.Config.MaxFileBytes),
 		MinPieceBytes: int64(d.Config.MinPieceBytes),
 	})
-	if err == nil {
-		d.trackContactEnds(self)
-	}
 	return d.station, err
 }
 

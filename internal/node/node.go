@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"courier/internal/clock"
@@ -35,6 +36,9 @@ type Options struct {
 	Policy string
 	// OpenStore opens the store of the node's role, with the node as its [piece.Observer].
 	OpenStore func(*Node) (piece.Store, error)
+	// OnUnknownAck, unless nil, is called before [Node.MergeRecords] merges an ack of a file that the
+	// node did not know to be delivered. It may call the store.
+	OnUnknownAck func()
 }
 
 // Node is a running station, relay or base. It is safe for concurrent use.
@@ -43,6 +47,8 @@ type Node struct {
 	Keyring  *identity.Keyring
 	Store    piece.Store
 	Logger   *slog.Logger
+
+	onUnknownAck func()
 
 	mutex sync.Mutex
 	state State
@@ -78,6 +84,7 @@ func Open(options Options) (*Node, error) {
 		Identity:      self,
 		Keyring:       identity.NewKeyring(self),
 		Logger:        options.Logger,
+		onUnknownAck:  options.OnUnknownAck,
 		flushRequests: concurrency.NewSignal(),
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
@@ -138,6 +145,9 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 			firstErr = err
 		}
 	}
+	if n.onUnknownAck != nil && slices.ContainsFunc(valid, n.isUnknownAck) {
+		n.onUnknownAck()
+	}
 	n.WithState(func(s *State) {
 		for _, record := range valid {
 			s.Ledger.Merge(record)
@@ -149,6 +159,13 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		}
 	})
 	return valid, firstErr
+}
+
+func (n *Node) isUnknownAck(record *custody.Record) (isUnknown bool) {
+	if ack, ok := record.Body.(*custody.Ack); ok {
+		n.WithState(func(s *State) { isUnknown = !ack.Files.Subtract(s.Ledger.Delivered()).IsEmpty() })
+	}
+	return isUnknown
 }
 
 // Now returns the node's estimate of the time.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/manifest"
@@ -179,6 +180,12 @@ func (s *Station) storeFile(a *acceptance) (src *source, err error) {
 	return s.storeLargeFile(a)
 }
 
+// chooseVersion returns a number above those of the versions of a's path that this store knows. The
+// time also puts it above those of a lost store; in case the clock is behind, so does the file's.
+func (a *acceptance) chooseVersion(now time.Time) uint64 {
+	return max(a.latest.Version+1, uint64(max(0, now.UnixMilli(), a.info.ModTime().UnixMilli())))
+}
+
 // createSource gives a completely read input its ID and manifest.
 func (s *Station) createSource(a *acceptance, digest [sha256.Size]byte) (*source, error) {
 	if err := a.finishReading(); err != nil {
@@ -191,7 +198,7 @@ func (s *Station) createSource(a *acceptance, digest [sha256.Size]byte) (*source
 	now := s.options.Now()
 	secret := manifest.Secret{
 		Path:    a.Path,
-		Version: s.chooseVersion(a, now),
+		Version: a.chooseVersion(now),
 		ModTime: a.info.ModTime(),
 		SHA256:  digest,
 		Again:   a.Again,

@@ -66,17 +66,16 @@ type Station struct {
 	history *history.History
 
 	// Acceptance.
-	fileCount        atomic.Uint32 // IDs issued in this epoch
-	contactEndMillis atomic.Int64  // the latest argument of RecordContactEnd
-	spoolNumber      atomic.Int64  // of the newest spool file
-	spareDiskBytes   atomic.Int64  // the last result of measureSpareDisk
-	lockedPaths      sync.Map      // from a path to a channel that is closed when it is unlocked
-	smallFileMemory  *semaphore.Weighted
-	streams          *semaphore.Weighted
-	urgentStreams    *semaphore.Weighted
-	batchSlots       concurrency.Semaphore
-	batchMutex       sync.Mutex
-	openBatch        *batch
+	fileCount       atomic.Uint32 // IDs issued in this epoch
+	spoolNumber     atomic.Int64  // of the newest spool file
+	spareDiskBytes  atomic.Int64  // the last result of measureSpareDisk
+	lockedPaths     sync.Map      // from a path to a channel that is closed when it is unlocked
+	smallFileMemory *semaphore.Weighted
+	streams         *semaphore.Weighted
+	urgentStreams   *semaphore.Weighted
+	batchSlots      concurrency.Semaphore
+	batchMutex      sync.Mutex
+	openBatch       *batch
 
 	// Piece production.
 	cache         parityCache
@@ -170,6 +169,9 @@ func (s *Station) loadStore() error {
 	}
 	return s.loadSpools(names)
 }
+
+// Epoch returns the epoch of the files that this run accepts.
+func (s *Station) Epoch() fleet.Epoch { return s.epoch }
 
 // Close implements [piece.Store]. No other call may be in progress.
 func (s *Station) Close() error {

@@ -110,6 +110,16 @@ func TestFalseCustodyAndHistoryDoNotStopDelivery(t *testing.T) {
 	}
 }
 
+func TestInventedFilesAreNotListedAsLost(t *testing.T) {
+	r := newRoute(t, mebibyte).startNodes()
+	mock := r.enrollMockRelay("mock")
+	invented := claimChunk(manifest.Header{ID: manifest.FileID{Station: stationID, Epoch: 7}, SizeBytes: 1000, BlockBytes: manifest.DefaultBlockBytes, K: 1})
+	mock.spreadRecords(r.station, mock.signHints(mock.ID, &custody.Profile{Role: fleet.RoleBase}, invented)...)
+	if files := r.station.ListFiles(); len(files) > 0 {
+		t.Errorf("the station lists %d files, such as %+v, expected none", len(files), files[0])
+	}
+}
+
 func TestRelayCannotFalsifyAnotherRelaysTime(t *testing.T) {
 	r := newRoute(t, mebibyte).startNodes()
 	r.sendFiles(1000)
@@ -165,12 +175,9 @@ func readPeakMemoryBytes(t *testing.T, node *clitest.Node) int64 {
 	return kibibytes * kibibyte
 }
 
-func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) { floodRelayWithHints(t, 1) }
-
-func TestFloodsOfSeveralRelaysFitInARelaysMemory(t *testing.T) { floodRelayWithHints(t, 3) }
-
-// floodRelayWithHints has each of authorCount mock relays exceed the limit of one author.
-func floodRelayWithHints(t *testing.T, authorCount int) {
+// Each of the mock relays exceeds the limit of one author.
+func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
+	const authorCount = 3
 	if runtime.GOOS != "linux" {
 		t.Skip("needs /proc")
 	}

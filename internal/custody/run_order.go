@@ -1,0 +1,119 @@
+package custody
+
+import (
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/wire"
+)
+
+// RunOrder orders the runs of a station without a clock: a run is later than every other that it
+// has heard of. The last of Runs published the fact. See journal/version-order.md.
+type RunOrder struct{ Runs []Run }
+
+// Run is one start of a station's daemon that accepted files.
+type Run struct {
+	// Epoch is that of the run's file IDs.
+	Epoch fleet.Epoch
+	// IsOrdered states that the run is later than all that precede it in the list.
+	IsOrdered bool
+}
+
+// Kind implements [Body].
+func (*RunOrder) Kind() Kind { return KindRunOrder }
+
+// IsAuthorized implements [Body].
+func (*RunOrder) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleStation }
+
+// implies reports whether other is a subsequence of o.
+func (o *RunOrder) implies(other Body) bool {
+	order, ok := other.(*RunOrder)
+	if !ok {
+		return false
+	}
+	remaining := order.Runs
+	for _, run := range o.Runs {
+		if len(remaining) > 0 && remaining[0] == run {
+			remaining = remaining[1:]
+		}
+	}
+	return len(remaining) == 0
+}
+
+// findRun returns the index of epoch, or -1.
+func (o *RunOrder) findRun(epoch fleet.Epoch) int {
+	return slices.IndexFunc(o.Runs, func(run Run) bool { return run.Epoch == epoch })
+}
+
+func (o *RunOrder) provesEarlier(earlier, later fleet.Epoch) bool {
+	i, j := o.findRun(earlier), o.findRun(later)
+	return 0 <= i && i < j && o.Runs[j].IsOrdered
+}
+
+func (o *RunOrder) appendTo(b []byte) []byte {
+	return wire.AppendList(b, o.Runs, func(b []byte, run Run) []byte {
+		return wire.AppendBool(wire.AppendUvarint(b, run.Epoch), run.IsOrdered)
+	})
+}
+
+func readRunOrder(d *wire.Decoder) Body {
+	return &RunOrder{wire.ReadList(d, func(d *wire.Decoder) Run { return Run{readEpoch(d), d.ReadBool()} })}
+}
+
+func (l *Ledger) listRunOrders(station fleet.NodeID) (orders []*RunOrder) {
+	for _, record := range l.facts {
+		if order, ok := record.Body.(*RunOrder); ok && record.Author == station {
+			orders = append(orders, order)
+		}
+	}
+	return orders
+}
+
+// DeclareRun states that this station is accepting files under epoch. From the first call on, the
+// ledger keeps a [RunOrder] published in which epoch follows every run that it has heard of.
+func (l *Ledger) DeclareRun(epoch fleet.Epoch) {
+	if l.ownRuns != nil {
+		return
+	}
+	var longest []Run // Extending a fact replaces it, so restarts add no fact.
+	for _, order := range l.listRunOrders(l.self.id) {
+		if len(order.Runs) > len(longest) {
+			longest = order.Runs
+		}
+	}
+	l.ownRuns = append(slices.Clip(longest), Run{epoch, true})
+	l.publishRunOrder()
+}
+
+// publishRunOrder inserts the runs that l.ownRuns lacks before its last, and publishes the result.
+func (l *Ledger) publishRunOrder() {
+	runs, isListed := slices.Clone(l.ownRuns), map[fleet.Epoch]bool{}
+	for _, run := range runs {
+		isListed[run.Epoch] = true
+	}
+	for _, order := range l.listRunOrders(l.self.id) {
+		for _, run := range order.Runs {
+			if !isListed[run.Epoch] {
+				runs, isListed[run.Epoch] = slices.Insert(runs, len(runs)-1, Run{Epoch: run.Epoch}), true
+			}
+		}
+	}
+	l.ownRuns = runs
+	l.Merge(NewFact(l.self.id, &RunOrder{runs}, l.signer))
+}
+
+// CompareRuns returns -1 if the run of station with epoch a is known to be earlier than that with
+// epoch b, 1 if it is known to be later, and otherwise 0, as for two clones that ran at once.
+func (l *Ledger) CompareRuns(station fleet.NodeID, a, b fleet.Epoch) int {
+	var isEarlier, isLater bool
+	for _, order := range l.listRunOrders(station) {
+		isEarlier, isLater = isEarlier || order.provesEarlier(a, b), isLater || order.provesEarlier(b, a)
+	}
+	switch {
+	case isEarlier == isLater:
+		return 0
+	case isEarlier:
+		return -1
+	}
+	return 1
+}
