@@ -126,7 +126,7 @@ func TestDriverIsToldWhetherStayingHelps(t *testing.T) {
 
 func TestNodeRunsUntilItsStatusPortIsFree(t *testing.T) {
 	t.Parallel()
-	occupant, err := net.Listen("tcp", "127.0.0.1:0")
+	occupant, err := net.Listen("tcp", clitest.NewListenAddress())
 	requireSuccess(t, err)
 	defer occupant.Close()
 	base := clitest.NewFleet(t).Base.Configure(func(settings *config.Config) { settings.LogFormat = "json" })

@@ -94,7 +94,7 @@ func replacePorts(t *testing.T, script string) string {
 	t.Helper()
 	var replacements []string
 	for _, address := range regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(script, -1) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", clitest.NewListenAddress())
 		requireSuccess(t, err)
 		defer listener.Close() // Held until all are chosen, so that they differ.
 		replacements = append(replacements, address, listener.Addr().String())

@@ -142,7 +142,7 @@ func startFaultyContacts(b *testing.B, hub *clitest.Node, relays []*clitest.Node
 
 // startSlowLink returns an address that forwards one connection to target at slowBytesPerSecond.
 func startSlowLink(b *testing.B, target string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", clitest.NewListenAddress())
 	if err != nil {
 		b.Fatal(err)
 	}

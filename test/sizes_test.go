@@ -94,7 +94,7 @@ func runCutContact(t *testing.T, sender, receiver *clitest.Node, byteLimit int64
 // connectThroughProxy starts a contact in which forward copies the sender's bytes. The link closes when it returns.
 func connectThroughProxy(t *testing.T, sender, receiver *clitest.Node, forward func(toReceiver io.Writer, fromSender io.Reader)) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", clitest.NewListenAddress())
 	requireSuccess(t, err)
 	defer listener.Close()
 	senderConn, err := net.Dial("tcp", sender.Address)
