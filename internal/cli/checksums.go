@@ -23,19 +23,15 @@ Exit codes: 0 exported, 1 failure, 2 invalid usage.`,
 		Example: `  courier checksums -d base --since 1d > SHA256SUMS
   courier checksums -d base | (cd base/delivered && sha256sum -c)`,
 		Args: cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			query.Pattern = getPatternArgument(arguments)
 			output := bufio.NewWriter(command.OutOrStdout())
-			err = api.ChecksumsEndpoint.Stream(command.Context(), client, query, func(checksum api.Checksum) error {
+			err := api.ChecksumsEndpoint.Stream(command.Context(), client, query, func(checksum api.Checksum) error {
 				_, err := output.WriteString(formatChecksumLine(checksum))
 				return err
 			})
 			return errors.Join(err, output.Flush())
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	addFileFilterFlags(command, &query.FileQuery)

@@ -24,11 +24,7 @@ delivered again, and a further unknown ack stops the base again.
 Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 		Example: "  courier confirm -d base",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, _ []string) error {
 			wasSuspended, err := api.ConfirmEndpoint.Call(command.Context(), client, api.Empty{})
 			if err != nil {
 				return err
@@ -39,7 +35,7 @@ Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 			}
 			_, err = fmt.Fprintln(command.OutOrStdout(), message)
 			return err
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	return command

@@ -31,11 +31,7 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
 		Example: `  courier expire -d station 9f3a11c2-3fa9c01b22-17
   courier expire -d station --yes 'camera2/2026-12-*'`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			ids, matches, err := selectUndeliveredFiles(command.Context(), client, arguments)
 			if err != nil {
 				return err
@@ -52,7 +48,7 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
 				return err
 			}
 			return printFileStates(command, expired, isJSON)
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	addFleetDirectoryFlag(command)

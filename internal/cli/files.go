@@ -36,11 +36,7 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 		Example: `  courier files -d base '*.2027.005'
   courier files -d base --since 2027-01-05 --until 2027-01-06 --json`,
 		Args: cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			query.Pattern = getPatternArgument(arguments)
 			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 			if isJSON {
@@ -53,7 +49,7 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 			}
 			command.PrintErrln(summary)
 			return nil
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	addFileQueryFlags(command, &query)

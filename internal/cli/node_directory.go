@@ -39,6 +39,17 @@ func newClient(command *cobra.Command) (*api.Client, error) {
 	return api.NewClient(directory), nil
 }
 
+// runWithClient returns a command's RunE that passes the result of [newClient] to run.
+func runWithClient(run func(*cobra.Command, *api.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		client, err := newClient(command)
+		if err != nil {
+			return err
+		}
+		return run(command, client, arguments)
+	}
+}
+
 // loadConfig returns the command's node directory and its configuration.
 func loadConfig(command *cobra.Command) (string, config.Config, error) {
 	directory, err := getNodeDirectory(command)

@@ -27,11 +27,7 @@ Exit codes: 0 shown, 1 the node is not running, 2 invalid usage.`,
   courier status -d base --fleet
   watch courier status -d truck-1 --brief`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, _ []string) error {
 			status, err := client.GetStatus(command.Context())
 			if err != nil {
 				return err
@@ -47,7 +43,7 @@ Exit codes: 0 shown, 1 the node is not running, 2 invalid usage.`,
 			default:
 				return printStatus(output, status)
 			}
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object")

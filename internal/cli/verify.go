@@ -26,14 +26,10 @@ Exit codes: 0 all intact, 1 a file is not intact or none was checked, 2 invalid 
 		Example: `  courier verify -d base
   courier verify -d base --ignore-missing --since 7d 'sds/2027'`,
 		Args: cobra.MaximumNArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			query.Pattern = getPatternArgument(arguments)
 			counts, failureCount := map[api.VerifyResult]int{}, 0
-			err = api.VerifyEndpoint.Stream(command.Context(), client, query, func(file api.Verification) (err error) {
+			err := api.VerifyEndpoint.Stream(command.Context(), client, query, func(file api.Verification) (err error) {
 				counts[file.Result]++
 				hasFailed := file.Result != api.VerifyIntact && (file.Result != api.VerifyMissing || !ignoresMissing)
 				if hasFailed {
@@ -60,7 +56,7 @@ Exit codes: 0 all intact, 1 a file is not intact or none was checked, 2 invalid 
 				return errors.New("no file was verified: no delivered file that matches is present")
 			}
 			return nil
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	addFileFilterFlags(command, &query)

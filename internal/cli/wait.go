@@ -28,11 +28,7 @@ func newWaitCommand() *cobra.Command {
 Exit codes: 0 the condition holds, 1 timeout or failure, 2 invalid usage.`,
 		Example: "  courier wait -d truck-1 --until contact-done --timeout 10m",
 		Args:    cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			client, err := newClient(command)
-			if err != nil {
-				return err
-			}
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, _ []string) error {
 			ctx := command.Context()
 			if timeout.Duration > 0 {
 				var cancel context.CancelFunc
@@ -40,7 +36,7 @@ Exit codes: 0 the condition holds, 1 timeout or failure, 2 invalid usage.`,
 				defer cancel()
 			}
 			return client.Wait(ctx, api.Condition(condition))
-		},
+		}),
 	}
 	addNodeDirectoryFlag(command)
 	addChoiceFlag(command, &condition, "until", "the `CONDITION`", api.ConditionReady, api.ConditionContactDone, api.ConditionDelivered)

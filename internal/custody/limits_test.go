@@ -14,7 +14,6 @@ func TestProfileLimits(t *testing.T) {
 		"visits":       func(excess int) *Profile { return &Profile{Visits: make([]Visit, 128+excess)} },
 		"stations":     func(excess int) *Profile { return &Profile{Stations: make([]fleet.NodeID, 1024+excess)} },
 		"vehicle kind": func(excess int) *Profile { return &Profile{VehicleKind: strings.Repeat("x", 64+excess)} },
-		"policy state": func(excess int) *Profile { return &Profile{PolicyState: make([]byte, 64<<10+excess)} },
 	} {
 		for excess := range 2 {
 			_, err := DecodeRecord(newRecord(1, Version{Counter: 1}, newProfile(excess), nil).Encoded)

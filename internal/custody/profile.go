@@ -14,7 +14,6 @@ const (
 	MaxStationCount = 1024
 
 	maxVehicleKindBytes = 64
-	maxPolicyStateBytes = 64 << 10
 )
 
 // Profile is what a node says about itself.
@@ -29,8 +28,6 @@ type Profile struct {
 	Stations []fleet.NodeID
 	// Visits are the author's recent contacts, oldest first.
 	Visits []Visit
-	// PolicyState is routing state that only the author's policy interprets. No built-in policy sets it.
-	PolicyState []byte
 }
 
 // Visit is one contact. DurationSeconds and LinkBytes are zero until it ends.
@@ -64,13 +61,12 @@ func (p *Profile) appendTo(b []byte) []byte {
 	b = wire.AppendVarint(b, p.Time)
 	b = piece.AppendUsage(b, p.Usage)
 	b = wire.AppendList(b, p.Stations, wire.AppendUint32)
-	b = wire.AppendList(b, p.Visits, func(b []byte, visit Visit) []byte {
+	return wire.AppendList(b, p.Visits, func(b []byte, visit Visit) []byte {
 		b = append(wire.AppendUint32(b, visit.Peer), byte(visit.PeerRole))
 		b = wire.AppendVarint(b, p.Time-visit.Start)
 		b = wire.AppendUvarint(wire.AppendUvarint(b, max(visit.DurationSeconds, 0)), visit.LinkBytes)
 		return wire.AppendBool(b, visit.IsCut)
 	})
-	return wire.AppendBytes(b, p.PolicyState)
 }
 
 func readProfile(d *wire.Decoder) Body {
@@ -84,7 +80,6 @@ func readProfile(d *wire.Decoder) Body {
 	p.Visits = wire.ReadBoundedList(d, MaxVisitCount, func(d *wire.Decoder) Visit {
 		return Visit{readNodeID(d), readRole(d), p.Time - fleet.Time(d.ReadVarint()), d.ReadInt(), d.ReadSize(), d.ReadBool()}
 	})
-	p.PolicyState = d.ReadFixed(d.ReadBoundedCount(maxPolicyStateBytes))
 	return p
 }
 

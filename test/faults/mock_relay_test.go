@@ -48,7 +48,13 @@ type mockRelay struct {
 
 func (r *route) enrollMockRelay(name string) *mockRelay {
 	r.t.Helper()
-	self, err := identity.Load(r.fleet.AddNode(name, "relay").Directory)
+	return r.loadMock(r.fleet.AddNode(name, "relay"))
+}
+
+// loadMock returns a mock that has the key of node.
+func (r *route) loadMock(node *clitest.Node) *mockRelay {
+	r.t.Helper()
+	self, err := identity.Load(node.Directory)
 	requireSuccess(r.t, err)
 	station, err := identity.Load(r.station.Directory)
 	requireSuccess(r.t, err)

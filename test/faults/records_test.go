@@ -203,10 +203,10 @@ func TestReplacedHintsDoNotAccumulateForASlowPeer(t *testing.T) {
 	const versionCount = 800
 	r := newRoute(t, mebibyte)
 	r.relay.Configure(func(c *config.Config) { c.ContactTimeout.Duration = clitest.Timeout }).Start()
-	slow, fast := r.enrollMockRelay("slow").beginContact(r.relay), r.enrollMockRelay("fast").beginContact(r.relay)
+	slow, fast := r.enrollMockRelay("slow").beginContact(r.relay), r.loadMock(r.station).beginContact(r.relay)
 	slow.waitUntilIdle()
-	profile := &custody.Profile{Role: fleet.RoleRelay, PolicyState: make([]byte, 60*kibibyte)}
-	for _, record := range fast.signHints(fast.ID, slices.Repeat([]custody.Hint{profile}, versionCount)...) {
+	hint := &custody.Exceptions{Station: stationID, Sealed: make([]byte, 60*kibibyte)}
+	for _, record := range fast.signHints(fast.ID, slices.Repeat([]custody.Hint{hint}, versionCount)...) {
 		fast.sendRecords(record)
 		fast.waitUntilIdle()
 	}
