@@ -60,6 +60,11 @@ func TestNewVersionsAscend(t *testing.T) {
 	emptied := newFixture(t)
 	emptied.options.Now = func() time.Time { return testTime.Add(time.Minute) }
 	requireNewVersion("emptied store", emptied.acceptContent("a", []byte("three")))
+
+	emptied = newFixture(t)
+	emptied.options.Now = f.options.Now
+	requireNoError(t, errors.Join(writeSource(emptied.memory, "a", nil), emptied.memory.Chtimes(again.SourcePath, testTime.Add(time.Hour))))
+	requireNewVersion("emptied store, with the clock at 1970 and a later file", emptied.acceptRequest(newRequest("a")))
 }
 
 func TestConcurrentRetriesCreateOneFilePerPath(t *testing.T) {

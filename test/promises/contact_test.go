@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"courier/internal/clitest"
 )
 
 const (
@@ -71,7 +73,7 @@ func forwardConnection(ctx context.Context, listener net.Listener, peer *node, f
 // visitPeer runs one contact through a proxy, until it is done, fault strikes or timeout passes.
 // It reports whether the contact was done. Either node may be down.
 func (n *node) visitPeer(ctx context.Context, peer *node, fault linkFault, timeout time.Duration) (isDone bool) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", clitest.NewListenAddress())
 	if err != nil {
 		n.trial.abort(err)
 		return false
