@@ -270,6 +270,21 @@ func TestAdmittedParityLeavesRoomToDecode(t *testing.T) {
 	}
 }
 
+func TestRenameThatTakesEffectAndFailsIsADelivery(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOENT, syscall.ETIMEDOUT} {
+		memory, f := vfs.NewMemory(), newSource(1, "a", 10)
+		x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
+			if op == vfs.OpRename && path == "/delivered/north/a" {
+				return errors.Join(errno, memory.Rename(memoryLayout.stagedPath(f.ID, dataSuffix), path))
+			}
+			return nil
+		}), "/")
+		x.sendFiles(f)
+		x.expectAcks(f)
+		x.expectTree(map[string]*sourceFile{f.outputName(): f})
+	}
+}
+
 func TestExpiryAfterAFailedRenameIsNotADelivery(t *testing.T) {
 	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
 		if op == vfs.OpRename && path == "/delivered/north/a" {

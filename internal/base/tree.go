@@ -92,13 +92,27 @@ func (s *Store) publishFile(d *delivery) error {
 	} else {
 		err = s.output.RenameNoReplace(d.file.data.path, destination)
 	}
-	if errors.Is(err, syscall.EIO) {
-		// POSIX leaves open whether a rename that fails with EIO took effect.
-		if _, statErr := s.fs.Lstat(d.file.data.path); errors.Is(statErr, fs.ErrNotExist) {
-			return nil
-		}
+	if err != nil && s.isRenamed(d, destination, err) {
+		return nil
 	}
 	return err
+}
+
+// isRenamed reports whether a rename that failed with cause took effect. POSIX allows that after
+// EIO, and NFS after any error, because it may send the request twice.
+func (s *Store) isRenamed(d *delivery, destination string, cause error) bool {
+	if _, err := s.fs.Lstat(d.file.data.path); !errors.Is(err, fs.ErrNotExist) {
+		return false
+	}
+	if errors.Is(cause, syscall.EIO) {
+		return true
+	}
+	occupant, err := s.fs.Lstat(destination) // An unmounted disk also explains the missing source.
+	if err != nil {
+		return false
+	}
+	isCopy, _ := s.isCopyOf(&d.entry, destination, occupant) // the caller reports cause
+	return isCopy
 }
 
 // vacateDestination reports whether the file at destination may be replaced. If it is a superseded

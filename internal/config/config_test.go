@@ -54,6 +54,17 @@ func TestParseErrorNamesLineAndKey(t *testing.T) {
 	}
 }
 
+func TestParseRefusesTwoSpellingsOfAKey(t *testing.T) {
+	for document, expected := range map[string]string{
+		"quota = '1TB'\nQuota = '1GB'":                           `courier.toml:2: key "Quota" is spelled "quota" on line 1`,
+		"[[watch]]\ndirectory = 'a'\n[[Watch]]\ndirectory = 'b'": `courier.toml:3: key "Watch" is spelled "watch" on line 1`,
+	} {
+		if _, err := Parse(FileName, []byte(document)); err == nil || !strings.HasPrefix(err.Error(), expected) {
+			t.Errorf("Parse(%q) error = %v, expected %q", document, err, expected)
+		}
+	}
+}
+
 func TestIndexKeyLinesCountsArrayTables(t *testing.T) {
 	lines := indexKeyLines([]byte("a = 1\n[[w]]\nb = 1\n[[w]]\nb = 2\n[[w.r]]\nc = 3\n"))
 	for key, expected := range map[string]int{"a": 1, "w[0].b": 3, "w[1]": 4, "w[1].b": 5, "w[1].r[0].c": 7} {

@@ -7,7 +7,7 @@ import (
 )
 
 // FileMode is a set of permissions written as an octal string, such as "0640". It is a struct so
-// that a bare TOML integer is rejected instead of being read as decimal.
+// that a bare TOML integer is read as that text, and not as a decimal number.
 type FileMode struct{ fs.FileMode }
 
 // MarshalText implements [encoding.TextMarshaler].

@@ -13,7 +13,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
-	"github.com/pelletier/go-toml/v2/unstable"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -50,6 +49,9 @@ func Parse(path string, content []byte, checks ...func(*Config) error) (Config, 
 	settings := Default()
 	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(&settings); err != nil {
 		return Config{}, locateError(path, document, err)
+	}
+	if line, err := CheckKeySpelling(document); err != nil {
+		return Config{}, fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	for _, check := range slices.Insert(checks, 0, (*Config).Validate) {
 		if err := check(&settings); err != nil {
@@ -111,35 +113,4 @@ func explainUnknownKey(key toml.Key) string {
 		}
 	}
 	return fmt.Sprintf("unknown key %q", strings.Join(key, "."))
-}
-
-// indexKeyLines maps each key and table of a well-formed document, spelled as
-// in [KeyError], to its line number.
-func indexKeyLines(document []byte) map[string]int {
-	lines := map[string]int{}
-	tableCounts := map[string]int{}
-	currentTable := ""
-	var parser unstable.Parser
-	for parser.Reset(document); parser.NextExpression(); {
-		expression := parser.Expression()
-		key, line := "", 0
-		if expression.Kind == unstable.KeyValue {
-			key = currentTable
-		}
-		for parts := expression.Key(); parts.Next(); {
-			line = parser.Shape(parts.Node().Raw).Start.Line
-			key = strings.TrimPrefix(key+"."+strings.ToLower(string(parts.Node().Data)), ".")
-			if expression.Kind == unstable.ArrayTable && parts.IsLast() {
-				tableCounts[key]++
-			}
-			if count := tableCounts[key]; count > 0 {
-				key = fmt.Sprintf("%s[%d]", key, count-1)
-			}
-		}
-		if expression.Kind != unstable.KeyValue {
-			currentTable = key
-		}
-		lines[key] = line
-	}
-	return lines
 }

@@ -39,7 +39,7 @@ func (osFS) Chtimes(path string, modTime time.Time) error {
 		timespec, err = unix.TimeToTimespec(time.Unix(min(max(modTime.Unix(), math.MinInt32), math.MaxInt32), 0))
 	}
 	if err == nil {
-		err = unix.UtimesNano(path, []unix.Timespec{timespec, timespec})
+		err = retryInterrupted(func() error { return unix.UtimesNano(path, []unix.Timespec{timespec, timespec}) })
 	}
 	return wrapPathError(OpChtimes, path, err)
 }
@@ -60,7 +60,7 @@ func (osFS) SyncDirectory(path string) error {
 
 func (osFS) GetSpace(path string) (Space, error) {
 	var stat unix.Statfs_t
-	if err := unix.Statfs(path, &stat); err != nil {
+	if err := retryInterrupted(func() error { return unix.Statfs(path, &stat) }); err != nil {
 		return Space{}, wrapPathError(OpGetSpace, path, err)
 	}
 	blockBytes := getBlockBytes(&stat)

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -23,14 +24,32 @@ func isFAT(stat *unix.Statfs_t) bool {
 	return stat.Type == unix.MSDOS_SUPER_MAGIC || stat.Type == unix.EXFAT_SUPER_MAGIC
 }
 
+// useDescriptor makes a system call during which a concurrent Close cannot free the descriptor's
+// number for another file, as it can after [os.File.Fd].
+func (f *osFile) useDescriptor(call func(descriptor int) error) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	err = conn.Control(func(descriptor uintptr) {
+		callErr = retryInterrupted(func() error { return call(int(descriptor)) })
+	})
+	return cmp.Or(err, callErr)
+}
+
 func (f *osFile) PunchHole(offset, length int64) error {
-	err := unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	err := f.useDescriptor(func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
 	return wrapPathError(OpPunchHole, f.Name(), err)
 }
 
 // StartWriteback does not wait, so it leaves any write error for fsync to report.
 func (f *osFile) StartWriteback(offset, length int64) error {
-	err := unix.SyncFileRange(int(f.Fd()), offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	err := f.useDescriptor(func(descriptor int) error {
+		return unix.SyncFileRange(descriptor, offset, length, unix.SYNC_FILE_RANGE_WRITE)
+	})
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil // WSL 1 and some sandboxes lack the system call
 	}

@@ -231,3 +231,17 @@ func TestChtimesClampsATimeOutOfRange(t *testing.T) {
 		t.Errorf("modification time = %s, expected a year from 2038 to 2107", info.ModTime())
 	}
 }
+
+// A closed file must not reach the kernel, where its descriptor's number may belong to another.
+func TestRangeOperationsUseNoClosedDescriptor(t *testing.T) {
+	file, err := OS.OpenFile(filepath.Join(t.TempDir(), "a"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := file.Close(); err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(file.PunchHole(0, 1), file.StartWriteback(0, 1)); err == nil || errors.Is(err, syscall.EBADF) {
+		t.Errorf("operations on a closed file = %v, expected an error that is not the kernel's", err)
+	}
+}

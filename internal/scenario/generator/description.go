@@ -194,5 +194,8 @@ func decodeDescription(text string) (*Description, error) {
 		line, explanation := config.ExplainDecodeError(invalid, []byte(text))
 		return nil, fmt.Errorf("line %d: %s", line, explanation)
 	}
+	if line, err := config.CheckKeySpelling([]byte(text)); err != nil {
+		return nil, fmt.Errorf("line %d: %w", line, err)
+	}
 	return &description, err
 }

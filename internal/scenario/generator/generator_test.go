@@ -128,6 +128,7 @@ func TestParseDescriptionNamesTheCause(t *testing.T) {
 		"relay_bytes = 'large'":          `invalid size "large"`,
 		"offered_days = '3'":             "found string in",
 		"extends = “smoke”":              "use ASCII quotes",
+		"[[groups]]\n[[Groups]]":         `line 2: key "Groups" is spelled`,
 		"extends = 'mars'":               `unknown preset "mars"`,
 		"files_per_day = 10":             "outside min_file_bytes",
 		"files_per_day = 2000000000":     "files_per_day is 2000000000",
