@@ -186,34 +186,46 @@ func TestBaseRequestsFilesAgain(t *testing.T) {
 	}
 }
 
-func TestEmptiedStationLearnsOfLostFilesFromTheBase(t *testing.T) {
-	r := startRoute(t, nil)
-	id := r.station.Send(r.writeFile("survey.segy", 3_000_000))[0].ID
-	drone := r.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
+// emptyStation empties the station's store while a drone has the catalogue and too few pieces of a
+// file. The station then starts startCount times, and each restart raises its generation.
+func emptyStation(t *testing.T, startCount int) (r *route, drone *clitest.Node, id string) {
+	r = startRoute(t, nil)
+	id = r.station.Send(r.writeFile("survey.segy", 3_000_000))[0].ID
+	drone = r.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
 	drone.Visit(r.station)
-	r.station.Destroy()
-	r.station = r.fleet.AddNode(r.station.Name, "station", "--replace")
-	for range 2 { // A higher generation withdraws the catalogue before any relay has returned it.
-		r.station.Kill()
+	r.station.Kill()
+	r.requireNoError(os.RemoveAll(filepath.Join(r.station.Directory, daemon.StoreDirectoryName)))
+	r.requireNoError(daemon.InitializeStore(vfs.OS, r.station.Directory, fleet.RoleStation, config.Default(), false))
+	for range startCount - 1 {
 		r.relay.Visit(r.station.Start())
+		r.station.Stop()
 	}
-	drone.Visit(r.station)
-	drone.Visit(r.base)
+	r.station.Start()
+	return r, drone, id
+}
+
+func TestEmptiedStationLearnsOfLostFilesFromTheBase(t *testing.T) {
+	r, drone, id := emptyStation(t, 2)
+	r.runRoundTrip()
+	drone.Visit(r.base) // The station's new generation withdraws the catalogue before it can return.
 	drone.Visit(r.station)
 	if lost := r.station.ListFiles("--state", "source-lost"); len(lost) != 1 || lost[0].ID != id {
 		t.Errorf("lost files = %+v, expected %s", lost, id)
 	}
 }
 
-func TestEmptiedStationListsItsLostFiles(t *testing.T) {
-	r := startRoute(t, nil)
-	id := r.station.Send(r.writeFile("survey.segy", 3_000_000))[0].ID
-	drone := r.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
+func TestEmptiedStationKeepsTheNamesOfLostFilesAcrossARestart(t *testing.T) {
+	r, drone, id := emptyStation(t, 2)
 	drone.Visit(r.station)
-	r.station.Kill()
-	r.requireNoError(os.RemoveAll(filepath.Join(r.station.Directory, daemon.StoreDirectoryName)))
-	r.requireNoError(daemon.InitializeStore(vfs.OS, r.station.Directory, fleet.RoleStation, config.Default(), false))
-	drone.Visit(r.station.Start())
+	r.runRoundTrip()
+	if files := r.base.ListFiles("survey.segy"); len(files) != 1 || files[0].ID != id {
+		t.Errorf("the base lists %+v, expected %s", files, id)
+	}
+}
+
+func TestEmptiedStationListsItsLostFiles(t *testing.T) {
+	r, drone, id := emptyStation(t, 1)
+	drone.Visit(r.station)
 
 	if lost := r.waitForState(api.StateSourceLost, 1); lost[0].ID != id {
 		t.Errorf("lost files = %+v, expected %s", lost, id)

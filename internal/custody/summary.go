@@ -120,16 +120,15 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		if peer.IsBacklogged && a != l.self && a.id != peer.node {
 			continue
 		}
-		isForgotten := peer.listedRevision == 0 && peer.hasForgotten(a)
 		for _, f := range a.feeds {
-			list := &other
-			if isCatalogue := f.station == a.id; !isCatalogue && (a == l.self || a.id == peer.node) {
+			list, isCatalogue := &other, f.station == a.id
+			if !isCatalogue && (a == l.self || a.id == peer.node) {
 				list = &urgent
 			}
 			if f.station != 0 && !peer.servesStation(f.station) {
 				continue
 			}
-			if isForgotten {
+			if peer.listedRevision == 0 && peer.mayHaveForgotten(a, isCatalogue) {
 				*list = append(*list, f.records...)
 			} else if cursor := peer.ensureCursor(a.id, a.incarnation, f.station); cursor != nil {
 				*list = cursor.appendMissing(*list, f)
@@ -142,12 +141,16 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	return urgent, other
 }
 
-// hasForgotten reports whether a is an earlier run of the peer itself that the peer does not know,
-// although its random epoch outranks it. A restart with an intact store raises the generation.
-func (s *Summary) hasForgotten(a *author) bool {
+// mayHaveForgotten reports whether the peer needs a feed back from a, an earlier run of its own that it
+// outranks. An equal generation proves a lost store, because a restart with an intact one raises it.
+// A higher one proves nothing, so the catalogue, which alone names the lost files, returns anyway.
+func (s *Summary) mayHaveForgotten(a *author, isCatalogue bool) bool {
+	if a.id != s.node {
+		return false
+	}
 	cursor := s.authors[a.id]
-	return a.id == s.node && cursor != nil &&
-		cursor.incarnation.Generation == a.incarnation.Generation && cursor.incarnation.Epoch > a.incarnation.Epoch
+	return cursor != nil && cursor.incarnation.compare(a.incarnation) > 0 &&
+		(isCatalogue || cursor.incarnation.Generation == a.incarnation.Generation)
 }
 
 // forgetRedundantFacts keeps the summary from growing with every ack of a contact that never ends.
