@@ -76,7 +76,7 @@ func (l Layout) checkAtomicRename(fileSystem vfs.FS) error {
 		return err
 	}
 	if space.IsFAT {
-		return fmt.Errorf("output_directory %s is on FAT or exFAT, where a power loss can lose a delivered file: "+
+		return fmt.Errorf("output_directory %s is on FAT, exFAT or a disk mounted through FUSE, where a power loss can lose a delivered file: "+
 			"use a file system such as ext4, XFS or APFS", l.OutputDirectory)
 	}
 	// The name does not exist, so nothing appears in the output tree. Linux compares the mounts before

@@ -16,7 +16,7 @@ func renameNoReplace(oldEntry, newEntry entry) error {
 // getBlockBytes returns the unit of the block counts in stat.
 func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Bsize) }
 
-func isFAT(stat *unix.Statfs_t) bool {
+func isFAT(_ string, stat *unix.Statfs_t) bool {
 	name := unix.ByteSliceToString(stat.Fstypename[:])
 	return name == "msdos" || name == "exfat"
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,7 +21,13 @@ func renameNoReplace(oldEntry, newEntry entry) error {
 // getBlockBytes returns the unit of the block counts in stat.
 func getBlockBytes(stat *unix.Statfs_t) uint64 { return uint64(stat.Frsize) }
 
-func isFAT(stat *unix.Statfs_t) bool {
+// isFAT takes any FUSE driver of a block device for one of FAT's, because the kernel does not name it.
+// That includes exfat-fuse and ntfs-3g.
+func isFAT(path string, stat *unix.Statfs_t) bool {
+	if stat.Type == unix.FUSE_SUPER_MAGIC {
+		info, err := os.Stat(path)
+		return err == nil && unix.Major(info.Sys().(*syscall.Stat_t).Dev) != 0 // 0 is for mounts without a device
+	}
 	return stat.Type == unix.MSDOS_SUPER_MAGIC || stat.Type == unix.EXFAT_SUPER_MAGIC
 }
 

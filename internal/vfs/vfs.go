@@ -93,8 +93,8 @@ type File interface {
 type Space struct {
 	TotalBytes int64
 	FreeBytes  int64 // available to an unprivileged user
-	// IsFAT reports a kernel driver for FAT or exFAT, on which a power loss during a rename between
-	// directories can remove both names.
+	// IsFAT reports FAT, exFAT or a FUSE driver that may be either. There a power loss during a rename
+	// between directories can remove both names.
 	IsFAT bool
 }
 

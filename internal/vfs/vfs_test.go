@@ -245,3 +245,13 @@ func TestRangeOperationsUseNoClosedDescriptor(t *testing.T) {
 		t.Errorf("operations on a closed file = %v, expected an error that is not the kernel's", err)
 	}
 }
+
+func TestFATIsRecognized(t *testing.T) {
+	directory := os.Getenv("COURIER_TEST_FAT")
+	if directory == "" {
+		t.Skip("set COURIER_TEST_FAT to the mount point of a FAT or exFAT disk")
+	}
+	if space, err := OS.GetSpace(directory); err != nil || !space.IsFAT {
+		t.Errorf("GetSpace(%q) = %+v, %v, expected IsFAT", directory, space, err)
+	}
+}
