@@ -66,7 +66,7 @@ exceeded them. No option was measured; they differ in which cases they get right
 This is incomplete. A file that is written and accepted under the wrong clock, before that news arrives, still goes to
 `versions/`. The modification time also adds a case: a version dated in the future now outranks those of a restored store.
 That needs an instrument's clock to be corrected and the store to be lost, whereas a new computer with an unset clock is
-the usual reason for a restore.
+the usual reason for a restore. [version-order.md](version-order.md) replaced the contact times with the second option.
 
 ## Wrong guesses in the new tests
 
@@ -75,4 +75,6 @@ the usual reason for a restore.
 - The first clock test needed three relays to carry three different files. It failed under load, probably because a
   custody report missed the cut and the next relay got the same file, which is allowed. Each case now has one relay.
 - In 25 repetitions on a 32-core VM with a load average near 300, the other new process-level tests failed once: a node
-  of another fleet on that VM dialed the proxy's port, and the proxy accepts only one connection.
+  of another fleet on that VM dialed the proxy's port, and the proxy accepts only one connection. A node keeps
+  dialing a dead peer, whose port the kernel reuses. Each test listener now has a random host in 127.0.0.0/8, which also
+  keeps other processes from taking a port between a test's choice of it and the daemon's bind.

@@ -67,10 +67,9 @@ All 32 fuzz tests ran for 15 s each, and five of them for another 60 s, without 
 
 ## Not solved
 
-- A summary has one counter per feed. A relay that forwards only an author's newest hint hides the earlier ones until they
-  change or the author restarts. If that hides the withdrawal of a damaged piece, its replacement waits as long.
-  A signed digest of each feed would detect it, at the price of control bytes in every contact.
-- The memory limit is per author, not per fleet.
+Withheld hints, the memory of several floods and invented `source-lost` IDs were solved later, in
+[facts-and-hints.md](facts-and-hints.md).
+
 - A contact that waits for a reservation reports done. Reporting otherwise would hold the emulator's clock for 30 s each time.
 - Admission assumes 512 B of manifest and signature per piece. A path of 4 KiB exceeds that.
 - By reading: a nearly full base and a relay with a file larger than its reserve, an eighth of its quota, can wait for each

@@ -56,6 +56,25 @@ a restart changes it, and a restarted relay must get in at once. The sequence A,
 that key's live contact is no longer replaced. Refusing clones altogether was rejected, because both may carry pieces that
 the base needs.
 
+## A cloned base
+
+Two copies of a base each deliver the files that reach them, because each has its own history. An old backup does the same
+with the deliveries that it has forgotten. A file usually has three holders, so the repeat is likely, not rare. No option
+was measured; they differ in their evidence.
+
+| evidence | verdict |
+| --- | --- |
+| none: a lease or a quorum before each delivery | The base has no peer that it can rely on reaching. |
+| the machine's ID, stored in the node directory | Copied disk images share it, and it changes when a disk is moved on purpose. |
+| `cloned_identity`: four conflicts of incarnations | It takes four round trips, and a stolen relay can replay old incarnations to a restored base. |
+| a record of another run that names this run | It proves two processes, but needs a round trip and misses the old backup. |
+| **an ack of a file that this base did not deliver** | Chosen. It needs one contact, cannot be forged, and precedes the pieces in that contact. |
+
+The base then enters the state that it already had for a lost history, before it merges the ack. The copy that has delivered
+nothing of its own stops, and the other continues. Every further unknown ack stops it again, also after `courier confirm`:
+ignoring those would hide a clone that is still running. The price is that a base restored without its newest delivery log
+now needs an operator, and the runbook has that step. Until the first such ack arrives, a copy cannot know of the other.
+
 ## When a retired relay can be wiped
 
 "Every file is protected by other relays" would say so days earlier, but it rests on hints, which may be stale or false.

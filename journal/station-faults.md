@@ -30,6 +30,6 @@ answered from the unsynced name, and only then a power loss, so it has its own t
   lost. It now republishes the catalogue records that peers return to it (`TestEmptiedStationListsItsLostFiles`).
   That test passed twice and then hung, for two reasons. A peer returned the records only if the station's new random epoch was
   the lower one. And it could merge the station's new records, which withdraw the old, before it had answered the hello. With both
-  fixed it passed 60 of 60 runs. The names are still lost if the emptied station restarts before its first contact and so outranks its old generation.
+  fixed it passed 60 of 60 runs. The names were still lost if the emptied station restarted before its first contact and so outranked its old generation; [facts-and-hints.md](facts-and-hints.md#which-files-a-station-has-lost) solves that.
 - The first scrub test flipped data page 0 and parity page 0 and expected a repair. They share a column, so the test was wrong;
   that case is now covered as a reported loss.

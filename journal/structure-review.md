@@ -6,7 +6,8 @@ neighbour or misread a system call. The fault tests run on `vfs.Memory`, which s
 **Method.** The path of a file was read in full, without having written any of it: `watch`, `station`, `spool`,
 `contact`, `transport`, `relay`, `pack`, `base`, `node`, `gossip`, and the formats and logs below them. The sources of
 reedsolomon, `crypto/tls`, `internal/poll` and `x/sys/unix` were opened at the calls in question. Statements about
-the kernel, `crypto/hpke` and `crypto/x509` come from knowledge of their contracts and were not tested. Nothing ran on
+the kernel, `crypto/hpke` and `crypto/x509` come from knowledge of their contracts and were not tested
+([library-assumptions.md](library-assumptions.md) read them later). Nothing ran on
 macOS or on ARM. `scheduler`, `simulator`, `emulator` and `cli` were only searched with tools.
 
 ## Wrong assumptions
@@ -58,5 +59,5 @@ counting the uses of each identifier outside tests. I expected the tools to find
 | Process launchers and proxies in the emulator, `clitest` and the promise check | The promise check must not share code with what it checks, and `clitest` needs a `testing.T`. |
 | Uptime stops while a relay is suspended | Its time is then behind until it meets a station or the base, which affects only ranking. `CLOCK_BOOTTIME` would correct it, but `watch` shares the clock and would take a half-written file as settled after a resume. |
 | A history replica with a bad sector prevents a start | Replacing it automatically could overwrite the only complete replica after a transient error. docs/formats/history.md gives the remedy. |
-| Recovery takes a missing `.part` file as proof of its rename | That needs a rename between directories to be atomic across a power loss. Journaling file systems provide it; FAT and exFAT do not, and there a lost file would be acked. The base cannot tell that from an uplink that took the file, so delivering again would break exactly-once everywhere. The base now refuses to start with its output on either; behind FUSE it cannot recognize them. |
+| Recovery takes a missing `.part` file as proof of its rename | That needs a rename between directories to be atomic across a power loss. Journaling file systems provide it; FAT and exFAT do not, and there a lost file would be acked. The base cannot tell that from an uplink that took the file, so delivering again would break exactly-once everywhere. The base now refuses to start with its output on either, or on a disk behind FUSE. |
 | `scenario/importer` imports `simulator/bound` | One layer, and no cycle. |
