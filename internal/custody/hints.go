@@ -29,6 +29,8 @@ func getHintKey(record *Record) hintKey {
 	return hintKey{record.Body.(Hint).Subject(), record.Body.Kind()}
 }
 
+func (a *author) hasRole(role fleet.Role) bool { return a.profile != nil && a.profile.Role == role }
+
 // ensureFeed returns nil if the feed is new and a already has maxFeedCount.
 func (a *author) ensureFeed(station fleet.NodeID) *feed {
 	i := sort.Search(len(a.feeds), func(i int) bool { return a.feeds[i].station >= station })
@@ -168,7 +170,9 @@ func (l *Ledger) shouldInherit(hint Hint) bool {
 
 func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 	l.membershipRevision = l.revision
-	l.removeHints(a, func(Hint) bool { return true })
+	for _, f := range a.feeds {
+		l.removeHints(a, f, func(Hint) bool { return true })
+	}
 	a.incarnation, a.feeds = incarnation, nil
 }
 
@@ -200,16 +204,14 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	}
 }
 
-func (l *Ledger) removeHints(a *author, isRemoved func(Hint) bool) {
-	for _, f := range a.feeds {
-		f.removeRecords(func(record *Record) bool {
-			if !isRemoved(record.Body.(Hint)) {
-				return false
-			}
-			l.indexHint(a, getHintKey(record), record, nil)
-			return true
-		})
-	}
+func (l *Ledger) removeHints(a *author, f *feed, isRemoved func(Hint) bool) {
+	f.removeRecords(func(record *Record) bool {
+		if !isRemoved(record.Body.(Hint)) {
+			return false
+		}
+		l.indexHint(a, getHintKey(record), record, nil)
+		return true
+	})
 }
 
 // indexHint replaces removed with added, either of which may be nil, in the lookup tables.

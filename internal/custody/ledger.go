@@ -155,7 +155,12 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 
 func (l *Ledger) settleFiles(files IDSet) {
 	l.settled = l.settled.Union(files)
+	stations := files.ListStations()
 	for _, a := range l.authors {
-		l.removeHints(a, func(hint Hint) bool { return hint.isObsolete(l.settled) })
+		for _, f := range a.feeds {
+			if slices.Contains(stations, f.station) {
+				l.removeHints(a, f, func(hint Hint) bool { return hint.isObsolete(l.settled) })
+			}
+		}
 	}
 }

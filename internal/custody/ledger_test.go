@@ -180,6 +180,25 @@ func TestWipedRelayWithdrawsItsCustodyInEitherEpochOrder(t *testing.T) {
 	}
 }
 
+func TestBaseSendsHoldingsOnlyOnceARelayHasAStation(t *testing.T) {
+	id := manifest.FileID{Station: 1}
+	base, holder, relay := NewLedger(2, 1, nil), NewLedger(3, 1, nil), NewLedger(4, 1, nil)
+	base.Publish(&Profile{Role: fleet.RoleBase})
+	holder.Publish(&Profile{Role: fleet.RoleRelay})
+	holdPiece(holder, id, 0)
+	sendGossip(t, holder, base, noLimit)
+	for _, stations := range [][]fleet.NodeID{nil, {id.Station}} {
+		relay.Publish(&Profile{Role: fleet.RoleRelay, Stations: stations})
+		sendGossip(t, base, relay, noLimit)
+		if count := len(relay.ListHolders(Chunk(id))); count != len(stations) || relay.GetProfile(holder.self.id) == nil {
+			t.Errorf("a relay with the stations %v knows %d holders, expected %d and the profile", stations, count, len(stations))
+		}
+	}
+	if count := len(listEncoded(base)); count != 3 {
+		t.Errorf("the base archives %d records, expected both profiles and the holdings", count)
+	}
+}
+
 func TestAckRemovesHoldingsWithoutATombstone(t *testing.T) {
 	l, id := NewLedger(1, 0, nil), manifest.FileID{Station: 3}
 	holdPiece(l, id, 0)

@@ -48,7 +48,7 @@ func estimateMemory(record *Record) int {
 // computeShare returns the fraction of this node's limits that usage occupies.
 func (l *Ledger) computeShare(usage hintUsage) float64 {
 	maxBytes := float64(maxHintBytes)
-	if l.self.profile != nil && l.self.profile.Role == fleet.RoleRelay {
+	if l.self.hasRole(fleet.RoleRelay) {
 		maxBytes = maxRelayHintBytes
 	}
 	return max(float64(usage.memoryBytes)/maxBytes, float64(usage.count)/maxHintCount)

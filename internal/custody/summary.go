@@ -125,7 +125,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			if !isCatalogue && (a == l.self || a.id == peer.node) {
 				list = &urgent
 			}
-			if f.station != 0 && !peer.servesStation(f.station) {
+			if !l.isFeedUseful(a, f, peer) {
 				continue
 			}
 			if peer.listedRevision == 0 && peer.mayHaveForgotten(a, isCatalogue) {
@@ -168,6 +168,14 @@ func (s *Summary) forgetRedundantFacts(current []*Record) {
 
 func (s *Summary) servesStation(station fleet.NodeID) bool {
 	return len(s.stations) == 0 || slices.Contains(s.stations, station)
+}
+
+// isFeedUseful reports whether peer has a use for a feed of a. The base, which knows the relays of
+// every station, gives none of their holdings to a relay that has no station yet.
+func (l *Ledger) isFeedUseful(a *author, f *feed, peer *Summary) bool {
+	isUnassigned := len(peer.stations) == 0 && peer.node != fleet.Authority
+	isWithheld := isUnassigned && l.self.hasRole(fleet.RoleBase) && a.hasRole(fleet.RoleRelay)
+	return f.station == 0 || peer.servesStation(f.station) && !isWithheld
 }
 
 // isUnrelatedRelay reports whether node is a third relay that serves none of peer's stations.
