@@ -126,7 +126,7 @@ func (s *Store) reportPastDeliveries() {
 	for id := range s.history.IterateIDs {
 		if ids = append(ids, id); len(ids) == reportBatchLength {
 			s.reportDelivered(ids)
-			ids = nil
+			ids = ids[:0]
 		}
 	}
 	if len(ids) > 0 {

@@ -5,7 +5,6 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/recordlog"
-	"courier/internal/wire"
 )
 
 // An index locates the entries of a log by ID, path and content.
@@ -53,7 +52,8 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) e
 	if other != nil && other.Outcome != Expired && other.Outcome != Duplicate {
 		change.contentHash = other.ContentKey().computeHash()
 	}
-	x.applyChanges(change)
+	x.appendRow(&change)
+	x.hashRow(&change, rowNumber(len(x.offsets)))
 	x.openBlock.changes = appendRowChange(x.openBlock.changes, &change)
 	x.openBlock.rowCount++
 	return nil
@@ -64,45 +64,19 @@ func (x *index) closeBlock(anchors []anchor) {
 	x.fullBlocks, x.openBlock = append(x.fullBlocks, x.openBlock), block{}
 }
 
-// applyBlock applies a record of the summary.
-func (x *index) applyBlock(record []byte) error {
-	b, err := decodeBlock(record)
-	if err != nil {
-		return err
+// hashRow applies to the hash tables the change that added row. It uses no other part of the index.
+func (x *index) hashRow(c *rowChange, row rowNumber) {
+	if c.replacedRow != 0 {
+		x.latest.replaceRow(c.pathHash, c.replacedRow, row)
+	} else if c.pathHash != 0 {
+		x.latest.insertRow(c.pathHash, row)
 	}
-	var buffer [256]rowChange
-	d := wire.NewDecoder(b.changes)
-	for remainingCount := b.rowCount; remainingCount > 0; remainingCount -= len(buffer) {
-		changes := buffer[:min(remainingCount, len(buffer))]
-		for i := range changes {
-			changes[i] = readRowChange(d, len(x.offsets)+i)
-		}
-		x.applyChanges(changes...)
-	}
-	return d.Finish()
-}
-
-// applyChanges adds a row for each change. The hash tables have a loop of their own, in which the
-// processor overlaps their cache misses.
-func (x *index) applyChanges(changes ...rowChange) {
-	firstRow := rowNumber(len(x.offsets) + 1)
-	for i := range changes {
-		x.appendRow(&changes[i])
-	}
-	for i := range changes {
-		c, row := &changes[i], firstRow+rowNumber(i)
-		if c.replacedRow != 0 {
-			x.latest.replaceRow(c.pathHash, c.replacedRow, row)
-			x.isSuperseded[c.replacedRow-1] = true
-		} else if c.pathHash != 0 {
-			x.latest.insertRow(c.pathHash, row)
-		}
-		if c.contentHash != 0 {
-			x.others.insertRow(c.contentHash, cmp.Or(c.replacedRow, row))
-		}
+	if c.contentHash != 0 {
+		x.others.insertRow(c.contentHash, cmp.Or(c.replacedRow, row))
 	}
 }
 
+// appendRow applies a change to everything but the hash tables.
 func (x *index) appendRow(c *rowChange) {
 	if segment := len(x.offsets) / segmentRows; segment == len(x.newestTimes) {
 		x.newestTimes = append(x.newestTimes, c.acceptedAt)
@@ -111,6 +85,9 @@ func (x *index) appendRow(c *rowChange) {
 	}
 	x.offsets = append(x.offsets, c.offset)
 	x.isSuperseded = append(x.isSuperseded, c.outcome.isVersion() && c.pathHash == 0)
+	if c.replacedRow != 0 {
+		x.isSuperseded[c.replacedRow-1] = true
+	}
 	x.ids.setRow(c.id, rowNumber(len(x.offsets)))
 	x.totals[c.outcome].FileCount++
 	x.totals[c.outcome].SizeBytes += c.sizeBytes

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"courier/internal/manifest"
 	"courier/internal/recordlog"
@@ -51,6 +52,16 @@ func decodeBlock(record []byte) (block, error) {
 	return b, d.Finish()
 }
 
+// decodeChanges appends to changes those of a block that follows rowCount rows.
+func decodeChanges(changes []rowChange, record []byte, rowCount int) ([]rowChange, error) {
+	b, err := decodeBlock(record)
+	d := wire.NewDecoder(b.changes)
+	for i := 0; i < b.rowCount && d.Err() == nil; i++ {
+		changes = append(changes, readRowChange(d, rowCount+i))
+	}
+	return changes, errors.Join(err, d.Finish())
+}
+
 // A summary is a log of the changes that built the index, with which a start reads only the newest
 // entries of each replica. It is a cache: if it is missing, damaged or does not match the replicas,
 // they are read in full. It is not safe for concurrent use.
@@ -93,7 +104,28 @@ func (s *summary) replayChanges(x *index) error {
 	if s.log == nil {
 		return nil
 	}
-	return s.log.Scan(func(_ int64, record []byte) error { return x.applyBlock(record) })
+	// One block is decoded while the previous one waits for the cache misses of the hash tables.
+	var hashing sync.WaitGroup
+	defer hashing.Wait()
+	var previous, spare []rowChange
+	return s.log.Scan(func(_ int64, record []byte) error {
+		rowCount := len(x.offsets)
+		changes, err := decodeChanges(spare[:0], record, rowCount)
+		if err != nil {
+			return err
+		}
+		for i := range changes {
+			x.appendRow(&changes[i])
+		}
+		hashing.Wait()
+		hashing.Go(func() {
+			for i := range changes {
+				x.hashRow(&changes[i], rowNumber(rowCount+1+i))
+			}
+		})
+		previous, spare = changes, previous
+		return nil
+	})
 }
 
 // writeBlocks adds blocks whose entries are durable in every replica. It returns how many the log

@@ -125,13 +125,15 @@ func TestFaultsWhileSummarizingLoseNoSyncedEntry(t *testing.T) {
 	})
 }
 
-func FuzzApplyBlock(f *testing.F) {
+func FuzzDecodeChanges(f *testing.F) {
 	changes := appendRowChange(appendRowChange(nil, &rowChange{pathHash: 1}), &rowChange{pathHash: 1, replacedRow: 1, contentHash: 2})
 	f.Add((&block{rowCount: 2, anchors: []anchor{{offset: 32}}, changes: changes}).encode())
 	f.Fuzz(func(t *testing.T, record []byte) {
-		x := newIndex(nil, 0)
-		if b, _ := decodeBlock(record); x.applyBlock(record) == nil && len(x.offsets) != b.rowCount {
-			t.Errorf("%x added %d rows, expected %d", record, len(x.offsets), b.rowCount)
+		changes, _ := decodeChanges(nil, record, 0)
+		for rowCount, change := range changes {
+			if int(change.replacedRow) > rowCount || change.outcome > Conflict {
+				t.Errorf("%x has the change %+v after %d rows, which an index cannot apply", record, change, rowCount)
+			}
 		}
 	})
 }

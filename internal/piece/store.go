@@ -104,5 +104,6 @@ type Observer interface {
 	// it has do not decode to the file's hash.
 	RequireExtraPieces(id manifest.FileID, count int)
 	// MarkDelivered reports files that the base has durably delivered, or recognized as duplicates.
+	// It must not retain ids.
 	MarkDelivered(ids []manifest.FileID)
 }
