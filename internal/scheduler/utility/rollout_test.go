@@ -13,7 +13,8 @@ func runRollout(holderCount int, capacityBytes float32, cohorts ...cohort) ([]lo
 	for holder := range holderCount {
 		sample := forecast.NoFuture
 		sample.Insert(forecast.Window{Hours: float32(square(float64(holder + 1))), Bytes: capacityBytes / capacityFactor})
-		converted := convertFuture(sample, 1)
+		var converted future
+		converted.convertSample(&sample, 1)
 		windows = append(windows, converted[:]...)
 	}
 	loads, outcomes := make([]load, len(cohorts)), make([]outcome, len(cohorts))
