@@ -19,7 +19,7 @@ simulator_id=$! exit_code=0
 "$courier" emulate "$scenario" --json "$@" --output-directory "$work_directory/run" >"$result_directory/emulated.json" ||
     exit_code=$?
 wait "$simulator_id"
-grep '"contact":' "$work_directory/run/history.jsonl" >"$result_directory/contacts.jsonl"
+grep -E '"(contact|status)":' "$work_directory/run/history.jsonl" >"$result_directory/events.jsonl"
 (cd "$work_directory/run/nodes" && grep 'contact ended' -- */courier.log) >"$result_directory/contacts.log"
 cp "$scenario/nodes.csv" "$result_directory"
 ((exit_code == 0)) || exit "$exit_code"

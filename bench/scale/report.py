@@ -3,14 +3,19 @@
 
 import argparse
 import csv
+import itertools
 import json
 import re
 import statistics
+from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 Result = dict[str, Any]
+Event = dict[str, Any]
 MEBIBYTE = 1 << 20
+DAY_SECONDS = 86_400
 
 
 def sum_link_bytes(result: Result) -> int:
@@ -40,9 +45,23 @@ def format_first_block_delays(directory: Path, roles: dict[str, str]) -> str:
     return ", ".join(f"{percentiles[percent - 1]:.2f}" for percent in (50, 90, 99))
 
 
-def compute_control_bytes_per_contact(directory: Path) -> float:
-    contacts = [json.loads(line)["contact"] for line in (directory / "contacts.jsonl").read_text().splitlines()]
-    return statistics.fmean(contact["link_bytes"] - contact["payload_bytes"] for contact in contacts)
+def format_control_kilobytes(events: list[Event]) -> str:
+    """Formats the mean over contact events."""
+    mean_bytes = statistics.fmean(event["contact"]["link_bytes"] - event["contact"]["payload_bytes"] for event in events)
+    return f"{mean_bytes / 1e3:.0f}"
+
+
+def format_rss_mebibytes(events: list[Event]) -> str:
+    """Formats the median and the maximum over nodes of each node's highest RSS in status events."""
+    peak_bytes: dict[str, int] = defaultdict(int)
+    for event in events:
+        peak_bytes[event["node"]] = max(peak_bytes[event["node"]], event["status"]["rss_bytes"])
+    return f"{statistics.median(peak_bytes.values()) / MEBIBYTE:.0f}/{max(peak_bytes.values()) / MEBIBYTE:.0f}"
+
+
+def format_by_day(events: list[Event], format_events: Callable[[list[Event]], str]) -> str:
+    days = itertools.groupby(events, lambda event: event["time_s"] // DAY_SECONDS)
+    return ", ".join(format_events(list(day_events)) for _, day_events in days)
 
 
 def describe_run(directory: Path) -> dict[str, str]:
@@ -50,6 +69,10 @@ def describe_run(directory: Path) -> dict[str, str]:
     simulated: Result = json.loads((directory / "simulated.json").read_text())
     with (directory / "nodes.csv").open(newline="") as table:
         roles = {row["name"]: row["role"] for row in csv.DictReader(table)}
+    with (directory / "events.jsonl").open() as lines:
+        events = [event for event in map(json.loads, lines) if event["time_s"] <= emulated["scenario_s"]]
+    contacts = [event for event in events if "contact" in event]
+    relay_statuses = [event for event in events if "status" in event and roles[event["node"]] == "relay"]
     resources = [emulated["resources"][role] for role in ("station", "relay", "base")]
     return {
         "processes": str(emulated["node_count"]),
@@ -60,7 +83,9 @@ def describe_run(directory: Path) -> dict[str, str]:
         "`byte_p99` h": format_comparison(emulated["byte_p99_s"], simulated["byte_p99_s"], 3600),
         "link GB": format_comparison(sum_link_bytes(emulated), sum_link_bytes(simulated), 1e9),
         "control GB": format_comparison(emulated["control_bytes"], simulated["control_bytes"], 1e9),
-        "control kB per contact": f"{compute_control_bytes_per_contact(directory) / 1e3:,.0f}",
+        "control kB per contact": format_control_kilobytes(contacts),
+        "control kB per contact, by day": format_by_day(contacts, format_control_kilobytes),
+        "median/largest relay RSS MiB, by day": format_by_day(relay_statuses, format_rss_mebibytes),
         "first block s: p50, p90, p99": format_first_block_delays(directory, roles),
         "peak RSS MiB: station, relay, base": ", ".join(f"{used['peak_rss_bytes'] / MEBIBYTE:.0f}" for used in resources),
         "CPU s: station, relay, base": ", ".join(f"{used['cpu_s']:.0f}" for used in resources),
