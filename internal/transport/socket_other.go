@@ -2,8 +2,14 @@
 
 package transport
 
-import "errors"
+import (
+	"context"
+	"errors"
+	"syscall"
+)
 
 func enlargeSendBuffer(int) error { return nil }
 
 func selectBBR(int) error { return errors.ErrUnsupported }
+
+func postponeRTTProbes(context.Context, syscall.Conn) {}
