@@ -2,14 +2,8 @@
 
 package transport
 
-import (
-	"context"
-	"errors"
-	"syscall"
-)
+import "errors"
 
 func enlargeSendBuffer(int) error { return nil }
 
 func selectBBR(int) error { return errors.ErrUnsupported }
-
-func postponeRTTProbes(context.Context, syscall.Conn) {}

@@ -159,7 +159,6 @@ func (t *Transport) runContact(current *contact) {
 	defer t.contacts.remove(current)
 	defer current.cancel(nil)
 	go t.closeWhenInvalid(current)
-	go postponeRTTProbes(current.ctx, current.conn.TCP)
 	if current.previousDone != nil {
 		<-current.previousDone
 	}
