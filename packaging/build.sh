@@ -31,6 +31,8 @@ stage_shared_files() {
 	# The instance name of the template is the node directory, as escaped by systemd-escape --path.
 	sed 's|/var/lib/courier/node|%f|' packaging/courier.service >"$units/courier@.service"
 	install -D -m 0644 packaging/modules-load.conf "$package_root/usr/lib/modules-load.d/courier.conf"
+	# The low number lets every other file override it.
+	install -D -m 0644 packaging/sysctl.conf "$package_root/usr/lib/sysctl.d/00-courier.conf"
 	install packaging/debian/postinst packaging/debian/prerm "$package_root/DEBIAN"
 	install_completion bash bash-completion/completions/courier
 	install_completion zsh zsh/vendor-completions/_courier
