@@ -62,3 +62,45 @@ and for a killed relay are from 89cb00a.
 
 At 1 Gbit/s, courier on tmpfs was no faster than on disk (903 against 911 in 30 s) and lay within the range of bare BBR,
 so the gap to the 954 of 16 streams is not in the data path.
+
+## Where the last 3% went
+
+Against the best bare figures, courier had 96% at 100 Mbit/s and 93 to 96% at 1 Gbit/s.
+
+**The host.** At a load average of 70, bare CUBIC fell to 92.7, bare BBR to 89.5 and 16 streams to 810 of 1,000. The shaper is a
+process, and a late packet is lost airtime. A high scheduling priority is enough at 100 Mbit/s; 1 Gbit/s needs an idle machine.
+
+**IPv6.** The results had two modes, 91.2 and 92.9, which looked like an effect of the seed. It was the IP version: discovery
+dials both, and of 8 contacts 4 were on IPv6, whose packets carry 1,428 bytes instead of 1,448. The bare streams always used IPv4. A
+discovered IPv6 address is now dialed 100 ms later. Two runs then gave 92.56 and 92.59 from link up, after 0.8 s of discovery.
+
+**ProbeRTT, a third attempt** (9dd384e). The restart was allowed only while throughput was within 5% of its best and BBR's minimum
+round trip agreed with the socket's.
+
+| | 100, from link up | 20, round trip rises by 150 ms | 1,000 for 35 s on an idle machine, from the opening |
+| --- | --- | --- | --- |
+| BBR | 92.6, 92.6 | 17.1 | 905, 921, 925 |
+| guarded restart | 94.4, 94.8 | 16.9 | **752, 797, 823** |
+
+The guard solved the earlier failure, and the gigabit link showed a new one. The probable cause is that every restart repeats
+BBR's start-up and overflows the queue: with the receive window limited to 6 MiB, the restart gave 902 to 912. By reading, a contact that idles while
+the delay grows would also pass the guard. It was removed. What remains is ProbeRTT's 2%, about 0.35 s from the SYN to the first block,
+and the packets in flight at the cut.
+
+## Does an unprivileged daemon get BBR?
+
+Read in Debian's `linux-source-6.12`, its amd64 configurations of 6.1 and 6.12, and Raspberry Pi's `bcm2711_defconfig`:
+
+| question | answer |
+| --- | --- |
+| Is BBR built? | As a module, in all three. Debian's default is CUBIC. |
+| May any process select it? | Yes. `ip-sysctl.rst` says that only Reno and the default are allowed, but `tcp_bbr.c` registers with `TCP_CONG_NON_RESTRICTED`. Only an administrator's own `tcp_allowed_congestion_control` withdraws that. |
+| Does the socket option load the module? | Only with `CAP_NET_ADMIN` (`tcp_ca_find_autoload`), which the service lacks. |
+| Do accepted sockets inherit it? | Yes, if it was set by the socket option (`tcp_minisocks.c`). |
+
+The package already loaded the module. The unit file, which is also installed by hand beside a static binary, did not; it now
+wants `modprobe@tcp_bbr.service`. No Debian or Raspberry Pi kernel was booted to confirm this.
+
+The reading found a second gap. Every gigabit figure here relied on the buffer limits of the VM's Linux 6.18. Under 6.12, `wmem_max` is
+too low for `SO_SNDBUF`, which leaves the 685 above, and receive autotuning ends at 6 MiB, which gave 886 to 901 against
+905 to 925. The package now installs the newer limits.
