@@ -26,6 +26,8 @@ type Contact struct {
 	scheduler *Scheduler
 	peer      Peer
 	now       fleet.Time
+	// earlierLinkBytes are those of the visit that this contact continues.
+	earlierLinkBytes int64
 
 	planner   Planner
 	hasPlan   bool
@@ -66,7 +68,7 @@ func (s *Scheduler) BeginContact(now fleet.Time, peer Peer) *Contact {
 		conflictAges: map[manifest.FileID]int{},
 	}
 	s.noteRole(peer.ID, peer.Role)
-	s.beginVisit(now, peer)
+	c.earlierLinkBytes = s.beginVisit(now, peer)
 	c.planner = s.policy.NewPlanner(c)
 	s.contacts = append(s.contacts, c)
 	s.Publish(now)
@@ -104,7 +106,7 @@ func (c *Contact) End(now fleet.Time, linkBytes int64) {
 	s := c.scheduler
 	c.now, c.hasPlan = now, false
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *Contact) bool { return other == c })
-	s.endVisit(now, c.peer, linkBytes, len(c.offered)+len(c.admitted) > 0)
+	s.endVisit(now, c.peer, c.earlierLinkBytes+linkBytes, len(c.offered)+len(c.admitted) > 0)
 	for _, id := range sortFileIDs(c.offered) {
 		s.reconsiderFile(s.inventory.find(id))
 	}

@@ -32,6 +32,9 @@ func (s *Scheduler) GetNewsTime(node fleet.NodeID, now fleet.Time) fleet.Time {
 func (s *Scheduler) restoreProfile() {
 	if previous := s.ledger.GetProfile(s.config.Self); previous != nil {
 		s.profile = cloneProfile(previous)
+		for i, visit := range s.profile.Visits { // a crash leaves visits open
+			s.profile.Visits[i].LinkBytes = max(visit.LinkBytes, 1)
+		}
 	}
 	s.profile.Role, s.profile.VehicleKind, s.isProfileDirty = s.config.Role, s.config.Kind, true
 	if s.config.Role == fleet.RoleStation {
@@ -64,14 +67,17 @@ func (s *Scheduler) findVisit(peer fleet.NodeID) *custody.Visit {
 	return nil
 }
 
-func (s *Scheduler) beginVisit(now fleet.Time, peer Peer) {
+// beginVisit opens a visit, which has no link bytes until it ends. If it continues one, it returns
+// the bytes of that.
+func (s *Scheduler) beginVisit(now fleet.Time, peer Peer) (earlierLinkBytes int64) {
 	s.isProfileDirty = true
 	if peer.Role == fleet.RoleStation {
 		s.addStation(peer.ID)
 	}
 	previous := s.findVisit(peer.ID)
 	if previous != nil && now >= previous.Start && now <= previous.End()+reconnectSeconds {
-		return
+		earlierLinkBytes, previous.LinkBytes = previous.LinkBytes, 0
+		return earlierLinkBytes
 	}
 	visits := s.profile.Visits
 	if len(visits) >= custody.MaxVisitCount {
@@ -83,6 +89,7 @@ func (s *Scheduler) beginVisit(now fleet.Time, peer Peer) {
 		visits = slices.Delete(visits, oldest, oldest+1)
 	}
 	s.profile.Visits = append(visits, custody.Visit{Peer: peer.ID, PeerRole: peer.Role, Start: now})
+	return 0
 }
 
 func isBaseVisit(visit custody.Visit) bool { return visit.PeerRole == fleet.RoleBase }

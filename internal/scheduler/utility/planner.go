@@ -25,6 +25,8 @@ type planner struct {
 	policy    *policy
 	contact   *scheduler.Contact
 	isStation bool
+	// isLivePath is the contact's at the time of the plan.
+	isLivePath bool
 
 	snapshot  snapshot
 	valuation valuation
@@ -49,6 +51,8 @@ type planner struct {
 	urgent, arrivals []*scheduler.File
 	// split are the files whose remaining indexes follow when the first offer is confirmed.
 	split []*scheduler.File
+	// hedged are the files that other live paths carry, and that this one repeats if it is idle.
+	hedged []*scheduler.File
 	// overdueFiles and then overdueCohorts are the overdue files, oldest first.
 	overdueFiles   []*scheduler.File
 	overdueCohorts []*cohort
@@ -79,7 +83,13 @@ func (p *planner) Update(f *scheduler.File) {
 
 // Next implements [scheduler.Planner].
 func (p *planner) Next() (scheduler.Proposal, bool) {
+	if p.isStation && p.isLivePath {
+		return p.proposeSlice()
+	}
 	f, rank := p.takeSharedFile()
+	for f != nil && p.isArriving(f) {
+		f, rank = p.takeSharedFile()
+	}
 	proposal := scheduler.Proposal{File: f, Count: math.MaxInt, Rank: rank}
 	if f != nil && p.isSplittable(f) {
 		p.avoidDuplicates(&proposal)
@@ -163,6 +173,8 @@ func (p *planner) makePlan() {
 	p.queue.Clear()
 	p.displacedLoads.Clear()
 	p.chosen, p.urgent, p.arrivals, p.displacedFiles, p.overdueFiles, p.overdueCohorts = nil, nil, nil, nil, nil, nil
+	p.isLivePath, p.hedged = p.contact.IsLivePath(), nil
+	p.split = slices.DeleteFunc(p.split, func(f *scheduler.File) bool { return f.Indexes.IsEmpty() })
 	model := p.policy.refreshModel(now)
 
 	kind := peer.Kind

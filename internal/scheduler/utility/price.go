@@ -1,8 +1,6 @@
 package utility
 
 import (
-	"slices"
-
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/scheduler"
@@ -34,7 +32,7 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 		p.link = carrierPrice
 	}
 	p.link *= min(max(model.CutShare()-idleCutShare, 0)/(busyCutShare-idleCutShare), 1)
-	if model.HistoryHours() < minHistoryHours || isPeerAtBase(c) {
+	if model.HistoryHours() < minHistoryHours || c.IsLivePath() {
 		p.link = 0
 	}
 	if model.HistoryHours() < minDiskHistoryHours {
@@ -46,18 +44,6 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 		}
 	}
 	return p
-}
-
-// isPeerAtBase reports whether the peer's latest visit of the base has not ended, as on a fixed link.
-func isPeerAtBase(c *scheduler.Contact) bool {
-	if profile := c.Scheduler().Ledger().GetProfile(c.Peer().ID); profile != nil {
-		for _, visit := range slices.Backward(profile.Visits) {
-			if visit.PeerRole == fleet.RoleBase {
-				return visit.LinkBytes == 0
-			}
-		}
-	}
-	return false
 }
 
 // getDiskShare returns the used share of the peer's quota, or 0 if its disk has no price.
