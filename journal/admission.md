@@ -23,6 +23,45 @@ One seed in ten left 31 of 40 files undelivered. The relay had started files bef
 was nearly full, and the reserve then refused to complete them. The reserve now refuses a started file only
 if that file alone does not fit at the base.
 
+## Four more deadlocks
+The first three were found by reading, and the fourth while designing the fix of the third. Each test
+delivered no file before commit a6cfa92, and delivers all since.
+
+| deadlock | test | fix |
+| --- | --- | --- |
+| A relay stores the manifest with each piece. With a path of 800 B, "all that the file needs" was too low. | `TestLongPathsDoNotDeadlockAFullRelay` | The offer has the manifest's real size. |
+| The base has half of A and no room for B. The relay has all of B and no room for A. | `TestBaseAndRelayDoNotWaitForEachOther`, `TestBaseDiscardsAStalledFileThatBlocksARelay` | The base discards A. |
+| Two files exceed every quota, and each has some of the disks that the other needs. | `TestFilesLargerThanEveryRelayDoNotBlockEachOther` | A sender offers such a file only when no older file above the peer's reserve is unsettled. |
+| One such file, whose first indexes are copied until they fill every relay. | `TestCopiesDoNotBlockFileLargerThanEveryRelay` | An index moves only to a relay closer to the base, and only once. |
+
+Options that were not built:
+
+| for | option | why not |
+| --- | --- | --- |
+| manifests | Assume the largest, 4.6 kB. | It overstates small pieces up to tenfold, and the planner sizes cohorts from the same figure. |
+| base | A larger reserve on relays. | The base starts A and the relay takes B before either hears of the other, so no rule on admission prevents it. |
+| base | Carry A in parts. | A relay keeps pieces until the ack, even those that the base has. |
+| base | Discard at the first refusal. | Two files that each need several contacts would discard each other for good. |
+| oversize | Order only the files that exceed the peer's quota. | With quotas of 8 and 15 and files of 10 and 20, the small relay starts the first and the large one the second. |
+| oversize | The receiver refuses a second such file that it knows of. | Concurrent contacts and cuts hide the first. Acceptance order needs no news and survives a restart. |
+
+Discarding is safe because the base has no custody. It happens at the 2nd, 4th, 8th, ... contact that
+is refused, and spares every file that gained a piece since the previous time, so turns double until
+one is long enough. The order of oversize files costs one ack round trip for each.
+
+Not solved: two stations can each start an oversize file on relays that they share. And hints must not
+forbid a transfer for good, so the rule against copies ends 30 days after acceptance.
+
+## Offers to a full relay
+A sender offered its whole inventory to a full relay, and again whenever the relay stored or freed
+anything: `epidemic` made 22 million declined offers on `small-disk`. The sender now subtracts its
+offers from the free space that the relay announced, and withholds a new file that does not fit. The
+relay announces again whenever it frees space. That saves offers, not latency: the file still waits.
+
+Three mechanisms made a receiver invite offers again: a flag in the scheduler, a revision counter in
+the node and a timer in the contact. Only the flag is left, which the simulator also runs. The timer
+sets it after a failed write.
+
 ## The first policy
 `first` needs no timeout to repair: each known copy counts as one day less of age, so a lost or lying
 holder delays a file by a bounded time, and an idle link sends everything anyway. That makes it safe in

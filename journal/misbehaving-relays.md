@@ -71,6 +71,3 @@ Withheld hints, the memory of several floods and invented `source-lost` IDs were
 [facts-and-hints.md](facts-and-hints.md).
 
 - A contact that waits for a reservation reports done. Reporting otherwise would hold the emulator's clock for 30 s each time.
-- Admission assumes 512 B of manifest and signature per piece. A path of 4 KiB exceeds that.
-- By reading: a nearly full base and a relay with a file larger than its reserve, an eighth of its quota, can wait for each
-  other until another relay has room.
