@@ -10,8 +10,8 @@
 //	                          <-  new holdings or acks, then a confirmation
 //
 // Nothing in the protocol deletes data or transfers responsibility, so the link may be cut at any
-// byte. One goroutine, the event loop, owns all protocol state; others read the connection, write
-// it, read the store and commit.
+// byte. Two goroutines share the protocol state: one reads and handles messages, and the event loop
+// handles everything else. Others write messages, send pieces, verify offers and commit.
 package contact
 
 import (
@@ -79,15 +79,17 @@ type Contact struct {
 
 	workers              sync.WaitGroup
 	inbound              inbound
-	outbound             outbound
+	outbound             *outbound
 	streamer             streamer
 	commitResults        chan commitResult
+	updateRequested      concurrency.Signal
 	snapshot             atomic.Pointer[snapshot]
 	receivedPayloadBytes atomic.Int64
 	createdAt            time.Time
 	firstBlockNanos      atomic.Int64
 
-	// The event loop owns the remaining fields. The peer's hello sets the first two.
+	// mutex guards the remaining fields. The peer's hello sets the first two.
+	mutex       sync.Mutex
 	plan        *scheduler.Contact
 	peerSummary *custody.Summary
 	sender      sender
@@ -113,22 +115,21 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 	source, _ := self.Store.(piece.Source)
 	sink, _ := self.Store.(piece.Sink)
 	logger := self.Logger.With("peer", peer.Name)
-	streams := make(chan chan *frameBuffer, maxStreamsAhead-1) // the streamer holds one more
-	c := &Contact{
+	output := newOutbound(conn, options.Timeout)
+	return &Contact{
 		node: self, peer: peer, conn: conn, options: options, logger: logger, createdAt: time.Now(),
-		inbound:  inbound{conn: conn, timeout: options.Timeout, frames: make(chan *frameBuffer, pipelineDepth)},
-		outbound: outbound{conn: conn, timeout: options.Timeout, streams: streams, queued: concurrency.NewSignal()},
+		inbound:  inbound{conn: conn, timeout: options.Timeout},
+		outbound: output,
 		streamer: streamer{
-			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: streams,
+			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: output,
 			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
-		commitResults: make(chan commitResult, 1),
-		sender:        sender{announcedRank: noRank, peerRank: noRank},
-		receiver:      receiver{sink: sink},
-		backoff:       writeBackoff{delay: minRetryDelay},
+		commitResults:   make(chan commitResult, 1),
+		updateRequested: concurrency.NewSignal(),
+		sender:          sender{announcedRank: noRank, peerRank: noRank},
+		receiver:        receiver{sink: sink},
+		backoff:         writeBackoff{delay: minRetryDelay},
 	}
-	c.outbound.onPayload = c.streamer.countSentPayload
-	return c
 }
 
 // Run runs the contact until ctx ends or the connection fails, and returns the reason. When it
@@ -138,7 +139,7 @@ func (c *Contact) Run(ctx context.Context) error {
 	c.node.WithState(func(s *node.State) {
 		c.sendMessage(helloMessage{s.Clock.Read(), custody.AppendSummary(nil, s.Ledger.Summarize())})
 	})
-	c.workers.Go(func() { c.inbound.run(ctx) })
+	c.workers.Go(func() { cancel(c.inbound.run(ctx, c.receiveMessage)) })
 	c.workers.Go(func() { cancel(c.outbound.run(ctx)) })
 	c.workers.Go(func() { c.streamer.run(ctx) })
 
@@ -150,42 +151,54 @@ func (c *Contact) Run(ctx context.Context) error {
 }
 
 func (c *Contact) runEventLoop(ctx context.Context) error {
-	ticks := time.Tick(tickInterval)
-	for {
-		var err error
-		select {
-		case <-ctx.Done():
-			err = context.Cause(ctx)
-		case frame := <-c.inbound.frames:
-			err = c.handleFrame(frame)
-			// The hello is answered alone: the peer's next records would withdraw the hints of its
-			// previous run, which it needs back if it has lost its store.
-			for count := len(c.inbound.frames); count > 0 && err == nil && !c.updatedAt.IsZero(); count-- {
-				err = c.handleFrame(<-c.inbound.frames)
-			}
-		case <-c.receiver.watchVerification():
-			c.answerVerifiedOffers()
-		case result := <-c.commitResults:
-			c.finishCommit(result)
-			c.needsUpdate = true
-		case <-c.nodeChanged:
-			c.needsUpdate = true
-		case <-c.streamer.windowOpened:
-			c.sendOffers()
-		case <-ticks:
-			err = c.handleTick(time.Now())
-		}
-		if err := errors.Join(err, c.outbound.checkBacklog()); err != nil {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for ticks := time.Tick(tickInterval); ; c.advanceProtocol() {
+		if err := errors.Join(c.handleNextEvent(ctx, ticks), c.outbound.checkBacklog()); err != nil {
 			return err
 		}
-		if c.needsUpdate && c.plan != nil {
-			c.updatePeer()
-		}
-		if c.isCommitDue() {
-			c.startCommit()
-		}
-		c.publishStatus()
 	}
+}
+
+// handleNextEvent requires mutex, and releases it while it waits.
+func (c *Contact) handleNextEvent(ctx context.Context, ticks <-chan time.Time) error {
+	verified, nodeChanged := c.receiver.watchVerification(), c.nodeChanged
+	c.mutex.Unlock()
+	select {
+	case <-ctx.Done():
+		c.mutex.Lock()
+		return context.Cause(ctx)
+	case <-c.updateRequested:
+		c.mutex.Lock()
+	case <-verified:
+		c.mutex.Lock()
+		c.answerVerifiedOffers()
+	case result := <-c.commitResults:
+		c.mutex.Lock()
+		c.finishCommit(result)
+		c.needsUpdate = true
+	case <-nodeChanged:
+		c.mutex.Lock()
+		c.needsUpdate = true
+	case <-c.streamer.windowOpened:
+		c.mutex.Lock()
+		c.sendOffers()
+	case <-ticks:
+		c.mutex.Lock()
+		return c.handleTick(time.Now())
+	}
+	return nil
+}
+
+// advanceProtocol does what the latest events and messages have made due.
+func (c *Contact) advanceProtocol() {
+	if c.needsUpdate && c.plan != nil {
+		c.updatePeer()
+	}
+	if c.isCommitDue() {
+		c.startCommit()
+	}
+	c.publishStatus()
 }
 
 func (c *Contact) handleTick(now time.Time) error {
@@ -238,20 +251,31 @@ func (c *Contact) sendMessage(m message) {
 	c.outbound.queueControl(m)
 }
 
-// handleFrame processes a frame, or the nil that follows the last one.
-func (c *Contact) handleFrame(frame *frameBuffer) error {
-	if frame == nil {
-		return c.inbound.err
-	}
-	defer frame.release()
+// receiveMessage handles m on the reading goroutine. It leaves an update to the event loop, where
+// several messages share one.
+func (c *Contact) receiveMessage(m message) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.handledFrameCount++
-	m, err := decodeMessage(frame.data)
-	if err != nil {
+	_, isHello := m.(helloMessage)
+	if isHello != (c.plan == nil) {
+		return fmt.Errorf("%w: frame %d has type %d", ErrProtocol, c.handledFrameCount, m.appendTo(nil)[0])
+	}
+	if err := c.handleMessage(m); err != nil {
 		return err
 	}
-	if _, isHello := m.(helloMessage); isHello != (c.plan == nil) {
-		return fmt.Errorf("%w: frame %d has type %d", ErrProtocol, c.handledFrameCount, frame.data[0])
+	if c.needsUpdate {
+		c.updateRequested.Notify()
 	}
+	// The hello is answered alone: the peer's next records would withdraw the hints of its previous
+	// run, which it needs back if it has lost its store.
+	if isHello || !c.needsUpdate {
+		c.advanceProtocol()
+	}
+	return nil
+}
+
+func (c *Contact) handleMessage(m message) error {
 	switch m := m.(type) {
 	case heartbeatMessage:
 	case idleMessage:

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"courier/internal/custody"
 )
@@ -15,27 +14,7 @@ const (
 	lengthBytes = 4
 	// MaxFrameBytes limits the size of a frame.
 	MaxFrameBytes = custody.MaxRecordBytes + 16
-	// pipelineDepth is the number of frames between two goroutines of a contact.
-	pipelineDepth = 8
 )
-
-// frameBuffer holds encoded frames on their way to or from a connection.
-type frameBuffer struct {
-	data []byte
-	// rawBytes at the end of data are a block that the last frame announces.
-	rawBytes int
-	// payloadBytes is the total size of the outgoing blocks in data.
-	payloadBytes int64
-}
-
-var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
-
-func acquireFrameBuffer() *frameBuffer { return frameBuffers.Get().(*frameBuffer) }
-
-func (f *frameBuffer) release() {
-	*f = frameBuffer{data: f.data[:0]}
-	frameBuffers.Put(f)
-}
 
 // readFrame reads one frame into buffer's memory, without its length.
 func readFrame(reader io.Reader, buffer []byte) ([]byte, error) {

@@ -9,58 +9,51 @@ import (
 	"time"
 )
 
-// inbound reads frames from a connection, so that decryption overlaps their processing.
+// inbound reads messages from a connection into one buffer, and handles each on the same goroutine
+// while it is in that core's cache. See journal/pipeline-speed.md.
 type inbound struct {
 	conn    Conn
 	timeout time.Duration
-	// frames is closed after err is set.
-	frames chan *frameBuffer
-	err    error
+	buffer  []byte
 
 	byteCount  atomic.Int64
 	frameCount atomic.Uint64
 	isWaiting  atomic.Bool
 }
 
-func (in *inbound) run(ctx context.Context) {
-	defer close(in.frames)
-	reader := bufio.NewReader(in)
-	for {
-		frame := acquireFrameBuffer()
-		if frame.data, in.err = in.receiveFrame(reader, frame.data); in.err != nil {
-			return
+// run calls handleMessage, which must not retain a message's bytes, until ctx ends or an error occurs.
+func (in *inbound) run(ctx context.Context, handleMessage func(message) error) error {
+	for reader := bufio.NewReader(in); ctx.Err() == nil; {
+		m, err := in.receiveMessage(reader)
+		if err != nil {
+			return err
 		}
 		in.frameCount.Add(1)
-		select {
-		case in.frames <- frame:
-		case <-ctx.Done():
-			in.err = context.Cause(ctx)
-			return
+		if err := handleMessage(m); err != nil {
+			return err
 		}
 	}
+	return context.Cause(ctx)
 }
 
-// receiveFrame is [readFrame], except that it returns a raw block as a block frame.
-func (in *inbound) receiveFrame(reader *bufio.Reader, buffer []byte) ([]byte, error) {
-	frame, err := readFrame(reader, buffer)
-	if err != nil || len(frame) == 0 || frameType(frame[0]) != frameRawBlock {
-		return frame, err
-	}
-	m, err := decodeMessage(frame)
-	if err != nil {
+// receiveMessage reads and decodes the next frame. It returns a raw block as a [blockMessage].
+func (in *inbound) receiveMessage(reader *bufio.Reader) (m message, err error) {
+	if in.buffer, err = readFrame(reader, in.buffer); err != nil {
 		return nil, err
+	}
+	m, err = decodeMessage(in.buffer)
+	rawBytes, isRaw := m.(rawBlockMessage)
+	if !isRaw {
+		return m, err
 	}
 	if reader.Buffered() > 0 {
 		return nil, fmt.Errorf("%w: %d bytes follow a raw block frame in its TLS record", ErrProtocol, reader.Buffered())
 	}
-	length := 1 + int(m.(rawBlockMessage))
-	frame = append(slices.Grow(frame[:0], length), byte(frameBlock))
-	for len(frame) < length && err == nil {
-		var count int
-		count, err = in.readWithTimeout(in.conn.ReadRaw, frame[len(frame):length])
-		frame = frame[:len(frame)+count]
+	in.buffer = slices.Grow(in.buffer[:0], int(rawBytes))[:rawBytes]
+	for rest, count := in.buffer, 0; len(rest) > 0 && err == nil; rest = rest[count:] {
+		count, err = in.readWithTimeout(in.conn.ReadRaw, rest)
 	}
-	return frame, err
+	return blockMessage(in.buffer), err
 }
 
 // Read implements [io.Reader].

@@ -23,19 +23,20 @@ func TestAnyByteKeepsAContactAliveAndSilenceEndsIt(t *testing.T) {
 		const timeout, frameBytes = 10 * time.Second, 100
 		local, remote := net.Pipe()
 		defer local.Close()
-		in := &inbound{conn: slowConn{pipe: local}, timeout: timeout, frames: make(chan *frameBuffer)}
-		go in.run(t.Context())
+		in := &inbound{conn: slowConn{pipe: local}, timeout: timeout}
 		go func() {
 			for _, value := range append([]byte{0, 0, 0, frameBytes, byte(frameBlock)}, make([]byte, frameBytes-1)...) {
 				time.Sleep(timeout - time.Second)
 				_, _ = remote.Write([]byte{value}) // The reader reports a failure.
 			}
 		}()
-		if frame := <-in.frames; frame == nil || len(frame.data) != frameBytes {
-			t.Fatalf("received %v with error %v, expected a frame of %d bytes", frame, in.err, frameBytes)
-		}
-		if frame := <-in.frames; frame != nil || !errors.Is(in.err, os.ErrDeadlineExceeded) {
-			t.Errorf("received %v with error %v during silence, expected a timeout", frame, in.err)
+		blockBytes := 0
+		err := in.run(t.Context(), func(m message) error {
+			blockBytes += len(m.(blockMessage))
+			return nil
+		})
+		if blockBytes != frameBytes-1 || !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("received %d block bytes and error %v, expected %d and a timeout", blockBytes, err, frameBytes-1)
 		}
 	})
 }

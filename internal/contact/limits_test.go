@@ -8,8 +8,6 @@ import (
 	"os"
 	"testing"
 	"time"
-
-	"courier/internal/concurrency"
 )
 
 // plainConn is a [Conn] without TLS, whose peer has sent fixed bytes and never reads.
@@ -39,30 +37,36 @@ func TestWithheldConfirmationEndsTheContact(t *testing.T) {
 }
 
 func TestPeerThatDoesNotReadEndsTheContact(t *testing.T) {
-	out := &outbound{conn: newPlainConn(t, nil, nil), timeout: time.Millisecond, queued: concurrency.NewSignal()}
 	for _, rawBytes := range []int{0, 100} {
-		if err := out.writeFrames(&frameBuffer{data: make([]byte, 100), rawBytes: rawBytes}); !errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Errorf("writeFrames with %d raw bytes = %v, expected a timeout", rawBytes, err)
+		out := newOutbound(newPlainConn(t, nil, nil), time.Millisecond)
+		if err := out.writeInTurn(make([]byte, 100-rawBytes), make([]byte, rawBytes)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("writeInTurn with %d raw bytes = %v, expected a timeout", rawBytes, err)
+		}
+		out.conn = nil // nothing may follow a frame that was cut
+		if err := out.run(t.Context()); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("run after that timeout = %v, expected the same error", err)
 		}
 	}
+	out := newOutbound(nil, time.Millisecond)
 	out.queueControl(make([]message, maxQueuedMessages+1)...)
 	if err := out.checkBacklog(); !errors.Is(err, ErrStalled) {
 		t.Errorf("checkBacklog = %v, expected ErrStalled", err)
 	}
 }
 
-func FuzzReceiveFrame(f *testing.F) {
+func FuzzReceiveMessage(f *testing.F) {
 	f.Add(appendFrame(appendFrame(nil, heartbeatMessage{}), rawBlockMessage(5)), []byte("block"))
 	f.Fuzz(func(t *testing.T, input, rawInput []byte) {
 		in := &inbound{conn: newPlainConn(t, input, rawInput), timeout: time.Millisecond}
 		reader, totalBytes := bufio.NewReader(in), 0
 		for {
-			frame, err := in.receiveFrame(reader, nil)
+			m, err := in.receiveMessage(reader)
 			if err != nil {
 				return
 			}
-			if totalBytes += len(frame); totalBytes > len(input)+len(rawInput) || bytes.HasPrefix(frame, []byte{byte(frameRawBlock)}) {
-				t.Fatalf("receiveFrame = % x, which is not in the input or is an unresolved raw block", frame)
+			frame := m.appendTo(nil)
+			if totalBytes += len(frame); totalBytes > len(input)+len(rawInput) || frameType(frame[0]) == frameRawBlock {
+				t.Fatalf("receiveMessage = % x, which is not in the input or is an unresolved raw block", frame)
 			}
 		}
 	})

@@ -22,22 +22,27 @@ const (
 	maxBackgroundMessages = 128
 )
 
-// outbound writes frames to a connection. Control messages go first; background gossip and payload
-// alternate in the remaining time. Queueing a message never blocks, so that two peers that both
-// write always keep reading.
+// outbound writes frames to a connection. Its own goroutine writes the queued messages, and takes
+// turns with the [stream] that writes payload. Control messages go ahead of background gossip.
+// Queueing a message never blocks, so that two peers that both write always keep reading.
 type outbound struct {
 	conn    Conn
 	timeout time.Duration
 	queued  concurrency.Signal
-	// streams has the payload frames of one request after another.
-	streams   chan chan *frameBuffer
-	onPayload func(byteCount int64)
+
+	// writeTurn guards conn and writeErr. Unlike a mutex, it serves its waiters in order.
+	writeTurn concurrency.Semaphore
+	writeErr  error
 
 	mutex      sync.Mutex
 	control    []message
 	background []message
 
 	byteCount atomic.Int64
+}
+
+func newOutbound(conn Conn, timeout time.Duration) *outbound {
+	return &outbound{conn: conn, timeout: timeout, queued: concurrency.NewSignal(), writeTurn: concurrency.NewSemaphore(1)}
 }
 
 func (out *outbound) queueControl(messages ...message) { out.queueMessages(&out.control, messages) }
@@ -85,63 +90,53 @@ func (out *outbound) takeMessages() []message {
 	return messages
 }
 
+// run writes the queued messages until ctx ends or any write fails.
 func (out *outbound) run(ctx context.Context) error {
 	heartbeatInterval := min(out.timeout/4, time.Second)
-	heartbeat := time.NewTimer(heartbeatInterval)
-	var stream chan *frameBuffer // nil between two requests
-	for ctx.Err() == nil {
-		var payload *frameBuffer
-		nextStreams := out.streams
-		if stream != nil {
-			nextStreams = nil
-		}
+	for heartbeat := time.NewTimer(heartbeatInterval); ; heartbeat.Reset(heartbeatInterval) {
 		select {
 		case <-ctx.Done():
-			continue
-		case stream = <-nextStreams:
-			continue
-		case payload = <-stream:
-			if payload == nil {
-				stream = nil
-				continue
-			}
-			out.onPayload(payload.payloadBytes)
+			return context.Cause(ctx)
 		case <-out.queued:
 		case <-heartbeat.C:
 			out.queueControl(heartbeatMessage{})
 		}
-		frames := acquireFrameBuffer()
+		var frames []byte
 		for _, m := range out.takeMessages() {
-			frames.data = appendFrame(frames.data, m)
+			frames = appendFrame(frames, m)
 		}
-		if err := out.writeFrames(frames); err != nil {
+		if err := out.writeInTurn(frames, nil); err != nil {
 			return err
 		}
-		if payload != nil {
-			if err := out.writeFrames(payload); err != nil {
-				return err
-			}
-		}
-		heartbeat.Reset(heartbeatInterval)
 	}
-	return context.Cause(ctx)
 }
 
-func (out *outbound) writeFrames(frames *frameBuffer) error {
-	defer frames.release()
-	rawOffset := len(frames.data) - frames.rawBytes
-	for chunk := range slices.Chunk(frames.data[:rawOffset], writeBytes) {
+// writeInTurn writes frames, and then the rawBlock that the last of them announces, if any. It is safe
+// for concurrent use. The first error is permanent, because it may have cut a frame.
+func (out *outbound) writeInTurn(frames, rawBlock []byte) error {
+	out.writeTurn.Acquire()
+	defer out.writeTurn.Release()
+	if out.writeErr == nil {
+		if out.writeErr = out.writeFrames(frames, rawBlock); out.writeErr != nil {
+			out.queued.Notify()
+		}
+	}
+	return out.writeErr
+}
+
+func (out *outbound) writeFrames(frames, rawBlock []byte) error {
+	for chunk := range slices.Chunk(frames, writeBytes) {
 		if _, err := out.writeWithTimeout(out.conn.Write, chunk); err != nil {
 			return err
 		}
 	}
 	// Unlike a TLS write, a raw one can continue after a timeout, so it needs no chunks.
-	for block := frames.data[rawOffset:]; len(block) > 0; {
-		count, err := out.writeWithTimeout(out.conn.WriteRaw, block)
+	for len(rawBlock) > 0 {
+		count, err := out.writeWithTimeout(out.conn.WriteRaw, rawBlock)
 		if err != nil && (count < writeBytes || !errors.Is(err, os.ErrDeadlineExceeded)) {
 			return err
 		}
-		block = block[count:]
+		rawBlock = rawBlock[count:]
 	}
 	return nil
 }

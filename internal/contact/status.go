@@ -16,7 +16,7 @@ type Status struct {
 	FirstBlockDelay time.Duration
 }
 
-// snapshot is what the event loop last knew.
+// snapshot is the protocol state after the latest event.
 type snapshot struct {
 	isDone, isDrained bool
 	frameCount        uint64

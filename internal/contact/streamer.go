@@ -26,8 +26,7 @@ type streamer struct {
 	source   piece.Source
 	logger   *slog.Logger
 	requests chan streamRequest
-	// output receives the frames of each request, in the order of the requests.
-	output chan<- chan *frameBuffer
+	output   *outbound
 
 	// unsentBytes counts the payload that has been offered, and neither declined nor sent yet.
 	unsentBytes atomic.Int64
@@ -53,37 +52,33 @@ func (r streamRequest) countBytes() int64 {
 func (s *streamer) run(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	for {
+	slots, turn := concurrency.NewSemaphore(1+maxStreamsAhead), make(chan struct{})
+	close(turn)
+	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
-			return
 		case request := <-s.requests:
-			output := &stream{ctx: ctx, frames: make(chan *frameBuffer, pipelineDepth), pending: acquireFrameBuffer()}
-			readers.Go(func() { s.streamRanges(request, output) })
-			if sendUnlessDone(ctx, s.output, output.frames) != nil {
-				return
-			}
+			slots.Acquire()
+			output, nextTurn := &stream{streamer: s, turn: turn}, make(chan struct{})
+			turn = nextTurn
+			readers.Go(func() {
+				s.streamRanges(request, output)
+				slots.Release()
+				close(nextTurn)
+			})
 		}
 	}
 }
 
 func (s *streamer) streamRanges(request streamRequest, output *stream) {
-	defer close(output.frames)
 	err := s.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
 	if output.finishedRanges < len(request.ranges) {
 		output.appendMessage(abortMessage{})
 		s.releaseWindow(request.countBytes() - output.payloadBytes)
 	}
-	if err != nil && output.ctx.Err() == nil && !errors.Is(err, piece.ErrNotFound) {
+	if output.writePending(nil) == nil && err != nil && !errors.Is(err, piece.ErrNotFound) {
 		s.logger.Error("piece is unreadable", "file", request.header.ID, "error", err)
 	}
-	_ = sendUnlessDone(output.ctx, output.frames, output.pending) // fails only if the contact has ended
-}
-
-// countSentPayload is called when blocks leave their stream for the connection.
-func (s *streamer) countSentPayload(byteCount int64) {
-	s.sentBytes.Add(byteCount)
-	s.releaseWindow(byteCount)
 }
 
 func (s *streamer) releaseWindow(byteCount int64) {
@@ -92,28 +87,29 @@ func (s *streamer) releaseWindow(byteCount int64) {
 	}
 }
 
-// stream turns the ranges of one request into frames. It is the [piece.Writer] of all of them.
+// stream writes the ranges of one request to the connection, straight from the store's buffers. It is
+// the [piece.Writer] of all of them.
 type stream struct {
-	ctx            context.Context
-	frames         chan *frameBuffer
-	pending        *frameBuffer
-	payloadBytes   int64
-	finishedRanges int
+	streamer *streamer
+	// turn is closed when the previous request has been written.
+	turn <-chan struct{}
+	// pending frames share the next write.
+	pending                 []byte
+	payloadBytes, sentBytes int64
+	finishedRanges          int
 }
 
 // WriteBlock implements [piece.Writer].
 func (s *stream) WriteBlock(sealed []byte) error {
 	s.payloadBytes += int64(len(sealed))
-	s.pending.payloadBytes += int64(len(sealed))
 	if len(sealed) >= minRawBlockBytes {
 		s.appendMessage(rawBlockMessage(len(sealed)))
-		s.pending.data, s.pending.rawBytes = append(s.pending.data, sealed...), len(sealed)
-	} else if s.appendMessage(blockMessage(sealed)); len(s.pending.data) < writeBytes {
-		return nil
+		return s.writePending(sealed)
 	}
-	frames := s.pending
-	s.pending = acquireFrameBuffer()
-	return sendUnlessDone(s.ctx, s.frames, frames)
+	if s.appendMessage(blockMessage(sealed)); len(s.pending) >= writeBytes {
+		return s.writePending(nil)
+	}
+	return nil
 }
 
 // Finish implements [piece.Writer].
@@ -126,16 +122,13 @@ func (s *stream) Finish(signature []byte) error {
 // Abort implements [piece.Writer]. streamRanges tells the peer.
 func (s *stream) Abort() {}
 
-func (s *stream) appendMessage(m message) { s.pending.data = appendFrame(s.pending.data, m) }
+func (s *stream) appendMessage(m message) { s.pending = appendFrame(s.pending, m) }
 
-// sendUnlessDone sends nothing once ctx has ended, so a receiver never sees the successor of a value
-// that was dropped.
-func sendUnlessDone[T any](ctx context.Context, channel chan<- T, value T) error {
-	if ctx.Err() == nil {
-		select {
-		case channel <- value:
-		case <-ctx.Done():
-		}
-	}
-	return context.Cause(ctx)
+func (s *stream) writePending(rawBlock []byte) error {
+	<-s.turn
+	s.streamer.sentBytes.Add(s.payloadBytes - s.sentBytes)
+	s.streamer.releaseWindow(s.payloadBytes - s.sentBytes)
+	err := s.streamer.output.writeInTurn(s.pending, rawBlock)
+	s.pending, s.sentBytes = s.pending[:0], s.payloadBytes
+	return err
 }
