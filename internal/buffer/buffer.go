@@ -61,8 +61,12 @@ func takeFree(capacity int) (data *[]byte) {
 	return data
 }
 
-// Release ends the use of a result of [Acquire], which may have been resliced from its start.
+// Release ends the use of a result of [Acquire], which may have been resliced from its start. It
+// ignores nil.
 func Release(data []byte) {
+	if data == nil {
+		return
+	}
 	pointer := weak.Make(&data)
 	mutex.Lock()
 	defer mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -85,8 +86,7 @@ func checkRandomChurn(t *testing.T, options Options, stepCount int) {
 		object, reader := objects[index], heap.NewReader()
 		defer reader.Close()
 		offset := random.IntN(len(object.data))
-		actual := make([]byte, len(object.data)-offset)
-		if err := reader.ReadObject(object.extents, actual, int64(offset)); err != nil || !bytes.Equal(actual, object.data[offset:]) {
+		if actual, err := reader.ReadObject(object.extents, int64(offset), len(object.data)-offset); err != nil || !bytes.Equal(actual, object.data[offset:]) {
 			t.Fatalf("object %v differs from offset %d: %v", object.extents, offset, err)
 		}
 		heap.Release(object.extents)
@@ -155,10 +155,10 @@ func TestFragmentsAreWithheldAndUsedLast(t *testing.T) {
 }
 
 func TestAdjacentExpectedExtentsShareReads(t *testing.T) {
-	var readCount int
+	var readCount atomic.Int32
 	fileSystem := vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
 		if op == vfs.OpRead {
-			readCount++
+			readCount.Add(1)
 		}
 		return nil
 	})
@@ -173,16 +173,16 @@ func TestAdjacentExpectedExtentsShareReads(t *testing.T) {
 		}
 		objects, extents = append(objects, object), append(extents, object.extents...)
 	}
-	actual, reader := make([]byte, objectBytes), heap.NewReader()
+	reader := heap.NewReader()
 	defer reader.Close()
 	reader.ExpectExtents(extents)
 	for index, object := range objects {
-		if err := reader.ReadObject(object.extents, actual, 0); err != nil || !bytes.Equal(actual, object.data) {
+		if actual, err := reader.ReadObject(object.extents, 0, objectBytes); err != nil || !bytes.Equal(actual, object.data) {
 			t.Fatalf("object %d differs: %v", index, err)
 		}
 	}
-	if expected := objectCount*objectBytes/maxWindowBytes + 1; readCount != expected {
-		t.Errorf("%d objects took %d reads, expected %d", objectCount, readCount, expected)
+	if expected := objectCount*objectBytes/maxWindowBytes + 1; int(readCount.Load()) != expected {
+		t.Errorf("%d objects took %d reads, expected %d", objectCount, readCount.Load(), expected)
 	}
 }
 
@@ -193,9 +193,11 @@ func TestTrimPunchesHoles(t *testing.T) {
 	first, firstErr := writeObject(heap, bytes.Repeat([]byte{1}, objectBytes), 0)
 	second, secondErr := writeObject(heap, bytes.Repeat([]byte{2}, objectBytes), 0)
 	heap.Release(first.extents)
-	actual, reader := make([]byte, objectBytes), heap.NewReader()
+	reader := heap.NewReader()
 	defer reader.Close()
-	if err := errors.Join(firstErr, secondErr, heap.Trim(), reader.ReadObject(second.extents, actual, 0)); err != nil || !bytes.Equal(actual, second.data) {
+	trimErr := heap.Trim()
+	actual, readErr := reader.ReadObject(second.extents, 0, objectBytes)
+	if err := errors.Join(firstErr, secondErr, trimErr, readErr); err != nil || !bytes.Equal(actual, second.data) {
 		t.Fatalf("the object after the hole differs: %v", err)
 	}
 	if heap.keepsFreeRanges {

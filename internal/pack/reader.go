@@ -15,12 +15,9 @@ import (
 // read them. Other errors, such as that of an unmounted directory, say nothing about the data.
 var ErrUnreadable = errors.New("unreadable extent")
 
-const (
-	// Adjacent extents of at least minRunBytes bypass the page cache. Shorter runs do better with the
-	// kernel's read-ahead, which spans several of them (journal/payload-writes.md).
-	minRunBytes    = 512 << 10
-	maxWindowBytes = 4 << 20
-)
+// Adjacent extents of at least minRunBytes bypass the page cache. Shorter runs do better with the
+// kernel's read-ahead, which spans several of them (journal/payload-writes.md).
+const minRunBytes = 512 << 10
 
 // Reader reads objects and keeps the latest pack open until Close. It does not keep an object from
 // being released and overwritten, which the caller's checksums must detect. A Reader is not safe
@@ -30,9 +27,9 @@ type Reader struct {
 	packID uint32
 	file   vfs.File
 
-	runs         []Extent // the expected bytes that are read through the window
-	window       []byte   // read ahead; from package buffer
-	windowOffset int64
+	runs               []Extent // the expected bytes, which are read through windows
+	window, nextWindow *window  // of the open pack
+	scratch            []byte   // from package buffer; holds a result that is not inside one window
 }
 
 // NewReader returns a reader of the heap's objects.
@@ -41,7 +38,7 @@ func (h *Heap) NewReader() *Reader { return &Reader{heap: h} }
 // ExpectExtents announces that the extents, which are already written, will be read completely. The
 // reader then reads ahead within them. It discards what an earlier call had read ahead.
 func (r *Reader) ExpectExtents(extents []Extent) {
-	r.releaseWindow()
+	r.releaseWindows()
 	r.runs = nil
 	for _, extent := range extents {
 		if last := len(r.runs) - 1; last >= 0 && r.runs[last].PackID == extent.PackID && r.runs[last].getRange().end == extent.Offset {
@@ -53,61 +50,70 @@ func (r *Reader) ExpectExtents(extents []Extent) {
 	r.runs = slices.DeleteFunc(r.runs, func(run Extent) bool { return run.Length < minRunBytes })
 }
 
-// ReadObject fills data from offset in the object that consists of extents.
-func (r *Reader) ReadObject(extents []Extent, data []byte, offset int64) error {
+// ReadObject returns length bytes from offset in the object that consists of extents. They are valid
+// until the next call of a method.
+func (r *Reader) ReadObject(extents []Extent, offset int64, length int) ([]byte, error) {
+	var joined []byte
 	for _, extent := range extents {
-		if length := min(int64(len(data)), extent.getPayloadBytes()-offset); length > 0 {
-			if err := r.readRange(extent.PackID, data[:length], int64(extent.Offset)+headerBytes+offset); err != nil {
-				return err
+		for len(joined) < length && offset < extent.getPayloadBytes() {
+			packOffset, partBytes := int64(extent.Offset)+headerBytes+offset, int(min(int64(length-len(joined)), extent.getPayloadBytes()-offset))
+			part := r.readWindow(extent.PackID, packOffset, partBytes)
+			if len(part) == length {
+				return part, nil
 			}
-			data = data[length:]
+			if joined == nil {
+				joined = r.reserveScratch(length)
+			}
+			if free := joined[len(joined):length]; len(part) > 0 {
+				partBytes = copy(free, part)
+			} else if err := r.readPack(extent.PackID, free[:partBytes], packOffset); err != nil {
+				return nil, err
+			}
+			joined, offset = joined[:len(joined)+partBytes], offset+int64(partBytes)
 		}
-		if len(data) == 0 {
-			return nil
-		}
-		offset = max(0, offset-extent.getPayloadBytes())
+		offset -= extent.getPayloadBytes()
 	}
-	return fmt.Errorf("%w: the object ends %d bytes early", ErrUnreadable, len(data))
-}
-
-// readRange fills data from offset in a pack, through the window if the bytes belong to a run.
-func (r *Reader) readRange(packID uint32, data []byte, offset int64) error {
-	for len(data) > 0 {
-		if !r.containsOffset(packID, offset) && !r.fillWindow(packID, offset) {
-			return r.readPack(packID, data, offset)
-		}
-		copiedBytes := copy(data, r.window[offset-r.windowOffset:])
-		data, offset = data[copiedBytes:], offset+int64(copiedBytes)
+	if len(joined) < length {
+		return nil, fmt.Errorf("%w: the object ends %d bytes early", ErrUnreadable, length-len(joined))
 	}
-	return nil
+	return joined, nil
 }
 
-func (r *Reader) containsOffset(packID uint32, offset int64) bool {
-	return r.packID == packID && offset >= r.windowOffset && offset < r.windowOffset+int64(len(r.window))
-}
-
-// fillWindow reads ahead, up to the end of a run, and reports whether it got the byte at offset.
-// It ignores errors: readPack meets them again if they concern bytes that are needed.
-func (r *Reader) fillWindow(packID uint32, offset int64) bool {
+// readWindow returns up to length bytes from offset in a pack, or none unless they belong to a run
+// and can be read.
+func (r *Reader) readWindow(packID uint32, offset int64, length int) []byte {
 	index := slices.IndexFunc(r.runs, func(run Extent) bool {
 		return run.PackID == packID && int64(run.Offset) <= offset && offset < int64(run.getRange().end)
 	})
 	if index < 0 || r.openPack(packID) != nil {
-		return false
+		return nil
 	}
-	r.releaseWindow()
-	r.windowOffset = alignDown(offset)
-	r.window = buffer.Acquire(int(min(maxWindowBytes, alignUp(int64(r.runs[index].getRange().end))-r.windowOffset)))
-	count, _ := r.file.ReadBulkAt(r.window, r.windowOffset)
-	r.window = r.window[:count]
-	return r.containsOffset(packID, offset)
+	if data := r.window.getBytes(offset, length); len(data) > 0 {
+		return data
+	}
+	endOffset := alignUp(int64(r.runs[index].getRange().end))
+	if r.nextWindow == nil || r.nextWindow.offset != alignDown(offset) {
+		r.nextWindow.release()
+		r.nextWindow = startWindow(r.file, alignDown(offset), endOffset)
+	}
+	r.window.release()
+	r.window, r.nextWindow = r.nextWindow, startWindow(r.file, r.nextWindow.offset+maxWindowBytes, endOffset)
+	return r.window.getBytes(offset, length)
 }
 
-func (r *Reader) releaseWindow() {
-	if r.window != nil {
-		buffer.Release(r.window)
-		r.window = nil
+func (r *Reader) releaseWindows() {
+	r.window.release()
+	r.nextWindow.release()
+	r.window, r.nextWindow = nil, nil
+}
+
+// reserveScratch returns an empty slice with at least capacity bytes.
+func (r *Reader) reserveScratch(capacity int) []byte {
+	if cap(r.scratch) < capacity {
+		buffer.Release(r.scratch)
+		r.scratch = buffer.Acquire(capacity)
 	}
+	return r.scratch[:0]
 }
 
 func (r *Reader) readPack(packID uint32, data []byte, offset int64) error {
@@ -136,18 +142,24 @@ func (r *Reader) readFile(packID uint32, data []byte, offset int64) error {
 
 func (r *Reader) openPack(packID uint32) (err error) {
 	if r.file == nil || r.packID != packID {
-		r.Close()
+		r.closePack()
 		r.packID = packID
 		r.file, err = r.heap.options.FS.OpenFile(r.heap.getPath(packID), os.O_RDONLY, 0)
 	}
 	return err
 }
 
-// Close closes the open pack and frees the window. The reader stays usable.
-func (r *Reader) Close() {
+func (r *Reader) closePack() {
+	r.releaseWindows()
 	if r.file != nil {
 		_ = r.file.Close() // read-only, so no data depends on the result
 	}
 	r.file = nil
-	r.releaseWindow()
+}
+
+// Close closes the open pack and frees the buffers. The reader stays usable.
+func (r *Reader) Close() {
+	r.closePack()
+	buffer.Release(r.scratch)
+	r.scratch = nil
 }

@@ -32,7 +32,7 @@ type Store interface {
 
 // Writer consumes one [Range]: its sealed blocks in order, then exactly one call of Finish or Abort.
 type Writer interface {
-	// WriteBlock may overwrite sealed and must not retain it. The caller has checked its length.
+	// WriteBlock must neither change nor retain sealed. The caller has checked its length.
 	WriteBlock(sealed []byte) error
 	// Finish ends a complete piece with the station's signature of its [Digest].
 	Finish(signature []byte) error

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/pack"
 	"courier/internal/piece"
@@ -100,13 +99,11 @@ func (s *Store) scrubSections(reader *pack.Reader, budgetBytes *int) (isDone boo
 		return false, err
 	}
 	reader.ExpectExtents(stored.extents)
-	scratch := stored.acquireScratch()
-	defer buffer.Release(scratch)
 	for ; position.stripe <= stored.manifest.StripeCount(); position.stripe++ {
 		if *budgetBytes <= 0 {
 			return false, nil
 		}
-		section, err := stored.readSection(scratch, position.stripe)
+		section, err := stored.readSection(position.stripe)
 		if err != nil {
 			return false, s.handleReadError(stored.id, stored.extents, err)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/pack"
 	"courier/internal/piece"
@@ -62,8 +61,8 @@ type storedPiece struct {
 
 // openStoredPiece reads the preamble of the piece in extents.
 func openStoredPiece(reader *pack.Reader, extents []pack.Extent) (*storedPiece, error) {
-	fixed := make([]byte, preambleFixedBytes)
-	if err := reader.ReadObject(extents, fixed, 0); err != nil {
+	fixed, err := reader.ReadObject(extents, 0, preambleFixedBytes)
+	if err != nil {
 		return nil, err
 	}
 	d := wire.NewDecoder(fixed)
@@ -72,7 +71,7 @@ func openStoredPiece(reader *pack.Reader, extents []pack.Extent) (*storedPiece, 
 		return nil, fmt.Errorf("%w: manifest length %d exceeds %d", piece.ErrCorrupt, manifestBytes, manifest.MaxEncodedBytes)
 	}
 	p := &storedPiece{reader: reader, extents: extents}
-	preamble, err := p.readChecked(make([]byte, preambleFixedBytes+manifestBytes+checksumBytes), 0, 0)
+	preamble, err := p.readChecked(0, preambleFixedBytes+int(manifestBytes), 0)
 	if err != nil {
 		return nil, err
 	}
@@ -83,30 +82,27 @@ func openStoredPiece(reader *pack.Reader, extents []pack.Extent) (*storedPiece, 
 	return p, nil
 }
 
-// readChecked fills stored from offset, and returns the section in it if the checksum at its end matches.
-func (p *storedPiece) readChecked(stored []byte, offset int64, salt uint32) ([]byte, error) {
-	if err := p.reader.ReadObject(p.extents, stored, offset); err != nil {
+// readChecked returns the length bytes at offset, if the checksum after them matches. They are valid
+// until the next read.
+func (p *storedPiece) readChecked(offset int64, length int, salt uint32) ([]byte, error) {
+	data, err := p.reader.ReadObject(p.extents, offset, length+checksumBytes)
+	if err != nil {
 		return nil, err
 	}
-	section, checksum := stored[:len(stored)-checksumBytes], stored[len(stored)-checksumBytes:]
+	section, checksum := data[:length], data[length:]
 	if !bytes.Equal(checksum, encodeChecksum(section, salt)) {
 		return nil, fmt.Errorf("%w: %d bytes at offset %d fail their checksum", piece.ErrCorrupt, len(section), offset)
 	}
 	return section, nil
 }
 
-// acquireScratch returns room for any section after the preamble, from package buffer.
-func (p *storedPiece) acquireScratch() []byte {
-	return buffer.Acquire(max(p.manifest.SealedBlockSize(0), manifest.SignatureBytes) + checksumBytes)
-}
-
-// readSection returns, in scratch, the sealed block of stripe, or the signature after the last.
-func (p *storedPiece) readSection(scratch []byte, stripe int) ([]byte, error) {
+// readSection returns the sealed block of stripe, or the signature after the last.
+func (p *storedPiece) readSection(stripe int) ([]byte, error) {
 	length := manifest.SignatureBytes
 	if stripe < p.manifest.StripeCount() {
 		length = p.manifest.SealedBlockSize(stripe)
 	}
-	return p.readChecked(scratch[:length+checksumBytes], p.preambleBytes+getSectionOffset(p.manifest.Header, stripe), computeSalt(p.id, stripe))
+	return p.readChecked(p.preambleBytes+getSectionOffset(p.manifest.Header, stripe), length, computeSalt(p.id, stripe))
 }
 
 // A readError distinguishes a failure of the store from a failure of the writer that it copies to,
@@ -117,10 +113,8 @@ func (e readError) Unwrap() error { return e.error }
 
 // copyRange copies the piece from firstStripe on to writer, and finishes or aborts it.
 func (p *storedPiece) copyRange(firstStripe int, writer piece.Writer) error {
-	scratch := p.acquireScratch()
-	defer buffer.Release(scratch)
 	for stripe := firstStripe; ; stripe++ {
-		section, err := p.readSection(scratch, stripe)
+		section, err := p.readSection(stripe)
 		switch {
 		case err != nil:
 			err = readError{err}
