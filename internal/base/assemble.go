@@ -42,11 +42,12 @@ func (s *Store) assembleIfReady(file *stagedFile) error {
 	defer file.ioMutex.Unlock()
 	s.mutex.Lock()
 	pieces, syncFailureCount, isVerified := slices.Clone(file.pieces), file.syncFailureCount, file.isVerified
+	isHashed := file.takeArrivalHash()
 	s.mutex.Unlock()
 	if isVerified {
 		return nil
 	}
-	err := s.assembleFile(file, pieces)
+	err := s.assembleFile(file, pieces, isHashed)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -75,10 +76,20 @@ func (s *Store) assembleIfReady(file *stagedFile) error {
 	return nil
 }
 
+// takeArrivalHash reports whether the whole file was written and had its SHA-256 as it arrived. Every
+// later assembly reads the file. It requires ioMutex exclusively, and Store.mutex.
+func (f *stagedFile) takeArrivalHash() bool {
+	hash := f.arrivalHash
+	f.arrivalHash = nil
+	return hash != nil && hash.writtenBytes == f.SizeBytes && !f.data.hasLostWrites() && hash.Matches()
+}
+
 // assembleFile makes file.data the complete file, with its final attributes.
-func (s *Store) assembleFile(file *stagedFile, pieces []*stagedPiece) error {
-	dataFirst := slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
-	err := s.decodeFile(file, dataFirst, storeDecodedBlocks)
+func (s *Store) assembleFile(file *stagedFile, pieces []*stagedPiece, isHashed bool) (err error) {
+	if !isHashed {
+		dataFirst := slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
+		err = s.decodeFile(file, dataFirst, storeDecodedBlocks)
+	}
 	if errors.Is(err, errHashMismatch) && len(pieces) > int(file.K) {
 		err = s.decodeOtherSubsets(file, pieces)
 	}

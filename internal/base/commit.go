@@ -10,6 +10,7 @@ import (
 
 // Commit implements [piece.Sink]. A file whose delivery fails stays staged, and Maintain retries it.
 func (s *Store) Commit() error {
+	s.flushWriters()
 	s.tasks.waitForStarted()
 	err := s.commitChanges()
 	if backgroundErr := s.backgroundErr.Swap(nil); backgroundErr != nil {

@@ -1,22 +1,28 @@
 package base
 
 import (
-	"context"
-	"crypto/sha256"
+	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"courier/internal/buffer"
 	"courier/internal/erasure"
+	"courier/internal/manifest"
 	"courier/internal/piece"
+	"courier/internal/vfs"
 )
 
 const (
 	// All assemblies share one memory budget.
 	assemblyBytesPerCore = 16 << 20
 	maxAssemblyBytes     = 64 << 20
-	// readAheadStripes is how far decoding runs ahead of SHA-256, which only one core can compute.
-	readAheadStripes = 3
+	// maxConcurrentStripes of one file are decoded and hashed at once.
+	maxConcurrentStripes = 6
+	// writebackStripeCount stripes are written back together, so that each piece gets large disk requests.
+	writebackStripeCount = 16
 )
 
 type decodeMode bool
@@ -29,87 +35,85 @@ const (
 // A fileDecoder makes one pass over a file. In each stripe it uses the first k pieces that have an
 // intact block.
 type fileDecoder struct {
-	store  *Store
-	file   *stagedFile
-	pieces []*stagedPiece
-	mode   decodeMode
+	store        *Store
+	file         *stagedFile
+	pieces       []*stagedPiece
+	mode         decodeMode
+	check        *manifest.HashCheck
+	isIncomplete atomic.Bool
 
 	mutex      sync.Mutex
 	transforms map[piece.IndexSet]*erasure.Transform // by input indexes
 }
 
-type decodedStripe struct {
-	done        chan struct{}
-	blocks      [][]byte // the k data blocks
-	buffers     [][]byte
-	memoryBytes int64
-	err         error
-}
-
-// decodeFile decodes stripes in parallel and hashes them in order. It returns [errHashMismatch]
-// unless the result is the file. The caller holds file.ioMutex exclusively.
+// decodeFile decodes and hashes stripes in parallel. It returns [errHashMismatch] unless the result is
+// the file. The caller holds file.ioMutex exclusively.
 func (s *Store) decodeFile(file *stagedFile, pieces []*stagedPiece, mode decodeMode) error {
-	ctx, cancel := context.WithCancelCause(s.lifetime)
-	defer cancel(nil)
-	d := &fileDecoder{store: s, file: file, pieces: pieces, mode: mode, transforms: map[piece.IndexSet]*erasure.Transform{}}
-	stripes := make(chan *decodedStripe, readAheadStripes-1)
-	go d.startStripes(ctx, stripes)
-
-	hash, remainingBytes, isIncomplete := sha256.New(), file.SizeBytes, false
-	for stripe := range stripes {
-		<-stripe.done
-		if stripe.err != nil {
-			cancel(stripe.err)
-		}
-		// The pass continues after an incomplete stripe, so that it finds all damage at once.
-		isIncomplete = isIncomplete || stripe.blocks == nil
-		for _, content := range stripe.blocks {
-			content = content[:min(int64(len(content)), remainingBytes)]
-			hash.Write(content)
-			remainingBytes -= int64(len(content))
-		}
-		for _, b := range stripe.buffers {
-			buffer.Release(b)
-		}
-		s.assemblyMemory.Release(stripe.memoryBytes)
+	check, err := manifest.NewHashCheck(file.Header, &file.secret)
+	if err != nil {
+		return err
 	}
-	switch {
-	case ctx.Err() != nil:
-		return context.Cause(ctx)
-	case isIncomplete:
+	d := &fileDecoder{store: s, file: file, pieces: pieces, mode: mode, check: check, transforms: map[piece.IndexSet]*erasure.Transform{}}
+	switch err := d.processStripes(); {
+	case err != nil:
+		return err
+	case d.isIncomplete.Load():
 		return errTooFewBlocks
-	case [sha256.Size]byte(hash.Sum(nil)) != file.secret.SHA256:
+	case !check.Matches():
 		return errHashMismatch
 	}
 	return nil
 }
 
-// startStripes reserves memory in stripe order, so the stripe that the hash waits for always has some.
-func (d *fileDecoder) startStripes(ctx context.Context, stripes chan<- *decodedStripe) {
-	defer close(stripes)
+// processStripes reserves memory in stripe order, so the stripe that the others wait for always has some.
+func (d *fileDecoder) processStripes() error {
 	bufferCount := int64(d.file.K)
 	for _, p := range d.pieces[:d.file.K] {
 		if p.index >= d.file.K {
 			bufferCount++
 		}
 	}
+	group, ctx := errgroup.WithContext(d.store.lifetime)
+	group.SetLimit(maxConcurrentStripes)
+	nextTurns := make(chan struct{})
+	close(nextTurns)
 	for stripe := range d.file.StripeCount() {
-		result := &decodedStripe{
-			done:        make(chan struct{}),
-			memoryBytes: min(bufferCount*int64(d.file.BlockSize(stripe)), d.store.assemblyBytes),
+		memoryBytes := min(bufferCount*int64(d.file.BlockSize(stripe)), d.store.assemblyBytes)
+		if err := d.store.assemblyMemory.Acquire(ctx, memoryBytes); err != nil {
+			return cmp.Or(group.Wait(), err)
 		}
-		if d.store.assemblyMemory.Acquire(ctx, result.memoryBytes) != nil {
-			return
-		}
-		go func() {
-			result.blocks, result.err = d.decodeStripe(stripe, &result.buffers)
-			if result.blocks != nil && result.err == nil && d.mode == storeDecodedBlocks {
-				result.err = d.file.startWriteback(stripe)
-			}
-			close(result.done)
-		}()
-		stripes <- result
+		turns, hashed := nextTurns, make(chan struct{}, d.file.K)
+		nextTurns = hashed
+		group.Go(func() error {
+			defer d.store.assemblyMemory.Release(memoryBytes)
+			return d.processStripe(stripe, turns, hashed)
+		})
 	}
+	return group.Wait()
+}
+
+// processStripe hashes each data block after the previous stripe's block of that piece. It receives k
+// values from turns and sends k to hashed. The pass continues after an incomplete stripe, so that it
+// finds all damage at once.
+func (d *fileDecoder) processStripe(stripe int, turns <-chan struct{}, hashed chan<- struct{}) error {
+	var buffers [][]byte
+	blocks, err := d.decodeStripe(stripe, &buffers)
+	for index := range d.file.K {
+		if <-turns; blocks != nil {
+			offset, sizeBytes := d.file.locateData(index, stripe)
+			d.check.AddContent(blocks[index][:sizeBytes], offset)
+		}
+		hashed <- struct{}{}
+	}
+	for _, b := range buffers {
+		buffer.Release(b)
+	}
+	if blocks == nil {
+		d.isIncomplete.Store(true)
+	} else if err == nil && d.mode == storeDecodedBlocks && (stripe+1)%writebackStripeCount == 0 {
+		err = d.file.data.read(func(file vfs.File) error { return file.StartWriteback(0, d.file.SizeBytes) })
+	}
+	return err
 }
 
 // decodeStripe returns the data blocks of a stripe, or nil if it has fewer than k intact blocks.
@@ -153,7 +157,7 @@ func (d *fileDecoder) decodeStripe(stripe int, buffers *[][]byte) ([][]byte, err
 		err = transform.Apply(inputs, outputs)
 	}
 	for i := 0; i < len(outputs) && err == nil && d.mode == storeDecodedBlocks; i++ {
-		_, err = d.file.writeBlock(&stagedPiece{index: outputIndexes[i]}, stripe, outputs[i])
+		err = d.file.writeDecoded(outputIndexes[i], stripe, outputs[i])
 	}
 	return data, err
 }

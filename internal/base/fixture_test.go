@@ -66,7 +66,10 @@ func newSource(sequence uint32, path string, sizeBytes int, edits ...func(*sourc
 	for _, edit := range edits {
 		edit(f)
 	}
-	f.SizeBytes, f.SHA256 = int64(len(f.content)), sha256.Sum256(f.content)
+	f.SizeBytes = int64(len(f.content))
+	hasher := manifest.NewHasher(f.Header)
+	requireValue(hasher.Write(f.content))
+	f.SHA256, f.Checkpoints = hasher.Sum()
 	f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
 	return f
 }
@@ -78,11 +81,14 @@ func copyContentOf(original *sourceFile) func(*sourceFile) {
 func (f *sourceFile) sealPiece(index uint8) (blocks [][]byte) {
 	cipher := requireValue(piece.NewCipher(f.Cipher, f.Key))
 	encoder := requireValue(erasure.NewEncoder(int(f.K), []uint8{index}))
+	padded := slices.Concat(f.content, make([]byte, f.BlockOffset(f.K, 0)-f.SizeBytes))
 	for stripe := range f.StripeCount() {
 		block := make([]byte, f.BlockSize(stripe), f.SealedBlockSize(stripe))
-		data := f.content[f.StripeOffset(stripe):f.StripeOffset(stripe+1)]
-		data = append(slices.Clip(data), make([]byte, int(f.K)*len(block)-len(data))...)
-		requireValue(0, encoder.Apply(slices.Collect(slices.Chunk(data, max(1, len(block)))), [][]byte{block}))
+		var data [][]byte
+		for dataIndex := range f.K {
+			data = append(data, padded[f.BlockOffset(dataIndex, stripe):][:len(block)])
+		}
+		requireValue(0, encoder.Apply(data, [][]byte{block}))
 		blocks = append(blocks, cipher.Seal(block[:0], index, stripe, block))
 	}
 	return blocks
@@ -159,7 +165,11 @@ func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Stor
 
 // writeBlocks writes sealed blocks as a contact does: it finishes a complete piece and aborts any other.
 func writeBlocks(store *Store, f *sourceFile, r piece.Range, blocks [][]byte) error {
-	writer, err := store.PrepareFile(f.manifest)(r)
+	return writeRange(store.PrepareFile(f.manifest), f, r, blocks)
+}
+
+func writeRange(createPiece piece.CreateFunc, f *sourceFile, r piece.Range, blocks [][]byte) error {
+	writer, err := createPiece(r)
 	if err != nil {
 		return err
 	}
@@ -175,9 +185,11 @@ func writeBlocks(store *Store, f *sourceFile, r piece.Range, blocks [][]byte) er
 	return writer.Finish(nil)
 }
 
+// writePieces writes the pieces of one offer.
 func writePieces(store *Store, f *sourceFile, indexes ...uint8) (err error) {
+	createPiece := store.PrepareFile(f.manifest)
 	for _, index := range indexes {
-		err = errors.Join(err, writeBlocks(store, f, piece.Range{Index: index}, f.sealPiece(index)))
+		err = errors.Join(err, writeRange(createPiece, f, piece.Range{Index: index}, f.sealPiece(index)))
 	}
 	return err
 }

@@ -24,12 +24,13 @@ type payload struct {
 	path          string
 	creationSlots concurrency.Semaphore // shared by the payloads of the directory
 
-	mutex     sync.Mutex
-	file      vfs.File
-	userCount int
-	mayExist  bool
-	isDirty   bool
-	isClosed  bool
+	mutex       sync.Mutex
+	file        vfs.File
+	userCount   int
+	mayExist    bool
+	isRecreated bool // another program removed the file, and with it the earlier writes
+	isDirty     bool
+	isClosed    bool
 }
 
 func (s *Store) newPayload(id manifest.FileID, suffix string) payload {
@@ -58,19 +59,7 @@ func (p *payload) acquireFile(mayCreate bool) (vfs.File, error) {
 		return nil, fs.ErrClosed
 	}
 	if p.file == nil {
-		if mayCreate && !p.mayExist {
-			p.creationSlots.Acquire()
-			defer p.creationSlots.Release()
-		}
-		flag := os.O_RDWR
-		if mayCreate {
-			flag, p.mayExist = flag|os.O_CREATE, true
-		}
-		file, err := p.fs.OpenFile(p.path, flag, stagedMode)
-		if errors.Is(err, fs.ErrPermission) && p.fs.Chmod(p.path, stagedMode) == nil {
-			// An interrupted delivery had already set a read-only mode.
-			file, err = p.fs.OpenFile(p.path, flag, stagedMode)
-		}
+		file, err := p.openFile(mayCreate)
 		if err != nil {
 			return nil, err
 		}
@@ -78,6 +67,35 @@ func (p *payload) acquireFile(mayCreate bool) (vfs.File, error) {
 	}
 	p.userCount++
 	return p.file, nil
+}
+
+func (p *payload) openFile(mayCreate bool) (vfs.File, error) {
+	if p.mayExist || !mayCreate {
+		file, err := p.openWritable(0)
+		if !mayCreate || !errors.Is(err, fs.ErrNotExist) {
+			return file, err
+		}
+		p.isRecreated = true
+	}
+	p.creationSlots.Acquire()
+	defer p.creationSlots.Release()
+	p.mayExist = true
+	return p.openWritable(os.O_CREATE)
+}
+
+func (p *payload) openWritable(flag int) (vfs.File, error) {
+	file, err := p.fs.OpenFile(p.path, os.O_RDWR|flag, stagedMode)
+	if errors.Is(err, fs.ErrPermission) && p.fs.Chmod(p.path, stagedMode) == nil {
+		// An interrupted delivery had already set a read-only mode.
+		return p.fs.OpenFile(p.path, os.O_RDWR|flag, stagedMode)
+	}
+	return file, err
+}
+
+func (p *payload) hasLostWrites() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.isRecreated
 }
 
 func (p *payload) releaseFile(isWritten bool) {

@@ -65,8 +65,8 @@ func TestForgedBlockLeavesADurablePrefix(t *testing.T) {
 func TestStagedBitRotCostsOnlyTheBlock(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 50)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 1500) // piece 0, stripe 1
-	x.flipBit(memoryLayout.stagedPath(f.ID, paritySuffix), 0)  // piece 50, stripe 0
+	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), f.BlockOffset(0, 1))
+	x.flipBit(memoryLayout.stagedPath(f.ID, paritySuffix), 0) // piece 50, stripe 0
 	x.sendPieces(f, 1)
 	x.expectTree(nil)
 	x.expectPieces(f, 1)
@@ -79,7 +79,7 @@ func TestStagedBitRotCostsOnlyTheBlock(t *testing.T) {
 func TestScrubWithdrawsADamagedPiece(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 1)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 3*1500+500)
+	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), f.BlockOffset(1, 3))
 	x.runMaintenance()
 	x.expectPieces(f, 0)
 	if ranges, expected := x.store.ListResumable(f.ID), []piece.Range{{Index: 1, FirstStripe: 3}}; !slices.Equal(ranges, expected) {
@@ -90,7 +90,7 @@ func TestScrubWithdrawsADamagedPiece(t *testing.T) {
 func TestWithdrawnPieceStaysWithdrawnAfterARestart(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 1)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 3*1500+500)
+	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), f.BlockOffset(1, 3))
 	x.runMaintenance() // finds the damage
 	x.runMaintenance() // rewrites the journal
 	x.restartStore()

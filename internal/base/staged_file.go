@@ -61,6 +61,7 @@ type stagedFile struct {
 	// The remaining fields are guarded by Store.mutex.
 	pieces           []*stagedPiece // in the order of arrival
 	reported         piece.IndexSet // what the observer knows
+	arrivalHash      *arrivalHash   // nil once anything but its runs has changed the file
 	syncFailureCount int
 	needsAssembly    bool // blocks have arrived since the last attempt, or it failed
 	isVerified       bool // data has the file's hash and attributes, and takes no more writes
@@ -74,7 +75,7 @@ func (s *Store) newStagedFile(header manifest.Header, secret manifest.Secret) *s
 		secret:     secret,
 		data:       s.newPayload(header.ID, dataSuffix),
 		parity:     s.newPayload(header.ID, paritySuffix),
-		queueSlots: concurrency.NewSemaphore(maxQueuedBlocksPerFile),
+		queueSlots: concurrency.NewSemaphore(maxQueuedRunsPerFile),
 	}
 }
 
@@ -124,33 +125,27 @@ func (f *stagedFile) isDecodable() bool {
 	return true
 }
 
-// locateBlock returns where a block is stored. The padding of a data block is not stored.
+// locateBlock returns where a block is stored.
 func (f *stagedFile) locateBlock(p *stagedPiece, stripe int) (target *payload, offset int64, sizeBytes int) {
-	blockBytes := int64(f.BlockSize(stripe))
 	if p.index >= f.K {
-		return &f.parity, (int64(p.slot)*int64(f.StripeCount()) + int64(stripe)) * int64(f.BlockSize(0)), int(blockBytes)
+		return &f.parity, int64(p.slot)*f.PlainPieceBytes() + f.PlainOffset(stripe), f.BlockSize(stripe)
 	}
-	offset = min(f.StripeOffset(stripe)+int64(p.index)*blockBytes, f.SizeBytes)
-	return &f.data, offset, int(min(blockBytes, f.SizeBytes-offset))
+	offset, sizeBytes = f.locateData(p.index, stripe)
+	return &f.data, offset, sizeBytes
 }
 
-// writeBlock stores a block and returns the checksum of the stored bytes. It writes through the
-// page cache, from which assembly reads the block back (journal/base-assembly.md).
-func (f *stagedFile) writeBlock(p *stagedPiece, stripe int, content []byte) (uint32, error) {
-	target, offset, sizeBytes := f.locateBlock(p, stripe)
-	content = content[:sizeBytes]
-	return piece.ComputeChecksum(content), target.write(func(file vfs.File) error {
-		_, err := file.WriteAt(content, offset)
+// locateData returns the range of the file in a data block, which excludes padding.
+func (f *stagedFile) locateData(index uint8, stripe int) (offset int64, sizeBytes int) {
+	offset = min(f.BlockOffset(index, stripe), f.SizeBytes)
+	return offset, int(min(int64(f.BlockSize(stripe)), f.SizeBytes-offset))
+}
+
+func (f *stagedFile) writeDecoded(index uint8, stripe int, content []byte) error {
+	offset, sizeBytes := f.locateData(index, stripe)
+	return f.data.write(func(file vfs.File) error {
+		_, err := file.WriteAt(content[:sizeBytes], offset)
 		return err
 	})
-}
-
-// startWriteback lets the disk write a complete stripe while the file is being hashed.
-func (f *stagedFile) startWriteback(stripe int) error {
-	if f.StripeCount() == 1 {
-		return nil // the fsync follows at once
-	}
-	return f.data.read(func(file vfs.File) error { return file.StartWriteback(f.StripeOffset(stripe), f.StripeBytes()) })
 }
 
 // readBlock fills content with a block and its padding.
@@ -184,7 +179,7 @@ func (s *Store) setBlock(file *stagedFile, p *stagedPiece, stripe int, b block) 
 	}
 	_, _, changeBytes := file.locateBlock(p, stripe)
 	if !wasMissing {
-		changeBytes = -changeBytes
+		changeBytes, file.arrivalHash = -changeBytes, nil
 	}
 	if p.index < file.K {
 		s.dataBytes += int64(changeBytes)

@@ -73,7 +73,7 @@ type Store struct {
 	lifetime       context.Context // ends at Close
 	endLifetime    context.CancelFunc
 	tasks          *taskGroup
-	queueSlots     concurrency.Semaphore
+	queueMemory    *semaphore.Weighted
 	creationSlots  concurrency.Semaphore
 	assemblyMemory *semaphore.Weighted
 	assemblyBytes  int64 // the capacity of assemblyMemory
@@ -85,10 +85,11 @@ type Store struct {
 	isUnconfirmed   atomic.Bool
 	backgroundErr   atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
 
-	// Locks are taken in the order stagedFile.ioMutex, commitMutex, mutex.
+	// Locks are taken in the order offerWriter.mutex, stagedFile.ioMutex, commitMutex, mutex.
 	commitMutex sync.Mutex // serializes syncs, deliveries, removals and changes to the journal
 	mutex       sync.Mutex // guards the fields below and the metadata of every staged file
 	files       fileSet
+	unflushed   map[*offerWriter]bool     // the writers that have an open run
 	changed     fileSet                   // the files that the next commit must examine
 	mismatched  fileSet                   // the files that wait for extra pieces after a hash mismatch
 	failures    map[manifest.FileID]error // why complete files are not delivered
@@ -119,11 +120,12 @@ func Open(options Options) (*Store, error) {
 		output:         options.FS.Confine(options.Layout.OutputDirectory),
 		layout:         options.Layout,
 		tasks:          newTaskGroup(maxTaskCount),
-		queueSlots:     concurrency.NewSemaphore(maxQueuedBlocks),
+		queueMemory:    semaphore.NewWeighted(maxQueuedBytes),
 		creationSlots:  concurrency.NewSemaphore(maxConcurrentCreations),
 		assemblyBytes:  min(int64(runtime.GOMAXPROCS(0))*assemblyBytesPerCore, maxAssemblyBytes),
 		deliveryEvents: concurrency.NewSignal(),
 		files:          fileSet{},
+		unflushed:      map[*offerWriter]bool{},
 		changed:        fileSet{},
 		mismatched:     fileSet{},
 		failures:       map[manifest.FileID]error{},

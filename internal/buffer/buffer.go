@@ -48,6 +48,9 @@ func Acquire(length int) []byte {
 // IsAligned reports whether the address of data suits direct I/O.
 func IsAligned(data []byte) bool { return getAddress(data)%AlignmentBytes == 0 }
 
+// AlignUp rounds length up to a multiple of [AlignmentBytes].
+func AlignUp(length int) int { return (length + AlignmentBytes - 1) &^ (AlignmentBytes - 1) }
+
 func getAddress(data []byte) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(data))) }
 
 func takeFree(capacity int) (data *[]byte) {

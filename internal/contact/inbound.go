@@ -50,7 +50,8 @@ func (in *inbound) receiveMessage(reader *bufio.Reader) (m message, err error) {
 		return nil, fmt.Errorf("%w: %d bytes follow a raw block frame in its TLS record", ErrProtocol, reader.Buffered())
 	}
 	in.buffer = slices.Grow(in.buffer[:0], int(rawBytes))[:rawBytes]
-	for rest, count := in.buffer, 0; len(rest) > 0 && err == nil; rest = rest[count:] {
+	var count int
+	for rest := in.buffer; len(rest) > 0 && err == nil; rest = rest[count:] {
 		count, err = in.readWithTimeout(in.conn.ReadRaw, rest)
 	}
 	return blockMessage(in.buffer), err

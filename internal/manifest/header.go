@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"strings"
 
@@ -23,6 +24,9 @@ const (
 
 	// SealOverheadBytes is what encryption adds to a block: a tag and a nonce.
 	SealOverheadBytes = 16 + 12
+
+	// unitsPerBlock limits the padding of a piece to about 1/64 of a block.
+	unitsPerBlock = 64
 )
 
 // Priority weights the cost of a file's latency.
@@ -67,10 +71,9 @@ const (
 
 // Header is the part of a manifest that relays can read.
 //
-// It also fixes the file's geometry. The file is a sequence of stripes of K blocks, and piece i is
-// block i of every stripe. Blocks have BlockBytes, except in the last stripe, whose blocks are
-// shortened equally so that fewer than K zero bytes pad the file. An empty file has one stripe of
-// empty blocks.
+// It also fixes the file's geometry. The file, padded with zeros, is cut into K data pieces of equal
+// size. Every piece is a sequence of blocks of BlockBytes, of which the last may be shorter, and stripe
+// s is block s of every piece. An empty file has one stripe of empty blocks.
 type Header struct {
 	ID            FileID
 	SizeBytes     int64
@@ -90,12 +93,30 @@ func ChooseK(sizeBytes, minPieceBytes int64) uint8 {
 // StripeBytes returns the number of file bytes in a full stripe.
 func (h Header) StripeBytes() int64 { return int64(h.K) * int64(h.BlockBytes) }
 
-// StripeCount returns the number of stripes, which is at least 1.
-func (h Header) StripeCount() int { return int(max(h.SizeBytes-1, 0)/h.StripeBytes()) + 1 }
+// PlainPieceBytes returns the plaintext size of a piece, including padding. A piece of several blocks
+// is a whole number of SHA-256 blocks and, at [DefaultBlockBytes], of 4 KiB pages.
+func (h Header) PlainPieceBytes() int64 {
+	sizeBytes := divideUp(h.SizeBytes, int64(h.K))
+	if sizeBytes <= int64(h.BlockBytes) {
+		return sizeBytes
+	}
+	unitBytes := sha256.BlockSize * divideUp(int64(h.BlockBytes), unitsPerBlock*sha256.BlockSize)
+	return unitBytes * divideUp(sizeBytes, unitBytes)
+}
 
-// StripeOffset returns the file offset of a stripe. For StripeCount it returns the file size.
-func (h Header) StripeOffset(stripe int) int64 {
-	return min(int64(stripe)*h.StripeBytes(), h.SizeBytes)
+func divideUp(dividend, divisor int64) int64 { return (dividend + divisor - 1) / divisor }
+
+// StripeCount returns the number of stripes, which is at least 1.
+func (h Header) StripeCount() int { return h.countBlocks(h.PlainPieceBytes()) }
+
+func (h Header) countBlocks(plainBytes int64) int {
+	return int(max(divideUp(plainBytes, int64(h.BlockBytes)), 1))
+}
+
+// BlockOffset returns the offset of a data block in the padded file. The offsets of parity blocks
+// continue the sequence.
+func (h Header) BlockOffset(index uint8, stripe int) int64 {
+	return int64(index)*h.PlainPieceBytes() + h.PlainOffset(stripe)
 }
 
 // BlockSize returns the plaintext size of each block of a stripe, including padding.
@@ -105,7 +126,7 @@ func (h Header) BlockSize(stripe int) int {
 
 // PlainOffset returns the plaintext bytes of a piece that precede a stripe.
 func (h Header) PlainOffset(stripe int) int64 {
-	return (h.StripeOffset(stripe) + int64(h.K) - 1) / int64(h.K)
+	return min(int64(stripe)*int64(h.BlockBytes), h.PlainPieceBytes())
 }
 
 // SealedBlockSize returns the size of each block of a stripe after encryption.
@@ -117,7 +138,10 @@ func (h Header) SealedOffset(stripe int) int64 {
 }
 
 // PieceBytes returns the total size of the sealed blocks of one piece.
-func (h Header) PieceBytes() int64 { return h.SealedOffset(h.StripeCount()) }
+func (h Header) PieceBytes() int64 {
+	plainBytes := h.PlainPieceBytes()
+	return plainBytes + int64(h.countBlocks(plainBytes))*SealOverheadBytes
+}
 
 // AppendHeader appends the encoding of h.
 func AppendHeader(b []byte, h Header) []byte {
@@ -140,7 +164,7 @@ func ReadHeader(d *wire.Decoder) Header {
 		LossTolerance: d.ReadUint8(),
 		Cipher:        Cipher(d.ReadBounded(uint64(CipherChaCha20Poly1305))),
 	}
-	if h.K == 0 || h.BlockBytes < MinBlockBytes || h.SizeBytes > MaxStripeCount*h.StripeBytes() {
+	if h.K == 0 || h.BlockBytes < MinBlockBytes || h.PlainPieceBytes() > MaxStripeCount*int64(h.BlockBytes) {
 		d.Failf("invalid geometry: size_bytes=%d, k=%d, block_bytes=%d", h.SizeBytes, h.K, h.BlockBytes)
 	}
 	return h

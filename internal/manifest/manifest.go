@@ -20,7 +20,7 @@ const (
 	// SignatureBytes is the size of every signature.
 	SignatureBytes = ed25519.SignatureSize
 	// MaxEncodedBytes limits the size of a manifest.
-	MaxEncodedBytes = MaxPathBytes + 512
+	MaxEncodedBytes = MaxPathBytes + MaxK*sha256.Size + 512
 	// KeyBytes is the size of a file key.
 	KeyBytes = 32
 )
@@ -45,7 +45,9 @@ type Secret struct {
 	Version uint64
 	ModTime time.Time
 	SHA256  [sha256.Size]byte
-	Key     [KeyBytes]byte
+	// Checkpoints are intermediate values of SHA256, from a [Hasher].
+	Checkpoints string
+	Key         [KeyBytes]byte
 	// Again requests delivery even if an identical file was delivered before.
 	Again bool
 }
@@ -123,6 +125,7 @@ func AppendSecret(b []byte, secret Secret) []byte {
 	b = wire.AppendUvarint(b, secret.Version)
 	b = wire.AppendTime(b, secret.ModTime)
 	b = append(b, secret.SHA256[:]...)
+	b = wire.AppendBytes(b, secret.Checkpoints)
 	b = append(b, secret.Key[:]...)
 	return wire.AppendBool(b, secret.Again)
 }
@@ -130,11 +133,12 @@ func AppendSecret(b []byte, secret Secret) []byte {
 // ReadSecret reverses [AppendSecret].
 func ReadSecret(d *wire.Decoder) Secret {
 	return Secret{
-		Path:    d.ReadString(),
-		Version: d.ReadUvarint(),
-		ModTime: d.ReadTime(),
-		SHA256:  [sha256.Size]byte(d.ReadFixed(sha256.Size)),
-		Key:     [KeyBytes]byte(d.ReadFixed(KeyBytes)),
-		Again:   d.ReadBool(),
+		Path:        d.ReadString(),
+		Version:     d.ReadUvarint(),
+		ModTime:     d.ReadTime(),
+		SHA256:      [sha256.Size]byte(d.ReadFixed(sha256.Size)),
+		Checkpoints: d.ReadString(),
+		Key:         [KeyBytes]byte(d.ReadFixed(KeyBytes)),
+		Again:       d.ReadBool(),
 	}
 }

@@ -3,7 +3,6 @@ package spool
 import (
 	"context"
 	"errors"
-	"hash"
 	"io"
 	"os"
 	"path/filepath"
@@ -63,8 +62,8 @@ func (w *Writer) Append(data []byte) {
 	}
 }
 
-// CopyFrom adds exactly sizeBytes from source to the content and to digest.
-func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest hash.Hash) error {
+// CopyFrom adds exactly sizeBytes from source to the content and to digest, which never fails.
+func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest io.Writer) error {
 	defer func() { <-w.hashed }()
 	for sizeBytes > 0 {
 		if err := context.Cause(w.writeContext); err != nil {
@@ -79,7 +78,7 @@ func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest hash.Hash) e
 		w.hashed = hashed
 		go func() {
 			<-previous
-			digest.Write(data)
+			_, _ = digest.Write(data)
 			close(hashed)
 		}()
 		sizeBytes -= int64(len(data))

@@ -3,7 +3,6 @@ package station
 import (
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -186,36 +185,45 @@ func (a *acceptance) chooseVersion(now time.Time) uint64 {
 	return max(a.latest.Version+1, uint64(max(0, now.UnixMilli(), a.info.ModTime().UnixMilli())))
 }
 
+// chooseHeader returns the input's header, still without an ID and a time.
+func (s *Station) chooseHeader(a *acceptance) manifest.Header {
+	return manifest.Header{
+		SizeBytes:     a.info.Size(),
+		BlockBytes:    manifest.DefaultBlockBytes,
+		K:             manifest.ChooseK(a.info.Size(), s.options.MinPieceBytes),
+		Priority:      a.Priority,
+		LossTolerance: a.LossTolerance,
+		Cipher:        piece.ChooseCipher(),
+	}
+}
+
 // createSource gives a completely read input its ID and manifest.
-func (s *Station) createSource(a *acceptance, digest [sha256.Size]byte) (*source, error) {
+func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source, error) {
 	if err := a.finishReading(); err != nil {
 		return nil, err
 	}
+	digest, checkpoints := hasher.Sum()
 	if a.lost != nil && a.lost.secret.SHA256 == digest {
 		// The same manifest and key keep the pieces that are already on relays useful.
 		return &source{Manifest: a.lost.Manifest, secret: a.lost.secret, origin: encodeOrigin(a.Request)}, nil
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{
-		Path:    a.Path,
-		Version: a.chooseVersion(now),
-		ModTime: a.info.ModTime(),
-		SHA256:  digest,
-		Again:   a.Again,
+		Path:        a.Path,
+		Version:     a.chooseVersion(now),
+		ModTime:     a.info.ModTime(),
+		SHA256:      digest,
+		Checkpoints: checkpoints,
+		Again:       a.Again,
 	}
 	rand.Read(secret.Key[:])
-	m, err := manifest.Seal(manifest.Header{
-		ID:            manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1},
-		SizeBytes:     a.info.Size(),
-		AcceptedAt:    fleet.ConvertTime(now),
-		BlockBytes:    manifest.DefaultBlockBytes,
-		K:             manifest.ChooseK(a.info.Size(), s.options.MinPieceBytes),
-		Priority:      a.Priority,
-		LossTolerance: a.LossTolerance,
-		Cipher:        piece.ChooseCipher(),
-	}, secret, s.options.BaseKey, s.options.Signer)
+	header := s.chooseHeader(a)
+	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}
+	header.AcceptedAt = fleet.ConvertTime(now)
+	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)
 	if err != nil {
 		return nil, err
 	}
+	secret.Checkpoints = "" // only the base needs them
 	return &source{Manifest: m, secret: secret, origin: encodeOrigin(a.Request)}, nil
 }

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"crypto/sha256"
 	"errors"
 	"io"
 	"slices"
@@ -70,11 +69,11 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	digest := sha256.New()
-	if err := writer.CopyFrom(a, a.info.Size(), digest); err != nil {
+	hasher := manifest.NewHasher(s.chooseHeader(a))
+	if err := writer.CopyFrom(a, a.info.Size(), hasher); err != nil {
 		return nil, errors.Join(err, writer.Abort())
 	}
-	src, err := s.createSource(a, [sha256.Size]byte(digest.Sum(nil)))
+	src, err := s.createSource(a, hasher)
 	if err != nil {
 		return nil, errors.Join(err, writer.Abort())
 	}
@@ -89,10 +88,11 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 	defer s.smallFileMemory.Release(a.info.Size())
 	data := buffer.Acquire(int(a.info.Size()))
 	defer buffer.Release(data)
-	if _, err := io.ReadFull(a, data); err != nil {
+	hasher := manifest.NewHasher(s.chooseHeader(a))
+	if _, err := io.ReadFull(io.TeeReader(a, hasher), data); err != nil {
 		return nil, err
 	}
-	src, err := s.createSource(a, sha256.Sum256(data))
+	src, err := s.createSource(a, hasher)
 	if err != nil {
 		return nil, err
 	}

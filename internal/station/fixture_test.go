@@ -148,7 +148,7 @@ func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []b
 	if err := errors.Join(readErr, m.Verify(testKey), openErr, cipherErr, decoderErr); err != nil {
 		return err
 	}
-	var content []byte
+	content := make([]byte, m.BlockOffset(m.K, 0))
 	digests := make([]piece.Digest, m.K)
 	for stripe := range m.StripeCount() {
 		blocks, data := make([][]byte, m.K), make([]byte, int(m.K)*m.BlockSize(stripe))
@@ -161,7 +161,9 @@ func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []b
 		if err := decoder.Apply(blocks, splitBlocks(data, int(m.K))); err != nil {
 			return err
 		}
-		content = append(content, data...)
+		for index, block := range splitBlocks(data, int(m.K)) {
+			copy(content[m.BlockOffset(uint8(index), stripe):], block)
+		}
 	}
 	for i, index := range indexes {
 		if err := digests[i].Verify(piece.ID{File: id, Index: index}, pieces[i].signature, testKey); err != nil {

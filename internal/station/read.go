@@ -1,17 +1,11 @@
 package station
 
 import (
-	"iter"
-	"runtime"
-
 	"courier/internal/buffer"
 	"courier/internal/manifest"
 	"courier/internal/piece"
 	"courier/internal/spool"
 )
-
-// maxBlocksAhead limits the blocks that one ReadPieces call prepares concurrently.
-const maxBlocksAhead = 8
 
 // sourceReader reads the verified plaintext of one file. It is safe for concurrent use.
 type sourceReader struct {
@@ -52,13 +46,21 @@ func (r *sourceReader) readPadded(scratch []byte, offset int64, length int) ([]b
 
 // readStripe returns the k data blocks of a stripe, which are valid until scratch is released.
 func (r *sourceReader) readStripe(stripe int) (blocks [][]byte, scratch []byte, err error) {
-	scratch = acquireScratch(int(r.K) * r.BlockSize(stripe))
-	data, err := r.readPadded(scratch, r.StripeOffset(stripe), len(scratch))
-	if err != nil {
-		buffer.Release(scratch)
-		return nil, nil, err
+	readCount, readBytes := int(r.K), r.BlockSize(stripe)
+	if r.StripeCount() == 1 { // the blocks are adjacent
+		readCount, readBytes = 1, int(r.K)*readBytes
 	}
-	return splitBlocks(data, int(r.K)), scratch, nil
+	strideBytes := buffer.AlignUp(readBytes) + spool.ReadSlackBytes
+	scratch = buffer.Acquire(readCount * strideBytes)
+	for i := range readCount {
+		data, err := r.readPadded(scratch[i*strideBytes:], r.BlockOffset(uint8(i), stripe), readBytes)
+		if err != nil {
+			buffer.Release(scratch)
+			return nil, nil, err
+		}
+		blocks = append(blocks, splitBlocks(data, int(r.K)/readCount)...)
+	}
+	return blocks, scratch, nil
 }
 
 func splitBlocks(data []byte, blockCount int) [][]byte {
@@ -69,91 +71,43 @@ func splitBlocks(data []byte, blockCount int) [][]byte {
 	return blocks
 }
 
-// blockReader returns the plaintext of one block, for which it may use scratch. It is safe for
-// concurrent use.
-type blockReader func(scratch []byte, index uint8, stripe int) ([]byte, error)
+// parityReader fills block with the parity at index and stripe. It is safe for concurrent use.
+type parityReader func(block []byte, index uint8, stripe int) error
 
-// newBlockReader returns the cheapest way to produce ranges, and a function that frees its resources.
-func (r *sourceReader) newBlockReader(ranges []piece.Range) (readBlock blockReader, release func(), err error) {
-	var parityIndexes piece.IndexSet
-	for _, pieceRange := range ranges {
-		if pieceRange.Index >= r.K {
-			parityIndexes.Add(pieceRange.Index)
-		}
-	}
-	if r.StripeCount() == 1 && !parityIndexes.IsEmpty() {
+// newParityReader returns the cheapest way to produce the parity of ranges, and a function that frees
+// its resources.
+func (r *sourceReader) newParityReader(ranges []piece.Range) (readParity parityReader, release func(), err error) {
+	indexes := piece.CollectIndexes(ranges).Subtract(piece.NewIndexRange(0, int(r.K)))
+	if r.StripeCount() == 1 && !indexes.IsEmpty() {
 		blocks, stripeBuffer, err := r.readStripe(0)
-		return func(scratch []byte, index uint8, _ int) ([]byte, error) {
-			if index < r.K {
-				return blocks[index], nil
-			}
-			return scratch, r.station.encoders.computeRows(blocks, piece.NewIndexSet(index), scratch)
+		return func(block []byte, index uint8, _ int) error {
+			return r.station.encoders.computeRows(blocks, piece.NewIndexSet(index), block)
 		}, func() { buffer.Release(stripeBuffer) }, err
 	}
 
-	groups := r.station.cache.acquireGroups(r.Header, parityIndexes, r.station.measureCacheRoom())
-	return func(scratch []byte, index uint8, stripe int) ([]byte, error) {
-		if index < r.K {
-			return r.readPadded(scratch, r.StripeOffset(stripe)+int64(index)*int64(len(scratch)), len(scratch))
-		}
+	groups := r.station.cache.acquireGroups(r.Header, indexes, r.station.measureCacheRoom())
+	return func(block []byte, index uint8, stripe int) error {
 		for _, group := range groups {
-			if group.indexes.Contains(index) && group.readBlock(r, scratch, index, stripe) {
-				return scratch, nil
+			if group.indexes.Contains(index) && group.readBlock(r, block, index, stripe) {
+				return nil
 			}
 		}
-		return scratch, r.encodeStripe(stripe, piece.NewIndexSet(index), func(rows []byte) { copy(scratch, rows) })
+		return r.encodeStripe(stripe, piece.NewIndexSet(index), func(rows []byte) { copy(block, rows) })
 	}, func() { r.station.cache.releaseGroups(groups) }, nil
 }
 
-// sealedBlock is a block that is being read, encrypted and hashed in the background.
-type sealedBlock struct {
-	pieceRange piece.Range
-	stripe     int
-	scratch    []byte
-
-	done   chan struct{} // closed once the following fields are set
-	sealed []byte
-	hash   [32]byte
-	err    error
-}
-
-// sealBlocks iterates over the blocks of ranges in order, while later ones are prepared on other
-// cores. A block is valid until the iteration continues.
-func sealBlocks(header manifest.Header, ranges []piece.Range, readBlock blockReader, cipher *piece.Cipher) iter.Seq[*sealedBlock] {
-	sealBlock := func(b *sealedBlock) {
-		defer close(b.done)
-		scratch := acquireScratch(header.BlockSize(b.stripe))
-		defer buffer.Release(scratch)
-		var plaintext []byte
-		if plaintext, b.err = readBlock(scratch, b.pieceRange.Index, b.stripe); b.err == nil {
-			b.sealed = cipher.Seal(b.scratch[:0], b.pieceRange.Index, b.stripe, plaintext)
-			b.hash = piece.HashBlock(b.sealed)
+func (r *sourceReader) newRunReader(readParity parityReader) runReader {
+	return func(scratch []byte, run *blockRun) ([]byte, error) {
+		if run.blocks[0].index < r.K {
+			return r.readPadded(scratch, run.offset, run.plainBytes)
 		}
-	}
-	return func(yield func(*sealedBlock) bool) {
-		var queue []*sealedBlock
-		isStopped := false
-		drainQueue := func(maxLength int) {
-			for ; len(queue) > maxLength; queue = queue[1:] {
-				<-queue[0].done
-				isStopped = isStopped || !yield(queue[0])
-				buffer.Release(queue[0].scratch)
+		for _, b := range run.blocks {
+			block := scratch[r.BlockOffset(b.index, b.stripe)-run.offset:][:r.BlockSize(b.stripe)]
+			if err := readParity(block, b.index, b.stripe); err != nil {
+				return nil, err
 			}
 		}
-		for i, pieceRange := range ranges {
-			for stripe := pieceRange.FirstStripe; stripe < header.StripeCount() && !isStopped; stripe++ {
-				b := &sealedBlock{pieceRange: pieceRange, stripe: stripe,
-					scratch: buffer.Acquire(header.SealedBlockSize(stripe)), done: make(chan struct{})}
-				queue = append(queue, b)
-				if len(queue) == 1 && i == len(ranges)-1 && stripe == header.StripeCount()-1 {
-					sealBlock(b) // a lone block has nothing to overlap with
-				} else {
-					go sealBlock(b)
-				}
-				drainQueue(min(2*runtime.GOMAXPROCS(0), maxBlocksAhead))
-			}
-		}
-		drainQueue(0)
+		return scratch, nil
 	}
 }
 
@@ -179,19 +133,19 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 		chains[i] = s.cutChains.getChain(piece.ID{File: id, Index: pieceRange.Index}, pieceRange.FirstStripe)
 		computedRanges[i] = piece.Range{Index: pieceRange.Index, FirstStripe: len(chains[i]) - 1}
 	}
-	readBlock, release, err := reader.newBlockReader(ranges)
+	readParity, release, err := reader.newParityReader(ranges)
 	if err != nil {
 		return err
 	}
 	defer release()
 
 	var writer piece.Writer
-	for b := range sealBlocks(reader.Header, computedRanges, readBlock, cipher) {
+	for b, err := range sealRanges(reader.Header, computedRanges, reader.newRunReader(readParity), cipher) {
 		pieceID := piece.ID{File: id, Index: ranges[0].Index}
 		if writer == nil {
 			writer = open(ranges[0])
 		}
-		if err = b.err; err == nil && b.stripe >= ranges[0].FirstStripe {
+		if err == nil && b.stripe >= ranges[0].FirstStripe {
 			err = writer.WriteBlock(b.sealed)
 		}
 		if err != nil {

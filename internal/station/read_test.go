@@ -48,8 +48,8 @@ func (f *fixture) countSpoolReads(action func()) int64 {
 
 func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 	f := newFixture(t)
-	f.options.MinPieceBytes = 1 << 20
-	id := f.acceptContent("a", generateContent("a", 2_500_000)).ID // k = 2, 5 stripes
+	f.options.MinPieceBytes = 2 << 20
+	id := f.acceptContent("a", generateContent("a", 5_000_000)).ID // k = 2, 10 stripes in 2 runs
 	readRange := func(pieceRange piece.Range, received *receivedPiece) error {
 		return f.ReadPieces(id, []piece.Range{pieceRange}, func(piece.Range) piece.Writer { return received })
 	}
@@ -72,8 +72,8 @@ func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 			t.Errorf("index %d: %d reads with the saved chain, expected fewer than %d", index, resumedReads, restartedReads)
 		}
 	}
-	if err := readRange(piece.Range{FirstStripe: 5}, nil); err == nil {
-		t.Error("a range from stripe 5 of 5 was read, expected an error")
+	if err := readRange(piece.Range{FirstStripe: 10}, nil); err == nil {
+		t.Error("a range from stripe 10 of 10 was read, expected an error")
 	}
 }
 
@@ -85,8 +85,8 @@ func TestParityCache(t *testing.T) {
 		return f.countSpoolReads(func() { requireNoError(t, checkRebuild(f.Station, result.ID, firstIndex, content)) })
 	}
 
-	// One pass reads each of the 5 stripes from at most 3 segments, with their checksums.
-	if readCount := countRebuildReads(16); readCount > 5*3*2 {
+	// One pass reads each block of the 5 stripes with its checksums. At most 4 blocks span two segments.
+	if readCount := countRebuildReads(16); readCount > (5*16+4)*2 {
 		t.Errorf("16 parity pieces took %d reads, expected one pass", readCount)
 	}
 	f.runIdleMaintenance(minIdleCalls)

@@ -47,8 +47,11 @@ MUTATIONS = {
         "internal/base", "return file.Sync()", "_ = file; return nil",
         (Test("internal/base", "TestFaultAtEveryOperationDeliversExactlyOnce"),)),
     "hash-check": Mutation(
-        "internal/base", "!= file.secret.SHA256", "!= file.secret.SHA256 && false",
+        "internal/base", "case !check.Matches():", "case false:",
         (Test("internal/base", "TestHashMismatchDecodesOtherSubsets"),)),
+    "arrival-hash-check": Mutation(
+        "internal/base", " && hash.Matches()", "",
+        (Test("internal/base", "TestWrongFileThatArrivesInOrderIsNotDelivered"),)),
     "duplicate-check": Mutation(
         "internal/base", "if !d.file.secret.Again {", "if false {",
         (Test("internal/base", "TestMovedFileIsDeliveredAgainOnlyOnRequest"), PROMISE_CHECK)),

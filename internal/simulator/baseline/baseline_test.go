@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"courier/internal/manifest"
 	"courier/internal/scenario"
 	"courier/internal/scenario/scenariotest"
 	"courier/internal/simulator"
@@ -29,6 +30,7 @@ func runBaseline(t *testing.T, text string, b *scenariotest.Builder) *simulator.
 // Only the 8 have ever met the base.
 func TestCopyCounts(t *testing.T) {
 	const fileMegabytes = 16
+	pieceBytes := manifest.Header{SizeBytes: fileMegabytes * 1e6, K: manifest.DefaultK, BlockBytes: manifest.DefaultBlockBytes}.PieceBytes()
 	b := scenariotest.NewBuilder().AddFile(0, fileMegabytes)
 	for hour := 1.0; hour <= 8; hour++ {
 		relay := fmt.Sprint("relay-", hour)
@@ -47,7 +49,9 @@ func TestCopyCounts(t *testing.T) {
 		"prophet":                           {8, 0},
 	} {
 		result := runBaseline(t, text, b)
-		countCopies := func(linkBytes int64) float64 { return math.Round(float64(linkBytes)/1e6) / fileMegabytes }
+		countCopies := func(linkBytes int64) float64 {
+			return math.Round(float64(linkBytes)/float64(pieceBytes)) / manifest.DefaultK
+		}
 		if copies := [2]float64{countCopies(result.StationLinkBytes), countCopies(result.RelayLinkBytes)}; copies != expectedCopies {
 			t.Errorf("%s made %v copies, expected %v", text, copies, expectedCopies)
 		}
