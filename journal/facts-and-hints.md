@@ -18,7 +18,8 @@ both stay until the base signs their union. A summary lists facts by an 8-byte h
 Everything else is a **hint** with a version. An author's hints about one station form a feed that
 is sent in counter order, so one counter per feed describes what a node has, and a cut leaves a
 valid prefix. Listing a version per chunk instead would take about 60 authors x 160 chunks x 20 B =
-190 kB per summary at 40,000 files in flight; a counter per feed takes about 1.5 kB.
+190 kB per summary at 40,000 files in flight; a counter per feed takes about 1.5 kB. It was later
+replaced by [a list of counters](#withheld-hints).
 
 ## Details that took a second attempt
 
@@ -38,3 +39,49 @@ valid prefix. Listing a version per chunk instead would take about 60 authors x 
   restart tests it.
 - **The disk is a peer.** The archive keeps a summary of what it has saved and appends what
   `ListMissing` returns. There is no separate tracking of dirty records.
+
+## Withheld hints
+
+One counter per feed assumes that every peer sends a feed in order. A relay that forwarded only the newest
+hint hid the earlier ones from its peer, and from that peer's peers, until they changed. A damaged archive and
+a hint skipped for memory left the same gap. Only the last option was built.
+
+| option | defect |
+| --- | --- |
+| Each hint signs its predecessor's counter | Replaced and settled hints leave the same gaps as withheld ones. |
+| A digest of each feed | Two feeds are equal only after both nodes have the same acks and the same newest hint, which takes another round. |
+| The author publishes its oldest hint again at each contact | It takes as many contacts as there are hints, and an author that is still alive. |
+| **The summary lists every counter** | Chosen. The first honest peer that is as recent fills the gap. |
+
+The estimate of 190 kB above was the obstacle, and it was wrong: a counter alone identifies a hint, and its
+difference from the previous one takes a byte or two. The special case for a damaged archive is gone.
+
+| `courier simulate`, before and after b2c9eaa | govan | acklag |
+| --- | --- | --- |
+| control bytes, full size, seed 1 | 3.58, 3.78 GB | 4.72, 5.50 GB |
+| CPU time of that run, on a busy 32-core VM | 64, 68 s | 109, 113 s |
+| `byte_p99`, geometric mean of seeds 1 to 8, `--merge-below 500MB` | 28.7, 28.8 h | 58.8, 58.3 h |
+
+Besides the lists, a peer now sends once more the hints that an ack it lacks has removed. The first full-size
+acklag run went from 65 to 75 h, which looked like a regression. Three more seeds of the nodes gave 65, 80 and 68 h
+before and 65, 75 and 72 h after, so that is within the scenario's spread.
+
+## A limit per node
+
+Three relays that each sent 64 MiB of invented holdings raised an honest relay's RSS to 302 MiB. With one limit
+of 64 MiB for all authors it is 178 MiB. Skipping whatever comes last would let the first flood silence every honest
+author, so the author with the largest share loses its newest hints instead. Honest hints on a relay peaked at
+11 MiB in funnel, 25 MiB in acklag and 30 MiB in a 30-day blackout. Stations and the base have 1 GiB, because the base
+hears of every station. Until a revocation, they offer the excess to each relay again, which costs link time.
+
+## Which files a station has lost
+
+A restored station listed every ID in anybody's holdings that its store lacked, so a stolen relay could invent
+lost files. IDs cannot authenticate themselves, and holdings have no room for a signature per file. The station now
+believes only its own catalogue and the base's holdings. A file that only a relay knows appears once that relay has
+called at the base; the fleet key can expire it on the relay.
+
+That made the catalogue matter more, and it had a gap. A peer returned it only to a station whose generation proved a
+lost store. After one restart the station outranked it, the names vanished at the base, and the day looked complete.
+A peer now returns the catalogue after every restart, about 24 bytes per pending file, until it has heard of the new run.
+Names are still lost if none of the relays that the station meets first has them.
