@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -187,10 +188,14 @@ func (a *acceptance) chooseVersion(now time.Time) uint64 {
 
 // chooseHeader returns the input's header, still without an ID and a time.
 func (s *Station) chooseHeader(a *acceptance) manifest.Header {
+	k := manifest.ChooseK(a.info.Size(), s.options.MinPieceBytes)
+	if a.lost != nil {
+		k = a.lost.K // the checkpoints of a restored copy must fit its original pieces
+	}
 	return manifest.Header{
 		SizeBytes:     a.info.Size(),
 		BlockBytes:    manifest.DefaultBlockBytes,
-		K:             manifest.ChooseK(a.info.Size(), s.options.MinPieceBytes),
+		K:             k,
 		Priority:      a.Priority,
 		LossTolerance: a.LossTolerance,
 		Cipher:        piece.ChooseCipher(),
@@ -203,27 +208,26 @@ func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source,
 		return nil, err
 	}
 	digest, checkpoints := hasher.Sum()
-	if a.lost != nil && a.lost.secret.SHA256 == digest {
-		// The same manifest and key keep the pieces that are already on relays useful.
-		return &source{Manifest: a.lost.Manifest, secret: a.lost.secret, origin: encodeOrigin(a.Request)}, nil
-	}
-	now := s.options.Now()
-	secret := manifest.Secret{
-		Path:        a.Path,
-		Version:     a.chooseVersion(now),
-		ModTime:     a.info.ModTime(),
-		SHA256:      digest,
-		Checkpoints: checkpoints,
-		Again:       a.Again,
-	}
-	rand.Read(secret.Key[:])
-	header := s.chooseHeader(a)
-	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}
-	header.AcceptedAt = fleet.ConvertTime(now)
+	header, secret := s.identifyFile(a, digest)
+	secret.Checkpoints = checkpoints
 	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)
 	if err != nil {
 		return nil, err
 	}
-	secret.Checkpoints = "" // only the base needs them
-	return &source{Manifest: m, secret: secret, origin: encodeOrigin(a.Request)}, nil
+	return newSource(m, secret, encodeOrigin(a.Request)), nil
+}
+
+// identifyFile returns a new ID, version and key, unless the input restores a lost copy. That keeps
+// its own, so that the pieces that are already on relays stay useful.
+func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifest.Header, manifest.Secret) {
+	if a.lost != nil && a.lost.secret.SHA256 == digest {
+		return a.lost.Header, a.lost.secret
+	}
+	now := s.options.Now()
+	secret := manifest.Secret{Path: a.Path, Version: a.chooseVersion(now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again}
+	rand.Read(secret.Key[:])
+	header := s.chooseHeader(a)
+	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}
+	header.AcceptedAt = fleet.ConvertTime(now)
+	return header, secret
 }

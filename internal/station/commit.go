@@ -77,6 +77,7 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 	if err != nil {
 		return nil, errors.Join(err, writer.Abort())
 	}
+	writer.Append(src.cachedManifest.Encoded)
 	return src, s.commitSpool(file, writer, []payload{a.newPayload(src, nil)})
 }
 
@@ -137,15 +138,16 @@ func (s *Station) writeSpool(payloads []payload) error {
 	for _, p := range payloads {
 		p.source.offset = writer.Offset()
 		writer.Append(p.data)
+		writer.Append(p.source.cachedManifest.Encoded)
 	}
 	return s.commitSpool(file, writer, payloads)
 }
 
 // commitSpool makes a spool file durable, which is the moment of acceptance, and registers its sources.
 func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []payload) error {
-	file.payloadBytes = writer.Offset()
 	for _, p := range payloads {
 		p.source.spool = file
+		file.payloadBytes += p.source.SizeBytes
 		file.sources = append(file.sources, p.source)
 	}
 	if err := writer.Commit(appendDirectory(nil, file)); err != nil {
@@ -156,6 +158,9 @@ func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []
 	defer s.mutex.Unlock()
 	for _, p := range payloads {
 		p.releaseSpace()
+		if len(s.sources) >= maxCachedManifests {
+			p.source.cachedManifest = nil
+		}
 		if p.replaced != nil && s.sources[p.source.ID] != p.replaced { // settled during the commit
 			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
 		}

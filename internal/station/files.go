@@ -72,7 +72,7 @@ func (s *Station) openHistory() (err error) {
 // describeFile returns the file of a source, without its loss.
 func (src *source) describeFile() File {
 	entry := history.NewEntry(src.Header, src.secret)
-	entry.Origin = src.origin
+	entry.Origin = src.origin.Value()
 	return File{Entry: entry, K: src.K, LossTolerance: src.LossTolerance}
 }
 

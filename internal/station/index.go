@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"courier/internal/manifest"
 	"courier/internal/recordlog"
 	"courier/internal/spool"
 	"courier/internal/vfs"
@@ -57,6 +58,7 @@ func (s *Station) loadSpools(names []string) error {
 			s.appendIndexRecord(file)
 		}
 	}
+	s.allocateInventory(files)
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		numberText, _, _ := strings.Cut(name, "-")
 		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
@@ -69,6 +71,16 @@ func (s *Station) loadSpools(names []string) error {
 		s.addSpool(file)
 	}
 	return nil
+}
+
+// allocateInventory creates the large maps at the size that files need, which saves rehashing them.
+func (s *Station) allocateInventory(files map[string]*spoolFile) {
+	sourceCount := 0
+	for _, file := range files {
+		sourceCount += len(file.sources)
+	}
+	s.sources, s.newestSources = make(map[manifest.FileID]*source, sourceCount), make(map[string]*source, sourceCount)
+	s.spools = make(map[string]*spoolFile, len(files))
 }
 
 // listSpoolNames returns the sorted names of the complete spool files. It removes incomplete ones

@@ -90,7 +90,15 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return src.Manifest, nil
+	if src.cachedManifest != nil {
+		return src.cachedManifest, nil
+	}
+	reader, err := s.openSource(id)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.content.Close()
+	return reader.readManifest()
 }
 
 // RemoveSettled implements [piece.Store]. After a crash, the files of the last call may be pending

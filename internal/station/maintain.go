@@ -110,7 +110,11 @@ func (s *Station) compactSpool() error {
 		if err := errors.Join(err, reader.content.Close()); err != nil {
 			return ignoreNotFound(err)
 		}
-		moved := &source{Manifest: src.Manifest, secret: src.secret, origin: src.origin}
+		m, err := s.GetManifest(src.ID)
+		if err != nil {
+			return ignoreNotFound(err)
+		}
+		moved := newSource(m, src.secret, src.origin.Value())
 		payloads = append(payloads, payload{source: moved, data: data, replaced: src, releaseSpace: func() {}})
 	}
 	if len(payloads) == 0 {
@@ -154,14 +158,14 @@ func (s *Station) scrubSources(ctx context.Context) error {
 	return nil
 }
 
-// scrubRange verifies up to one segment of a file from offset.
+// scrubRange verifies up to one segment of a file and its manifest from offset.
 func (s *Station) scrubRange(id manifest.FileID, offset int64) (checkedBytes int64, err error) {
 	reader, err := s.openSource(id)
 	if err != nil {
 		return 0, err
 	}
 	defer reader.content.Close()
-	checkedBytes = min(reader.SizeBytes-offset, spool.SegmentDataBytes)
+	checkedBytes = min(reader.SizeBytes+int64(reader.manifestBytes)-offset, spool.SegmentDataBytes)
 	if err := reader.content.ScrubContent(reader.offset+offset, int(checkedBytes)); err != nil {
 		return 0, s.handleReadError(reader.source, err)
 	}

@@ -29,6 +29,16 @@ func (s *Station) openSource(id manifest.FileID) (*sourceReader, error) {
 	return &sourceReader{src, s, content}, nil
 }
 
+func (r *sourceReader) readManifest() (*manifest.Manifest, error) {
+	scratch := acquireScratch(r.manifestBytes)
+	defer buffer.Release(scratch)
+	encoded, err := r.content.ReadContent(scratch, r.offset+r.SizeBytes, r.manifestBytes)
+	if err != nil {
+		return nil, r.station.handleReadError(r.source, err)
+	}
+	return manifest.Decode(encoded)
+}
+
 // acquireScratch returns length bytes, with the extra capacity that reading a spool needs.
 func acquireScratch(length int) []byte { return buffer.Acquire(length + spool.ReadSlackBytes)[:length] }
 

@@ -125,6 +125,33 @@ func TestLostSourceIsNamedAndRestoredBySend(t *testing.T) {
 	}
 }
 
+func TestDamagedManifestIsSealedAgainWithItsOriginalContent(t *testing.T) {
+	const sizeBytes = 5_000_000
+	f := newFixture(t)
+	id := f.acceptContent("a", generateContent("a", sizeBytes)).ID
+	openManifest := func() (manifest.Header, manifest.Secret) {
+		m, err := f.GetManifest(id)
+		requireNoError(t, err)
+		secret, err := m.Open(testBaseKey)
+		requireNoError(t, err)
+		return m.Header, secret
+	}
+	expectedHeader, expectedSecret := openManifest()
+	f.options.MinPieceBytes = sizeBytes / 2
+	f.restartStation()
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, vfs.WriteFileAtomic(f.memory, paths[0], nil, 0o600))
+	if _, err := f.GetManifest(id); !errors.Is(err, piece.ErrNotFound) {
+		t.Errorf("GetManifest = %v, expected %v", err, piece.ErrNotFound)
+	}
+	f.requireState(id, StateSourceLost)
+	f.acceptRequest(newRequest("a"))
+	f.restartStation()
+	if header, secret := openManifest(); header != expectedHeader || secret != expectedSecret {
+		t.Errorf("restored manifest has %+v and %+v, expected %+v and %+v", header, secret, expectedHeader, expectedSecret)
+	}
+}
+
 func TestSourceReturnsAfterTransientReadError(t *testing.T) {
 	f := newFixture(t)
 	result := f.acceptContent("a", []byte("content"))
@@ -164,7 +191,7 @@ func FuzzDecodeDirectory(f *testing.F) {
 	secret := manifest.Secret{Path: "a", ModTime: testTime}
 	m, err := manifest.Seal(manifest.Header{K: 1, BlockBytes: manifest.DefaultBlockBytes}, secret, testBaseKey.PublicKey(), testKey)
 	requireNoError(f, err)
-	f.Add(appendDirectory(nil, &spoolFile{sources: []*source{{Manifest: m, secret: secret, origin: "/input/"}}}))
+	f.Add(appendDirectory(nil, &spoolFile{sources: []*source{newSource(m, secret, "/input/")}}))
 	f.Fuzz(func(t *testing.T, directory []byte) {
 		if file, err := decodeDirectory("name", directory); err == nil && !bytes.Equal(appendDirectory(nil, file), directory) {
 			t.Errorf("directory %x encodes back to %x", directory, appendDirectory(nil, file))

@@ -3,23 +3,39 @@ package station
 import (
 	"fmt"
 	"path/filepath"
+	"unique"
 
 	"courier/internal/manifest"
 	"courier/internal/spool"
 	"courier/internal/wire"
 )
 
-const spoolSuffix = ".spool"
+const (
+	spoolSuffix = ".spool"
+	// maxCachedManifests is the backlog from which new manifests are read from the spool for each
+	// offer. They would otherwise double its memory. See journal/daemon-memory.md.
+	maxCachedManifests = 1 << 15
+)
 
 // source is the stored copy of an accepted file. Storing the file again creates another source.
 type source struct {
-	*manifest.Manifest
+	manifest.Header
 	secret manifest.Secret
-	origin string // the result of encodeOrigin
+	origin unique.Handle[string] // the result of encodeOrigin, which many files share
 	spool  *spoolFile
 	offset int64 // of the payload in the spool's content
+	// manifestBytes is the size of the encoded manifest, which follows the payload.
+	manifestBytes int
+	// cachedManifest is nil after a restart and in a large backlog.
+	cachedManifest *manifest.Manifest
 
 	loss *loss // nil while the source is readable; guarded by Station.mutex
+}
+
+// newSource returns a source that is not yet in a spool file.
+func newSource(m *manifest.Manifest, secret manifest.Secret, origin string) *source {
+	secret.Checkpoints = "" // only the base needs them
+	return &source{Header: m.Header, secret: secret, origin: unique.Make(origin), manifestBytes: len(m.Encoded), cachedManifest: m}
 }
 
 // spoolFile is one spool file: a large file, or the small files of one group commit. Except for
@@ -54,8 +70,8 @@ func (s *Station) openSpool(name string) (*spool.Reader, error) {
 func appendDirectory(b []byte, file *spoolFile) []byte {
 	b = wire.AppendSize(b, file.payloadBytes)
 	return wire.AppendList(b, file.sources, func(b []byte, src *source) []byte {
-		b = wire.AppendBytes(wire.AppendSize(b, src.offset), src.Encoded)
-		b = wire.AppendBytes(manifest.AppendSecret(b, src.secret), src.origin)
+		b = wire.AppendUvarint(wire.AppendSize(manifest.AppendHeader(b, src.Header), src.offset), src.manifestBytes)
+		b = wire.AppendBytes(manifest.AppendSecret(b, src.secret), src.origin.Value())
 		if src.loss == nil || !src.loss.isPermanent {
 			return wire.AppendBytes(b, "")
 		}
@@ -68,12 +84,10 @@ func decodeDirectory(name string, directory []byte) (*spoolFile, error) {
 	d := wire.NewDecoder(directory)
 	file := &spoolFile{name: name, payloadBytes: d.ReadSize()}
 	file.sources = wire.ReadList(d, func(d *wire.Decoder) *source {
-		offset := d.ReadSize()
-		m, err := manifest.Decode(d.ReadBytes())
-		if err != nil {
-			d.Failf("%v", err)
+		src := &source{
+			Header: manifest.ReadHeader(d), offset: d.ReadSize(), manifestBytes: int(d.ReadBounded(manifest.MaxEncodedBytes)),
+			secret: manifest.ReadSecret(d), origin: unique.Make(string(d.ReadBytes())), spool: file,
 		}
-		src := &source{Manifest: m, secret: manifest.ReadSecret(d), origin: d.ReadString(), spool: file, offset: offset}
 		if reason := d.ReadString(); reason != "" {
 			src.loss = &loss{reason: reason, isPermanent: true}
 		}

@@ -143,12 +143,9 @@ func Open(options Options) (*Station, error) {
 			logger:     options.Logger,
 			files:      map[manifest.FileID]*cachedFile{},
 		},
-		sources:       map[manifest.FileID]*source{},
-		lostSources:   map[manifest.FileID]*source{},
-		newestSources: map[string]*source{},
-		spools:        map[string]*spoolFile{},
-		shrunkSpools:  map[string]*spoolFile{},
-		intake:        intakeMeter{},
+		lostSources:  map[manifest.FileID]*source{},
+		shrunkSpools: map[string]*spoolFile{},
+		intake:       intakeMeter{},
 	}
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
