@@ -25,12 +25,12 @@ if that file alone does not fit at the base.
 
 ## Four more deadlocks
 The first three were found by reading, and the fourth while designing the fix of the third. Each test
-delivered no file before commit a6cfa92, and delivers all since.
+delivers no file without its fix.
 
 | deadlock | test | fix |
 | --- | --- | --- |
 | A relay stores the manifest with each piece. With a path of 800 B, "all that the file needs" was too low. | `TestLongPathsDoNotDeadlockAFullRelay` | The offer has the manifest's real size. |
-| The base has half of A and no room for B. The relay has all of B and no room for A. | `TestBaseAndRelayDoNotWaitForEachOther`, `TestBaseDiscardsAStalledFileThatBlocksARelay` | The base discards A. |
+| The base has half of A and no room for B. The relay has all of B and no room for A. | `TestBaseAndRelayDoNotWaitForEachOther` | A station that knows the base's quota releases two such files one after the other. |
 | Two files exceed every quota, and each has some of the disks that the other needs. | `TestFilesLargerThanEveryRelayDoNotBlockEachOther` | A sender offers such a file only when no older file above the peer's reserve is unsettled. |
 | One such file, whose first indexes are copied until they fill every relay. | `TestCopiesDoNotBlockFileLargerThanEveryRelay` | An index moves only to a relay closer to the base, and only once. |
 
@@ -41,16 +41,25 @@ Options that were not built:
 | manifests | Assume the largest, 4.6 kB. | It overstates small pieces up to tenfold, and the planner sizes cohorts from the same figure. |
 | base | A larger reserve on relays. | The base starts A and the relay takes B before either hears of the other, so no rule on admission prevents it. |
 | base | Carry A in parts. | A relay keeps pieces until the ack, even those that the base has. |
-| base | Discard at the first refusal. | Two files that each need several contacts would discard each other for good. |
+| base | Keep all unsettled bytes within its quota. | The load would be limited to one quota per ack round trip. |
 | oversize | Order only the files that exceed the peer's quota. | With quotas of 8 and 15 and files of 10 and 20, the small relay starts the first and the large one the second. |
 | oversize | The receiver refuses a second such file that it knows of. | Concurrent contacts and cuts hide the first. Acceptance order needs no news and survives a restart. |
 
-Discarding is safe because the base has no custody. It happens at the 2nd, 4th, 8th, ... contact that
-is refused, and spares every file that gained a piece since the previous time, so turns double until
-one is long enough. The order of oversize files costs one ack round trip for each.
+Both orders cost one ack round trip for each such file.
 
-Not solved: two stations can each start an oversize file on relays that they share. And hints must not
-forbid a transfer for good, so the rule against copies ends 30 days after acceptance.
+### A wrong fix: the base discards
+Commit a6cfa92 let the base discard A after it had refused B twice, with doubling turns against livelock.
+That ends every such deadlock, and seemed safe because stations and relays keep a file until its ack. The
+promise check reported "dropped early" within minutes, and it is right: protection counts the base's
+pieces, and relays are sent only what the base lacks. Once the station's disk and the relay that brought
+them are lost, those pieces are the only copy. It was removed.
+
+### Not solved
+- The base and a relay can still wait for each other if the files left before the station heard of the
+  base's quota, if they are from different stations, or if many smaller incomplete files leave no room
+  for a large one. A larger quota at the base, a relay with free space or an expiry ends the wait.
+- Two stations can each start an oversize file on relays that they share.
+- Hints must not forbid a transfer for good, so the rule against copies ends 30 days after acceptance.
 
 ## Offers to a full relay
 A sender offered its whole inventory to a full relay, and again whenever the relay stored or freed

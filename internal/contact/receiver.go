@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"courier/internal/custody"
 	"courier/internal/manifest"
 	"courier/internal/node"
 	"courier/internal/piece"
@@ -111,17 +110,13 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 
 func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, ranges []piece.Range) {
 	ranges = c.receiver.sink.ListResumable(offer.manifest.ID)
-	usage, kept, isDiscardDue := c.receiver.sink.GetUsage(), custody.IDSet{}, false
+	usage := c.receiver.sink.GetUsage()
 	c.node.WithState(func(s *node.State) {
 		s.Scheduler.SetUsage(usage)
 		admitted = c.plan.Admit(scheduler.Offer{
 			Header: offer.manifest.Header, Indexes: offer.indexes, Count: offer.count, ManifestBytes: len(offer.manifest.Encoded),
 		}, ranges)
-		kept, isDiscardDue = s.Scheduler.TakeDiscard()
 	})
-	if isDiscardDue {
-		c.receiver.sink.(piece.Stager).DiscardIncomplete(kept.Contains)
-	}
 	ranges = slices.DeleteFunc(ranges, func(r piece.Range) bool { return !admitted.Contains(r.Index) })
 	for index := range admitted.Subtract(piece.CollectIndexes(ranges)).All() {
 		ranges = append(ranges, piece.Range{Index: index})

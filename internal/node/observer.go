@@ -26,10 +26,10 @@ func (n *Node) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 	})
 }
 
-// RemoveFile implements [piece.Observer].
-func (n *Node) RemoveFile(id manifest.FileID) {
+// RemoveSource implements [piece.Observer].
+func (n *Node) RemoveSource(id manifest.FileID) {
 	n.WithState(func(s *State) {
-		s.Scheduler.RemoveFile(id)
+		s.Scheduler.RemoveSource(id)
 		s.NotifyChange()
 	})
 }

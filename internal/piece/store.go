@@ -20,7 +20,7 @@ type Store interface {
 	// GetUsage is called after every commit, so it must be fast.
 	GetUsage() Usage
 	// RemoveSettled frees the space of the files for which isSettled reports an ack or an expiry.
-	// It is the only operation that ends custody of intact data, and it works on a full disk. isSettled is
+	// It is the only operation that removes intact data, and it works on a full disk. isSettled is
 	// an immutable snapshot that the store may keep.
 	RemoveSettled(isSettled func(manifest.FileID) bool) error
 	// Maintain does a bounded amount of background work, such as scrubbing, and returns early
@@ -82,20 +82,13 @@ type Sink interface {
 	Commit() error
 }
 
-// Stager is the base's [Sink]. It has no custody: stations and relays keep what it holds until the ack.
-type Stager interface {
-	// DiscardIncomplete drops the files that cannot be decoded yet, except those that are being
-	// written or for which isKept returns true. The next Commit removes them from the disk.
-	DiscardIncomplete(isKept func(manifest.FileID) bool)
-}
-
 // Observer learns what a store durably holds: all of it while the store opens, then every change.
 // An observer never calls back into the store, so a store may call it with its own locks held.
 type Observer interface {
 	// AddSource reports a file of which the station can produce any piece.
 	AddSource(header manifest.Header)
-	// RemoveFile reports a source that is damaged beyond repair, or a file that the base has discarded.
-	RemoveFile(id manifest.FileID)
+	// RemoveSource reports a source that is damaged beyond repair.
+	RemoveSource(id manifest.FileID)
 	// AddPieces reports complete pieces.
 	AddPieces(header manifest.Header, indexes IndexSet)
 	// RemovePieces reports damaged pieces. What RemoveSettled removes is not reported.

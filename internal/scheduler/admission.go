@@ -75,9 +75,6 @@ func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 	var grantedBytes int64
 	if s.config.Role == fleet.RoleBase {
 		grantedBytes = s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount)
-		if grantedBytes < missingBytes && admitted.Len() == missingCount && int64(requiredCount)*pieceBytes <= s.usage.QuotaBytes {
-			c.noteBlockedFile(header.ID)
-		}
 	} else {
 		grantedBytes = s.grantSpaceAtRelay(missingBytes, pieceBytes, header, f)
 	}

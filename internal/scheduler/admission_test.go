@@ -27,32 +27,16 @@ func (f *testFleet) requireDelivery(roundCount int, runRound func(), headers ...
 	f.t.Errorf("%d files are undelivered after %d rounds, expected 0", len(headers), roundCount)
 }
 
-// The base has room for the rest of one file and the relay is full with another.
+// The relay is full with one file, for which a part of another would leave no room at the base.
 func TestBaseAndRelayDoNotWaitForEachOther(t *testing.T) {
 	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
 		f.base.quotaBytes = 20 * megabyte
 		relay, carried := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
+		f.runContact(relay, f.base, unlimited)
 		f.runContact(f.station, relay, unlimited)
 		staged := f.acceptFile(16, manifest.PriorityUrgent)
 		f.runContact(f.station, f.base, 8)
 		f.requireDelivery(5, func() { f.runTrip(relay) }, carried, staged)
-	})
-}
-
-// Each file needs several visits and is stalled during those of the other relay.
-func TestTwoFilesDoNotDiscardEachOtherForever(t *testing.T) {
-	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
-		f.base.quotaBytes = 17 * megabyte
-		relays, headers := []*testNode{f.addSmallRelay(17), f.addSmallRelay(17)}, make([]manifest.Header, 2)
-		for i, relay := range relays {
-			headers[i] = f.acceptFile(16, manifest.PriorityNormal)
-			relay.AddPieces(headers[i], f.station.getIndexes(headers[i]).TakeLowest(16))
-		}
-		f.requireDelivery(10, func() {
-			for visit := range 12 {
-				f.runContact(relays[visit/6], f.base, 2)
-			}
-		}, headers...)
 	})
 }
 

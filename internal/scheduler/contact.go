@@ -41,16 +41,12 @@ type Contact struct {
 	offered  map[manifest.FileID]Transfer
 	declined map[*File]bool
 	holdings holdingsCache
-	// oldLargeFile caches the search of hasOlderLargeFile.
-	oldLargeFile *File
 
 	admitted     map[manifest.FileID]reservation
 	conflictAges map[manifest.FileID]int
 	// hasDeclined is set when Admit refuses pieces for a reason that can end.
 	hasDeclined bool
 	isRetryDue  bool
-	// refusedAt is when the contact last added to the refusals of a [blockage].
-	refusedAt fleet.Time
 }
 
 // BeginContact records a visit and publishes it. The caller calls it before summarizing the ledger,

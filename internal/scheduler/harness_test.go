@@ -1,7 +1,6 @@
 package scheduler_test
 
 import (
-	"slices"
 	"testing"
 
 	"courier/internal/custody"
@@ -104,17 +103,6 @@ func (n *testNode) reportUsage() piece.Usage {
 	return usage
 }
 
-func (n *testNode) discardIfDue() {
-	if kept, isDue := n.TakeDiscard(); isDue {
-		for _, file := range slices.Collect(n.Files()) {
-			if !kept.Contains(file.ID) {
-				n.RemoveFile(file.ID)
-			}
-		}
-		n.reportUsage()
-	}
-}
-
 // testLink is one direction of an open contact.
 type testLink struct {
 	*testFleet
@@ -153,7 +141,6 @@ func (l *testLink) transferPieces(maxPieceCount int) (sent []manifest.Header) {
 		}
 		header := transfer.Header
 		admitted := l.receiving.Admit(scheduler.Offer{Header: header, Indexes: transfer.Indexes, Count: transfer.Count}, nil)
-		l.receiver.discardIfDue()
 		stored := admitted.TakeLowest(maxPieceCount)
 		if maxPieceCount -= stored.Len(); !stored.IsEmpty() {
 			sent = append(sent, header)

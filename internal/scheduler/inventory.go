@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -31,8 +32,8 @@ func (f *File) Outline() custody.Outline { return f.outline }
 // AddSource reports a file of which the station can produce any piece.
 func (s *Scheduler) AddSource(header manifest.Header) { s.AddPieces(header, allIndexes) }
 
-// RemoveFile reports a source that is damaged beyond repair, or a file that the base has discarded.
-func (s *Scheduler) RemoveFile(id manifest.FileID) { s.RemovePieces(id, allIndexes) }
+// RemoveSource reports a source that is damaged beyond repair.
+func (s *Scheduler) RemoveSource(id manifest.FileID) { s.RemovePieces(id, allIndexes) }
 
 // AddPieces reports durable pieces. The scheduler forgets them when the ledger settles their file.
 func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
@@ -45,7 +46,6 @@ func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 		s.addStation(header.ID.Station)
 	}
 	f.Indexes = f.Indexes.Union(indexes)
-	s.blockage.noteProgress(f.ID)
 	s.inventory.markDirty(f)
 	s.reconsiderFile(f)
 }
@@ -112,6 +112,10 @@ type inventory struct {
 	fileCount   int
 	// completeBytes is the space that k pieces of every file would occupy.
 	completeBytes int64
+	// maxFileBytes is the same for the largest file so far.
+	maxFileBytes int64
+	// olderFile is the latest match of hasOlderFile, which usually matches again.
+	olderFile *File
 }
 
 type fileChunk struct {
@@ -149,6 +153,23 @@ func (v *inventory) find(id manifest.FileID) *File {
 	return nil
 }
 
+// hasOlderFile reports whether isSelected holds for a file that was accepted before f.
+func (v *inventory) hasOlderFile(f *File, isSelected func(*File) bool) bool {
+	isMatch := func(other *File) bool {
+		return cmp.Or(cmp.Compare(other.AcceptedAt, f.AcceptedAt), other.ID.Compare(f.ID)) < 0 && isSelected(other)
+	}
+	if v.olderFile != nil && !v.olderFile.Indexes.IsEmpty() && isMatch(v.olderFile) {
+		return true
+	}
+	for other := range v.all {
+		if isMatch(other) {
+			v.olderFile = other
+			return true
+		}
+	}
+	return false
+}
+
 func (v *inventory) findPosition(id custody.Chunk) int {
 	position, _ := slices.BinarySearchFunc(v.chunks, id, func(chunk *fileChunk, id custody.Chunk) int {
 		return manifest.FileID(chunk.id).Compare(manifest.FileID(id))
@@ -168,6 +189,7 @@ func (v *inventory) add(header manifest.Header) *File {
 	chunk.fileCount++
 	v.fileCount++
 	v.completeBytes += estimateFileBytes(header)
+	v.maxFileBytes = max(v.maxFileBytes, estimateFileBytes(header))
 	return chunk.files[offset]
 }
 

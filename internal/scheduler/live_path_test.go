@@ -10,7 +10,7 @@ import (
 // acceptLargeFile adds a file of k pieces of 1 GiB to the station.
 func (f *testFleet) acceptLargeFile(k uint8) manifest.Header {
 	header := f.acceptFile(k, manifest.PriorityNormal)
-	f.station.RemoveFile(header.ID)
+	f.station.RemoveSource(header.ID)
 	header.SizeBytes = int64(k) << 30
 	f.station.AddSource(header)
 	return header

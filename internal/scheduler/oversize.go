@@ -1,8 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
-
 	"courier/internal/fleet"
 	"courier/internal/manifest"
 	"courier/internal/piece"
@@ -12,16 +10,18 @@ import (
 // its holders and their paths, because those can be wrong.
 const maxOversizeSeconds = 30 * 24 * 3600
 
-// selectPermitted returns the indexes of f that the peer may be offered: all, unless f is oversize.
+// selectPermitted returns the indexes of f that the peer may be offered without risking a deadlock.
 //
 // An oversize file exceeds the peer's quota, so it needs the disks of several relays at once, and a
 // second such file or a duplicate index on one of them can block it for good. Large files therefore
 // take the disks in the order of their acceptance, and each index moves only towards the base.
 func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 	switch {
+	case c.scheduler.mustAwaitBaseSpace(f):
+		return piece.IndexSet{}
 	case !c.isOversize(f):
 		return f.Indexes
-	case c.hasOlderLargeFile(f):
+	case c.scheduler.inventory.hasOlderFile(f, func(other *File) bool { return other.SizeBytes > c.peerUsage.QuotaBytes/reserveDivisor }):
 		return piece.IndexSet{}
 	case c.scheduler.config.Role == fleet.RoleStation || c.now-f.AcceptedAt > maxOversizeSeconds:
 		return f.Indexes
@@ -35,24 +35,6 @@ func (c *Contact) isOversize(f *File) bool {
 	pieceBytes, quotaBytes := estimatePieceBytes(f.Header, manifest.MaxEncodedBytes), c.peerUsage.QuotaBytes
 	return c.peer.Role == fleet.RoleRelay && int64(f.K)*pieceBytes > quotaBytes &&
 		int64(c.scheduler.countMissingAtBase(f))*pieceBytes > quotaBytes
-}
-
-// hasOlderLargeFile reports whether a file that exceeds the peer's reserve precedes f.
-func (c *Contact) hasOlderLargeFile(f *File) bool {
-	isOlderAndLarge := func(other *File) bool {
-		return other.SizeBytes > c.peerUsage.QuotaBytes/reserveDivisor && !other.Indexes.IsEmpty() &&
-			cmp.Or(cmp.Compare(other.AcceptedAt, f.AcceptedAt), other.ID.Compare(f.ID)) < 0
-	}
-	if c.oldLargeFile != nil && isOlderAndLarge(c.oldLargeFile) {
-		return true
-	}
-	for other := range c.scheduler.Files() {
-		if isOlderAndLarge(other) {
-			c.oldLargeFile = other
-			return true
-		}
-	}
-	return false
 }
 
 // IsPeerCloser reports whether the peer has a shorter known path to the base than this node.

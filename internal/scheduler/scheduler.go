@@ -46,8 +46,6 @@ type Scheduler struct {
 	contacts []*Contact
 	// incomingBytes is the space for what all contacts have admitted and not released.
 	incomingBytes int64
-	blockage      blockage
-	publishedAt   fleet.Time
 
 	profile        custody.Profile
 	isProfileDirty bool
@@ -98,7 +96,6 @@ func (s *Scheduler) SetUsage(usage piece.Usage) {
 
 // Publish writes the holdings and the profile to the ledger, if they have changed.
 func (s *Scheduler) Publish(now fleet.Time) {
-	s.publishedAt = now
 	s.publishProfile(now)
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
@@ -141,7 +138,6 @@ func (s *Scheduler) removeSettled() {
 	previous := s.settled
 	s.settled = s.ledger.Settled()
 	s.inventory.removeFiles(s.settled.Subtract(previous))
-	s.blockage.removeSettled(s.settled)
 }
 
 // reconsiderWithdrawn plans again the files of which a node has lost pieces or requires more. Other

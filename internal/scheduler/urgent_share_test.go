@@ -27,7 +27,7 @@ func TestUrgentStreamLeavesShareToOtherFiles(t *testing.T) {
 			addFiles := func(count int, priority manifest.Priority) {
 				for range count {
 					header := f.acceptFile(1, priority)
-					f.station.RemoveFile(header.ID)
+					f.station.RemoveSource(header.ID)
 					header.SizeBytes = 1e9
 					sender.AddPieces(header, piece.NewIndexSet(0))
 				}

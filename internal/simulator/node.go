@@ -130,16 +130,6 @@ func (n *node) discardPieces(f *file, indexes piece.IndexSet) {
 	n.scheduler.RemovePieces(f.header.ID, indexes)
 }
 
-// discardIncomplete removes the base's undelivered files other than kept.
-func (n *node) discardIncomplete(kept custody.IDSet) {
-	for _, stored := range n.store.files {
-		if f := stored.file; !f.isDelivered() && !kept.Contains(f.header.ID) {
-			n.discardPieces(f, stored.indexes)
-		}
-	}
-	n.store.removePrefixes(func(id piece.ID) bool { return !kept.Contains(id.File) })
-}
-
 // commit acks what was delivered and publishes what was stored since the last commit.
 func (n *node) commit() {
 	if n.store.usedBytes > n.DiskBytes {

@@ -54,7 +54,7 @@ type testNode struct {
 }
 
 func (n *testNode) AddSource(header manifest.Header) { n.sources.Store(header.ID, true) }
-func (n *testNode) RemoveFile(id manifest.FileID)    { n.sources.Delete(id) }
+func (n *testNode) RemoveSource(id manifest.FileID)  { n.sources.Delete(id) }
 
 func (n *testNode) hasSource(id manifest.FileID) bool {
 	_, exists := n.sources.Load(id)

@@ -45,7 +45,7 @@ func (s *Station) addSpool(file *spoolFile) {
 		case src.loss != nil:
 			s.lostSources[src.ID] = src
 			if wasReadable {
-				s.options.Observer.RemoveFile(src.ID)
+				s.options.Observer.RemoveSource(src.ID)
 			}
 		case !wasReadable:
 			s.options.Observer.AddSource(src.Header)
@@ -179,7 +179,7 @@ func (s *Station) handleReadError(src *source, err error) error {
 		if isDamaged {
 			s.appendIndexRecord(src.spool)
 		}
-		s.options.Observer.RemoveFile(src.ID)
+		s.options.Observer.RemoveSource(src.ID)
 		s.options.Logger.Error("stored copy is lost; send the file again to restore it",
 			"path", src.secret.Path, "file_id", src.ID, "error", err)
 	}
