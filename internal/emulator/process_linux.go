@@ -10,7 +10,7 @@ import (
 // setParentDeathSignal covers a paused daemon, which cannot notice that its standard input closed.
 func setParentDeathSignal(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGKILL }
 
-// readUsage returns the RSS, the open descriptors and the peak RSS, or zeros after the exit. It reads
+// readUsage returns the memory, the open descriptors and the peak RSS, or zeros after the exit. It reads
 // /proc because the ru_maxrss of a child starts at the RSS of its parent.
 func (p *process) readUsage() (footprint Footprint, peakRSSBytes int64) {
 	if p.lifetime.Err() != nil {
@@ -19,6 +19,7 @@ func (p *process) readUsage() (footprint Footprint, peakRSSBytes int64) {
 	directory := fmt.Sprintf("/proc/%d/", p.command.Process.Pid)
 	if status, err := os.ReadFile(directory + "status"); err == nil {
 		footprint.RSSBytes, peakRSSBytes = parseStatusBytes(string(status), "VmRSS:"), parseStatusBytes(string(status), "VmHWM:")
+		footprint.AnonymousBytes = parseStatusBytes(string(status), "RssAnon:")
 	}
 	if descriptors, err := os.ReadDir(directory + "fd"); err == nil {
 		footprint.Descriptors = len(descriptors)

@@ -23,9 +23,11 @@ type Resources struct {
 
 // Footprint is what a daemon holds at one time.
 type Footprint struct {
-	RSSBytes    int64 `json:"rss_bytes,omitempty"`
-	Descriptors int   `json:"descriptors,omitempty"`
-	DiskBytes   int64 `json:"disk_bytes"` // allocated to payload and metadata
+	RSSBytes int64 `json:"rss_bytes,omitempty"`
+	// AnonymousBytes is the part of RSSBytes that is not pages of the executable.
+	AnonymousBytes int64 `json:"anonymous_bytes,omitempty"`
+	Descriptors    int   `json:"descriptors,omitempty"`
+	DiskBytes      int64 `json:"disk_bytes"` // allocated to payload and metadata
 }
 
 func (r Resources) merge(other Resources) Resources {
