@@ -6,6 +6,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/manifest"
+	"courier/internal/piece"
 	"courier/internal/scheduler"
 )
 
@@ -90,6 +91,22 @@ func TestFullRelayIsOfferedNothingUntilAnAckFreesIt(t *testing.T) {
 		l.sending.UpdatePeer(scheduler.PeerState{Usage: usage})
 		if sent := l.transferPieces(unlimited); !slices.Equal(sent, []manifest.Header{second}) {
 			t.Errorf("sent %v, expected %v", sent, second)
+		}
+	})
+}
+
+func TestWithheldFileDoesNotRepeatDeclinedOffers(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		f.acceptFile(16, manifest.PriorityNormal)
+		f.acceptFile(16, manifest.PriorityNormal)
+		l := f.openLink(f.station, f.addSmallRelay(20))
+		declined, _ := l.sending.PlanTransfer(f.now)
+		if transfer, ok := l.sending.PlanTransfer(f.now); ok {
+			t.Fatalf("PlanTransfer() = %+v, expected the second file to be withheld", transfer)
+		}
+		l.sending.FinishTransfer(declined, piece.IndexSet{})
+		if transfer, ok := l.sending.PlanTransfer(f.now); !ok || transfer.Header == declined.Header {
+			t.Errorf("PlanTransfer() = %+v, %t, expected the withheld file", transfer, ok)
 		}
 	})
 }

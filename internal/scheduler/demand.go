@@ -50,7 +50,7 @@ func (c *Contact) GetDemand(f *File) Demand {
 	if missingCount <= 0 {
 		return demand
 	}
-	if _, isOffered := c.offered[f.ID]; !isOffered && !c.declined[f] {
+	if !c.IsOffered(f) && !c.declined[f] {
 		demand.Count = min(missingCount, demand.Indexes.Len())
 		demand.IsCompleting = demand.Count == missingCount
 	}

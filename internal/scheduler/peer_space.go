@@ -34,8 +34,12 @@ func (c *Contact) withholdForSpace(f *File) bool {
 	return true
 }
 
+// setPeerFreeBytes plans the withheld files again if one fits. Declined files stay declined: each
+// refusal returns its space, so repeating them would never end.
 func (c *Contact) setPeerFreeBytes(freeBytes int64) {
 	if c.space.freeBytes = freeBytes; freeBytes >= c.space.minWithheldBytes {
-		c.hasPlan, c.space.minWithheldBytes = false, math.MaxInt64
+		if c.space.minWithheldBytes = math.MaxInt64; c.hasPlan {
+			c.planner.Reset()
+		}
 	}
 }

@@ -125,6 +125,12 @@ func (c *Contact) retryDeclined() {
 	}
 }
 
+// IsOffered reports whether f has an unconfirmed transfer on this contact.
+func (c *Contact) IsOffered(f *File) bool {
+	_, isOffered := c.offered[f.ID]
+	return isOffered
+}
+
 // Offers iterates, in no fixed order, over the unconfirmed transfers of every contact.
 func (s *Scheduler) Offers() iter.Seq2[Peer, Transfer] {
 	return func(yield func(Peer, Transfer) bool) {

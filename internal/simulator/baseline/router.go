@@ -54,7 +54,7 @@ func (r *router) NewPlanner(c *scheduler.Contact) scheduler.Planner {
 		return scheduler.RankFunc(rankDelivery).NewPlanner(c)
 	}
 	r.proposed[c] = map[*scheduler.File]piece.IndexSet{}
-	return &planner{rank.NewPlanner(c), r, c}
+	return &planner{Planner: rank.NewPlanner(c), router: r, contact: c}
 }
 
 func rankDelivery(_ *scheduler.Contact, f *scheduler.File, demand scheduler.Demand) (scheduler.Proposal, bool) {
@@ -82,15 +82,21 @@ type planner struct {
 	scheduler.Planner
 	router  *router
 	contact *scheduler.Contact
+	// lastFile is that of the latest proposal, which the contact may have withheld.
+	lastFile *scheduler.File
 }
 
 func (p *planner) Next() (scheduler.Proposal, bool) {
+	if p.lastFile != nil && !p.contact.IsOffered(p.lastFile) {
+		delete(p.router.proposed[p.contact], p.lastFile)
+	}
 	for {
 		proposal, ok := p.Planner.Next()
 		if !ok {
 			return proposal, false
 		}
 		if !p.isProposedElsewhere(proposal.File) {
+			p.lastFile = proposal.File
 			p.router.proposed[p.contact][proposal.File] = p.contact.GetPeerIndexes(proposal.File)
 			return proposal, true
 		}
@@ -98,8 +104,8 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 }
 
 func (p *planner) isProposedElsewhere(f *scheduler.File) bool {
-	for c, files := range p.router.proposed {
-		if _, isProposed := files[f]; isProposed && c != p.contact {
+	for c := range p.router.proposed {
+		if c != p.contact && c.IsOffered(f) {
 			return true
 		}
 	}
