@@ -33,6 +33,37 @@ emulator's figure includes TLS records and the partial block at each cut, and a 
   week with about 120 links open at all times did not finish in 100 s. It turned out to be an import error
   (`scenario-import.md`), so the simulator was left alone.
 
+## Faster runs with identical output
+
+Routing experiments are limited by CPU time. The profile of `utility` was flat: sampling futures 21%, cohorts 13%,
+rollouts 11%, fitting 10%, allocation and garbage collection 17%, and no function above 6%. Figures are CPU seconds of
+single runs on seed 1, on a busy 32-core VM where the same run varies by 10%. The JSON output was compared byte for byte.
+
+| run | before | after |
+| --- | --- | --- |
+| `utility`, govan, files under 500 MB merged | 43.7 | 34.9 |
+| `utility`, funnel, the same | 85.5 | 61.0 |
+| `epidemic`, govan, full size | 64.7 | 48.2 |
+
+The changes were timed together, so their own gains are shares of the govan profile:
+
+- `Holdings.Find` takes a rank in a bitmap instead of a binary search over 40-byte entries: 1.5 to 0.7 s.
+- The inverse of a hazard counts bins in two strides instead of branching on a random number: 2.6 to 1.7 s.
+- `IndexSet` is a struct of four words instead of an array, which the Go compiler never keeps in registers, and ranges
+  are built from masks. This is spread over every caller, and is presumably most of the rest.
+
+Not adopted: profile-guided optimization with `GOAMD64=v2` gave 34.2 s against 31.1 s. `GOGC=400` then gave 30.1 s, but
+needs up to 2.5 times the memory, so it is left to the environment.
+
+**Searches** spent most of their time on the worst candidates, whose backlog makes them slow. A run now ends once 1% of
+its bytes are later than the best candidate's `byte_p99`, which cannot change the winner. It does not help where every
+candidate's `byte_p99` is infinite, as with `spray` on `chain`.
+
+**Full disks** had no such fix. `epidemic` on `small-disk` made 22 million offers that were declined, with 8 GB of control
+bytes, and a daemon would have done the same. Senders now withhold what cannot fit (`admission.md`). The first version of
+that was worse: a declined offer returned its space, which restarted the plan and repeated the offer every round trip.
+A run of `spray` was stopped after 426 CPU s; it takes 14 s since declined files stay declined.
+
 ## The bound
 
 A true bound on `byte_p99` is a multi-commodity flow, since every file has its own deadline. The relaxation used is one

@@ -5,23 +5,71 @@ import argparse
 import json
 import math
 import statistics
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-from sweep import BASELINES, HEADROOM_PRESETS, REFERENCE_PRESETS, SCENARIOS, SEEDS
+from sweep import BASELINES, HEADROOM_PRESETS, REFERENCE_PRESETS, SCENARIOS, SEEDS, Result, get_hours
 
-Result = dict[str, Any]
 # The results of one scenario and seed, by run name.
 Trial = dict[str, Result]
-Measure = Callable[[Trial], float]
-# A heading, a measure, and the format of its values.
-Column = tuple[str, Measure, str]
+TrialsByScenario = dict[str, list[Trial]]
 
 
-def get_hours(result: Result, key: str = "byte_p99_s") -> float:
-    return math.inf if result[key] is None else float(result[key]) / 3600
+@dataclass(frozen=True)
+class Measure:
+    heading: str
+    compute_value: Callable[[Trial], float]
+    format_value: Callable[[float], str] = "{:.2f}".format
+    limit: float | None = None
+    is_higher_better: bool = False
+    # True if no policy can do better than the protocol bound does in the place of utility.
+    is_bounded: bool = False
+
+    def list_values(self, trials: Iterable[Trial]) -> list[float]:
+        """Omit the trials that lack a run or in which the measure is undefined."""
+        values = []
+        for trial in trials:
+            try:
+                values.append(self.compute_value(trial))
+            except KeyError:
+                continue
+        return [value for value in values if not math.isnan(value)]
+
+    def is_miss(self, value: float) -> bool:
+        return self.limit is not None and (value < self.limit if self.is_higher_better else value > self.limit)
+
+    def format_limit(self) -> str:
+        return "" if self.limit is None else f"{'≥' if self.is_higher_better else '≤'} {self.format_value(self.limit)}"
+
+    def format_cell(self, trials: list[Trial]) -> str:
+        """Return "median (worst) [seed count, if too low] †count of the seeds on which the limit is infeasible"."""
+        if not (values := self.list_values(trials)):
+            return "-"
+        median, worst = (
+            f"**{self.format_value(value)}**" if self.is_miss(value) else self.format_value(value)
+            for value in (statistics.median(values), min(values) if self.is_higher_better else max(values))
+        )
+        text = median if worst == median else f"{median} ({worst})"
+        if len(values) < len(SEEDS):
+            text += f" [{len(values)}]"
+        ideal_trials = (trial | {"utility": trial["protocol-bound"]} for trial in trials if self.is_bounded)
+        if infeasible_count := sum(map(self.is_miss, self.list_values(ideal_trials))):
+            text += f" †{infeasible_count}"
+        return text
+
+
+def load_trials(result_directory: Path) -> TrialsByScenario:
+    """The run "best" is the baseline with the lowest byte_p99 on that seed at full size."""
+    trials: dict[str, dict[str, Trial]] = defaultdict(lambda: defaultdict(dict))
+    for path in sorted(result_directory.glob("*.json")):
+        scenario, seed, name = path.stem.split(".")
+        trials[scenario][seed][name] = json.loads(path.read_text())
+    for trial in (trial for by_seed in trials.values() for trial in by_seed.values()):
+        if baselines := [trial[name] for name in BASELINES if name in trial]:
+            trial["best"] = min(baselines, key=lambda r: (get_hours(r), -r["delivered_bytes"], get_hours(r, "byte_p50_s")))
+    return {scenario: list(trials[scenario].values()) for scenario in SCENARIOS}
 
 
 def count_link_bytes(result: Result) -> float:
@@ -34,53 +82,28 @@ def compute_ratio(numerator: float, denominator: float) -> float:
     return numerator / denominator if denominator else math.inf
 
 
-def load_trials(result_directory: Path) -> dict[str, list[Trial]]:
-    """Return the trials of each scenario. The run "best" is the baseline with the lowest byte_p99 on that seed."""
-    trials: dict[str, dict[str, Trial]] = defaultdict(lambda: defaultdict(dict))
-    for path in sorted(result_directory.glob("*.json")):
-        scenario, seed, name = path.stem.split(".")
-        trials[scenario][seed][name] = json.loads(path.read_text())
-    for trial in (trial for by_seed in trials.values() for trial in by_seed.values()):
-        if baselines := [trial[name] for name in BASELINES if name in trial]:
-            trial["best"] = min(baselines, key=lambda result: (get_hours(result), -result["delivered_bytes"]))
-    return {scenario: list(trials[scenario].values()) for scenario in SCENARIOS if scenario in trials}
+def format_hours(hours: float) -> str:
+    return f"{3600 * hours:.1f} s" if hours < 0.25 else f"{hours:.1f}" if hours < 100 else f"{hours:.0f}"
 
 
-def format_cell(trials: list[Trial], measure: Measure, value_format: str) -> str:
-    """Return "median (highest) [number of seeds, if too few]" over the seeds that have the runs for measure."""
-    values = []
-    for trial in trials:
-        try:
-            values.append(measure(trial))
-        except KeyError:
-            continue
-    values = [value for value in values if not math.isnan(value)]
-    if not values:
-        return "-"
-    median, worst = value_format.format(statistics.median(values)), value_format.format(max(values))
-    text = median if worst == median else f"{median} ({worst})"
-    return text if len(values) >= len(SEEDS) else f"{text} [{len(values)}]"
+def make_hours_measure(heading: str, run: str, key: str = "byte_p99_s") -> Measure:
+    return Measure(heading, lambda trial: get_hours(trial[run], key), format_hours)
 
 
-def print_table(title: str, trials: dict[str, list[Trial]], names: Iterable[str], columns: Sequence[Column]) -> None:
-    rows = [["scenario", *(column[0] for column in columns)], ["---"] * (len(columns) + 1)]
-    rows += [[name, *(format_cell(trials[name], *c[1:]) for c in columns)] for name in names if name in trials]
-    print(f"### {title}\n", *(f"| {' | '.join(row)} |" for row in rows), "", sep="\n")
+def make_ratio_measure(heading: str, reference: str, limit: float | None, key: str = "byte_p99_s") -> Measure:
+    def compute_value(trial: Trial) -> float:
+        return compute_ratio(get_hours(trial["utility"], key), get_hours(trial[reference], key))
+
+    return Measure(heading, compute_value, limit=limit, is_bounded=True)
 
 
-def make_hours_column(heading: str, run: str, key: str = "byte_p99_s") -> Column:
-    return heading, lambda trial: get_hours(trial[run], key), "{:.1f}"
+def make_run_measure(
+    heading: str, compute_value: Callable[[Result], float], form: str, limit: float | None = None, run: str = "utility"
+) -> Measure:
+    return Measure(heading, lambda trial: compute_value(trial[run]), form.format, limit)
 
 
-def make_ratio_column(heading: str, run: str, reference: str, key: str = "byte_p99_s") -> Column:
-    return heading, lambda trial: compute_ratio(get_hours(trial[run], key), get_hours(trial[reference], key)), "{:.2f}"
-
-
-def make_column(heading: str, measure: Callable[[Result], float], value_format: str, run: str = "utility") -> Column:
-    return heading, lambda trial: measure(trial[run]), value_format
-
-
-def measure_excess_ratio(trial: Trial) -> float:
+def compute_excess_ratio(trial: Trial) -> float:
     """Return NaN if the best baseline is within 2% of the bound, because the ratio is then noise."""
     bound_hours = get_hours(trial["bound"])
     if get_hours(trial["best"]) < 1.02 * bound_hours:
@@ -88,92 +111,122 @@ def measure_excess_ratio(trial: Trial) -> float:
     return compute_ratio(get_hours(trial["utility"]) - bound_hours, get_hours(trial["best"]) - bound_hours)
 
 
-def measure_reset_ratio(trial: Trial) -> float:
+def compute_reset_ratio(trial: Trial) -> float:
     keys = ("byte_p50_s", "byte_p99_s", "p99_s")
     return max(compute_ratio(get_hours(trial["utility-reset"], key), get_hours(trial["utility"], key)) for key in keys)
 
 
-def list_dropout_columns(key: str) -> list[Column]:
-    def measure(result: Result) -> float:
+def compute_load_share(trial: Trial) -> float:
+    return compute_ratio(trial["utility-sustained"]["sustained_load"], trial["bound-sustained"]["sustained_load"])
+
+
+def list_dropout_measures(key: str) -> list[Measure]:
+    def get_value(result: Result) -> float:
         return get_hours(result["dropout"], key)
 
     runs = ("utility", "utility-oracle", "utility-repair-everything", "utility-never-repair")
     return [
-        *(make_column(run.removeprefix("utility-"), measure, "{:.1f}", run) for run in runs),
-        ("utility / oracle", lambda trial: measure(trial["utility"]) / measure(trial["utility-oracle"]), "{:.2f}"),
+        Measure("utility / oracle", lambda t: get_value(t["utility"]) / get_value(t["utility-oracle"]), limit=1.15),
+        *(make_run_measure(run.removeprefix("utility-"), get_value, "{:.1f}", run=run) for run in runs),
     ]
 
 
-def print_latency_tables(trials: dict[str, list[Trial]]) -> None:
-    runs = ("bound", "utility", *BASELINES)
-    print_table("byte_p99 in hours", trials, SCENARIOS, [
-        make_column("files, thousands", lambda r: r["offered_files"] / 1000, "{:.0f}", "bound"),
-        *(make_hours_column(run, run) for run in runs),
-    ])
-    print_table("byte_p99 of utility relative to others", trials, SCENARIOS, [
-        *(make_ratio_column(run, "utility", run) for run in ("custody", "spray", "bound")),
-        make_ratio_column("best baseline", "utility", "best"),
-        ("excess over the bound / best baseline's", measure_excess_ratio, "{:.2f}"),
-    ])
-    print_table("Other latencies of utility", trials, SCENARIOS, [
-        make_column("undelivered files", lambda r: r["offered_files"] - r["delivered_files"], "{:.0f}"),
-        make_ratio_column("byte_p50 / best baseline's", "utility", "best", "byte_p50_s"),
-        make_ratio_column("p99 / best baseline's", "utility", "best", "p99_s"),
-        make_ratio_column("urgent_p99 / earliest", "utility", "bound", "urgent_p99_s"),
-        ("with / without clock resets", measure_reset_ratio, "{:.2f}"),
-        make_hours_column("hours until protected or delivered, p50", "utility", "protected_p50_s"),
-        make_hours_column("p99", "utility", "protected_p99_s"),
-    ])
+def list_single_measures() -> dict[str, list[Measure]]:
+    """Return the measures that apply to one scenario each."""
+
+    def compute_duplicate_share(result: Result) -> float:
+        return float(result["duplicate_files"] / result["offered_files"])
+
+    def count_refusals(result: Result) -> float:
+        return float(result["base_completing_refusals"] + result["relay_completing_refusals"])
+
+    refusals = "completing offers refused for space"
+    stale_share = make_run_measure("relay bytes that are already delivered", lambda r: r["stale_disk_share"], "{:.0%}")
+    return {
+        "govan": [
+            Measure("sustained load at 72 h", lambda t: t["utility-sustained"]["sustained_load"], is_higher_better=True),
+            Measure("the same / the bound's", compute_load_share, "{:.0%}".format, 0.85, is_higher_better=True),
+            make_run_measure("link bytes per byte", lambda r: count_link_bytes(r) / r["delivered_bytes"], "{:.1f}", 6),
+            make_run_measure("simulator CPU time", lambda r: r["cpu_s"], "{:.0f} s", 120),
+            make_run_measure("simulator memory", lambda r: r["max_rss_kib"] / 2**20, "{:.1f} GiB", 4),
+        ],
+        "acklag": [
+            make_run_measure(refusals, count_refusals, "{:,.0f}", 0),
+            make_run_measure("largest ack of the station", lambda r: r["max_ack_bytes"], "{:,.0f} B", 8000),
+            stale_share,
+        ],
+        "small-disk": [make_run_measure(refusals, count_refusals, "{:,.0f}"), stale_share],
+        "funnel": [
+            make_run_measure("peak pieces in flight", lambda r: r["peak_piece_count"] / 1e6, "{:.1f} million"),
+            make_run_measure("files with duplicates", compute_duplicate_share, "{:.2%}", 0.01),
+            make_run_measure("the same when index-blind", compute_duplicate_share, "{:.2%}", run="utility-blind"),
+            make_run_measure("base bytes per byte", lambda r: r["base_link_bytes"] / r["delivered_bytes"], "{:.3f}", 1.02),
+        ],
+    }
 
 
-def print_failure_tables(trials: dict[str, list[Trial]]) -> None:
-    for files, key in (("offered in the next 48 h", "offered_byte_p99_s"), ("that the relays held", "held_byte_p99_s")):
-        print_table(f"Dead or away: byte_p99 in hours of files {files}", trials, ["dropout"], list_dropout_columns(key))
-    print_table("Stale acks", trials, ["govan", "acklag", "small-disk"], [
-        make_column("completing offers refused by the base", lambda r: r["base_completing_refusals"], "{:,.0f}"),
-        make_column("by relays", lambda r: r["relay_completing_refusals"], "{:,.0f}"),
-        make_column("largest ack, bytes", lambda r: r["max_ack_bytes"], "{:,.0f}"),
-        make_column("fullest relay", lambda r: r["peak_disk_share"], "{:.0%}"),
-        make_column("stored bytes already delivered", lambda r: r["stale_disk_share"], "{:.0%}"),
+def print_table(title: str, headings: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    lines = (f"| {' | '.join(row)} |" for row in (headings, ["---"] * len(headings), *rows))
+    print(f"### {title}\n", *lines, "", sep="\n")
+
+
+def print_measures(title: str, trials: TrialsByScenario, scenarios: Iterable[str], measures: Sequence[Measure]) -> None:
+    rows = [[name, *(measure.format_cell(trials[name]) for measure in measures)] for name in scenarios]
+    if any(limits := [measure.format_limit() for measure in measures]):
+        rows.insert(0, ["*target*", *limits])
+    print_table(title, ["scenario", *(measure.heading for measure in measures)], rows)
+
+
+def print_targets(trials: TrialsByScenario) -> None:
+    print_measures("Tail latency: byte_p99", trials, SCENARIOS, [
+        *(make_hours_measure(run, run) for run in ("bound", "protocol-bound", "utility", "best")),
+        make_ratio_measure("utility / best", "best", 1),
+        Measure("excess ratio", compute_excess_ratio, limit=0.5, is_bounded=True),
+        make_run_measure("undelivered files", lambda r: r["offered_files"] - r["delivered_files"], "{:,.0f}", 0),
     ])
-    print_table("Duplicates", trials, ["funnel"], [
-        make_column("peak pieces in flight", lambda r: r["peak_piece_count"], "{:,.0f}"),
+    print_measures("Reference scenarios", trials, REFERENCE_PRESETS, [
+        make_ratio_measure("byte_p99 / custody", "custody", 0.5),
+        make_ratio_measure("/ spray", "spray", 0.5),
+        make_ratio_measure("/ bound", "bound", 1.35),
         *(
-            make_column(heading, lambda r: r["duplicate_files"] / r["offered_files"], "{:.2%}", run)
-            for heading, run in (("files with duplicates", "utility"), ("when index-blind", "utility-blind"))
+            make_run_measure(heading, lambda r: count_link_bytes(r) / r["delivered_bytes"], "{:.1f}", run=run)
+            for heading, run in (("link bytes per byte", "utility"), ("of best", "best"))
         ),
-        make_column("base link bytes per byte", lambda r: r["base_link_bytes"] / r["delivered_bytes"], "{:.3f}"),
+        make_run_measure("control / link bytes", lambda r: r["control_bytes"] / count_link_bytes(r), "{:.3%}", 0.01),
     ])
-
-
-def measure_load_shortfall(trial: Trial) -> float:
-    return 1 - compute_ratio(trial["utility-sustained"]["sustained_load"], trial["bound-sustained"]["sustained_load"])
-
-
-def print_cost_tables(trials: dict[str, list[Trial]]) -> None:
-    print_table("Sustained load at a deadline of 72 h", trials, ["govan"], [
-        make_column("bound", lambda r: r["sustained_load"], "{:.2f}", "bound-sustained"),
-        make_column("utility", lambda r: r["sustained_load"], "{:.2f}", "utility-sustained"),
-        ("shortfall", measure_load_shortfall, "{:.0%}"),
+    print_measures("Other latencies", trials, SCENARIOS, [
+        make_ratio_measure("byte_p50 / best", "best", 1, "byte_p50_s"),
+        make_ratio_measure("p99 / best", "best", 1, "p99_s"),
+        Measure("clock reset ratio", compute_reset_ratio, limit=1.1),
+        make_ratio_measure("urgent_p99 / bound", "bound", 1.2, "urgent_p99_s"),
+        make_ratio_measure("/ protocol-bound", "protocol-bound", None, "urgent_p99_s"),
+        make_hours_measure("until protected or delivered, p50", "utility", "protected_p50_s"),
+        make_hours_measure("p99", "utility", "protected_p99_s"),
     ])
-    print_table("Cost", trials, (*REFERENCE_PRESETS, "small-disk", *HEADROOM_PRESETS), [
-        *(
-            make_column(heading, lambda r: count_link_bytes(r) / r["delivered_bytes"], "{:.1f}", run)
-            for heading, run in (("link bytes per delivered byte", "utility"), ("of the best baseline", "best"))
-        ),
-        make_column("control share", lambda r: r["control_bytes"] / count_link_bytes(r), "{:.3%}"),
-        make_column("simulator CPU seconds", lambda r: r["cpu_s"], "{:.0f}"),
-        make_column("simulator memory, GiB", lambda r: r["max_rss_kib"] / 2**20, "{:.1f}"),
-    ])
+    for files, key in (("files of the next 48 h", "offered_byte_p99_s"), ("files that they held", "held_byte_p99_s")):
+        print_measures(f"10 relays destroyed: byte_p99 of the {files}", trials, ["dropout"], list_dropout_measures(key))
+    print_table("Load, acks, duplicates and cost", ["scenario", "measure", "target", "result"], (
+        [scenario, measure.heading, measure.format_limit(), measure.format_cell(trials[scenario])]
+        for scenario, measures in list_single_measures().items()
+        for measure in measures
+    ))
+
+
+def print_baselines(trials: TrialsByScenario) -> None:
+    rows = []
+    for scenario in (name for name in SCENARIOS if name not in HEADROOM_PRESETS):
+        wins = Counter(trial["best"]["policy"].partition(":")[0] for trial in trials[scenario] if "best" in trial)
+        cells = [make_hours_measure(name, f"{name}-search").format_cell(trials[scenario]) for name in BASELINES]
+        rows.append([scenario, *cells, ", ".join(f"{name} {count}" for name, count in wins.most_common())])
+    print_table("Every baseline: byte_p99 in the search", ["scenario", *BASELINES, "best at full size, seeds"], rows)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("result_directory", type=Path)
     trials = load_trials(parser.parse_args().result_directory)
-    print_latency_tables(trials)
-    print_failure_tables(trials)
-    print_cost_tables(trials)
+    print_targets(trials)
+    print_baselines(trials)
 
 
 if __name__ == "__main__":

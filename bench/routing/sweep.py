@@ -1,6 +1,12 @@
 #!/usr/bin/env python3
 """Run the simulations behind docs/routing-results.md. report.py turns the results into its tables.
 
+Baselines go through three stages:
+
+1. Each is tuned on the first seed, with small files merged.
+2. On every other seed, those that came close to the best are tuned again; the rest keep their parameters.
+3. The leaders of each seed run at full size.
+
 Each run writes RESULT_DIRECTORY/SCENARIO.SEED.RUN.json and is skipped if that file exists, so an
 interrupted sweep resumes, and deleting files repeats their runs.
 """
@@ -12,11 +18,14 @@ import os
 import subprocess
 import sys
 import tempfile
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from fnmatch import fnmatch
 from pathlib import Path
+from typing import Any
+
+Result = dict[str, Any]
 
 SEEDS = range(101, 106)
 REFERENCE_PRESETS = ("govan", "dropout", "acklag", "funnel")
@@ -30,10 +39,19 @@ IMPORTS = {
     "mit-reality": ("traces/mit-reality.txt", "--start", "260d", "--end", "281d"),
     "ion-cgr-test": ("plans/ion-cgr-test.ionrc",),
     "hdtn-10nodes": ("plans/hdtn-10nodes.json", "--total-size", "1TB"),
+    "hdtn-10nodes-7tb": ("plans/hdtn-10nodes.json", "--total-size", "7TB"),
 }
 SCENARIOS = (*REFERENCE_PRESETS, *OTHER_PRESETS, *IMPORTS, *HEADROOM_PRESETS)
 BASELINES = ("custody", "spray", "epidemic", "prophet", "maxprop", "fixed-code", "first")
 HEADROOM_BASELINES = {"custody": ("custody:order=oldest",), "epidemic": ("epidemic",)}
+# The reference presets have targets relative to these, so they are always tuned and run at full size.
+TARGET_BASELINES = ("custody", "spray")
+MERGED_PRESETS = {*REFERENCE_PRESETS, *OTHER_PRESETS} - {"three"}
+SEARCH_MERGE_SIZE = "1GB"
+# Stage 2 tunes the baselines within this factor of the best byte_p99.
+TUNING_FACTORS = dict.fromkeys(SCENARIOS, 1.1) | dict.fromkeys(REFERENCE_PRESETS, 1.25)
+# Stage 3 runs those within the factor by which merging can raise their byte_p99 (journal/baselines.md).
+MERGE_PENALTIES = dict.fromkeys(BASELINES, 1.05) | {"epidemic": 1.2, "maxprop": 1.2, "first": 1.5}
 
 
 @dataclass(frozen=True)
@@ -41,18 +59,58 @@ class Run:
     scenario: str
     seed: int
     name: str
-    arguments: tuple[str, ...]
+    # The policy and further options of `courier simulate`.
+    arguments: tuple[str, ...] = ()
 
     def get_result_path(self, result_directory: Path) -> Path:
         return result_directory / f"{self.scenario}.{self.seed}.{self.name}.json"
 
 
-def list_run_arguments(scenario: str) -> dict[str, tuple[str, ...]]:
-    """Return the policy and the further options of `courier simulate` for each run on scenario."""
-    runs: dict[str, tuple[str, ...]] = {"bound": ("bound",), "utility": ("utility",)}
+def get_hours(result: Result, key: str = "byte_p99_s") -> float:
+    return math.inf if result[key] is None else float(result[key]) / 3600
+
+
+def load_searches(result_directory: Path, scenario: str, seed: int) -> dict[str, Result]:
+    """Return the finished runs of stages 1 and 2 by baseline."""
+    paths = {name: Run(scenario, seed, f"{name}-search").get_result_path(result_directory) for name in BASELINES}
+    return {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
+
+
+def is_contender(scenario: str, searches: dict[str, Result], baseline: str, max_factor: float) -> bool:
+    has_target = scenario in REFERENCE_PRESETS and baseline in TARGET_BASELINES
+    return has_target or get_hours(searches[baseline]) <= max_factor * min(map(get_hours, searches.values()))
+
+
+def make_search_run(scenario: str, seed: int, policy: str) -> Run:
+    """Return a run that tunes policy, unless it has parameters."""
+    merge_size = SEARCH_MERGE_SIZE if scenario in MERGED_PRESETS else "0"
+    return Run(scenario, seed, f"{policy.partition(':')[0]}-search", (policy, "--tune", "--merge-below", merge_size))
+
+
+def list_first_searches(_result_directory: Path, scenario: str, seed: int) -> list[Run]:
+    is_searched = seed == SEEDS[0] and scenario not in HEADROOM_PRESETS
+    return [make_search_run(scenario, seed, name) for name in BASELINES if is_searched]
+
+
+def list_later_searches(result_directory: Path, scenario: str, seed: int) -> list[Run]:
+    searches = load_searches(result_directory, scenario, SEEDS[0])
+    tuned = [name for name in searches if is_contender(scenario, searches, name, TUNING_FACTORS[scenario])]
+    return [make_search_run(scenario, seed, name if name in tuned else r["policy"]) for name, r in searches.items()]
+
+
+def list_leader_runs(result_directory: Path, scenario: str, seed: int) -> list[Run]:
+    searches = load_searches(result_directory, scenario, seed)
+    return [
+        Run(scenario, seed, name, (result["policy"],))
+        for name, result in searches.items()
+        if is_contender(scenario, searches, name, MERGE_PENALTIES[name])
+    ]
+
+
+def list_untuned_runs(_result_directory: Path, scenario: str, seed: int) -> list[Run]:
+    runs: dict[str, tuple[str, ...]] = {name: (name,) for name in ("bound", "protocol-bound", "utility")}
     if scenario in HEADROOM_PRESETS:
-        return runs | HEADROOM_BASELINES
-    runs |= {name: (name, "--tune") for name in BASELINES}
+        return [Run(scenario, seed, *item) for item in (runs | HEADROOM_BASELINES).items() if seed == SEEDS[0]]
     runs["utility-reset"] = ("utility", "--reset-relay-clocks")
     if scenario == "govan":
         runs |= {f"{name}-sustained": (name, "--deadline", "72h") for name in ("bound", "utility")}
@@ -61,7 +119,7 @@ def list_run_arguments(scenario: str) -> dict[str, tuple[str, ...]]:
         runs |= {name: (name,) for name in ("utility-repair-everything", "utility-never-repair")}
     if scenario == "funnel":
         runs["utility-blind"] = ("utility", "--index-blind")
-    return runs
+    return [Run(scenario, seed, *item) for item in runs.items()]
 
 
 def create_scenario(options: argparse.Namespace, scenario: str, seed: int, directory: Path) -> None:
@@ -76,7 +134,6 @@ def create_scenario(options: argparse.Namespace, scenario: str, seed: int, direc
 def simulate_run(options: argparse.Namespace, run: Run, directory: Path) -> bool:
     """Store the result of run with its CPU time and peak memory, and return whether it succeeded."""
     command = [options.courier, "simulate", directory, "--json", "--seed", str(run.seed), "--policy", *run.arguments]
-    command += ["--merge-below", options.merge_below]
     with tempfile.TemporaryFile() as output, subprocess.Popen(command, stdout=output) as process:
         _, status, usage = os.wait4(process.pid, 0)
         if status != 0:
@@ -94,37 +151,10 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--courier", default="courier", help="path of the binary")
     parser.add_argument("--data-directory", type=Path, help="has plans/ and traces/; without it they are omitted")
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS, metavar="NAME")
-    parser.add_argument("--seeds", nargs="+", type=int, default=SEEDS)
+    parser.add_argument("--seeds", nargs="+", type=int, default=SEEDS, help=f"baselines need seed {SEEDS[0]} first")
     parser.add_argument("--runs", nargs="+", default=["*"], metavar="PATTERN", help="only runs with matching names")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="concurrent runs; each needs 1 GiB or more")
-    parser.add_argument("--finalists", type=int, metavar="N", help="tune on the first seed; repeat only the N best")
-    parser.add_argument("--merge-below", default="0", metavar="SIZE", help="passed to every run")
     return parser.parse_args()
-
-
-def list_runs(options: argparse.Namespace) -> list[Run]:
-    runs = [
-        Run(scenario, seed, name, arguments)
-        for scenario in options.scenarios
-        if options.data_directory or scenario not in IMPORTS
-        for seed in options.seeds
-        for name, arguments in list_run_arguments(scenario).items()
-        if any(fnmatch(name, pattern) for pattern in options.runs)
-    ]
-    return sorted(runs, key=lambda run: not run.name.endswith("-sustained"))  # the longest first
-
-
-def select_finalists(options: argparse.Namespace, runs: list[Run]) -> Iterator[Run]:
-    """Yield the runs of the baselines that were best on the first seed, with the parameters found there."""
-    for run in runs:
-        paths = {
-            name: replace(run, seed=options.seeds[0], name=name).get_result_path(options.result_directory)
-            for name in BASELINES
-        }
-        results = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
-        ranking = sorted((r["byte_p99_s"] or math.inf, -r["delivered_bytes"], name) for name, r in results.items())
-        if run.name in [name for *_, name in ranking[: options.finalists]]:
-            yield replace(run, arguments=(results[run.name]["policy"],))
 
 
 def simulate_missing_runs(options: argparse.Namespace, runs: Iterable[Run]) -> bool:
@@ -139,10 +169,17 @@ def simulate_missing_runs(options: argparse.Namespace, runs: Iterable[Run]) -> b
 def main() -> int:
     options = parse_options()
     options.result_directory.mkdir(parents=True, exist_ok=True)
-    runs = list_runs(options)
-    later = [r for r in runs if options.finalists and r.name in BASELINES and r.seed != options.seeds[0]]
-    is_successful = simulate_missing_runs(options, [run for run in runs if run not in later])
-    is_successful &= simulate_missing_runs(options, select_finalists(options, later))
+    scenarios = [name for name in options.scenarios if options.data_directory or name not in IMPORTS]
+    is_successful = True
+    for list_runs in (list_untuned_runs, list_first_searches, list_later_searches, list_leader_runs):
+        runs = [
+            run
+            for scenario in scenarios
+            for seed in options.seeds
+            for run in list_runs(options.result_directory, scenario, seed)
+            if any(fnmatch(run.name, pattern) for pattern in options.runs)
+        ]
+        is_successful &= simulate_missing_runs(options, runs)
     return 0 if is_successful else 1
 
 
