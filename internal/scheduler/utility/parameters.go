@@ -40,10 +40,8 @@ const (
 	busyCutShare float64 = 0.35
 	// A relay's disk is free up to freeDiskShare. Beyond it a transfer must remove a share of its
 	// files' possible cost, which rises to fullDiskPrice.
-	freeDiskShare float32 = 0.3
+	freeDiskShare float32 = 0.5
 	fullDiskPrice float32 = 0.6
-	// stationDiskFactor lowers that share for a station, whose contacts are the scarcer ones.
-	stationDiskFactor float32 = 0.5
 
 	// A file is overdue after overdueDelays median delays, not counting the time, up to
 	// maxNewsHours, for which the base has not been heard of.

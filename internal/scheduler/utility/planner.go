@@ -255,8 +255,6 @@ func (p *planner) chooseCohort() *scheduler.File {
 	p.valuation.commitLoad(index)
 	p.budgetBytes -= c.demandBytes
 	p.rankedBytes += c.demandBytes
-	if p.prices.storedBytes += c.demandBytes; p.prices.getDiskShare() > 1 {
-		p.queue.Clear()
-	}
+	p.prices.storedBytes += c.demandBytes
 	return f
 }

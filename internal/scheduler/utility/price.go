@@ -1,6 +1,8 @@
 package utility
 
 import (
+	"math"
+
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/scheduler"
@@ -13,7 +15,7 @@ type prices struct {
 	link float64
 	// fullDisk is the share of a load's possible cost that a transfer to a full disk must remove.
 	fullDisk float32
-	// storedBytes is what the peer holds or has been planned to receive.
+	// storedBytes is the forecast fill: what the peer holds, is planned to receive, and will load at a station.
 	storedBytes float32
 	quotaBytes  float32
 }
@@ -25,7 +27,7 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 	}
 	p := prices{link: lateralPrice, fullDisk: fullDiskPrice, quotaBytes: float32(max(c.PeerUsage().QuotaBytes, 1))}
 	if node.Config().Role == fleet.RoleStation {
-		p.link, p.fullDisk = stationPrice, stationDiskFactor*fullDiskPrice
+		p.link = stationPrice
 	} else if c.IsPeerCloser() {
 		p.link = forwardPrice
 	} else if node.GetHopCount(node.Config().Self) == 1 {
@@ -43,6 +45,9 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 			p.storedBytes += m.bytes
 		}
 	}
+	if node.Config().Role == fleet.RoleRelay {
+		p.storedBytes += forecastStationBytes(node, model, c.Peer())
+	}
 	return p
 }
 
@@ -54,9 +59,12 @@ func (p *prices) getDiskShare() float32 {
 	return p.storedBytes / p.quotaBytes
 }
 
-// getDiskPrice returns the gain per byte that l must have at the present fill of the peer's disk. It is
+// getDiskPrice returns the gain per byte that l must have at the forecast fill of the peer's disk. It is
 // relative to the cost of l, because a copy occupies the disk until its ack returns, however old it is.
 func (p *prices) getDiskPrice(l *load) float32 {
-	excessShare := max(min(p.getDiskShare(), 1)-freeDiskShare, 0) / (1 - freeDiskShare)
+	if p.getDiskShare() > 1 {
+		return math.MaxFloat32
+	}
+	excessShare := max(p.getDiskShare()-freeDiskShare, 0) / (1 - freeDiskShare)
 	return p.fullDisk * excessShare * l.computeCost(neverTick)
 }
