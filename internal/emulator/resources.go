@@ -43,9 +43,10 @@ func (r Resources) merge(other Resources) Resources {
 
 func (f Footprint) merge(other Footprint) Footprint {
 	return Footprint{
-		RSSBytes:    max(f.RSSBytes, other.RSSBytes),
-		Descriptors: max(f.Descriptors, other.Descriptors),
-		DiskBytes:   max(f.DiskBytes, other.DiskBytes),
+		RSSBytes:       max(f.RSSBytes, other.RSSBytes),
+		AnonymousBytes: max(f.AnonymousBytes, other.AnonymousBytes),
+		Descriptors:    max(f.Descriptors, other.Descriptors),
+		DiskBytes:      max(f.DiskBytes, other.DiskBytes),
 	}
 }
 
