@@ -11,7 +11,6 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"courier/internal/piece"
 )
@@ -64,15 +63,15 @@ func countColumns(dataPageCount int) int {
 // sealSegment appends parity and checksums to data, which is a whole number of pages at the start
 // of a segment buffer.
 func sealSegment(data []byte) segment {
-	parityBytes := countColumns(len(data)/PageBytes) * PageBytes
-	s := segment(data[:len(data)+parityBytes+PageBytes])
-	parity := s[len(data):][:parityBytes]
-	copy(parity, data)
-	for row := range slices.Chunk(data[parityBytes:], parityBytes) {
-		subtle.XORBytes(parity, parity, row)
-	}
-	clear(s.getTable())
+	dataPageCount := len(data) / PageBytes
+	columnCount := countColumns(dataPageCount)
+	s := segment(data[:len(data)+(columnCount+1)*PageBytes])
+	clear(s[len(data):])
 	for index := range s.getTableIndex() {
+		if index < dataPageCount { // in the same pass, so that the page is fetched from memory once
+			parity := s.getPage(dataPageCount + index%columnCount)
+			subtle.XORBytes(parity, parity, s.getPage(index))
+		}
 		s.updateChecksum(index)
 	}
 	s.updateTableChecksum()
