@@ -56,6 +56,7 @@ func main() {
 		fmt.Printf("%s\t%.3f\t%.0f\t%.3g\t%.3g\n", p.name, cpuSeconds, 1000/wallSeconds, p.dataCount, p.parityCount)
 	}
 	fmt.Printf("roofline, data\t%.2f\nroofline, parity\t%.2f\n", dataSeconds, paritySeconds)
+	printSupplement()
 }
 
 // measurePerGigabyte returns the medians of sampleCount calls of processSample.
