@@ -167,8 +167,10 @@ func (c *mockContact) sendRecords(records ...*custody.Record) {
 func (m *mockRelay) spreadRecords(peer *clitest.Node, records ...*custody.Record) {
 	m.t.Helper()
 	c := m.beginContact(peer)
-	c.sendRecords(records...)
-	c.waitUntilIdle()
+	for batch := range slices.Chunk(records, 256) { // The peer ends a contact whose frames stay unread.
+		c.sendRecords(batch...)
+		c.waitUntilIdle()
+	}
 	c.endContact()
 }
 
