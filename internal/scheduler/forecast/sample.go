@@ -74,6 +74,12 @@ func (r *relayModel) getRates() *relativeRates {
 			observed.selectState(interval.state)[interval.event]++
 		}
 	}
+	if poolRates > 0 {
+		for _, r := range []*relativeRates{&observed, &expected} {
+			r[0][0][0] += r[1][0][1]
+			r[1][0][1] = r[0][0][0]
+		}
+	}
 	for i := range observed {
 		for j := range observed[i] {
 			for e := range eventCount {
@@ -87,19 +93,26 @@ func (r *relayModel) getRates() *relativeRates {
 
 // sampler draws the futures of one relay. Its times are hours from now.
 type sampler struct {
-	model        *Model
-	random       *rand.Rand
-	relay        *relayModel
-	newsHours    [eventCount]float64
-	handoffShare float32
+	model              *Model
+	random             *rand.Rand
+	relay              *relayModel
+	newsHours          [eventCount]float64
+	handoffShare       float32
+	onward             float64
+	nowHour, holdHours float64
+	first              [eventCount]float64
+	isFirst            bool
+	motion             *rand.Rand
 }
 
 // step is a node in the tree of event sequences, which the samples of one relay share.
 type step struct {
-	tracker tracker
-	hazards [eventCount]*hazard
-	rates   *[eventCount]float64
-	next    [eventCount]*step
+	tracker   tracker
+	clock     *dailyClock
+	holdHours float64
+	hazards   [eventCount]*hazard
+	rates     *[eventCount]float64
+	next      [eventCount]*step
 	// silences caches the cumulative hazards that news excludes, for a state entered at startHours.
 	silences   [eventCount]float64
 	startHours float64
@@ -126,9 +139,38 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) 
 	root, start := s.newStep(t), m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now))
 	startHours := subtractHours(start, now)
 	failedProbability, futures := s.computeFailure(root, startHours), slices.Repeat([]Future{NoFuture}, sampleCount)
+	s.nowHour = getHourOfDay(now)
+	leader := id
+	if s.relay.leader != 0 {
+		leader = s.relay.leader
+	}
+	source := rand.NewPCG(uint64(leader), uint64(now))
+	s.motion = rand.New(source)
+	var strata [eventCount][]int
+	for e := range strata {
+		strata[e] = s.motion.Perm(sampleCount)
+	}
+	seed := source.Uint64()
+	stormProbability := storm / (storm + math.Exp(-s.relay.kind.missed))
 	for i := range futures {
+		source.Seed(seed+uint64(i)*0x9e3779b97f4a7c15, seed^uint64(i)*0xd1342543de82ef95)
+		if s.isFirst = stratify > 0; s.isFirst {
+			for e := range strata {
+				s.first[e] = -math.Log1p(-(float64(strata[e][i]) + s.motion.Float64()) / float64(sampleCount))
+			}
+		}
+		s.holdHours = math.Inf(-1)
+		if _, u := math.Modf((float64(i) + 0.5) * math.Sqrt2); u < stormProbability {
+			s.holdHours = -math.Log(u/stormProbability) * min(max(subtractHours(now, s.relay.kind.lastDeparture), 12), 36)
+		}
 		quantile := (float64(i) + 0.5) / float64(sampleCount)
 		s.handoffShare = float32(maxHandoffShare * max(quantile-handoffFailureProbability, 0) / (1 - handoffFailureProbability))
+		s.handoffShare = max(s.handoffShare, float32(minShare))
+		_, u := math.Modf((float64(i) + 0.5) * math.Phi)
+		if common == 2 {
+			u = commonQ
+		}
+		s.onward = -math.Log1p(-u)
 		if s.random.Float64() >= failedProbability {
 			futures[i] = s.sampleFuture(root, startHours)
 		}
@@ -140,12 +182,12 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) 
 // base since startHours. It is limited, so that silence never amounts to a verdict.
 func (s *sampler) computeFailure(root *step, startHours float64) float64 {
 	const maxProbability = 0.5
-	silence := root.rates[eventBase] * root.hazards[eventBase].evaluateAt(convertHours(s.newsHours[eventBase]-startHours))
+	silence := root.rates[eventBase] * root.hazards[eventBase].evaluateAt(convertHours(root.clock.measureHours(s.nowHour+startHours, s.nowHour+s.newsHours[eventBase])))
 	return min(failureProbability/(failureProbability+(1-failureProbability)*math.Exp(-silence)), maxProbability)
 }
 
 func (s *sampler) newStep(t tracker) *step {
-	next := &step{tracker: t, startHours: math.Inf(-1), rates: s.relay.getRates().selectState(t.state)}
+	next := &step{tracker: t, clock: s.relay.kind.getClock(t.state), startHours: math.Inf(-1), rates: s.relay.getRates().selectState(t.state)}
 	model := s.relay.kind.ensureState(t.state)
 	for e := range eventCount {
 		next.hazards[e] = model.getHazard(e)
@@ -157,7 +199,7 @@ func (s *sampler) sampleFuture(current *step, hours float64) Future {
 	future := NoFuture
 	for stepCount, windowCount := 0, 0; stepCount < maxStepCount && windowCount < WindowCount; stepCount++ {
 		e, waitHours := s.sampleEvent(current, hours)
-		if hours += waitHours; hours > horizonDelays*s.model.delayHours {
+		if hours = current.clock.addHours(s.nowHour+hours, waitHours) - s.nowHour; hours > horizonDelays*s.model.delayHours {
 			break
 		}
 		switch e {
@@ -182,10 +224,16 @@ func (s *sampler) sampleFuture(current *step, hours float64) Future {
 
 // sampleEvent returns the first of the competing events of a state that was entered at hours.
 func (s *sampler) sampleEvent(current *step, hours float64) (first event, waitHours float64) {
-	if start := min(hours, 0); start != current.startHours {
-		current.startHours = start
+	hold := math.Inf(-1)
+	if current.tracker.isStay() {
+		hold = s.holdHours
+	}
+	isFirst := s.isFirst
+	s.isFirst = false
+	if start := min(hours, max(hold, 0)); start != current.startHours || hold != current.holdHours {
+		current.startHours, current.holdHours = start, hold
 		for e, h := range current.hazards {
-			current.silences[e] = h.evaluateAt(convertHours(s.newsHours[e] - start))
+			current.silences[e] = h.evaluateAt(convertHours(current.clock.measureHours(s.nowHour+start, s.nowHour+max(s.newsHours[e], hold))))
 		}
 	}
 	first, waitHours = eventNone, math.Inf(1)
@@ -193,7 +241,11 @@ func (s *sampler) sampleEvent(current *step, hours float64) (first event, waitHo
 		if h[binCount] == 0 {
 			continue
 		}
-		if candidate := h.findHours(current.silences[e] + s.random.ExpFloat64()/current.rates[e]); candidate < waitHours {
+		draw := s.first[e]
+		if !isFirst {
+			draw = s.motion.ExpFloat64()
+		}
+		if candidate := h.findHours(current.silences[e] + draw/current.rates[e]); candidate < waitHours {
 			first, waitHours = event(e), candidate
 		}
 	}
@@ -214,6 +266,10 @@ func (s *sampler) sampleHandoff(hours float64) Window {
 		}
 		delay, kind = c.delay, c.kind
 	}
-	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + random.ExpFloat64())
+	onward := s.onward
+	if common == 0 || common == 3 && s.relay.hopCount <= 2 {
+		onward = random.ExpFloat64()
+	}
+	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + onward)
 	return Window{float32(hours), s.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random), true}
 }
