@@ -6,56 +6,63 @@ import (
 	"courier/internal/fleet"
 )
 
-const (
-	hoursPerDay   = 24
-	secondsPerDay = hoursPerDay * secondsPerHour
-)
+const hoursPerDay = 24
 
-// hourCounts counts events by the hour of the day.
-type hourCounts struct {
-	startCounts, endCounts [hoursPerDay]float64
-	fractions              [hoursPerDay]float64
-	midnightCount          float64
+// splitDay returns the last midnight before hours, the hour of that day, and the elapsed part of that hour.
+func splitDay(hours float64) (midnight float64, hour int, fraction float64) {
+	midnight = hoursPerDay * math.Floor(hours/hoursPerDay)
+	hour = min(max(int(hours-midnight), 0), hoursPerDay-1)
+	return midnight, hour, hours - midnight - float64(hour)
 }
 
-func (o *hourCounts) addInterval(start, end fleet.Time) {
-	from, to := getHourOfDay(start), getHourOfDay(end)
-	o.startCounts[int(from)]++
-	o.endCounts[int(to)]++
-	o.fractions[int(from)] -= from - math.Floor(from)
-	o.fractions[int(to)] += to - math.Floor(to)
-	if to < from {
+// dailyObservations counts intervals between contacts by the hour of the day. It omits their whole days,
+// so that a few breakdowns do not dominate the exposure.
+type dailyObservations struct {
+	startCounts, endCounts [hoursPerDay]float64
+	// partialExposures corrects the exposure of the hours in which intervals start or end.
+	partialExposures [hoursPerDay]float64
+	midnightCount    float64
+}
+
+func (o *dailyObservations) addInterval(start, end fleet.Time) {
+	_, startHour, startFraction := splitDay(subtractHours(start, 0))
+	_, endHour, endFraction := splitDay(subtractHours(end, 0))
+	o.startCounts[startHour]++
+	o.endCounts[endHour]++
+	o.partialExposures[startHour] -= startFraction
+	o.partialExposures[endHour] += endFraction
+	if float64(endHour)+endFraction < float64(startHour)+startFraction {
 		o.midnightCount++
 	}
 }
 
-func getHourOfDay(t fleet.Time) float64 {
-	return float64((t%secondsPerDay+secondsPerDay)%secondsPerDay) / secondsPerHour
-}
-
-// dailyClock is a time change under which events are equally frequent throughout the day. Element i is
-// the operational time at hour i. A day has 24 hours in both times.
+// dailyClock maps real time to operational time, which advances in proportion to the rate of contacts at
+// each hour of the day. A hazard in operational time therefore pauses while vehicles do not move.
+// Element i is the operational time at hour i. Both times are hours since the epoch, and agree at midnight.
 type dailyClock [hoursPerDay + 1]float64
 
-var uniformClock = func() (c dailyClock) {
+var uniformClock = func() *dailyClock {
+	var c dailyClock
 	for hour := range c {
 		c[hour] = float64(hour)
 	}
-	return c
+	return &c
 }()
 
-// fitClock returns the posterior mean under a Dirichlet prior.
-func (counts *hourCounts) fitClock(prior *dailyClock) *dailyClock {
-	var c dailyClock
+// fitClock returns the posterior mean of each hour's relative rate, with a gamma prior.
+func (o *dailyObservations) fitClock(prior *dailyClock) *dailyClock {
 	var exposures [hoursPerDay]float64
-	openCount, totalCount, totalExposure := counts.midnightCount, 0.0, 1.0
-	for hour, count := range counts.endCounts {
-		openCount += counts.startCounts[hour] - count
-		exposures[hour] = openCount + counts.fractions[hour]
+	var totalCount, totalExposure float64
+	openCount := o.midnightCount
+	for hour, count := range o.endCounts {
+		openCount += o.startCounts[hour] - count
+		exposures[hour] = openCount + o.partialExposures[hour]
 		totalCount, totalExposure = totalCount+count, totalExposure+exposures[hour]
 	}
-	for hour, count := range counts.endCounts {
-		c[hour+1] = c[hour] + (count+priorDepartureCount*(prior[hour+1]-prior[hour]))/(exposures[hour]*totalCount/totalExposure+priorDepartureCount)
+	var c dailyClock
+	for hour, count := range o.endCounts {
+		expectedCount := totalCount * exposures[hour] / max(totalExposure, 1)
+		c[hour+1] = c[hour] + (count+priorHourlyCount*(prior[hour+1]-prior[hour]))/(expectedCount+priorHourlyCount)
 	}
 	for hour := range c {
 		c[hour] *= hoursPerDay / c[hoursPerDay]
@@ -63,31 +70,20 @@ func (counts *hourCounts) fitClock(prior *dailyClock) *dailyClock {
 	return &c
 }
 
-// convertToOperational returns the operational time at hours after a midnight.
-func (c *dailyClock) convertToOperational(hours float64) float64 {
-	midnight := hoursPerDay * math.Floor(hours/hoursPerDay)
-	hour := min(max(int(hours-midnight), 0), hoursPerDay-1)
-	return midnight + c[hour] + (hours-midnight-float64(hour))*(c[hour+1]-c[hour])
+func (c *dailyClock) convertToOperational(realHours float64) float64 {
+	midnight, hour, fraction := splitDay(realHours)
+	return midnight + c[hour] + fraction*(c[hour+1]-c[hour])
 }
 
-// measureHours returns the operational time from startHours to endHours, which count from one midnight.
-// A nil clock measures real time.
-func (c *dailyClock) measureHours(startHours, endHours float64) float64 {
-	if c == nil {
-		return endHours - startHours
+// convertToReal is the inverse of convertToOperational. operationalHours must be finite.
+func (c *dailyClock) convertToReal(operationalHours float64) float64 {
+	midnight, hour, _ := splitDay(operationalHours)
+	target := operationalHours - midnight
+	for hour > 0 && c[hour] > target {
+		hour--
 	}
-	return c.convertToOperational(endHours) - c.convertToOperational(startHours)
-}
-
-// addHours is the inverse of measureHours: it returns endHours.
-func (c *dailyClock) addHours(startHours, operationalHours float64) float64 {
-	if c == nil || math.IsInf(operationalHours, 1) {
-		return startHours + operationalHours
-	}
-	end := c.convertToOperational(startHours) + operationalHours
-	midnight, hour := hoursPerDay*math.Floor(end/hoursPerDay), 0
-	for hour < hoursPerDay-1 && midnight+c[hour+1] <= end {
+	for hour < hoursPerDay-1 && c[hour+1] <= target {
 		hour++
 	}
-	return midnight + float64(hour) + (end-midnight-c[hour])/(c[hour+1]-c[hour])
+	return midnight + float64(hour) + (target-c[hour])/(c[hour+1]-c[hour])
 }

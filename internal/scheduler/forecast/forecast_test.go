@@ -1,6 +1,7 @@
 package forecast_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -34,9 +35,9 @@ func newStation(profiles map[fleet.NodeID]*custody.Profile) *scheduler.Scheduler
 	return scheduler.New(scheduler.Config{Self: stationID, Role: fleet.RoleStation, NewPolicy: utility.New}, ledger)
 }
 
-// newDailyFleet has a truck that reaches the base 10 hours after the station, and a feeder that hands
+// listDailyProfiles has a truck that reaches the base 10 hours after the station, and a feeder that hands
 // off to it on the way.
-func newDailyFleet(baseNews fleet.Time) *scheduler.Scheduler {
+func listDailyProfiles(baseNews fleet.Time) map[fleet.NodeID]*custody.Profile {
 	truck := &custody.Profile{Role: fleet.RoleRelay, VehicleKind: "truck", Time: departure}
 	feeder := &custody.Profile{Role: fleet.RoleRelay, VehicleKind: "drone", Time: departure}
 	addVisit := func(profile *custody.Profile, peer fleet.NodeID, role fleet.Role, start fleet.Time) {
@@ -51,9 +52,9 @@ func newDailyFleet(baseNews fleet.Time) *scheduler.Scheduler {
 		addVisit(feeder, stationID, fleet.RoleStation, start)
 		addVisit(feeder, truckID, fleet.RoleRelay, start+3*hour)
 	}
-	return newStation(map[fleet.NodeID]*custody.Profile{
+	return map[fleet.NodeID]*custody.Profile{
 		truckID: truck, feederID: feeder, baseID: {Role: fleet.RoleBase, Time: baseNews},
-	})
+	}
 }
 
 func TestShareOfFirstWindowsInInterval(t *testing.T) {
@@ -70,7 +71,7 @@ func TestShareOfFirstWindowsInInterval(t *testing.T) {
 		"overdue is not dead":          {truckID, departure + 3*day, departure + 3*day, 0, 100, 0.25, 0.45},
 	} {
 		t.Run(name, func(t *testing.T) {
-			futures := forecast.Fit(newDailyFleet(test.baseNews), test.now).SampleFutures(test.relay, test.now, 1000)
+			futures := forecast.Fit(newStation(listDailyProfiles(test.baseNews)), test.now).SampleFutures(test.relay, test.now, 1000)
 			futures = slices.DeleteFunc(futures, func(f forecast.Future) bool {
 				return f[0].Hours < test.lowHours || f[0].Hours >= test.highHours
 			})
@@ -81,8 +82,64 @@ func TestShareOfFirstWindowsInInterval(t *testing.T) {
 	}
 }
 
+func TestHandoffsShareTheirOnwardDelay(t *testing.T) {
+	const sampleCount, maxDifferenceHours = 1000, 2
+	profiles := listDailyProfiles(departure)
+	for i := range profiles[truckID].Visits {
+		if visit := &profiles[truckID].Visits[i]; visit.Peer == baseID {
+			visit.Start += (visit.Start/day - 6) * hour
+		}
+	}
+	model := forecast.Fit(newStation(profiles), departure)
+	first, second := model.SampleFutures(feederID, departure, sampleCount), model.SampleFutures(feederID, departure, sampleCount)
+	closeCount := 0
+	for i := range first {
+		if math.Abs(float64(first[i][0].Hours-second[i][0].Hours)) < maxDifferenceHours {
+			closeCount++
+		}
+	}
+	if closeCount < sampleCount/2 {
+		t.Errorf("%d of %d pairs of samples are within %d hours, expected at least half", closeCount, sampleCount, maxDifferenceHours)
+	}
+}
+
+func TestStayLastsUntilTheMorning(t *testing.T) {
+	const stayHours, tripHours, openingHour, closingHour, sampleCount = 2, 1, 8, 18, 101
+	random := rand.New(rand.NewPCG(1, 0))
+	profiles := map[fleet.NodeID]*custody.Profile{baseID: {Role: fleet.RoleBase, Time: departure}}
+	for id := feederID; id < feederID+10; id++ {
+		profiles[id] = &custody.Profile{Role: fleet.RoleRelay, Time: departure}
+		for now := fleet.Time(0); now < departure-2*day; {
+			for _, visit := range []custody.Visit{{Peer: stationID, PeerRole: fleet.RoleStation}, {Peer: baseID, PeerRole: fleet.RoleBase}} {
+				arrival := visit
+				arrival.Start, visit.Start = now, now+stayHours*hour+fleet.Time(random.IntN(2*hour))
+				if visit.Start%day > closingHour*hour {
+					visit.Start += day - visit.Start%day + openingHour*hour + fleet.Time(random.IntN(hour))
+				}
+				profiles[id].Visits, now = append(profiles[id].Visits, arrival, visit), visit.Start+tripHours*hour
+			}
+		}
+	}
+	for name, test := range map[string]struct{ arrivalHour, expectedHours float32 }{
+		"morning arrival": {10, 4},
+		"evening arrival": {18, 15.5},
+	} {
+		t.Run(name, func(t *testing.T) {
+			now := departure + fleet.Time(test.arrivalHour*hour)
+			profiles[truckID] = &custody.Profile{Role: fleet.RoleRelay, Time: now, Visits: []custody.Visit{
+				{Peer: baseID, PeerRole: fleet.RoleBase, Start: now - tripHours*hour}, {Peer: stationID, PeerRole: fleet.RoleStation, Start: now},
+			}}
+			futures := forecast.Fit(newStation(profiles), now).SampleFutures(truckID, now, sampleCount)
+			slices.SortFunc(futures, func(a, b forecast.Future) int { return cmp.Compare(a[0].Hours, b[0].Hours) })
+			if median := futures[sampleCount/2][0].Hours; math.Abs(float64(median-test.expectedHours)) > 2 {
+				t.Errorf("median time to the base is %.1f hours, expected within 2 of %g", median, test.expectedHours)
+			}
+		})
+	}
+}
+
 func TestModelLearnsTimeScaleAndCapacity(t *testing.T) {
-	model := forecast.Fit(newDailyFleet(departure), departure)
+	model := forecast.Fit(newStation(listDailyProfiles(departure)), departure)
 	if hours := model.DelayHours(); hours < 8 || hours > 12 {
 		t.Errorf("DelayHours() = %g, expected about 10", hours)
 	}

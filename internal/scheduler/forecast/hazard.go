@@ -58,24 +58,16 @@ func newLogLogistic(medianHours, weight float64) *hazard {
 }
 
 // fitHazard returns the posterior mean of a piecewise exponential model with a gamma prior per bin.
-func (o *observations) fitHazard(prior *hazard) *hazard { return o.fit(prior, priorExposure, smooth) }
-
-func (o *observations) fit(prior *hazard, priorExposure, smooth float64) *hazard {
+func (o *observations) fitHazard(prior *hazard) *hazard {
 	var h hazard
-	var observed, expected, exposures [binCount + 4]float64
 	var survivorCount float32
 	for _, count := range o.exitCounts {
 		survivorCount += count
 	}
 	for bin := range binCount {
 		survivorCount -= o.exitCounts[bin]
-		exposures[bin] = float64(survivorCount + o.exitExposures[bin])
-		observed[bin+2], expected[bin+2] = float64(o.eventCounts[bin]), exposures[bin]*(prior[bin+1]-prior[bin])
-	}
-	for bin := range binCount {
-		sum := func(v *[binCount + 4]float64) float64 { return 1 + smooth*(v[bin]/2+v[bin+1]+v[bin+3]+v[bin+4]/2) }
-		eventCount := float64(o.eventCounts[bin]) + priorExposure*(prior[bin+1]-prior[bin])*sum(&observed)/sum(&expected)
-		h[bin+1] = h[bin] + eventCount/(exposures[bin]+priorExposure)
+		eventCount := float64(o.eventCounts[bin]) + priorExposure*(prior[bin+1]-prior[bin])
+		h[bin+1] = h[bin] + eventCount/(float64(survivorCount+o.exitExposures[bin])+priorExposure)
 	}
 	return &h
 }

@@ -4,8 +4,9 @@
 // A relay is a semi-Markov process. In each state three events compete: meeting a station, meeting
 // the base, and handing off to a relay that is closer to the base. Each has a hazard function that is
 // fitted with censoring, and shrunk from the relay towards its kind, the fleet and a heavy-tailed
-// prior. A sample is conditioned on silence only as far as news of that event could have arrived, so
-// an overdue relay fades without ever being declared dead.
+// prior. Durations are in the operational time of the relay's kind, which follows its daily pattern.
+// A sample is conditioned on silence only as far as news of that event could have arrived, so an
+// overdue relay fades without ever being declared dead.
 package forecast
 
 import (
@@ -68,16 +69,14 @@ type kindModel struct {
 	// carriers are by hop count.
 	carriers map[int]*carrier
 	// capacities are by the event of the visit; for a hand-off, this kind is the receiver.
-	capacities    [eventCount]capacity
-	hourCounts    [2]hourCounts
-	clocks        [2]*dailyClock
-	lastDeparture fleet.Time
-	missed        float64
+	capacities [eventCount]capacity
+	daily      [phaseCount]dailyObservations
+	clocks     [phaseCount]*dailyClock // fitted on first use
 }
 
 type stateModel struct {
-	parent *stateModel
-	state
+	parent       *stateModel
+	route        route
 	observations [eventCount]observations
 	hazards      [eventCount]*hazard // fitted on first use
 }
@@ -99,18 +98,17 @@ type relayModel struct {
 	// departures are the times of the last visit of each stay at a station.
 	departures []fleet.Time
 	handoffs   []*carrier
-	calls      []custody.Visit
-	id, leader fleet.NodeID
 	rates      *relativeRates // fitted on first use
 }
 
 // interval is the time from entering a state to the next event.
 type interval struct {
-	state    state
-	start    fleet.Time
-	event    event
-	ends     [eventCount]position
-	endTimes [eventCount]fleet.Time
+	state state
+	start fleet.Time
+	event event
+	// ends has the time up to which each event could have been observed.
+	ends      [eventCount]fleet.Time
+	durations [eventCount]position
 }
 
 // Fit learns a model from the profiles in the ledger.
@@ -134,24 +132,10 @@ func Fit(knowledge Knowledge, now fleet.Time) *Model {
 		if len(relay.intervals) > 0 {
 			m.historyHours = max(m.historyHours, subtractHours(now, relay.intervals[0].start))
 		}
-		relay.observeIntervals()
+		relay.observeDurations()
 		m.observeHandoffs(relay, baseNews)
 		for _, departure := range relay.departures {
 			m.observeDelay(&trips, relay, departure, baseNews)
-		}
-	}
-	for i, relay := range relays {
-		if n := len(relay.intervals); storm > 0 && n > 0 && relay.intervals[n-1].state.isStay() {
-			v := relay.intervals[n-1]
-			h, start := relay.kind.ensureState(v.state).getHazard(v.state.lastEvent), getHourOfDay(v.start)
-			from := relay.kind.getClock(v.state).measureHours(start, start+subtractHours(relay.kind.lastDeparture, v.start))
-			relay.kind.missed += max(h.evaluateAt(v.ends[v.state.lastEvent])-h.evaluateAt(convertHours(from)), 0)
-		}
-		for _, other := range relays[:i] {
-			if convoys > 0 && other.leader == other.id && areTogether(relay.calls, other.calls) {
-				relay.leader = other.id
-				break
-			}
 		}
 	}
 	m.delayHours = min(max(trips.fitHazard(likelyPrior).findHours(math.Ln2), minDelayHours), binStartHours[binCount])
@@ -182,10 +166,8 @@ func (m *Model) ensureKind(name string) *kindModel {
 func (k *kindModel) ensureState(s state) *stateModel {
 	model := k.states[s]
 	if model == nil {
-		model = &stateModel{state: s}
-		if mirror > 0 && !s.isPooled {
-			model.parent = k.ensureState(s.pool())
-		} else if k.parent != nil {
+		model = &stateModel{route: s.route}
+		if k.parent != nil {
 			model.parent = k.parent.ensureState(s)
 		}
 		k.states[s] = model
@@ -193,16 +175,21 @@ func (k *kindModel) ensureState(s state) *stateModel {
 	return model
 }
 
+func (k *kindModel) getClock(p phase) *dailyClock {
+	if k.clocks[p] == nil {
+		prior := uniformClock
+		if k.parent != nil {
+			prior = k.parent.getClock(p)
+		}
+		k.clocks[p] = k.daily[p].fitClock(prior)
+	}
+	return k.clocks[p]
+}
+
 func (s *stateModel) getHazard(e event) *hazard {
 	if s.hazards[e] == nil {
 		prior := eventPriors[s.route][e]
-		if mirror > 0 && !s.isPooled {
-			if prior != neverPrior {
-				prior = s.parent.getHazard(s.poolEvent(e))
-			}
-			s.hazards[e] = s.observations[e].fit(prior, fineExposure, smooth)
-			return s.hazards[e]
-		} else if s.parent != nil {
+		if s.parent != nil {
 			prior = s.parent.getHazard(e)
 		}
 		s.hazards[e] = s.observations[e].fitHazard(prior)
@@ -222,7 +209,7 @@ func (m *Model) getNewsTimes(id fleet.NodeID, profile *custody.Profile, now flee
 }
 
 func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now fleet.Time) *relayModel {
-	relay := &relayModel{id: id, leader: id, kind: m.ensureKind(profile.VehicleKind), hopCount: m.knowledge.GetHopCount(id)}
+	relay := &relayModel{kind: m.ensureKind(profile.VehicleKind), hopCount: m.knowledge.GetHopCount(id)}
 	relay.intervals = make([]interval, 0, len(profile.Visits))
 	baseNews := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
 	t, firstOpen := tracker{state: state{lastEvent: eventNone}}, 0
@@ -244,16 +231,7 @@ func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now flee
 		if e == eventNone && t.since == previous.since && len(relay.intervals) > firstOpen {
 			relay.intervals[len(relay.intervals)-1].state = t.state
 		} else {
-			if n := len(relay.intervals); n > 0 {
-				last, i := &relay.intervals[n-1], 1
-				if last.state.isStay() {
-					i = 0
-				}
-				for k := relay.kind; k != nil && (i == 0 || arrivalClock < 2 || last.state.route == routeDirect && last.state.hasMetStation); k = k.parent {
-					k.hourCounts[i].addInterval(last.start, t.since)
-				}
-			}
-			relay.intervals = append(relay.intervals, interval{state: t.state, start: t.since})
+			relay.openInterval(t.state, t.since)
 		}
 	}
 	relay.closeIntervals(firstOpen, eventNone, m.getNewsTimes(id, profile, now))
@@ -263,10 +241,6 @@ func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now flee
 func (r *relayModel) observeEvent(e event, visit custody.Visit, isRepeat bool) {
 	if e != eventHandoff {
 		r.kind.addCapacity(e, visit)
-		if isRepeat {
-			r.kind.lastDeparture = max(r.kind.lastDeparture, visit.Start)
-		}
-		r.calls = append(r.calls, visit)
 	}
 	switch {
 	case e != eventStation:
@@ -279,54 +253,38 @@ func (r *relayModel) observeEvent(e event, visit custody.Visit, isRepeat bool) {
 	}
 }
 
-// closeIntervals ends the intervals from index first with event e. ends has the time up to which each
-// event could have been observed.
+func (r *relayModel) openInterval(s state, start fleet.Time) {
+	if len(r.intervals) > 0 {
+		previous := &r.intervals[len(r.intervals)-1]
+		for k := r.kind; k != nil; k = k.parent {
+			k.daily[previous.state.getPhase()].addInterval(previous.start, start)
+		}
+	}
+	r.intervals = append(r.intervals, interval{state: s, start: start})
+}
+
+// closeIntervals ends the intervals from index first with event e.
 func (r *relayModel) closeIntervals(first int, e event, ends [eventCount]fleet.Time) {
 	for i := first; i < len(r.intervals); i++ {
-		r.intervals[i].event, r.intervals[i].endTimes = e, ends
+		r.intervals[i].event, r.intervals[i].ends = e, ends
 	}
 }
 
-func (s state) isStay() bool { return s.lastEvent <= eventBase && !s.isRepeat && s.stopCount == 0 }
-
-func (k *kindModel) getClock(s state) *dailyClock {
-	i := 0
-	switch {
-	case daily >= 1 && s.isStay(), daily >= 2 && s.isAtFeeder && !s.hasMetStation, daily == 3:
-	case arrivalClock > 0:
-		i = 1
-	default:
-		return nil
-	}
-	if k.clocks[i] == nil {
-		prior := &uniformClock
-		if k.parent != nil {
-			prior = k.parent.getClock(s)
-		}
-		k.clocks[i] = k.hourCounts[i].fitClock(prior)
-	}
-	return k.clocks[i]
-}
-
-func (r *relayModel) observeIntervals() {
+// observeDurations adds the intervals to the hazards. It fits the clocks, so every relay must have
+// been observed.
+func (r *relayModel) observeDurations() {
 	for i := range r.intervals {
 		interval := &r.intervals[i]
-		e, ends, clock, start := interval.event, interval.endTimes, r.kind.getClock(interval.state), getHourOfDay(interval.start)
-		model := r.kind.ensureState(interval.state)
-		for candidate, end := range ends {
-			if candidate > 0 && end == ends[0] {
-				interval.ends[candidate] = interval.ends[0]
+		model, clock := r.kind.ensureState(interval.state), r.kind.getClock(interval.state.getPhase())
+		start := clock.convertToOperational(subtractHours(interval.start, 0))
+		for e := range eventCount {
+			if e > 0 && interval.ends[e] == interval.ends[0] {
+				interval.durations[e] = interval.durations[0]
 			} else {
-				interval.ends[candidate] = convertHours(clock.measureHours(start, start+subtractHours(end, interval.start)))
+				interval.durations[e] = convertHours(clock.convertToOperational(subtractHours(interval.ends[e], 0)) - start)
 			}
-			model.observations[candidate].addDuration(interval.ends[candidate], event(candidate) == e)
-			pooled := event(candidate)
-			if mirror > 0 {
-				pooled = model.poolEvent(pooled)
-			}
-			for p := model.parent; p != nil; p = p.parent {
-				p.observations[pooled].addDuration(interval.ends[candidate], event(candidate) == e)
-			}
+			model.observations[e].addDuration(interval.durations[e], e == interval.event)
+			model.parent.observations[e].addDuration(interval.durations[e], e == interval.event)
 		}
 	}
 }
@@ -367,25 +325,6 @@ func (m *Model) findArrival(relay *relayModel, start fleet.Time) fleet.Time {
 		}
 	}
 	return math.MaxInt64
-}
-
-func areTogether(a, b []custody.Visit) bool {
-	const tolerance, count = 900, 3
-	for len(a) > 0 && len(b) > 0 && a[len(a)-1].Start < b[len(b)-1].Start {
-		a, b = b, a
-	}
-	for len(a) > 0 && len(b) > 0 && a[len(a)-1].Start > b[len(b)-1].Start+tolerance {
-		a = a[:len(a)-1]
-	}
-	if len(a) < count || len(b) < count {
-		return false
-	}
-	for i := 1; i <= count; i++ {
-		if x, y := a[len(a)-i], b[len(b)-i]; x.Peer != y.Peer || max(x.Start-y.Start, y.Start-x.Start) > tolerance {
-			return false
-		}
-	}
-	return true
 }
 
 func subtractHours(end, start fleet.Time) float64 {

@@ -68,16 +68,10 @@ func (r *relayModel) getRates() *relativeRates {
 		}
 		model := r.kind.ensureState(interval.state)
 		for e := range eventCount {
-			expected.selectState(interval.state)[e] += model.getHazard(e).evaluateAt(interval.ends[e])
+			expected.selectState(interval.state)[e] += model.getHazard(e).evaluateAt(interval.durations[e])
 		}
 		if interval.event != eventNone {
 			observed.selectState(interval.state)[interval.event]++
-		}
-	}
-	if poolRates > 0 {
-		for _, r := range []*relativeRates{&observed, &expected} {
-			r[0][0][0] += r[1][0][1]
-			r[1][0][1] = r[0][0][0]
 		}
 	}
 	for i := range observed {
@@ -93,26 +87,46 @@ func (r *relayModel) getRates() *relativeRates {
 
 // sampler draws the futures of one relay. Its times are hours from now.
 type sampler struct {
-	model              *Model
-	random             *rand.Rand
-	relay              *relayModel
-	newsHours          [eventCount]float64
-	handoffShare       float32
-	onward             float64
-	nowHour, holdHours float64
-	first              [eventCount]float64
-	isFirst            bool
-	motion             *rand.Rand
+	model  *Model
+	random *rand.Rand
+	relay  *relayModel
+	// nowHours is the exception: it counts from the epoch.
+	nowHours  float64
+	newsHours [eventCount]float64
+	// root is the relay's last known state, which it entered at startHours.
+	root       *step
+	startHours float64
+	conditions conditions
+}
+
+// conditions are what sample i of every relay has in common. Hand-offs go to the same few carriers, so
+// independent draws would make many holders far from the base look as good as one near it.
+type conditions struct {
+	// handoffShare is the share of a hand-off that reaches the base.
+	handoffShare float32
+	// onwardHazard is the cumulative hazard at which it does.
+	onwardHazard float64
+}
+
+// computeConditions returns point index of a Fibonacci lattice of count points, which covers both
+// distributions evenly.
+func computeConditions(index, count int) conditions {
+	center := float64(index) + 0.5
+	shareQuantile := center / float64(count)
+	_, delayQuantile := math.Modf(center * math.Phi)
+	return conditions{
+		handoffShare: float32(maxHandoffShare * max(shareQuantile-handoffFailureProbability, 0) / (1 - handoffFailureProbability)),
+		onwardHazard: -math.Log1p(-delayQuantile),
+	}
 }
 
 // step is a node in the tree of event sequences, which the samples of one relay share.
 type step struct {
-	tracker   tracker
-	clock     *dailyClock
-	holdHours float64
-	hazards   [eventCount]*hazard
-	rates     *[eventCount]float64
-	next      [eventCount]*step
+	tracker tracker
+	clock   *dailyClock
+	hazards [eventCount]*hazard
+	rates   *[eventCount]float64
+	next    [eventCount]*step
 	// silences caches the cumulative hazards that news excludes, for a state entered at startHours.
 	silences   [eventCount]float64
 	startHours float64
@@ -121,11 +135,23 @@ type step struct {
 // SampleFutures returns sampleCount samples for a relay, conditioned on the newest
 // knowledge, which may be newer than the model.
 func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) []Future {
+	s := m.newSampler(id, now)
+	failedProbability, futures := s.computeFailure(), slices.Repeat([]Future{NoFuture}, sampleCount)
+	for i := range futures {
+		s.conditions = computeConditions(i, sampleCount)
+		if s.random.Float64() >= failedProbability {
+			futures[i] = s.sampleFuture()
+		}
+	}
+	return futures
+}
+
+func (m *Model) newSampler(id fleet.NodeID, now fleet.Time) *sampler {
 	profile := m.knowledge.Ledger().GetProfile(id)
 	if profile == nil {
 		profile = &custody.Profile{}
 	}
-	s := sampler{model: m, random: m.knowledge.Random(), relay: m.relays[id]}
+	s := &sampler{model: m, random: m.knowledge.Random(), relay: m.relays[id], nowHours: subtractHours(now, 0)}
 	if s.relay == nil {
 		s.relay = &relayModel{kind: m.ensureKind(profile.VehicleKind)}
 	}
@@ -136,58 +162,31 @@ func (m *Model) SampleFutures(id fleet.NodeID, now fleet.Time, sampleCount int) 
 	for _, visit := range profile.Visits {
 		t.applyVisit(visit, hopCount, m.knowledge.GetHopCount(visit.Peer))
 	}
-	root, start := s.newStep(t), m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now))
-	startHours := subtractHours(start, now)
-	failedProbability, futures := s.computeFailure(root, startHours), slices.Repeat([]Future{NoFuture}, sampleCount)
-	s.nowHour = getHourOfDay(now)
-	leader := id
-	if s.relay.leader != 0 {
-		leader = s.relay.leader
-	}
-	source := rand.NewPCG(uint64(leader), uint64(now))
-	s.motion = rand.New(source)
-	var strata [eventCount][]int
-	for e := range strata {
-		strata[e] = s.motion.Perm(sampleCount)
-	}
-	seed := source.Uint64()
-	stormProbability := storm / (storm + math.Exp(-s.relay.kind.missed))
-	for i := range futures {
-		source.Seed(seed+uint64(i)*0x9e3779b97f4a7c15, seed^uint64(i)*0xd1342543de82ef95)
-		if s.isFirst = stratify > 0; s.isFirst {
-			for e := range strata {
-				s.first[e] = -math.Log1p(-(float64(strata[e][i]) + s.motion.Float64()) / float64(sampleCount))
-			}
-		}
-		s.holdHours = math.Inf(-1)
-		if _, u := math.Modf((float64(i) + 0.5) * math.Sqrt2); u < stormProbability {
-			s.holdHours = -math.Log(u/stormProbability) * min(max(subtractHours(now, s.relay.kind.lastDeparture), 12), 36)
-		}
-		quantile := (float64(i) + 0.5) / float64(sampleCount)
-		s.handoffShare = float32(maxHandoffShare * max(quantile-handoffFailureProbability, 0) / (1 - handoffFailureProbability))
-		s.handoffShare = max(s.handoffShare, float32(minShare))
-		_, u := math.Modf((float64(i) + 0.5) * math.Phi)
-		if common == 2 {
-			u = commonQ
-		}
-		s.onward = -math.Log1p(-u)
-		if s.random.Float64() >= failedProbability {
-			futures[i] = s.sampleFuture(root, startHours)
-		}
-	}
-	return futures
+	s.root = s.newStep(t)
+	s.startHours = subtractHours(m.knowledge.Ledger().GetMark(id).GetReturnTime(min(t.since, now)), now)
+	return s
 }
 
 // computeFailure returns the posterior of failureProbability, given that the relay has not reached the
 // base since startHours. It is limited, so that silence never amounts to a verdict.
-func (s *sampler) computeFailure(root *step, startHours float64) float64 {
+func (s *sampler) computeFailure() float64 {
 	const maxProbability = 0.5
-	silence := root.rates[eventBase] * root.hazards[eventBase].evaluateAt(convertHours(root.clock.measureHours(s.nowHour+startHours, s.nowHour+s.newsHours[eventBase])))
+	silence := s.root.rates[eventBase] * s.integrateHazard(s.root, eventBase, s.startHours, s.newsHours[eventBase])
 	return min(failureProbability/(failureProbability+(1-failureProbability)*math.Exp(-silence)), maxProbability)
 }
 
+// integrateHazard returns the cumulative hazard of e up to endHours, for a state entered at startHours.
+func (s *sampler) integrateHazard(current *step, e event, startHours, endHours float64) float64 {
+	if endHours <= startHours {
+		return 0
+	}
+	hours := current.clock.convertToOperational(s.nowHours+endHours) - current.clock.convertToOperational(s.nowHours+startHours)
+	return current.hazards[e].evaluateAt(convertHours(hours))
+}
+
 func (s *sampler) newStep(t tracker) *step {
-	next := &step{tracker: t, clock: s.relay.kind.getClock(t.state), startHours: math.Inf(-1), rates: s.relay.getRates().selectState(t.state)}
+	next := &step{tracker: t, startHours: math.Inf(-1), rates: s.relay.getRates().selectState(t.state)}
+	next.clock = s.relay.kind.getClock(t.getPhase())
 	model := s.relay.kind.ensureState(t.state)
 	for e := range eventCount {
 		next.hazards[e] = model.getHazard(e)
@@ -195,11 +194,11 @@ func (s *sampler) newStep(t tracker) *step {
 	return next
 }
 
-func (s *sampler) sampleFuture(current *step, hours float64) Future {
-	future := NoFuture
+func (s *sampler) sampleFuture() Future {
+	future, current, hours := NoFuture, s.root, s.startHours
 	for stepCount, windowCount := 0, 0; stepCount < maxStepCount && windowCount < WindowCount; stepCount++ {
-		e, waitHours := s.sampleEvent(current, hours)
-		if hours = current.clock.addHours(s.nowHour+hours, waitHours) - s.nowHour; hours > horizonDelays*s.model.delayHours {
+		var e event
+		if e, hours = s.sampleEvent(current, hours); hours > horizonDelays*s.model.delayHours {
 			break
 		}
 		switch e {
@@ -207,7 +206,7 @@ func (s *sampler) sampleFuture(current *step, hours float64) Future {
 			future.Insert(Window{float32(hours), s.relay.kind.getCapacity(e).sampleBytes(s.random), false})
 			windowCount++
 		case eventHandoff:
-			if s.handoffShare > 0 {
+			if s.conditions.handoffShare > 0 {
 				future.Insert(s.sampleHandoff(hours))
 			}
 			windowCount++
@@ -222,34 +221,28 @@ func (s *sampler) sampleFuture(current *step, hours float64) Future {
 	return future
 }
 
-// sampleEvent returns the first of the competing events of a state that was entered at hours.
-func (s *sampler) sampleEvent(current *step, hours float64) (first event, waitHours float64) {
-	hold := math.Inf(-1)
-	if current.tracker.isStay() {
-		hold = s.holdHours
-	}
-	isFirst := s.isFirst
-	s.isFirst = false
-	if start := min(hours, max(hold, 0)); start != current.startHours || hold != current.holdHours {
-		current.startHours, current.holdHours = start, hold
-		for e, h := range current.hazards {
-			current.silences[e] = h.evaluateAt(convertHours(current.clock.measureHours(s.nowHour+start, s.nowHour+max(s.newsHours[e], hold))))
+// sampleEvent returns the first of the competing events of a state that was entered at hours, and its
+// time, which is infinite if there is none.
+func (s *sampler) sampleEvent(current *step, hours float64) (event, float64) {
+	if start := min(hours, 0); start != current.startHours {
+		current.startHours = start
+		for e := range eventCount {
+			current.silences[e] = s.integrateHazard(current, e, start, s.newsHours[e])
 		}
 	}
-	first, waitHours = eventNone, math.Inf(1)
+	first, waitHours := eventNone, math.Inf(1)
 	for e, h := range current.hazards {
 		if h[binCount] == 0 {
 			continue
 		}
-		draw := s.first[e]
-		if !isFirst {
-			draw = s.motion.ExpFloat64()
-		}
-		if candidate := h.findHours(current.silences[e] + draw/current.rates[e]); candidate < waitHours {
+		if candidate := h.findHours(current.silences[e] + s.random.ExpFloat64()/current.rates[e]); candidate < waitHours {
 			first, waitHours = event(e), candidate
 		}
 	}
-	return first, waitHours
+	if first == eventNone {
+		return eventNone, math.Inf(1)
+	}
+	return first, current.clock.convertToReal(current.clock.convertToOperational(s.nowHours+hours)+waitHours) - s.nowHours
 }
 
 func (s *sampler) sampleHandoff(hours float64) Window {
@@ -266,10 +259,6 @@ func (s *sampler) sampleHandoff(hours float64) Window {
 		}
 		delay, kind = c.delay, c.kind
 	}
-	onward := s.onward
-	if common == 0 || common == 3 && s.relay.hopCount <= 2 {
-		onward = random.ExpFloat64()
-	}
-	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + onward)
-	return Window{float32(hours), s.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random), true}
+	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + s.conditions.onwardHazard)
+	return Window{float32(hours), s.conditions.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random), true}
 }

@@ -51,26 +51,23 @@ type state struct {
 	// isAtFeeder is true if the last stop included a relay that does not meet the base. Relays report
 	// no position, and this tells the sites of a route apart.
 	isAtFeeder bool
-	isFirst    bool
-	isPooled   bool
 }
 
-func (s state) pool() state {
-	if s.route == routeDirect {
-		s.route = routeUnknown
-	}
-	if s.lastEvent == eventBase {
-		s.lastEvent = eventStation
-	}
-	s.hasMetStation, s.isAtFeeder, s.isPooled = false, s.isAtFeeder && coarseFeeder > 0, true
-	return s
-}
+// phase groups the states that follow one daily pattern.
+type phase uint8
 
-func (s state) poolEvent(e event) event {
-	if s.lastEvent == eventBase && e <= eventBase {
-		return 1 - e
+const (
+	// phaseStay lasts from the arrival at a station or the base to the departure.
+	phaseStay phase = iota
+	phaseTrip
+	phaseCount
+)
+
+func (s state) getPhase() phase {
+	if (s.lastEvent == eventStation || s.lastEvent == eventBase) && !s.isRepeat && s.stopCount == 0 {
+		return phaseStay
 	}
-	return e
+	return phaseTrip
 }
 
 // tracker follows the state of one relay through real or sampled contacts.
@@ -84,10 +81,6 @@ type tracker struct {
 
 func (t *tracker) applyEvent(e event) {
 	t.isRepeat = e != eventHandoff && e == t.lastEvent && t.stopCount == 0 && !t.isRepeat
-	t.isFirst = firstFlag > 0 && t.lastEvent == eventNone && t.stopCount == 0
-	if quickRoute > 0 && t.route == routeUnknown && e == eventStation && t.stationCount > 0 && (t.stopCount > 0 || t.lastEvent == eventHandoff) {
-		t.stationCount = decisiveStationCount
-	}
 	t.lastEvent, t.stopCount, t.isAtFeeder = e, 0, false
 	switch e {
 	case eventStation:
@@ -124,7 +117,7 @@ func (t *tracker) applyVisit(visit custody.Visit, hopCount, peerHopCount int) ev
 		t.applyEvent(e)
 		t.since = visit.Start
 	case t.stopCount == 0 || visit.Start > t.since+stopSeconds:
-		t.stopCount, t.isAtFeeder = min(t.stopCount+1, uint8(stopCap)), peerHopCount != 1
+		t.stopCount, t.isAtFeeder = min(t.stopCount+1, maxStopCount), peerHopCount != 1
 		t.since = visit.Start
 	default:
 		t.isAtFeeder = t.isAtFeeder || peerHopCount != 1
