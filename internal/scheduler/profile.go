@@ -29,6 +29,9 @@ func (s *Scheduler) GetNewsTime(node fleet.NodeID, now fleet.Time) fleet.Time {
 	return 0
 }
 
+// Visits returns this node's recent contacts, oldest first. The caller must not modify or keep them.
+func (s *Scheduler) Visits() []custody.Visit { return s.profile.Visits }
+
 func (s *Scheduler) restoreProfile() {
 	if previous := s.ledger.GetProfile(s.config.Self); previous != nil {
 		s.profile = cloneProfile(previous)

@@ -35,7 +35,7 @@ func computeCostRate(latency float64) float64 {
 
 // newCostCurve integrates the cost rate, weighted by the probability that no copy from a later contact
 // has arrived yet.
-func newCostCurve(age float64) *costCurve {
+func newCostCurve(age, fallbackTime float64) *costCurve {
 	var curve costCurve
 	for t := 1; t < tickCount; t++ {
 		start, end := square(float64(t-1)/ticksPerRoot), square(float64(t)/ticksPerRoot)
@@ -47,13 +47,20 @@ func newCostCurve(age float64) *costCurve {
 
 func square(value float64) float64 { return value * value }
 
-var costCurves = func() (curves [ageCount]func() *costCurve) {
-	for i := range curves {
-		curves[i] = sync.OnceValue(func() *costCurve { return newCostCurve(square(float64(i) / agesPerRoot)) })
-	}
-	return curves
-}()
+// costTable has the curve of each age, computed on first use.
+type costTable [ageCount]func() *costCurve
 
-func getCostCurve(age float32) *costCurve {
-	return costCurves[int(min(agesPerRoot*math.Sqrt(float64(age)), ageCount-1))]()
+// The costs for transfers to a relay and to the base.
+var relayCosts, baseCosts = newCostTable(relayFallbackTime), newCostTable(baseFallbackTime)
+
+func newCostTable(fallbackTime float64) *costTable {
+	var table costTable
+	for i := range table {
+		table[i] = sync.OnceValue(func() *costCurve { return newCostCurve(square(float64(i)/agesPerRoot), fallbackTime) })
+	}
+	return &table
+}
+
+func (t *costTable) getCurve(age float32) *costCurve {
+	return t[int(min(agesPerRoot*math.Sqrt(float64(age)), ageCount-1))]()
 }

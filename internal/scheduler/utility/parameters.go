@@ -8,19 +8,26 @@ const (
 	linearCost     float64 = 0.5
 	costExponent   float64 = 3
 	maxRateLatency float64 = 5
-	// fallbackTime is the mean time in which a copy that some later contact makes would arrive.
-	fallbackTime float64 = 1
+	// The fallback time is the mean time in which a copy that the sender does not know of would arrive.
+	// It is shorter when the peer is the base, because copies made behind the sender are on their way.
+	relayFallbackTime float64 = 1.5
+	baseFallbackTime  float64 = 0.5
 
 	// The time scale is the largest of three weighted times: the fleet's median delay, the mean age of
 	// the bytes that the base is known to lack, and the age of that knowledge.
-	delayWeight   float32 = 0.6
-	backlogWeight float32 = 0.8
+	delayWeight   float32 = 0.8
+	backlogWeight float32 = 0.6
 	newsWeight    float32 = 0.1
+	// A station adds the weighted mean time for which its unsettled bytes have been waiting for their
+	// first copy. A longer scale favors first copies over backups, which a queue needs to drain.
+	queueWeight float32 = 3
 
-	// capacityFactor corrects for the rollouts' order, oldest first: a relay in fact first delivers
-	// what no other relay will bring, which makes better use of a window.
-	capacityFactor float32 = 1.2
-	// rivalHandoffFactor discounts other hand-offs when the peer is, or meets, the base. Otherwise
+	// A capacity factor corrects for the rollouts' order, oldest first: a relay in fact first delivers
+	// what no other relay will bring, which makes better use of a window. A station also counts on
+	// relays passing their excess to each other.
+	relayCapacityFactor   float32 = 1.2
+	stationCapacityFactor float32 = 1.45
+	// rivalHandoffFactor discounts other hand-offs when a relay's peer is, or meets, the base. Otherwise
 	// every holder leaves a widely copied file to the others.
 	rivalHandoffFactor float32 = 0.3
 	// partialCredit is the value of pieces that do not complete a file, relative to those that do.
@@ -28,12 +35,12 @@ const (
 	bulkWeight    float32 = 0.05
 
 	// The least gain per byte for which a node sends to a relay.
-	stationPrice float64 = 0.02
+	stationPrice float64 = 0.05
 	// forwardPrice applies if the peer is closer to the base than the sending relay.
-	forwardPrice float64 = 0.02
+	forwardPrice float64 = 0.05
 	// Otherwise carrierPrice applies if the sender meets the base, and lateralPrice if it does not.
-	carrierPrice float64 = 0.8
-	lateralPrice float64 = 0.2
+	carrierPrice float64 = 1.6
+	lateralPrice float64 = 0.6
 	// Those prices are 0 while at most idleCutShare of the fleet's contacts end during a transfer,
 	// because flooding is then fastest and uses little link time. They apply in full from busyCutShare.
 	idleCutShare float64 = 0.2

@@ -192,11 +192,13 @@ func (p *planner) makePlan() {
 	// A contact that outlasts its forecast is planned at geometric intervals.
 	p.plannedAt, p.budgetBytes = now, max(p.contactBytes/plansPerContact, p.rankedBytes/2)
 
-	handoffFactor := float32(1)
-	if peer.Role == fleet.RoleBase || node.GetHopCount(peer.ID) == 1 {
+	costs, handoffFactor := relayCosts, float32(1)
+	if peer.Role == fleet.RoleBase {
+		costs, handoffFactor = baseCosts, rivalHandoffFactor
+	} else if !p.isStation && node.GetHopCount(peer.ID) == 1 {
 		handoffFactor = rivalHandoffFactor
 	}
-	p.valuation.orderLoads(&p.snapshot, p.policy.refreshFutures(now, &p.snapshot))
+	p.valuation.orderLoads(&p.snapshot, costs, p.policy.refreshFutures(now, &p.snapshot))
 	p.valuation.simulateFutures(&p.snapshot, handoffFactor, p.policy.getFutures)
 	overdueHours := p.policy.getOverdueHours(now)
 	for index, l := range p.valuation.loads {

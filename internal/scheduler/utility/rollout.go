@@ -25,7 +25,7 @@ const windowStride = forecast.WindowCount + 1
 // future is a [forecast.Future] in the form that rollouts use.
 type future [windowStride]window
 
-func (f *future) convertSample(sample *forecast.Future, scaleHours float32) {
+func (f *future) convertSample(sample *forecast.Future, scaleHours, capacityFactor float32) {
 	const maxHours, stepsPerHour = 1 << 16, 64
 	for i, w := range sample {
 		time := uint32((min(max(w.Hours, -maxHours), maxHours) + maxHours) * stepsPerHour)

@@ -12,14 +12,14 @@ func runRollout(holderCount int, capacityBytes float32, cohorts ...cohort) ([]lo
 	var windows []window
 	for holder := range holderCount {
 		sample := forecast.NoFuture
-		sample.Insert(forecast.Window{Hours: float32(square(float64(holder + 1))), Bytes: capacityBytes / capacityFactor})
+		sample.Insert(forecast.Window{Hours: float32(square(float64(holder + 1))), Bytes: capacityBytes})
 		var converted future
-		converted.convertSample(&sample, 1)
+		converted.convertSample(&sample, 1, 1)
 		windows = append(windows, converted[:]...)
 	}
 	loads, outcomes := make([]load, len(cohorts)), make([]outcome, len(cohorts))
 	for i := range cohorts {
-		loads[i] = load{cohort: &cohorts[i], curve: getCostCurve(1), weight: 1}
+		loads[i] = load{cohort: &cohorts[i], curve: relayCosts.getCurve(1), weight: 1}
 	}
 	new(rollout).assignLoads(loads, windows, outcomes)
 	return loads, outcomes

@@ -49,6 +49,8 @@ type policy struct {
 	sampledAt  fleet.Time
 	scaleHours float32
 	baseNews   fleet.Time
+	// outages has one element per sample at a station, and is nil elsewhere.
+	outages []forecast.Outage
 
 	// guaranteedBytes is what a station owes to overdue files.
 	guaranteedBytes float32
@@ -79,8 +81,10 @@ func NewNeverRepair(s *scheduler.Scheduler) scheduler.Policy {
 
 // NewPlanner implements [scheduler.Policy].
 func (p *policy) NewPlanner(c *scheduler.Contact) scheduler.Planner {
-	return &planner{policy: p, contact: c, isStation: p.scheduler.Config().Role == fleet.RoleStation}
+	return &planner{policy: p, contact: c, isStation: p.isStation()}
 }
+
+func (p *policy) isStation() bool { return p.scheduler.Config().Role == fleet.RoleStation }
 
 // isOlderThan also reports true if the clock has stepped back.
 func isOlderThan(then, now, seconds fleet.Time) bool { return now < then || now-then >= seconds }
@@ -108,18 +112,42 @@ func (p *policy) refreshFutures(now fleet.Time, s *snapshot) (scaleHours float32
 		return p.scaleHours
 	}
 	p.futures, p.sampledAt, p.baseNews = map[fleet.NodeID]sampledFutures{}, now, baseNews
-	newsHours := float32(now-baseNews) / secondsPerHour
-	var byteHours, totalBytes float32
-	for i := range s.cohorts {
-		if c := &s.cohorts[i]; c.ageHours > newsHours && c.priority != manifest.PriorityBulk {
-			byteHours += c.missingBytes * (c.ageHours - newsHours)
-			totalBytes += c.missingBytes
-		}
+	if p.isStation() && p.silenceRule != assumeDelivering {
+		p.outages = p.model.SampleOutages(p.scheduler.Visits(), now, stationSampleCount)
 	}
-	p.scaleHours = max(delayWeight*float32(p.model.DelayHours()), backlogWeight*byteHours/max(totalBytes, 1))
-	p.scaleHours = max(p.scaleHours, newsWeight*min(newsHours, maxNewsHours))
+	p.scaleHours = p.computeScaleHours(s, float32(now-baseNews)/secondsPerHour)
 	return p.scaleHours
 }
+
+// computeScaleHours returns the time scale, given the age of the news of the base.
+func (p *policy) computeScaleHours(s *snapshot, newsHours float32) float32 {
+	hasRoute := func(m member) bool { return p.scheduler.GetHopCount(s.holders[m.holder]) > 0 }
+	var backlog, queue weightedMean
+	for i := range s.cohorts {
+		c := &s.cohorts[i]
+		if c.priority == manifest.PriorityBulk {
+			continue
+		}
+		if c.ageHours > newsHours {
+			backlog.addValue(c.ageHours-newsHours, c.missingBytes)
+		}
+		if p.isStation() && !slices.ContainsFunc(c.members, hasRoute) {
+			queue.addValue(c.ageHours, c.missingBytes)
+		} else {
+			queue.addValue(0, c.missingBytes)
+		}
+	}
+	return queueWeight*queue.getMean() +
+		max(delayWeight*float32(p.model.DelayHours()), backlogWeight*backlog.getMean(), newsWeight*min(newsHours, maxNewsHours))
+}
+
+type weightedMean struct{ sum, weight float32 }
+
+func (m *weightedMean) addValue(value, weight float32) {
+	m.sum, m.weight = m.sum+value*weight, m.weight+weight
+}
+
+func (m *weightedMean) getMean() float32 { return m.sum / max(m.weight, 1) }
 
 func (p *policy) getOverdueHours(now fleet.Time) float32 {
 	if p.silenceRule == assumeDelivering {
@@ -135,13 +163,13 @@ func (p *policy) getFutures(node fleet.NodeID) []future {
 	if cached.samples != nil && cached.profile == profile && cached.mark == mark {
 		return cached.samples
 	}
-	sampleCount := relaySampleCount
-	if p.scheduler.Config().Role == fleet.RoleStation {
-		sampleCount = stationSampleCount
+	sampleCount, capacityFactor := relaySampleCount, relayCapacityFactor
+	if p.isStation() {
+		sampleCount, capacityFactor = stationSampleCount, stationCapacityFactor
 	}
 	futures, samples := make([]future, sampleCount), p.sampleFutures(node, sampleCount)
 	for i := range samples {
-		futures[i].convertSample(&samples[i], p.scaleHours)
+		futures[i].convertSample(&samples[i], p.scaleHours, capacityFactor)
 	}
 	p.futures[node] = sampledFutures{profile, mark, futures}
 	return futures
@@ -155,7 +183,11 @@ func (p *policy) sampleFutures(node fleet.NodeID, sampleCount int) []forecast.Fu
 		certain.Insert(forecast.Window{Bytes: forecast.UnlimitedBytes})
 	case isOverdue && p.silenceRule == assumeDead:
 	default:
-		return p.model.SampleFutures(node, p.sampledAt, sampleCount)
+		futures := p.model.SampleFutures(node, p.sampledAt, sampleCount)
+		for i, outage := range p.outages {
+			outage.RemoveWindows(node, &futures[i])
+		}
+		return futures
 	}
 	return slices.Repeat([]forecast.Future{certain}, sampleCount)
 }

@@ -23,11 +23,11 @@ type valuation struct {
 }
 
 // orderLoads sorts the cohorts by priority and age.
-func (v *valuation) orderLoads(s *snapshot, scaleHours float32) {
+func (v *valuation) orderLoads(s *snapshot, costs *costTable, scaleHours float32) {
 	v.loads = resizeSlice(v.loads, len(s.cohorts))
 	for i := range s.cohorts {
 		c := &s.cohorts[i]
-		v.loads[i] = load{cohort: c, curve: getCostCurve(c.ageHours / scaleHours), weight: 1, precedence: c.ageHours}
+		v.loads[i] = load{cohort: c, curve: costs.getCurve(c.ageHours / scaleHours), weight: 1, precedence: c.ageHours}
 		switch c.priority {
 		case manifest.PriorityUrgent:
 			v.loads[i].precedence += 100 * scaleHours
