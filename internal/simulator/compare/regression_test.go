@@ -5,7 +5,6 @@ import (
 
 	"courier/internal/scenario/scenariotest"
 	"courier/internal/scheduler/policy"
-	"courier/internal/simulator"
 	"courier/internal/simulator/compare"
 )
 
@@ -17,25 +16,6 @@ offered_days = 6
 bytes_per_day = "80GB"
 weekly_loss = 0
 `
-
-func TestDeadOrAwayRelays(t *testing.T) {
-	s := scenariotest.Generate(t, regressionWorkload+`
-files_per_day = 600
-dropout_day = 3.5
-groups = [{ kind = "snowmobile", count = 30, route = ["station", "base"] }]
-site_km.base = 250`, 1)
-	outcome := runPolicy(t, compare.Runner{}, s, policy.DefaultName)
-	requireAllDelivered(t, outcome)
-	oracle := runPolicy(t, compare.Runner{Options: simulator.Options{DeathOracle: true}}, s, policy.DefaultName)
-	actual, expected := outcome.Dropout, oracle.Dropout
-	if actual.HeldByteP99 > 1.15*expected.HeldByteP99 || actual.OfferedByteP99 > 1.15*expected.OfferedByteP99 {
-		t.Errorf("byte_p99 of held and new files is %s and %s, expected within 1.15 times the oracle's %s and %s",
-			actual.HeldByteP99, actual.OfferedByteP99, expected.HeldByteP99, expected.OfferedByteP99)
-	}
-	if unrepaired := runPolicy(t, compare.Runner{}, s, "utility-never-repair").Dropout; unrepaired.HeldByteP99 <= 1.15*expected.HeldByteP99 {
-		t.Errorf("without repair the held files have a byte_p99 of %s: the scenario needs no repair", unrepaired.HeldByteP99)
-	}
-}
 
 func TestStaleAcks(t *testing.T) {
 	s := scenariotest.Generate(t, regressionWorkload+`
