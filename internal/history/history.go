@@ -104,14 +104,14 @@ func (h *History) Sync() error {
 func (h *History) Contains(id manifest.FileID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.index.ids.getRow(id) != 0
+	return h.index.ids.Get(id) != 0
 }
 
 // GetEntry returns the entry of id, or nil.
 func (h *History) GetEntry(id manifest.FileID) (*Entry, error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	entry, err := h.index.readRow(h.index.ids.getRow(id))
+	entry, err := h.index.readRow(h.index.ids.Get(id))
 	return entry, h.noteDamage(err)
 }
 
@@ -138,7 +138,11 @@ func (h *History) FindContent(key ContentKey) (*Entry, error) {
 func (h *History) IterateIDs(yield func(manifest.FileID) bool) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	h.index.ids.iterateIDs(yield)
+	for id := range h.index.ids.All {
+		if !yield(id) {
+			return
+		}
+	}
 }
 
 // GetTotal sums the entries that have one of outcomes, in constant time.

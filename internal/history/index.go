@@ -26,7 +26,7 @@ type index struct {
 // newIndex returns an empty index with room for rowCount entries and those of some more days.
 func newIndex(log *recordlog.Log, rowCount int) *index {
 	capacity := rowCount + rowCount/8
-	x := &index{log: log, ids: idTable{}, offsets: make([]int64, 0, capacity), isSuperseded: make([]bool, 0, capacity)}
+	x := &index{log: log, offsets: make([]int64, 0, capacity), isSuperseded: make([]bool, 0, capacity)}
 	x.latest.reserveSlots(rowCount)
 	return x
 }
@@ -34,7 +34,7 @@ func newIndex(log *recordlog.Log, rowCount int) *index {
 // addEntry indexes entry at the offset that store returns, unless its ID is already indexed.
 // It calls store after the last step that can fail, so an error leaves log and index in agreement.
 func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) error {
-	if x.ids.getRow(entry.ID) != 0 {
+	if x.ids.Get(entry.ID) != 0 {
 		return nil
 	}
 	latest, latestRow, err := findEntry(x, &x.latest, entry.PathKey(), (*Entry).PathKey)
@@ -88,7 +88,7 @@ func (x *index) appendRow(c *rowChange) {
 	if c.replacedRow != 0 {
 		x.isSuperseded[c.replacedRow-1] = true
 	}
-	x.ids.setRow(c.id, rowNumber(len(x.offsets)))
+	x.ids.Set(c.id, rowNumber(len(x.offsets)))
 	x.totals[c.outcome].FileCount++
 	x.totals[c.outcome].SizeBytes += c.sizeBytes
 }

@@ -59,7 +59,7 @@ func (r *replica) openLog(fileSystem vfs.FS) error {
 
 func (r *replica) countRecord(id manifest.FileID) {
 	r.recordCount++
-	r.ids.setRow(id, rowNumber(r.recordCount))
+	r.ids.Set(id, rowNumber(r.recordCount))
 }
 
 // appendRecord passes record to the Append of r's log, or to that of its rewrite.
@@ -84,15 +84,24 @@ func (r *replica) scanTail(visit recordlog.Visitor) error {
 	return err
 }
 
+func (r *replica) containsAll(other *replica) bool {
+	for id := range other.ids.All {
+		if r.ids.Get(id) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // copyMissing appends the records of source that r lacks.
 func (r *replica) copyMissing(source *replica) error {
 	const syncIntervalRecords = 1 << 16 // bounds the memory of queued records
-	if r.ids.containsAll(source.ids) {
+	if r == source || r.containsAll(source) {
 		return nil
 	}
 	err := source.scanTail(func(_ int64, record []byte) error {
 		id := readRecordID(record)
-		if r.ids.getRow(id) != 0 {
+		if r.ids.Get(id) != 0 {
 			return nil
 		}
 		r.countRecord(id)
@@ -129,7 +138,7 @@ func ignoreNoSpace(err error) error {
 func mayHaveLostEntries(replicas []*replica) bool {
 	return !slices.ContainsFunc(replicas, func(r *replica) bool {
 		return r.log != nil && !r.isDamaged && !slices.ContainsFunc(replicas, func(other *replica) bool {
-			return other.isDamaged && !r.ids.containsAll(other.ids)
+			return other.isDamaged && !r.containsAll(other)
 		})
 	})
 }

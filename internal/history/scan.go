@@ -91,7 +91,7 @@ func (h *History) filterSegment(x *index, s segment, filter *Filter) ([]*Entry, 
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	for _, entry := range matches {
-		if row := x.ids.getRow(entry.ID); row != 0 {
+		if row := x.ids.Get(entry.ID); row != 0 {
 			entry.IsSuperseded = x.isSuperseded[row-1]
 		}
 	}

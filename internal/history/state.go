@@ -43,7 +43,7 @@ func rebuildState(options Options) (*state, error) {
 
 func (s *state) loadFiles(options Options) error {
 	for _, path := range options.Paths {
-		s.replicas = append(s.replicas, &replica{path: path, ids: idTable{}})
+		s.replicas = append(s.replicas, &replica{path: path})
 	}
 	for i, last := range s.summary.anchors {
 		s.replicas[i].last = last
@@ -52,7 +52,7 @@ func (s *state) loadFiles(options Options) error {
 		return err
 	}
 	for _, r := range s.replicas {
-		r.ids = nil
+		r.ids = idTable{}
 	}
 	first := s.replicas[0]
 	s.index = newIndex(first.log, s.summary.rowCount+first.recordCount)

@@ -2,8 +2,6 @@ package history
 
 import (
 	"iter"
-	"maps"
-	"slices"
 
 	"courier/internal/manifest"
 )
@@ -11,59 +9,8 @@ import (
 // A rowNumber is the position of an entry in the log, counted from 1. Zero means no entry.
 type rowNumber uint32
 
-const idChunkLength = 64
-
-// An idTable maps file IDs to rows. Sequences are dense, so it takes about 5 bytes per entry.
-// Its keys are IDs whose sequence is a multiple of idChunkLength.
-type idTable map[manifest.FileID]*[idChunkLength]rowNumber
-
-func splitID(id manifest.FileID) (key manifest.FileID, index uint32) {
-	index = id.Sequence % idChunkLength
-	id.Sequence -= index
-	return id, index
-}
-
-func (t idTable) getRow(id manifest.FileID) rowNumber {
-	key, index := splitID(id)
-	if chunk := t[key]; chunk != nil {
-		return chunk[index]
-	}
-	return 0
-}
-
-func (t idTable) setRow(id manifest.FileID, row rowNumber) {
-	key, index := splitID(id)
-	chunk := t[key]
-	if chunk == nil {
-		chunk = new([idChunkLength]rowNumber)
-		t[key] = chunk
-	}
-	chunk[index] = row
-}
-
-// iterateIDs yields the IDs in ascending order.
-func (t idTable) iterateIDs(yield func(manifest.FileID) bool) {
-	for _, id := range slices.SortedFunc(maps.Keys(t), manifest.FileID.Compare) {
-		for _, row := range t[id] {
-			if row != 0 && !yield(id) {
-				return
-			}
-			id.Sequence++
-		}
-	}
-}
-
-func (t idTable) containsAll(other idTable) bool {
-	for key, otherChunk := range other {
-		chunk := t[key]
-		for index, row := range otherChunk {
-			if row != 0 && (chunk == nil || chunk[index] == 0) {
-				return false
-			}
-		}
-	}
-	return true
-}
+// An idTable maps file IDs to rows, in about 5 bytes per entry.
+type idTable = manifest.IDTable[rowNumber]
 
 // A hashTable is a multimap from 32-bit hashes to rows, with linear probing. The keys stay on disk,
 // so the caller reads each candidate row to compare them.

@@ -66,8 +66,8 @@ type State struct {
 	// DamagedPieceCount counts the pieces that the store has withdrawn in this run.
 	DamagedPieceCount int
 
-	changed           chan struct{}
-	factCount         uint64 // facts merged so far
+	changed           chan struct{} // nil while nobody waits
+	factCount         uint64        // facts merged so far
 	flushedFactCount  uint64
 	needsRemoval      bool // the store may hold settled files
 	errorsByOperation map[string]error
@@ -88,7 +88,6 @@ func Open(options Options) (*Node, error) {
 		flushRequests: concurrency.NewSignal(),
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
-			changed:           make(chan struct{}),
 			errorsByOperation: map[string]error{},
 		},
 	}
@@ -172,10 +171,17 @@ func (n *Node) isUnknownAck(record *custody.Record) (isUnknown bool) {
 func (s *State) Now() fleet.Time { return s.Clock.Read().Time }
 
 // Changed returns a channel that is closed at the next change of the state.
-func (s *State) Changed() <-chan struct{} { return s.changed }
+func (s *State) Changed() <-chan struct{} {
+	if s.changed == nil {
+		s.changed = make(chan struct{})
+	}
+	return s.changed
+}
 
 // NotifyChange makes every contact plan again and every waiter check its condition.
 func (s *State) NotifyChange() {
-	close(s.changed)
-	s.changed = make(chan struct{})
+	if s.changed != nil {
+		close(s.changed)
+		s.changed = nil
+	}
 }

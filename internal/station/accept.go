@@ -152,7 +152,7 @@ func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if a.latest.State == StateSourceLost && a.latest.MatchesAttributes(a.info) {
-		return s.sources[a.latest.ID]
+		return s.sources.Get(a.latest.ID)
 	}
 	for _, src := range s.lostSources {
 		if src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.info) &&

@@ -158,14 +158,15 @@ func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []
 	defer s.mutex.Unlock()
 	for _, p := range payloads {
 		p.releaseSpace()
-		if len(s.sources) >= maxCachedManifests {
+		if s.sources.Len() >= maxCachedManifests {
 			p.source.cachedManifest = nil
 		}
-		if p.replaced != nil && s.sources[p.source.ID] != p.replaced { // settled during the commit
+		if p.replaced != nil && s.sources.Get(p.source.ID) != p.replaced { // settled during the commit
 			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
 		}
 	}
 	s.appendIndexRecord(file)
 	s.addSpool(file)
+	s.newestSources.addSources(file.sources)
 	return nil
 }

@@ -101,7 +101,7 @@ func (s *Station) describeSettled(entry *history.Entry) *File {
 // GetFile returns the file of id, or nil.
 func (s *Station) GetFile(id manifest.FileID) (*File, error) {
 	s.mutex.Lock()
-	pending := s.sources[id].describeState()
+	pending := s.sources.Get(id).describeState()
 	s.mutex.Unlock()
 	if pending != nil {
 		return pending, nil
@@ -129,7 +129,7 @@ func (s *Station) GetLatest(path string) (*File, error) {
 func (s *Station) ListPending(filter history.Filter) []*File {
 	var files []*File
 	s.mutex.Lock()
-	for _, src := range s.sources {
+	for _, src := range s.sources.All {
 		if filter.Matches(src.ID, src.AcceptedAt, src.secret.Path) {
 			files = append(files, src.describeState())
 		}
@@ -177,7 +177,7 @@ func (s *Station) ListRange(first manifest.FileID, count int) []*File {
 	defer s.mutex.Unlock()
 	var files []*File
 	for id := first; int(id.Sequence-first.Sequence) < count; id.Sequence++ {
-		if src := s.sources[id]; src != nil {
+		if src := s.sources.Get(id); src != nil {
 			files = append(files, src.describeState())
 		}
 	}
@@ -192,7 +192,7 @@ func (s *Station) SelectUnknown(ids iter.Seq[manifest.FileID]) []manifest.FileID
 			continue
 		}
 		s.mutex.Lock()
-		isPending := s.sources[id] != nil
+		isPending := s.sources.Get(id) != nil
 		s.mutex.Unlock()
 		if !isPending && !s.history.Contains(id) {
 			unknown = append(unknown, id)

@@ -10,7 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"courier/internal/manifest"
 	"courier/internal/recordlog"
 	"courier/internal/spool"
 	"courier/internal/vfs"
@@ -58,29 +57,35 @@ func (s *Station) loadSpools(names []string) error {
 			s.appendIndexRecord(file)
 		}
 	}
-	s.allocateInventory(files)
-	for _, name := range slices.Sorted(maps.Keys(files)) {
-		numberText, _, _ := strings.Cut(name, "-")
-		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
-			s.spoolNumber.Store(number)
-		}
-		file := files[name]
-		indexedCount := len(file.sources)
-		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return s.history.Contains(src.ID) })
-		s.obsoleteIndexFiles += indexedCount - len(file.sources)
-		s.addSpool(file)
-	}
+	s.fillInventory(slices.SortedFunc(maps.Values(files), func(a, b *spoolFile) int { return strings.Compare(a.name, b.name) }))
 	return nil
 }
 
-// allocateInventory creates the large maps at the size that files need, which saves rehashing them.
-func (s *Station) allocateInventory(files map[string]*spoolFile) {
-	sourceCount := 0
+// fillInventory registers the unsettled sources of files, which are in the order of their names.
+func (s *Station) fillInventory(files []*spoolFile) {
+	var sources []*source
 	for _, file := range files {
-		sourceCount += len(file.sources)
+		numberText, _, _ := strings.Cut(file.name, "-")
+		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
+			s.spoolNumber.Store(number)
+		}
+		indexedCount := len(file.sources)
+		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return s.history.Contains(src.ID) })
+		s.obsoleteIndexFiles += indexedCount - len(file.sources)
+		sources = append(sources, file.sources...)
 	}
-	s.sources, s.newestSources = make(map[manifest.FileID]*source, sourceCount), make(map[string]*source, sourceCount)
+	// In a large backlog each path costs a cache miss, so another core indexes them meanwhile.
+	indexed := make(chan newestSources)
+	go func() {
+		newest := make(newestSources, len(sources))
+		newest.addSources(sources)
+		indexed <- newest
+	}()
 	s.spools = make(map[string]*spoolFile, len(files))
+	for _, file := range files {
+		s.addSpool(file)
+	}
+	s.newestSources = <-indexed
 }
 
 // listSpoolNames returns the sorted names of the complete spool files. It removes incomplete ones
@@ -162,7 +167,7 @@ func (s *Station) appendIndexRecord(file *spoolFile) {
 func (s *Station) compactIndex() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isIndexDamaged && s.obsoleteIndexFiles < max(len(s.sources), minObsoleteIndexFiles) {
+	if !s.isIndexDamaged && s.obsoleteIndexFiles < max(s.sources.Len(), minObsoleteIndexFiles) {
 		return nil
 	}
 	err := s.index.Rewrite(func(appendRecord recordlog.AppendFunc) error {

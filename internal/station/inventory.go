@@ -20,8 +20,20 @@ type loss struct {
 	isPermanent bool // false if reading may succeed later
 }
 
+// newestSources has the source of each path that has the highest version.
+type newestSources map[string]*source
+
+// addSources lets a later copy of the same version replace an earlier one.
+func (n newestSources) addSources(sources []*source) {
+	for _, src := range sources {
+		if newest := n[src.secret.Path]; newest == nil || newest.secret.Version <= src.secret.Version {
+			n[src.secret.Path] = src
+		}
+	}
+}
+
 // addSpool registers a durable spool file. Its sources replace earlier copies of the same files.
-// The caller holds s.mutex.
+// The caller holds s.mutex, and adds them to s.newestSources.
 func (s *Station) addSpool(file *spoolFile) {
 	if len(file.sources) == 0 {
 		s.obsoleteSpools = append(s.obsoleteSpools, file.name)
@@ -29,17 +41,14 @@ func (s *Station) addSpool(file *spoolFile) {
 	}
 	s.spools[file.name] = file
 	for _, src := range file.sources {
-		previous := s.sources[src.ID]
+		previous := s.sources.Get(src.ID)
 		if previous != nil {
 			s.removeSource(previous)
 		} else {
 			s.intake.addFile(src.AcceptedAt, src.SizeBytes)
 		}
-		s.sources[src.ID] = src
+		s.sources.Set(src.ID, src)
 		s.usedBytes += src.SizeBytes
-		if newest := s.newestSources[src.secret.Path]; newest == nil || newest.secret.Version <= src.secret.Version {
-			s.newestSources[src.secret.Path] = src
-		}
 		wasReadable := previous != nil && previous.loss == nil
 		switch {
 		case src.loss != nil:
@@ -56,7 +65,7 @@ func (s *Station) addSpool(file *spoolFile) {
 
 // removeSource reverses addSpool for one source. The caller holds s.mutex.
 func (s *Station) removeSource(src *source) {
-	delete(s.sources, src.ID)
+	s.sources.Delete(src.ID)
 	delete(s.lostSources, src.ID)
 	if s.newestSources[src.secret.Path] == src {
 		delete(s.newestSources, src.secret.Path)
@@ -78,7 +87,7 @@ func (s *Station) removeSource(src *source) {
 func (s *Station) getSource(id manifest.FileID) (*source, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if src := s.sources[id]; src != nil && src.loss == nil {
+	if src := s.sources.Get(id); src != nil && src.loss == nil {
 		return src, nil
 	}
 	return nil, fmt.Errorf("source of file %s: %w", id, piece.ErrNotFound)
@@ -106,7 +115,7 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	var settled []*source
 	s.mutex.Lock()
-	for id, src := range s.sources {
+	for id, src := range s.sources.All {
 		if isSettled(id) {
 			settled = append(settled, src)
 		}
@@ -129,7 +138,7 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	}
 	s.mutex.Lock()
 	for _, id := range settledIDs {
-		if src := s.sources[id]; src != nil {
+		if src := s.sources.Get(id); src != nil {
 			s.removeSource(src)
 		}
 	}
@@ -173,7 +182,7 @@ func (s *Station) handleReadError(src *source, err error) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sources[src.ID] == src && src.loss == nil {
+	if s.sources.Get(src.ID) == src && src.loss == nil {
 		src.loss = &loss{reason: err.Error(), isPermanent: isDamaged}
 		s.lostSources[src.ID] = src
 		if isDamaged {

@@ -3,7 +3,6 @@ package station
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -136,7 +135,10 @@ func (s *Station) scrubSources(ctx context.Context) error {
 	m := &s.maintenance
 	if now := s.options.Now(); len(m.scrubQueue) == 0 && now.Sub(m.scrubStart).Abs() >= scrubInterval {
 		s.mutex.Lock()
-		queue := slices.Collect(maps.Keys(s.sources))
+		queue := make([]manifest.FileID, 0, s.sources.Len())
+		for id := range s.sources.All {
+			queue = append(queue, id)
+		}
 		s.mutex.Unlock()
 		// The order is random, so a station that restarts before a pass ends still covers every file.
 		rand.Shuffle(len(queue), func(i, j int) { queue[i], queue[j] = queue[j], queue[i] })

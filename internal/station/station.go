@@ -92,9 +92,9 @@ type Station struct {
 	unreadableSpools  []string // paths; constant after Open
 
 	mutex              sync.Mutex // guards the inventory below
-	sources            map[manifest.FileID]*source
+	sources            manifest.IDTable[*source]
 	lostSources        map[manifest.FileID]*source
-	newestSources      map[string]*source // by path, unless a newer version is settled
+	newestSources      newestSources // unless a newer version is settled
 	spools             map[string]*spoolFile
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
 	obsoleteSpools     []string              // names of the files to delete

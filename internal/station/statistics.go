@@ -45,7 +45,7 @@ func (s *Station) GetStatistics() Statistics {
 	now := s.options.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics.Pending = history.Total{FileCount: len(s.sources), SizeBytes: s.usedBytes}
+	statistics.Pending = history.Total{FileCount: s.sources.Len(), SizeBytes: s.usedBytes}
 	statistics.LostFileCount = len(s.lostSources)
 	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
 	return statistics
