@@ -1,7 +1,7 @@
 #!/bin/bash
 # Prints one table of docs/goodput.md, with one line per case and one result per seed.
-# The cases of a seed run at the same time, so the host needs about 32 cores and, for
-# 1000 Mbit/s, 35 GB in $TMPDIR.
+# The cases of a seed run at the same time, so the host needs about 32 idle cores and, for
+# 1000 Mbit/s, 70 GB in $TMPDIR.
 #
 # Usage: [SEEDS="1 2 3"] bench/goodput/table.sh transports|100|1000 [goodput flags]
 set -euo pipefail
@@ -17,10 +17,10 @@ transports)
 	cases+=("-mbit 100 -loss 1 -transport tcp -connections "{4,32})
 	;;
 100)
-	cases=("-transport tcp" "-loss "{0,1,5} "-kill")
+	cases=("-transport tcp" "-loss "{0,1,5} "-kill"{""," -min-file-bytes 4e9 -max-file-bytes 4e9"})
 	;;
 1000)
-	cases=("-mbit 1000"{" -transport tcp"," -transport tcp -connections 16",""})
+	cases=("-mbit 1000"{" -transport tcp"," -transport tcp -connections 16",""," -kill"})
 	;;
 *)
 	echo "usage: $0 transports|100|1000 [goodput flags]" >&2
