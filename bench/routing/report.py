@@ -10,7 +10,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from sweep import BASELINES, HEADROOM_PRESETS, REFERENCE_PRESETS, SCENARIOS, SEEDS, Result, get_hours
+from sweep import HEADROOM_PRESETS, RANKING_RUNS, REFERENCE_PRESETS, SCENARIOS, SEEDS, Result, get_hours
 
 # The results of one scenario and seed, by run name.
 Trial = dict[str, Result]
@@ -67,7 +67,7 @@ def load_trials(result_directory: Path) -> TrialsByScenario:
         scenario, seed, name = path.stem.split(".")
         trials[scenario][seed][name] = json.loads(path.read_text())
     for trial in (trial for by_seed in trials.values() for trial in by_seed.values()):
-        if baselines := [trial[name] for name in BASELINES if name in trial]:
+        if baselines := [trial[name] for name in RANKING_RUNS if name in trial]:
             trial["best"] = min(baselines, key=lambda r: (get_hours(r), -r["delivered_bytes"], get_hours(r, "byte_p50_s")))
     return {scenario: list(trials[scenario].values()) for scenario in SCENARIOS}
 
@@ -216,9 +216,9 @@ def print_baselines(trials: TrialsByScenario) -> None:
     rows = []
     for scenario in (name for name in SCENARIOS if name not in HEADROOM_PRESETS):
         wins = Counter(trial["best"]["policy"].partition(":")[0] for trial in trials[scenario] if "best" in trial)
-        cells = [make_hours_measure(name, f"{name}-search").format_cell(trials[scenario]) for name in BASELINES]
+        cells = [make_hours_measure(name, run).format_cell(trials[scenario]) for name, run in RANKING_RUNS.items()]
         rows.append([scenario, *cells, ", ".join(f"{name} {count}" for name, count in wins.most_common())])
-    print_table("Every baseline: byte_p99 in the search", ["scenario", *BASELINES, "best at full size, seeds"], rows)
+    print_table("Every baseline: byte_p99 in the search", ["scenario", *RANKING_RUNS, "best at full size, seeds"], rows)
 
 
 def main() -> None:

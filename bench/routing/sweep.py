@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Run the simulations behind docs/routing-results.md. report.py turns the results into its tables.
 
-Baselines go through three stages:
+Baselines with parameters go through three stages:
 
 1. Each is tuned on the first seed, with small files merged.
 2. On every other seed, those that came close to the best are tuned again; the rest keep their parameters.
@@ -42,7 +42,9 @@ IMPORTS = {
     "hdtn-10nodes-7tb": ("plans/hdtn-10nodes.json", "--total-size", "7TB"),
 }
 SCENARIOS = (*REFERENCE_PRESETS, *OTHER_PRESETS, *IMPORTS, *HEADROOM_PRESETS)
-BASELINES = ("custody", "spray", "epidemic", "prophet", "maxprop", "fixed-code", "first")
+TUNED_BASELINES = ("custody", "spray", "epidemic", "prophet", "maxprop", "fixed-code")
+# The run by which each baseline is ranked. Merging files can double the latency of "first", which has no parameters.
+RANKING_RUNS = {name: f"{name}-search" for name in TUNED_BASELINES} | {"first": "first"}
 HEADROOM_BASELINES = {"custody": ("custody:order=oldest",), "epidemic": ("epidemic",)}
 # The reference presets have targets relative to these, so they are always tuned and run at full size.
 TARGET_BASELINES = ("custody", "spray")
@@ -51,7 +53,7 @@ SEARCH_MERGE_SIZE = "1GB"
 # Stage 2 tunes the baselines within this factor of the best byte_p99.
 TUNING_FACTORS = dict.fromkeys(SCENARIOS, 1.1) | dict.fromkeys(REFERENCE_PRESETS, 1.25)
 # Stage 3 runs those within the factor by which merging can raise their byte_p99 (journal/baselines.md).
-MERGE_PENALTIES = dict.fromkeys(BASELINES, 1.05) | {"epidemic": 1.2, "maxprop": 1.2, "first": 1.5}
+MERGE_PENALTIES = dict.fromkeys(TUNED_BASELINES, 1.05) | {"epidemic": 1.2, "maxprop": 1.2}
 
 
 @dataclass(frozen=True)
@@ -71,8 +73,8 @@ def get_hours(result: Result, key: str = "byte_p99_s") -> float:
 
 
 def load_searches(result_directory: Path, scenario: str, seed: int) -> dict[str, Result]:
-    """Return the finished runs of stages 1 and 2 by baseline."""
-    paths = {name: Run(scenario, seed, f"{name}-search").get_result_path(result_directory) for name in BASELINES}
+    """Return the finished RANKING_RUNS by baseline."""
+    paths = {name: Run(scenario, seed, run).get_result_path(result_directory) for name, run in RANKING_RUNS.items()}
     return {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
 
 
@@ -89,13 +91,17 @@ def make_search_run(scenario: str, seed: int, policy: str) -> Run:
 
 def list_first_searches(_result_directory: Path, scenario: str, seed: int) -> list[Run]:
     is_searched = seed == SEEDS[0] and scenario not in HEADROOM_PRESETS
-    return [make_search_run(scenario, seed, name) for name in BASELINES if is_searched]
+    return [make_search_run(scenario, seed, name) for name in TUNED_BASELINES if is_searched]
 
 
 def list_later_searches(result_directory: Path, scenario: str, seed: int) -> list[Run]:
     searches = load_searches(result_directory, scenario, SEEDS[0])
-    tuned = [name for name in searches if is_contender(scenario, searches, name, TUNING_FACTORS[scenario])]
-    return [make_search_run(scenario, seed, name if name in tuned else r["policy"]) for name, r in searches.items()]
+    factor = TUNING_FACTORS[scenario]
+    return [
+        make_search_run(scenario, seed, name if is_contender(scenario, searches, name, factor) else result["policy"])
+        for name, result in searches.items()
+        if name in TUNED_BASELINES
+    ]
 
 
 def list_leader_runs(result_directory: Path, scenario: str, seed: int) -> list[Run]:
@@ -103,7 +109,7 @@ def list_leader_runs(result_directory: Path, scenario: str, seed: int) -> list[R
     return [
         Run(scenario, seed, name, (result["policy"],))
         for name, result in searches.items()
-        if is_contender(scenario, searches, name, MERGE_PENALTIES[name])
+        if name in TUNED_BASELINES and is_contender(scenario, searches, name, MERGE_PENALTIES[name])
     ]
 
 
@@ -111,7 +117,7 @@ def list_untuned_runs(_result_directory: Path, scenario: str, seed: int) -> list
     runs: dict[str, tuple[str, ...]] = {name: (name,) for name in ("bound", "protocol-bound", "utility")}
     if scenario in HEADROOM_PRESETS:
         return [Run(scenario, seed, *item) for item in (runs | HEADROOM_BASELINES).items() if seed == SEEDS[0]]
-    runs["utility-reset"] = ("utility", "--reset-relay-clocks")
+    runs |= {"first": ("first",), "utility-reset": ("utility", "--reset-relay-clocks")}
     if scenario == "govan":
         runs |= {f"{name}-sustained": (name, "--deadline", "72h") for name in ("bound", "utility")}
     if scenario == "dropout":
@@ -145,6 +151,12 @@ def simulate_run(options: argparse.Namespace, run: Run, directory: Path) -> bool
     return True
 
 
+def execute_run(options: argparse.Namespace, run: Run) -> bool:
+    with tempfile.TemporaryDirectory(prefix=f"{run.scenario}.{run.seed}.") as directory:
+        create_scenario(options, run.scenario, run.seed, Path(directory))
+        return simulate_run(options, run, Path(directory))
+
+
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("result_directory", type=Path)
@@ -159,10 +171,8 @@ def parse_options() -> argparse.Namespace:
 
 def simulate_missing_runs(options: argparse.Namespace, runs: Iterable[Run]) -> bool:
     missing = [run for run in runs if not run.get_result_path(options.result_directory).exists()]
-    with tempfile.TemporaryDirectory() as scratch, ThreadPoolExecutor(options.jobs) as pool:
-        directories = {(run.scenario, run.seed): Path(scratch, f"{run.scenario}.{run.seed}") for run in missing}
-        list(pool.map(lambda key: create_scenario(options, *key, directories[key]), directories))
-        successes = list(pool.map(lambda run: simulate_run(options, run, directories[run.scenario, run.seed]), missing))
+    with ThreadPoolExecutor(options.jobs) as pool:
+        successes = list(pool.map(lambda run: execute_run(options, run), missing))
     return all(successes)
 
 
