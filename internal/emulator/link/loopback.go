@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,12 +11,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"courier/internal/buffer"
 )
 
 const (
 	anyLoopbackPort = "127.0.0.1:0"
 	// The proxy's socket and copy buffers are small so that a daemon decides what to send about when
-	// the link can carry it. Unless the link runs in real time, they grow to bufferSeconds of its rate.
+	// the link can carry it. They hold bufferSeconds of its rate, within these limits.
 	minBufferBytes = 64 << 10
 	maxBufferBytes = 2 << 20
 	bufferSeconds  = 0.05
@@ -43,10 +44,7 @@ func (Loopback) DialNode(ctx context.Context, _, address string) (net.Conn, erro
 
 // OpenLink implements [Network].
 func (Loopback) OpenLink(ctx context.Context, spec Spec) (Link, error) {
-	p := &proxy{medium: newMedium(spec), bufferBytes: minBufferBytes}
-	if !spec.RealTime {
-		p.bufferBytes = int(min(max(spec.BytesPerSecond*bufferSeconds, minBufferBytes), maxBufferBytes))
-	}
+	p := &proxy{medium: newMedium(spec), bufferBytes: int(min(max(spec.BytesPerSecond*bufferSeconds, minBufferBytes), maxBufferBytes))}
 	listenConfig := net.ListenConfig{Control: p.limitReceiveBuffer}
 	listenConfig.SetMultipathTCP(false)
 	listener, err := listenConfig.Listen(ctx, "tcp", anyLoopbackPort)
@@ -190,6 +188,7 @@ func startPacedWriter(m *medium, sender int, destination io.Writer) pacedWriter 
 			if _, err := destination.Write(next.data); err != nil {
 				return
 			}
+			buffer.Release(next.data)
 		}
 	}()
 	return w
@@ -201,9 +200,10 @@ func (w pacedWriter) Write(data []byte) (int, error) {
 		if !w.medium.sleepUntil(end) {
 			return offset, errSilenced
 		}
-		arrival := time.Now().Add(w.medium.spec.RoundTripTime / 2)
+		next := frame{buffer.Acquire(frameBytes), time.Now().Add(w.medium.spec.RoundTripTime / 2)}
+		copy(next.data, data[offset:])
 		select {
-		case w.frames <- frame{bytes.Clone(data[offset : offset+frameBytes]), arrival}:
+		case w.frames <- next:
 			offset += frameBytes
 		case <-w.stopped:
 			return offset, io.ErrClosedPipe
