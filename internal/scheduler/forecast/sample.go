@@ -20,8 +20,6 @@ const maxStepCount = 8
 type Window struct {
 	Hours float32
 	Bytes float32
-	// IsHandoff is true if the delivery is through other relays.
-	IsHandoff bool
 }
 
 // Future is one sample of a relay's next windows in ascending order of time. Unused elements are at
@@ -31,7 +29,7 @@ type Future [WindowCount]Window
 // NoFuture is the future of a relay that never delivers.
 var NoFuture = func() (future Future) {
 	for i := range future {
-		future[i] = Window{float32(math.Inf(1)), UnlimitedBytes, false}
+		future[i] = Window{float32(math.Inf(1)), UnlimitedBytes}
 	}
 	return future
 }()
@@ -203,7 +201,7 @@ func (s *sampler) sampleFuture() Future {
 		}
 		switch e {
 		case eventBase:
-			future.Insert(Window{float32(hours), s.relay.kind.getCapacity(e).sampleBytes(s.random), false})
+			future.Insert(Window{float32(hours), s.relay.kind.getCapacity(e).sampleBytes(s.random)})
 			windowCount++
 		case eventHandoff:
 			if s.conditions.handoffShare > 0 {
@@ -260,5 +258,5 @@ func (s *sampler) sampleHandoff(hours float64) Window {
 		delay, kind = c.delay, c.kind
 	}
 	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + s.conditions.onwardHazard)
-	return Window{float32(hours), s.conditions.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random), true}
+	return Window{float32(hours), s.conditions.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random)}
 }

@@ -27,9 +27,6 @@ const (
 	// relays passing their excess to each other.
 	relayCapacityFactor   float32 = 1.2
 	stationCapacityFactor float32 = 1.45
-	// rivalHandoffFactor discounts other hand-offs when a relay's peer is, or meets, the base. Otherwise
-	// every holder leaves a widely copied file to the others.
-	rivalHandoffFactor float32 = 0.3
 	// partialCredit is the value of pieces that do not complete a file, relative to those that do.
 	partialCredit float32 = 0.5
 	bulkWeight    float32 = 0.05

@@ -192,14 +192,12 @@ func (p *planner) makePlan() {
 	// A contact that outlasts its forecast is planned at geometric intervals.
 	p.plannedAt, p.budgetBytes = now, max(p.contactBytes/plansPerContact, p.rankedBytes/2)
 
-	costs, handoffFactor := relayCosts, float32(1)
+	costs := relayCosts
 	if peer.Role == fleet.RoleBase {
-		costs, handoffFactor = baseCosts, rivalHandoffFactor
-	} else if !p.isStation && node.GetHopCount(peer.ID) == 1 {
-		handoffFactor = rivalHandoffFactor
+		costs = baseCosts
 	}
 	p.valuation.orderLoads(&p.snapshot, costs, p.policy.refreshFutures(now, &p.snapshot))
-	p.valuation.simulateFutures(&p.snapshot, handoffFactor, p.policy.getFutures)
+	p.valuation.simulateFutures(&p.snapshot, p.policy.getFutures)
 	overdueHours := p.policy.getOverdueHours(now)
 	for index, l := range p.valuation.loads {
 		if l.files == nil {

@@ -14,9 +14,8 @@ type window struct {
 	// uncommittedBytes is the capacity minus what the current plan has added for this window.
 	uncommittedBytes float32
 	// price is the cost that one more byte of capacity would save.
-	price     float32
-	tick      tick
-	isHandoff bool
+	price float32
+	tick  tick
 }
 
 // windowStride is the number of windows per holder. The last one is at infinity and never fills.
@@ -31,7 +30,7 @@ func (f *future) convertSample(sample *forecast.Future, scaleHours, capacityFact
 		time := uint32((min(max(w.Hours, -maxHours), maxHours) + maxHours) * stepsPerHour)
 		bytes := capacityFactor * w.Bytes
 		f[i].time, f[i].freeBytes, f[i].uncommittedBytes = time, bytes, bytes
-		f[i].tick, f[i].isHandoff = quantizeTime(w.Hours/scaleHours), w.IsHandoff
+		f[i].tick = quantizeTime(w.Hours / scaleHours)
 	}
 	f[forecast.WindowCount] = window{time: math.MaxUint32, freeBytes: math.MaxFloat32, tick: neverTick}
 }

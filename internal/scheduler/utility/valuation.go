@@ -41,9 +41,8 @@ func (v *valuation) orderLoads(s *snapshot, costs *costTable, scaleHours float32
 	slices.SortFunc(v.loads, func(a, b load) int { return cmp.Compare(b.precedence, a.precedence) })
 }
 
-// simulateFutures runs one rollout for each sample, with the capacity of hand-offs multiplied by
-// handoffFactor.
-func (v *valuation) simulateFutures(s *snapshot, handoffFactor float32, getFutures func(fleet.NodeID) []future) {
+// simulateFutures runs one rollout for each sample.
+func (v *valuation) simulateFutures(s *snapshot, getFutures func(fleet.NodeID) []future) {
 	futures := make([][]future, len(s.holders))
 	futures[peerIndex] = getFutures(s.holders[peerIndex])
 	for _, m := range s.members {
@@ -56,15 +55,8 @@ func (v *valuation) simulateFutures(s *snapshot, handoffFactor float32, getFutur
 	v.windows = resizeSlice(v.windows, len(s.holders)*windowStride)
 	for sample := range v.peerWindows {
 		for holder, samples := range futures {
-			if samples == nil {
-				continue
-			}
-			windows := (*future)(v.windows[holder*windowStride:])
-			*windows = samples[sample]
-			for i := range forecast.WindowCount {
-				if handoffFactor != 1 && windows[i].isHandoff {
-					windows[i].freeBytes *= handoffFactor
-				}
+			if samples != nil {
+				*(*future)(v.windows[holder*windowStride:]) = samples[sample]
 			}
 		}
 		v.rollout.assignLoads(v.loads, v.windows, v.outcomes[sample*len(v.loads):][:len(v.loads)])
