@@ -38,17 +38,15 @@ func requireAllDelivered(t *testing.T, outcome *compare.Outcome) {
 
 func TestPoliciesAreDeterministicAndAboveTheBound(t *testing.T) {
 	s := scenariotest.Generate(t, smoke, 1)
-	requireNoLower := func(outcome, lowest *compare.Outcome) {
-		if outcome.ByteP50 < lowest.ByteP50 || outcome.ByteP99 < lowest.ByteP99 || outcome.P99 < lowest.P99 {
-			t.Errorf("%q beats the bound %q", outcome.ListDetails(), lowest.ListDetails())
-		}
-	}
-	lowest := runPolicy(t, compare.Runner{}, s, "protocol-bound")
-	requireNoLower(lowest, runPolicy(t, compare.Runner{}, s, compare.BoundName))
+	bounds := []*compare.Outcome{runPolicy(t, compare.Runner{}, s, compare.BoundName), runPolicy(t, compare.Runner{}, s, "protocol-bound")}
 	for _, policyName := range append(baseline.ListNames(), "first", policy.DefaultName) {
 		outcome := runPolicy(t, compare.Runner{}, s, policyName)
 		requireAllDelivered(t, outcome)
-		requireNoLower(outcome, lowest)
+		for _, lowest := range bounds {
+			if outcome.ByteP50 < lowest.ByteP50 || outcome.ByteP99 < lowest.ByteP99 || outcome.P99 < lowest.P99 {
+				t.Errorf("%q beats the bound %q", outcome.ListDetails(), lowest.ListDetails())
+			}
+		}
 		if repeated := runPolicy(t, compare.Runner{}, s, policyName); !reflect.DeepEqual(outcome, repeated) {
 			t.Errorf("two runs differ: %q and %q", outcome.ListDetails(), repeated.ListDetails())
 		}
