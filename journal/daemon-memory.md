@@ -17,8 +17,30 @@ I did not isolate the CPU cost; the host's load changed more than that between r
 time in the first seconds after a start. Rejected without building: a fixed `GOGC`, which would also burden the data path
 of a small heap, and `GOMEMLIMIT`, which collects continuously once a backlog outgrows it.
 
-A station keeps each pending file's manifest, key and source path in memory, 1 kB in all. Reading them from the spool
-would halve that, for one more read per offer. It was not built.
+## A station's pending files
+
+A pending file took 840 bytes of live heap: 310 for its manifest, 260 for its key, hash and paths, 110 in two maps and 100 in the
+scheduler. The hash checkpoints of a large file would add 480 to the manifest.
+
+A manifest is needed only for an offer, so it now follows its payload in the spool and is in neither memory nor the index. That costs
+two small reads per offer, which on a hard disk are seeks; I have not measured that. A backlog of under 32,768 files keeps the manifests that it
+accepted in this run. A lost copy's manifest is lost with it, and is sealed again when the file is restored. Files also share their origin string.
+
+Start after SIGKILL on an idle 32-core VM with ext4, three alternating runs:
+
+| | 300,000 files, s | 3,000,000 files, s | ratio of medians | RSS after the start, MiB | index, MiB |
+| --- | --- | --- | --- | --- | --- |
+| before (b889b15) | 0.85, 0.90, 0.93 | 9.5, 9.7, 12.3 | 10.8 | 352; 2,913 | 115; 1,147 |
+| manifests on disk | 0.68, 0.73, 0.75 | 8.1, 8.9, 9.4 | 12.2 | 219; 2,065 | 52; 510 |
+
+So most of the reported 15 times (1.3 and 20 s) was a busy host, and removing linear work made the ratio worse. Profiles of both sizes showed the rest: a
+cache miss per file in each of the two maps, and a channel that the node allocated for every file. IDs now use the history's chunked table, paths are indexed on
+another core, and the channel exists only while someone waits. Together, on 2 cores with a generated index, two runs:
+
+| | 300,000 files, s | 3,000,000 files, s | RSS, MiB |
+| --- | --- | --- | --- |
+| manifests on disk | 1.18, 1.19 | 16.1, 18.3 | 225; 1,930 to 2,030 |
+| and those three changes | 0.68, 0.71 | 6.4, 7.7 | 181; 1,560 to 1,620 |
 
 ## Memory after work
 

@@ -28,8 +28,32 @@ target on 2 cores, because its longest literal, `.202`, is in every path. The sc
 I could time that only with `GOMAXPROCS=2` on an overloaded VM, where the third pattern took 0.75 to 1.13 s and
 the second 0.88 to 1.27 s. It needs a run on a quiet machine.
 
-## What it costs
+## The start
 
-The tables are rebuilt at each start, mostly on one core, with one read for each repeated path. Ten times the
-history took 13 times as long, slightly worse than linear. A saved snapshot of the tables would remove that, but
-it is a third copy to keep consistent, and a year costs 4 s.
+The tables were rebuilt at each start, mostly on one core. That read both replicas, then the first one again, and one more record
+for each repeated path. On one idle VM, ten times the history took 11.5 times as long; the earlier 13 compared two machines. The part
+that does not scale is probably the path table, which grows from 49 to 490 MB and so leaves the processor's cache.
+
+| option | |
+| --- | --- |
+| a snapshot of the tables | Not built. It would load fastest, but each save rewrites 100 MB per year of history while appends wait. |
+| tables on disk | Not built. Every delivery would cost random writes, and the tables would need their own crash recovery. |
+| serving before the tables are loaded | Not built. The base must know every delivered ID before it judges an ack or a piece. |
+| **a log of the changes to the tables** | 32 bytes per entry instead of 141, only appended, and replayed by the code that applies a live entry. |
+
+The worry had been a third copy to keep consistent. It is only a cache: each record names the last entry of both replicas, and
+any disagreement deletes it. The real price is that a start no longer verifies old entries, so a background pass now does.
+
+Start after SIGKILL on an idle 32-core VM, with the files in the page cache; three alternating runs:
+
+| | a year, s | ten years, s | ratio of medians | peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| before (b889b15) | 3.33, 3.43, 4.15 | 39.3, 39.4, 41.2 | 11.5 | 282; 2,559 |
+| summary | 0.96, 1.05, 1.17 | 10.0, 10.3, 10.9 | 9.8 | 135; 1,270 |
+
+A cold start also reads 118 MB per year instead of 1,029. I had expected 0.5 s per year. In the first version's profile, table
+inserts took 0.45 s, decoding 0.31 s, the ID table 0.18 s, and reporting the IDs to the ledger 0.19 s. The inserts now run beside the rest
+and the report reuses its buffer, but that gained only about 0.2 s (on 2 cores).
+
+Each 8,192 entries also have their newest acceptance time in memory, so `--since` skips older ones. Without that, a station
+would still scan its whole history at each start for the intake of the last week.
