@@ -74,6 +74,10 @@ author, so the author with the largest share loses its newest hints instead. Hon
 11 MiB in funnel, 25 MiB in acklag and 30 MiB in a 30-day blackout. Stations and the base have 1 GiB, because the base
 hears of every station. Until a revocation, they offer the excess to each relay again, which costs link time.
 
+A new relay whose first contact was the base received the holdings of every station's relays. The base now withholds
+them until the relay has a station. Over seeds 1 to 6 with `--merge-below 500MB`, `byte_p99` went from 28.0 to 27.9 h on
+govan, from 55.9 to 56.9 h on funnel (three seeds better, three worse), and stayed at 211 h on chain.
+
 ## Which files a station has lost
 
 A restored station listed every ID in anybody's holdings that its store lacked, so a stolen relay could invent
