@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxEncodingStripes limits the stripes that are in memory together with their parity.
-	maxEncodingStripes = 4
+	maxEncodingStripes = 6
 	maxEncoderCount    = 1024
 )
 

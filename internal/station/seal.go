@@ -2,6 +2,7 @@ package station
 
 import (
 	"iter"
+	"slices"
 	"sync"
 
 	"courier/internal/buffer"
@@ -12,8 +13,9 @@ import (
 const (
 	// maxRunBytes is large enough to amortize a disk request and a thread's wake-up.
 	maxRunBytes = 2 << 20
-	// maxRunsAhead limits the runs that one ReadPieces call prepares while it sends another.
-	maxRunsAhead = 3
+	// One ReadPieces call prepares at most this much while it sends a run.
+	maxRunsAhead  = 8
+	maxBytesAhead = 3 * maxRunBytes
 )
 
 // A blockRun is blocks that follow each other in the order of [manifest.Header.BlockOffset] and are all
@@ -39,24 +41,24 @@ type sealedBlock struct {
 // acquireScratch(run.plainBytes). It is safe for concurrent use.
 type runReader func(scratch []byte, run *blockRun) ([]byte, error)
 
-// splitRuns groups the blocks of ranges. A parity block can cost the read of a stripe, so runs of them
-// start short and the link gets its first block early.
+// splitRuns groups the blocks of ranges. Those of the first parity piece stay single, because each costs
+// the encoding of a stripe.
 func splitRuns(header manifest.Header, ranges []piece.Range) iter.Seq[*blockRun] {
 	return func(yield func(*blockRun) bool) {
 		var run *blockRun
-		earlierBytes := 0
-		for _, r := range ranges {
+		for i, r := range ranges {
+			limitBytes := maxRunBytes
+			if header.StripeCount() > 1 && r.Index >= header.K && (i == 0 || ranges[i-1].Index < header.K) {
+				limitBytes = 0
+			}
 			for stripe := r.FirstStripe; stripe < header.StripeCount(); stripe++ {
-				offset, limitBytes := header.BlockOffset(r.Index, stripe), maxRunBytes
-				if r.Index >= header.K && header.StripeCount() > 1 {
-					limitBytes = earlierBytes
-				}
+				offset := header.BlockOffset(r.Index, stripe)
 				if run != nil && (offset != run.offset+int64(run.plainBytes) || r.Index == header.K && stripe == 0 ||
 					run.plainBytes+header.BlockSize(stripe) > limitBytes) {
 					if !yield(run) {
 						return
 					}
-					run, earlierBytes = nil, min(earlierBytes+run.plainBytes, maxRunBytes)
+					run = nil
 				}
 				if run == nil {
 					run = &blockRun{offset: offset}
@@ -94,26 +96,29 @@ func (run *blockRun) sealBlocks(header manifest.Header, readRun runReader, ciphe
 func sealRanges(header manifest.Header, ranges []piece.Range, readRun runReader, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
 	return func(yield func(sealedBlock, error) bool) {
 		var queue []*blockRun
-		isStopped := false
-		drainQueue := func(maxLength int) {
-			for ; len(queue) > maxLength; queue = queue[1:] {
-				queue[0].sealing.Wait()
-				for _, b := range queue[0].blocks {
-					isStopped = isStopped || !yield(b, queue[0].err)
-				}
-				buffer.Release(queue[0].memory)
+		// A request that still waits for its turn on the link holds less memory.
+		queuedBytes, limitBytes, isStopped := 0, maxRunBytes, false
+		yieldOldestRun := func() {
+			run := queue[0]
+			run.sealing.Wait()
+			for _, b := range run.blocks {
+				isStopped = isStopped || !yield(b, run.err)
 			}
+			buffer.Release(run.memory)
+			queue, queuedBytes, limitBytes = slices.Delete(queue, 0, 1), queuedBytes-run.plainBytes, maxBytesAhead
 		}
-		runCount := 0
 		for run := range splitRuns(header, ranges) {
 			run.sealing.Go(func() { run.sealBlocks(header, readRun, cipher) })
-			queue = append(queue, run)
-			// A request that waits for its turn on the link holds only two runs.
-			if drainQueue(min(max(runCount, 1), maxRunsAhead)); isStopped {
+			queue, queuedBytes = append(queue, run), queuedBytes+run.plainBytes
+			for len(queue) > maxRunsAhead || queuedBytes > limitBytes {
+				yieldOldestRun()
+			}
+			if isStopped {
 				break
 			}
-			runCount++
 		}
-		drainQueue(0)
+		for len(queue) > 0 {
+			yieldOldestRun()
+		}
 	}
 }
