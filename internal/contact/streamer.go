@@ -59,12 +59,11 @@ func (s *streamer) run(ctx context.Context) {
 		case <-ctx.Done():
 		case request := <-s.requests:
 			slots.Acquire()
-			output, nextTurn := &stream{streamer: s, turn: turn}, make(chan struct{})
-			turn = nextTurn
+			output := &stream{streamer: s, turn: turn, nextTurn: make(chan struct{}), openRangeCount: len(request.ranges)}
+			turn = output.nextTurn
 			readers.Go(func() {
 				s.streamRanges(request, output)
 				slots.Release()
-				close(nextTurn)
 			})
 		}
 	}
@@ -72,11 +71,12 @@ func (s *streamer) run(ctx context.Context) {
 
 func (s *streamer) streamRanges(request streamRequest, output *stream) {
 	err := s.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
-	if output.finishedRanges < len(request.ranges) {
-		output.appendMessage(abortMessage{})
-		s.releaseWindow(request.countBytes() - output.payloadBytes)
+	if output.openRangeCount == 0 {
+		return
 	}
-	if output.writePending(nil) == nil && err != nil && !errors.Is(err, piece.ErrNotFound) {
+	output.appendMessage(abortMessage{})
+	s.releaseWindow(request.countBytes() - output.payloadBytes)
+	if output.endTurn() == nil && !errors.Is(err, piece.ErrNotFound) {
 		s.logger.Error("piece is unreadable", "file", request.header.ID, "error", err)
 	}
 }
@@ -91,12 +91,12 @@ func (s *streamer) releaseWindow(byteCount int64) {
 // the [piece.Writer] of all of them.
 type stream struct {
 	streamer *streamer
-	// turn is closed when the previous request has been written.
-	turn <-chan struct{}
+	// turn is closed when the previous request has been written, and nextTurn when this one has.
+	turn, nextTurn chan struct{}
 	// pending frames share the next write.
 	pending                 []byte
 	payloadBytes, sentBytes int64
-	finishedRanges          int
+	openRangeCount          int
 }
 
 // WriteBlock implements [piece.Writer].
@@ -115,7 +115,9 @@ func (s *stream) WriteBlock(sealed []byte) error {
 // Finish implements [piece.Writer].
 func (s *stream) Finish(signature []byte) error {
 	s.appendMessage(signatureMessage(signature))
-	s.finishedRanges++
+	if s.openRangeCount--; s.openRangeCount == 0 {
+		return s.endTurn() // the link does not wait while the store removes its temporary files
+	}
 	return nil
 }
 
@@ -131,4 +133,9 @@ func (s *stream) writePending(rawBlock []byte) error {
 	err := s.streamer.output.writeInTurn(s.pending, rawBlock)
 	s.pending, s.sentBytes = s.pending[:0], s.payloadBytes
 	return err
+}
+
+func (s *stream) endTurn() error {
+	defer close(s.nextTurn)
+	return s.writePending(nil)
 }
