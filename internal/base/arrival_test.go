@@ -3,6 +3,7 @@ package base
 import (
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"courier/internal/piece"
@@ -51,6 +52,27 @@ func TestDisturbedArrivalIsNotDelivered(t *testing.T) {
 			x.expectTree(map[string]*sourceFile{f.outputName(): f})
 		})
 	}
+}
+
+func TestFailedFsyncDuringArrivalDeliversNothing(t *testing.T) {
+	var hasFailed atomic.Bool
+	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
+		if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && !hasFailed.Swap(true) {
+			return syscall.EIO
+		}
+		return nil
+	}), "/")
+	f := newSource(1, "a", 7000)
+	createPiece := x.store.PrepareFile(f.manifest)
+	for index := range f.K {
+		requireSuccess(t, writeRange(createPiece, f, piece.Range{Index: index}, f.sealPiece(index)))
+		if err := x.store.Commit(); (err != nil) != (index == 0) {
+			t.Fatalf("commit of piece %d = %v, expected only the first to fail", index, err)
+		}
+	}
+	x.expectTree(nil)
+	x.sendPieces(f, 0)
+	x.expectTree(map[string]*sourceFile{f.outputName(): f})
 }
 
 func TestWrongFileThatArrivesInOrderIsNotDelivered(t *testing.T) {

@@ -38,8 +38,8 @@ type runBlock struct {
 }
 
 // An arrivalHash checks a file that one offer brings from its first byte to its last, so that the file
-// need not be read back. It vouches only for what was passed to successful writes. Anything else that
-// happens to the staged file ends it, and blocks that have waited on the disk are never part of one.
+// need not be read back. It vouches only for what was passed to successful writes. It starts on a file
+// without blocks, so a block that is discarded meanwhile needs another offer's write, which ends it.
 type arrivalHash struct {
 	*manifest.HashCheck
 	writtenBytes int64 // guarded by Store.mutex

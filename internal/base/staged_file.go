@@ -61,7 +61,7 @@ type stagedFile struct {
 	// The remaining fields are guarded by Store.mutex.
 	pieces           []*stagedPiece // in the order of arrival
 	reported         piece.IndexSet // what the observer knows
-	arrivalHash      *arrivalHash   // nil once anything but its runs has changed the file
+	arrivalHash      *arrivalHash   // nil after a write of another offer, or an assembly
 	syncFailureCount int
 	needsAssembly    bool // blocks have arrived since the last attempt, or it failed
 	isVerified       bool // data has the file's hash and attributes, and takes no more writes
@@ -179,7 +179,7 @@ func (s *Store) setBlock(file *stagedFile, p *stagedPiece, stripe int, b block) 
 	}
 	_, _, changeBytes := file.locateBlock(p, stripe)
 	if !wasMissing {
-		changeBytes, file.arrivalHash = -changeBytes, nil
+		changeBytes = -changeBytes
 	}
 	if p.index < file.K {
 		s.dataBytes += int64(changeBytes)
