@@ -47,6 +47,9 @@ Options that were not built:
 
 Both orders cost one ack round trip for each such file.
 
+At first they also waited for files that are never settled, and the end of the rule against copies brought the fourth
+deadlock back. [promise-check.md](promise-check.md#bugs-in-the-product) has both.
+
 ### A wrong fix: the base discards
 Commit a6cfa92 let the base discard A after it had refused B twice, with doubling turns against livelock.
 That ends every such deadlock, and seemed safe because stations and relays keep a file until its ack. The

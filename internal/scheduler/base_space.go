@@ -17,14 +17,15 @@ func (s *Scheduler) mustAwaitBaseSpace(f *File) bool {
 	if state := s.Describe(f.ID); len(state.Holders) > 0 || !state.BaseIndexes.IsEmpty() {
 		return false // admission relies on the completion of started files
 	}
-	reserveBytes := f.SizeBytes
+	reserveBytes, maxQuotaBytes := f.SizeBytes, int64(0)
 	for _, profile := range s.ledger.Profiles() {
 		if profile.Role == fleet.RoleRelay {
 			reserveBytes = min(reserveBytes, profile.Usage.QuotaBytes/reserveDivisor)
+			maxQuotaBytes = max(maxQuotaBytes, profile.Usage.QuotaBytes)
 		}
 	}
 	return f.SizeBytes > reserveBytes && s.inventory.hasOlderFile(f, func(other *File) bool {
 		otherBytes := estimateFileBytes(other.Header)
-		return otherBytes > max(spareBytes, reserveBytes) && otherBytes <= base.Usage.QuotaBytes
+		return otherBytes > max(spareBytes, reserveBytes) && otherBytes <= base.Usage.QuotaBytes && canCarry(maxQuotaBytes, other)
 	})
 }

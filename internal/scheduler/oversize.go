@@ -21,14 +21,45 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 		return piece.IndexSet{}
 	case !c.isOversize(f):
 		return f.Indexes
-	case c.scheduler.inventory.hasOlderFile(f, func(other *File) bool { return other.SizeBytes > c.peerUsage.QuotaBytes/reserveDivisor }):
+	case c.scheduler.inventory.hasOlderFile(f, c.mayNeedPeerDisk):
 		return piece.IndexSet{}
-	case c.scheduler.config.Role == fleet.RoleStation || c.now-f.AcceptedAt > maxOversizeSeconds:
+	case c.scheduler.config.Role == fleet.RoleStation:
+		return f.Indexes
+	case c.now-f.AcceptedAt > maxOversizeSeconds:
+		if unforwarded := c.SelectUnforwarded(f).Intersect(c.GetDemand(f).Indexes); !unforwarded.IsEmpty() {
+			return unforwarded
+		}
 		return f.Indexes
 	case c.IsPeerCloser() || !c.scheduler.isInService(c.scheduler.config.Self):
 		return c.SelectUnforwarded(f)
 	}
 	return piece.IndexSet{}
+}
+
+// mayNeedPeerDisk reports whether f can still take more of the peer's disk than the reserve. Otherwise
+// no file waits for f, which may never be settled.
+func (c *Contact) mayNeedPeerDisk(f *File) bool {
+	quotaBytes := c.peerUsage.QuotaBytes
+	return f.SizeBytes > quotaBytes/reserveDivisor && canCarry(quotaBytes, f) && !c.isPresumedLost(f)
+}
+
+// canCarry reports whether an empty relay with quotaBytes admits a piece of f.
+func canCarry(quotaBytes int64, f *File) bool {
+	return estimateFileBytes(f.Header) <= quotaBytes ||
+		estimatePieceBytes(f.Header, TypicalManifestBytes) <= quotaBytes-quotaBytes/reserveDivisor
+}
+
+// isPresumedLost reports whether fewer than k indexes of f are known to exist after maxOversizeSeconds,
+// as when its station has lost the source.
+func (c *Contact) isPresumedLost(f *File) bool {
+	if c.now-f.AcceptedAt <= maxOversizeSeconds {
+		return false
+	}
+	indexes := f.Indexes.Union(c.scheduler.GetBaseHolding(f.ID).Indexes)
+	for holder := range c.scheduler.Holders(f.ID) {
+		indexes = indexes.Union(holder.Indexes)
+	}
+	return indexes.Len() < int(f.K)
 }
 
 func (c *Contact) isOversize(f *File) bool {
