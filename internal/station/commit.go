@@ -165,7 +165,7 @@ func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []
 			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
 		}
 	}
-	s.appendIndexRecord(file)
+	s.indexNewSpool(file)
 	s.addSpool(file)
 	s.newestSources.addSources(file.sources)
 	return nil

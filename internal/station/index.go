@@ -54,7 +54,7 @@ func (s *Station) loadSpools(names []string) error {
 			s.options.Logger.Error("spool file is unreadable and is kept", "error", err)
 		default:
 			files[name] = file
-			s.appendIndexRecord(file)
+			s.indexNewSpool(file)
 		}
 	}
 	s.fillInventory(slices.SortedFunc(maps.Values(files), func(a, b *spoolFile) int { return strings.Compare(a.name, b.name) }))
@@ -161,6 +161,31 @@ func (s *Station) appendIndexRecord(file *spoolFile) {
 	if _, err := s.index.Append(encodeIndexRecord(file)); err != nil {
 		s.options.Logger.Warn("spool file is not indexed", "spool", file.name, "error", err)
 	}
+}
+
+// indexNewSpool queues the first record of file. The caller holds s.mutex.
+func (s *Station) indexNewSpool(file *spoolFile) {
+	s.appendIndexRecord(file)
+	s.unindexedSpools[file.name] = true
+}
+
+func (s *Station) syncIndex() error {
+	s.mutex.Lock()
+	queued := maps.Clone(s.unindexedSpools)
+	s.mutex.Unlock()
+	if err := s.index.Sync(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remaining := map[string]bool{} // a map does not shrink, and a rebuilt index has queued every name
+	for name := range s.unindexedSpools {
+		if !queued[name] {
+			remaining[name] = true
+		}
+	}
+	s.unindexedSpools = remaining
+	return nil
 }
 
 // compactIndex rewrites the index once most of the files in it are settled.

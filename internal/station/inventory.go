@@ -159,8 +159,18 @@ func (s *Station) removeObsoleteSpools() error {
 		return nil
 	}
 	// The history becomes the only record of these files. On a full disk the removal comes first,
-	// and Maintain, which reports the error, syncs the queued entries into the freed space.
-	_ = s.history.Sync()
+	// and Maintain, which reports the error, syncs the queued entries into the freed space. A spool
+	// file that the index lacks waits for that, or a crash would leave no record of its IDs.
+	if s.history.Sync() != nil {
+		s.mutex.Lock()
+		names = slices.DeleteFunc(names, func(name string) bool {
+			if s.unindexedSpools[name] {
+				s.obsoleteSpools = append(s.obsoleteSpools, name)
+			}
+			return s.unindexedSpools[name]
+		})
+		s.mutex.Unlock()
+	}
 	var lastErr error
 	for _, name := range names {
 		if err := vfs.RemoveIfExists(s.options.FS, s.getSpoolPath(name)); err != nil {

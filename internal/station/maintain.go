@@ -53,7 +53,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {
 		s.stopPrefill()
 	}
-	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.index.Sync())
+	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex())
 	if !isIdle {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {

@@ -236,3 +236,32 @@ func TestRestoredOlderVersionKeepsItsIDAndStaysOlder(t *testing.T) {
 	}
 	requireNoError(t, checkRebuild(f.Station, older.ID, 0, content))
 }
+
+func TestAckOnAFullDiskLeavesARecordOfEachID(t *testing.T) {
+	f := newFixture(t)
+	indexed := f.acceptContent("indexed", []byte("content"))
+	f.runIdleMaintenance(1)
+	unindexed := f.acceptContent("unindexed", []byte("content"))
+	f.hook = func(op vfs.Op, _ string) error {
+		if op == vfs.OpWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	f.acknowledgeFiles(indexed, unindexed)
+	if paths, _ := f.listPayloadFiles(spoolSuffix); len(paths) != 1 {
+		t.Errorf("the spool files are %q, expected only the one that the index lacks", paths)
+	}
+	requireNoError(t, f.Close())
+	f.memory, f.hook = f.memory.Crash(nil), nil
+	f.openStation()
+	for _, accepted := range []Result{indexed, unindexed} {
+		if repeated := f.acceptRequest(newRequest(accepted.Path)); repeated.ID != accepted.ID {
+			t.Errorf("sending %q again returned ID %s, expected %s", accepted.Path, repeated.ID, accepted.ID)
+		}
+	}
+	f.acknowledgeFiles(indexed, unindexed)
+	if paths, _ := f.listPayloadFiles(spoolSuffix); len(paths) > 0 {
+		t.Errorf("with free space the spool files are %q, expected none", paths)
+	}
+}

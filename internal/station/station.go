@@ -98,6 +98,7 @@ type Station struct {
 	spools             map[string]*spoolFile
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
 	obsoleteSpools     []string              // names of the files to delete
+	unindexedSpools    map[string]bool       // names of the files that have no durable index record
 	usedBytes          int64
 	reservedBytes      int64 // by acceptances in progress
 	obsoleteIndexFiles int
@@ -143,9 +144,10 @@ func Open(options Options) (*Station, error) {
 			logger:     options.Logger,
 			files:      map[manifest.FileID]*cachedFile{},
 		},
-		lostSources:  map[manifest.FileID]*source{},
-		shrunkSpools: map[string]*spoolFile{},
-		intake:       intakeMeter{},
+		lostSources:     map[manifest.FileID]*source{},
+		shrunkSpools:    map[string]*spoolFile{},
+		unindexedSpools: map[string]bool{},
+		intake:          intakeMeter{},
 	}
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
