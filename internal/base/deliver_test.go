@@ -187,6 +187,33 @@ func TestIndexDamagedWhileRunningIsRepaired(t *testing.T) {
 	x.expectTree(map[string]*sourceFile{first.versionName("a"): first, second.outputName(): second})
 }
 
+// A start reads none of the entries that the history's summary covers, except to log a delivery.
+func TestInterruptedDeliveryIsLoggedDespiteASummarizedDamagedEntry(t *testing.T) {
+	const summarizedCount = 8192
+	x, first, second := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+	x.sendFiles(first)
+	for sequence := range uint32(summarizedCount) {
+		requireSuccess(t, x.store.history.Append(history.Entry{ID: manifest.FileID{Sequence: sequence}, Outcome: history.Duplicate}))
+	}
+	x.runMaintenance()
+	requireValue(x.fs.Stat(memoryLayout.historyPaths()[0] + ".summary"))
+	withoutSecond := requireValue(vfs.ReadFile(x.fs, memoryLayout.historyPaths()[0]))
+	x.sendFiles(second)
+	x.closeStore()
+	for _, path := range memoryLayout.historyPaths() {
+		x.writeFile(path, withoutSecond)
+	}
+	x.flipBit(memoryLayout.historyPaths()[0], 70)
+	store, observed, err := openStore(x.fs, memoryLayout)
+	requireSuccess(t, err)
+	x.store = store
+	x.runMaintenance()
+	if !observed.delivered[second.ID] {
+		t.Errorf("file %s has no ack after the repair, expected one", second.ID)
+	}
+	x.expectTree(map[string]*sourceFile{first.versionName("a"): first, second.outputName(): second})
+}
+
 func TestLossOfLogAndIndexWaitsForConfirmation(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 2000)
 	for _, path := range memoryLayout.historyPaths() {

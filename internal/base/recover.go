@@ -51,7 +51,8 @@ func (s *Store) recoverState() error {
 	for _, file := range s.files {
 		s.reportPieces(file)
 	}
-	if err := s.logDeliveries(); err != nil && !vfs.IsNoSpace(err) {
+	// Maintain logs them once there is space, or once it has repaired the history.
+	if err := s.logDeliveries(); err != nil && !vfs.IsNoSpace(err) && !errors.Is(err, recordlog.ErrDamaged) {
 		return err
 	}
 	s.assembleReadyFiles()
