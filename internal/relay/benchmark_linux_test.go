@@ -211,15 +211,6 @@ func BenchmarkChurn(b *testing.B) {
 	}
 }
 
-func sumExtentBytes(store *Store) (totalBytes int64) {
-	for entry := range store.index.iterateFiles() {
-		for _, extent := range entry.extents {
-			totalBytes += int64(extent.Length)
-		}
-	}
-	return totalBytes
-}
-
 func settleRandomFiles(store *Store, isSettled []bool, random *rand.Rand) error {
 	for sequence := range isSettled {
 		isSettled[sequence] = isSettled[sequence] || random.IntN(5) == 0

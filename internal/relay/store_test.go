@@ -61,6 +61,15 @@ func TestOpenPieceResumesFromTheLastCommitAfterPowerLoss(t *testing.T) {
 	}
 }
 
+func sumExtentBytes(store *Store) (totalBytes int64) {
+	for entry := range store.index.iterateFiles() {
+		for _, extent := range entry.extents {
+			totalBytes += int64(extent.Length)
+		}
+	}
+	return totalBytes
+}
+
 func TestPrefixHasOneWriterAtItsOwnStripe(t *testing.T) {
 	p := generatePieces(t, 4)[0]
 	store := createStore(t, vfs.NewMemory(), testQuotaBytes)
@@ -78,6 +87,10 @@ func TestPrefixHasOneWriterAtItsOwnStripe(t *testing.T) {
 	writer.Abort()
 	requireSuccess(t, store.commitPieces(p))
 	store.requirePieces(t, p)
+	actual, expected := sumExtentBytes(store.Store), sumExtentBytes(createStore(t, vfs.NewMemory(), testQuotaBytes, p).Store)
+	if prefixes := store.index.prefixes; actual != expected || len(prefixes) > 0 {
+		t.Errorf("duplicates left %d bytes of pieces and %d prefixes, expected the %d bytes of one copy", actual, len(prefixes), expected)
+	}
 	requireSuccess(t, store.settleFiles(0))
 	if usage := store.GetUsage(); usage.UsedBytes != 0 {
 		t.Errorf("usage after duplicates and the ack = %+v, expected 0 used bytes", usage)

@@ -155,10 +155,14 @@ func (c *mockContact) sendHello(reading clock.Reading) {
 	c.sendFrame(frameHello, custody.AppendSummary(wire.AppendVarint([]byte{byte(reading.Quality)}, reading.Time), custody.NewSummary(c.ID)))
 }
 
+func encodeRecordsBody(record *custody.Record) []byte {
+	return wire.AppendBytes([]byte{1}, record.Encoded)
+}
+
 func (c *mockContact) sendRecords(records ...*custody.Record) {
 	c.t.Helper()
 	for _, record := range records {
-		c.sendFrame(frameRecords, wire.AppendBytes([]byte{1}, record.Encoded))
+		c.sendFrame(frameRecords, encodeRecordsBody(record))
 		c.sentCount++
 	}
 }
@@ -167,10 +171,14 @@ func (c *mockContact) sendRecords(records ...*custody.Record) {
 func (m *mockRelay) spreadRecords(peer *clitest.Node, records ...*custody.Record) {
 	m.t.Helper()
 	c := m.beginContact(peer)
-	for batch := range slices.Chunk(records, 256) { // The peer ends a contact whose frames stay unread.
-		c.sendRecords(batch...)
-		c.waitUntilIdle()
-	}
+	// The peer ends a contact whose frames stay unread, and a pause for reading would slow a flood.
+	c.sentCount += uint64(len(records))
+	go func() {
+		for _, record := range records {
+			_ = c.writeFrame(frameRecords, encodeRecordsBody(record)) // waitUntilIdle reports a broken connection
+		}
+	}()
+	c.waitUntilIdle()
 	c.endContact()
 }
 

@@ -2,6 +2,7 @@ package compare_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -11,7 +12,8 @@ import (
 	"courier/internal/simulator/compare"
 )
 
-// Ten relays vanish at once. One contact decides the byte_p99 of a seed, so ratios are medians of five.
+// Ten relays vanish at once. One contact decides the byte_p99 of a seed, so ratios are averages of five.
+// The median alone would leave two seeds unlimited, so the geometric mean has the same limit.
 func TestDeadOrAwayRelays(t *testing.T) {
 	const seedCount, maxRatio = 5, 1.15
 	for _, relayCount := range []int{16, 30} {
@@ -32,8 +34,11 @@ site_km.base = 250`, relayCount), 1+seed)
 				offered = append(offered, float64(outcome.Dropout.OfferedByteP99/oracle.OfferedByteP99))
 				unrepaired = append(unrepaired, float64(control.HeldByteP99/oracle.HeldByteP99))
 			}
-			if computeMedian(held) > maxRatio || computeMedian(offered) > maxRatio {
-				t.Errorf("byte_p99 relative to the oracle's is %.2f for held and %.2f for new files, expected medians of at most %v", held, offered, maxRatio)
+			if max(computeMedian(held), computeMedian(offered), computeGeometricMean(held), computeGeometricMean(offered)) > maxRatio {
+				t.Errorf("byte_p99 relative to the oracle's is %.2f for held and %.2f for new files, expected medians and geometric means of at most %v", held, offered, maxRatio)
+			}
+			if relayCount == 30 && max(held[0], offered[0]) > maxRatio {
+				t.Errorf("seed 1 has the ratios %.2f for held and %.2f for new files, expected at most %v", held[0], offered[0], maxRatio)
 			}
 			if computeMedian(unrepaired) <= maxRatio {
 				t.Errorf("without repair the ratios of held files are %.2f: the scenario needs no repair", unrepaired)
@@ -45,4 +50,12 @@ site_km.base = 250`, relayCount), 1+seed)
 
 func computeMedian(values []float64) float64 {
 	return slices.Sorted(slices.Values(values))[len(values)/2]
+}
+
+func computeGeometricMean(values []float64) float64 {
+	product := 1.0
+	for _, value := range values {
+		product *= value
+	}
+	return math.Pow(product, 1/float64(len(values)))
 }
