@@ -1,6 +1,7 @@
 package base
 
 import (
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -72,6 +73,36 @@ func TestFailedFsyncDuringArrivalDeliversNothing(t *testing.T) {
 	}
 	x.expectTree(nil)
 	x.sendPieces(f, 0)
+	x.expectTree(map[string]*sourceFile{f.outputName(): f})
+}
+
+func TestFsyncThatFailsJustBeforeAssemblyDeliversNothing(t *testing.T) {
+	var mustFail atomic.Bool
+	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
+		if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && mustFail.Swap(false) {
+			return syscall.EIO
+		}
+		return nil
+	}), "/")
+	f := newSource(1, "a", 7000)
+	createPiece := x.store.PrepareFile(f.manifest)
+	for index := range f.K - 1 {
+		requireSuccess(t, writeRange(createPiece, f, piece.Range{Index: index}, f.sealPiece(index)), x.store.Commit())
+	}
+	ioMutex := &x.store.files[f.ID].ioMutex
+	ioMutex.RLock()
+	requireSuccess(t, writeRange(createPiece, f, piece.Range{Index: f.K - 1}, f.sealPiece(f.K-1)))
+	for ; ioMutex.TryRLock(); runtime.Gosched() { // until the assembly waits for the lock
+		ioMutex.RUnlock()
+	}
+	mustFail.Store(true)
+	if x.store.commitChanges() == nil {
+		t.Error("the commit succeeded, expected the error of the fsync")
+	}
+	ioMutex.RUnlock()
+	requireSuccess(t, x.store.Commit())
+	x.expectTree(nil)
+	x.sendPieces(f, f.K-1)
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})
 }
 

@@ -76,12 +76,12 @@ func (s *Store) assembleIfReady(file *stagedFile) error {
 	return nil
 }
 
-// takeArrivalHash reports whether the whole file was written and had its SHA-256 as it arrived. Every
+// takeArrivalHash reports whether the whole file had its SHA-256 as it arrived, and has lost no block. Every
 // later assembly reads the file. It requires ioMutex exclusively, and Store.mutex.
 func (f *stagedFile) takeArrivalHash() bool {
 	hash := f.arrivalHash
 	f.arrivalHash = nil
-	return hash != nil && hash.writtenBytes == f.SizeBytes && !f.data.hasLostWrites() && hash.Matches()
+	return hash != nil && hash.writtenBytes == f.SizeBytes && f.isDecodable() && !f.data.hasLostWrites() && hash.Matches()
 }
 
 // assembleFile makes file.data the complete file, with its final attributes.
