@@ -52,6 +52,9 @@ MUTATIONS = {
     "arrival-hash-check": Mutation(
         "internal/base", " && hash.Matches()", "",
         (Test("internal/base", "TestWrongFileThatArrivesInOrderIsNotDelivered"),)),
+    "checkpoint-check": Mutation(
+        "internal/manifest", "range c.segments[:last]", "range c.segments[:0]",
+        (Test("internal/manifest", "TestHashCheckAcceptsExactlyTheContentWithTheSHA256"),)),
     "duplicate-check": Mutation(
         "internal/base", "if !d.file.secret.Again {", "if false {",
         (Test("internal/base", "TestMovedFileIsDeliveredAgainOnlyOnRequest"), PROMISE_CHECK)),
