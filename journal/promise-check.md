@@ -55,6 +55,48 @@ or after a second without one.
    `source-lost`. The earlier runs, of 630,000 files, had not met it. The station now also matches lost versions;
    `TestRestoredOlderVersionKeepsItsIDAndStaysOlder` fails without that. That test is the evidence for the fix: the two later
    runs restored only one damaged source each.
+3. **An ack on a full disk erased every record of an ID** (seed 5007). The station removed the spool file although it could
+   sync neither its index nor its history. After a crash, a repeated `send` created a second ID; the base still delivered once.
+   Syncing the index at each acceptance would cost an fsync, and can fail too. A spool file that the index lacks now stays until
+   the history is synced, so a full disk frees the last second's files later (`TestAckOnAFullDiskLeavesARecordOfEachID`).
+
+### Found by reading
+
+The piece layout, the base's hashing, the history's start and admission were then rewritten. Reading that diff gave four bugs
+which the check had not met. Each test failed before its fix.
+
+| Bug | Fix | Test |
+| --- | --- | --- |
+| An fsync failed while the assembly of a file that was hashed on arrival waited for its lock. The file was delivered and acked with writes that may have been lost. | The arrival hash counts only while every block is present. | `TestFsyncThatFailsJustBeforeAssemblyDeliversNothing` |
+| A start from the summary no longer repairs old entries. An interrupted delivery whose previous version had a damaged entry failed every start. | The start leaves it to maintenance. | `TestInterruptedDeliveryIsLoggedDespiteASummarizedDamagedEntry` |
+| Large files waited for an older one that is never settled: one whose piece fits no relay, or a relay's piece of a lost source. | They wait only for a file that can take the disk, and for one with fewer than k known pieces only 30 days. | `TestUncarriableFileDoesNotBlockOversizeFile`, `TestUncarriableFileDoesNotClaimBaseSpace`, `TestLostFileDoesNotBlockOversizeFileAtARelay` |
+| After 30 days a relay filled every carrier with the same indexes of an oversize file. The previous row's last test showed it. | Indexes that no carrier has go first. | That test, and `TestOldOversizeFileIsForwardedBeforeItIsCopied`, written after the fix |
+
+Hashing from checkpoints does prove the file's SHA-256: the first segment starts from the initial value, and each must end in the
+value from which the next starts. It proves it of the bytes passed to successful writes, not of the disk. The earlier read-back
+mostly came from the page cache, so it proved little more, but the unchecked window now lasts a whole transfer. P2 says so.
+
+Not fixed: a file that fits on relays but not at the base still holds their space and later oversize files until it is expired.
+By reading, a relay's fragments can keep an ack from restoring up to two pages per extent, which admission's argument ignores.
+
+## Review of changed tests
+
+Every change to an existing test during that rewrite was read by someone who had not made it. Those not listed only
+follow a new signature or layout, or add cases.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `TestDeadOrAwayRelays` | The median of five seeds and two fleets, instead of one seed | Weaker: the previous policy passed with ratios of up to 2.21. The geometric mean (1.27 against 1.08) and the original seed now have the limit too. |
+| `TestPrefixHasOneWriterAtItsOwnStripe` | No space used after the ack, instead of one copy before it | Weaker: a duplicate could stay until the ack. It now requires both. |
+| `TestFloodOfHintsFitsInARelaysMemory` | Three authors; then a pause after every 256 records | The pause eased the flood. The mock now reads while it writes; the peak is 176 MiB. |
+| `TestDuplicatePieces` | Its original workload again | Stricter: the previous policy fails with 2.2%. The new one also passes the eased workload. |
+| `TestReadOfReusedSpaceSendsNoForeignBlock` | A full store, to force the reuse | As strict: it fails without the checksum's salt. |
+| `TestReplacedHintsDoNotAccumulateForASlowPeer` | Another kind of hint, of the same size | As strict |
+| `TestParityCache` | 168 reads instead of 30 | As strict: one pass of the new layout, where two need 320 |
+| `TestStripesCoverTheFileWithLittlePadding` | Up to 4 KiB of padding per piece, instead of 1 byte | Follows the format |
+| `TestUnavailablePathsGoToVersions` | The unordered version has another epoch | Necessary: one run's versions are now always ordered |
+| `TestEmptiedStationWithAnUnsetClockSupersedesItsEarlierVersions` | Five paths instead of two | Stricter. The bound by modification time moved to `TestNewVersionsAscend`. |
+| `TestRunbook` | A restored base needs `courier confirm` | Follows the product, which now stops at an unknown ack |
 
 ## Errors in the check
 
@@ -86,11 +128,13 @@ A second model reviewed and accepted each replacement; the third only from its d
 | piece fsync | `relay.TestFaultsLoseNoConfirmedPiece` | a confirmed piece is lost or corrupt |
 | delivery fsync | `base.TestFaultAtEveryOperationDeliversExactlyOnce` | the uplink's file is partial or corrupt |
 | hash check | `base.TestHashMismatchDecodesOtherSubsets` | the wrong file is delivered |
+| hash check on arrival | `base.TestWrongFileThatArrivesInOrderIsNotDelivered` | the wrong file is delivered |
+| comparison of the checkpoints | `manifest.TestHashCheckAcceptsExactlyTheContentWithTheSHA256` | wrong content matches |
 | duplicate check | `base.TestMovedFileIsDeliveredAgainOnlyOnRequest`; the promise check | a second copy; "delivered twice" |
 | epoch change | `station.TestOldAckCoversNoFileOfARestoredStation`; the promise check | an old ack covers the new file; contacts never become done |
 | (an ack also covers the next ID) | the promise check | a file is listed as delivered before it appears |
 
-The promise check cannot notice the first four. SIGKILL keeps the page cache, and every flipped byte is caught by a block's
+The promise check cannot notice the first six. SIGKILL keeps the page cache, and every flipped byte is caught by a block's
 checksum before the hash sees it. `TestCheckerJudgesExampleHistories` makes each rule fail on a written-out history.
 
 ## Runs
