@@ -42,10 +42,45 @@ files undelivered. The price is now a share of the file's own possible cost. See
 | 0, square root | 0.6 | 185 h | 38 h |
 
 Least-sent epidemic took 620 h on seed 1, and did not deliver 99% on seed 2. An early price taxes fleets
-whose disks never fill: `acklag` took 72.0 h with a price from 0.3 and 67.9 h with none. The default starts
-at 0.3 and rises to 0.6; with the later time scale it gave 165 h on seed 1. The bound, which ignores
-quotas, is 36 h, and relays still refuse pieces for space there. A price from the forecast fill at the
-time of the ack was not tried.
+whose disks never fill: `acklag` took 72.0 h with a price from 0.3 and 67.9 h with none. The first default started
+at 0.3 and rose to 0.6; with the later time scale it gave 165 h on seed 1. The bound, which ignores
+quotas, is 36 h, and relays still refuse pieces for space there.
+
+## The forecast fill
+`small-disk` still had a median of 69 h, against 42 h for `custody`. A trace of seed 2 showed why. Trucks
+have the only windows that can carry the load, but reached the station with 155 of 200 GB used, and took
+38 GB of a window of 139 GB. Feeders had filled the carriers on their way back: 9.3 TB, of which 61% was
+already delivered. Drones and snowmobiles were never full.
+
+A relay now adds to the fill of a peer that comes from the base what that peer can load in two visits of
+the station, and sends nothing priced beyond a full disk. Seeds 1 to 5, files merged to 500 MB; the noise
+of `byte_p99` is about 7 h.
+
+| change | `byte_p99` | `byte_p50` | kept |
+| --- | --- | --- | --- |
+| before | 196 h | 69 h | |
+| the station pays the same price as relays; nothing beyond a full disk | 188 h | 65 h | yes |
+| and the forecast fill | 168 h | 38 h | yes |
+| **and the price starts at 0.5** | **155 h** | **39 h** | yes |
+| instead at 0.7 | 154 h | 40 h | no |
+| default, with 3.2 visits | 159 h | 39 h | no |
+| default, urgent files priced and no share for overdue files | 161 h | 39 h | no |
+| default, windows at 0.8 of their size, not 1.2 | 155 h | 51 h | no |
+
+On seeds 6 to 10 the default gave 150 h and 42 h. The later start also ends the tax on `acklag`: 61.7 h
+against 65.1 h. `govan` and `funnel` never reach the price. With relay clock resets `byte_p99` changed by
+a factor of 0.91 to 1.05 on those five seeds, so the 1.14 that one seed had shown before did not recur.
+
+Two more variants lost in an earlier version, whose own result was 162 h and 37 h. A price on an empty disk
+too gave 188 h and 31 h. A surcharge on copies that get no closer to the base gave 174 h and 40 h.
+
+The tail stays near 150 h because that is one ack round trip plus one trip. On seed 2, 4% of the bytes
+took over 100 h, and about nine tenths of those had been on a carrier that reached the base in time, with
+windows too short for its load. The carriers' disks and windows hold about 1.7 times the offered bytes,
+so there is no room for a second copy of everything. Parity spread over several carriers was not tried here.
+
+Refusals of completing offers fell from 82,000 to about 300 a run, partly because senders
+[no longer offer](admission.md#offers-to-a-full-relay) what cannot fit.
 
 ## Duplicate indexes
 A cut leaves the lowest indexes of a transfer, so two cut copies from one set overlap. Large files now

@@ -33,6 +33,10 @@ The first version counted pieces. The base picks the lowest indexes that it lack
 for a relay, so both got the same ones. Over seeds 1 to 10 the final version has 76, 15.1 and 26 s against
 276, 20.5 and 60 s for `epidemic` with 1 TB, and 503, 47 and 220 s against 1,952, 170 and 452 s with 7 TB.
 
+Slices have a cost. A file has one open offer per contact, so a lone large file on a single link waits for a
+confirmation after each slice. With real processes on loopback of a busy VM, 1 GB from a station to the
+base took 4.9 and 6.1 s, against 2.5 and 4.7 s with `first`. A second file fills those gaps.
+
 ## Wrong guesses about urgent files
 - **They wait behind large files.** Preempting a stream with the abort frame was designed and not
   built. Of 7.7 s on `hdtn-10nodes`, 6 s were the simulator's: an idle link reacted within 10 s, where a
