@@ -56,7 +56,6 @@ type planner struct {
 	// overdueFiles and then overdueCohorts are the overdue files, oldest first.
 	overdueFiles   []*scheduler.File
 	overdueCohorts []*cohort
-	overdueHours   float32
 
 	rankedBytes, overdueBytes float32
 }
@@ -199,7 +198,7 @@ func (p *planner) makePlan() {
 	}
 	p.valuation.orderLoads(&p.snapshot, costs, p.policy.refreshFutures(now, &p.snapshot))
 	p.valuation.simulateFutures(&p.snapshot, p.policy.getFutures)
-	p.overdueHours = p.policy.getOverdueHours(now)
+	overdueHours := p.policy.getOverdueHours(now)
 	for index, l := range p.valuation.loads {
 		if l.files == nil {
 			continue
@@ -210,7 +209,7 @@ func (p *planner) makePlan() {
 				p.displacedLoads.Push(index, rank)
 			}
 		}
-		if l.ageHours > p.overdueHours {
+		if l.ageHours > overdueHours {
 			p.overdueCohorts = append(p.overdueCohorts, l.cohort)
 		}
 	}
@@ -222,13 +221,11 @@ func (p *planner) rankLoad(index int) (rank float64, isWorthSending bool) {
 	if l.priority == manifest.PriorityUrgent {
 		return urgentRank + rank, true
 	}
-	isAbovePrice := rank > p.prices.link
-	rank *= computeBacklogFactor(l, p.policy.scaleHours, p.overdueHours)
 	// Admission is free of deadlock only if a station completes the files that a relay has started.
 	if p.isStation && slices.ContainsFunc(l.members, func(m member) bool { return m.holder == peerIndex }) {
 		return rank, true
 	}
-	return rank, gain >= p.prices.getDiskPrice(l) && (isAbovePrice || p.needsProtection(l.cohort))
+	return rank, gain >= p.prices.getDiskPrice(l) && (rank > p.prices.link || p.needsProtection(l.cohort))
 }
 
 func (p *planner) needsProtection(c *cohort) bool {
