@@ -36,6 +36,9 @@ is due. The chosen design beats the earlier oracle, which knew only the five rel
 On `dropout`, seeds 1 to 8, held files took 31.6 h without outages, 29.2 h at a rate of 0.01 and 27.4 h at
 0.05. New files took 26.8 and 26.9 h.
 
+On 20 seeds, rates from 0.05 to 0.4, a growth of 0.97 and four times the samples were all within 7% of each other.
+One seed's ratio to the oracle has a standard deviation of 10 to 20%, because a single contact decides it.
+
 ## Costs
 - Repair displaces new files on the fleet of 16: they take 87.0 h instead of 79.7.
 - `govan` at 1.9 times its load takes 77.1 h instead of 75.5 (3 seeds, within their noise).

@@ -49,6 +49,18 @@ Geometric means in hours over 3 or 4 seeds, before and after commit a522ed2, whi
 
 I had left `funnel` out of the designs, and it lost 9%. The constants were then tuned again with it.
 
+## The median on acklag
+`first` has a `byte_p50` of 18.3 h there (seeds 1 to 4), because it sends new files before backups.
+
+| change | `byte_p50` | `byte_p99` |
+| --- | --- | --- |
+| none | 19.1 | 60.2 |
+| weight of the news age in the time scale 0.25, not 0.1 | 18.5 | 68.6 |
+| extra cost rate of 10 while a file is younger than about 1.7 time scales | 18.5 | 59.2 |
+| the same with 30 | 15.8 | 83.2 |
+
+The third row looks free, but a rate of 8 cost `govan` 2.7% of `byte_p99`, the figure that matters most. None was kept.
+
 ## What did not help at the reference load
 | idea | tail | link bytes |
 | --- | --- | --- |
