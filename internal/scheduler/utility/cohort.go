@@ -339,11 +339,11 @@ func (b *cohortBuilder) addCohort(c cohort) {
 	b.cohorts = append(b.cohorts, c)
 }
 
-func (b *cohortBuilder) indexHolder(id fleet.NodeID) int32 {
-	index, isIndexed := b.holderIndexes[id]
+func (s *snapshot) indexHolder(id fleet.NodeID) int32 {
+	index, isIndexed := s.holderIndexes[id]
 	if !isIndexed {
-		index = int32(len(b.holders))
-		b.holderIndexes[id], b.holders = index, append(b.holders, id)
+		index = int32(len(s.holders))
+		s.holderIndexes[id], s.holders = index, append(s.holders, id)
 	}
 	return index
 }

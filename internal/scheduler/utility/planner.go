@@ -197,7 +197,7 @@ func (p *planner) makePlan() {
 		costs = baseCosts
 	}
 	p.valuation.orderLoads(&p.snapshot, costs, p.policy.refreshFutures(now, &p.snapshot))
-	p.valuation.simulateFutures(&p.snapshot, p.policy.getFutures)
+	p.valuation.simulateFutures(&p.snapshot, p.getHolderFutures)
 	overdueHours := p.policy.getOverdueHours(now)
 	for index, l := range p.valuation.loads {
 		if l.files == nil {
@@ -238,6 +238,7 @@ func (p *planner) needsProtection(c *cohort) bool {
 func (p *planner) chooseCohort() *scheduler.File {
 	const rankTolerance = 0.95
 	index, _ := p.queue.Pop()
+	p.addNewHolders(index)
 	rank, isWorthSending := p.rankLoad(index)
 	if !isWorthSending {
 		return nil
