@@ -50,8 +50,9 @@ HEADROOM_BASELINES = {"custody": ("custody:order=oldest",), "epidemic": ("epidem
 TARGET_BASELINES = ("custody", "spray")
 MERGED_PRESETS = {*REFERENCE_PRESETS, *OTHER_PRESETS} - {"three"}
 SEARCH_MERGE_SIZE = "1GB"
-# Stage 2 tunes the baselines within this factor of the best byte_p99.
+# Stage 2 tunes the baselines within this factor of the best byte_p99. On the traces, flooding is at the bound.
 TUNING_FACTORS = dict.fromkeys(SCENARIOS, 1.1) | dict.fromkeys(REFERENCE_PRESETS, 1.25)
+TUNING_FACTORS |= dict.fromkeys(("dieselnet", "hyccups", "mit-reality"), 0)
 # Stage 3 runs those within the factor by which merging can raise their byte_p99 (journal/baselines.md).
 MERGE_PENALTIES = dict.fromkeys(TUNED_BASELINES, 1.05) | {"epidemic": 1.2, "maxprop": 1.2}
 
@@ -118,6 +119,8 @@ def list_untuned_runs(_result_directory: Path, scenario: str, seed: int) -> list
     if scenario in HEADROOM_PRESETS:
         return [Run(scenario, seed, *item) for item in (runs | HEADROOM_BASELINES).items() if seed == SEEDS[0]]
     runs |= {"first": ("first",), "utility-reset": ("utility", "--reset-relay-clocks")}
+    if scenario == "small-disk":  # at full size, one run takes over 10 minutes
+        runs["first"] += ("--merge-below", SEARCH_MERGE_SIZE)
     if scenario == "govan":
         runs |= {f"{name}-sustained": (name, "--deadline", "72h") for name in ("bound", "utility")}
     if scenario == "dropout":
