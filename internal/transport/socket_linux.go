@@ -9,23 +9,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// sendBufferBytes, which the kernel doubles, fills 1 Gbit/s at a 30 ms round trip. Autotuning stops
-// at half of that and reaches 685 Mbit/s. See journal/congestion-control.md.
-const sendBufferBytes = 4 << 20
+// Values of SO_SNDBUF, which the kernel doubles. See journal/congestion-control.md.
+const (
+	// minSendBufferBytes is where autotuning stops, at 685 Mbit/s for a 30 ms round trip.
+	minSendBufferBytes = 4 << 20
+	// maxSendBufferBytes keeps 1 Gbit/s flowing at that round trip while losses are repaired.
+	maxSendBufferBytes = 16 << 20
+)
 
-// allowsSendBuffer reports whether SO_SNDBUF can reach sendBufferBytes. With a lower wmem_max the
-// kernel would silently fix the buffer below the size that autotuning reaches.
-var allowsSendBuffer = sync.OnceValue(func() bool {
-	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max") // no text fails to parse
-	maxBytes, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	return err == nil && maxBytes >= sendBufferBytes
+// readSendBufferLimit returns the value to which the kernel silently reduces SO_SNDBUF, or 0 if unknown.
+var readSendBufferLimit = sync.OnceValue(func() int {
+	text, _ := os.ReadFile("/proc/sys/net/core/wmem_max")
+	limitBytes, _ := strconv.Atoi(strings.TrimSpace(string(text)))
+	return limitBytes
 })
 
+// enlargeSendBuffer keeps autotuning, which the option switches off, if the kernel's limit is low.
 func enlargeSendBuffer(descriptor int) error {
-	if !allowsSendBuffer() {
+	if readSendBufferLimit() < minSendBufferBytes {
 		return nil
 	}
-	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, sendBufferBytes)
+	return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, maxSendBufferBytes)
 }
 
 // selectBBR fails if the kernel's tcp_bbr module is not loaded. CUBIC, the usual default, treats
