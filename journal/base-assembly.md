@@ -55,6 +55,7 @@ The limit on creations stays: 10 kB files used 5.6 s of CPU (4.4 to 8.4) with it
 Files of 40 MB run at the speed of the disk, and at half of it from parity only, which is written twice. A single
 large file takes the write plus the hash, because pieces arrive one after another and no stripe is complete before
 the last piece. Sending stripe by stripe would overlap the two, but a cut would then leave k prefixes and no piece.
+[contiguous-pieces.md](contiguous-pieces.md) has the later change that does overlap them.
 
 ## After a hash mismatch
 

@@ -84,6 +84,8 @@ Measured like the first table, on mixed files. Each alternative is an edit of on
 
 ## Misses
 
+[pipeline-cpu.md](pipeline-cpu.md) and [contiguous-pieces.md](contiguous-pieces.md) continue from the first two.
+
 **CPU: 9.2 s/GB against a roofline of 4.0.** `perf record` of a run that used 9.5, in CPU s/GB:
 
 | | pipeline | roofline |
