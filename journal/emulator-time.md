@@ -97,3 +97,27 @@ covers the first 10 to 15 GB under a load average of about 200.
 The whole day averaged 125 MB/s. Half of the emulator's remaining CPU time is writing the offered files to the page cache.
 My first scenario rotated four relays. In the simulator the station then sent every file three times before its ack
 returned, which the disk could not have written in an hour, so the day has one relay at a time.
+
+## Where a full-count run spends its CPU
+
+`perf` over three days of `govan` at scale 0.0005, with `utility`: relays 655 s, station 130 s, base 39 s, and the emulator 12% of the samples.
+
+| share of a relay's CPU time | |
+| --- | --- |
+| Ed25519: pieces, gossip records, manifests | 35%, 6%, 3% |
+| the Go scheduler and its monitor thread | 15% |
+| reading and writing packs | 10% |
+| everything under the node's mutex, including the planner | 4% |
+
+I expected the planner to matter, and it does not. Variants on 0.1 days, run at the same time, once each:
+
+| | CPU s: all | relays | station | largest relay MiB |
+| --- | --- | --- | --- | --- |
+| a slice polls the whole status | 115 | 70 | 25 | 66 |
+| it polls the contacts and reads the status once (chosen) | 107 | 69 | 18 | 64 |
+| and relays have `GOMAXPROCS=2` instead of 4 | 100 | 63 | 18 | 63 |
+| and relays have `GOMAXPROCS=1` | 94 | 57 | 18 | 60 |
+
+Relays keep four threads: their computers have four cores, and the emulation is meant to find races and to measure RSS. Precomputed
+tables for a station's key might save a fifth of the total. I did not build them: the cost per piece matters only when pieces are a
+thousandth of their real size, and that does not justify replacing the standard library's verification.
