@@ -12,33 +12,32 @@ import (
 	"courier/internal/simulator/compare"
 )
 
-// Ten relays vanish at once. One contact decides the byte_p99 of a seed, so ratios are averages of five.
-// The median alone would leave two seeds unlimited, so the geometric mean has the same limit.
+// Ten relays vanish at once. One contact decides the byte_p99 of a seed, whose ratio therefore varies by
+// 20% with any change. The median alone would leave half of the seeds unlimited. See journal/promise-check.md.
 func TestDeadOrAwayRelays(t *testing.T) {
-	const seedCount, maxRatio = 5, 1.15
-	for _, relayCount := range []int{16, 30} {
+	const controlSeedCount, maxRatio = 5, 1.15
+	for relayCount, seedCount := range map[int]uint32{16: 5, 30: 16} {
 		t.Run(fmt.Sprintf("%d relays", relayCount), func(t *testing.T) {
 			t.Parallel()
 			var held, offered, unrepaired []float64
-			for seed := range uint32(seedCount) {
+			for seed := range seedCount {
 				s := scenariotest.Generate(t, regressionWorkload+fmt.Sprintf(`
 files_per_day = 600
 dropout_day = 3.5
 groups = [{ kind = "snowmobile", count = %d, route = ["station", "base"] }]
-site_km.base = 250`, relayCount), 1+seed)
+site_km.base = 250`, relayCount), 1+seed).MergeSmallFiles(300e6)
 				outcome := runPolicy(t, compare.Runner{}, s, policy.DefaultName)
 				requireAllDelivered(t, outcome)
 				oracle := runPolicy(t, compare.Runner{Options: simulator.Options{DeathOracle: true}}, s, policy.DefaultName).Dropout
-				control := runPolicy(t, compare.Runner{}, s, "utility-never-repair").Dropout
 				held = append(held, float64(outcome.Dropout.HeldByteP99/oracle.HeldByteP99))
 				offered = append(offered, float64(outcome.Dropout.OfferedByteP99/oracle.OfferedByteP99))
-				unrepaired = append(unrepaired, float64(control.HeldByteP99/oracle.HeldByteP99))
+				if seed < controlSeedCount {
+					control := runPolicy(t, compare.Runner{}, s, "utility-never-repair").Dropout
+					unrepaired = append(unrepaired, float64(control.HeldByteP99/oracle.HeldByteP99))
+				}
 			}
 			if max(computeMedian(held), computeMedian(offered), computeGeometricMean(held), computeGeometricMean(offered)) > maxRatio {
 				t.Errorf("byte_p99 relative to the oracle's is %.2f for held and %.2f for new files, expected medians and geometric means of at most %v", held, offered, maxRatio)
-			}
-			if relayCount == 30 && max(held[0], offered[0]) > maxRatio {
-				t.Errorf("seed 1 has the ratios %.2f for held and %.2f for new files, expected at most %v", held[0], offered[0], maxRatio)
 			}
 			if computeMedian(unrepaired) <= maxRatio {
 				t.Errorf("without repair the ratios of held files are %.2f: the scenario needs no repair", unrepaired)
