@@ -86,7 +86,7 @@ follow a new signature or layout, or add cases.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `TestDeadOrAwayRelays` | The median of five seeds and two fleets, instead of one seed | Weaker: the previous policy passed with ratios of up to 2.21. The geometric mean (1.27 against 1.08) and the original seed now have the limit too. |
+| `TestDeadOrAwayRelays` | The median of five seeds and two fleets, instead of one seed | Weaker: the previous policy passed with ratios of up to 2.21. Replaced, as described below. |
 | `TestPrefixHasOneWriterAtItsOwnStripe` | No space used after the ack, instead of one copy before it | Weaker: a duplicate could stay until the ack. It now requires both. |
 | `TestFloodOfHintsFitsInARelaysMemory` | Three authors; then a pause after every 256 records | The pause eased the flood. The mock now reads while it writes; the peak is 176 MiB. |
 | `TestDuplicatePieces` | Its original workload again | Stricter: the previous policy fails with 2.2%. The new one also passes the eased workload. |
@@ -97,6 +97,21 @@ follow a new signature or layout, or add cases.
 | `TestUnavailablePathsGoToVersions` | The unordered version has another epoch | Necessary: one run's versions are now always ordered |
 | `TestEmptiedStationWithAnUnsetClockSupersedesItsEarlierVersions` | Five paths instead of two | Stricter. The bound by modification time moved to `TestNewVersionsAscend`. |
 | `TestRunbook` | A restored base needs `courier confirm` | Follows the product, which now stops at an unknown ack |
+
+The dropout test first gained a limit on the geometric mean, and on the original seed. The next change of the scheduler (ed7844d)
+failed it. These are geometric means for the held files, with 30 relays and files merged to 300 MB:
+
+| Policy | Ratio to the oracle, 5 seeds | 16 seeds | 40 seeds | `byte_p99`, 40 seeds |
+| --- | --- | --- | --- | --- |
+| b889b15 | 1.47 | 1.28 | 1.28 | 62.4 h |
+| before ed7844d | 1.13 | 1.04 | 1.04 | 40.3 h |
+| ed7844d | 1.21 | 1.10 | 1.11 | 41.4 h |
+| ed7844d without outages | 1.44 | 1.46 | 1.37 | 66.4 h |
+
+The change costs 2.5%, with a standard error of 2.7%; the rest of its ratio is a faster oracle. So five seeds, and above all one,
+measure noise. The test now limits the median and the geometric mean of 16 seeds to the same 1.15, which rejects the first and the last row.
+With 16 relays it keeps five seeds: even 40 do not separate those rows from the limit. A harmless change can still fail it, because
+the standard error of 16 seeds is about 4%.
 
 ## Errors in the check
 
@@ -117,6 +132,16 @@ follow a new signature or layout, or add cases.
    a holder after receiving its revocation would be excused, which `TestRevocationSpreadsEndsContactAndPurgesCustody` covers.
 
 A second model reviewed and accepted each replacement; the third only from its description, as it only adds load.
+
+Two more expectations could not be met by any version of the product. Each took about 90 trials to appear once.
+
+5. **Pieces of lost files filled the base** (seed 5127). Eight flipped bytes on the only holder, and a wiped station, left
+   k - 1 pieces of eight files in 14.4 MB of a 16 MiB quota. P4 forbids their eviction and P1 exceeding the quota, so three
+   files of 4 to 5 MB waited. The runbook expires lost files, and the check had omitted that step. It now takes it, only in a
+   stalled trial whose base is nearly full, and judges those files as if it had not.
+6. **Both copies of a name were destroyed** (seed 5117): a spool file's directory beyond its parity, and then the index. The check
+   required `source-lost` with the name. It now excuses what vanishes at that one restart, if both faults were injected and
+   the station warns of it. This narrows the check. A third copy would only move the limit to three faults.
 
 ## The checks can fail
 

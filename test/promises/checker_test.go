@@ -55,6 +55,7 @@ type idState struct {
 	isStoreLost bool // an injected fault may have taken the source
 	isAcked     bool
 	expiryIndex int
+	isCleanedUp bool     // the expiry followed the loss
 	protectedBy []holder // the holders when the station last called the file protected
 }
 
@@ -85,6 +86,8 @@ type nodeState struct {
 	flippedBytes  int
 	withdrawals   []withdrawal
 	exceedsParity bool
+	hasLostNames  bool // the index was damaged too, and it had the only other copy of a path
+	freeBytes     int64
 }
 
 // hasLostStoreSince reports whether the node lost all or part of its store after the event at index.
@@ -240,7 +243,7 @@ func (e listingEvent) applyTo(c *checker) {
 	} else {
 		c.checkPieces(node, lines)
 	}
-	node.role, node.lines = e.Role, lines
+	node.role, node.lines, node.freeBytes = e.Role, lines, e.QuotaBytes-e.UsedBytes
 	c.counts["listings"]++
 }
 
@@ -250,6 +253,9 @@ func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[str
 		switch line := lines[id.id]; {
 		case id.heldIndex > e.StartIndex || line.isPending():
 		case line.State == stateSourceLost && line.Path == id.file.Path && station.exceedsParity:
+		case station.hasLostNames && e.HasUnreadableSpool && line.Path == "":
+			id.isStoreLost = true
+			delete(station.held, id.id)
 		default:
 			if !id.isSettledBefore(c.index) {
 				c.reportViolation(ruleRetention, "%s no longer has the source of %s, and lists it as %q", e.Node, id, line.State)
@@ -257,6 +263,7 @@ func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[str
 			delete(station.held, id.id)
 		}
 	}
+	station.hasLostNames = false // only the first listing after that fault
 	for _, line := range lines {
 		if !line.isPending() {
 			continue
@@ -337,6 +344,14 @@ func (e expiryEvent) applyTo(c *checker) {
 	}
 }
 
+func (e cleanupEvent) applyTo(c *checker) {
+	expiryEvent(e).applyTo(c)
+	for _, text := range e.IDs {
+		c.getID(text).isCleanedUp = true
+	}
+	c.counts["lost files expired to free the base"] += len(e.IDs)
+}
+
 func (e faultEvent) applyTo(c *checker) {
 	c.counts[formatFaultCount(e.Role, e.Kind)]++
 	if e.Role == roleLink {
@@ -350,6 +365,8 @@ func (e faultEvent) applyTo(c *checker) {
 		node.damageIndex = c.index
 		node.flippedBytes += e.FlippedBytes
 		node.exceedsParity = node.exceedsParity || e.ExceedsParity
+	case faultIndexDamage:
+		node.hasLostNames = node.exceedsParity
 	case faultDestroy, faultTheft, faultWipe, faultRollback:
 		node.damageIndex, node.lines = c.index, nil
 		if e.Kind == faultTheft {

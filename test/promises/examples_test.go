@@ -34,6 +34,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	}
 	newFault := func(name string, kind faultKind) event { return faultEvent{Node: name, Kind: kind, FlippedBytes: 1} }
 	accepted, delivered, wiped := newSend(first, "1"), newDelivery(first), newFault("north", faultWipe)
+	beyondParity := faultEvent{Node: "north", Kind: faultCorrupt, ExceedsParity: true}
+	indexDamage, unreadable := newFault("north", faultIndexDamage), listingEvent{StartIndex: late, Node: "north", Role: roleStation, HasUnreadableSpool: true}
 	protected := listStation(newLine(first, "1", stateProtected, holder{"r1"}, holder{"r2"}))
 	secondAccepted, secondProtected := newSend(second, "2"), listStation(newLine(second, "2", stateProtected, holder{"r1"}, holder{"r2"}))
 
@@ -62,6 +64,12 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"a flipped byte costs one piece":   {[]event{accepted, listRelay("r1", 0, 1), newFault("r1", faultCorrupt), listRelay("r1", 1), delivered}, nil},
 		"a flipped byte costs two pieces":  {[]event{accepted, listRelay("r1", 0, 1), newFault("r1", faultCorrupt), listRelay("r1"), delivered}, []rule{ruleRetention}},
 		"expiry releases everything":       {[]event{accepted, listRelay("r1", 0), expiryEvent{[]string{"1"}}, listStation(), listRelay("r1")}, nil},
+
+		"cleanup excuses no loss":          {[]event{accepted, protected, wiped, cleanupEvent{[]string{"1"}}}, []rule{ruleLost}},
+		"spool and index both lose a name": {[]event{accepted, beyondParity, indexDamage, unreadable}, nil},
+		"a name is lost without a warning": {[]event{accepted, beyondParity, indexDamage, listStation(), delivered}, []rule{ruleRetention}},
+		"the index alone loses a name":     {[]event{accepted, indexDamage, unreadable, delivered}, []rule{ruleRetention}},
+		"the spool alone loses a name":     {[]event{accepted, beyondParity, unreadable, delivered}, []rule{ruleRetention}},
 
 		"wipe leaves one distinct piece":    {[]event{accepted, wiped, listRelay("r1", 0), listRelay("r2", 0)}, nil},
 		"wipe leaves k distinct pieces":     {[]event{accepted, wiped, listRelay("r1", 0), listRelay("r2", 1)}, []rule{ruleLost, ruleStalled}},

@@ -109,6 +109,7 @@ type listingEvent struct {
 	Node, Role            string
 	Lines                 []fileLine
 	UsedBytes, QuotaBytes int64
+	HasUnreadableSpool    bool
 }
 
 // appearanceEvent is a file that the uplink took from the output tree, or first saw in versions/.
@@ -127,6 +128,9 @@ type removalEvent struct{ fileKey }
 
 // expiryEvent precedes a "courier expire" by an operator who is entitled to it.
 type expiryEvent struct{ IDs []string }
+
+// cleanupEvent is an [expiryEvent] for files that are already lost. It excuses no loss.
+type cleanupEvent expiryEvent
 
 // faultEvent follows the start of a fault. After the loss of a store, it precedes the restart.
 type faultEvent struct {

@@ -150,8 +150,13 @@ func (n *node) spawnDaemon(mayExit bool) error {
 
 // nodeStatus is the part of "status --json" that the check reads.
 type nodeStatus struct {
-	ListenAddress string `json:"listen_address"`
-	UsedBytes     int64  `json:"used_bytes"`
+	ListenAddress string    `json:"listen_address"`
+	UsedBytes     int64     `json:"used_bytes"`
+	Warnings      []warning `json:"warnings"`
+}
+
+type warning struct {
+	Code string `json:"code"`
 }
 
 func (n *node) getStatus(ctx context.Context) (status nodeStatus, err error) {
@@ -219,7 +224,7 @@ func (n *node) recordListing(ctx context.Context) ([]fileLine, error) {
 		}
 		n.listedDelivered[line.ID] = line.State == stateDelivered
 	}
-	listing.UsedBytes = status.UsedBytes
+	listing.UsedBytes, listing.HasUnreadableSpool = status.UsedBytes, slices.Contains(status.Warnings, warning{"spool_unreadable"})
 	n.trial.history.recordEvent(listing)
 	return listing.Lines, nil
 }

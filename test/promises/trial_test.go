@@ -243,6 +243,9 @@ func (t *trial) drainFleet(ctx context.Context) error {
 		if outstandingCount == 0 || round-progressRound >= stalledRoundCount && time.Since(progressTime) > stalledTimeout {
 			return nil
 		}
+		if round-progressRound == stalledRoundCount/2 {
+			t.abortOnError(t.expireLostFiles(ctx))
+		}
 		t.advanceClocks(roundClockStep)
 		t.runContactRound(ctx)
 	}

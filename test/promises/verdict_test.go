@@ -100,7 +100,7 @@ func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPiec
 	}
 	for _, id := range file.ids {
 		switch {
-		case id.expiryIndex != 0:
+		case id.expiryIndex != 0 && !id.isCleanedUp:
 			outcome = countExpired
 		case !id.isStoreLost || pieces[id.id].isDeliverable() || c.isWithinTolerance(id):
 			return ""

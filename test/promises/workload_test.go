@@ -18,6 +18,8 @@ const (
 	plainTextMarker = "confidential"
 	// stripeBytes is the size of a full stripe: 16 blocks of 256 KiB.
 	stripeBytes = 4 << 20
+	// maxFileBytes exceeds the space of any file.
+	maxFileBytes = stripeBytes*3/2 + 128<<10
 
 	// The names of the watched directories.
 	keptDirectory    = "kept"
@@ -150,6 +152,24 @@ func (n *node) resendDamagedFiles(ctx context.Context, random *rand.Rand, lines 
 		}
 	}
 	return nil
+}
+
+// expireLostFiles does what docs/runbook.md asks after the loss of a station's store, but only if the
+// base, which evicts nothing, may have no room for a file. Nothing else may be recording events.
+func (t *trial) expireLostFiles(ctx context.Context) error {
+	c := t.history.checker
+	base, pieces := c.getNode(t.base.name), c.collectPieces()
+	var ids []string
+	for text, line := range base.lines {
+		if id := c.getID(text); len(line.PieceIndexes) > 0 && id.isStoreLost && id.expiryIndex == 0 && !pieces[text].isDeliverable() {
+			ids = append(ids, text)
+		}
+	}
+	if len(ids) == 0 || base.freeBytes >= maxFileBytes {
+		return nil
+	}
+	t.history.recordEvent(cleanupEvent{ids})
+	return t.base.runCommand(ctx, append([]string{"expire", "--fleet", t.getPath("fleet")}, ids...)...).err
 }
 
 func (n *node) getWatchRoot() string { return n.trial.getPath("sources", n.label, "watched") }
