@@ -1,4 +1,4 @@
-# Do not drain a backlog strictly by age
+# Drain a backlog by age only with spare capacity
 
 ## Problem
 After the 14 days of `blackout`, the excess of `utility` over the bound is more than half that of
@@ -28,6 +28,25 @@ old. That costs little once, after a blackout, and much where backlogs recur or 
 | an age term only when the peer is the base | three 66.5 against 67.3; blackout 371.4 against 371.6 |
 | no link price | three 67.5 against 67.2; dieselnet 1,103.6 against 1,103.4, with a bound of 1,099.6 |
 | cohorts a quarter as large | three 67.7 against 67.3 |
+
+## Choice
+The steep order fails only where a queue exists, and a station can see that in its own visits: nearly all
+its link bytes are then in contacts that end during a transfer. So the exponent falls to 0 as that share
+rises from 50 to 80%. Hours on `three`, seeds 1 to 20:
+
+| with spare capacity | `byte_p99` | `byte_p50` |
+| --- | --- | --- |
+| policy `first` | 65.3 | 21.5 |
+| no change | 68.7 | 20.9 |
+| a short time scale | 68.9 | 20.9 |
+| the same, and three times the limit of the cost rate, which would change every fleet | 64.5 | 21.3 |
+| rank times age^8 | 64.5 | 22.6 |
+| age^4 | 64.8 | 22.3 |
+| **age^4, beyond 4 median delays** | **64.8** | **21.4** |
+
+The first version took `small-disk` from 152 to 183 h, and its median from 30 to 71 h: its links are idle
+because its disks are full. The order now applies only if the whole backlog fits in half of the peer's quota.
+`blackout` has no spare capacity while it drains, so its miss remains.
 
 ## Wrong guesses
 - **Flooding is optimal with three relays.** Many of their windows are full, and least-sent `epidemic`

@@ -31,6 +31,7 @@ type planner struct {
 	snapshot  snapshot
 	valuation valuation
 	prices    prices
+	ageOrder  ageOrder
 	plannedAt fleet.Time
 	// peerFreeBytes is the peer's free space when the plan was made.
 	peerFreeBytes int64
@@ -198,6 +199,7 @@ func (p *planner) makePlan() {
 	}
 	p.valuation.orderLoads(&p.snapshot, costs, p.policy.refreshFutures(now, &p.snapshot))
 	p.valuation.simulateFutures(&p.snapshot, p.getHolderFutures)
+	p.ageOrder = p.computeAgeOrder()
 	overdueHours := p.policy.getOverdueHours(now)
 	for index, l := range p.valuation.loads {
 		if l.files == nil {
@@ -222,10 +224,9 @@ func (p *planner) rankLoad(index int) (rank float64, isWorthSending bool) {
 		return urgentRank + rank, true
 	}
 	// Admission is free of deadlock only if a station completes the files that a relay has started.
-	if p.isStation && slices.ContainsFunc(l.members, func(m member) bool { return m.holder == peerIndex }) {
-		return rank, true
-	}
-	return rank, gain >= p.prices.getDiskPrice(l) && (rank > p.prices.link || p.needsProtection(l.cohort))
+	isStarted := p.isStation && slices.ContainsFunc(l.members, func(m member) bool { return m.holder == peerIndex })
+	isWorthSending = isStarted || gain >= p.prices.getDiskPrice(l) && (rank > p.prices.link || p.needsProtection(l.cohort))
+	return rank * p.ageOrder.getFactor(l), isWorthSending
 }
 
 func (p *planner) needsProtection(c *cohort) bool {

@@ -33,7 +33,7 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 	} else if node.GetHopCount(node.Config().Self) == 1 {
 		p.link = carrierPrice
 	}
-	p.link *= min(max(model.CutShare()-idleCutShare, 0)/(busyCutShare-idleCutShare), 1)
+	p.link *= computeRamp(model.CutShare(), idleCutShare, busyCutShare)
 	if model.HistoryHours() < minHistoryHours || c.IsLivePath() {
 		p.link = 0
 	}
