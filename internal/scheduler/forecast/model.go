@@ -149,6 +149,12 @@ func (m *Model) DelayHours() float64 { return m.delayHours }
 // HistoryHours returns the age of the oldest known visit.
 func (m *Model) HistoryHours() float64 { return m.historyHours }
 
+// MeetsStationAndBase reports whether a relay has visits of both in its history.
+func (m *Model) MeetsStationAndBase(id fleet.NodeID) bool {
+	relay := m.relays[id]
+	return relay != nil && relay.hopCount == 1 && len(relay.departures) > 0
+}
+
 // CutShare returns the share of the known visits that ended during a transfer.
 func (m *Model) CutShare() float64 { return float64(m.cutCount) / float64(max(m.visitCount, 1)) }
 

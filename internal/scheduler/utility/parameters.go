@@ -21,6 +21,9 @@ const (
 	// A station adds the weighted mean time for which its unsettled bytes have been waiting for their
 	// first copy. A longer scale favors first copies over backups, which a queue needs to drain.
 	queueWeight float32 = 3
+	// A relay that does not meet both a station and the base multiplies the scale by legScaleFactor,
+	// because it decides on one leg of the trip. That favors the files that are becoming late.
+	legScaleFactor float32 = 0.65
 
 	// A capacity factor corrects for the rollouts' order, oldest first: a relay in fact first delivers
 	// what no other relay will bring, which makes better use of a window. A station also counts on
@@ -35,9 +38,10 @@ const (
 	stationPrice float64 = 0.05
 	// forwardPrice applies if the peer is closer to the base than the sending relay.
 	forwardPrice float64 = 0.05
-	// Otherwise carrierPrice applies if the sender meets the base, and lateralPrice if it does not.
+	// Otherwise carrierPrice applies if the sender meets both a station and the base. Files on other
+	// relays depend on which relay meets which next, so spreading them has the lower lateralPrice.
 	carrierPrice float64 = 1.6
-	lateralPrice float64 = 0.6
+	lateralPrice float64 = 0.05
 	// Those prices are 0 while at most idleCutShare of the fleet's contacts end during a transfer,
 	// because flooding is then fastest and uses little link time. They apply in full from busyCutShare.
 	idleCutShare float64 = 0.2

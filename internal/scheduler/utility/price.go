@@ -30,7 +30,7 @@ func computePrices(c *scheduler.Contact, s *snapshot, model *forecast.Model) pri
 		p.link = stationPrice
 	} else if c.IsPeerCloser() {
 		p.link = forwardPrice
-	} else if node.GetHopCount(node.Config().Self) == 1 {
+	} else if model.MeetsStationAndBase(node.Config().Self) {
 		p.link = carrierPrice
 	}
 	p.link *= computeRamp(model.CutShare(), idleCutShare, busyCutShare)

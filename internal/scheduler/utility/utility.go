@@ -137,8 +137,14 @@ func (p *policy) computeScaleHours(s *snapshot, newsHours float32) float32 {
 			queue.addValue(0, c.missingBytes)
 		}
 	}
-	return queueWeight*queue.getMean() +
-		max(delayWeight*float32(p.model.DelayHours()), backlogWeight*backlog.getMean(), newsWeight*min(newsHours, maxNewsHours))
+	scaleHours := max(delayWeight*float32(p.model.DelayHours()), backlogWeight*backlog.getMean(), newsWeight*min(newsHours, maxNewsHours))
+	switch {
+	case p.isStation():
+		return scaleHours + queueWeight*queue.getMean()
+	case p.model.MeetsStationAndBase(p.scheduler.Config().Self):
+		return scaleHours
+	}
+	return legScaleFactor * scaleHours
 }
 
 type weightedMean struct{ sum, weight float32 }
