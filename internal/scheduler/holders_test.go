@@ -49,3 +49,19 @@ func TestCopiesFarFromBaseDoNotDelayHandoff(t *testing.T) {
 		t.Errorf("the first offer is %s, expected the older file %s", transfer.Header.ID, older.ID)
 	}
 }
+
+func TestHoldersOfDeliveredPiecesDoNotDelayTheRest(t *testing.T) {
+	f := newTestFleet(t, "utility")
+	older := f.acceptFile(16, manifest.PriorityNormal)
+	for range 8 {
+		relay := f.addKnownRelay()
+		f.runContact(f.station, relay, 1)
+		f.runContact(relay, f.base, unlimited)
+		f.runContact(f.station, relay, 0)
+	}
+	f.now += 6 * 3600
+	f.acceptFile(1, manifest.PriorityNormal)
+	if transfer, _ := f.openLink(f.station, f.addKnownRelay()).sending.PlanTransfer(f.now); transfer.Header.ID != older.ID {
+		t.Errorf("the first offer is %s, expected the rest of the older file %s", transfer.Header.ID, older.ID)
+	}
+}

@@ -29,18 +29,20 @@ func (p *planner) getHolderFutures(holder fleet.NodeID) []future {
 	return p.policy.getFutures(holder)
 }
 
-// addNewHolders updates a load and its outcomes with the holders that it has gained since the plan was
-// made. Otherwise simultaneous contacts, which start from the same snapshot, all send the same files.
-// It checks only the file that a contact sends first.
+// addNewHolders updates a load and its outcomes with the complete copies that it has gained since the
+// plan was made. Otherwise simultaneous contacts, which start from the same snapshot, all send the same
+// files. It checks only the file that a contact sends first.
 func (p *planner) addNewHolders(index int) {
 	c := p.valuation.loads[index].cohort
 	files := c.listFiles()
 	if len(files) == 0 {
 		return
 	}
+	base := p.policy.scheduler.GetBaseHolding(files[0].ID)
 	for holder := range p.policy.scheduler.Holders(files[0].ID) {
 		isHolder := func(m member) bool { return p.snapshot.holders[m.holder] == holder.ID }
-		if holder.ID != p.contact.Peer().ID && !slices.ContainsFunc(c.members, isHolder) {
+		isComplete := holder.Indexes.Union(base.Indexes).Len() >= int(files[0].K)+int(base.ExtraCount)
+		if isComplete && holder.ID != p.contact.Peer().ID && !slices.ContainsFunc(c.members, isHolder) {
 			c.members = append(slices.Clip(c.members), member{holder: p.snapshot.indexHolder(holder.ID), bytes: c.missingBytes})
 			p.valuation.addHolder(index, p.getHolderFutures(holder.ID))
 		}
