@@ -20,8 +20,6 @@ const maxStepCount = 8
 type Window struct {
 	Hours float32
 	Bytes float32
-	// IsAfterStation is true if the relay meets a station before the window.
-	IsAfterStation bool
 }
 
 // Future is one sample of a relay's next windows in ascending order of time. Unused elements are at
@@ -31,7 +29,7 @@ type Future [WindowCount]Window
 // NoFuture is the future of a relay that never delivers.
 var NoFuture = func() (future Future) {
 	for i := range future {
-		future[i] = Window{float32(math.Inf(1)), UnlimitedBytes, false}
+		future[i] = Window{float32(math.Inf(1)), UnlimitedBytes}
 	}
 	return future
 }()
@@ -196,23 +194,18 @@ func (s *sampler) newStep(t tracker) *step {
 
 func (s *sampler) sampleFuture() Future {
 	future, current, hours := NoFuture, s.root, s.startHours
-	isAfterStation := false
 	for stepCount, windowCount := 0, 0; stepCount < maxStepCount && windowCount < WindowCount; stepCount++ {
 		var e event
 		if e, hours = s.sampleEvent(current, hours); hours > horizonDelays*s.model.delayHours {
 			break
 		}
 		switch e {
-		case eventStation:
-			isAfterStation = true
 		case eventBase:
-			future.Insert(Window{float32(hours), s.relay.kind.getCapacity(e).sampleBytes(s.random), isAfterStation})
+			future.Insert(Window{float32(hours), s.relay.kind.getCapacity(e).sampleBytes(s.random)})
 			windowCount++
 		case eventHandoff:
 			if s.conditions.handoffShare > 0 {
-				w := s.sampleHandoff(hours)
-				w.IsAfterStation = isAfterStation
-				future.Insert(w)
+				future.Insert(s.sampleHandoff(hours))
 			}
 			windowCount++
 		}
@@ -265,5 +258,5 @@ func (s *sampler) sampleHandoff(hours float64) Window {
 		delay, kind = c.delay, c.kind
 	}
 	hours += delay.findHours(delay.evaluateAt(convertHours(s.newsHours[eventBase]-hours)) + s.conditions.onwardHazard)
-	return Window{float32(hours), s.conditions.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random), false}
+	return Window{float32(hours), s.conditions.handoffShare * kind.getCapacity(eventHandoff).sampleBytes(random)}
 }

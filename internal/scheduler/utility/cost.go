@@ -30,7 +30,7 @@ type costCurve [tickCount]float32
 
 // computeCostRate returns the cost of one more unit of time for a file of the given latency.
 func computeCostRate(latency float64) float64 {
-	return youngCost*math.Exp(-square(square(latency/youngLatency))) + linearCost + math.Pow(min(latency, maxRateLatency), costExponent)
+	return linearCost + math.Pow(min(latency, maxRateLatency), costExponent)
 }
 
 // newCostCurve integrates the cost rate, weighted by the probability that no copy from a later contact

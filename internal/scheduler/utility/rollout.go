@@ -14,9 +14,8 @@ type window struct {
 	// uncommittedBytes is the capacity minus what the current plan has added for this window.
 	uncommittedBytes float32
 	// price is the cost that one more byte of capacity would save.
-	price          float32
-	tick           tick
-	isAfterStation bool
+	price float32
+	tick  tick
 }
 
 // windowStride is the number of windows per holder. The last one is at infinity and never fills.
@@ -30,13 +29,6 @@ func (f *future) convertSample(sample *forecast.Future, scaleHours, capacityFact
 	for i, w := range sample {
 		time := uint32((min(max(w.Hours, -maxHours), maxHours) + maxHours) * stepsPerHour)
 		bytes := capacityFactor * w.Bytes
-		if f[i].isAfterStation = w.IsAfterStation; w.IsAfterStation {
-			if capacityFactor == relayCapacityFactor {
-				f[i].price = relayReloadPrice
-			} else {
-				f[i].price = stationReloadPrice
-			}
-		}
 		f[i].time, f[i].freeBytes, f[i].uncommittedBytes = time, bytes, bytes
 		f[i].tick = quantizeTime(w.Hours / scaleHours)
 	}
@@ -103,7 +95,7 @@ func (r *rollout) assignLoads(loads []load, windows []window, outcomes []outcome
 		overflow := r.overflows[i]
 		l, full, last := &loads[overflow.load], &windows[overflow.window], &windows[r.completions[overflow.load]]
 		if full.tick > 0 && full != last {
-			full.price = max(full.price, l.computeCost(last.tick)+last.price-l.computeCost(full.tick))
+			full.price = l.computeCost(last.tick) + last.price - l.computeCost(full.tick)
 		}
 	}
 	for i, completion := range r.completions {

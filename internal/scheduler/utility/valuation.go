@@ -2,7 +2,6 @@ package utility
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"courier/internal/fleet"
@@ -82,9 +81,6 @@ func (v *valuation) computeSampleGain(index, sample int) (gain float32, best *wi
 			gain, best = netGain, w
 		}
 	}
-	if best != nil && best.isAfterStation && len(v.peerWindows) == relaySampleCount {
-		gain *= reloadCredit
-	}
 	return gain, best
 }
 
@@ -97,7 +93,6 @@ func (v *valuation) computeGain(index int) (gain float32) {
 		sampleGain, _ := v.computeSampleGain(index, sample)
 		gain += sampleGain
 	}
-	gain *= float32(math.Pow(float64(1+len(v.loads[index].members))/4, holderCountExponent))
 	if !v.loads[index].isCompleting {
 		gain *= partialCredit
 	}
