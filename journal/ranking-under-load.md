@@ -72,6 +72,7 @@ The third row looks free, but a rate of 8 cost `govan` 2.7% of `byte_p99`, the f
 | 64 samples at a relay, not 24 (31% more CPU time) | -0.9% | +0.1% |
 | 5 plans per contact, not 1.5 (19% more CPU time) | -0.3% | -0.6% |
 
+Commit cd3a194 has the first three and the extra cost rate.
 Whatever changes the number of copies between relays moves along one line, of about 1% of latency for 4% of
 link bytes.
 
