@@ -59,8 +59,9 @@ has the fix and the test.
 - Encoding a stripe takes k reads of 256 KiB instead of one of 4 MiB. On a hard disk the seeks thus move from data pieces to
   parity passes; I have not measured one.
 
-The first version sent parity at only 63% (`mixed`) and 68% (`large`) of the data rate, because one goroutine encoded the
-eight stripes of its run in turn. First hop of 1 GB of parity, medians of three:
+The first version sent parity at only 63% (`mixed`) and 68% (`large`) of the data rate. One goroutine encoded the stripes
+of its run in turn, which serialized files of a few stripes, and the pass over a large file waited for its many reads.
+First hop of 1 GB of parity, medians of three:
 
 | | `mixed`, s | `large`, s |
 | --- | --- | --- |

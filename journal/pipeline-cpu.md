@@ -48,6 +48,7 @@ One file of 1 GB; median (range) of three interleaved runs.
 ## What did not help
 
 Each was a temporary edit, on one file of 1 GB; change of the median CPU s against unedited runs on the same VM.
+Edits at the station and at the base shared runs, and each is judged by its own hop.
 
 | edit | runs | CPU s | |
 | --- | --- | --- | --- |
@@ -56,11 +57,11 @@ Each was a temporary edit, on one file of 1 GB; change of the median CPU s again
 | the station verifies each block just before it seals it | 12 | -0.05 | |
 | runs of 512 KiB, 1 MiB or 4 MiB at the station | 6 | +0.44, +0.12, +0.03 | |
 | runs of 1, 2 or 8 MiB at the base, instead of 4 | 6 | +0.50, +0.27, -0.23 | 8 MiB doubles the memory of every contact |
-| decrypt in place, then copy | 3 | 0.0 | |
-| `TCP_CORK` around a block and its frame; `SO_RCVLOWAT`; `poll` instead of Go's poller | 3 | -0.1 to +0.1 | |
+| decrypt in place, then copy | 3 | -0.1 | |
+| `TCP_CORK` around a block and its frame; `SO_RCVLOWAT`; `poll` instead of Go's poller | 3 | 0.0 to +0.2 | |
 | socket calls that bypass Go's scheduler | 6 | +0.10 | |
 | `GOMAXPROCS=4` | 3 | -0.3 | within the range |
-| timer slack of 1 ms, which slows Go's monitor thread | 3 | -0.4 | must be set before the process starts |
+| timer slack of 1 ms, which slows Go's monitor thread | 3 | -0.3 | must be set before the process starts |
 | 4 MiB receive buffer, and 2 MiB of unsent data instead of 256 KiB | 6 | -0.29 | an ack would wait 170 ms behind payload at 100 Mbit/s |
 | CUBIC instead of BBR, which needs a timer to pace packets | 6 | -0.47 | [fails on lossy links](congestion-control.md) |
 | the larger runs and buffers, late verification and bypassing calls together | 6 | -0.58 | 6.2, still 1.6 times that VM's roofline |
