@@ -50,9 +50,10 @@ HEADROOM_BASELINES = {"custody": ("custody:order=oldest",), "epidemic": ("epidem
 TARGET_BASELINES = ("custody", "spray")
 MERGED_PRESETS = {*REFERENCE_PRESETS, *OTHER_PRESETS} - {"three"}
 SEARCH_MERGE_SIZE = "1GB"
-# Stage 2 tunes the baselines within this factor of the best byte_p99. On the traces, flooding is at the bound.
+# Stage 2 tunes the baselines within this factor of the best byte_p99. On the traces, flooding is at the bound;
+# on convoy, the first seed does not predict the leader.
 TUNING_FACTORS = dict.fromkeys(SCENARIOS, 1.1) | dict.fromkeys(REFERENCE_PRESETS, 1.25)
-TUNING_FACTORS |= dict.fromkeys(("dieselnet", "hyccups", "mit-reality"), 0)
+TUNING_FACTORS |= dict.fromkeys(("dieselnet", "hyccups", "mit-reality"), 0) | {"convoy": math.inf}
 # Stage 3 runs those within the factor by which merging can raise their byte_p99 (journal/baselines.md).
 MERGE_PENALTIES = dict.fromkeys(TUNED_BASELINES, 1.05) | {"epidemic": 1.2, "maxprop": 1.2}
 
