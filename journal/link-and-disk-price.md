@@ -25,6 +25,17 @@ The default is within 3% of the best. The next row saves 0.1 more, but copies be
 not meet the base matter in `funnel`: five times their price gave 64.8 h against 62.5. One price for
 all relays failed for the same reason; free forwarding took `funnel` from 62.5 to 59.4 h.
 
+The curve was measured again after the [ranking changed](ranking-under-load.md), on seeds 1 to 9 at commit 490de09:
+
+| carrier price | link bytes per delivered byte | `byte_p99` |
+| --- | --- | --- |
+| 0, and no other price between relays | 11.3 | 26.2 h |
+| 0.5 | 7.6 | 26.5 h |
+| **2** | **6.8** | **26.8 h** |
+| 6 | 5.5 | 29.3 h |
+
+The default is the cheapest of these within 3% of the best. It misses the aim of 6.
+
 On the lightly loaded `hyccups` trace flooding reaches the bound, and the price only cost time: a
 `byte_p50` of 110.6 h against 94.8. The price now falls to 0 when few contacts end during a transfer,
 which gave 94.8 h.
