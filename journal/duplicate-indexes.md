@@ -24,3 +24,8 @@ On `funnel` with files merged to 1.5 GB, seeds 1 to 3, the share fell from 0.94%
 
 The rest are simultaneous transfers that are both cut, cuts that the sender has not heard of, and third incomplete copies of
 one set of k indexes.
+
+## The test's control
+With the final ranking, seed 1 gave 4 such files and 6 with random indexes, which failed the control's "over 1.5 times".
+Seeds 1 to 8 give 20 and 84. Counts that small need several seeds, so the test now applies the 1% limit to each of three,
+and requires a factor of 2 between their sums.
