@@ -133,7 +133,7 @@ the standard error of 16 seeds is about 4%.
 
 A second model reviewed and accepted each replacement; the third only from its description, as it only adds load.
 
-Two more expectations could not be met by any version of the product. Each took about 90 trials to appear once.
+Two more expectations appeared once each in 92 trials. A second model reviewed and accepted both corrections.
 
 5. **Pieces of lost files filled the base** (seed 5127). Eight flipped bytes on the only holder, and a wiped station, left
    k - 1 pieces of eight files in 14.4 MB of a 16 MiB quota. P4 forbids their eviction and P1 exceeding the quota, so three
@@ -141,7 +141,8 @@ Two more expectations could not be met by any version of the product. Each took 
    stalled trial whose base is nearly full, and judges those files as if it had not.
 6. **Both copies of a name were destroyed** (seed 5117): a spool file's directory beyond its parity, and then the index. The check
    required `source-lost` with the name. It now excuses what vanishes at that one restart, if both faults were injected and
-   the station warns of it. This narrows the check. A third copy would only move the limit to three faults.
+   the station warns of it. This narrows the check: it excuses any nameless file at that restart, not only those of the damaged
+   spool file. A third copy would only move the limit to three faults.
 
 ## The checks can fail
 
