@@ -27,7 +27,7 @@ Geometric mean of `byte_p99` in hours; method and noise as in [the ranking entry
 | common random numbers for relays that left together | convoy, 3 seeds | 74.4 | 74.5 | no (aa20c26) |
 | reject samples that contradict later silence | 16-relay dropout, held files, 4 seeds | 130 to 146 | 125 to 163 | no (f3c182c) |
 
-Daily patterns were not tried.
+Daily patterns, weather and the first days have [their own entry](daily-patterns.md).
 
 ## Failures
 - **Everyone left the file to the others.** With independent hand-offs, ten holders made delivery look
