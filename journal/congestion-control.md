@@ -103,4 +103,22 @@ wants `modprobe@tcp_bbr.service`. No Debian or Raspberry Pi kernel was booted to
 
 The reading found a second gap. Every gigabit figure here relied on the buffer limits of the VM's Linux 6.18. Under 6.12, `wmem_max` is
 too low for `SO_SNDBUF`, which leaves the 685 above, and receive autotuning ends at 6 MiB, which gave 886 to 901 against
-905 to 925. The package now installs the newer limits.
+905 to 925. The package now raises both.
+
+## The send buffer again
+
+Two-minute windows at 1 Gbit/s still gave 852 to 924 against 953. I suspected the 256 KiB limit on unsent data, which is 2 ms of that
+link. `ss -ti` said otherwise. Windows of 20 s from the opening, at real-time priority on the busy VM:
+
+| `SO_SNDBUF` | unsent limit | Mbit/s | time limited by the send buffer |
+| --- | --- | --- | --- |
+| 3 MiB | 256 KiB | 856 | 68% |
+| 3 MiB | 2 MiB | 692 | 35% |
+| 4 MiB (before) | 256 KiB | 887, 904, 913 | 20 to 52% |
+| 4 MiB | 2 MiB | 801 | 5% |
+| 8 MiB | 256 KiB | 833, with 285 MB retransmitted for an unknown reason | none |
+| **16 MiB** | 256 KiB | 915, 920, 921 | none |
+| 16 MiB | 2 MiB | 892 | none |
+
+With 16 MiB, six 2-minute windows on the idle VM gave 928 to 933 against 955. The earlier six had the 100 Mbit/s cases running
+beside them, so not all of that difference need be the buffer's.
