@@ -32,6 +32,8 @@ func BenchmarkFirstPlan(b *testing.B) {
 					holders[(i/500+4*copyIndex)%len(holders)].AddPieces(header, piece.NewIndexRange(uint8(16*copyIndex), 16))
 				}
 			}
+			// Without an urgent file, no transfer is worthwhile once the relays have not met the base for weeks.
+			sender.AddPieces(f.acceptFile(1, manifest.PriorityUrgent), piece.NewIndexSet(0))
 			for _, holder := range holders {
 				f.openLink(sender, holder).endContact()
 			}
