@@ -10,7 +10,7 @@ import (
 	"courier/internal/wire"
 )
 
-var journalFormat = recordlog.Format{Name: "base-journal", Version: 1}
+var journalFormat = recordlog.Format{Name: "base-journal", Version: 2}
 
 // The first byte of a journal record.
 const (

@@ -15,7 +15,7 @@ import (
 func listSampleMessages(t testing.TB) []message {
 	header := manifest.Header{ID: manifest.FileID{Station: 1, Epoch: 2, Sequence: 3}, BlockBytes: 64, K: 2}
 	signature := make([]byte, manifest.SignatureBytes)
-	unsigned, err := manifest.Decode(append(wire.AppendBytes(manifest.AppendHeader([]byte{1}, header), "secret"), signature...))
+	unsigned, err := manifest.Decode(append(wire.AppendBytes(manifest.AppendHeader([]byte{2}, header), "secret"), signature...))
 	if err != nil {
 		t.Fatal(err)
 	}

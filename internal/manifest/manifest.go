@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	domain        = "courier manifest\x00"
 
 	// SignatureBytes is the size of every signature.

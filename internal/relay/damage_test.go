@@ -135,9 +135,9 @@ func TestLostPackCostsOnlyItsPieces(t *testing.T) {
 
 func TestIndexOfANewerReleaseIsLeftUnchanged(t *testing.T) {
 	memory := vfs.NewMemory()
-	requireSuccess(t, Initialize(memory, testDirectory), recordlog.Create(memory, testIndexPath, recordlog.Format{Name: indexFormat.Name, Version: 2}))
-	if _, err := openStore(memory, testQuotaBytes); !errors.Is(err, recordlog.ErrFormat) || !strings.Contains(err.Error(), "version 2") {
-		t.Errorf("Open = %v, expected ErrFormat that names version 2", err)
+	requireSuccess(t, Initialize(memory, testDirectory), recordlog.Create(memory, testIndexPath, recordlog.Format{Name: indexFormat.Name, Version: 1}))
+	if _, err := openStore(memory, testQuotaBytes); !errors.Is(err, recordlog.ErrFormat) || !strings.Contains(err.Error(), "version 1") {
+		t.Errorf("Open = %v, expected ErrFormat that names version 1", err)
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 	"courier/internal/wire"
 )
 
-var indexFormat = recordlog.Format{Name: "relay-index", Version: 1}
+var indexFormat = recordlog.Format{Name: "relay-index", Version: 2}
 
 // The first byte of an index record. A record replaces the earlier one with the same key, and a
 // prefix without extents is a removal.

@@ -30,7 +30,7 @@ const (
 	// The trailer is the directory's length, the format version and the magic.
 	trailerBytes  = 16
 	trailerMagic  = "COURSPOL"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 var (

@@ -19,7 +19,7 @@ import (
 // The index repeats the directory of every spool file, so that a start does not open them all. The
 // spool files alone decide what is accepted: the index is synced lazily, and whatever it lacks is
 // read from them.
-var indexFormat = recordlog.Format{Name: "station index", Version: 1}
+var indexFormat = recordlog.Format{Name: "station index", Version: 2}
 
 // minObsoleteIndexFiles keeps a small index from being rewritten after every ack.
 const minObsoleteIndexFiles = 256

@@ -44,7 +44,7 @@ type Options struct {
 	Discovery bool
 	// MaxContacts limits simultaneous contacts. Further peers are refused and dial again.
 	MaxContacts int
-	// Versions lists the contact protocol versions that Handle implements. The default is 1.
+	// Versions lists the contact protocol versions that Handle implements. The default is 2.
 	Versions []int
 
 	Identity *identity.Identity
@@ -81,7 +81,7 @@ func Listen(options Options) (*Transport, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MaxContacts = cmp.Or(options.MaxContacts, DefaultMaxContacts)
 	if len(options.Versions) == 0 {
-		options.Versions = []int{1}
+		options.Versions = []int{2}
 	}
 	config := net.ListenConfig{Control: tuneSocket}
 	config.SetMultipathTCP(false) // Go's default for listeners; MPTCP sockets lack some TCP options

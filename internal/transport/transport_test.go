@@ -63,7 +63,7 @@ func TestNewestCommonVersionIsSelected(t *testing.T) {
 			t.Errorf("version = %d, expected 3", version)
 		}
 	}
-	_, err := startNode(t, relay, Options{}).Connect(t.Context(), listener.Address())
+	_, err := startNode(t, relay, Options{Versions: []int{1}}).Connect(t.Context(), listener.Address())
 	if err == nil || !strings.Contains(err.Error(), "no application protocol") {
 		t.Errorf("Connect error = %v, expected no application protocol", err)
 	}
