@@ -43,7 +43,8 @@ One file of 1 GB; median (range) of three interleaved runs.
   replaces the contact's queue, without which the link would wait for a slow disk.
 - Computing a spool page's checksum and parity in one pass saves 0.07 (acceptance: 1.15 against 1.22, six runs).
 - **The price:** a contact now receives on one core, at about 1 GB/s, and 0.6 GB/s for small files. Their first hop takes
-  about 3.0 s for 2 GB instead of 2.4 s. Radio links are far slower, and there the CPU time counts.
+  about 3.0 s for 2 GB instead of 2.4 s. Without vector instructions, 300 MB take 3.6 s instead of 3.3 s, for 8.9 CPU s
+  instead of 10.1. Radio links are far slower, and there the CPU time counts.
 
 ## What did not help
 
