@@ -114,6 +114,7 @@ func (l *Log) recoverRecords(startOffset int64, visit Visitor) (Recovery, error)
 	recovery.TornBytes = max(0, sizeBytes-end)
 	l.syncedBytes = end
 	l.unmarkedBytes = end - max(startOffset, frames.markerOffset+FrameBytes)
+	hasUnmarked := l.unmarkedBytes > 0
 	if err := l.rewriteUnmarked(); err != nil && !vfs.IsNoSpace(err) {
 		return Recovery{}, err
 	}
@@ -123,7 +124,13 @@ func (l *Log) recoverRecords(startOffset int64, visit Visitor) (Recovery, error)
 		}
 	}
 	// Without this sync, a crash could leave torn frames after new ones.
-	return recovery, l.writeDurably(nil, end)
+	if err := l.writeDurably(nil, end); err != nil {
+		return Recovery{}, err
+	}
+	if hasUnmarked && l.unmarkedBytes == 0 { // the caller may confirm them without another Sync
+		l.writeMarker()
+	}
+	return recovery, nil
 }
 
 // rewriteUnmarked makes the records durable that Open found after the last sync marker. Their
@@ -184,18 +191,27 @@ func (l *Log) Sync() error {
 	l.mutex.Lock()
 	l.syncedBytes += int64(len(batch))
 	l.pending = l.pending[len(batch):]
+	l.mutex.Unlock()
+	l.writeMarker()
+	return nil
+}
+
+// writeMarker ends the synced bytes with a sync marker, unless a queued record has that offset.
+// It requires writeMutex.
+func (l *Log) writeMarker() {
+	l.mutex.Lock()
+	offset := l.syncedBytes
 	var marker []byte
 	if len(l.pending) == 0 {
-		marker = appendFrame(nil, markerFrame, l.syncedBytes)
+		marker = appendFrame(nil, markerFrame, offset)
 		l.pending = marker
 	}
 	l.mutex.Unlock()
 	if marker != nil {
 		// The marker only distinguishes later damage from a torn write. It stays queued, so the
 		// next Sync writes it again and reports any error.
-		_, _ = l.file.WriteAt(marker, offset+int64(len(batch)))
+		_, _ = l.file.WriteAt(marker, offset)
 	}
-	return nil
 }
 
 // writeDurably makes the file end with batch at offset.

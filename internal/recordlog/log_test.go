@@ -89,6 +89,21 @@ func recoverEncoded(t *testing.T, encoded []byte) ([]string, Recovery) {
 	return records, recovery
 }
 
+// The first process is killed between its write and its sync marker, and the second appends nothing.
+func TestDamageToRecoveredRecordsIsNotATornWrite(t *testing.T) {
+	memory, encoded := vfs.NewMemory(), encodeLog(t, "first", "second")
+	writeErr := vfs.WriteFileAtomic(memory, testPath, encoded[:len(encoded)-FrameBytes], 0o600)
+	_, _, openErr := reopenLog(memory)
+	encoded, readErr := vfs.ReadFile(memory, testPath)
+	if err := errors.Join(writeErr, openErr, readErr); err != nil {
+		t.Fatal(err)
+	}
+	encoded[strings.Index(string(encoded), "first")]++
+	if records, recovery := recoverEncoded(t, encoded); !slices.Equal(records, []string{"second"}) || recovery.DamagedBytes == 0 {
+		t.Errorf("records = %q with %+v, expected the second and damaged bytes", records, recovery)
+	}
+}
+
 func newAppendTrial() vfstest.Trial {
 	var appended []string
 	confirmedCount := 0
