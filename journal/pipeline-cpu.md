@@ -45,6 +45,9 @@ One file of 1 GB; median (range) of three interleaved runs.
 - **The price:** a contact now receives on one core, at about 1 GB/s, and 0.6 GB/s for small files. Their first hop takes
   about 3.0 s for 2 GB instead of 2.4 s. Without vector instructions, 300 MB take 3.6 s instead of 3.3 s, for 8.9 CPU s
   instead of 10.1. Radio links are far slower, and there the CPU time counts.
+- Eight relays at once, timed alternately before and after on two VMs, in MB/s: from the station 1,529 to 1,636 and 1,340 to
+  1,544; to the base 1,303 to 1,532 and 1,232 to 1,190. The slowest `send` meanwhile rose from 110 to 136 ms to between 154 and
+  196 ms; I did not find out why.
 
 ## What did not help
 
