@@ -121,3 +121,35 @@ I expected the planner to matter, and it does not. Variants on 0.1 days, run at 
 Relays keep four threads: their computers have four cores, and the emulation is meant to find races and to measure RSS. Precomputed
 tables for a station's key might save a fifth of the total. I did not build them: the cost per piece matters only when pieces are a
 thousandth of their real size, and that does not justify replacing the standard library's verification.
+
+## What bounds the full-size day
+
+The day took 53 minutes with `first` and the old data path, and 52 with `utility` and the new one, although the daemons' CPU time fell from
+4,550 to 3,620 s. The relay spent 18 minutes at the station and 28 at the base, which includes the emulator's verification, and waited 6 for offers.
+
+| | MB/s | disk busy | bytes per byte: written, read | cores used |
+| --- | --- | --- | --- | --- |
+| first 14 GB, old data path (b889b15) | 165 | 96% | 3.2, 1.9 | 2.2 |
+| whole day (03be3ea) | 128 | 77% | 3.5, 3.3 | 2.0 |
+| first 14 GB on tmpfs (03be3ea) | 171 | | | 3.0 |
+| first 14 GB (538b00e), with less other load | 237 | 74% | 3.1, 3.0 | |
+
+The disk's counters include other jobs. The disk is the first bound, but removing it gained little on the busy host: one relay makes the stages
+a chain, and the run needs 16 CPU seconds per GB, 42% of them in the emulator, which hashes every byte twice and proxies it twice.
+
+The station ended at 39 MiB after the day and at 27 to 30 MiB after 14 GB, so I suspected a leak. The same 10,000 files at scale 0.005 ended at
+35 MiB, with a live heap of 2 MB in `GODEBUG=gctrace=1`. The rest is probably partly used spans and the runtime's tables. I did not
+trace the full-size run.
+
+## A slower week of acklag
+
+The full-count run of `acklag` had a `byte_p99` of 90 h, against 64 h before, and the simulator agreed. Simulated at full size with
+`--offered-days 7`, in hours:
+
+| seed | 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| b889b15 | 60.0 | 48.1 | 65.7 | 46.9 |
+| 538b00e | 80.0 | 39.9 | 82.5 | 48.8 |
+
+Seed 1 has 62.7 h at 03be3ea and 65.7 h at ac1dd65. The only lasting changes to the scheduler between that and the first slow build are 5fe536a
+and 8df0fa2; I did not separate them.

@@ -63,3 +63,7 @@ was not measured.
 at the base moved more than about 400 MB of its 1,125, while the base used 0.16 cores and the emulator 0.43. A real-time link copied
 through 64 KiB buffers and allocated each frame, and it forfeits airtime when its timer is over 10 ms late. With buffers sized by the rate,
 pooled frames and a higher CPU weight, changed together, contacts moved up to 1,086 MB and the backlog stayed between 1.2 and 2.1 GB.
+
+Two runs at 10 TB a day, on tmpfs, looked for headroom. In the first (03be3ea, `GOMAXPROCS=4`) the backlog rose to 9.6 GB in 10 minutes,
+`byte_p99` was 170 s, and some contacts at the base moved under 300 MB with more waiting. In the second (538b00e, `GOMAXPROCS=8`, a higher
+CPU weight) it ended at 5.5 GB, with 132 s. The base used under half a core in both. Ten minutes are too few to call that a steady state.
