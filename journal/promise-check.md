@@ -59,11 +59,15 @@ or after a second without one.
    sync neither its index nor its history. After a crash, a repeated `send` created a second ID; the base still delivered once.
    Syncing the index at each acceptance would cost an fsync, and can fail too. A spool file that the index lacks now stays until
    the history is synced, so a full disk frees the last second's files later (`TestAckOnAFullDiskLeavesARecordOfEachID`).
+4. **Recovered records had no sync marker** (seed 6002). A relay was killed, restarted and listed its pieces. After a flipped
+   byte in its index it dropped ten of them without a rebuild. A log tells damage from a torn write by a later marker, and a start
+   wrote none after the records that it recovered. It now does. The store no longer existed, so the cause is inferred from the
+   logs; `TestDamageToRecoveredRecordsIsNotATornWrite` reproduces it. Damage before that start still looks like a torn write.
 
 ### Found by reading
 
 The piece layout, the base's hashing, the history's start and admission were then rewritten. Reading that diff gave four bugs
-which the check had not met. Each test failed before its fix.
+which the check had not met. Each has a test that failed before its fix.
 
 | Bug | Fix | Test |
 | --- | --- | --- |
@@ -90,6 +94,7 @@ follow a new signature or layout, or add cases.
 | `TestPrefixHasOneWriterAtItsOwnStripe` | No space used after the ack, instead of one copy before it | Weaker: a duplicate could stay until the ack. It now requires both. |
 | `TestFloodOfHintsFitsInARelaysMemory` | Three authors; then a pause after every 256 records | The pause eased the flood. The mock now reads while it writes; the peak is 176 MiB. |
 | `TestDuplicatePieces` | Its original workload again | Stricter: the previous policy fails with 2.2%. The new one also passes the eased workload. |
+| The same, later | Three seeds, after the control failed with 6 files against 4 | As strict: each seed keeps the limits, and the control needs 2 times the sum instead of 1.5 times one seed. |
 | `TestReadOfReusedSpaceSendsNoForeignBlock` | A full store, to force the reuse | As strict: it fails without the checksum's salt. |
 | `TestReplacedHintsDoNotAccumulateForASlowPeer` | Another kind of hint, of the same size | As strict |
 | `TestParityCache` | 168 reads instead of 30 | As strict: one pass of the new layout, where two need 320 |
@@ -166,7 +171,7 @@ checksum before the hash sees it. `TestCheckerJudgesExampleHistories` makes each
 ## Runs
 
 All ran on a 32-core VM that other jobs kept at a load average of 40 to 640, so the wall times say little.
-No run had a lost file or a second delivery, apart from those of the check's errors 1 and 4.
+No run had a lost file or a second delivery, apart from those of the check's errors 1, 4, 5 and 6.
 
 | Seeds | Stores on | Files accepted | Excused | Node faults | Link faults | Wall time | Result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -182,3 +187,11 @@ No run had a lost file or a second delivery, apart from those of the check's err
 | 3000 to 3025 | disk | 113,913 | 19,066 | 2,720 | 3,001 | 131 s | bug 2, in two trials |
 | 3000 to 3025 | disk | 112,071 | 19,584 | 2,740 | 2,984 | 130 s | passed, at commit 6712a05 |
 | 4000 to 4025 | disk | 110,273 | 16,260 | 2,739 | 2,962 | 139 s | passed, at commit 6712a05 |
+| 5000 to 5031 | disk | 56,780 | 9,259 | 3,350 | 2,123 | 8 min | bug 3 |
+| 5100 to 5159 | disk | 105,984 | 19,041 | 6,306 | 3,890 | over 20 min | errors 5 and 6 |
+| 5200 to 5202 | disk | 62,434 | 7,447 | 318 | 1,322 | 355 s | passed |
+| 5300 to 5303 | disk | 4,621 | 872 | 413 | 332 | over 10 min | passed, with the race detector in every daemon and command |
+| 5400 to 5415 | disk | 22,099 | 3,045 | 1,662 | 1,041 | 328 s | passed, with the expiry of error 5 forced for 35 files |
+| 6000 to 6025 | disk | 124,511 | 10,488 | 2,697 | 7,084 | 1,280 s | bug 4 |
+| 6100 to 6101 | disk | 30,521 | 7,430 | 207 | 697 | 419 s | passed, with enough files for the base's history summary |
+| 7000 to 7025 | disk | 114,214 | 13,858 | 2,738 | 3,314 | 191 s | passed, at commit ce1979b |

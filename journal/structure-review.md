@@ -50,12 +50,15 @@ counting the uses of each identifier outside tests. I expected the tools to find
 | two jobs in `contact/inbound.go`, `status.go`, `commit.go`, `base/layout.go` and `cli/files.go` | split (9828180, 77a76e8) |
 | the design's table lacked 12 packages; record kind 5 had no description | corrected; a test checks the layers (7b330e4) |
 
+A second review read the product's changes from b889b15 to 490de09, apart from the simulator, the emulator and most of the
+forecast and ranking. It found no repeated logic, dead code or file with two jobs, and four bugs
+([promise-check.md](promise-check.md#found-by-reading)). `Scheduler.FindFile` has only tests as callers, and stays for them.
+
 ## Left as it is
 
 | item | reason |
 | --- | --- |
 | Three scrubbers, three group commits | They share an idea, not steps. The station repairs, a relay withdraws, the base discards; a commit is a new file, an index record or a rename. One abstraction would be mostly callbacks. |
-| `sync.Pool` for frames and relay sections beside `buffer` | Those slices grow by `append`, which `buffer.Release` does not allow. |
 | Process launchers and proxies in the emulator, `clitest` and the promise check | The promise check must not share code with what it checks, and `clitest` needs a `testing.T`. |
 | Uptime stops while a relay is suspended | Its time is then behind until it meets a station or the base, which affects only ranking. `CLOCK_BOOTTIME` would correct it, but `watch` shares the clock and would take a half-written file as settled after a resume. |
 | A history replica with a bad sector prevents a start | Replacing it automatically could overwrite the only complete replica after a transient error. docs/formats/history.md gives the remedy. |
