@@ -83,6 +83,17 @@ slots of a third of the mean contact instead. Push-relabel was chosen over Dinic
 a time-expanded graph have thousands of distinct lengths, and Dinic needs a phase for each. Both percentiles of `govan`
 take 5 CPU s, and those of `tenfold` 28 s.
 
+`protocol-bound` adds three facts to the same flow. Medians of seeds 101 to 105:
+
+| fact | where it matters | `bound` | `protocol-bound` | `utility` |
+| --- | --- | --- | --- | --- |
+| a handshake takes 4 round trips | ION plan, `byte_p99` | 1.0 h | 3.5 h | 3.6 h |
+| the station must send the whole file | HDTN plan, `byte_p99` | 0 s | 35 s | 88 s |
+| a relay has a quota | `small-disk`, `byte_p99` | 38.1 h | 41.1 h | 153 h |
+
+Each row has all three; the first column is the presumed cause. Competition among urgent files was not added: on the ION
+plan `utility` already equals this bound's `urgent_p99` in the median.
+
 ## The regression scenarios
 
 The first versions of two failed, and each was examined before it was changed.

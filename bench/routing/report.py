@@ -83,7 +83,7 @@ def compute_ratio(numerator: float, denominator: float) -> float:
 
 
 def format_hours(hours: float) -> str:
-    return f"{3600 * hours:.1f} s" if hours < 0.25 else f"{hours:.1f}" if hours < 100 else f"{hours:.0f}"
+    return f"{3600 * hours:.0f} s" if hours < 0.9 else f"{hours:.1f}" if hours < 100 else f"{hours:.0f}"
 
 
 def make_hours_measure(heading: str, run: str, key: str = "byte_p99_s") -> Measure:
@@ -92,6 +92,8 @@ def make_hours_measure(heading: str, run: str, key: str = "byte_p99_s") -> Measu
 
 def make_ratio_measure(heading: str, reference: str, limit: float | None, key: str = "byte_p99_s") -> Measure:
     def compute_value(trial: Trial) -> float:
+        if key == "urgent_p99_s" and trial["utility"]["urgent_files"] == 0:
+            return math.nan
         return compute_ratio(get_hours(trial["utility"], key), get_hours(trial[reference], key))
 
     return Measure(heading, compute_value, limit=limit, is_bounded=True)
@@ -158,8 +160,8 @@ def list_single_measures() -> dict[str, list[Measure]]:
         "small-disk": [make_run_measure(refusals, count_refusals, "{:,.0f}"), stale_share],
         "funnel": [
             make_run_measure("peak pieces in flight", lambda r: r["peak_piece_count"] / 1e6, "{:.1f} million"),
-            make_run_measure("files with duplicates", compute_duplicate_share, "{:.2%}", 0.01),
-            make_run_measure("the same when index-blind", compute_duplicate_share, "{:.2%}", run="utility-blind"),
+            make_run_measure("files with duplicates", compute_duplicate_share, "{:.4%}", 0.01),
+            make_run_measure("the same when index-blind", compute_duplicate_share, "{:.4%}", run="utility-blind"),
             make_run_measure("base bytes per byte", lambda r: r["base_link_bytes"] / r["delivered_bytes"], "{:.3f}", 1.02),
         ],
     }

@@ -5,7 +5,7 @@ Baselines with parameters go through three stages:
 
 1. Each is tuned on the first seed, with small files merged.
 2. On every other seed, those that came close to the best are tuned again; the rest keep their parameters.
-3. The leaders of each seed run at full size.
+3. The leaders of each seed run at full size, and then those that lead after these results.
 
 Each run writes RESULT_DIRECTORY/SCENARIO.SEED.RUN.json and is skipped if that file exists, so an
 interrupted sweep resumes, and deleting files repeats their runs.
@@ -74,9 +74,9 @@ def get_hours(result: Result, key: str = "byte_p99_s") -> float:
     return math.inf if result[key] is None else float(result[key]) / 3600
 
 
-def load_searches(result_directory: Path, scenario: str, seed: int) -> dict[str, Result]:
-    """Return the finished RANKING_RUNS by baseline."""
-    paths = {name: Run(scenario, seed, run).get_result_path(result_directory) for name, run in RANKING_RUNS.items()}
+def load_results(result_directory: Path, scenario: str, seed: int, runs: dict[str, str]) -> dict[str, Result]:
+    """Return the results of the finished runs, under the keys that they have in runs."""
+    paths = {name: Run(scenario, seed, run).get_result_path(result_directory) for name, run in runs.items()}
     return {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
 
 
@@ -97,7 +97,7 @@ def list_first_searches(_result_directory: Path, scenario: str, seed: int) -> li
 
 
 def list_later_searches(result_directory: Path, scenario: str, seed: int) -> list[Run]:
-    searches = load_searches(result_directory, scenario, SEEDS[0])
+    searches = load_results(result_directory, scenario, SEEDS[0], RANKING_RUNS)
     factor = TUNING_FACTORS[scenario]
     return [
         make_search_run(scenario, seed, name if is_contender(scenario, searches, name, factor) else result["policy"])
@@ -107,7 +107,8 @@ def list_later_searches(result_directory: Path, scenario: str, seed: int) -> lis
 
 
 def list_leader_runs(result_directory: Path, scenario: str, seed: int) -> list[Run]:
-    searches = load_searches(result_directory, scenario, seed)
+    searches = load_results(result_directory, scenario, seed, RANKING_RUNS)
+    searches |= load_results(result_directory, scenario, seed, {name: name for name in searches})
     return [
         Run(scenario, seed, name, (result["policy"],))
         for name, result in searches.items()
@@ -185,7 +186,7 @@ def main() -> int:
     options.result_directory.mkdir(parents=True, exist_ok=True)
     scenarios = [name for name in options.scenarios if options.data_directory or name not in IMPORTS]
     is_successful = True
-    for list_runs in (list_untuned_runs, list_first_searches, list_later_searches, list_leader_runs):
+    for list_runs in (list_untuned_runs, list_first_searches, list_later_searches, list_leader_runs, list_leader_runs):
         runs = [
             run
             for scenario in scenarios
