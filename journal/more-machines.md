@@ -15,3 +15,6 @@ refused, so every run shared it. The costs:
 Power loss needed no second machine either: station, relay and base lose power together, which is the worst case.
 `bench/power_loss.py` passed 17 cuts, 3 to 11 s apart except for the last, which struck during start-up. A build whose
 `File.Sync` does nothing exposed a corrupt file after one cut, so the cuts do drop writes.
+
+After the piece layout changed, ce1979b passed 18 more cuts with 39,760 files. The run before the last cut lasted about
+a minute and filled the 8 GB disk, so the station refused two files and the load stopped early.

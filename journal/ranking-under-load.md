@@ -52,6 +52,8 @@ I had left `funnel` out of the designs, and it lost 9%. The constants were then 
 One flaw remains. Until the first news of the base no relay has a known route, so every file counts as queued.
 On `acklag` that lasts five days. Counting any holder until then took the first week's `byte_p99` from 61.1 to
 55.8 h on seeds 1 to 10, but single seeds moved by -28 to +26%. That is too uncertain to adopt without more seeds.
+The final runs suggest that it matters: over seeds 101 to 105 the median of `acklag` went from 62.2 to 60.8 h with all
+the routing changes, but its worst seed from 65.9 to 86.9 h.
 
 ## The median on acklag
 `first` has a `byte_p50` of 18.3 h there (seeds 1 to 4), because it sends new files before backups.
