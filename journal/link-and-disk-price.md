@@ -31,7 +31,7 @@ The curve was measured again after the [ranking changed](ranking-under-load.md),
 | --- | --- | --- |
 | 0, and no other price between relays | 11.3 | 26.2 h |
 | 0.5 | 7.6 | 26.5 h |
-| **2** | **6.8** | **26.8 h** |
+| **1.6** | **6.8** | **26.8 h** |
 | 6 | 5.5 | 29.3 h |
 
 The default is the cheapest of these within 3% of the best. It misses the aim of 6.
