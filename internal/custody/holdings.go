@@ -98,6 +98,12 @@ func (h *Holdings) AddHoldings(files []Holding) *Holdings {
 	return &merged
 }
 
+// CountMissing returns how many more pieces the base, whose holding h is, needs of a file with k data
+// pieces once it also has indexes. A surplus is negative.
+func (h Holding) CountMissing(k uint8, indexes piece.IndexSet) int {
+	return int(k) + int(h.ExtraCount) - h.Indexes.Union(indexes).Len()
+}
+
 // Find returns the holding at offset, which has no indexes if h is nil or does not list the file.
 func (h *Holdings) Find(offset uint8) Holding {
 	if h == nil || !h.offsets.Contains(offset) {

@@ -76,9 +76,8 @@ func (l *Ledger) reserveSpace(a *author, removed, added *Record) bool {
 func (l *Ledger) dropLastHint(a *author) {
 	for _, f := range slices.Backward(a.feeds) {
 		if len(f.records) > 0 {
-			last := f.records[len(f.records)-1]
-			f.removeRecords(func(record *Record) bool { return record == last })
-			l.indexHint(a, getHintKey(last), last, nil)
+			last := f.records[len(f.records)-1].Body
+			l.removeHints(a, f, func(hint Hint) bool { return hint == last })
 			return
 		}
 	}

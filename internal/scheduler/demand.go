@@ -46,7 +46,7 @@ func (c *Contact) GetDemand(f *File) Demand {
 	base := holdings.base.Find(offset)
 	covered := base.Indexes.Union(holdings.peer.Find(offset).Indexes)
 	demand := Demand{Indexes: f.Indexes.Subtract(covered)}
-	missingCount := int(f.K) + int(base.ExtraCount) - covered.Len()
+	missingCount := base.CountMissing(f.K, covered)
 	if missingCount <= 0 {
 		return demand
 	}

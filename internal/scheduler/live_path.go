@@ -29,5 +29,5 @@ func (s *Scheduler) GetUnrouted(f *File) (indexes piece.IndexSet, missingCount i
 			routed = routed.Union(c.GetPeerIndexes(f)).Union(transfer.Indexes.TakeLowest(transfer.Count))
 		}
 	}
-	return f.Indexes.Subtract(routed), int(f.K) + int(base.ExtraCount) - routed.Len()
+	return f.Indexes.Subtract(routed), base.CountMissing(f.K, routed)
 }

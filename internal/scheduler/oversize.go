@@ -26,12 +26,12 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 	case c.scheduler.config.Role == fleet.RoleStation:
 		return f.Indexes
 	case c.now-f.AcceptedAt > maxOversizeSeconds:
-		if unforwarded := c.SelectUnforwarded(f).Intersect(c.GetDemand(f).Indexes); !unforwarded.IsEmpty() {
+		if unforwarded := c.selectUnforwarded(f).Intersect(c.GetDemand(f).Indexes); !unforwarded.IsEmpty() {
 			return unforwarded
 		}
 		return f.Indexes
 	case c.IsPeerCloser() || !c.scheduler.isInService(c.scheduler.config.Self):
-		return c.SelectUnforwarded(f)
+		return c.selectUnforwarded(f)
 	}
 	return piece.IndexSet{}
 }
@@ -75,9 +75,9 @@ func (c *Contact) IsPeerCloser() bool {
 	return peer > 0 && (own == 0 || peer < own)
 }
 
-// SelectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
+// selectUnforwarded returns this relay's indexes of f that are on no other relay which is as close to
 // the base as the peer.
-func (c *Contact) SelectUnforwarded(f *File) piece.IndexSet {
+func (c *Contact) selectUnforwarded(f *File) piece.IndexSet {
 	s, indexes := c.scheduler, f.Indexes
 	for holder := range s.Holders(f.ID) {
 		hopCount := s.GetHopCount(holder.ID)

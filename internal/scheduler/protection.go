@@ -42,8 +42,7 @@ func (s *Scheduler) GetBaseHolding(id manifest.FileID) custody.Holding {
 }
 
 func (s *Scheduler) countMissingAtBase(f *File) int {
-	base := s.GetBaseHolding(f.ID)
-	return int(f.K) + int(base.ExtraCount) - base.Indexes.Len()
+	return s.GetBaseHolding(f.ID).CountMissing(f.K, piece.IndexSet{})
 }
 
 func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {

@@ -304,7 +304,7 @@ func (b *cohortBuilder) addGroup(group offsetSet, low, high int) {
 
 func (b *cohortBuilder) addCohort(c cohort) {
 	outline, base := b.outlines[c.largest], b.base.Find(c.largest)
-	missingCount := max(int(outline.K)+int(base.ExtraCount)-base.Indexes.Len(), 0)
+	missingCount := max(base.CountMissing(outline.K, piece.IndexSet{}), 0)
 	pieceBytes := c.sizeBytes / float32(max(outline.K, 1))
 	c.missingBytes = pieceBytes * float32(missingCount)
 	c.ageHours = max(float32(b.contact.Now()-outline.AcceptedAt())/secondsPerHour, 0)
@@ -331,7 +331,7 @@ func (b *cohortBuilder) addCohort(c cohort) {
 	if b.offerable.Contains(c.largest) {
 		f := b.files[c.largest]
 		covered := base.Indexes.Union(b.peer.Find(c.largest).Indexes)
-		uncoveredCount := int(f.K) + int(base.ExtraCount) - covered.Len()
+		uncoveredCount := base.CountMissing(f.K, covered)
 		demandCount := min(uncoveredCount, f.Indexes.Subtract(covered).Len())
 		c.isCompleting = demandCount == uncoveredCount
 		c.files, c.priority, c.demandBytes = b.files, b.contact.Scheduler().GetPriority(f), pieceBytes*float32(max(demandCount, 0))

@@ -9,7 +9,7 @@ import (
 // enough that cuts often leave a part of it.
 func (p *planner) isSplittable(f *scheduler.File) bool {
 	const minContactShare = 1.0 / 64
-	return !p.isStation && p.prices.fullDisk > 0 &&
+	return !p.policy.isStation() && p.prices.fullDisk > 0 &&
 		(f.Indexes.Len() < int(f.K) || f.Outline().SizeBytes() > minContactShare*p.contactBytes)
 }
 

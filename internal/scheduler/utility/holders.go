@@ -23,7 +23,7 @@ func (p *planner) getHolderFutures(holder fleet.NodeID) []future {
 	if peer.Role == fleet.RoleBase {
 		maxHopCount = 1
 	}
-	if !p.isStation && maxHopCount > 0 && node.GetHopCount(holder) > maxHopCount {
+	if !p.policy.isStation() && maxHopCount > 0 && node.GetHopCount(holder) > maxHopCount {
 		return noFutures
 	}
 	return p.policy.getFutures(holder)
@@ -41,7 +41,7 @@ func (p *planner) addNewHolders(index int) {
 	base := p.policy.scheduler.GetBaseHolding(files[0].ID)
 	for holder := range p.policy.scheduler.Holders(files[0].ID) {
 		isHolder := func(m member) bool { return p.snapshot.holders[m.holder] == holder.ID }
-		isComplete := holder.Indexes.Union(base.Indexes).Len() >= int(files[0].K)+int(base.ExtraCount)
+		isComplete := base.CountMissing(files[0].K, holder.Indexes) <= 0
 		if isComplete && holder.ID != p.contact.Peer().ID && !slices.ContainsFunc(c.members, isHolder) {
 			c.members = append(slices.Clip(c.members), member{holder: p.snapshot.indexHolder(holder.ID), bytes: c.missingBytes})
 			p.valuation.addHolder(index, p.getHolderFutures(holder.ID))

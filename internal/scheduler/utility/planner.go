@@ -22,9 +22,8 @@ const (
 
 // planner plans one contact.
 type planner struct {
-	policy    *policy
-	contact   *scheduler.Contact
-	isStation bool
+	policy  *policy
+	contact *scheduler.Contact
 	// isLivePath is the contact's at the time of the plan.
 	isLivePath bool
 
@@ -84,7 +83,7 @@ func (p *planner) Update(f *scheduler.File) {
 
 // Next implements [scheduler.Planner].
 func (p *planner) Next() (scheduler.Proposal, bool) {
-	if p.isStation && p.isLivePath {
+	if p.policy.isStation() && p.isLivePath {
 		return p.proposeSlice()
 	}
 	f, rank := p.takeSharedFile()
@@ -101,7 +100,7 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 // takeFile returns, in this order of preference, an overdue file that the guaranteed share covers, a
 // ranked file, and a file for a link that would otherwise be idle.
 func (p *planner) takeFile() (*scheduler.File, float64) {
-	if p.isStation && p.policy.guaranteedBytes > 0 {
+	if p.policy.isStation() && p.policy.guaranteedBytes > 0 {
 		if f := p.takeOverdue(); f != nil {
 			p.policy.guaranteedBytes -= f.Outline().SizeBytes()
 			return f, unrankedRank
@@ -224,14 +223,14 @@ func (p *planner) rankLoad(index int) (rank float64, isWorthSending bool) {
 		return urgentRank + rank, true
 	}
 	// Admission is free of deadlock only if a station completes the files that a relay has started.
-	isStarted := p.isStation && slices.ContainsFunc(l.members, func(m member) bool { return m.holder == peerIndex })
+	isStarted := p.policy.isStation() && slices.ContainsFunc(l.members, func(m member) bool { return m.holder == peerIndex })
 	isWorthSending = isStarted || gain >= p.prices.getDiskPrice(l) && (rank > p.prices.link || p.needsProtection(l.cohort))
 	return rank * p.ageOrder.getFactor(l), isWorthSending
 }
 
 func (p *planner) needsProtection(c *cohort) bool {
 	node, f := p.policy.scheduler, c.files[c.largest]
-	return p.isStation && f != nil && node.CanProtect(p.contact.Peer().ID) && !node.IsProtected(f.Header)
+	return p.policy.isStation() && f != nil && node.CanProtect(p.contact.Peer().ID) && !node.IsProtected(f.Header)
 }
 
 // chooseCohort is one step of a lazy greedy search. It ranks the head of the queue again, and if that

@@ -23,7 +23,7 @@ type ageOrder struct {
 
 func (p *planner) computeAgeOrder() (order ageOrder) {
 	// Links are also idle when disks are the limit.
-	if !p.isStation || float32(p.policy.scheduler.FileBytes()) > freeDiskShare*p.prices.quotaBytes {
+	if !p.policy.isStation() || float32(p.policy.scheduler.FileBytes()) > freeDiskShare*p.prices.quotaBytes {
 		return order
 	}
 	var idleShare weightedMean

@@ -81,7 +81,7 @@ func NewNeverRepair(s *scheduler.Scheduler) scheduler.Policy {
 
 // NewPlanner implements [scheduler.Policy].
 func (p *policy) NewPlanner(c *scheduler.Contact) scheduler.Planner {
-	return &planner{policy: p, contact: c, isStation: p.isStation()}
+	return &planner{policy: p, contact: c}
 }
 
 func (p *policy) isStation() bool { return p.scheduler.Config().Role == fleet.RoleStation }
