@@ -11,7 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 // browser is a tab of headless Chromium.

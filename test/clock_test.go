@@ -10,12 +10,12 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/daemon"
-	"courier/internal/scenario"
-	"courier/internal/vfs"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/storage/vfs"
 )
 
 // unsetClock starts at 1970, as on a computer without a real-time clock.

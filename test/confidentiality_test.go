@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 func TestNodeOfAnotherFleetIsRefused(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
 )
 

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
-	"courier/internal/netlab"
-	"courier/internal/netlab/netlabtest"
+	"courier/internal/cli/clitest"
+	"courier/internal/evaluation/netlab"
+	"courier/internal/evaluation/netlab/netlabtest"
 )
 
 var lossyRadio = netlab.Conditions{BytesPerSecond: 5e6, RoundTripTime: 30 * time.Millisecond, LossPercent: 1}

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
 )
 

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
 )
 

@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"courier/internal/clitest"
-	"courier/internal/emulator"
-	"courier/internal/scenario"
+	"courier/internal/cli/clitest"
+	"courier/internal/evaluation/emulator"
+	"courier/internal/evaluation/scenario"
 )
 
 // The node indexes of a shuttle scenario.

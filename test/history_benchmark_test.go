@@ -11,11 +11,11 @@ import (
 	"testing"
 	"time"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/fleet"
-	"courier/internal/history"
-	"courier/internal/manifest"
-	"courier/internal/vfs"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
 var (

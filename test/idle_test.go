@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 // A node that wrote in each second's maintenance would never have a whole period without a change.

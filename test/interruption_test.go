@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
-	"courier/internal/manifest"
+	"courier/internal/cli/clitest"
+	"courier/internal/format/manifest"
 )
 
 func TestHandoverThatTheSenderForgetsIsStoredOnce(t *testing.T) {

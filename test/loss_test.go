@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 // startRelays starts relays that have each visited the base, so that the station counts them as holders.

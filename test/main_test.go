@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 // sendRandomFile has station accept a new file of 600 kB.

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 func TestReadmeWalkthrough(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
 )
 

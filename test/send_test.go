@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 func indexStatesByPath(files []api.File) map[api.Path]api.State {

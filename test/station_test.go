@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
 	"courier/internal/daemon"
 	"courier/internal/fleet"
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 // route is a running station, relay and base, and the directory of the station's instruments.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/netlab"
+	"courier/internal/evaluation/netlab"
 )
 
 const (

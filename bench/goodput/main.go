@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"courier/internal/netlab"
+	"courier/internal/evaluation/netlab"
 )
 
 // experiment is one window between a sender and a receiver.

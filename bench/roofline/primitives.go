@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 
-	"courier/internal/buffer"
-	"courier/internal/erasure"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/vfs"
+	"courier/internal/format/erasure"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/vfs"
 )
 
 const (

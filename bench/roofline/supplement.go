@@ -9,10 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 
-	"courier/internal/buffer"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/vfs"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/vfs"
 )
 
 const (

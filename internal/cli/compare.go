@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/config"
+	"courier/internal/evaluation/simulator/baseline"
+	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/scheduler/policy"
-	"courier/internal/simulator/baseline"
-	"courier/internal/simulator/compare"
 )
 
 func newCompareCommand() *cobra.Command {

@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"courier/internal/demo"
-	"courier/internal/display"
-	"courier/internal/emulator"
-	"courier/internal/emulator/audit"
-	"courier/internal/emulator/link"
-	"courier/internal/scenario"
-	"courier/internal/vfs"
+	"courier/internal/evaluation/demo"
+	"courier/internal/evaluation/emulator"
+	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/evaluation/emulator/link"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/format/display"
+	"courier/internal/storage/vfs"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
-	"courier/internal/disk"
-	"courier/internal/display"
+	"courier/internal/cli/disk"
+	"courier/internal/format/display"
 )
 
 const diskProgressInterval = 5 * time.Second

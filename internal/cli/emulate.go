@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"courier/internal/display"
-	"courier/internal/emulator"
-	"courier/internal/emulator/link"
-	"courier/internal/scenario"
+	"courier/internal/evaluation/emulator"
+	"courier/internal/evaluation/emulator/link"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/format/display"
 	"courier/internal/scheduler/policy"
 )
 

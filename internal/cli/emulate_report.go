@@ -5,10 +5,10 @@ import (
 	"io"
 	"time"
 
-	"courier/internal/display"
-	"courier/internal/emulator"
-	"courier/internal/emulator/audit"
-	"courier/internal/scenario"
+	"courier/internal/evaluation/emulator"
+	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/format/display"
 )
 
 // loggedProgressInterval replaces progressInterval when each update takes a line of its own.

@@ -9,8 +9,8 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
-	"courier/internal/display"
-	"courier/internal/manifest"
+	"courier/internal/format/display"
+	"courier/internal/format/manifest"
 )
 
 func newExpireCommand() *cobra.Command {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
-	"courier/internal/display"
+	"courier/internal/format/display"
 )
 
 // tableBlockRows bounds the rows that are buffered to align their columns.

@@ -8,7 +8,7 @@ import (
 
 	"courier/internal/daemon"
 	"courier/internal/identity"
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 func newInitCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 	"courier/internal/daemon"
 	"courier/internal/fleet"
 	"courier/internal/identity"
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 const maxNodeNumber = 9999

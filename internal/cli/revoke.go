@@ -11,10 +11,10 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/fleet"
-	"courier/internal/gossip"
+	"courier/internal/format/manifest"
 	"courier/internal/identity"
-	"courier/internal/manifest"
 )
 
 // revokeOptions holds the flags of "revoke".
@@ -110,7 +110,7 @@ func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, c
 		return nil, newUsageError("%q is a station: pass either --last-valid-file ID or --keep-known-files", certificate.Name)
 	}
 	// The node may never have heard of the station, and refuses a query for an unknown one.
-	if _, err := api.PublishEndpoint.Call(ctx, client, gossip.NewCertificateRecord(certificate).Encoded); err != nil {
+	if _, err := api.PublishEndpoint.Call(ctx, client, archive.NewCertificateRecord(certificate).Encoded); err != nil {
 		return nil, err
 	}
 	query := api.FileQuery{Station: certificate.Name}

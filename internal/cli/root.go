@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"courier/internal/version"
+	"courier/internal/daemon/version"
 )
 
 func init() { cobra.EnableCommandSorting = false }

@@ -12,8 +12,8 @@ import (
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/daemon"
-	"courier/internal/emulator/control"
-	"courier/internal/vfs"
+	"courier/internal/evaluation/emulator/control"
+	"courier/internal/storage/vfs"
 )
 
 // runFlags are the settings that the command line can override.

@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/config"
-	"courier/internal/display"
-	"courier/internal/scenario"
-	"courier/internal/scenario/generator"
-	"courier/internal/scenario/importer"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/scenario/generator"
+	"courier/internal/evaluation/scenario/importer"
+	"courier/internal/format/display"
 )
 
 func newScenarioCommand() *cobra.Command {

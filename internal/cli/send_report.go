@@ -10,7 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"courier/internal/api"
-	"courier/internal/display"
+	"courier/internal/format/display"
 )
 
 const (

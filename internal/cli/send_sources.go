@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 
 	"courier/internal/api"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 )
 
 // sourceList expands the arguments of send into regular files.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/scheduler/policy"
-	"courier/internal/simulator/compare"
 )
 
 func newSimulateCommand() *cobra.Command {

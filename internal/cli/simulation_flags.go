@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/config"
-	"courier/internal/manifest"
-	"courier/internal/scenario"
-	"courier/internal/simulator/compare"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/simulator/compare"
+	"courier/internal/format/manifest"
 )
 
 // simulationFlags are the flags that simulate and compare share.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
-	"courier/internal/display"
+	"courier/internal/format/display"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
-	"courier/internal/display"
+	"courier/internal/format/display"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"courier/internal/history"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 )
 
 // Watch is a directory whose files a station accepts by itself. A nil or empty field selects the

@@ -8,7 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 const fileHeader = `# Settings of this courier node. A commented-out key shows its default.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"courier/internal/custody"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 const (

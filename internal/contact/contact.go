@@ -24,12 +24,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"courier/internal/concurrency"
 	"courier/internal/custody"
+	"courier/internal/format/piece"
 	"courier/internal/identity"
 	"courier/internal/node"
-	"courier/internal/piece"
 	"courier/internal/scheduler"
+	"courier/internal/storage/concurrency"
 )
 
 var (

@@ -6,12 +6,12 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/custody"
-	"courier/internal/erasure"
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/erasure"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 	"courier/internal/scheduler"
-	"courier/internal/wire"
 )
 
 // frameType is the first byte of a frame. docs/formats/protocol.md describes each.

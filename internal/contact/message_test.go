@@ -7,9 +7,9 @@ import (
 	"testing"
 
 	"courier/internal/clock"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/wire"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 )
 
 func listSampleMessages(t testing.TB) []message {

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"courier/internal/concurrency"
+	"courier/internal/storage/concurrency"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
 	"courier/internal/scheduler"
 )
 

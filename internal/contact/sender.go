@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
 	"courier/internal/scheduler"
 )
 

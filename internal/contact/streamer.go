@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"courier/internal/concurrency"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/concurrency"
 )
 
 const (

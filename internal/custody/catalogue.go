@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/wire"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
 )
 
 // Catalogue tells the base the names of pending files ahead of their data.

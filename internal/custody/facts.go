@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 // Certificate carries a node's certificate to nodes that never meet it. The fleet key has signed

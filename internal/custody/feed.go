@@ -6,7 +6,7 @@ import (
 	"sort"
 
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 // feed is one author's hints about one station. They travel in counter order.

@@ -4,7 +4,7 @@ import (
 	"regexp"
 
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 const maxWarningCodes = 64

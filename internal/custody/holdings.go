@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/wire"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 )
 
 // ChunkSize is the number of consecutive file IDs in a [Chunk].

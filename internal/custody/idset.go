@@ -7,9 +7,9 @@ import (
 	"sort"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/wire"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 )
 
 // IDSet is an immutable set of file IDs, stored as runs of consecutive sequence numbers. Its size

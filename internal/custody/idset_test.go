@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/wire"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
 )
 
 func generateIDs(random *rand.Rand, count int) []manifest.FileID {

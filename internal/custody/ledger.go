@@ -14,7 +14,7 @@ import (
 	"sort"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 )
 
 // Ledger holds the newest known records. It is not safe for concurrent use. Iteration order depends

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // sendGossip passes at most limit records through their wire formats, and returns their number.

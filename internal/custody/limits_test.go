@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 )
 
 func TestProfileLimits(t *testing.T) {

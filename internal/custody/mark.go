@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 // RelayState is what an operator has said about a relay. The values are part of the wire and disk formats.

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 )
 
 const (

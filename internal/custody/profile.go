@@ -2,8 +2,8 @@ package custody
 
 import (
 	"courier/internal/fleet"
-	"courier/internal/piece"
-	"courier/internal/wire"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 )
 
 const (

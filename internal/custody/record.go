@@ -8,8 +8,8 @@ import (
 	"math"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/wire"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
 )
 
 const (

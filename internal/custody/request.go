@@ -2,7 +2,7 @@ package custody
 
 import (
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 // Request is everything that the base's operator currently asks of one station.

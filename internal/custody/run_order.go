@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 // RunOrder orders the runs of a station without a clock: a run is later than every other that it

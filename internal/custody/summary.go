@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/wire"
+	"courier/internal/format/wire"
 )
 
 // These bound the memory of a decoded [Summary]. Its counters include those of the sender's own hints.

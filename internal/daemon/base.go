@@ -8,13 +8,13 @@ import (
 	"strings"
 
 	"courier/internal/api"
-	"courier/internal/base"
-	"courier/internal/display"
+	basestore "courier/internal/base/store"
 	"courier/internal/fleet"
-	"courier/internal/history"
-	"courier/internal/hook"
+	"courier/internal/format/display"
+	"courier/internal/format/piece"
+	"courier/internal/monitor/hook"
 	"courier/internal/node"
-	"courier/internal/piece"
+	"courier/internal/storage/history"
 )
 
 func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
@@ -22,7 +22,7 @@ func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := base.Options{
+	options := basestore.Options{
 		FS: d.FS, Layout: locateBase(directory, d.Config), QuotaBytes: int64(d.Config.Quota), FileMode: d.Config.FileMode.FileMode,
 		Key: d.identity.BasePrivateKey, Observer: self, Logger: d.Logger,
 		Now: func() fleet.Time { return fleet.ConvertTime(d.Clock.Now()) },
@@ -43,7 +43,7 @@ func (d *daemon) openBase(self *node.Node) (piece.Store, error) {
 			return command.Run(ctx, buildHookVariables(options.Layout, entry))
 		}
 	}
-	d.base, err = base.Open(options)
+	d.base, err = basestore.Open(options)
 	return d.base, err
 }
 
@@ -58,7 +58,7 @@ func (d *daemon) handleUnknownAck() {
 	}
 }
 
-func buildHookVariables(layout base.Layout, entry *history.Entry) map[string]string {
+func buildHookVariables(layout basestore.Layout, entry *history.Entry) map[string]string {
 	return map[string]string{
 		"COURIER_FILE_ID":     entry.ID.String(),
 		"COURIER_STATION":     entry.StationName,

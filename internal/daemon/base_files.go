@@ -9,12 +9,12 @@ import (
 	"slices"
 
 	"courier/internal/api"
-	"courier/internal/base"
-	"courier/internal/catalogue"
+	basestore "courier/internal/base/store"
 	"courier/internal/custody"
-	"courier/internal/history"
-	"courier/internal/manifest"
+	"courier/internal/custody/catalogue"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
+	"courier/internal/storage/history"
 )
 
 var statesByCatalogueState = map[catalogue.State]api.State{
@@ -166,7 +166,7 @@ func (d *daemon) verifyDelivered(ctx context.Context, query api.FileQuery, emit 
 			return nil // It is in the versions directory only if no uplink took it first.
 		case errors.Is(err, fs.ErrNotExist):
 			file.Result = api.VerifyMissing
-		case errors.Is(err, base.ErrChanged):
+		case errors.Is(err, basestore.ErrChanged):
 			file.Result, file.Reason = api.VerifyChanged, err.Error()
 		case err != nil:
 			file.Result, file.Reason = api.VerifyUnreadable, err.Error()

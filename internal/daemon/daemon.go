@@ -12,15 +12,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
-	"courier/internal/base"
-	"courier/internal/catalogue"
+	basestore "courier/internal/base/store"
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/custody/catalogue"
 	"courier/internal/identity"
 	"courier/internal/node"
-	"courier/internal/station"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
 	"courier/internal/transport"
-	"courier/internal/vfs"
 )
 
 // Options configures [Run].
@@ -45,8 +45,8 @@ type daemon struct {
 	monitoring
 
 	// The node's store, if it has that role.
-	station *station.Station
-	base    *base.Store
+	station *stationstore.Station
+	base    *basestore.Store
 
 	stationServices
 	catalogue catalogue.Reader // at the base

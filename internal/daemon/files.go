@@ -7,10 +7,10 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/fleet"
-	"courier/internal/history"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
+	"courier/internal/storage/history"
 )
 
 func (d *daemon) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {

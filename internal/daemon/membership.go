@@ -8,8 +8,8 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
-	"courier/internal/display"
 	"courier/internal/fleet"
+	"courier/internal/format/display"
 	"courier/internal/node"
 )
 

@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"courier/internal/buffer"
+	"courier/internal/storage/buffer"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/hook"
 	"courier/internal/monitor"
-	"courier/internal/statuspage"
+	"courier/internal/monitor/hook"
+	"courier/internal/monitor/statuspage"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"context"
 
 	"courier/internal/api"
-	"courier/internal/catalogue"
 	"courier/internal/custody"
-	"courier/internal/history"
-	"courier/internal/manifest"
+	"courier/internal/custody/catalogue"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
+	"courier/internal/storage/history"
 )
 
 // changeRequests implements [api.RequestEndpoint].

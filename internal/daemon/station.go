@@ -10,18 +10,18 @@ import (
 	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/history"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
-	"courier/internal/station"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/history"
 )
 
-var stationStates = map[station.State]api.State{
-	station.StatePending:    api.StateAccepted,
-	station.StateSourceLost: api.StateSourceLost,
-	station.StateDelivered:  api.StateDelivered,
-	station.StateExpired:    api.StateExpired,
+var stationStates = map[stationstore.State]api.State{
+	stationstore.StatePending:    api.StateAccepted,
+	stationstore.StateSourceLost: api.StateSourceLost,
+	stationstore.StateDelivered:  api.StateDelivered,
+	stationstore.StateExpired:    api.StateExpired,
 }
 
 func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
@@ -40,7 +40,7 @@ func (d *daemon) AcceptFile(ctx context.Context, source api.Source, options api.
 		return api.File{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
 			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
 	}
-	result, err := d.station.Accept(ctx, station.Request{
+	result, err := d.station.Accept(ctx, stationstore.Request{
 		SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
 		LossTolerance: uint8(lossTolerance), Again: options.Again, Progress: reportProgress,
 	})
@@ -79,7 +79,7 @@ func (d *daemon) ExpireFiles(ctx context.Context, texts []string) ([]api.File, e
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
 		case !file.IsSettled():
 			ids, expired = append(ids, id), append(expired, d.describeEntry(&file.Entry, api.StateExpired))
-		case file.State == station.StateExpired:
+		case file.State == stationstore.StateExpired:
 			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
 		}
 	}
@@ -90,7 +90,7 @@ func (d *daemon) ExpireFiles(ctx context.Context, texts []string) ([]api.File, e
 }
 
 func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, emit func(api.File) error) error {
-	err := d.station.ListFiles(ctx, filter, func(file *station.File) error { return emit(d.describeStationFile(file)) })
+	err := d.station.ListFiles(ctx, filter, func(file *stationstore.File) error { return emit(d.describeStationFile(file)) })
 	for _, id := range d.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
 			err = emit(api.File{ID: id.String(), State: api.StateSourceLost, Station: d.identity.Name,
@@ -108,7 +108,7 @@ func (d *daemon) listStationFiles(ctx context.Context, filter history.Filter, em
 	return err
 }
 
-func (d *daemon) describeStationFile(file *station.File) api.File {
+func (d *daemon) describeStationFile(file *stationstore.File) api.File {
 	described := d.describeEntry(&file.Entry, stationStates[file.State])
 	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
 	if !file.IsSettled() {

@@ -8,15 +8,15 @@ import (
 	"sync"
 	"time"
 
-	"courier/internal/catalogue"
 	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
 	"courier/internal/fleet"
-	"courier/internal/history"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
-	"courier/internal/station"
-	"courier/internal/watch"
+	stationstore "courier/internal/station/store"
+	"courier/internal/station/watch"
+	"courier/internal/storage/history"
 )
 
 const (
@@ -103,7 +103,7 @@ func (d *daemon) publishSealed(hint custody.Hint, sealErr error) {
 	d.node.WithState(func(s *node.State) { s.Ledger.Publish(hint) })
 }
 
-func newCatalogueEntry(file *station.File, state catalogue.State, reason string) catalogue.Entry {
+func newCatalogueEntry(file *stationstore.File, state catalogue.State, reason string) catalogue.Entry {
 	return catalogue.Entry{
 		ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: fleet.ConvertTime(file.ModTime),
 		AcceptedAt: file.AcceptedAt, K: file.K, LossTolerance: file.LossTolerance, Priority: file.Priority, State: state, Reason: reason,
@@ -141,8 +141,8 @@ func (d *daemon) publishExceptions(ctx context.Context) {
 
 func (d *daemon) listExpiredEntries(ctx context.Context) []catalogue.Entry {
 	var entries []catalogue.Entry
-	err := d.station.ListFiles(ctx, history.Filter{}, func(file *station.File) error {
-		if file.State == station.StateExpired {
+	err := d.station.ListFiles(ctx, history.Filter{}, func(file *stationstore.File) error {
+		if file.State == stationstore.StateExpired {
 			entries = append(entries[len(entries)/maxExceptionsPerList:], newCatalogueEntry(file, catalogue.StateExpired, ""))
 		}
 		return nil

@@ -12,11 +12,11 @@ import (
 	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
-	"courier/internal/station"
-	"courier/internal/watch"
+	stationstore "courier/internal/station/store"
+	"courier/internal/station/watch"
 )
 
 // stationServices is the state of what runs beside a station's store.
@@ -44,7 +44,7 @@ func (r runDeclarer) AddSource(header manifest.Header) {
 
 func (d *daemon) openStation(self *node.Node) (_ piece.Store, err error) {
 	d.publisher.Observer = runDeclarer{self, d}
-	d.station, err = station.Open(station.Options{
+	d.station, err = stationstore.Open(stationstore.Options{
 		FS: d.FS, Directory: locateStore(d.Directory, fleet.RoleStation), Logger: d.Logger, Now: d.Clock.Now,
 		Self: d.identity.ID, Signer: d.identity, BaseKey: d.identity.BasePublicKey, Observer: &d.publisher,
 		IsDelivered: func(id manifest.FileID) (isDelivered bool) {
@@ -133,7 +133,7 @@ func (d *daemon) resendRequestedFiles(ctx context.Context) {
 		switch {
 		case ctx.Err() != nil:
 			return
-		case errors.Is(err, piece.ErrQuotaExceeded) || errors.Is(err, station.ErrPending):
+		case errors.Is(err, piece.ErrQuotaExceeded) || errors.Is(err, stationstore.ErrPending):
 			continue
 		case err != nil:
 			d.Logger.Warn("cannot send a requested file again", "file_id", id, "error", err)

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"courier/internal/api"
-	"courier/internal/display"
-	"courier/internal/watch"
+	"courier/internal/format/display"
+	"courier/internal/station/watch"
 )
 
 // addStationStatus sets the fields and warnings that only a station has.

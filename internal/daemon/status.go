@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"courier/internal/api"
+	"courier/internal/daemon/version"
 	"courier/internal/node"
-	"courier/internal/version"
 )
 
 // getStoreStatus returns the part of the status that comes from the store and the contacts. The

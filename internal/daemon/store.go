@@ -3,14 +3,14 @@ package daemon
 import (
 	"path/filepath"
 
-	"courier/internal/base"
+	basestore "courier/internal/base/store"
 	"courier/internal/config"
 	"courier/internal/fleet"
+	"courier/internal/format/piece"
 	"courier/internal/node"
-	"courier/internal/piece"
-	"courier/internal/relay"
-	"courier/internal/station"
-	"courier/internal/vfs"
+	relaystore "courier/internal/relay/store"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
 )
 
 // StoreDirectoryName is the subdirectory of a node directory that holds its index and payload.
@@ -24,11 +24,11 @@ func InitializeStore(fileSystem vfs.FS, directory string, role fleet.Role, setti
 	}
 	switch role {
 	case fleet.RoleStation:
-		return station.Initialize(fileSystem, locateStore(directory, role))
+		return stationstore.Initialize(fileSystem, locateStore(directory, role))
 	case fleet.RoleBase:
-		return base.Initialize(fileSystem, locateBase(directory, settings), isNewNode)
+		return basestore.Initialize(fileSystem, locateBase(directory, settings), isNewNode)
 	default:
-		return relay.Initialize(fileSystem, locateStore(directory, role))
+		return relaystore.Initialize(fileSystem, locateStore(directory, role))
 	}
 }
 
@@ -36,8 +36,8 @@ func locateStore(directory string, role fleet.Role) string {
 	return filepath.Join(directory, StoreDirectoryName, role.String())
 }
 
-func locateBase(directory string, settings config.Config) base.Layout {
-	layout := base.Layout{
+func locateBase(directory string, settings config.Config) basestore.Layout {
+	layout := basestore.Layout{
 		IndexDirectory:  locateStore(directory, fleet.RoleBase),
 		OutputDirectory: config.ResolvePath(directory, settings.OutputDirectory),
 	}
@@ -54,7 +54,7 @@ func (d *daemon) openStore(self *node.Node) (piece.Store, error) {
 	case fleet.RoleBase:
 		return d.openBase(self)
 	default:
-		return relay.Open(relay.Options{
+		return relaystore.Open(relaystore.Options{
 			FS: d.FS, Directory: locateStore(d.Directory, fleet.RoleRelay), QuotaBytes: int64(d.Config.Quota),
 			Verifier: self.Keyring, Observer: self, Logger: d.Logger,
 		})

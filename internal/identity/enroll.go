@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"courier/internal/fleet"
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 // ErrAlreadyEnrolled reports a name that is in use, when [Enrollment.Replace] is not set.

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 // Layout of a fleet directory.

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 )
 
 // Reasons for refusing a key or a signature.

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/identity"
 	"courier/internal/identity/identitytest"
-	"courier/internal/manifest"
 )
 
 var message = []byte("test message")

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 // PEM block types. The suffix is the format version; docs/formats/identity.md has the contents.

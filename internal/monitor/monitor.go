@@ -11,7 +11,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/clock"
 	"courier/internal/fleet"
-	"courier/internal/hook"
+	"courier/internal/monitor/hook"
 	"courier/internal/node"
 )
 

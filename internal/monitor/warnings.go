@@ -9,8 +9,8 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
-	"courier/internal/display"
 	"courier/internal/fleet"
+	"courier/internal/format/display"
 )
 
 const (

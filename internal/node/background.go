@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"courier/internal/custody"
-	"courier/internal/gossip"
+	"courier/internal/custody/archive"
 )
 
 const (
@@ -82,7 +82,7 @@ func (n *Node) Flush() error {
 	defer n.flushMutex.Unlock()
 
 	var (
-		batch        gossip.Batch
+		batch        archive.Batch
 		settled      custody.IDSet
 		factCount    uint64
 		needsRemoval bool

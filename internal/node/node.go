@@ -14,15 +14,15 @@ import (
 	"sync"
 
 	"courier/internal/clock"
-	"courier/internal/concurrency"
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/fleet"
-	"courier/internal/gossip"
+	"courier/internal/format/piece"
 	"courier/internal/identity"
-	"courier/internal/piece"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/policy"
-	"courier/internal/vfs"
+	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
 )
 
 // Options configures [Open].
@@ -54,7 +54,7 @@ type Node struct {
 	state State
 
 	flushMutex    sync.Mutex // guards archive; taken before mutex
-	archive       *gossip.Archive
+	archive       *archive.Archive
 	flushRequests concurrency.Signal
 }
 
@@ -93,10 +93,10 @@ func Open(options Options) (*Node, error) {
 	}
 	ledger := n.state.Ledger
 	ledger.Watch(n.countFact)
-	if n.archive, err = gossip.OpenArchive(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
+	if n.archive, err = archive.Open(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
 		return nil, err
 	}
-	ledger.Merge(gossip.NewCertificateRecord(&self.Certificate))
+	ledger.Merge(archive.NewCertificateRecord(&self.Certificate))
 
 	var savedTime fleet.Time
 	if profile := ledger.GetProfile(self.ID); profile != nil {
@@ -138,7 +138,7 @@ func (n *Node) WithState(use func(*State)) {
 func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record, firstErr error) {
 	keyringChanged := n.Keyring.WatchChanges()
 	for _, record := range records {
-		if err := gossip.VerifyRecord(record, n.Keyring); err == nil {
+		if err := archive.VerifyRecord(record, n.Keyring); err == nil {
 			valid = append(valid, record)
 		} else if firstErr == nil {
 			firstErr = err
@@ -153,7 +153,7 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		}
 		select {
 		case <-keyringChanged: // possibly by a revocation, in this call or a concurrent one
-			gossip.PurgeRevoked(s.Ledger, n.Keyring)
+			archive.PurgeRevoked(s.Ledger, n.Keyring)
 		default:
 		}
 	})

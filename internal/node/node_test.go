@@ -14,16 +14,16 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/fleet"
-	"courier/internal/gossip"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/identity"
 	"courier/internal/identity/identitytest"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/relay"
-	"courier/internal/station"
-	"courier/internal/vfs"
-	"courier/internal/vfs/vfstest"
+	relaystore "courier/internal/relay/store"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
+	"courier/internal/storage/vfs/vfstest"
 )
 
 // The indexes of a fixture's files.
@@ -52,9 +52,9 @@ func openNode(fileSystem vfs.FS, self *identity.Identity) (*Node, error) {
 	directory, logger := filepath.Join("/", self.Name), slog.New(slog.DiscardHandler)
 	openStore := func(n *Node) (piece.Store, error) {
 		if self.Role == fleet.RoleRelay {
-			return relay.Open(relay.Options{FS: fileSystem, Directory: directory, QuotaBytes: 1 << 30, Verifier: n.Keyring, Observer: n, Logger: logger})
+			return relaystore.Open(relaystore.Options{FS: fileSystem, Directory: directory, QuotaBytes: 1 << 30, Verifier: n.Keyring, Observer: n, Logger: logger})
 		}
-		return station.Open(station.Options{
+		return stationstore.Open(stationstore.Options{
 			FS: fileSystem, Directory: directory, Logger: logger, Now: time.Now, Observer: n,
 			Self: self.ID, Signer: self, BaseKey: self.BasePublicKey, QuotaBytes: 1 << 30, MaxFileBytes: 1 << 20, MinPieceBytes: 1 << 20,
 			IsDelivered: func(id manifest.FileID) (isDelivered bool) {
@@ -70,15 +70,15 @@ func newFixture(t *testing.T) *fixture {
 	nodes := identitytest.NewFleet(t)
 	f := &fixture{disk: vfs.NewMemory(), base: nodes.EnrollNode("base", fleet.RoleBase)}
 	f.station, f.relay = nodes.EnrollNode("station", fleet.RoleStation), nodes.EnrollNode("relay", fleet.RoleRelay)
-	requireSuccess(t, station.Initialize(f.disk, "/station"), relay.Initialize(f.disk, "/relay"),
+	requireSuccess(t, stationstore.Initialize(f.disk, "/station"), relaystore.Initialize(f.disk, "/relay"),
 		vfs.WriteFileAtomic(f.disk, "/input", make([]byte, 5000), 0o600))
 	sender, senderErr := openNode(f.disk, f.station)
 	receiver, receiverErr := openNode(f.disk, f.relay)
 	requireSuccess(t, senderErr, receiverErr)
 	requireSuccess(t, f.mergeAndFlush(receiver))
-	source, sink := sender.Store.(*station.Station), receiver.Store.(piece.Sink)
+	source, sink := sender.Store.(*stationstore.Station), receiver.Store.(piece.Sink)
 	for index := range f.ids {
-		result, err := source.Accept(t.Context(), station.Request{SourcePath: "/input", Path: fmt.Sprint(index)})
+		result, err := source.Accept(t.Context(), stationstore.Request{SourcePath: "/input", Path: fmt.Sprint(index)})
 		requireSuccess(t, err)
 		fileManifest, err := source.GetManifest(result.ID)
 		requireSuccess(t, err)
@@ -118,7 +118,7 @@ func (f *fixture) signFacts() []*custody.Record {
 }
 
 func (f *fixture) mergeFacts(n *Node, facts ...*custody.Record) error {
-	certificates := []*custody.Record{gossip.NewCertificateRecord(&f.base.Certificate), gossip.NewCertificateRecord(&f.station.Certificate)}
+	certificates := []*custody.Record{archive.NewCertificateRecord(&f.base.Certificate), archive.NewCertificateRecord(&f.station.Certificate)}
 	_, err := n.MergeRecords(slices.Concat(certificates, facts)...)
 	return err
 }

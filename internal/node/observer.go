@@ -2,8 +2,8 @@ package node
 
 import (
 	"courier/internal/custody"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // AddSource implements [piece.Observer].

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"courier/internal/custody"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/scheduler"
 )
 

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // BenchmarkFirstPlan times the first offer of a contact. Each of 12 relays holds a quarter of the

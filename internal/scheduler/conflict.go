@@ -1,8 +1,8 @@
 package scheduler
 
 import (
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // A conflict is an offer that was declined because another contact had reserved pieces of its file.

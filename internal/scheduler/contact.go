@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // Peer is the other end of a contact.

@@ -3,7 +3,7 @@ package scheduler
 import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 )
 
 // Demand is what the peer can use of a file.

@@ -3,7 +3,7 @@ package scheduler_test
 import (
 	"testing"
 
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 )
 
 func TestRelayLeavesRoomForWhatPeerLoadsAtStation(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"courier/internal/custody"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // allIndexes is what a station can produce of a source.

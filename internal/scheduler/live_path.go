@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 )
 
 // IsLivePath reports whether the peer is the base, or a relay whose latest visit of the base has not ended.

@@ -3,8 +3,8 @@ package scheduler_test
 import (
 	"testing"
 
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // acceptLargeFile adds a file of k pieces of 1 GiB to the station.

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"courier/internal/custody"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
 )
 

@@ -2,8 +2,8 @@ package scheduler
 
 import (
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // maxOversizeSeconds is the age from which relays copy an oversize file whatever the hints say about

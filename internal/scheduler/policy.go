@@ -1,6 +1,6 @@
 package scheduler
 
-import "courier/internal/piece"
+import "courier/internal/format/piece"
 
 // PolicyFactory creates the policy of one node.
 type PolicyFactory func(*Scheduler) Policy

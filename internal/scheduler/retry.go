@@ -2,7 +2,7 @@ package scheduler
 
 import (
 	"courier/internal/fleet"
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 )
 
 // TakeRetry reports, once, that the peer should offer again what this node has declined, or what the

@@ -13,7 +13,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 )
 
 // Config describes the node that a [Scheduler] runs on.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // replanSeconds is how often an idle contact ranks every file again and repeats declined offers,

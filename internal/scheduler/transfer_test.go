@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/scheduler"
 )
 

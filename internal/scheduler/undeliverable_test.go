@@ -3,7 +3,7 @@ package scheduler_test
 import (
 	"testing"
 
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 )
 
 // acceptUncarriableFile adds a file of one piece of 16 megabytes.

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 func TestUrgentStreamLeavesShareToOtherFiles(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"courier/internal/discovery"
+	"courier/internal/transport/discovery"
 )
 
 const (

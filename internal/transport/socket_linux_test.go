@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"courier/internal/netlab/netlabtest"
+	"courier/internal/evaluation/netlab/netlabtest"
 )
 
 func TestBothEndsOverrideDefaultSocketOptions(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
 )
 

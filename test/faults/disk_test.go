@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 // snapshotStore copies the store of a running node. The result restarts the node from that copy.

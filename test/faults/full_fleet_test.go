@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 )
 
 // fillWithIncompleteFiles gives node one piece of each file in turn, up to k - 1, and returns how many

@@ -7,10 +7,10 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 	"courier/internal/identity"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/wire"
 )
 
 // encodeRepeated returns a list of count copies of item.

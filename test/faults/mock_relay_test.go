@@ -9,16 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/clock"
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/fleet"
-	"courier/internal/gossip"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/format/wire"
 	"courier/internal/identity"
-	"courier/internal/manifest"
-	"courier/internal/piece"
 	"courier/internal/transport"
-	"courier/internal/wire"
 )
 
 // The frame types of docs/formats/protocol.md. The mock shares no code with package contact.
@@ -58,7 +58,7 @@ func (r *route) loadMock(node *clitest.Node) *mockRelay {
 	requireSuccess(r.t, err)
 	station, err := identity.Load(r.station.Directory)
 	requireSuccess(r.t, err)
-	return &mockRelay{self, r.t, []*custody.Record{gossip.NewCertificateRecord(&self.Certificate), gossip.NewCertificateRecord(&station.Certificate)}}
+	return &mockRelay{self, r.t, []*custody.Record{archive.NewCertificateRecord(&self.Certificate), archive.NewCertificateRecord(&station.Certificate)}}
 }
 
 // signHints returns hints as records of author, with ascending counters and the mock's signature.

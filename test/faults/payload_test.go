@@ -3,11 +3,11 @@ package faults
 import (
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/config"
-	"courier/internal/erasure"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/erasure"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 const (

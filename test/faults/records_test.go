@@ -11,15 +11,15 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/custody"
-	"courier/internal/erasure"
 	"courier/internal/fleet"
+	"courier/internal/format/erasure"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/identity"
-	"courier/internal/manifest"
-	"courier/internal/piece"
 )
 
 var (

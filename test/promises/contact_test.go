@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 const (

@@ -38,29 +38,29 @@ PROMISE_CHECK = Test("test/promises", "TestPromisesHoldUnderFaults")
 
 MUTATIONS = {
     "acceptance-fsync": Mutation(
-        "internal/spool", "err = w.file.Sync()", "err = nil",
-        (Test("internal/station", "TestFaultsDuringAcceptanceAndAcks"),)),
+        "internal/station/spool", "err = w.file.Sync()", "err = nil",
+        (Test("internal/station/store", "TestFaultsDuringAcceptanceAndAcks"),)),
     "piece-fsync": Mutation(
-        "internal/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()",
-        (Test("internal/relay", "TestFaultsLoseNoConfirmedPiece"),)),
+        "internal/relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()",
+        (Test("internal/relay/store", "TestFaultsLoseNoConfirmedPiece"),)),
     "delivery-fsync": Mutation(
-        "internal/base", "return file.Sync()", "_ = file; return nil",
-        (Test("internal/base", "TestFaultAtEveryOperationDeliversExactlyOnce"),)),
+        "internal/base/store", "return file.Sync()", "_ = file; return nil",
+        (Test("internal/base/store", "TestFaultAtEveryOperationDeliversExactlyOnce"),)),
     "hash-check": Mutation(
-        "internal/base", "case !check.Matches():", "case false:",
-        (Test("internal/base", "TestHashMismatchDecodesOtherSubsets"),)),
+        "internal/base/store", "case !check.Matches():", "case false:",
+        (Test("internal/base/store", "TestHashMismatchDecodesOtherSubsets"),)),
     "arrival-hash-check": Mutation(
-        "internal/base", " && hash.Matches()", "",
-        (Test("internal/base", "TestWrongFileThatArrivesInOrderIsNotDelivered"),)),
+        "internal/base/store", " && hash.Matches()", "",
+        (Test("internal/base/store", "TestWrongFileThatArrivesInOrderIsNotDelivered"),)),
     "checkpoint-check": Mutation(
-        "internal/manifest", "range c.segments[:last]", "range c.segments[:0]",
-        (Test("internal/manifest", "TestHashCheckAcceptsExactlyTheContentWithTheSHA256"),)),
+        "internal/format/manifest", "range c.segments[:last]", "range c.segments[:0]",
+        (Test("internal/format/manifest", "TestHashCheckAcceptsExactlyTheContentWithTheSHA256"),)),
     "duplicate-check": Mutation(
-        "internal/base", "if !d.file.secret.Again {", "if false {",
-        (Test("internal/base", "TestMovedFileIsDeliveredAgainOnlyOnRequest"), PROMISE_CHECK)),
+        "internal/base/store", "if !d.file.secret.Again {", "if false {",
+        (Test("internal/base/store", "TestMovedFileIsDeliveredAgainOnlyOnRequest"), PROMISE_CHECK)),
     "epoch-change": Mutation(
-        "internal/station", "fleet.GenerateEpoch()", "fleet.Epoch(1)",
-        (Test("internal/station", "TestOldAckCoversNoFileOfARestoredStation"), PROMISE_CHECK)),
+        "internal/station/store", "fleet.GenerateEpoch()", "fleet.Epoch(1)",
+        (Test("internal/station/store", "TestOldAckCoversNoFileOfARestoredStation"), PROMISE_CHECK)),
     "early-ack": Mutation(
         "internal/node", "files := custody.NewIDSet(ids...)",
         "next := ids[0]; next.Sequence++; files := custody.NewIDSet(next).Union(custody.NewIDSet(ids...))",

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"courier/internal/clitest"
-	"courier/internal/emulator/control"
+	"courier/internal/cli/clitest"
+	"courier/internal/evaluation/emulator/control"
 )
 
 const (

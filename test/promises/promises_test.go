@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"courier/internal/clitest"
+	"courier/internal/cli/clitest"
 )
 
 var (

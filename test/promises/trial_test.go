@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"courier/internal/emulator/control"
+	"courier/internal/evaluation/emulator/control"
 )
 
 const (

@@ -7,16 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 
-	"courier/internal/catalogue"
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
+	"courier/internal/custody/catalogue"
 	"courier/internal/daemon"
-	"courier/internal/emulator/link"
+	"courier/internal/evaluation/emulator/link"
 	"courier/internal/fleet"
-	"courier/internal/gossip"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/identity"
-	"courier/internal/manifest"
-	"courier/internal/piece"
-	"courier/internal/vfs"
+	"courier/internal/storage/vfs"
 )
 
 // The size of one of the absent regions, each of which has one station. The resulting gossip is at
@@ -65,7 +65,7 @@ func preloadGossip(outputDirectory string) (err error) {
 	}
 	ledger := custody.NewLedger(base.ID, absentEpoch, base)
 	archiveDirectory := filepath.Join(baseDirectory, daemon.StoreDirectoryName, "gossip")
-	archive, err := gossip.OpenArchive(vfs.OS, archiveDirectory, ledger, identity.NewKeyring(base))
+	archive, err := archive.Open(vfs.OS, archiveDirectory, ledger, identity.NewKeyring(base))
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (f absentFleet) enrollNode(name string, role fleet.Role) (*identity.Identit
 
 func (f absentFleet) publishHints(author *identity.Identity, hints []custody.Hint) {
 	ledger := custody.NewLedger(author.ID, absentEpoch, author)
-	ledger.Merge(gossip.NewCertificateRecord(&author.Certificate))
+	ledger.Merge(archive.NewCertificateRecord(&author.Certificate))
 	for _, hint := range hints {
 		if holdings, ok := hint.(*custody.Holdings); ok {
 			ledger.PublishHoldings(holdings.Chunk, holdings.Files)

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"courier/internal/emulator"
-	"courier/internal/emulator/audit"
-	"courier/internal/scenario"
+	"courier/internal/evaluation/emulator"
+	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/evaluation/scenario"
 )
 
 const mebibyte = 1 << 20

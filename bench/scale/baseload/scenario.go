@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"math"
 
-	"courier/internal/scenario"
-	"courier/internal/scenario/generator"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/scenario/generator"
 )
 
 const (

@@ -2,8 +2,8 @@ package policy
 
 import (
 	"courier/internal/fleet"
-	"courier/internal/manifest"
-	"courier/internal/piece"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/scheduler"
 )
 

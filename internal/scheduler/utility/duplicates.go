@@ -1,7 +1,7 @@
 package utility
 
 import (
-	"courier/internal/piece"
+	"courier/internal/format/piece"
 	"courier/internal/scheduler"
 )
 

@@ -2,7 +2,7 @@ package utility
 
 import (
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
 )
 

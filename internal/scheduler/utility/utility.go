@@ -14,7 +14,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/manifest"
+	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/forecast"
 )

@@ -1,0 +1,173 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/format/erasure"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	// All assemblies share one memory budget.
+	assemblyBytesPerCore = 16 << 20
+	maxAssemblyBytes     = 64 << 20
+	// maxConcurrentStripes of one file are decoded and hashed at once.
+	maxConcurrentStripes = 6
+	// writebackStripeCount stripes are written back together, so that each piece gets large disk requests.
+	writebackStripeCount = 16
+)
+
+type decodeMode bool
+
+const (
+	storeDecodedBlocks   decodeMode = true
+	discardDecodedBlocks decodeMode = false
+)
+
+// A fileDecoder makes one pass over a file. In each stripe it uses the first k pieces that have an
+// intact block.
+type fileDecoder struct {
+	store        *Store
+	file         *stagedFile
+	pieces       []*stagedPiece
+	mode         decodeMode
+	check        *manifest.HashCheck
+	isIncomplete atomic.Bool
+
+	mutex      sync.Mutex
+	transforms map[piece.IndexSet]*erasure.Transform // by input indexes
+}
+
+// decodeFile decodes and hashes stripes in parallel. It returns [errHashMismatch] unless the result is
+// the file. The caller holds file.ioMutex exclusively.
+func (s *Store) decodeFile(file *stagedFile, pieces []*stagedPiece, mode decodeMode) error {
+	check, err := manifest.NewHashCheck(file.Header, &file.secret)
+	if err != nil {
+		return err
+	}
+	d := &fileDecoder{store: s, file: file, pieces: pieces, mode: mode, check: check, transforms: map[piece.IndexSet]*erasure.Transform{}}
+	switch err := d.processStripes(); {
+	case err != nil:
+		return err
+	case d.isIncomplete.Load():
+		return errTooFewBlocks
+	case !check.Matches():
+		return errHashMismatch
+	}
+	return nil
+}
+
+// processStripes reserves memory in stripe order, so the stripe that the others wait for always has some.
+func (d *fileDecoder) processStripes() error {
+	bufferCount := int64(d.file.K)
+	for _, p := range d.pieces[:d.file.K] {
+		if p.index >= d.file.K {
+			bufferCount++
+		}
+	}
+	group, ctx := errgroup.WithContext(d.store.lifetime)
+	group.SetLimit(maxConcurrentStripes)
+	nextTurns := make(chan struct{})
+	close(nextTurns)
+	for stripe := range d.file.StripeCount() {
+		memoryBytes := min(bufferCount*int64(d.file.BlockSize(stripe)), d.store.assemblyBytes)
+		if err := d.store.assemblyMemory.Acquire(ctx, memoryBytes); err != nil {
+			return cmp.Or(group.Wait(), err)
+		}
+		turns, hashed := nextTurns, make(chan struct{}, d.file.K)
+		nextTurns = hashed
+		group.Go(func() error {
+			defer d.store.assemblyMemory.Release(memoryBytes)
+			return d.processStripe(stripe, turns, hashed)
+		})
+	}
+	return group.Wait()
+}
+
+// processStripe hashes each data block after the previous stripe's block of that piece. It receives k
+// values from turns and sends k to hashed. The pass continues after an incomplete stripe, so that it
+// finds all damage at once.
+func (d *fileDecoder) processStripe(stripe int, turns <-chan struct{}, hashed chan<- struct{}) error {
+	var buffers [][]byte
+	blocks, err := d.decodeStripe(stripe, &buffers)
+	for index := range d.file.K {
+		if <-turns; blocks != nil {
+			offset, sizeBytes := d.file.locateData(index, stripe)
+			d.check.AddContent(blocks[index][:sizeBytes], offset)
+		}
+		hashed <- struct{}{}
+	}
+	for _, b := range buffers {
+		buffer.Release(b)
+	}
+	if blocks == nil {
+		d.isIncomplete.Store(true)
+	} else if err == nil && d.mode == storeDecodedBlocks && (stripe+1)%writebackStripeCount == 0 {
+		err = d.file.data.read(func(file vfs.File) error { return file.StartWriteback(0, d.file.SizeBytes) })
+	}
+	return err
+}
+
+// decodeStripe returns the data blocks of a stripe, or nil if it has fewer than k intact blocks.
+// It appends the buffers that it acquires to buffers.
+func (d *fileDecoder) decodeStripe(stripe int, buffers *[][]byte) ([][]byte, error) {
+	data := make([][]byte, d.file.K)
+	var inputs, outputs [][]byte
+	var inputIndexes, outputIndexes []uint8
+	for _, p := range d.pieces {
+		content, err := d.store.loadBlock(d.file, p, stripe)
+		if err != nil {
+			return nil, err
+		}
+		if content == nil {
+			continue
+		}
+		*buffers = append(*buffers, content)
+		inputs, inputIndexes = append(inputs, content), append(inputIndexes, p.index)
+		if len(inputs) == len(data) {
+			break
+		}
+	}
+	if len(inputs) < len(data) {
+		return nil, nil
+	}
+	for index := range d.file.K {
+		if position := slices.Index(inputIndexes, index); position >= 0 {
+			data[index] = inputs[position]
+			continue
+		}
+		content := buffer.Acquire(d.file.BlockSize(stripe))
+		*buffers = append(*buffers, content)
+		data[index] = content
+		outputs, outputIndexes = append(outputs, content), append(outputIndexes, index)
+	}
+	if len(outputs) == 0 {
+		return data, nil
+	}
+	transform, err := d.getTransform(inputIndexes, outputIndexes)
+	if err == nil {
+		err = transform.Apply(inputs, outputs)
+	}
+	for i := 0; i < len(outputs) && err == nil && d.mode == storeDecodedBlocks; i++ {
+		err = d.file.writeDecoded(outputIndexes[i], stripe, outputs[i])
+	}
+	return data, err
+}
+
+func (d *fileDecoder) getTransform(inputIndexes, outputIndexes []uint8) (transform *erasure.Transform, err error) {
+	key := piece.NewIndexSet(inputIndexes...)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.transforms[key] == nil {
+		d.transforms[key], err = erasure.NewTransform(inputIndexes, outputIndexes)
+	}
+	return d.transforms[key], err
+}

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"fmt"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+	"courier/internal/storage/history"
+	"courier/internal/storage/recordlog"
+	"courier/internal/storage/vfs"
+)
+
+var journalFormat = recordlog.Format{Name: "base-journal", Version: 2}
+
+// The first byte of a journal record.
+const (
+	recordFile   = 1 // header and secret; resets the file's blocks
+	recordBlocks = 2 // checksums of consecutive durable blocks of one piece
+	recordIntent = 3 // the history entry of a file that is about to be renamed
+)
+
+const maxBlocksPerRecord = 1 << 16
+
+func createJournalIfMissing(fileSystem vfs.FS, layout Layout) error {
+	if exists, err := existsAny(fileSystem, layout.journalPath()); exists || err != nil {
+		return err
+	}
+	return recordlog.Create(fileSystem, layout.journalPath(), journalFormat)
+}
+
+func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
+	_, err := appendRecord(manifest.AppendSecret(manifest.AppendHeader([]byte{recordFile}, file.Header), file.secret))
+	return err
+}
+
+func appendIntentRecord(appendRecord recordlog.AppendFunc, entry history.Entry) error {
+	_, err := appendRecord(history.AppendEntry([]byte{recordIntent}, entry))
+	return err
+}
+
+// appendBlockRecords records the blocks that are in state, and marks them durable.
+func appendBlockRecords(appendRecord recordlog.AppendFunc, file *stagedFile, state blockState) error {
+	for _, p := range file.pieces {
+		for stripe := 0; stripe < len(p.blocks); {
+			if p.blocks[stripe].state != state {
+				stripe++
+				continue
+			}
+			record := append(manifest.AppendFileID([]byte{recordBlocks}, file.ID), p.index, p.slot)
+			record = wire.AppendUvarint(record, stripe)
+			for end := min(len(p.blocks), stripe+maxBlocksPerRecord); stripe < end && p.blocks[stripe].state == state; stripe++ {
+				record = wire.AppendUint32(record, p.blocks[stripe].checksum)
+				p.blocks[stripe].state = blockDurable
+			}
+			if _, err := appendRecord(record); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// journalSyncedBlocks requires commitMutex and mutex.
+func (s *Store) journalSyncedBlocks(file *stagedFile) error {
+	if !file.isJournaled && !file.isEmpty() {
+		if err := appendFileRecord(s.journal.Append, file); err != nil {
+			return err
+		}
+		file.isJournaled = true
+	}
+	return appendBlockRecords(s.journal.Append, file, blockSyncing)
+}
+
+// replayRecord applies a journal record to the store, or to intents, unless its file is delivered.
+func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.Entry) error {
+	d := wire.NewDecoder(record)
+	switch kind := d.ReadUint8(); kind {
+	case recordFile:
+		header, secret := manifest.ReadHeader(d), manifest.ReadSecret(d)
+		if d.Finish() != nil || s.history.Contains(header.ID) {
+			break
+		}
+		if previous := s.files[header.ID]; previous != nil {
+			s.detachFile(previous)
+		}
+		file := s.newStagedFile(header, secret)
+		file.isJournaled, file.needsAssembly = true, true
+		s.files[header.ID] = file
+	case recordBlocks:
+		s.replayBlocks(d)
+	case recordIntent:
+		entry, err := history.DecodeEntry(d.ReadRest())
+		if err == nil && !s.history.Contains(entry.ID) {
+			intents[entry.ID] = entry
+		}
+		return err
+	default:
+		d.Failf("unknown record type %d", kind)
+	}
+	return d.Finish()
+}
+
+func (s *Store) replayBlocks(d *wire.Decoder) {
+	id, index, slot, stripe := manifest.ReadFileID(d), d.ReadUint8(), d.ReadUint8(), d.ReadInt()
+	file := s.files[id]
+	if file == nil || d.Err() != nil {
+		d.ReadRest()
+		return
+	}
+	p := file.getOrAddPiece(index)
+	p.slot = slot
+	for ; d.Len() > 0 && stripe < len(p.blocks); stripe++ {
+		s.setBlock(file, p, stripe, block{d.ReadUint32(), blockDurable})
+	}
+}
+
+// compactJournal rewrites the journal without the delivered files and without the intents whose
+// rename did not happen.
+func (s *Store) compactJournal() error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	err := s.journal.Rewrite(s.appendLiveRecords)
+	if err == nil {
+		err = s.journal.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("compact the staging journal: %w", err)
+	}
+	s.mutex.Lock()
+	clear(s.intents)
+	s.needsCompaction = false
+	s.mutex.Unlock()
+	return s.removeSettledFiles()
+}
+
+func (s *Store) appendLiveRecords(appendRecord recordlog.AppendFunc) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		if err := appendFileRecord(appendRecord, file); err != nil {
+			return err
+		}
+		if err := appendBlockRecords(appendRecord, file, blockDurable); err != nil {
+			return err
+		}
+	}
+	for _, d := range s.unlogged {
+		if err := appendIntentRecord(appendRecord, d.entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"courier/internal/storage/buffer"
+)
+
+// Intervals count calls of Maintain, of which there is about one a second.
+const (
+	maxRetryIntervalCalls = 60
+	scrubIntervalCalls    = 24 * 60 * 60
+
+	scrubBytesPerCall  = 4 << 20
+	minCompactionBytes = 1 << 20
+)
+
+type maintenanceState struct {
+	mutex              sync.Mutex
+	retryIntervalCalls int
+	callsUntilRetry    int
+	compactedBytes     int64 // the journal's size after its last compaction
+	callsUntilScrub    int
+	scrubQueue         []*stagedFile
+	scrubStripe        int // the next stripe of scrubQueue[0]
+}
+
+// Maintain implements [piece.Store]. It retries failed deliveries, repairs the history, compacts
+// the journal and scrubs staged blocks. With nothing to do it writes nothing.
+func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
+	m := &s.maintenance
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := s.history.Maintain()
+
+	s.mutex.Lock()
+	hasFailures, needsCompaction := len(s.failures) > 0, s.needsCompaction
+	needsCommit := len(s.changed) > 0 || len(s.unlogged) > 0
+	s.mutex.Unlock()
+	if space, spaceErr := s.fs.GetSpace(s.layout.OutputDirectory); spaceErr != nil || space.FreeBytes == 0 {
+		// No attempt can succeed, and GetSummary reports why. The first retry afterwards is immediate.
+		m.retryIntervalCalls, m.callsUntilRetry = 0, 0
+		return err
+	}
+	if needsCompaction || s.journal.Size() > 2*m.compactedBytes+minCompactionBytes {
+		err = errors.Join(err, s.compactJournal())
+		m.compactedBytes = s.journal.Size()
+	}
+	if m.isRetryDue(hasFailures) {
+		s.assembleReadyFiles()
+	}
+	if !isIdle {
+		return err
+	}
+	if needsCommit {
+		err = errors.Join(err, s.commitChanges())
+	}
+	return errors.Join(err, s.scrubBlocks(ctx))
+}
+
+// isRetryDue backs off exponentially, because a retry reads every postponed file.
+func (m *maintenanceState) isRetryDue(hasFailures bool) bool {
+	if !hasFailures {
+		m.retryIntervalCalls, m.callsUntilRetry = 0, 0
+		return false
+	}
+	if m.callsUntilRetry--; m.callsUntilRetry > 0 {
+		return false
+	}
+	m.retryIntervalCalls = min(max(1, 2*m.retryIntervalCalls), maxRetryIntervalCalls)
+	m.callsUntilRetry = m.retryIntervalCalls
+	return true
+}
+
+// scrubBlocks finds damage while relays that could replace the block are still to come. Assembly
+// would find it too, but only after the base has declined their pieces.
+func (s *Store) scrubBlocks(ctx context.Context) error {
+	m := &s.maintenance
+	if m.callsUntilScrub--; m.callsUntilScrub <= 0 && len(m.scrubQueue) == 0 {
+		s.mutex.Lock()
+		m.scrubQueue, m.callsUntilScrub = slices.Collect(maps.Values(s.files)), scrubIntervalCalls
+		s.mutex.Unlock()
+	}
+	for readBytes := 0; readBytes < scrubBytesPerCall && len(m.scrubQueue) > 0 && ctx.Err() == nil; {
+		file, stripe := m.scrubQueue[0], m.scrubStripe
+		if m.scrubStripe++; m.scrubStripe == file.StripeCount() {
+			m.scrubQueue[0] = nil
+			m.scrubQueue, m.scrubStripe = m.scrubQueue[1:], 0
+		}
+		stripeBytes, err := s.scrubStripe(file, stripe)
+		if err != nil {
+			return err
+		}
+		readBytes += stripeBytes
+	}
+	return nil
+}
+
+// scrubStripe skips a file that is being written or assembled.
+func (s *Store) scrubStripe(file *stagedFile, stripe int) (readBytes int, err error) {
+	if !file.ioMutex.TryLock() {
+		return 0, nil
+	}
+	defer file.ioMutex.Unlock()
+	s.mutex.Lock()
+	pieces := slices.Clone(file.pieces)
+	s.mutex.Unlock()
+	for _, p := range pieces {
+		content, err := s.loadBlock(file, p, stripe)
+		if err != nil {
+			return readBytes, err
+		}
+		if content != nil {
+			readBytes += len(content)
+			buffer.Release(content)
+		}
+	}
+	return readBytes, nil
+}

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"courier/internal/format/piece"
+	"courier/internal/storage/buffer"
+)
+
+// An offerWriter collects the blocks of all pieces of one offer into runs.
+type offerWriter struct {
+	store    *Store
+	cipher   *piece.Cipher
+	writeErr atomic.Pointer[error] // of a run, for the next WriteBlock to return
+
+	mutex       sync.Mutex // Commit flushes the run of a writer that is in use
+	run         *blockRun  // being filled, or nil
+	progress    *runProgress
+	arrivalHash *arrivalHash
+	hashedBytes int64 // the file offset at which arrivalHash continues
+}
+
+// openRun returns a run that has room for a block at the block's position. It requires mutex.
+func (o *offerWriter) openRun(file *stagedFile, p *stagedPiece, stripe int) *blockRun {
+	target, offset, _ := file.locateBlock(p, stripe)
+	if run := o.run; run != nil && run.target == target && run.offset+int64(len(run.content)) == offset &&
+		len(run.content)+file.BlockSize(stripe) <= cap(run.content) {
+		return run
+	}
+	o.flushRun()
+	if p.index >= file.K || offset != o.hashedBytes {
+		o.arrivalHash = nil
+	}
+	pieceCount := int64(1)
+	if o.arrivalHash != nil {
+		pieceCount = int64(file.K - p.index)
+	}
+	content := buffer.Acquire(int(min(pieceCount*file.PlainPieceBytes()-file.PlainOffset(stripe), maxRunBytes)))
+	o.run = &blockRun{file: file, target: target, offset: offset, content: content[:0], arrivalHash: o.arrivalHash}
+	o.store.mutex.Lock()
+	defer o.store.mutex.Unlock()
+	o.store.unflushed[o] = true
+	return o.run
+}
+
+// flushRun starts to store the open run, if there is one. It requires mutex.
+func (o *offerWriter) flushRun() {
+	if o.run == nil {
+		return
+	}
+	o.hashedBytes += int64(len(o.run.content))
+	o.run, o.progress = nil, o.store.startRun(o.run, o.progress, func(err error) { o.writeErr.Store(&err) })
+	o.store.mutex.Lock()
+	defer o.store.mutex.Unlock()
+	delete(o.store.unflushed, o)
+}
+
+// flushWriters starts to store every block that has been received.
+func (s *Store) flushWriters() {
+	s.mutex.Lock()
+	writers := slices.Collect(maps.Keys(s.unflushed))
+	s.mutex.Unlock()
+	for _, o := range writers {
+		o.mutex.Lock()
+		o.flushRun()
+		o.mutex.Unlock()
+	}
+}
+
+// A pieceWriter authenticates blocks on the caller's goroutine, which has them in its core's cache.
+type pieceWriter struct {
+	*offerWriter
+	file       *stagedFile
+	piece      *stagedPiece
+	nextStripe int
+}
+
+func (w *pieceWriter) WriteBlock(sealed []byte) error {
+	if err := w.writeErr.Swap(nil); err != nil {
+		return *err
+	}
+	stripe := w.nextStripe
+	if stripe >= w.file.StripeCount() || len(sealed) != w.file.SealedBlockSize(stripe) {
+		return fmt.Errorf("receive file %s: %w: unexpected block of %d bytes at stripe %d", w.file.ID, piece.ErrCorrupt, len(sealed), stripe)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	run := w.openRun(w.file, w.piece, stripe)
+	content, err := w.cipher.Open(run.content[len(run.content):], w.piece.index, stripe, sealed)
+	if err != nil {
+		return fmt.Errorf("receive file %s: %w", w.file.ID, err)
+	}
+	_, _, sizeBytes := w.file.locateBlock(w.piece, stripe)
+	run.content = run.content[:len(run.content)+sizeBytes]
+	run.blocks = append(run.blocks, runBlock{w.piece, stripe, piece.ComputeChecksum(content[:sizeBytes])})
+	w.nextStripe++
+	return nil
+}
+
+// Finish ignores the signature, because every block was authenticated with the file key.
+func (w *pieceWriter) Finish([]byte) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.endPiece()
+	if isContinued := w.arrivalHash != nil && w.piece.index+1 < w.file.K; !isContinued {
+		w.flushRun()
+	}
+	return nil
+}
+
+// Abort returns when the prefix can be resumed. The prefix may have replaced a damaged block and so
+// completed the file.
+func (w *pieceWriter) Abort() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.endPiece()
+	w.flushRun()
+	<-w.progress.stored
+}
+
+func (w *pieceWriter) endPiece() {
+	if w.run == nil {
+		w.run = &blockRun{file: w.file, endedPieces: []*stagedPiece{w.piece}}
+		w.flushRun()
+	} else {
+		w.run.endedPieces = append(w.run.endedPieces, w.piece)
+	}
+}

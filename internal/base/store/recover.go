@@ -1,0 +1,172 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/recordlog"
+	"courier/internal/storage/vfs"
+)
+
+// reportBatchLength bounds the IDs of one report of past deliveries.
+const reportBatchLength = 1 << 16
+
+// recoverState accesses staged files without locks, because nothing else can until its last step.
+func (s *Store) recoverState() error {
+	if err := errors.Join(s.layout.checkSeparation(), s.layout.checkMounted(s.fs)); err != nil {
+		return err
+	}
+	if err := s.layout.createWorkDirectories(s.fs); err != nil {
+		return err
+	}
+	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
+		return err
+	}
+	if err := s.openHistory(); err != nil {
+		return err
+	}
+	intents := map[manifest.FileID]history.Entry{}
+	journal, recovery, err := recordlog.Open(s.fs, s.layout.journalPath(), journalFormat, func(_ int64, record []byte) error {
+		return s.replayRecord(record, intents)
+	})
+	if err != nil {
+		return err
+	}
+	s.journal = journal
+	if recovery.DamagedBytes > 0 {
+		s.options.Logger.Warn("staging journal is damaged, the affected pieces will be pulled again", "damaged_bytes", recovery.DamagedBytes)
+	}
+	if err := s.reconcileStaging(intents); err != nil {
+		return err
+	}
+	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
+	s.reportPastDeliveries()
+	if err := s.startNotifier(); err != nil {
+		return err
+	}
+	for _, file := range s.files {
+		s.reportPieces(file)
+	}
+	// Maintain logs them once there is space, or once it has repaired the history.
+	if err := s.logDeliveries(); err != nil && !vfs.IsNoSpace(err) && !errors.Is(err, recordlog.ErrDamaged) {
+		return err
+	}
+	s.assembleReadyFiles()
+	return nil
+}
+
+func (s *Store) openHistory() error {
+	isUnconfirmed, err := existsAny(s.fs, s.layout.unconfirmedPaths()...)
+	if err != nil {
+		return err
+	}
+	s.isUnconfirmed.Store(isUnconfirmed)
+	reportLoss := func() error { return s.SuspendDelivery("the delivery log and the index are both missing or damaged") }
+	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: reportLoss, Logger: s.options.Logger})
+	return err
+}
+
+// reconcileStaging compares the journal with the staging directory. A data file leaves that
+// directory only by the rename that delivers it, so its absence proves that an intent was carried
+// out, wherever the file is now.
+func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) error {
+	entries, err := s.fs.ReadDir(s.layout.stagingDirectory())
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		suffix := filepath.Ext(entry.Name())
+		id, err := manifest.ParseFileID(strings.TrimSuffix(entry.Name(), suffix))
+		if err != nil || suffix != dataSuffix && suffix != paritySuffix {
+			continue
+		}
+		if _, hasIntent := intents[id]; hasIntent && suffix == dataSuffix {
+			s.intents[id] = true
+			delete(intents, id)
+		}
+		switch file := s.files[id]; {
+		case file != nil && suffix == dataSuffix:
+			file.data.mayExist = true
+		case file != nil:
+			file.parity.mayExist = true
+		case !s.intents[id]:
+			if err := s.fs.Remove(filepath.Join(s.layout.stagingDirectory(), entry.Name())); err != nil {
+				return err
+			}
+		}
+	}
+	for id, entry := range intents {
+		s.markUnlogged(&delivery{file: s.files[id], entry: entry})
+	}
+	for _, file := range s.files {
+		s.discardAbsentBlocks(file)
+	}
+	return nil
+}
+
+// discardAbsentBlocks forgets the blocks of payloads that were removed, as after an expiry.
+func (s *Store) discardAbsentBlocks(file *stagedFile) {
+	for _, p := range file.pieces {
+		if target, _, _ := file.locateBlock(p, 0); !target.mayExist {
+			for stripe := range p.blocks {
+				s.discardBlock(file, p, stripe)
+			}
+		}
+	}
+	if !file.data.mayExist && !file.parity.mayExist {
+		s.detachFile(file)
+	}
+}
+
+func (s *Store) reportPastDeliveries() {
+	var ids []manifest.FileID
+	for id := range s.history.IterateIDs {
+		if ids = append(ids, id); len(ids) == reportBatchLength {
+			s.reportDelivered(ids)
+			ids = ids[:0]
+		}
+	}
+	if len(ids) > 0 {
+		s.reportDelivered(ids)
+	}
+}
+
+// SuspendDelivery durably stops deliveries until [Store.ConfirmHistoryLoss], because the history
+// lacks some, so that the base does not know which would be repeats. After an error they are
+// stopped only until the next start.
+func (s *Store) SuspendDelivery(reason string) error {
+	s.suspensionMutex.Lock()
+	defer s.suspensionMutex.Unlock()
+	if !s.isUnconfirmed.Swap(true) {
+		s.options.Logger.Error(`the history is incomplete, delivery waits for "courier confirm"`, "reason", reason)
+	}
+	for _, path := range s.layout.unconfirmedPaths() {
+		if err := vfs.WriteFileAtomic(s.fs, path, nil, 0o600); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ConfirmHistoryLoss reverses [Store.SuspendDelivery], and reports whether delivery was suspended.
+// A delivered file that the history lacks, and whose ack has not come back by gossip, may then be
+// delivered again.
+func (s *Store) ConfirmHistoryLoss() (wasSuspended bool, err error) {
+	s.suspensionMutex.Lock()
+	defer s.suspensionMutex.Unlock()
+	if !s.isUnconfirmed.Load() {
+		return false, nil
+	}
+	for _, path := range s.layout.unconfirmedPaths() {
+		if err := errors.Join(vfs.RemoveIfExists(s.fs, path), s.fs.SyncDirectory(filepath.Dir(path))); err != nil {
+			return true, fmt.Errorf("confirm the loss of the history: %w", err)
+		}
+	}
+	s.isUnconfirmed.Store(false)
+	s.assembleReadyFiles()
+	return true, nil
+}

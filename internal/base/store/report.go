@@ -1,0 +1,84 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+
+	"courier/internal/format/piece"
+	"courier/internal/storage/history"
+)
+
+var errUnconfirmed = errors.New(`waiting for "courier confirm"`)
+
+// Summary is the state of the base that an operator monitors.
+type Summary struct {
+	// DeliveredBytes includes duplicates and the files that went to the versions directory.
+	DeliveredBytes int64
+	// ConflictFiles counts the files that could not take their path since the store was opened.
+	ConflictFiles int
+	// MismatchedFiles counts the files that wait for extra pieces after a hash mismatch.
+	MismatchedFiles int
+	// DeliveryErr is a reason why the base currently cannot deliver, or nil.
+	DeliveryErr error
+	// IsUnconfirmed reports that delivery waits for [Store.ConfirmHistoryLoss].
+	IsUnconfirmed bool
+	// NotifyErr is the latest unresolved error of [Options.Notify], or nil, and UnnotifiedFiles
+	// counts the deliveries that were pending after the latest attempt.
+	NotifyErr       error
+	UnnotifiedFiles int
+}
+
+// GetSummary takes constant time.
+func (s *Store) GetSummary() Summary {
+	summary := Summary{
+		DeliveredBytes: s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict).SizeBytes,
+		DeliveryErr:    s.layout.checkMounted(s.fs),
+		IsUnconfirmed:  s.isUnconfirmed.Load(),
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
+	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.loggingErr)
+	for _, err := range s.failures {
+		summary.DeliveryErr = cmp.Or(summary.DeliveryErr, err)
+		break
+	}
+	summary.MismatchedFiles = len(s.mismatched)
+	return summary
+}
+
+// PendingFile describes an undelivered file of which the base has blocks.
+type PendingFile struct {
+	// Entry has only the fields that come from the manifest.
+	history.Entry
+	K, LossTolerance uint8
+	Indexes          piece.IndexSet
+	// Err is why a file that has enough pieces is not delivered, or nil.
+	Err error
+}
+
+// ListPending returns the staged files that match filter, in no particular order.
+func (s *Store) ListPending(filter history.Filter) []PendingFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var pending []PendingFile
+	for id, file := range s.files {
+		if !filter.Matches(id, file.AcceptedAt, file.secret.Path) {
+			continue
+		}
+		err := s.failures[id]
+		if s.mismatched[id] != nil {
+			err = cmp.Or(err, errHashMismatch)
+		} else if s.isUnconfirmed.Load() && file.isDecodable() {
+			err = errUnconfirmed
+		}
+		pending = append(pending, PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, err})
+	}
+	return pending
+}
+
+// History returns the record of deliveries, for reading.
+func (s *Store) History() *history.History { return s.history }
+
+// Layout returns the store's directories.
+func (s *Store) Layout() Layout { return s.layout }

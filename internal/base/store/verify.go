@@ -1,0 +1,56 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/storage/history"
+)
+
+// maxVerifiedFiles bounds concurrent reads, beyond which a disk only seeks more.
+const maxVerifiedFiles = 8
+
+// ErrChanged is wrapped by errors that report a delivered file that no longer has its content.
+var ErrChanged = errors.New("content differs from the delivery")
+
+// VerifyDelivered hashes the delivered files that match filter, and calls report, concurrently,
+// with the result for each: nil, an error wrapping [ErrChanged], or the error of the file system.
+func (s *Store) VerifyDelivered(ctx context.Context, filter history.Filter, report func(*history.Entry, error) error) error {
+	if err := s.layout.checkMounted(s.fs); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiedFiles))
+	scanErr := s.history.Scan(groupContext, filter, func(entry *history.Entry) error {
+		if entry.Outcome != history.Duplicate {
+			group.Go(func() error { return report(entry, s.verifyFile(groupContext, entry)) })
+		}
+		return groupContext.Err()
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return scanErr
+}
+
+func (s *Store) verifyFile(ctx context.Context, entry *history.Entry) error {
+	path := s.layout.LocateFile(entry)
+	info, err := s.fs.Lstat(path)
+	switch {
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%w: mode is %s, expected a regular file", ErrChanged, info.Mode())
+	case info.Size() != entry.SizeBytes:
+		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrChanged, info.Size(), entry.SizeBytes)
+	}
+	digest, err := hashFile(ctx, s.fs, path)
+	if err == nil && digest != entry.SHA256 {
+		return fmt.Errorf("%w: SHA-256 is %x, expected %x", ErrChanged, digest, entry.SHA256)
+	}
+	return err
+}

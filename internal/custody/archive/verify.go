@@ -1,0 +1,40 @@
+// Package archive adds to [custody] what a real node needs and a simulated one does not: it checks
+// the signatures of records and keeps them on disk.
+package archive
+
+import (
+	"fmt"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/identity"
+)
+
+// NewCertificateRecord returns the record that announces a certificate to the fleet.
+func NewCertificateRecord(certificate *identity.Certificate) *custody.Record {
+	return custody.NewFact(fleet.Authority, &custody.Certificate{Node: certificate.ID, DER: certificate.DER}, nil)
+}
+
+// VerifyRecord returns an error unless record is signed by an author who may state it. It adds a
+// valid certificate or revocation to keyring, so that it applies to the records that follow.
+func VerifyRecord(record *custody.Record, keyring *identity.Keyring) error {
+	if body, ok := record.Body.(*custody.Certificate); ok {
+		certificate, err := keyring.AddCertificate(body.DER)
+		if err == nil && (certificate.ID != body.Node || record.Author != fleet.Authority) {
+			return fmt.Errorf("certificate of %s is in a record by %s about %s", certificate.ID, record.Author, body.Node)
+		}
+		return err
+	}
+	message, signature := record.SplitSignature()
+	role, err := keyring.Verify(record.Author, message, signature)
+	if err != nil {
+		return fmt.Errorf("verify a record of kind %d: %w", record.Body.Kind(), err)
+	}
+	if !record.Body.IsAuthorized(record.Author, role) {
+		return fmt.Errorf("%s %s may not issue this record of kind %d", role, record.Author, record.Body.Kind())
+	}
+	if body, ok := record.Body.(*custody.Revocation); ok {
+		return keyring.AddRevocation(body.Statement)
+	}
+	return nil
+}

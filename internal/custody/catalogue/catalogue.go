@@ -1,0 +1,141 @@
+// Package catalogue carries the names of a station's files to the base ahead of their data.
+//
+// Entries are compressed in groups and sealed to the base's key, so that relays, which all carry
+// them, spend few bytes and learn no name. docs/formats/records.md describes the encoding.
+package catalogue
+
+import (
+	"bytes"
+	"compress/flate"
+	"crypto/hpke"
+	"errors"
+	"io"
+	"math"
+	"sync"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+)
+
+const (
+	domain = "courier catalogue 1\x00"
+	// maxPlaintextBytes limits the entries of one record before compression.
+	maxPlaintextBytes = 2 << 20
+)
+
+// State is the station's view of a file. The values are part of the wire format.
+type State uint8
+
+// The states of an [Entry]. All but StatePending are exceptions.
+const (
+	StatePending State = iota
+	// StateSourceLost travels with only an ID, and [Reader] applies it to that pending file.
+	StateSourceLost
+	StateExpired
+	// StateRefused: a watched file found no space. It has no ID.
+	StateRefused
+	// StateFailed: a watched file could not be read. It has no ID.
+	StateFailed
+	// StateUnavailable: the base asked for a settled file again, and its source is gone or changed.
+	// It has only an ID and a reason.
+	StateUnavailable
+)
+
+// Entry describes one file.
+type Entry struct {
+	// ID has only a station if the file was never accepted.
+	ID        manifest.FileID
+	Path      string
+	SizeBytes int64
+	ModTime   fleet.Time
+	// AcceptedAt equals ModTime if the file was never accepted.
+	AcceptedAt    fleet.Time
+	K             uint8
+	LossTolerance uint8
+	Priority      manifest.Priority
+	State         State
+	Reason        string
+}
+
+// HasID reports whether the station accepted the file.
+func (e *Entry) HasID() bool { return e.State != StateRefused && e.State != StateFailed }
+
+// A compressor allocates about 1 MB.
+var compressors = sync.Pool{New: func() any {
+	writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // It fails only on an invalid level.
+	return writer
+}}
+
+// sealEntries encodes as many entries of station as fit in one record.
+func sealEntries(station fleet.NodeID, entries []Entry, baseKey hpke.PublicKey) ([]byte, error) {
+	var compressed bytes.Buffer
+	compressor := compressors.Get().(*flate.Writer)
+	defer compressors.Put(compressor)
+	compressor.Reset(&compressed)
+	_, err := compressor.Write(encodeEntries(entries))
+	if err := errors.Join(err, compressor.Close()); err != nil {
+		return nil, err
+	}
+	return hpke.Seal(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), station), compressed.Bytes())
+}
+
+// openEntries reverses sealEntries.
+func openEntries(station fleet.NodeID, sealed []byte, baseKey hpke.PrivateKey) ([]Entry, error) {
+	compressed, err := hpke.Open(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), station), sealed)
+	if err != nil {
+		return nil, err
+	}
+	plaintext, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxPlaintextBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return decodeEntries(station, plaintext)
+}
+
+// encodeEntries writes IDs and times as differences, which repeat and so compress well.
+func encodeEntries(entries []Entry) []byte {
+	var b []byte
+	var previous Entry
+	for _, entry := range entries {
+		entryOffset := len(b)
+		b = append(b, byte(entry.State), byte(entry.Priority))
+		b = wire.AppendBytes(b, entry.Reason)
+		b = wire.AppendUvarint(b, entry.ID.Epoch^previous.ID.Epoch)
+		b = wire.AppendUvarint(b, entry.ID.Sequence-previous.ID.Sequence)
+		b = wire.AppendBytes(b, entry.Path)
+		b = wire.AppendVarint(b, entry.AcceptedAt-previous.AcceptedAt)
+		b = wire.AppendVarint(b, entry.AcceptedAt-entry.ModTime)
+		b = append(wire.AppendSize(b, entry.SizeBytes), entry.K, entry.LossTolerance)
+		if len(b) > maxPlaintextBytes {
+			return b[:entryOffset]
+		}
+		previous = entry
+	}
+	return b
+}
+
+func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
+	d := wire.NewDecoder(plaintext)
+	if len(plaintext) > maxPlaintextBytes {
+		d.Failf("entries exceed %d bytes", maxPlaintextBytes)
+	}
+	var entries []Entry
+	entry := Entry{ID: manifest.FileID{Station: station}}
+	for d.Len() > 0 && d.Err() == nil {
+		entry.State = State(d.ReadBounded(uint64(StateUnavailable)))
+		entry.Priority = manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk)))
+		entry.Reason = d.ReadString()
+		entry.ID.Epoch ^= fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch)))
+		entry.ID.Sequence += uint32(d.ReadBounded(math.MaxUint32))
+		entry.Path = d.ReadString()
+		entry.AcceptedAt += fleet.Time(d.ReadVarint())
+		entry.ModTime = entry.AcceptedAt - fleet.Time(d.ReadVarint())
+		entry.SizeBytes, entry.K, entry.LossTolerance = d.ReadSize(), d.ReadUint8(), d.ReadUint8()
+		entries = append(entries, entry)
+	}
+	if err := d.Finish(); err != nil {
+		return nil, err
+	}
+	return entries, nil
+}

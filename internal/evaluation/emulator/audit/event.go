@@ -1,0 +1,72 @@
+// Package audit defines the history of an emulation, which is what clients sent and saw, and
+// checks it against courier's promises. It does no I/O.
+package audit
+
+import "courier/internal/evaluation/scenario"
+
+// Event is one observation at one node. Exactly one of its pointer fields is set.
+type Event struct {
+	TimeSeconds float64 `json:"time_s"`
+	Node        string  `json:"node"`
+
+	Offered   *File      `json:"offered,omitempty"`   // as the emulator read it before its first offer
+	Accepted  *File      `json:"accepted,omitempty"`  // as the station reported it
+	Refused   *Refusal   `json:"refused,omitempty"`   // the file will be offered again
+	Delivered *File      `json:"delivered,omitempty"` // as the emulator read it in the output tree
+	Contact   *Contact   `json:"contact,omitempty"`   // recorded when the link is cut
+	Fault     *Fault     `json:"fault,omitempty"`
+	Recovery  *Fault     `json:"recovery,omitempty"` // the fault's duration has ended
+	Status    *Status    `json:"status,omitempty"`
+	Inventory *Inventory `json:"inventory,omitempty"`
+	Disk      *Disk      `json:"disk,omitempty"` // follows the node's last Status
+}
+
+// File identifies a file and its content.
+type File struct {
+	Path         string `json:"path"` // STATION/PATH
+	ID           string `json:"id,omitempty"`
+	SizeBytes    int64  `json:"size_bytes"`
+	SHA256       string `json:"sha256"`
+	ModTimeNanos int64  `json:"mtime_ns,omitempty"`
+}
+
+// Refusal is an offer that the station did not accept.
+type Refusal struct {
+	Path   string `json:"path"`
+	Reason string `json:"reason"`
+}
+
+// Contact is the traffic of one link between the event's node and Peer.
+type Contact struct {
+	Peer         string  `json:"peer"`
+	StartSeconds float64 `json:"start_s"`
+	LinkBytes    int64   `json:"link_bytes"`
+	PayloadBytes int64   `json:"payload_bytes"`
+	// RedialCount counts the connections that failed while the link was up.
+	RedialCount int `json:"redial_count,omitempty"`
+}
+
+// Fault is an injected fault.
+type Fault struct {
+	Kind scenario.FaultKind `json:"kind"`
+}
+
+// Status is what a node reported about itself.
+type Status struct {
+	UsedBytes      int64 `json:"used_bytes"`
+	PieceCount     int   `json:"piece_count"`
+	PendingFiles   int   `json:"pending_files"`
+	DeliveredFiles int   `json:"delivered_files"`
+	// RSSBytes is what the kernel reported about the daemon, on Linux only.
+	RSSBytes int64 `json:"rss_bytes,omitempty"`
+}
+
+// Inventory is what a relay reported to hold.
+type Inventory struct {
+	PieceCounts map[string]int `json:"piece_counts"` // by file ID
+}
+
+// Disk is what the emulator found in a node's directory.
+type Disk struct {
+	PayloadBytes int64 `json:"payload_bytes"`
+}

@@ -1,0 +1,130 @@
+package emulator
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+
+	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/storage/buffer"
+)
+
+// newRandomSource returns the stream that seed and label select.
+func newRandomSource(seed uint64, label string) *rand.ChaCha8 {
+	return rand.NewChaCha8(sha256.Sum256(binary.LittleEndian.AppendUint64([]byte(label), seed)))
+}
+
+// traceReader yields little-endian 32-bit samples of a random walk.
+type traceReader struct {
+	source    rand.Source
+	sample    int32
+	byteIndex int // within sample
+}
+
+func (r *traceReader) Read(data []byte) (int, error) {
+	for index := range data {
+		if r.byteIndex == 0 {
+			r.sample += int32(r.source.Uint64()%255) - 127
+		}
+		data[index] = byte(r.sample >> (8 * r.byteIndex))
+		r.byteIndex = (r.byteIndex + 1) % 4
+	}
+	return len(data), nil
+}
+
+// keystreamReader yields an AES-CTR keystream, which is several times faster than ChaCha8.
+type keystreamReader struct{ cipher.Stream }
+
+func (r keystreamReader) Read(data []byte) (int, error) {
+	clear(data)
+	r.XORKeyStream(data, data)
+	return len(data), nil
+}
+
+// newContentReader returns the content of file, drawn from source.
+func newContentReader(file scenario.File, source *rand.ChaCha8) (io.Reader, error) {
+	if file.Content == scenario.ContentTrace {
+		return io.LimitReader(&traceReader{source: source}, file.SizeBytes), nil
+	}
+	var key, counter [aes.BlockSize]byte
+	_, _ = source.Read(key[:]) // It cannot fail.
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		return nil, err
+	}
+	return io.LimitReader(keystreamReader{cipher.NewCTR(block, counter[:])}, file.SizeBytes), nil
+}
+
+// generateFile writes the content of file at path, with its offer time as mtime, and describes it
+// under outputPath.
+func generateFile(path, outputPath string, file scenario.File, seed uint64) (audit.File, error) {
+	content, err := newContentReader(file, newRandomSource(seed, outputPath))
+	if err != nil {
+		return audit.File{}, err
+	}
+	output, err := os.Create(path)
+	if err != nil {
+		return audit.File{}, err
+	}
+	described, err := describeContent(io.TeeReader(content, output), file.SizeBytes, outputPath)
+	modTime := scenarioOrigin.Add(convertSeconds(file.TimeSeconds))
+	if err := errors.Join(err, output.Close(), os.Chtimes(path, modTime, modTime)); err != nil {
+		return audit.File{}, err
+	}
+	info, err := os.Stat(path) // The file system may have rounded modTime.
+	if err == nil {
+		described.ModTimeNanos = info.ModTime().UnixNano()
+	}
+	return described, err
+}
+
+// describeFile reads the file at path and describes it under outputPath.
+func describeFile(path, outputPath string) (audit.File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return audit.File{}, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return audit.File{}, err
+	}
+	described, err := describeContent(file, info.Size(), outputPath)
+	described.ModTimeNanos = info.ModTime().UnixNano()
+	return described, err
+}
+
+// describeContent reads content to its end, and hashes each chunk while it reads the next.
+// expectedBytes only sizes the chunks.
+func describeContent(content io.Reader, expectedBytes int64, outputPath string) (audit.File, error) {
+	const maxChunkBytes, queuedChunkCount = 1 << 20, 8
+	var err error
+	chunks := make(chan []byte, queuedChunkCount)
+	go func() {
+		defer close(chunks)
+		for err == nil {
+			var length int
+			chunk := buffer.Acquire(int(min(expectedBytes+1, maxChunkBytes)))
+			length, err = content.Read(chunk)
+			chunks <- chunk[:length]
+		}
+	}()
+	described, hash := audit.File{Path: outputPath}, sha256.New()
+	for chunk := range chunks {
+		hash.Write(chunk)
+		described.SizeBytes += int64(len(chunk))
+		buffer.Release(chunk)
+	}
+	if !errors.Is(err, io.EOF) {
+		return audit.File{}, err
+	}
+	described.SHA256 = hex.EncodeToString(hash.Sum(nil))
+	return described, nil
+}

@@ -1,0 +1,231 @@
+package emulator
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/evaluation/scenario"
+)
+
+// episode plays an [episodePlan]. The nodes that it has borrowed share its clock.
+type episode struct {
+	*emulation
+	future     episodePlan // what has not started
+	nowSeconds float64
+	sessions   []*session
+	windows    []*window
+	silenced   []*connection // cut, but not yet noticed by the daemons
+}
+
+// window is a contact of the scenario that has started and not ended.
+type window struct {
+	scenario.Contact
+	connection *connection // nil while an end is down
+}
+
+func (e *emulation) playEpisode(ctx context.Context, plan *episodePlan) (err error) {
+	p := &episode{emulation: e, future: *plan, nowSeconds: plan.sessions[0].startSeconds}
+	defer func() { err = errors.Join(err, p.closeLinks()) }()
+	for !math.IsInf(p.nowSeconds, 1) {
+		if err := p.borrowNodes(ctx); err != nil {
+			return err
+		}
+		if err := p.timeline.runWork(ctx, func() error { return p.playStep(ctx) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// borrowNodes waits for the nodes whose sessions start now. They may still be in other episodes,
+// but only at earlier times, so episodes cannot wait for each other in a cycle.
+func (p *episode) borrowNodes(ctx context.Context) error {
+	for _, held := range p.sessions {
+		p.timeline.setPosition(held.nodeIndex, p.nowSeconds)
+	}
+	for len(p.future.sessions) > 0 && p.future.sessions[0].startSeconds <= p.nowSeconds {
+		next := p.future.sessions[0]
+		if err := p.timeline.waitForSignal(ctx, next.ready); err != nil {
+			return err
+		}
+		p.sessions, p.future.sessions = append(p.sessions, next), p.future.sessions[1:]
+	}
+	return p.timeline.waitForHostClock(ctx, p.nowSeconds)
+}
+
+// playStep applies all that is due now, plays one slice, and moves nowSeconds to the next step.
+func (p *episode) playStep(ctx context.Context) error {
+	p.cutLinks()
+	p.updateBasePresence()
+	var advances errgroup.Group
+	for _, held := range p.sessions {
+		advances.Go(func() error { return p.nodes[held.nodeIndex].advanceTo(ctx, p.nowSeconds) })
+	}
+	if err := advances.Wait(); err != nil {
+		return err
+	}
+	for len(p.future.contacts) > 0 && p.future.contacts[0].StartSeconds <= p.nowSeconds {
+		p.windows, p.future.contacts = append(p.windows, &window{Contact: p.future.contacts[0]}), p.future.contacts[1:]
+	}
+	for _, phase := range []func(context.Context) error{p.disconnectSilenced, p.releaseNodes, p.openLinks} {
+		if err := phase(ctx); err != nil {
+			return err
+		}
+	}
+
+	boundarySeconds := p.getNextBoundarySeconds()
+	connections := p.listConnections()
+	if len(connections) == 0 {
+		p.nowSeconds = min(boundarySeconds, max(p.nowSeconds+maxSliceSeconds, p.getNextOfferSeconds()))
+		return nil
+	}
+	endSeconds := min(boundarySeconds, p.nowSeconds+p.getSliceSeconds())
+	isIdle, err := p.playSlice(ctx, connections, p.nowSeconds, endSeconds)
+	p.nowSeconds = endSeconds
+	if isIdle {
+		p.nowSeconds = min(boundarySeconds, max(endSeconds, p.getNextOfferSeconds()))
+	}
+	return err
+}
+
+// cutLinks silences the links whose contact ends now, or one of whose ends is about to be stopped.
+func (p *episode) cutLinks() {
+	for _, w := range p.windows {
+		if w.EndSeconds <= p.nowSeconds ||
+			p.nodes[w.NodeA].faults.stopsNodeBy(p.nowSeconds) || p.nodes[w.NodeB].faults.stopsNodeBy(p.nowSeconds) {
+			p.cutLink(w)
+		}
+	}
+	p.windows = slices.DeleteFunc(p.windows, func(w *window) bool { return w.EndSeconds <= p.nowSeconds })
+}
+
+func (p *episode) cutLink(w *window) {
+	if w.connection != nil {
+		w.connection.cut(p.nowSeconds)
+		p.silenced, w.connection = append(p.silenced, w.connection), nil
+	}
+}
+
+// disconnectSilenced ends the contacts whose silence has lasted long enough to be noticed, and
+// those that a new link between the same nodes is about to replace.
+func (p *episode) disconnectSilenced(ctx context.Context) error {
+	var disconnects errgroup.Group
+	p.silenced = slices.DeleteFunc(p.silenced, func(c *connection) bool {
+		isDue := c.cutSeconds+silenceSeconds <= p.nowSeconds ||
+			slices.ContainsFunc(p.windows, func(w *window) bool { return w.Pair() == c.contact.Pair() && p.canOpen(w) })
+		if isDue {
+			disconnects.Go(func() error { return c.disconnect(ctx) })
+		}
+		return isDue
+	})
+	return disconnects.Wait()
+}
+
+// releaseNodes returns the nodes whose sessions end now to their own goroutines. They leave together,
+// so that none collects what the base delivers in a later episode.
+func (p *episode) releaseNodes(ctx context.Context) error {
+	var ended []*session
+	var recordings errgroup.Group
+	p.sessions = slices.DeleteFunc(p.sessions, func(held *session) bool {
+		if held.endSeconds > p.nowSeconds {
+			return false
+		}
+		ended = append(ended, held)
+		recordings.Go(func() error {
+			n := p.nodes[held.nodeIndex]
+			return n.recordState(ctx, n.inventorySeconds+p.InventoryIntervalSeconds <= p.nowSeconds)
+		})
+		return true
+	})
+	err := recordings.Wait()
+	p.updateBasePresence()
+	for _, held := range ended {
+		p.nodes[held.nodeIndex].sharesEpisodeWithBase = false
+		close(held.released)
+	}
+	return err
+}
+
+func (p *episode) updateBasePresence() {
+	hasBase := slices.ContainsFunc(p.sessions, func(held *session) bool { return p.nodes[held.nodeIndex].Role == scenario.RoleBase })
+	for _, held := range p.sessions {
+		p.nodes[held.nodeIndex].sharesEpisodeWithBase = hasBase
+	}
+}
+
+func (p *episode) canOpen(w *window) bool {
+	return w.connection == nil && p.nodes[w.NodeA].isUp() && p.nodes[w.NodeB].isUp()
+}
+
+func (p *episode) openLinks(ctx context.Context) (err error) {
+	for _, w := range p.windows {
+		if p.canOpen(w) {
+			if w.connection, err = p.openConnection(ctx, w.Contact, p.nowSeconds); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *episode) listConnections() []*connection {
+	var connections []*connection
+	for _, w := range p.windows {
+		if w.connection != nil {
+			connections = append(connections, w.connection)
+		}
+	}
+	return connections
+}
+
+// closeLinks releases the links of an episode that stops early.
+func (p *episode) closeLinks() (err error) {
+	for _, w := range p.windows {
+		p.cutLink(w)
+	}
+	for _, c := range p.silenced {
+		err = errors.Join(err, c.close())
+	}
+	return err
+}
+
+// getNextBoundarySeconds returns the next time at which a link or a node changes, or +Inf.
+func (p *episode) getNextBoundarySeconds() float64 {
+	seconds := math.Inf(1)
+	if len(p.future.contacts) > 0 {
+		seconds = p.future.contacts[0].StartSeconds
+	}
+	for _, w := range p.windows {
+		seconds = min(seconds, w.EndSeconds)
+	}
+	for _, c := range p.silenced {
+		seconds = min(seconds, c.cutSeconds+silenceSeconds)
+	}
+	for _, held := range p.sessions {
+		seconds = min(seconds, held.endSeconds, p.nodes[held.nodeIndex].faults.getNextSeconds())
+	}
+	return seconds
+}
+
+func (p *episode) getNextOfferSeconds() float64 {
+	seconds := math.Inf(1)
+	for _, held := range p.sessions {
+		seconds = min(seconds, p.nodes[held.nodeIndex].offers.getNextSeconds())
+	}
+	return seconds
+}
+
+func (p *episode) getSliceSeconds() float64 {
+	if p.RealTime {
+		return minSliceSeconds + p.timeline.measureLagSeconds(p.nowSeconds)
+	}
+	seconds := maxSliceSeconds
+	for _, w := range p.windows {
+		seconds = min(seconds, (w.EndSeconds-w.StartSeconds)/minSlicesPerContact)
+	}
+	return max(seconds, minSliceSeconds)
+}

@@ -1,0 +1,128 @@
+package emulator
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/evaluation/scenario"
+)
+
+// reclaimTimeout is how long, in real time, a node that has its acks may take to free their space.
+const reclaimTimeout = 20 * time.Second
+
+func (n *node) getStatus(ctx context.Context) (status api.Status, err error) {
+	err = n.callDaemon(ctx, "get status", func(ctx context.Context) error {
+		status, err = n.client.GetStatus(ctx)
+		return err
+	})
+	return status, err
+}
+
+// getContacts is for polling: unlike that of a status, its cost is independent of the files and the fleet.
+func (n *node) getContacts(ctx context.Context) (contacts []api.Contact, err error) {
+	err = n.callDaemon(ctx, "get contacts", func(ctx context.Context) error {
+		contacts, err = n.client.GetContacts(ctx)
+		return err
+	})
+	return contacts, err
+}
+
+// recordStatus records status. The caller has collected the deliveries since fetching it.
+func (n *node) recordStatus(status api.Status) {
+	footprint, peakRSSBytes := n.process.readUsage()
+	n.resources = n.resources.merge(Resources{PeakRSSBytes: peakRSSBytes, PeakDescriptors: footprint.Descriptors})
+	n.recordEvent(audit.Event{Status: &audit.Status{
+		UsedBytes:      status.UsedBytes,
+		PieceCount:     status.PieceCount,
+		PendingFiles:   status.PendingFiles,
+		DeliveredFiles: status.DeliveredFiles,
+		RSSBytes:       footprint.RSSBytes,
+	}})
+}
+
+// recordState records the status of a node that is up and, if withInventory, a relay's pieces.
+func (n *node) recordState(ctx context.Context, withInventory bool) error {
+	if !n.isUp() {
+		return n.collectDeliveries()
+	}
+	status, err := n.getStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := n.collectDeliveries(); err != nil {
+		return err
+	}
+	n.recordStatus(status)
+	if !withInventory || n.Role != scenario.RoleRelay {
+		return nil
+	}
+	return n.callDaemon(ctx, "list files", n.recordInventory)
+}
+
+func (n *node) recordInventory(ctx context.Context) error {
+	pieceCounts := map[string]int{}
+	err := n.client.ListFiles(ctx, api.FileQuery{}, func(file api.File) error {
+		if file.PieceCount > 0 {
+			pieceCounts[file.ID] = file.PieceCount
+		}
+		return nil
+	})
+	if err = errors.Join(err, n.collectDeliveries()); err == nil {
+		n.inventorySeconds = n.nowSeconds
+		n.recordEvent(audit.Event{Inventory: &audit.Inventory{PieceCounts: pieceCounts}})
+	}
+	return err
+}
+
+// collectDeliveries records the deliveries whose acks the node may have. A base can deliver at any
+// moment of a contact, so this comes between reading a node's state and recording it.
+func (n *node) collectDeliveries() error {
+	if n.Role != scenario.RoleBase && !n.sharesEpisodeWithBase {
+		return nil
+	}
+	return n.emulation.uplink.collectDeliveries(n.nowSeconds)
+}
+
+// recordFinalState records the node's state and the payload that is left on its disk.
+func (n *node) recordFinalState(ctx context.Context) error {
+	// Clocks differ when a run finishes early, and these events must follow those of every node.
+	n.nowSeconds = n.emulation.Scenario.EndSeconds() + silenceSeconds
+	if err := n.recordState(ctx, true); err != nil || !n.isUp() || n.faults.fullDiskCount > 0 {
+		return err
+	}
+	for deadline := time.Now().Add(reclaimTimeout); ; time.Sleep(maxPollInterval) {
+		status, err := n.getStatus(ctx)
+		if err != nil {
+			return err
+		}
+		_, payloadBytes, err := listPayload(n.directory)
+		if err != nil {
+			return err
+		}
+		mayLackAcks := status.UsedBytes > 0 && status.DeliveredFiles < len(n.emulation.Scenario.Files)
+		if payloadBytes == 0 || mayLackAcks || time.Now().After(deadline) {
+			err := n.collectDeliveries()
+			n.recordStatus(status)
+			n.recordEvent(audit.Event{Disk: &audit.Disk{PayloadBytes: payloadBytes}})
+			return err
+		}
+	}
+}
+
+// walkFiles calls visit for each file under root, skipping whatever does not exist any more.
+func walkFiles(root string, visit func(path string) error) error {
+	return filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			err = visit(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,127 @@
+package emulator
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"sort"
+	"sync"
+
+	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/evaluation/scenario"
+)
+
+// recorder merges the events of nodes whose clocks differ into one history in time order, which it
+// writes, checks and measures. It is safe for concurrent use.
+type recorder struct {
+	scenario    *scenario.Scenario
+	observe     func(audit.Event, Progress)
+	roles       map[string]scenario.Role
+	fileIndexes map[string]int // by STATION/PATH
+
+	mutex           sync.Mutex
+	pending         []audit.Event // sorted by time, then by arrival
+	file            *os.File
+	writer          *bufio.Writer
+	writeErr        error
+	checker         *audit.Checker
+	deliverySeconds []float64
+	traffic         scenario.Traffic
+	isComplete      bool    // every file is delivered and acked at its station
+	endSeconds      float64 // when that happened, or else the end of the scenario
+}
+
+func newRecorder(path string, s *scenario.Scenario, observe func(audit.Event, Progress)) (*recorder, error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, fmt.Errorf("create history: %w", err)
+	}
+	r := &recorder{
+		scenario:        s,
+		observe:         observe,
+		roles:           map[string]scenario.Role{},
+		fileIndexes:     map[string]int{},
+		file:            file,
+		writer:          bufio.NewWriter(file),
+		checker:         audit.NewChecker(s.Nodes),
+		deliverySeconds: scenario.NewDeliveryTimes(len(s.Files)),
+		endSeconds:      s.EndSeconds(),
+	}
+	for _, node := range s.Nodes {
+		r.roles[node.Name] = node.Role
+	}
+	for index := range s.Files {
+		r.fileIndexes[getOutputPath(s, index)] = index
+	}
+	return r, nil
+}
+
+// getOutputPath returns the path of a file in the base's output tree.
+func getOutputPath(s *scenario.Scenario, fileIndex int) string {
+	file := s.Files[fileIndex]
+	return s.Nodes[file.Station].Name + "/" + file.Path
+}
+
+func (r *recorder) addEvent(event audit.Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := sort.Search(len(r.pending), func(i int) bool { return r.pending[i].TimeSeconds > event.TimeSeconds })
+	r.pending = slices.Insert(r.pending, index, event)
+}
+
+// releaseEvents appends the events before watermarkSeconds to the history, and reports whether
+// every file is then acked at its station.
+func (r *recorder) releaseEvents(watermarkSeconds float64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for ; len(r.pending) > 0 && r.pending[0].TimeSeconds < watermarkSeconds; r.pending = r.pending[1:] {
+		r.appendEvent(r.pending[0])
+	}
+	return r.isComplete
+}
+
+func (r *recorder) appendEvent(event audit.Event) {
+	r.writeErr = cmp.Or(r.writeErr, json.NewEncoder(r.writer).Encode(event))
+	r.checker.CheckEvent(event)
+	r.measureEvent(event)
+	deliveredCount := r.checker.CountDeliveries()
+	if r.observe != nil && !r.isComplete {
+		r.observe(event, Progress{Totals: r.checker.GetTotals(), DeliveredFiles: deliveredCount})
+	}
+	if !r.isComplete && deliveredCount == len(r.scenario.Files) && !r.checker.AwaitsAcks() {
+		r.isComplete, r.endSeconds = true, event.TimeSeconds
+	}
+}
+
+func (r *recorder) measureEvent(event audit.Event) {
+	if event.Delivered != nil {
+		if index, ok := r.fileIndexes[event.Delivered.Path]; ok {
+			r.deliverySeconds[index] = min(r.deliverySeconds[index], event.TimeSeconds)
+		}
+	}
+	// How many contacts run after the last ack depends on the host, so they are not measured.
+	if contact := event.Contact; contact != nil && contact.StartSeconds < r.endSeconds {
+		r.traffic.AddLinkBytes(r.roles[event.Node], r.roles[contact.Peer], contact.LinkBytes)
+		r.traffic.ControlBytes += contact.LinkBytes - contact.PayloadBytes
+	}
+}
+
+func (r *recorder) close() error {
+	r.releaseEvents(math.Inf(1))
+	if err := errors.Join(cmp.Or(r.writeErr, r.writer.Flush()), r.file.Close()); err != nil {
+		return fmt.Errorf("write history: %w", err)
+	}
+	return nil
+}
+
+// getResult returns the measures of the history. It must follow close.
+func (r *recorder) getResult() Result {
+	measures := scenario.MeasureDeliveries(r.scenario.Files, r.deliverySeconds)
+	measures.Traffic, measures.Violations = r.traffic, r.checker.ListViolations()
+	return Result{Result: measures, Totals: r.checker.GetTotals(), ScenarioSeconds: r.endSeconds}
+}

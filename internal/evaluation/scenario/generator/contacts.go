@@ -1,0 +1,111 @@
+package generator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"courier/internal/evaluation/scenario"
+)
+
+const (
+	// departureLeadSeconds is how long before a departure the last contact of a stay can start.
+	departureLeadSeconds = 1200
+	minMbitPerSecond     = 0.001
+
+	dropoutRelayCount = 10
+	dropoutAwayDays   = 4
+)
+
+// generateContacts makes each relay talk to the station or the base on arrival and before departure,
+// and elsewhere to some of the relays that are parked at the site when it arrives.
+func (g *generator) generateContacts(station int, visits []visit) {
+	slices.SortStableFunc(visits, func(a, b visit) int { return cmp.Compare(a.start, b.start) })
+	endpoints := map[string]int{stationSite: station, baseSite: baseIndex}
+	parked := map[string][]visit{}
+	for _, v := range visits {
+		kind := g.scenario.Nodes[v.relay].Kind
+		if endpoint, exists := endpoints[v.site]; exists {
+			g.addContact(v.start, endpoint, v.relay, kind)
+			if v.end-v.start > scenario.Hour {
+				g.addContact(v.end-departureLeadSeconds, endpoint, v.relay, kind)
+			}
+			continue
+		}
+		peerCount := 2
+		if kind == "truck" {
+			peerCount = 5
+		}
+		present := slices.DeleteFunc(parked[v.site], func(other visit) bool { return other.end <= v.start+departureLeadSeconds })
+		for _, other := range drawSample(g.random, present, min(len(present), peerCount)) {
+			g.addContact(v.start, v.relay, other.relay, kind)
+		}
+		parked[v.site] = append(present, v)
+	}
+}
+
+func (g *generator) addContact(startSeconds float64, nodeA, nodeB int, kind string) {
+	vehicle, roundTrips := g.Vehicles[kind], []float64{3, 5, 10, 30}
+	rate := g.random.drawUniform(vehicle.MbitPerSecond[0], vehicle.MbitPerSecond[1]) * g.RateFactor
+	durationSeconds := g.random.drawUniform(vehicle.WindowMinutes[0], vehicle.WindowMinutes[1]) * scenario.Minute
+	g.scenario.Contacts = append(g.scenario.Contacts, scenario.Contact{
+		StartSeconds:    math.RoundToEven(startSeconds),
+		EndSeconds:      math.RoundToEven(startSeconds) + math.RoundToEven(durationSeconds),
+		NodeA:           nodeA,
+		NodeB:           nodeB,
+		MbitPerSecond:   max(math.RoundToEven(rate*1000)/1000, minMbitPerSecond),
+		RTTMilliseconds: roundTrips[g.random.drawIndex(len(roundTrips))],
+	})
+}
+
+func (g *generator) sortContacts() {
+	slices.SortStableFunc(g.scenario.Contacts, func(a, b scenario.Contact) int {
+		return cmp.Or(cmp.Compare(a.StartSeconds, b.StartSeconds), cmp.Compare(a.EndSeconds, b.EndSeconds))
+	})
+}
+
+// applyDropout silences the relays that met the first station last before DropoutDay. Every second
+// one is destroyed, and the others return.
+func (g *generator) applyDropout() {
+	if g.DropoutDay == 0 {
+		return
+	}
+	startSeconds, relayCount := math.RoundToEven(g.DropoutDay*scenario.Day), 0
+	for _, contact := range slices.Backward(g.scenario.Contacts) {
+		_, isSilenced := g.silences[contact.NodeB]
+		if isSilenced || g.scenario.Nodes[contact.NodeA].Name != stationName || contact.EndSeconds >= startSeconds {
+			continue
+		}
+		if relayCount%2 == 0 {
+			g.destroyRelay(contact.NodeB, startSeconds)
+		} else {
+			g.silences[contact.NodeB] = interval{startSeconds, startSeconds + dropoutAwayDays*scenario.Day}
+		}
+		if relayCount++; relayCount == dropoutRelayCount {
+			return
+		}
+	}
+}
+
+// removeImpossibleContacts removes the contacts that reach outside the run, or that overlap the
+// blackout, a silence or storm of either end, or an earlier contact of the same pair.
+func (g *generator) removeImpossibleContacts() {
+	excluded := []interval{{math.Inf(-1), 0}, {g.endSeconds, math.Inf(1)}}
+	if len(g.BlackoutDays) > 0 {
+		excluded = append(excluded, interval{g.BlackoutDays[0] * scenario.Day, g.BlackoutDays[1] * scenario.Day})
+	}
+	latest := map[[2]int]interval{}
+	g.scenario.Contacts = slices.DeleteFunc(g.scenario.Contacts, func(c scenario.Contact) bool {
+		window := interval{c.StartSeconds, c.EndSeconds}
+		for _, node := range c.Pair() {
+			if window.overlaps(g.silences[node]) || slices.ContainsFunc(g.storms[g.scenario.Nodes[node].Kind], window.overlaps) {
+				return true
+			}
+		}
+		if slices.ContainsFunc(excluded, window.overlaps) || window.overlaps(latest[c.Pair()]) {
+			return true
+		}
+		latest[c.Pair()] = window
+		return false
+	})
+}

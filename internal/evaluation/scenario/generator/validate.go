@@ -1,0 +1,106 @@
+package generator
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"courier/internal/config"
+	"courier/internal/evaluation/scenario"
+)
+
+// Limits that keep a generated scenario within the memory of a workstation.
+const (
+	maxDays      = 3650
+	maxFileCount = 20_000_000
+	maxRelayDays = 1_000_000
+)
+
+// validator collects the errors of a description.
+type validator struct{ errors []error }
+
+func (v *validator) require(condition bool, format string, arguments ...any) {
+	if !condition {
+		v.errors = append(v.errors, fmt.Errorf(format, arguments...))
+	}
+}
+
+func requireWithin[T int | float64 | config.Size](v *validator, key string, value, low, high T) {
+	v.require(value >= low && value <= high, "%s is %v, expected %v to %v", key, value, low, high)
+}
+
+func (v *validator) requireInterval(key string, interval []float64, low, high float64) {
+	v.require(len(interval) == 2 && low <= interval[0] && interval[0] <= interval[1] && interval[1] <= high,
+		"%s is %v, expected two ascending numbers from %v to %v", key, interval, low, high)
+}
+
+func requireKeys[T any](v *validator, key string, names []string, table map[string]T) {
+	for _, name := range names {
+		_, exists := table[name]
+		v.require(exists, "%s has %q, expected one of %v", key, name, slices.Sorted(maps.Keys(table)))
+	}
+}
+
+func (d *Description) validate() error {
+	v := &validator{}
+	requireWithin(v, "offered_days", d.OfferedDays, 1, maxDays)
+	requireWithin(v, "drain_days", d.DrainDays, 0, maxDays)
+	requireWithin(v, "station_count", d.StationCount, 1, 1000)
+	requireWithin(v, "files_per_day", d.FilesPerDay, 1, maxFileCount/max(d.OfferedDays*d.StationCount, 1))
+	requireWithin(v, "bytes_per_day", d.BytesPerDay, 1, config.Size(scenario.MaxBytes/int64(max(d.OfferedDays*d.StationCount, 1))))
+	meanBytes := d.BytesPerDay / config.Size(max(d.FilesPerDay, 1))
+	v.require(d.MinFileBytes <= meanBytes && meanBytes <= d.MaxFileBytes,
+		"bytes_per_day / files_per_day is %v, outside min_file_bytes %v to max_file_bytes %v", meanBytes, d.MinFileBytes, d.MaxFileBytes)
+	requireWithin(v, "rate_factor", d.RateFactor, 1e-6, 1e3)
+	requireWithin(v, "weekly_loss", d.WeeklyLoss, 0, 1)
+	requireWithin(v, "replacement_days", d.ReplacementDays, 0, maxDays)
+	requireWithin(v, "return_silence_days", d.ReturnSilenceDays, 0, maxDays)
+	requireWithin(v, "dropout_day", d.DropoutDay, 0, maxDays)
+	if len(d.BlackoutDays) > 0 {
+		v.requireInterval("blackout_days", d.BlackoutDays, 0, maxDays)
+	}
+	for _, site := range slices.Sorted(maps.Keys(d.SiteKilometres)) {
+		requireWithin(v, "site_km."+site, d.SiteKilometres[site], -1e5, 1e5)
+	}
+	for _, kind := range slices.Sorted(maps.Keys(d.Vehicles)) {
+		v.checkVehicle(kind, d.Vehicles[kind])
+	}
+	relayDays := 0.0
+	for index, group := range d.Groups {
+		v.checkGroup(d, fmt.Sprintf("group %d: ", index+1), group)
+		relayDays += float64(group.Count) * float64(d.StationCount) * float64(d.OfferedDays+d.DrainDays+maxWarmUpDays)
+	}
+	requireWithin(v, "the number of relays times days", relayDays, 1, maxRelayDays)
+	for _, weather := range d.Weather {
+		requireKeys(v, "weather.kinds", weather.Kinds, d.Vehicles)
+		requireWithin(v, "weather.mean_clear_days", weather.MeanClearDays, 0.1, maxDays)
+		requireWithin(v, "weather.mean_storm_days", weather.MeanStormDays, 0.01, maxDays)
+	}
+	return errors.Join(v.errors...)
+}
+
+func (v *validator) checkVehicle(kind string, vehicle Vehicle) {
+	prefix := "vehicles." + kind + "."
+	v.require(scenario.IsValidName(kind), "vehicle kind is %q, expected only a-z, 0-9 and -", kind)
+	requireWithin(v, prefix+"speed_kmh", vehicle.KilometresPerHour, 0.01, 1e5)
+	requireWithin(v, prefix+"median_dwell_hours", vehicle.MedianDwellHours, 0, 24*maxDays)
+	v.requireInterval(prefix+"window_minutes", vehicle.WindowMinutes, 0.1, 24*60)
+	v.requireInterval(prefix+"mbit_s", vehicle.MbitPerSecond, minMbitPerSecond, 1e6)
+	if len(vehicle.OperatingHours) > 0 {
+		v.requireInterval(prefix+"operating_hours", vehicle.OperatingHours, 0, 24)
+	}
+}
+
+func (v *validator) checkGroup(d *Description, prefix string, group Group) {
+	requireKeys(v, prefix+"kind", []string{group.Kind}, d.Vehicles)
+	requireWithin(v, prefix+"count", group.Count, 1, maxRelayDays)
+	requireWithin(v, prefix+"convoy_size", group.ConvoySize, 0, group.Count)
+	requireWithin(v, prefix+"change_day", group.ChangeDay, 0, maxDays)
+	requireKeys(v, prefix+"route", slices.Concat(group.Route, group.NewRoute), d.SiteKilometres)
+	v.require(len(group.Route) >= 2 && len(group.NewRoute) != 1, "%sa route needs at least 2 sites", prefix)
+	hasCommonSite := slices.ContainsFunc(group.NewRoute, func(site string) bool { return slices.Contains(group.Route, site) })
+	v.require(len(group.NewRoute) == 0 || hasCommonSite, "%snew_route has no site in common with route", prefix)
+	v.require(!group.IsShared || d.StationCount > 1 && slices.Contains(group.Route, baseSite),
+		"%sshared needs a station_count above 1 and a route to the base", prefix)
+}

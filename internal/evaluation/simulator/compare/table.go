@@ -1,0 +1,91 @@
+package compare
+
+import (
+	"fmt"
+	"strings"
+
+	"courier/internal/evaluation/simulator/bound"
+	"courier/internal/format/display"
+)
+
+// notApplicable fills a cell that has no value.
+const notApplicable = "-"
+
+// ListDetails returns the measures of o as rows of a label and a value.
+func (o *Outcome) ListDetails() [][]string {
+	var rows [][]string
+	addRow := func(label, format string, arguments ...any) {
+		rows = append(rows, []string{label, fmt.Sprintf(format, arguments...)})
+	}
+	addRow("policy", "%s", o.Policy)
+	addRow("delivered", "%d of %d files, %s of %s", o.DeliveredFiles, o.OfferedFiles, display.FormatBytes(o.DeliveredBytes), display.FormatBytes(o.OfferedBytes))
+	addRow("latency", "byte_p50 %s, byte_p99 %s, p99 %s, urgent_p99 %s", o.ByteP50, o.ByteP99, o.P99, o.formatUrgentP99())
+	if o.SustainedLoad != nil {
+		addRow("sustained load", "%s", o.formatSustainedLoad())
+	}
+	if o.Diagnostics == nil {
+		return rows
+	}
+	addRow("protected or delivered", "p50 %s, p99 %s", o.ProtectedP50, o.ProtectedP99)
+	addRow("link bytes per byte", "%s: station %s, relays %s, base %s", o.formatPerByte(o.LinkBytes()),
+		o.formatPerByte(o.StationLinkBytes), o.formatPerByte(o.RelayLinkBytes), o.formatPerByte(o.BaseLinkBytes))
+	addRow("control", "%s of link bytes; largest ack %d bytes", o.formatControlShare(), o.MaxAckBytes)
+	addRow("relay disks", "fullest %.0f%%; up to %d pieces; %.0f%% of stored bytes already delivered",
+		100*o.PeakDiskShare, o.PeakPieceCount, 100*o.StaleDiskShare)
+	addRow("refused", "%d files at stations; %d offers for space (completing: %d at relays, %d at the base)",
+		o.RefusedFiles, o.SpaceRefusals, o.RelayCompletingRefusals, o.BaseCompletingRefusals)
+	addRow("duplicates", "%d files reached the base as k or more pieces with fewer than k distinct", o.DuplicateFiles)
+	if d := o.Dropout; d != nil {
+		addRow("dropout", "%d relays; byte_p99 %s for the %d files that they held, %s for those of the next 48 h",
+			d.RelayCount, d.HeldByteP99, d.HeldFiles, d.OfferedByteP99)
+	}
+	return rows
+}
+
+// BuildTable returns a header row and one row for each of outcomes.
+func BuildTable(outcomes []*Outcome) [][]string {
+	rows := [][]string{{"policy", "delivered", "byte_p50", "byte_p99", "p99", "urgent_p99", "link bytes/byte", "control", "sustained load", "parameters"}}
+	for _, o := range outcomes {
+		_, parameters, _ := strings.Cut(o.Policy, ":")
+		rows = append(rows, []string{
+			o.Name(), fmt.Sprintf("%d/%d", o.DeliveredFiles, o.OfferedFiles), o.ByteP50.String(), o.ByteP99.String(), o.P99.String(),
+			o.formatUrgentP99(), o.formatPerByte(o.LinkBytes()), o.formatControlShare(), o.formatSustainedLoad(),
+			strings.ReplaceAll(parameters, ",", ", "),
+		})
+	}
+	return rows
+}
+
+func (o *Outcome) formatUrgentP99() string {
+	if o.UrgentFiles == 0 {
+		return notApplicable
+	}
+	return o.UrgentP99.String()
+}
+
+func (o *Outcome) formatPerByte(byteCount int64) string {
+	if o.Diagnostics == nil || o.DeliveredBytes == 0 {
+		return notApplicable
+	}
+	return fmt.Sprintf("%.2f", float64(byteCount)/float64(o.DeliveredBytes))
+}
+
+func (o *Outcome) formatControlShare() string {
+	if o.LinkBytes() == 0 {
+		return notApplicable
+	}
+	return fmt.Sprintf("%.2f%%", 100*float64(o.ControlBytes)/float64(o.LinkBytes()))
+}
+
+func (o *Outcome) formatSustainedLoad() string {
+	switch {
+	case o.SustainedLoad == nil:
+		return notApplicable
+	case *o.SustainedLoad == 0:
+		return fmt.Sprintf("under %.2fx", bound.MinLoad)
+	case *o.SustainedLoad >= bound.MaxLoad:
+		return fmt.Sprintf("%.0fx or more", bound.MaxLoad)
+	default:
+		return fmt.Sprintf("%.2fx", *o.SustainedLoad)
+	}
+}

@@ -1,0 +1,28 @@
+package simulator
+
+import (
+	"errors"
+
+	"courier/internal/evaluation/scenario"
+)
+
+// ErrDeadlineMissed ends a run whose byte_p99 is certain to exceed [Options.MaxByteP99].
+var ErrDeadlineMissed = errors.New("more than 1% of the bytes have missed the deadline")
+
+// scheduleDeadlines examines each file when its deadline has passed, and sets hasMissedDeadline once
+// the late files make up more than 1% of the bytes.
+func (sim *simulation) scheduleDeadlines() {
+	deadline := sim.options.MaxByteP99
+	if deadline == 0 {
+		return
+	}
+	// A delivery is recorded, with its exact time, at the end of the link's step.
+	getCheckSeconds := func(f *file) float64 { return f.TimeSeconds + float64(deadline) + 2*maxStepSeconds }
+	toleratedBytes := sim.scenario.OfferedBytes() / 100
+	scheduleInOrder(sim, sim.files, getCheckSeconds, func(f *file) {
+		if scenario.Latency(f.deliverySeconds-f.TimeSeconds) > deadline {
+			toleratedBytes -= f.SizeBytes
+			sim.hasMissedDeadline = toleratedBytes < 0
+		}
+	})
+}

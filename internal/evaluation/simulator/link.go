@@ -1,0 +1,224 @@
+package simulator
+
+import (
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/fleet"
+	"courier/internal/scheduler"
+)
+
+// A link advances in steps, each of which commits, gossips and plans. A daemon does so several times
+// a second; longer steps make a run faster. A short contact has proportionally shorter ones.
+const (
+	maxStepSeconds     = 60.0
+	minStepsPerContact = 4
+	// wakesPerStep limits how often an idle link reacts to new files and records.
+	wakesPerStep = 6
+	// idleStepShare lengthens the steps of a link that stays idle, in proportion to its idle time.
+	idleStepShare = 0.25
+	// unconfirmedStepShare is the part of a step before a cut whose pieces the receiver stores
+	// without the sender hearing of it.
+	unconfirmedStepShare = 1.0 / 120
+)
+
+// link is a contact in progress.
+type link struct {
+	*scenario.Contact
+	sim  *simulation
+	ends [2]endpoint
+
+	// queue has the admitted transfers of both directions, in the order in which they use the link.
+	queue []*transfer
+	// busyUntilSeconds is when everything queued so far will have been transmitted.
+	busyUntilSeconds float64
+	// controlUntilSeconds is the same for control bytes alone.
+	controlUntilSeconds float64
+	// overtakenSeconds is the total link time of control bytes, each of which delays all queued payload.
+	overtakenSeconds float64
+	linkBytes        int64
+
+	stepSeconds                      float64
+	lastStepSeconds, nextStepSeconds float64
+	idleSinceSeconds                 float64
+	// stepNumber identifies the scheduled step; an event with another number is obsolete.
+	stepNumber int
+}
+
+// endpoint is one node's side of a link.
+type endpoint struct {
+	*node
+	peer        *endpoint
+	contact     *scheduler.Contact
+	peerSummary *custody.Summary
+	// gossipedRevision is the ledger revision up to which the peer has been sent every record.
+	gossipedRevision uint64
+	// nextOffer is planned and waits for the link, if hasNextOffer is set.
+	nextOffer    scheduler.Transfer
+	hasNextOffer bool
+	// tiedBytes is what this end has offered while both ends had equal ranks.
+	tiedBytes int64
+}
+
+func (l *link) listEnds() [2]*endpoint { return [2]*endpoint{&l.ends[0], &l.ends[1]} }
+
+// openLink performs the handshake, unless the contact is too short for it.
+func (sim *simulation) openLink(contact *scenario.Contact) {
+	l := &link{
+		Contact:          contact,
+		sim:              sim,
+		idleSinceSeconds: sim.nowSeconds,
+		busyUntilSeconds: sim.nowSeconds + HandshakeRoundTrips*contact.RTTMilliseconds/1000,
+		stepSeconds:      min(maxStepSeconds, (contact.EndSeconds-contact.StartSeconds)/minStepsPerContact),
+	}
+	l.controlUntilSeconds = l.busyUntilSeconds
+	l.ends = [2]endpoint{{node: sim.nodes[contact.NodeA], peer: &l.ends[1]}, {node: sim.nodes[contact.NodeB], peer: &l.ends[0]}}
+	if !l.sendControl(handshakeBytes) {
+		return
+	}
+	for _, e := range l.listEnds() {
+		e.powerOn()
+	}
+	for _, e := range l.listEnds() {
+		e.clock.Adjust(e.peer.clock.Read())
+		e.links = append(e.links, l)
+		e.contact = e.scheduler.BeginContact(e.getTime(), scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind})
+		e.peer.peerSummary = e.ledger.Summarize()
+		l.sendControl(len(custody.AppendSummary(nil, e.peer.peerSummary)))
+		if e.role == fleet.RoleRelay && e.peer.role == fleet.RoleBase {
+			sim.recorder.recordPresentedPieces(e.store)
+		}
+	}
+	l.exchangeGossip()
+	for _, e := range l.listEnds() {
+		e.contact.TakeRetry() // the first state covers it
+		l.sendPeerState(e)
+		e.wakeLinks(l)
+	}
+	// The cut is queued now so that it precedes any contact of the pair that starts at the same time.
+	sim.scheduleEvent(l.EndSeconds, l.cut)
+	l.runStep()
+}
+
+// sendControl occupies the link with byteCount control bytes, and reports whether they arrive
+// before the cut. They overtake queued payload.
+func (l *link) sendControl(byteCount int) bool {
+	seconds := float64(byteCount) / l.BytesPerSecond()
+	if l.controlUntilSeconds = max(l.controlUntilSeconds, l.sim.nowSeconds) + seconds; l.controlUntilSeconds > l.EndSeconds {
+		return false
+	}
+	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + seconds
+	l.overtakenSeconds += seconds
+	l.countBytes(int64(byteCount), 0)
+	return true
+}
+
+func (l *link) countBytes(controlBytes, payloadBytes int64) {
+	l.linkBytes += controlBytes + payloadBytes
+	traffic := &l.sim.recorder.traffic
+	traffic.AddLinkBytes(l.ends[0].Role, l.ends[1].Role, controlBytes+payloadBytes)
+	traffic.ControlBytes += controlBytes
+}
+
+// exchangeGossip gives each end the records that it lacks, the urgent ones of both directions first.
+func (l *link) exchangeGossip() {
+	var urgent, other [2][]*custody.Record
+	for i, e := range l.listEnds() {
+		if e.gossipedRevision != e.ledger.Revision() {
+			e.gossipedRevision = e.ledger.Revision()
+			urgent[i], other[i] = e.ledger.ListMissing(e.peerSummary)
+		}
+	}
+	for _, lists := range [][2][]*custody.Record{urgent, other} {
+		for i, e := range l.listEnds() {
+			for _, record := range lists[i] {
+				if l.sendControl(frameBytes + len(record.Encoded)) {
+					e.peer.peerSummary.Add(record)
+					e.peer.ledger.Merge(record)
+				}
+			}
+		}
+	}
+	for _, e := range l.listEnds() {
+		e.removeSettled()
+	}
+}
+
+func (l *link) sendPeerState(receiver *endpoint) {
+	state := scheduler.PeerState{Usage: receiver.getUsage(), Prefixes: receiver.store.listPrefixes()}
+	l.sendControl(peerStateBytes + prefixBytes*len(state.Prefixes))
+	receiver.peer.contact.UpdatePeer(state)
+}
+
+func (l *link) runStep() {
+	nowSeconds := l.sim.nowSeconds
+	revisions := [2]uint64{l.ends[0].ledger.Revision(), l.ends[1].ledger.Revision()}
+	finished := l.receiveTransfers()
+	l.exchangeGossip()
+	for _, t := range finished {
+		t.confirm()
+	}
+	for i, e := range l.listEnds() {
+		if e.contact.TakeRetry() {
+			l.sendPeerState(e)
+		}
+		if e.ledger.Revision() != revisions[i] {
+			e.wakeLinks(l)
+		}
+	}
+
+	nextSeconds := nowSeconds + l.stepSeconds
+	l.fillQueue(min(nextSeconds, l.EndSeconds))
+	if len(l.queue) > 0 {
+		nextSeconds = min(nextSeconds, l.busyUntilSeconds+l.RTTMilliseconds/1000+commitSeconds)
+		l.idleSinceSeconds = nextSeconds
+	} else {
+		nextSeconds = max(nextSeconds, nowSeconds+(nowSeconds-l.idleSinceSeconds)*idleStepShare)
+	}
+	if lastSeconds := l.EndSeconds - l.stepSeconds*unconfirmedStepShare; nowSeconds < lastSeconds {
+		nextSeconds = min(nextSeconds, lastSeconds)
+	}
+	l.lastStepSeconds = nowSeconds
+	l.scheduleStep(nextSeconds)
+}
+
+// scheduleStep replaces the scheduled step.
+func (l *link) scheduleStep(seconds float64) {
+	l.stepNumber++
+	l.nextStepSeconds = seconds
+	if stepNumber := l.stepNumber; seconds < l.EndSeconds {
+		l.sim.scheduleEvent(seconds, func() {
+			if l.stepNumber == stepNumber {
+				l.runStep()
+			}
+		})
+	}
+}
+
+func (l *link) wake() {
+	if seconds := max(l.sim.nowSeconds, l.lastStepSeconds+l.stepSeconds/wakesPerStep); len(l.queue) == 0 && seconds < l.nextStepSeconds {
+		l.scheduleStep(seconds)
+	}
+}
+
+// cut ends the link, unless it has ended. Receivers keep what has arrived, without confirming it.
+func (l *link) cut() {
+	if !slices.Contains(l.ends[0].links, l) {
+		return
+	}
+	unconfirmed := l.receiveTransfers()
+	if len(l.queue) > 0 {
+		l.queue[0].keepPrefix()
+	}
+	for _, t := range slices.Concat(unconfirmed, l.queue) {
+		t.unregister()
+	}
+	for _, e := range l.listEnds() {
+		e.commit()
+		e.contact.End(e.getTime(), l.linkBytes)
+		e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
+		e.scanProtection()
+		e.wakeLinks(nil)
+	}
+}

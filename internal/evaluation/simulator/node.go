@@ -1,0 +1,155 @@
+package simulator
+
+import (
+	"slices"
+
+	"courier/internal/clock"
+	"courier/internal/custody"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/scheduler"
+)
+
+// node is one simulated daemon with its disk.
+type node struct {
+	scenario.Node
+	sim  *simulation
+	id   fleet.NodeID
+	role fleet.Role
+
+	store *store
+	// delivered is the base's delivery log, which is outside its store.
+	delivered custody.IDSet
+	// newlyDelivered is what the base has delivered since its last commit.
+	newlyDelivered []manifest.FileID
+	// The numbers of faults in effect that fill the disk and that stop the daemon.
+	fullDiskCount, stopCount int
+
+	epoch     fleet.Epoch
+	ledger    *custody.Ledger
+	scheduler *scheduler.Scheduler
+	// settled is what has been removed from the store; hasNewAck is set if the ledger has more.
+	settled   custody.IDSet
+	hasNewAck bool
+
+	links         []*link
+	hardwareClock hardwareClock
+	clock         *clock.Estimator
+
+	stationState
+}
+
+func newNode(sim *simulation, description scenario.Node) (*node, error) {
+	role, err := fleet.ParseRole(string(description.Role))
+	if err != nil {
+		return nil, err
+	}
+	id := fleet.ComputeNodeID(description.Name)
+	return &node{Node: description, sim: sim, id: id, role: role, store: newStore(), hardwareClock: hardwareClock{sim: sim}}, nil
+}
+
+// start begins a new run of the daemon from the store and the stored gossip records.
+func (n *node) start(records []*custody.Record) {
+	n.epoch, n.nextSequence = fleet.Epoch(n.sim.random.Uint64())&fleet.MaxEpoch, 0
+	n.ledger = custody.NewLedger(n.id, n.epoch, nil)
+	n.ledger.Merge(custody.NewFact(fleet.Authority, &custody.Certificate{Node: n.id, DER: make([]byte, certificateBytes)}, nil))
+	for _, record := range records {
+		n.ledger.Merge(record)
+	}
+	n.ledger.Acknowledge(n.delivered)
+	n.restartClock()
+	n.settled, n.hasNewAck = custody.IDSet{}, true
+	n.ledger.Watch(func(_, added *custody.Record) {
+		n.hasNewAck = n.hasNewAck || added != nil && added.Body.Kind() == custody.KindAck
+	})
+	config := scheduler.Config{Self: n.id, Role: n.role, Kind: n.Kind, NewPolicy: n.sim.options.NewPolicy, Seed: n.sim.random.Uint64()}
+	n.scheduler = scheduler.New(config, n.ledger)
+	for _, stored := range n.store.files {
+		if n.role == fleet.RoleStation {
+			n.scheduler.AddSource(stored.file.header)
+		} else {
+			n.scheduler.AddPieces(stored.file.header, stored.indexes)
+		}
+	}
+	n.removeSettled()
+}
+
+// listRecords returns the gossip records that the node has on disk.
+func (n *node) listRecords() []*custody.Record { return slices.Collect(n.ledger.Records()) }
+
+func (n *node) getUsage() piece.Usage {
+	usage := piece.Usage{UsedBytes: n.store.usedBytes, QuotaBytes: n.DiskBytes}
+	if n.fullDiskCount > 0 {
+		usage.QuotaBytes = usage.UsedBytes
+	}
+	return usage
+}
+
+// removeSettled frees the space of the files whose ack is new, and reports the disk use.
+func (n *node) removeSettled() {
+	if n.hasNewAck {
+		acked := n.ledger.Settled().Subtract(n.settled)
+		n.settled, n.hasNewAck = n.ledger.Settled(), false
+		for _, f := range n.store.removeFiles(acked) {
+			if !f.isDelivered() {
+				n.sim.reportViolation("P4: %s dropped %s before its delivery", n.Name, f.Path)
+			}
+			if n.role == fleet.RoleStation && !f.isAcked {
+				f.isAcked = true
+				n.sim.unackedCount--
+			}
+		}
+	}
+	n.scheduler.SetUsage(n.getUsage())
+}
+
+// receivePieces stores pieces of which the last arrived at arrivalSeconds. The base delivers a file
+// once it has k.
+func (n *node) receivePieces(f *file, indexes piece.IndexSet, arrivalSeconds float64) {
+	if n.fullDiskCount > 0 || f.isDelivered() && n.settled.Contains(f.header.ID) {
+		return
+	}
+	storedCount := n.store.addPieces(f, indexes)
+	n.scheduler.AddPieces(f.header, indexes)
+	if n.role != fleet.RoleBase || f.isDelivered() {
+		return
+	}
+	f.lastArrivalSeconds = max(f.lastArrivalSeconds, arrivalSeconds)
+	if storedCount >= int(f.header.K) {
+		f.deliverySeconds = f.lastArrivalSeconds
+		n.newlyDelivered = append(n.newlyDelivered, f.header.ID)
+		n.sim.recorder.backlogBytes -= f.SizeBytes
+	}
+}
+
+// discardPieces removes pieces and withdraws them from the scheduler.
+func (n *node) discardPieces(f *file, indexes piece.IndexSet) {
+	n.store.removePieces(f, indexes)
+	n.scheduler.RemovePieces(f.header.ID, indexes)
+}
+
+// commit acks what was delivered and publishes what was stored since the last commit.
+func (n *node) commit() {
+	if n.store.usedBytes > n.DiskBytes {
+		n.sim.reportViolation("%s stores %d bytes, above its quota of %d", n.Name, n.store.usedBytes, n.DiskBytes)
+	}
+	if len(n.newlyDelivered) > 0 {
+		ids := custody.NewIDSet(n.newlyDelivered...)
+		n.delivered, n.newlyDelivered = n.delivered.Union(ids), n.newlyDelivered[:0]
+		n.ledger.Acknowledge(ids)
+		n.sim.recorder.recordAcks(n.ledger)
+	}
+	n.removeSettled()
+	n.scheduler.Publish(n.getTime())
+}
+
+// wakeLinks makes the node's idle links react to a change of its ledger or store.
+func (n *node) wakeLinks(excluded *link) {
+	for _, l := range n.links {
+		if l != excluded {
+			l.wake()
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package simulator
+
+import "courier/internal/evaluation/scenario"
+
+// Result is the outcome of a run.
+type Result struct {
+	scenario.Result
+	*Diagnostics
+	// Latencies is the distribution over all offered files.
+	Latencies scenario.Distribution `json:"-"`
+	// Timeline has samples at equal intervals.
+	Timeline []Sample `json:"-"`
+}
+
+// Diagnostics are the measures that only the simulator reports.
+type Diagnostics struct {
+	// The time from a file's offer until its station knows it to be protected, or it is delivered.
+	ProtectedP50 scenario.Latency `json:"protected_p50_s"`
+	ProtectedP99 scenario.Latency `json:"protected_p99_s"`
+	// RefusedFiles were not accepted at their first offer.
+	RefusedFiles int     `json:"refused_files"`
+	Payload      Payload `json:"payload_bytes"`
+
+	// SpaceRefusals are offers of which a receiver declined pieces that it could use. Of these,
+	// the completing refusals would have given the base, or the relay and the base together, k indexes.
+	SpaceRefusals           int `json:"space_refusals"`
+	BaseCompletingRefusals  int `json:"base_completing_refusals"`
+	RelayCompletingRefusals int `json:"relay_completing_refusals"`
+	// MaxAckBytes is the largest encoded ack of one station.
+	MaxAckBytes int `json:"max_ack_bytes"`
+	// StaleDiskShare is the share of the bytes on relays, over time, that belong to delivered files.
+	StaleDiskShare float64 `json:"stale_disk_share"`
+	// PeakDiskShare is the highest sampled share of its quota that any relay used.
+	PeakDiskShare float64 `json:"peak_disk_share"`
+	// PeakPieceCount is the highest sampled number of pieces on all relays.
+	PeakPieceCount int `json:"peak_piece_count"`
+	// DuplicateFiles were at some time brought to the base as k or more pieces with fewer than k
+	// distinct indexes.
+	DuplicateFiles int `json:"duplicate_files"`
+
+	Dropout *Dropout `json:"dropout,omitempty"`
+}
+
+// Payload divides the payload bytes on links by purpose.
+type Payload struct {
+	FirstCopy  int64 `json:"first_copy"` // from a station to relays: the first k pieces of each file
+	Redundancy int64 `json:"redundancy"` // from a station to relays: redundancy and repair
+	RelayCopy  int64 `json:"relay_copy"` // from relay to relay
+	Delivery   int64 `json:"delivery"`   // to the base
+}
+
+// Sample is the state of the fleet at one time.
+type Sample struct {
+	Seconds float64
+	// BacklogBytes are offered and not delivered.
+	BacklogBytes int64
+	// RelayBytes are stored on all relays, and StaleBytes of them belong to delivered files.
+	RelayBytes, StaleBytes int64
+}
+
+func (sim *simulation) buildResult() *Result {
+	files := sim.scenario.Files
+	deliverySeconds, protectionSeconds := make([]float64, len(files)), make([]float64, len(files))
+	for index := range sim.files {
+		f := &sim.files[index]
+		deliverySeconds[index], protectionSeconds[index] = f.deliverySeconds, min(f.protectionSeconds, f.deliverySeconds)
+	}
+	diagnostics := sim.recorder.Diagnostics // a copy, so that the result does not retain the simulation
+	result := &Result{
+		Result:      scenario.MeasureDeliveries(files, deliverySeconds),
+		Diagnostics: &diagnostics,
+		Latencies:   scenario.NewDistribution(files, deliverySeconds, nil),
+		Timeline:    sim.recorder.timeline,
+	}
+	result.Traffic = sim.recorder.traffic
+	result.Violations = append(result.Violations, sim.recorder.violations...)
+	protection := scenario.NewDistribution(files, protectionSeconds, nil)
+	result.ProtectedP50, result.ProtectedP99 = protection.Quantile(0.5), protection.Quantile(0.99)
+	if result.Dropout != nil {
+		result.Dropout.measureLatencies(files, deliverySeconds)
+	}
+	var relayBytes, staleBytes float64
+	for _, sample := range result.Timeline {
+		relayBytes += float64(sample.RelayBytes)
+		staleBytes += float64(sample.StaleBytes)
+	}
+	result.StaleDiskShare = staleBytes / max(relayBytes, 1)
+	return result
+}

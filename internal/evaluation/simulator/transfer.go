@@ -1,0 +1,202 @@
+package simulator
+
+import (
+	"math"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/piece"
+	"courier/internal/scheduler"
+)
+
+// transfer is an answered offer whose pieces cross the link one after another.
+type transfer struct {
+	link     *link
+	sender   *endpoint
+	file     *file
+	offer    scheduler.Transfer
+	admitted piece.IndexSet
+
+	// The pieces that have not arrived: first resumed, then whole.
+	resumed []piece.Range
+	whole   piece.IndexSet
+	// startSeconds is when the first of them starts, minus the link's overtakenSeconds.
+	startSeconds float64
+}
+
+// fillQueue plans and admits transfers, from the end with the higher rank first, until the link is
+// busy up to untilSeconds.
+func (l *link) fillQueue(untilSeconds float64) {
+	planOffer := func(e *endpoint) { e.nextOffer, e.hasNextOffer = e.contact.PlanTransfer(e.getTime()) }
+	for _, e := range l.listEnds() {
+		if !e.hasNextOffer {
+			planOffer(e)
+		}
+	}
+	for l.busyUntilSeconds < untilSeconds {
+		sender := l.selectSender()
+		if !sender.hasNextOffer {
+			return
+		}
+		l.queueTransfer(sender, sender.nextOffer)
+		planOffer(sender)
+	}
+}
+
+// selectSender returns the end whose next offer has the higher rank. Daemons compare only the binary
+// exponents of ranks, and share the link when those are equal. The baselines, whose ranks are
+// negative, get an exact comparison.
+func (l *link) selectSender() *endpoint {
+	a, b := &l.ends[0], &l.ends[1]
+	if !a.hasNextOffer || b.hasNextOffer && b.nextOffer.Rank > a.nextOffer.Rank {
+		a, b = b, a
+	}
+	if b.hasNextOffer && b.nextOffer.Rank > 0 && math.Ilogb(a.nextOffer.Rank) == math.Ilogb(b.nextOffer.Rank) {
+		if b.tiedBytes < a.tiedBytes {
+			a = b
+		}
+		a.tiedBytes += int64(a.nextOffer.Count) * a.nextOffer.Header.PieceBytes()
+	}
+	return a
+}
+
+// queueTransfer has the receiver answer offer, and reserves link time for what it admits.
+func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
+	f, receiver := l.sim.fileByID[offer.Header.ID], sender.peer
+	t := &transfer{link: l, sender: sender, file: f, offer: offer, resumed: receiver.store.listResumable(f)}
+	resumable := piece.CollectIndexes(t.resumed)
+	t.admitted = receiver.contact.Admit(scheduler.Offer{
+		Header: f.header, Indexes: offer.Indexes, Count: offer.Count, ManifestBytes: scheduler.TypicalManifestBytes,
+	}, t.resumed)
+	if t.admitted.Len() > offer.Count || !t.admitted.Subtract(offer.Indexes).IsEmpty() {
+		l.sim.reportViolation("%s admitted pieces %v of %s from an offer of %d of %v", receiver.Name, t.admitted, f.Path, offer.Count, offer.Indexes)
+	}
+	if t.admitted.Len() < offer.Count {
+		l.sim.recorder.recordRefusal(t)
+	}
+	readable := sender.readPieces(f, t.admitted)
+	t.whole = readable.Subtract(resumable)
+	t.resumed = slices.DeleteFunc(t.resumed, func(r piece.Range) bool { return !readable.Contains(r.Index) })
+
+	controlBytes := int64(offerBytes + len(f.Path))
+	l.countBytes(controlBytes, 0)
+	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + float64(controlBytes)/l.BytesPerSecond()
+	t.startSeconds = l.busyUntilSeconds - l.overtakenSeconds
+	l.busyUntilSeconds += float64(t.whole.Len()) * t.getPieceSeconds(0)
+	for _, r := range t.resumed {
+		l.busyUntilSeconds += t.getPieceSeconds(r.FirstStripe)
+	}
+	l.queue, f.transfers = append(l.queue, t), append(f.transfers, t)
+}
+
+// readPieces returns those of indexes that the node can send. Reading reveals damaged pieces.
+func (n *node) readPieces(f *file, indexes piece.IndexSet) piece.IndexSet {
+	if damaged := n.store.damaged[f].Intersect(indexes); !damaged.IsEmpty() {
+		n.discardPieces(f, damaged)
+	}
+	if n.role != fleet.RoleStation {
+		return indexes.Intersect(n.store.getIndexes(f))
+	}
+	if _, hasSource := n.store.positions[f.header.ID]; hasSource {
+		return indexes
+	}
+	return piece.IndexSet{}
+}
+
+// measurePiece returns the bytes on the link of a piece that starts at firstStripe.
+func (t *transfer) measurePiece(firstStripe int) (controlBytes, payloadBytes int64) {
+	header := &t.file.header
+	return pieceFramingBytes + frameBytes*int64(header.StripeCount()-firstStripe), header.PieceBytes() - header.SealedOffset(firstStripe)
+}
+
+func (t *transfer) getPieceSeconds(firstStripe int) float64 {
+	controlBytes, payloadBytes := t.measurePiece(firstStripe)
+	return float64(controlBytes+payloadBytes) / t.link.BytesPerSecond()
+}
+
+// getElapsedSeconds returns the link time that the first missing piece has had.
+func (t *transfer) getElapsedSeconds() float64 {
+	return max(t.link.sim.nowSeconds-t.link.overtakenSeconds-t.startSeconds, 0)
+}
+
+// receiveTransfers commits the pieces that have arrived, and removes and returns the transfers
+// that have no more.
+func (l *link) receiveTransfers() (finished []*transfer) {
+	if len(l.queue) == 0 {
+		return nil
+	}
+	finishedCount := 0
+	for finishedCount < len(l.queue) && l.queue[finishedCount].receivePieces() {
+		finishedCount++
+	}
+	finished, l.queue = l.queue[:finishedCount], l.queue[finishedCount:]
+	for _, e := range l.listEnds() {
+		e.commit()
+	}
+	return finished
+}
+
+// receivePieces stores the pieces that have arrived, and reports whether all have.
+func (t *transfer) receivePieces() bool {
+	var arrived piece.IndexSet
+	for len(t.resumed) > 0 && t.transmitPieces(t.resumed[0].FirstStripe, 1) == 1 {
+		arrived.Add(t.resumed[0].Index)
+		t.resumed = t.resumed[1:]
+	}
+	if len(t.resumed) == 0 {
+		arrived = arrived.Union(t.whole.TakeLowest(t.transmitPieces(0, t.whole.Len())))
+		t.whole = t.whole.Subtract(arrived)
+	}
+	if !arrived.IsEmpty() {
+		t.sender.peer.receivePieces(t.file, arrived, t.startSeconds+t.link.overtakenSeconds)
+	}
+	return len(t.resumed) == 0 && t.whole.IsEmpty()
+}
+
+// transmitPieces accounts for up to maxCount pieces that start at firstStripe, and returns how many
+// have arrived.
+func (t *transfer) transmitPieces(firstStripe, maxCount int) int {
+	pieceSeconds := t.getPieceSeconds(firstStripe)
+	count := int64(min(t.getElapsedSeconds()/pieceSeconds, float64(maxCount)))
+	t.startSeconds += float64(count) * pieceSeconds
+	controlBytes, payloadBytes := t.measurePiece(firstStripe)
+	t.countBytes(count*controlBytes, count*payloadBytes)
+	return int(count)
+}
+
+// keepPrefix stores the complete blocks of the piece that a cut interrupts.
+func (t *transfer) keepPrefix() {
+	header, receiver := t.file.header, t.sender.peer
+	var interrupted piece.Range
+	if len(t.resumed) > 0 {
+		interrupted = t.resumed[0]
+	} else {
+		interrupted.Index = slices.Collect(t.whole.All())[0]
+	}
+	sentBytes := int64(t.getElapsedSeconds() * t.link.BytesPerSecond())
+	t.countBytes(0, sentBytes)
+	blockCount := int(sentBytes / int64(frameBytes+header.SealedBlockSize(0)))
+	stripeCount := min(interrupted.FirstStripe+blockCount, header.StripeCount()-1)
+	if stripeCount > 0 && receiver.fullDiskCount == 0 && !receiver.settled.Contains(header.ID) {
+		receiver.store.setPrefix(t.file, interrupted.Index, stripeCount)
+	}
+}
+
+func (t *transfer) countBytes(controlBytes, payloadBytes int64) {
+	t.link.countBytes(controlBytes, payloadBytes)
+	t.link.sim.recorder.recordPayload(t, payloadBytes)
+}
+
+// confirm ends the transfer at both ends, after the receiver's holdings have reached the sender.
+func (t *transfer) confirm() {
+	t.unregister()
+	t.sender.peer.contact.Release(t.file.header, t.admitted)
+	t.sender.contact.FinishTransfer(t.offer, t.admitted)
+	if t.sender.role == fleet.RoleStation {
+		t.sender.checkProtection(t.file)
+	}
+}
+
+func (t *transfer) unregister() {
+	t.file.transfers = slices.DeleteFunc(t.file.transfers, func(other *transfer) bool { return other == t })
+}

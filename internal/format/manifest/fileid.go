@@ -1,0 +1,67 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strings"
+
+	"courier/internal/fleet"
+	"courier/internal/format/wire"
+)
+
+// FileID identifies an accepted file. Sequence counts from 0 in each epoch.
+type FileID struct {
+	Epoch    fleet.Epoch
+	Station  fleet.NodeID
+	Sequence uint32
+}
+
+// String returns STATION-EPOCH-SEQUENCE, which is a valid file name on every file system.
+func (id FileID) String() string { return fmt.Sprintf("%s-%s-%d", id.Station, id.Epoch, id.Sequence) }
+
+// ParseFileID reverses [FileID.String], ignoring letter case.
+func ParseFileID(text string) (FileID, error) {
+	var id FileID
+	_, err := fmt.Sscanf(text, "%8x-%10x-%d", &id.Station, &id.Epoch, &id.Sequence)
+	if err != nil || !strings.EqualFold(id.String(), text) {
+		return FileID{}, fmt.Errorf("invalid file ID %q: expected the form 9f3a11c2-3fa9c01b22-17", text)
+	}
+	return id, nil
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (id FileID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (id *FileID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseFileID(string(text))
+	return err
+}
+
+// Compare orders IDs by station, epoch and sequence.
+func (id FileID) Compare(other FileID) int {
+	if id.Station != other.Station {
+		return cmp.Compare(id.Station, other.Station)
+	}
+	if id.Epoch != other.Epoch {
+		return cmp.Compare(id.Epoch, other.Epoch)
+	}
+	return cmp.Compare(id.Sequence, other.Sequence)
+}
+
+// AppendFileID appends the encoding of id.
+func AppendFileID(b []byte, id FileID) []byte {
+	b = wire.AppendUint32(b, id.Station)
+	b = wire.AppendUvarint(b, id.Epoch)
+	return wire.AppendUvarint(b, id.Sequence)
+}
+
+// ReadFileID reverses [AppendFileID].
+func ReadFileID(d *wire.Decoder) FileID {
+	return FileID{
+		Station:  fleet.NodeID(d.ReadUint32()),
+		Epoch:    fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch))),
+		Sequence: uint32(d.ReadBounded(math.MaxUint32)),
+	}
+}

@@ -1,0 +1,97 @@
+// Package statuspage serves a node's read-only web pages, its status as JSON and its metrics.
+// Pages are rendered on the server and load nothing from another host.
+package statuspage
+
+import (
+	"bytes"
+	"context"
+	"embed"
+	"encoding/json"
+	"html/template"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/format/display"
+	"courier/internal/monitor/metrics"
+)
+
+// Source provides the content of the pages.
+type Source interface {
+	GetStatus(ctx context.Context) (api.Status, error)
+	ListFiles(ctx context.Context, query api.FileQuery, visit func(api.File) error) error
+	ListVisits(ctx context.Context, visit func(api.Visit) error) error
+}
+
+var (
+	//go:embed assets
+	assetFiles embed.FS
+	//go:embed templates
+	templateFiles embed.FS
+)
+
+type handler struct {
+	source    Source
+	templates *template.Template
+	files     fileSummaryCache
+}
+
+// NewHandler returns the handler of "/", "/drive", "/status.json" and "/metrics".
+func NewHandler(source Source) http.Handler {
+	functions := template.FuncMap{
+		"formatBytes": display.FormatBytes,
+		"formatCount": display.FormatCount,
+		"formatAge":   display.FormatAge,
+		"formatDays":  display.FormatDays,
+		"formatTime":  func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
+	}
+	h := &handler{source: source, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
+	mux := http.NewServeMux()
+	mux.Handle("GET /{$}", h.serveStatus("text/html; charset=utf-8", h.renderDashboard))
+	mux.Handle("GET /drive", h.serveStatus("text/html; charset=utf-8", func(_ context.Context, output io.Writer, status api.Status) error {
+		return h.templates.ExecuteTemplate(output, "drive.html", status)
+	}))
+	mux.Handle("GET /status.json", h.serveStatus("application/json", func(_ context.Context, output io.Writer, status api.Status) error {
+		return json.NewEncoder(output).Encode(status)
+	}))
+	mux.Handle("GET /metrics", metrics.NewHandler(source.GetStatus))
+	mux.Handle("GET /assets/", http.FileServerFS(assetFiles))
+	return protectHandler(mux)
+}
+
+// serveStatus renders into a buffer, so that a failure never produces half a page.
+func (h *handler) serveStatus(contentType string, render func(context.Context, io.Writer, api.Status) error) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		var body bytes.Buffer
+		status, err := h.source.GetStatus(request.Context())
+		if err == nil {
+			err = render(request.Context(), &body, status)
+		}
+		if err != nil {
+			http.Error(response, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		response.Header().Set("Content-Type", contentType)
+		_, _ = body.WriteTo(response) // Fails only if the client is gone.
+	}
+}
+
+// protectHandler sets the security headers. On loopback it also rejects requests for a foreign host
+// name, through which a web site could read the pages by DNS rebinding.
+func protectHandler(next http.Handler) http.HandlerFunc {
+	return func(response http.ResponseWriter, request *http.Request) {
+		local, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		host := (&url.URL{Host: request.Host}).Hostname()
+		if local != nil && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
+			http.Error(response, "on loopback, the Host header must be localhost or an IP address", http.StatusMisdirectedRequest)
+			return
+		}
+		response.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'")
+		response.Header().Set("X-Content-Type-Options", "nosniff")
+		response.Header().Set("Cache-Control", "no-store")
+		next.ServeHTTP(response, request)
+	}
+}

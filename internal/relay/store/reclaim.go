@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"courier/internal/format/manifest"
+	"courier/internal/relay/pack"
+	"courier/internal/storage/vfs"
+)
+
+// minCompactionBytes keeps a small index from being rewritten after every ack.
+const minCompactionBytes = 64 << 10
+
+// RemoveSettled implements [piece.Store]. It copies no payload, and needs no free space: on a full
+// disk the index records the removal later.
+func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
+	extents := s.forgetSettled(isSettled)
+	// The space is freed even if this sync fails. A crash can then leave index entries for
+	// overwritten pieces, but only of settled files, and their checksums keep them from being sent.
+	// reclaimSpace repeats the sync once there is room, and reports its error.
+	_ = s.flushIndex()
+	s.heap.Release(extents)
+	if err := s.reclaimSpace(); err != nil {
+		return fmt.Errorf("remove settled files: %w", err)
+	}
+	return nil
+}
+
+// forgetSettled removes settled files from the index, and returns the extents of their pieces.
+func (s *Store) forgetSettled(isSettled func(manifest.FileID) bool) (extents []pack.Extent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isSettled = isSettled
+	for id := range s.index.files {
+		if isSettled(id) {
+			entry := s.index.getFile(id)
+			extents = append(extents, s.index.removePieces(entry, entry.getIndexes())...)
+		}
+	}
+	for id, prefix := range s.index.prefixes {
+		if isSettled(id.File) && !prefix.isOpen {
+			s.index.removePrefix(id)
+			extents = append(extents, prefix.extents...)
+		}
+	}
+	return extents
+}
+
+// reclaimSpace returns unused pack and index space to the file system. It does no I/O if there is
+// none. A step that fails for lack of space is not an error: the next call repeats it.
+func (s *Store) reclaimSpace() (err error) {
+	for _, step := range []func() error{s.heap.Trim, s.flushIndex, s.compactIndex} {
+		if stepErr := step(); !vfs.IsNoSpace(stepErr) {
+			err = errors.Join(err, stepErr)
+		}
+	}
+	return err
+}
+
+// compactIndex rewrites the log once half of it is obsolete, which bounds the start time.
+func (s *Store) compactIndex() error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	snapshotBytes := s.index.getSnapshotBytes()
+	if s.index.log.Size() < 2*snapshotBytes+minCompactionBytes {
+		return nil
+	}
+	if space, err := s.options.FS.GetSpace(s.options.Directory); err != nil || space.FreeBytes < snapshotBytes {
+		return err
+	}
+	return s.index.log.Rewrite(s.index.writeSnapshot)
+}

@@ -1,0 +1,101 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/relay/pack"
+)
+
+// GetManifest reads the manifest from the first intact piece of the file. If there is none, the
+// error wraps [piece.ErrNotFound].
+func (s *Store) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
+	reader := s.heap.NewReader()
+	defer reader.Close()
+	for index := range s.getIndexes(id).All() {
+		stored, err := s.openPiece(reader, piece.ID{File: id, Index: index})
+		if err == nil {
+			return stored.manifest, nil
+		}
+		if !errors.Is(err, piece.ErrNotFound) {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("file %s: %w", id, piece.ErrNotFound)
+}
+
+// ReadPieces implements [piece.Source]. It checks every block before passing it on. A damaged piece
+// is withdrawn from custody, and the error wraps both [piece.ErrNotFound] and the damage.
+func (s *Store) ReadPieces(id manifest.FileID, ranges []piece.Range, open func(piece.Range) piece.Writer) error {
+	reader := s.heap.NewReader()
+	defer reader.Close()
+	reader.ExpectExtents(s.listExtents(id, ranges))
+	for _, r := range ranges {
+		stored, err := s.openPiece(reader, piece.ID{File: id, Index: r.Index})
+		if err != nil {
+			return err
+		}
+		if err := r.Validate(stored.manifest.Header); err != nil {
+			return err
+		}
+		if err := stored.copyRange(r.FirstStripe, open(r)); errors.As(err, new(readError)) {
+			return s.handleReadError(stored.id, stored.extents, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) listExtents(id manifest.FileID, ranges []piece.Range) (extents []pack.Extent) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, r := range ranges {
+		extents = append(extents, s.index.getExtents(piece.ID{File: id, Index: r.Index})...)
+	}
+	return extents
+}
+
+func (s *Store) getIndexes(id manifest.FileID) piece.IndexSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index.getFile(id).getIndexes()
+}
+
+func (s *Store) openPiece(reader *pack.Reader, id piece.ID) (*storedPiece, error) {
+	s.mutex.Lock()
+	extents := s.index.getExtents(id)
+	s.mutex.Unlock()
+	if extents == nil {
+		return nil, fmt.Errorf("piece %s: %w", id, piece.ErrNotFound)
+	}
+	stored, err := openStoredPiece(reader, extents)
+	if err == nil && stored.id != id {
+		err = fmt.Errorf("%w: its extents hold piece %s", piece.ErrCorrupt, stored.id)
+	}
+	if err != nil {
+		return nil, s.handleReadError(id, extents, err)
+	}
+	return stored, nil
+}
+
+// handleReadError withdraws the piece that was read from extents if err reports damage. The result
+// wraps piece.ErrNotFound if the store no longer has that copy.
+func (s *Store) handleReadError(id piece.ID, extents []pack.Extent, err error) error {
+	if !isDamage(err) {
+		return fmt.Errorf("read piece %s: %w", id, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !slices.Equal(s.index.getExtents(id), extents) {
+		return fmt.Errorf("piece %s was removed during the read: %w", id, piece.ErrNotFound)
+	}
+	indexes := piece.NewIndexSet(id.Index)
+	s.index.retiredExtents = append(s.index.retiredExtents, s.index.removePieces(s.index.getFile(id.File), indexes)...)
+	s.options.Observer.RemovePieces(id.File, indexes)
+	s.options.Logger.Warn("withdrew a damaged piece", "piece", id.String(), "error", err)
+	return fmt.Errorf("piece %s is %w: withdrawn: %w", id, piece.ErrNotFound, err)
+}

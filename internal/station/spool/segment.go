@@ -1,0 +1,143 @@
+// Package spool stores bytes in immutable files that detect and repair their own damage.
+//
+// The content of a spool file is the payload of one or more accepted files, followed by a directory
+// that describes them. It is cut into segments, each with its own parity and checksums, so payload
+// and directory are protected alike and at the same cost for every file size.
+// docs/formats/station.md describes the layout.
+package spool
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"encoding/binary"
+	"errors"
+
+	"courier/internal/format/piece"
+)
+
+const (
+	// PageBytes is the unit of checksums and of repair.
+	PageBytes = 4096
+
+	pagesPerParityPage = 16
+	maxDataPageCount   = 960 // the largest count whose checksums fit in one page
+	checksumBytes      = 4
+
+	// SegmentDataBytes is the content of a full segment.
+	SegmentDataBytes = maxDataPageCount * PageBytes
+	segmentBytes     = SegmentDataBytes + SegmentDataBytes/pagesPerParityPage + PageBytes
+
+	// The trailer is the directory's length, the format version and the magic.
+	trailerBytes  = 16
+	trailerMagic  = "COURSPOL"
+	formatVersion = 2
+)
+
+var (
+	// ErrDamaged is wrapped by errors that report content that parity cannot restore.
+	ErrDamaged = errors.New("damaged beyond repair")
+	// ErrFormat is wrapped by errors that report an intact file of another format version.
+	ErrFormat = errors.New("unsupported spool format")
+)
+
+// EstimateFileBytes returns an upper bound of the disk space that contentBytes take.
+func EstimateFileBytes(contentBytes int64) int64 {
+	return contentBytes + contentBytes/(pagesPerParityPage-1) + 4*PageBytes
+}
+
+// segment is n data pages, ceil(n/16) parity pages and one page of checksums. The pages whose
+// indexes are equal modulo the parity page count form a column with one parity page, so adjacent
+// pages are in different columns and a burst of damage costs each column one page.
+type segment []byte
+
+// countDataPages returns n for a segment of sizeBytes.
+func countDataPages(sizeBytes int) int {
+	pageCount := max(sizeBytes/PageBytes-1, 0)
+	return pageCount - (pageCount+pagesPerParityPage)/(pagesPerParityPage+1)
+}
+
+func countColumns(dataPageCount int) int {
+	return (dataPageCount + pagesPerParityPage - 1) / pagesPerParityPage
+}
+
+// sealSegment appends parity and checksums to data, which is a whole number of pages at the start
+// of a segment buffer.
+func sealSegment(data []byte) segment {
+	dataPageCount := len(data) / PageBytes
+	columnCount := countColumns(dataPageCount)
+	s := segment(data[:len(data)+(columnCount+1)*PageBytes])
+	clear(s[len(data):])
+	for index := range s.getTableIndex() {
+		if index < dataPageCount { // in the same pass, so that the page is fetched from memory once
+			parity := s.getPage(dataPageCount + index%columnCount)
+			subtle.XORBytes(parity, parity, s.getPage(index))
+		}
+		s.updateChecksum(index)
+	}
+	s.updateTableChecksum()
+	return s
+}
+
+func (s segment) getPage(index int) []byte { return s[index*PageBytes:][:PageBytes] }
+func (s segment) getTableIndex() int       { return len(s)/PageBytes - 1 }
+func (s segment) getTable() []byte         { return s.getPage(s.getTableIndex()) }
+
+func (s segment) updateChecksum(index int) {
+	binary.BigEndian.PutUint32(s.getTable()[index*checksumBytes:], piece.ComputeChecksum(s.getPage(index)))
+}
+
+func (s segment) updateTableChecksum() {
+	const end = PageBytes - checksumBytes
+	binary.BigEndian.PutUint32(s.getTable()[end:], piece.ComputeChecksum(s.getTable()[:end]))
+}
+
+func (s segment) isTableIntact() bool {
+	const end = PageBytes - checksumBytes
+	return matchChecksum(s.getTable()[:end], s.getTable()[end:])
+}
+
+func matchChecksum(data, checksum []byte) bool {
+	return piece.ComputeChecksum(data) == binary.BigEndian.Uint32(checksum)
+}
+
+// listColumn returns the indexes of a column's data pages and of its parity page.
+func (s segment) listColumn(column int) []int {
+	var indexes []int
+	dataPageCount := countDataPages(len(s))
+	for index := column; index < dataPageCount; index += countColumns(dataPageCount) {
+		indexes = append(indexes, index)
+	}
+	return append(indexes, dataPageCount+column)
+}
+
+// repairPages rebuilds what parity can. It returns the indexes of the pages that it changed, and of
+// those that remain damaged.
+func (s segment) repairPages() (repaired, damaged []int) {
+	// Without checksums, a column is intact if it agrees with its parity. An erased region agrees too.
+	pages := s[:len(s)-PageBytes]
+	canTrustParity := !s.isTableIntact() && !bytes.Equal(pages[1:], pages[:len(pages)-1])
+	for column := range countColumns(countDataPages(len(s))) {
+		var syndrome [PageBytes]byte
+		var failed []int
+		for _, index := range s.listColumn(column) {
+			subtle.XORBytes(syndrome[:], syndrome[:], s.getPage(index))
+			if !matchChecksum(s.getPage(index), s.getTable()[index*checksumBytes:]) {
+				failed = append(failed, index)
+			}
+		}
+		if len(failed) > 1 && (!canTrustParity || syndrome != [PageBytes]byte{}) {
+			damaged = append(damaged, failed...)
+			continue
+		}
+		for _, index := range failed {
+			subtle.XORBytes(s.getPage(index), s.getPage(index), syndrome[:])
+			s.updateChecksum(index)
+		}
+		repaired = append(repaired, failed...)
+	}
+	if len(repaired) > 0 {
+		s.updateTableChecksum()
+		repaired = append(repaired, s.getTableIndex())
+	}
+	return repaired, damaged
+}

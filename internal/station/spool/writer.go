@@ -1,0 +1,157 @@
+package spool
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/format/wire"
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
+)
+
+// maxSegmentsInFlight limits the full segments that are being hashed and written while the next
+// one is filled.
+const maxSegmentsInFlight = 3
+
+// segmentSlots limits the buffers of all writers to 40 MiB. A writer waits for a slot only after it
+// has passed its last buffer to a write, so waiting writers hold nothing that they need to continue.
+var segmentSlots = concurrency.NewSemaphore(10)
+
+// Writer creates one spool file. Reading, hashing and writing of successive segments overlap. The
+// caller ends it with Commit or Abort. It is not safe for concurrent use.
+type Writer struct {
+	fileSystem vfs.FS
+	path       string
+	file       vfs.File
+
+	buffer       []byte // the segment being filled, or nil
+	contentBytes int64
+	hashed       chan struct{} // closed once all bytes that CopyFrom read are hashed
+	writes       *errgroup.Group
+	writeContext context.Context // cancelled by the first failed write
+}
+
+// Create starts a spool file under a temporary name. It appears at path only when it is complete.
+func Create(fileSystem vfs.FS, path string) (*Writer, error) {
+	file, err := fileSystem.OpenFile(path+vfs.TemporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	w := &Writer{fileSystem: fileSystem, path: path, file: file, hashed: make(chan struct{})}
+	close(w.hashed)
+	w.writes, w.writeContext = errgroup.WithContext(context.Background())
+	w.writes.SetLimit(maxSegmentsInFlight)
+	return w, nil
+}
+
+// Offset returns the content offset of the next byte.
+func (w *Writer) Offset() int64 { return w.contentBytes }
+
+// Append adds data to the content. Commit reports any error.
+func (w *Writer) Append(data []byte) {
+	for len(data) > 0 {
+		copiedBytes := copy(w.getFreeSpace(), data)
+		data = data[copiedBytes:]
+		w.advanceOffset(copiedBytes)
+	}
+}
+
+// CopyFrom adds exactly sizeBytes from source to the content and to digest, which never fails.
+func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest io.Writer) error {
+	defer func() { <-w.hashed }()
+	for sizeBytes > 0 {
+		if err := context.Cause(w.writeContext); err != nil {
+			return err
+		}
+		data := w.getFreeSpace()
+		data = data[:min(int64(len(data)), sizeBytes)]
+		if _, err := io.ReadFull(source, data); err != nil {
+			return err
+		}
+		previous, hashed := w.hashed, make(chan struct{})
+		w.hashed = hashed
+		go func() {
+			<-previous
+			_, _ = digest.Write(data)
+			close(hashed)
+		}()
+		sizeBytes -= int64(len(data))
+		w.advanceOffset(len(data))
+	}
+	return nil
+}
+
+// getFreeSpace returns the unfilled data bytes of the current segment.
+func (w *Writer) getFreeSpace() []byte {
+	if w.buffer == nil {
+		segmentSlots.Acquire()
+		w.buffer = buffer.Acquire(segmentBytes)
+	}
+	return w.buffer[w.contentBytes%SegmentDataBytes : SegmentDataBytes]
+}
+
+func (w *Writer) advanceOffset(filledBytes int) {
+	w.contentBytes += int64(filledBytes)
+	if w.contentBytes%SegmentDataBytes == 0 {
+		w.flushSegment()
+	}
+}
+
+// flushSegment seals and writes the current segment in the background.
+func (w *Writer) flushSegment() {
+	segmentIndex := (w.contentBytes - 1) / SegmentDataBytes
+	data, hashed := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes], w.hashed
+	w.buffer = nil
+	w.writes.Go(func() error {
+		_, err := w.file.WriteBulkAt(sealSegment(data), segmentIndex*segmentBytes)
+		<-hashed
+		releaseSegment(data)
+		return err
+	})
+}
+
+func releaseSegment(data []byte) {
+	buffer.Release(data)
+	segmentSlots.Release()
+}
+
+// Commit ends the content with directory, and returns once the file and its name are durable.
+// After an error the file is removed, but it may reappear, complete, after a crash.
+func (w *Writer) Commit(directory []byte) error {
+	w.Append(make([]byte, -(w.contentBytes+int64(len(directory))+trailerBytes)&(PageBytes-1)))
+	w.Append(directory)
+	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(len(directory))), uint32(formatVersion))
+	w.Append(append(trailer, trailerMagic...))
+	if w.buffer != nil {
+		w.flushSegment()
+	}
+	err := w.writes.Wait()
+	if err == nil {
+		err = w.file.Sync()
+	}
+	if err == nil {
+		err = w.fileSystem.Rename(w.path+vfs.TemporarySuffix, w.path)
+	}
+	if err != nil {
+		return errors.Join(err, w.Abort())
+	}
+	if err := errors.Join(w.file.Close(), w.fileSystem.SyncDirectory(filepath.Dir(w.path))); err != nil {
+		return errors.Join(err, w.fileSystem.Remove(w.path))
+	}
+	return nil
+}
+
+// Abort removes the incomplete file.
+func (w *Writer) Abort() error {
+	if w.buffer != nil {
+		releaseSegment(w.buffer)
+	}
+	_ = w.writes.Wait() // The content is discarded, so its write errors do not matter.
+	return errors.Join(w.file.Close(), w.fileSystem.Remove(w.path+vfs.TemporarySuffix))
+}

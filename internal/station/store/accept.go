@@ -1,0 +1,233 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/vfs"
+)
+
+var (
+	// ErrChanged is wrapped by errors that report a file that was modified while it was copied.
+	ErrChanged = errors.New("the file is still changing")
+	// ErrTooLarge is wrapped by errors that report a file above Options.MaxFileBytes.
+	ErrTooLarge = errors.New("the file is too large")
+)
+
+// Request offers one file to the station.
+type Request struct {
+	// SourcePath is the file to copy. The station never modifies it.
+	SourcePath string
+	// Path is the name under which the base delivers it.
+	Path          string
+	Priority      manifest.Priority
+	LossTolerance uint8
+	// Again accepts and delivers the file even if the same version was accepted before.
+	Again bool
+	// Expected, if not nil, has the size and modification time that the file must still have.
+	Expected fs.FileInfo
+	// Progress, if not nil, receives the number of bytes read so far.
+	Progress func(readBytes int64)
+}
+
+// Result describes an accepted file.
+type Result struct {
+	File
+	// IsDuplicate reports that the file already had its ID before this call.
+	IsDuplicate bool
+}
+
+// acceptance is one call of Accept that has to store a copy.
+type acceptance struct {
+	*input
+	latest       File    // the previous version of the path, or the zero value
+	lost         *source // a lost copy with the input's size and modification time, or nil
+	releaseSpace func()  // requires Station.mutex
+}
+
+// Accept copies a file into the spool and returns once the copy and its manifest are durable. If
+// the newest or a lost version of request.Path has the same modification time and content, Accept
+// returns that version instead, after restoring its copy if that was lost. The error wraps
+// [piece.ErrQuotaExceeded], [ErrChanged], [ErrTooLarge] or [manifest.ErrInvalidPath] where one
+// applies. Concurrent calls share commits, and their memory is bounded.
+func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
+	result, err := s.acceptFile(ctx, request)
+	if vfs.IsNoSpace(err) {
+		s.cache.evictBytes(s.cache.sizeBytes.Load())
+		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
+	}
+	if err != nil {
+		return Result{}, fmt.Errorf("accept %q: %w", request.Path, err)
+	}
+	return result, nil
+}
+
+func (s *Station) acceptFile(ctx context.Context, request Request) (Result, error) {
+	if err := manifest.ValidatePath(request.Path); err != nil {
+		return Result{}, err
+	}
+	unlockPath, err := s.lockPath(ctx, request.Path)
+	if err != nil {
+		return Result{}, err
+	}
+	defer unlockPath()
+	in, err := openInput(ctx, s.options.FS, request)
+	if err != nil {
+		return Result{}, err
+	}
+	defer in.file.Close()
+	if in.info.Size() > s.options.MaxFileBytes {
+		return Result{}, fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
+	}
+
+	a := &acceptance{input: in}
+	if isDuplicate, err := s.compareWithLatest(a); isDuplicate || err != nil {
+		return Result{File: a.latest, IsDuplicate: true}, err
+	}
+	src, err := s.storeFile(a)
+	if err != nil {
+		return Result{}, err
+	}
+	return Result{File: src.describeFile(), IsDuplicate: a.lost != nil && src.ID == a.lost.ID}, nil
+}
+
+// lockPath serializes the acceptances of one path, so that versions are ordered and concurrent
+// retries create one file.
+func (s *Station) lockPath(ctx context.Context, path string) (unlock func(), err error) {
+	unlocked := make(chan struct{})
+	for {
+		holder, isLocked := s.lockedPaths.LoadOrStore(path, unlocked)
+		if !isLocked {
+			return func() {
+				s.lockedPaths.Delete(path)
+				close(unlocked)
+			}, nil
+		}
+		select {
+		case <-holder.(chan struct{}):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// compareWithLatest sets a.latest and a.lost, and reports whether the input is identical to a
+// latest version that is delivered or has an intact copy.
+func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error) {
+	latest, err := s.GetLatest(a.Path)
+	if err != nil || latest == nil {
+		return false, err
+	}
+	a.latest = *latest
+	if a.Again {
+		return false, nil
+	}
+	if latest.State == StateExpired || latest.State == StateSourceLost || !latest.MatchesAttributes(a.info) {
+		a.lost = s.findLostCopy(a)
+		return false, nil
+	}
+
+	// Equal attributes prove nothing: cameras reuse names, and FAT timestamps step by 2 s.
+	if a.info.Size() > maxSmallFileBytes {
+		releaseStream, err := s.acquireStream(a.input)
+		if err != nil {
+			return false, err
+		}
+		defer releaseStream()
+	}
+	return a.matchPrefix(latest)
+}
+
+// findLostCopy returns a lost version of the input's path that has the input's attributes, or nil.
+// Under a new ID, an older version would supersede the newer ones at the base.
+func (s *Station) findLostCopy(a *acceptance) (lost *source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if a.latest.State == StateSourceLost && a.latest.MatchesAttributes(a.info) {
+		return s.sources.Get(a.latest.ID)
+	}
+	for _, src := range s.lostSources {
+		if src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.info) &&
+			(lost == nil || src.secret.Version > lost.secret.Version) {
+			lost = src
+		}
+	}
+	return lost
+}
+
+// storeFile admits the input and copies it.
+func (s *Station) storeFile(a *acceptance) (src *source, err error) {
+	if a.releaseSpace, err = s.reserveSpace(a.info.Size(), a.Priority, a.lost != nil); err != nil {
+		return nil, err
+	}
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		a.releaseSpace()
+	}()
+	s.idleCallCount.Store(0)
+	if a.info.Size() <= maxSmallFileBytes {
+		return s.storeSmallFile(a)
+	}
+	return s.storeLargeFile(a)
+}
+
+// chooseVersion returns a number above those of the versions of a's path that this store knows. The
+// time also puts it above those of a lost store; in case the clock is behind, so does the file's.
+func (a *acceptance) chooseVersion(now time.Time) uint64 {
+	return max(a.latest.Version+1, uint64(max(0, now.UnixMilli(), a.info.ModTime().UnixMilli())))
+}
+
+// chooseHeader returns the input's header, still without an ID and a time.
+func (s *Station) chooseHeader(a *acceptance) manifest.Header {
+	k := manifest.ChooseK(a.info.Size(), s.options.MinPieceBytes)
+	if a.lost != nil {
+		k = a.lost.K // the checkpoints of a restored copy must fit its original pieces
+	}
+	return manifest.Header{
+		SizeBytes:     a.info.Size(),
+		BlockBytes:    manifest.DefaultBlockBytes,
+		K:             k,
+		Priority:      a.Priority,
+		LossTolerance: a.LossTolerance,
+		Cipher:        piece.ChooseCipher(),
+	}
+}
+
+// createSource gives a completely read input its ID and manifest.
+func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source, error) {
+	if err := a.finishReading(); err != nil {
+		return nil, err
+	}
+	digest, checkpoints := hasher.Sum()
+	header, secret := s.identifyFile(a, digest)
+	secret.Checkpoints = checkpoints
+	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)
+	if err != nil {
+		return nil, err
+	}
+	return newSource(m, secret, encodeOrigin(a.Request)), nil
+}
+
+// identifyFile returns a new ID, version and key, unless the input restores a lost copy. That keeps
+// its own, so that the pieces that are already on relays stay useful.
+func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifest.Header, manifest.Secret) {
+	if a.lost != nil && a.lost.secret.SHA256 == digest {
+		return a.lost.Header, a.lost.secret
+	}
+	now := s.options.Now()
+	secret := manifest.Secret{Path: a.Path, Version: a.chooseVersion(now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again}
+	rand.Read(secret.Key[:])
+	header := s.chooseHeader(a)
+	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}
+	header.AcceptedAt = fleet.ConvertTime(now)
+	return header, secret
+}

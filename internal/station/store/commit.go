@@ -1,0 +1,172 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/station/spool"
+	"courier/internal/storage/buffer"
+)
+
+const (
+	// A file up to maxSmallFileBytes is read into memory and shares a spool file with others.
+	maxSmallFileBytes = 4 << 20
+	// smallFileMemoryBytes limits the small files that are read and not yet durable.
+	smallFileMemoryBytes = 32 << 20
+
+	maxBatchBytes        = 8 << 20
+	maxBatchFileCount    = 1024
+	maxConcurrentBatches = 3
+
+	// maxStreamCount limits the large files that are copied at once. Urgent files have streams of
+	// their own.
+	maxStreamCount       = 6
+	maxUrgentStreamCount = 2
+)
+
+// payload is a source on its way into a spool file.
+type payload struct {
+	source       *source
+	data         []byte  // the content of a small file
+	replaced     *source // an earlier copy of the same file, or nil
+	releaseSpace func()
+}
+
+// batch is the small files of one group commit.
+type batch struct {
+	payloads  []payload
+	sizeBytes int
+	done      chan struct{}
+	err       error
+}
+
+func (a *acceptance) newPayload(src *source, data []byte) payload {
+	p := payload{source: src, data: data, releaseSpace: a.releaseSpace}
+	if a.lost != nil && a.lost.ID == src.ID {
+		p.replaced = a.lost
+	}
+	return p
+}
+
+func (s *Station) acquireStream(in *input) (release func(), err error) {
+	streams := s.streams
+	if in.Priority == manifest.PriorityUrgent {
+		streams = s.urgentStreams
+	}
+	return func() { streams.Release(1) }, streams.Acquire(in.ctx, 1)
+}
+
+// storeLargeFile streams the input into a spool file of its own.
+func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
+	releaseStream, err := s.acquireStream(a.input)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseStream()
+	file, writer, err := s.createSpool()
+	if err != nil {
+		return nil, err
+	}
+	hasher := manifest.NewHasher(s.chooseHeader(a))
+	if err := writer.CopyFrom(a, a.info.Size(), hasher); err != nil {
+		return nil, errors.Join(err, writer.Abort())
+	}
+	src, err := s.createSource(a, hasher)
+	if err != nil {
+		return nil, errors.Join(err, writer.Abort())
+	}
+	writer.Append(src.cachedManifest.Encoded)
+	return src, s.commitSpool(file, writer, []payload{a.newPayload(src, nil)})
+}
+
+// storeSmallFile reads, hashes and signs the input on the calling goroutine, then joins a batch.
+func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
+	if err := s.smallFileMemory.Acquire(a.ctx, a.info.Size()); err != nil {
+		return nil, err
+	}
+	defer s.smallFileMemory.Release(a.info.Size())
+	data := buffer.Acquire(int(a.info.Size()))
+	defer buffer.Release(data)
+	hasher := manifest.NewHasher(s.chooseHeader(a))
+	if _, err := io.ReadFull(io.TeeReader(a, hasher), data); err != nil {
+		return nil, err
+	}
+	src, err := s.createSource(a, hasher)
+	if err != nil {
+		return nil, err
+	}
+	return src, s.joinBatch(a.newPayload(src, data))
+}
+
+// joinBatch returns once p is durable. The first member of a batch commits it, and others join for
+// as long as it waits for its turn, so a lone file is never delayed.
+func (s *Station) joinBatch(p payload) error {
+	s.batchMutex.Lock()
+	b := s.openBatch
+	isFirst := b == nil || b.sizeBytes+len(p.data) > maxBatchBytes || len(b.payloads) == maxBatchFileCount
+	if isFirst {
+		b = &batch{done: make(chan struct{})}
+		s.openBatch = b
+	}
+	b.payloads = append(b.payloads, p)
+	b.sizeBytes += len(p.data)
+	s.batchMutex.Unlock()
+
+	if isFirst {
+		s.batchSlots.Acquire()
+		s.batchMutex.Lock()
+		if s.openBatch == b {
+			s.openBatch = nil
+		}
+		s.batchMutex.Unlock()
+		b.err = s.writeSpool(b.payloads)
+		s.batchSlots.Release()
+		close(b.done)
+	}
+	<-b.done
+	return b.err
+}
+
+// writeSpool stores small files in a new spool file.
+func (s *Station) writeSpool(payloads []payload) error {
+	file, writer, err := s.createSpool()
+	if err != nil {
+		return err
+	}
+	for _, p := range payloads {
+		p.source.offset = writer.Offset()
+		writer.Append(p.data)
+		writer.Append(p.source.cachedManifest.Encoded)
+	}
+	return s.commitSpool(file, writer, payloads)
+}
+
+// commitSpool makes a spool file durable, which is the moment of acceptance, and registers its sources.
+func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []payload) error {
+	for _, p := range payloads {
+		p.source.spool = file
+		file.payloadBytes += p.source.SizeBytes
+		file.sources = append(file.sources, p.source)
+	}
+	if err := writer.Commit(appendDirectory(nil, file)); err != nil {
+		return err
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range payloads {
+		p.releaseSpace()
+		if s.sources.Len() >= maxCachedManifests {
+			p.source.cachedManifest = nil
+		}
+		if p.replaced != nil && s.sources.Get(p.source.ID) != p.replaced { // settled during the commit
+			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
+		}
+	}
+	s.indexNewSpool(file)
+	s.addSpool(file)
+	s.newestSources.addSources(file.sources)
+	return nil
+}

@@ -1,0 +1,203 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"path/filepath"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/recordlog"
+)
+
+// State is what the station's store knows about a file.
+type State uint8
+
+// The states of a [File].
+const (
+	// StatePending: the station has an intact copy and no ack.
+	StatePending State = iota
+	// StateSourceLost: the file is not settled, and its copy cannot be read.
+	StateSourceLost
+	StateDelivered
+	StateExpired
+)
+
+// File describes one accepted version of a path. Entry.Outcome and Entry.SettledAt are valid only
+// for a settled file.
+type File struct {
+	history.Entry
+	State State
+	// Reason explains StateSourceLost.
+	Reason string
+	// K is the number of pieces that rebuild the file, or 0 once it is settled.
+	K, LossTolerance uint8
+}
+
+// IsSettled reports whether the store has processed the file's ack or expiry.
+func (f *File) IsSettled() bool { return f.State == StateDelivered || f.State == StateExpired }
+
+// MatchesAttributes reports whether info has the file's size and modification time.
+func (f *File) MatchesAttributes(info fs.FileInfo) bool {
+	return f.SizeBytes == info.Size() && f.ModTime.Equal(info.ModTime())
+}
+
+func (s *Station) openHistory() (err error) {
+	s.history, err = history.Open(history.Options{
+		FS:     s.options.FS,
+		Paths:  []string{filepath.Join(s.options.Directory, historyFileName)},
+		Logger: s.options.Logger,
+		ReportLoss: func() error {
+			s.options.Logger.Warn("history lost entries; files that are offered again travel again, and the base discards them")
+			return nil
+		},
+	})
+	if err != nil {
+		return err
+	}
+	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow)}, func(entry *history.Entry) error {
+		s.intake.addFile(entry.AcceptedAt, entry.SizeBytes)
+		return nil
+	})
+	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it
+		return nil
+	}
+	return err
+}
+
+// describeFile returns the file of a source, without its loss.
+func (src *source) describeFile() File {
+	entry := history.NewEntry(src.Header, src.secret)
+	entry.Origin = src.origin.Value()
+	return File{Entry: entry, K: src.K, LossTolerance: src.LossTolerance}
+}
+
+// describeState is describeFile with the loss. The caller holds Station.mutex.
+func (src *source) describeState() *File {
+	if src == nil {
+		return nil
+	}
+	file := src.describeFile()
+	if src.loss != nil {
+		file.State, file.Reason = StateSourceLost, src.loss.reason
+	}
+	return &file
+}
+
+func (s *Station) describeSettled(entry *history.Entry) *File {
+	if entry == nil {
+		return nil
+	}
+	if entry.Outcome == history.Expired && !s.options.IsDelivered(entry.ID) { // an ack overrides an expiry
+		return &File{Entry: *entry, State: StateExpired}
+	}
+	return &File{Entry: *entry, State: StateDelivered}
+}
+
+// GetFile returns the file of id, or nil.
+func (s *Station) GetFile(id manifest.FileID) (*File, error) {
+	s.mutex.Lock()
+	pending := s.sources.Get(id).describeState()
+	s.mutex.Unlock()
+	if pending != nil {
+		return pending, nil
+	}
+	entry, err := s.history.GetEntry(id)
+	return s.describeSettled(entry), err
+}
+
+// GetLatest returns the newest version of path, or nil.
+func (s *Station) GetLatest(path string) (*File, error) {
+	s.mutex.Lock()
+	pending := s.newestSources[path].describeState()
+	s.mutex.Unlock()
+	entry, err := s.history.GetLatest(history.PathKey{Station: s.options.Self, Path: path})
+	if errors.Is(err, recordlog.ErrDamaged) { // at worst the file is accepted again
+		entry, err = nil, nil
+	}
+	if entry == nil || pending != nil && pending.Version > entry.Version {
+		return pending, err
+	}
+	return s.describeSettled(entry), err
+}
+
+// ListPending returns the files that are not settled and match filter, in the order of acceptance.
+func (s *Station) ListPending(filter history.Filter) []*File {
+	var files []*File
+	s.mutex.Lock()
+	for _, src := range s.sources.All {
+		if filter.Matches(src.ID, src.AcceptedAt, src.secret.Path) {
+			files = append(files, src.describeState())
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(files, func(a, b *File) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
+	return files
+}
+
+// ListLost returns the files in StateSourceLost, in the order of their IDs.
+func (s *Station) ListLost() []*File {
+	var files []*File
+	s.mutex.Lock()
+	for _, src := range s.lostSources {
+		files = append(files, src.describeState())
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(files, func(a, b *File) int { return a.ID.Compare(b.ID) })
+	return files
+}
+
+// ListFiles visits each file that matches filter once: the settled files, then the others. It holds
+// no lock during visit, and stops at visit's first error.
+func (s *Station) ListFiles(ctx context.Context, filter history.Filter, visit func(*File) error) error {
+	pending := s.ListPending(filter)
+	isPending := make(map[manifest.FileID]bool, len(pending))
+	for _, file := range pending {
+		isPending[file.ID] = true
+	}
+	err := s.history.Scan(ctx, filter, func(entry *history.Entry) error {
+		if isPending[entry.ID] { // settled since ListPending
+			return nil
+		}
+		return visit(s.describeSettled(entry))
+	})
+	for ; err == nil && len(pending) > 0; pending = pending[1:] {
+		err = visit(pending[0])
+	}
+	return err
+}
+
+// ListRange returns the files among count consecutive IDs from first that are not settled.
+func (s *Station) ListRange(first manifest.FileID, count int) []*File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var files []*File
+	for id := first; int(id.Sequence-first.Sequence) < count; id.Sequence++ {
+		if src := s.sources.Get(id); src != nil {
+			files = append(files, src.describeState())
+		}
+	}
+	return files
+}
+
+// SelectUnknown returns the distinct IDs, in ascending order, of which the store has no record.
+func (s *Station) SelectUnknown(ids iter.Seq[manifest.FileID]) []manifest.FileID {
+	var unknown []manifest.FileID
+	for id := range ids {
+		if id.Epoch == s.epoch {
+			continue
+		}
+		s.mutex.Lock()
+		isPending := s.sources.Get(id) != nil
+		s.mutex.Unlock()
+		if !isPending && !s.history.Contains(id) {
+			unknown = append(unknown, id)
+		}
+	}
+	slices.SortFunc(unknown, manifest.FileID.Compare)
+	return slices.Compact(unknown)
+}

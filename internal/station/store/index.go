@@ -1,0 +1,211 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"courier/internal/format/wire"
+	"courier/internal/station/spool"
+	"courier/internal/storage/recordlog"
+	"courier/internal/storage/vfs"
+)
+
+// The index repeats the directory of every spool file, so that a start does not open them all. The
+// spool files alone decide what is accepted: the index is synced lazily, and whatever it lacks is
+// read from them.
+var indexFormat = recordlog.Format{Name: "station index", Version: 2}
+
+// minObsoleteIndexFiles keeps a small index from being rewritten after every ack.
+const minObsoleteIndexFiles = 256
+
+func encodeIndexRecord(file *spoolFile) []byte {
+	return appendDirectory(wire.AppendBytes(nil, file.name), file)
+}
+
+// loadSpools opens the index and reconciles it with the names of the existing spool files.
+func (s *Station) loadSpools(names []string) error {
+	files, err := s.openIndex()
+	if err != nil {
+		return err
+	}
+	for name, file := range files {
+		if _, exists := slices.BinarySearch(names, name); !exists {
+			missing := &loss{reason: fmt.Sprintf("spool file %s is missing", s.getSpoolPath(name))}
+			for _, src := range file.sources {
+				src.loss = missing
+			}
+		}
+	}
+	for _, name := range names {
+		if files[name] != nil {
+			continue
+		}
+		switch file, err := s.readDirectory(name); {
+		case errors.Is(err, spool.ErrFormat):
+			return err
+		case err != nil:
+			s.unreadableSpools = append(s.unreadableSpools, s.getSpoolPath(name))
+			s.options.Logger.Error("spool file is unreadable and is kept", "error", err)
+		default:
+			files[name] = file
+			s.indexNewSpool(file)
+		}
+	}
+	s.fillInventory(slices.SortedFunc(maps.Values(files), func(a, b *spoolFile) int { return strings.Compare(a.name, b.name) }))
+	return nil
+}
+
+// fillInventory registers the unsettled sources of files, which are in the order of their names.
+func (s *Station) fillInventory(files []*spoolFile) {
+	var sources []*source
+	for _, file := range files {
+		numberText, _, _ := strings.Cut(file.name, "-")
+		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
+			s.spoolNumber.Store(number)
+		}
+		indexedCount := len(file.sources)
+		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return s.history.Contains(src.ID) })
+		s.obsoleteIndexFiles += indexedCount - len(file.sources)
+		sources = append(sources, file.sources...)
+	}
+	// In a large backlog each path costs a cache miss, so another core indexes them meanwhile.
+	indexed := make(chan newestSources)
+	go func() {
+		newest := make(newestSources, len(sources))
+		newest.addSources(sources)
+		indexed <- newest
+	}()
+	s.spools = make(map[string]*spoolFile, len(files))
+	for _, file := range files {
+		s.addSpool(file)
+	}
+	s.newestSources = <-indexed
+}
+
+// listSpoolNames returns the sorted names of the complete spool files. It removes incomplete ones
+// and the parity cache of the previous run.
+func (s *Station) listSpoolNames() ([]string, error) {
+	entries, err := s.options.FS.ReadDir(s.getSpoolPath(""))
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, entry := range entries {
+		switch filepath.Ext(entry.Name()) {
+		case spoolSuffix:
+			names = append(names, entry.Name())
+		case vfs.TemporarySuffix, paritySuffix:
+			if err := s.options.FS.Remove(s.getSpoolPath(entry.Name())); err != nil {
+				return nil, err
+			}
+		}
+	}
+	// A killed process may have renamed a spool file without syncing its name. A retried send is
+	// about to be told that the file is accepted.
+	return names, s.options.FS.SyncDirectory(s.getSpoolPath(""))
+}
+
+// openIndex returns the last record of each spool file.
+func (s *Station) openIndex() (map[string]*spoolFile, error) {
+	path := filepath.Join(s.options.Directory, indexFileName)
+	files, err := s.replayIndex(path)
+	if !errors.Is(err, fs.ErrNotExist) && !vfs.IsUnreadable(err) {
+		return files, err
+	}
+	s.options.Logger.Warn("rebuilding the unreadable index from the spool files", "error", err)
+	if err := recordlog.Create(s.options.FS, path, indexFormat); err != nil {
+		return nil, err
+	}
+	return s.replayIndex(path)
+}
+
+func (s *Station) replayIndex(path string) (map[string]*spoolFile, error) {
+	files := map[string]*spoolFile{}
+	index, recovery, err := recordlog.Open(s.options.FS, path, indexFormat, func(_ int64, record []byte) error {
+		d := wire.NewDecoder(record)
+		file, err := decodeDirectory(d.ReadString(), d.ReadRest())
+		if err == nil {
+			files[file.name] = file
+		}
+		return err
+	})
+	if recovery.DamagedBytes > 0 {
+		s.options.Logger.Warn("rebuilding the damaged index from the spool files",
+			"index", path, "damaged_bytes", recovery.DamagedBytes)
+	}
+	s.index, s.isIndexDamaged = index, recovery.DamagedBytes > 0
+	return files, err
+}
+
+func (s *Station) readDirectory(name string) (*spoolFile, error) {
+	reader, err := s.openSpool(name)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	directory, err := reader.ReadDirectory()
+	if err != nil {
+		return nil, err
+	}
+	return decodeDirectory(name, directory)
+}
+
+// appendIndexRecord queues the record of file. The caller holds s.mutex.
+func (s *Station) appendIndexRecord(file *spoolFile) {
+	if _, err := s.index.Append(encodeIndexRecord(file)); err != nil {
+		s.options.Logger.Warn("spool file is not indexed", "spool", file.name, "error", err)
+	}
+}
+
+// indexNewSpool queues the first record of file. The caller holds s.mutex.
+func (s *Station) indexNewSpool(file *spoolFile) {
+	s.appendIndexRecord(file)
+	s.unindexedSpools[file.name] = true
+}
+
+func (s *Station) syncIndex() error {
+	s.mutex.Lock()
+	queued := maps.Clone(s.unindexedSpools)
+	s.mutex.Unlock()
+	if err := s.index.Sync(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	remaining := map[string]bool{} // a map does not shrink, and a rebuilt index has queued every name
+	for name := range s.unindexedSpools {
+		if !queued[name] {
+			remaining[name] = true
+		}
+	}
+	s.unindexedSpools = remaining
+	return nil
+}
+
+// compactIndex rewrites the index once most of the files in it are settled.
+func (s *Station) compactIndex() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isIndexDamaged && s.obsoleteIndexFiles < max(s.sources.Len(), minObsoleteIndexFiles) {
+		return nil
+	}
+	err := s.index.Rewrite(func(appendRecord recordlog.AppendFunc) error {
+		for _, file := range s.spools {
+			if _, err := appendRecord(encodeIndexRecord(file)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("compact the station index: %w", err)
+	}
+	s.isIndexDamaged, s.obsoleteIndexFiles = false, 0
+	return nil
+}

@@ -1,0 +1,207 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/station/spool"
+)
+
+// Maintain is called about once a second, so its amounts per call are also rates.
+const (
+	// minIdleCalls delays disk-heavy work until a burst of sends or contacts has ended.
+	minIdleCalls        = 10
+	prefillBytesPerCall = 64 << 20
+	scrubBytesPerCall   = 32 << 20
+	// seekBytes is the scrub budget that opening a file costs.
+	seekBytes = 256 << 10
+	// scrubInterval is the minimum time between the starts of two passes over the backlog.
+	scrubInterval = 7 * 24 * time.Hour
+	// retryIntervalCalls separates the attempts to read a source after an I/O error.
+	retryIntervalCalls = 60
+	// minCompactionGainBytes keeps a spool file from being rewritten for a negligible gain.
+	minCompactionGainBytes = 1 << 20
+)
+
+// maintenance is the progress of background work between calls of Maintain.
+type maintenance struct {
+	callCount int
+
+	prefillGroup  *parityGroup
+	prefillStripe int
+
+	scrubStart  time.Time
+	scrubQueue  []manifest.FileID
+	scrubOffset int64 // in scrubQueue[0]
+}
+
+// Maintain implements [piece.Store]. It syncs the index and the history. When the station has been
+// idle for a while it also compacts spool files, fills the parity cache and scrubs.
+func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	if s.maintenance.callCount++; s.maintenance.callCount%retryIntervalCalls == 0 {
+		s.retryLostSources()
+	}
+	_, err := s.measureSpareDisk()
+	s.cache.evictBytes(-s.measureCacheRoom())
+	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {
+		s.stopPrefill()
+	}
+	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex())
+	if !isIdle {
+		s.idleCallCount.Store(0)
+	} else if s.idleCallCount.Add(1) >= minIdleCalls {
+		err = errors.Join(err, s.compactSpool(), s.scrubSources(ctx))
+		s.prefillCache(ctx)
+	}
+	return errors.Join(err, s.compactIndex())
+}
+
+// retryLostSources offers the sources again whose spool file was unreadable and now exists. If one
+// is still unreadable, the next read withdraws it again.
+func (s *Station) retryLostSources() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for id, src := range s.lostSources {
+		if src.loss.isPermanent {
+			continue
+		}
+		if _, err := s.options.FS.Stat(s.getSpoolPath(src.spool.name)); err == nil {
+			src.loss = nil
+			delete(s.lostSources, id)
+			s.options.Observer.AddSource(src.Header)
+			s.cache.addFile(src.Header)
+			s.maintenance.scrubQueue = append(s.maintenance.scrubQueue, id)
+		}
+	}
+}
+
+// compactSpool rewrites one spool file of which at most half is still pending.
+func (s *Station) compactSpool() error {
+	var sources []*source
+	s.mutex.Lock()
+	for name, file := range s.shrunkSpools {
+		delete(s.shrunkSpools, name)
+		var pendingBytes int64
+		for _, src := range file.sources {
+			pendingBytes += src.SizeBytes
+		}
+		if file.payloadBytes-pendingBytes >= max(pendingBytes, minCompactionGainBytes) {
+			sources = slices.Clone(file.sources)
+			break
+		}
+	}
+	s.mutex.Unlock()
+
+	var payloads []payload
+	for _, src := range sources {
+		reader, err := s.openSource(src.ID)
+		if err != nil {
+			return ignoreNotFound(err)
+		}
+		data, err := reader.readPadded(nil, 0, int(src.SizeBytes))
+		if err := errors.Join(err, reader.content.Close()); err != nil {
+			return ignoreNotFound(err)
+		}
+		m, err := s.GetManifest(src.ID)
+		if err != nil {
+			return ignoreNotFound(err)
+		}
+		moved := newSource(m, src.secret, src.origin.Value())
+		payloads = append(payloads, payload{source: moved, data: data, replaced: src, releaseSpace: func() {}})
+	}
+	if len(payloads) == 0 {
+		return nil
+	}
+	return errors.Join(s.writeSpool(payloads), s.removeObsoleteSpools())
+}
+
+// ignoreNotFound drops the error of a file that was settled meanwhile, or whose loss is already reported.
+func ignoreNotFound(err error) error {
+	if errors.Is(err, piece.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// scrubSources verifies, and thereby repairs, the next part of the backlog.
+func (s *Station) scrubSources(ctx context.Context) error {
+	m := &s.maintenance
+	if now := s.options.Now(); len(m.scrubQueue) == 0 && now.Sub(m.scrubStart).Abs() >= scrubInterval {
+		s.mutex.Lock()
+		queue := make([]manifest.FileID, 0, s.sources.Len())
+		for id := range s.sources.All {
+			queue = append(queue, id)
+		}
+		s.mutex.Unlock()
+		// The order is random, so a station that restarts before a pass ends still covers every file.
+		rand.Shuffle(len(queue), func(i, j int) { queue[i], queue[j] = queue[j], queue[i] })
+		if len(queue) > 0 {
+			m.scrubStart, m.scrubQueue = now, queue
+		}
+	}
+	for budgetBytes := int64(scrubBytesPerCall); budgetBytes > 0 && len(m.scrubQueue) > 0 && ctx.Err() == nil; {
+		checkedBytes, err := s.scrubRange(m.scrubQueue[0], m.scrubOffset)
+		m.scrubOffset += checkedBytes
+		if checkedBytes < spool.SegmentDataBytes || err != nil {
+			m.scrubQueue, m.scrubOffset = m.scrubQueue[1:], 0
+		}
+		if ignoreNotFound(err) != nil {
+			return err
+		}
+		budgetBytes -= checkedBytes + seekBytes
+	}
+	return nil
+}
+
+// scrubRange verifies up to one segment of a file and its manifest from offset.
+func (s *Station) scrubRange(id manifest.FileID, offset int64) (checkedBytes int64, err error) {
+	reader, err := s.openSource(id)
+	if err != nil {
+		return 0, err
+	}
+	defer reader.content.Close()
+	checkedBytes = min(reader.SizeBytes+int64(reader.manifestBytes)-offset, spool.SegmentDataBytes)
+	if err := reader.content.ScrubContent(reader.offset+offset, int(checkedBytes)); err != nil {
+		return 0, s.handleReadError(reader.source, err)
+	}
+	return checkedBytes, nil
+}
+
+// prefillCache computes the parity pieces that the next contacts will probably ask for. It leaves
+// three quarters of the cache's room to the passes of those contacts.
+func (s *Station) prefillCache(ctx context.Context) {
+	m := &s.maintenance
+	for budgetBytes := int64(prefillBytesPerCall); budgetBytes > 0 && ctx.Err() == nil; {
+		if m.prefillGroup == nil {
+			cacheBytes := s.cache.sizeBytes.Load()
+			roomBytes := (s.measureCacheRoom()+cacheBytes)/4 - cacheBytes
+			if m.prefillGroup = s.cache.acquirePrefillGroup(roomBytes); m.prefillGroup == nil {
+				return
+			}
+		}
+		header := m.prefillGroup.header
+		isFilled := false
+		if reader, err := s.openSource(header.ID); err == nil {
+			isFilled = m.prefillGroup.fillStripe(reader, m.prefillStripe)
+			s.cache.logError(reader.content.Close())
+		}
+		if m.prefillStripe++; !isFilled || m.prefillStripe == header.StripeCount() {
+			s.stopPrefill()
+		}
+		budgetBytes -= header.StripeBytes()
+	}
+}
+
+func (s *Station) stopPrefill() {
+	if group := s.maintenance.prefillGroup; group != nil {
+		s.cache.releaseGroups([]*parityGroup{group})
+	}
+	s.maintenance.prefillGroup, s.maintenance.prefillStripe = nil, 0
+}

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/vfs"
+)
+
+const fullStripeBytes = manifest.DefaultK * manifest.DefaultBlockBytes
+
+func TestAnyPiecesRebuildTheFile(t *testing.T) {
+	f := newFixture(t)
+	f.options.MinPieceBytes = 1
+	for _, sizeBytes := range []int{0, 1, 17, 10_000, fullStripeBytes - 1, fullStripeBytes, fullStripeBytes + 1, 2*fullStripeBytes + 999} {
+		content := generateContent("a", sizeBytes)
+		result := f.acceptContent(fmt.Sprint(sizeBytes), content)
+		for _, firstIndex := range []uint8{0, 1, 100, 250} {
+			if err := checkRebuild(f.Station, result.ID, firstIndex, content); err != nil {
+				t.Errorf("size %d, first index %d: %v", sizeBytes, firstIndex, err)
+			}
+		}
+		f.acknowledgeFiles(result)
+		f.requireEmptyStore()
+	}
+}
+
+// countSpoolReads returns the number of reads of spool files during action.
+func (f *fixture) countSpoolReads(action func()) int64 {
+	var readCount atomic.Int64
+	f.hook = func(op vfs.Op, path string) error {
+		if op == vfs.OpRead && strings.HasSuffix(path, spoolSuffix) {
+			readCount.Add(1)
+		}
+		return nil
+	}
+	action()
+	f.hook = nil
+	return readCount.Load()
+}
+
+func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
+	f := newFixture(t)
+	f.options.MinPieceBytes = 2 << 20
+	id := f.acceptContent("a", generateContent("a", 5_000_000)).ID // k = 2, 10 stripes in 2 runs
+	readRange := func(pieceRange piece.Range, received *receivedPiece) error {
+		return f.ReadPieces(id, []piece.Range{pieceRange}, func(piece.Range) piece.Writer { return received })
+	}
+	for _, index := range []uint8{1, 200} {
+		var whole, resumed, restarted receivedPiece
+		requireNoError(t, readRange(piece.Range{Index: index}, &whole))
+		cut := receivedPiece{maxBlockCount: 4}
+		if err := readRange(piece.Range{Index: index}, &cut); !errors.Is(err, errLinkCut) || !cut.isAborted {
+			t.Fatalf("index %d: error %v, aborted %t, expected an aborted writer", index, err, cut.isAborted)
+		}
+		rest := piece.Range{Index: index, FirstStripe: 3}
+		resumedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &resumed)) })
+		f.restartStation()
+		restartedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &restarted)) })
+		whole.blocks = whole.blocks[rest.FirstStripe:]
+		if !reflect.DeepEqual(resumed, whole) || !reflect.DeepEqual(restarted, whole) {
+			t.Errorf("index %d: a resumed range differs from the end of the whole piece", index)
+		}
+		if resumedReads >= restartedReads {
+			t.Errorf("index %d: %d reads with the saved chain, expected fewer than %d", index, resumedReads, restartedReads)
+		}
+	}
+	if err := readRange(piece.Range{FirstStripe: 10}, nil); err == nil {
+		t.Error("a range from stripe 10 of 10 was read, expected an error")
+	}
+}
+
+func TestParityCache(t *testing.T) {
+	f := newFixture(t)
+	content := generateContent("a", maxMemoryGroupBytes+1000)
+	result := f.acceptContent("a", content)
+	countRebuildReads := func(firstIndex uint8) int64 {
+		return f.countSpoolReads(func() { requireNoError(t, checkRebuild(f.Station, result.ID, firstIndex, content)) })
+	}
+
+	// One pass reads each block of the 5 stripes with its checksums. At most 4 blocks span two segments.
+	if readCount := countRebuildReads(16); readCount > (5*16+4)*2 {
+		t.Errorf("16 parity pieces took %d reads, expected one pass", readCount)
+	}
+	f.runIdleMaintenance(minIdleCalls)
+	if readCount := countRebuildReads(32); readCount != 0 {
+		t.Errorf("the next 16 pieces took %d reads after an idle period, expected 0", readCount)
+	}
+
+	f.runIdleMaintenance(1)
+	paths, _ := f.listPayloadFiles(paritySuffix)
+	if len(paths) != 1 {
+		t.Fatalf("parity files = %v, expected only that of the unsent pieces", paths)
+	}
+	f.flipBytes(paths[0], 300_000)
+	if readCount := countRebuildReads(48); readCount == 0 {
+		t.Error("a damaged cached block was not computed again")
+	}
+
+	f.hook = func(op vfs.Op, _ string) error {
+		if op == vfs.OpWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	requireNoError(t, checkRebuild(f.Station, result.ID, 2, content))
+	f.hook = nil
+
+	f.runIdleMaintenance(1)
+	f.options.QuotaBytes = result.SizeBytes
+	f.runIdleMaintenance(1)
+	if paths, _ := f.listPayloadFiles(paritySuffix); len(paths) > 0 {
+		t.Errorf("parity files = %v with a full quota, expected none", paths)
+	}
+}
+
+func TestAckRemovesCachedParity(t *testing.T) {
+	f := newFixture(t)
+	result := f.acceptContent("a", make([]byte, fullStripeBytes+1))
+	f.runIdleMaintenance(minIdleCalls)
+	if paths, _ := f.listPayloadFiles(paritySuffix); len(paths) != 1 {
+		t.Fatalf("parity files = %v, expected one", paths)
+	}
+	f.acknowledgeFiles(result)
+	f.requireEmptyStore()
+}

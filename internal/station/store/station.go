@@ -1,0 +1,194 @@
+// Package store is the store of a station: it accepts files durably, produces any of their pieces
+// on demand, and keeps them until they are settled.
+//
+// A file is accepted when its spool file is durable. The index and the parity cache are derived from
+// the spool files, and the history lists what has been settled. docs/formats/station.md describes
+// them all.
+package store
+
+import (
+	"crypto/hpke"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/concurrency"
+	"courier/internal/storage/history"
+	"courier/internal/storage/recordlog"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	spoolDirectoryName = "spool"
+	indexFileName      = "index.log"
+	historyFileName    = "history.log"
+)
+
+// Options configures [Open]. Every field except ReserveBytes is required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	Now       func() time.Time
+
+	Self    fleet.NodeID
+	Signer  manifest.Signer
+	BaseKey hpke.PublicKey
+
+	Observer piece.Observer
+	// IsDelivered reports whether a file has an ack. A settled file without one is expired.
+	IsDelivered func(manifest.FileID) bool
+
+	// QuotaBytes limits the total size of the pending files.
+	QuotaBytes int64
+	// ReserveBytes is the free space that the station leaves to other users of its file system.
+	// Zero selects 5% of the file system, up to 1 GB.
+	ReserveBytes  int64
+	MaxFileBytes  int64
+	MinPieceBytes int64
+}
+
+// Station is an open store. It is safe for concurrent use.
+type Station struct {
+	options Options
+	epoch   fleet.Epoch
+	index   *recordlog.Log
+	history *history.History
+
+	// Acceptance.
+	fileCount       atomic.Uint32 // IDs issued in this epoch
+	spoolNumber     atomic.Int64  // of the newest spool file
+	spareDiskBytes  atomic.Int64  // the last result of measureSpareDisk
+	lockedPaths     sync.Map      // from a path to a channel that is closed when it is unlocked
+	smallFileMemory *semaphore.Weighted
+	streams         *semaphore.Weighted
+	urgentStreams   *semaphore.Weighted
+	batchSlots      concurrency.Semaphore
+	batchMutex      sync.Mutex
+	openBatch       *batch
+
+	// Piece production.
+	cache         parityCache
+	encoders      encoderCache
+	encodingSlots concurrency.Semaphore
+	cutChains     chainCache
+
+	// Background work.
+	maintenanceMutex  sync.Mutex
+	maintenance       maintenance
+	removalMutex      sync.Mutex
+	idleCallCount     atomic.Int64
+	repairedPageCount atomic.Int64
+	unreadableSpools  []string // paths; constant after Open
+
+	mutex              sync.Mutex // guards the inventory below
+	sources            manifest.IDTable[*source]
+	lostSources        map[manifest.FileID]*source
+	newestSources      newestSources // unless a newer version is settled
+	spools             map[string]*spoolFile
+	shrunkSpools       map[string]*spoolFile // candidates for compaction
+	obsoleteSpools     []string              // names of the files to delete
+	unindexedSpools    map[string]bool       // names of the files that have no durable index record
+	usedBytes          int64
+	reservedBytes      int64 // by acceptances in progress
+	obsoleteIndexFiles int
+	isIndexDamaged     bool
+	intake             intakeMeter
+}
+
+var _ piece.Source = (*Station)(nil)
+
+// Initialize durably creates an empty store in directory. It leaves an existing store unchanged.
+func Initialize(fileSystem vfs.FS, directory string) error {
+	// The spool directory marks a complete store, so it is created last.
+	spoolDirectory := filepath.Join(directory, spoolDirectoryName)
+	if _, err := fileSystem.Stat(spoolDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := vfs.MkdirAllSynced(fileSystem, directory, 0o700); err != nil {
+		return err
+	}
+	if err := recordlog.Create(fileSystem, filepath.Join(directory, indexFileName), indexFormat); err != nil {
+		return err
+	}
+	if err := history.Create(fileSystem, filepath.Join(directory, historyFileName)); err != nil {
+		return err
+	}
+	return vfs.MkdirAllSynced(fileSystem, spoolDirectory, 0o700)
+}
+
+// Open recovers the store in options.Directory, reports its sources to the observer, and starts a
+// new epoch. It reads no payload. If there is no store, the error wraps [fs.ErrNotExist].
+func Open(options Options) (*Station, error) {
+	s := &Station{
+		options:         options,
+		epoch:           fleet.GenerateEpoch(),
+		smallFileMemory: semaphore.NewWeighted(smallFileMemoryBytes),
+		streams:         semaphore.NewWeighted(maxStreamCount),
+		urgentStreams:   semaphore.NewWeighted(maxUrgentStreamCount),
+		batchSlots:      concurrency.NewSemaphore(maxConcurrentBatches),
+		encodingSlots:   concurrency.NewSemaphore(maxEncodingStripes),
+		cache: parityCache{
+			fileSystem: options.FS,
+			directory:  filepath.Join(options.Directory, spoolDirectoryName),
+			logger:     options.Logger,
+			files:      map[manifest.FileID]*cachedFile{},
+		},
+		lostSources:     map[manifest.FileID]*source{},
+		shrunkSpools:    map[string]*spoolFile{},
+		unindexedSpools: map[string]bool{},
+		intake:          intakeMeter{},
+	}
+	if err := s.loadStore(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
+	}
+	return s, nil
+}
+
+func (s *Station) loadStore() error {
+	names, err := s.listSpoolNames()
+	if err != nil {
+		return err
+	}
+	if _, err := s.measureSpareDisk(); err != nil {
+		return err
+	}
+	if err := s.openHistory(); err != nil {
+		return err
+	}
+	return s.loadSpools(names)
+}
+
+// Epoch returns the epoch of the files that this run accepts.
+func (s *Station) Epoch() fleet.Epoch { return s.epoch }
+
+// Close implements [piece.Store]. No other call may be in progress.
+func (s *Station) Close() error {
+	s.stopPrefill()
+	err := errors.Join(s.history.Sync(), s.index.Sync())
+	if vfs.IsNoSpace(err) {
+		s.options.Logger.Warn("disk is full; the next start reads the newest spool files instead of the index", "error", err)
+		err = nil
+	}
+	return errors.Join(err, s.closeLogs())
+}
+
+func (s *Station) closeLogs() (err error) {
+	if s.history != nil {
+		err = s.history.Close()
+	}
+	if s.index != nil {
+		err = errors.Join(err, s.index.Close())
+	}
+	return err
+}

@@ -1,0 +1,74 @@
+package store
+
+import (
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+const (
+	// intakeWindow is the period over which the intake rate is averaged.
+	intakeWindow = 7 * 24 * time.Hour
+	// minIntakePeriod keeps the first burst of files from being extrapolated.
+	minIntakePeriod = 24 * time.Hour
+)
+
+// Statistics summarizes a store.
+type Statistics struct {
+	// Pending includes the files whose source is lost.
+	Pending            history.Total
+	Delivered, Expired history.Total
+	LostFileCount      int
+	// RepairedPageCount counts the spool pages that were rebuilt from parity in this run.
+	RepairedPageCount int64
+	// UnreadableSpools are the paths of spool files of which not even the file list could be read.
+	UnreadableSpools []string
+	// AvailableBytes is the free quota without the urgent share.
+	AvailableBytes int64
+	// IntakeBytesPerDay is the mean rate of acceptance over the last 7 days.
+	IntakeBytesPerDay float64
+}
+
+// GetStatistics returns a summary at a cost that is independent of the number of files.
+func (s *Station) GetStatistics() Statistics {
+	usage := s.GetUsage()
+	usage.QuotaBytes = min(usage.QuotaBytes, s.getQuotaBytes(manifest.PriorityNormal))
+	statistics := Statistics{
+		AvailableBytes:    usage.FreeBytes(),
+		Delivered:         s.history.GetTotal(history.Delivered),
+		Expired:           s.history.GetTotal(history.Expired),
+		RepairedPageCount: s.repairedPageCount.Load(),
+		UnreadableSpools:  s.unreadableSpools,
+	}
+	now := s.options.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	statistics.Pending = history.Total{FileCount: s.sources.Len(), SizeBytes: s.usedBytes}
+	statistics.LostFileCount = len(s.lostSources)
+	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
+	return statistics
+}
+
+// intakeMeter sums the accepted bytes of each hour.
+type intakeMeter map[time.Time]int64
+
+func (m intakeMeter) addFile(acceptedAt fleet.Time, sizeBytes int64) {
+	m[acceptedAt.UTC().Truncate(time.Hour)] += sizeBytes
+}
+
+// computeDailyRate averages from the first acceptance in the window, and forgets earlier hours.
+func (m intakeMeter) computeDailyRate(now time.Time) float64 {
+	var totalBytes int64
+	period := minIntakePeriod
+	for hour, sizeBytes := range m {
+		if age := now.Sub(hour); age > intakeWindow {
+			delete(m, hour)
+		} else {
+			totalBytes += sizeBytes
+			period = max(period, age)
+		}
+	}
+	return float64(totalBytes) / period.Hours() * 24
+}

@@ -1,0 +1,120 @@
+package history
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+)
+
+// Outcome is how a file was settled. The values are part of the disk format.
+type Outcome uint8
+
+// The outcomes. A station records only Delivered and Expired.
+const (
+	// Delivered: the file took its path.
+	Delivered Outcome = iota
+	// Expired: an operator gave the file up.
+	Expired
+	// Duplicate: an identical file had been delivered, so nothing was written.
+	Duplicate
+	// Late: the file went to the versions directory, because its version was not the newest.
+	Late
+	// Conflict: the file went to the versions directory, because its path could not be created.
+	Conflict
+)
+
+// isVersion reports whether an entry with this outcome can be the latest of its path.
+func (o Outcome) isVersion() bool { return o == Delivered || o == Expired }
+
+// Entry describes a settled file.
+type Entry struct {
+	ID         manifest.FileID
+	Path       string
+	SizeBytes  int64
+	ModTime    time.Time
+	SHA256     [sha256.Size]byte
+	Version    uint64
+	AcceptedAt fleet.Time
+	SettledAt  fleet.Time
+	Priority   manifest.Priority
+	Outcome    Outcome
+	// StationName is the directory that the base delivered to. A station leaves it empty.
+	StationName string
+	// Origin is where a station read the file, in the encoding of package station. The base leaves it empty.
+	Origin string
+
+	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
+	// It is set by lookups and scans, and not stored.
+	IsSuperseded bool
+}
+
+// NewEntry returns an entry with the fields that come from a file's manifest.
+func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
+	return Entry{
+		ID: header.ID, SizeBytes: header.SizeBytes, AcceptedAt: header.AcceptedAt, Priority: header.Priority,
+		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version,
+	}
+}
+
+// AppendEntry appends the encoding of entry. The fields that a [Filter] tests come first.
+func AppendEntry(b []byte, entry Entry) []byte {
+	b = manifest.AppendFileID(b, entry.ID)
+	b = wire.AppendVarint(b, entry.AcceptedAt)
+	b = wire.AppendBytes(b, entry.Path)
+	b = wire.AppendSize(b, entry.SizeBytes)
+	b = wire.AppendTime(b, entry.ModTime)
+	b = append(b, entry.SHA256[:]...)
+	b = wire.AppendUvarint(b, entry.Version)
+	b = wire.AppendVarint(b, entry.SettledAt)
+	b = append(b, byte(entry.Priority), byte(entry.Outcome))
+	return wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.Origin)
+}
+
+// DecodeEntry reverses [AppendEntry].
+func DecodeEntry(record []byte) (Entry, error) {
+	d := wire.NewDecoder(record)
+	entry := Entry{
+		ID:          manifest.ReadFileID(d),
+		AcceptedAt:  fleet.Time(d.ReadVarint()),
+		Path:        d.ReadString(),
+		SizeBytes:   d.ReadSize(),
+		ModTime:     d.ReadTime(),
+		SHA256:      [sha256.Size]byte(d.ReadFixed(sha256.Size)),
+		Version:     d.ReadUvarint(),
+		SettledAt:   fleet.Time(d.ReadVarint()),
+		Priority:    manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk))),
+		Outcome:     Outcome(d.ReadBounded(uint64(Conflict))),
+		StationName: d.ReadString(),
+		Origin:      d.ReadString(),
+	}
+	if err := d.Finish(); err != nil {
+		return Entry{}, fmt.Errorf("decode history entry: %w", err)
+	}
+	return entry, nil
+}
+
+// PathKey identifies the versions of one path.
+type PathKey struct {
+	Station fleet.NodeID
+	Path    string
+}
+
+// ContentKey is equal for files that are duplicates of each other.
+type ContentKey struct {
+	PathKey
+	modTimeSeconds     int64
+	modTimeNanoseconds int
+	sha256             [sha256.Size]byte
+}
+
+// PathKey returns the entry's station and path.
+func (e *Entry) PathKey() PathKey { return PathKey{e.ID.Station, e.Path} }
+
+// ContentKey returns the entry's station, path, modification time and hash.
+func (e *Entry) ContentKey() ContentKey {
+	return ContentKey{e.PathKey(), e.ModTime.Unix(), e.ModTime.Nanosecond(), e.SHA256}
+}
