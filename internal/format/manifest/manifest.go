@@ -8,7 +8,6 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"fmt"
-	"time"
 
 	"courier/internal/format/wire"
 )
@@ -35,21 +34,6 @@ type Verifier interface {
 	// VerifyFile returns an error unless the station of id signed message with a key that is
 	// valid for id.
 	VerifyFile(id FileID, message, signature []byte) error
-}
-
-// Secret is the part of a manifest that is sealed to the base.
-type Secret struct {
-	// Path is relative and slash-separated. It may hold any bytes that [ValidatePath] accepts.
-	Path string
-	// Version orders the files that a station accepted under one path.
-	Version uint64
-	ModTime time.Time
-	SHA256  [sha256.Size]byte
-	// Checkpoints are intermediate values of SHA256, from a [Hasher].
-	Checkpoints string
-	Key         [KeyBytes]byte
-	// Again requests delivery even if an identical file was delivered before.
-	Again bool
 }
 
 // Manifest is a signed description of a file. It is immutable.
@@ -118,27 +102,3 @@ func (m *Manifest) Open(baseKey hpke.PrivateKey) (Secret, error) {
 }
 
 func prefixDomain(message []byte) []byte { return append([]byte(domain), message...) }
-
-// AppendSecret appends the plaintext encoding of secret.
-func AppendSecret(b []byte, secret Secret) []byte {
-	b = wire.AppendBytes(b, secret.Path)
-	b = wire.AppendUvarint(b, secret.Version)
-	b = wire.AppendTime(b, secret.ModTime)
-	b = append(b, secret.SHA256[:]...)
-	b = wire.AppendBytes(b, secret.Checkpoints)
-	b = append(b, secret.Key[:]...)
-	return wire.AppendBool(b, secret.Again)
-}
-
-// ReadSecret reverses [AppendSecret].
-func ReadSecret(d *wire.Decoder) Secret {
-	return Secret{
-		Path:        d.ReadString(),
-		Version:     d.ReadUvarint(),
-		ModTime:     d.ReadTime(),
-		SHA256:      [sha256.Size]byte(d.ReadFixed(sha256.Size)),
-		Checkpoints: d.ReadString(),
-		Key:         [KeyBytes]byte(d.ReadFixed(KeyBytes)),
-		Again:       d.ReadBool(),
-	}
-}

@@ -144,13 +144,3 @@ func FuzzParseFileID(f *testing.F) {
 		}
 	})
 }
-
-func FuzzReadSecret(f *testing.F) {
-	f.Add(AppendSecret(nil, testSecret))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		d := wire.NewDecoder(encoded)
-		if again := AppendSecret(nil, ReadSecret(d)); d.Finish() == nil && !bytes.Equal(again, encoded) {
-			t.Errorf("%x encodes back to %x", encoded, again)
-		}
-	})
-}

@@ -55,7 +55,7 @@ type Entry struct {
 // NewEntry returns an entry with the fields that come from a file's manifest.
 func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
 	return Entry{
-		ID: header.ID, SizeBytes: header.SizeBytes, AcceptedAt: header.AcceptedAt, Priority: header.Priority,
+		ID: header.ID, SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
 		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version,
 	}
 }

@@ -1,0 +1,130 @@
+package manifest
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"courier/internal/format/wire"
+)
+
+// Secret is the part of a manifest that is sealed to the base.
+type Secret struct {
+	// Path is relative and slash-separated. It may hold any bytes that [ValidatePath] accepts.
+	Path string
+	// Version orders the files that a station accepted under one path.
+	Version uint64
+	ModTime time.Time
+	// SHA256 is the hash of the content: the file's bytes before any encoding.
+	SHA256 [sha256.Size]byte
+	// Checkpoints are intermediate values of SHA256, from a [Hasher].
+	Checkpoints string
+	Key         [KeyBytes]byte
+
+	// Each remaining field is optional, and has an entry in secretExtensions.
+
+	// Again requests delivery even if an identical file was delivered before.
+	Again bool
+	// Encoding is zero if the payload is the content.
+	Encoding Encoding
+}
+
+// Encoding describes a payload, which is what the pieces carry, that differs from the file's content.
+type Encoding struct {
+	// ContentBytes is the size of the decoded payload.
+	ContentBytes int64
+	// TableBytes is the size of the chunk table at the end of the payload.
+	TableBytes uint32
+	// Checksum is the CRC-32C of the payload.
+	Checksum uint32
+}
+
+// IsZero reports whether the payload is the content itself.
+func (e Encoding) IsZero() bool { return e == Encoding{} }
+
+// GetContentBytes returns the size of the delivered file. [Header.SizeBytes] is that of its payload.
+func (s *Secret) GetContentBytes(header Header) int64 {
+	if s.Encoding.IsZero() {
+		return header.SizeBytes
+	}
+	return s.Encoding.ContentBytes
+}
+
+// A secretExtension encodes one optional field of a [Secret].
+type secretExtension struct {
+	isPresent func(*Secret) bool
+	appendTo  func([]byte, *Secret) []byte
+	readFrom  func(*wire.Decoder, *Secret)
+}
+
+// secretExtensions is part of the format: the index of an entry is the flag bit that announces it.
+// New entries go at the end.
+var secretExtensions = []secretExtension{
+	{
+		isPresent: func(s *Secret) bool { return s.Again },
+		appendTo:  func(b []byte, _ *Secret) []byte { return b },
+		readFrom:  func(_ *wire.Decoder, s *Secret) { s.Again = true },
+	},
+	{
+		isPresent: func(s *Secret) bool { return !s.Encoding.IsZero() },
+		appendTo: func(b []byte, s *Secret) []byte {
+			b = wire.AppendSize(b, s.Encoding.ContentBytes)
+			b = wire.AppendUvarint(b, s.Encoding.TableBytes)
+			return wire.AppendUint32(b, s.Encoding.Checksum)
+		},
+		readFrom: func(d *wire.Decoder, s *Secret) {
+			s.Encoding = Encoding{ContentBytes: d.ReadSize(), TableBytes: uint32(d.ReadInt()), Checksum: d.ReadUint32()}
+		},
+	},
+}
+
+// getFlags returns a bit for each entry of secretExtensions that is present.
+func (s *Secret) getFlags() (flags uint64) {
+	for bit, extension := range secretExtensions {
+		if extension.isPresent(s) {
+			flags |= 1 << bit
+		}
+	}
+	return flags
+}
+
+// AppendSecret appends the plaintext encoding of secret.
+func AppendSecret(b []byte, secret Secret) []byte {
+	b = wire.AppendBytes(b, secret.Path)
+	b = wire.AppendUvarint(b, secret.Version)
+	b = wire.AppendTime(b, secret.ModTime)
+	b = append(b, secret.SHA256[:]...)
+	b = wire.AppendBytes(b, secret.Checkpoints)
+	b = append(b, secret.Key[:]...)
+	b = wire.AppendUvarint(b, secret.getFlags())
+	for _, extension := range secretExtensions {
+		if extension.isPresent(&secret) {
+			b = extension.appendTo(b, &secret)
+		}
+	}
+	return b
+}
+
+// ReadSecret reverses [AppendSecret]. It fails on an optional field that this version does not know.
+func ReadSecret(d *wire.Decoder) Secret {
+	secret := Secret{
+		Path:        d.ReadString(),
+		Version:     d.ReadUvarint(),
+		ModTime:     d.ReadTime(),
+		SHA256:      [sha256.Size]byte(d.ReadFixed(sha256.Size)),
+		Checkpoints: d.ReadString(),
+		Key:         [KeyBytes]byte(d.ReadFixed(KeyBytes)),
+	}
+	flags := d.ReadUvarint()
+	if flags>>len(secretExtensions) != 0 {
+		d.Failf("flags %#x announce a field of a newer version of courier: upgrade this node", flags)
+	}
+	for bit, extension := range secretExtensions {
+		if flags&(1<<bit) != 0 {
+			extension.readFrom(d, &secret)
+		}
+	}
+	if secret.getFlags() != flags {
+		d.Failf("flags %#x announce an empty field", flags)
+	}
+	return secret
+}
