@@ -39,3 +39,6 @@ var (
 	// ConfirmEndpoint resumes delivery after the loss of the history, and returns whether it was suspended.
 	ConfirmEndpoint = Endpoint[Empty, bool]{Name: "confirm"}
 )
+
+// BaseEndpointNames lists the endpoints that a station and a relay refuse with [ErrWrongRole].
+var BaseEndpointNames = []string{ChecksumsEndpoint.Name, VerifyEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name}

@@ -30,6 +30,11 @@ func NewServer(node Node) *Server {
 	return server
 }
 
+// RefuseEndpoint makes every request to the endpoint with this name fail with err.
+func (s *Server) RefuseEndpoint(name string, err error) {
+	Endpoint[any, Empty]{Name: name}.Handle(s, func(context.Context, any) (Empty, error) { return Empty{}, err })
+}
+
 // Serve publishes the access file in nodeDirectory and serves until ctx ends.
 // It returns after every handler has returned. The caller must hold the node's lock.
 func (s *Server) Serve(ctx context.Context, nodeDirectory string) error {

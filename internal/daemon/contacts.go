@@ -28,9 +28,7 @@ type openContact struct {
 
 func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	d.monitor.PublishHealth()
-	catalogueCtx, cancel := context.WithTimeout(ctx, catalogueTimeout)
-	d.publishCatalogue(catalogueCtx)
-	cancel()
+	d.PrepareContact(ctx)
 	c := &openContact{conn: conn, startedAt: d.Clock.Now(), ended: make(chan struct{})}
 	c.Contact = contact.New(d.node, conn.Peer, conn, contact.Options{
 		Timeout:       d.Config.ContactTimeout.Duration,

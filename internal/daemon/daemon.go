@@ -1,5 +1,5 @@
 // Package daemon is one courier process: it opens a node directory, accepts and dials contacts, and
-// serves the local API.
+// serves the local API. It only wires: the logic of each role is behind [role.Service].
 package daemon
 
 import (
@@ -12,13 +12,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/api"
-	basestore "courier/internal/base/store"
 	"courier/internal/clock"
 	"courier/internal/config"
-	"courier/internal/custody/catalogue"
 	"courier/internal/identity"
 	"courier/internal/node"
-	stationstore "courier/internal/station/store"
+	"courier/internal/role"
 	"courier/internal/storage/vfs"
 	"courier/internal/transport"
 )
@@ -38,18 +36,12 @@ type Options struct {
 // daemon implements [api.Node].
 type daemon struct {
 	Options
+	role.Service
 	identity  *identity.Identity
 	node      *node.Node
 	transport *transport.Transport
 	contacts  contactSet
 	monitoring
-
-	// The node's store, if it has that role.
-	station *stationstore.Station
-	base    *basestore.Store
-
-	stationServices
-	catalogue catalogue.Reader // at the base
 }
 
 // Run serves the node until ctx ends, and then returns nil.
@@ -58,20 +50,19 @@ func Run(ctx context.Context, options Options) (err error) {
 	if d.identity, err = identity.Load(d.Directory); err != nil {
 		return err
 	}
-	d.catalogue = catalogue.Reader{BaseKey: d.identity.BasePrivateKey, Logger: d.Logger}
 	lock, err := d.FS.Lock(filepath.Join(d.Directory, "daemon.lock"))
 	if err != nil {
 		return fmt.Errorf("lock node directory %q: %w", d.Directory, err)
 	}
 	defer lock.Close()
 
-	d.node, err = node.Open(node.Options{
-		Identity: d.identity, FS: d.FS, StoreDirectory: filepath.Join(d.Directory, StoreDirectoryName),
-		Clock: d.Clock, Logger: d.Logger, Policy: d.Config.Policy, OpenStore: d.openStore, OnUnknownAck: d.handleUnknownAck,
+	d.Service, err = openService(role.Options{
+		Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger,
 	})
 	if err != nil {
 		return err
 	}
+	d.node = d.GetCore().Node
 	defer func() { err = errors.Join(err, d.node.Close()) }()
 
 	d.transport, err = transport.Listen(transport.Options{
@@ -87,18 +78,13 @@ func Run(ctx context.Context, options Options) (err error) {
 
 // runServices runs the daemon's services until ctx ends or one of them fails.
 func (d *daemon) runServices(ctx context.Context) error {
-	if err := d.createWatchers(); err != nil {
-		return err
-	}
 	server := api.NewServer(d)
-	d.registerBaseEndpoints(server)
-	d.registerMembershipEndpoints(server)
-	api.RequestEndpoint.Handle(server, d.changeRequests)
+	d.RegisterEndpoints(server)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
-	group.Go(func() error { d.runStationServices(ctx); return nil })
+	group.Go(func() error { d.Service.Run(ctx); return nil })
 	group.Go(func() error { manageMemory(ctx); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error {
@@ -109,9 +95,4 @@ func (d *daemon) runServices(ctx context.Context) error {
 	})
 	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())
 	return group.Wait()
-}
-
-func (d *daemon) newRoleError(operation, requiredRole string) error {
-	err := fmt.Errorf("%s needs %s, and %q is a %s", operation, requiredRole, d.identity.Name, d.identity.Role)
-	return api.MarkError(err, api.ErrWrongRole)
 }

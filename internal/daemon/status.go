@@ -1,6 +1,9 @@
 package daemon
 
 import (
+	"slices"
+	"strings"
+
 	"courier/internal/api"
 	"courier/internal/daemon/version"
 	"courier/internal/node"
@@ -15,17 +18,28 @@ func (d *daemon) getStoreStatus() api.Status {
 		ListenAddress: d.transport.Address(), UsedBytes: usage.UsedBytes, QuotaBytes: usage.QuotaBytes,
 		IsLimitedByDisk: usage.QuotaBytes < int64(d.Config.Quota),
 	}
-	d.addMembershipWarnings(&status)
+	d.addKeyWarnings(&status)
 	status.Contacts, status.Totals = d.contacts.list()
 	d.node.WithState(func(s *node.State) {
 		status.Time, status.DeliveredFiles = s.Now().UTC(), int(s.Ledger.Delivered().Len())
 	})
-	if d.base != nil {
-		d.addBaseStatus(&status)
-	}
-	if d.station != nil {
-		d.addStationStatus(&status)
-	}
+	d.AddStatus(&status)
 	d.addStatusPage(&status)
 	return status
+}
+
+// addKeyWarnings reports refused and cloned keys.
+func (d *daemon) addKeyWarnings(status *api.Status) {
+	if err := d.transport.GetKeyRefusal(); err != nil {
+		status.AddFault("key_refused", "%v; enroll this machine again", err)
+	}
+	clones := d.transport.ListClones()
+	d.node.WithState(func(s *node.State) {
+		if s.Ledger.SuspectsClone() && !slices.Contains(clones, d.identity.Name) {
+			clones = append(clones, d.identity.Name)
+		}
+	})
+	if len(clones) > 0 {
+		status.AddWarning("cloned_identity", "several machines seem to use the key of %s; enroll each under its own name", strings.Join(clones, ", "))
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"courier/internal/api"
-	"courier/internal/node"
 )
 
 func (d *daemon) Wait(ctx context.Context, condition api.Condition) error {
@@ -15,7 +14,7 @@ func (d *daemon) Wait(ctx context.Context, condition api.Condition) error {
 	case api.ConditionContactDone:
 		return waitUntil(ctx, d.checkContactsDone)
 	case api.ConditionDelivered:
-		return waitUntil(ctx, d.checkDelivered)
+		return waitUntil(ctx, d.CheckDelivered)
 	}
 	return fmt.Errorf("%w: unknown condition %q", api.ErrInvalidRequest, condition)
 }
@@ -40,12 +39,4 @@ func (d *daemon) checkContactsDone() (bool, <-chan struct{}) {
 	changed := d.contacts.watchChanges()
 	contacts, _ := d.contacts.list()
 	return len(contacts) > 0 && areAllDone(contacts), changed
-}
-
-func (d *daemon) checkDelivered() (isMet bool, changed <-chan struct{}) {
-	d.node.WithState(func(s *node.State) {
-		isMet, changed = s.Scheduler.FileCount() == 0 && s.IsFlushed(), s.Changed()
-	})
-	// A file whose source is lost has left the scheduler without an ack.
-	return isMet && (d.station == nil || d.station.GetStatistics().LostFileCount == 0), changed
 }

@@ -1,4 +1,4 @@
-package daemon
+package base
 
 import (
 	"context"
@@ -12,22 +12,19 @@ import (
 )
 
 // changeRequests implements [api.RequestEndpoint].
-func (d *daemon) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
-	if d.base == nil {
-		return nil, d.newRoleError("request", "the base")
-	}
-	files, ids, err := d.selectRequestedFiles(ctx, request)
+func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
+	files, ids, err := s.selectRequestedFiles(ctx, request)
 	if err != nil || request.Action == api.RequestList {
 		return files, err
 	}
-	fulfilled, err := d.findFulfilledResends()
+	fulfilled, err := s.findFulfilledResends()
 	if err != nil {
 		return nil, err
 	}
-	d.node.WithState(func(s *node.State) {
+	s.Node.WithState(func(state *node.State) {
 		for _, station := range ids.ListStations() {
-			record, selected := s.Ledger.GetRequest(station), ids.SelectStation(station)
-			record.Expedite = record.Expedite.Subtract(s.Ledger.Settled()).Subtract(selected)
+			record, selected := state.Ledger.GetRequest(station), ids.SelectStation(station)
+			record.Expedite = record.Expedite.Subtract(state.Ledger.Settled()).Subtract(selected)
 			record.Resend = record.Resend.Subtract(fulfilled).Subtract(selected)
 			switch request.Action {
 			case api.RequestExpedite:
@@ -35,31 +32,31 @@ func (d *daemon) changeRequests(ctx context.Context, request api.FileRequest) ([
 			case api.RequestResend:
 				record.Resend = record.Resend.Union(selected)
 			}
-			s.Ledger.Publish(&record)
+			state.Ledger.Publish(&record)
 		}
 	})
-	return files, d.node.Flush()
+	return files, s.Node.Flush()
 }
 
 // selectRequestedFiles returns the files that match request and to which its action can apply.
-func (d *daemon) selectRequestedFiles(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, custody.IDSet, error) {
+func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, custody.IDSet, error) {
 	var (
 		expedited, resendRequested custody.IDSet
 		records                    []*custody.Record
 		files                      []api.RequestedFile
 		ids                        []manifest.FileID
 	)
-	d.node.WithState(func(s *node.State) {
-		expedited, resendRequested, records = s.Ledger.Expedited(), s.Ledger.ResendRequested(), s.Ledger.ListCatalogueRecords()
+	s.Node.WithState(func(state *node.State) {
+		expedited, resendRequested, records = state.Ledger.Expedited(), state.Ledger.ResendRequested(), state.Ledger.ListCatalogueRecords()
 	})
 	failures := map[manifest.FileID]string{}
-	for _, entry := range d.catalogue.ListEntries(records, history.Filter{}) {
+	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
 		if entry.State == catalogue.StateUnavailable {
 			failures[entry.ID] = "unavailable: " + entry.Reason
 		}
 	}
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
-	err := d.ListFiles(ctx, request.FileQuery, func(file api.File) error {
+	err := s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
 		if file.ID == "" { // never accepted
 			return nil
 		}
@@ -76,7 +73,7 @@ func (d *daemon) selectRequestedFiles(ctx context.Context, request api.FileReque
 		isSettled := file.State == api.StateDelivered || file.State == api.StateExpired
 		canApply := action == api.RequestExpedite && !isSettled
 		if action == api.RequestResend && isSettled {
-			canApply, err = d.isNewestVersion(id)
+			canApply, err = s.isNewestVersion(id)
 		}
 		if canApply {
 			if request.Action == api.RequestCancel {
@@ -91,12 +88,12 @@ func (d *daemon) selectRequestedFiles(ctx context.Context, request api.FileReque
 }
 
 // findFulfilledResends returns the requested files whose path has since received a newer version.
-func (d *daemon) findFulfilledResends() (custody.IDSet, error) {
+func (s *Service) findFulfilledResends() (custody.IDSet, error) {
 	var requested custody.IDSet
-	d.node.WithState(func(s *node.State) { requested = s.Ledger.ResendRequested() })
+	s.Node.WithState(func(state *node.State) { requested = state.Ledger.ResendRequested() })
 	var fulfilled []manifest.FileID
 	for id := range requested.All() {
-		if isNewest, err := d.isNewestVersion(id); err != nil {
+		if isNewest, err := s.isNewestVersion(id); err != nil {
 			return custody.IDSet{}, err
 		} else if !isNewest {
 			fulfilled = append(fulfilled, id)
@@ -106,11 +103,11 @@ func (d *daemon) findFulfilledResends() (custody.IDSet, error) {
 }
 
 // isNewestVersion reports whether the base has delivered no later version of the path of id.
-func (d *daemon) isNewestVersion(id manifest.FileID) (bool, error) {
-	entry, err := d.base.History().GetEntry(id)
+func (s *Service) isNewestVersion(id manifest.FileID) (bool, error) {
+	entry, err := s.store.History().GetEntry(id)
 	if err != nil || entry == nil {
 		return err == nil, err
 	}
-	latest, err := d.base.History().GetLatest(entry.PathKey())
+	latest, err := s.store.History().GetLatest(entry.PathKey())
 	return err == nil && (latest == nil || latest.Version <= entry.Version), err
 }

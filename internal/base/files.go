@@ -1,19 +1,16 @@
-package daemon
+package base
 
 import (
 	"cmp"
 	"context"
-	"encoding/hex"
-	"errors"
-	"io/fs"
 	"slices"
 
 	"courier/internal/api"
-	basestore "courier/internal/base/store"
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
+	"courier/internal/role"
 	"courier/internal/storage/history"
 )
 
@@ -36,20 +33,25 @@ type undeliveredFile struct {
 	api.File
 }
 
-// listBaseFiles lists the delivered files, then those that are staged or in a station's catalogue.
+// ListFiles implements [role.Service].
+func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
+	return s.QueryFiles(ctx, query, s.listFiles, emit)
+}
+
+// listFiles lists the delivered files, then those that are staged or in a station's catalogue.
 // A file that is delivered meanwhile occurs once. A state other than delivered skips the history.
-func (d *daemon) listBaseFiles(ctx context.Context, filter history.Filter, state api.State, emit func(api.File) error) error {
-	undelivered := d.collectUndelivered(filter)
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, state api.State, emit func(api.File) error) error {
+	undelivered := s.collectUndelivered(filter)
 	isEmitted := make(map[manifest.FileID]bool, len(undelivered))
 	for _, file := range undelivered {
 		isEmitted[file.header.ID] = false
 	}
 	if state == "" || state == api.StateDelivered {
-		err := d.base.History().Scan(ctx, filter, func(entry *history.Entry) error {
+		err := s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
 			if _, wasUndelivered := isEmitted[entry.ID]; wasUndelivered {
 				isEmitted[entry.ID] = true
 			}
-			return emit(d.describeDelivery(entry))
+			return emit(s.describeDelivery(entry))
 		})
 		if err != nil {
 			return err
@@ -61,11 +63,11 @@ func (d *daemon) listBaseFiles(ctx context.Context, filter history.Filter, state
 		}
 		if file.ID != "" {
 			file.RequiredPieces = int(file.header.K)
-			d.addCustody(&file.File, file.header.ID)
+			s.AddCustody(&file.File, file.header.ID)
 		}
 		// The scheduler's inventory lacks the files of which the base has no piece.
-		d.node.WithState(func(s *node.State) {
-			if file.State == api.StateAccepted && s.Scheduler.IsProtected(file.header) {
+		s.Node.WithState(func(state *node.State) {
+			if file.State == api.StateAccepted && state.Scheduler.IsProtected(file.header) {
 				file.State = api.StateProtected
 			}
 		})
@@ -76,10 +78,10 @@ func (d *daemon) listBaseFiles(ctx context.Context, filter history.Filter, state
 	return nil
 }
 
-func (d *daemon) describeDelivery(entry *history.Entry) api.File {
-	file := d.describeEntry(entry, api.StateDelivered)
+func (s *Service) describeDelivery(entry *history.Entry) api.File {
+	file := s.DescribeEntry(entry, api.StateDelivered)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
-	file.Destination, file.Duplicate = api.Path(d.base.Layout().LocateFile(entry)), entry.Outcome == history.Duplicate
+	file.Destination, file.Duplicate = api.Path(s.store.Layout().LocateFile(entry)), entry.Outcome == history.Duplicate
 	if entry.IsSuperseded {
 		file.Reason = "superseded by a newer version"
 	}
@@ -87,12 +89,12 @@ func (d *daemon) describeDelivery(entry *history.Entry) api.File {
 }
 
 // collectUndelivered returns the known files that the history lacks, in the order of acceptance.
-func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
+func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 	var files []undeliveredFile
 	isStaged := map[manifest.FileID]bool{}
-	for _, staged := range d.base.ListPending(filter) {
-		file := d.describeEntry(&staged.Entry, api.StateAccepted)
-		addOwnPieces(&file, staged.Indexes)
+	for _, staged := range s.store.ListPending(filter) {
+		file := s.DescribeEntry(&staged.Entry, api.StateAccepted)
+		role.AddOwnPieces(&file, staged.Indexes)
 		if staged.Err != nil {
 			file.Reason = staged.Err.Error()
 		}
@@ -102,17 +104,17 @@ func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
 
 	var records []*custody.Record
 	var acked, settled custody.IDSet
-	d.node.WithState(func(s *node.State) {
-		records, acked, settled = s.Ledger.ListCatalogueRecords(), s.Ledger.Delivered(), s.Ledger.Settled()
+	s.Node.WithState(func(state *node.State) {
+		records, acked, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered(), state.Ledger.Settled()
 	})
-	for _, entry := range d.catalogue.ListEntries(records, filter) {
+	for _, entry := range s.catalogue.ListEntries(records, filter) {
 		state, isListed := statesByCatalogueState[entry.State]
-		if !isListed || isStaged[entry.ID] || d.base.History().Contains(entry.ID) {
+		if !isListed || isStaged[entry.ID] || s.store.History().Contains(entry.ID) {
 			continue
 		}
 		file := api.File{
 			Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, State: state, Reason: entry.Reason,
-			Station: d.getNodeName(entry.ID.Station), ModifiedAt: entry.ModTime.UTC(),
+			Station: s.GetNodeName(entry.ID.Station), ModifiedAt: entry.ModTime.UTC(),
 		}
 		if entry.HasID() {
 			file.ID, file.AcceptedAt = entry.ID.String(), entry.AcceptedAt.UTC()
@@ -130,47 +132,4 @@ func (d *daemon) collectUndelivered(filter history.Filter) []undeliveredFile {
 		return cmp.Or(a.AcceptedAt.Compare(b.AcceptedAt), a.header.ID.Compare(b.header.ID))
 	})
 	return files
-}
-
-func (d *daemon) exportChecksums(ctx context.Context, query api.ChecksumQuery, emit func(api.Checksum) error) error {
-	if d.base == nil {
-		return d.newRoleError("checksums", "the base")
-	}
-	filter, err := parseFileQuery(query.FileQuery)
-	if err != nil {
-		return err
-	}
-	return d.base.History().Scan(ctx, filter, func(entry *history.Entry) error {
-		path, isVersion := d.base.Layout().LocateRelative(entry)
-		if entry.Outcome == history.Duplicate || isVersion != query.Versions {
-			return nil
-		}
-		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})
-	})
-}
-
-func (d *daemon) verifyDelivered(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
-	if d.base == nil {
-		return d.newRoleError("verify", "the base")
-	}
-	filter, err := parseFileQuery(query)
-	if err != nil {
-		return err
-	}
-	return d.base.VerifyDelivered(ctx, filter, func(entry *history.Entry, err error) error {
-		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(d.base.Layout().LocateFile(entry)), Result: api.VerifyIntact}
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case errors.Is(err, fs.ErrNotExist) && entry.IsSuperseded:
-			return nil // It is in the versions directory only if no uplink took it first.
-		case errors.Is(err, fs.ErrNotExist):
-			file.Result = api.VerifyMissing
-		case errors.Is(err, basestore.ErrChanged):
-			file.Result, file.Reason = api.VerifyChanged, err.Error()
-		case err != nil:
-			file.Result, file.Reason = api.VerifyUnreadable, err.Error()
-		}
-		return emit(file)
-	})
 }

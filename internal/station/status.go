@@ -1,4 +1,4 @@
-package daemon
+package station
 
 import (
 	"courier/internal/api"
@@ -6,16 +6,16 @@ import (
 	"courier/internal/station/watch"
 )
 
-// addStationStatus sets the fields and warnings that only a station has.
-func (d *daemon) addStationStatus(status *api.Status) {
-	statistics := d.station.GetStatistics()
+// AddStatus sets the fields and warnings that only a station has.
+func (s *Service) AddStatus(status *api.Status) {
+	statistics := s.store.GetStatistics()
 	status.PendingFiles, status.PendingBytes = statistics.Pending.FileCount, statistics.Pending.SizeBytes
 	status.DeliveredFiles, status.DeliveredBytes = statistics.Delivered.FileCount, statistics.Delivered.SizeBytes
 	status.ExpiredFiles = statistics.Expired.FileCount
 	if statistics.IntakeBytesPerDay > 0 {
 		status.DaysUntilFull = new(float64(statistics.AvailableBytes) / statistics.IntakeBytesPerDay)
 	}
-	if count := statistics.LostFileCount + int(d.unknownFileCount.Load()); count > 0 {
+	if count := statistics.LostFileCount + int(s.unknownFileCount.Load()); count > 0 {
 		status.AddWarning("source_lost", "the station has lost its copy of %s; see 'courier files --state source-lost'",
 			display.FormatCount(count, "undelivered file"))
 	}
@@ -29,7 +29,7 @@ func (d *daemon) addStationStatus(status *api.Status) {
 
 	var unreadable []error
 	failedCount := 0
-	for _, watcher := range d.watchers {
+	for _, watcher := range s.watchers {
 		summary := watcher.GetSummary()
 		counts := summary.FileCounts
 		status.Watches = append(status.Watches, api.Watch{

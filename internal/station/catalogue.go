@@ -1,4 +1,4 @@
-package daemon
+package station
 
 import (
 	"cmp"
@@ -14,7 +14,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
-	stationstore "courier/internal/station/store"
+	"courier/internal/station/store"
 	"courier/internal/station/watch"
 	"courier/internal/storage/history"
 )
@@ -61,49 +61,55 @@ func (p *cataloguePublisher) takeAddedID() (id manifest.FileID, isFound bool) {
 	return id, true
 }
 
-// publishCatalogue adds the files accepted so far to the catalogue, until ctx ends. On another role
-// there are none.
-func (d *daemon) publishCatalogue(ctx context.Context) {
+// PrepareContact implements [role.Service].
+func (s *Service) PrepareContact(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, catalogueTimeout)
+	defer cancel()
+	s.publishCatalogue(ctx)
+}
+
+// publishCatalogue adds the files accepted so far to the catalogue, until ctx ends.
+func (s *Service) publishCatalogue(ctx context.Context) {
 	// Files that arrive meanwhile wait for the next call, so that a range is not sealed for each.
-	for range d.publisher.countAddedIDs() + 1 { // One more awaits a range that another call is sealing.
-		if ctx.Err() != nil || !d.publishNextRange() {
+	for range s.publisher.countAddedIDs() + 1 { // One more awaits a range that another call is sealing.
+		if ctx.Err() != nil || !s.publishNextRange() {
 			return
 		}
 	}
 }
 
 // publishNextRange makes the catalogue cover the next added file. It returns false if there is none.
-func (d *daemon) publishNextRange() bool {
-	d.publisher.publishMutex.Lock()
-	defer d.publisher.publishMutex.Unlock()
-	id, isFound := d.publisher.takeAddedID()
+func (s *Service) publishNextRange() bool {
+	s.publisher.publishMutex.Lock()
+	defer s.publisher.publishMutex.Unlock()
+	id, isFound := s.publisher.takeAddedID()
 	if !isFound {
 		return false
 	}
 	var isPublished bool
-	d.node.WithState(func(s *node.State) { isPublished = catalogue.IsPublished(s.Ledger, id) })
+	s.Node.WithState(func(state *node.State) { isPublished = catalogue.IsPublished(state.Ledger, id) })
 	if isPublished {
 		return true
 	}
 	var entries []catalogue.Entry
-	for _, file := range d.station.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
+	for _, file := range s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
 		entries = append(entries, newCatalogueEntry(file, catalogue.StatePending, ""))
 	}
 	if len(entries) > 0 {
-		d.publishSealed(catalogue.SealRange(entries, d.identity.BasePublicKey))
+		s.publishSealed(catalogue.SealRange(entries, s.Identity.BasePublicKey))
 	}
 	return true
 }
 
-func (d *daemon) publishSealed(hint custody.Hint, sealErr error) {
+func (s *Service) publishSealed(hint custody.Hint, sealErr error) {
 	if sealErr != nil {
-		d.Logger.Error("cannot seal a catalogue record", "error", sealErr)
+		s.Logger.Error("cannot seal a catalogue record", "error", sealErr)
 		return
 	}
-	d.node.WithState(func(s *node.State) { s.Ledger.Publish(hint) })
+	s.Node.WithState(func(state *node.State) { state.Ledger.Publish(hint) })
 }
 
-func newCatalogueEntry(file *stationstore.File, state catalogue.State, reason string) catalogue.Entry {
+func newCatalogueEntry(file *store.File, state catalogue.State, reason string) catalogue.Entry {
 	return catalogue.Entry{
 		ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: fleet.ConvertTime(file.ModTime),
 		AcceptedAt: file.AcceptedAt, K: file.K, LossTolerance: file.LossTolerance, Priority: file.Priority, State: state, Reason: reason,
@@ -121,41 +127,41 @@ type exceptionReport struct {
 }
 
 // publishExceptions tells the base about the files that are not on their way, if they have changed.
-func (d *daemon) publishExceptions(ctx context.Context) {
-	report := &d.publisher.exceptions
+func (s *Service) publishExceptions(ctx context.Context) {
+	report := &s.publisher.exceptions
 	report.mutex.Lock()
 	defer report.mutex.Unlock()
 	start := time.Now()
-	if count := d.station.GetStatistics().Expired.FileCount; count != report.expiredCount {
-		report.expired, report.expiredCount = d.listExpiredEntries(ctx), count
+	if count := s.store.GetStatistics().Expired.FileCount; count != report.expiredCount {
+		report.expired, report.expiredCount = s.listExpiredEntries(ctx), count
 	} else if start.Before(report.nextSearchAt) {
 		return
 	}
-	entries := slices.Concat(d.listUnavailableEntries(), d.listWatchEntries(), report.expired, d.listLostEntries())
+	entries := slices.Concat(s.listUnavailableEntries(), s.listWatchEntries(), report.expired, s.listLostEntries())
 	if !slices.Equal(entries, report.published) {
 		report.published = entries
-		d.publishSealed(catalogue.SealExceptions(d.identity.ID, entries, d.identity.BasePublicKey))
+		s.publishSealed(catalogue.SealExceptions(s.Identity.ID, entries, s.Identity.BasePublicKey))
 	}
 	report.nextSearchAt = start.Add(min(exceptionPauseFactor*time.Since(start), time.Minute))
 }
 
-func (d *daemon) listExpiredEntries(ctx context.Context) []catalogue.Entry {
+func (s *Service) listExpiredEntries(ctx context.Context) []catalogue.Entry {
 	var entries []catalogue.Entry
-	err := d.station.ListFiles(ctx, history.Filter{}, func(file *stationstore.File) error {
-		if file.State == stationstore.StateExpired {
+	err := s.store.ListFiles(ctx, history.Filter{}, func(file *store.File) error {
+		if file.State == store.StateExpired {
 			entries = append(entries[len(entries)/maxExceptionsPerList:], newCatalogueEntry(file, catalogue.StateExpired, ""))
 		}
 		return nil
 	})
 	if err != nil && ctx.Err() == nil {
-		d.Logger.Warn("the base may not learn the name of every expired file", "error", err)
+		s.Logger.Warn("the base may not learn the name of every expired file", "error", err)
 	}
 	return entries
 }
 
-func (d *daemon) listUnavailableEntries() []catalogue.Entry {
+func (s *Service) listUnavailableEntries() []catalogue.Entry {
 	var entries []catalogue.Entry
-	for id, result := range d.resendResults.Range {
+	for id, result := range s.resendResults.Range {
 		if err, hasFailed := result.(error); hasFailed {
 			entries = append(entries, catalogue.Entry{ID: id.(manifest.FileID), State: catalogue.StateUnavailable, Reason: err.Error()})
 		}
@@ -166,13 +172,13 @@ func (d *daemon) listUnavailableEntries() []catalogue.Entry {
 
 // listWatchEntries returns the oldest refused and failed files. It omits the reason of a refusal,
 // which changes with every freed byte.
-func (d *daemon) listWatchEntries() []catalogue.Entry {
+func (s *Service) listWatchEntries() []catalogue.Entry {
 	var entries []catalogue.Entry
-	for _, watcher := range d.watchers {
+	for _, watcher := range s.watchers {
 		for _, file := range watcher.ListFiles() {
 			modTime := fleet.ConvertTime(file.ModTime)
 			entry := catalogue.Entry{
-				ID: manifest.FileID{Station: d.identity.ID}, Path: file.Path, SizeBytes: file.SizeBytes,
+				ID: manifest.FileID{Station: s.Identity.ID}, Path: file.Path, SizeBytes: file.SizeBytes,
 				ModTime: modTime, AcceptedAt: modTime, State: catalogue.StateRefused,
 			}
 			if file.State == watch.StateFailed {
@@ -188,9 +194,9 @@ func (d *daemon) listWatchEntries() []catalogue.Entry {
 }
 
 // listLostEntries returns only IDs, because the catalogue already has the names of pending files.
-func (d *daemon) listLostEntries() []catalogue.Entry {
-	ids := d.listUnknownFiles()
-	for _, file := range d.station.ListLost() {
+func (s *Service) listLostEntries() []catalogue.Entry {
+	ids := s.listUnknownFiles()
+	for _, file := range s.store.ListLost() {
 		ids = append(ids, file.ID)
 	}
 	entries := make([]catalogue.Entry, len(ids))
@@ -202,10 +208,10 @@ func (d *daemon) listLostEntries() []catalogue.Entry {
 
 // listUnknownFiles returns the unsettled files of this station that gossip mentions and its store
 // lacks, because the store was emptied or restored from a backup.
-func (d *daemon) listUnknownFiles() []manifest.FileID {
+func (s *Service) listUnknownFiles() []manifest.FileID {
 	var mentioned iter.Seq[manifest.FileID]
-	d.node.WithState(func(s *node.State) { mentioned = s.Ledger.IterateMentionedFiles(d.identity.ID) })
-	ids := d.station.SelectUnknown(mentioned)
-	d.unknownFileCount.Store(int64(len(ids)))
+	s.Node.WithState(func(state *node.State) { mentioned = state.Ledger.IterateMentionedFiles(s.Identity.ID) })
+	ids := s.store.SelectUnknown(mentioned)
+	s.unknownFileCount.Store(int64(len(ids)))
 	return ids
 }

@@ -1,0 +1,102 @@
+// Package base is the service of the node that delivers files. Its subpackage store is its storage.
+package base
+
+import (
+	"context"
+	"path/filepath"
+
+	"courier/internal/api"
+	"courier/internal/base/store"
+	"courier/internal/config"
+	"courier/internal/custody/catalogue"
+	"courier/internal/fleet"
+	"courier/internal/format/piece"
+	"courier/internal/monitor/hook"
+	"courier/internal/node"
+	"courier/internal/role"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+)
+
+// Service implements [role.Service] for the base.
+type Service struct {
+	role.Core
+	store     *store.Store
+	catalogue catalogue.Reader
+}
+
+// Initialize creates the empty store in a node directory, and leaves an existing one unchanged.
+// isNewNode states that no machine has run under the base's name, so that it has no history to lose.
+func Initialize(fileSystem vfs.FS, directory string, settings config.Config, isNewNode bool) error {
+	return store.Initialize(fileSystem, buildLayout(directory, settings), isNewNode)
+}
+
+// Open restores the base from its node directory.
+func Open(options role.Options) (*Service, error) {
+	s := &Service{
+		Core:      role.Core{Options: options},
+		catalogue: catalogue.Reader{BaseKey: options.Identity.BasePrivateKey, Logger: options.Logger},
+	}
+	if err := s.OpenNode(s.openStore, s.handleUnknownAck); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// RegisterEndpoints implements [role.Service]. [api.BaseEndpointNames] lists the endpoints that it adds.
+func (s *Service) RegisterEndpoints(server *api.Server) {
+	s.Core.RegisterEndpoints(server)
+	api.ChecksumsEndpoint.HandleStream(server, s.exportChecksums)
+	api.VerifyEndpoint.HandleStream(server, s.verifyDelivered)
+	api.RequestEndpoint.Handle(server, s.changeRequests)
+	api.ConfirmEndpoint.Handle(server, func(context.Context, api.Empty) (bool, error) { return s.store.ConfirmHistoryLoss() })
+}
+
+func buildLayout(directory string, settings config.Config) store.Layout {
+	layout := store.Layout{
+		IndexDirectory:  role.LocateStore(directory, fleet.RoleBase),
+		OutputDirectory: config.ResolvePath(directory, settings.OutputDirectory),
+	}
+	if settings.WorkDirectory != "" {
+		layout.WorkDirectory = config.ResolvePath(directory, settings.WorkDirectory)
+	}
+	return layout
+}
+
+func (s *Service) openStore(self *node.Node) (piece.Store, error) {
+	directory, err := filepath.Abs(s.Directory) // clients and hooks have other working directories
+	if err != nil {
+		return nil, err
+	}
+	options := store.Options{
+		FS: s.FS, Layout: buildLayout(directory, s.Config), QuotaBytes: int64(s.Config.Quota), FileMode: s.Config.FileMode.FileMode,
+		Key: s.Identity.BasePrivateKey, Observer: self, Logger: s.Logger,
+		Now: func() fleet.Time { return fleet.ConvertTime(s.Clock.Now()) },
+		GetStationName: func(id fleet.NodeID) (string, bool) {
+			if certificate, ok := self.Keyring.GetCertificate(id); ok {
+				return certificate.Name, true
+			}
+			return "", false
+		},
+		CompareRuns: func(station fleet.NodeID, a, b fleet.Epoch) (order int) {
+			self.WithState(func(state *node.State) { order = state.Ledger.CompareRuns(station, a, b) })
+			return order
+		},
+	}
+	if len(s.Config.DeliveryHook) > 0 {
+		command := hook.Command{Arguments: s.Config.DeliveryHook, Directory: directory, Timeout: s.Config.DeliveryHookTimeout.Duration}
+		options.Notify = func(ctx context.Context, entry *history.Entry) error {
+			return command.Run(ctx, buildHookVariables(options.Layout, entry))
+		}
+	}
+	s.store, err = store.Open(options)
+	return s.store, err
+}
+
+// handleUnknownAck stops a base that learns of a delivery from another node: either its history is
+// old, or a second machine delivers under its name.
+func (s *Service) handleUnknownAck() {
+	if err := s.store.SuspendDelivery("a peer has an ack of files that this base did not deliver"); err != nil {
+		s.Logger.Error("delivery is suspended only until the next start", "error", err)
+	}
+}

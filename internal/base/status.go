@@ -1,0 +1,35 @@
+package base
+
+import (
+	"courier/internal/api"
+	"courier/internal/format/display"
+	"courier/internal/node"
+)
+
+// AddStatus implements [role.Service].
+func (s *Service) AddStatus(status *api.Status) {
+	summary := s.store.GetSummary()
+	status.DeliveredBytes = summary.DeliveredBytes
+	s.Node.WithState(func(state *node.State) {
+		status.ExpiredFiles = int(state.Ledger.Settled().Len() - state.Ledger.Delivered().Len())
+	})
+	if summary.IsUnconfirmed {
+		status.AddFault("history_lost",
+			"nothing is delivered, because the history of deliveries is lost or old, or a second base is running: see 'courier confirm --help'")
+	}
+	if summary.DeliveryErr != nil {
+		status.AddFault("delivery_blocked", "%v", summary.DeliveryErr)
+	}
+	if summary.MismatchedFiles > 0 {
+		status.AddWarning("hash_mismatch",
+			"extra pieces are needed for %s whose SHA-256 did not match", display.FormatCount(summary.MismatchedFiles, "file"))
+	}
+	if summary.ConflictFiles > 0 {
+		status.AddWarning("path_conflict",
+			"since the start, %s went to the versions directory because of an unavailable path", display.FormatCount(summary.ConflictFiles, "file"))
+	}
+	if summary.NotifyErr != nil {
+		status.AddWarning("delivery_hook_failed",
+			"the delivery hook is pending for %s: %v", display.FormatCount(summary.UnnotifiedFiles, "file"), summary.NotifyErr)
+	}
+}

@@ -1,0 +1,50 @@
+package base
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+
+	"courier/internal/api"
+	"courier/internal/base/store"
+	"courier/internal/role"
+	"courier/internal/storage/history"
+)
+
+func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, emit func(api.Checksum) error) error {
+	filter, err := role.ParseFileQuery(query.FileQuery)
+	if err != nil {
+		return err
+	}
+	return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
+		path, isVersion := s.store.Layout().LocateRelative(entry)
+		if entry.Outcome == history.Duplicate || isVersion != query.Versions {
+			return nil
+		}
+		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})
+	})
+}
+
+func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
+	filter, err := role.ParseFileQuery(query)
+	if err != nil {
+		return err
+	}
+	return s.store.VerifyDelivered(ctx, filter, func(entry *history.Entry, err error) error {
+		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(s.store.Layout().LocateFile(entry)), Result: api.VerifyIntact}
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case errors.Is(err, fs.ErrNotExist) && entry.IsSuperseded:
+			return nil // It is in the versions directory only if no uplink took it first.
+		case errors.Is(err, fs.ErrNotExist):
+			file.Result = api.VerifyMissing
+		case errors.Is(err, store.ErrChanged):
+			file.Result, file.Reason = api.VerifyChanged, err.Error()
+		case err != nil:
+			file.Result, file.Reason = api.VerifyUnreadable, err.Error()
+		}
+		return emit(file)
+	})
+}

@@ -1,0 +1,45 @@
+package relay
+
+import (
+	"context"
+
+	"courier/internal/api"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/node"
+	"courier/internal/role"
+	"courier/internal/storage/history"
+)
+
+// ListFiles implements [role.Service].
+func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
+	return s.QueryFiles(ctx, query, s.listFiles, emit)
+}
+
+func (s *Service) listFiles(_ context.Context, filter history.Filter, _ api.State, emit func(api.File) error) error {
+	type heldFile struct {
+		manifest.Header
+		indexes piece.IndexSet
+	}
+	var files []heldFile
+	s.Node.WithState(func(state *node.State) {
+		for file := range state.Scheduler.Files() {
+			if filter.Matches(file.ID, file.AcceptedAt, "") {
+				files = append(files, heldFile{file.Header, file.Indexes})
+			}
+		}
+	})
+	for _, held := range files {
+		file := api.File{
+			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: api.StateAccepted,
+			Station: s.GetNodeName(held.ID.Station), Priority: held.Priority.String(), AcceptedAt: held.AcceptedAt.UTC(),
+			RequiredPieces: int(held.K),
+		}
+		role.AddOwnPieces(&file, held.indexes)
+		s.AddCustody(&file, held.ID)
+		if err := emit(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}

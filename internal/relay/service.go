@@ -1,0 +1,37 @@
+// Package relay is the service of a node that carries pieces. Its subpackages are its storage.
+package relay
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/format/piece"
+	"courier/internal/node"
+	"courier/internal/relay/store"
+	"courier/internal/role"
+	"courier/internal/storage/vfs"
+)
+
+// Service implements [role.Service] for a relay.
+type Service struct {
+	role.Core
+}
+
+// Initialize creates the empty store in a node directory, and leaves an existing one unchanged.
+func Initialize(fileSystem vfs.FS, directory string) error {
+	return store.Initialize(fileSystem, role.LocateStore(directory, fleet.RoleRelay))
+}
+
+// Open restores a relay from its node directory.
+func Open(options role.Options) (*Service, error) {
+	s := &Service{Core: role.Core{Options: options}}
+	if err := s.OpenNode(s.openStore, nil); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Service) openStore(self *node.Node) (piece.Store, error) {
+	return store.Open(store.Options{
+		FS: s.FS, Directory: role.LocateStore(s.Directory, fleet.RoleRelay), QuotaBytes: int64(s.Config.Quota),
+		Verifier: self.Keyring, Observer: self, Logger: s.Logger,
+	})
+}

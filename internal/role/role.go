@@ -1,0 +1,124 @@
+// Package role defines [Service], the interface that the station, the relay and the base implement,
+// and the behavior that they share.
+package role
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+
+	"courier/internal/api"
+	"courier/internal/clock"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/format/piece"
+	"courier/internal/identity"
+	"courier/internal/node"
+	"courier/internal/storage/vfs"
+)
+
+// StoreDirectoryName is the subdirectory of a node directory that holds its index and payload.
+const StoreDirectoryName = "store"
+
+// Service is the logic of one role. Its methods are safe for concurrent use. An implementation embeds
+// [Core], which has the default for each method that the role does not need.
+type Service interface {
+	// GetCore returns the part that all roles share.
+	GetCore() *Core
+	// Run does the role's background work until ctx ends.
+	Run(ctx context.Context)
+	// PrepareContact publishes the records that a contact should start with. It must return quickly.
+	PrepareContact(ctx context.Context)
+	// RegisterEndpoints adds the operations that are not part of [api.Node].
+	RegisterEndpoints(server *api.Server)
+	// AddStatus sets the role's fields and warnings. It runs before every contact, so it must be fast.
+	AddStatus(status *api.Status)
+	// CheckDelivered reports whether [api.ConditionDelivered] holds. changed is closed when the
+	// result may have changed.
+	CheckDelivered() (isMet bool, changed <-chan struct{})
+
+	// ListFiles, AcceptFile and ExpireFiles implement the methods of [api.Node].
+	ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error
+	AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(readBytes int64)) (api.File, error)
+	ExpireFiles(ctx context.Context, ids []string) ([]api.File, error)
+}
+
+// Options configures the service of any role.
+type Options struct {
+	// Directory is the node directory.
+	Directory string
+	Identity  *identity.Identity
+	Config    config.Config
+	FS        vfs.FS
+	Clock     clock.Source
+	Logger    *slog.Logger
+}
+
+// Core is the state and the behavior that all roles share.
+type Core struct {
+	Options
+	// Node is set by [Core.OpenNode]. The caller of the role's Open closes it.
+	Node *node.Node
+}
+
+// LocateStore returns the directory of a role's store in a node directory.
+func LocateStore(directory string, role fleet.Role) string {
+	return filepath.Join(directory, StoreDirectoryName, role.String())
+}
+
+// OpenNode restores c.Node. The parameters are the fields of [node.Options] with the same names.
+func (c *Core) OpenNode(openStore func(*node.Node) (piece.Store, error), onUnknownAck func()) (err error) {
+	if len(c.Config.Watches) > 0 && c.Identity.Role != fleet.RoleStation {
+		return c.NewRoleError("[[watch]] in "+config.FileName, "a station")
+	}
+	c.Node, err = node.Open(node.Options{
+		Identity: c.Identity, FS: c.FS, StoreDirectory: filepath.Join(c.Directory, StoreDirectoryName),
+		Clock: c.Clock, Logger: c.Logger, Policy: c.Config.Policy, OpenStore: openStore, OnUnknownAck: onUnknownAck,
+	})
+	return err
+}
+
+// GetCore implements [Service].
+func (c *Core) GetCore() *Core { return c }
+
+// Run implements [Service] for a role without background work.
+func (c *Core) Run(context.Context) {}
+
+// PrepareContact implements [Service] for a role without records of its own.
+func (c *Core) PrepareContact(context.Context) {}
+
+// RegisterEndpoints registers the operations of all roles. Except at the base, it also refuses the base's.
+func (c *Core) RegisterEndpoints(server *api.Server) {
+	api.PublishEndpoint.Handle(server, c.publishRecord)
+	api.MarkRelayEndpoint.Handle(server, c.markRelays)
+	if c.Identity.Role != fleet.RoleBase {
+		for _, name := range api.BaseEndpointNames {
+			server.RefuseEndpoint(name, c.NewRoleError(name, "the base"))
+		}
+	}
+}
+
+// CheckDelivered implements [Service].
+func (c *Core) CheckDelivered() (isMet bool, changed <-chan struct{}) {
+	c.Node.WithState(func(state *node.State) {
+		isMet, changed = state.Scheduler.FileCount() == 0 && state.IsFlushed(), state.Changed()
+	})
+	return isMet, changed
+}
+
+// AcceptFile implements [Service] for the roles that accept no file.
+func (c *Core) AcceptFile(context.Context, api.Source, api.SendOptions, func(int64)) (api.File, error) {
+	return api.File{}, c.NewRoleError("send", "a station")
+}
+
+// ExpireFiles implements [Service] for the roles that cannot sign an expiry.
+func (c *Core) ExpireFiles(context.Context, []string) ([]api.File, error) {
+	return nil, c.NewRoleError("expire", "a station")
+}
+
+// NewRoleError returns an error marked with [api.ErrWrongRole].
+func (c *Core) NewRoleError(operation, requiredRole string) error {
+	err := fmt.Errorf("%s needs %s, and %q is a %s", operation, requiredRole, c.Identity.Name, c.Identity.Role)
+	return api.MarkError(err, api.ErrWrongRole)
+}

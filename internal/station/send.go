@@ -1,0 +1,45 @@
+package station
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/station/store"
+)
+
+// AcceptFile implements [role.Service].
+func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
+	priority, err := manifest.ParsePriority(options.Priority)
+	if err != nil {
+		return api.File{}, api.MarkError(err, api.ErrInvalidRequest)
+	}
+	lossTolerance := s.Config.LossTolerance
+	if options.LossTolerance != nil {
+		lossTolerance = *options.LossTolerance
+	}
+	if lossTolerance < 0 || lossTolerance > config.MaxLossTolerance {
+		return api.File{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
+			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
+	}
+	result, err := s.store.Accept(ctx, store.Request{
+		SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
+		LossTolerance: uint8(lossTolerance), Again: options.Again, Progress: reportProgress,
+	})
+	if errors.Is(err, piece.ErrQuotaExceeded) {
+		err = api.MarkError(err, api.ErrQuotaExceeded)
+	} else if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("%w for the daemon's user ID %d", err, os.Getuid())
+	}
+	if err != nil {
+		return api.File{}, err
+	}
+	file := s.describeFile(&result.File)
+	file.Duplicate = result.IsDuplicate
+	return file, nil
+}

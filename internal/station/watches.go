@@ -1,0 +1,37 @@
+package station
+
+import (
+	"io/fs"
+	"path/filepath"
+
+	"courier/internal/config"
+	"courier/internal/role"
+	"courier/internal/station/watch"
+)
+
+func (s *Service) createWatchers() error {
+	var ownDirectories []fs.FileInfo
+	for _, name := range []string{"", role.StoreDirectoryName} { // The store may be a link to another disk.
+		info, err := s.FS.Stat(filepath.Join(s.Directory, name))
+		if err != nil {
+			return err
+		}
+		ownDirectories = append(ownDirectories, info)
+	}
+	for _, settings := range s.Config.Watches {
+		directory, err := filepath.Abs(config.ResolvePath(s.Directory, settings.Directory))
+		if err != nil {
+			return err
+		}
+		settings.Prefix, settings.Directory = settings.GetPrefix(), directory
+		watcher, err := watch.New(watch.Options{
+			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
+			Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
+		})
+		if err != nil {
+			return err
+		}
+		s.watchers = append(s.watchers, watcher)
+	}
+	return nil
+}
