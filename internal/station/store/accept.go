@@ -32,8 +32,13 @@ type Request struct {
 	LossTolerance uint8
 	// Again accepts and delivers the file even if the same version was accepted before.
 	Again bool
-	// Expected, if not nil, has the size and modification time that the file must still have.
+	// FS, if not nil, is the file system of SourcePath.
+	FS vfs.FS
+	// Expected, if not nil, has the [vfs.Stamp] that the file must still have.
 	Expected fs.FileInfo
+	// IsGrowing allows appends during the copy. The station accepts the bytes that the file had when
+	// it was opened, provided that a second read finds them unchanged.
+	IsGrowing bool
 	// Progress, if not nil, receives the number of bytes read so far.
 	Progress func(readBytes int64)
 }
@@ -204,10 +209,10 @@ func (s *Station) chooseHeader(a *acceptance) manifest.Header {
 
 // createSource gives a completely read input its ID and manifest.
 func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source, error) {
-	if err := a.finishReading(); err != nil {
+	digest, checkpoints := hasher.Sum()
+	if err := a.finishReading(digest); err != nil {
 		return nil, err
 	}
-	digest, checkpoints := hasher.Sum()
 	header, secret := s.identifyFile(a, digest)
 	secret.Checkpoints = checkpoints
 	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)

@@ -2,12 +2,14 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
 
@@ -22,6 +24,9 @@ type input struct {
 }
 
 func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input, error) {
+	if request.FS != nil {
+		fileSystem = request.FS
+	}
 	// Opening a FIFO would block, so the type is checked first.
 	if info, err := fileSystem.Stat(request.SourcePath); err != nil {
 		return nil, err
@@ -34,7 +39,7 @@ func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input,
 	}
 	info, err := file.Stat()
 	if err == nil && request.Expected != nil {
-		err = checkUnchanged(request.Expected, info)
+		err = compareStamps(request.Expected, info)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -58,14 +63,37 @@ func (in *input) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
-// finishReading checks that the file did not change while it was read, and rewinds it.
-func (in *input) finishReading() error {
+// finishReading checks that the bytes that were read, whose hash is digest, are a state of the file
+// and not a mixture of two. It rewinds the input.
+func (in *input) finishReading(digest [sha256.Size]byte) error {
+	readBytes := in.readBytes
 	in.readBytes = 0
+	err := in.checkUnchanged()
+	if !errors.Is(err, ErrChanged) || !in.IsGrowing {
+		return err
+	}
+	secondDigest, readErr := in.hashPrefix(readBytes)
+	in.readBytes = 0
+	if readErr != nil || secondDigest == digest {
+		return readErr
+	}
+	return fmt.Errorf("%w: its first %d bytes were overwritten during the copy", ErrChanged, readBytes)
+}
+
+// hashPrefix reads the first sizeBytes of a rewound input.
+func (in *input) hashPrefix(sizeBytes int64) ([sha256.Size]byte, error) {
+	digest, scratch := sha256.New(), buffer.Acquire(256<<10)
+	defer buffer.Release(scratch)
+	_, err := io.CopyBuffer(digest, io.LimitReader(in, sizeBytes), scratch)
+	return [sha256.Size]byte(digest.Sum(nil)), err
+}
+
+func (in *input) checkUnchanged() error {
 	info, err := in.file.Stat()
 	if err != nil {
 		return err
 	}
-	if err := checkUnchanged(in.info, info); err != nil {
+	if err := compareStamps(in.info, info); err != nil {
 		return err
 	}
 	// Files in /proc, and cached attributes on network file systems, understate the size.
@@ -75,12 +103,12 @@ func (in *input) finishReading() error {
 	return nil
 }
 
-func checkUnchanged(before, after fs.FileInfo) error {
+func compareStamps(before, after fs.FileInfo) error {
 	if before.Size() != after.Size() {
 		return fmt.Errorf("%w: its size went from %d to %d bytes", ErrChanged, before.Size(), after.Size())
 	}
-	if !before.ModTime().Equal(after.ModTime()) {
-		return fmt.Errorf("%w: it was modified at %s", ErrChanged, after.ModTime().UTC())
+	if vfs.GetStamp(before) != vfs.GetStamp(after) {
+		return fmt.Errorf("%w: it was modified or replaced", ErrChanged)
 	}
 	return nil
 }

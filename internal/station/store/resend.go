@@ -2,15 +2,12 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
-	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
 
@@ -85,10 +82,9 @@ func (in *input) matchPrefix(file *File) (bool, error) {
 	if in.info.Size() < file.SizeBytes {
 		return false, nil
 	}
-	digest, scratch := sha256.New(), buffer.Acquire(64<<10)
-	defer buffer.Release(scratch)
-	if _, err := io.CopyBuffer(digest, io.LimitReader(in, file.SizeBytes), scratch); err != nil {
+	digest, err := in.hashPrefix(file.SizeBytes)
+	if err != nil {
 		return false, err
 	}
-	return [sha256.Size]byte(digest.Sum(nil)) == file.SHA256, in.finishReading()
+	return digest == file.SHA256, in.finishReading(digest)
 }

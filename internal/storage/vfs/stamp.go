@@ -1,0 +1,35 @@
+package vfs
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+)
+
+// Stamp identifies one state of one file. Two stamps are comparable with ==.
+//
+// A program can reproduce a size and a modification time. It cannot set the change time, which the
+// kernel advances at every write and rename. A stamp also changes without the content, after chmod
+// for example.
+type Stamp struct {
+	SizeBytes           int64
+	ModTime, ChangeTime time.Time
+	Inode               uint64
+}
+
+// GetStamp returns the stamp of info. On [Memory], ChangeTime and Inode are zero.
+func GetStamp(info fs.FileInfo) Stamp {
+	stamp := Stamp{SizeBytes: info.Size(), ModTime: info.ModTime().UTC()}
+	if stat, isReal := info.Sys().(*syscall.Stat_t); isReal {
+		stamp.ChangeTime = time.Unix(getChangeTime(stat).Unix()).UTC()
+		stamp.Inode = stat.Ino
+	}
+	return stamp
+}
+
+// IsSameDevice reports whether two files are on one file system.
+func IsSameDevice(first, second fs.FileInfo) bool {
+	firstStat, isFirstReal := first.Sys().(*syscall.Stat_t)
+	secondStat, isSecondReal := second.Sys().(*syscall.Stat_t)
+	return !isFirstReal || !isSecondReal || firstStat.Dev == secondStat.Dev
+}

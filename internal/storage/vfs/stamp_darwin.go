@@ -1,0 +1,5 @@
+package vfs
+
+import "syscall"
+
+func getChangeTime(stat *syscall.Stat_t) *syscall.Timespec { return &stat.Ctimespec }
