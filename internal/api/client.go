@@ -10,11 +10,13 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"courier/internal/storage/concurrency"
 )
 
 const (
 	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 250 * time.Millisecond
+	maxRetryDelay = 25 * time.Millisecond
 )
 
 var httpClient = newHTTPClient((&net.Dialer{}).DialContext)
@@ -76,7 +78,8 @@ func (c *Client) ExpireFiles(ctx context.Context, ids []string) ([]File, error) 
 // Wait blocks until condition holds or ctx ends. While no daemon runs it
 // retries, and if ctx ends in that state the error also wraps [ErrNotRunning].
 func (c *Client) Wait(ctx context.Context, condition Condition) error {
-	for retryDelay := minRetryDelay; ; retryDelay = min(retryDelay*5/4, maxRetryDelay) {
+	backoff := concurrency.Backoff{Min: minRetryDelay, Max: maxRetryDelay}
+	for {
 		_, err := waitEndpoint.Call(ctx, c, condition)
 		if !errors.Is(err, ErrNotRunning) {
 			return err
@@ -84,7 +87,7 @@ func (c *Client) Wait(ctx context.Context, condition Condition) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
-		case <-time.After(retryDelay):
+		case <-time.After(backoff.NextDelay()):
 		}
 	}
 }

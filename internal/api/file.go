@@ -42,7 +42,9 @@ type File struct {
 	// SHA256 is the hexadecimal hash of the content.
 	SHA256 string `json:"sha256"`
 	State  State  `json:"state"`
-	// Reason explains a state that needs attention.
+	// ReasonCode says why a listed file is not delivered.
+	ReasonCode Reason `json:"reason_code,omitempty"`
+	// Reason is the text of ReasonCode with any details, or a note about a delivery.
 	Reason string `json:"reason,omitempty"`
 	// Duplicate reports that send found this version already accepted.
 	Duplicate bool `json:"duplicate,omitempty"`

@@ -29,6 +29,7 @@ func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles Fi
 		if query.State != "" && file.State != query.State {
 			return nil
 		}
+		file.CompleteReason()
 		return emit(file)
 	})
 	if err == nil && query.Station != "" && !isStationKnown {
