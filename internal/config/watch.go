@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"courier/internal/format/manifest"
-	"courier/internal/storage/history"
 )
 
 // Watch is a directory whose files a station accepts by itself. A nil or empty field selects the
@@ -17,10 +16,11 @@ import (
 type Watch struct {
 	Directory string `toml:"directory"`
 	// Prefix precedes the delivered paths. "." adds nothing.
-	Prefix     string    `toml:"prefix,omitempty"`
-	SettleTime *Duration `toml:"settle_time"`
-	MaxDelay   *Duration `toml:"max_delay"`
-	Ignore     []string  `toml:"ignore,omitempty"`
+	Prefix      string    `toml:"prefix,omitempty"`
+	SettleTime  *Duration `toml:"settle_time"`
+	MaxDelay    *Duration `toml:"max_delay"`
+	MaxIdleTime *Duration `toml:"max_idle_time"`
+	Ignore      []string  `toml:"ignore,omitempty"`
 	// NoDefaultIgnore also accepts hidden files and the usual temporary names.
 	NoDefaultIgnore bool        `toml:"no_default_ignore,omitempty"`
 	RemoveWhen      string      `toml:"remove_when,omitempty"`
@@ -57,6 +57,12 @@ func (w *Watch) GetSettleTime() time.Duration {
 // default lets a day file finish first.
 func (w *Watch) GetMaxDelay() time.Duration {
 	return cmp.Or(w.MaxDelay, &Duration{25*time.Hour + w.GetSettleTime()}).Duration
+}
+
+// GetMaxIdleTime returns the time without new data after which the directory raises a warning, or 0 if
+// it never does. The default allows for an instrument that writes once a day.
+func (w *Watch) GetMaxIdleTime() time.Duration {
+	return cmp.Or(w.MaxIdleTime, &Duration{26 * time.Hour}).Duration
 }
 
 // ListIgnorePatterns returns the patterns of the files that are never accepted.
@@ -97,13 +103,13 @@ func (w *Watch) validateSettings(key string) error {
 		return newKeyError(key+".remove_when", "unknown value %q: expected never, accepted or delivered", removeWhen)
 	}
 	for _, pattern := range w.Ignore {
-		if err := validatePattern(key+".ignore", pattern); err != nil {
+		if err := w.validatePattern(key+".ignore", pattern); err != nil {
 			return err
 		}
 	}
 	for i, rule := range w.Rules {
 		ruleKey := fmt.Sprintf("%s.rule[%d]", key, i)
-		err := cmp.Or(validatePattern(ruleKey+".pattern", rule.Pattern), validateSendOptions(ruleKey, rule.Priority, rule.LossTolerance))
+		err := cmp.Or(w.validatePattern(ruleKey+".pattern", rule.Pattern), validateSendOptions(ruleKey, rule.Priority, rule.LossTolerance))
 		if err != nil {
 			return err
 		}
@@ -111,11 +117,8 @@ func (w *Watch) validateSettings(key string) error {
 	return validateSendOptions(key, w.Priority, w.LossTolerance)
 }
 
-func validatePattern(key, pattern string) error {
-	if pattern == "" {
-		return newKeyError(key, "a pattern is empty or missing")
-	}
-	if _, err := history.ParsePattern(pattern); err != nil {
+func (w *Watch) validatePattern(key, pattern string) error {
+	if _, err := w.ParsePattern(pattern); err != nil {
 		return newKeyError(key, "%v", err)
 	}
 	return nil
