@@ -3,8 +3,10 @@ package station
 import (
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/role"
 	"courier/internal/station/watch"
 )
@@ -26,6 +28,7 @@ func (s *Service) createWatchers() error {
 		settings.Prefix, settings.Directory = settings.GetPrefix(), directory
 		watcher, err := watch.New(watch.Options{
 			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
+			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: func() time.Time { return time.Time{} },
 			Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
 		})
 		if err != nil {

@@ -38,7 +38,7 @@ func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input,
 		return nil, err
 	}
 	info, err := file.Stat()
-	if err == nil && request.Expected != nil {
+	if err == nil && request.Expected != nil && !request.IsGrowing {
 		err = compareStamps(request.Expected, info)
 	}
 	if err != nil {

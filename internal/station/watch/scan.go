@@ -4,145 +4,143 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"io/fs"
 	"maps"
 	"os"
 	"path"
-	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
-	"courier/internal/config"
-	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
 )
 
-// maxSettleDoublings limits the settle time of a growing file to 64 times the configured one.
-const maxSettleDoublings = 6
+const (
+	// maxSamplesPerScan keeps the first scan of a large tree from reading every file.
+	maxSamplesPerScan = 1000
+	// maxUnseenScans is how long a verification outlasts its file while parts of the tree are unreadable.
+	maxUnseenScans = 100_000
+	// volatileLifetime is the time between two comparisons of the files on FAT.
+	volatileLifetime = 24 * time.Hour
+)
 
-// trackedFile is a path that may still need work. Its State is empty while it is accepted and
-// unchanged. It is guarded by Watcher.mutex. Its times are uptimes, because the wall clocks of both
-// the station and the instrument may be wrong.
-type trackedFile struct {
-	File
-	lastScan     int
-	changedAt    time.Duration // when the present attributes were first seen
-	waitingSince time.Duration // when it first differed from its accepted version
-	retryAt      time.Duration
-	// appendCount counts the consecutive versions that only extended the previous one. Each doubles
-	// the settle time, which thus outgrows the pauses of a writer that flushes periodically.
-	appendCount int
-	isBusy      bool // a worker has it
+// A scan is one pass over the tree.
+type scan struct {
+	*Watcher
+	ctx         context.Context
+	restoredAt  time.Time
+	due         []*trackedFile
+	sampleCount int
+	// overwritten has the relative path of each content that was replaced before its acceptance, by inode.
+	overwritten  map[uint64]string
+	isIncomplete bool
 }
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
 func (w *Watcher) scanTree(ctx context.Context) {
+	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt(), overwritten: map[uint64]string{}}
+	w.mutex.Lock()
 	w.scanNumber++
-	tasks, err := w.scanDirectory(ctx, "", nil)
+	w.mutex.Unlock()
+	err := s.scanRoot()
+	if ctx.Err() != nil {
+		return
+	}
+	defer w.syncState()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if err != nil && w.directoryErr == nil {
 		w.options.Logger.Error("cannot read the watched directory", "error", err)
 	}
 	w.directoryErr = err
-	maps.DeleteFunc(w.files, func(_ string, tracked *trackedFile) bool { return tracked.lastScan != w.scanNumber })
-	maps.DeleteFunc(w.finished, func(_ uint64, lastScan int) bool { return lastScan != w.scanNumber })
-	w.startTasks(ctx, tasks)
+	s.isIncomplete = s.isIncomplete || err != nil
+	s.countMissedFiles()
+	s.forgetUnseenFiles()
+	w.startTasks(ctx, s.due)
 }
 
-// scanDirectory appends the tasks of a subtree. It follows no symbolic link below the root.
-func (w *Watcher) scanDirectory(ctx context.Context, relativePath string, tasks []task) ([]task, error) {
-	entries, err := w.options.FS.ReadDir(filepath.Join(w.options.Directory, relativePath))
+func (s *scan) scanRoot() error {
+	info, err := s.source.Stat(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	parent, err := s.source.Stat(s.options.Directory + "/..")
+	if err != nil {
+		return err
+	}
+	return s.scanDirectory(directory{info: info, isMountPoint: !vfs.IsSameDevice(info, parent)})
+}
+
+// directory is a directory that a scan has reached.
+type directory struct {
+	relativePath        string // empty for the root
+	info                fs.FileInfo
+	isMountPoint, isFAT bool
+}
+
+// scanDirectory scans a subtree. It follows no symbolic link below the root.
+func (s *scan) scanDirectory(d directory) error {
+	if d.isMountPoint || d.relativePath == "" {
+		space, err := s.source.GetSpace(s.getSourcePath(d.relativePath))
+		if err != nil {
+			return err
+		}
+		d.isFAT = space.IsFAT
+	}
+	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
 	for _, entry := range entries {
-		if ctx.Err() != nil {
+		if s.ctx.Err() != nil {
 			break
 		}
-		childPath := path.Join(relativePath, entry.Name())
-		var childErr error
-		if tasks, childErr = w.scanEntry(ctx, childPath, entry, tasks); childErr != nil && !errors.Is(childErr, fs.ErrNotExist) {
-			w.markSkipped(childPath, StateFailed, childErr.Error())
+		relativePath := path.Join(d.relativePath, entry.Name())
+		err := s.scanEntry(d, relativePath)
+		if errors.Is(err, errNoResponse) && !entry.IsDir() { // every other file would time out too
+			return err
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.isIncomplete = true
+			s.markSkipped(relativePath, StateFailed, err.Error())
 		}
 	}
-	return tasks, err
+	if err != nil {
+		return err
+	}
+	return s.checkMounted(d, len(entries) == 0)
 }
 
-func (w *Watcher) scanEntry(ctx context.Context, relativePath string, entry fs.DirEntry, tasks []task) ([]task, error) {
-	info, err := entry.Info()
-	if err != nil {
-		return tasks, err
-	}
-	type attributes struct {
-		path                          string
-		sizeBytes, modTimeNanoseconds int64
-	}
-	key := maphash.Comparable(w.hashSeed, attributes{relativePath, info.Size(), info.ModTime().UnixNano()})
-	if _, isFinished := w.finished[key]; isFinished {
-		w.finished[key] = w.scanNumber
-		return tasks, nil
-	}
-	if reason := w.findIgnoreReason(relativePath, info); reason != "" {
-		w.markSkipped(relativePath, StateIgnored, reason)
-		return tasks, nil
-	}
-	if info.IsDir() {
-		return w.scanDirectory(ctx, relativePath, tasks)
-	}
-
-	// The lock keeps a worker from finishing between the lookup and the decision.
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	tracked := w.trackPath(relativePath)
-	if tracked.isBusy {
-		return tasks, nil
-	}
-	latest, err := w.options.Station.GetLatest(tracked.Path)
-	if err != nil {
-		return tasks, err
-	}
-	isAccepted := latest != nil && latest.State != stationstore.StateSourceLost && latest.MatchesAttributes(info)
-	isRemoval := isAccepted && w.isRemovable(latest.State)
-	if isDue := w.observeFile(tracked, info, isAccepted); isDue && (isRemoval || !isAccepted) {
-		request := stationstore.Request{SourcePath: filepath.Join(w.options.Directory, relativePath), Path: tracked.Path, Expected: info}
-		request.Priority, request.LossTolerance = applyRules(w.rules, relativePath)
-		return append(tasks, task{request, tracked, latest, isRemoval}), nil
-	}
-	if isAccepted && !isRemoval {
-		tracked.State = ""
-		if latest.State != stationstore.StatePending && tracked.appendCount == 0 {
-			w.finished[key] = w.scanNumber
-			delete(w.files, relativePath)
+func (s *scan) scanEntry(parent directory, relativePath string) error {
+	if strings.HasPrefix(path.Base(relativePath), asidePrefix) {
+		if _, isInProgress := s.removals.Load(relativePath); isInProgress {
+			return nil
 		}
+		return s.restoreSource(relativePath)
 	}
-	return tasks, nil
-}
-
-func (w *Watcher) findIgnoreReason(relativePath string, info fs.FileInfo) string {
-	for _, r := range w.ignoreRules {
-		if r.matchesPath(relativePath) {
-			return fmt.Sprintf("matches the ignore pattern %q", r.Pattern)
-		}
+	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.Matches(relativePath) }); index >= 0 {
+		s.markSkipped(relativePath, StateIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))
+		return nil
 	}
-	switch {
+	switch info, err := s.source.Lstat(s.getSourcePath(relativePath)); {
+	case err != nil:
+		return err
+	case info.Mode().IsRegular():
+		return s.scanFile(relativePath, info, parent.isFAT)
 	case info.Mode()&fs.ModeSymlink != 0:
-		return "symbolic link"
-	case !info.IsDir() && !info.Mode().IsRegular():
-		return "not a regular file"
-	case slices.ContainsFunc(w.options.ExcludedDirectories, func(excluded fs.FileInfo) bool { return os.SameFile(excluded, info) }):
-		return "the node's own directory"
+		return s.scanLink(relativePath)
+	case !info.IsDir():
+		s.markSkipped(relativePath, StateIgnored, "not a regular file")
+	case slices.ContainsFunc(s.options.ExcludedDirectories, func(excluded fs.FileInfo) bool { return os.SameFile(excluded, info) }):
+		s.markSkipped(relativePath, StateIgnored, "the node's own directory")
+	default:
+		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT})
 	}
-	return ""
-}
-
-func (w *Watcher) isRemovable(state stationstore.State) bool {
-	return w.options.RemoveWhen == config.RemoveWhenAccepted && (state == stationstore.StatePending || state == stationstore.StateDelivered) ||
-		w.options.RemoveWhen == config.RemoveWhenDelivered && state == stationstore.StateDelivered
+	return nil
 }
 
 // trackPath notes that the current scan saw a path. The caller holds w.mutex.
 func (w *Watcher) trackPath(relativePath string) *trackedFile {
 	tracked := w.files[relativePath]
 	if tracked == nil {
-		tracked = &trackedFile{File: File{Path: path.Join(w.options.GetPrefix(), relativePath)}}
+		tracked = &trackedFile{relativePath: relativePath}
 		w.files[relativePath] = tracked
 	}
 	tracked.lastScan = w.scanNumber
@@ -153,25 +151,53 @@ func (w *Watcher) markSkipped(relativePath string, state State, reason string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	tracked := w.trackPath(relativePath)
-	tracked.State, tracked.Reason, tracked.waitingSince = state, reason, w.options.Clock.Uptime()
+	if state == StateFailed && tracked.state != StateFailed {
+		w.options.Logger.Warn("skipping a watched path", "path", w.getSourcePath(relativePath), "reason", reason)
+	}
+	tracked.state, tracked.reason = state, reason
 }
 
-// observeFile records a file's attributes and reports whether it has waited long enough. The caller
-// holds w.mutex.
-func (w *Watcher) observeFile(tracked *trackedFile, info fs.FileInfo, isAccepted bool) (isDue bool) {
-	now := w.options.Clock.Uptime()
-	if tracked.State == "" {
-		tracked.waitingSince = now
-	}
-	if info.Size() != tracked.SizeBytes || !info.ModTime().Equal(tracked.ModTime) {
-		tracked.SizeBytes, tracked.ModTime, tracked.changedAt, tracked.retryAt = info.Size(), info.ModTime(), now, 0
-		if !isAccepted && tracked.State != StateRefused {
-			tracked.State, tracked.Reason = StateChanging, ""
+// countMissedFiles counts the contents that are gone and were never accepted: those that were
+// overwritten, unless they only have another name now, and those that were deleted while the station
+// had no space. The caller holds w.mutex.
+func (s *scan) countMissedFiles() {
+	missed := s.overwritten
+	for _, tracked := range s.files {
+		if tracked.lastScan != s.scanNumber && tracked.state == StateRefused && !tracked.isArchived && !s.isIncomplete {
+			missed[tracked.inode] = tracked.relativePath
 		}
 	}
-	if now-tracked.changedAt >= w.options.GetMaxDelay() {
-		tracked.appendCount = 0
+	for _, tracked := range s.files {
+		if len(missed) > 0 && missed[tracked.inode] != tracked.relativePath {
+			delete(missed, tracked.inode)
+		}
 	}
-	isSettled := now-tracked.changedAt >= w.options.GetSettleTime()<<min(tracked.appendCount, maxSettleDoublings)
-	return now >= tracked.retryAt && (isSettled || now-tracked.waitingSince >= w.options.GetMaxDelay())
+	for _, relativePath := range missed {
+		s.options.Logger.Warn("a watched file was overwritten or deleted before it was accepted", "path", s.getSourcePath(relativePath))
+		s.totals.missedCount++
+		s.totals.missedAt = s.getTime()
+		s.totals.missedPath = s.getDeliveredPath(relativePath)
+	}
+}
+
+// forgetUnseenFiles keeps what it knows of files that may only be out of reach. The caller holds w.mutex.
+func (s *scan) forgetUnseenFiles() {
+	s.peakFileCount = max(s.peakFileCount, len(s.files))
+	for _, tracked := range s.files {
+		isOutOfReach := s.directoryErr != nil && tracked.isWaiting
+		if tracked.lastScan != s.scanNumber && !tracked.isBusy && !isOutOfReach {
+			s.forgetFile(tracked)
+		}
+	}
+	if len(s.files) < s.peakFileCount/4 { // a map does not shrink
+		s.files, s.peakFileCount = maps.Collect(maps.All(s.files)), len(s.files)
+	}
+	isVolatileExpired := s.getTime()-s.volatileSince >= volatileLifetime
+	if isVolatileExpired {
+		s.volatileSince = s.getTime()
+	}
+	maps.DeleteFunc(s.verified, func(_ fingerprint, v verification) bool {
+		unseenScans := s.scanNumber - v.lastScan
+		return unseenScans > 0 && !s.isIncomplete || unseenScans > maxUnseenScans || v.isVolatile && isVolatileExpired
+	})
 }

@@ -12,120 +12,197 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
 )
 
 const (
 	// maxWorkerCount is the number of files of one queue that can share a group commit.
-	maxWorkerCount    = 64
-	failureRetryDelay = time.Minute
+	maxWorkerCount        = 64
+	maxArchiveWorkerCount = 4
+	failureRetryDelay     = time.Minute
+	// maxTornCount is the number of spoiled copies from which a file is reported as failed.
+	maxTornCount = 3
+	// maxReasonCount limits the refused files that keep the text of their own error.
+	maxReasonCount = 1000
 )
 
-// task is the acceptance or the removal of one file.
-type task struct {
-	stationstore.Request
-	tracked   *trackedFile
-	latest    *stationstore.File // the newest accepted version of the path, or nil
-	isRemoval bool
-}
-
 type workQueue struct {
-	tasks       []task
-	workerCount int
+	files                       []*trackedFile
+	workerCount, maxWorkerCount int
 }
 
-// startTasks replaces the queued tasks. When space is short, it goes to the higher priority and then
+// startTasks replaces the queued files. When space is short, it goes to the higher priority and then
 // to the oldest file, which its producer would purge first. The caller holds w.mutex.
-func (w *Watcher) startTasks(ctx context.Context, tasks []task) {
-	slices.SortFunc(tasks, func(a, b task) int { // PriorityNormal is less than PriorityBulk.
-		return cmp.Or(cmp.Compare(a.Priority, b.Priority), a.Expected.ModTime().Compare(b.Expected.ModTime()))
+func (w *Watcher) startTasks(ctx context.Context, due []*trackedFile) {
+	slices.SortFunc(due, func(a, b *trackedFile) int { // PriorityNormal is less than PriorityBulk.
+		return cmp.Or(cmp.Compare(a.priority, b.priority), a.modTime.Compare(b.modTime))
 	})
-	w.queue.tasks, w.urgentQueue.tasks = nil, nil
-	for _, t := range tasks {
-		queue := &w.queue
-		if t.Priority == manifest.PriorityUrgent {
-			queue = &w.urgentQueue
-		}
-		queue.tasks = append(queue.tasks, t)
-		if queue.workerCount < maxWorkerCount {
+	w.urgentQueue.files, w.queue.files, w.archiveQueue.files = nil, nil, nil
+	w.reasonCount = 0
+	for _, tracked := range due {
+		queue := w.chooseQueue(tracked)
+		queue.files = append(queue.files, tracked)
+		if queue.workerCount < queue.maxWorkerCount {
 			queue.workerCount++
 			w.workers.Go(func() { w.drainQueue(ctx, queue) })
 		}
 	}
 }
 
+func (w *Watcher) chooseQueue(tracked *trackedFile) *workQueue {
+	switch {
+	case tracked.isArchived || tracked.isWaiting && tracked.isLikelyAccepted && !tracked.isOverwritten:
+		return &w.archiveQueue
+	case tracked.priority == manifest.PriorityUrgent:
+		return &w.urgentQueue
+	default:
+		return &w.queue
+	}
+}
+
 func (w *Watcher) drainQueue(ctx context.Context, queue *workQueue) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for len(queue.tasks) > 0 && ctx.Err() == nil {
-		t := queue.tasks[0]
-		queue.tasks = queue.tasks[1:]
-		if t.tracked.isBusy {
+	for len(queue.files) > 0 && ctx.Err() == nil {
+		tracked := queue.files[0]
+		queue.files[0] = nil
+		queue.files = queue.files[1:]
+		if tracked.isBusy || tracked.action == actionNone {
 			continue
 		}
-		t.tracked.isBusy = true
+		tracked.isBusy = true
+		t := task{Watcher: w, file: *tracked, startedAt: w.getTime()}
 		w.mutex.Unlock()
-		isAppend, err := w.runTask(ctx, t)
+		err := t.runAction(ctx)
 		w.mutex.Lock()
-		t.tracked.isBusy = false
-		if ctx.Err() == nil {
-			w.recordResult(t.tracked, isAppend, err)
+		tracked.isBusy, tracked.action = false, actionNone
+		if err == nil {
+			t.recordSuccess(tracked)
+		} else if ctx.Err() == nil {
+			t.recordFailure(tracked, err)
 		}
 	}
 	queue.workerCount--
 }
 
-// runTask reports whether it accepted a version that extends the previous one.
-func (w *Watcher) runTask(ctx context.Context, t task) (isAppend bool, err error) {
-	if t.isRemoval || t.latest != nil && t.Expected.Size() > t.latest.SizeBytes {
-		hasPrefix, err := stationstore.MatchPrefix(ctx, w.options.FS, t.Request, t.latest)
-		if err != nil {
-			return false, err
-		}
-		if t.isRemoval && hasPrefix {
-			return false, w.removeSource(t)
-		}
-		isAppend = hasPrefix
-	}
-	result, err := w.options.Station.Accept(ctx, t.Request)
-	if err == nil {
-		w.options.Logger.Debug("accepted a watched file", "path", t.Path, "file_id", result.ID, "size_bytes", result.SizeBytes)
-	}
-	return isAppend, err
+// task is one run of a file's action.
+type task struct {
+	*Watcher
+	file      trackedFile // a copy
+	startedAt time.Duration
+
+	// The results.
+	version      *stationstore.File // has the file's content; nil if the task read nothing or removed the file
+	isAppend     bool
+	isNew        bool
+	isUnfinished bool
 }
 
-// removeSource deletes a file whose content was just found equal to t.latest, unless another file
-// has taken its name meanwhile.
-func (w *Watcher) removeSource(t task) error {
-	info, err := w.options.FS.Lstat(t.SourcePath)
+func (t *task) runAction(ctx context.Context) error {
+	request := stationstore.Request{
+		FS: t.source, SourcePath: t.getSourcePath(t.file.relativePath), Path: t.getDeliveredPath(t.file.relativePath),
+		Priority: t.file.priority, IsGrowing: t.file.action == actionSnapshot,
+	}
+	_, request.LossTolerance = applyRules(t.rules, t.file.relativePath)
+	info, err := t.source.Lstat(request.SourcePath)
 	if err != nil {
 		return err
 	}
-	if !t.latest.MatchesAttributes(info) {
+	if !request.IsGrowing && computeFingerprint(t.file.relativePath, vfs.GetStamp(info), t.file.isFAT) != t.file.fingerprint {
 		return stationstore.ErrChanged
 	}
-	if err := w.options.FS.Remove(t.SourcePath); err != nil {
-		return fmt.Errorf("accepted as %s, but remove_when=%q failed: %w", t.latest.ID, w.options.RemoveWhen, err)
+	request.Expected = info
+	t.isUnfinished = request.IsGrowing || t.probeWriter(request.SourcePath) == writerPresent
+	if t.isUnfinished && !t.file.isWaiting && t.startedAt-t.file.waitingSince < t.options.GetMaxDelay() {
+		return nil
 	}
-	w.options.Logger.Info("removed a watched file", "source_path", t.SourcePath, "file_id", t.latest.ID)
+	latest, err := t.options.Station.GetLatest(request.Path)
+	if err != nil {
+		return err
+	}
+	if latest != nil && (t.file.isLikelyAccepted || info.Size() > latest.SizeBytes) {
+		if t.isAppend, err = stationstore.MatchPrefix(ctx, t.source, request, latest); err != nil {
+			return err
+		}
+	}
+	switch isSame := t.isAppend && latest.MatchesAttributes(info); {
+	case isSame && t.file.action == actionRemove && !t.isUnfinished && t.isRemovable(latest.State):
+		return t.removeFile(info, latest)
+	case isSame:
+		t.version = latest
+		return nil
+	}
+	result, err := t.options.Station.Accept(ctx, request)
+	if err == nil {
+		t.version, t.isNew = &result.File, true
+		t.options.Logger.Debug("accepted a watched file", "path", request.Path, "file_id", result.ID, "size_bytes", result.SizeBytes)
+	}
+	return err
+}
+
+func (t *task) removeFile(verified fs.FileInfo, latest *stationstore.File) error {
+	switch err := t.removeSource(t.file.relativePath, verified); {
+	case errors.Is(err, errHasWriter):
+		t.isUnfinished = true
+	case err != nil:
+		return fmt.Errorf("accepted as %s, but remove_when=%q keeps it: %w", latest.ID, t.options.RemoveWhen, err)
+	default:
+		t.options.Logger.Info("removed a watched file", "source_path", t.getSourcePath(t.file.relativePath), "file_id", latest.ID)
+	}
 	return nil
 }
 
-// recordResult updates tracked after a task. The caller holds w.mutex.
-func (w *Watcher) recordResult(tracked *trackedFile, isAppend bool, err error) {
-	switch {
-	case err == nil && isAppend:
-		tracked.State, tracked.appendCount = "", tracked.appendCount+1
-	case err == nil:
-		tracked.State, tracked.appendCount = "", 0
-	case errors.Is(err, stationstore.ErrChanged):
-		tracked.State, tracked.Reason = StateChanging, ""
-	case errors.Is(err, piece.ErrQuotaExceeded):
-		tracked.State, tracked.Reason = StateRefused, err.Error()
-	default:
-		if tracked.State != StateFailed && !errors.Is(err, fs.ErrNotExist) {
-			w.options.Logger.Warn("cannot process a watched file", "path", tracked.Path, "error", err)
+// recordSuccess requires w.mutex.
+func (t *task) recordSuccess(tracked *trackedFile) {
+	before := tracked.timers
+	tracked.state, tracked.reason = "", ""
+	tracked.isUnfinished = t.isUnfinished
+	if t.version != nil {
+		t.saveVerification(t.file.fingerprint, verification{digest: shortenDigest(t.version.SHA256), isVolatile: tracked.isFAT})
+		tracked.isWaiting, tracked.waitingSince, tracked.tornCount = false, t.startedAt, 0
+	}
+	if t.isNew {
+		t.totals.newDataAt = max(t.totals.newDataAt, tracked.changedAt)
+		tracked.appendCount = 0
+		if t.isAppend {
+			tracked.appendCount = min(before.appendCount+1, maxSettleDoublings)
 		}
-		tracked.State, tracked.Reason = StateFailed, err.Error()
-		tracked.retryAt = w.options.Clock.Uptime() + failureRetryDelay
+	}
+	mayRemove := t.isRemovable(stationstore.StateDelivered)
+	if t.isUnfinished && mayRemove && t.startedAt-tracked.changedAt >= t.options.GetMaxDelay() {
+		tracked.state, tracked.reason = StateFailed, fmt.Sprintf("accepted, but remove_when=%q keeps it: %v", t.options.RemoveWhen, errHasWriter)
+	}
+	if tracked.timers != before {
+		t.saveTimers(tracked)
+	}
+	if !mayRemove && !tracked.needsTracking() {
+		delete(t.files, tracked.relativePath)
+	}
+}
+
+// recordFailure requires w.mutex.
+func (t *task) recordFailure(tracked *trackedFile, err error) {
+	tracked.tornCount = 0
+	switch {
+	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot:
+		tracked.tornCount = min(t.file.tornCount+1, maxSettleDoublings)
+		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, scanPauseFactor*(t.getTime()-t.startedAt))
+		if tracked.tornCount >= maxTornCount {
+			tracked.state, tracked.reason = StateFailed, err.Error()
+		}
+	case errors.Is(err, stationstore.ErrChanged):
+		tracked.state, tracked.reason = StateChanging, ""
+	case errors.Is(err, piece.ErrQuotaExceeded):
+		tracked.state, tracked.reason = StateRefused, piece.ErrQuotaExceeded.Error()
+		t.reasonCount++
+		if t.reasonCount <= maxReasonCount {
+			tracked.reason = err.Error()
+		}
+	default:
+		if tracked.state != StateFailed && !errors.Is(err, fs.ErrNotExist) {
+			t.options.Logger.Warn("cannot process a watched file", "path", t.getDeliveredPath(tracked.relativePath), "error", err)
+		}
+		tracked.state, tracked.reason = StateFailed, err.Error()
+		tracked.retryAt = t.getTime() + failureRetryDelay
 	}
 }

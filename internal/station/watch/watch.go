@@ -1,18 +1,24 @@
-// Package watch offers the files of a directory to the station once they have stopped changing.
+// Package watch offers the files of a directory to the station.
+//
+// Two definitions decide everything that it does:
+//   - Identity. A file is accepted if its content was compared with the station's newest version of
+//     its path, and its [vfs.Stamp] has not changed since.
+//   - Completion. A file is finished if its stamp has lasted for the settle time and no process has
+//     it open for writing. Silence is enough to send a file, but only a lease can justify its removal.
 //
 // It polls, because no event proves that a file is complete, and network file systems send none.
-// It stores nothing: the station already knows the newest accepted version of every path.
+// journal/watched-directories.md has the alternatives.
 package watch
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"hash/maphash"
 	"io/fs"
 	"log/slog"
+	"path"
+	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -35,13 +41,17 @@ type Station interface {
 	GetLatest(path string) (*stationstore.File, error)
 }
 
-// Options configures [New].
+// Options configures [New]. Every field is required.
 type Options struct {
 	// Watch is validated, and its directory is absolute.
 	config.Watch
 	DefaultLossTolerance int
 	// ExcludedDirectories are never entered. They are the node's own, with its keys and its spool.
 	ExcludedDirectories []fs.FileInfo
+	// StateDirectory exists, and receives the watcher's state file.
+	StateDirectory string
+	// GetRestoredAt returns when the station's store was found restored or replaced, or zero.
+	GetRestoredAt func() time.Time
 
 	Station Station
 	FS      vfs.FS
@@ -49,123 +59,78 @@ type Options struct {
 	Logger  *slog.Logger
 }
 
-// State is why a file is not accepted.
-type State string
-
-// The states of a [File].
-const (
-	// StateChanging: the file has not stayed unchanged for its settle time, or is being copied.
-	StateChanging State = "changing"
-	// StateRefused: the station has no space. The file is offered again.
-	StateRefused State = "refused"
-	// StateFailed: reading, accepting or removing the file failed. It is tried again.
-	StateFailed State = "failed"
-	// StateIgnored: the path matches an ignore pattern, or is not a regular file.
-	StateIgnored State = "ignored"
-)
-
-// File is a path in the watched directory that is not accepted in its present form.
-type File struct {
-	// Path is the name under which the file would be delivered.
-	Path      string
-	SizeBytes int64
-	ModTime   time.Time
-	State     State
-	Reason    string
-}
-
 // Watcher watches one directory. Its exported methods are safe for concurrent use.
 type Watcher struct {
 	options     Options
 	rules       []rule
 	ignoreRules []rule
+	source      *timeoutFS // for every access to the watched directory
+	workers     sync.WaitGroup
+	// removals has the relative paths to which removals in progress have renamed their files.
+	removals sync.Map
 
-	// These fields belong to the scanning goroutine.
-	scanNumber int
-	hashSeed   maphash.Seed
-	// finished has a hash of the path and attributes of each file that needs nothing more, which
-	// saves a read of the history per file and scan. The value is the last scan that saw the file.
-	finished map[uint64]int
-	workers  sync.WaitGroup
-
-	mutex        sync.Mutex
-	files        map[string]*trackedFile // by relative path; every file that is not finished
-	queue        workQueue
-	urgentQueue  workQueue // separate, so that large files cannot occupy every worker
+	// mutex guards the remaining fields. It is never held during an access to the watched directory.
+	mutex sync.Mutex
+	state
+	scanNumber   uint32
 	directoryErr error
+	// reasonCount is the number of refusals since the last scan.
+	reasonCount int
+	// Each queue has its own workers, so that less important files cannot occupy them all.
+	urgentQueue, queue, archiveQueue workQueue
 }
 
-// New returns a watcher that starts with [Watcher.Run].
+// New returns a watcher that starts with [Watcher.Run]. It does not access the watched directory.
 func New(options Options) (*Watcher, error) {
-	lastRule := config.WatchRule{Priority: options.Priority, LossTolerance: cmp.Or(options.LossTolerance, &options.DefaultLossTolerance)}
-	rules, rulesErr := parseRules(append(slices.Clone(options.Rules), lastRule))
+	lastRule := config.WatchRule{Pattern: "*", Priority: options.Priority, LossTolerance: cmp.Or(options.LossTolerance, &options.DefaultLossTolerance)}
+	rules, rulesErr := parseRules(&options.Watch, append(slices.Clone(options.Rules), lastRule))
 	var ignored []config.WatchRule
 	for _, pattern := range options.ListIgnorePatterns() {
 		ignored = append(ignored, config.WatchRule{Pattern: pattern})
 	}
-	ignoreRules, ignoreErr := parseRules(ignored)
+	ignoreRules, ignoreErr := parseRules(&options.Watch, ignored)
 	if err := errors.Join(rulesErr, ignoreErr); err != nil {
 		return nil, err
 	}
-	return &Watcher{
-		options: options, rules: rules, ignoreRules: ignoreRules, hashSeed: maphash.MakeSeed(),
-		finished: map[uint64]int{}, files: map[string]*trackedFile{},
-	}, nil
+	w := &Watcher{
+		options: options, rules: rules, ignoreRules: ignoreRules, source: newTimeoutFS(options.FS),
+		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
+		queue:        workQueue{maxWorkerCount: maxWorkerCount},
+		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
+	}
+	w.loadState()
+	return w, nil
 }
 
-// Run scans and offers files until ctx ends. It is called once.
+// Run scans and offers files until ctx ends. It is called once, and returns even if the watched file
+// system does not respond.
 func (w *Watcher) Run(ctx context.Context) {
+	defer w.closeState()
 	defer w.workers.Wait()
-	interval := min(max(w.options.GetSettleTime()/4, minScanInterval), maxScanInterval)
+	context.AfterFunc(ctx, w.source.stopWaiting)
 	for {
-		start := time.Now()
+		start, timeoutCount := time.Now(), w.source.timeoutCount.Load()
 		w.scanTree(ctx)
+		pause := w.getScanInterval()
+		if w.source.timeoutCount.Load() == timeoutCount { // a timeout says nothing about the size of the tree
+			pause = max(pause, scanPauseFactor*time.Since(start))
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(max(interval, scanPauseFactor*time.Since(start))):
+		case <-time.After(pause):
 		}
 	}
 }
 
-// ListFiles returns the files that are not accepted, in the order of their paths.
-func (w *Watcher) ListFiles() []File {
-	var files []File
-	w.mutex.Lock()
-	for _, tracked := range w.files {
-		if tracked.State != "" {
-			files = append(files, tracked.File)
-		}
-	}
-	w.mutex.Unlock()
-	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
-	return files
+func (w *Watcher) getScanInterval() time.Duration {
+	return min(max(w.options.GetSettleTime()/4, minScanInterval), maxScanInterval)
 }
 
-// Summary counts the results of [Watcher.ListFiles].
-type Summary struct {
-	Directory  string
-	FileCounts map[State]int
-	// OldestRefused is the earliest modification time of a refused file.
-	OldestRefused time.Time
-	// Err is why the last scan could not read the directory itself.
-	Err error
+func (w *Watcher) getSourcePath(relativePath string) string {
+	return filepath.Join(w.options.Directory, relativePath)
 }
 
-// GetSummary returns the watcher's present state.
-func (w *Watcher) GetSummary() Summary {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	summary := Summary{Directory: w.options.Directory, FileCounts: map[State]int{}, Err: w.directoryErr}
-	for _, tracked := range w.files {
-		if tracked.State != "" {
-			summary.FileCounts[tracked.State]++
-		}
-		if tracked.State == StateRefused {
-			if summary.OldestRefused.IsZero() || tracked.ModTime.Before(summary.OldestRefused) {
-				summary.OldestRefused = tracked.ModTime
-			}
-		}
-	}
-	return summary
+func (w *Watcher) getDeliveredPath(relativePath string) string {
+	return path.Join(w.options.GetPrefix(), relativePath)
 }

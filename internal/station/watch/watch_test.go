@@ -2,114 +2,24 @@ package watch
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
+	"fmt"
 	"io/fs"
-	"log/slog"
-	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
+	"runtime"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
-	"courier/internal/config"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	stationstore "courier/internal/station/store"
-	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
-
-// fixture is a watcher of a temporary directory, and that watcher's station and clock.
-type fixture struct {
-	*Watcher
-	t      *testing.T
-	uptime time.Duration
-
-	stationMutex  sync.Mutex
-	acceptErr     error
-	latest        map[string]*stationstore.File
-	requests      map[string]stationstore.Request
-	acceptedSizes []int
-}
-
-// newFixture takes the keys of a [[watch]] table. Delivered paths have no prefix.
-func newFixture(t *testing.T, keys string) *fixture {
-	settings, err := config.Parse("test.toml", []byte("[[watch]]\nprefix = '.'\ndirectory = '"+t.TempDir()+"'\n"+keys))
-	requireNoError(t, err)
-	f := &fixture{t: t, uptime: time.Hour, latest: map[string]*stationstore.File{}, requests: map[string]stationstore.Request{}}
-	f.Watcher, err = New(Options{Watch: settings.Watches[0], DefaultLossTolerance: 2,
-		Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(t, err)
-	return f
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func (f *fixture) Now() time.Time        { return time.Unix(0, 0).Add(f.uptime) }
-func (f *fixture) Uptime() time.Duration { return f.uptime }
-
-func (f *fixture) GetLatest(path string) (*stationstore.File, error) {
-	f.stationMutex.Lock()
-	defer f.stationMutex.Unlock()
-	return f.latest[path], nil
-}
-
-func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stationstore.Result, error) {
-	f.stationMutex.Lock()
-	defer f.stationMutex.Unlock()
-	content, err := os.ReadFile(request.SourcePath)
-	if err := errors.Join(err, f.acceptErr); err != nil {
-		return stationstore.Result{}, err
-	}
-	file := stationstore.File{Entry: history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}}
-	f.latest[request.Path], f.requests[request.Path] = &file, request
-	f.acceptedSizes = append(f.acceptedSizes, len(content))
-	return stationstore.Result{File: file}, nil
-}
-
-func (f *fixture) writeFile(relativePath, content string) string {
-	path := filepath.Join(f.options.Directory, relativePath)
-	requireNoError(f.t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700),
-		os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, f.Now(), f.Now())))
-	return path
-}
-
-// advanceMinutes scans now and after each minute.
-func (f *fixture) advanceMinutes(minuteCount int) {
-	for minute := range minuteCount + 1 {
-		f.uptime += time.Duration(min(minute, 1)) * time.Minute
-		f.scanTree(context.Background())
-		f.workers.Wait()
-	}
-}
-
-func (f *fixture) requireAccepted(expectedSizes ...int) {
-	f.t.Helper()
-	if !slices.Equal(f.acceptedSizes, expectedSizes) {
-		f.t.Fatalf("accepted sizes = %v, expected %v", f.acceptedSizes, expectedSizes)
-	}
-}
-
-func (f *fixture) requireStates(expected map[string]State) {
-	f.t.Helper()
-	states := map[string]State{}
-	for _, file := range f.ListFiles() {
-		states[file.Path] = file.State
-	}
-	if !maps.Equal(states, expected) {
-		f.t.Fatalf("states = %v, expected %v", states, expected)
-	}
-}
 
 func TestFileIsAcceptedOnceAfterItsSettleTime(t *testing.T) {
 	f := newFixture(t, `settle_time = "3m"`)
@@ -225,6 +135,7 @@ func TestOnlyAnUnchangedFileIsRemoved(t *testing.T) {
 		{"delivered", stationstore.StateDelivered, false, true},
 		{"delivered", stationstore.StateDelivered, true, false},
 	} {
+		requireLeases(t)
 		f := newFixture(t, "remove_when = '"+test.removeWhen+"'")
 		path := f.writeFile("a", "old")
 		f.advanceMinutes(1)
@@ -233,7 +144,7 @@ func TestOnlyAnUnchangedFileIsRemoved(t *testing.T) {
 		if test.isRewritten {
 			requireNoError(t, errors.Join(os.WriteFile(path, []byte("new"), 0), os.Chtimes(path, file.ModTime, file.ModTime)))
 		}
-		f.advanceMinutes(2)
+		f.advanceMinutes(3)
 		if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) != test.isRemovalExpected || (f.latest["a"] != file) != test.isRewritten {
 			t.Errorf("%+v: Stat error %v, accepted sizes %v", test, err, f.acceptedSizes)
 		}
@@ -251,4 +162,261 @@ func TestMissingDirectoryIsReportedAndNotCreated(t *testing.T) {
 	f.advanceMinutes(1)
 	requireNoError(t, f.GetSummary().Err)
 	f.requireAccepted(1)
+}
+
+func TestNewContentWithTheSameSizeAndTimeIsSent(t *testing.T) {
+	for _, isRenamed := range []bool{false, true} {
+		for _, isRestarted := range []bool{false, true} {
+			f := newFixture(t, "")
+			path := f.writeFile("a", "old")
+			f.advanceMinutes(1)
+			f.latest["a"].State = stationstore.StateDelivered
+			f.advanceMinutes(1)
+			f.forgeFile(path, "new", isRenamed)
+			if isRestarted {
+				f.restartWatcher(0)
+			}
+			f.advanceMinutes(2)
+			f.requireAccepted(3, 3)
+		}
+	}
+}
+
+func TestUnchangedFileIsReadAgainOnlyWithoutTheStateFile(t *testing.T) {
+	f := newFixture(t, "")
+	path := f.writeFile("a", "old")
+	f.advanceMinutes(2)
+	f.latest["a"].State = stationstore.StateExpired
+	var isRead atomic.Bool
+	f.options.FS = vfs.Inject(vfs.OS, func(op vfs.Op, accessedPath string) error {
+		isRead.CompareAndSwap(false, op == vfs.OpRead && accessedPath == path)
+		return nil
+	})
+	for _, isStateLost := range []bool{false, true} {
+		if isStateLost {
+			requireNoError(t, os.WriteFile(f.getStatePath(), []byte("damaged"), 0))
+		}
+		f.restartWatcher(0)
+		f.advanceMinutes(2)
+		f.requireAccepted(3)
+		f.requireStates(nil)
+		if isRead.Load() != isStateLost {
+			t.Errorf("file read = %t with state lost = %t", isRead.Load(), isStateLost)
+		}
+	}
+}
+
+func TestWaitingTimeSurvivesPowerCuts(t *testing.T) {
+	for name, test := range map[string]struct {
+		wallClockStep time.Duration
+		bootCount     int
+	}{
+		"real-time clock":           {24 * time.Hour, 2},
+		"clock that resets at boot": {-time.Minute, 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, "settle_time = '3m'\nmax_delay = '8m'")
+			f.writeFile("photo", "1")
+			for boot := range test.bootCount {
+				f.writeFile("log", strings.Repeat("x", boot+1))
+				f.advanceMinutes(1)
+				f.restartWatcher(test.wallClockStep)
+			}
+			if f.latest["photo"] == nil || f.latest["log"] == nil {
+				t.Errorf("accepted %v in %d boots, expected photo and log", f.latest, test.bootCount)
+			}
+		})
+	}
+}
+
+func generateContent(seed byte, sizeBytes int) string {
+	content := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8([32]byte{seed}).Read(content)
+	return string(content)
+}
+
+func TestOverwrittenFramesArriveOrAreCounted(t *testing.T) {
+	const frameCount = 8
+	for _, sizeStep := range []int{0, 100, -100} {
+		f := newFixture(t, "settle_time = '2m'")
+		for frame := range frameCount {
+			f.writeFile("snapshot.jpg", generateContent(byte(frame), 20_000+frame*sizeStep))
+			f.advanceMinutes(1)
+		}
+		f.restartWatcher(0)
+		if summary := f.GetSummary(); len(f.acceptedSizes) != frameCount-1 || summary.MissedCount != 1 || summary.MissedPath != "snapshot.jpg" {
+			t.Errorf("size step %d: %d of %d frames accepted, summary %+v; expected only the first to be missed",
+				sizeStep, len(f.acceptedSizes), frameCount, summary)
+		}
+	}
+}
+
+func TestFileInProgressIsNotTakenForAFrame(t *testing.T) {
+	content := generateContent(0, 40_000)
+	for name, getContent := range map[string]func(step int) string{
+		"appended":         func(step int) string { return content[:step*10_000] },
+		"header rewritten": func(step int) string { return fmt.Sprint(step) + content[:step*1000] },
+		"preallocated":     func(step int) string { return content[:step*10_000] + strings.Repeat("\x00", 40_000-step*10_000) },
+	} {
+		f := newFixture(t, "settle_time = '2m'")
+		for step := range 5 {
+			f.writeFile("a", getContent(step))
+			f.advanceMinutes(1)
+		}
+		if missedCount := f.GetSummary().MissedCount; missedCount > 0 || len(f.acceptedSizes) > 0 {
+			t.Errorf("%s: %d missed, accepted sizes %v; expected none", name, missedCount, f.acceptedSizes)
+		}
+	}
+}
+
+func TestPurgedFileIsMissedAndRotatedFileIsNot(t *testing.T) {
+	f := newFixture(t, "")
+	f.acceptErr = piece.ErrQuotaExceeded
+	purgedPath, rotatedPath := f.writeFile("purged", "1"), f.writeFile("log", "first day")
+	f.advanceMinutes(1)
+	requireNoError(t, os.Rename(rotatedPath, rotatedPath+".1"))
+	f.writeFile("log", "next")
+	requireNoError(t, os.Remove(purgedPath))
+	f.advanceMinutes(1)
+	if summary := f.GetSummary(); summary.MissedCount != 1 || summary.MissedPath != "purged" {
+		t.Errorf("summary = %+v, expected only the purged file to be missed", summary)
+	}
+}
+
+func TestSpoiledCopiesBackOffAndAreReported(t *testing.T) {
+	f := newFixture(t, "settle_time = '2m'\nmax_delay = '2m'")
+	f.acceptErr = stationstore.ErrChanged
+	for minute := range 60 {
+		f.writeFile("a", strings.Repeat("x", minute+1))
+		f.advanceMinutes(1)
+	}
+	f.requireStates(map[string]State{"a": StateFailed})
+	if f.attemptCount > 5 {
+		t.Errorf("%d copies in an hour, expected at most 5", f.attemptCount)
+	}
+	f.acceptErr = nil
+	f.advanceMinutes(2)
+	f.requireAccepted(60)
+}
+
+func TestUnreachableDataIsAnException(t *testing.T) {
+	for name, hideData := range map[string]func(f *fixture) error{
+		"link to a directory": func(f *fixture) error { return os.Symlink(f.t.TempDir(), f.getSourcePath("2027")) },
+		"dangling link":       func(f *fixture) error { return os.Symlink("../missing", f.getSourcePath("2027")) },
+		"never mounted":       func(*fixture) error { return nil },
+		"unmounted": func(f *fixture) error {
+			f.writeFile("a", "1")
+			f.advanceMinutes(1)
+			f.restartWatcher(0)
+			return errors.Join(os.Rename(f.options.Directory, f.options.Directory+"-disk"), os.Mkdir(f.options.Directory, 0o700))
+		},
+	} {
+		f := newFixture(t, "")
+		requireNoError(t, hideData(f))
+		f.advanceMinutes(1)
+		if exceptions := f.ListExceptions(10); len(exceptions) != 1 || exceptions[0].State != StateFailed {
+			t.Errorf("%s: exceptions = %+v, expected one failure", name, exceptions)
+		}
+	}
+}
+
+func TestEmptiedDirectoryIsHealthy(t *testing.T) {
+	f := newFixture(t, "")
+	path := f.writeFile("a", "1")
+	f.advanceMinutes(1)
+	requireNoError(t, os.Remove(path))
+	f.advanceMinutes(5)
+	requireNoError(t, f.GetSummary().Err)
+}
+
+func TestHungFileSystemIsReportedAndRecovers(t *testing.T) {
+	for _, hungOp := range []vfs.Op{vfs.OpStat, vfs.OpReadDir, vfs.OpOpen, vfs.OpRead} {
+		f := newFixture(t, "")
+		f.writeFile("a", "1")
+		resume := f.hangOperation(hungOp)
+		f.source.timeout = 20 * time.Millisecond
+		f.advanceMinutes(1)
+		if exceptions := f.ListExceptions(10); len(exceptions) == 0 || !strings.Contains(exceptions[0].Reason, errNoResponse.Error()) {
+			t.Errorf("hung %s: exceptions = %+v, expected %q", hungOp, exceptions, errNoResponse)
+		}
+		resume()
+		f.source.timeout = operationTimeout
+		for len(f.acceptedSizes) == 0 { // the abandoned calls return concurrently
+			f.advanceMinutes(1)
+		}
+	}
+}
+
+func TestRunReturnsWhileTheFileSystemHangs(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, "")
+	defer f.hangOperation(vfs.OpStat)()
+	f.source.timeout = 24 * time.Hour
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	f.Run(ctx)
+	if f.source.timeoutCount.Load() == 0 {
+		t.Error("no operation was abandoned")
+	}
+}
+
+func TestGrownFileIsUnacceptedAndIdleDirectoryIsReported(t *testing.T) {
+	f := newFixture(t, "max_idle_time = '10m'")
+	f.writeFile("a", "123")
+	f.advanceMinutes(1)
+	f.writeFile("a", "12345")
+	f.advanceMinutes(0)
+	if summary, exceptions := f.GetSummary(), f.ListExceptions(10); summary.UnacceptedBytes != 2 || len(exceptions) != 1 {
+		t.Errorf("summary %+v and exceptions %+v, expected 2 unaccepted bytes in one file", summary, exceptions)
+	}
+	for _, isIdle := range []bool{false, true} {
+		f.advanceMinutes(6)
+		f.restartWatcher(0)
+		f.advanceMinutes(0)
+		if summary := f.GetSummary(); summary.IsIdle != isIdle || summary.UnacceptedBytes != 0 {
+			t.Errorf("summary = %+v, expected IsIdle = %t and no unaccepted bytes", summary, isIdle)
+		}
+	}
+}
+
+func TestArchiveOfAReplacedStoreWaitsBehindNewData(t *testing.T) {
+	f := newFixture(t, "priority = 'urgent'")
+	f.wallOffset = time.Since(f.Now())
+	f.writeFile("old", "1")
+	f.uptime += time.Minute
+	f.restoredAt = f.Now()
+	f.writeFile("new", "1")
+	f.advanceMinutes(1)
+	if old, recent := f.requests["old"].Priority, f.requests["new"].Priority; old != manifest.PriorityBulk || recent != manifest.PriorityUrgent {
+		t.Errorf("priorities = %s for the old file and %s for the new, expected bulk and urgent", old, recent)
+	}
+}
+
+func measureLiveHeap() int64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // empties the pools
+	runtime.ReadMemStats(&statistics)
+	return int64(statistics.HeapAlloc)
+}
+
+func TestMemoryPerFileIsBounded(t *testing.T) {
+	const fileCount, maxWaitingBytes, maxAcceptedBytes = 2000, 400, 80
+	f := newFixture(t, "")
+	for index := range fileCount {
+		f.writeFile(fmt.Sprintf("2027/%02d/XX.STA..HHZ.D.2027.%04d", index%50, index), "")
+	}
+	for _, test := range []struct {
+		acceptErr error
+		maxBytes  int64
+	}{{piece.ErrQuotaExceeded, maxWaitingBytes}, {nil, maxAcceptedBytes}} {
+		f.acceptErr = test.acceptErr
+		f.advanceMinutes(2)
+		heapBytes := measureLiveHeap()
+		f.options.StateDirectory = t.TempDir()
+		f.restartWatcher(0)
+		if bytesPerFile := (heapBytes - measureLiveHeap()) / fileCount; bytesPerFile > test.maxBytes {
+			t.Errorf("%d bytes per file with accept error %v, expected at most %d", bytesPerFile, test.acceptErr, test.maxBytes)
+		}
+	}
 }

@@ -1,0 +1,158 @@
+package watch
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"courier/internal/config"
+	"courier/internal/fleet"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+)
+
+// fixture is a watcher of a temporary directory, and that watcher's station and clock.
+type fixture struct {
+	*Watcher
+	t          *testing.T
+	uptime     time.Duration
+	wallOffset time.Duration
+	restoredAt time.Time
+
+	stationMutex  sync.Mutex
+	attemptCount  int
+	acceptErr     error
+	latest        map[string]*stationstore.File
+	requests      map[string]stationstore.Request
+	acceptedSizes []int
+}
+
+// newFixture takes the keys of a [[watch]] table. Delivered paths have no prefix.
+func newFixture(t *testing.T, keys string) *fixture {
+	settings, err := config.Parse("test.toml", []byte("[[watch]]\nprefix = '.'\ndirectory = '"+t.TempDir()+"'\n"+keys))
+	requireNoError(t, err)
+	f := &fixture{t: t, uptime: time.Hour, latest: map[string]*stationstore.File{}, requests: map[string]stationstore.Request{}}
+	f.Watcher, err = New(Options{Watch: settings.Watches[0], DefaultLossTolerance: 2,
+		StateDirectory: t.TempDir(), GetRestoredAt: func() time.Time { return f.restoredAt },
+		Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	t.Cleanup(func() { f.closeLog() })
+	return f
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (f *fixture) Now() time.Time        { return time.Unix(0, 0).Add(f.wallOffset + f.uptime) }
+func (f *fixture) Uptime() time.Duration { return f.uptime }
+
+func (f *fixture) GetLatest(path string) (*stationstore.File, error) {
+	f.stationMutex.Lock()
+	defer f.stationMutex.Unlock()
+	return f.latest[path], nil
+}
+
+func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stationstore.Result, error) {
+	f.stationMutex.Lock()
+	defer f.stationMutex.Unlock()
+	f.attemptCount++
+	content, err := vfs.ReadFile(request.FS, request.SourcePath)
+	if err := errors.Join(err, f.acceptErr); err != nil {
+		return stationstore.Result{}, err
+	}
+	file := stationstore.File{Entry: history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}}
+	file.AcceptedAt = fleet.ConvertTime(f.Now())
+	f.latest[request.Path], f.requests[request.Path] = &file, request
+	f.acceptedSizes = append(f.acceptedSizes, len(content))
+	return stationstore.Result{File: file}, nil
+}
+
+func (f *fixture) writeFile(relativePath, content string) string {
+	path := filepath.Join(f.options.Directory, relativePath)
+	requireNoError(f.t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700),
+		os.WriteFile(path, []byte(content), 0o600), os.Chtimes(path, f.Now(), f.Now())))
+	return path
+}
+
+// advanceMinutes scans now and after each minute.
+func (f *fixture) advanceMinutes(minuteCount int) {
+	for minute := range minuteCount + 1 {
+		f.uptime += time.Duration(min(minute, 1)) * time.Minute
+		f.scanTree(context.Background())
+		f.workers.Wait()
+	}
+}
+
+func (f *fixture) requireAccepted(expectedSizes ...int) {
+	f.t.Helper()
+	if !slices.Equal(f.acceptedSizes, expectedSizes) {
+		f.t.Fatalf("accepted sizes = %v, expected %v", f.acceptedSizes, expectedSizes)
+	}
+}
+
+func (f *fixture) requireStates(expected map[string]State) {
+	f.t.Helper()
+	states := map[string]State{}
+	for _, file := range f.ListFiles() {
+		states[file.Path] = file.State
+	}
+	if !maps.Equal(states, expected) {
+		f.t.Fatalf("states = %v, expected %v", states, expected)
+	}
+}
+
+// restartWatcher replaces the watcher without a last sync, as a power cut does.
+func (f *fixture) restartWatcher(wallClockStep time.Duration) {
+	f.closeLog()
+	f.wallOffset += f.uptime + wallClockStep
+	f.uptime = 0
+	var err error
+	f.Watcher, err = New(f.options)
+	requireNoError(f.t, err)
+}
+
+// forgeFile gives path other content under the same modification time, by a rename or in place.
+func (f *fixture) forgeFile(path, content string, isRenamed bool) {
+	info, err := os.Stat(path)
+	requireNoError(f.t, err)
+	time.Sleep(20 * time.Millisecond) // older kernels advance the change time once per tick
+	writtenPath := path
+	if isRenamed {
+		writtenPath += ".tmp"
+	}
+	requireNoError(f.t, errors.Join(os.WriteFile(writtenPath, []byte(content), 0o600),
+		os.Chtimes(writtenPath, info.ModTime(), info.ModTime()), os.Rename(writtenPath, path)))
+}
+
+// hangOperation blocks op in the watched directory until resume is called.
+func (f *fixture) hangOperation(hungOp vfs.Op) (resume func()) {
+	resumed, directory := make(chan struct{}), f.options.Directory
+	f.source.FS = vfs.Inject(vfs.OS, func(op vfs.Op, path string) error {
+		if op == hungOp && strings.HasPrefix(path, directory) {
+			<-resumed
+		}
+		return nil
+	})
+	return func() { close(resumed) }
+}
+
+func requireLeases(t *testing.T) {
+	f := newFixture(t, "")
+	if f.probeWriter(f.writeFile("a", "")) != writerAbsent {
+		t.Skip("the temporary directory has no leases")
+	}
+}

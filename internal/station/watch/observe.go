@@ -1,0 +1,149 @@
+package watch
+
+import (
+	"io/fs"
+	"time"
+
+	"courier/internal/format/manifest"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
+)
+
+// archiveCopyTime is the time after a restore in which an operator may copy an archive back.
+const archiveCopyTime = 24 * time.Hour
+
+// observation is what a scan has found out about a regular file.
+type observation struct {
+	info        fs.FileInfo
+	stamp       vfs.Stamp
+	fingerprint fingerprint
+	latest      *stationstore.File // the newest version of the path, or nil
+	isAccepted  bool
+	sample      sample
+	change      change
+}
+
+// scanFile updates the state of a regular file, and adds it to s.due if it needs work.
+func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err error) {
+	o := observation{info: info, stamp: vfs.GetStamp(info)}
+	o.fingerprint = computeFingerprint(relativePath, o.stamp, isFAT)
+	tracked, verified := s.claimFile(relativePath, o.fingerprint)
+	if tracked == nil {
+		return nil
+	}
+	o.latest, err = s.options.Station.GetLatest(s.getDeliveredPath(relativePath))
+	o.isAccepted = o.latest != nil && o.latest.State != stationstore.StateSourceLost && shortenDigest(o.latest.SHA256) == verified.digest
+	isKnown := tracked.fingerprint != 0
+	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
+		s.sampleCount++
+		o.sample, o.change = s.sampleFile(tracked, o.stamp)
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tracked.isBusy, tracked.isFAT = false, isFAT
+	if err != nil {
+		return err
+	}
+	now := s.getTime()
+	s.updateTimers(tracked, &o, now)
+	s.updateAttributes(tracked, &o)
+	isRemovable := o.isAccepted && s.isRemovable(o.latest.State)
+	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
+		s.due = append(s.due, tracked)
+	} else if !isRemovable && !tracked.needsTracking() {
+		delete(s.files, relativePath)
+		verified.isFinal = o.latest.IsSettled()
+		s.verified[o.fingerprint] = verified
+	}
+	return nil
+}
+
+// claimFile marks a file as busy, so that no worker changes it. It returns nil if the file is busy already
+// or needs nothing more.
+func (s *scan) claimFile(relativePath string, current fingerprint) (*trackedFile, verification) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	verified, isVerified := s.verified[current]
+	if isVerified {
+		verified.lastScan = s.scanNumber
+		s.verified[current] = verified
+	}
+	if verified.isFinal {
+		return nil, verified
+	}
+	tracked := s.trackPath(relativePath)
+	if tracked.isBusy {
+		return nil, verified
+	}
+	tracked.isBusy = true
+	return tracked, verified
+}
+
+// updateTimers applies an observation to tracked.timers and tracked.state. The caller holds w.mutex.
+func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Duration) {
+	before, wasTracked := tracked.timers, tracked.needsTracking()
+	if o.fingerprint != tracked.fingerprint {
+		s.recordChange(tracked, o, now)
+	}
+	if !o.isAccepted && !tracked.isWaiting {
+		tracked.waitingSince = now
+	}
+	tracked.isWaiting = !o.isAccepted
+	if tracked.isWaiting && tracked.state == "" {
+		tracked.state, tracked.reason = StateChanging, ""
+	} else if before.isWaiting && !tracked.isWaiting {
+		tracked.state, tracked.reason = "", ""
+	}
+	if now-tracked.changedAt >= s.options.GetMaxDelay() {
+		tracked.appendCount, tracked.isOverwritten = 0, false
+	}
+
+	// A file that changes at every scan is saved when it starts to wait and when it pauses.
+	isStillChanging := before.isWaiting && before.fingerprint != o.fingerprint && before.isOverwritten == tracked.isOverwritten
+	tracked.isSaved = tracked.isSaved && tracked.timers == before
+	if !tracked.isSaved && !isStillChanging && (wasTracked || tracked.needsTracking()) {
+		s.saveTimers(tracked)
+	}
+}
+
+// recordChange starts the settle time of a new fingerprint. The caller holds w.mutex.
+func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Duration) {
+	switch {
+	case o.change == changeOverwritten && tracked.isWaiting:
+		s.overwritten[tracked.inode] = tracked.relativePath
+		tracked.isOverwritten = true
+	case o.change == changeAppended && tracked.sizeBytes > 0 && (tracked.sample.writer != writerPresent || !tracked.isWaiting):
+		tracked.isOverwritten = false // unless the last scan saw a part of a frame
+	}
+	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
+	if o.isAccepted {
+		return
+	}
+	if o.latest == nil || !o.latest.MatchesAttributes(o.info) {
+		s.totals.newDataAt = now
+	}
+	if tracked.tornCount == 0 && tracked.state != StateRefused {
+		tracked.state, tracked.retryAt = "", 0
+	}
+}
+
+// updateAttributes requires w.mutex.
+func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
+	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.stamp.ModTime, o.stamp.Inode
+	tracked.isLikelyAccepted = o.latest != nil && o.latest.State != stationstore.StateSourceLost && o.latest.MatchesAttributes(o.info)
+	tracked.unacceptedBytes = tracked.sizeBytes
+	if o.latest != nil {
+		tracked.latestAcceptedAt = o.latest.AcceptedAt
+		if tracked.isLikelyAccepted || tracked.sizeBytes > o.latest.SizeBytes && !tracked.isOverwritten {
+			tracked.unacceptedBytes -= o.latest.SizeBytes
+		}
+	}
+	// The change time keeps the new files of a camera without a clock from counting as old.
+	tracked.isArchived = o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
+		(o.latest == nil || o.latest.IsSettled() && o.latest.AcceptedAt.UTC().Before(s.restoredAt))
+	tracked.priority, _ = applyRules(s.rules, tracked.relativePath)
+	if tracked.isArchived {
+		tracked.priority = manifest.PriorityBulk
+	}
+}

@@ -1,0 +1,130 @@
+package watch
+
+import (
+	"crypto/sha256"
+	"errors"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"courier/internal/storage/vfs"
+)
+
+func newRemovalFixture(t *testing.T) *fixture {
+	requireLeases(t)
+	return newFixture(t, "remove_when = 'accepted'\nmax_delay = '10m'")
+}
+
+// requireOnlyAccepted checks that content is the newest version of some path, and that no file is left.
+func (f *fixture) requireOnlyAccepted(content string) {
+	f.t.Helper()
+	if entries, err := os.ReadDir(f.options.Directory); err != nil || len(entries) > 0 {
+		f.t.Errorf("directory has %v, %v; expected no entry", entries, err)
+	}
+	for _, file := range f.latest {
+		if file.SHA256 == sha256.Sum256([]byte(content)) {
+			return
+		}
+	}
+	f.t.Errorf("content %q was never accepted", content)
+}
+
+// interceptAside calls hook before the first op on the temporary name of a removal.
+func (f *fixture) interceptAside(interceptedOp vfs.Op, hook func() error) {
+	var once sync.Once
+	f.source.FS = vfs.Inject(vfs.OS, func(op vfs.Op, path string) (err error) {
+		if op == interceptedOp && strings.Contains(path, asidePrefix) {
+			once.Do(func() { err = hook() })
+		}
+		return err
+	})
+}
+
+func TestStalledUploadIsKeptAndReported(t *testing.T) {
+	f := newRemovalFixture(t)
+	upload, err := os.OpenFile(f.writeFile("a", "start"), os.O_WRONLY|os.O_APPEND, 0)
+	requireNoError(t, err)
+	f.advanceMinutes(12)
+	f.requireStates(map[string]State{"a": StateFailed})
+	_, err = upload.WriteString(" and end")
+	requireNoError(t, errors.Join(err, upload.Close()))
+	f.advanceMinutes(6)
+	f.requireOnlyAccepted("start and end")
+}
+
+func TestWriteThroughAMappingIsSent(t *testing.T) {
+	requireLeases(t)
+	f := newFixture(t, "")
+	file, err := os.OpenFile(f.writeFile("a", "---"), os.O_RDWR, 0)
+	requireNoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	requireNoError(t, errors.Join(err, file.Close()))
+	copy(mapping, "old")
+	f.advanceMinutes(3)
+	copy(mapping, "new") // the page is dirty already, so the stamp stays
+	requireNoError(t, syscall.Munmap(mapping))
+	f.advanceMinutes(3)
+	if f.latest["a"].SHA256 != sha256.Sum256([]byte("new")) {
+		t.Error("the second write was not accepted")
+	}
+}
+
+func TestFileThatTakesTheNameDuringARemovalIsSent(t *testing.T) {
+	for _, op := range []vfs.Op{vfs.OpRename, vfs.OpStat, vfs.OpRemove} {
+		f := newRemovalFixture(t)
+		path := f.writeFile("a", "old")
+		replacement := f.writeFile("a.tmp", "new")
+		f.interceptAside(op, func() error { return os.Rename(replacement, path) })
+		f.advanceMinutes(6)
+		f.requireOnlyAccepted("new")
+	}
+}
+
+func TestFileThatIsForgedDuringTheLastHashIsSent(t *testing.T) {
+	for _, isRenamed := range []bool{false, true} {
+		f := newRemovalFixture(t)
+		path := f.writeFile("a", "old")
+		f.advanceMinutes(1)
+		readCount := 0
+		f.source.FS = vfs.Inject(vfs.OS, func(op vfs.Op, _ string) error {
+			if op == vfs.OpRead {
+				readCount++
+				if readCount == 2 { // the test for the end of the file, after the last stat
+					f.forgeFile(path, "new", isRenamed)
+				}
+			}
+			return nil
+		})
+		f.advanceMinutes(6)
+		f.requireOnlyAccepted("new")
+	}
+}
+
+func TestWriterThatOpensDuringARemovalCancelsIt(t *testing.T) {
+	f := newRemovalFixture(t)
+	path := f.writeFile("a", "old")
+	f.interceptAside(vfs.OpStat, func() error {
+		if _, err := os.OpenFile(f.getSourcePath(asidePrefix+"a"), os.O_WRONLY|syscall.O_NONBLOCK, 0); !errors.Is(err, syscall.EWOULDBLOCK) {
+			t.Errorf("open error = %v, expected the lease to delay the writer", err)
+		}
+		return nil
+	})
+	f.advanceMinutes(2)
+	_, err := os.Stat(path)
+	requireNoError(t, err)
+}
+
+func TestInterruptedRemovalLosesNothing(t *testing.T) {
+	for _, name := range []string{"a", strings.Repeat("é", 118)} {
+		f := newRemovalFixture(t)
+		f.writeFile(asidePrefix+name, "renamed before the crash")
+		f.writeFile(name, "written afterwards")
+		f.writeFile(asidePrefix+"b", "alone")
+		f.advanceMinutes(8)
+		for _, content := range []string{"renamed before the crash", "written afterwards", "alone"} {
+			f.requireOnlyAccepted(content)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package watch
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"courier/internal/fleet"
+)
+
+// missedWarningTime is how long a missed file is reported. It exceeds the time that news takes to reach the base.
+const missedWarningTime = 7 * 24 * time.Hour
+
+// State is why a file is not accepted.
+type State string
+
+// The states of a [File].
+const (
+	// StateChanging: the file has not stayed unchanged for its settle time, or is being copied.
+	StateChanging State = "changing"
+	// StateRefused: the station has no space. The file is offered again.
+	StateRefused State = "refused"
+	// StateFailed: reading, accepting or removing the file failed, or the path hides data that cannot
+	// be read. It is tried again.
+	StateFailed State = "failed"
+	// StateIgnored: the path matches an ignore pattern, or is not a regular file.
+	StateIgnored State = "ignored"
+)
+
+// File is a path in the watched directory that is not accepted in its present form.
+type File struct {
+	// Path is the name under which the file would be delivered.
+	Path      string
+	SizeBytes int64
+	ModTime   time.Time
+	State     State
+	Reason    string
+	// UnacceptedSince is the time of the path's newest version, or else when the file was first seen.
+	UnacceptedSince fleet.Time
+}
+
+func (w *Watcher) describeFile(tracked *trackedFile) File {
+	return File{
+		Path: w.getDeliveredPath(tracked.relativePath), SizeBytes: tracked.sizeBytes, ModTime: tracked.modTime,
+		State: tracked.state, Reason: tracked.reason, UnacceptedSince: cmp.Or(tracked.latestAcceptedAt, w.convertTime(tracked.waitingSince)),
+	}
+}
+
+// convertTime returns the wall time of a result of [Watcher.getTime].
+func (w *Watcher) convertTime(event time.Duration) fleet.Time {
+	return fleet.ConvertTime(w.options.Clock.Now().Add(event - w.getTime()))
+}
+
+// ListFiles returns the files that are not accepted, in the order of their paths.
+func (w *Watcher) ListFiles() []File {
+	var files []File
+	w.mutex.Lock()
+	for _, tracked := range w.files {
+		if tracked.state != "" {
+			files = append(files, w.describeFile(tracked))
+		}
+	}
+	w.mutex.Unlock()
+	slices.SortFunc(files, func(a, b File) int { return strings.Compare(a.Path, b.Path) })
+	return files
+}
+
+// ListExceptions returns the files that the base should know of, oldest first: up to maxCount each of the
+// refused, the failed and the changing files. It omits a new file within its ordinary settle time.
+func (w *Watcher) ListExceptions(maxCount int) []File {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	var selected []*trackedFile
+	lateSince := w.getTime() - 2*w.options.GetSettleTime()
+	for _, tracked := range w.files {
+		isGrowing := tracked.latestAcceptedAt != 0 || tracked.waitingSince < min(lateSince, tracked.changedAt)
+		if tracked.state == StateRefused || tracked.state == StateFailed || tracked.state == StateChanging && isGrowing && !tracked.isLikelyAccepted {
+			selected = append(selected, tracked)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *trackedFile) int {
+		return cmp.Or(a.modTime.Compare(b.modTime), strings.Compare(a.relativePath, b.relativePath))
+	})
+	var files []File
+	counts := map[State]int{}
+	for _, tracked := range selected {
+		counts[tracked.state]++
+		if counts[tracked.state] <= maxCount {
+			files = append(files, w.describeFile(tracked))
+		}
+	}
+	if w.directoryErr != nil {
+		files = append(files, File{Path: w.options.GetPrefix(), State: StateFailed, Reason: w.directoryErr.Error()})
+	}
+	return files
+}
+
+// Summary describes a watched directory.
+type Summary struct {
+	Directory, Prefix string
+	// FileCounts counts the results of [Watcher.ListFiles].
+	FileCounts map[State]int
+	// UnacceptedBytes is the data that exists only in the directory.
+	UnacceptedBytes int64
+	// OldestRefused is the earliest modification time of a refused file.
+	OldestRefused time.Time
+	// NewDataAt is when a file last appeared or changed. IsIdle reports that max_idle_time has passed since.
+	NewDataAt fleet.Time
+	IsIdle    bool
+	// MissedCount counts the contents that were seen, and were overwritten or purged before their acceptance.
+	MissedCount int
+	// MissedPath names the last of them, unless that was over a week ago.
+	MissedPath string
+	// Err is why the last scan could not read the directory itself.
+	Err error
+}
+
+// GetSummary returns the watcher's present state.
+func (w *Watcher) GetSummary() Summary {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	summary := Summary{
+		Directory: w.options.Directory, Prefix: w.options.GetPrefix(), FileCounts: map[State]int{},
+		NewDataAt: w.convertTime(w.totals.newDataAt), MissedCount: w.totals.missedCount, Err: w.directoryErr,
+	}
+	summary.IsIdle = w.options.GetMaxIdleTime() > 0 && w.getTime()-w.totals.newDataAt > w.options.GetMaxIdleTime()
+	if w.getTime()-w.totals.missedAt < missedWarningTime {
+		summary.MissedPath = w.totals.missedPath
+	}
+	for _, tracked := range w.files {
+		if tracked.state != "" {
+			summary.FileCounts[tracked.state]++
+		}
+		if tracked.isWaiting {
+			summary.UnacceptedBytes += tracked.unacceptedBytes
+		}
+		if tracked.state == StateRefused && (summary.OldestRefused.IsZero() || tracked.modTime.Before(summary.OldestRefused)) {
+			summary.OldestRefused = tracked.modTime
+		}
+	}
+	return summary
+}

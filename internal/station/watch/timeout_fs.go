@@ -1,0 +1,167 @@
+package watch
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	// operationTimeout exceeds the time that a disk needs to spin up.
+	operationTimeout = 30 * time.Second
+	// stopTimeout lets an operation finish while the daemon stops.
+	stopTimeout = 2 * time.Second
+	// maxAbandonedCount limits the threads that wait for a file system.
+	maxAbandonedCount = 256
+	// maxReadBytes is the part of a read that has to finish within operationTimeout.
+	maxReadBytes = 256 << 10
+)
+
+var errNoResponse = errors.New("the file system does not respond")
+
+// timeoutFS abandons the operations of a watcher that do not return, as on a network share whose server
+// is down. No system call can cancel them, so each runs on its own goroutine.
+type timeoutFS struct {
+	vfs.FS
+	timeout      time.Duration
+	stopped      chan struct{}
+	timeoutCount atomic.Int64
+
+	mutex sync.Mutex
+	// abandoned has the paths whose operation timed out and has not returned. Further ones fail at once.
+	abandoned map[string]bool
+}
+
+func newTimeoutFS(fileSystem vfs.FS) *timeoutFS {
+	return &timeoutFS{FS: fileSystem, timeout: operationTimeout, stopped: make(chan struct{}), abandoned: map[string]bool{}}
+}
+
+// stopWaiting makes every operation time out after stopTimeout from now.
+func (t *timeoutFS) stopWaiting() { time.AfterFunc(stopTimeout, func() { close(t.stopped) }) }
+
+// callWithTimeout returns the result of operation, or an error that wraps errNoResponse. It closes a
+// result that arrives too late.
+func callWithTimeout[Result any](t *timeoutFS, path string, operation func() (Result, error)) (zero Result, _ error) {
+	t.mutex.Lock()
+	isBlocked := t.abandoned[path] || len(t.abandoned) >= maxAbandonedCount
+	t.mutex.Unlock()
+	if isBlocked {
+		return zero, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+	}
+	var result Result
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = operation()
+	}()
+	if t.waitUntilDone(done) {
+		return result, err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.abandoned[path] = true
+	go func() {
+		<-done
+		if closer, isCloser := any(result).(io.Closer); isCloser && err == nil {
+			closer.Close()
+		}
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.abandoned, path)
+	}()
+	return zero, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+}
+
+func (t *timeoutFS) waitUntilDone(done <-chan struct{}) (isDone bool) {
+	timer := time.NewTimer(t.timeout)
+	defer timer.Stop()
+	select {
+	case <-done:
+		return true
+	case <-timer.C:
+	case <-t.stopped:
+	}
+	t.timeoutCount.Add(1)
+	return false
+}
+
+func (t *timeoutFS) runWithTimeout(path string, operation func() error) error {
+	_, err := callWithTimeout(t, path, func() (struct{}, error) { return struct{}{}, operation() })
+	return err
+}
+
+func (t *timeoutFS) Stat(path string) (fs.FileInfo, error) {
+	return callWithTimeout(t, path, func() (fs.FileInfo, error) { return t.FS.Stat(path) })
+}
+
+func (t *timeoutFS) Lstat(path string) (fs.FileInfo, error) {
+	return callWithTimeout(t, path, func() (fs.FileInfo, error) { return t.FS.Lstat(path) })
+}
+
+func (t *timeoutFS) ReadDir(path string) ([]fs.DirEntry, error) {
+	return callWithTimeout(t, path, func() ([]fs.DirEntry, error) { return t.FS.ReadDir(path) })
+}
+
+func (t *timeoutFS) GetSpace(path string) (vfs.Space, error) {
+	return callWithTimeout(t, path, func() (vfs.Space, error) { return t.FS.GetSpace(path) })
+}
+
+func (t *timeoutFS) RenameNoReplace(oldPath, newPath string) error {
+	return t.runWithTimeout(oldPath, func() error { return t.FS.RenameNoReplace(oldPath, newPath) })
+}
+
+func (t *timeoutFS) Remove(path string) error {
+	return t.runWithTimeout(path, func() error { return t.FS.Remove(path) })
+}
+
+func (t *timeoutFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error) {
+	file, err := callWithTimeout(t, path, func() (vfs.File, error) { return t.FS.OpenFile(path, flag, mode) })
+	if err != nil {
+		return nil, err
+	}
+	return &timeoutFile{file, t, path}, nil
+}
+
+// timeoutFile is a file of a [timeoutFS] that is open for reading.
+type timeoutFile struct {
+	vfs.File
+	fileSystem *timeoutFS
+	path       string
+}
+
+func (f *timeoutFile) Stat() (fs.FileInfo, error) {
+	return callWithTimeout(f.fileSystem, f.path, f.File.Stat)
+}
+
+// ReadAt reads into a buffer of its own, which an abandoned read may fill at any later time.
+func (f *timeoutFile) ReadAt(data []byte, offset int64) (totalBytes int, err error) {
+	scratch := buffer.Acquire(min(len(data), maxReadBytes))
+	for totalBytes < len(data) && err == nil {
+		part, partOffset := scratch[:min(len(scratch), len(data)-totalBytes)], offset+int64(totalBytes)
+		var readBytes int
+		readBytes, err = callWithTimeout(f.fileSystem, f.path, func() (int, error) { return f.File.ReadAt(part, partOffset) })
+		totalBytes += copy(data[totalBytes:], part[:readBytes])
+	}
+	if !errors.Is(err, errNoResponse) {
+		buffer.Release(scratch)
+	}
+	return totalBytes, err
+}
+
+// Close returns no error, because nothing was written.
+func (f *timeoutFile) Close() error {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		f.File.Close()
+	}()
+	f.fileSystem.waitUntilDone(done)
+	return nil
+}
