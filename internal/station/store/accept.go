@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"courier/internal/fleet"
@@ -39,6 +40,9 @@ type Request struct {
 	// IsGrowing allows appends during the copy. The station accepts the bytes that the file had when
 	// it was opened, provided that a second read finds them unchanged.
 	IsGrowing bool
+	// IsOutdated, if not nil, reports a version that the file must not be taken for, because the fleet
+	// may know of its expiry or of a later version.
+	IsOutdated func(manifest.FileID) bool
 	// Progress, if not nil, receives the number of bytes read so far.
 	Progress func(readBytes int64)
 }
@@ -84,6 +88,11 @@ func (s *Station) acceptFile(ctx context.Context, request Request) (Result, erro
 		return Result{}, err
 	}
 	defer unlockPath()
+	releaseDescriptor, err := s.acquireDescriptor(ctx, request.Priority)
+	if err != nil {
+		return Result{}, err
+	}
+	defer releaseDescriptor()
 	in, err := openInput(ctx, s.options.FS, request)
 	if err != nil {
 		return Result{}, err
@@ -125,7 +134,7 @@ func (s *Station) lockPath(ctx context.Context, path string) (unlock func(), err
 }
 
 // compareWithLatest sets a.latest and a.lost, and reports whether the input is identical to a
-// latest version that is delivered or has an intact copy.
+// latest version that is delivered, or has an intact copy and at least the requested priority and loss tolerance.
 func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error) {
 	latest, err := s.GetLatest(a.Path)
 	if err != nil || latest == nil {
@@ -139,6 +148,9 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
+	if a.IsOutdated != nil && a.IsOutdated(latest.ID) {
+		return false, nil
+	}
 
 	// Equal attributes prove nothing: cameras reuse names, and FAT timestamps step by 2 s.
 	if a.info.Size() > maxSmallFileBytes {
@@ -148,7 +160,15 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		}
 		defer releaseStream()
 	}
-	return a.matchPrefix(latest)
+	if isDuplicate, err = a.matchPrefix(latest); !isDuplicate || err != nil || latest.State != StatePending {
+		return isDuplicate, err
+	}
+	// A header is signed and relays store it, so a higher priority or loss tolerance needs a new ID.
+	if slices.Index(prioritiesByRank, latest.Priority) < slices.Index(prioritiesByRank, a.Priority) {
+		a.Priority = latest.Priority
+	}
+	a.LossTolerance = max(a.LossTolerance, latest.LossTolerance)
+	return a.Priority == latest.Priority && a.LossTolerance == latest.LossTolerance, nil
 }
 
 // findLostCopy returns a lost version of the input's path that has the input's attributes, or nil.
@@ -170,7 +190,7 @@ func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 
 // storeFile admits the input and copies it.
 func (s *Station) storeFile(a *acceptance) (src *source, err error) {
-	if a.releaseSpace, err = s.reserveSpace(a.info.Size(), a.Priority, a.lost != nil); err != nil {
+	if a.releaseSpace, err = s.reserveSpace(a, a.info.Size()); err != nil {
 		return nil, err
 	}
 	defer func() {

@@ -146,7 +146,10 @@ func TestQuotaKeepsTheUrgentShare(t *testing.T) {
 		priority  manifest.Priority
 		expected  error
 	}{
-		{980, manifest.PriorityBulk, nil},
+		{700, manifest.PriorityNormal, nil},
+		{51, manifest.PriorityBulk, piece.ErrQuotaExceeded},
+		{50, manifest.PriorityBulk, nil},
+		{230, manifest.PriorityNormal, nil},
 		{1, manifest.PriorityNormal, piece.ErrQuotaExceeded},
 		{21, manifest.PriorityUrgent, piece.ErrQuotaExceeded},
 		{20, manifest.PriorityUrgent, nil},
@@ -160,8 +163,8 @@ func TestQuotaKeepsTheUrgentShare(t *testing.T) {
 	}
 	f.acknowledgeFiles(f.acceptRequest(newRequest("0")))
 	f.acceptRequest(newRequest("1"))
-	if usage := f.GetUsage(); usage != (piece.Usage{UsedBytes: 21, QuotaBytes: 1000}) {
-		t.Errorf("GetUsage() = %+v, expected 21 of 1000 bytes", usage)
+	if usage := f.GetUsage(); usage != (piece.Usage{UsedBytes: 351, QuotaBytes: 1000}) {
+		t.Errorf("GetUsage() = %+v, expected 351 of 1000 bytes", usage)
 	}
 }
 

@@ -1,45 +1,112 @@
 package store
 
 import (
+	"path/filepath"
 	"slices"
 	"sync"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/format/wire"
+	"courier/internal/storage/statefile"
 )
 
-// chainCache remembers the digest chains of the last pieces whose transfer was cut, so that
-// resuming one does not idle the link while its prefix is read and hashed again. Element i of a
-// chain is the digest of the first i blocks. It is safe for concurrent use.
+const (
+	chainFileName                  = "chains"
+	chainFormat   statefile.Format = "courier chains 1"
+
+	maxChainCount = 128
+	// maxChainLength exceeds the blocks by which a receiver's prefix can lag the sender.
+	maxChainLength = 256
+	// chainSaveInterval is the number of blocks after which the chain of an unfinished piece is saved.
+	chainSaveInterval = 8
+)
+
+// digestChain has the digests of consecutive prefixes of a piece. The first covers firstBlockCount blocks.
+type digestChain struct {
+	id              piece.ID
+	firstBlockCount int
+	digests         []piece.Digest
+}
+
+func (c *digestChain) countBlocks() int       { return c.firstBlockCount + len(c.digests) - 1 }
+func (c *digestChain) getLast() *piece.Digest { return &c.digests[len(c.digests)-1] }
+
+func (c *digestChain) addBlockHash(hash [32]byte) {
+	c.digests = append(c.digests, *c.getLast())
+	c.getLast().AddBlockHash(hash)
+	if len(c.digests) > maxChainLength {
+		c.digests = c.digests[1:]
+		c.firstBlockCount++
+	}
+}
+
+// chainCache remembers the chains of the last pieces that were sent. Without its chain, resuming a parity
+// piece reads k times its prefix while the link is idle. It is safe for concurrent use.
 type chainCache struct {
 	mutex     sync.Mutex
-	entries   [128]cutChain
-	nextEntry int
+	chains    []digestChain // oldest first
+	isChanged bool
 }
 
-type cutChain struct {
-	id    piece.ID
-	chain []piece.Digest
-}
-
-func (c *chainCache) saveChain(id piece.ID, chain []piece.Digest) {
+func (c *chainCache) addChain(chain digestChain) {
+	if chain.countBlocks() == 0 {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.entries[c.nextEntry] = cutChain{id, chain}
-	c.nextEntry = (c.nextEntry + 1) % len(c.entries)
+	c.chains = slices.DeleteFunc(c.chains, func(other digestChain) bool { return other.id == chain.id })
+	c.chains = append(c.chains[max(len(c.chains)+1-maxChainCount, 0):], chain)
+	c.isChanged = true
 }
 
 // getChain returns a copy of the longest known chain of id that covers at most maxBlockCount blocks.
-func (c *chainCache) getChain(id piece.ID, maxBlockCount int) []piece.Digest {
-	longest := make([]piece.Digest, 1)
-	if maxBlockCount == 0 {
-		return longest
-	}
+func (c *chainCache) getChain(id piece.ID, maxBlockCount int) digestChain {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, entry := range &c.entries {
-		if entry.id == id && len(entry.chain) > len(longest) {
-			longest = entry.chain
+	for _, chain := range c.chains {
+		if chain.id == id && chain.firstBlockCount <= maxBlockCount {
+			chain.digests = slices.Clone(chain.digests[:min(len(chain.digests), maxBlockCount-chain.firstBlockCount+1)])
+			return chain
 		}
 	}
-	return slices.Clone(longest[:min(len(longest), maxBlockCount+1)])
+	return digestChain{id: id, digests: make([]piece.Digest, 1)}
+}
+
+// saveChains writes the cache if it has changed. A failure costs only time, and is not retried.
+func (s *Station) saveChains() {
+	c := &s.chains
+	c.mutex.Lock()
+	chains, isChanged := slices.Clone(c.chains), c.isChanged
+	c.isChanged = false
+	c.mutex.Unlock()
+	if !isChanged {
+		return
+	}
+	body := wire.AppendList(nil, chains, func(b []byte, chain digestChain) []byte {
+		b = wire.AppendUvarint(append(manifest.AppendFileID(b, chain.id.File), chain.id.Index), chain.firstBlockCount)
+		return wire.AppendList(b, chain.digests, func(b []byte, digest piece.Digest) []byte { return append(b, digest[:]...) })
+	})
+	if err := chainFormat.Write(s.options.FS, filepath.Join(s.options.Directory, chainFileName), body); err != nil {
+		s.options.Logger.Debug("digest chains are not saved", "error", err)
+	}
+}
+
+// loadChains leaves the cache empty if its file is missing or damaged.
+func (s *Station) loadChains() {
+	body, _ := chainFormat.Read(s.options.FS, filepath.Join(s.options.Directory, chainFileName))
+	d := wire.NewDecoder(body)
+	chains := wire.ReadBoundedList(d, maxChainCount, func(d *wire.Decoder) digestChain {
+		chain := digestChain{id: piece.ID{File: manifest.ReadFileID(d), Index: d.ReadUint8()}, firstBlockCount: d.ReadInt()}
+		chain.digests = wire.ReadBoundedList(d, maxChainLength, func(d *wire.Decoder) piece.Digest {
+			return piece.Digest(d.ReadFixed(len(piece.Digest{})))
+		})
+		if len(chain.digests) == 0 {
+			d.Failf("chain of piece %s is empty", chain.id)
+		}
+		return chain
+	})
+	if d.Finish() == nil {
+		s.chains.chains = chains
+	}
 }

@@ -135,6 +135,9 @@ func (s *Station) writeSpool(payloads []payload) error {
 	if err != nil {
 		return err
 	}
+	if len(payloads) > 1 {
+		writer.Append(encodeLeadingDirectory(payloads))
+	}
 	for _, p := range payloads {
 		p.source.offset = writer.Offset()
 		writer.Append(p.data)

@@ -150,6 +150,11 @@ func (s *Station) readDirectory(name string) (*spoolFile, error) {
 	}
 	defer reader.Close()
 	directory, err := reader.ReadDirectory()
+	if errors.Is(err, spool.ErrDamaged) || vfs.IsUnreadable(err) {
+		if file := salvageDirectory(name, reader); file != nil {
+			return file, nil
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

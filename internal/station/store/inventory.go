@@ -18,6 +18,8 @@ import (
 type loss struct {
 	reason      string
 	isPermanent bool // false if reading may succeed later
+	// isPayloadDamaged is set once the payload has failed its hash, so that salvage cannot help.
+	isPayloadDamaged bool
 }
 
 // newestSources has the source of each path that has the highest version.
@@ -197,6 +199,7 @@ func (s *Station) handleReadError(src *source, err error) error {
 		s.lostSources[src.ID] = src
 		if isDamaged {
 			s.appendIndexRecord(src.spool)
+			s.salvageRequests.Notify()
 		}
 		s.options.Observer.RemoveSource(src.ID)
 		s.options.Logger.Error("stored copy is lost; send the file again to restore it",

@@ -47,7 +47,9 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	defer s.maintenanceMutex.Unlock()
 	if s.maintenance.callCount++; s.maintenance.callCount%retryIntervalCalls == 0 {
 		s.retryLostSources()
+		s.salvageRequests.Notify()
 	}
+	s.saveChains()
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {

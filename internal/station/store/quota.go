@@ -1,7 +1,9 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
@@ -12,6 +14,8 @@ import (
 const (
 	// urgentShareDivisor keeps 2% of the quota for urgent files.
 	urgentShareDivisor = 50
+	// nonBulkShareDivisor keeps the last quarter of the quota from bulk files.
+	nonBulkShareDivisor = 4
 	// The default of Options.ReserveBytes is 5% of the file system, up to 1 GB.
 	defaultReserveDivisor  = 20
 	maxDefaultReserveBytes = 1e9
@@ -25,11 +29,16 @@ func (s *Station) GetUsage() piece.Usage {
 	return piece.Usage{UsedBytes: s.usedBytes, QuotaBytes: quotaBytes}
 }
 
-func (s *Station) getQuotaBytes(priority manifest.Priority) int64 {
-	if priority == manifest.PriorityUrgent {
-		return s.options.QuotaBytes
+// countAvailableBytes returns the size of the largest file of a priority that the quota admits beside
+// usedBytes. An empty station admits a bulk file above the bulk limit, which could otherwise never travel.
+func (s *Station) countAvailableBytes(priority manifest.Priority, usedBytes int64) int64 {
+	limitBytes := s.options.QuotaBytes
+	if priority == manifest.PriorityBulk && usedBytes > 0 {
+		limitBytes -= limitBytes / nonBulkShareDivisor
+	} else if priority != manifest.PriorityUrgent {
+		limitBytes -= limitBytes / urgentShareDivisor
 	}
-	return s.options.QuotaBytes - s.options.QuotaBytes/urgentShareDivisor
+	return limitBytes - usedBytes
 }
 
 // measureSpareDisk returns the free space of the file system above the reserve, which is negative
@@ -47,39 +56,48 @@ func (s *Station) measureSpareDisk() (int64, error) {
 	return space.FreeBytes - reserveBytes, nil
 }
 
-// reserveSpace admits a file of sizeBytes until release is called. A copy that replaces a lost
+// reserveSpace admits sizeBytes for a until release is called. A copy that replaces a lost
 // one is already counted in the quota, and only needs disk space.
-func (s *Station) reserveSpace(sizeBytes int64, priority manifest.Priority, isReplacement bool) (release func(), err error) {
+func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), err error) {
 	s.mutex.Lock()
-	availableBytes, otherBytes := s.getQuotaBytes(priority)-s.usedBytes-s.reservedBytes, s.reservedBytes
-	if sizeBytes > availableBytes && !isReplacement {
-		s.mutex.Unlock()
-		return nil, fmt.Errorf("backlog %w: %s required, %s available",
-			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(availableBytes))
-	}
-	s.reservedBytes += sizeBytes
-	s.mutex.Unlock()
-
+	defer s.mutex.Unlock()
+	claimedBytes := s.countClaimedBytes(a.input)
+	otherBytes := s.reservedBytes + claimedBytes
 	// release is called with s.mutex held, so that a commit turns reserved into used bytes atomically.
-	remainingBytes := sizeBytes
-	release = func() { s.reservedBytes, remainingBytes = s.reservedBytes-remainingBytes, 0 }
-	spareBytes, err := s.measureSpareDisk()
-	if err == nil {
-		missingBytes := spool.EstimateFileBytes(otherBytes+sizeBytes) - spareBytes
-		if missingBytes > s.cache.sizeBytes.Load() {
-			err = fmt.Errorf("disk %w: %s required, %s free above min_free_space in %s", piece.ErrQuotaExceeded,
-				display.FormatBytes(spool.EstimateFileBytes(sizeBytes)), display.FormatBytes(spareBytes-otherBytes), s.options.Directory)
-		} else {
-			s.cache.evictBytes(missingBytes)
-		}
-	}
-	if err != nil {
+	s.reservedBytes += sizeBytes
+	release = sync.OnceFunc(func() { s.reservedBytes -= sizeBytes })
+	if availableBytes := s.countAvailableBytes(a.Priority, s.usedBytes+otherBytes); sizeBytes > availableBytes && a.lost == nil {
+		err = fmt.Errorf("backlog %w: %s required, %s available",
+			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
+	} else {
+		s.mutex.Unlock()
+		err = s.checkDiskSpace(sizeBytes, otherBytes)
 		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		release()
-		return nil, err
 	}
-	return release, nil
+	s.updateWaiter(a.input, sizeBytes, errors.Is(err, piece.ErrQuotaExceeded))
+	if err == nil {
+		return release, nil
+	}
+	release()
+	if claimedBytes > 0 {
+		err = fmt.Errorf("%w; %s are kept for watched files that were refused earlier", err, display.FormatBytes(claimedBytes))
+	}
+	return nil, err
+}
+
+// checkDiskSpace makes room on the disk for sizeBytes beside otherBytes, at the parity cache's expense.
+func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64) error {
+	spareBytes, err := s.measureSpareDisk()
+	if err != nil {
+		return err
+	}
+	missingBytes := spool.EstimateFileBytes(otherBytes+sizeBytes) - spareBytes
+	if missingBytes > s.cache.sizeBytes.Load() {
+		return fmt.Errorf("disk %w: %s required, %s free above min_free_space in %s", piece.ErrQuotaExceeded,
+			display.FormatBytes(spool.EstimateFileBytes(sizeBytes)), display.FormatBytes(spareBytes-otherBytes), s.options.Directory)
+	}
+	s.cache.evictBytes(missingBytes)
+	return nil
 }
 
 // measureCacheRoom returns by how much the parity cache may grow, or must shrink if negative. The

@@ -134,14 +134,14 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 		return err
 	}
 	// The signature covers the whole piece, so the blocks before a resumed range are hashed again,
-	// except for those that a cut transfer in this run has already hashed.
-	computedRanges, chains := make([]piece.Range, len(ranges)), make([][]piece.Digest, len(ranges))
+	// except for those that a cut transfer has already hashed.
+	computedRanges, chains := make([]piece.Range, len(ranges)), make([]digestChain, len(ranges))
 	for i, pieceRange := range ranges {
 		if err := pieceRange.Validate(reader.Header); err != nil {
 			return err
 		}
-		chains[i] = s.cutChains.getChain(piece.ID{File: id, Index: pieceRange.Index}, pieceRange.FirstStripe)
-		computedRanges[i] = piece.Range{Index: pieceRange.Index, FirstStripe: len(chains[i]) - 1}
+		chains[i] = s.chains.getChain(piece.ID{File: id, Index: pieceRange.Index}, pieceRange.FirstStripe)
+		computedRanges[i] = piece.Range{Index: pieceRange.Index, FirstStripe: chains[i].countBlocks()}
 	}
 	readParity, release, err := reader.newParityReader(ranges)
 	if err != nil {
@@ -160,14 +160,15 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 		}
 		if err != nil {
 			writer.Abort()
-			s.cutChains.saveChain(pieceID, chains[0])
+			s.chains.addChain(chains[0])
 			return err
 		}
-		digest := chains[0][b.stripe]
-		digest.AddBlockHash(b.hash)
-		chains[0] = append(chains[0], digest)
+		chains[0].addBlockHash(b.hash)
+		if chains[0].countBlocks()%chainSaveInterval == 0 {
+			s.chains.addChain(chains[0])
+		}
 		if b.stripe == reader.StripeCount()-1 {
-			if err := writer.Finish(digest.Sign(pieceID, s.options.Signer)); err != nil {
+			if err := writer.Finish(chains[0].getLast().Sign(pieceID, s.options.Signer)); err != nil {
 				return err
 			}
 			s.cache.markSent(pieceID)

@@ -54,22 +54,24 @@ func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 		return f.ReadPieces(id, []piece.Range{pieceRange}, func(piece.Range) piece.Writer { return received })
 	}
 	for _, index := range []uint8{1, 200} {
-		var whole, resumed, restarted receivedPiece
+		var whole, resumed, rehashed receivedPiece
 		requireNoError(t, readRange(piece.Range{Index: index}, &whole))
 		cut := receivedPiece{maxBlockCount: 4}
 		if err := readRange(piece.Range{Index: index}, &cut); !errors.Is(err, errLinkCut) || !cut.isAborted {
 			t.Fatalf("index %d: error %v, aborted %t, expected an aborted writer", index, err, cut.isAborted)
 		}
 		rest := piece.Range{Index: index, FirstStripe: 3}
-		resumedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &resumed)) })
 		f.restartStation()
-		restartedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &restarted)) })
+		resumedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &resumed)) })
+		requireNoError(t, errors.Join(f.Close(), f.memory.Remove(storeDirectory+"/"+chainFileName)))
+		f.openStation()
+		rehashedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &rehashed)) })
 		whole.blocks = whole.blocks[rest.FirstStripe:]
-		if !reflect.DeepEqual(resumed, whole) || !reflect.DeepEqual(restarted, whole) {
+		if !reflect.DeepEqual(resumed, whole) || !reflect.DeepEqual(rehashed, whole) {
 			t.Errorf("index %d: a resumed range differs from the end of the whole piece", index)
 		}
-		if resumedReads >= restartedReads {
-			t.Errorf("index %d: %d reads with the saved chain, expected fewer than %d", index, resumedReads, restartedReads)
+		if resumedReads >= rehashedReads {
+			t.Errorf("index %d: %d reads with the saved chain, expected fewer than %d", index, resumedReads, rehashedReads)
 		}
 	}
 	if err := readRange(piece.Range{FirstStripe: 10}, nil); err == nil {

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"context"
 	"crypto/hpke"
 	"errors"
 	"fmt"
@@ -66,22 +67,24 @@ type Station struct {
 	history *history.History
 
 	// Acceptance.
-	fileCount       atomic.Uint32 // IDs issued in this epoch
-	spoolNumber     atomic.Int64  // of the newest spool file
-	spareDiskBytes  atomic.Int64  // the last result of measureSpareDisk
-	lockedPaths     sync.Map      // from a path to a channel that is closed when it is unlocked
-	smallFileMemory *semaphore.Weighted
-	streams         *semaphore.Weighted
-	urgentStreams   *semaphore.Weighted
-	batchSlots      concurrency.Semaphore
-	batchMutex      sync.Mutex
-	openBatch       *batch
+	fileCount         atomic.Uint32 // IDs issued in this epoch
+	spoolNumber       atomic.Int64  // of the newest spool file
+	spareDiskBytes    atomic.Int64  // the last result of measureSpareDisk
+	lockedPaths       sync.Map      // from a path to a channel that is closed when it is unlocked
+	smallFileMemory   *semaphore.Weighted
+	streams           *semaphore.Weighted
+	urgentStreams     *semaphore.Weighted
+	descriptors       *semaphore.Weighted
+	urgentDescriptors *semaphore.Weighted
+	batchSlots        concurrency.Semaphore
+	batchMutex        sync.Mutex
+	openBatch         *batch
 
 	// Piece production.
 	cache         parityCache
 	encoders      encoderCache
 	encodingSlots concurrency.Semaphore
-	cutChains     chainCache
+	chains        chainCache
 
 	// Background work.
 	maintenanceMutex  sync.Mutex
@@ -89,6 +92,9 @@ type Station struct {
 	removalMutex      sync.Mutex
 	idleCallCount     atomic.Int64
 	repairedPageCount atomic.Int64
+	salvageRequests   concurrency.Signal
+	salvageWorker     sync.WaitGroup
+	stopSalvage       context.CancelFunc
 	unreadableSpools  []string // paths; constant after Open
 
 	mutex              sync.Mutex // guards the inventory below
@@ -104,6 +110,7 @@ type Station struct {
 	obsoleteIndexFiles int
 	isIndexDamaged     bool
 	intake             intakeMeter
+	waiters            waiterTable
 }
 
 var _ piece.Source = (*Station)(nil)
@@ -131,13 +138,16 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 // new epoch. It reads no payload. If there is no store, the error wraps [fs.ErrNotExist].
 func Open(options Options) (*Station, error) {
 	s := &Station{
-		options:         options,
-		epoch:           fleet.GenerateEpoch(),
-		smallFileMemory: semaphore.NewWeighted(smallFileMemoryBytes),
-		streams:         semaphore.NewWeighted(maxStreamCount),
-		urgentStreams:   semaphore.NewWeighted(maxUrgentStreamCount),
-		batchSlots:      concurrency.NewSemaphore(maxConcurrentBatches),
-		encodingSlots:   concurrency.NewSemaphore(maxEncodingStripes),
+		options:           options,
+		epoch:             fleet.GenerateEpoch(),
+		smallFileMemory:   semaphore.NewWeighted(smallFileMemoryBytes),
+		streams:           semaphore.NewWeighted(maxStreamCount),
+		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),
+		descriptors:       newDescriptorShare(descriptorDivisor),
+		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
+		salvageRequests:   concurrency.NewSignal(),
+		batchSlots:        concurrency.NewSemaphore(maxConcurrentBatches),
+		encodingSlots:     concurrency.NewSemaphore(maxEncodingStripes),
 		cache: parityCache{
 			fileSystem: options.FS,
 			directory:  filepath.Join(options.Directory, spoolDirectoryName),
@@ -152,6 +162,11 @@ func Open(options Options) (*Station, error) {
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
 	}
+	s.loadChains()
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopSalvage = cancel
+	s.salvageRequests.Notify()
+	s.salvageWorker.Go(func() { s.runSalvage(ctx) })
 	return s, nil
 }
 
@@ -174,7 +189,10 @@ func (s *Station) Epoch() fleet.Epoch { return s.epoch }
 
 // Close implements [piece.Store]. No other call may be in progress.
 func (s *Station) Close() error {
+	s.stopSalvage()
+	s.salvageWorker.Wait()
 	s.stopPrefill()
+	s.saveChains()
 	err := errors.Join(s.history.Sync(), s.index.Sync())
 	if vfs.IsNoSpace(err) {
 		s.options.Logger.Warn("disk is full; the next start reads the newest spool files instead of the index", "error", err)

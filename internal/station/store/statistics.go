@@ -34,7 +34,7 @@ type Statistics struct {
 // GetStatistics returns a summary at a cost that is independent of the number of files.
 func (s *Station) GetStatistics() Statistics {
 	usage := s.GetUsage()
-	usage.QuotaBytes = min(usage.QuotaBytes, s.getQuotaBytes(manifest.PriorityNormal))
+	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics := Statistics{
 		AvailableBytes:    usage.FreeBytes(),
 		Delivered:         s.history.GetTotal(history.Delivered),

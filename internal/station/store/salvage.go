@@ -1,0 +1,158 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/station/spool"
+	"courier/internal/storage/statefile"
+)
+
+// A spool file of several files starts with a copy of its directory, so that damage to its end and
+// to the index costs only the files that it hits.
+const (
+	leadingDirectoryFormat statefile.Format = "courier spool directory 1"
+	// maxDirectoryBytes allows for a manifest and a source path of each file.
+	maxDirectoryBytes = maxBatchFileCount * 2 * manifest.MaxEncodedBytes
+)
+
+var errPayloadDamaged = errors.New("the payload does not have its hash")
+
+// encodeLeadingDirectory returns the directory of payloads, with offsets that count from its own end.
+func encodeLeadingDirectory(payloads []payload) []byte {
+	var file spoolFile
+	var offset int64
+	for _, p := range payloads {
+		src := *p.source
+		src.offset = offset
+		offset += src.SizeBytes + int64(src.manifestBytes)
+		file.payloadBytes += src.SizeBytes
+		file.sources = append(file.sources, &src)
+	}
+	return leadingDirectoryFormat.Encode(appendDirectory(nil, &file))
+}
+
+// salvageDirectory returns the files of a spool file whose directory fails its checksums, or nil.
+func salvageDirectory(name string, reader *spool.Reader) *spoolFile {
+	start, _ := io.ReadAll(io.NewSectionReader(reader.Unverified(), 0, maxDirectoryBytes)) // the checksum decides
+	directory, hasLeadingCopy := leadingDirectoryFormat.Decode(start)
+	var firstOffset int64
+	if hasLeadingCopy {
+		firstOffset = int64(len(leadingDirectoryFormat.Encode(directory)))
+	} else {
+		directory = reader.FindDirectory()
+	}
+	file, err := decodeDirectory(name, directory)
+	if err != nil {
+		return nil
+	}
+	for _, src := range file.sources {
+		src.offset += firstOffset
+		src.loss = &loss{reason: "the end of spool file " + name + " is damaged", isPermanent: true}
+	}
+	return file
+}
+
+// runSalvage stores each damaged source again whose payload still has its hash, until ctx ends.
+func (s *Station) runSalvage(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.salvageRequests:
+		}
+		for _, src := range s.listSalvageCandidates() {
+			switch err := s.salvageSource(ctx, src); {
+			case ctx.Err() != nil:
+				return
+			case err == nil:
+				s.repairedPageCount.Add(1 + src.SizeBytes/spool.PageBytes)
+				s.options.Logger.Warn("salvaged an intact file from a damaged spool file", "path", src.secret.Path, "file_id", src.ID)
+			case errors.Is(err, errPayloadDamaged), errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
+				s.mutex.Lock()
+				src.loss.isPayloadDamaged = true
+				s.mutex.Unlock()
+			default:
+				s.options.Logger.Debug("salvage will be tried again", "file_id", src.ID, "error", err)
+			}
+		}
+	}
+}
+
+func (s *Station) listSalvageCandidates() (sources []*source) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, src := range s.lostSources {
+		if src.loss.isPermanent && !src.loss.isPayloadDamaged {
+			sources = append(sources, src)
+		}
+	}
+	slices.SortFunc(sources, func(a, b *source) int { return a.ID.Compare(b.ID) })
+	return sources
+}
+
+// salvageSource copies lost to a new spool file under its own ID. A first pass only hashes it, so that
+// a damaged payload costs no write.
+func (s *Station) salvageSource(ctx context.Context, lost *source) error {
+	reader, err := s.openSpool(lost.spool.name)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	openPayload := func() io.Reader {
+		return contextReader{ctx, io.NewSectionReader(reader.Unverified(), lost.offset, lost.SizeBytes)}
+	}
+	secret, err := verifyPayload(lost, func(hasher io.Writer) error {
+		_, err := io.Copy(hasher, openPayload())
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	m, err := manifest.Seal(lost.Header, secret, s.options.BaseKey, s.options.Signer)
+	if err != nil {
+		return err
+	}
+	if err := s.checkDiskSpace(lost.SizeBytes, 0); err != nil {
+		return err
+	}
+	file, writer, err := s.createSpool()
+	if err != nil {
+		return err
+	}
+	if _, err := verifyPayload(lost, func(hasher io.Writer) error { return writer.CopyFrom(openPayload(), lost.SizeBytes, hasher) }); err != nil {
+		return errors.Join(err, writer.Abort())
+	}
+	writer.Append(m.Encoded)
+	return s.commitSpool(file, writer, []payload{{source: newSource(m, secret, lost.origin.Value()), replaced: lost, releaseSpace: func() {}}})
+}
+
+// verifyPayload returns the secret of src with its checkpoints, if read writes the payload of src.
+func verifyPayload(src *source, read func(hasher io.Writer) error) (manifest.Secret, error) {
+	secret, hasher := src.secret, manifest.NewHasher(src.Header)
+	if err := read(hasher); err != nil {
+		return secret, err
+	}
+	digest, checkpoints := hasher.Sum()
+	if digest != secret.SHA256 {
+		return secret, errPayloadDamaged
+	}
+	secret.Checkpoints = checkpoints
+	return secret, nil
+}
+
+// contextReader fails once ctx has ended.
+type contextReader struct {
+	ctx context.Context
+	io.Reader
+}
+
+func (r contextReader) Read(data []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(data)
+}

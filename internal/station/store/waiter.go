@@ -1,0 +1,77 @@
+package store
+
+import (
+	"time"
+
+	"courier/internal/format/manifest"
+	"courier/internal/station/spool"
+)
+
+const (
+	// waiterTimeout ends the claim of a file that is no longer offered.
+	waiterTimeout = 2 * time.Minute
+	// stalledAge is the age from which a waiter does not count on a pending file to free its space.
+	stalledAge = 7 * 24 * time.Hour
+)
+
+// prioritiesByRank starts with the most urgent.
+var prioritiesByRank = []manifest.Priority{manifest.PriorityUrgent, manifest.PriorityNormal, manifest.PriorityBulk}
+
+// waiter is the oldest watched file of one priority that was refused. Freed space is kept for it, or
+// smaller files would take that space for ever.
+type waiter struct {
+	path               string
+	sizeBytes          int64
+	modTime, offeredAt time.Time
+}
+
+// waiterTable is guarded by Station.mutex.
+type waiterTable struct {
+	byPriority   [manifest.PriorityBulk + 1]*waiter
+	stalledBytes int64
+	measuredAt   time.Time
+}
+
+// countClaimedBytes returns the space that in must leave to waiters. The caller holds s.mutex.
+func (s *Station) countClaimedBytes(in *input) (claimedBytes int64) {
+	for _, priority := range prioritiesByRank {
+		w := s.waiters.byPriority[priority]
+		if w != nil && s.options.Now().Sub(w.offeredAt).Abs() > waiterTimeout {
+			s.waiters.byPriority[priority] = nil
+		} else if w != nil && w.path != in.Path && (priority != in.Priority || !in.info.ModTime().Before(w.modTime)) {
+			claimedBytes += w.sizeBytes
+		}
+		if priority == in.Priority {
+			break
+		}
+	}
+	return claimedBytes
+}
+
+// updateWaiter records the result of reserving sizeBytes for in. The caller holds s.mutex.
+func (s *Station) updateWaiter(in *input, sizeBytes int64, isRefused bool) {
+	slot := &s.waiters.byPriority[in.Priority]
+	if *slot != nil && (*slot).path == in.Path {
+		*slot = nil
+	}
+	isOldest := *slot == nil || in.info.ModTime().Before((*slot).modTime)
+	if isRefused && in.Expected != nil && isOldest && s.canEventuallyFit(sizeBytes, in.Priority) {
+		*slot = &waiter{in.Path, sizeBytes, in.info.ModTime(), s.options.Now()}
+	}
+}
+
+// canEventuallyFit reports whether the acks that can be expected make room for a file. A claim by any
+// other file would stop the station. The caller holds s.mutex.
+func (s *Station) canEventuallyFit(sizeBytes int64, priority manifest.Priority) bool {
+	table := &s.waiters
+	if now := s.options.Now(); now.Sub(table.measuredAt).Abs() >= time.Minute {
+		table.stalledBytes, table.measuredAt = 0, now
+		for _, src := range s.sources.All {
+			if src.loss != nil || now.Sub(src.AcceptedAt.UTC()).Abs() > stalledAge {
+				table.stalledBytes += src.SizeBytes
+			}
+		}
+	}
+	diskBytes := s.spareDiskBytes.Load() + s.cache.sizeBytes.Load() + s.usedBytes - table.stalledBytes
+	return sizeBytes <= s.countAvailableBytes(priority, table.stalledBytes) && spool.EstimateFileBytes(sizeBytes) <= diskBytes
+}
