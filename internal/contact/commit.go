@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"courier/internal/custody"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/storage/vfs"
@@ -46,7 +47,15 @@ func (c *Contact) startCommit() {
 	r := &c.receiver
 	r.isCommitting, r.commitTime, r.payloadBytesAtCommit = true, time.Now(), c.receivedPayloadBytes.Load()
 	offerCount := r.endedCount - r.committedCount
-	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit()} })
+	files := listOfferedFiles(r.offers[r.committedCount:r.endedCount])
+	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit(files...)} })
+}
+
+func listOfferedFiles(offers []receivedOffer) (ids []manifest.FileID) {
+	for _, offer := range offers {
+		ids = append(ids, offer.manifest.ID)
+	}
+	return ids
 }
 
 func (c *Contact) finishCommit(result commitResult) {

@@ -327,7 +327,7 @@ func (c *Contact) finish() {
 		return
 	}
 	if c.receiver.abortWriter(); len(c.receiver.offers) > 0 {
-		if err := c.receiver.sink.Commit(); err != nil {
+		if err := c.receiver.sink.Commit(listOfferedFiles(c.receiver.offers)...); err != nil {
 			c.node.ReportResult(node.OperationReceive, err)
 		}
 	}

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"courier/internal/format/manifest"
 )
 
 // Commit implements [piece.Sink]. A file whose delivery fails stays staged, and Maintain retries it.
-func (s *Store) Commit() error {
+func (s *Store) Commit(...manifest.FileID) error {
 	s.flushWriters()
 	s.tasks.waitForStarted()
 	err := s.commitChanges()

@@ -65,7 +65,7 @@ func (p *planner) claimDestination(entry *history.Entry) bool {
 func (p *planner) planDelivery(d *delivery) error {
 	s, entry := p.store, &d.entry
 	if !d.file.secret.Again {
-		if original, err := s.history.FindContent(entry.ContentKey()); err != nil || original != nil {
+		if copies, err := s.history.ListCopies(entry.ContentKey()); err != nil || len(copies) > 0 {
 			entry.Outcome = history.Duplicate
 			return err
 		}

@@ -76,10 +76,12 @@ type Sink interface {
 	// m. Only a call of the result changes the store.
 	PrepareFile(m *manifest.Manifest) CreateFunc
 	// Commit returns once every writer that ended before the call is durable and reported to the
-	// [Observer]. At the base, the files that those pieces complete are delivered and reported too.
-	// Writers and other commits proceed meanwhile. Pieces that fail to become durable are dropped
-	// and never reported.
-	Commit() error
+	// [Observer]. Writers and other commits proceed meanwhile. Pieces that fail to become durable are
+	// dropped and never reported.
+	//
+	// The base delivers a complete file in the background, and Commit skips the pieces of such a file.
+	// It waits only for the deliveries of awaitedFiles, and returns their errors.
+	Commit(awaitedFiles ...manifest.FileID) error
 }
 
 // Observer learns what a store durably holds: all of it while the store opens, then every change.

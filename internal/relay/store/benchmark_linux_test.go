@@ -83,7 +83,7 @@ func (g *pieceGenerator) sendFiles(sink piece.Sink, contactCount, fileCount, pie
 			for sequence := contact; sequence < fileCount && err == nil; sequence += contactCount {
 				err = g.sendFile(sink, sequence, piecesPerFile)
 				if (sequence/contactCount+1)%filesPerCommit == 0 {
-					commits.Go(sink.Commit)
+					commits.Go(func() error { return sink.Commit() })
 				}
 			}
 			return errors.Join(err, commits.Wait(), sink.Commit())

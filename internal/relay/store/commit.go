@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/relay/pack"
 )
@@ -17,7 +18,7 @@ const maxPrefixCount = 64
 // Commit implements [piece.Sink]. If the packs were synced and only the index was not, the pieces
 // are kept, and reported by the next call that syncs the index. The blocks of open writers become
 // durable too, and are a prefix after a restart.
-func (s *Store) Commit() error {
+func (s *Store) Commit(...manifest.FileID) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.mutex.Lock()

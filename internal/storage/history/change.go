@@ -44,12 +44,7 @@ func readRowChange(d *wire.Decoder, rowCount int) rowChange {
 	}
 }
 
-// A tableKey has a hash that is never 0. The hash is part of the summary's format.
-type tableKey interface {
-	comparable
-	computeHash() uint32
-}
-
+// computeHash never returns 0. The hashes of both keys are part of the summary's format.
 func (k PathKey) computeHash() uint32 {
 	return mixHash(piece.ComputeChecksum([]byte(k.Path)) ^ uint32(k.Station))
 }

@@ -119,19 +119,23 @@ func (h *History) GetEntry(id manifest.FileID) (*Entry, error) {
 func (h *History) GetLatest(key PathKey) (*Entry, error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	entry, _, err := findEntry(h.index, &h.index.latest, key, (*Entry).PathKey)
+	entry, _, err := h.index.findLatest(key)
 	return entry, h.noteDamage(err)
 }
 
-// FindContent returns an entry with key that is neither [Expired] nor a [Duplicate], or nil.
-func (h *History) FindContent(key ContentKey) (*Entry, error) {
+// ListCopies returns the entries with key that are not [Expired], in no particular order. It omits
+// a [Duplicate] that the summary of release 0.1.0 covers.
+func (h *History) ListCopies(key ContentKey) (copies []*Entry, err error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	entry, _, err := findEntry(h.index, &h.index.latest, key.PathKey, (*Entry).PathKey)
-	if err == nil && (entry == nil || entry.Outcome == Expired || entry.ContentKey() != key) {
-		entry, _, err = findEntry(h.index, &h.index.others, key, (*Entry).ContentKey)
+	latest, _, err := h.index.findLatest(key.PathKey)
+	if err == nil {
+		copies, err = h.index.listOthers(key)
 	}
-	return entry, h.noteDamage(err)
+	if latest != nil && latest.Outcome != Expired && latest.ContentKey() == key {
+		copies = append(copies, latest)
+	}
+	return copies, h.noteDamage(err)
 }
 
 // IterateIDs yields every ID in ascending order, without I/O. The loop must not call the history.

@@ -46,7 +46,7 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 	memory, random := vfs.NewMemory(), rand.New(rand.NewPCG(1, 2))
 	h, _ := openHistory(t, memory, "/log")
 	var entries []Entry
-	latest, isDelivered := map[PathKey]Entry{}, map[ContentKey]bool{}
+	latest, copyCounts := map[PathKey]Entry{}, map[ContentKey]int{}
 	for _, sequence := range random.Perm(2*segmentRows + 5) {
 		entry := newEntry(sequence, fmt.Sprint(random.IntN(2000)))
 		entry.ID.Station, entry.SHA256[0], entry.Outcome = fleet.NodeID(1+random.IntN(2)), byte(random.IntN(4)), Outcome(random.IntN(5))
@@ -55,8 +55,8 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 		if entry.Outcome <= Expired && entry.Version > latest[entry.PathKey()].Version {
 			latest[entry.PathKey()] = entry
 		}
-		if entry.Outcome != Expired && entry.Outcome != Duplicate {
-			isDelivered[entry.ContentKey()] = true
+		if entry.Outcome != Expired {
+			copyCounts[entry.ContentKey()]++
 		}
 	}
 	for _, phase := range []string{"before Sync", "after a restart"} {
@@ -67,11 +67,11 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 			scannedCount++
 			byID, idErr := h.GetEntry(entry.ID)
 			byPath, pathErr := h.GetLatest(entry.PathKey())
-			byContent, contentErr := h.FindContent(entry.ContentKey())
+			byContent, contentErr := h.ListCopies(entry.ContentKey())
 			requireSuccess(t, idErr, pathErr, contentErr)
 			expectedLatest, hasLatest := latest[entry.PathKey()]
 			if *entry != expected || *byID != expected || hasLatest != (byPath != nil) || hasLatest && *byPath != expectedLatest ||
-				isDelivered[entry.ContentKey()] != (byContent != nil) {
+				copyCounts[entry.ContentKey()] != len(byContent) {
 				t.Fatalf("%s: scanned %v, by ID %v, by path %v, by content %v; expected %v, latest %v", phase, entry, byID, byPath, byContent, expected, expectedLatest)
 			}
 			return nil

@@ -15,7 +15,7 @@ type index struct {
 	newestTimes  []fleet.Time // the latest acceptance in each segment
 	ids          idTable
 	latest       hashTable // by PathKey
-	others       hashTable // by ContentKey: the delivered entries that are not in latest
+	others       hashTable // by ContentKey: the entries that are neither expired nor in latest
 	totals       [Conflict + 1]Total
 
 	// The changes that the summary lacks.
@@ -37,7 +37,7 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) e
 	if x.ids.Get(entry.ID) != 0 {
 		return nil
 	}
-	latest, latestRow, err := findEntry(x, &x.latest, entry.PathKey(), (*Entry).PathKey)
+	latest, latestRow, err := x.findLatest(entry.PathKey())
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,7 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) e
 	if entry.Outcome.isVersion() && (latest == nil || entry.Version > latest.Version) {
 		change.pathHash, change.replacedRow, other = entry.PathKey().computeHash(), latestRow, latest
 	}
-	if other != nil && other.Outcome != Expired && other.Outcome != Duplicate {
+	if other != nil && other.Outcome != Expired {
 		change.contentHash = other.ContentKey().computeHash()
 	}
 	x.appendRow(&change)
@@ -110,19 +110,26 @@ func (x *index) readRow(row rowNumber) (*Entry, error) {
 	return &entry, nil
 }
 
-// findEntry returns the entry of table whose key is key and its row, or nil.
-func findEntry[Key tableKey](x *index, table *hashTable, key Key, getKey func(*Entry) Key) (*Entry, rowNumber, error) {
-	hash := key.computeHash()
-	for slot := range table.probeSlots(hash) {
-		if slot.row == 0 {
-			break
-		}
-		if slot.hash != hash {
-			continue
-		}
-		if entry, err := x.readRow(slot.row); err != nil || getKey(entry) == key {
-			return entry, slot.row, err
+// findLatest returns the latest entry of a path and its row, or nil.
+func (x *index) findLatest(key PathKey) (*Entry, rowNumber, error) {
+	for row := range x.latest.findRows(key.computeHash()) {
+		if entry, err := x.readRow(row); err != nil || entry.PathKey() == key {
+			return entry, row, err
 		}
 	}
 	return nil, 0, nil
+}
+
+// listOthers returns the entries of x.others that have key.
+func (x *index) listOthers(key ContentKey) (entries []*Entry, err error) {
+	for row := range x.others.findRows(key.computeHash()) {
+		entry, err := x.readRow(row)
+		if err != nil {
+			return nil, err
+		}
+		if entry.ContentKey() == key {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, nil
 }

@@ -71,3 +71,14 @@ func (t *hashTable) reserveSlots(rowCount int) {
 		}
 	}
 }
+
+// findRows yields the rows that were inserted with hash.
+func (t *hashTable) findRows(hash uint32) iter.Seq[rowNumber] {
+	return func(yield func(rowNumber) bool) {
+		for slot := range t.probeSlots(hash) {
+			if slot.row == 0 || slot.hash == hash && !yield(slot.row) {
+				return
+			}
+		}
+	}
+}

@@ -110,7 +110,7 @@ func (i *injectedTree) Link(oldPath, newPath string) error {
 	return i.hook.runOperation(OpLink, newPath, func() error { return i.inner.Link(oldPath, newPath) })
 }
 
-func (i *injectedFS) Remove(path string) error {
+func (i *injectedTree) Remove(path string) error {
 	return i.hook.runOperation(OpRemove, path, func() error { return i.inner.Remove(path) })
 }
 
@@ -179,6 +179,8 @@ func (f *injectedFile) Truncate(sizeBytes int64) error {
 func (f *injectedFile) StartWriteback(offset, length int64) error {
 	return f.inner.StartWriteback(offset, length)
 }
+
+func (f *injectedFile) DropCache() error { return f.inner.DropCache() }
 
 func (f *injectedFile) PunchHole(offset, length int64) error {
 	return f.hook.runOperation(OpPunchHole, f.path, func() error { return f.inner.PunchHole(offset, length) })

@@ -166,6 +166,16 @@ func (f *memoryFile) PunchHole(_, _ int64) error {
 // StartWriteback does nothing, because a crash may keep any unsynced sector anyway.
 func (f *memoryFile) StartWriteback(_, _ int64) error { return nil }
 
+// DropCache reveals the sectors that [Memory.FailWriteback] kept from the disk.
+func (f *memoryFile) DropCache() error {
+	return f.runLocked(OpRead, 0, func() error {
+		if len(f.node.dirtySectors) == 0 {
+			copy(f.node.data, f.node.durable.data)
+		}
+		return nil
+	})
+}
+
 func (f *memoryFile) Sync() error {
 	return f.runLocked(OpSync, 0, func() error {
 		f.node.syncContents()

@@ -64,7 +64,10 @@ func (osFS) GetSpace(path string) (Space, error) {
 		return Space{}, wrapPathError(OpGetSpace, path, err)
 	}
 	blockBytes := getBlockBytes(&stat)
-	return Space{TotalBytes: int64(stat.Blocks * blockBytes), FreeBytes: int64(stat.Bavail * blockBytes), IsFAT: isFAT(path, &stat)}, nil
+	return Space{
+		TotalBytes: int64(stat.Blocks * blockBytes), FreeBytes: int64(stat.Bavail * blockBytes),
+		TotalInodes: stat.Files, FreeInodes: stat.Ffree, IsFAT: isFAT(path, &stat),
+	}, nil
 }
 
 func (osFS) Lock(path string) (io.Closer, error) {

@@ -28,5 +28,18 @@ func (f *osFile) PunchHole(_, _ int64) error {
 // StartWriteback does nothing, because macOS has no sync_file_range.
 func (f *osFile) StartWriteback(_, _ int64) error { return nil }
 
+// DropCache invalidates a mapping of the file, because macOS has no posix_fadvise.
+func (f *osFile) DropCache() error {
+	sizeBytes, err := f.Size()
+	if err != nil || sizeBytes == 0 {
+		return err
+	}
+	mapping, err := unix.Mmap(int(f.Fd()), 0, int(sizeBytes), unix.PROT_READ, unix.MAP_SHARED)
+	if err == nil {
+		err = errors.Join(unix.Msync(mapping, unix.MS_INVALIDATE), unix.Munmap(mapping))
+	}
+	return wrapPathError(OpRead, f.Name(), err)
+}
+
 // reopenDirect returns nil, because macOS has no O_DIRECT.
 func (f *osFile) reopenDirect() *os.File { return nil }

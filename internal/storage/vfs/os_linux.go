@@ -63,6 +63,11 @@ func (f *osFile) StartWriteback(offset, length int64) error {
 	return wrapPathError(OpWrite, f.Name(), err)
 }
 
+func (f *osFile) DropCache() error {
+	err := f.useDescriptor(func(descriptor int) error { return unix.Fadvise(descriptor, 0, 0, unix.FADV_DONTNEED) })
+	return wrapPathError(OpRead, f.Name(), err)
+}
+
 // reopenDirect returns a second descriptor with O_DIRECT, or nil. The file may have been renamed.
 func (f *osFile) reopenDirect() *os.File {
 	descriptor, err := unix.Open(fmt.Sprintf("/proc/self/fd/%d", f.Fd()), f.accessMode|unix.O_DIRECT|unix.O_CLOEXEC, 0)

@@ -106,6 +106,12 @@ func (t osTree) Mkdir(path string, mode fs.FileMode) error {
 	}))
 }
 
+func (t osTree) Remove(path string) error {
+	return wrapPathError(OpRemove, path, t.resolvePath(path, func(e entry) error {
+		return unix.Unlinkat(e.directory, e.name, unix.AT_REMOVEDIR)
+	}))
+}
+
 // Chmod opens the directory, because fchmodat always follows a symbolic link before Linux 6.6.
 func (t osTree) Chmod(path string, mode fs.FileMode) error {
 	return wrapPathError(OpChmod, path, t.resolvePath(path, func(e entry) error {

@@ -59,8 +59,9 @@ type Tree interface {
 	RenameNoReplace(oldPath, newPath string) error
 	Link(oldPath, newPath string) error
 	Mkdir(path string, mode fs.FileMode) error
-	// Chmod requires path to be a directory.
+	// Chmod and Remove require path to be a directory.
 	Chmod(path string, mode fs.FileMode) error
+	Remove(path string) error
 }
 
 // File is an open regular file. It has no cursor and is safe for concurrent use.
@@ -79,6 +80,9 @@ type File interface {
 	// StartWriteback begins to write a range to the disk, which shortens the next Sync. It makes
 	// nothing durable.
 	StartWriteback(offset, length int64) error
+	// DropCache evicts the file's synced bytes from the page cache, so that the next read of each
+	// comes from the device.
+	DropCache() error
 	Truncate(sizeBytes int64) error
 	// PunchHole frees the disk blocks of a range, which then reads as zeros. On a file system
 	// without sparse files the error wraps [errors.ErrUnsupported].
@@ -93,6 +97,8 @@ type File interface {
 type Space struct {
 	TotalBytes int64
 	FreeBytes  int64 // available to an unprivileged user
+	// TotalInodes is 0 on a file system that has no fixed number of inodes.
+	TotalInodes, FreeInodes uint64
 	// IsFAT reports FAT, exFAT or a FUSE driver that may be either. There a power loss during a rename
 	// between directories can remove both names.
 	IsFAT bool
