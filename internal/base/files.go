@@ -81,7 +81,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, state ap
 func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	file := s.DescribeEntry(entry, api.StateDelivered)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
-	file.Destination, file.Duplicate = api.Path(s.store.Layout().LocateFile(entry)), entry.Outcome == history.Duplicate
+	file.Destination, file.Duplicate = api.Path(s.store.LocateFile(entry)), entry.Outcome == history.Duplicate
 	if entry.IsSuperseded {
 		file.Reason = "superseded by a newer version"
 	}

@@ -14,7 +14,6 @@ import (
 	"courier/internal/monitor/hook"
 	"courier/internal/node"
 	"courier/internal/role"
-	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -85,8 +84,8 @@ func (s *Service) openStore(self *node.Node) (piece.Store, error) {
 	}
 	if len(s.Config.DeliveryHook) > 0 {
 		command := hook.Command{Arguments: s.Config.DeliveryHook, Directory: directory, Timeout: s.Config.DeliveryHookTimeout.Duration}
-		options.Notify = func(ctx context.Context, entry *history.Entry) error {
-			return command.Run(ctx, buildHookVariables(options.Layout, entry))
+		options.Notify = func(ctx context.Context, notification store.Notification) error {
+			return command.Run(ctx, notification.ListVariables())
 		}
 	}
 	s.store, err = store.Open(options)

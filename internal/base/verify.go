@@ -18,7 +18,7 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 		return err
 	}
 	return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
-		path, isVersion := s.store.Layout().LocateRelative(entry)
+		path, isVersion := s.store.LocateRelative(entry)
 		if entry.Outcome == history.Duplicate || isVersion != query.Versions {
 			return nil
 		}
@@ -32,7 +32,7 @@ func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit
 		return err
 	}
 	return s.store.VerifyDelivered(ctx, filter, func(entry *history.Entry, err error) error {
-		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(s.store.Layout().LocateFile(entry)), Result: api.VerifyIntact}
+		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(s.store.LocateFile(entry)), Result: api.VerifyIntact}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()

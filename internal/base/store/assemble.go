@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"io/fs"
 	"iter"
 	"math/rand/v2"
@@ -24,99 +23,82 @@ var (
 	errTooFewBlocks = errors.New("a stripe has fewer than k intact blocks")
 )
 
-// isReadyForAssembly requires mutex.
-func (s *Store) isReadyForAssembly(file *stagedFile) bool {
-	return file.needsAssembly && !file.isVerified && !s.isUnconfirmed.Load() && file.isDecodable()
-}
-
-// assembleIfReady verifies a file that has enough blocks, so that the next commit delivers it.
-func (s *Store) assembleIfReady(file *stagedFile) error {
-	s.mutex.Lock()
-	isReady := s.isReadyForAssembly(file)
-	file.needsAssembly = file.needsAssembly && !isReady
-	s.mutex.Unlock()
-	if !isReady {
-		return nil
+// assembleFile makes file.data the complete file: durable, with its final attributes, and read back
+// from the device. Only a file that fails the read-back is examined block by block.
+func (s *Store) assembleFile(file *stagedFile) error {
+	if err := s.decodeMissingData(file); err != nil {
+		return err
 	}
-	file.ioMutex.Lock()
-	defer file.ioMutex.Unlock()
-	s.mutex.Lock()
-	pieces, syncFailureCount, isVerified := slices.Clone(file.pieces), file.syncFailureCount, file.isVerified
-	isHashed := file.takeArrivalHash()
-	s.mutex.Unlock()
-	if isVerified {
-		return nil
+	if err := s.finishFile(file); !errors.Is(err, errReadBack) {
+		return err
 	}
-	err := s.assembleFile(file, pieces, isHashed)
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if file.isDetached || s.lifetime.Err() != nil {
-		return nil
-	}
-	s.markChanged(file)
-	if err == nil && file.syncFailureCount != syncFailureCount {
-		err = errors.New("an fsync failed during assembly")
-	}
-	switch {
-	case err == nil:
-		file.isVerified = true
-		delete(s.mismatched, file.ID)
-	case errors.Is(err, errTooFewBlocks):
-		delete(s.failures, file.ID)
-	case errors.Is(err, errHashMismatch):
-		delete(s.failures, file.ID)
-		s.mismatched[file.ID] = file
-		extraCount := max(file.findCompletePieces(blockWritten).Len()-int(file.K), 0) + 1
-		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID, "extra_pieces", extraCount)
-		s.options.Observer.RequireExtraPieces(file.ID, extraCount)
-	default:
-		return s.postponeDelivery(file, fmt.Errorf("assemble: %w", err))
-	}
-	return nil
-}
-
-// takeArrivalHash reports whether the whole file had its SHA-256 as it arrived, and has lost no block. Every
-// later assembly reads the file. It requires ioMutex exclusively, and Store.mutex.
-func (f *stagedFile) takeArrivalHash() bool {
-	hash := f.arrivalHash
-	f.arrivalHash = nil
-	return hash != nil && hash.writtenBytes == f.SizeBytes && f.isDecodable() && !f.data.hasLostWrites() && hash.Matches()
-}
-
-// assembleFile makes file.data the complete file, with its final attributes.
-func (s *Store) assembleFile(file *stagedFile, pieces []*stagedPiece, isHashed bool) (err error) {
-	if !isHashed {
-		dataFirst := slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
-		err = s.decodeFile(file, dataFirst, storeDecodedBlocks)
-	}
-	if errors.Is(err, errHashMismatch) && len(pieces) > int(file.K) {
-		err = s.decodeOtherSubsets(file, pieces)
-	}
+	pieces, err := s.findMatchingOrder(file)
 	if err != nil {
 		return err
 	}
-	return file.data.write(func(data vfs.File) error { return s.setAttributes(file, data) })
+	// Decoding may overwrite received data blocks, so the pieces that replace them must be durable.
+	if err := s.commitFiles(func(other *stagedFile) bool { return other == file }); err != nil {
+		return err
+	}
+	if err := s.rebuildData(file, pieces); err != nil {
+		return err
+	}
+	return s.finishFile(file)
 }
 
-// decodeOtherSubsets overwrites received data blocks, so it writes only from a subset that has
-// produced the right hash, and only once that subset is durable.
-func (s *Store) decodeOtherSubsets(file *stagedFile, pieces []*stagedPiece) error {
-	randomCount := int(min(maxRandomSubsets, maxRandomSubsetBytes/(file.SizeBytes+1)))
-	for order := range generateOrders(pieces, int(file.K), randomCount) {
-		err := s.decodeFile(file, order, discardDecodedBlocks)
-		if errors.Is(err, errHashMismatch) {
-			continue
-		}
-		if err == nil {
-			err = s.commitChanges()
-		}
-		if err != nil {
+func (s *Store) decodeMissingData(file *stagedFile) error {
+	s.mutex.Lock()
+	missing := piece.NewIndexRange(0, int(file.K)).Subtract(file.findCompletePieces(blockWritten))
+	s.mutex.Unlock()
+	if missing.IsEmpty() {
+		return nil
+	}
+	return s.rebuildData(file, sortDataFirst(s.listPieces(file)))
+}
+
+// finishFile follows the last write to the content of file.data.
+func (s *Store) finishFile(file *stagedFile) error {
+	if err := file.data.write(func(data vfs.File) error { return s.setAttributes(file, data) }); err != nil {
+		return err
+	}
+	// The payload stays open from here on, because opening it again would reset a read-only mode.
+	return file.data.read(func(data vfs.File) error {
+		if err := file.data.sync(); err != nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.discardUnsynced(file)
 			return err
 		}
-		return s.decodeFile(file, order, storeDecodedBlocks)
+		return s.readBack(file, data)
+	})
+}
+
+// listPieces returns the pieces in the order of their arrival.
+func (s *Store) listPieces(file *stagedFile) []*stagedPiece {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(file.pieces)
+}
+
+func sortDataFirst(pieces []*stagedPiece) []*stagedPiece {
+	return slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
+}
+
+// findMatchingOrder discards damaged blocks, and returns an order of the pieces that decodes to the
+// file's SHA-256.
+func (s *Store) findMatchingOrder(file *stagedFile) ([]*stagedPiece, error) {
+	pieces := s.listPieces(file)
+	dataFirst := sortDataFirst(pieces)
+	if err := s.checkDecodedHash(file, dataFirst); !errors.Is(err, errHashMismatch) || len(pieces) == int(file.K) {
+		return dataFirst, err
 	}
-	return errHashMismatch
+	randomCount := int(min(maxRandomSubsets, maxRandomSubsetBytes/(file.SizeBytes+1)))
+	for order := range generateOrders(pieces, int(file.K), randomCount) {
+		if err := s.checkDecodedHash(file, order); !errors.Is(err, errHashMismatch) {
+			return order, err
+		}
+	}
+	return nil, errHashMismatch
 }
 
 // generateOrders yields permutations of pieces whose first k elements are distinct subsets. The
@@ -164,27 +146,4 @@ func ignoreUnsupportedMode(err error) error {
 		return nil
 	}
 	return err
-}
-
-// assembleReadyFiles retries, in the background, every file that has enough blocks.
-func (s *Store) assembleReadyFiles() {
-	var ready []*stagedFile
-	s.mutex.Lock()
-	for _, file := range s.files {
-		if s.isReadyForAssembly(file) {
-			ready = append(ready, file)
-		}
-	}
-	s.mutex.Unlock()
-	s.tasks.startTask(func() {
-		for batch := range slices.Chunk(ready, maxUncommittedFiles) {
-			assemblyErr := cmp.Or(runConcurrently(batch, s.assembleIfReady)...)
-			if s.lifetime.Err() != nil {
-				return
-			}
-			if err := cmp.Or(assemblyErr, s.commitChanges()); err != nil {
-				s.options.Logger.Error("delivery failed", "error", err)
-			}
-		}
-	})
 }

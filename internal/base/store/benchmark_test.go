@@ -44,7 +44,7 @@ func receivePieces(store *Store, pieces []sealedPiece) error {
 	var group errgroup.Group
 	group.Go(func() error {
 		for range commitRequests {
-			if err := store.Commit(); err != nil {
+			if err := commitAll(store); err != nil {
 				return err
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"courier/internal/format/manifest"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
@@ -12,10 +11,9 @@ import (
 const (
 	// maxRunBytes is large enough to amortize a disk request and a thread's wake-up.
 	maxRunBytes = 4 << 20
-	// maxQueuedBytes bounds the memory of runs that wait for the disk. The limit per file keeps one
-	// file that is being assembled from blocking the others.
-	maxQueuedBytes       = 48 << 20
-	maxQueuedRunsPerFile = 4
+	// maxQueuedBytes and maxRunCount bound the runs that wait for the disk.
+	maxQueuedBytes = 48 << 20
+	maxRunCount    = 128
 )
 
 // A blockRun is authenticated blocks that are adjacent in a payload, and so share one write.
@@ -27,8 +25,8 @@ type blockRun struct {
 	blocks  []runBlock
 	// endedPieces have a writer that has no block after this run.
 	endedPieces []*stagedPiece
-	// arrivalHash is nil unless the run continues the file's content from its first byte.
-	arrivalHash *arrivalHash
+	// isSequential reports that the offer has brought all of the file up to this run.
+	isSequential bool
 }
 
 type runBlock struct {
@@ -37,96 +35,61 @@ type runBlock struct {
 	checksum uint32
 }
 
-// An arrivalHash checks a file that one offer brings from its first byte to its last, so that the file
-// need not be read back. It vouches only for what was passed to successful writes. It starts on a file
-// without blocks, so a block that is discarded meanwhile needs another offer's write, which ends it.
-type arrivalHash struct {
-	*manifest.HashCheck
-	writtenBytes int64 // guarded by Store.mutex
-}
-
-// runProgress orders the runs of one offer. Each channel is closed after those of the earlier runs.
-type runProgress struct{ hashed, stored chan struct{} }
-
-// startRun hashes and stores a run in the background, and then assembles the file if a piece has ended.
-// It blocks while too many runs are queued. previous is nil for the first run of an offer.
-func (s *Store) startRun(run *blockRun, previous *runProgress, reportError func(error)) *runProgress {
-	progress := &runProgress{make(chan struct{}), make(chan struct{})}
-	run.file.queueSlots.Acquire()
+// startRun stores a run in the background, and blocks while too many are queued. The result is closed
+// once the run is stored and previous, the result for the offer's previous run or nil, is closed.
+func (s *Store) startRun(run *blockRun, previous <-chan struct{}, reportError func(error)) <-chan struct{} {
+	stored := make(chan struct{})
 	_ = s.queueMemory.Acquire(context.Background(), int64(cap(run.content))) // fails only if its context ends
-	s.tasks.startTask(func() {
-		if previous != nil {
-			<-previous.hashed
-		}
-		if run.arrivalHash != nil {
-			run.arrivalHash.AddContent(run.content, run.offset)
-		}
-		close(progress.hashed)
+	s.runs.startTask(func() {
+		defer close(stored)
 		if err := s.storeRun(run); err != nil {
 			reportError(err)
-			s.backgroundErr.CompareAndSwap(nil, &err)
+			s.writeErr.CompareAndSwap(nil, &err)
 		}
 		buffer.Release(run.content)
 		s.queueMemory.Release(int64(cap(run.content)))
-		run.file.queueSlots.Release()
-
 		if previous != nil {
-			<-previous.stored
+			<-previous
 		}
-		s.closePieces(run)
-		close(progress.stored)
-		if len(run.endedPieces) == 0 {
-			return
-		}
-		if err := s.assembleIfReady(run.file); err != nil {
-			s.backgroundErr.CompareAndSwap(nil, &err)
+		if len(run.endedPieces) > 0 {
+			s.closePieces(run)
 		}
 	})
-	return progress
+	return stored
 }
 
-// storeRun writes the blocks of a run, unless the file no longer needs them.
+// storeRun writes the blocks of a run, unless the file is already on its way to delivery. If that
+// delivery fails, the piece has not been reported and is pulled again.
 func (s *Store) storeRun(run *blockRun) error {
-	if len(run.blocks) == 0 {
-		return nil
-	}
 	file := run.file
-	file.ioMutex.RLock()
-	defer file.ioMutex.RUnlock()
 	s.mutex.Lock()
-	isVerified, syncFailureCount := file.isVerified, file.syncFailureCount
+	isRequired := len(run.blocks) > 0 && s.beginAccess(file)
+	syncFailureCount := file.syncFailureCount
 	s.mutex.Unlock()
-	if isVerified {
+	if !isRequired {
 		return nil
 	}
 	err := run.target.write(run.writeContent)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if file.arrivalHash != run.arrivalHash {
-		file.arrivalHash = nil
-	}
+	s.endAccess(file)
+	s.markUncommitted(file)
 	switch {
-	case file.isDetached:
-		return nil
+	case !file.state.hasBlocks():
 	case err != nil:
-		err = fmt.Errorf("stage file %s: %w", file.ID, err)
+		return fmt.Errorf("stage file %s: %w", file.ID, err)
 	case file.syncFailureCount == syncFailureCount:
 		for _, b := range run.blocks {
 			s.setBlock(file, b.piece, b.stripe, block{b.checksum, blockWritten})
 		}
-		if file.arrivalHash != nil {
-			file.arrivalHash.writtenBytes += int64(len(run.content))
-		}
-		file.needsAssembly = true
 	}
-	s.markChanged(file)
-	return err
+	return nil
 }
 
-// writeContent uses the page cache only for blocks that assembly will read back (journal/base-assembly.md).
+// writeContent uses the page cache only for blocks that decoding may read (journal/base-assembly.md).
 func (run *blockRun) writeContent(file vfs.File) (err error) {
-	if run.arrivalHash != nil {
+	if run.isSequential {
 		_, err = file.WriteBulkAt(run.content, run.offset)
 	} else {
 		_, err = file.WriteAt(run.content, run.offset)
@@ -139,6 +102,7 @@ func (s *Store) closePieces(run *blockRun) {
 	defer s.mutex.Unlock()
 	for _, p := range run.endedPieces {
 		p.writerCount--
-		s.markChanged(run.file)
 	}
+	s.markUncommitted(run.file)
+	s.startAssemblyIfReady(run.file)
 }

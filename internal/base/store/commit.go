@@ -4,124 +4,153 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"courier/internal/format/manifest"
 )
 
 // Commit implements [piece.Sink]. A file whose delivery fails stays staged, and Maintain retries it.
-func (s *Store) Commit(...manifest.FileID) error {
+func (s *Store) Commit(awaitedFiles ...manifest.FileID) error {
 	s.flushWriters()
-	s.tasks.waitForStarted()
-	err := s.commitChanges()
-	if backgroundErr := s.backgroundErr.Swap(nil); backgroundErr != nil {
-		return *backgroundErr
+	s.runs.waitForStarted()
+	commitErr := s.commitChanges()
+	hasUncommitted, deliveryErr := s.waitForDeliveries(awaitedFiles)
+	if hasUncommitted {
+		commitErr = cmp.Or(commitErr, s.commitChanges())
 	}
-	return err
+	if writeErr := s.writeErr.Swap(nil); writeErr != nil {
+		return *writeErr
+	}
+	return cmp.Or(commitErr, deliveryErr)
 }
 
-// commitChanges makes the written blocks durable and delivers the verified files. Every fsync other
-// than those of the payloads is shared by all files.
+// waitForDeliveries returns when each file is delivered, or cannot be delivered for now.
+func (s *Store) waitForDeliveries(ids []manifest.FileID) (hasUncommitted bool, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, id := range ids {
+		file := s.files[id]
+		if file == nil {
+			continue
+		}
+		for s.isDeliveryRunning(file) {
+			s.stateChanged.Wait()
+		}
+		if file.state == statePostponed || file.state == stateRenamed {
+			err = cmp.Or(err, file.err)
+		}
+		hasUncommitted = hasUncommitted || s.uncommitted[id] != nil
+	}
+	return hasUncommitted, err
+}
+
+// isDeliveryRunning requires mutex.
+func (s *Store) isDeliveryRunning(file *stagedFile) bool {
+	switch file.state {
+	case stateAssembling, stateVerified, stateDelivered:
+		return true
+	case stateDeferred:
+		return !s.pin.isOverdue
+	case stateRenamed:
+		return file.err == nil
+	default:
+		return false
+	}
+}
+
+// markUncommitted requires mutex.
+func (s *Store) markUncommitted(file *stagedFile) {
+	if file.state.hasBlocks() {
+		s.uncommitted[file.ID] = file
+	}
+}
+
+// commitChanges commits every file that is not on its way to delivery.
 func (s *Store) commitChanges() error {
+	return s.commitFiles(func(file *stagedFile) bool { return file.state.acceptsWrites() || file.state == stateDeferred })
+}
+
+// commitFiles makes the written blocks of the selected files durable, and reports their pieces. The
+// files share the fsyncs of the directory and of the journal.
+func (s *Store) commitFiles(isSelected func(*stagedFile) bool) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	changed, verified, withoutParity := s.takeChanges()
-	syncErr := s.syncPayloads(changed, withoutParity)
-	deliveryErr := s.deliverFiles(verified)
+	files := s.takeUncommitted(isSelected)
+	if len(files) == 0 {
+		return nil
+	}
+	directoryErr := s.fs.SyncDirectory(s.layout.stagingDirectory())
+	err := cmp.Or(runConcurrently(files, func(file *stagedFile) error {
+		return s.finishSync(file, errors.Join(directoryErr, file.data.sync(), file.parity.sync()))
+	})...)
 	journalErr := s.journal.Sync()
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := cmp.Or(syncErr, deliveryErr, journalErr)
-	for _, file := range changed {
+	for _, file := range files {
 		switch {
-		case file.isDetached:
-		case file.isEmpty() && !s.intents[file.ID]:
+		case !file.state.hasBlocks():
+		case file.state.acceptsWrites() && file.isEmpty() && !s.intents[file.ID]:
 			// Removed under mutex, because a new piece would create payloads with the same names.
-			s.detachFile(file)
+			s.setState(file, stateRemoved)
 			err = cmp.Or(err, file.removePayloads())
 		case journalErr != nil:
-			s.markChanged(file)
+			s.markUncommitted(file)
 		default:
 			s.reportPieces(file)
 		}
 	}
-	for _, file := range withoutParity {
-		s.markChanged(file) // unless it was delivered, it still needs its parity
-	}
-	return err
+	return cmp.Or(err, journalErr)
 }
 
-// takeChanges fixes what this commit covers: later writes and verifications wait for the next.
-// It omits the parity of the files in withoutParity, which their delivery is about to remove.
-func (s *Store) takeChanges() (changed, verified []*stagedFile, withoutParity fileSet) {
+// takeUncommitted fixes what a commit covers: later writes wait for the next. It begins an access to
+// each file, which finishSync ends.
+func (s *Store) takeUncommitted(isSelected func(*stagedFile) bool) (files []*stagedFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	changed = slices.SortedFunc(maps.Values(s.changed), func(a, b *stagedFile) int { return a.ID.Compare(b.ID) })
-	clear(s.changed)
-	withoutParity = fileSet{}
-	for _, file := range changed {
+	for _, file := range s.uncommitted.listSorted() {
+		if !isSelected(file) {
+			continue
+		}
+		delete(s.uncommitted, file.ID)
+		file.accessCount++
 		for _, p := range file.pieces {
-			if p.index >= file.K && file.isVerified && s.failures[file.ID] == nil {
-				withoutParity[file.ID] = file
-				continue
-			}
 			for stripe, b := range p.blocks {
 				if b.state == blockWritten {
 					p.blocks[stripe].state = blockSyncing
 				}
 			}
 		}
-		if file.isVerified {
-			verified = append(verified, file)
-		}
+		files = append(files, file)
 	}
-	return changed, verified, withoutParity
+	return files
 }
 
-// syncPayloads makes the contents and names of files durable, and queues their journal records.
-func (s *Store) syncPayloads(files []*stagedFile, withoutParity fileSet) (firstErr error) {
-	if len(files) == 0 {
-		return nil
-	}
-	errs := runConcurrently(files, func(file *stagedFile) error {
-		if withoutParity[file.ID] != nil {
-			return file.data.sync()
-		}
-		return errors.Join(file.data.sync(), file.parity.sync())
-	})
-	directoryErr := s.fs.SyncDirectory(s.layout.stagingDirectory())
-
+// finishSync queues the journal records of a file whose payloads were synced with the result err.
+func (s *Store) finishSync(file *stagedFile, err error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for i, file := range files {
-		err := cmp.Or(errs[i], directoryErr)
-		if err == nil {
-			err = s.journalSyncedBlocks(file)
-		}
-		if err != nil {
-			s.discardUnsynced(file, err)
-			firstErr = cmp.Or(firstErr, fmt.Errorf("commit file %s: %w", file.ID, err))
-		}
+	s.endAccess(file)
+	if err == nil {
+		err = s.journalBlocks(file, file.pieces, blockSyncing)
 	}
-	return firstErr
+	if err != nil {
+		s.discardUnsynced(file)
+		return fmt.Errorf("commit file %s: %w", file.ID, err)
+	}
+	return nil
 }
 
 // discardUnsynced forgets every write that a failed fsync may have lost. Such bytes stay readable
-// from the page cache, so verification would not notice. It requires mutex.
-func (s *Store) discardUnsynced(file *stagedFile, cause error) {
+// from the page cache, so their checksums would not show it. It requires mutex.
+func (s *Store) discardUnsynced(file *stagedFile) {
 	file.syncFailureCount++
-	file.isVerified = false
 	for _, p := range file.pieces {
 		for stripe, b := range p.blocks {
 			if b.state == blockWritten || b.state == blockSyncing {
 				s.discardBlock(file, p, stripe)
 			}
 		}
-	}
-	if file.isDecodable() {
-		_ = s.postponeDelivery(file, cause) // the caller reports cause
 	}
 }
 
@@ -130,6 +159,9 @@ func (s *Store) reportPieces(file *stagedFile) {
 	if added := file.findCompletePieces(blockDurable).Subtract(file.reported); !added.IsEmpty() {
 		file.reported = file.reported.Union(added)
 		s.options.Observer.AddPieces(file.Header, added)
+	}
+	if file.state == stateMismatched { // after AddPieces, because the observer ignores an unknown file
+		s.options.Observer.RequireExtraPieces(file.ID, max(file.reported.Len()-int(file.K), 0)+1)
 	}
 }
 

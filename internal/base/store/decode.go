@@ -16,20 +16,10 @@ import (
 )
 
 const (
-	// All assemblies share one memory budget.
-	assemblyBytesPerCore = 16 << 20
-	maxAssemblyBytes     = 64 << 20
 	// maxConcurrentStripes of one file are decoded and hashed at once.
 	maxConcurrentStripes = 6
 	// writebackStripeCount stripes are written back together, so that each piece gets large disk requests.
 	writebackStripeCount = 16
-)
-
-type decodeMode bool
-
-const (
-	storeDecodedBlocks   decodeMode = true
-	discardDecodedBlocks decodeMode = false
 )
 
 // A fileDecoder makes one pass over a file. In each stripe it uses the first k pieces that have an
@@ -38,35 +28,38 @@ type fileDecoder struct {
 	store        *Store
 	file         *stagedFile
 	pieces       []*stagedPiece
-	mode         decodeMode
-	check        *manifest.HashCheck
+	check        *manifest.HashCheck // if nil, the decoded blocks are written instead of hashed
 	isIncomplete atomic.Bool
 
 	mutex      sync.Mutex
 	transforms map[piece.IndexSet]*erasure.Transform // by input indexes
 }
 
-// decodeFile decodes and hashes stripes in parallel. It returns [errHashMismatch] unless the result is
-// the file. The caller holds file.ioMutex exclusively.
-func (s *Store) decodeFile(file *stagedFile, pieces []*stagedPiece, mode decodeMode) error {
-	check, err := manifest.NewHashCheck(file.Header, &file.secret)
-	if err != nil {
-		return err
-	}
-	d := &fileDecoder{store: s, file: file, pieces: pieces, mode: mode, check: check, transforms: map[piece.IndexSet]*erasure.Transform{}}
-	switch err := d.processStripes(); {
-	case err != nil:
-		return err
-	case d.isIncomplete.Load():
-		return errTooFewBlocks
-	case !check.Matches():
-		return errHashMismatch
-	}
-	return nil
+func (s *Store) newDecoder(file *stagedFile, pieces []*stagedPiece, check *manifest.HashCheck) *fileDecoder {
+	return &fileDecoder{store: s, file: file, pieces: pieces, check: check, transforms: map[piece.IndexSet]*erasure.Transform{}}
 }
 
-// processStripes reserves memory in stripe order, so the stripe that the others wait for always has some.
-func (d *fileDecoder) processStripes() error {
+// rebuildData writes the data blocks that are not among the first k of pieces.
+func (s *Store) rebuildData(file *stagedFile, pieces []*stagedPiece) error {
+	return s.newDecoder(file, pieces, nil).processStripes(0, file.StripeCount())
+}
+
+// checkDecodedHash returns [errHashMismatch] unless pieces decode to the file. It writes nothing.
+func (s *Store) checkDecodedHash(file *stagedFile, pieces []*stagedPiece) error {
+	check, err := manifest.NewHashCheck(file.Header, &file.secret)
+	if err == nil {
+		err = s.newDecoder(file, pieces, check).processStripes(0, file.StripeCount())
+	}
+	if err == nil && !check.Matches() {
+		return errHashMismatch
+	}
+	return err
+}
+
+// processStripes decodes the stripes from first up to end in parallel. It reserves memory in stripe
+// order, so the stripe that the others wait for always has some.
+func (d *fileDecoder) processStripes(first, end int) error {
+	pool := d.store.selectPool(d.file)
 	bufferCount := int64(d.file.K)
 	for _, p := range d.pieces[:d.file.K] {
 		if p.index >= d.file.K {
@@ -77,19 +70,22 @@ func (d *fileDecoder) processStripes() error {
 	group.SetLimit(maxConcurrentStripes)
 	nextTurns := make(chan struct{})
 	close(nextTurns)
-	for stripe := range d.file.StripeCount() {
-		memoryBytes := min(bufferCount*int64(d.file.BlockSize(stripe)), d.store.assemblyBytes)
-		if err := d.store.assemblyMemory.Acquire(ctx, memoryBytes); err != nil {
+	for stripe := first; stripe < end; stripe++ {
+		memoryBytes := min(bufferCount*int64(d.file.BlockSize(stripe)), pool.memoryBytes)
+		if err := pool.memory.Acquire(ctx, memoryBytes); err != nil {
 			return cmp.Or(group.Wait(), err)
 		}
 		turns, hashed := nextTurns, make(chan struct{}, d.file.K)
 		nextTurns = hashed
 		group.Go(func() error {
-			defer d.store.assemblyMemory.Release(memoryBytes)
+			defer pool.memory.Release(memoryBytes)
 			return d.processStripe(stripe, turns, hashed)
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || !d.isIncomplete.Load() {
+		return err
+	}
+	return errTooFewBlocks
 }
 
 // processStripe hashes each data block after the previous stripe's block of that piece. It receives k
@@ -99,7 +95,8 @@ func (d *fileDecoder) processStripe(stripe int, turns <-chan struct{}, hashed ch
 	var buffers [][]byte
 	blocks, err := d.decodeStripe(stripe, &buffers)
 	for index := range d.file.K {
-		if <-turns; blocks != nil {
+		<-turns
+		if blocks != nil && d.check != nil {
 			offset, sizeBytes := d.file.locateData(index, stripe)
 			d.check.AddContent(blocks[index][:sizeBytes], offset)
 		}
@@ -110,7 +107,7 @@ func (d *fileDecoder) processStripe(stripe int, turns <-chan struct{}, hashed ch
 	}
 	if blocks == nil {
 		d.isIncomplete.Store(true)
-	} else if err == nil && d.mode == storeDecodedBlocks && (stripe+1)%writebackStripeCount == 0 {
+	} else if err == nil && d.check == nil && (stripe+1)%writebackStripeCount == 0 {
 		err = d.file.data.read(func(file vfs.File) error { return file.StartWriteback(0, d.file.SizeBytes) })
 	}
 	return err
@@ -156,7 +153,7 @@ func (d *fileDecoder) decodeStripe(stripe int, buffers *[][]byte) ([][]byte, err
 	if err == nil {
 		err = transform.Apply(inputs, outputs)
 	}
-	for i := 0; i < len(outputs) && err == nil && d.mode == storeDecodedBlocks; i++ {
+	for i := 0; i < len(outputs) && err == nil && d.check == nil; i++ {
 		err = d.file.writeDecoded(outputIndexes[i], stripe, outputs[i])
 	}
 	return data, err

@@ -1,11 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"slices"
 
 	"courier/internal/custody"
@@ -22,55 +20,96 @@ const (
 
 // A delivery is the plan for one verified file.
 type delivery struct {
-	file  *stagedFile // nil if recovery found only the intent
+	file  *stagedFile
 	entry history.Entry
 	// superseded is the earlier version that occupies the destination, if any.
 	superseded    *history.Entry
+	obstacles     obstacles
 	attemptCount  int
 	conflictCount int
 	err           error
 }
 
-// deliverFiles delivers verified files whose payloads are durable. It requires commitMutex.
-func (s *Store) deliverFiles(files []*stagedFile) (firstErr error) {
-	var queue []*delivery
-	s.mutex.Lock()
-	for _, file := range files {
-		if file.isVerified {
-			queue = append(queue, &delivery{file: file})
+// runDeliverer delivers files as they become verified. Those that do so during one batch share the
+// fsyncs of the next.
+func (s *Store) runDeliverer() {
+	for {
+		select {
+		case <-s.lifetime.Done():
+			return
+		case <-s.deliveryRequests:
+			s.deliverVerified()
 		}
 	}
-	s.mutex.Unlock()
+}
 
+func (s *Store) deliverVerified() {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	queue := s.listDeliverable()
 	// Plans rely on the history, so none is made while it lacks a delivery.
 	err := s.logDeliveries()
 	for err == nil && len(queue) > 0 {
 		if err = s.layout.checkMounted(s.fs); err != nil {
 			break
 		}
-		var batch []*delivery
-		batch, queue = s.planBatch(queue)
+		batch, waiting := s.planBatch(queue)
+		batch = s.deferPinned(batch)
 		s.publishBatch(batch)
-		s.mutex.Lock()
-		for _, d := range batch {
-			switch {
-			case d.err == nil:
-				s.markUnlogged(d)
-			case d.countAttempt():
-				queue = append(queue, d)
-			default:
-				firstErr = cmp.Or(firstErr, s.postponeDelivery(d.file, d.err))
-			}
-		}
-		s.mutex.Unlock()
+		queue = slices.Concat(waiting, s.finishBatch(batch))
 		err = s.logDeliveries()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, d := range queue {
-		firstErr = cmp.Or(firstErr, s.postponeDelivery(d.file, err))
+		s.postponeDelivery(d.file, err)
 	}
-	return cmp.Or(firstErr, err)
+}
+
+// listDeliverable returns the verified files, except those on which a hold was placed during their assembly.
+func (s *Store) listDeliverable() (queue []*delivery) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.filesByState[stateVerified].listSorted() {
+		if err := s.checkHold(file); err != nil {
+			s.stopDelivery(file, stateHeld, err)
+		} else {
+			queue = append(queue, &delivery{file: file})
+		}
+	}
+	return queue
+}
+
+// deferPinned returns batch without the deliveries that must wait for the hook.
+func (s *Store) deferPinned(batch []*delivery) (remaining []*delivery) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range batch {
+		if d.err == nil && s.pin.blocksDelivery(d) {
+			s.setState(d.file, stateDeferred)
+		} else {
+			remaining = append(remaining, d)
+		}
+	}
+	return remaining
+}
+
+// finishBatch returns the deliveries that need a new plan.
+func (s *Store) finishBatch(batch []*delivery) (outdated []*delivery) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, d := range batch {
+		switch {
+		case d.err == nil:
+			s.markRenamed(d)
+		case d.countAttempt():
+			outdated = append(outdated, d)
+		default:
+			s.postponeDelivery(d.file, d.err)
+		}
+		s.needsCompaction = s.needsCompaction || s.intents[d.file.ID]
+	}
+	return outdated
 }
 
 // countAttempt reports whether a new plan may succeed where this one failed.
@@ -94,6 +133,11 @@ func (s *Store) publishBatch(batch []*delivery) {
 			}
 		}
 	}
+	if len(batch) == 0 {
+		return
+	}
+	stagingErr := s.fs.SyncDirectory(s.layout.stagingDirectory()) // an intent must not outlast its data file's name
+	runStep(func(*delivery) error { return stagingErr })
 	runStep(s.appendIntent)
 	journalErr := s.journal.Sync()
 	runStep(func(*delivery) error { return journalErr })
@@ -106,81 +150,88 @@ func (s *Store) publishBatch(batch []*delivery) {
 	runStep(s.publishFile)
 }
 
+// appendIntent first records the data blocks, which the assembly has synced, so that a restart can
+// complete the delivery.
 func (s *Store) appendIntent(d *delivery) error {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	dataPieces := slices.DeleteFunc(slices.Clone(d.file.pieces), func(p *stagedPiece) bool { return p.index >= d.file.K })
+	if err := s.journalBlocks(d.file, dataPieces, blockWritten); err != nil {
+		return err
+	}
 	s.intents[d.entry.ID] = true
-	s.mutex.Unlock()
 	return appendIntentRecord(s.journal.Append, d.entry)
 }
 
-// markUnlogged records that a file must never be delivered again. It requires mutex.
-func (s *Store) markUnlogged(d *delivery) {
-	s.unlogged[d.entry.ID] = d
+// markRenamed records that a file must never be delivered again. It requires mutex.
+func (s *Store) markRenamed(d *delivery) {
+	d.file.delivery = d
+	d.file.err = nil
+	s.setState(d.file, stateRenamed)
+	d.file.data.mayExist = d.entry.Outcome == history.Duplicate
 	delete(s.intents, d.entry.ID)
 	if d.entry.Outcome == history.Conflict {
 		s.conflictCount++
+		s.options.Logger.Warn("path is unavailable, file delivered to the versions directory",
+			"path", d.entry.Path, "destination", s.LocateFile(&d.entry))
 	}
-	if d.file != nil {
-		s.detachFile(d.file)
-		d.file.data.mayExist = d.entry.Outcome == history.Duplicate
-	}
-}
-
-// postponeDelivery leaves a complete file for Maintain, which verifies it again. It returns cause
-// with context, and requires mutex.
-func (s *Store) postponeDelivery(file *stagedFile, cause error) error {
-	file.isVerified, file.needsAssembly = false, true
-	s.needsCompaction = s.needsCompaction || s.intents[file.ID]
-	s.failures[file.ID] = fmt.Errorf("deliver %q (%s): %w", file.secret.Path, file.ID, cause)
-	return s.failures[file.ID]
 }
 
 // logDeliveries makes the renames durable, records them in the history and only then reports them.
-// It requires commitMutex.
+// It requires deliveryMutex.
 func (s *Store) logDeliveries() error {
-	if len(s.unlogged) == 0 {
+	s.mutex.Lock()
+	files := s.filesByState[stateRenamed].listSorted()
+	s.mutex.Unlock()
+	if len(files) == 0 {
 		return nil
 	}
-	deliveries := s.unlogged
-	ids := slices.SortedFunc(maps.Keys(deliveries), manifest.FileID.Compare)
-	err := s.writeHistory(ids)
+	ids, err := s.writeHistory(files)
+	if err == nil {
+		s.reportDelivered(ids)
+	} else {
+		err = fmt.Errorf("log %d deliveries: %w", len(files), err)
+	}
 	s.mutex.Lock()
-	if s.loggingErr = err; err == nil {
-		s.unlogged = map[manifest.FileID]*delivery{}
-	}
-	s.mutex.Unlock()
-	if err != nil {
-		return fmt.Errorf("log %d deliveries: %w", len(ids), err)
-	}
-	s.reportDelivered(ids)
-	for _, d := range deliveries {
-		if d.entry.Outcome == history.Conflict {
-			s.options.Logger.Warn("path is unavailable, file delivered to the versions directory",
-				"path", d.entry.Path, "destination", s.layout.LocateFile(&d.entry))
-		}
-		if d.file != nil {
-			err = cmp.Or(err, d.file.removePayloads())
+	defer s.mutex.Unlock()
+	for _, file := range files {
+		file.err = err
+		if err == nil {
+			s.setState(file, stateDelivered)
+			s.workers.Go(func() { s.removeDelivered(file) })
 		}
 	}
+	s.stateChanged.Broadcast()
 	return err
 }
 
-func (s *Store) writeHistory(ids []manifest.FileID) error {
+// removeDelivered runs beside the deliverer, because removing gigabytes of parity can take seconds.
+func (s *Store) removeDelivered(file *stagedFile) {
+	if err := file.removePayloads(); err != nil {
+		s.options.Logger.Warn("payload of a delivered file stays in staging until the next start", "file", file.ID, "error", err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.setState(file, stateRemoved)
+}
+
+func (s *Store) writeHistory(files []*stagedFile) (ids []manifest.FileID, err error) {
 	directories := directorySet{}
-	for _, d := range s.unlogged {
-		if d.entry.Outcome != history.Duplicate {
-			directories[s.layout.deliveryPath(&d.entry).parent()] = true
+	for _, file := range files {
+		if entry := &file.delivery.entry; entry.Outcome != history.Duplicate {
+			directories[s.layout.deliveryPath(entry).parent()] = true
 		}
 	}
 	if err := errors.Join(s.syncDirectories(directories), s.fs.SyncDirectory(s.layout.stagingDirectory())); err != nil {
-		return err
+		return nil, err
 	}
-	for _, id := range ids {
-		if err := s.history.Append(s.unlogged[id].entry); err != nil {
-			return err
+	for _, file := range files {
+		if err := s.history.Append(file.delivery.entry); err != nil {
+			return nil, err
 		}
+		ids = append(ids, file.ID)
 	}
-	return s.history.Sync()
+	return ids, s.history.Sync()
 }
 
 func (s *Store) reportDelivered(ids []manifest.FileID) {

@@ -85,7 +85,8 @@ func TestUnavailablePathsGoToVersions(t *testing.T) {
 	parent, child := newSource(50, "a", 10), newSource(51, "a/b", 10)
 	unordered := newSource(52, "a/b", 10, func(f *sourceFile) { f.ID.Epoch, f.Version = child.ID.Epoch+1, child.Version })
 	unusual := newSource(53, "MN.VLC..LHN/caf\xe9:\n"+strings.Repeat("n", 249), 10)
-	x.sendFiles(parent, child, unordered, unusual)
+	x.sendFiles(parent, child)
+	x.sendFiles(unordered, unusual)
 	expected[parent.versionName("a")], expected[child.outputName()] = parent, child
 	expected[unordered.versionName("b")], expected[unusual.outputName()] = unordered, unusual
 	x.expectTree(expected)
@@ -180,7 +181,7 @@ func TestIndexDamagedWhileRunningIsRepaired(t *testing.T) {
 	x, first, second := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
 	x.sendFiles(first)
 	x.flipBit(memoryLayout.historyPaths()[0], 70)
-	if err := errors.Join(writePieces(x.store, second, 0, 1, 2), x.store.Commit()); err == nil {
+	if err := errors.Join(writePieces(x.store, second, 0, 1, 2), commitAll(x.store)); err == nil {
 		t.Error("Commit succeeded although the previous version's entry is unreadable")
 	}
 	x.runMaintenance()
@@ -230,7 +231,7 @@ func TestLossOfLogAndIndexWaitsForConfirmation(t *testing.T) {
 	if !requireValue(x.store.ConfirmHistoryLoss()) {
 		t.Error("ConfirmHistoryLoss() = false, expected true")
 	}
-	requireSuccess(t, x.store.Commit())
+	requireSuccess(t, commitAll(x.store))
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})
 	if x.restartStore(); x.store.GetSummary().IsUnconfirmed {
 		t.Error("the confirmation did not survive a restart")
@@ -270,7 +271,7 @@ func TestUnsafeLayoutIsRefused(t *testing.T) {
 func TestOutputUnmountedWhileRunningPostponesDelivery(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 2000)
 	requireSuccess(t, x.fs.Rename("/delivered", "/unmounted"), writePieces(x.store, f, 0, 1, 9))
-	if err := x.store.Commit(); !errors.Is(err, fs.ErrNotExist) || x.store.GetSummary().DeliveryErr == nil {
+	if err := commitAll(x.store); !errors.Is(err, fs.ErrNotExist) || x.store.GetSummary().DeliveryErr == nil {
 		t.Errorf("Commit() = %v, expected ErrNotExist, also in the summary", err)
 	}
 	x.runMaintenance()
@@ -320,7 +321,7 @@ func TestExpiryAfterAFailedRenameIsNotADelivery(t *testing.T) {
 		return nil
 	}), "/")
 	f := newSource(1, "a", 10)
-	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), x.store.Commit()); !errors.Is(err, fs.ErrPermission) {
+	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, fs.ErrPermission) {
 		t.Fatalf("Commit() = %v, expected ErrPermission", err)
 	}
 	isExpired := func(manifest.FileID) bool { return true }

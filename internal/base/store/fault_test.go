@@ -66,20 +66,20 @@ func (w *faultWorkload) useStore(fileSystem vfs.FS, use func(*Store, *recorder) 
 	if err != nil {
 		return err
 	}
-	return errors.Join(store.Commit(), use(store, observed), store.Close())
+	return errors.Join(commitAll(store), use(store, observed), store.Close())
 }
 
 // runSteps continues after errors.
 func (w *faultWorkload) runSteps(store *Store) error {
 	return errors.Join(
 		writeBlocks(store, w.first, piece.Range{Index: 9}, w.first.sealPiece(9)[:1]),
-		writePieces(store, w.first, 1), writePieces(store, w.expired, 0), store.Commit(),
+		writePieces(store, w.first, 1), writePieces(store, w.expired, 0), commitAll(store),
 		writeBlocks(store, w.first, piece.Range{Index: 9, FirstStripe: 1}, w.first.sealPiece(9)[1:]),
-		writePieces(store, w.first, 2), writePieces(store, w.conflict.withFlippedBits(), 0), store.Commit(),
+		writePieces(store, w.first, 2), writePieces(store, w.conflict.withFlippedBits(), 0), commitAll(store),
 		store.RemoveSettled(func(id manifest.FileID) bool { return id == w.expired.ID }),
-		writePieces(store, w.newest, 0), writePieces(store, w.conflict, 5), store.Commit(),
+		writePieces(store, w.newest, 0), writePieces(store, w.conflict, 5), commitAll(store),
 		store.compactJournal(),
-		writePieces(store, w.late, 0), writePieces(store, w.duplicate, 0), writePieces(store, w.newest, 1), store.Commit(),
+		writePieces(store, w.late, 0), writePieces(store, w.duplicate, 0), writePieces(store, w.newest, 1), commitAll(store),
 	)
 }
 
@@ -120,7 +120,7 @@ func (w *faultWorkload) checkRecovery(fileSystem vfs.FS, before *recorder) error
 			if after.delivered[f.ID] {
 				missingCount = int(f.K) // from a relay that lacks the ack
 			}
-			if err := errors.Join(writePieces(store, f, []uint8{20, 21, 22}[:missingCount]...), store.Commit()); err != nil {
+			if err := errors.Join(writePieces(store, f, []uint8{20, 21, 22}[:missingCount]...), commitAll(store)); err != nil {
 				return err
 			}
 			if !after.delivered[f.ID] {

@@ -192,6 +192,15 @@ func writePieces(store *Store, f *sourceFile, indexes ...uint8) (err error) {
 	return err
 }
 
+func listStagedIDs(store *Store) []manifest.FileID {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return slices.Collect(maps.Keys(store.files))
+}
+
+// commitAll commits as a contact that has brought every staged file.
+func commitAll(store *Store) error { return store.Commit(listStagedIDs(store)...) }
+
 // readTree returns the contents of the regular files below roots, by path.
 func readTree(fileSystem vfs.FS, roots ...string) (map[string][]byte, error) {
 	files := map[string][]byte{}
@@ -245,12 +254,16 @@ func (x *fixture) restartStore(edits ...func(*Options)) {
 	var err error
 	x.store, x.observed, err = openStore(x.fs, newLayout(x.root), edits...)
 	requireSuccess(x.t, err)
+	x.waitForDeliveries()
 	requireSuccess(x.t, x.store.Commit())
 }
 
+// waitForDeliveries accepts that a delivery which had failed fails again.
+func (x *fixture) waitForDeliveries() { _, _ = x.store.waitForDeliveries(listStagedIDs(x.store)) }
+
 func (x *fixture) sendPieces(f *sourceFile, indexes ...uint8) {
 	x.t.Helper()
-	requireSuccess(x.t, writePieces(x.store, f, indexes...), x.store.Commit())
+	requireSuccess(x.t, writePieces(x.store, f, indexes...), commitAll(x.store))
 }
 
 // sendFiles sends k pieces of each file and commits once.
@@ -259,13 +272,13 @@ func (x *fixture) sendFiles(files ...*sourceFile) {
 	for _, f := range files {
 		requireSuccess(x.t, writePieces(x.store, f, slices.Collect(piece.NewIndexRange(0, int(f.K)).All())...))
 	}
-	requireSuccess(x.t, x.store.Commit())
+	requireSuccess(x.t, commitAll(x.store))
 }
 
 func (x *fixture) runMaintenance() {
 	x.t.Helper()
 	requireSuccess(x.t, x.store.Maintain(x.t.Context(), true))
-	x.store.tasks.waitForStarted()
+	x.waitForDeliveries()
 }
 
 func (x *fixture) writeFile(path string, content []byte) {

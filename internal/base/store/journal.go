@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"courier/internal/format/manifest"
@@ -39,14 +40,14 @@ func appendIntentRecord(appendRecord recordlog.AppendFunc, entry history.Entry) 
 }
 
 // appendBlockRecords records the blocks that are in state, and marks them durable.
-func appendBlockRecords(appendRecord recordlog.AppendFunc, file *stagedFile, state blockState) error {
-	for _, p := range file.pieces {
+func appendBlockRecords(appendRecord recordlog.AppendFunc, id manifest.FileID, pieces []*stagedPiece, state blockState) error {
+	for _, p := range pieces {
 		for stripe := 0; stripe < len(p.blocks); {
 			if p.blocks[stripe].state != state {
 				stripe++
 				continue
 			}
-			record := append(manifest.AppendFileID([]byte{recordBlocks}, file.ID), p.index, p.slot)
+			record := append(manifest.AppendFileID([]byte{recordBlocks}, id), p.index, p.slot)
 			record = wire.AppendUvarint(record, stripe)
 			for end := min(len(p.blocks), stripe+maxBlocksPerRecord); stripe < end && p.blocks[stripe].state == state; stripe++ {
 				record = wire.AppendUint32(record, p.blocks[stripe].checksum)
@@ -60,15 +61,15 @@ func appendBlockRecords(appendRecord recordlog.AppendFunc, file *stagedFile, sta
 	return nil
 }
 
-// journalSyncedBlocks requires commitMutex and mutex.
-func (s *Store) journalSyncedBlocks(file *stagedFile) error {
-	if !file.isJournaled && !file.isEmpty() {
+// journalBlocks queues the records of the blocks in state, which must be synced. It requires mutex.
+func (s *Store) journalBlocks(file *stagedFile, pieces []*stagedPiece, state blockState) error {
+	if !file.isJournaled && file.state.hasBlocks() && !file.isEmpty() {
 		if err := appendFileRecord(s.journal.Append, file); err != nil {
 			return err
 		}
 		file.isJournaled = true
 	}
-	return appendBlockRecords(s.journal.Append, file, blockSyncing)
+	return appendBlockRecords(s.journal.Append, file.ID, pieces, state)
 }
 
 // replayRecord applies a journal record to the store, or to intents, unless its file is delivered.
@@ -81,11 +82,9 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.
 			break
 		}
 		if previous := s.files[header.ID]; previous != nil {
-			s.detachFile(previous)
+			s.setState(previous, stateRemoved)
 		}
-		file := s.newStagedFile(header, secret)
-		file.isJournaled, file.needsAssembly = true, true
-		s.files[header.ID] = file
+		s.addFile(header, secret).isJournaled = true
 	case recordBlocks:
 		s.replayBlocks(d)
 	case recordIntent:
@@ -117,6 +116,8 @@ func (s *Store) replayBlocks(d *wire.Decoder) {
 // compactJournal rewrites the journal without the delivered files and without the intents whose
 // rename did not happen.
 func (s *Store) compactJournal() error {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	err := s.journal.Rewrite(s.appendLiveRecords)
@@ -137,15 +138,14 @@ func (s *Store) appendLiveRecords(appendRecord recordlog.AppendFunc) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, file := range s.files {
-		if err := appendFileRecord(appendRecord, file); err != nil {
-			return err
+		var err error
+		switch {
+		case file.state == stateRenamed:
+			err = appendIntentRecord(appendRecord, file.delivery.entry)
+		case file.state.hasBlocks():
+			err = errors.Join(appendFileRecord(appendRecord, file), appendBlockRecords(appendRecord, file.ID, file.pieces, blockDurable))
 		}
-		if err := appendBlockRecords(appendRecord, file, blockDurable); err != nil {
-			return err
-		}
-	}
-	for _, d := range s.unlogged {
-		if err := appendIntentRecord(appendRecord, d.entry); err != nil {
+		if err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,7 @@ func (l Layout) joinWorkPath(names ...string) string {
 func (l Layout) stagingDirectory() string  { return l.joinWorkPath("staging") }
 func (l Layout) versionsDirectory() string { return l.joinWorkPath("versions") }
 func (l Layout) logDirectory() string      { return l.joinWorkPath("delivery-log") }
+func (l Layout) deliveryLogPath() string   { return filepath.Join(l.logDirectory(), "deliveries.log") }
 func (l Layout) journalPath() string       { return filepath.Join(l.stagingDirectory(), "journal.log") }
 
 func (l Layout) stagedPath(id manifest.FileID, suffix string) string {
@@ -45,7 +46,7 @@ func (l Layout) stagedPath(id manifest.FileID, suffix string) string {
 }
 
 func (l Layout) historyPaths() []string {
-	return []string{filepath.Join(l.IndexDirectory, "index.log"), filepath.Join(l.logDirectory(), "deliveries.log")}
+	return []string{filepath.Join(l.IndexDirectory, "index.log"), l.deliveryLogPath()}
 }
 
 // unconfirmedPaths returns the markers of which either suspends delivery.
@@ -84,27 +85,4 @@ func (l Layout) deliveryPath(entry *history.Entry) treePath {
 		return l.outputPath(entry)
 	}
 	return l.versionPath(entry)
-}
-
-func (l Layout) currentPath(entry *history.Entry) treePath {
-	if entry.IsSuperseded {
-		return l.versionPath(entry)
-	}
-	return l.deliveryPath(entry)
-}
-
-// LocateFile returns the path of a delivered file, unless another program has moved it.
-// A duplicate has none.
-func (l Layout) LocateFile(entry *history.Entry) string {
-	if entry.Outcome == history.Duplicate {
-		return ""
-	}
-	return l.currentPath(entry).String()
-}
-
-// LocateRelative is [Layout.LocateFile] relative to the output directory, or to the versions
-// directory if isVersion.
-func (l Layout) LocateRelative(entry *history.Entry) (path string, isVersion bool) {
-	current := l.currentPath(entry)
-	return current.relative, current.root != l.OutputDirectory
 }

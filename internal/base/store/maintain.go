@@ -38,8 +38,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	err := s.history.Maintain()
 
 	s.mutex.Lock()
-	hasFailures, needsCompaction := len(s.failures) > 0, s.needsCompaction
-	needsCommit := len(s.changed) > 0 || len(s.unlogged) > 0
+	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction
 	s.mutex.Unlock()
 	if space, spaceErr := s.fs.GetSpace(s.layout.OutputDirectory); spaceErr != nil || space.FreeBytes == 0 {
 		// No attempt can succeed, and GetSummary reports why. The first retry afterwards is immediate.
@@ -51,15 +50,20 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 		m.compactedBytes = s.journal.Size()
 	}
 	if m.isRetryDue(hasFailures) {
-		s.assembleReadyFiles()
+		s.retryFailures()
 	}
 	if !isIdle {
 		return err
 	}
-	if needsCommit {
-		err = errors.Join(err, s.commitChanges())
+	return errors.Join(err, s.commitChanges(), s.scrubBlocks(ctx))
+}
+
+func (s *Store) retryFailures() {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	if s.logDeliveries() == nil { // otherwise no file can be delivered, and GetSummary reports why
+		s.retryFiles(statePostponed)
 	}
-	return errors.Join(err, s.scrubBlocks(ctx))
 }
 
 // isRetryDue backs off exponentially, because a retry reads every postponed file.
@@ -100,16 +104,20 @@ func (s *Store) scrubBlocks(ctx context.Context) error {
 	return nil
 }
 
-// scrubStripe skips a file that is being written or assembled.
+// scrubStripe skips a file that is on its way to delivery.
 func (s *Store) scrubStripe(file *stagedFile, stripe int) (readBytes int, err error) {
-	if !file.ioMutex.TryLock() {
+	s.mutex.Lock()
+	isAccessible := s.beginAccess(file)
+	s.mutex.Unlock()
+	if !isAccessible {
 		return 0, nil
 	}
-	defer file.ioMutex.Unlock()
-	s.mutex.Lock()
-	pieces := slices.Clone(file.pieces)
-	s.mutex.Unlock()
-	for _, p := range pieces {
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.endAccess(file)
+	}()
+	for _, p := range s.listPieces(file) {
 		content, err := s.loadBlock(file, p, stripe)
 		if err != nil {
 			return readBytes, err

@@ -3,22 +3,21 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
+	"encoding/hex"
 	"fmt"
-	"io/fs"
-	"path/filepath"
+	"path"
+	"strconv"
+	"strings"
 	"time"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
-	"courier/internal/format/piece"
-	"courier/internal/format/wire"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
-	"courier/internal/storage/vfs"
 )
 
 const (
-	notifiedFormatVersion = 1
+	notifiedFileName = "notified"
 	// saveInterval bounds the notifications that a crash repeats.
 	saveInterval         = time.Second
 	minNotificationRetry = time.Second
@@ -27,66 +26,87 @@ const (
 	maxConsecutiveFailures = 8
 )
 
+// Notification announces a delivered file.
+type Notification struct {
+	*history.Entry
+	// Destination is where the file is. The base does not change it during the notification.
+	Destination string
+	// IsCurrent reports that the file has its path, and is not in the versions directory.
+	IsCurrent bool
+}
+
+// ListVariables returns the environment of the delivery hook. A file in the versions directory gets
+// its unique name there, so a hook that copies to COURIER_PATH cannot replace a newer version.
+func (n Notification) ListVariables() map[string]string {
+	sourcePath := strings.ReplaceAll(n.Path, "\x00", "_") // an environment cannot hold NUL
+	uploadPath := sourcePath
+	if !n.IsCurrent {
+		uploadPath = path.Base(n.Destination)
+		if manifest.ValidatePath(n.Path) == nil {
+			uploadPath = path.Join(path.Dir(n.Path), uploadPath)
+		}
+	}
+	return map[string]string{
+		"COURIER_FILE_ID":     n.ID.String(),
+		"COURIER_STATION":     n.StationName,
+		"COURIER_PATH":        uploadPath,
+		"COURIER_SOURCE_PATH": sourcePath,
+		"COURIER_IS_CURRENT":  strconv.FormatBool(n.IsCurrent),
+		"COURIER_DESTINATION": n.Destination,
+		"COURIER_SHA256":      hex.EncodeToString(n.SHA256[:]),
+		"COURIER_SIZE_BYTES":  strconv.FormatInt(n.SizeBytes, 10),
+	}
+}
+
 // A notifier follows the history and calls [Options.Notify].
 type notifier struct {
 	store    *Store
+	file     idSetFile
 	notified custody.IDSet
 	failed   custody.IDSet // wait until every other pending file has had an attempt
 	isSaved  bool
 }
 
-func (l Layout) notifiedPath() string { return filepath.Join(l.logDirectory(), "notified") }
+// resetLostHookProgress announces every delivery again if the delivery log is lost and the index
+// has no replica of the progress. It must run before the delivery log is restored.
+func (s *Store) resetLostHookProgress() error {
+	file := s.newIDSetFile(notifiedFileName)
+	exists, err := existsAny(s.fs, append(file.paths, s.layout.deliveryLogPath())...)
+	if exists || err != nil || s.options.Notify == nil {
+		return err
+	}
+	return idSetFile{s.fs, file.paths[:1]}.saveIDs(custody.IDSet{})
+}
 
 // startNotifier resumes notifications. If the previous run had none, they start with the next delivery.
+// If every replica of the progress is damaged, they start with the first.
 func (s *Store) startNotifier() error {
-	n := &notifier{store: s, notified: s.delivered}
-	encoded, err := vfs.ReadFile(s.fs, s.layout.notifiedPath())
-	switch n.isSaved = err == nil; {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	file := s.newIDSetFile(notifiedFileName)
+	notified, exists, err := file.loadIDs()
+	switch {
+	case err != nil || s.options.Notify == nil && !exists:
 		return err
-	case s.options.Notify == nil && n.isSaved:
-		return s.fs.Remove(s.layout.notifiedPath())
 	case s.options.Notify == nil:
-		return nil
-	case n.isSaved:
-		if n.notified, err = decodeNotified(encoded); err != nil {
-			s.options.Logger.Warn("hook progress is damaged, every delivery will be announced again", "error", err)
-		}
+		return file.removeReplicas()
+	case exists:
+		err = file.repairReplicas(notified)
+	default:
+		notified = s.delivered
+		err = file.saveIDs(notified)
 	}
-	if err := n.saveProgress(); err != nil {
+	if err != nil {
 		return err
 	}
-	s.notifierGroup.Go(func() { n.run(s.lifetime) })
+	n := &notifier{store: s, file: file, notified: notified, isSaved: true}
+	s.workers.Go(func() { n.run(s.lifetime) })
 	return nil
-}
-
-func encodeNotified(ids custody.IDSet) []byte {
-	body := custody.AppendIDSet([]byte{notifiedFormatVersion}, ids)
-	return append(wire.AppendUint32(nil, piece.ComputeChecksum(body)), body...)
-}
-
-func decodeNotified(encoded []byte) (custody.IDSet, error) {
-	d := wire.NewDecoder(encoded)
-	checksum, body := d.ReadUint32(), d.ReadRest()
-	d = wire.NewDecoder(body)
-	if checksum != piece.ComputeChecksum(body) {
-		d.Failf("checksum mismatch")
-	}
-	if version := d.ReadUint8(); version != notifiedFormatVersion {
-		d.Failf("unsupported version %d", version)
-	}
-	ids := custody.ReadIDSet(d)
-	if err := d.Finish(); err != nil {
-		return custody.IDSet{}, err
-	}
-	return ids, nil
 }
 
 func (n *notifier) saveProgress() error {
 	if n.isSaved {
 		return nil
 	}
-	err := vfs.WriteFileAtomic(n.store.fs, n.store.layout.notifiedPath(), encodeNotified(n.notified), 0o600)
+	err := n.file.saveIDs(n.notified)
 	n.isSaved = err == nil
 	return err
 }
@@ -94,7 +114,7 @@ func (n *notifier) saveProgress() error {
 // run announces one delivered file at a time until ctx ends. It retries failures with
 // exponential backoff, and a file that always fails does not block the others.
 func (n *notifier) run(ctx context.Context) {
-	var retryDelay time.Duration
+	backoff := concurrency.Backoff{Min: minNotificationRetry, Max: maxNotificationRetry}
 	var retry <-chan time.Time
 	for {
 		err := cmp.Or(n.notifyPending(ctx), n.saveProgress())
@@ -102,10 +122,10 @@ func (n *notifier) run(ctx context.Context) {
 			return
 		}
 		if n.updateStatus(err) == nil {
-			retry, retryDelay = nil, 0
+			retry = nil
+			backoff.Reset()
 		} else if retry == nil {
-			retryDelay = min(max(2*retryDelay, minNotificationRetry), maxNotificationRetry)
-			retry = time.After(retryDelay)
+			retry = time.After(backoff.NextDelay())
 		}
 		select {
 		case <-ctx.Done():
@@ -150,11 +170,14 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 }
 
 func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) error {
-	entry, err := n.store.history.GetEntry(id)
-	if entry == nil || entry.Outcome == history.Duplicate {
-		return err
-	}
-	return n.store.options.Notify(ctx, entry)
+	s := n.store
+	return s.usePinned(id, func(entry *history.Entry) error {
+		if entry.Outcome == history.Duplicate {
+			return nil
+		}
+		_, isVersion := s.LocateRelative(entry)
+		return s.options.Notify(ctx, Notification{Entry: entry, Destination: s.LocateFile(entry), IsCurrent: !isVersion})
+	})
 }
 
 // updateStatus keeps the latest error until nothing is pending, and returns it.

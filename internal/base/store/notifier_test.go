@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"courier/internal/custody"
-	"courier/internal/storage/history"
 )
 
 func TestNotifierRetriesAcrossRestartsWithoutBlockingOtherFiles(t *testing.T) {
@@ -21,7 +20,7 @@ func TestNotifierRetriesAcrossRestartsWithoutBlockingOtherFiles(t *testing.T) {
 		var successCount atomic.Int32
 		recoveryTime := time.Now().Add(150 * time.Minute)
 		addHook := func(options *Options) {
-			options.Notify = func(_ context.Context, entry *history.Entry) error {
+			options.Notify = func(_ context.Context, entry Notification) error {
 				if entry.Path != "accepted" && time.Now().Before(recoveryTime) {
 					return errors.New("exit status 1")
 				}
@@ -52,10 +51,10 @@ func TestNotifierRetriesAcrossRestartsWithoutBlockingOtherFiles(t *testing.T) {
 	})
 }
 
-func FuzzDecodeNotified(f *testing.F) {
-	f.Add(encodeNotified(custody.NewIDSet(newSource(1, "a", 0).ID)))
+func FuzzDecodeIDSetFile(f *testing.F) {
+	f.Add(encodeIDSetFile(custody.NewIDSet(newSource(1, "a", 0).ID)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if ids, err := decodeNotified(encoded); err == nil && requireValue(decodeNotified(encodeNotified(ids))).Len() != ids.Len() {
+		if ids, err := decodeIDSetFile(encoded); err == nil && requireValue(decodeIDSetFile(encodeIDSetFile(ids))).Len() != ids.Len() {
 			t.Errorf("%x does not survive a round trip", encoded)
 		}
 	})

@@ -24,13 +24,12 @@ type payload struct {
 	path          string
 	creationSlots concurrency.Semaphore // shared by the payloads of the directory
 
-	mutex       sync.Mutex
-	file        vfs.File
-	userCount   int
-	mayExist    bool
-	isRecreated bool // another program removed the file, and with it the earlier writes
-	isDirty     bool
-	isClosed    bool
+	mutex     sync.Mutex
+	file      vfs.File
+	userCount int
+	mayExist  bool
+	isDirty   bool
+	isClosed  bool
 }
 
 func (s *Store) newPayload(id manifest.FileID, suffix string) payload {
@@ -75,7 +74,6 @@ func (p *payload) openFile(mayCreate bool) (vfs.File, error) {
 		if !mayCreate || !errors.Is(err, fs.ErrNotExist) {
 			return file, err
 		}
-		p.isRecreated = true
 	}
 	p.creationSlots.Acquire()
 	defer p.creationSlots.Release()
@@ -90,12 +88,6 @@ func (p *payload) openWritable(flag int) (vfs.File, error) {
 		return p.fs.OpenFile(p.path, os.O_RDWR|flag, stagedMode)
 	}
 	return file, err
-}
-
-func (p *payload) hasLostWrites() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.isRecreated
 }
 
 func (p *payload) releaseFile(isWritten bool) {

@@ -17,11 +17,12 @@ type offerWriter struct {
 	cipher   *piece.Cipher
 	writeErr atomic.Pointer[error] // of a run, for the next WriteBlock to return
 
-	mutex       sync.Mutex // Commit flushes the run of a writer that is in use
-	run         *blockRun  // being filled, or nil
-	progress    *runProgress
-	arrivalHash *arrivalHash
-	hashedBytes int64 // the file offset at which arrivalHash continues
+	mutex  sync.Mutex      // Commit flushes the run of a writer that is in use
+	run    *blockRun       // being filled, or nil
+	stored <-chan struct{} // closed once the flushed runs are stored
+	// isSequential reports that the offer began the file, and has brought its first flushedBytes in order.
+	isSequential bool
+	flushedBytes int64
 }
 
 // openRun returns a run that has room for a block at the block's position. It requires mutex.
@@ -32,15 +33,15 @@ func (o *offerWriter) openRun(file *stagedFile, p *stagedPiece, stripe int) *blo
 		return run
 	}
 	o.flushRun()
-	if p.index >= file.K || offset != o.hashedBytes {
-		o.arrivalHash = nil
+	if p.index >= file.K || offset != o.flushedBytes {
+		o.isSequential = false
 	}
 	pieceCount := int64(1)
-	if o.arrivalHash != nil {
+	if o.isSequential {
 		pieceCount = int64(file.K - p.index)
 	}
 	content := buffer.Acquire(int(min(pieceCount*file.PlainPieceBytes()-file.PlainOffset(stripe), maxRunBytes)))
-	o.run = &blockRun{file: file, target: target, offset: offset, content: content[:0], arrivalHash: o.arrivalHash}
+	o.run = &blockRun{file: file, target: target, offset: offset, content: content[:0], isSequential: o.isSequential}
 	o.store.mutex.Lock()
 	defer o.store.mutex.Unlock()
 	o.store.unflushed[o] = true
@@ -52,8 +53,9 @@ func (o *offerWriter) flushRun() {
 	if o.run == nil {
 		return
 	}
-	o.hashedBytes += int64(len(o.run.content))
-	o.run, o.progress = nil, o.store.startRun(o.run, o.progress, func(err error) { o.writeErr.Store(&err) })
+	o.flushedBytes += int64(len(o.run.content))
+	o.stored = o.store.startRun(o.run, o.stored, func(err error) { o.writeErr.Store(&err) })
+	o.run = nil
 	o.store.mutex.Lock()
 	defer o.store.mutex.Unlock()
 	delete(o.store.unflushed, o)
@@ -106,7 +108,7 @@ func (w *pieceWriter) Finish([]byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.endPiece()
-	if isContinued := w.arrivalHash != nil && w.piece.index+1 < w.file.K; !isContinued {
+	if isContinued := w.isSequential && w.piece.index+1 < w.file.K; !isContinued {
 		w.flushRun()
 	}
 	return nil
@@ -119,7 +121,7 @@ func (w *pieceWriter) Abort() {
 	defer w.mutex.Unlock()
 	w.endPiece()
 	w.flushRun()
-	<-w.progress.stored
+	<-w.stored
 }
 
 func (w *pieceWriter) endPiece() {

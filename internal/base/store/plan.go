@@ -4,6 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -22,19 +26,22 @@ type planner struct {
 func (s *Store) planBatch(queue []*delivery) (batch, waiting []*delivery) {
 	p := planner{s, map[history.PathKey]*history.Entry{}, map[history.ContentKey]bool{}, directorySet{}}
 	for _, d := range queue {
-		d.superseded = nil
+		d.superseded, d.obstacles = nil, obstacles{}
 		d.entry, d.err = s.describeFile(d.file)
 		if newest := p.newestVersions[d.entry.PathKey()]; newest == nil || s.isNewer(&d.entry, newest) {
 			p.newestVersions[d.entry.PathKey()] = &d.entry
 		}
 	}
-	for _, d := range queue {
+	for i, d := range queue {
 		if d.err == nil {
 			d.err = p.planDelivery(d)
 		}
-		if d.err != nil || d.entry.Outcome == history.Duplicate || p.claimDestination(&d.entry) {
+		switch {
+		case d.err == nil && !d.obstacles.isEmpty(): // changes the tree that the other plans rely on
+			return []*delivery{d}, slices.Concat(queue[:i], queue[i+1:])
+		case d.err != nil || p.claimDestination(&d.entry):
 			batch = append(batch, d)
-		} else {
+		default:
 			waiting = append(waiting, d)
 		}
 	}
@@ -54,6 +61,9 @@ func (s *Store) describeFile(file *stagedFile) (history.Entry, error) {
 // claimDestination reports whether entry is independent of the batch so far, and if so adds it.
 // The newest version of a path goes first, so that all others are late and share the next batch.
 func (p *planner) claimDestination(entry *history.Entry) bool {
+	if entry.Outcome == history.Duplicate {
+		return true
+	}
 	if p.hasContent[entry.ContentKey()] || entry.Outcome == history.Delivered && entry != p.newestVersions[entry.PathKey()] {
 		return false
 	}
@@ -61,46 +71,77 @@ func (p *planner) claimDestination(entry *history.Entry) bool {
 	return true
 }
 
-// planDelivery sets d.entry.Outcome and d.superseded.
+// planDelivery sets d.entry.Outcome, d.superseded and d.obstacles. Content that was delivered before is
+// written again only if that changes what its path holds, or on request.
 func (p *planner) planDelivery(d *delivery) error {
 	s, entry := p.store, &d.entry
-	if !d.file.secret.Again {
-		if copies, err := s.history.ListCopies(entry.ContentKey()); err != nil || len(copies) > 0 {
-			entry.Outcome = history.Duplicate
-			return err
+	latest, err := s.history.GetLatest(entry.PathKey())
+	if err != nil {
+		return err
+	}
+	if latest != nil && latest.ContentKey() == entry.ContentKey() && !d.file.secret.Again && !s.displaced.Load().Contains(latest.ID) {
+		entry.Outcome = history.Duplicate
+		return nil
+	}
+	if entry.Outcome, err = p.chooseOutcome(d, latest); err != nil {
+		return err
+	}
+	if entry.Outcome == history.Delivered {
+		if latest != nil {
+			entry.Version = max(entry.Version, latest.Version+1) // the history orders by number alone
+		}
+		return nil
+	}
+	d.obstacles = obstacles{}
+	copies, err := s.history.ListCopies(entry.ContentKey())
+	if len(copies) > 0 && !d.file.secret.Again {
+		entry.Outcome = history.Duplicate
+	}
+	return err
+}
+
+// chooseOutcome returns Delivered, Late or Conflict. latest is nil if the path has no version yet.
+func (p *planner) chooseOutcome(d *delivery, latest *history.Entry) (history.Outcome, error) {
+	if latest != nil {
+		if isNewest, err := p.store.isNewerThanCopies(&d.entry, latest); !isNewest {
+			return history.Late, err
 		}
 	}
-	latest, err := s.history.GetLatest(entry.PathKey())
-	switch {
-	case err != nil:
-		return err
-	case latest != nil && !s.isNewer(entry, latest):
-		entry.Outcome = history.Late
-		return nil
-	case manifest.ValidatePath(entry.Path) != nil || d.conflictCount >= maxNameConflicts:
-		entry.Outcome = history.Conflict
-		return nil
-	case latest != nil:
-		entry.Version = max(entry.Version, latest.Version+1) // the history orders by number alone
+	if manifest.ValidatePath(d.entry.Path) != nil || d.conflictCount >= maxNameConflicts {
+		return history.Conflict, nil
 	}
-
-	destination := s.layout.outputPath(entry)
-	var occupant fs.FileInfo
-	if err = walkDirectories(destination.parent(), p.directories, s.checkDirectory); err == nil {
-		occupant, err = s.fs.Lstat(destination.String())
-	}
-	isLatest := false
-	if err == nil && latest != nil {
-		isLatest, err = s.isCopyOf(latest, destination.String(), occupant)
-	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-	case isLatest:
-		d.superseded = latest
-	case err == nil || isNameConflict(err):
-		entry.Outcome = history.Conflict
+	switch err := p.inspectDestination(d, latest); {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+		return history.Delivered, nil
+	case errors.Is(err, errNewerOccupant):
+		return history.Late, nil
+	case isNameConflict(err):
+		return history.Conflict, nil
 	default:
+		return 0, err
+	}
+}
+
+// inspectDestination finds what occupies the path of d or one of its ancestors.
+func (p *planner) inspectDestination(d *delivery, latest *history.Entry) error {
+	s := p.store
+	stationDirectory := filepath.Join(s.layout.OutputDirectory, d.entry.StationName)
+	occupiedPath := d.entry.Path
+	err := walkDirectories(s.layout.outputPath(&d.entry).parent(), p.directories, func(path string) error {
+		err := s.checkDirectory(path)
+		if relative, isInside := strings.CutPrefix(path, stationDirectory+"/"); isInside && errors.Is(err, syscall.ENOTDIR) {
+			occupiedPath = relative
+		}
 		return err
+	})
+	if err != nil && occupiedPath == d.entry.Path {
+		return err
+	}
+	if err := s.findObstacles(d, occupiedPath); err != nil {
+		return err
+	}
+	if files := d.obstacles.files; latest != nil && len(files) == 1 && files[0].ID == latest.ID {
+		d.superseded, d.obstacles = latest, obstacles{} // replaced atomically
 	}
 	return nil
 }

@@ -7,12 +7,8 @@ import (
 	"courier/internal/format/piece"
 )
 
-const (
-	// maxTaskCount bounds the runs whose writes or assembly are still running.
-	maxTaskCount = 128
-	// maxUncommittedFiles bounds the open descriptors.
-	maxUncommittedFiles = 1024
-)
+// maxUncommittedFiles bounds the open descriptors.
+const maxUncommittedFiles = 1024
 
 // PrepareFile implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
 func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
@@ -33,46 +29,42 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	if err := r.Validate(m.Header); err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	uncommittedCount := len(s.changed)
-	s.mutex.Unlock()
-	if uncommittedCount >= maxUncommittedFiles {
-		if err := s.commitChanges(); err != nil {
-			return nil, err
-		}
+	if err := s.limitUncommitted(); err != nil {
+		return nil, err
 	}
-
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unlogged[m.ID] != nil || s.history.Contains(m.ID) || s.isSettled(m.ID) {
+	file := s.files[m.ID]
+	if file != nil && !file.state.hasBlocks() || s.history.Contains(m.ID) || s.isSettled(m.ID) {
 		return piece.DiscardWriter{}, nil
 	}
-	file := s.files[m.ID]
 	if file == nil {
-		file = s.newStagedFile(m.Header, secret)
-		s.files[m.ID] = file
+		file = s.addFile(m.Header, secret)
 	}
 	if file.Header != m.Header {
 		return nil, fmt.Errorf("receive file %s: header %+v differs from the staged header %+v", m.ID, m.Header, file.Header)
 	}
 	if r == (piece.Range{}) && file.isEmpty() {
-		check, err := manifest.NewHashCheck(file.Header, &file.secret)
-		if err != nil {
-			return nil, err
-		}
-		file.arrivalHash = &arrivalHash{HashCheck: check}
-		offer.arrivalHash = file.arrivalHash
+		offer.isSequential = true
 	}
 	p := file.getOrAddPiece(r.Index)
 	p.writerCount++
 	return &pieceWriter{offerWriter: offer, file: file, piece: p, nextStripe: r.FirstStripe}, nil
 }
 
-// markChanged requires mutex.
-func (s *Store) markChanged(file *stagedFile) {
-	if !file.isDetached {
-		s.changed[file.ID] = file
+// limitUncommitted returns once another file may have open payloads. That slows a link that is faster
+// than the assemblies.
+func (s *Store) limitUncommitted() error {
+	s.mutex.Lock()
+	for len(s.uncommitted) >= maxUncommittedFiles && len(s.filesByState[stateAssembling]) >= maxUncommittedFiles/2 {
+		s.stateChanged.Wait()
 	}
+	isFull := len(s.uncommitted) >= maxUncommittedFiles
+	s.mutex.Unlock()
+	if isFull {
+		return s.commitChanges()
+	}
+	return nil
 }
 
 // ListPrefixes implements [piece.Sink].

@@ -30,7 +30,7 @@ func TestAnyKPiecesRebuildEverySize(t *testing.T) {
 			}
 		}
 	}
-	requireSuccess(t, x.store.Commit())
+	requireSuccess(t, commitAll(x.store))
 	x.expectTree(expected)
 	x.expectEmptyStaging()
 	for path, f := range expected {
@@ -49,7 +49,7 @@ func TestForgedBlockLeavesADurablePrefix(t *testing.T) {
 	if err := writeBlocks(x.store, f, piece.Range{Index: 9}, blocks); !errors.Is(err, piece.ErrCorrupt) {
 		t.Fatalf("writing a forged block returned %v, expected ErrCorrupt", err)
 	}
-	requireSuccess(t, x.store.Commit())
+	requireSuccess(t, commitAll(x.store))
 
 	x.fs = memory.Crash(nil)
 	x.restartStore()
@@ -58,7 +58,7 @@ func TestForgedBlockLeavesADurablePrefix(t *testing.T) {
 	if prefixes := x.store.ListPrefixes(); !slices.Equal(prefixes, expected) {
 		t.Fatalf("ListPrefixes() = %v, expected %v", prefixes, expected)
 	}
-	requireSuccess(t, writeBlocks(x.store, f, x.store.ListResumable(f.ID)[0], f.sealPiece(9)[2:]), x.store.Commit())
+	requireSuccess(t, writeBlocks(x.store, f, x.store.ListResumable(f.ID)[0], f.sealPiece(9)[2:]), commitAll(x.store))
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})
 }
 
@@ -72,7 +72,7 @@ func TestStagedBitRotCostsOnlyTheBlock(t *testing.T) {
 	x.expectPieces(f, 1)
 
 	// Two pieces are damaged, yet two blocks of any other piece complete the file.
-	requireSuccess(t, writeBlocks(x.store, f, piece.Range{Index: 77}, f.sealPiece(77)[:2]), x.store.Commit())
+	requireSuccess(t, writeBlocks(x.store, f, piece.Range{Index: 77}, f.sealPiece(77)[:2]), commitAll(x.store))
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})
 }
 
@@ -130,7 +130,7 @@ func TestStalledWriterCannotChangeADeliveredFile(t *testing.T) {
 	stalled := requireValue(x.store.PrepareFile(f.manifest)(piece.Range{Index: 0}))
 	requireSuccess(t, stalled.WriteBlock(f.sealPiece(0)[0]))
 	x.sendPieces(f, 5, 6, 7)
-	requireSuccess(t, stalled.WriteBlock(f.withFlippedBits().sealPiece(0)[1]), stalled.Finish(nil), x.store.Commit())
+	requireSuccess(t, stalled.WriteBlock(f.withFlippedBits().sealPiece(0)[1]), stalled.Finish(nil), commitAll(x.store))
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})
 	x.expectEmptyStaging()
 }
@@ -149,7 +149,7 @@ func TestConcurrentContactsWithOverlappingPieces(t *testing.T) {
 			for i, f := range files {
 				err := writePieces(x.store, f, contact%5)
 				if i%20 == 19 {
-					err = errors.Join(err, x.store.Maintain(t.Context(), true), x.store.Commit())
+					err = errors.Join(err, x.store.Maintain(t.Context(), true), commitAll(x.store))
 				}
 				if err != nil {
 					t.Error(err)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"strings"
 
@@ -20,13 +19,16 @@ func (s *Store) recoverState() error {
 	if err := errors.Join(s.layout.checkSeparation(), s.layout.checkMounted(s.fs)); err != nil {
 		return err
 	}
+	if err := s.resetLostHookProgress(); err != nil {
+		return err
+	}
 	if err := s.layout.createWorkDirectories(s.fs); err != nil {
 		return err
 	}
 	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
 		return err
 	}
-	if err := s.openHistory(); err != nil {
+	if err := errors.Join(s.openHistory(), s.loadDisplaced()); err != nil {
 		return err
 	}
 	intents := map[manifest.FileID]history.Entry{}
@@ -45,17 +47,24 @@ func (s *Store) recoverState() error {
 	}
 	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
 	s.reportPastDeliveries()
-	if err := s.startNotifier(); err != nil {
-		return err
-	}
 	for _, file := range s.files {
 		s.reportPieces(file)
+	}
+	return s.startWorkers()
+}
+
+func (s *Store) startWorkers() error {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	if err := s.startNotifier(); err != nil {
+		return err
 	}
 	// Maintain logs them once there is space, or once it has repaired the history.
 	if err := s.logDeliveries(); err != nil && !vfs.IsNoSpace(err) && !errors.Is(err, recordlog.ErrDamaged) {
 		return err
 	}
-	s.assembleReadyFiles()
+	s.workers.Go(s.runDeliverer)
+	s.retryFiles(stateReceiving)
 	return nil
 }
 
@@ -64,7 +73,7 @@ func (s *Store) openHistory() error {
 	if err != nil {
 		return err
 	}
-	s.isUnconfirmed.Store(isUnconfirmed)
+	s.suspension.isActive.Store(isUnconfirmed)
 	reportLoss := func() error { return s.SuspendDelivery("the delivery log and the index are both missing or damaged") }
 	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: reportLoss, Logger: s.options.Logger})
 	return err
@@ -100,9 +109,12 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 		}
 	}
 	for id, entry := range intents {
-		s.markUnlogged(&delivery{file: s.files[id], entry: entry})
+		if s.files[id] == nil { // delivered before its first commit
+			s.addFile(manifest.Header{ID: id, K: 1, BlockBytes: manifest.DefaultBlockBytes}, manifest.Secret{})
+		}
+		s.markRenamed(&delivery{file: s.files[id], entry: entry})
 	}
-	for _, file := range s.files {
+	for _, file := range s.filesByState[stateReceiving] {
 		s.discardAbsentBlocks(file)
 	}
 	return nil
@@ -118,7 +130,7 @@ func (s *Store) discardAbsentBlocks(file *stagedFile) {
 		}
 	}
 	if !file.data.mayExist && !file.parity.mayExist {
-		s.detachFile(file)
+		s.setState(file, stateRemoved)
 	}
 }
 
@@ -133,40 +145,4 @@ func (s *Store) reportPastDeliveries() {
 	if len(ids) > 0 {
 		s.reportDelivered(ids)
 	}
-}
-
-// SuspendDelivery durably stops deliveries until [Store.ConfirmHistoryLoss], because the history
-// lacks some, so that the base does not know which would be repeats. After an error they are
-// stopped only until the next start.
-func (s *Store) SuspendDelivery(reason string) error {
-	s.suspensionMutex.Lock()
-	defer s.suspensionMutex.Unlock()
-	if !s.isUnconfirmed.Swap(true) {
-		s.options.Logger.Error(`the history is incomplete, delivery waits for "courier confirm"`, "reason", reason)
-	}
-	for _, path := range s.layout.unconfirmedPaths() {
-		if err := vfs.WriteFileAtomic(s.fs, path, nil, 0o600); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// ConfirmHistoryLoss reverses [Store.SuspendDelivery], and reports whether delivery was suspended.
-// A delivered file that the history lacks, and whose ack has not come back by gossip, may then be
-// delivered again.
-func (s *Store) ConfirmHistoryLoss() (wasSuspended bool, err error) {
-	s.suspensionMutex.Lock()
-	defer s.suspensionMutex.Unlock()
-	if !s.isUnconfirmed.Load() {
-		return false, nil
-	}
-	for _, path := range s.layout.unconfirmedPaths() {
-		if err := errors.Join(vfs.RemoveIfExists(s.fs, path), s.fs.SyncDirectory(filepath.Dir(path))); err != nil {
-			return true, fmt.Errorf("confirm the loss of the history: %w", err)
-		}
-	}
-	s.isUnconfirmed.Store(false)
-	s.assembleReadyFiles()
-	return true, nil
 }

@@ -2,13 +2,10 @@ package store
 
 import (
 	"cmp"
-	"errors"
 
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
 )
-
-var errUnconfirmed = errors.New(`waiting for "courier confirm"`)
 
 // Summary is the state of the base that an operator monitors.
 type Summary struct {
@@ -28,23 +25,31 @@ type Summary struct {
 	UnnotifiedFiles int
 }
 
-// GetSummary takes constant time.
+// GetSummary examines only the files that are on their way to delivery.
 func (s *Store) GetSummary() Summary {
 	summary := Summary{
 		DeliveredBytes: s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict).SizeBytes,
 		DeliveryErr:    s.layout.checkMounted(s.fs),
-		IsUnconfirmed:  s.isUnconfirmed.Load(),
+		IsUnconfirmed:  s.suspension.isActive.Load(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
-	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.loggingErr)
-	for _, err := range s.failures {
-		summary.DeliveryErr = cmp.Or(summary.DeliveryErr, err)
-		break
-	}
-	summary.MismatchedFiles = len(s.mismatched)
+	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.findDeliveryError())
+	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
 	return summary
+}
+
+// findDeliveryError returns the error of a file whose latest delivery failed, or nil. It requires mutex.
+func (s *Store) findDeliveryError() error {
+	for _, state := range []fileState{stateRenamed, statePostponed, stateVerified, stateAssembling} {
+		for _, file := range s.filesByState[state] {
+			if file.err != nil {
+				return file.err
+			}
+		}
+	}
+	return nil
 }
 
 // PendingFile describes an undelivered file of which the base has blocks.
@@ -63,22 +68,13 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 	defer s.mutex.Unlock()
 	var pending []PendingFile
 	for id, file := range s.files {
-		if !filter.Matches(id, file.AcceptedAt, file.secret.Path) {
+		if !file.state.hasBlocks() || !filter.Matches(id, file.AcceptedAt, file.secret.Path) {
 			continue
 		}
-		err := s.failures[id]
-		if s.mismatched[id] != nil {
-			err = cmp.Or(err, errHashMismatch)
-		} else if s.isUnconfirmed.Load() && file.isDecodable() {
-			err = errUnconfirmed
-		}
-		pending = append(pending, PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, err})
+		pending = append(pending, PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, file.err})
 	}
 	return pending
 }
 
 // History returns the record of deliveries, for reading.
 func (s *Store) History() *history.History { return s.history }
-
-// Layout returns the store's directories.
-func (s *Store) Layout() Layout { return s.layout }

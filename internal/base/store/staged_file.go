@@ -6,12 +6,10 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"sync"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/buffer"
-	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -53,30 +51,16 @@ type stagedFile struct {
 	manifest.Header
 	secret       manifest.Secret
 	data, parity payload
-	queueSlots   concurrency.Semaphore
-	// ioMutex is shared by writes of blocks and held exclusively by reads, so that no write can
-	// change a file between its verification and its delivery.
-	ioMutex sync.RWMutex
 
 	// The remaining fields are guarded by Store.mutex.
+	state            fileState
+	err              error          // why a file that has enough blocks is not delivered
+	accessCount      int            // the running writes, fsyncs and reads of the scrub
 	pieces           []*stagedPiece // in the order of arrival
 	reported         piece.IndexSet // what the observer knows
-	arrivalHash      *arrivalHash   // nil after a write of another offer, or an assembly
+	delivery         *delivery      // set from stateRenamed on
 	syncFailureCount int
-	needsAssembly    bool // blocks have arrived since the last attempt, or it failed
-	isVerified       bool // data has the file's hash and attributes, and takes no more writes
 	isJournaled      bool
-	isDetached       bool
-}
-
-func (s *Store) newStagedFile(header manifest.Header, secret manifest.Secret) *stagedFile {
-	return &stagedFile{
-		Header:     header,
-		secret:     secret,
-		data:       s.newPayload(header.ID, dataSuffix),
-		parity:     s.newPayload(header.ID, paritySuffix),
-		queueSlots: concurrency.NewSemaphore(maxQueuedRunsPerFile),
-	}
 }
 
 // getOrAddPiece requires Store.mutex.
@@ -192,14 +176,14 @@ func (s *Store) setBlock(file *stagedFile, p *stagedPiece, stripe int, b block) 
 // It requires mutex.
 func (s *Store) discardBlock(file *stagedFile, p *stagedPiece, stripe int) {
 	s.setBlock(file, p, stripe, block{})
-	if file.reported.Contains(p.index) && !file.isDetached {
+	if file.reported.Contains(p.index) && file.state.hasBlocks() {
 		file.reported.Remove(p.index)
 		s.options.Observer.RemovePieces(file.ID, piece.NewIndexSet(p.index))
 	}
 }
 
 // loadBlock returns a block, or nil if it is missing. A damaged block is discarded and counts as
-// missing. The caller holds file.ioMutex exclusively.
+// missing. The caller assembles the file or has begun an access.
 func (s *Store) loadBlock(file *stagedFile, p *stagedPiece, stripe int) ([]byte, error) {
 	s.mutex.Lock()
 	stored := p.blocks[stripe]

@@ -2,10 +2,15 @@
 //
 // A file passes through these steps, each in a source file of its own:
 //
-//	receive   authenticate each block and write it to staging, a data block at its final offset
-//	assemble  once every stripe has k blocks, decode what is missing and check the file's SHA-256
-//	commit    fsync what many files have written, and record it in the journal
-//	deliver   log an intent, rename into the output tree, log the delivery, report it
+//	receive    authenticate each block and write it to staging, a data block at its final offset
+//	commit     fsync the blocks of incomplete files, record them in the journal, report their pieces
+//	assemble   once every stripe has k blocks, decode what is missing and fsync the file
+//	read back  check the SHA-256 of what the device holds
+//	deliver    log an intent, rename into the output tree, log the delivery, report it
+//	notify     run the delivery hook
+//
+// Contacts drive the first two steps. Each of the others has its own goroutines, and a [fileState]
+// says which of them owns a file.
 //
 // docs/formats/base.md describes the directories and the journal.
 package store
@@ -18,7 +23,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -55,11 +59,9 @@ type Options struct {
 	Observer    piece.Observer
 	Logger      *slog.Logger
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
-	// succeeds, also across restarts. It never delays a delivery or an ack.
-	Notify func(context.Context, *history.Entry) error
+	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.
+	Notify func(context.Context, Notification) error
 }
-
-type fileSet map[manifest.FileID]*stagedFile
 
 // Store is the base's [piece.Sink].
 type Store struct {
@@ -70,35 +72,38 @@ type Store struct {
 	history *history.History
 	journal *recordlog.Log
 
-	lifetime       context.Context // ends at Close
-	endLifetime    context.CancelFunc
-	tasks          *taskGroup
-	queueMemory    *semaphore.Weighted
-	creationSlots  concurrency.Semaphore
-	assemblyMemory *semaphore.Weighted
-	assemblyBytes  int64 // the capacity of assemblyMemory
-	notifierGroup  sync.WaitGroup
-	deliveryEvents concurrency.Signal // signalled after deliveries are logged
+	lifetime             context.Context // ends at Close
+	endLifetime          context.CancelFunc
+	runs                 *taskGroup     // the writes of received blocks
+	workers              sync.WaitGroup // all other goroutines
+	queueMemory          *semaphore.Weighted
+	creationSlots        concurrency.Semaphore
+	smallPool, largePool *assemblyPool
+	deliveryRequests     concurrency.Signal // wakes the deliverer
+	deliveryEvents       concurrency.Signal // wakes the notifier
 
-	maintenance     maintenanceState
-	suspensionMutex sync.Mutex // serializes the changes of isUnconfirmed and of its files
-	isUnconfirmed   atomic.Bool
-	backgroundErr   atomic.Pointer[error] // of a write or an assembly, for the next Commit to return
+	maintenance maintenanceState
+	suspension  suspension
+	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
+	displaced   atomic.Pointer[custody.IDSet]
 
-	// Locks are taken in the order offerWriter.mutex, stagedFile.ioMutex, commitMutex, mutex.
-	commitMutex sync.Mutex // serializes syncs, deliveries, removals and changes to the journal
-	mutex       sync.Mutex // guards the fields below and the metadata of every staged file
-	files       fileSet
-	unflushed   map[*offerWriter]bool     // the writers that have an open run
-	changed     fileSet                   // the files that the next commit must examine
-	mismatched  fileSet                   // the files that wait for extra pieces after a hash mismatch
-	failures    map[manifest.FileID]error // why complete files are not delivered
-	// intents holds the undelivered files of which the journal may have an intent. Recovery takes
-	// an intent without a data file as proof of delivery, so their data files must not be removed.
+	// Locks are taken in the order of their declaration, after offerWriter.mutex. Appending to the
+	// journal requires either of the first two, and rewriting it requires both.
+	deliveryMutex sync.Mutex // held while the output tree, the history or the intents change
+	commitMutex   sync.Mutex // held during a commit
+	mutex         sync.Mutex // guards the fields below and the metadata of every staged file
+
+	stateChanged sync.Cond // on mutex; also signalled when an access to an assembling file ends
+	files        fileSet
+	filesByState [stateRemoved]fileSet // an index of files, which setState maintains
+	uncommitted  fileSet               // the files that the next commit must examine
+	unflushed    map[*offerWriter]bool // the writers that have an open run
+	// intents holds the undelivered files of which the journal may have an intent, whether or not it
+	// has their blocks. Recovery takes an intent without a data file as proof of delivery, so their
+	// data files must not be removed.
 	intents         map[manifest.FileID]bool
-	unlogged        map[manifest.FileID]*delivery // delivered, but not yet durably in the history
-	loggingErr      error                         // why unlogged is not empty
-	delivered       custody.IDSet                 // what the observer has been told
+	delivered       custody.IDSet // what the observer has been told
+	pin             *pin          // nil unless the hook is running
 	dataBytes       int64
 	parityBytes     int64
 	conflictCount   int
@@ -115,25 +120,26 @@ var _ piece.Sink = (*Store)(nil)
 func Open(options Options) (*Store, error) {
 	options.FileMode = cmp.Or(options.FileMode, 0o644)
 	s := &Store{
-		options:        options,
-		fs:             options.FS,
-		output:         options.FS.Confine(options.Layout.OutputDirectory),
-		layout:         options.Layout,
-		tasks:          newTaskGroup(maxTaskCount),
-		queueMemory:    semaphore.NewWeighted(maxQueuedBytes),
-		creationSlots:  concurrency.NewSemaphore(maxConcurrentCreations),
-		assemblyBytes:  min(int64(runtime.GOMAXPROCS(0))*assemblyBytesPerCore, maxAssemblyBytes),
-		deliveryEvents: concurrency.NewSignal(),
-		files:          fileSet{},
-		unflushed:      map[*offerWriter]bool{},
-		changed:        fileSet{},
-		mismatched:     fileSet{},
-		failures:       map[manifest.FileID]error{},
-		intents:        map[manifest.FileID]bool{},
-		unlogged:       map[manifest.FileID]*delivery{},
-		isSettled:      func(manifest.FileID) bool { return false },
+		options:          options,
+		fs:               options.FS,
+		output:           options.FS.Confine(options.Layout.OutputDirectory),
+		layout:           options.Layout,
+		runs:             newTaskGroup(maxRunCount),
+		queueMemory:      semaphore.NewWeighted(maxQueuedBytes),
+		creationSlots:    concurrency.NewSemaphore(maxConcurrentCreations),
+		deliveryRequests: concurrency.NewSignal(),
+		deliveryEvents:   concurrency.NewSignal(),
+		files:            fileSet{},
+		uncommitted:      fileSet{},
+		unflushed:        map[*offerWriter]bool{},
+		intents:          map[manifest.FileID]bool{},
+		isSettled:        func(manifest.FileID) bool { return false },
 	}
-	s.assemblyMemory = semaphore.NewWeighted(s.assemblyBytes)
+	s.stateChanged.L = &s.mutex
+	for state := range s.filesByState {
+		s.filesByState[state] = fileSet{}
+	}
+	s.smallPool, s.largePool = newAssemblyPools()
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the base store: %w", err), s.Close())
@@ -160,18 +166,18 @@ func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.mutex.Lock()
 	s.isSettled = isSettled
 	s.mutex.Unlock()
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
 	return s.removeSettledFiles()
 }
 
-// removeSettledFiles requires commitMutex.
+// removeSettledFiles requires deliveryMutex.
 func (s *Store) removeSettledFiles() error {
 	var settled []*stagedFile
 	s.mutex.Lock()
 	for id, file := range s.files {
-		if s.isSettled(id) && !s.intents[id] {
-			s.detachFile(file)
+		if file.state.hasBlocks() && s.isSettled(id) && !s.intents[id] {
+			s.setState(file, stateRemoved)
 			settled = append(settled, file)
 		}
 	}
@@ -183,32 +189,14 @@ func (s *Store) removeSettledFiles() error {
 	return err
 }
 
-// detachFile ends all further access to a file's payloads. It requires mutex.
-func (s *Store) detachFile(file *stagedFile) {
-	for _, p := range file.pieces {
-		for stripe := range p.blocks {
-			s.setBlock(file, p, stripe, block{})
-		}
-	}
-	file.isDetached = true
-	file.data.close()
-	file.parity.close()
-	delete(s.files, file.ID)
-	delete(s.changed, file.ID)
-	delete(s.mismatched, file.ID)
-	delete(s.failures, file.ID)
-}
-
 // Close implements [piece.Store]. It abandons what was not committed. Every writer must have ended.
 func (s *Store) Close() (err error) {
 	s.endLifetime()
-	s.tasks.waitForStarted()
-	s.notifierGroup.Wait()
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
+	s.runs.waitForStarted()
+	s.workers.Wait()
 	s.mutex.Lock()
 	for _, file := range s.files {
-		s.detachFile(file)
+		s.setState(file, stateRemoved)
 	}
 	s.mutex.Unlock()
 	if s.journal != nil {

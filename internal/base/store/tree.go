@@ -68,6 +68,9 @@ func (s *Store) createDirectory(path string) error {
 // prepareDestination creates the ancestors of d's destination and links the version that it
 // supersedes into the versions directory. It adds the directories to sync to directories.
 func (s *Store) prepareDestination(d *delivery, directories directorySet) error {
+	if err := s.removeObstacles(d.obstacles); err != nil {
+		return err
+	}
 	destination := s.layout.deliveryPath(&d.entry)
 	if err := walkDirectories(destination.parent(), directories, s.createDirectory); err != nil || d.superseded == nil {
 		return err

@@ -38,7 +38,7 @@ func (s *Store) VerifyDelivered(ctx context.Context, filter history.Filter, repo
 }
 
 func (s *Store) verifyFile(ctx context.Context, entry *history.Entry) error {
-	path := s.layout.LocateFile(entry)
+	path := s.LocateFile(entry)
 	info, err := s.fs.Lstat(path)
 	switch {
 	case err != nil:

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"courier/internal/format/manifest"
+)
+
+// A fileState says what a staged file waits for, and which goroutine may access its payloads.
+//
+//	receiving ──> assembling ──> verified ──> renamed ──> delivered ──> removed
+//	               │      ^       │    ↕
+//	               v      │       │   deferred
+//	       receiving, mismatched, │
+//	       held or postponed <────┘
+//
+// An expiry or an eviction removes a file that has not been renamed.
+type fileState uint8
+
+const (
+	// In the first four states, writers, commits and the scrub share the payloads.
+	stateReceiving  fileState = iota // a stripe has fewer than k blocks
+	stateMismatched                  // no k pieces decode to the SHA-256, so the base pulls another
+	stateHeld                        // complete, but checkHold forbids its delivery
+	statePostponed                   // complete, but an operation failed; Maintain retries it
+
+	stateAssembling // queued for a worker of an assemblyPool, or owned by one
+	stateVerified   // durable and read back; the deliverer owns it
+	stateDeferred   // verified, but the hook is reading the file that it replaces
+	stateRenamed    // has left staging, and is not yet durably in the history
+	stateDelivered  // acked; its remaining payloads are being removed
+	stateRemoved    // no longer in the store
+)
+
+func (state fileState) acceptsWrites() bool { return state <= statePostponed }
+
+// hasBlocks reports whether the file's pieces still describe its payloads.
+func (state fileState) hasBlocks() bool { return state < stateRenamed }
+
+type fileSet map[manifest.FileID]*stagedFile
+
+func (set fileSet) listSorted() []*stagedFile {
+	return slices.SortedFunc(maps.Values(set), func(a, b *stagedFile) int { return a.ID.Compare(b.ID) })
+}
+
+// addFile returns a new file in stateReceiving. It requires mutex.
+func (s *Store) addFile(header manifest.Header, secret manifest.Secret) *stagedFile {
+	file := &stagedFile{
+		Header: header,
+		secret: secret,
+		data:   s.newPayload(header.ID, dataSuffix),
+		parity: s.newPayload(header.ID, paritySuffix),
+	}
+	s.files[file.ID] = file
+	s.filesByState[file.state][file.ID] = file
+	return file
+}
+
+// setState is the only function that changes a file's state. From stateRenamed on, the file has no
+// blocks, and every access to its payloads fails. It requires mutex.
+func (s *Store) setState(file *stagedFile, state fileState) {
+	if file.state.hasBlocks() && !state.hasBlocks() {
+		s.releaseBlocks(file)
+	}
+	delete(s.filesByState[file.state], file.ID)
+	file.state = state
+	if state == stateRemoved {
+		delete(s.files, file.ID)
+	} else {
+		s.filesByState[state][file.ID] = file
+	}
+	if state == stateVerified {
+		s.deliveryRequests.Notify()
+	}
+	s.stateChanged.Broadcast()
+}
+
+func (s *Store) releaseBlocks(file *stagedFile) {
+	for _, p := range file.pieces {
+		for stripe := range p.blocks {
+			s.setBlock(file, p, stripe, block{})
+		}
+	}
+	file.data.close()
+	file.parity.close()
+	delete(s.uncommitted, file.ID)
+}
+
+// stopDelivery returns a file to a state that accepts writes, where the next commit reports its
+// pieces. reason is nil for stateReceiving. It requires mutex.
+func (s *Store) stopDelivery(file *stagedFile, state fileState, reason error) {
+	file.err = reason
+	s.setState(file, state)
+	s.markUncommitted(file)
+}
+
+// postponeDelivery leaves a complete file for Maintain, which verifies it again. It requires mutex.
+func (s *Store) postponeDelivery(file *stagedFile, cause error) {
+	err := fmt.Errorf("deliver %q (%s): %w", file.secret.Path, file.ID, cause)
+	if s.findDeliveryError() == nil {
+		s.options.Logger.Error("delivery failed", "error", err)
+	}
+	s.stopDelivery(file, statePostponed, err)
+}
+
+// beginAccess reports whether file accepts writes. If so, no assembly touches its payloads until
+// endAccess. Both require mutex.
+func (s *Store) beginAccess(file *stagedFile) bool {
+	if !file.state.acceptsWrites() {
+		return false
+	}
+	file.accessCount++
+	return true
+}
+
+func (s *Store) endAccess(file *stagedFile) {
+	file.accessCount--
+	if file.state == stateAssembling {
+		s.stateChanged.Broadcast()
+	}
+}

@@ -1,0 +1,75 @@
+package store
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// maxPinWait is how long a contact waits for a hook that defers one of its files.
+const maxPinWait = 10 * time.Second
+
+// A pin keeps the deliverer from moving or replacing the file that the hook is reading.
+type pin struct {
+	entry     *history.Entry
+	isOverdue bool // guarded by Store.mutex
+}
+
+// blocksDelivery accepts a nil pin.
+func (p *pin) blocksDelivery(d *delivery) bool {
+	if p == nil || d.entry.Outcome != history.Delivered || p.entry.Outcome != history.Delivered || p.entry.IsSuperseded {
+		return false
+	}
+	return p.entry.PathKey() == d.entry.PathKey() ||
+		slices.ContainsFunc(d.obstacles.files, func(entry *history.Entry) bool { return entry.ID == p.entry.ID })
+}
+
+// usePinned calls use with the entry of a delivered file, which stays where [Store.LocateFile] says
+// until use returns. Calls must not overlap.
+func (s *Store) usePinned(id manifest.FileID, use func(*history.Entry) error) error {
+	p, err := s.pinFile(id)
+	if p == nil {
+		return err
+	}
+	defer s.unpinFile()
+	timer := time.AfterFunc(maxPinWait, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		p.isOverdue = true
+		s.stateChanged.Broadcast()
+	})
+	defer timer.Stop()
+	return use(p.entry)
+}
+
+// pinFile returns nil if the history lacks id.
+func (s *Store) pinFile(id manifest.FileID) (*pin, error) {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	entry, err := s.history.GetEntry(id)
+	if entry == nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	p := &pin{entry: entry}
+	for _, file := range s.filesByState[stateRenamed] {
+		if p.blocksDelivery(file.delivery) {
+			return nil, errors.New("a newer version has the file's path and is not yet in the history")
+		}
+	}
+	s.pin = p
+	return p, nil
+}
+
+func (s *Store) unpinFile() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.pin = nil
+	for _, file := range s.filesByState[stateDeferred] {
+		s.setState(file, stateVerified)
+	}
+}
