@@ -17,6 +17,9 @@ const FileName = "courier.toml"
 // MaxLossTolerance is the largest accepted loss tolerance.
 const MaxLossTolerance = 15
 
+// DefaultContactTimeout is the default of [Config.ContactTimeout].
+const DefaultContactTimeout = 10 * time.Second
+
 // Config holds a node's settings. Start from [Default]. The comment tags
 // become the comments of the file that [Write] creates.
 type Config struct {
@@ -52,7 +55,7 @@ func Default() Config {
 	return Config{
 		Listen:              ":7420",
 		Discovery:           true,
-		ContactTimeout:      Duration{10 * time.Second},
+		ContactTimeout:      Duration{DefaultContactTimeout},
 		Quota:               2e12,
 		LossTolerance:       2,
 		MaxFileBytes:        64e9,

@@ -2,7 +2,6 @@ package contact
 
 import (
 	"fmt"
-	"math"
 
 	"courier/internal/clock"
 	"courier/internal/custody"
@@ -76,7 +75,7 @@ type (
 )
 
 // noRank is the rank of a node that has nothing to offer.
-const noRank rankMessage = math.MinInt32
+const noRank rankMessage = scheduler.NoRank
 
 func (heartbeatMessage) appendTo(b []byte) []byte { return append(b, byte(frameHeartbeat)) }
 

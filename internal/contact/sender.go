@@ -3,7 +3,6 @@ package contact
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"courier/internal/format/piece"
@@ -40,13 +39,11 @@ func countOfferedBytes(transfer scheduler.Transfer) int64 {
 	return int64(transfer.Count) * transfer.Header.PieceBytes()
 }
 
-// quantizeRank makes ranks within a factor of two equal. Comparing exact ranks would cost a round
-// trip each time the best transfer changes direction.
 func quantizeRank(transfer *scheduler.Transfer) rankMessage {
-	if transfer == nil || transfer.Rank <= 0 {
+	if transfer == nil {
 		return noRank
 	}
-	return rankMessage(math.Ilogb(transfer.Rank))
+	return rankMessage(scheduler.QuantizeRank(transfer.Rank))
 }
 
 // sendOffers offers transfers in rank order while the window has room and the peer has nothing

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"errors"
+	"fmt"
 
 	"courier/internal/evaluation/scenario"
 )
@@ -9,7 +10,19 @@ import (
 // ErrDeadlineMissed ends a run whose byte_p99 is certain to exceed [Options.MaxByteP99].
 var ErrDeadlineMissed = errors.New("more than 1% of the bytes have missed the deadline")
 
-// scheduleDeadlines examines each file when its deadline has passed, and sets hasMissedDeadline once
+// DeadlineError is the form in which [Run] returns [ErrDeadlineMissed].
+type DeadlineError struct {
+	// Seconds is the offer time of the file that brought the late bytes above 1%.
+	Seconds float64
+}
+
+func (e DeadlineError) Error() string {
+	return fmt.Sprintf("%v by %.0f s", ErrDeadlineMissed, e.Seconds)
+}
+
+func (DeadlineError) Unwrap() error { return ErrDeadlineMissed }
+
+// scheduleDeadlines examines each file when its deadline has passed, and sets deadlineErr once
 // the late files make up more than 1% of the bytes.
 func (sim *simulation) scheduleDeadlines() {
 	deadline := sim.options.MaxByteP99
@@ -22,7 +35,9 @@ func (sim *simulation) scheduleDeadlines() {
 	scheduleInOrder(sim, sim.files, getCheckSeconds, func(f *file) {
 		if scenario.Latency(f.deliverySeconds-f.TimeSeconds) > deadline {
 			toleratedBytes -= f.SizeBytes
-			sim.hasMissedDeadline = toleratedBytes < 0
+		}
+		if toleratedBytes < 0 {
+			sim.deadlineErr = DeadlineError{f.TimeSeconds}
 		}
 	})
 }

@@ -3,6 +3,8 @@ package simulator
 import (
 	"slices"
 
+	"courier/internal/clock"
+	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/evaluation/scenario"
 	"courier/internal/fleet"
@@ -59,6 +61,8 @@ type endpoint struct {
 	hasNextOffer bool
 	// tiedBytes is what this end has offered while both ends had equal ranks.
 	tiedBytes int64
+	// conflictsAgedSeconds is the time up to which ageConflicts has counted.
+	conflictsAgedSeconds float64
 }
 
 func (l *link) listEnds() [2]*endpoint { return [2]*endpoint{&l.ends[0], &l.ends[1]} }
@@ -77,15 +81,17 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 	if !l.sendControl(handshakeBytes) {
 		return
 	}
-	for _, e := range l.listEnds() {
+	var clocks [2]clock.Reading
+	for i, e := range l.listEnds() { // each end sends its hello before it has the peer's
 		e.powerOn()
+		clocks[i], e.peer.peerSummary = e.clock.Read(), e.ledger.Summarize()
+		sim.summaryBuffer = custody.AppendSummary(sim.summaryBuffer[:0], e.peer.peerSummary)
+		l.sendControl(len(sim.summaryBuffer))
 	}
-	for _, e := range l.listEnds() {
-		e.clock.Adjust(e.peer.clock.Read())
+	for i, e := range l.listEnds() {
 		e.links = append(e.links, l)
-		e.contact = e.scheduler.BeginContact(e.getTime(), scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind})
-		e.peer.peerSummary = e.ledger.Summarize()
-		l.sendControl(len(custody.AppendSummary(nil, e.peer.peerSummary)))
+		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind}, clocks[1-i], e.getUsage())
+		e.conflictsAgedSeconds = sim.nowSeconds
 		if e.role == fleet.RoleRelay && e.peer.role == fleet.RoleBase {
 			sim.recorder.recordPresentedPieces(e.store)
 		}
@@ -160,6 +166,7 @@ func (l *link) runStep() {
 		t.confirm()
 	}
 	for i, e := range l.listEnds() {
+		l.ageConflicts(e)
 		if e.contact.TakeRetry() {
 			l.sendPeerState(e)
 		}
@@ -181,6 +188,18 @@ func (l *link) runStep() {
 	}
 	l.lastStepSeconds = nowSeconds
 	l.scheduleStep(nextSeconds)
+}
+
+// ageConflicts calls [scheduler.Contact.AgeConflicts] as a daemon does: once for each contact timeout
+// during which receiver expects no payload.
+func (l *link) ageConflicts(receiver *endpoint) {
+	expectsPayload := slices.ContainsFunc(l.queue, func(t *transfer) bool { return t.sender != receiver && !t.admitted.IsEmpty() })
+	timeoutSeconds := config.DefaultContactTimeout.Seconds()
+	for ; receiver.conflictsAgedSeconds+timeoutSeconds <= l.sim.nowSeconds; receiver.conflictsAgedSeconds += timeoutSeconds {
+		if !expectsPayload {
+			receiver.contact.AgeConflicts()
+		}
+	}
 }
 
 // scheduleStep replaces the scheduled step.

@@ -121,6 +121,7 @@ func (n *node) receivePieces(f *file, indexes piece.IndexSet, arrivalSeconds flo
 		f.deliverySeconds = f.lastArrivalSeconds
 		n.newlyDelivered = append(n.newlyDelivered, f.header.ID)
 		n.sim.recorder.backlogBytes -= f.SizeBytes
+		n.sim.undeliveredCount--
 	}
 }
 

@@ -14,6 +14,14 @@ type Result struct {
 
 // Diagnostics are the measures that only the simulator reports.
 type Diagnostics struct {
+	ByteP999 scenario.Latency `json:"byte_p999_s"`
+	// ByteP99ByPriority has the priorities of which files were offered.
+	ByteP99ByPriority map[scenario.Priority]scenario.Latency `json:"byte_p99_by_priority_s"`
+	// ProtectedBytes were known by their station to be protected before they were delivered. SlowBytes
+	// took over a day to be delivered, and SlowProtectedBytes are both.
+	ProtectedBytes     int64 `json:"protected_bytes"`
+	SlowBytes          int64 `json:"slow_bytes"`
+	SlowProtectedBytes int64 `json:"slow_protected_bytes"`
 	// The time from a file's offer until its station knows it to be protected, or it is delivered.
 	ProtectedP50 scenario.Latency `json:"protected_p50_s"`
 	ProtectedP99 scenario.Latency `json:"protected_p99_s"`
@@ -74,6 +82,15 @@ func (sim *simulation) buildResult() *Result {
 	}
 	result.Traffic = sim.recorder.traffic
 	result.Violations = append(result.Violations, sim.recorder.violations...)
+	result.ByteP999, result.ByteP99ByPriority = result.Latencies.ByteQuantile(0.999), map[scenario.Priority]scenario.Latency{}
+	for priority := range priorities {
+		if class := scenario.NewDistribution(files, deliverySeconds, func(index int) bool { return files[index].Priority == priority }); class.Len() > 0 {
+			result.ByteP99ByPriority[priority] = class.ByteQuantile(0.99)
+		}
+	}
+	for index := range sim.files {
+		result.countProtection(&sim.files[index])
+	}
 	protection := scenario.NewDistribution(files, protectionSeconds, nil)
 	result.ProtectedP50, result.ProtectedP99 = protection.Quantile(0.5), protection.Quantile(0.99)
 	if result.Dropout != nil {
@@ -86,4 +103,16 @@ func (sim *simulation) buildResult() *Result {
 	}
 	result.StaleDiskShare = staleBytes / max(relayBytes, 1)
 	return result
+}
+
+func (d *Diagnostics) countProtection(f *file) {
+	var protectedBytes int64
+	if f.protectionSeconds < f.deliverySeconds {
+		protectedBytes = f.SizeBytes
+	}
+	d.ProtectedBytes += protectedBytes
+	if f.deliverySeconds-f.TimeSeconds > scenario.Day {
+		d.SlowBytes += f.SizeBytes
+		d.SlowProtectedBytes += protectedBytes
+	}
 }

@@ -21,6 +21,8 @@ import (
 // Options configures a run.
 type Options struct {
 	NewPolicy scheduler.PolicyFactory
+	// NewOracle, unless nil, replaces NewPolicy with a policy that knows the scenario and its true time.
+	NewOracle func(s *scenario.Scenario, getSeconds func() float64) scheduler.PolicyFactory
 	Seed      uint64
 	// MinPieceBytes determines each file's k. Zero selects [manifest.DefaultMinPieceBytes].
 	MinPieceBytes int64
@@ -33,6 +35,8 @@ type Options struct {
 	DeathOracle bool
 	// MaxByteP99, unless zero, lets a search end a run early. See [ErrDeadlineMissed].
 	MaxByteP99 scenario.Latency
+	// EndsAtDelivery ends a run with the last delivery instead of the last ack. Latencies are the same.
+	EndsAtDelivery bool
 }
 
 type simulation struct {
@@ -47,8 +51,10 @@ type simulation struct {
 	files    []file // parallel to scenario.Files
 	fileByID map[manifest.FileID]*file
 	// unackedCount is the number of files, offered or not, whose station has not seen their ack.
-	unackedCount      int
-	hasMissedDeadline bool
+	unackedCount     int
+	undeliveredCount int
+	deadlineErr      error
+	summaryBuffer    []byte
 
 	recorder recorder
 }
@@ -58,12 +64,16 @@ type simulation struct {
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
 	options.MinPieceBytes = cmp.Or(options.MinPieceBytes, manifest.DefaultMinPieceBytes)
 	sim := &simulation{
-		scenario:     s,
-		options:      options,
-		random:       rand.New(rand.NewPCG(options.Seed, 0)),
-		files:        make([]file, len(s.Files)),
-		fileByID:     make(map[manifest.FileID]*file, len(s.Files)),
-		unackedCount: len(s.Files),
+		scenario:         s,
+		options:          options,
+		random:           rand.New(rand.NewPCG(options.Seed, 0)),
+		files:            make([]file, len(s.Files)),
+		fileByID:         make(map[manifest.FileID]*file, len(s.Files)),
+		unackedCount:     len(s.Files),
+		undeliveredCount: len(s.Files),
+	}
+	if options.NewOracle != nil {
+		sim.options.NewPolicy = options.NewOracle(s, func() float64 { return sim.nowSeconds })
 	}
 	for index := range s.Files {
 		sim.files[index] = file{File: &s.Files[index], deliverySeconds: math.Inf(1), protectionSeconds: math.Inf(1)}
@@ -77,18 +87,22 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 	scheduleInOrder(sim, sim.files, func(f *file) float64 { return f.TimeSeconds }, sim.offerFile)
 	scheduleInOrder(sim, s.ListUsableContacts(), func(c *scenario.Contact) float64 { return c.StartSeconds }, sim.openLink)
 
-	for endSeconds := s.EndSeconds(); sim.unackedCount > 0 && -sim.events.PeekRank() <= endSeconds; {
+	for endSeconds := s.EndSeconds(); !sim.isFinished() && -sim.events.PeekRank() <= endSeconds; {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		if sim.hasMissedDeadline {
-			return nil, ErrDeadlineMissed
+		if sim.deadlineErr != nil {
+			return nil, sim.deadlineErr
 		}
 		handleEvent, rank := sim.events.Pop()
 		sim.nowSeconds = -rank
 		handleEvent()
 	}
 	return sim.buildResult(), nil
+}
+
+func (sim *simulation) isFinished() bool {
+	return sim.unackedCount == 0 || sim.options.EndsAtDelivery && sim.undeliveredCount == 0
 }
 
 func (sim *simulation) startNodes() error {

@@ -9,12 +9,8 @@ import (
 	"courier/internal/format/piece"
 )
 
-const (
-	// urgentReserveDivisor sets the share of a station's quota that only urgent files may use.
-	urgentReserveDivisor = 50
-	// protectionScanSeconds is how often a station looks for files that copies between relays have protected.
-	protectionScanSeconds = scenario.Hour
-)
+// protectionScanSeconds is how often a station looks for files that copies between relays have protected.
+const protectionScanSeconds = scenario.Hour
 
 var priorities = map[scenario.Priority]manifest.Priority{
 	scenario.PriorityUrgent: manifest.PriorityUrgent,
@@ -42,9 +38,6 @@ type file struct {
 }
 
 func (f *file) isDelivered() bool { return !math.IsInf(f.deliverySeconds, 1) }
-
-// getSourceBytes returns the space that a station needs for the file and its one stored parity piece.
-func (f *file) getSourceBytes() int64 { return f.SizeBytes + f.SizeBytes/int64(f.header.K) }
 
 // stationState is the part of a node that only a station uses.
 type stationState struct {
@@ -86,9 +79,9 @@ func (n *node) scheduleRetry() {
 func (n *node) acceptFile(f *file) bool {
 	freeBytes := n.DiskBytes - n.store.usedBytes
 	if f.header.Priority != manifest.PriorityUrgent {
-		freeBytes -= n.DiskBytes / urgentReserveDivisor
+		freeBytes -= manifest.ComputeUrgentReserve(n.DiskBytes)
 	}
-	if n.stopCount > 0 || n.fullDiskCount > 0 || f.getSourceBytes() > freeBytes {
+	if n.stopCount > 0 || n.fullDiskCount > 0 || f.header.SizeBytes > freeBytes {
 		return false
 	}
 	f.header.ID = manifest.FileID{Station: n.id, Epoch: n.epoch, Sequence: n.nextSequence}

@@ -63,7 +63,7 @@ func (s *store) resizeFile(stored *storedFile, usedBytes int64) {
 	stored.usedBytes = usedBytes
 }
 
-func (s *store) addSource(f *file) { s.resizeFile(s.ensureFile(f), f.getSourceBytes()) }
+func (s *store) addSource(f *file) { s.resizeFile(s.ensureFile(f), f.header.SizeBytes) }
 
 // addPieces returns the number of pieces of f in the store.
 func (s *store) addPieces(f *file, indexes piece.IndexSet) int {

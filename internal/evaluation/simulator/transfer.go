@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"math"
 	"slices"
 
 	"courier/internal/fleet"
@@ -51,7 +50,7 @@ func (l *link) selectSender() *endpoint {
 	if !a.hasNextOffer || b.hasNextOffer && b.nextOffer.Rank > a.nextOffer.Rank {
 		a, b = b, a
 	}
-	if b.hasNextOffer && b.nextOffer.Rank > 0 && math.Ilogb(a.nextOffer.Rank) == math.Ilogb(b.nextOffer.Rank) {
+	if b.hasNextOffer && b.nextOffer.Rank > 0 && scheduler.QuantizeRank(a.nextOffer.Rank) == scheduler.QuantizeRank(b.nextOffer.Rank) {
 		if b.tiedBytes < a.tiedBytes {
 			a = b
 		}
@@ -148,7 +147,9 @@ func (t *transfer) receivePieces() bool {
 		t.whole = t.whole.Subtract(arrived)
 	}
 	if !arrived.IsEmpty() {
-		t.sender.peer.receivePieces(t.file, arrived, t.startSeconds+t.link.overtakenSeconds)
+		receiver, arrivalSeconds := t.sender.peer, t.startSeconds+t.link.overtakenSeconds
+		receiver.conflictsAgedSeconds = arrivalSeconds
+		receiver.receivePieces(t.file, arrived, arrivalSeconds)
 	}
 	return len(t.resumed) == 0 && t.whole.IsEmpty()
 }
