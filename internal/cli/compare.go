@@ -74,11 +74,15 @@ self-contained HTML report. --deadline 0 omits the search for sustained loads.`,
 
 // checkCompareFlags finds errors before a comparison, which can take many minutes.
 func checkCompareFlags(policyNames []string, reportPath string, workerCount int) error {
-	if workerCount < 1 {
-		return fmt.Errorf("--jobs is %d, expected at least 1", workerCount)
-	}
 	if _, err := os.Stat(filepath.Dir(reportPath)); err != nil {
 		return fmt.Errorf("--output: %w", err)
+	}
+	return checkPolicyFlags(policyNames, workerCount)
+}
+
+func checkPolicyFlags(policyNames []string, workerCount int) error {
+	if workerCount < 1 {
+		return fmt.Errorf("--jobs is %d, expected at least 1", workerCount)
 	}
 	for _, policyName := range policyNames {
 		if err := compare.CheckPolicy(policyName); err != nil {

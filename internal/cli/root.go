@@ -58,6 +58,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newScenarioCommand(),
 		newSimulateCommand(),
 		newCompareCommand(),
+		newScorecardCommand(),
 	)
 	return root
 }

@@ -37,12 +37,7 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 
 // MultiplyLoad returns a scenario with only the file sizes multiplied by factor.
 func (s *Scenario) MultiplyLoad(factor float64) *Scenario {
-	loaded := *s
-	loaded.Files = slices.Clone(s.Files)
-	for i := range loaded.Files {
-		loaded.Files[i].SizeBytes = ScaleBytes(loaded.Files[i].SizeBytes, factor)
-	}
-	return &loaded
+	return s.changeFiles(func(file *File) { file.SizeBytes = ScaleBytes(file.SizeBytes, factor) })
 }
 
 // ScaleBytes returns byteCount multiplied by factor and rounded. A positive count stays within 1 to MaxBytes.
@@ -96,4 +91,35 @@ func (s *Scenario) MergeSmallFiles(thresholdBytes int64) *Scenario {
 		merged.Files = append(merged.Files, file)
 	}
 	return &merged
+}
+
+// MarkBulkFiles returns a scenario in which share of the normal files, spread evenly and chosen without
+// regard to size, are bulk files.
+func (s *Scenario) MarkBulkFiles(share float64) *Scenario {
+	dueCount := 0.0
+	return s.changeFiles(func(file *File) {
+		if file.Priority != PriorityNormal {
+			return
+		}
+		dueCount += share
+		if dueCount >= 1 {
+			file.Priority = PriorityBulk
+			dueCount--
+		}
+	})
+}
+
+// ReplaceLossTolerance returns a scenario in which every file has lossTolerance.
+func (s *Scenario) ReplaceLossTolerance(lossTolerance int) *Scenario {
+	return s.changeFiles(func(file *File) { file.LossTolerance = lossTolerance })
+}
+
+// changeFiles returns a scenario with copies of the files, to each of which changeFile has been applied.
+func (s *Scenario) changeFiles(changeFile func(*File)) *Scenario {
+	changed := *s
+	changed.Files = slices.Clone(s.Files)
+	for i := range changed.Files {
+		changeFile(&changed.Files[i])
+	}
+	return &changed
 }

@@ -114,3 +114,12 @@ func (g *generator) destroyRelay(relay int, seconds float64) {
 	g.silences[relay] = interval{seconds, math.Inf(1)}
 	g.scenario.Faults = append(g.scenario.Faults, scenario.Fault{TimeSeconds: math.Ceil(seconds), Node: relay, Kind: scenario.FaultDestroy})
 }
+
+// Find returns the generator of a preset, or of the description at a path that ends in ".toml".
+func Find(source string) (func(seed uint32) *scenario.Scenario, error) {
+	description, err := LoadDescription(source)
+	if err != nil {
+		return nil, err
+	}
+	return func(seed uint32) *scenario.Scenario { return Generate(description, seed) }, nil
+}

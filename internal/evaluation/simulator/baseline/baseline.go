@@ -57,7 +57,20 @@ var (
 			newNumber("expansion", "1.5 1.25 2 3", 1, 4), newNumber("shares", "16 2 4 8 32", 1, 256),
 			resendParameter, relaysParameter, resendOrderParameter,
 		}, newFixedCodeFactory},
+		{"timetable", []parameter{
+			newNumber("lateral_gain", "0 0.1 3 1e9", 0, 1e9), newNumber("age_hours", "10 30 100 1000", 0.001, maxHours),
+			newNumber("horizon_hours", "8 24 72", 0.001, maxHours), newNumber("trust", "0.7 0.4 0.95", 0.001, 0.999),
+		}, newTimetableFactory},
+		{"rapid", []parameter{
+			newNumber("lateral_gain", "0 3 30 1e9", 0, 1e9), newNumber("age_hours", "10 30 100 1000", 0.001, maxHours),
+			newNumber("age_power", "2 1 4", 0, 8),
+		}, newRapidFactory},
 	}
+
+	// ClassicNames are the baselines that predict no arrival times, those that simulate fastest first.
+	// LearnedNames are the others.
+	ClassicNames = []string{"custody", "fixed-code", "prophet", "spray", "epidemic", "maxprop"}
+	LearnedNames = []string{"timetable", "rapid"}
 )
 
 // ListNames returns the names of the baselines.
@@ -132,7 +145,9 @@ func (v Variant) ParameterCount() int { return len(v.parameters) }
 // resends. Changing one parameter at a time does not lead from the first to the second.
 func (v Variant) ListSearchStarts() []Variant {
 	draining := Variant{v.definition, slices.Clone(v.values)}
-	for name, value := range map[string]string{"order": "oldest", "resend_hours": "96", "copies": "2", "expansion": "1.25"} {
+	for name, value := range map[string]string{
+		"order": "oldest", "resend_hours": "96", "copies": "2", "expansion": "1.25", "lateral_gain": "1e9", "age_hours": "100",
+	} {
 		if index := v.findParameter(name); index >= 0 {
 			draining.values[index] = value
 		}

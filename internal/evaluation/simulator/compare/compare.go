@@ -37,7 +37,7 @@ func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, polic
 			if err != nil {
 				return err
 			}
-			if err := r.addSustainedLoad(ctx, reduceWorkload(s), outcome, c.deadlineSeconds); err != nil {
+			if err := r.addSustainedLoad(ctx, ReduceWorkload(s), outcome, c.deadlineSeconds); err != nil {
 				return err
 			}
 			c.Outcomes[index] = outcome

@@ -14,18 +14,23 @@ import (
 	"courier/internal/evaluation/simulator"
 	"courier/internal/evaluation/simulator/baseline"
 	"courier/internal/evaluation/simulator/bound"
+	"courier/internal/evaluation/simulator/cgr"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/policy"
 	"courier/internal/scheduler/utility"
 )
 
-// BoundName selects the max-flow bound in place of a policy.
-const BoundName = "bound"
+// These names select, in place of a policy, a result that needs knowledge of the future.
+const (
+	BoundName         = "bound"
+	ProtocolBoundName = "protocol-bound"
+	CGRName           = "cgr"
+)
 
 // bounds are the lower bounds that can be named in place of a policy.
 var bounds = map[string]func(*scenario.Scenario) *bound.Bound{
 	BoundName: bound.New,
-	"protocol-bound": func(s *scenario.Scenario) *bound.Bound {
+	ProtocolBoundName: func(s *scenario.Scenario) *bound.Bound {
 		return bound.NewForProtocol(s, simulator.HandshakeRoundTrips)
 	},
 }
@@ -67,12 +72,12 @@ type Runner struct {
 
 // ListPolicyNames returns the names that [Runner.RunPolicy] accepts.
 func ListPolicyNames() []string {
-	return slices.Concat(policy.ListNames(), baseline.ListNames(), slices.Sorted(maps.Keys(bounds)))
+	return slices.Concat(policy.ListNames(), baseline.ListNames(), []string{CGRName}, slices.Sorted(maps.Keys(bounds)))
 }
 
 // CheckPolicy returns an error unless [Runner.RunPolicy] accepts policyName.
 func CheckPolicy(policyName string) error {
-	if bounds[policyName] != nil {
+	if bounds[policyName] != nil || policyName == CGRName {
 		return nil
 	}
 	_, _, err := findPolicy(policyName)
@@ -103,6 +108,10 @@ func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName 
 	if newBound := bounds[policyName]; newBound != nil {
 		return &Outcome{Policy: policyName, Result: &simulator.Result{Result: newBound(s).Measure()}}, nil
 	}
+	if policyName == CGRName {
+		r.NewOracle = cgr.NewFactory
+		return r.simulateScenario(ctx, s, policyName)
+	}
 	fullName, factory, err := findPolicy(policyName)
 	if err != nil {
 		return nil, err
@@ -110,6 +119,10 @@ func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName 
 	if r.NewPolicy = factory; r.IsIndexBlind {
 		r.NewPolicy = baseline.MakeIndexBlind(factory)
 	}
+	return r.simulateScenario(ctx, s, fullName)
+}
+
+func (r Runner) simulateScenario(ctx context.Context, s *scenario.Scenario, fullName string) (*Outcome, error) {
 	result, err := simulator.Run(ctx, s, r.Options)
 	if err != nil {
 		return nil, fmt.Errorf("simulate %s: %w", fullName, err)
