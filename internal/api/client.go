@@ -16,7 +16,7 @@ import (
 
 const (
 	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 25 * time.Millisecond
+	maxRetryDelay = 50 * time.Millisecond
 )
 
 var httpClient = newHTTPClient((&net.Dialer{}).DialContext)

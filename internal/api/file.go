@@ -46,6 +46,8 @@ type File struct {
 	ReasonCode Reason `json:"reason_code,omitempty"`
 	// Reason is the text of ReasonCode with any details, or a note about a delivery.
 	Reason string `json:"reason,omitempty"`
+	// StalledSince is set at the base if the file has made no progress since then, despite contacts.
+	StalledSince time.Time `json:"stalled_since,omitzero"`
 	// Duplicate reports that send found this version already accepted.
 	Duplicate bool `json:"duplicate,omitempty"`
 
@@ -65,25 +67,38 @@ type File struct {
 	PieceIndexes []int `json:"piece_indexes,omitempty"`
 	// BasePieces counts the distinct pieces known to be at the base.
 	BasePieces int `json:"base_pieces,omitempty"`
-	// DistinctPieces counts the distinct pieces known to be on relays or at the base.
+	// DistinctPieces counts the distinct pieces at the base or on relays that are neither overdue nor lost.
 	DistinctPieces int      `json:"distinct_pieces,omitempty"`
 	Holders        []Holder `json:"holders,omitempty"`
 }
 
+// CountUsefulPieces returns DistinctPieces, or RequiredPieces if that is less.
+func (f File) CountUsefulPieces() int { return min(f.DistinctPieces, f.RequiredPieces) }
+
 // Holder is a relay that reported custody of pieces of a file.
 type Holder struct {
-	Name       string    `json:"name"`
-	PieceCount int       `json:"piece_count"`
-	ReportedAt time.Time `json:"reported_at,omitzero"`
+	Name       string      `json:"name"`
+	State      MemberState `json:"state"`
+	PieceCount int         `json:"piece_count"`
+	ReportedAt time.Time   `json:"reported_at,omitzero"`
 }
 
 // FileQuery selects files. A zero field matches every file.
 type FileQuery struct {
 	// Pattern is a file ID, a path, a directory or a glob.
-	Pattern Path   `json:"pattern,omitempty"`
-	Station string `json:"station,omitempty"`
-	State   State  `json:"state,omitempty"`
+	Pattern    Path   `json:"pattern,omitempty"`
+	Station    string `json:"station,omitempty"`
+	State      State  `json:"state,omitempty"`
+	ReasonCode Reason `json:"reason_code,omitempty"`
+	// IsStalled selects the files that have [File.StalledSince].
+	IsStalled bool `json:"stalled,omitempty"`
 	// Since (inclusive) and Until (exclusive) bound the acceptance time.
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`
+}
+
+// MatchesState reports whether file has the State, the ReasonCode and the stall that q selects.
+func (q FileQuery) MatchesState(file *File) bool {
+	return (q.State == "" || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
+		(!q.IsStalled || !file.StalledSince.IsZero())
 }

@@ -23,12 +23,14 @@ type Member struct {
 	// LastSeenAt is the member's newest known contact with any node.
 	LastSeenAt time.Time `json:"last_seen_at,omitzero"`
 	// ReportedAt is when the member stated the fields below.
-	ReportedAt       time.Time `json:"reported_at,omitzero"`
-	UsedBytes        int64     `json:"used_bytes"`
-	QuotaBytes       int64     `json:"quota_bytes"`
-	DamagedPieces    int       `json:"damaged_pieces"`
-	ClockSkewSeconds int64     `json:"clock_skew_s"`
-	WarningCodes     []string  `json:"warning_codes,omitempty"`
+	ReportedAt time.Time `json:"reported_at,omitzero"`
+	UsedBytes  int64     `json:"used_bytes"`
+	// HeldFiles counts the pending files of which a relay has reported pieces.
+	HeldFiles        int      `json:"held_files"`
+	QuotaBytes       int64    `json:"quota_bytes"`
+	DamagedPieces    int      `json:"damaged_pieces"`
+	ClockSkewSeconds int64    `json:"clock_skew_s"`
+	WarningCodes     []string `json:"warning_codes,omitempty"`
 	// Backlog is set for a station.
 	Backlog *Backlog `json:"backlog,omitempty"`
 }

@@ -84,3 +84,9 @@ type ReasonTotal struct {
 
 // GetMessage returns the text of t.Reason.
 func (t ReasonTotal) GetMessage() string { return ReasonMessages[t.Reason] }
+
+// RemainingWork says why a contact is done although files are left that it could have moved.
+type RemainingWork struct {
+	ReasonCode     Reason `json:"reason_code,omitempty"`
+	RemainingFiles int    `json:"remaining_files,omitempty"`
+}

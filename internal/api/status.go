@@ -24,6 +24,10 @@ type Status struct {
 	IsLimitedByDisk bool `json:"limited_by_disk,omitempty"`
 	PieceCount      int  `json:"piece_count"`
 	Backlog
+	// Waiting divides the pending files by their reason.
+	Waiting []ReasonTotal `json:"waiting"`
+	// StalledFiles counts, at the base, the pending files that have stopped progressing despite contacts.
+	StalledFiles int `json:"stalled_files"`
 	// DeliveredFiles counts the files that this node knows to be acked; at a station, its own.
 	DeliveredFiles int `json:"delivered_files"`
 	// DeliveredBytes and ExpiredFiles are known at a station and at the base.
@@ -44,7 +48,8 @@ type Status struct {
 	Fleet []Member `json:"fleet"`
 }
 
-// Backlog describes the files in a node's store that are neither acked nor expired.
+// Backlog describes the files in a node's store that are neither acked nor expired. At the base it also
+// has those that stations have announced.
 type Backlog struct {
 	PendingFiles    int       `json:"pending_files"`
 	PendingBytes    int64     `json:"pending_bytes"`
@@ -75,12 +80,15 @@ const (
 	DepartureNoContact    DepartureState = "no-contact"
 	DepartureTransferring DepartureState = "transferring"
 	DepartureDone         DepartureState = "done"
+	DepartureBlocked      DepartureState = "blocked"
 	DepartureFault        DepartureState = "fault"
 )
 
 // Departure summarizes all contacts for a driver.
 type Departure struct {
 	State DepartureState `json:"state"`
+	// ReasonCode is set if the contacts are done or blocked with work left.
+	ReasonCode Reason `json:"reason_code,omitempty"`
 	// Message is one line of English.
 	Message string `json:"message"`
 	// RemainingSeconds is a relay's upper estimate of the transfer time left, or 0 if unknown.
@@ -102,6 +110,10 @@ type Contact struct {
 	StartedAt time.Time `json:"started_at"`
 	// Done reports that neither side has more that is worth sending and that all is fsynced.
 	Done bool `json:"done"`
+	// RemainingWork is zero unless Done is true.
+	RemainingWork
+	// IsBlocked reports that the remaining work is not part of normal operation.
+	IsBlocked bool `json:"blocked,omitempty"`
 	// Drained reports that every received byte has been processed, including
 	// the commits, deliveries and replies that it has started.
 	Drained bool `json:"drained"`

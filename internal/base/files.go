@@ -1,36 +1,18 @@
 package base
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"courier/internal/api"
-	"courier/internal/custody"
-	"courier/internal/custody/catalogue"
 	"courier/internal/format/manifest"
-	"courier/internal/node"
 	"courier/internal/role"
 	"courier/internal/storage/history"
 )
-
-var statesByCatalogueState = map[catalogue.State]api.State{
-	catalogue.StatePending:    api.StateAccepted,
-	catalogue.StateSourceLost: api.StateSourceLost,
-	catalogue.StateExpired:    api.StateExpired,
-	catalogue.StateRefused:    api.StateRefused,
-	catalogue.StateFailed:     api.StateFailed,
-}
 
 var reasonsByOutcome = map[history.Outcome]string{
 	history.Duplicate: "identical to an earlier delivery",
 	history.Late:      "in versions/: a newer version has the path",
 	history.Conflict:  "in versions/: the path is unavailable",
-}
-
-type undeliveredFile struct {
-	header manifest.Header // only ID, K and LossTolerance
-	api.File
 }
 
 // ListFiles implements [role.Service].
@@ -39,14 +21,14 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 }
 
 // listFiles lists the delivered files, then those that are staged or in a station's catalogue.
-// A file that is delivered meanwhile occurs once. A state other than delivered skips the history.
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, state api.State, emit func(api.File) error) error {
+// A file that is delivered meanwhile occurs once.
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsDelivered bool, emit func(api.File) error) error {
 	undelivered := s.collectUndelivered(filter)
 	isEmitted := make(map[manifest.FileID]bool, len(undelivered))
 	for _, file := range undelivered {
-		isEmitted[file.header.ID] = false
+		isEmitted[file.ID] = false
 	}
-	if state == "" || state == api.StateDelivered {
+	if needsDelivered {
 		err := s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
 			if _, wasUndelivered := isEmitted[entry.ID]; wasUndelivered {
 				isEmitted[entry.ID] = true
@@ -57,21 +39,12 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, state ap
 			return err
 		}
 	}
+	baseFreeBytes := s.GetBaseFreeBytes()
 	for _, file := range undelivered {
-		if isEmitted[file.header.ID] {
+		if isEmitted[file.ID] {
 			continue
 		}
-		if file.ID != "" {
-			file.RequiredPieces = int(file.header.K)
-			s.AddCustody(&file.File, file.header.ID)
-		}
-		// The scheduler's inventory lacks the files of which the base has no piece.
-		s.Node.WithState(func(state *node.State) {
-			if file.State == api.StateAccepted && state.Scheduler.IsProtected(file.header) {
-				file.State = api.StateProtected
-			}
-		})
-		if err := emit(file.File); err != nil {
+		if err := emit(s.describeUndelivered(file, baseFreeBytes)); err != nil {
 			return err
 		}
 	}
@@ -88,48 +61,21 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	return file
 }
 
-// collectUndelivered returns the known files that the history lacks, in the order of acceptance.
-func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
-	var files []undeliveredFile
-	isStaged := map[manifest.FileID]bool{}
-	for _, staged := range s.store.ListPending(filter) {
-		file := s.DescribeEntry(&staged.Entry, api.StateAccepted)
+func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes int64) api.File {
+	file := api.File{
+		Path: api.Path(undelivered.Path), SizeBytes: undelivered.SizeBytes, State: undelivered.state,
+		Station: s.GetNodeName(undelivered.ID.Station), ModifiedAt: undelivered.ModTime.UTC(),
+	}
+	if staged := undelivered.staged; staged != nil {
+		file = s.DescribeEntry(&staged.Entry, api.StateAccepted)
 		role.AddOwnPieces(&file, staged.Indexes)
-		if staged.Err != nil {
-			file.Reason = staged.Err.Error()
-		}
-		header := manifest.Header{ID: staged.ID, K: staged.K, LossTolerance: staged.LossTolerance}
-		files, isStaged[staged.ID] = append(files, undeliveredFile{header, file}), true
+	} else if undelivered.HasID() {
+		file.ID, file.AcceptedAt, file.Priority = undelivered.ID.String(), undelivered.AcceptedAt.UTC(), undelivered.Priority.String()
 	}
-
-	var records []*custody.Record
-	var acked, settled custody.IDSet
-	s.Node.WithState(func(state *node.State) {
-		records, acked, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered(), state.Ledger.Settled()
-	})
-	for _, entry := range s.catalogue.ListEntries(records, filter) {
-		state, isListed := statesByCatalogueState[entry.State]
-		if !isListed || isStaged[entry.ID] || s.store.History().Contains(entry.ID) {
-			continue
-		}
-		file := api.File{
-			Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, State: state, Reason: entry.Reason,
-			Station: s.GetNodeName(entry.ID.Station), ModifiedAt: entry.ModTime.UTC(),
-		}
-		if entry.HasID() {
-			file.ID, file.AcceptedAt = entry.ID.String(), entry.AcceptedAt.UTC()
-			file.Priority = entry.Priority.String()
-		}
-		if acked.Contains(entry.ID) {
-			file.State, file.Reason = api.StateDelivered, "acked before the history was lost"
-		} else if settled.Contains(entry.ID) {
-			file.State = api.StateExpired
-		}
-		header := manifest.Header{ID: entry.ID, K: entry.K, LossTolerance: entry.LossTolerance}
-		files = append(files, undeliveredFile{header, file})
+	file.Reason = undelivered.Reason
+	if undelivered.isPending() {
+		s.AddDiagnosis(&file, undelivered.convertToPending(), baseFreeBytes)
+		s.addOutlook(&file, undelivered)
 	}
-	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
-		return cmp.Or(a.AcceptedAt.Compare(b.AcceptedAt), a.header.ID.Compare(b.header.ID))
-	})
-	return files
+	return file
 }

@@ -4,6 +4,8 @@ package base
 import (
 	"context"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"courier/internal/api"
 	"courier/internal/base/store"
@@ -14,6 +16,7 @@ import (
 	"courier/internal/monitor/hook"
 	"courier/internal/node"
 	"courier/internal/role"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -22,6 +25,9 @@ type Service struct {
 	role.Core
 	store     *store.Store
 	catalogue catalogue.Reader
+
+	outlook      atomic.Pointer[outlook]
+	contactEnded concurrency.Signal
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.
@@ -35,11 +41,21 @@ func Open(options role.Options) (*Service, error) {
 	s := &Service{
 		Core:      role.Core{Options: options},
 		catalogue: catalogue.Reader{BaseKey: options.Identity.BasePrivateKey, Logger: options.Logger},
+
+		contactEnded: concurrency.NewSignal(),
 	}
+	s.loadOutlook()
 	if err := s.OpenNode(s.openStore, s.handleUnknownAck); err != nil {
 		return nil, err
 	}
 	return s, nil
+}
+
+// Run implements [role.Service].
+func (s *Service) Run(ctx context.Context) {
+	var group sync.WaitGroup
+	group.Go(func() { s.observeContacts(ctx) })
+	group.Wait()
 }
 
 // RegisterEndpoints implements [role.Service]. [api.BaseEndpointNames] lists the endpoints that it adds.

@@ -13,6 +13,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	s.Node.WithState(func(state *node.State) {
 		status.ExpiredFiles = int(state.Ledger.Settled().Len() - state.Ledger.Delivered().Len())
 	})
+	s.addDiskWarning(status)
 	if summary.IsUnconfirmed {
 		status.AddFault("history_lost",
 			"nothing is delivered, because the history of deliveries is lost or old, or a second base is running: see 'courier confirm --help'")

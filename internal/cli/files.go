@@ -53,6 +53,8 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 	}
 	addNodeDirectoryFlag(command)
 	addFileQueryFlags(command, &query)
+	command.Flags().StringVar((*string)(&query.ReasonCode), "reason", "", "only files that wait for this `REASON`, a code that 'courier status' prints")
+	command.Flags().BoolVar(&query.IsStalled, "stalled", false, "only files without progress despite contacts; needs the base")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
 	return command
 }
@@ -92,7 +94,7 @@ func formatFileRow(file api.File, now time.Time) string {
 		accepted = file.AcceptedAt.UTC().Format("2006-01-02T15:04")
 	}
 	if file.RequiredPieces > 0 {
-		pieces = fmt.Sprintf("%d/%d", file.DistinctPieces, file.RequiredPieces)
+		pieces = fmt.Sprintf("%d/%d", file.CountUsefulPieces(), file.RequiredPieces)
 	}
 	row := strings.Join([]string{
 		cmp.Or(file.ID, "-"), string(file.State), display.FormatBytes(file.SizeBytes), accepted, pieces,
@@ -103,6 +105,9 @@ func formatFileRow(file api.File, now time.Time) string {
 	if file.Reason != "" {
 		details = append(details, display.EscapeControl(file.Reason))
 	}
+	if !file.StalledSince.IsZero() {
+		details = append(details, "no progress for "+display.FormatDuration(now.Sub(file.StalledSince)))
+	}
 	if file.BasePieces > 0 {
 		details = append(details, fmt.Sprintf("%d at the base", file.BasePieces))
 	}
@@ -111,10 +116,13 @@ func formatFileRow(file api.File, now time.Time) string {
 		if !holder.ReportedAt.IsZero() {
 			detail += " " + display.FormatAge(now, holder.ReportedAt)
 		}
+		if holder.State != api.MemberActive {
+			detail += fmt.Sprintf(" [%s]", holder.State)
+		}
 		details = append(details, detail)
 	}
 	if len(details) > 0 {
-		row += "  (" + strings.Join(details, ", ") + ")"
+		row += "  (" + strings.Join(details, "; ") + ")"
 	}
 	return row
 }

@@ -19,8 +19,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show a node's backlog, contacts and warnings",
 		Long: `Show the state of the running node.
 
---brief prints a line that starts with "no contact", "transferring", "done" or "fault".
-Leaving during a transfer never loses data; the line says whether staying helps.
+--brief prints a line that starts with "no contact", "transferring", "done", "blocked"
+or "fault". Leaving during a transfer never loses data; the line says whether staying
+helps, and why any files are left.
 
 Exit codes: 0 shown, 1 the node is not running, 2 invalid usage.`,
 		Example: `  courier status -d station
@@ -76,6 +77,9 @@ func printStatus(output io.Writer, status api.Status) error {
 		pending += ", the oldest accepted " + display.FormatAge(status.Time, status.OldestPendingAt)
 	}
 	printRow("Pending", "%s", pending)
+	for _, total := range status.Waiting {
+		printRow("Waiting", "%s: %s [%s]", formatFileTotal(total.FileCount, total.SizeBytes), total.GetMessage(), total.Reason)
+	}
 	if status.UnprotectedFiles > 0 {
 		printRow("Unprotected", "%s, of which %s would be lost with this disk",
 			formatFileTotal(status.UnprotectedFiles, status.UnprotectedBytes), formatFileTotal(status.ExposedFiles, status.ExposedBytes))
@@ -108,6 +112,9 @@ func printFleet(output io.Writer, status api.Status) error {
 		disk, notes := "-", member.WarningCodes
 		if !member.ReportedAt.IsZero() {
 			disk = formatDiskUse(member.UsedBytes, member.QuotaBytes)
+		}
+		if member.HeldFiles > 0 {
+			notes = append(notes, "pieces of "+display.FormatCount(member.HeldFiles, "pending file"))
 		}
 		if backlog := member.Backlog; backlog != nil {
 			notes = append(notes, fmt.Sprintf("%d pending, %d unprotected, %d refused", backlog.PendingFiles, backlog.UnprotectedFiles, backlog.RefusedFiles))

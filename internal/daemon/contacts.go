@@ -37,6 +37,7 @@ func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	})
 	d.contacts.add(c)
 	defer d.contacts.remove(c)
+	defer d.FinishContact()
 	d.Logger.Info("contact started", "peer", conn.Peer.Name, "peer_role", conn.Peer.Role)
 
 	startUptime := d.Clock.Uptime()

@@ -19,7 +19,9 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 	var reported, failed api.DepartureState
 	for ctx.Err() == nil {
 		delay := hookPollInterval
-		if departure := describeDeparture(m.getLocalStatus(), 0); departure.State != reported {
+		status := m.getLocalStatus()
+		m.addRemainingWork(&status)
+		if departure := describeDeparture(status, 0); departure.State != reported {
 			if err := m.reportDeparture(ctx, departure); err == nil {
 				reported, failed = departure.State, ""
 			} else {
@@ -44,6 +46,7 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure) error {
 	err := m.ContactHook.Run(ctx, map[string]string{
 		"COURIER_CONTACT_STATE":   string(departure.State),
+		"COURIER_CONTACT_REASON":  string(departure.ReasonCode),
 		"COURIER_CONTACT_MESSAGE": departure.Message,
 	})
 	if err == nil {

@@ -12,6 +12,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/node"
+	"courier/internal/role"
 	"courier/internal/scheduler"
 )
 
@@ -32,7 +33,7 @@ func describeDeparture(status api.Status, remaining time.Duration) api.Departure
 	case len(status.Contacts) == 0:
 		return api.Departure{State: api.DepartureNoContact, Message: "no contact"}
 	case len(transferring) == 0:
-		return api.Departure{State: api.DepartureDone, Message: fmt.Sprintf("done with %s: everything is on disk", joinPeerNames(status.Contacts))}
+		return describeFinishedContacts(status)
 	}
 	departure := api.Departure{State: api.DepartureTransferring, Message: "transferring with " + joinPeerNames(transferring)}
 	if remaining > 0 {
@@ -40,6 +41,27 @@ func describeDeparture(status api.Status, remaining time.Duration) api.Departure
 		departure.Message += fmt.Sprintf(", up to %s left", display.FormatDuration(max(remaining, time.Second)))
 	}
 	return departure
+}
+
+// describeFinishedContacts reports the most serious remaining work of status.Contacts, which are all done.
+func describeFinishedContacts(status api.Status) api.Departure {
+	describeWork := func(state api.DepartureState, peer api.Contact) api.Departure {
+		return api.Departure{State: state, ReasonCode: peer.ReasonCode, Message: fmt.Sprintf("%s with %s: %s; %s left",
+			state, peer.Peer, api.ReasonMessages[peer.ReasonCode], display.FormatCount(peer.RemainingFiles, "file"))}
+	}
+	if index := slices.IndexFunc(status.Contacts, func(c api.Contact) bool { return c.IsBlocked }); index >= 0 {
+		return describeWork(api.DepartureBlocked, status.Contacts[index])
+	}
+	peers := joinPeerNames(status.Contacts)
+	// The driver must learn this at the base, not at the end of a trip to the station.
+	if slices.Contains(api.ListWarningCodes(status.Warnings), "marked_lost") {
+		message := fmt.Sprintf("blocked with %s: %s", peers, api.ReasonMessages[api.ReasonRelayLost])
+		return api.Departure{State: api.DepartureBlocked, ReasonCode: api.ReasonRelayLost, Message: message}
+	}
+	if index := slices.IndexFunc(status.Contacts, func(c api.Contact) bool { return c.ReasonCode != "" }); index >= 0 {
+		return describeWork(api.DepartureDone, status.Contacts[index])
+	}
+	return api.Departure{State: api.DepartureDone, Message: fmt.Sprintf("done with %s: everything is on disk", peers)}
 }
 
 func selectTransferring(contacts []api.Contact) []api.Contact {
@@ -79,7 +101,7 @@ func (m *Monitor) estimateRemainingBytes(peer fleet.NodeID, freeBytes int64) int
 		return 0
 	}
 	var ownBytes, sharedBytes, outgoingBytes int64
-	scanInventory(m.Node, func(s *node.State, file *scheduler.File) {
+	role.ScanInventory(m.Node, func(s *node.State, file *scheduler.File) {
 		chunk, offset := custody.LocateFile(file.ID)
 		own, theirs, k := file.Indexes, s.Ledger.GetHoldings(peer, chunk).Find(offset).Indexes, int(file.K)
 		outgoingCount := max(min(own.Subtract(theirs).Len(), k-theirs.Len()), 0)

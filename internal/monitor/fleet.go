@@ -3,27 +3,18 @@ package monitor
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
-)
-
-// A member is overdue when its silence exceeds both minOverdueSilence and overdueGapFactor times
-// the longest gap between its recorded contacts, and always beyond maxUsualSilence.
-const (
-	overdueGapFactor  = 2
-	minOverdueSilence = fleet.Time(48 * time.Hour / time.Second)
-	maxUsualSilence   = fleet.Time(14 * 24 * time.Hour / time.Second)
 )
 
 // fleetSnapshot is the ledger's immutable records about every node, for use outside the node's mutex.
 type fleetSnapshot struct {
 	self  fleet.NodeID
-	now   fleet.Time
 	nodes map[fleet.NodeID]nodeRecords
 }
 
@@ -31,15 +22,14 @@ type nodeRecords struct {
 	certificate *identity.Certificate
 	profile     custody.Profile
 	health      *custody.Health
-	mark        custody.Mark
-	newsTime    fleet.Time
-	isRevoked   bool
+	state       api.MemberState
+	lastSeen    fleet.Time
 }
 
 func (m *Monitor) takeFleetSnapshot() fleetSnapshot {
 	snapshot := fleetSnapshot{self: m.Node.Identity.ID, nodes: map[fleet.NodeID]nodeRecords{}}
 	m.Node.WithState(func(s *node.State) {
-		snapshot.now = s.Now()
+		now := s.Now()
 		for _, fact := range s.Ledger.Facts() {
 			enrollment, ok := fact.Body.(*custody.Certificate)
 			if !ok {
@@ -47,10 +37,13 @@ func (m *Monitor) takeFleetSnapshot() fleetSnapshot {
 			}
 			id := enrollment.Node
 			if certificate, found := m.Node.Keyring.GetCertificate(id); found {
+				state := diagnosis.GetMemberState(s.Scheduler, id, now)
+				if m.Node.Keyring.IsRevoked(id) {
+					state = api.MemberRevoked
+				}
 				snapshot.nodes[id] = nodeRecords{
 					certificate: certificate, profile: *cmp.Or(s.Ledger.GetProfile(id), &custody.Profile{}),
-					health: s.Ledger.GetHealth(id), mark: s.Ledger.GetMark(id),
-					newsTime: s.Scheduler.GetNewsTime(id, snapshot.now), isRevoked: m.Node.Keyring.IsRevoked(id),
+					health: s.Ledger.GetHealth(id), state: state, lastSeen: s.Scheduler.GetLastSeenTime(id),
 				}
 			}
 		}
@@ -65,20 +58,11 @@ func (f fleetSnapshot) getNodeName(id fleet.NodeID) string {
 	return id.String()
 }
 
-func (f fleetSnapshot) listMembers() []api.Member {
-	lastSeenByNode := map[fleet.NodeID]fleet.Time{}
-	for _, records := range f.nodes {
-		for _, visit := range records.profile.Visits {
-			// A visit dated in the future would hide its peer's silence until that date.
-			if visit.End() <= f.now {
-				lastSeenByNode[visit.Peer] = max(lastSeenByNode[visit.Peer], visit.End())
-			}
-		}
-	}
+func (f fleetSnapshot) listMembers(loadByRelay map[fleet.NodeID]relayLoad) []api.Member {
 	members := []api.Member{}
 	for id, records := range f.nodes {
 		if id != f.self {
-			members = append(members, records.describeMember(f.now, max(lastSeenByNode[id], records.newsTime)))
+			members = append(members, records.describeMember(loadByRelay[id]))
 		}
 	}
 	roleOrder := []string{"base", "station", "relay"}
@@ -88,39 +72,24 @@ func (f fleetSnapshot) listMembers() []api.Member {
 	return members
 }
 
-func (r nodeRecords) describeMember(now, lastSeen fleet.Time) api.Member {
+func (r nodeRecords) describeMember(load relayLoad) api.Member {
 	member := api.Member{
 		Name: r.certificate.Name, Role: r.certificate.Role.String(), Kind: r.certificate.Kind,
-		State: r.getState(now, lastSeen), LastSeenAt: convertToTime(lastSeen), ReportedAt: convertToTime(r.profile.Time),
+		State: r.state, LastSeenAt: convertToTime(r.lastSeen), ReportedAt: convertToTime(r.profile.Time),
 		UsedBytes: r.profile.Usage.UsedBytes, QuotaBytes: r.profile.Usage.QuotaBytes,
+	}
+	if r.certificate.Role == fleet.RoleRelay {
+		member.HeldFiles = load.fileCount
+		// A profile from the start of a contact lacks the pieces that the relay took during it.
+		if visits := r.profile.Visits; len(visits) > 0 && visits[len(visits)-1].LinkBytes == 0 {
+			member.UsedBytes = max(member.UsedBytes, min(load.sizeBytes, member.QuotaBytes))
+		}
 	}
 	if health := r.health; health != nil {
 		member.Version, member.WarningCodes, member.Backlog = health.SoftwareVersion, health.WarningCodes, decodeBacklog(health.Backlog)
 		member.DamagedPieces, member.ClockSkewSeconds = health.DamagedPieces, health.ClockSkewSeconds
 	}
 	return member
-}
-
-func (r nodeRecords) getState(now, lastSeen fleet.Time) api.MemberState {
-	isAwayOver := r.mark.State == custody.RelayAway && r.mark.Until <= now
-	switch {
-	case r.isRevoked:
-		return api.MemberRevoked
-	case r.mark.State != custody.RelayActive && !isAwayOver:
-		return api.MemberState(r.mark.State.String())
-	case lastSeen > 0 && now-max(lastSeen, r.mark.Until) > computeUsualSilence(r.profile.Visits):
-		return api.MemberOverdue
-	default:
-		return api.MemberActive
-	}
-}
-
-func computeUsualSilence(visits []custody.Visit) fleet.Time {
-	var longestGap fleet.Time
-	for index := 1; index < len(visits); index++ {
-		longestGap = max(longestGap, min(visits[index].Start-visits[index-1].End(), maxUsualSilence))
-	}
-	return min(max(overdueGapFactor*longestGap, minOverdueSilence), maxUsualSilence)
 }
 
 // ListVisits calls emit for the recent contacts of all known relays.

@@ -16,12 +16,15 @@ const maxReportedDays = 365
 // before each contact, so an idle node writes nothing.
 func (m *Monitor) PublishHealth() {
 	status := m.getLocalStatus()
+	isStation := m.Node.Identity.Role == fleet.RoleStation
+	if isStation {
+		m.addBacklog(&status, m.getBacklogReport())
+	}
 	health := &custody.Health{
 		SoftwareVersion: status.Version, ClockSkewSeconds: status.ClockSkewSeconds,
 		DamagedPieces: status.DamagedPieces, WarningCodes: api.ListWarningCodes(status.Warnings),
 	}
-	if m.Node.Identity.Role == fleet.RoleStation {
-		m.addInventory(&status)
+	if isStation {
 		health.Backlog = encodeBacklog(status.Backlog)
 	}
 	m.Node.WithState(func(s *node.State) {

@@ -24,6 +24,7 @@ const (
 // Options configures [New].
 type Options struct {
 	Node  *node.Node
+	Files FileSource
 	Clock clock.Source
 	// GetStoreStatus returns the fields of the status that come from the store and the contacts.
 	GetStoreStatus func() api.Status
@@ -36,9 +37,11 @@ type Options struct {
 // Monitor observes one node. It is safe for concurrent use.
 type Monitor struct {
 	Options
-	inventory   inventoryCache
-	throughput  throughputMeter
-	hookWarning atomic.Pointer[api.Warning]
+	// largeBacklog is nil while the backlog has at most maxSynchronousFiles.
+	largeBacklog  atomic.Pointer[backlogReport]
+	remainingWork remainingWorkCache
+	throughput    throughputMeter
+	hookWarning   atomic.Pointer[api.Warning]
 }
 
 // New returns a monitor. The caller starts [Monitor.Run].
@@ -60,7 +63,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			contacts, totals := m.ListContacts()
 			m.throughput.addSample(time.Now(), totals.SentPayloadBytes+totals.ReceivedPayloadBytes, len(selectTransferring(contacts)) > 0)
 		case <-refreshes:
-			m.inventory.refreshSummary(m.Node)
+			m.refreshBacklogReport()
 		case <-reports:
 			if contacts, _ := m.ListContacts(); len(contacts) > 0 {
 				m.PublishHealth()
@@ -72,25 +75,17 @@ func (m *Monitor) Run(ctx context.Context) {
 // GetStatus returns the complete status.
 func (m *Monitor) GetStatus() api.Status {
 	status := m.getLocalStatus()
-	m.addInventory(&status)
+	report := m.getBacklogReport()
+	m.addBacklog(&status, report)
+	m.addRemainingWork(&status)
 	snapshot := m.takeFleetSnapshot()
-	status.Fleet = snapshot.listMembers()
+	status.Fleet = snapshot.listMembers(report.loadByRelay)
 	if m.Node.Identity.Role != fleet.RoleRelay {
 		status.Warnings = append(status.Warnings, listFleetWarnings(status.Fleet)...)
 		status.Warnings = append(status.Warnings, snapshot.listClockWarnings()...)
 	}
 	status.Departure = describeDeparture(status, m.estimateRemainingTime(status))
 	return status
-}
-
-func (m *Monitor) addInventory(status *api.Status) {
-	summary := m.inventory.getSummary(m.Node)
-	if m.Node.Identity.Role != fleet.RoleStation {
-		status.PendingFiles, status.PendingBytes = summary.pendingFiles, summary.pendingBytes
-	}
-	status.PieceCount, status.OldestPendingAt = summary.pieceCount, convertToTime(summary.oldestAcceptedAt)
-	status.UnprotectedFiles, status.UnprotectedBytes = summary.unprotectedFiles, summary.unprotectedBytes
-	status.ExposedFiles, status.ExposedBytes = summary.exposedFiles, summary.exposedBytes
 }
 
 // getLocalStatus returns the part of the status whose cost is independent of the files and the fleet.

@@ -6,6 +6,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
 	"courier/internal/role"
 	"courier/internal/storage/history"
@@ -16,7 +17,7 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
 }
 
-func (s *Service) listFiles(_ context.Context, filter history.Filter, _ api.State, emit func(api.File) error) error {
+func (s *Service) listFiles(_ context.Context, filter history.Filter, _ bool, emit func(api.File) error) error {
 	type heldFile struct {
 		manifest.Header
 		indexes piece.IndexSet
@@ -33,10 +34,9 @@ func (s *Service) listFiles(_ context.Context, filter history.Filter, _ api.Stat
 		file := api.File{
 			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: api.StateAccepted,
 			Station: s.GetNodeName(held.ID.Station), Priority: held.Priority.String(), AcceptedAt: held.AcceptedAt.UTC(),
-			RequiredPieces: int(held.K),
 		}
 		role.AddOwnPieces(&file, held.indexes)
-		s.AddCustody(&file, held.ID)
+		s.AddDiagnosis(&file, diagnosis.File{Header: held.Header}, s.GetBaseFreeBytes())
 		if err := emit(file); err != nil {
 			return err
 		}

@@ -7,18 +7,21 @@ import (
 	"courier/internal/node"
 )
 
-// AddStatus implements [role.Service]. It reports the progress of a retirement.
+// AddStatus implements [role.Service]. It reports the effect of an operator's mark.
 func (s *Service) AddStatus(status *api.Status) {
-	var isRetired bool
+	var mark custody.RelayState
 	var fileCount int
 	s.Node.WithState(func(state *node.State) {
-		isRetired = state.Ledger.GetMark(s.Identity.ID).State == custody.RelayRetired
+		mark = state.Ledger.GetMark(s.Identity.ID).State
 		fileCount = state.Scheduler.FileCount()
 	})
-	// Only acks and expiries count here. Copies on other relays are hints, which may be stale.
-	if isRetired && fileCount == 0 {
+	switch {
+	case mark == custody.RelayLost:
+		status.AddWarning("marked_lost", "this relay is marked lost and takes no data; at the base or a station, run 'courier relay mark' to mark it active")
+	case mark == custody.RelayRetired && fileCount == 0:
+		// Only acks and expiries count here. Copies on other relays are hints, which may be stale.
 		status.AddWarning("retired_empty", "this relay is retired and holds no undelivered data: it is safe to wipe")
-	} else if isRetired {
+	case mark == custody.RelayRetired:
 		status.AddWarning("retired_not_empty", "this relay is retired; do not wipe it yet: it has no ack for %s", display.FormatCount(fileCount, "file"))
 	}
 }

@@ -4,18 +4,18 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"maps"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
-	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
-	"courier/internal/node"
 	"courier/internal/storage/history"
 )
 
-// FileLister calls emit for each file that matches filter. It may omit the files that are not in
-// state, unless state is empty.
-type FileLister func(ctx context.Context, filter history.Filter, state api.State, emit func(api.File) error) error
+// FileLister calls emit for each file that matches filter. It may omit the delivered files
+// unless needsDelivered is true.
+type FileLister func(ctx context.Context, filter history.Filter, needsDelivered bool, emit func(api.File) error) error
 
 // QueryFiles implements [Service.ListFiles] with the role's listFiles.
 func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles FileLister, emit func(api.File) error) error {
@@ -23,13 +23,19 @@ func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles Fi
 	if err != nil {
 		return err
 	}
+	if query.IsStalled && c.Identity.Role != fleet.RoleBase {
+		return c.NewRoleError("files --stalled", "the base")
+	}
+	if query.ReasonCode != "" && api.ReasonMessages[query.ReasonCode] == "" {
+		return fmt.Errorf("%w: reason %q is not one of %v", api.ErrInvalidRequest, query.ReasonCode, slices.Sorted(maps.Keys(api.ReasonMessages)))
+	}
 	_, isStationKnown := c.Node.Keyring.GetCertificate(filter.Station)
-	err = listFiles(ctx, filter, query.State, func(file api.File) error {
+	needsDelivered := query.MatchesState(&api.File{State: api.StateDelivered})
+	err = listFiles(ctx, filter, needsDelivered, func(file api.File) error {
 		isStationKnown = true
-		if query.State != "" && file.State != query.State {
+		if file.CompleteReason(); !query.MatchesState(&file) {
 			return nil
 		}
-		file.CompleteReason()
 		return emit(file)
 	})
 	if err == nil && query.Station != "" && !isStationKnown {
@@ -39,7 +45,7 @@ func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles Fi
 	return err
 }
 
-// ParseFileQuery converts every field of query except State.
+// ParseFileQuery converts the fields of query that [api.FileQuery.MatchesState] does not test.
 func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 	pattern, err := history.ParsePattern(string(query.Pattern))
 	if err != nil {
@@ -71,26 +77,6 @@ func AddOwnPieces(file *api.File, indexes piece.IndexSet) {
 	for index := range indexes.All() {
 		file.PieceIndexes = append(file.PieceIndexes, int(index))
 	}
-}
-
-// AddCustody adds what gossip says about the pieces of an unsettled file.
-func (c *Core) AddCustody(file *api.File, id manifest.FileID) {
-	c.Node.WithState(func(state *node.State) {
-		custody := state.Scheduler.Describe(id)
-		if custody.Protected && file.State == api.StateAccepted {
-			file.State = api.StateProtected
-		}
-		distinct := custody.BaseIndexes
-		for _, holder := range custody.Holders {
-			distinct = distinct.Union(holder.Indexes)
-			described := api.Holder{Name: c.GetNodeName(holder.ID), PieceCount: holder.Indexes.Len()}
-			if profile := state.Ledger.GetProfile(holder.ID); profile != nil {
-				described.ReportedAt = profile.Time.UTC()
-			}
-			file.Holders = append(file.Holders, described)
-		}
-		file.BasePieces, file.DistinctPieces = custody.BaseIndexes.Len(), distinct.Len()
-	})
 }
 
 // GetNodeName returns the name of a node, or its ID until its certificate has arrived.

@@ -14,6 +14,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
 	"courier/internal/identity"
+	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
 	"courier/internal/storage/vfs"
 )
@@ -30,10 +31,14 @@ type Service interface {
 	Run(ctx context.Context)
 	// PrepareContact publishes the records that a contact should start with. It must return quickly.
 	PrepareContact(ctx context.Context)
+	// FinishContact reports that a contact has ended. It must not block.
+	FinishContact()
 	// RegisterEndpoints adds the operations that are not part of [api.Node].
 	RegisterEndpoints(server *api.Server)
 	// AddStatus sets the role's fields and warnings. It runs before every contact, so it must be fast.
 	AddStatus(status *api.Status)
+	// ScanPendingFiles calls visit, under the node's mutex, with the diagnosis of each pending file.
+	ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
 	// CheckDelivered reports whether [api.ConditionDelivered] holds. changed is closed when the
 	// result may have changed.
 	CheckDelivered() (isMet bool, changed <-chan struct{})
@@ -87,6 +92,9 @@ func (c *Core) Run(context.Context) {}
 
 // PrepareContact implements [Service] for a role without records of its own.
 func (c *Core) PrepareContact(context.Context) {}
+
+// FinishContact implements [Service] for a role that does not observe contacts.
+func (c *Core) FinishContact() {}
 
 // RegisterEndpoints registers the operations of all roles. Except at the base, it also refuses the base's.
 func (c *Core) RegisterEndpoints(server *api.Server) {

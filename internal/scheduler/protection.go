@@ -30,9 +30,14 @@ func (s *Scheduler) Describe(id manifest.FileID) FileState {
 	f := s.inventory.find(id)
 	return FileState{
 		Protected:   f != nil && s.IsProtected(f.Header),
-		Holders:     slices.Collect(s.publishedHolders(id)),
+		Holders:     s.ListPublishedHolders(id),
 		BaseIndexes: s.GetBaseHolding(id).Indexes,
 	}
+}
+
+// ListPublishedHolders returns the relays that have published pieces of a file, missing ones included.
+func (s *Scheduler) ListPublishedHolders(id manifest.FileID) []Holder {
+	return slices.Collect(s.publishedHolders(id))
 }
 
 // GetBaseHolding returns the last known progress of a file at the base.
@@ -108,13 +113,15 @@ func (s *Scheduler) isInService(node fleet.NodeID) bool {
 	return state != custody.RelayLost && state != custody.RelayRetired
 }
 
-// CanProtect reports whether a relay is in service and known to reach the base without a station.
+// CanProtect reports whether a relay is in service, not overdue, and known to reach the base without
+// a station.
 func (s *Scheduler) CanProtect(relay fleet.NodeID) bool {
-	return s.GetHopCount(relay) > 0 && s.isInService(relay)
+	return s.GetHopCount(relay) > 0 && s.isInService(relay) && !s.IsOverdue(relay)
 }
 
 // IsProtected reports whether k distinct indexes remain after the loss of the station and of any
-// header.LossTolerance relays. It counts the base and the relays of [Scheduler.CanProtect].
+// header.LossTolerance relays. It counts only the relays of [Scheduler.CanProtect]: the base may drop
+// the pieces of an incomplete file.
 func (s *Scheduler) IsProtected(header manifest.Header) bool {
 	var holders []piece.IndexSet
 	for holder := range s.publishedHolders(header.ID) {
@@ -125,7 +132,7 @@ func (s *Scheduler) IsProtected(header manifest.Header) bool {
 	slices.SortFunc(holders, func(a, b piece.IndexSet) int { return b.Len() - a.Len() })
 	base := s.GetBaseHolding(header.ID)
 	search := lossSearch{requiredCount: int(header.K) + int(base.ExtraCount), remainingSteps: 1 << 14}
-	return search.survivesLosses(base.Indexes, holders, int(header.LossTolerance))
+	return search.survivesLosses(piece.IndexSet{}, holders, int(header.LossTolerance))
 }
 
 // lossSearch looks for a set of lost holders that leaves too few indexes. The problem is NP-hard, so

@@ -51,6 +51,7 @@ type Scheduler struct {
 	isProfileDirty bool
 	// hopCounts caches computeHopCounts, and is nil after a profile has changed.
 	hopCounts map[fleet.NodeID]int
+	overdue   overdueCache
 }
 
 // New returns a scheduler with an empty inventory. It restores the contact history from ledger, so
@@ -96,6 +97,7 @@ func (s *Scheduler) SetUsage(usage piece.Usage) {
 
 // Publish writes the holdings and the profile to the ledger, if they have changed.
 func (s *Scheduler) Publish(now fleet.Time) {
+	s.SetTime(now)
 	s.publishProfile(now)
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
@@ -127,6 +129,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)
 		s.hopCounts = nil
+		s.overdue = overdueCache{now: s.overdue.now}
 	case *custody.Holdings:
 		if removed != nil && record.Author != s.config.Self && s.isPlanning() {
 			s.reconsiderWithdrawn(removed, added)

@@ -22,7 +22,7 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
 }
 
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, _ api.State, emit func(api.File) error) error {
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, _ bool, emit func(api.File) error) error {
 	err := s.store.ListFiles(ctx, filter, func(file *store.File) error { return emit(s.describeFile(file)) })
 	for _, id := range s.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
@@ -45,7 +45,7 @@ func (s *Service) describeFile(file *store.File) api.File {
 	described := s.DescribeEntry(&file.Entry, stationStates[file.State])
 	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
 	if !file.IsSettled() {
-		s.AddCustody(&described, file.ID)
+		s.AddDiagnosis(&described, convertToPending(file), s.GetBaseFreeBytes())
 	}
 	return described
 }

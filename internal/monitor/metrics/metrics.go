@@ -48,6 +48,12 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 	w := writer{output, self, s.Time}
 	w.writeGauge("pieces", "Complete pieces in the store.", float64(s.PieceCount))
 	w.writeGauge("open_contacts", "Open contacts.", float64(len(s.Contacts)))
+	w.writeGauge("stalled_files", "Pending files without progress despite contacts.", float64(s.StalledFiles))
+	for _, total := range s.Waiting {
+		w.writeGauge("waiting_files", "Pending files by reason.", float64(total.FileCount), "reason", string(total.Reason))
+		w.writeGauge("waiting_bytes", "Size of the pending files by reason.", float64(total.SizeBytes), "reason", string(total.Reason))
+	}
+	w.writeGauge("departure", "Always 1.", 1, "state", string(s.Departure.State), "reason", string(s.Departure.ReasonCode))
 	w.writeCounter("delivered_files_total", "Files known to be delivered.", int64(s.DeliveredFiles))
 	w.writeCounter("delivered_bytes_total", "Size of the delivered files.", s.DeliveredBytes)
 	const trafficHelp = "Bytes on links since the daemon started."

@@ -1,8 +1,17 @@
-// Replaces <main> with a newly rendered one at a fixed interval. While the node does not answer,
+// Updates <main> from a newly rendered one at a fixed interval. While the node does not answer,
 // <body> has the class "offline", so that a stale "done" is never shown as current.
 const intervalMs = Number(document.body.dataset.refreshMs);
 const timeoutMs = Number(document.body.dataset.timeoutMs);
-const isDriverPage = document.body.classList.contains("drive");
+
+// Makes current equal to next. Unchanged nodes stay, and so do a selection and the focus within them.
+function updateNode(current, next) {
+  if (current.isEqualNode(next)) return;
+  if (!current.cloneNode().isEqualNode(next.cloneNode())) return current.replaceWith(next);
+  const children = [...current.childNodes];
+  const nextChildren = [...next.childNodes];
+  children.forEach((child, index) => (index < nextChildren.length ? updateNode(child, nextChildren[index]) : child.remove()));
+  current.append(...nextChildren.slice(children.length));
+}
 
 async function refreshPage() {
   const controller = new AbortController();
@@ -11,9 +20,7 @@ async function refreshPage() {
     const response = await fetch(location.href, { signal: controller.signal });
     if (!response.ok) throw new Error(`HTTP status ${response.status}`);
     const next = new DOMParser().parseFromString(await response.text(), "text/html").querySelector("main");
-    const current = document.querySelector("main");
-    // Replacing the dashboard would discard a selection that the operator is about to copy.
-    if (!current.isEqualNode(next) && (isDriverPage || getSelection().isCollapsed)) current.replaceWith(next);
+    updateNode(document.querySelector("main"), next);
     document.body.classList.remove("offline");
   } catch {
     document.body.classList.add("offline");

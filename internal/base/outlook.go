@@ -1,0 +1,128 @@
+package base
+
+import (
+	"context"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/base/progress"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/monitor/diagnosis"
+	"courier/internal/node"
+	"courier/internal/role"
+)
+
+const (
+	// observationInterval separates the observations during a lasting contact.
+	observationInterval = time.Minute
+	// observationPauseFactor keeps the observation of a large backlog to 5% of one core.
+	observationPauseFactor = 20
+	// progressSaveInterval bounds the observations that a power loss discards.
+	progressSaveInterval = 10 * time.Minute
+
+	// A file is stalled after stallLatencyFactor times the 90th percentile of the recent latencies
+	// without progress, within these limits.
+	stallLatencyFactor = 2
+	minStallTimeout    = 3 * 24 * time.Hour
+	maxStallTimeout    = 14 * 24 * time.Hour
+)
+
+// outlook is what the base concluded about the pending files after its last contact. It is immutable.
+type outlook struct {
+	progress *progress.Tracker
+	recent   recentDeliveries
+}
+
+func (o *outlook) findStall(id manifest.FileID) (since fleet.Time, isStalled bool) {
+	return o.progress.FindStall(id, min(max(stallLatencyFactor*o.recent.slowLatency, minStallTimeout), maxStallTimeout))
+}
+
+func (s *Service) addOutlook(file *api.File, pending undeliveredFile) {
+	if since, isStalled := s.outlook.Load().findStall(pending.ID); isStalled {
+		file.StalledSince = since.UTC()
+	}
+}
+
+func (s *Service) locateProgress() string {
+	return filepath.Join(s.Directory, role.StoreDirectoryName, "progress")
+}
+
+func (s *Service) loadOutlook() {
+	tracker, err := progress.Load(s.FS, s.locateProgress())
+	if err != nil {
+		s.Logger.Warn("the waiting times of pending files start again", "error", err)
+	}
+	s.outlook.Store(&outlook{progress: tracker})
+}
+
+// FinishContact implements [role.Service].
+func (s *Service) FinishContact() { s.contactEnded.Notify() }
+
+// observeContacts updates s.outlook after each contact, and periodically during one, until ctx ends.
+func (s *Service) observeContacts(ctx context.Context) {
+	saved, savedAt := s.outlook.Load().progress, time.Time{}
+	saveProgress := func() {
+		tracker := s.outlook.Load().progress
+		if tracker == saved || tracker.CountFiles()+saved.CountFiles() == 0 {
+			return
+		}
+		if err := tracker.Save(s.FS, s.locateProgress()); err != nil {
+			s.Logger.Warn("cannot save the waiting times of pending files", "error", err)
+		}
+		saved, savedAt = tracker, time.Now()
+	}
+	defer saveProgress()
+	s.outlook.Store(&outlook{progress: saved, recent: s.readRecentDeliveries(ctx)})
+	for s.waitForContact(ctx) {
+		start := time.Now()
+		s.updateOutlook(ctx)
+		pause := time.After(observationPauseFactor * time.Since(start))
+		if time.Since(savedAt) >= progressSaveInterval {
+			saveProgress()
+		}
+		select {
+		case <-ctx.Done():
+		case <-pause:
+		}
+	}
+}
+
+// waitForContact returns true when a contact has ended or has lasted, and false when ctx ends.
+func (s *Service) waitForContact(ctx context.Context) (isConnected bool) {
+	for !isConnected {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-s.contactEnded:
+			return true
+		case <-time.After(observationInterval):
+			s.Node.WithState(func(state *node.State) {
+				isConnected = slices.ContainsFunc(state.Scheduler.Visits(), func(visit custody.Visit) bool { return state.Scheduler.IsConnected(visit.Peer) })
+			})
+		}
+	}
+	return true
+}
+
+func (s *Service) updateOutlook(ctx context.Context) {
+	var files []progress.File
+	s.ScanPendingFiles(func(file diagnosis.File, result diagnosis.Result) {
+		level := result.BasePieceCount + min(result.DistinctPieceCount, int(file.K))
+		files = append(files, progress.File{ID: file.ID, Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
+	})
+	var now fleet.Time
+	stations := map[fleet.NodeID]progress.Station{}
+	s.Node.WithState(func(state *node.State) {
+		now = state.Now()
+		for id, profile := range state.Ledger.Profiles() {
+			if profile.Role == fleet.RoleStation {
+				stations[id] = progress.Station{Report: profile, DeliveredCount: state.Ledger.Delivered().SelectStation(id).Len()}
+			}
+		}
+	})
+	s.outlook.Store(&outlook{progress: s.outlook.Load().progress.ObserveContact(now, files, stations), recent: s.readRecentDeliveries(ctx)})
+}

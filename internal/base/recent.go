@@ -1,0 +1,57 @@
+package base
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/format/display"
+	"courier/internal/storage/history"
+)
+
+const (
+	// recentWindow is the age of the oldest acceptance in [recentDeliveries].
+	recentWindow = 14 * 24 * time.Hour
+	// minTimeUntilFull is the notice that the warning disk_low gives.
+	minTimeUntilFull = 3 * 24 * time.Hour
+)
+
+// recentDeliveries summarizes the delivered files that were accepted within recentWindow.
+type recentDeliveries struct {
+	// slowLatency is the 90th percentile of the time from acceptance to delivery.
+	slowLatency time.Duration
+	// writtenBytes is the size of the files that were written within minTimeUntilFull.
+	writtenBytes int64
+}
+
+func (s *Service) readRecentDeliveries(ctx context.Context) (recent recentDeliveries) {
+	now := s.Clock.Now()
+	var latencies []time.Duration
+	err := s.store.History().Scan(ctx, history.Filter{Since: now.Add(-recentWindow)}, func(entry *history.Entry) error {
+		latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
+		if entry.Outcome != history.Duplicate && now.Sub(entry.SettledAt.UTC()) < minTimeUntilFull {
+			recent.writtenBytes += entry.SizeBytes
+		}
+		return nil
+	})
+	if err != nil && ctx.Err() == nil {
+		s.Logger.Warn("cannot read all recent deliveries", "error", err)
+	}
+	if len(latencies) > 0 {
+		slices.Sort(latencies)
+		recent.slowLatency = latencies[len(latencies)*9/10]
+	}
+	return recent
+}
+
+// addDiskWarning gives notice before the deliveries fill the output disk, which the quota does not
+// cover. A disk that is at most half full is exempt, because an uplink evidently empties it.
+func (s *Service) addDiskWarning(status *api.Status) {
+	space, err := s.FS.GetSpace(s.store.Layout().OutputDirectory)
+	writtenBytes := s.outlook.Load().recent.writtenBytes
+	if err == nil && space.FreeBytes < min(writtenBytes, space.TotalBytes/2) {
+		status.AddWarning("disk_low", "the output disk has %s free, and the deliveries of the last %s took %s",
+			display.FormatBytes(space.FreeBytes), display.FormatDuration(minTimeUntilFull), display.FormatBytes(writtenBytes))
+	}
+}

@@ -1,0 +1,103 @@
+package base
+
+import (
+	"cmp"
+	"slices"
+
+	"courier/internal/api"
+	"courier/internal/base/store"
+	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
+	"courier/internal/format/manifest"
+	"courier/internal/monitor/diagnosis"
+	"courier/internal/node"
+	"courier/internal/role"
+	"courier/internal/storage/history"
+)
+
+var statesByCatalogueState = map[catalogue.State]api.State{
+	catalogue.StatePending:    api.StateAccepted,
+	catalogue.StateSourceLost: api.StateSourceLost,
+	catalogue.StateExpired:    api.StateExpired,
+	catalogue.StateRefused:    api.StateRefused,
+	catalogue.StateFailed:     api.StateFailed,
+}
+
+// undeliveredFile is a file that is staged or in a station's catalogue, and not in the history.
+type undeliveredFile struct {
+	*catalogue.Entry
+	state api.State
+	// staged is nil unless the base has blocks of the file.
+	staged *store.PendingFile
+}
+
+func (f undeliveredFile) isPending() bool {
+	return f.state == api.StateAccepted || f.state == api.StateSourceLost
+}
+
+func (f undeliveredFile) convertToPending() diagnosis.File {
+	return diagnosis.File{
+		Header: manifest.Header{
+			ID: f.ID, SizeBytes: f.SizeBytes, AcceptedAt: f.AcceptedAt, Priority: f.Priority, K: f.K, LossTolerance: f.LossTolerance,
+		},
+		IsSourceLost: f.State == catalogue.StateSourceLost,
+		IsBlocked:    f.staged != nil && f.staged.Err != nil,
+	}
+}
+
+// collectUndelivered returns the undelivered files that match filter, in the order of acceptance.
+func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
+	var files []undeliveredFile
+	stagedEntries := map[manifest.FileID]*catalogue.Entry{}
+	for _, staged := range s.store.ListPending(filter) {
+		entry := &catalogue.Entry{
+			ID: staged.ID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
+			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: catalogue.StatePending,
+		}
+		if staged.Err != nil {
+			entry.Reason = staged.Err.Error()
+		}
+		stagedEntries[staged.ID] = entry
+		files = append(files, undeliveredFile{entry, api.StateAccepted, &staged})
+	}
+
+	var records []*custody.Record
+	var acked, settled custody.IDSet
+	s.Node.WithState(func(state *node.State) {
+		records, acked, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered(), state.Ledger.Settled()
+	})
+	entries := s.catalogue.ListEntries(records, filter)
+	for index := range entries {
+		entry := &entries[index]
+		if staged := stagedEntries[entry.ID]; staged != nil {
+			staged.State = entry.State
+			continue
+		}
+		state, isListed := statesByCatalogueState[entry.State]
+		if !isListed || s.store.History().Contains(entry.ID) {
+			continue
+		}
+		if acked.Contains(entry.ID) {
+			state, entry.Reason = api.StateDelivered, "acked before the history was lost"
+		} else if settled.Contains(entry.ID) {
+			state = api.StateExpired
+		}
+		files = append(files, undeliveredFile{Entry: entry, state: state})
+	}
+	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
+		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
+	})
+	return files
+}
+
+// ScanPendingFiles implements [role.Service]. It includes the files of which the base has no piece.
+func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
+	baseFreeBytes, latest := s.GetBaseFreeBytes(), s.outlook.Load()
+	role.ScanInBatches(s.Node, s.collectUndelivered(history.Filter{}), func(state *node.State, undelivered undeliveredFile) {
+		if undelivered.isPending() && !state.Ledger.Settled().Contains(undelivered.ID) {
+			file := undelivered.convertToPending()
+			_, file.IsStalled = latest.findStall(file.ID)
+			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
+		}
+	})
+}

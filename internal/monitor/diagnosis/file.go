@@ -1,0 +1,87 @@
+// Package diagnosis derives from a node's knowledge why a file is not delivered, and why a contact is
+// done with work left. It does no I/O.
+package diagnosis
+
+import (
+	"courier/internal/api"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/scheduler"
+)
+
+// File is an accepted file that is neither acked nor expired.
+type File struct {
+	// Header needs only ID, SizeBytes, AcceptedAt, Priority, K and LossTolerance.
+	manifest.Header
+	IsSourceLost bool
+	// IsBlocked reports that the base has enough pieces and cannot deliver.
+	IsBlocked bool
+	// IsStalled reports that the base has seen no progress despite contacts.
+	IsStalled bool
+}
+
+// Result is the diagnosis of one [File].
+type Result struct {
+	Reason      api.Reason
+	IsProtected bool
+	// IsExposed reports that the relays that are not missing cannot rebuild the file.
+	IsExposed bool
+	// Holders includes the missing relays.
+	Holders        []scheduler.Holder
+	BasePieceCount int
+	// DistinctPieceCount counts the indexes at the base or on a relay that is not missing.
+	DistinctPieceCount int
+}
+
+// DiagnoseFile returns the state of file as of [scheduler.Scheduler.SetTime].
+func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result {
+	holders, base := s.ListPublishedHolders(file.ID), s.GetBaseHolding(file.ID)
+	var available, published piece.IndexSet
+	for _, holder := range holders {
+		published = published.Union(holder.Indexes)
+		if !s.IsMissing(holder.ID) {
+			available = available.Union(holder.Indexes)
+		}
+	}
+	result := Result{
+		IsProtected: s.IsProtected(file.Header), IsExposed: available.Len() < int(file.K), Holders: holders,
+		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
+	}
+	missingAtBase := base.CountMissing(file.K, piece.IndexSet{})
+	switch {
+	case file.IsBlocked:
+		result.Reason = api.ReasonBaseBlocked
+	case missingAtBase <= 0:
+		result.Reason = api.ReasonAtBase
+	case file.IsSourceLost && base.CountMissing(file.K, available) > 0:
+		result.Reason = api.ReasonSourceLost
+	case file.SizeBytes/int64(max(file.K, 1))*int64(missingAtBase) >= baseFreeBytes:
+		result.Reason = api.ReasonBaseFull
+	case base.CountMissing(file.K, available) <= 0:
+		result.Reason = api.ReasonInTransit
+	case base.CountMissing(file.K, published) <= 0:
+		result.Reason = api.ReasonHoldersMissing
+	case s.IsOverdue(file.ID.Station):
+		result.Reason = api.ReasonStationOverdue
+	default:
+		result.Reason = api.ReasonAtStation
+	}
+	return result
+}
+
+// GetMemberState returns the state of a node whose key is not revoked.
+func GetMemberState(s *scheduler.Scheduler, id fleet.NodeID, now fleet.Time) api.MemberState {
+	s.SetTime(now)
+	mark := s.Ledger().GetMark(id)
+	isAwayOver := mark.State == custody.RelayAway && mark.Until <= now
+	switch {
+	case mark.State != custody.RelayActive && !isAwayOver:
+		return api.MemberState(mark.State.String())
+	case s.IsOverdue(id):
+		return api.MemberOverdue
+	default:
+		return api.MemberActive
+	}
+}

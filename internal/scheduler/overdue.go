@@ -1,0 +1,82 @@
+package scheduler
+
+import (
+	"courier/internal/custody"
+	"courier/internal/fleet"
+)
+
+// A node is overdue when its silence exceeds both minOverdueSilence and overdueGapFactor times the
+// longest gap between its recorded contacts, and always beyond maxUsualSilence.
+const (
+	overdueGapFactor             = 2
+	minOverdueSilence fleet.Time = 2 * 24 * 3600
+	maxUsualSilence   fleet.Time = 14 * 24 * 3600
+)
+
+// overdueCache has the results of [Scheduler.IsOverdue] at the time now. Both maps are computed on
+// demand, and are nil after the time or a profile has changed.
+type overdueCache struct {
+	now             fleet.Time
+	isOverdueByNode map[fleet.NodeID]bool
+	// lastVisitByPeer is the end of the newest visit that any node has recorded with each peer.
+	lastVisitByPeer map[fleet.NodeID]fleet.Time
+}
+
+// SetTime sets the time at which nodes are judged overdue. [Scheduler.Publish] also sets it.
+func (s *Scheduler) SetTime(now fleet.Time) {
+	if now != s.overdue.now {
+		s.overdue = overdueCache{now: now}
+	}
+}
+
+// GetLastSeenTime returns the time of the newest known contact of node, or 0 if none is known.
+func (s *Scheduler) GetLastSeenTime(node fleet.NodeID) fleet.Time {
+	cache := &s.overdue
+	if cache.lastVisitByPeer == nil {
+		cache.lastVisitByPeer = map[fleet.NodeID]fleet.Time{}
+		for _, profile := range s.ledger.Profiles() {
+			for _, visit := range profile.Visits {
+				// A visit dated in the future would hide its peer's silence until that date.
+				if end := visit.End(); end <= cache.now && end > cache.lastVisitByPeer[visit.Peer] {
+					cache.lastVisitByPeer[visit.Peer] = end
+				}
+			}
+		}
+	}
+	return max(cache.lastVisitByPeer[node], s.GetNewsTime(node, cache.now))
+}
+
+// IsOverdue reports whether node has been silent for much longer than is usual for it. The silence
+// of a relay that is marked as away starts when it is due back.
+func (s *Scheduler) IsOverdue(node fleet.NodeID) bool {
+	cache := &s.overdue
+	if isOverdue, isCached := cache.isOverdueByNode[node]; isCached {
+		return isOverdue
+	}
+	cutoff := cache.now - computeUsualSilence(s.ledger.GetProfile(node))
+	isOverdue := false
+	// The node's own report usually decides, which avoids reading the visits of all the others.
+	if max(s.GetNewsTime(node, cache.now), s.ledger.GetMark(node).Until) < cutoff {
+		lastSeen := s.GetLastSeenTime(node)
+		isOverdue = lastSeen > 0 && lastSeen < cutoff
+	}
+	if cache.isOverdueByNode == nil {
+		cache.isOverdueByNode = map[fleet.NodeID]bool{}
+	}
+	cache.isOverdueByNode[node] = isOverdue
+	return isOverdue
+}
+
+// IsMissing reports whether a relay is overdue or marked as lost, so that nobody should rely on its pieces.
+func (s *Scheduler) IsMissing(relay fleet.NodeID) bool {
+	return s.ledger.GetMark(relay).State == custody.RelayLost || s.IsOverdue(relay)
+}
+
+// computeUsualSilence accepts a nil profile.
+func computeUsualSilence(profile *custody.Profile) fleet.Time {
+	var longestGap fleet.Time
+	for index := 1; profile != nil && index < len(profile.Visits); index++ {
+		longestGap = max(longestGap, min(profile.Visits[index].Start-profile.Visits[index-1].End(), maxUsualSilence))
+	}
+	return min(max(overdueGapFactor*longestGap, minOverdueSilence), maxUsualSilence)
+}
