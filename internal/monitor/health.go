@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"reflect"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -19,6 +20,8 @@ func (m *Monitor) PublishHealth() {
 	isStation := m.Node.Identity.Role == fleet.RoleStation
 	if isStation {
 		m.addBacklog(&status, m.getBacklogReport())
+		// The base knows its own space, and would receive this warning a round trip late.
+		status.Warnings = slices.DeleteFunc(status.Warnings, func(warning api.Warning) bool { return warning.Code == "base_full" })
 	}
 	health := &custody.Health{
 		SoftwareVersion: status.Version, ClockSkewSeconds: status.ClockSkewSeconds,
