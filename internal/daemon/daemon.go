@@ -85,6 +85,9 @@ func (d *daemon) runServices(ctx context.Context) error {
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
 	group.Go(func() error { d.Service.Run(ctx); return nil })
+	for _, path := range d.listStoreDirectories() {
+		group.Go(func() error { return detectRemount(ctx, path) })
+	}
 	group.Go(func() error { manageMemory(ctx); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error {

@@ -24,3 +24,6 @@ func (s *Store) LocateRelative(entry *history.Entry) (path string, isVersion boo
 	current := s.getCurrentPath(entry)
 	return current.relative, current.root != s.layout.OutputDirectory
 }
+
+// GetStagingDirectory returns the directory of the undelivered files, which is on the output disk.
+func (s *Store) GetStagingDirectory() string { return s.layout.stagingDirectory() }

@@ -15,8 +15,7 @@ const (
 	maxRetryIntervalCalls = 60
 	scrubIntervalCalls    = 24 * 60 * 60
 
-	scrubBytesPerCall  = 4 << 20
-	minCompactionBytes = 1 << 20
+	scrubBytesPerCall = 4 << 20
 )
 
 type maintenanceState struct {
@@ -45,7 +44,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 		m.retryIntervalCalls, m.callsUntilRetry = 0, 0
 		return err
 	}
-	if needsCompaction || s.journal.Size() > 2*m.compactedBytes+minCompactionBytes {
+	if needsCompaction || s.journal.IsCompactionDue(m.compactedBytes) {
 		err = errors.Join(err, s.compactJournal())
 		m.compactedBytes = s.journal.Size()
 	}

@@ -16,12 +16,6 @@ import (
 
 var archiveFormat = recordlog.Format{Name: "gossip", Version: 1}
 
-// The log is compacted when it exceeds compactionFactor times its live size plus compactionSlackBytes.
-const (
-	compactionFactor     = 3
-	compactionSlackBytes = 1 << 20
-)
-
 // Archive keeps a ledger across restarts. It follows the ledger as a peer would, through a
 // [custody.Summary]. Peers have copies of its records, so damage to it needs no repair. It is not
 // safe for concurrent use.
@@ -73,7 +67,7 @@ func Open(fileSystem vfs.FS, directory string, ledger *custody.Ledger, keyring *
 // CollectChanges returns what the archive lacks of ledger. It does no I/O, so it can run under the
 // ledger's lock. The result must be passed to [Archive.Save].
 func (a *Archive) CollectChanges(ledger *custody.Ledger) Batch {
-	isSnapshot := a.saved == nil || a.log.Size() > compactionFactor*a.liveBytes+compactionSlackBytes
+	isSnapshot := a.saved == nil || a.log.IsCompactionDue(a.liveBytes)
 	if isSnapshot {
 		a.saved = custody.NewSummary(fleet.Authority)
 	}

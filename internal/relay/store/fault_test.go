@@ -165,7 +165,7 @@ func reclaimPieces(m *custodyModel, s *testStore) error {
 // prepareCompaction pads the index with obsolete records, so that the next ack rewrites it.
 func prepareCompaction(m *custodyModel, s *testStore) error {
 	err := prepareFourFiles(m, s)
-	for s.index.log.Size() < 2*s.index.getSnapshotBytes()+minCompactionBytes {
+	for !s.index.log.IsCompactionDue(s.index.getSnapshotBytes()) {
 		s.index.logRecord(s.index.files[m.pieces[6].File])
 	}
 	return err

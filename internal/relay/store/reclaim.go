@@ -9,9 +9,6 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// minCompactionBytes keeps a small index from being rewritten after every ack.
-const minCompactionBytes = 64 << 10
-
 // RemoveSettled implements [piece.Store]. It copies no payload, and needs no free space: on a full
 // disk the index records the removal later.
 func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
@@ -65,7 +62,7 @@ func (s *Store) compactIndex() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	snapshotBytes := s.index.getSnapshotBytes()
-	if s.index.log.Size() < 2*snapshotBytes+minCompactionBytes {
+	if !s.index.log.IsCompactionDue(snapshotBytes) {
 		return nil
 	}
 	if space, err := s.options.FS.GetSpace(s.options.Directory); err != nil || space.FreeBytes < snapshotBytes {

@@ -108,7 +108,7 @@ func TestFaultsDuringAcceptanceAndAcks(t *testing.T) {
 		trial.acceptFiles(s, "empty", "a", "b")
 		trial.acceptFiles(s, "c")
 		err := errors.Join(s.Maintain(context.Background(), false), trial.acknowledgeFiles(s, "b", "c"))
-		s.obsoleteIndexFiles = minObsoleteIndexFiles
+		s.isIndexDamaged = true // forces a compaction of this small index
 		err = errors.Join(err, s.Maintain(context.Background(), false))
 		trial.acceptFiles(s, "d", "a")
 		return err

@@ -21,9 +21,6 @@ import (
 // read from them.
 var indexFormat = recordlog.Format{Name: "station index", Version: 2}
 
-// minObsoleteIndexFiles keeps a small index from being rewritten after every ack.
-const minObsoleteIndexFiles = 256
-
 func encodeIndexRecord(file *spoolFile) []byte {
 	return appendDirectory(wire.AppendBytes(nil, file.name), file)
 }
@@ -197,7 +194,11 @@ func (s *Station) syncIndex() error {
 func (s *Station) compactIndex() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isIndexDamaged && s.obsoleteIndexFiles < max(s.sources.Len(), minObsoleteIndexFiles) {
+	liveBytes := s.index.Size() // estimated from the numbers of files
+	if s.obsoleteIndexFiles > 0 {
+		liveBytes = liveBytes * int64(s.sources.Len()) / int64(s.sources.Len()+s.obsoleteIndexFiles)
+	}
+	if !s.isIndexDamaged && !s.index.IsCompactionDue(liveBytes) {
 		return nil
 	}
 	err := s.index.Rewrite(func(appendRecord recordlog.AppendFunc) error {

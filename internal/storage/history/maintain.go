@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"courier/internal/storage/recordlog"
+	"courier/internal/storage/vfs"
 )
 
 // scrubBytesPerCall of each replica, at one call a second, cover 3.65 million entries in five minutes.
@@ -40,7 +41,7 @@ func (h *History) scrubReplicas() (err error) {
 	for _, r := range h.replicas {
 		var verifyErr error
 		r.scrubOffset, verifyErr = r.log.VerifyRange(r.scrubOffset, min(r.scrubOffset+scrubBytesPerCall, r.tailOffset))
-		if !errors.Is(h.noteDamage(verifyErr), recordlog.ErrDamaged) {
+		if !isDamage(h.noteDamage(verifyErr)) {
 			err = errors.Join(err, verifyErr)
 		}
 	}
@@ -70,8 +71,10 @@ func (h *History) repairDamage() error {
 
 // noteDamage schedules a repair if err reports damage, and returns err.
 func (h *History) noteDamage(err error) error {
-	if errors.Is(err, recordlog.ErrDamaged) {
+	if isDamage(err) {
 		h.isDamaged.Store(true)
 	}
 	return err
 }
+
+func isDamage(err error) bool { return errors.Is(err, recordlog.ErrDamaged) || vfs.IsUnreadable(err) }

@@ -174,13 +174,13 @@ func restoreReplicas(options Options, replicas []*replica) error {
 	}
 	for _, r := range replicas {
 		initialCount := r.recordCount
-		for _, source := range replicas {
-			if err := r.copyMissing(source); err != nil {
+		if r.isDamaged { // first, because an append to an unreadable page fails
+			if err := r.removeDamage(); err != nil {
 				return err
 			}
 		}
-		if r.isDamaged {
-			if err := r.removeDamage(); err != nil {
+		for _, source := range replicas {
+			if err := r.copyMissing(source); err != nil {
 				return err
 			}
 		}

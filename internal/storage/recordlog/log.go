@@ -20,9 +20,12 @@ import (
 var (
 	// ErrFormat reports an intact log of another [Format], such as one from a newer release.
 	ErrFormat = errors.New("unsupported log format")
-	// ErrDamaged reports synced bytes that fail their checksum.
+	// ErrDamaged reports synced bytes that fail their checksum, or that Open could not read.
 	ErrDamaged = errors.New("log is damaged")
 )
+
+// minCompactionBytes keeps a small log from being rewritten after every few records.
+const minCompactionBytes = 64 << 10
 
 // Log is an open record log. It is safe for concurrent use.
 type Log struct {
@@ -39,6 +42,7 @@ type Log struct {
 
 	fileMutex sync.RWMutex // held by readers, so that Rewrite does not close the file under them
 	file      vfs.File
+	mask      pageMask
 
 	mutex         sync.Mutex // never held during I/O
 	syncedBytes   int64
@@ -91,7 +95,9 @@ func (l *Log) recoverRecords(startOffset int64, visit Visitor) (Recovery, error)
 		return Recovery{}, err
 	}
 	var header [headerBytes]byte
-	if _, err := l.file.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
+	l.mask.isUnreadable = map[int64]bool{}
+	source := maskedReader{file: l.file, mask: &l.mask, isOpening: true}
+	if _, err := source.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return Recovery{}, err
 	}
 	var recovery Recovery
@@ -100,7 +106,7 @@ func (l *Log) recoverRecords(startOffset int64, visit Visitor) (Recovery, error)
 	} else if err != nil {
 		return Recovery{}, err
 	}
-	frames := scanner{source: l.file, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
+	frames := scanner{source: source, mask: &l.mask, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
 	if startOffset == 0 {
 		startOffset = headerBytes
 	} else if _, err := frames.readRecord(startOffset); err != nil {
@@ -113,7 +119,7 @@ func (l *Log) recoverRecords(startOffset int64, visit Visitor) (Recovery, error)
 	recovery.DamagedBytes += damagedBytes
 	recovery.TornBytes = max(0, sizeBytes-end)
 	l.syncedBytes = end
-	l.unmarkedBytes = end - max(startOffset, frames.markerOffset+FrameBytes)
+	l.unmarkedBytes = end - max(startOffset, frames.markerOffset+FrameBytes, min(l.mask.end, end))
 	hasUnmarked := l.unmarkedBytes > 0
 	if err := l.rewriteUnmarked(); err != nil && !vfs.IsNoSpace(err) {
 		return Recovery{}, err
@@ -243,6 +249,10 @@ func (l *Log) Size() int64 {
 	return l.syncedBytes + int64(len(l.pending))
 }
 
+// IsCompactionDue reports whether a log whose live records take liveBytes should be rewritten. The rule
+// bounds the log at twice that size, and rewrites at most one byte for each appended byte.
+func (l *Log) IsCompactionDue(liveBytes int64) bool { return l.Size() > 2*liveBytes+minCompactionBytes }
+
 // Rewrite atomically and durably replaces all records, including queued ones, with those that
 // write appends. Write may call ReadRecord and Scan, which see the old records; Append and Sync
 // block until Rewrite returns. Offsets of the old records become invalid.
@@ -264,6 +274,7 @@ func (l *Log) Rewrite(write func(appendRecord AppendFunc) error) error {
 	}
 	l.fileMutex.Lock()
 	_ = l.file.Close() // already unlinked
+	l.mask = pageMask{}
 	l.mutex.Lock()
 	l.file, l.syncedBytes, l.pending, l.lastRecordEnd = file, sizeBytes, nil, 0
 	l.mutex.Unlock()

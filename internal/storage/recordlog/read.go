@@ -34,8 +34,9 @@ func (l *Log) newScanner(windowBytes int) scanner {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return scanner{
-		source:      snapshot{file: l.file, syncedBytes: l.syncedBytes, pending: l.pending},
+		source:      snapshot{file: maskedReader{file: l.file, mask: &l.mask}, syncedBytes: l.syncedBytes, pending: l.pending},
 		sizeBytes:   l.syncedBytes + int64(len(l.pending)),
+		mask:        &l.mask,
 		windowBytes: windowBytes,
 	}
 }

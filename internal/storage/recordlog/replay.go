@@ -25,6 +25,7 @@ type Recovery struct {
 // A scanner parses frames through a read-ahead window.
 type scanner struct {
 	source       io.ReaderAt
+	mask         *pageMask // of source
 	sizeBytes    int64
 	windowBytes  int // minimum size of a read
 	window       []byte
@@ -73,32 +74,34 @@ func (s *scanner) readRecord(offset int64) ([]byte, error) {
 	return record, nil
 }
 
-// findMarker returns the offset of the first sync marker at or after offset.
-func (s *scanner) findMarker(offset int64) (int64, bool) {
+// findMarker returns the offset of the first sync marker at or after offset, or 0.
+func (s *scanner) findMarker(offset int64) int64 {
 	for s.err == nil && offset < s.sizeBytes {
 		switch record, isMarker, isValid := s.readFrame(offset); {
 		case isMarker:
-			return offset, true
+			return offset
 		case isValid:
 			offset += FrameBytes + int64(len(record))
 		default:
 			offset++
 		}
 	}
-	return 0, false
+	return 0
 }
 
 // replayRecords visits the valid records from offset on, and returns where the torn tail starts.
-// Invalid bytes are damage, and are skipped, if they precede syncedBytes or a sync marker.
+// Invalid bytes are damage, and are skipped, if they precede syncedBytes, a sync marker or the end
+// of an unreadable page, which may have held a marker.
 func (s *scanner) replayRecords(offset, syncedBytes int64, visit Visitor) (end, damagedBytes int64, err error) {
 	for s.err == nil && offset < s.sizeBytes {
 		record, isMarker, isValid := s.readFrame(offset)
 		if !isValid {
 			if offset >= syncedBytes {
-				var isSynced bool
-				if syncedBytes, isSynced = s.findMarker(offset); !isSynced {
-					break
-				}
+				markerOffset := s.findMarker(offset) // may extend the mask
+				syncedBytes = max(markerOffset, s.mask.end)
+			}
+			if offset >= syncedBytes {
+				break
 			}
 			damagedBytes++
 			offset++
