@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"fmt"
 	"hash"
+	"hash/crc32"
 
 	"courier/internal/format/wire"
 )
@@ -76,19 +77,29 @@ func (h *Hasher) Sum() (digest [sha256.Size]byte, checkpoints string) {
 	return [sha256.Size]byte(h.digest.Sum(nil)), h.checkpoints
 }
 
-// HashCheck compares content with the SHA-256 of a file.
+// HashCheck compares a payload with the SHA-256 of its file. An encoded payload, whose size and thus
+// whose segments the station learns only at its end, is compared with [Encoding.Checksum] instead. That
+// finds a wrong piece; the caller must still check the SHA-256 of the decoded content.
 type HashCheck struct {
 	secret       *Secret
+	sizeBytes    int64
 	segmentBytes int64
 	segments     []hash.Hash
 }
 
 // NewHashCheck returns a check that has seen no content.
 func NewHashCheck(header Header, secret *Secret) (*HashCheck, error) {
+	c := &HashCheck{secret: secret, sizeBytes: header.SizeBytes, segmentBytes: header.getSegmentBytes()}
+	if !secret.Encoding.IsZero() {
+		for range divideUp(c.sizeBytes, c.segmentBytes) {
+			c.segments = append(c.segments, crc32.New(castagnoliTable))
+		}
+		return c, nil
+	}
 	if len(secret.Checkpoints) != header.CheckpointBytes() {
 		return nil, fmt.Errorf("file %s has %d bytes of checkpoints, expected %d", header.ID, len(secret.Checkpoints), header.CheckpointBytes())
 	}
-	c := &HashCheck{secret, header.getSegmentBytes(), []hash.Hash{sha256.New()}}
+	c.segments = []hash.Hash{sha256.New()}
 	for rest := secret.Checkpoints; rest != ""; rest = rest[sha256.Size:] {
 		digest, err := resumeHash(rest[:sha256.Size], int64(len(c.segments))*c.segmentBytes)
 		if err != nil {
@@ -109,8 +120,15 @@ func (c *HashCheck) AddContent(data []byte, offset int64) {
 	}
 }
 
-// Matches reports whether the added content has the file's SHA-256.
+// Matches reports whether the added content is the file's payload.
 func (c *HashCheck) Matches() bool {
+	if !c.secret.Encoding.IsZero() {
+		var checksum uint32
+		for i, segment := range c.segments {
+			checksum = joinChecksums(checksum, segment.(hash.Hash32).Sum32(), min(c.segmentBytes, c.sizeBytes-int64(i)*c.segmentBytes))
+		}
+		return checksum == c.secret.Encoding.Checksum
+	}
 	last := len(c.segments) - 1
 	for i, digest := range c.segments[:last] {
 		if getChainingValue(digest) != c.secret.Checkpoints[i*sha256.Size:][:sha256.Size] {

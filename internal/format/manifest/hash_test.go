@@ -52,6 +52,24 @@ func TestHashCheckAcceptsExactlyTheContentWithTheSHA256(t *testing.T) {
 	}
 }
 
+func TestHashCheckAcceptsExactlyTheEncodedPayloadWithTheChecksum(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	for range 500 {
+		h := Header{SizeBytes: 1 + random.Int64N(5000), K: uint8(1 + random.IntN(20)), BlockBytes: MinBlockBytes + random.Uint32N(200)}
+		payload := make([]byte, h.SizeBytes)
+		_, _ = source.Read(payload) // never fails
+		secret := Secret{Encoding: Encoding{ContentBytes: 2 * h.SizeBytes, Checksum: UpdateChecksum(0, payload)}}
+		if !checkByStripe(t, h, secret, payload) {
+			t.Fatalf("%+v: the payload fails its own checksum", h)
+		}
+		payload[random.IntN(len(payload))] ^= 1
+		if checkByStripe(t, h, secret, payload) {
+			t.Fatalf("%+v: a changed payload passes", h)
+		}
+	}
+}
+
 func TestHashCheckRequiresEveryCheckpoint(t *testing.T) {
 	if _, err := NewHashCheck(testHeader, &Secret{}); err == nil {
 		t.Error("NewHashCheck accepts a file of several stripes without checkpoints")

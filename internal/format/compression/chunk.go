@@ -1,0 +1,203 @@
+package compression
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/klauspost/compress/huff0"
+
+	"courier/internal/format/wire"
+)
+
+// The first byte of a compressed chunk.
+const (
+	methodSection = 1 // one section
+	methodArray   = 2 // the parts of an array of numbers
+	methodSteim   = 3 // the parts of miniSEED records
+	methodHuffman = 4 // one section, in Huffman blocks
+)
+
+const (
+	// A chunk is stored unless compression saves 1/minSavingDivisor of it, and its entry in the table.
+	minSavingDivisor = 128
+
+	// alignmentBytes is a whole number of items of every filter and every sampleFormat.
+	alignmentBytes = 840
+	// Methods are tried on sampleWindowCount windows of a chunk.
+	sampleWindowCount = 8
+	sampleWindowBytes = 4 * alignmentBytes
+)
+
+// A chunkCoder holds the reusable memory for one chunk at a time.
+type chunkCoder struct {
+	sectionCoder
+	parts                          parts
+	records                        []steimRecord
+	huffman                        huff0.Scratch
+	sample, section, body, content []byte
+}
+
+// compressChunk returns a body that it has decoded to content, or nil if content should be stored. The
+// result is valid until the next call. An error means a defect of the encoder or of the computer.
+func (c *chunkCoder) compressChunk(content []byte) (body []byte, err error) {
+	defer func() {
+		if cause := recover(); cause != nil { // one odd file must not stop an unattended station at every start
+			body, err = nil, fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	c.body = c.encodeChunk(c.body, content)
+	if len(content)-len(c.body) <= len(content)/minSavingDivisor+maxTableEntryBytes {
+		return nil, nil
+	}
+	if err := c.checkRoundTrip(c.body, content); err != nil {
+		return nil, fmt.Errorf("method %d: %w", c.body[0], err)
+	}
+	return c.body, nil
+}
+
+func (c *chunkCoder) checkRoundTrip(body, content []byte) error {
+	decoded, err := c.decodeChunk(body, len(content))
+	if err == nil && !bytes.Equal(decoded, content) {
+		return errors.New("the chunk decodes to other bytes")
+	}
+	return err
+}
+
+// encodeChunk encodes content by the method that does best on a sample, into the memory of scratch.
+func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
+	b, sample := scratch[:0], c.takeSample(content)
+	if hasRecordHeader(content) {
+		if c.records = findSteimRecords(c.records[:0], content); countFrameBytes(c.records) > len(content)/4 {
+			c.parts.splitSteim(content, c.records)
+			return c.preferMatches(c.appendParts(append(b, methodSteim)), content)
+		}
+	}
+	if isNoise(sample) {
+		return c.appendDense(b, content, sample)
+	}
+
+	// The thorough encoder does about a sixteenth better on a whole chunk than the fast one on a sample.
+	plainBytes := c.measureFilter(sample, noFilter)
+	bestFilter, bestBytes := noFilter, plainBytes*15/16
+	if f := rankFilters(sample); f != noFilter {
+		if sizeBytes := c.measureFilter(sample, f); sizeBytes < bestBytes {
+			bestFilter, bestBytes = f, sizeBytes
+		}
+	}
+	var bestGuess *arrayGuess
+	for _, guess := range guessArrays(content) {
+		c.parts.splitArray(sample, guess)
+		// The whole chunk has fewer discontinuities than the sample, and may have rows to predict from.
+		if sizeBytes := (len(c.appendParts(b)) - len(b)) * 31 / 32; sizeBytes < bestBytes {
+			bestGuess, bestBytes = &guess, sizeBytes
+		}
+	}
+	switch {
+	case bestGuess != nil:
+		c.parts.splitArray(content, *bestGuess)
+		return c.preferMatches(c.appendParts(append(b, methodArray)), content)
+	case bestFilter != noFilter:
+		return c.preferMatches(c.appendSection(append(b, methodSection), content, bestFilter, c.fast), content)
+	case plainBytes > len(sample)*7/8:
+		return c.appendDense(b, content, sample)
+	}
+	return c.appendSection(append(b, methodSection), content, noFilter, c.thorough)
+}
+
+// appendDense appends content that is compressed or encrypted already. Its headers and padding may
+// still shrink, and zstd skips the rest at several gigabytes a second.
+func (c *chunkCoder) appendDense(b, content, sample []byte) []byte {
+	if estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor) {
+		return c.appendSection(append(b, methodSection), content, noFilter, c.fast)
+	}
+	c.section = c.appendSection(c.section[:0], content, noFilter, c.fast)
+	return c.appendHuffman(append(b, methodHuffman), c.section)
+}
+
+// preferMatches replaces body with plain zstd if that is shorter, as it can be when content repeats
+// itself over longer distances than a sample shows.
+func (c *chunkCoder) preferMatches(body, content []byte) []byte {
+	if !hasLongRepeats(content) || c.measureFilter(content, noFilter) >= len(body) {
+		return body
+	}
+	return c.appendSection(append(body[:0], methodSection), content, noFilter, c.thorough)
+}
+
+// hasLongRepeats reports whether a sixteenth of content may repeat earlier content. It records the strings
+// at multiples of one step and looks up those at multiples of another. The steps are coprime, so they
+// meet once in every spanBytes of a repeat at any distance.
+func hasLongRepeats(content []byte) bool {
+	const recordStep, lookupStep, stringBytes, tableBits = 63, 64, 32, 14
+	const spanBytes = recordStep * lookupStep
+	var offsets [1 << tableBits]int32
+	getSlot := func(offset int) *int32 {
+		return &offsets[binary.LittleEndian.Uint64(content[offset:])*0x9e3779b97f4a7c15>>(64-tableBits)]
+	}
+	repeatedBytes, recordOffset := 0, 0
+	for offset := lookupStep; offset+stringBytes <= len(content); offset += lookupStep {
+		for ; recordOffset < offset; recordOffset += recordStep {
+			*getSlot(recordOffset) = int32(recordOffset)
+		}
+		if [stringBytes]byte(content[*getSlot(offset):]) == [stringBytes]byte(content[offset:]) {
+			repeatedBytes += spanBytes
+			offset += spanBytes - lookupStep
+		}
+	}
+	return repeatedBytes > len(content)/16
+}
+
+// takeSample returns windows that are spread over content, and keep the alignment of its items.
+func (c *chunkCoder) takeSample(content []byte) []byte {
+	if len(content) <= sampleWindowCount*sampleWindowBytes {
+		return content
+	}
+	c.sample = c.sample[:0]
+	for i := range sampleWindowCount {
+		c.sample = append(c.sample, getWindow(content, i, sampleWindowCount, sampleWindowBytes)...)
+	}
+	return c.sample
+}
+
+// getWindow returns one of windowCount evenly spread parts of data. It starts at a multiple of alignmentBytes.
+func getWindow(data []byte, index, windowCount, windowBytes int) []byte {
+	windowBytes = min(windowBytes, len(data))
+	offset := (len(data) - windowBytes) * (2*index + 1) / (2 * windowCount)
+	return data[offset-offset%alignmentBytes:][:windowBytes]
+}
+
+func (c *chunkCoder) measureFilter(sample []byte, f filter) (sizeBytes int) {
+	return len(c.compressBytes(sample, f, c.fast))
+}
+
+// decodeChunk returns the contentBytes that body encodes. The result is valid until the next call.
+func (c *chunkCoder) decodeChunk(body []byte, contentBytes int) (content []byte, err error) {
+	d := wire.NewDecoder(body)
+	c.content = resizeBytes(c.content, contentBytes+32)[:contentBytes] // zstd and bitstream write ahead
+	switch method := d.ReadUint8(); method {
+	case methodHuffman:
+		if c.section, err = c.readHuffman(d, c.section); err != nil {
+			break
+		}
+		d = wire.NewDecoder(c.section)
+		fallthrough
+	case methodSection:
+		content = c.readSection(d, c.content)
+		err = d.Finish()
+	case methodArray:
+		if err = c.readParts(d); err == nil {
+			content, err = c.parts.joinArray(c.content[:0], contentBytes)
+		}
+	case methodSteim:
+		if err = c.readParts(d); err == nil {
+			content, err = c.content, c.parts.joinSteim(c.content)
+		}
+	default:
+		err = fmt.Errorf("unknown method %d", method)
+	}
+	if err == nil && len(content) != contentBytes {
+		err = fmt.Errorf("the chunk has %d bytes, expected %d", len(content), contentBytes)
+	}
+	return content, err
+}

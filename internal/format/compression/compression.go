@@ -1,0 +1,170 @@
+// Package compression turns a file's content into the payload that its pieces carry, and back.
+//
+// Content is cut into independent chunks. Each is encoded by the method that suits it:
+//
+//	section  zstd, after a byte shuffle and delta filter if that helps      section.go, filter.go
+//	array    integers or floats, by linear prediction                       array.go, package series
+//	steim    the Steim frames of miniSEED records, by the same prediction   steim.go, miniseed.go
+//	stored   the bytes as they are
+//
+// The choice rests on the bytes alone, never on a file's name. If every chunk is stored, the payload is
+// the content. docs/formats/compression.md describes the format, and journal/compression.md the alternatives.
+package compression
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+	"courier/internal/storage/buffer"
+)
+
+const (
+	// ChunkBytes is the size of every chunk of content but the last.
+	ChunkBytes = 1 << 20
+	// maxTableEntryBytes limits an entry of the chunk table: a count of stored chunks, and a saving.
+	maxTableEntryBytes = 9
+)
+
+// ErrMalformed is wrapped by errors that report a payload that [Encode] cannot have written.
+var ErrMalformed = errors.New("malformed compressed payload")
+
+// Result describes the payload that [Encode] wrote.
+type Result struct {
+	// Encoding is zero if the payload is the content. Otherwise the payload is shorter.
+	Encoding     manifest.Encoding
+	PayloadBytes int64
+	// RoundTripErr is not nil if a chunk was stored because its encoding did not decode to it. The
+	// payload is correct all the same.
+	RoundTripErr error
+}
+
+// Encode reads exactly contentBytes from content, writes them to digest, and writes their encoding to
+// payload. It decodes every compressed chunk and compares the result before it writes that chunk. Equal
+// content has an equal payload, for one build on one kind of processor. Concurrent calls share bounded memory.
+func Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64) (Result, error) {
+	e := encoder{payload: payload}
+	readContent := func(c *chunk) error {
+		c.content = buffer.Acquire(c.contentBytes)
+		_, err := io.ReadFull(content, c.content)
+		return err
+	}
+	err := runPipeline(ctx, contentBytes, readContent, compressContent, writeContentTo(digest), e.writeChunk)
+	if err != nil || len(e.table) == 0 {
+		return e.result, err
+	}
+	err = e.writePayload(e.table)
+	e.result.Encoding = manifest.Encoding{ContentBytes: contentBytes, TableBytes: uint32(len(e.table)), Checksum: e.checksum}
+	return e.result, err
+}
+
+// An encoder writes the bodies of chunks in order, and lists the compressed ones in a table.
+type encoder struct {
+	payload     io.Writer
+	result      Result
+	checksum    uint32
+	table       []byte
+	storedCount int64 // since the last entry of table
+}
+
+func compressContent(c *chunk) error {
+	return useCoder(func(coder *chunkCoder) error {
+		var body []byte
+		if body, c.roundTripErr = coder.compressChunk(c.content); body != nil {
+			c.body = append(buffer.Acquire(c.contentBytes)[:0], body...)
+		}
+		return nil
+	})
+}
+
+func (e *encoder) writeChunk(c *chunk) error {
+	e.result.RoundTripErr = cmp.Or(e.result.RoundTripErr, c.roundTripErr)
+	if c.body == nil {
+		e.storedCount++
+		return e.writePayload(c.content)
+	}
+	e.table = wire.AppendUvarint(wire.AppendUvarint(e.table, e.storedCount), c.contentBytes-len(c.body))
+	e.storedCount = 0
+	return e.writePayload(c.body)
+}
+
+func (e *encoder) writePayload(data []byte) error {
+	e.result.PayloadBytes += int64(len(data))
+	e.checksum = manifest.UpdateChecksum(e.checksum, data)
+	_, err := e.payload.Write(data)
+	return err
+}
+
+// Decode reverses [Encode] for an encoding that is not zero. It reads the table and then each chunk of
+// payload once, in order. It writes to content one chunk at a time, from memory of package buffer, and
+// never more than encoding.ContentBytes. The caller checks the hash of the result.
+func Decode(ctx context.Context, content io.Writer, payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) error {
+	savedBytes, err := readTable(payload, payloadBytes, encoding)
+	if err != nil {
+		return err
+	}
+	bodies := io.NewSectionReader(payload, 0, payloadBytes-int64(encoding.TableBytes))
+	readBody := func(c *chunk) error {
+		data := buffer.Acquire(c.contentBytes)[:c.contentBytes-savedBytes[c.index]]
+		if len(data) == c.contentBytes {
+			c.content = data
+		} else {
+			c.body = data
+		}
+		_, err := io.ReadFull(bodies, data)
+		return err
+	}
+	return runPipeline(ctx, encoding.ContentBytes, readBody, decodeBody, writeContentTo(content))
+}
+
+// readTable returns, by chunk index, how much shorter each compressed chunk's body is than its content.
+func readTable(payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) (savedBytes map[int64]int, err error) {
+	tableBytes, chunkCount := int64(encoding.TableBytes), countChunks(encoding.ContentBytes)
+	if tableBytes > min(payloadBytes, chunkCount*maxTableEntryBytes) {
+		return nil, fmt.Errorf("%w: a table of %d bytes for %d chunks in %d bytes", ErrMalformed, tableBytes, chunkCount, payloadBytes)
+	}
+	table := make([]byte, tableBytes)
+	if _, err := io.ReadFull(io.NewSectionReader(payload, payloadBytes-tableBytes, tableBytes), table); err != nil {
+		return nil, fmt.Errorf("read the chunk table: %w", err)
+	}
+	d := wire.NewDecoder(table)
+	savedBytes = map[int64]int{}
+	contentBytes := payloadBytes - tableBytes
+	for index := int64(0); d.Len() > 0 && index < chunkCount; index++ {
+		index += int64(d.ReadBounded(uint64(chunkCount - 1 - index)))
+		savedBytes[index] = int(d.ReadBounded(uint64(getChunkBytes(index, encoding.ContentBytes))))
+		contentBytes += int64(savedBytes[index])
+	}
+	if contentBytes != encoding.ContentBytes {
+		d.Failf("the chunks have %d bytes, expected %d", contentBytes, encoding.ContentBytes)
+	}
+	if err := d.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: chunk table: %w", ErrMalformed, err)
+	}
+	return savedBytes, nil
+}
+
+func decodeBody(c *chunk) error {
+	if c.body == nil {
+		return nil
+	}
+	return useCoder(func(coder *chunkCoder) error {
+		content, err := coder.decodeChunk(c.body, c.contentBytes)
+		if err != nil {
+			return fmt.Errorf("%w: chunk %d: %w", ErrMalformed, c.index, err)
+		}
+		c.content = append(buffer.Acquire(len(content))[:0], content...)
+		return nil
+	})
+}
+
+func writeContentTo(destination io.Writer) stage {
+	return func(c *chunk) error {
+		_, err := destination.Write(c.content)
+		return err
+	}
+}
