@@ -33,6 +33,7 @@ stage_shared_files() {
 	install -D -m 0644 packaging/modules-load.conf "$package_root/usr/lib/modules-load.d/courier.conf"
 	# The low number lets every other file override it.
 	install -D -m 0644 packaging/sysctl.conf "$package_root/usr/lib/sysctl.d/00-courier.conf"
+	install -D packaging/uplink/rclone-hook.sh "$package_root/usr/share/courier/rclone-hook.sh"
 	install packaging/debian/postinst packaging/debian/prerm "$package_root/DEBIAN"
 	install_completion bash bash-completion/completions/courier
 	install_completion zsh zsh/vendor-completions/_courier

@@ -22,11 +22,13 @@ type Watch struct {
 	MaxIdleTime *Duration `toml:"max_idle_time"`
 	Ignore      []string  `toml:"ignore,omitempty"`
 	// NoDefaultIgnore also accepts hidden files and the usual temporary names.
-	NoDefaultIgnore bool        `toml:"no_default_ignore,omitempty"`
-	RemoveWhen      string      `toml:"remove_when,omitempty"`
-	Priority        string      `toml:"priority,omitempty"`
-	LossTolerance   *int        `toml:"loss_tolerance"`
-	Rules           []WatchRule `toml:"rule,omitempty"`
+	NoDefaultIgnore bool   `toml:"no_default_ignore,omitempty"`
+	RemoveWhen      string `toml:"remove_when,omitempty"`
+	// RemoveAfter delays a removal that RemoveWhen permits.
+	RemoveAfter   *Duration   `toml:"remove_after"`
+	Priority      string      `toml:"priority,omitempty"`
+	LossTolerance *int        `toml:"loss_tolerance"`
+	Rules         []WatchRule `toml:"rule,omitempty"`
 }
 
 // WatchRule overrides settings of a [Watch] for the files that match Pattern.
@@ -101,6 +103,8 @@ func (w *Watch) validateSettings(key string) error {
 		return newKeyError(key+".max_delay", "%s is shorter than settle_time=%s", w.GetMaxDelay(), w.GetSettleTime())
 	case removeWhen != RemoveNever && removeWhen != RemoveWhenAccepted && removeWhen != RemoveWhenDelivered:
 		return newKeyError(key+".remove_when", "unknown value %q: expected never, accepted or delivered", removeWhen)
+	case w.RemoveAfter != nil && removeWhen == RemoveNever:
+		return newKeyError(key+".remove_after", "it only delays a removal: also set remove_when to accepted or delivered")
 	}
 	for _, pattern := range w.Ignore {
 		if err := w.validatePattern(key+".ignore", pattern); err != nil {

@@ -49,6 +49,9 @@ func (s *Store) usePinned(id manifest.FileID, use func(*history.Entry) error) er
 func (s *Store) pinFile(id manifest.FileID) (*pin, error) {
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
+	if err := s.layout.checkMounted(s.fs); err != nil { // a hook takes a missing file for one that it has moved
+		return nil, err
+	}
 	entry, err := s.history.GetEntry(id)
 	if entry == nil {
 		return nil, err

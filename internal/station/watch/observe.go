@@ -48,12 +48,13 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 	now := s.getTime()
 	s.updateTimers(tracked, &o, now)
 	s.updateAttributes(tracked, &o)
-	isRemovable := o.isAccepted && s.isRemovable(o.latest.State)
+	isInGracePeriod := o.isAccepted && s.isInGracePeriod(o.latest)
+	isRemovable := o.isAccepted && s.isRemovable(o.latest.State) && !isInGracePeriod
 	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
 		s.due = append(s.due, tracked)
 	} else if !isRemovable && !tracked.needsTracking() {
 		delete(s.files, relativePath)
-		verified.isFinal = o.latest.IsSettled()
+		verified.isFinal = o.latest.IsSettled() && !isInGracePeriod
 		s.verified[o.fingerprint] = verified
 	}
 	return nil

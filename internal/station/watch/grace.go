@@ -1,0 +1,19 @@
+package watch
+
+import (
+	"courier/internal/config"
+	stationstore "courier/internal/station/store"
+)
+
+// isInGracePeriod reports whether remove_after delays a removal that remove_when permits. The clock can
+// only keep a file: it never permits a removal.
+func (w *Watcher) isInGracePeriod(version *stationstore.File) bool {
+	if w.options.RemoveAfter == nil || w.options.RemoveAfter.Duration == 0 || !w.isRemovable(version.State) {
+		return false
+	}
+	start := version.AcceptedAt
+	if w.options.RemoveWhen == config.RemoveWhenDelivered {
+		start = version.SettledAt
+	}
+	return w.options.Clock.Now().Sub(start.UTC()) < w.options.RemoveAfter.Duration
+}
