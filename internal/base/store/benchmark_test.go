@@ -25,10 +25,10 @@ type sealedPiece struct {
 	blocks [][]byte
 }
 
-func sealFiles(fileCount, sizeBytes int, firstIndex uint8) (pieces []sealedPiece) {
+func sealFiles(fileCount int, sizeBytes int64, firstIndex uint8) (pieces []sealedPiece) {
 	for sequence := range fileCount {
-		f := newSource(uint32(sequence), fmt.Sprintf("sensor-%d/%06d.bin", sequence%7, sequence), sizeBytes, func(f *sourceFile) {
-			f.K, f.BlockBytes = manifest.ChooseK(int64(sizeBytes), manifest.DefaultMinPieceBytes), manifest.DefaultBlockBytes
+		f := newSource(uint32(sequence), fmt.Sprintf("sensor-%d/%06d.bin", sequence%7, sequence), int(sizeBytes), func(f *sourceFile) {
+			f.K, f.BlockBytes = manifest.ChooseK(sizeBytes, manifest.DefaultMinPieceBytes), manifest.DefaultBlockBytes
 		})
 		for index := range piece.NewIndexRange(firstIndex, int(f.K)).All() {
 			pieces = append(pieces, sealedPiece{f, index, f.sealPiece(index)})
@@ -81,7 +81,7 @@ func BenchmarkDelivery(b *testing.B) {
 		{"1GB-parity", 1, 1e9, 16},
 	} {
 		b.Run(workload.name, func(b *testing.B) {
-			pieces := sealFiles(workload.fileCount, workload.sizeBytes, workload.firstIndex)
+			pieces := sealFiles(workload.fileCount, int64(workload.sizeBytes), workload.firstIndex)
 			b.SetBytes(int64(workload.fileCount) * int64(workload.sizeBytes))
 			startCPUTime := getCPUTime()
 			for b.Loop() {
