@@ -202,7 +202,7 @@ cp "$COURIER_DESTINATION" copy && printf '%s|' "$COURIER_FILE_ID" "$COURIER_STAT
 	x.expectContent(x.base.Directory+"/copy", file)
 }
 
-func TestReplacedBaseDeliversOnlyAfterConfirmation(t *testing.T) {
+func TestReplacedBaseDeliversOnlyNewFiles(t *testing.T) {
 	x := newBaseTest(t)
 	stale := x.fleet.AddNode("stale", "relay").Start()
 	x.sendFile("before", 1000)
@@ -212,15 +212,13 @@ func TestReplacedBaseDeliversOnlyAfterConfirmation(t *testing.T) {
 
 	x.base = x.fleet.AddNode("base", "base", "--replace").Start()
 	stale.Visit(x.base)
-	after := x.sendFile("after", 1000)
-	x.station.Visit(x.base)
 	x.waitForWarning("history_lost", true)
-	x.expectResult(x.base.Run("files", "after"), 0, "courier confirm")
+	x.expectResult(x.base.Run("files", "before"), 0, "courier confirm")
 	if files := clitest.SummarizeTree(t, x.base.Directory+"/delivered"); len(files) != 0 {
-		t.Errorf("%v were delivered before the confirmation", files)
+		t.Errorf("%v were delivered a second time", files)
 	}
 
-	x.expectResult(x.base.Run("confirm"), 0, "delivery resumed")
+	after := x.sendFile("after", 1000)
 	x.station.Connect(x.base)
 	x.station.Wait(api.ConditionDelivered)
 	x.waitForWarning("history_lost", false)

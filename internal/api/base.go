@@ -22,6 +22,8 @@ const (
 	VerifyChanged    VerifyResult = "changed"
 	VerifyMissing    VerifyResult = "missing"
 	VerifyUnreadable VerifyResult = "unreadable"
+	// VerifyUnrecorded stands for all of a station's deliveries that the history lacks.
+	VerifyUnrecorded VerifyResult = "unrecorded"
 )
 
 // Verification is the result for one delivered file.
@@ -32,12 +34,18 @@ type Verification struct {
 	Reason      string       `json:"reason,omitempty"`
 }
 
+// Confirmation is the request of [ConfirmEndpoint].
+type Confirmation struct {
+	// AcceptsHistory ends the reports of the deliveries that the history now lacks.
+	AcceptsHistory bool `json:"accepts_history,omitempty"`
+}
+
 // The operations of the base.
 var (
 	ChecksumsEndpoint = Endpoint[ChecksumQuery, Checksum]{Name: "checksums"}
 	VerifyEndpoint    = Endpoint[FileQuery, Verification]{Name: "verify"}
-	// ConfirmEndpoint resumes delivery after the loss of the history, and returns whether it was suspended.
-	ConfirmEndpoint = Endpoint[Empty, bool]{Name: "confirm"}
+	// ConfirmEndpoint lets a restored base deliver every file, and returns whether it was restricted.
+	ConfirmEndpoint = Endpoint[Confirmation, bool]{Name: "confirm"}
 )
 
 // BaseEndpointNames lists the endpoints that a station and a relay refuse with [ErrWrongRole].

@@ -35,6 +35,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsDel
 			}
 			return emit(s.describeDelivery(entry))
 		})
+		if err == nil {
+			err = s.listUnrecorded(filter, func(id manifest.FileID) bool { _, isListed := isEmitted[id]; return isListed }, emit)
+		}
 		if err != nil {
 			return err
 		}

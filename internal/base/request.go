@@ -14,6 +14,11 @@ import (
 // changeRequests implements [api.RequestEndpoint].
 func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
 	files, ids, err := s.selectRequestedFiles(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	queries, err := s.changeResendQueries(request)
+	files = append(files, queries...)
 	if err != nil || request.Action == api.RequestList {
 		return files, err
 	}

@@ -23,8 +23,9 @@ import (
 // Service implements [role.Service] for the base.
 type Service struct {
 	role.Core
-	store     *store.Store
-	catalogue catalogue.Reader
+	store      *store.Store
+	catalogue  catalogue.Reader
+	queryMutex sync.Mutex // serializes changeResendQueries
 
 	outlook      atomic.Pointer[outlook]
 	contactEnded concurrency.Signal
@@ -45,7 +46,7 @@ func Open(options role.Options) (*Service, error) {
 		contactEnded: concurrency.NewSignal(),
 	}
 	s.loadOutlook()
-	if err := s.OpenNode(s.openStore, s.handleUnknownAck); err != nil {
+	if err := s.OpenNode(s.openStore, buildLayout(s.Directory, s.Config).ListHistoryDirectories()...); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -64,7 +65,7 @@ func (s *Service) RegisterEndpoints(server *api.Server) {
 	api.ChecksumsEndpoint.HandleStream(server, s.exportChecksums)
 	api.VerifyEndpoint.HandleStream(server, s.verifyDelivered)
 	api.RequestEndpoint.Handle(server, s.changeRequests)
-	api.ConfirmEndpoint.Handle(server, func(context.Context, api.Empty) (bool, error) { return s.store.ConfirmHistoryLoss() })
+	api.ConfirmEndpoint.Handle(server, s.confirmBase)
 }
 
 func buildLayout(directory string, settings config.Config) store.Layout {
@@ -85,7 +86,7 @@ func (s *Service) openStore(self *node.Node) (piece.Store, error) {
 	}
 	options := store.Options{
 		FS: s.FS, Layout: buildLayout(directory, s.Config), QuotaBytes: int64(s.Config.Quota), FileMode: s.Config.FileMode.FileMode,
-		Key: s.Identity.BasePrivateKey, Observer: self, Logger: s.Logger,
+		Key: s.Identity.BasePrivateKey, Observer: self, Guard: self, Logger: s.Logger,
 		Now: func() fleet.Time { return fleet.ConvertTime(s.Clock.Now()) },
 		GetStationName: func(id fleet.NodeID) (string, bool) {
 			if certificate, ok := self.Keyring.GetCertificate(id); ok {
@@ -106,12 +107,4 @@ func (s *Service) openStore(self *node.Node) (piece.Store, error) {
 	}
 	s.store, err = store.Open(options)
 	return s.store, err
-}
-
-// handleUnknownAck stops a base that learns of a delivery from another node: either its history is
-// old, or a second machine delivers under its name.
-func (s *Service) handleUnknownAck() {
-	if err := s.store.SuspendDelivery("a peer has an ack of files that this base did not deliver"); err != nil {
-		s.Logger.Error("delivery is suspended only until the next start", "error", err)
-	}
 }

@@ -14,10 +14,7 @@ func (s *Service) AddStatus(status *api.Status) {
 		status.ExpiredFiles = int(state.Ledger.Settled().Len() - state.Ledger.Delivered().Len())
 	})
 	s.addDiskWarning(status)
-	if summary.IsUnconfirmed {
-		status.AddFault("history_lost",
-			"nothing is delivered, because the history of deliveries is lost or old, or a second base is running: see 'courier confirm --help'")
-	}
+	s.addRestoreStatus(status, summary.HeldFiles)
 	if summary.DeliveryErr != nil {
 		status.AddFault("delivery_blocked", "%v", summary.DeliveryErr)
 	}

@@ -78,7 +78,7 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 			continue
 		}
 		if acked.Contains(entry.ID) {
-			state, entry.Reason = api.StateDelivered, "acked before the history was lost"
+			state, entry.Reason = api.StateDelivered, unrecordedReason
 		} else if settled.Contains(entry.ID) {
 			state = api.StateExpired
 		}

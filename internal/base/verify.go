@@ -31,6 +31,9 @@ func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit
 	if err != nil {
 		return err
 	}
+	if err := s.reportUnverifiable(filter, emit); err != nil {
+		return err
+	}
 	return s.store.VerifyDelivered(ctx, filter, func(entry *history.Entry, err error) error {
 		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(s.store.LocateFile(entry)), Result: api.VerifyIntact}
 		switch {

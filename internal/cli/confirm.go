@@ -9,23 +9,24 @@ import (
 )
 
 func newConfirmCommand() *cobra.Command {
+	var confirmation api.Confirmation
 	command := &cobra.Command{
 		Use:   "confirm",
-		Short: "Resume delivery at a base whose history is incomplete",
-		Long: `A base stops delivering when it has lost both its delivery log and its index, or receives
-an ack of files that it did not deliver. It keeps receiving pieces, but cannot tell which
-files it would deliver twice. The cause is a replaced disk, a restored backup, or a second
-machine that runs a copy of the base.
+		Short: "Let a restored base deliver the files that it holds back",
+		Long: `A base that was restored, replaced or copied cannot tell which files the original has
+delivered. It holds back each file that had left its station before the station heard of
+the restore, until the file's ack returns. Later files arrive without this command. Of two
+copies that run at once, one stops delivering altogether.
 
 First stop any other base for good. Then let the relays that visited last call again, which
-brings the acks back. After this command, a file whose ack has not come back may be
-delivered again, and a further unknown ack stops the base again.
+brings the acks back. After this command the base delivers every file, so one whose ack has
+not come back may be delivered a second time.
 
 Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 		Example: "  courier confirm -d base",
 		Args:    cobra.NoArgs,
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, _ []string) error {
-			wasSuspended, err := api.ConfirmEndpoint.Call(command.Context(), client, api.Empty{})
+			wasSuspended, err := api.ConfirmEndpoint.Call(command.Context(), client, confirmation)
 			if err != nil {
 				return err
 			}
@@ -38,5 +39,6 @@ Exit codes: 0 the base delivers, 1 failure, 2 invalid usage.`,
 		}),
 	}
 	addNodeDirectoryFlag(command)
+	command.Flags().BoolVar(&confirmation.AcceptsHistory, "accept-history", false, "also stop status and verify from reporting the deliveries that the history lacks")
 	return command
 }

@@ -74,7 +74,7 @@ func printRequestedFiles(command *cobra.Command, files []api.RequestedFile, isJS
 		if isJSON {
 			err = printJSON(command.OutOrStdout(), file)
 		} else {
-			line := fmt.Sprintf("%s  %s  %s  %s", file.ID, file.Request, file.Station, cmp.Or(file.Path.Quote(), "-"))
+			line := fmt.Sprintf("%s  %s  %s  %s", cmp.Or(file.ID, "-"), file.Request, file.Station, cmp.Or(file.Path.Quote(), "-"))
 			if file.Reason != "" {
 				line += "  (" + display.EscapeControl(file.Reason) + ")"
 			}

@@ -85,7 +85,8 @@ func (r *sendReport) printResult(file api.File) error {
 	case file.ID != "" || file.State == api.StatePlanned:
 		r.acceptedCount++
 		r.acceptedBytes += file.SizeBytes
-	default:
+	}
+	if file.Reason != "" {
 		fmt.Fprintf(r.stderr, "courier: %s %q: %s\n", file.State, file.Path, display.EscapeControl(file.Reason))
 	}
 	var err error

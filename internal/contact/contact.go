@@ -97,6 +97,7 @@ type Contact struct {
 	backoff     writeBackoff
 
 	nodeChanged     <-chan struct{}
+	peerKnewNode    bool // before this contact
 	isNodeFlushed   bool
 	needsUpdate     bool
 	updatedAt       time.Time

@@ -25,6 +25,7 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
+	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.KnowsAuthor(c.node.Identity.ID)
 	if c.peer.Role == fleet.RoleRelay {
 		hello.clock.Quality = min(hello.clock.Quality, clock.QualityDerived)
 	}

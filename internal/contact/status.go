@@ -57,6 +57,9 @@ func (c *Contact) publishStatus() {
 		c.outbound.queueControl(counts)
 	}
 	isDone := isIdle && c.peerIdle != nil && *c.peerIdle == idleMessage{c.receivedCount, c.sentCount}
+	if isDone && c.peerKnewNode {
+		c.node.MarkCaughtUp()
+	}
 	c.snapshot.Store(&snapshot{isDone, isDrained, c.handledFrameCount, c.nodeChanged})
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()

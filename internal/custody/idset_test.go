@@ -33,7 +33,7 @@ func TestIDSetMatchesAList(t *testing.T) {
 			"encoding":   {ReadIDSet(wire.NewDecoder(AppendIDSet(nil, a))), a},
 			"selection":  {a.SelectStation(1), a.Subtract(a.SelectStation(2))},
 		} {
-			if !slices.Equal(sets[0].runs, sets[1].runs) {
+			if !slices.Equal(sets[0].ranges, sets[1].ranges) {
 				t.Fatalf("%s of %v and %v = %v, expected %v", operation, a, b, sets[0], sets[1])
 			}
 		}
@@ -50,7 +50,7 @@ func TestAckOfAThousandEpochsIsUnder8kB(t *testing.T) {
 	var files IDSet
 	for range 1000 {
 		first := manifest.FileID{Station: 7, Epoch: fleet.Epoch(random.Uint64()) & fleet.MaxEpoch}
-		files = files.Union(IDSet{[]idRun{{first, random.Uint32N(7300)}}}) // a year's files in total
+		files = files.Union(IDSet{[]idRange{{first, random.Uint32N(7300)}}}) // a year's files in total
 	}
 	size := len(NewFact(1, &Ack{files}, nil).Encoded)
 	if t.Logf("%d files in %d bytes", files.Len(), size); size >= 8000 {
@@ -63,7 +63,7 @@ func FuzzReadIDSet(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		d := wire.NewDecoder(input)
 		s := ReadIDSet(d)
-		if again := ReadIDSet(wire.NewDecoder(AppendIDSet(nil, s.Union(s)))); d.Finish() == nil && !slices.Equal(again.runs, s.runs) {
+		if again := ReadIDSet(wire.NewDecoder(AppendIDSet(nil, s.Union(s)))); d.Finish() == nil && !slices.Equal(again.ranges, s.ranges) {
 			t.Errorf("%v is not in normal form: %v", s, again)
 		}
 	})

@@ -28,6 +28,8 @@ type Ledger struct {
 	settled   IDSet
 	marks     map[fleet.NodeID]Mark
 	ownRuns   []Run // the published RunOrder of this run; nil until DeclareRun
+	// restoredEpochs is the argument of DeclareRun.
+	restoredEpochs []fleet.Epoch
 
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
@@ -77,8 +79,28 @@ func (l *Ledger) Delivered() IDSet { return l.delivered }
 // Settled returns the files that have an ack or an expiry.
 func (l *Ledger) Settled() IDSet { return l.settled }
 
+// ListOvertakenExpiries returns the files that have both an expiry and an ack.
+func (l *Ledger) ListOvertakenExpiries() (files IDSet) {
+	for _, record := range l.facts {
+		if expiry, ok := record.Body.(*Expiry); ok {
+			files = files.Union(expiry.Files)
+		}
+	}
+	return files.Subtract(files.Subtract(l.delivered))
+}
+
 // Facts returns the facts in the order of their kinds. The slice is valid until the next change.
 func (l *Ledger) Facts() []*Record { return l.facts }
+
+// listFacts returns the part of [Ledger.Facts] that has one kind.
+func (l *Ledger) listFacts(kind Kind) []*Record {
+	start := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].Body.Kind() >= kind })
+	end := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].Body.Kind() > kind })
+	return l.facts[start:end]
+}
+
+// GetGeneration returns the generation in which this node publishes its hints.
+func (l *Ledger) GetGeneration() uint64 { return l.self.incarnation.Generation }
 
 // Records iterates over all records, in an order in which [Ledger.Merge] restores them.
 func (l *Ledger) Records() iter.Seq[*Record] {

@@ -247,6 +247,9 @@ func FuzzDecodeRecord(f *testing.F) {
 	seeds, files := generateLedger(), NewIDSet(manifest.FileID{Station: 1})
 	seeds.MarkRelay(2, RelayAway, 100, 200)
 	seeds.DeclareRun(5)
+	seeds.PublishTakeover(7)
+	seeds.PublishClearance(TakeoverID{Token: 7}, NewEpochSet(1, 5))
+	seeds.Publish(&ResendQueries{Station: 1, Queries: []ResendQuery{{SealedToBase: []byte("sealed")}}})
 	for _, hint := range []Hint{
 		&Profile{Stations: []fleet.NodeID{1}, Visits: []Visit{{Peer: 2, IsCut: true}}},
 		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},

@@ -30,13 +30,16 @@ const (
 	KindExpiry      Kind = 4
 	KindMark        Kind = 5
 	KindRunOrder    Kind = 6
+	KindTakeover    Kind = 9
+	KindClearance   Kind = 10
 
-	KindProfile    Kind = 16
-	KindHoldings   Kind = 17
-	KindCatalogue  Kind = 18
-	KindExceptions Kind = 19
-	KindRequest    Kind = 20
-	KindHealth     Kind = 21
+	KindProfile       Kind = 16
+	KindHoldings      Kind = 17
+	KindCatalogue     Kind = 18
+	KindExceptions    Kind = 19
+	KindRequest       Kind = 20
+	KindHealth        Kind = 21
+	KindResendQueries Kind = 28
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -46,13 +49,16 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindExpiry:      readExpiry,
 	KindMark:        readMark,
 	KindRunOrder:    readRunOrder,
+	KindTakeover:    readTakeover,
+	KindClearance:   readClearance,
 
-	KindProfile:    readProfile,
-	KindHoldings:   readHoldings,
-	KindCatalogue:  readCatalogue,
-	KindExceptions: readExceptions,
-	KindRequest:    readRequest,
-	KindHealth:     readHealth,
+	KindProfile:       readProfile,
+	KindHoldings:      readHoldings,
+	KindCatalogue:     readCatalogue,
+	KindExceptions:    readExceptions,
+	KindRequest:       readRequest,
+	KindHealth:        readHealth,
+	KindResendQueries: readResendQueries,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

@@ -71,7 +71,8 @@ func (l *Ledger) listRunOrders(station fleet.NodeID) (orders []*RunOrder) {
 
 // DeclareRun states that this station is accepting files under epoch. From the first call on, the
 // ledger keeps a [RunOrder] published in which epoch follows every run that it has heard of.
-func (l *Ledger) DeclareRun(epoch fleet.Epoch) {
+// restoredEpochs are the runs since the store was restored. They too follow the runs that it has lost.
+func (l *Ledger) DeclareRun(epoch fleet.Epoch, restoredEpochs ...fleet.Epoch) {
 	if l.ownRuns != nil {
 		return
 	}
@@ -82,21 +83,28 @@ func (l *Ledger) DeclareRun(epoch fleet.Epoch) {
 		}
 	}
 	l.ownRuns = append(slices.Clip(longest), Run{epoch, true})
+	l.restoredEpochs = restoredEpochs
 	l.publishRunOrder()
 }
 
-// publishRunOrder inserts the runs that l.ownRuns lacks before its last, and publishes the result.
+// publishRunOrder inserts the runs that l.ownRuns lacks before those that are known to be later, and publishes the result.
 func (l *Ledger) publishRunOrder() {
 	runs, isListed := slices.Clone(l.ownRuns), map[fleet.Epoch]bool{}
 	for _, run := range runs {
 		isListed[run.Epoch] = true
 	}
 	for _, order := range l.listRunOrders(l.self.id) {
+		var unlisted []Run
 		for _, run := range order.Runs {
 			if !isListed[run.Epoch] {
-				runs, isListed[run.Epoch] = slices.Insert(runs, len(runs)-1, Run{Epoch: run.Epoch}), true
+				unlisted, isListed[run.Epoch] = append(unlisted, Run{Epoch: run.Epoch}), true
 			}
 		}
+		index := len(runs) - 1
+		for index > 0 && slices.Contains(l.restoredEpochs, runs[index-1].Epoch) && order.findRun(runs[index-1].Epoch) < 0 {
+			index--
+		}
+		runs = slices.Insert(runs, index, unlisted...)
 	}
 	l.ownRuns = runs
 	l.Merge(NewFact(l.self.id, &RunOrder{runs}, l.signer))

@@ -59,3 +59,14 @@ func TestRestartsLeaveOneRunOrder(t *testing.T) {
 		t.Errorf("1,000 runs leave %d facts, the first of %d bytes, expected 1 with 7 bytes per run", len(saved), sizeBytes)
 	}
 }
+
+func TestRunsSinceARestoreFollowTheLostRuns(t *testing.T) {
+	const lost, isolated, connected = 30, 20, 10
+	l := NewLedger(stationID, connected, nil)
+	l.Merge(startRun(nil, isolated).Facts()[0])
+	l.DeclareRun(connected, isolated, connected)
+	l.Merge(startRun(nil, lost).Facts()[0])
+	if order := l.CompareRuns(stationID, lost, isolated); order != -1 {
+		t.Errorf("CompareRuns(lost, isolated) = %d, expected -1", order)
+	}
+}

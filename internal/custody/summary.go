@@ -58,6 +58,9 @@ func (l *Ledger) Summarize() *Summary {
 	return s
 }
 
+// KnowsAuthor reports whether the peer has, or has been sent, a hint of node.
+func (s *Summary) KnowsAuthor(node fleet.NodeID) bool { return s.authors[node] != nil }
+
 // Add notes that the peer has record, because it sent it.
 func (s *Summary) Add(record *Record) {
 	hint, isHint := record.Body.(Hint)
@@ -128,7 +131,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			if !l.isFeedUseful(a, f, peer) {
 				continue
 			}
-			if peer.listedRevision == 0 && peer.mayHaveForgotten(a, isCatalogue) {
+			if peer.listedRevision == 0 && peer.mayHaveForgotten(a, f) {
 				*list = append(*list, f.records...)
 			} else if cursor := peer.ensureCursor(a.id, a.incarnation, f.station); cursor != nil {
 				*list = cursor.appendMissing(*list, f)
@@ -144,13 +147,14 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 // mayHaveForgotten reports whether the peer needs a feed back from a, an earlier run of its own that it
 // outranks. An equal generation proves a lost store, because a restart with an intact one raises it.
 // A higher one proves nothing, so the catalogue, which alone names the lost files, returns anyway.
-func (s *Summary) mayHaveForgotten(a *author, isCatalogue bool) bool {
+// So does the base's profile, in which the base recognizes a run that was not its own.
+func (s *Summary) mayHaveForgotten(a *author, f *feed) bool {
 	if a.id != s.node {
 		return false
 	}
 	cursor := s.authors[a.id]
 	return cursor != nil && cursor.incarnation.compare(a.incarnation) > 0 &&
-		(isCatalogue || cursor.incarnation.Generation == a.incarnation.Generation)
+		(f.station == a.id || a.hasRole(fleet.RoleBase) && f.station == 0 || cursor.incarnation.Generation == a.incarnation.Generation)
 }
 
 // forgetRedundantFacts keeps the summary from growing with every ack of a contact that never ends.

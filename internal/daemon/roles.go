@@ -23,7 +23,7 @@ func InitializeStore(fileSystem vfs.FS, directory string, nodeRole fleet.Role, s
 	}
 	switch nodeRole {
 	case fleet.RoleStation:
-		return station.Initialize(fileSystem, directory)
+		return station.Initialize(fileSystem, directory, isNewNode)
 	case fleet.RoleBase:
 		return base.Initialize(fileSystem, directory, settings, isNewNode)
 	default:

@@ -42,6 +42,9 @@ func (n *Node) Run(ctx context.Context, isIdle func() bool) {
 		if err := n.Store.Maintain(ctx, isIdle()); ctx.Err() == nil {
 			n.ReportResult(OperationMaintain, err)
 		}
+		if isIdle() {
+			n.saveUnoffered()
+		}
 		return maintenanceInterval
 	})
 }
@@ -64,7 +67,8 @@ func (n *Node) countFact(_, added *custody.Record) {
 		return
 	}
 	n.state.factCount++
-	if kind := added.Body.Kind(); kind == custody.KindAck || kind == custody.KindExpiry {
+	switch added.Body.(type) {
+	case *custody.Ack, *custody.Expiry, *custody.Clearance, *custody.RunOrder: // The last two can end a hold.
 		n.state.needsRemoval = true
 	}
 	n.RequestFlush()
@@ -91,7 +95,7 @@ func (n *Node) Flush() error {
 		batch, settled, factCount = n.archive.CollectChanges(s.Ledger), s.Ledger.Settled(), s.factCount
 		needsRemoval, s.needsRemoval = s.needsRemoval, false
 	})
-	err := n.archive.Save(batch)
+	err := errors.Join(n.Lineage.Save(), n.archive.Save(batch))
 	if needsRemoval {
 		err = errors.Join(err, n.Store.RemoveSettled(settled.Contains))
 	}

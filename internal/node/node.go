@@ -6,11 +6,11 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"courier/internal/clock"
@@ -19,6 +19,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
 	"courier/internal/identity"
+	"courier/internal/node/lineage"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/policy"
 	"courier/internal/storage/concurrency"
@@ -36,9 +37,8 @@ type Options struct {
 	Policy string
 	// OpenStore opens the store of the node's role, with the node as its [piece.Observer].
 	OpenStore func(*Node) (piece.Store, error)
-	// OnUnknownAck, unless nil, is called before [Node.MergeRecords] merges an ack of a file that the
-	// node did not know to be delivered. It may call the store.
-	OnUnknownAck func()
+	// LineageDirectories each hold a complete record of what the store has done. A relay has none.
+	LineageDirectories []string
 }
 
 // Node is a running station, relay or base. It is safe for concurrent use.
@@ -47,8 +47,11 @@ type Node struct {
 	Keyring  *identity.Keyring
 	Store    piece.Store
 	Logger   *slog.Logger
+	// Epoch identifies this run, in gossip and in the IDs of a station's files.
+	Epoch   fleet.Epoch
+	Lineage *lineage.Lineage
 
-	onUnknownAck func()
+	unofferedFile unofferedFile
 
 	mutex sync.Mutex
 	state State
@@ -71,6 +74,10 @@ type State struct {
 	flushedFactCount  uint64
 	needsRemoval      bool // the store may hold settled files
 	errorsByOperation map[string]error
+	unoffered         unofferedSet
+	hasAccepted       bool // a file in this run
+	// expectsOtherRuns is set while the base's takeover is recent, so that unknown runs are its predecessors.
+	expectsOtherRuns bool
 }
 
 // Open restores a node from disk. The caller starts [Node.Run] before any contact.
@@ -79,12 +86,22 @@ func Open(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	self, epoch := options.Identity, fleet.GenerateEpoch()
+	self := options.Identity
+	runs, err := lineage.Open(options.FS, options.LineageDirectories, options.Clock.Now())
+	if err != nil {
+		return nil, err
+	}
+	epoch, err := runs.BeginRun() // Flush retries a failed save and reports it.
+	if err != nil && self.Role == fleet.RoleBase {
+		epoch = runs.BorrowEpoch()
+	}
 	n := &Node{
 		Identity:      self,
 		Keyring:       identity.NewKeyring(self),
 		Logger:        options.Logger,
-		onUnknownAck:  options.OnUnknownAck,
+		Epoch:         epoch,
+		Lineage:       runs,
+		unofferedFile: unofferedFile{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "unoffered")},
 		flushRequests: concurrency.NewSignal(),
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
@@ -106,14 +123,22 @@ func Open(options Options) (*Node, error) {
 	n.state.Scheduler = scheduler.New(scheduler.Config{
 		Self: self.ID, Role: self.Role, Kind: self.Kind, NewPolicy: newPolicy, Seed: uint64(epoch),
 	}, ledger)
+	if self.Role == fleet.RoleBase {
+		n.WithState(func(*State) { n.resumeTakeover() })
+	}
 	if n.Store, err = options.OpenStore(n); err != nil {
 		return nil, errors.Join(err, n.archive.Close())
+	}
+	if self.Role == fleet.RoleStation {
+		n.loadUnoffered()
 	}
 	return n, nil
 }
 
 // Close saves the ledger and closes the store. Contacts and [Node.Run] must have ended.
 func (n *Node) Close() error {
+	n.saveUnoffered()
+	n.Lineage.Update(func(*lineage.State) {}) // A backup that was taken during this run stops being the original.
 	if err := errors.Join(n.Flush(), n.archive.Close(), n.Store.Close()); err != nil {
 		return fmt.Errorf("close node %s: %w", n.Identity.Name, err)
 	}
@@ -144,27 +169,46 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 			firstErr = err
 		}
 	}
-	if n.onUnknownAck != nil && slices.ContainsFunc(valid, n.isUnknownAck) {
-		n.onUnknownAck()
-	}
 	n.WithState(func(s *State) {
 		for _, record := range valid {
-			s.Ledger.Merge(record)
+			n.mergeRecord(record)
 		}
 		select {
 		case <-keyringChanged: // possibly by a revocation, in this call or a concurrent one
 			archive.PurgeRevoked(s.Ledger, n.Keyring)
 		default:
 		}
+		switch n.Identity.Role {
+		case fleet.RoleBase:
+			n.defendTakeover()
+		case fleet.RoleStation:
+			n.answerTakeover()
+			n.checkRoundTrip()
+		default:
+		}
 	})
 	return valid, firstErr
 }
 
-func (n *Node) isUnknownAck(record *custody.Record) (isUnknown bool) {
-	if ack, ok := record.Body.(*custody.Ack); ok {
-		n.WithState(func(s *State) { isUnknown = !ack.Files.Subtract(s.Ledger.Delivered()).IsEmpty() })
+// mergeRecord requires the mutex.
+func (n *Node) mergeRecord(record *custody.Record) {
+	if n.Identity.Role == fleet.RoleBase && record.Author == n.Identity.ID {
+		n.checkOwnRecord(record)
 	}
-	return isUnknown
+	isNew := n.state.Ledger.Merge(record)
+	if certificate, ok := record.Body.(*custody.Certificate); ok && isNew && n.Identity.Role != fleet.RoleRelay {
+		n.endMarkOfEarlierKey(certificate)
+	}
+}
+
+// endMarkOfEarlierKey resets the mark of a relay whose replacement has just become known. Certificates
+// travel ahead of marks, so a mark that is already here was made without knowledge of the new key.
+func (n *Node) endMarkOfEarlierKey(added *custody.Certificate) {
+	newest, isKnown := n.Keyring.GetCertificate(added.Node)
+	isReplacement := isKnown && newest.Generation > 1 && bytes.Equal(newest.DER, added.DER)
+	if isReplacement && n.state.Ledger.GetMark(added.Node).State != custody.RelayActive {
+		n.state.Ledger.MarkRelay(added.Node, custody.RelayActive, n.state.Now(), 0)
+	}
 }
 
 // Now returns the node's estimate of the time.

@@ -9,7 +9,12 @@ import (
 // AddSource implements [piece.Observer].
 func (n *Node) AddSource(header manifest.Header) {
 	n.WithState(func(s *State) {
-		if n.checkUnsettled(header.ID) {
+		if header.ID.Epoch == n.Epoch && !s.hasAccepted {
+			s.hasAccepted = true
+			s.unoffered.isChanged = true
+			n.declareRun()
+		}
+		if !n.scheduleRemovalIfSettled(header.ID) {
 			s.Scheduler.AddSource(header)
 			s.NotifyChange()
 		}
@@ -20,7 +25,7 @@ func (n *Node) AddSource(header manifest.Header) {
 // publishes them all at once.
 func (n *Node) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 	n.WithState(func(s *State) {
-		if n.checkUnsettled(header.ID) {
+		if !n.scheduleRemovalIfSettled(header.ID) {
 			s.Scheduler.AddPieces(header, indexes)
 		}
 	})
@@ -57,13 +62,13 @@ func (n *Node) MarkDelivered(ids []manifest.FileID) {
 	n.WithState(func(s *State) { s.Ledger.Acknowledge(files) })
 }
 
-// checkUnsettled reports whether a file that the store has just reported is still in flight. If its
-// ack overtook it, the store is asked to remove it. The caller holds the mutex.
-func (n *Node) checkUnsettled(id manifest.FileID) bool {
-	if !n.state.Ledger.Settled().Contains(id) {
-		return true
+// scheduleRemovalIfSettled reports whether an ack or an expiry has overtaken a file that the store has
+// just reported, and if so asks the store to remove it. The caller holds the mutex.
+func (n *Node) scheduleRemovalIfSettled(id manifest.FileID) bool {
+	isSettled := n.state.Ledger.Settled().Contains(id)
+	if isSettled {
+		n.state.needsRemoval = true
+		n.RequestFlush()
 	}
-	n.state.needsRemoval = true
-	n.RequestFlush()
-	return false
+	return isSettled
 }

@@ -23,7 +23,7 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 // Open restores a relay from its node directory.
 func Open(options role.Options) (*Service, error) {
 	s := &Service{Core: role.Core{Options: options}}
-	if err := s.OpenNode(s.openStore, nil); err != nil {
+	if err := s.OpenNode(s.openStore); err != nil {
 		return nil, err
 	}
 	return s, nil

@@ -73,13 +73,13 @@ func LocateStore(directory string, role fleet.Role) string {
 }
 
 // OpenNode restores c.Node. The parameters are the fields of [node.Options] with the same names.
-func (c *Core) OpenNode(openStore func(*node.Node) (piece.Store, error), onUnknownAck func()) (err error) {
+func (c *Core) OpenNode(openStore func(*node.Node) (piece.Store, error), lineageDirectories ...string) (err error) {
 	if len(c.Config.Watches) > 0 && c.Identity.Role != fleet.RoleStation {
 		return c.NewRoleError("[[watch]] in "+config.FileName, "a station")
 	}
 	c.Node, err = node.Open(node.Options{
 		Identity: c.Identity, FS: c.FS, StoreDirectory: filepath.Join(c.Directory, StoreDirectoryName),
-		Clock: c.Clock, Logger: c.Logger, Policy: c.Config.Policy, OpenStore: openStore, OnUnknownAck: onUnknownAck,
+		Clock: c.Clock, Logger: c.Logger, Policy: c.Config.Policy, OpenStore: openStore, LineageDirectories: lineageDirectories,
 	})
 	return err
 }

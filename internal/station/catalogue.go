@@ -133,11 +133,15 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	defer report.mutex.Unlock()
 	start := time.Now()
 	if count := s.store.GetStatistics().Expired.FileCount; count != report.expiredCount {
-		report.expired, report.expiredCount = s.listExpiredEntries(ctx), count
+		expired := s.listExpiredEntries(ctx)
+		if ctx.Err() != nil { // The list is incomplete, so the next call scans again.
+			return
+		}
+		report.expired, report.expiredCount = expired, count
 	} else if start.Before(report.nextSearchAt) {
 		return
 	}
-	entries := slices.Concat(s.listUnavailableEntries(), s.listWatchEntries(), report.expired, s.listLostEntries())
+	entries := slices.Concat(s.listUnavailableEntries(), s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries())
 	if !slices.Equal(entries, report.published) {
 		report.published = entries
 		s.publishSealed(catalogue.SealExceptions(s.Identity.ID, entries, s.Identity.BasePublicKey))

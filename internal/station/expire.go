@@ -3,12 +3,14 @@ package station
 import (
 	"context"
 	"fmt"
+	"sync"
 
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/station/store"
+	"courier/internal/storage/history"
 )
 
 // ExpireFiles implements [role.Service].
@@ -39,4 +41,36 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 	err := s.Node.Flush()
 	s.publishExceptions(ctx) // so that the next relay carries the names with the expiry
 	return expired, err
+}
+
+// overtakenExpiries sums the files that the history has as expired, and that were delivered nevertheless.
+type overtakenExpiries struct {
+	mutex   sync.Mutex
+	counted custody.IDSet
+	total   history.Total
+}
+
+// addOvertakenExpiries moves those files from the expired to the delivered totals of status.
+func (s *Service) addOvertakenExpiries(status *api.Status) {
+	var files custody.IDSet
+	s.Node.WithState(func(state *node.State) { files = state.Ledger.ListOvertakenExpiries() })
+	o := &s.overtaken
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	var counted []manifest.FileID
+	for id := range files.SelectStation(s.Identity.ID).Subtract(o.counted).All() {
+		file, err := s.store.GetFile(id)
+		if err != nil || file != nil && !file.IsSettled() {
+			continue
+		}
+		counted = append(counted, id)
+		if file != nil && file.Outcome == history.Expired {
+			o.total.FileCount++
+			o.total.SizeBytes += file.SizeBytes
+		}
+	}
+	o.counted = o.counted.Union(custody.NewIDSet(counted...))
+	status.ExpiredFiles -= o.total.FileCount
+	status.DeliveredFiles += o.total.FileCount
+	status.DeliveredBytes += o.total.SizeBytes
 }

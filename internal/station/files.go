@@ -24,6 +24,9 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, _ bool, emit func(api.File) error) error {
 	err := s.store.ListFiles(ctx, filter, func(file *store.File) error { return emit(s.describeFile(file)) })
+	if err == nil {
+		err = s.listRefusedFiles(filter, emit)
+	}
 	for _, id := range s.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
 			err = emit(api.File{ID: id.String(), State: api.StateSourceLost, Station: s.Identity.Name,

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
@@ -15,6 +16,7 @@ import (
 func (s *Service) resendRequestedFiles(ctx context.Context) {
 	var requested custody.IDSet
 	s.Node.WithState(func(state *node.State) { requested = state.Ledger.GetRequest(s.Identity.ID).Resend })
+	requested = requested.Union(s.resolveQueries(ctx))
 	for id := range s.resendResults.Range {
 		if !requested.Contains(id.(manifest.FileID)) {
 			s.resendResults.Delete(id)
@@ -37,4 +39,44 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 		}
 		s.resendResults.Store(id, err)
 	}
+}
+
+// resolveQueries returns the files that the base's queries select. It scans the history once for each query.
+func (s *Service) resolveQueries(ctx context.Context) (selected custody.IDSet) {
+	var queries []custody.ResendQuery
+	s.Node.WithState(func(state *node.State) { queries = state.Ledger.ListResendQueries(s.Identity.ID) })
+	previous := s.queryMatches
+	s.queryMatches = map[string]custody.IDSet{}
+	for _, query := range queries {
+		matches, isResolved := previous[string(query.SealedToStation)]
+		if !isResolved {
+			ids, err := s.findMatches(ctx, query)
+			if err != nil {
+				s.Logger.Warn("cannot resolve a query of the base", "error", err)
+			}
+			matches = custody.NewIDSet(ids...)
+		}
+		s.queryMatches[string(query.SealedToStation)] = matches
+		selected = selected.Union(matches)
+	}
+	return selected
+}
+
+func (s *Service) findMatches(ctx context.Context, query custody.ResendQuery) (ids []manifest.FileID, err error) {
+	key, err := s.Identity.GetOpeningKey()
+	if err != nil {
+		return nil, err
+	}
+	selector, openErr := catalogue.OpenSelector(query.SealedToStation, key)
+	filter, parseErr := selector.ParseFilter()
+	if err := errors.Join(openErr, parseErr); err != nil {
+		return nil, err
+	}
+	err = s.store.ListFiles(ctx, filter, func(file *store.File) error {
+		if query.Files.Contains(file.ID) {
+			ids = append(ids, file.ID)
+		}
+		return nil
+	})
+	return ids, err
 }

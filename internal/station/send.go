@@ -29,9 +29,10 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	}
 	result, err := s.store.Accept(ctx, store.Request{
 		SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
-		LossTolerance: uint8(lossTolerance), Again: options.Again, Progress: reportProgress,
+		LossTolerance: uint8(lossTolerance), Again: options.Again, IsOutdated: s.isOutdated, Progress: reportProgress,
 	})
 	if errors.Is(err, piece.ErrQuotaExceeded) {
+		s.addRefusal(source)
 		err = api.MarkError(err, api.ErrQuotaExceeded)
 	} else if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w for the daemon's user ID %d", err, os.Getuid())
@@ -39,7 +40,11 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	if err != nil {
 		return api.File{}, err
 	}
+	s.refusals.removePath(result.Path)
 	file := s.describeFile(&result.File)
 	file.Duplicate = result.IsDuplicate
+	if !result.IsSettled() && (result.Priority != priority || int(result.LossTolerance) != lossTolerance) {
+		file.Reason = fmt.Sprintf("keeps priority %s and loss tolerance %d because of an earlier send", result.Priority, result.LossTolerance)
+	}
 	return file, nil
 }

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
+	"courier/internal/node/lineage"
 	"courier/internal/role"
 	"courier/internal/station/store"
 	"courier/internal/station/watch"
@@ -25,47 +27,50 @@ type Service struct {
 	store     *store.Station
 	watchers  []*watch.Watcher
 	publisher cataloguePublisher
+	refusals  refusalTable
+	gaps      gapCache
+	overtaken overtakenExpiries
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
+	// queryMatches has the files of each open query, by its sealed selector. Only resolveQueries uses it.
+	queryMatches map[string]custody.IDSet
 	// unknownFileCount is the length of the last result of listUnknownFiles.
 	unknownFileCount atomic.Int64
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.
-func Initialize(fileSystem vfs.FS, directory string) error {
-	return store.Initialize(fileSystem, role.LocateStore(directory, fleet.RoleStation))
+// isNewNode states that no machine has run under the station's name, so that it has lost no files.
+func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
+	directory = role.LocateStore(directory, fleet.RoleStation)
+	if exists, err := store.Exists(fileSystem, directory); exists || err != nil {
+		return err
+	}
+	if !isNewNode {
+		if err := errors.Join(vfs.MkdirAllSynced(fileSystem, directory, 0o700), lineage.CreateBehind(fileSystem, directory)); err != nil {
+			return err
+		}
+	}
+	return store.Initialize(fileSystem, directory)
 }
 
 // Open restores a station from its node directory.
 func Open(options role.Options) (*Service, error) {
 	s := &Service{Core: role.Core{Options: options}}
-	if err := s.OpenNode(s.openStore, nil); err != nil {
+	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {
 		return nil, err
 	}
+	s.loadRefusals()
 	if err := s.createWatchers(); err != nil {
 		return nil, errors.Join(err, s.Node.Close())
 	}
 	return s, nil
 }
 
-// runDeclarer is an observer that gives the station's run its order before any of its files can leave.
-type runDeclarer struct {
-	*node.Node
-	service *Service
-}
-
-func (r runDeclarer) AddSource(header manifest.Header) {
-	if station := r.service.store; station != nil && header.ID.Epoch == station.Epoch() { // nil while it opens
-		r.WithState(func(state *node.State) { state.Ledger.DeclareRun(header.ID.Epoch) })
-	}
-	r.Node.AddSource(header)
-}
-
 func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
-	s.publisher.Observer = runDeclarer{self, s}
+	s.publisher.Observer = self
 	s.store, err = store.Open(store.Options{
 		FS: s.FS, Directory: role.LocateStore(s.Directory, fleet.RoleStation), Logger: s.Logger, Now: s.Clock.Now,
-		Self: s.Identity.ID, Signer: s.Identity, BaseKey: s.Identity.BasePublicKey, Observer: &s.publisher,
+		Self: s.Identity.ID, Epoch: self.Epoch, Signer: s.Identity, BaseKey: s.Identity.BasePublicKey, Observer: &s.publisher,
 		IsDelivered: func(id manifest.FileID) (isDelivered bool) {
 			self.WithState(func(state *node.State) { isDelivered = state.Ledger.Delivered().Contains(id) })
 			return isDelivered
@@ -75,7 +80,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 		MaxFileBytes:  int64(s.Config.MaxFileBytes),
 		MinPieceBytes: int64(s.Config.MinPieceBytes),
 	})
-	return s.store, err
+	return offerReporter{s.store, self}, err
 }
 
 // Run watches directories, reports to the base and serves its requests until ctx ends.
@@ -89,7 +94,9 @@ func (s *Service) Run(ctx context.Context) {
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)
 		s.publishExceptions(ctx)
+		s.saveRefusals()
 	})
+	s.saveRefusals()
 }
 
 func repeatEverySecond(ctx context.Context, step func()) {

@@ -12,6 +12,9 @@ func (s *Service) AddStatus(status *api.Status) {
 	status.PendingFiles, status.PendingBytes = statistics.Pending.FileCount, statistics.Pending.SizeBytes
 	status.DeliveredFiles, status.DeliveredBytes = statistics.Delivered.FileCount, statistics.Delivered.SizeBytes
 	status.ExpiredFiles = statistics.Expired.FileCount
+	s.addOvertakenExpiries(status)
+	s.addRefusalStatus(status)
+	s.addRestoreStatus(status)
 	if statistics.IntakeBytesPerDay > 0 {
 		status.DaysUntilFull = new(float64(statistics.AvailableBytes) / statistics.IntakeBytesPerDay)
 	}
@@ -46,7 +49,7 @@ func (s *Service) AddStatus(status *api.Status) {
 		}
 	}
 	if status.RefusedFiles > 0 {
-		status.AddWarning("files_refused", "no space for %s; see 'courier files --state refused'", display.FormatCount(status.RefusedFiles, "watched file"))
+		status.AddWarning("files_refused", "no space for %s; see 'courier files --state refused'", display.FormatCount(status.RefusedFiles, "file"))
 	}
 	if failedCount > 0 {
 		status.AddWarning("watch_failed", "cannot process %s; see 'courier files --state failed'", display.FormatCount(failedCount, "watched file"))

@@ -1,8 +1,11 @@
 package station
 
-// CheckDelivered implements [role.Service].
+// CheckDelivered implements [role.Service]. The scheduler lacks the files whose source is lost, and
+// the store cannot name those of an unreadable spool file or of a lost store.
 func (s *Service) CheckDelivered() (isMet bool, changed <-chan struct{}) {
-	isMet, changed = s.Core.CheckDelivered()
-	// A file whose source is lost has left the scheduler without an ack.
-	return isMet && s.store.GetStatistics().LostFileCount == 0, changed
+	if isMet, changed = s.Core.CheckDelivered(); !isMet || s.Node.Lineage.GetState().IsBehind {
+		return false, changed
+	}
+	statistics := s.store.GetStatistics()
+	return statistics.LostFileCount == 0 && len(statistics.UnreadableSpools) == 0 && len(s.listUnknownFiles()) == 0, changed
 }

@@ -228,14 +228,18 @@ func TestLossOfLogAndIndexWaitsForConfirmation(t *testing.T) {
 	x.expectTree(nil)
 	x.expectAcks()
 
-	if !requireValue(x.store.ConfirmHistoryLoss()) {
-		t.Error("ConfirmHistoryLoss() = false, expected true")
-	}
+	requireSuccess(t, x.fs.Remove(x.store.options.Guard.(markerGuard).path))
+	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
 	requireSuccess(t, commitAll(x.store))
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})
-	if x.restartStore(); x.store.GetSummary().IsUnconfirmed {
-		t.Error("the confirmation did not survive a restart")
-	}
+}
+
+func TestSuspensionOfTheFirstReleaseIsKept(t *testing.T) {
+	x := newMemoryFixture(t)
+	requireSuccess(t, vfs.WriteFileAtomic(x.fs, memoryLayout.logDirectory()+"/unconfirmed", nil, 0o600))
+	x.restartStore()
+	x.sendFiles(newSource(1, "a", 2000))
+	x.expectTree(nil)
 }
 
 func TestUnmountedDirectoryIsAnError(t *testing.T) {

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
@@ -148,7 +149,7 @@ var memoryLayout = newLayout("/")
 func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Store, *recorder, error) {
 	observed := &recorder{pieces: map[manifest.FileID]piece.IndexSet{}, extraCounts: map[manifest.FileID]int{}, delivered: map[manifest.FileID]bool{}}
 	options := Options{
-		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed,
+		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed, Guard: markerGuard{fileSystem, layout.IndexDirectory + "/held"},
 		GetStationName: func(fleet.NodeID) (string, bool) { return "north", true },
 		CompareRuns:    func(fleet.NodeID, fleet.Epoch, fleet.Epoch) int { return 0 },
 		Now:            func() fleet.Time { return 1_800_000_000 },
@@ -342,3 +343,20 @@ func (f *sourceFile) outputName() string { return "delivered/north/" + f.Path }
 func (f *sourceFile) versionName(name string) string {
 	return fmt.Sprintf("versions/north/%s-%s", f.ID, name)
 }
+
+// markerGuard holds every file while the file at path exists.
+type markerGuard struct {
+	fileSystem vfs.FS
+	path       string
+}
+
+func (g markerGuard) IsHeld(manifest.FileID) bool {
+	_, err := g.fileSystem.Stat(g.path)
+	return err == nil
+}
+
+func (g markerGuard) ReportHistoryLoss() error {
+	return vfs.WriteFileAtomic(g.fileSystem, g.path, nil, 0o600)
+}
+func (markerGuard) WasRestored() bool            { return false }
+func (markerGuard) ListDelivered() custody.IDSet { return custody.IDSet{} }

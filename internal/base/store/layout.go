@@ -49,11 +49,6 @@ func (l Layout) historyPaths() []string {
 	return []string{filepath.Join(l.IndexDirectory, "index.log"), l.deliveryLogPath()}
 }
 
-// unconfirmedPaths returns the markers of which either suspends delivery.
-func (l Layout) unconfirmedPaths() []string {
-	return []string{filepath.Join(l.IndexDirectory, "unconfirmed"), filepath.Join(l.logDirectory(), "unconfirmed")}
-}
-
 // A treePath is a path below a directory that already exists and is trusted.
 type treePath struct{ root, relative string }
 

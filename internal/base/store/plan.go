@@ -83,6 +83,10 @@ func (p *planner) planDelivery(d *delivery) error {
 		entry.Outcome = history.Duplicate
 		return nil
 	}
+	if isRepeat, err := s.isRepeatedResend(entry); isRepeat || err != nil {
+		entry.Outcome = history.Duplicate
+		return err
+	}
 	if entry.Outcome, err = p.chooseOutcome(d, latest); err != nil {
 		return err
 	}
@@ -115,6 +119,8 @@ func (p *planner) chooseOutcome(d *delivery, latest *history.Entry) (history.Out
 		return history.Delivered, nil
 	case errors.Is(err, errNewerOccupant):
 		return history.Late, nil
+	case errors.Is(err, errAlreadyDelivered):
+		return history.Duplicate, nil
 	case isNameConflict(err):
 		return history.Conflict, nil
 	default:
@@ -137,7 +143,9 @@ func (p *planner) inspectDestination(d *delivery, latest *history.Entry) error {
 	if err != nil && occupiedPath == d.entry.Path {
 		return err
 	}
-	if err := s.findObstacles(d, occupiedPath); err != nil {
+	if err := s.findObstacles(d, occupiedPath); errors.Is(err, fs.ErrExist) && occupiedPath == d.entry.Path {
+		return s.adoptOccupant(d)
+	} else if err != nil {
 		return err
 	}
 	if files := d.obstacles.files; latest != nil && len(files) == 1 && files[0].ID == latest.ID {

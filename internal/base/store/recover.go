@@ -69,13 +69,11 @@ func (s *Store) startWorkers() error {
 }
 
 func (s *Store) openHistory() error {
-	isUnconfirmed, err := existsAny(s.fs, s.layout.unconfirmedPaths()...)
+	err := s.migrateSuspension()
 	if err != nil {
 		return err
 	}
-	s.suspension.isActive.Store(isUnconfirmed)
-	reportLoss := func() error { return s.SuspendDelivery("the delivery log and the index are both missing or damaged") }
-	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: reportLoss, Logger: s.options.Logger})
+	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: s.options.Guard.ReportHistoryLoss, Logger: s.options.Logger})
 	return err
 }
 

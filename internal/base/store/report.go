@@ -17,8 +17,8 @@ type Summary struct {
 	MismatchedFiles int
 	// DeliveryErr is a reason why the base currently cannot deliver, or nil.
 	DeliveryErr error
-	// IsUnconfirmed reports that delivery waits for [Store.ConfirmHistoryLoss].
-	IsUnconfirmed bool
+	// HeldFiles counts the complete files that the [Guard] holds back.
+	HeldFiles int
 	// NotifyErr is the latest unresolved error of [Options.Notify], or nil, and UnnotifiedFiles
 	// counts the deliveries that were pending after the latest attempt.
 	NotifyErr       error
@@ -30,13 +30,13 @@ func (s *Store) GetSummary() Summary {
 	summary := Summary{
 		DeliveredBytes: s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict).SizeBytes,
 		DeliveryErr:    s.layout.checkMounted(s.fs),
-		IsUnconfirmed:  s.suspension.isActive.Load(),
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.findDeliveryError())
 	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
+	summary.HeldFiles = len(s.filesByState[stateHeld])
 	return summary
 }
 

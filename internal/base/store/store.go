@@ -56,6 +56,7 @@ type Options struct {
 	// CompareRuns is [custody.Ledger.CompareRuns].
 	CompareRuns func(station fleet.NodeID, a, b fleet.Epoch) int
 	Now         func() fleet.Time
+	Guard       Guard
 	Observer    piece.Observer
 	Logger      *slog.Logger
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
@@ -83,7 +84,6 @@ type Store struct {
 	deliveryEvents       concurrency.Signal // wakes the notifier
 
 	maintenance maintenanceState
-	suspension  suspension
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 	displaced   atomic.Pointer[custody.IDSet]
 
@@ -168,6 +168,7 @@ func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.mutex.Unlock()
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
+	defer s.retryFiles(stateHeld)
 	return s.removeSettledFiles()
 }
 

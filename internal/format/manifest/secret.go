@@ -26,6 +26,8 @@ type Secret struct {
 	Again bool
 	// Encoding is zero if the payload is the content.
 	Encoding Encoding
+	// ResendOf is the file that the base asked for again, if this one answers such a request.
+	ResendOf FileID
 }
 
 // Encoding describes a payload, which is what the pieces carry, that differs from the file's content.
@@ -74,6 +76,11 @@ var secretExtensions = []secretExtension{
 		readFrom: func(d *wire.Decoder, s *Secret) {
 			s.Encoding = Encoding{ContentBytes: d.ReadSize(), TableBytes: uint32(d.ReadInt()), Checksum: d.ReadUint32()}
 		},
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.ResendOf != FileID{} },
+		appendTo:  func(b []byte, s *Secret) []byte { return AppendFileID(b, s.ResendOf) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.ResendOf = ReadFileID(d) },
 	},
 }
 

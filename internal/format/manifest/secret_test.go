@@ -17,6 +17,7 @@ var extendedSecret = Secret{
 	Version:     math.MaxUint64,
 	ModTime:     time.Unix(1<<40, 999_999_999),
 	Checkpoints: strings.Repeat("c", (DefaultK-1)*sha256.Size),
+	ResendOf:    FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
 	Again:       true,
 	Encoding:    Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7},
 }

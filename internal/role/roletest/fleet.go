@@ -88,7 +88,7 @@ func (f *Fleet) StartNode(name string, nodeRole fleet.Role, quotaBytes int64) *N
 	n.requireSuccess(vfs.MkdirAllSynced(n.Disk, filepath.Join(nodeDirectory, role.StoreDirectoryName), 0o700))
 	switch nodeRole {
 	case fleet.RoleStation:
-		n.requireSuccess(station.Initialize(n.Disk, nodeDirectory))
+		n.requireSuccess(station.Initialize(n.Disk, nodeDirectory, true))
 	case fleet.RoleBase:
 		n.requireSuccess(base.Initialize(n.Disk, nodeDirectory, settings, true))
 	default:

@@ -33,6 +33,8 @@ type Request struct {
 	LossTolerance uint8
 	// Again accepts and delivers the file even if the same version was accepted before.
 	Again bool
+	// ResendOf is [manifest.Secret.ResendOf].
+	ResendOf manifest.FileID
 	// FS, if not nil, is the file system of SourcePath.
 	FS vfs.FS
 	// Expected, if not nil, has the [vfs.Stamp] that the file must still have.
@@ -148,7 +150,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
-	if a.IsOutdated != nil && a.IsOutdated(latest.ID) {
+	if a.IsOutdated != nil && a.IsOutdated(latest.GetPosition()) {
 		return false, nil
 	}
 
@@ -249,7 +251,7 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 		return a.lost.Header, a.lost.secret
 	}
 	now := s.options.Now()
-	secret := manifest.Secret{Path: a.Path, Version: a.chooseVersion(now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again}
+	secret := manifest.Secret{Path: a.Path, Version: a.chooseVersion(now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
 	rand.Read(secret.Key[:])
 	header := s.chooseHeader(a)
 	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}

@@ -52,7 +52,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if file.SizeBytes > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
 	}
-	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true}
+	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true, ResendOf: id}
 	if request.Expected, err = s.options.FS.Stat(request.SourcePath); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/hpke"
 	"errors"
@@ -35,14 +36,16 @@ const (
 	historyFileName    = "history.log"
 )
 
-// Options configures [Open]. Every field except ReserveBytes is required.
+// Options configures [Open]. Every field except Epoch and ReserveBytes is required.
 type Options struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
 	Now       func() time.Time
 
-	Self    fleet.NodeID
+	Self fleet.NodeID
+	// Epoch is part of the IDs of new files. No other run may have had it. Zero selects a random one.
+	Epoch   fleet.Epoch
 	Signer  manifest.Signer
 	BaseKey hpke.PublicKey
 
@@ -115,11 +118,18 @@ type Station struct {
 
 var _ piece.Source = (*Station)(nil)
 
+// Exists reports whether directory has a complete store. [Initialize] creates the spool directory last.
+func Exists(fileSystem vfs.FS, directory string) (bool, error) {
+	_, err := fileSystem.Stat(filepath.Join(directory, spoolDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Initialize durably creates an empty store in directory. It leaves an existing store unchanged.
 func Initialize(fileSystem vfs.FS, directory string) error {
-	// The spool directory marks a complete store, so it is created last.
-	spoolDirectory := filepath.Join(directory, spoolDirectoryName)
-	if _, err := fileSystem.Stat(spoolDirectory); !errors.Is(err, fs.ErrNotExist) {
+	if exists, err := Exists(fileSystem, directory); exists || err != nil {
 		return err
 	}
 	if err := vfs.MkdirAllSynced(fileSystem, directory, 0o700); err != nil {
@@ -131,7 +141,7 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 	if err := history.Create(fileSystem, filepath.Join(directory, historyFileName)); err != nil {
 		return err
 	}
-	return vfs.MkdirAllSynced(fileSystem, spoolDirectory, 0o700)
+	return vfs.MkdirAllSynced(fileSystem, filepath.Join(directory, spoolDirectoryName), 0o700)
 }
 
 // Open recovers the store in options.Directory, reports its sources to the observer, and starts a
@@ -139,7 +149,7 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 func Open(options Options) (*Station, error) {
 	s := &Station{
 		options:           options,
-		epoch:             fleet.GenerateEpoch(),
+		epoch:             cmp.Or(options.Epoch, fleet.GenerateEpoch()),
 		smallFileMemory:   semaphore.NewWeighted(smallFileMemoryBytes),
 		streams:           semaphore.NewWeighted(maxStreamCount),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),

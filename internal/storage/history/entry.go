@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -46,6 +47,8 @@ type Entry struct {
 	StationName string
 	// Origin is where a station read the file, in the encoding of package station. The base leaves it empty.
 	Origin string
+	// ResendOf is [manifest.Secret.ResendOf].
+	ResendOf manifest.FileID
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -56,7 +59,7 @@ type Entry struct {
 func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
 	return Entry{
 		ID: header.ID, SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
-		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version,
+		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version, ResendOf: secret.ResendOf,
 	}
 }
 
@@ -71,7 +74,11 @@ func AppendEntry(b []byte, entry Entry) []byte {
 	b = wire.AppendUvarint(b, entry.Version)
 	b = wire.AppendVarint(b, entry.SettledAt)
 	b = append(b, byte(entry.Priority), byte(entry.Outcome))
-	return wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.Origin)
+	b = wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.Origin)
+	if entry.ResendOf != (manifest.FileID{}) {
+		b = manifest.AppendFileID(b, entry.ResendOf)
+	}
+	return b
 }
 
 // DecodeEntry reverses [AppendEntry].
@@ -91,11 +98,19 @@ func DecodeEntry(record []byte) (Entry, error) {
 		StationName: d.ReadString(),
 		Origin:      d.ReadString(),
 	}
+	if d.Len() > 0 {
+		if entry.ResendOf = manifest.ReadFileID(d); entry.ResendOf == (manifest.FileID{}) {
+			d.Failf("the ID of the repeated file is zero")
+		}
+	}
 	if err := d.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("decode history entry: %w", err)
 	}
 	return entry, nil
 }
+
+// GetPosition returns the ID that orders the entry among the versions of its path.
+func (e *Entry) GetPosition() manifest.FileID { return cmp.Or(e.ResendOf, e.ID) }
 
 // PathKey identifies the versions of one path.
 type PathKey struct {

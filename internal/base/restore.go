@@ -1,0 +1,81 @@
+package base
+
+import (
+	"context"
+
+	"courier/internal/api"
+	"courier/internal/format/display"
+	"courier/internal/format/manifest"
+	"courier/internal/node"
+	"courier/internal/node/lineage"
+	"courier/internal/storage/history"
+)
+
+const unrecordedReason = "acked before the history was lost"
+
+// confirmBase implements [api.ConfirmEndpoint].
+func (s *Service) confirmBase(_ context.Context, confirmation api.Confirmation) (bool, error) {
+	if confirmation.AcceptsHistory {
+		count := s.store.ListUnrecorded().Len()
+		s.Node.Lineage.Update(func(own *lineage.State) { own.DismissedCount = count })
+	}
+	return s.Node.ConfirmBase()
+}
+
+// countUnrecorded returns the number of deliveries that the history lacks, or 0 if the operator has accepted that.
+func (s *Service) countUnrecorded() int {
+	if count := s.store.ListUnrecorded().Len(); count > s.Node.Lineage.GetState().DismissedCount {
+		return int(count)
+	}
+	return 0
+}
+
+func (s *Service) addRestoreStatus(status *api.Status, heldCount int) {
+	switch scope := s.Node.GetDeliveryScope(); {
+	case scope == node.DeliverNothing:
+		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: see 'courier confirm --help'")
+	case scope == node.DeliverCleared && !s.Node.IsTakeoverAnswered():
+		status.AddFault("history_lost",
+			"this base was restored, replaced or copied; nothing is delivered from a station until it has heard of that: see 'courier confirm --help'")
+	case scope == node.DeliverCleared && heldCount > 0:
+		status.AddFault("history_lost", "holding back %s that an earlier base may have delivered: see 'courier confirm --help'",
+			display.FormatCount(heldCount, "file"))
+	}
+	if count := s.countUnrecorded(); count > 0 {
+		status.AddWarning("history_incomplete",
+			"the history lacks %s; fetch those that are gone with 'courier request resend', then run 'courier confirm --accept-history'",
+			display.FormatCount(count, "delivered file"))
+	}
+}
+
+// listUnrecorded lists by ID the deliveries that the history lacks. They have no time for filter to match.
+func (s *Service) listUnrecorded(filter history.Filter, isListed func(manifest.FileID) bool, emit func(api.File) error) error {
+	if !filter.Since.IsZero() || !filter.Until.IsZero() {
+		return nil
+	}
+	for id := range s.store.ListUnrecorded().All() {
+		if !filter.Matches(id, 0, "") || isListed(id) {
+			continue
+		}
+		if err := emit(api.File{ID: id.String(), State: api.StateDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// reportUnverifiable adds one failure for each station whose deliveries the history lacks, since any of
+// them may match the filter.
+func (s *Service) reportUnverifiable(filter history.Filter, emit func(api.Verification) error) (err error) {
+	if s.countUnrecorded() == 0 {
+		return nil
+	}
+	unrecorded := s.store.ListUnrecorded()
+	for _, station := range unrecorded.ListStations() {
+		if err == nil && (filter.Station == 0 || filter.Station == station) {
+			count := display.FormatCount(int(unrecorded.SelectStation(station).Len()), "delivered file")
+			err = emit(api.Verification{Result: api.VerifyUnrecorded, Destination: api.Path(s.GetNodeName(station)), Reason: "the history lacks " + count})
+		}
+	}
+	return err
+}

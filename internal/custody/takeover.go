@@ -1,0 +1,130 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+)
+
+// Takeover is the statement of a base that it may lack deliveries of another machine or an earlier
+// store, and that it alone delivers from now on. See docs/restore.md.
+type Takeover struct {
+	// Token is random, and names the store that published the fact.
+	Token uint64
+	// Replaced are the other tokens that the store had heard of, in ascending order.
+	Replaced []uint64
+}
+
+// TakeoverID identifies a [Takeover].
+type TakeoverID struct {
+	ReplacedCount int
+	Token         uint64
+}
+
+// ID returns the identifier that a [Clearance] names.
+func (t *Takeover) ID() TakeoverID { return TakeoverID{len(t.Replaced), t.Token} }
+
+// isLaterThan orders a takeover after those that it replaces, and concurrent ones by their tokens.
+func (id TakeoverID) isLaterThan(other TakeoverID) bool {
+	return cmp.Or(cmp.Compare(id.ReplacedCount, other.ReplacedCount), cmp.Compare(id.Token, other.Token)) > 0
+}
+
+// Kind implements [Body].
+func (*Takeover) Kind() Kind { return KindTakeover }
+
+// IsAuthorized implements [Body].
+func (*Takeover) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
+
+func (t *Takeover) implies(other Body) bool {
+	takeover, ok := other.(*Takeover)
+	isUnknown := func(token uint64) bool { return token != t.Token && !slices.Contains(t.Replaced, token) }
+	return ok && t.ID().isLaterThan(takeover.ID()) && !isUnknown(takeover.Token) && !slices.ContainsFunc(takeover.Replaced, isUnknown)
+}
+
+func (t *Takeover) appendTo(b []byte) []byte {
+	return wire.AppendList(wire.AppendUint64(b, t.Token), t.Replaced, wire.AppendUint64)
+}
+
+func readTakeover(d *wire.Decoder) Body {
+	return &Takeover{d.ReadUint64(), wire.ReadList(d, (*wire.Decoder).ReadUint64)}
+}
+
+// Clearance is a station's answer to a [Takeover]. It lists files that no earlier base can have
+// delivered, because the station had offered them to nobody when it heard of the takeover.
+type Clearance struct {
+	Takeover TakeoverID
+	// Epoch is that of the answering run. Every file of a later run is cleared too.
+	Epoch fleet.Epoch
+	Files IDSet
+}
+
+// Kind implements [Body].
+func (*Clearance) Kind() Kind { return KindClearance }
+
+// IsAuthorized implements [Body].
+func (*Clearance) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation
+}
+
+func (c *Clearance) implies(other Body) bool {
+	clearance, ok := other.(*Clearance)
+	return ok && c.Takeover.isLaterThan(clearance.Takeover)
+}
+
+func (c *Clearance) appendTo(b []byte) []byte {
+	b = wire.AppendUint64(wire.AppendUvarint(b, c.Takeover.ReplacedCount), c.Takeover.Token)
+	return AppendIDSet(wire.AppendUvarint(b, c.Epoch), c.Files)
+}
+
+func readClearance(d *wire.Decoder) Body {
+	return &Clearance{TakeoverID{d.ReadInt(), d.ReadUint64()}, readEpoch(d), ReadIDSet(d)}
+}
+
+// GetTakeover returns the latest takeover, or nil.
+func (l *Ledger) GetTakeover() (latest *Takeover) {
+	for _, record := range l.listFacts(KindTakeover) {
+		if takeover := record.Body.(*Takeover); latest == nil || takeover.ID().isLaterThan(latest.ID()) {
+			latest = takeover
+		}
+	}
+	return latest
+}
+
+// PublishTakeover makes a takeover with token the latest.
+func (l *Ledger) PublishTakeover(token uint64) {
+	var replaced []uint64
+	for _, record := range l.listFacts(KindTakeover) {
+		takeover := record.Body.(*Takeover)
+		replaced = append(append(replaced, takeover.Token), takeover.Replaced...)
+	}
+	slices.Sort(replaced)
+	replaced = slices.DeleteFunc(slices.Compact(replaced), func(other uint64) bool { return other == token })
+	l.Merge(NewFact(l.self.id, &Takeover{token, replaced}, l.signer))
+}
+
+// PublishClearance answers takeover. The caller has declared this run with [Ledger.DeclareRun].
+func (l *Ledger) PublishClearance(takeover TakeoverID, files IDSet) {
+	l.Merge(NewFact(l.self.id, &Clearance{takeover, l.self.incarnation.Epoch, files}, l.signer))
+}
+
+// ListClearingStations returns the stations that have answered takeover, possibly with repetitions.
+func (l *Ledger) ListClearingStations(takeover TakeoverID) (stations []fleet.NodeID) {
+	for _, record := range l.listFacts(KindClearance) {
+		if record.Body.(*Clearance).Takeover == takeover {
+			stations = append(stations, record.Author)
+		}
+	}
+	return stations
+}
+
+// IsCleared reports whether the station of id has cleared it for takeover.
+func (l *Ledger) IsCleared(takeover TakeoverID, id manifest.FileID) bool {
+	return slices.ContainsFunc(l.listFacts(KindClearance), func(record *Record) bool {
+		clearance := record.Body.(*Clearance)
+		return record.Author == id.Station && clearance.Takeover == takeover &&
+			(clearance.Files.Contains(id) || l.CompareRuns(id.Station, id.Epoch, clearance.Epoch) > 0)
+	})
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+	"courier/internal/storage/statefile"
+	"courier/internal/storage/vfs"
+)
+
+const unofferedFormat statefile.Format = "courier unoffered 1"
+
+// unofferedSet is the present and future files of a station that it has offered to no peer. It is
+// guarded by the node's mutex.
+type unofferedSet struct {
+	files     custody.IDSet
+	offered   []manifest.FileID // not yet subtracted from files
+	isChanged bool
+	// answered is the takeover for which files is known to be cleared.
+	answered custody.TakeoverID
+}
+
+func (u *unofferedSet) getFiles() custody.IDSet {
+	u.files, u.offered = u.files.Subtract(custody.NewIDSet(u.offered...)), nil
+	return u.files
+}
+
+// unofferedFile keeps an unofferedSet across restarts. It is removed before an offer, which works on a
+// full disk, and written again when the station is idle. Without it every earlier file counts as offered.
+type unofferedFile struct {
+	fileSystem vfs.FS
+	path       string
+
+	mutex     sync.Mutex // taken before the node's mutex
+	isRemoved bool
+}
+
+// loadUnoffered runs once the store has reported its sources.
+func (n *Node) loadUnoffered() {
+	var saved custody.IDSet
+	file := &n.unofferedFile
+	if body, isOriginal, _ := unofferedFormat.ReadOriginal(file.fileSystem, file.path); isOriginal {
+		saved = custody.ReadIDSet(wire.NewDecoder(body))
+	}
+	n.WithState(func(s *State) {
+		var ids []manifest.FileID
+		for pending := range s.Scheduler.Files() {
+			if saved.Contains(pending.ID) {
+				ids = append(ids, pending.ID)
+			}
+		}
+		s.unoffered.files = custody.NewIDSet(ids...).Union(custody.NewEpochSet(n.Identity.ID, n.Epoch))
+		n.answerTakeover()
+	})
+}
+
+// MarkOffered must return before a station gives a peer any part of a file.
+func (n *Node) MarkOffered(id manifest.FileID) {
+	const maxOfferedCount = 4096
+	n.WithState(func(s *State) {
+		s.unoffered.offered = append(s.unoffered.offered, id)
+		s.unoffered.isChanged = true
+		if len(s.unoffered.offered) == maxOfferedCount {
+			s.unoffered.getFiles()
+		}
+	})
+	file := &n.unofferedFile
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	if !file.isRemoved {
+		// A failing disk must not keep the data from leaving it, so the offer proceeds after an error.
+		err := errors.Join(vfs.RemoveIfExists(file.fileSystem, file.path), file.fileSystem.SyncDirectory(filepath.Dir(file.path)))
+		file.isRemoved = err == nil
+	}
+}
+
+// saveUnoffered writes the set if it has changed. After an error the next call tries again.
+func (n *Node) saveUnoffered() {
+	file := &n.unofferedFile
+	file.mutex.Lock()
+	defer file.mutex.Unlock()
+	var body []byte
+	n.WithState(func(s *State) {
+		if s.unoffered.isChanged {
+			body = custody.AppendIDSet(nil, s.unoffered.getFiles())
+			s.unoffered.isChanged = false
+		}
+	})
+	if body == nil {
+		return
+	}
+	file.isRemoved = false
+	if unofferedFormat.WriteOriginal(file.fileSystem, file.path, body) != nil {
+		n.WithState(func(s *State) { s.unoffered.isChanged = true })
+	}
+}
+
+// answerTakeover clears every unoffered file for the latest takeover. The caller holds the mutex.
+func (n *Node) answerTakeover() {
+	ledger, unoffered := n.state.Ledger, &n.state.unoffered
+	latest := ledger.GetTakeover()
+	if latest == nil || latest.ID() == unoffered.answered {
+		return
+	}
+	unoffered.answered = latest.ID()
+	// Any earlier answer covers this run, which declares itself later before it offers a file.
+	isCleared := slices.Contains(ledger.ListClearingStations(latest.ID()), n.Identity.ID)
+	for first := range unoffered.getFiles().Ranges() {
+		isCleared = isCleared && (first.Epoch == n.Epoch || ledger.IsCleared(latest.ID(), first))
+	}
+	if !isCleared {
+		n.declareRun()
+		ledger.PublishClearance(latest.ID(), unoffered.getFiles())
+	}
+}

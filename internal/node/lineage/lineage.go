@@ -1,0 +1,183 @@
+// Package lineage records the runs of a station's or the base's store, and notices when the store is
+// a copy. docs/restore.md explains what a node does then.
+package lineage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/format/wire"
+	"courier/internal/storage/statefile"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	fileName                    = "lineage"
+	fileFormat statefile.Format = "courier lineage 1"
+
+	maxEpochCount = 4096
+	// suffixBits is the part of an epoch that [State.HasRun] ignores.
+	suffixBits = 14
+)
+
+// State is the content of a lineage. Its slice is immutable.
+type State struct {
+	// Epochs are those of the runs since the store was created or restored, oldest first.
+	Epochs []fleet.Epoch
+	// RestoredAt is when the store was last found to be a copy or a replacement. It is zero if it never was.
+	RestoredAt time.Time
+	// IsBehind is set from then until a station has caught up, or the base is confirmed.
+	IsBehind bool
+
+	// The remaining fields are zero at a station.
+
+	// Token names the base's takeover. It is zero if the base has never needed one.
+	Token uint64
+	// KnownGeneration is the highest gossip generation of the earlier runs that Epochs does not list.
+	KnownGeneration uint64
+	// DismissedCount is the number of deliveries whose absence from the history the operator has accepted.
+	DismissedCount int64
+}
+
+// MarkRestored records that the store was found at now to lack what other runs have done.
+func (s *State) MarkRestored(now time.Time) {
+	s.RestoredAt = now
+	s.IsBehind = true
+	s.Token = 0
+}
+
+// HasRun reports whether epoch is one of s.Epochs, or a result of [Lineage.BorrowEpoch].
+func (s State) HasRun(epoch fleet.Epoch) bool {
+	return slices.ContainsFunc(s.Epochs, func(own fleet.Epoch) bool { return own>>suffixBits == epoch>>suffixBits })
+}
+
+// Lineage is a [State] with one replica in each of several directories. It is safe for concurrent use.
+type Lineage struct {
+	fileSystem  vfs.FS
+	directories []string
+
+	saveMutex     sync.Mutex // guards savedRevision; taken before mutex
+	savedRevision uint64
+
+	mutex    sync.Mutex
+	state    State
+	revision uint64
+}
+
+// CreateBehind writes the lineage of an empty store that replaces a lost one.
+func CreateBehind(fileSystem vfs.FS, directory string) error {
+	return (&Lineage{fileSystem: fileSystem, directories: []string{directory}, state: State{IsBehind: true}, revision: 1}).Save()
+}
+
+// Open reads the newest original replica. If replicas exist and none is an original, the store is
+// restored. Without any, it is new or comes from a version that kept none.
+func Open(fileSystem vfs.FS, directories []string, now time.Time) (*Lineage, error) {
+	l := &Lineage{fileSystem: fileSystem, directories: directories}
+	var hasReplica bool
+	for _, directory := range directories {
+		body, isOriginal, err := fileFormat.ReadOriginal(fileSystem, filepath.Join(directory, fileName))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if err != nil && !errors.Is(err, statefile.ErrDamaged) && !vfs.IsUnreadable(err) {
+			return nil, fmt.Errorf("read the lineage: %w", err)
+		}
+		hasReplica = true
+		if state, revision, err := decodeState(body); err == nil && isOriginal && revision > l.revision {
+			l.state, l.revision = state, revision
+		}
+	}
+	l.savedRevision = l.revision
+	if isCopy := hasReplica && l.revision == 0; isCopy || l.state.IsBehind && l.state.RestoredAt.IsZero() {
+		l.Update(func(s *State) { s.MarkRestored(now) })
+	}
+	return l, nil
+}
+
+// GetState returns the present state.
+func (l *Lineage) GetState() State {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.state
+}
+
+// GetRestoredAt returns [State.RestoredAt].
+func (l *Lineage) GetRestoredAt() time.Time { return l.GetState().RestoredAt }
+
+// Update changes the state in memory. It does no I/O.
+func (l *Lineage) Update(change func(*State)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	change(&l.state)
+	l.revision++
+}
+
+// BeginRun adds a random epoch and saves it. After an error the epoch is still valid, and the next
+// [Lineage.Save] includes it.
+func (l *Lineage) BeginRun() (fleet.Epoch, error) {
+	epoch := fleet.GenerateEpoch()
+	l.Update(func(s *State) {
+		s.Epochs = append(slices.Clip(s.Epochs[max(len(s.Epochs)+1-maxEpochCount, 0):]), epoch)
+	})
+	return epoch, l.Save()
+}
+
+// BorrowEpoch replaces the result of a failed [Lineage.BeginRun] with an epoch that later runs recognize
+// even if nothing is saved. It has too few random bits for file IDs.
+func (l *Lineage) BorrowEpoch() fleet.Epoch {
+	epochs := l.GetState().Epochs
+	return epochs[max(len(epochs)-2, 0)] ^ (1 + fleet.GenerateEpoch()%(1<<suffixBits-1))
+}
+
+// Save makes any change durable in at least one replica. It writes nothing while a directory is
+// missing: the replica on an unmounted disk may prove that the store is not behind.
+func (l *Lineage) Save() error {
+	l.saveMutex.Lock()
+	defer l.saveMutex.Unlock()
+	l.mutex.Lock()
+	state, revision := l.state, l.revision
+	l.mutex.Unlock()
+	if revision == l.savedRevision {
+		return nil
+	}
+	for _, directory := range l.directories {
+		if _, err := l.fileSystem.Stat(directory); err != nil {
+			return fmt.Errorf("save the lineage: %w", err)
+		}
+	}
+	var lastErr error
+	for _, directory := range l.directories {
+		if err := fileFormat.WriteOriginal(l.fileSystem, filepath.Join(directory, fileName), encodeState(state, revision)); err != nil {
+			lastErr = fmt.Errorf("save the lineage: %w", err)
+		} else {
+			l.savedRevision = revision
+		}
+	}
+	if l.savedRevision == revision {
+		return nil
+	}
+	return lastErr
+}
+
+func encodeState(s State, revision uint64) []byte {
+	b := wire.AppendList(wire.AppendUvarint(nil, revision), s.Epochs, wire.AppendUvarint)
+	b = wire.AppendBool(wire.AppendTime(b, s.RestoredAt), s.IsBehind)
+	return wire.AppendSize(wire.AppendUvarint(wire.AppendUint64(b, s.Token), s.KnownGeneration), s.DismissedCount)
+}
+
+func decodeState(body []byte) (s State, revision uint64, err error) {
+	d := wire.NewDecoder(body)
+	revision = d.ReadUvarint()
+	s = State{
+		Epochs:     wire.ReadBoundedList(d, maxEpochCount, func(d *wire.Decoder) fleet.Epoch { return fleet.Epoch(d.ReadUvarint()) }),
+		RestoredAt: d.ReadTime(), IsBehind: d.ReadBool(),
+		Token: d.ReadUint64(), KnownGeneration: d.ReadUvarint(), DismissedCount: d.ReadSize(),
+	}
+	return s, revision, d.Finish()
+}

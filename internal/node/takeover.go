@@ -1,0 +1,164 @@
+package node
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/node/lineage"
+)
+
+// This file is the base's half of the rule in docs/restore.md. clearance.go is the station's.
+
+// DeliveryScope says which files the base may deliver.
+type DeliveryScope uint8
+
+// The scopes.
+const (
+	// DeliverAll: the store is the original, or an operator has confirmed it.
+	DeliverAll DeliveryScope = iota
+	// DeliverCleared: the store may be behind, so a file needs its station's [custody.Clearance].
+	DeliverCleared
+	// DeliverNothing: another machine has taken over from this one.
+	DeliverNothing
+)
+
+// GetDeliveryScope returns the base's present scope.
+func (n *Node) GetDeliveryScope() (scope DeliveryScope) {
+	n.WithState(func(*State) { scope = n.computeScope() })
+	return scope
+}
+
+func (n *Node) computeScope() DeliveryScope {
+	own, latest := n.Lineage.GetState(), n.state.Ledger.GetTakeover()
+	switch {
+	case latest != nil && slices.Contains(latest.Replaced, own.Token):
+		return DeliverNothing
+	case own.IsBehind:
+		return DeliverCleared
+	}
+	return DeliverAll
+}
+
+// IsHeld reports whether the base must not deliver a file, because another base may have done so.
+func (n *Node) IsHeld(id manifest.FileID) (isHeld bool) {
+	n.WithState(func(s *State) {
+		scope := n.computeScope()
+		isHeld = scope == DeliverNothing || scope == DeliverCleared && !n.isCleared(id) || s.Ledger.Delivered().Contains(id)
+	})
+	return isHeld
+}
+
+func (n *Node) isCleared(id manifest.FileID) bool {
+	latest := n.state.Ledger.GetTakeover()
+	return latest != nil && n.state.Ledger.IsCleared(latest.ID(), id)
+}
+
+// ReportHistoryLoss durably narrows the scope to [DeliverCleared], because the base's history is damaged.
+func (n *Node) ReportHistoryLoss() error {
+	n.WithState(func(*State) { n.beginTakeover("the delivery log and the index are both missing or damaged") })
+	return n.Lineage.Save()
+}
+
+// ConfirmBase durably widens the scope to [DeliverAll], and reports whether it was narrower.
+func (n *Node) ConfirmBase() (wasRestricted bool, err error) {
+	n.WithState(func(s *State) {
+		scope := n.computeScope()
+		if scope == DeliverNothing {
+			s.Ledger.PublishTakeover(n.renewToken())
+		}
+		wasRestricted = scope != DeliverAll
+		n.Lineage.Update(func(own *lineage.State) { own.IsBehind = false })
+		s.needsRemoval = true
+	})
+	return wasRestricted, n.Flush()
+}
+
+func (n *Node) renewToken() uint64 {
+	token := max(rand.Uint64(), 1)
+	n.Lineage.Update(func(own *lineage.State) { own.Token = token })
+	n.state.expectsOtherRuns = true
+	return token
+}
+
+// beginTakeover voids all clearances and asks for new ones. The caller holds the mutex.
+func (n *Node) beginTakeover(evidence string) {
+	if n.computeScope() != DeliverNothing {
+		n.Lineage.Update(func(own *lineage.State) { own.MarkRestored(n.state.Now().UTC()) })
+		n.state.Ledger.PublishTakeover(n.renewToken())
+		n.Logger.Error(`holding back the files that another base may have delivered; see "courier confirm --help"`, "evidence", evidence)
+	}
+}
+
+// resumeTakeover continues from the lineage and the archive at a start. The caller holds the mutex.
+func (n *Node) resumeTakeover() {
+	own, ledger := n.Lineage.GetState(), n.state.Ledger
+	if len(own.Epochs) == 1 {
+		n.Lineage.Update(func(own *lineage.State) { own.KnownGeneration = ledger.GetGeneration() - 1 })
+	}
+	if own.IsBehind && own.Token == 0 {
+		n.beginTakeover("the store is a copy")
+	}
+	n.defendTakeover()
+	latest := ledger.GetTakeover()
+	n.state.expectsOtherRuns = latest != nil && len(ledger.ListClearingStations(latest.ID())) == 0
+}
+
+// defendTakeover replaces the latest takeover if its author has not heard of this store's. That author
+// may be dead. One that has heard of it ran at the same time, and this base yields to it, so
+// exactly one of two clones continues. The caller holds the mutex.
+func (n *Node) defendTakeover() {
+	token, latest := n.Lineage.GetState().Token, n.state.Ledger.GetTakeover()
+	switch {
+	case token == 0 && latest != nil:
+		n.beginTakeover("another base has announced a takeover")
+	case token != 0 && (latest == nil || latest.Token != token && !slices.Contains(latest.Replaced, token)):
+		n.state.Ledger.PublishTakeover(token)
+	}
+}
+
+// checkOwnRecord looks for another base in a record of this base that is about to be merged. A
+// takeover already accounts for what its predecessors did. The caller holds the mutex.
+func (n *Node) checkOwnRecord(record *custody.Record) {
+	own := n.Lineage.GetState()
+	if ack, ok := record.Body.(*custody.Ack); ok {
+		for _, last := range ack.Files.Subtract(n.state.Ledger.Delivered()).Ranges() {
+			if own.Token == 0 || n.isCleared(last) {
+				n.beginTakeover("a peer has an ack of files that this base did not deliver")
+				return
+			}
+		}
+	}
+	if version := record.Version; version.Generation > own.KnownGeneration && !own.HasRun(version.Epoch) {
+		n.Lineage.Update(func(own *lineage.State) { own.KnownGeneration = version.Generation })
+		if !n.state.expectsOtherRuns {
+			n.beginTakeover("a peer has a record from a run that this store does not know")
+		}
+	}
+}
+
+// IsTakeoverAnswered reports whether every known station, and at least one, has answered the latest takeover.
+func (n *Node) IsTakeoverAnswered() (isAnswered bool) {
+	n.WithState(func(s *State) {
+		var clearing []fleet.NodeID
+		if latest := s.Ledger.GetTakeover(); latest != nil {
+			clearing = s.Ledger.ListClearingStations(latest.ID())
+		}
+		isAnswered = len(clearing) > 0
+		for id, profile := range s.Ledger.Profiles() {
+			isAnswered = isAnswered && (profile.Role != fleet.RoleStation || slices.Contains(clearing, id))
+		}
+	})
+	return isAnswered
+}
+
+// WasRestored reports whether the store has ever been found to be a copy or a replacement.
+func (n *Node) WasRestored() bool { return !n.Lineage.GetRestoredAt().IsZero() }
+
+// ListDelivered returns the files that have an ack.
+func (n *Node) ListDelivered() (files custody.IDSet) {
+	n.WithState(func(s *State) { files = s.Ledger.Delivered() })
+	return files
+}
