@@ -137,6 +137,25 @@ func TestExactlyOneOfTwoRunningBasesContinues(t *testing.T) {
 	}
 }
 
+func TestBaseNoticesARunOfAnotherMachineBeforeAnyAck(t *testing.T) {
+	t.Parallel()
+	fleet := clitest.NewFleet(t)
+	clone := startCopy(t, fleet.Base) // has no lineage yet, and so starts as an original
+	relay := fleet.AddNode("truck", "relay").Start()
+	relay.Visit(fleet.Base.Start())
+	for index := range 2 { // Its gossip generation outranks the other's.
+		fleet.AddNode(fmt.Sprint("drone-", index), "relay").Start().Visit(clone)
+		clone.Stop()
+		clone.Start()
+	}
+	for _, isExpected := range []bool{false, true} {
+		if hasWarning := hasWarningCode(clone, "history_lost"); hasWarning != isExpected {
+			t.Fatalf("history_lost: %t, expected %t", hasWarning, isExpected)
+		}
+		relay.Visit(clone)
+	}
+}
+
 func TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks(t *testing.T) {
 	x := newRestoreTest(t)
 	restore := x.backUpNode(x.base)

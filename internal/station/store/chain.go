@@ -16,6 +16,8 @@ const (
 	chainFormat   statefile.Format = "courier chains 1"
 
 	maxChainCount = 128
+	// maxFinishedChainCount covers the pieces that may still be in socket buffers when a link is cut.
+	maxFinishedChainCount = 8
 	// maxChainLength exceeds the blocks by which a receiver's prefix can lag the sender.
 	maxChainLength = 256
 	// chainSaveInterval is the number of blocks after which the chain of an unfinished piece is saved.
@@ -46,6 +48,7 @@ func (c *digestChain) addBlockHash(hash [32]byte) {
 type chainCache struct {
 	mutex     sync.Mutex
 	chains    []digestChain // oldest first
+	finished  []piece.ID    // oldest first
 	isChanged bool
 }
 
@@ -58,6 +61,17 @@ func (c *chainCache) addChain(chain digestChain) {
 	c.chains = slices.DeleteFunc(c.chains, func(other digestChain) bool { return other.id == chain.id })
 	c.chains = append(c.chains[max(len(c.chains)+1-maxChainCount, 0):], chain)
 	c.isChanged = true
+}
+
+// markFinished lets the chain of a completely written piece leave before those of cut pieces.
+func (c *chainCache) markFinished(id piece.ID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.finished = append(c.finished, id)
+	if len(c.finished) > maxFinishedChainCount {
+		c.chains = slices.DeleteFunc(c.chains, func(chain digestChain) bool { return chain.id == c.finished[0] })
+		c.finished = c.finished[1:]
+	}
 }
 
 // getChain returns a copy of the longest known chain of id that covers at most maxBlockCount blocks.

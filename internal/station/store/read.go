@@ -106,13 +106,13 @@ func (r *sourceReader) newParityReader(ranges []piece.Range) (readParity parityR
 	}, func() { r.station.cache.releaseGroups(groups) }, nil
 }
 
-func (r *sourceReader) newRunReader(readParity parityReader) runReader {
-	return func(scratch []byte, run *blockRun) ([]byte, error) {
-		if run.blocks[0].index < r.K {
-			return r.readPadded(scratch, run.offset, run.plainBytes)
+func (r *sourceReader) newSpanReader(readParity parityReader) spanReader {
+	return func(scratch []byte, span *blockSpan) ([]byte, error) {
+		if span.blocks[0].index < r.K {
+			return r.readPadded(scratch, span.offset, span.plainBytes)
 		}
-		for _, b := range run.blocks {
-			block := scratch[r.BlockOffset(b.index, b.stripe)-run.offset:][:r.BlockSize(b.stripe)]
+		for _, b := range span.blocks {
+			block := scratch[r.BlockOffset(b.index, b.stripe)-span.offset:][:r.BlockSize(b.stripe)]
 			if err := readParity(block, b.index, b.stripe); err != nil {
 				return nil, err
 			}
@@ -150,7 +150,7 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 	defer release()
 
 	var writer piece.Writer
-	for b, err := range sealRanges(reader.Header, computedRanges, reader.newRunReader(readParity), cipher) {
+	for b, err := range sealRanges(reader.Header, computedRanges, reader.newSpanReader(readParity), cipher) {
 		pieceID := piece.ID{File: id, Index: ranges[0].Index}
 		if writer == nil {
 			writer = open(ranges[0])
@@ -172,6 +172,9 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 				return err
 			}
 			s.cache.markSent(pieceID)
+			if reader.StripeCount() >= chainSaveInterval {
+				s.chains.markFinished(pieceID)
+			}
 			writer, ranges, chains = nil, ranges[1:], chains[1:]
 		}
 	}

@@ -49,7 +49,7 @@ func (f *fixture) countSpoolReads(action func()) int64 {
 func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 	f := newFixture(t)
 	f.options.MinPieceBytes = 2 << 20
-	id := f.acceptContent("a", generateContent("a", 5_000_000)).ID // k = 2, 10 stripes in 2 runs
+	id := f.acceptContent("a", generateContent("a", 5_000_000)).ID // k = 2, 10 stripes in 2 spans
 	readRange := func(pieceRange piece.Range, received *receivedPiece) error {
 		return f.ReadPieces(id, []piece.Range{pieceRange}, func(piece.Range) piece.Writer { return received })
 	}
@@ -76,6 +76,19 @@ func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 	}
 	if err := readRange(piece.Range{FirstStripe: 10}, nil); err == nil {
 		t.Error("a range from stripe 10 of 10 was read, expected an error")
+	}
+}
+
+func TestFinishedPiecesDoNotEvictTheChainOfACutOne(t *testing.T) {
+	var cache chainCache
+	for index := range uint8(maxChainCount + 2) {
+		cache.addChain(digestChain{id: piece.ID{Index: index}, digests: make([]piece.Digest, 3)})
+		if index > 0 {
+			cache.markFinished(piece.ID{Index: index})
+		}
+	}
+	if chain := cache.getChain(piece.ID{}, 5); chain.countBlocks() != 2 {
+		t.Errorf("the cut piece's chain covers %d blocks, expected 2", chain.countBlocks())
 	}
 }
 

@@ -11,16 +11,16 @@ import (
 )
 
 const (
-	// maxRunBytes is large enough to amortize a disk request and a thread's wake-up.
-	maxRunBytes = 2 << 20
-	// One ReadPieces call prepares at most this much while it sends a run.
-	maxRunsAhead  = 8
-	maxBytesAhead = 3 * maxRunBytes
+	// maxSpanBytes is large enough to amortize a disk request and a thread's wake-up.
+	maxSpanBytes = 2 << 20
+	// One ReadPieces call prepares at most this much while it sends a span.
+	maxSpansAhead = 8
+	maxBytesAhead = 3 * maxSpanBytes
 )
 
-// A blockRun is blocks that follow each other in the order of [manifest.Header.BlockOffset] and are all
+// A blockSpan is blocks that follow each other in the order of [manifest.Header.BlockOffset] and are all
 // data or all parity. One goroutine reads, encrypts and hashes them.
-type blockRun struct {
+type blockSpan struct {
 	blocks     []sealedBlock
 	offset     int64
 	plainBytes int
@@ -37,54 +37,54 @@ type sealedBlock struct {
 	hash   [32]byte
 }
 
-// runReader returns the plaintext of a run as a part of scratch, which is like a result of
-// acquireScratch(run.plainBytes). It is safe for concurrent use.
-type runReader func(scratch []byte, run *blockRun) ([]byte, error)
+// spanReader returns the plaintext of a span as a part of scratch, which is like a result of
+// acquireScratch(span.plainBytes). It is safe for concurrent use.
+type spanReader func(scratch []byte, span *blockSpan) ([]byte, error)
 
-// splitRuns groups the blocks of ranges. Those of the first parity piece stay single, because each costs
+// splitSpans groups the blocks of ranges. Those of the first parity piece stay single, because each costs
 // the encoding of a stripe.
-func splitRuns(header manifest.Header, ranges []piece.Range) iter.Seq[*blockRun] {
-	return func(yield func(*blockRun) bool) {
-		var run *blockRun
+func splitSpans(header manifest.Header, ranges []piece.Range) iter.Seq[*blockSpan] {
+	return func(yield func(*blockSpan) bool) {
+		var span *blockSpan
 		for i, r := range ranges {
-			limitBytes := maxRunBytes
+			limitBytes := maxSpanBytes
 			if header.StripeCount() > 1 && r.Index >= header.K && (i == 0 || ranges[i-1].Index < header.K) {
 				limitBytes = 0
 			}
 			for stripe := r.FirstStripe; stripe < header.StripeCount(); stripe++ {
 				offset := header.BlockOffset(r.Index, stripe)
-				if run != nil && (offset != run.offset+int64(run.plainBytes) || r.Index == header.K && stripe == 0 ||
-					run.plainBytes+header.BlockSize(stripe) > limitBytes) {
-					if !yield(run) {
+				if span != nil && (offset != span.offset+int64(span.plainBytes) || r.Index == header.K && stripe == 0 ||
+					span.plainBytes+header.BlockSize(stripe) > limitBytes) {
+					if !yield(span) {
 						return
 					}
-					run = nil
+					span = nil
 				}
-				if run == nil {
-					run = &blockRun{offset: offset}
+				if span == nil {
+					span = &blockSpan{offset: offset}
 				}
-				run.blocks = append(run.blocks, sealedBlock{index: r.Index, stripe: stripe})
-				run.plainBytes += header.BlockSize(stripe)
+				span.blocks = append(span.blocks, sealedBlock{index: r.Index, stripe: stripe})
+				span.plainBytes += header.BlockSize(stripe)
 			}
 		}
-		if run != nil {
-			yield(run)
+		if span != nil {
+			yield(span)
 		}
 	}
 }
 
 // sealBlocks reads the plaintext to the end of one buffer and encrypts it towards the start. Each block
 // thus overwrites the plaintext of its predecessor, which is still in the core's cache.
-func (run *blockRun) sealBlocks(header manifest.Header, readRun runReader, cipher *piece.Cipher) {
-	leadBytes := buffer.AlignUp(header.BlockSize(0) + len(run.blocks)*manifest.SealOverheadBytes)
-	run.memory = acquireScratch(leadBytes + run.plainBytes)
+func (span *blockSpan) sealBlocks(header manifest.Header, readSpan spanReader, cipher *piece.Cipher) {
+	leadBytes := buffer.AlignUp(header.BlockSize(0) + len(span.blocks)*manifest.SealOverheadBytes)
+	span.memory = acquireScratch(leadBytes + span.plainBytes)
 	var plaintext []byte
-	if plaintext, run.err = readRun(run.memory[leadBytes:], run); run.err != nil {
+	if plaintext, span.err = readSpan(span.memory[leadBytes:], span); span.err != nil {
 		return
 	}
-	free := run.memory
-	for i := range run.blocks {
-		b := &run.blocks[i]
+	free := span.memory
+	for i := range span.blocks {
+		b := &span.blocks[i]
 		b.sealed = cipher.Seal(free[:0], b.index, b.stripe, plaintext[:header.BlockSize(b.stripe)])
 		b.hash = piece.HashBlock(b.sealed)
 		plaintext, free = plaintext[header.BlockSize(b.stripe):], free[len(b.sealed):]
@@ -93,32 +93,32 @@ func (run *blockRun) sealBlocks(header manifest.Header, readRun runReader, ciphe
 
 // sealRanges iterates over the blocks of ranges in order, while later ones are prepared on other
 // cores. A block is valid until the iteration continues. One that comes with an error has no content.
-func sealRanges(header manifest.Header, ranges []piece.Range, readRun runReader, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
+func sealRanges(header manifest.Header, ranges []piece.Range, readSpan spanReader, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
 	return func(yield func(sealedBlock, error) bool) {
-		var queue []*blockRun
+		var queue []*blockSpan
 		// A request that still waits for its turn on the link holds less memory.
-		queuedBytes, limitBytes, isStopped := 0, maxRunBytes, false
-		yieldOldestRun := func() {
-			run := queue[0]
-			run.sealing.Wait()
-			for _, b := range run.blocks {
-				isStopped = isStopped || !yield(b, run.err)
+		queuedBytes, limitBytes, isStopped := 0, maxSpanBytes, false
+		yieldOldestSpan := func() {
+			span := queue[0]
+			span.sealing.Wait()
+			for _, b := range span.blocks {
+				isStopped = isStopped || !yield(b, span.err)
 			}
-			buffer.Release(run.memory)
-			queue, queuedBytes, limitBytes = slices.Delete(queue, 0, 1), queuedBytes-run.plainBytes, maxBytesAhead
+			buffer.Release(span.memory)
+			queue, queuedBytes, limitBytes = slices.Delete(queue, 0, 1), queuedBytes-span.plainBytes, maxBytesAhead
 		}
-		for run := range splitRuns(header, ranges) {
-			run.sealing.Go(func() { run.sealBlocks(header, readRun, cipher) })
-			queue, queuedBytes = append(queue, run), queuedBytes+run.plainBytes
-			for len(queue) > maxRunsAhead || queuedBytes > limitBytes {
-				yieldOldestRun()
+		for span := range splitSpans(header, ranges) {
+			span.sealing.Go(func() { span.sealBlocks(header, readSpan, cipher) })
+			queue, queuedBytes = append(queue, span), queuedBytes+span.plainBytes
+			for len(queue) > maxSpansAhead || queuedBytes > limitBytes {
+				yieldOldestSpan()
 			}
 			if isStopped {
 				break
 			}
 		}
 		for len(queue) > 0 {
-			yieldOldestRun()
+			yieldOldestSpan()
 		}
 	}
 }
