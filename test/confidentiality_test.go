@@ -32,9 +32,13 @@ func TestNodeOfAnotherFleetIsRefused(t *testing.T) {
 func TestRelayDiskRevealsNoPathOrContent(t *testing.T) {
 	t.Parallel()
 	station, relay, _ := startChain(t)
-	content := bytes.Repeat([]byte("CONFIDENTIAL"), 400_000)
+	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "embargoed", "eruption-forecast"), 4_800_000)
+	content, err := os.ReadFile(source)
+	requireSuccess(t, err)
+	for offset := 0; offset < len(content); offset += 10_000 { // too rare to compress, which would hide it
+		copy(content[offset:], "CONFIDENTIAL")
+	}
 	digest := sha256.Sum256(content)
-	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "embargoed", "eruption-forecast"), 0)
 	requireSuccess(t, os.WriteFile(source, content, 0o600))
 	station.Send(filepath.Dir(source))
 	relay.Visit(station)

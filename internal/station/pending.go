@@ -22,7 +22,7 @@ func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
 func convertToPending(file *store.File) diagnosis.File {
 	return diagnosis.File{
 		Header: manifest.Header{
-			ID: file.ID, SizeBytes: file.SizeBytes, AcceptedAt: file.AcceptedAt, Priority: file.Priority, K: file.K, LossTolerance: file.LossTolerance,
+			ID: file.ID, SizeBytes: file.GetPayloadBytes(), AcceptedAt: file.AcceptedAt, Priority: file.Priority, K: file.K, LossTolerance: file.LossTolerance,
 		},
 		IsSourceLost: file.State == store.StateSourceLost,
 	}

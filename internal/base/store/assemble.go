@@ -23,8 +23,8 @@ var (
 	errTooFewBlocks = errors.New("a stripe has fewer than k intact blocks")
 )
 
-// assembleFile makes file.data the complete file: durable, with its final attributes, and read back
-// from the device. Only a file that fails the read-back is examined block by block.
+// assembleFile makes the deliverable the complete file: durable, with its final attributes, and read
+// back from the device. Only a file that fails the read-back is examined block by block.
 func (s *Store) assembleFile(file *stagedFile) error {
 	if err := s.decodeMissingData(file); err != nil {
 		return err
@@ -58,15 +58,40 @@ func (s *Store) decodeMissingData(file *stagedFile) error {
 
 // finishFile follows the last write to the content of file.data.
 func (s *Store) finishFile(file *stagedFile) error {
-	if err := file.data.write(func(data vfs.File) error { return s.setAttributes(file, data) }); err != nil {
+	if !file.isEncoded() {
+		return s.finishDeliverable(file)
+	}
+	if err := s.syncData(file); err != nil {
+		return err
+	}
+	return s.expandFile(file)
+}
+
+func (s *Store) syncData(file *stagedFile) error {
+	err := file.data.sync()
+	if err != nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.discardUnsynced(file)
+	}
+	return err
+}
+
+// finishDeliverable sets the attributes of the deliverable, syncs it and reads it back.
+func (s *Store) finishDeliverable(file *stagedFile) error {
+	deliverable := file.getDeliverable()
+	if err := deliverable.write(func(data vfs.File) error { return s.setAttributes(file, data) }); err != nil {
 		return err
 	}
 	// The payload stays open from here on, because opening it again would reset a read-only mode.
-	return file.data.read(func(data vfs.File) error {
-		if err := file.data.sync(); err != nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.discardUnsynced(file)
+	return deliverable.read(func(data vfs.File) error {
+		if file.isEncoded() {
+			if err := deliverable.sync(); err != nil {
+				return err
+			}
+			return s.readBackContent(file, data)
+		}
+		if err := s.syncData(file); err != nil {
 			return err
 		}
 		return s.readBack(file, data)
@@ -128,16 +153,16 @@ func generateOrders(pieces []*stagedPiece, k, randomCount int) iter.Seq[[]*stage
 
 func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
 	sizeBytes, err := data.Size()
-	if err == nil && sizeBytes != file.SizeBytes {
-		err = data.Truncate(file.SizeBytes)
+	if err == nil && sizeBytes != file.getContentBytes() {
+		err = data.Truncate(file.getContentBytes())
 	}
 	if err != nil {
 		return err
 	}
-	if err := ignoreUnsupportedMode(s.fs.Chmod(file.data.path, s.options.FileMode)); err != nil {
+	if err := ignoreUnsupportedMode(s.fs.Chmod(file.getDeliverable().path, s.options.FileMode)); err != nil {
 		return err
 	}
-	return s.fs.Chtimes(file.data.path, file.secret.ModTime)
+	return s.fs.Chtimes(file.getDeliverable().path, file.secret.ModTime)
 }
 
 // ignoreUnsupportedMode drops the error of Chmod on a file system that has no modes.

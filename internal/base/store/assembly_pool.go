@@ -39,7 +39,7 @@ func newAssemblyPools() (small, large *assemblyPool) {
 }
 
 func (s *Store) selectPool(file *stagedFile) *assemblyPool {
-	if file.StripeCount() == 1 {
+	if file.StripeCount() == 1 && file.getContentBytes() <= max(file.SizeBytes, smallPoolBytes) {
 		return s.smallPool
 	}
 	return s.largePool

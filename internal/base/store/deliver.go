@@ -168,7 +168,7 @@ func (s *Store) markRenamed(d *delivery) {
 	d.file.delivery = d
 	d.file.err = nil
 	s.setState(d.file, stateRenamed)
-	d.file.data.mayExist = d.entry.Outcome == history.Duplicate
+	d.file.getDeliverable().mayExist = d.entry.Outcome == history.Duplicate
 	delete(s.intents, d.entry.ID)
 	if d.entry.Outcome == history.Conflict {
 		s.conflictCount++

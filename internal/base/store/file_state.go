@@ -53,6 +53,10 @@ func (s *Store) addFile(header manifest.Header, secret manifest.Secret) *stagedF
 		data:   s.newPayload(header.ID, dataSuffix),
 		parity: s.newPayload(header.ID, paritySuffix),
 	}
+	if file.isEncoded() {
+		file.data = s.newPayload(header.ID, encodedSuffix)
+		file.content = s.newPayload(header.ID, dataSuffix)
+	}
 	s.files[file.ID] = file
 	s.filesByState[file.state][file.ID] = file
 	return file
@@ -85,6 +89,7 @@ func (s *Store) releaseBlocks(file *stagedFile) {
 	}
 	file.data.close()
 	file.parity.close()
+	file.content.close()
 	delete(s.uncommitted, file.ID)
 }
 

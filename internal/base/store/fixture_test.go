@@ -52,6 +52,7 @@ type sourceFile struct {
 	manifest.Header
 	manifest.Secret
 	content  []byte
+	payload  []byte
 	manifest *manifest.Manifest
 }
 
@@ -67,10 +68,13 @@ func newSource(sequence uint32, path string, sizeBytes int, edits ...func(*sourc
 	for _, edit := range edits {
 		edit(f)
 	}
-	f.SizeBytes = int64(len(f.content))
+	f.payload, f.Encoding = compressContent(f.content)
+	f.SizeBytes = int64(len(f.payload))
 	hasher := manifest.NewHasher(f.Header)
 	requireValue(hasher.Write(f.content))
-	f.SHA256, f.Checkpoints = hasher.Sum()
+	if f.SHA256, f.Checkpoints = hasher.Sum(); !f.Encoding.IsZero() {
+		f.Checkpoints = ""
+	}
 	f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
 	return f
 }
@@ -82,7 +86,7 @@ func copyContentOf(original *sourceFile) func(*sourceFile) {
 func (f *sourceFile) sealPiece(index uint8) (blocks [][]byte) {
 	cipher := requireValue(piece.NewCipher(f.Cipher, f.Key))
 	encoder := requireValue(erasure.NewEncoder(int(f.K), []uint8{index}))
-	padded := slices.Concat(f.content, make([]byte, f.BlockOffset(f.K, 0)-f.SizeBytes))
+	padded := slices.Concat(f.payload, make([]byte, f.BlockOffset(f.K, 0)-f.SizeBytes))
 	for stripe := range f.StripeCount() {
 		block := make([]byte, f.BlockSize(stripe), f.SealedBlockSize(stripe))
 		var data [][]byte
@@ -98,9 +102,9 @@ func (f *sourceFile) sealPiece(index uint8) (blocks [][]byte) {
 // withFlippedBits returns a source whose pieces are authentic but wrong.
 func (f *sourceFile) withFlippedBits() *sourceFile {
 	wrong := *f
-	wrong.content = bytes.Clone(f.content)
-	for i := range wrong.content {
-		wrong.content[i] ^= byte(i)
+	wrong.payload = bytes.Clone(f.payload)
+	for i := range wrong.payload {
+		wrong.payload[i] ^= byte(i)
 	}
 	return &wrong
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	dataSuffix   = ".part"
-	paritySuffix = ".parity"
+	dataSuffix = ".part"
+	// encodedSuffix replaces dataSuffix for the data pieces of a compressed file.
+	encodedSuffix = ".encoded"
+	paritySuffix  = ".parity"
 	// maxVersionNameBytes limits the part of a name in versions/ that follows the file ID.
 	maxVersionNameBytes = 100
 )

@@ -34,6 +34,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	m := &s.maintenance
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	s.codec.Maintain()
 	err := s.history.Maintain()
 
 	s.mutex.Lock()

@@ -23,7 +23,7 @@ const (
 var errReadBack = errors.New("the staged file does not read back with its SHA-256")
 
 // readBack hashes what the device holds of data, which is synced and takes no more writes. If that
-// is not the file, the error wraps [errReadBack].
+// is not the file's payload, the error wraps [errReadBack].
 func (s *Store) readBack(file *stagedFile, data vfs.File) error {
 	check, err := manifest.NewHashCheck(file.Header, &file.secret)
 	if err := cmp.Or(err, data.DropCache()); err != nil {
@@ -37,13 +37,18 @@ func (s *Store) readBack(file *stagedFile, data vfs.File) error {
 	group.SetLimit(maxConcurrentSegments)
 	for start := int64(0); start < file.SizeBytes; start += segmentBytes {
 		group.Go(func() error {
-			return s.selectPool(file).hashRange(ctx, data, start, min(start+segmentBytes, file.SizeBytes), check)
+			return s.selectPool(file).hashRange(ctx, data, start, min(start+segmentBytes, file.SizeBytes), check.AddContent)
 		})
 	}
-	switch err := group.Wait(); {
+	err = group.Wait()
+	return judgeReadBack(err, check.Matches())
+}
+
+func judgeReadBack(err error, hasExpectedHash bool) error {
+	switch {
 	case errors.Is(err, io.EOF) || vfs.IsUnreadable(err):
 		return fmt.Errorf("%w: %w", errReadBack, err)
-	case err == nil && !check.Matches():
+	case err == nil && !hasExpectedHash:
 		return errReadBack
 	default:
 		return err
@@ -51,7 +56,7 @@ func (s *Store) readBack(file *stagedFile, data vfs.File) error {
 }
 
 // hashRange reserves memory for one chunk at a time, so that the files of the pool take turns.
-func (p *assemblyPool) hashRange(ctx context.Context, data vfs.File, start, end int64, check *manifest.HashCheck) error {
+func (p *assemblyPool) hashRange(ctx context.Context, data vfs.File, start, end int64, addContent func([]byte, int64)) error {
 	for offset := start; offset < end; offset += readBackChunkBytes {
 		chunkBytes := min(readBackChunkBytes, end-offset)
 		if err := p.memory.Acquire(ctx, chunkBytes); err != nil {
@@ -59,7 +64,7 @@ func (p *assemblyPool) hashRange(ctx context.Context, data vfs.File, start, end 
 		}
 		chunk := buffer.Acquire(int(chunkBytes))
 		readBytes, err := data.ReadBulkAt(chunk, offset)
-		check.AddContent(chunk[:readBytes], offset)
+		addContent(chunk[:readBytes], offset)
 		buffer.Release(chunk)
 		p.memory.Release(chunkBytes)
 		if err != nil {

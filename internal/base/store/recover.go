@@ -88,7 +88,7 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 	for _, entry := range entries {
 		suffix := filepath.Ext(entry.Name())
 		id, err := manifest.ParseFileID(strings.TrimSuffix(entry.Name(), suffix))
-		if err != nil || suffix != dataSuffix && suffix != paritySuffix {
+		if err != nil || suffix != dataSuffix && suffix != encodedSuffix && suffix != paritySuffix {
 			continue
 		}
 		if _, hasIntent := intents[id]; hasIntent && suffix == dataSuffix {
@@ -97,6 +97,8 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 		}
 		switch file := s.files[id]; {
 		case file != nil && suffix == dataSuffix:
+			file.getDeliverable().mayExist = true
+		case file != nil && suffix == encodedSuffix:
 			file.data.mayExist = true
 		case file != nil:
 			file.parity.mayExist = true
@@ -127,7 +129,7 @@ func (s *Store) discardAbsentBlocks(file *stagedFile) {
 			}
 		}
 	}
-	if !file.data.mayExist && !file.parity.mayExist {
+	if !file.data.mayExist && !file.parity.mayExist && !file.content.mayExist {
 		s.setState(file, stateRemoved)
 	}
 }

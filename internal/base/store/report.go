@@ -11,6 +11,8 @@ import (
 type Summary struct {
 	// DeliveredBytes includes duplicates and the files that went to the versions directory.
 	DeliveredBytes int64
+	// SavedBytes is the part of DeliveredBytes that did not have to travel.
+	SavedBytes int64
 	// ConflictFiles counts the files that could not take their path since the store was opened.
 	ConflictFiles int
 	// MismatchedFiles counts the files that wait for extra pieces after a hash mismatch.
@@ -27,8 +29,10 @@ type Summary struct {
 
 // GetSummary examines only the files that are on their way to delivery.
 func (s *Store) GetSummary() Summary {
+	total := s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict)
 	summary := Summary{
-		DeliveredBytes: s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict).SizeBytes,
+		DeliveredBytes: total.SizeBytes,
+		SavedBytes:     total.SavedBytes,
 		DeliveryErr:    s.layout.checkMounted(s.fs),
 	}
 	s.mutex.Lock()

@@ -51,6 +51,7 @@ type stagedFile struct {
 	manifest.Header
 	secret       manifest.Secret
 	data, parity payload
+	content      payload // used only if the file is encoded
 
 	// The remaining fields are guarded by Store.mutex.
 	state            fileState
@@ -152,7 +153,9 @@ func (f *stagedFile) readBlock(p *stagedPiece, stripe int, checksum uint32, cont
 	return err
 }
 
-func (f *stagedFile) removePayloads() error { return errors.Join(f.data.remove(), f.parity.remove()) }
+func (f *stagedFile) removePayloads() error {
+	return errors.Join(f.data.remove(), f.parity.remove(), f.content.remove())
+}
 
 // setBlock changes a block and accounts for its bytes. It requires mutex.
 func (s *Store) setBlock(file *stagedFile, p *stagedPiece, stripe int, b block) {

@@ -30,6 +30,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/concurrency"
@@ -72,6 +73,7 @@ type Store struct {
 	layout  Layout
 	history *history.History
 	journal *recordlog.Log
+	codec   *compression.Codec
 
 	lifetime             context.Context // ends at Close
 	endLifetime          context.CancelFunc
@@ -86,6 +88,8 @@ type Store struct {
 	maintenance maintenanceState
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 	displaced   atomic.Pointer[custody.IDSet]
+
+	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 
 	// Locks are taken in the order of their declaration, after offerWriter.mutex. Appending to the
 	// journal requires either of the first two, and rewriting it requires both.
@@ -123,6 +127,7 @@ func Open(options Options) (*Store, error) {
 		options:          options,
 		fs:               options.FS,
 		output:           options.FS.Confine(options.Layout.OutputDirectory),
+		codec:            compression.NewCodec(),
 		layout:           options.Layout,
 		runs:             newTaskGroup(maxRunCount),
 		queueMemory:      semaphore.NewWeighted(maxQueuedBytes),

@@ -91,9 +91,9 @@ func (s *Store) publishFile(d *delivery) error {
 		return err
 	}
 	if mayReplace {
-		err = s.output.Rename(d.file.data.path, destination)
+		err = s.output.Rename(d.file.getDeliverable().path, destination)
 	} else {
-		err = s.output.RenameNoReplace(d.file.data.path, destination)
+		err = s.output.RenameNoReplace(d.file.getDeliverable().path, destination)
 	}
 	if err != nil && s.isRenamed(d, destination, err) {
 		return nil
@@ -104,7 +104,7 @@ func (s *Store) publishFile(d *delivery) error {
 // isRenamed reports whether a rename that failed with cause took effect. POSIX allows that after
 // EIO, and NFS after any error, because it may send the request twice.
 func (s *Store) isRenamed(d *delivery, destination string, cause error) bool {
-	if _, err := s.fs.Lstat(d.file.data.path); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.fs.Lstat(d.file.getDeliverable().path); !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
 	if errors.Is(cause, syscall.EIO) {

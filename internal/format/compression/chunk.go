@@ -39,6 +39,11 @@ type chunkCoder struct {
 	sample, section, body, content []byte
 }
 
+func newChunkCoder() (*chunkCoder, error) {
+	sections, err := newSectionCoder()
+	return &chunkCoder{sectionCoder: sections}, err
+}
+
 // compressChunk returns a body that it has decoded to content, or nil if content should be stored. The
 // result is valid until the next call. An error means a defect of the encoder or of the computer.
 func (c *chunkCoder) compressChunk(content []byte) (body []byte, err error) {

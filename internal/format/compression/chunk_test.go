@@ -82,7 +82,7 @@ func generateExamples(sampleCount int) map[string]example {
 }
 
 func newTestCoder(t testing.TB) *chunkCoder {
-	coder, err := takeCoder()
+	coder, err := newChunkCoder()
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -30,10 +30,10 @@ const (
 	maxTableEntryBytes = 9
 )
 
-// ErrMalformed is wrapped by errors that report a payload that [Encode] cannot have written.
+// ErrMalformed is wrapped by errors that report a payload that [Codec.Encode] cannot have written.
 var ErrMalformed = errors.New("malformed compressed payload")
 
-// Result describes the payload that [Encode] wrote.
+// Result describes the payload that [Codec.Encode] wrote.
 type Result struct {
 	// Encoding is zero if the payload is the content. Otherwise the payload is shorter.
 	Encoding     manifest.Encoding
@@ -45,15 +45,15 @@ type Result struct {
 
 // Encode reads exactly contentBytes from content, writes them to digest, and writes their encoding to
 // payload. It decodes every compressed chunk and compares the result before it writes that chunk. Equal
-// content has an equal payload, for one build on one kind of processor. Concurrent calls share bounded memory.
-func Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64) (Result, error) {
+// content has an equal payload, for one build on one kind of processor.
+func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64) (Result, error) {
 	e := encoder{payload: payload}
 	readContent := func(c *chunk) error {
 		c.content = buffer.Acquire(c.contentBytes)
 		_, err := io.ReadFull(content, c.content)
 		return err
 	}
-	err := runPipeline(ctx, contentBytes, readContent, compressContent, writeContentTo(digest), e.writeChunk)
+	err := codec.runPipeline(ctx, contentBytes, readContent, codec.compressContent, writeContentTo(digest), e.writeChunk)
 	if err != nil || len(e.table) == 0 {
 		return e.result, err
 	}
@@ -71,8 +71,8 @@ type encoder struct {
 	storedCount int64 // since the last entry of table
 }
 
-func compressContent(c *chunk) error {
-	return useCoder(func(coder *chunkCoder) error {
+func (codec *Codec) compressContent(c *chunk) error {
+	return codec.useCoder(func(coder *chunkCoder) error {
 		var body []byte
 		if body, c.roundTripErr = coder.compressChunk(c.content); body != nil {
 			c.body = append(buffer.Acquire(c.contentBytes)[:0], body...)
@@ -99,10 +99,10 @@ func (e *encoder) writePayload(data []byte) error {
 	return err
 }
 
-// Decode reverses [Encode] for an encoding that is not zero. It reads the table and then each chunk of
+// Decode reverses [Codec.Encode] for an encoding that is not zero. It reads the table and then each chunk of
 // payload once, in order. It writes to content one chunk at a time, from memory of package buffer, and
 // never more than encoding.ContentBytes. The caller checks the hash of the result.
-func Decode(ctx context.Context, content io.Writer, payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) error {
+func (codec *Codec) Decode(ctx context.Context, content io.Writer, payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) error {
 	savedBytes, err := readTable(payload, payloadBytes, encoding)
 	if err != nil {
 		return err
@@ -118,7 +118,7 @@ func Decode(ctx context.Context, content io.Writer, payload io.ReaderAt, payload
 		_, err := io.ReadFull(bodies, data)
 		return err
 	}
-	return runPipeline(ctx, encoding.ContentBytes, readBody, decodeBody, writeContentTo(content))
+	return codec.runPipeline(ctx, encoding.ContentBytes, readBody, codec.decodeBody, writeContentTo(content))
 }
 
 // readTable returns, by chunk index, how much shorter each compressed chunk's body is than its content.
@@ -148,11 +148,11 @@ func readTable(payload io.ReaderAt, payloadBytes int64, encoding manifest.Encodi
 	return savedBytes, nil
 }
 
-func decodeBody(c *chunk) error {
+func (codec *Codec) decodeBody(c *chunk) error {
 	if c.body == nil {
 		return nil
 	}
-	return useCoder(func(coder *chunkCoder) error {
+	return codec.useCoder(func(coder *chunkCoder) error {
 		content, err := coder.decodeChunk(c.body, c.contentBytes)
 		if err != nil {
 			return fmt.Errorf("%w: chunk %d: %w", ErrMalformed, c.index, err)

@@ -13,9 +13,11 @@ import (
 	"courier/internal/format/manifest"
 )
 
+var testCodec = NewCodec()
+
 func encodeContent(t testing.TB, content []byte) ([]byte, manifest.Encoding) {
 	var payload, hashed bytes.Buffer
-	result, err := Encode(t.Context(), &payload, &hashed, bytes.NewReader(content), int64(len(content)))
+	result, err := testCodec.Encode(t.Context(), &payload, &hashed, bytes.NewReader(content), int64(len(content)))
 	if err != nil || result.RoundTripErr != nil || result.PayloadBytes != int64(payload.Len()) || !bytes.Equal(hashed.Bytes(), content) {
 		t.Fatalf("Encode of %d bytes = %+v, %v, after writing %d and hashing %d", len(content), result, err, payload.Len(), hashed.Len())
 	}
@@ -42,7 +44,7 @@ func TestMixedContentDecodesAtEveryChunkBoundary(t *testing.T) {
 			t.Errorf("%d bytes become %d, with the encoding %+v", sizeBytes, len(payload), encoding)
 		}
 		var decoded bytes.Buffer
-		if err := Decode(t.Context(), &decoded, bytes.NewReader(payload), int64(len(payload)), encoding); err != nil || !bytes.Equal(decoded.Bytes(), content) {
+		if err := testCodec.Decode(t.Context(), &decoded, bytes.NewReader(payload), int64(len(payload)), encoding); err != nil || !bytes.Equal(decoded.Bytes(), content) {
 			t.Errorf("%d bytes decode to %d other bytes, error %v", sizeBytes, decoded.Len(), err)
 		}
 	}
@@ -51,7 +53,6 @@ func TestMixedContentDecodesAtEveryChunkBoundary(t *testing.T) {
 func TestPayloadDoesNotDependOnEarlierChunks(t *testing.T) {
 	usedCoder := newTestCoder(t)
 	for name, e := range generateExamples(20_000) {
-		DropIdleCoders()
 		if !bytes.Equal(usedCoder.encodeChunk(nil, e.content), newTestCoder(t).encodeChunk(nil, e.content)) {
 			t.Errorf("%s: a used coder and a new one differ", name)
 		}
@@ -76,8 +77,8 @@ func TestEncodeStopsAtTheFirstError(t *testing.T) {
 		"write":   {t.Context(), failingWriter{failure}, noise},
 		"context": {cancelled, io.Discard, noise},
 	} {
-		if _, err := Encode(test.ctx, test.payload, io.Discard, test.content, endlessBytes); !errors.Is(err, failure) || len(chunkSlots) > 0 {
-			t.Errorf("%s: error %v with %d chunks in use, expected %v and none", name, err, len(chunkSlots), failure)
+		if _, err := testCodec.Encode(test.ctx, test.payload, io.Discard, test.content, endlessBytes); !errors.Is(err, failure) || len(testCodec.chunkSlots) > 0 {
+			t.Errorf("%s: error %v with %d chunks in use, expected %v and none", name, err, len(testCodec.chunkSlots), failure)
 		}
 	}
 }
@@ -90,7 +91,7 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte, contentBytes, tableBytes uint32) {
 		var decoded bytes.Buffer
 		encoding := manifest.Encoding{ContentBytes: int64(contentBytes), TableBytes: tableBytes}
-		err := Decode(t.Context(), &decoded, bytes.NewReader(payload), int64(len(payload)), encoding)
+		err := testCodec.Decode(t.Context(), &decoded, bytes.NewReader(payload), int64(len(payload)), encoding)
 		if sizeBytes := int64(decoded.Len()); sizeBytes > encoding.ContentBytes || !errors.Is(err, ErrMalformed) && sizeBytes != encoding.ContentBytes {
 			t.Errorf("decoded %d bytes for %+v, error %v", sizeBytes, encoding, err)
 		}

@@ -78,7 +78,7 @@ func runByKind(b *testing.B, prepare func(content []byte) (step func() error)) {
 func BenchmarkEncode(b *testing.B) {
 	runByKind(b, func(content []byte) func() error {
 		return func() error {
-			_, err := Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)))
+			_, err := testCodec.Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)))
 			return err
 		}
 	})
@@ -89,7 +89,7 @@ func BenchmarkDecode(b *testing.B) {
 		payload, encoding := encodeContent(b, content)
 		encoding.ContentBytes = int64(len(content))
 		return func() error {
-			return Decode(b.Context(), io.Discard, bytes.NewReader(payload), int64(len(payload)), encoding)
+			return testCodec.Decode(b.Context(), io.Discard, bytes.NewReader(payload), int64(len(payload)), encoding)
 		}
 	})
 }

@@ -1,8 +1,14 @@
 package manifest
 
-import "hash/crc32"
+import (
+	"hash"
+	"hash/crc32"
+)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// NewChecksum returns the hash that computes [Encoding.Checksum].
+func NewChecksum() hash.Hash32 { return crc32.New(castagnoliTable) }
 
 // UpdateChecksum extends [Encoding.Checksum], which starts as zero, by the next bytes of a payload.
 func UpdateChecksum(checksum uint32, data []byte) uint32 {

@@ -5,7 +5,6 @@ import (
 	"encoding"
 	"fmt"
 	"hash"
-	"hash/crc32"
 
 	"courier/internal/format/wire"
 )
@@ -92,7 +91,7 @@ func NewHashCheck(header Header, secret *Secret) (*HashCheck, error) {
 	c := &HashCheck{secret: secret, sizeBytes: header.SizeBytes, segmentBytes: header.getSegmentBytes()}
 	if !secret.Encoding.IsZero() {
 		for range divideUp(c.sizeBytes, c.segmentBytes) {
-			c.segments = append(c.segments, crc32.New(castagnoliTable))
+			c.segments = append(c.segments, NewChecksum())
 		}
 		return c, nil
 	}

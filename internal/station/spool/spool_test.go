@@ -2,7 +2,6 @@ package spool
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"os"
@@ -31,12 +30,9 @@ func encodeSpool(t testing.TB, sizeBytes int) (content, encoded []byte) {
 	fileSystem := vfs.NewMemory()
 	writer, err := Create(fileSystem, testPath)
 	requireNoError(t, err)
-	digest, rest := sha256.New(), content[sizeBytes/7:]
 	writer.Append(content[:sizeBytes/7])
-	requireNoError(t, writer.CopyFrom(bytes.NewReader(rest), int64(len(rest)), digest))
-	if [sha256.Size]byte(digest.Sum(nil)) != sha256.Sum256(rest) {
-		t.Fatalf("CopyFrom of %d bytes computed a wrong digest", len(rest))
-	}
+	_, err = writer.Write(content[sizeBytes/7:])
+	requireNoError(t, err)
 	requireNoError(t, writer.Commit(testDirectory))
 	encoded, err = vfs.ReadFile(fileSystem, testPath)
 	requireNoError(t, err)

@@ -3,7 +3,6 @@ package spool
 import (
 	"context"
 	"errors"
-	"io"
 	"os"
 	"path/filepath"
 
@@ -15,7 +14,7 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// maxSegmentsInFlight limits the full segments that are being hashed and written while the next
+// maxSegmentsInFlight limits the full segments that are being sealed and written while the next
 // one is filled.
 const maxSegmentsInFlight = 3
 
@@ -23,7 +22,7 @@ const maxSegmentsInFlight = 3
 // has passed its last buffer to a write, so waiting writers hold nothing that they need to continue.
 var segmentSlots = concurrency.NewSemaphore(10)
 
-// Writer creates one spool file. Reading, hashing and writing of successive segments overlap. The
+// Writer creates one spool file. Filling, sealing and writing of successive segments overlap. The
 // caller ends it with Commit or Abort. It is not safe for concurrent use.
 type Writer struct {
 	fileSystem vfs.FS
@@ -32,7 +31,6 @@ type Writer struct {
 
 	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
-	hashed       chan struct{} // closed once all bytes that CopyFrom read are hashed
 	writes       *errgroup.Group
 	writeContext context.Context // cancelled by the first failed write
 }
@@ -43,8 +41,7 @@ func Create(fileSystem vfs.FS, path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{fileSystem: fileSystem, path: path, file: file, hashed: make(chan struct{})}
-	close(w.hashed)
+	w := &Writer{fileSystem: fileSystem, path: path, file: file}
 	w.writes, w.writeContext = errgroup.WithContext(context.Background())
 	w.writes.SetLimit(maxSegmentsInFlight)
 	return w, nil
@@ -62,29 +59,13 @@ func (w *Writer) Append(data []byte) {
 	}
 }
 
-// CopyFrom adds exactly sizeBytes from source to the content and to digest, which never fails.
-func (w *Writer) CopyFrom(source io.Reader, sizeBytes int64, digest io.Writer) error {
-	defer func() { <-w.hashed }()
-	for sizeBytes > 0 {
-		if err := context.Cause(w.writeContext); err != nil {
-			return err
-		}
-		data := w.getFreeSpace()
-		data = data[:min(int64(len(data)), sizeBytes)]
-		if _, err := io.ReadFull(source, data); err != nil {
-			return err
-		}
-		previous, hashed := w.hashed, make(chan struct{})
-		w.hashed = hashed
-		go func() {
-			<-previous
-			_, _ = digest.Write(data)
-			close(hashed)
-		}()
-		sizeBytes -= int64(len(data))
-		w.advanceOffset(len(data))
+// Write is Append, but fails once an earlier segment could not be written.
+func (w *Writer) Write(data []byte) (int, error) {
+	if err := context.Cause(w.writeContext); err != nil {
+		return 0, err
 	}
-	return nil
+	w.Append(data)
+	return len(data), nil
 }
 
 // getFreeSpace returns the unfilled data bytes of the current segment.
@@ -106,11 +87,10 @@ func (w *Writer) advanceOffset(filledBytes int) {
 // flushSegment seals and writes the current segment in the background.
 func (w *Writer) flushSegment() {
 	segmentIndex := (w.contentBytes - 1) / SegmentDataBytes
-	data, hashed := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes], w.hashed
+	data := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes]
 	w.buffer = nil
 	w.writes.Go(func() error {
 		_, err := w.file.WriteBulkAt(sealSegment(data), segmentIndex*segmentBytes)
-		<-hashed
 		releaseSegment(data)
 		return err
 	})

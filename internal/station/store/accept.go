@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"courier/internal/fleet"
+	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
@@ -59,9 +60,11 @@ type Result struct {
 // acceptance is one call of Accept that has to store a copy.
 type acceptance struct {
 	*input
-	latest       File    // the previous version of the path, or the zero value
-	lost         *source // a lost copy with the input's size and modification time, or nil
-	releaseSpace func()  // requires Station.mutex
+	latest        File    // the previous version of the path, or the zero value
+	lost          *source // a lost copy with the input's size and modification time, or nil
+	reservedBytes int64
+	encoded       compression.Result // set by encodeInput
+	releaseSpace  func()             // requires Station.mutex
 }
 
 // Accept copies a file into the spool and returns once the copy and its manifest are durable. If
@@ -192,7 +195,10 @@ func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 
 // storeFile admits the input and copies it.
 func (s *Station) storeFile(a *acceptance) (src *source, err error) {
-	if a.releaseSpace, err = s.reserveSpace(a, a.info.Size()); err != nil {
+	if a.reservedBytes, err = s.chooseReservation(a); err != nil {
+		return nil, err
+	}
+	if a.releaseSpace, err = s.reserveSpace(a, a.reservedBytes); err != nil {
 		return nil, err
 	}
 	defer func() {
@@ -214,13 +220,13 @@ func (a *acceptance) chooseVersion(now time.Time) uint64 {
 }
 
 // chooseHeader returns the input's header, still without an ID and a time.
-func (s *Station) chooseHeader(a *acceptance) manifest.Header {
-	k := manifest.ChooseK(a.info.Size(), s.options.MinPieceBytes)
+func (s *Station) chooseHeader(a *acceptance, payloadBytes int64) manifest.Header {
+	k := manifest.ChooseK(payloadBytes, s.options.MinPieceBytes)
 	if a.lost != nil {
 		k = a.lost.K // the checkpoints of a restored copy must fit its original pieces
 	}
 	return manifest.Header{
-		SizeBytes:     a.info.Size(),
+		SizeBytes:     payloadBytes,
 		BlockBytes:    manifest.DefaultBlockBytes,
 		K:             k,
 		Priority:      a.Priority,
@@ -236,7 +242,9 @@ func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source,
 		return nil, err
 	}
 	header, secret := s.identifyFile(a, digest)
-	secret.Checkpoints = checkpoints
+	if secret.Encoding.IsZero() {
+		secret.Checkpoints = checkpoints
+	}
 	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)
 	if err != nil {
 		return nil, err
@@ -247,13 +255,18 @@ func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source,
 // identifyFile returns a new ID, version and key, unless the input restores a lost copy. That keeps
 // its own, so that the pieces that are already on relays stay useful.
 func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifest.Header, manifest.Secret) {
-	if a.lost != nil && a.lost.secret.SHA256 == digest {
+	hasLostContent := a.lost != nil && a.lost.secret.SHA256 == digest
+	if hasLostContent && a.lost.secret.Encoding == a.encoded.Encoding && a.lost.SizeBytes == a.encoded.PayloadBytes {
 		return a.lost.Header, a.lost.secret
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{Path: a.Path, Version: a.chooseVersion(now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
+	secret.Encoding = a.encoded.Encoding
+	if hasLostContent && a.lost.ID != a.latest.ID { // another release compressed it differently
+		secret.Version = a.lost.secret.Version
+	}
 	rand.Read(secret.Key[:])
-	header := s.chooseHeader(a)
+	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}
 	header.AcceptedAt = fleet.ConvertTime(now)
 	return header, secret

@@ -156,7 +156,7 @@ func TestQuotaKeepsTheUrgentShare(t *testing.T) {
 	} {
 		request := newRequest(fmt.Sprint(i))
 		request.Priority = step.priority
-		requireNoError(t, writeSource(f.memory, request.Path, make([]byte, step.sizeBytes)))
+		requireNoError(t, writeSource(f.memory, request.Path, generateContent(request.Path, step.sizeBytes)))
 		if _, err := f.Accept(context.Background(), request); !errors.Is(err, step.expected) {
 			t.Errorf("%s file of %d bytes: error = %v, expected %v", step.priority, step.sizeBytes, err, step.expected)
 		}

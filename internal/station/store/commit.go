@@ -1,8 +1,8 @@
 package store
 
 import (
+	"bytes"
 	"errors"
-	"io"
 	"slices"
 
 	"courier/internal/format/manifest"
@@ -29,7 +29,7 @@ const (
 // payload is a source on its way into a spool file.
 type payload struct {
 	source       *source
-	data         []byte  // the content of a small file
+	data         []byte  // the payload of a small file
 	replaced     *source // an earlier copy of the same file, or nil
 	releaseSpace func()
 }
@@ -69,11 +69,7 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	hasher := manifest.NewHasher(s.chooseHeader(a))
-	if err := writer.CopyFrom(a, a.info.Size(), hasher); err != nil {
-		return nil, errors.Join(err, writer.Abort())
-	}
-	src, err := s.createSource(a, hasher)
+	src, err := s.encodeInput(a, writer)
 	if err != nil {
 		return nil, errors.Join(err, writer.Abort())
 	}
@@ -81,7 +77,7 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 	return src, s.commitSpool(file, writer, []payload{a.newPayload(src, nil)})
 }
 
-// storeSmallFile reads, hashes and signs the input on the calling goroutine, then joins a batch.
+// storeSmallFile encodes and signs the input on the calling goroutine, then joins a batch.
 func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 	if err := s.smallFileMemory.Acquire(a.ctx, a.info.Size()); err != nil {
 		return nil, err
@@ -89,15 +85,12 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 	defer s.smallFileMemory.Release(a.info.Size())
 	data := buffer.Acquire(int(a.info.Size()))
 	defer buffer.Release(data)
-	hasher := manifest.NewHasher(s.chooseHeader(a))
-	if _, err := io.ReadFull(io.TeeReader(a, hasher), data); err != nil {
-		return nil, err
-	}
-	src, err := s.createSource(a, hasher)
+	encoded := bytes.NewBuffer(data[:0]) // a payload is never longer than its content
+	src, err := s.encodeInput(a, encoded)
 	if err != nil {
 		return nil, err
 	}
-	return src, s.joinBatch(a.newPayload(src, data))
+	return src, s.joinBatch(a.newPayload(src, encoded.Bytes()))
 }
 
 // joinBatch returns once p is durable. The first member of a batch commits it, and others join for

@@ -60,7 +60,7 @@ func (s *Station) openHistory() (err error) {
 		return err
 	}
 	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow)}, func(entry *history.Entry) error {
-		s.intake.addFile(entry.AcceptedAt, entry.SizeBytes)
+		s.intake.addFile(entry.AcceptedAt, entry.GetPayloadBytes())
 		return nil
 	})
 	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it

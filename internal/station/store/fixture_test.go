@@ -170,7 +170,10 @@ func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []b
 			return err
 		}
 	}
-	if !bytes.Equal(content[:m.SizeBytes], expected) || secret.SHA256 != sha256.Sum256(expected) {
+	if content, err = decodePayload(content[:m.SizeBytes], secret.Encoding); err != nil {
+		return err
+	}
+	if !bytes.Equal(content, expected) || secret.SHA256 != sha256.Sum256(expected) {
 		return fmt.Errorf("pieces %v of %q rebuild different content", indexes, secret.Path)
 	}
 	return nil

@@ -51,6 +51,7 @@ func (s *Station) addSpool(file *spoolFile) {
 		}
 		s.sources.Set(src.ID, src)
 		s.usedBytes += src.SizeBytes
+		s.pendingSavedBytes += src.describeFile().SavedBytes
 		wasReadable := previous != nil && previous.loss == nil
 		switch {
 		case src.loss != nil:
@@ -73,6 +74,7 @@ func (s *Station) removeSource(src *source) {
 		delete(s.newestSources, src.secret.Path)
 	}
 	s.usedBytes -= src.SizeBytes
+	s.pendingSavedBytes -= src.describeFile().SavedBytes
 	s.obsoleteIndexFiles++
 	file := src.spool
 	file.sources = slices.DeleteFunc(file.sources, func(other *source) bool { return other == src })

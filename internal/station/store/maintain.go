@@ -50,6 +50,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.salvageRequests.Notify()
 	}
 	s.saveChains()
+	s.codec.Maintain()
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {

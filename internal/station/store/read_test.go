@@ -138,7 +138,7 @@ func TestParityCache(t *testing.T) {
 
 func TestAckRemovesCachedParity(t *testing.T) {
 	f := newFixture(t)
-	result := f.acceptContent("a", make([]byte, fullStripeBytes+1))
+	result := f.acceptContent("a", generateContent("a", fullStripeBytes+1))
 	f.runIdleMaintenance(minIdleCalls)
 	if paths, _ := f.listPayloadFiles(paritySuffix); len(paths) != 1 {
 		t.Fatalf("parity files = %v, expected one", paths)

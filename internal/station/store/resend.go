@@ -49,7 +49,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if latest, err := s.GetLatest(file.Path); err != nil || latest != nil && latest.ID != id {
 		return nil, err
 	}
-	if file.SizeBytes > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
+	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
 	}
 	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true, ResendOf: id}

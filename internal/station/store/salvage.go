@@ -105,10 +105,7 @@ func (s *Station) salvageSource(ctx context.Context, lost *source) error {
 	openPayload := func() io.Reader {
 		return contextReader{ctx, io.NewSectionReader(reader.Unverified(), lost.offset, lost.SizeBytes)}
 	}
-	secret, err := verifyPayload(lost, func(hasher io.Writer) error {
-		_, err := io.Copy(hasher, openPayload())
-		return err
-	})
+	secret, err := verifyPayload(lost, openPayload())
 	if err != nil {
 		return err
 	}
@@ -123,17 +120,24 @@ func (s *Station) salvageSource(ctx context.Context, lost *source) error {
 	if err != nil {
 		return err
 	}
-	if _, err := verifyPayload(lost, func(hasher io.Writer) error { return writer.CopyFrom(openPayload(), lost.SizeBytes, hasher) }); err != nil {
+	if _, err := verifyPayload(lost, io.TeeReader(openPayload(), writer)); err != nil {
 		return errors.Join(err, writer.Abort())
 	}
 	writer.Append(m.Encoded)
 	return s.commitSpool(file, writer, []payload{{source: newSource(m, secret, lost.origin.Value()), replaced: lost, releaseSpace: func() {}}})
 }
 
-// verifyPayload returns the secret of src with its checkpoints, if read writes the payload of src.
-func verifyPayload(src *source, read func(hasher io.Writer) error) (manifest.Secret, error) {
+// verifyPayload returns the secret of src with its checkpoints, if payload is that of src.
+func verifyPayload(src *source, payload io.Reader) (manifest.Secret, error) {
 	secret, hasher := src.secret, manifest.NewHasher(src.Header)
-	if err := read(hasher); err != nil {
+	if !secret.Encoding.IsZero() {
+		checksum := manifest.NewChecksum()
+		if _, err := io.Copy(checksum, payload); err != nil || checksum.Sum32() == secret.Encoding.Checksum {
+			return secret, err
+		}
+		return secret, errPayloadDamaged
+	}
+	if _, err := io.Copy(hasher, payload); err != nil {
 		return secret, err
 	}
 	digest, checkpoints := hasher.Sum()

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"courier/internal/fleet"
+	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/concurrency"
@@ -70,6 +71,7 @@ type Station struct {
 	history *history.History
 
 	// Acceptance.
+	codec             *compression.Codec
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	spoolNumber       atomic.Int64  // of the newest spool file
 	spareDiskBytes    atomic.Int64  // the last result of measureSpareDisk
@@ -109,6 +111,7 @@ type Station struct {
 	obsoleteSpools     []string              // names of the files to delete
 	unindexedSpools    map[string]bool       // names of the files that have no durable index record
 	usedBytes          int64
+	pendingSavedBytes  int64
 	reservedBytes      int64 // by acceptances in progress
 	obsoleteIndexFiles int
 	isIndexDamaged     bool
@@ -150,6 +153,7 @@ func Open(options Options) (*Station, error) {
 	s := &Station{
 		options:           options,
 		epoch:             cmp.Or(options.Epoch, fleet.GenerateEpoch()),
+		codec:             compression.NewCodec(),
 		smallFileMemory:   semaphore.NewWeighted(smallFileMemoryBytes),
 		streams:           semaphore.NewWeighted(maxStreamCount),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),

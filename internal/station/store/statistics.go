@@ -17,7 +17,7 @@ const (
 
 // Statistics summarizes a store.
 type Statistics struct {
-	// Pending includes the files whose source is lost.
+	// Pending includes the files whose source is lost. Its size is that of the payloads.
 	Pending            history.Total
 	Delivered, Expired history.Total
 	LostFileCount      int
@@ -45,7 +45,7 @@ func (s *Station) GetStatistics() Statistics {
 	now := s.options.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics.Pending = history.Total{FileCount: s.sources.Len(), SizeBytes: s.usedBytes}
+	statistics.Pending = history.Total{FileCount: s.sources.Len(), SizeBytes: s.usedBytes, SavedBytes: s.pendingSavedBytes}
 	statistics.LostFileCount = len(s.lostSources)
 	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
 	return statistics

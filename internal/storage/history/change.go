@@ -15,6 +15,7 @@ type rowChange struct {
 	offset     int64
 	acceptedAt fleet.Time
 	sizeBytes  int64
+	savedBytes int64
 	outcome    Outcome
 	// pathHash is 0 unless the entry becomes the latest of its path, in place of any replacedRow.
 	pathHash    uint32
@@ -26,7 +27,7 @@ type rowChange struct {
 func appendRowChange(b []byte, c *rowChange) []byte {
 	b = wire.AppendSize(manifest.AppendFileID(b, c.id), c.offset)
 	b = wire.AppendSize(wire.AppendVarint(b, c.acceptedAt), c.sizeBytes)
-	b = wire.AppendUint32(append(b, byte(c.outcome)), c.pathHash)
+	b = wire.AppendUint32(append(wire.AppendSize(b, c.savedBytes), byte(c.outcome)), c.pathHash)
 	return wire.AppendUvarint(wire.AppendUvarint(b, c.replacedRow), c.contentHash)
 }
 
@@ -37,6 +38,7 @@ func readRowChange(d *wire.Decoder, rowCount int) rowChange {
 		offset:      d.ReadSize(),
 		acceptedAt:  fleet.Time(d.ReadVarint()),
 		sizeBytes:   d.ReadSize(),
+		savedBytes:  d.ReadSize(),
 		outcome:     Outcome(d.ReadBounded(uint64(Conflict))),
 		pathHash:    d.ReadUint32(),
 		replacedRow: rowNumber(d.ReadBounded(uint64(rowCount))),

@@ -49,6 +49,8 @@ type Entry struct {
 	Origin string
 	// ResendOf is [manifest.Secret.ResendOf].
 	ResendOf manifest.FileID
+	// SavedBytes is how much smaller than SizeBytes the payload was that travelled.
+	SavedBytes int64
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -60,6 +62,53 @@ func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
 	return Entry{
 		ID: header.ID, SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
 		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version, ResendOf: secret.ResendOf,
+		SavedBytes: max(secret.GetContentBytes(header)-header.SizeBytes, 0),
+	}
+}
+
+// GetPayloadBytes returns the size of what travelled.
+func (e *Entry) GetPayloadBytes() int64 { return e.SizeBytes - e.SavedBytes }
+
+// The flags that announce the optional fields at the end of an entry.
+const (
+	hasResendOf = 1 << iota
+	hasSavedBytes
+)
+
+func (e *Entry) getFlags() (flags uint64) {
+	if e.ResendOf != (manifest.FileID{}) {
+		flags |= hasResendOf
+	}
+	if e.SavedBytes != 0 {
+		flags |= hasSavedBytes
+	}
+	return flags
+}
+
+func (e *Entry) appendOptionalFields(b []byte) []byte {
+	flags := e.getFlags()
+	if flags != 0 {
+		b = wire.AppendUvarint(b, flags)
+	}
+	if flags&hasResendOf != 0 {
+		b = manifest.AppendFileID(b, e.ResendOf)
+	}
+	if flags&hasSavedBytes != 0 {
+		b = wire.AppendSize(b, e.SavedBytes)
+	}
+	return b
+}
+
+func (e *Entry) readOptionalFields(d *wire.Decoder) {
+	flags := d.ReadUvarint()
+	if flags&hasResendOf != 0 {
+		e.ResendOf = manifest.ReadFileID(d)
+	}
+	if flags&hasSavedBytes != 0 {
+		e.SavedBytes = d.ReadSize()
+	}
+	if flags == 0 || flags != e.getFlags() {
+		d.Failf("flags %#x announce an empty or unknown field", flags)
 	}
 }
 
@@ -75,10 +124,7 @@ func AppendEntry(b []byte, entry Entry) []byte {
 	b = wire.AppendVarint(b, entry.SettledAt)
 	b = append(b, byte(entry.Priority), byte(entry.Outcome))
 	b = wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.Origin)
-	if entry.ResendOf != (manifest.FileID{}) {
-		b = manifest.AppendFileID(b, entry.ResendOf)
-	}
-	return b
+	return entry.appendOptionalFields(b)
 }
 
 // DecodeEntry reverses [AppendEntry].
@@ -99,9 +145,7 @@ func DecodeEntry(record []byte) (Entry, error) {
 		Origin:      d.ReadString(),
 	}
 	if d.Len() > 0 {
-		if entry.ResendOf = manifest.ReadFileID(d); entry.ResendOf == (manifest.FileID{}) {
-			d.Failf("the ID of the repeated file is zero")
-		}
+		entry.readOptionalFields(d)
 	}
 	if err := d.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("decode history entry: %w", err)

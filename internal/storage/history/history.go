@@ -47,8 +47,9 @@ type History struct {
 
 // Total sums entries.
 type Total struct {
-	FileCount int
-	SizeBytes int64
+	FileCount  int
+	SizeBytes  int64
+	SavedBytes int64
 }
 
 // Create durably creates an empty replica at path, replacing any existing file.
@@ -123,8 +124,7 @@ func (h *History) GetLatest(key PathKey) (*Entry, error) {
 	return entry, h.noteDamage(err)
 }
 
-// ListCopies returns the entries with key that are not [Expired], in no particular order. It omits
-// a [Duplicate] that the summary of release 0.1.0 covers.
+// ListCopies returns the entries with key that are not [Expired], in no particular order.
 func (h *History) ListCopies(key ContentKey) (copies []*Entry, err error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -157,6 +157,7 @@ func (h *History) GetTotal(outcomes ...Outcome) Total {
 	for _, outcome := range outcomes {
 		total.FileCount += h.index.totals[outcome].FileCount
 		total.SizeBytes += h.index.totals[outcome].SizeBytes
+		total.SavedBytes += h.index.totals[outcome].SavedBytes
 	}
 	return total
 }

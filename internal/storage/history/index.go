@@ -41,7 +41,7 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) e
 	if err != nil {
 		return err
 	}
-	change := rowChange{id: entry.ID, acceptedAt: entry.AcceptedAt, sizeBytes: entry.SizeBytes, outcome: entry.Outcome}
+	change := rowChange{id: entry.ID, acceptedAt: entry.AcceptedAt, sizeBytes: entry.SizeBytes, savedBytes: entry.SavedBytes, outcome: entry.Outcome}
 	if change.offset, err = store(); err != nil {
 		return err
 	}
@@ -91,6 +91,7 @@ func (x *index) appendRow(c *rowChange) {
 	x.ids.Set(c.id, rowNumber(len(x.offsets)))
 	x.totals[c.outcome].FileCount++
 	x.totals[c.outcome].SizeBytes += c.sizeBytes
+	x.totals[c.outcome].SavedBytes += c.savedBytes
 }
 
 // readRow returns nil for row 0.

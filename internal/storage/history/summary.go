@@ -14,7 +14,7 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-var summaryFormat = recordlog.Format{Name: "history summary", Version: 1}
+var summaryFormat = recordlog.Format{Name: "history summary", Version: 2}
 
 const (
 	summarySuffix = ".summary"

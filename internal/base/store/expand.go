@@ -1,0 +1,148 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"courier/internal/format/compression"
+	"courier/internal/format/display"
+	"courier/internal/storage/vfs"
+)
+
+// isEncoded reports whether the pieces carry something else than the file's content. file.data is then
+// expanded into file.content.
+func (f *stagedFile) isEncoded() bool { return !f.secret.Encoding.IsZero() }
+
+// getDeliverable returns the staged file that delivery renames. Its name always ends in dataSuffix.
+func (f *stagedFile) getDeliverable() *payload {
+	if f.isEncoded() {
+		return &f.content
+	}
+	return &f.data
+}
+
+func (f *stagedFile) getContentBytes() int64 { return f.secret.GetContentBytes(f.Header) }
+
+// expandFile is finishFile for an encoded file.
+func (s *Store) expandFile(file *stagedFile) error {
+	// A delivery that was interrupted after its expansion may have consumed the payload.
+	if info, err := s.fs.Stat(file.content.path); err == nil && info.Size() == file.getContentBytes() {
+		if err := s.finishDeliverable(file); !errors.Is(err, errReadBack) {
+			return err
+		}
+	}
+	err := file.content.write(func(content vfs.File) error { return s.writeContent(file, content) })
+	if err == nil {
+		err = s.finishDeliverable(file)
+	}
+	if err == nil || s.lifetime.Err() != nil {
+		return err
+	}
+	// The name stays, because recovery would take an earlier intent without it for a delivery.
+	return errors.Join(err, file.content.write(func(content vfs.File) error { return content.Truncate(0) }), file.content.sync())
+}
+
+// writeContent decodes file.data. If that is not the file's payload, the error wraps [errReadBack].
+func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
+	if err := content.Truncate(0); err != nil {
+		return err
+	}
+	e := &expansion{store: s, file: file, content: content}
+	defer func() { s.expandingBytes.Add(-e.reservedBytes) }()
+	err := file.data.read(func(data vfs.File) error {
+		e.data = data
+		if err := e.reserveSpace(); err != nil {
+			return err
+		}
+		if e.isConsuming { // damage must be found while the other blocks can still be kept
+			if err := s.readBack(file, data); err != nil {
+				return err
+			}
+		}
+		return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)
+	})
+	if errors.Is(err, compression.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
+		errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(e.readErr) {
+		return fmt.Errorf("%w: %w", errReadBack, err)
+	}
+	return err
+}
+
+// An expansion is the input and the output of one call of [compression.Codec.Decode].
+type expansion struct {
+	store         *Store
+	file          *stagedFile
+	data, content vfs.File
+	// isConsuming frees the payload as it is read, because the disk cannot hold both it and the content.
+	// After a crash the base finds those blocks damaged, and pulls them again.
+	isConsuming bool
+
+	readBytes     int64
+	readErr       error
+	writtenBytes  int64
+	reservedBytes int64 // this expansion's part of Store.expandingBytes
+}
+
+func (e *expansion) reserveSpace() error {
+	s, contentBytes := e.store, e.file.getContentBytes()
+	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	spareBytes := space.FreeBytes - min(maxLogReserveBytes, space.TotalBytes/50) - s.expandingBytes.Load()
+	requiredBytes := contentBytes
+	if e.isConsuming = contentBytes > spareBytes; e.isConsuming {
+		requiredBytes -= e.file.SizeBytes
+	}
+	if requiredBytes > spareBytes {
+		return fmt.Errorf("decompression requires %s, and %s are free: %w",
+			display.FormatBytes(requiredBytes), display.FormatBytes(max(spareBytes, 0)), syscall.ENOSPC)
+	}
+	e.reservedBytes = requiredBytes
+	s.expandingBytes.Add(requiredBytes)
+	return nil
+}
+
+// ReadAt reads the payload.
+func (e *expansion) ReadAt(data []byte, offset int64) (byteCount int, err error) {
+	byteCount, e.readErr = e.data.ReadAt(data, offset)
+	if e.readErr != nil || !e.isConsuming || offset != e.readBytes { // the chunk table is read out of order
+		return byteCount, e.readErr
+	}
+	e.readBytes += int64(byteCount)
+	start, end := offset&^(vfs.BulkAlignmentBytes-1), e.readBytes&^(vfs.BulkAlignmentBytes-1)
+	if end > start {
+		if err := e.data.PunchHole(start, end-start); errors.Is(err, errors.ErrUnsupported) {
+			return 0, fmt.Errorf("decompression requires %s: %w", display.FormatBytes(e.file.getContentBytes()), syscall.ENOSPC)
+		} else if err != nil {
+			return 0, err
+		}
+	}
+	return byteCount, nil
+}
+
+// Write appends to the content.
+func (e *expansion) Write(data []byte) (int, error) {
+	byteCount, err := e.content.WriteBulkAt(data, e.writtenBytes)
+	e.writtenBytes += int64(byteCount)
+	remainingBytes := min(e.reservedBytes, e.file.getContentBytes()-e.writtenBytes)
+	e.store.expandingBytes.Add(remainingBytes - e.reservedBytes)
+	e.reservedBytes = remainingBytes
+	return byteCount, err
+}
+
+// readBackContent is readBack for file.content. Its SHA-256 has no checkpoints, so one core follows it.
+func (s *Store) readBackContent(file *stagedFile, content vfs.File) error {
+	if err := content.DropCache(); err != nil {
+		return err
+	}
+	digest := sha256.New()
+	err := s.selectPool(file).hashRange(s.lifetime, content, 0, file.getContentBytes(), func(data []byte, _ int64) { digest.Write(data) })
+	return judgeReadBack(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
+}

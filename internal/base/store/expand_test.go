@@ -1,0 +1,124 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"courier/internal/format/compression"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+	"courier/internal/storage/vfs/vfstest"
+)
+
+func compressContent(content []byte) ([]byte, manifest.Encoding) {
+	var payload bytes.Buffer
+	result := requireValue(compression.NewCodec().Encode(context.Background(), &payload, io.Discard, bytes.NewReader(content), int64(len(content))))
+	return payload.Bytes(), result.Encoding
+}
+
+// makeCompressible leaves 6 random bits in each byte.
+func makeCompressible(f *sourceFile) {
+	for i := range f.content {
+		f.content[i] &= 0x3f
+	}
+}
+
+func TestFaultAtEveryOperationDeliversCompressedFilesExactlyOnce(t *testing.T) {
+	t.Parallel()
+	workload := newFaultWorkload(true, makeCompressible)
+	if workload.first.Encoding.IsZero() || workload.duplicate.Encoding.IsZero() {
+		t.Fatal("the files of the workload are not compressed")
+	}
+	vfstest.Run(t, workload.newTrial)
+}
+
+func TestCompressedFileSurvivesAWrongPieceAndAFlippedBit(t *testing.T) {
+	x, f := newMemoryFixture(t), newSource(1, "a", 9000, makeCompressible)
+	x.sendPieces(f.withFlippedBits(), 7)
+	x.sendPieces(f, 0)
+	x.flipBit(memoryLayout.stagedPath(f.ID, encodedSuffix), 700)
+	x.sendPieces(f, 8)
+	x.expectTree(nil)
+	x.sendPieces(f, 9, 10)
+	x.expectTree(map[string]*sourceFile{f.outputName(): f})
+	x.expectEmptyStaging()
+	if info := requireValue(x.fs.Stat("/" + f.outputName())); !info.ModTime().Equal(f.ModTime) || x.store.GetSummary().DeliveredBytes != 9000 {
+		t.Errorf("the time is %s and the summary %+v, expected %s and 9000 bytes", info.ModTime(), x.store.GetSummary(), f.ModTime)
+	}
+}
+
+func TestExpandedFileIsReadBackFromTheDevice(t *testing.T) {
+	memory, f := vfs.NewMemory(), newSource(1, "a", 9000, makeCompressible)
+	var hasFailed atomic.Bool
+	x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
+		if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && !hasFailed.Swap(true) {
+			memory.FailWriteback(path) // and the device reports success
+		}
+		return nil
+	}), "/")
+	x.sendFiles(f)
+	x.fs = memory.Crash(nil)
+	x.expectTree(map[string]*sourceFile{f.outputName(): f})
+}
+
+func TestPayloadThatExpandsToAnotherHashIsNotDelivered(t *testing.T) {
+	x, f := newMemoryFixture(t), newSource(1, "a", 9000, makeCompressible)
+	f.SHA256[0] ^= 1
+	f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
+	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, errReadBack) {
+		t.Errorf("error = %v, expected %v", err, errReadBack)
+	}
+	x.expectTree(nil)
+	x.expectAcks()
+}
+
+// sparseFS returns the space of each hole to a [vfs.Memory] as capacity.
+type sparseFS struct {
+	*vfs.Memory
+	capacityBytes *atomic.Int64
+}
+
+type sparseFile struct {
+	vfs.File
+	sparseFS sparseFS
+}
+
+func (s sparseFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error) {
+	file, err := s.Memory.OpenFile(path, flag, mode)
+	return sparseFile{file, s}, err
+}
+
+func (s sparseFS) addCapacity(sizeBytes int64) { s.SetCapacity(s.capacityBytes.Add(sizeBytes)) }
+
+func (f sparseFile) PunchHole(offset, length int64) error {
+	f.sparseFS.addCapacity(length)
+	_, err := f.WriteAt(make([]byte, length), offset)
+	return err
+}
+
+func TestCompressedFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
+	disk := sparseFS{vfs.NewMemory(), new(atomic.Int64)}
+	disk.addCapacity(5_000_000)
+	x := newFixture(t, disk, "/")
+	f := newSource(1, "a", 5_500_000, makeCompressible, func(f *sourceFile) { f.BlockBytes = manifest.DefaultBlockBytes })
+	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("error = %v, expected a lack of space", err)
+	}
+	requireSuccess(t, x.store.Commit())
+	x.expectPieces(f, 0, 1, 2)
+
+	disk.addCapacity(800_000)
+	x.runMaintenance()
+	x.expectTree(map[string]*sourceFile{f.outputName(): f})
+	x.expectEmptyStaging()
+	if reservedBytes := x.store.expandingBytes.Load(); reservedBytes != 0 {
+		t.Errorf("%d bytes are still reserved, expected 0", reservedBytes)
+	}
+}

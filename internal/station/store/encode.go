@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"io"
+
+	"courier/internal/format/compression"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/station/spool"
+)
+
+// encodeInput writes the payload of the input to destination, and gives the file its ID and manifest.
+func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source, err error) {
+	hasher := manifest.NewHasher(s.chooseHeader(a, a.info.Size()))
+	destination = &quotaWriter{station: s, acceptance: a, destination: destination}
+	if a.lost != nil && a.lost.secret.Encoding.IsZero() { // its pieces on relays are of the plain bytes
+		a.encoded.PayloadBytes, err = io.CopyN(io.MultiWriter(destination, hasher), a, a.info.Size())
+	} else {
+		a.encoded, err = s.codec.Encode(a.ctx, destination, hasher, a, a.info.Size())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if a.encoded.RoundTripErr != nil {
+		s.options.Logger.Warn("compression failed its check, so part of the file is stored as it is; test the computer's memory",
+			"path", a.Path, "error", a.encoded.RoundTripErr)
+	}
+	return s.createSource(a, hasher)
+}
+
+// chooseReservation returns the space to reserve before the input is encoded. That is its whole size,
+// unless only a compressed copy can fit.
+func (s *Station) chooseReservation(a *acceptance) (sizeBytes int64, err error) {
+	spareBytes, err := s.measureSpareDisk()
+	if err != nil {
+		return 0, err
+	}
+	s.mutex.Lock()
+	otherBytes := s.reservedBytes + s.countClaimedBytes(a.input)
+	availableBytes := s.countAvailableBytes(a.Priority, s.usedBytes+otherBytes)
+	w := s.waiters.byPriority[a.Priority]
+	s.mutex.Unlock()
+	switch sizeBytes = a.info.Size(); {
+	case a.lost != nil:
+		return a.lost.SizeBytes, nil
+	case sizeBytes <= availableBytes && spool.EstimateFileBytes(otherBytes+sizeBytes) <= spareBytes:
+		return sizeBytes, nil
+	case w != nil && w.path == a.Path && w.modTime.Equal(a.info.ModTime()): // an earlier attempt knows best
+		return min(sizeBytes, w.sizeBytes), nil
+	}
+	sizeBytes, err = s.codec.EstimatePayloadBytes(a.file, sizeBytes)
+	if errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		return 0, ErrChanged
+	}
+	return sizeBytes, err
+}
+
+// A quotaWriter passes on the payload of an acceptance, and extends its reservation if that was too low.
+type quotaWriter struct {
+	station      *Station
+	acceptance   *acceptance
+	destination  io.Writer
+	payloadBytes int64
+	chunkCount   int64
+}
+
+func (w *quotaWriter) Write(chunk []byte) (int, error) {
+	w.payloadBytes += int64(len(chunk))
+	w.chunkCount++
+	if w.payloadBytes > w.acceptance.reservedBytes {
+		remainingBytes := max(w.acceptance.info.Size()-w.chunkCount*compression.ChunkBytes, 0)
+		projectedBytes := w.payloadBytes + remainingBytes/compression.ChunkBytes*(w.payloadBytes/w.chunkCount)
+		if err := w.station.extendReservation(w.acceptance, projectedBytes); err != nil {
+			return 0, err
+		}
+	}
+	return w.destination.Write(chunk)
+}
+
+func (s *Station) extendReservation(a *acceptance, totalBytes int64) error {
+	releaseExtension, err := s.reserveSpace(a, totalBytes-a.reservedBytes)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err != nil {
+		s.updateWaiter(a.input, totalBytes, errors.Is(err, piece.ErrQuotaExceeded))
+		return err
+	}
+	releaseEarlier := a.releaseSpace
+	a.reservedBytes = totalBytes
+	a.releaseSpace = func() {
+		releaseEarlier()
+		releaseExtension()
+	}
+	return nil
+}
