@@ -90,6 +90,9 @@ func (c *Contact) sendOffer(transfer scheduler.Transfer) {
 		c.node.WithState(func(*node.State) { c.plan.FinishTransfer(transfer, piece.IndexSet{}) })
 		return
 	}
+	if manifestBytes := len(fileManifest.Encoded); manifestBytes > scheduler.TypicalManifestBytes {
+		c.node.WithState(func(s *node.State) { s.Scheduler.SetManifestBytes(fileManifest.ID, manifestBytes) })
+	}
 	c.sender.offers = append(c.sender.offers, sentOffer{transfer: transfer})
 	c.streamer.unsentBytes.Add(countOfferedBytes(transfer))
 	c.sendMessage(offerMessage{fileManifest, transfer.Indexes, transfer.Count})

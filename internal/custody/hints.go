@@ -156,11 +156,12 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 }
 
 // shouldInherit reports whether a hint from another run of this node says something that this run
-// cannot derive from its store: contact history, the operator's requests, or the names of lost files.
+// cannot derive from its store: contact history, the operator's requests, a split under way, or the
+// names of lost files.
 func (l *Ledger) shouldInherit(hint Hint) bool {
 	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
 	switch hint := hint.(type) {
-	case *Profile, *Request:
+	case *Profile, *Request, *Claims:
 		return own == nil
 	case *Catalogue:
 		return own == nil || hint.getLastID().Compare(own.(*Catalogue).getLastID()) > 0

@@ -255,6 +255,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},
 		&Exceptions{1, []byte("sealed")},
 		&Request{1, files, files},
+		&Claims{Time: 7, Files: []Claim{{SizeBytes: 9}}, Split: Split{State: SplitActive, Assignments: []Assignment{{Relay: 2}}}},
 		&Health{SoftwareVersion: "1.0", WarningCodes: []string{"a", "b"}, Backlog: &Backlog{}},
 	} {
 		seeds.Publish(hint)

@@ -39,6 +39,7 @@ const (
 	KindExceptions    Kind = 19
 	KindRequest       Kind = 20
 	KindHealth        Kind = 21
+	KindClaims        Kind = 22
 	KindResendQueries Kind = 28
 )
 
@@ -58,6 +59,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindExceptions:    readExceptions,
 	KindRequest:       readRequest,
 	KindHealth:        readHealth,
+	KindClaims:        readClaims,
 	KindResendQueries: readResendQueries,
 }
 

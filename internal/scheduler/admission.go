@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
+
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -12,9 +14,6 @@ const (
 	blockOverheadBytes = 4
 	// TypicalManifestBytes is the size of a manifest with a short path.
 	TypicalManifestBytes = 256
-	// reserveDivisor sets the share of a relay's quota that stays available to files which are
-	// certain to complete.
-	reserveDivisor = 8
 )
 
 // Offer is a [Transfer] as its receiver sees it.
@@ -45,6 +44,20 @@ func estimateFileBytes(header manifest.Header) int64 {
 	return int64(header.K) * estimatePieceBytes(header, TypicalManifestBytes)
 }
 
+func (f *File) estimatePieceBytes() int64 {
+	return estimatePieceBytes(f.Header, cmp.Or(int(f.manifestBytes), TypicalManifestBytes))
+}
+
+// SetManifestBytes reports the size of a file's encoded manifest, which a sender learns when it
+// offers the file. Until then [TypicalManifestBytes] is assumed.
+func (s *Scheduler) SetManifestBytes(id manifest.FileID, manifestBytes int) {
+	if f := s.inventory.find(id); f != nil && f.manifestBytes == 0 && manifestBytes > TypicalManifestBytes {
+		f.manifestBytes = uint16(manifestBytes)
+		s.inventory.maxFileBytes = max(s.inventory.maxFileBytes, f.getClaim().SizeBytes)
+		s.claims.changeCount++
+	}
+}
+
 // Admit answers an offer with the indexes that this node takes, first those in resumable, of which the
 // store has a prefix. They stay reserved against the offers of every contact until [Contact.Release]
 // or [Contact.End], but see [Contact.AgeConflicts].
@@ -63,24 +76,15 @@ func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 	resumed := candidates.Intersect(prefixes).TakeLowest(admittedCount)
 	admitted := extendSelection(resumed, candidates, admittedCount)
 
-	// The prefixes that will complete the file already count in the store's usage.
 	pieceBytes := estimatePieceBytes(header, offer.ManifestBytes)
-	missingBytes := int64(missingCount) * pieceBytes
-	completing := extendSelection(admitted, prefixes, missingCount)
-	for _, r := range resumable {
-		if completing.Contains(r.Index) {
-			missingBytes -= header.SealedOffset(r.FirstStripe) + int64(offer.ManifestBytes+blockOverheadBytes*r.FirstStripe) + pieceOverheadBytes/2
-		}
-	}
-	var grantedBytes int64
 	if s.config.Role == fleet.RoleBase {
-		grantedBytes = s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount)
-	} else {
-		grantedBytes = s.grantSpaceAtRelay(missingBytes, pieceBytes, header, f)
-	}
-	if grantedBytes < missingBytes {
-		grantedCount := int(grantedBytes / pieceBytes)
-		admitted = extendSelection(resumed.TakeLowest(grantedCount), admitted, grantedCount)
+		completing := extendSelection(admitted, prefixes, missingCount)
+		missingBytes := int64(missingCount)*pieceBytes - countPrefixBytes(offer, resumable, completing)
+		if s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount) < missingBytes {
+			admitted = piece.IndexSet{}
+		}
+	} else if !admitted.IsEmpty() && !c.hasRelaySpace(offer, admitted, own.Union(conflicting), resumable) {
+		admitted = piece.IndexSet{}
 	}
 	c.hasDeclined = c.hasDeclined || admitted.Len() < count
 	c.noteConflict(header.ID, admitted.Len() < count && !conflicting.IsEmpty())
@@ -88,6 +92,58 @@ func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 		c.setReservation(reservation{header, own.Union(admitted), pieceBytes})
 	}
 	return admitted
+}
+
+// countPrefixBytes returns the space that the prefixes of some indexes already take in the store.
+func countPrefixBytes(offer Offer, resumable []piece.Range, indexes piece.IndexSet) (prefixBytes int64) {
+	for _, r := range resumable {
+		if indexes.Contains(r.Index) {
+			prefixBytes += offer.Header.SealedOffset(r.FirstStripe) + int64(offer.ManifestBytes+blockOverheadBytes*r.FirstStripe) + pieceOverheadBytes/2
+		}
+	}
+	return prefixBytes
+}
+
+// hasRelaySpace is the admission rule of a relay, which keeps every piece until its file is settled.
+// The relay takes the admitted indexes only if it has room for the rest of their file, and besides
+// for the rest of any one older file. The oldest file therefore fits on every relay of its route.
+// docs/admission.md has the argument. incoming are the indexes that contacts have already reserved.
+func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, resumable []piece.Range) bool {
+	s, header := c.scheduler, offer.Header
+	pieceBytes, held := estimatePieceBytes(header, offer.ManifestBytes), incoming
+	if f := s.inventory.find(header.ID); f != nil {
+		held = held.Union(f.Indexes)
+	}
+	// The base's pieces are not subtracted, because the base may drop them.
+	finalCount := countCarriablePieces(int(header.K), pieceBytes, s.usage.QuotaBytes)
+	switch split := s.getActiveSplit(header.ID, c.now); {
+	case split != nil && admitted.Subtract(split.GetAssignedIndexes(s.config.Self)).IsEmpty():
+		if !held.IsEmpty() {
+			finalCount = 0 // nothing may precede the split, so each further piece helps
+		}
+	case finalCount < int(header.K) && (s.getCurrentClaims(header.ID.Station, c.now) != nil || held.Len()+admitted.Len() > finalCount):
+		return false // only a station that publishes no claims splits a file without assignments
+	}
+	// The store drops a file's prefixes to make room for its other pieces, so all of them count.
+	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - countPrefixBytes(offer, resumable, allIndexes.Subtract(incoming))
+	if c.peer.ID != header.ID.Station || !isShuttle(s.profile.Visits, c.peer.ID) {
+		requiredBytes += s.getClaimedBytes(header, s.config.Self, s.usage.QuotaBytes, c.now, s.countHeldBytes)
+	}
+	return requiredBytes <= s.getFreeBytes()
+}
+
+// countHeldBytes returns the space of the pieces of a file that this node stores or has admitted.
+func (s *Scheduler) countHeldBytes(id manifest.FileID) int64 {
+	var held reservation
+	if f := s.inventory.find(id); f != nil {
+		held.indexes, held.pieceBytes = f.Indexes, f.estimatePieceBytes()
+	}
+	for _, c := range s.contacts {
+		if admitted, isAdmitted := c.admitted[id]; isAdmitted {
+			held.indexes, held.pieceBytes = held.indexes.Union(admitted.indexes), admitted.pieceBytes
+		}
+	}
+	return held.countBytes()
 }
 
 func (c *Contact) setReservation(r reservation) {
@@ -112,42 +168,6 @@ func (s *Scheduler) getCoverage(header manifest.Header, f *File) (covered piece.
 }
 
 func (s *Scheduler) getFreeBytes() int64 { return s.usage.FreeBytes() - s.incomingBytes }
-
-// grantSpaceAtRelay grants space only if missingBytes, all that the file still needs, fit. That excludes
-// deadlock, as in the banker's algorithm: the incomplete file that was extended last can be completed
-// on this relay alone, its ack then restores the space that the one before it had, and so on.
-//
-// Two kinds of file are outside that argument, and are kept out of a reserve: a file larger than the
-// quota, which needs several relays, and a file that a nearly full base may refuse to start.
-func (s *Scheduler) grantSpaceAtRelay(missingBytes, pieceBytes int64, header manifest.Header, f *File) int64 {
-	freeBytes, storedBytes := s.getFreeBytes(), int64(0)
-	unreservedBytes := freeBytes - s.usage.QuotaBytes/reserveDivisor
-	if missingBytes <= unreservedBytes {
-		return missingBytes
-	}
-	if f != nil {
-		storedBytes = int64(f.Indexes.Len()) * pieceBytes
-	}
-	if storedBytes+missingBytes > s.usage.QuotaBytes {
-		return max(unreservedBytes, 0)
-	}
-	if missingBytes > freeBytes || s.mayBaseRefuse(header, f) {
-		return 0
-	}
-	return missingBytes
-}
-
-// mayBaseRefuse reports whether the base has not started the file and, when last heard of, lacked the
-// space for it. A file that is new to this relay queues behind the others that it holds.
-func (s *Scheduler) mayBaseRefuse(header manifest.Header, f *File) bool {
-	requiredBytes := estimateFileBytes(header)
-	if f == nil {
-		requiredBytes += s.inventory.completeBytes + s.incomingBytes
-	}
-	base := s.ledger.GetProfile(s.baseID)
-	return base != nil && base.Usage.UsedBytes > 0 && base.Usage.FreeBytes() < requiredBytes &&
-		s.GetBaseHolding(header.ID).Indexes.IsEmpty()
-}
 
 // grantSpaceAtBase grants space only if missingBytes fit. isCompleting is false for an offer that starts
 // a file without completing it. Such files may together claim half of the quota, so that they do not

@@ -28,23 +28,10 @@ func (f *testFleet) requireDelivery(roundCount int, runRound func(), headers ...
 	f.t.Errorf("%d files are undelivered after %d rounds, expected 0", len(headers), roundCount)
 }
 
-// The relay is full with one file, for which a part of another would leave no room at the base.
-func TestBaseAndRelayDoNotWaitForEachOther(t *testing.T) {
-	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
-		f.base.quotaBytes = 20 * megabyte
-		relay, carried := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
-		f.runContact(relay, f.base, unlimited)
-		f.runContact(f.station, relay, unlimited)
-		staged := f.acceptFile(16, manifest.PriorityUrgent)
-		f.runContact(f.station, f.base, 8)
-		f.requireDelivery(5, func() { f.runTrip(relay) }, carried, staged)
-	})
-}
-
 func TestFilesLargerThanEveryRelayDoNotBlockEachOther(t *testing.T) {
 	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
 		relays := []*testNode{f.addSmallRelay(8), f.addSmallRelay(8), f.addSmallRelay(8)}
-		f.requireDelivery(4, func() {
+		f.requireDelivery(5, func() {
 			for _, relay := range relays {
 				f.runContact(f.station, relay, unlimited)
 			}
@@ -99,7 +86,9 @@ func TestWithheldFileDoesNotRepeatDeclinedOffers(t *testing.T) {
 	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
 		f.acceptFile(16, manifest.PriorityNormal)
 		f.acceptFile(16, manifest.PriorityNormal)
-		l := f.openLink(f.station, f.addSmallRelay(20))
+		relay := f.addSmallRelay(20)
+		f.runContact(relay, f.base, 0)
+		l := f.openLink(f.station, relay)
 		declined, _ := l.sending.PlanTransfer(f.now)
 		if transfer, ok := l.sending.PlanTransfer(f.now); ok {
 			t.Fatalf("PlanTransfer() = %+v, expected the second file to be withheld", transfer)
@@ -109,4 +98,31 @@ func TestWithheldFileDoesNotRepeatDeclinedOffers(t *testing.T) {
 			t.Errorf("PlanTransfer() = %+v, %t, expected the withheld file", transfer, ok)
 		}
 	})
+}
+
+func TestFileThatTheRelaysCannotHoldIsReportedAndBlocksNothing(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		relay, oversize := f.addSmallRelay(15), f.acceptFile(16, manifest.PriorityUrgent)
+		f.runTrip(relay)
+		f.runTrip(relay)
+		f.requireDelivery(1, func() { f.runTrip(relay) }, f.acceptFile(7, manifest.PriorityNormal))
+		if files := f.station.ListOversizeFiles(f.now); len(files) != 1 || files[0].ID != oversize.ID {
+			t.Errorf("ListOversizeFiles() = %v, expected only %v", files, oversize.ID)
+		}
+	})
+}
+
+// Without claims, the carrier keeps half of one file and the remaining feeder fills with the other.
+func TestFeederAndCarrierDoNotWaitForEachOther(t *testing.T) {
+	f := newTestFleet(t, "first")
+	lostFeeder, feeder, carrier := f.addSmallRelay(20), f.addSmallRelay(20), f.addSmallRelay(20)
+	headers := []manifest.Header{f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal)}
+	f.runContact(f.station, lostFeeder, unlimited)
+	f.runContact(f.station, feeder, unlimited)
+	f.runContact(lostFeeder, carrier, 8)
+	f.requireDelivery(4, func() {
+		f.runContact(f.station, feeder, unlimited)
+		f.runContact(feeder, carrier, unlimited)
+		f.runContact(carrier, f.base, unlimited)
+	}, headers...)
 }

@@ -32,10 +32,20 @@ type testNode struct {
 	quotaBytes int64
 }
 
+const scatterPolicyName = "scatter"
+
+// rankScatter is the worst policy for admission: it sends a few pieces at a time, of the file of which
+// the peer has the fewest, newest first.
+func rankScatter(c *scheduler.Contact, f *scheduler.File, _ scheduler.Demand) (scheduler.Proposal, bool) {
+	return scheduler.Proposal{File: f, Count: 3, Rank: float64(f.ID.Sequence)/1000 - float64(c.GetPeerIndexes(f).Len())}, true
+}
+
 func newTestFleet(t testing.TB, policyName string) *testFleet {
 	t.Helper()
 	newPolicy, err := policy.Find(policyName)
-	if err != nil {
+	if policyName == scatterPolicyName {
+		newPolicy = func(*scheduler.Scheduler) scheduler.Policy { return scheduler.RankFunc(rankScatter) }
+	} else if err != nil {
 		t.Fatal(err)
 	}
 	f := &testFleet{t: t, newPolicy: newPolicy, now: 1_800_000_000}

@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -24,6 +23,8 @@ type File struct {
 	issued     piece.IndexSet
 	extraCount uint8
 	outline    custody.Outline
+	// manifestBytes is 0 until [Scheduler.SetManifestBytes] reports a large manifest.
+	manifestBytes uint16
 }
 
 // Outline returns what the node's holdings say about the file.
@@ -44,6 +45,7 @@ func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 		}
 		f = s.inventory.add(header)
 		s.addStation(header.ID.Station)
+		s.noteAddedFile(f)
 	}
 	f.Indexes = f.Indexes.Union(indexes)
 	s.inventory.markDirty(f)
@@ -59,6 +61,7 @@ func (s *Scheduler) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	s.inventory.markDirty(f)
 	if f.Indexes = f.Indexes.Subtract(indexes); f.Indexes.IsEmpty() {
 		s.inventory.remove(f)
+		s.claims.changeCount++
 	}
 	s.reconsiderFile(f)
 	s.allowRetries(nil)
@@ -114,8 +117,6 @@ type inventory struct {
 	completeBytes int64
 	// maxFileBytes is the same for the largest file so far.
 	maxFileBytes int64
-	// olderFile is the latest match of hasOlderFile, which usually matches again.
-	olderFile *File
 }
 
 type fileChunk struct {
@@ -151,23 +152,6 @@ func (v *inventory) find(id manifest.FileID) *File {
 		return chunk.files[offset]
 	}
 	return nil
-}
-
-// hasOlderFile reports whether isSelected holds for a file that was accepted before f.
-func (v *inventory) hasOlderFile(f *File, isSelected func(*File) bool) bool {
-	isMatch := func(other *File) bool {
-		return cmp.Or(cmp.Compare(other.AcceptedAt, f.AcceptedAt), other.ID.Compare(f.ID)) < 0 && isSelected(other)
-	}
-	if v.olderFile != nil && !v.olderFile.Indexes.IsEmpty() && isMatch(v.olderFile) {
-		return true
-	}
-	for other := range v.all {
-		if isMatch(other) {
-			v.olderFile = other
-			return true
-		}
-	}
-	return false
 }
 
 func (v *inventory) findPosition(id custody.Chunk) int {

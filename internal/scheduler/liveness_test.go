@@ -90,16 +90,13 @@ func TestFullFleetKeepsDelivering(t *testing.T) {
 }
 
 func TestFileLargerThanOneRelayIsDelivered(t *testing.T) {
-	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
-		header := f.acceptFile(16, manifest.PriorityNormal)
-		for range 3 {
-			relay := f.addRelay()
-			relay.quotaBytes = 8 * megabyte
-			f.runTrip(relay)
-		}
-		if !f.isDelivered(header) {
-			t.Errorf("the base has indexes %v, expected a delivery", f.base.getIndexes(header))
-		}
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		relays := []*testNode{f.addSmallRelay(8), f.addSmallRelay(8), f.addSmallRelay(8)}
+		f.requireDelivery(3, func() { // two rounds show the station that the relays reach the base
+			for _, relay := range relays {
+				f.runTrip(relay)
+			}
+		}, f.acceptFile(16, manifest.PriorityNormal))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 )
 
 // peerSpace keeps a sender from offering its whole inventory to a full relay.
@@ -12,25 +13,48 @@ type peerSpace struct {
 	freeBytes int64
 	// minWithheldBytes is the least space that a withheld file needs.
 	minWithheldBytes int64
+	// awaitsClaims is set when a change of some station's claims could release a file.
+	awaitsClaims bool
 }
 
 func (t Transfer) estimateBytes(pieceCount int) int64 {
 	return int64(pieceCount) * estimatePieceBytes(t.Header, 0)
 }
 
+// GetUsableBytes returns how much of a relay's free space f may use. The rest is left for older files.
+func (c *Contact) GetUsableBytes(f *File) int64 {
+	s := c.scheduler
+	if profile := s.ledger.GetProfile(c.peer.ID); s.config.Role == fleet.RoleStation && profile != nil && isShuttle(profile.Visits, s.config.Self) {
+		return c.space.freeBytes
+	}
+	return c.space.freeBytes - s.getClaimedBytes(f.Header, c.peer.ID, c.peerUsage.QuotaBytes, c.now, c.countPeerBytes)
+}
+
+// countPeerBytes returns at least the space of the peer's pieces of a file, including those offered.
+func (c *Contact) countPeerBytes(id manifest.FileID) int64 {
+	pieceCount := c.scheduler.getHolding(c.peer.ID, id).Indexes.Len() + c.offered[id].Count
+	if f := c.scheduler.inventory.find(id); f != nil {
+		return int64(pieceCount) * f.estimatePieceBytes()
+	}
+	return int64(min(pieceCount, 1)) * c.peerUsage.QuotaBytes
+}
+
 // withholdForSpace reports whether the peer is a relay that has no room to start f. If so, the
-// contact plans again when the peer has announced enough.
+// contact plans again when the peer has announced enough. Nothing is withheld that the peer would admit.
 func (c *Contact) withholdForSpace(f *File) bool {
-	if c.peer.Role != fleet.RoleRelay || estimateFileBytes(f.Header) <= c.space.freeBytes {
+	if c.peer.Role != fleet.RoleRelay || f.getClaim().SizeBytes > c.peerUsage.QuotaBytes || c.scheduler.getActiveSplit(f.ID, c.now) != nil {
 		return false
 	}
-	// The smallest manifest is assumed, so that nothing is withheld that the peer would admit.
-	missingBytes := int64(c.scheduler.countMissingAtBase(f)) * estimatePieceBytes(f.Header, 0)
-	isStarted := !c.GetPeerIndexes(f).IsEmpty() || !c.prefixes[f.ID].IsEmpty()
-	if missingBytes <= c.space.freeBytes || isStarted || c.isOversize(f) {
+	sizeBytes, usableBytes := int64(f.K)*estimatePieceBytes(f.Header, 0), c.space.freeBytes
+	if sizeBytes <= usableBytes {
+		usableBytes = c.GetUsableBytes(f)
+	}
+	lackingBytes := sizeBytes - usableBytes
+	if isStarted := !c.GetPeerIndexes(f).IsEmpty() || !c.prefixes[f.ID].IsEmpty(); lackingBytes <= 0 || isStarted {
 		return false
 	}
-	c.space.minWithheldBytes = min(c.space.minWithheldBytes, missingBytes)
+	c.space.minWithheldBytes = min(c.space.minWithheldBytes, c.space.freeBytes+lackingBytes)
+	c.space.awaitsClaims = c.space.awaitsClaims || usableBytes < c.space.freeBytes
 	return true
 }
 

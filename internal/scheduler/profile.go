@@ -109,10 +109,12 @@ func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut b
 	case s.config.Role != fleet.RoleRelay:
 	case peer.Role == fleet.RoleStation:
 		s.profile.Stations = slices.DeleteFunc(s.profile.Stations, s.isFormerStation)
-	case len(s.profile.Stations) == 0:
-		// A relay that meets no station serves those of the first relay that it meets.
+	case len(s.profile.Stations) == 0 || peer.Role == fleet.RoleRelay && s.isCloser(s.config.Self, peer.ID):
+		// A relay serves the stations of the first relay that it meets, and of those that it carries for.
 		if profile := s.ledger.GetProfile(peer.ID); profile != nil {
-			s.profile.Stations = slices.Clone(profile.Stations)
+			for _, station := range profile.Stations {
+				s.addStation(station)
+			}
 		}
 	}
 }

@@ -46,6 +46,9 @@ type Scheduler struct {
 	contacts []*Contact
 	// incomingBytes is the space for what all contacts have admitted and not released.
 	incomingBytes int64
+	claims        claimsWriter
+	routes        *routeMap
+	relayClaims   relayClaims
 
 	profile        custody.Profile
 	isProfileDirty bool
@@ -69,6 +72,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 	}
 	s.noteRole(config.Self, config.Role)
 	s.restoreProfile()
+	s.restoreSplit()
 	ledger.Watch(s.handleRecord)
 	s.policy = config.NewPolicy(s)
 	return s
@@ -95,9 +99,10 @@ func (s *Scheduler) SetUsage(usage piece.Usage) {
 	s.usage = usage
 }
 
-// Publish writes the holdings and the profile to the ledger, if they have changed.
+// Publish writes the claims, the profile and the holdings to the ledger, if they have changed.
 func (s *Scheduler) Publish(now fleet.Time) {
 	s.SetTime(now)
+	s.publishClaims(now) // first, so that the time in a profile vouches for the claims before it
 	s.publishProfile(now)
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
@@ -126,10 +131,14 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 	case *custody.Mark, *custody.Request:
 		s.directiveCount++
 		s.discardPlans()
+		s.invalidateRoutes()
+	case *custody.Claims:
+		s.handleClaims()
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)
 		s.hopCounts = nil
 		s.overdue = overdueCache{now: s.overdue.now}
+		s.invalidateRoutes()
 	case *custody.Holdings:
 		if removed != nil && record.Author != s.config.Self && s.isPlanning() {
 			s.reconsiderWithdrawn(removed, added)
@@ -140,7 +149,9 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 func (s *Scheduler) removeSettled() {
 	previous := s.settled
 	s.settled = s.ledger.Settled()
+	previousCount := s.inventory.fileCount
 	s.inventory.removeFiles(s.settled.Subtract(previous))
+	s.claims.changeCount += previousCount - s.inventory.fileCount
 }
 
 // reconsiderWithdrawn plans again the files of which a node has lost pieces or requires more. Other

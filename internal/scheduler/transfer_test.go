@@ -30,7 +30,7 @@ func TestPrefixPrecedesFreshIndex(t *testing.T) {
 	f := newTestFleet(t, "first")
 	header := f.acceptFile(2, manifest.PriorityNormal)
 	l := f.openLink(f.station, f.addRelay())
-	l.sending.UpdatePeer(scheduler.PeerState{Prefixes: []piece.Prefix{{ID: piece.ID{File: header.ID, Index: 77}, StripeCount: 1}}})
+	l.sending.UpdatePeer(scheduler.PeerState{Usage: l.receiver.reportUsage(), Prefixes: []piece.Prefix{{ID: piece.ID{File: header.ID, Index: 77}, StripeCount: 1}}})
 	transfer, _ := l.sending.PlanTransfer(f.now)
 	checkIndexes(t, "offer", transfer.Indexes, piece.NewIndexSet(0, 77))
 	checkIndexes(t, "admitted", l.receiving.Admit(scheduler.Offer{Header: header, Indexes: transfer.Indexes, Count: 1}, []piece.Range{{Index: 77, FirstStripe: 1}}), piece.NewIndexSet(77))

@@ -86,7 +86,18 @@ func (w *pieceWriter) beginRange(m *manifest.Manifest) (err error) {
 	s.mutex.Lock()
 	generation := s.durableGeneration
 	s.mutex.Unlock()
-	if w.output, err = s.heap.Create(w.extents, int64(len(preamble))+getRemainingBytes(w.header, w.stripeCount), generation); err != nil {
+	sizeBytes := int64(len(preamble)) + getRemainingBytes(w.header, w.stripeCount)
+	w.output, err = s.heap.Create(w.extents, sizeBytes, generation)
+	if errors.Is(err, piece.ErrQuotaExceeded) {
+		// Admission counts the file's other prefixes as free, because their sender may never return.
+		for _, other := range s.ListResumable(w.id.File) {
+			if err := s.dropPrefix(piece.ID{File: w.id.File, Index: other.Index}); err != nil {
+				return err
+			}
+		}
+		w.output, err = s.heap.Create(w.extents, sizeBytes, generation)
+	}
+	if err != nil {
 		return err
 	}
 	return w.output.Append(preamble)

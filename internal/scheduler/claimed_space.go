@@ -1,0 +1,130 @@
+package scheduler
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+)
+
+// handleClaims plans again what the previous claims of a station have held back.
+func (s *Scheduler) handleClaims() {
+	for _, c := range s.contacts {
+		if c.space.awaitsClaims {
+			c.space.awaitsClaims, c.hasPlan = false, false
+		}
+	}
+	s.allowRetries(nil)
+}
+
+// getCurrentClaims returns the claims of station, or nil if it has published none or has gone silent.
+func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *custody.Claims {
+	claims, profile := s.ledger.GetClaims(station), s.ledger.GetProfile(station)
+	if claims == nil || profile == nil || now-claims.Time > minSilenceSeconds && now-claims.Time > getSilenceLimit(profile) {
+		return nil
+	}
+	return claims
+}
+
+// relayClaims caches, for one revision of the ledger, what the claims mean for each relay.
+type relayClaims struct {
+	revision uint64
+	byRelay  map[fleet.NodeID][]relayClaim
+}
+
+// relayClaim is a claim on one relay's disk.
+type relayClaim struct {
+	custody.Claim
+	// heldBytes is the part of the claim that the relay has published as held.
+	heldBytes int64
+	// isBlocked is true if newer files have taken the claimed space, according to the relay's hints.
+	isBlocked bool
+}
+
+// listRelayClaims returns the claims of all stations on a relay, oldest first.
+func (s *Scheduler) listRelayClaims(relay fleet.NodeID, now fleet.Time) []relayClaim {
+	if s.relayClaims.byRelay == nil || s.relayClaims.revision != s.ledger.Revision() {
+		s.relayClaims = relayClaims{s.ledger.Revision(), map[fleet.NodeID][]relayClaim{}}
+	}
+	claims, isCached := s.relayClaims.byRelay[relay]
+	if isCached {
+		return claims
+	}
+	profile := cmp.Or(s.ledger.GetProfile(relay), &custody.Profile{})
+	for _, station := range s.getRoutes(now).stations {
+		stationClaims := s.getCurrentClaims(station, now)
+		if stationClaims == nil {
+			continue
+		}
+		for _, claim := range stationClaims.Files {
+			holding := s.getHolding(relay, claim.ID)
+			heldBytes := claim.SizeBytes * int64(holding.Indexes.Len()) / int64(max(holding.Outline.K, 1))
+			claims = append(claims, relayClaim{Claim: claim, heldBytes: heldBytes})
+		}
+		split := stationClaims.Split
+		if (split.State == custody.SplitRequested || split.State == custody.SplitActive) && slices.Contains(profile.Stations, station) {
+			claims = append(claims, s.getSplitClaim(split, relay, profile.Usage.QuotaBytes))
+		}
+	}
+	slices.SortFunc(claims, func(a, b relayClaim) int { return a.Compare(b.Claim) })
+	availableBytes := profile.Usage.FreeBytes()
+	for i, claim := range claims {
+		availableBytes += claim.heldBytes
+		claims[i].isBlocked = availableBytes < claim.SizeBytes && claim.SizeBytes <= profile.Usage.QuotaBytes
+	}
+	s.relayClaims.byRelay[relay] = claims
+	return claims
+}
+
+// getSplitClaim claims all that a relay could be assigned, because assignments grow after a loss.
+func (s *Scheduler) getSplitClaim(split custody.Split, relay fleet.NodeID, quotaBytes int64) relayClaim {
+	pieceBytes := max(split.SizeBytes, 1)
+	claim := relayClaim{Claim: split.Claim, heldBytes: pieceBytes * int64(s.getHolding(relay, split.ID).Indexes.Len())}
+	claim.SizeBytes = pieceBytes * int64(countCarriablePieces(int(split.K), pieceBytes, quotaBytes))
+	if split.State == custody.SplitActive {
+		claim.Time = math.MinInt64 // it precedes every file
+	}
+	return claim
+}
+
+func (s *Scheduler) getHolding(node fleet.NodeID, id manifest.FileID) custody.Holding {
+	chunk, offset := custody.LocateFile(id)
+	return s.ledger.GetHoldings(node, chunk).Find(offset)
+}
+
+// getClaimedBytes returns the space that a relay must leave free when it takes pieces of the file with
+// header: enough for the rest of any one older file. countStoredBytes returns what the relay has of a file.
+func (s *Scheduler) getClaimedBytes(
+	header manifest.Header, relay fleet.NodeID, quotaBytes int64, now fleet.Time, countStoredBytes func(manifest.FileID) int64,
+) (claimedBytes int64) {
+	if s.getActiveSplit(header.ID, now) != nil {
+		return 0
+	}
+	position := custody.Claim{ID: header.ID, Time: header.AcceptedAt}
+	for _, claim := range s.listRelayClaims(relay, now) {
+		if claim.Compare(position) >= 0 || s.mustYield(relay, header, claim.ID, now) {
+			break
+		}
+		if claim.SizeBytes > claimedBytes && claim.SizeBytes <= quotaBytes {
+			claimedBytes = max(claimedBytes, claim.SizeBytes-countStoredBytes(claim.ID))
+		}
+	}
+	return claimedBytes
+}
+
+// mustYield reports whether a newer file inherits the position of an older one on relay. That is
+// so if the newer file has taken the claimed space on some holder, as happens when the claim arrives
+// late, and may need relay to leave it. The two files would otherwise wait for each other.
+func (s *Scheduler) mustYield(relay fleet.NodeID, newer manifest.Header, older manifest.FileID, now fleet.Time) bool {
+	isBlockedClaim := func(claim relayClaim) bool { return claim.isBlocked && claim.ID == older }
+	for holder := range s.publishedHolders(newer.ID) {
+		mayNeedRelay := holder.Indexes.Len() < int(newer.K) || s.isCloser(relay, holder.ID) || s.GetHopCount(relay) == 1
+		if mayNeedRelay && slices.ContainsFunc(s.listRelayClaims(holder.ID, now), isBlockedClaim) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,202 @@
+package scheduler_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/scheduler"
+)
+
+var (
+	fleetCount = flag.Uint64("fleets", 30, "the number of random fleets of each shape in TestNoFleetStopsProgressing")
+	firstSeed  = flag.Uint64("first-seed", 0, "the seed of the first of those fleets")
+)
+
+var progressPolicyNames = []string{"first", scatterPolicyName}
+
+// randomFleet is a fleet of a few nodes whose disks hold only a few files.
+type randomFleet struct {
+	*testFleet
+	random   *rand.Rand
+	stations []*testNode
+	// stages has the relays that meet the stations first, and those that meet the base last.
+	stages  [][]*testNode
+	headers []manifest.Header
+}
+
+func newRandomFleet(f *testFleet, seed uint64, stationCount, stageCount int) *randomFleet {
+	r := &randomFleet{testFleet: f, random: rand.New(rand.NewPCG(seed, 0)), stations: []*testNode{f.station}}
+	for len(r.stations) < stationCount {
+		r.stations = append(r.stations, f.addNode(fleet.RoleStation))
+	}
+	for range stageCount {
+		stage := make([]*testNode, 1+r.random.IntN(3))
+		for i := range stage {
+			stage[i] = f.addSmallRelay(5 + r.random.Int64N(20))
+		}
+		r.stages = append(r.stages, stage)
+	}
+	return r
+}
+
+// listLinks returns the pairs of nodes that meet, in a random order.
+func (r *randomFleet) listLinks() (links [][2]*testNode) {
+	layers := slices.Concat([][]*testNode{r.stations}, r.stages, [][]*testNode{{r.base}})
+	for depth, layer := range layers[1:] {
+		for i, node := range layer {
+			for _, peer := range slices.Concat(layers[depth], layer[:i]) {
+				links = append(links, [2]*testNode{peer, node})
+			}
+		}
+	}
+	r.random.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	return links
+}
+
+func (r *randomFleet) runLink(link [2]*testNode, maxPieceCount int) {
+	r.now += hour / 4
+	r.runContact(link[0], link[1], maxPieceCount)
+	if link[0].Config().Role == link[1].Config().Role {
+		r.runContact(link[1], link[0], maxPieceCount)
+	}
+}
+
+func (r *randomFleet) runRound() {
+	for _, link := range r.listLinks() {
+		r.runLink(link, unlimited)
+	}
+}
+
+// restartStation replaces a station's scheduler with one that has only what the station stores.
+func (r *randomFleet) restartStation(station *testNode) {
+	ledger := custody.NewLedger(station.getID(), fleet.Epoch(2+r.random.Uint32N(1<<20)), nil)
+	for record := range station.Ledger().Records() {
+		ledger.Merge(record)
+	}
+	restarted := scheduler.New(station.Config(), ledger)
+	for file := range station.Files() {
+		restarted.AddSource(file.Header)
+	}
+	station.Scheduler = restarted
+}
+
+// runFaults accepts files while contacts are cut, stations restart, and relays are lost.
+func (r *randomFleet) runFaults() {
+	for range 60 {
+		r.station = r.stations[r.random.IntN(len(r.stations))]
+		switch draw, stage := r.random.IntN(30), &r.stages[r.random.IntN(len(r.stages))]; {
+		case draw < 5:
+			r.headers = append(r.headers, r.acceptFile(uint8(1+r.random.IntN(16)), manifest.Priority(r.random.IntN(3))))
+		case draw == 5:
+			r.restartStation(r.station)
+		case draw == 6 && len(*stage) > 1:
+			lost := (*stage)[0]
+			*stage = (*stage)[1:]
+			r.replaceIfNeeded(stage, lost)
+		default:
+			r.runLink(r.listLinks()[0], r.random.IntN(16))
+		}
+	}
+}
+
+// replaceIfNeeded adds an empty relay unless a remaining one is as large as any file. No rule can
+// deliver what was sent in trust of disks that no longer exist.
+func (r *randomFleet) replaceIfNeeded(stage *[]*testNode, lost *testNode) {
+	if !slices.ContainsFunc(*stage, func(relay *testNode) bool { return relay.quotaBytes > 16*megabyte }) {
+		*stage = append(*stage, r.addSmallRelay(lost.quotaBytes/megabyte))
+	}
+}
+
+// fitsFleet reports whether the base and each stage can hold a file. A relay that is smaller than the
+// file keeps an eighth of its quota for others.
+func (r *randomFleet) fitsFleet(header manifest.Header) bool {
+	for _, stage := range r.stages {
+		pieceCount := int64(0)
+		for _, relay := range stage {
+			if relay.quotaBytes > header.SizeBytes {
+				pieceCount += int64(header.K)
+			}
+			pieceCount += (relay.quotaBytes*7/8 - 1) / megabyte
+		}
+		if pieceCount < int64(header.K) {
+			return false
+		}
+	}
+	return r.base.quotaBytes > header.SizeBytes
+}
+
+// isResolved reports whether a file is delivered, or cannot be and is reported by its station.
+func (r *randomFleet) isResolved(header manifest.Header) bool {
+	station := r.stations[slices.IndexFunc(r.stations, func(n *testNode) bool { return n.getID() == header.ID.Station })]
+	return r.isDelivered(header) || !r.fitsFleet(header) && slices.Contains(station.ListOversizeFiles(r.now), station.FindFile(header.ID))
+}
+
+// listStuckFiles runs daily rounds of contacts until no file has been resolved for 40 days.
+func (r *randomFleet) listStuckFiles() []manifest.Header {
+	pending := slices.Clone(r.headers)
+	for idleDays := 0; idleDays < 40 && len(pending) > 0; idleDays++ {
+		r.now += 24 * hour
+		r.runRound()
+		previousCount := len(pending)
+		if pending = slices.DeleteFunc(pending, r.isResolved); len(pending) < previousCount {
+			idleDays = 0
+		}
+	}
+	return pending
+}
+
+// hasOverrunFleet reports whether a split is suspended because it began while a lost relay and its
+// replacement both seemed to work, and the remaining relays cannot hold its file.
+func (r *randomFleet) hasOverrunFleet() bool {
+	return slices.ContainsFunc(r.stations, func(station *testNode) bool {
+		claims := station.Ledger().GetClaims(station.getID())
+		return claims != nil && claims.Split.State == custody.SplitSuspended && !r.fitsFleet(station.FindFile(claims.Split.ID).Header)
+	})
+}
+
+func (r *randomFleet) describeState() string {
+	var text strings.Builder
+	for depth, layer := range slices.Concat([][]*testNode{r.stations}, r.stages, [][]*testNode{{r.base}}) {
+		for _, node := range layer {
+			fmt.Fprintf(&text, "\nlayer %d, node %d, quota %d MiB:", depth, node.getID(), node.quotaBytes/megabyte)
+			for file := range node.Files() {
+				fmt.Fprintf(&text, " %d.%d=%d/%d", file.ID.Station, file.ID.Sequence, file.Indexes.Len(), file.K)
+			}
+			if claims := node.Ledger().GetClaims(node.getID()); claims != nil {
+				fmt.Fprintf(&text, ", split %v", claims.Split)
+			}
+		}
+	}
+	return text.String()
+}
+
+func TestNoFleetStopsProgressing(t *testing.T) {
+	for name, shape := range map[string]struct{ stationCount, stageCount int }{
+		"one station":              {1, 1},
+		"three stations":           {3, 1},
+		"two stages":               {1, 2},
+		"three stages":             {1, 3},
+		"two stations, two stages": {2, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := *firstSeed; seed < *firstSeed+*fleetCount; seed++ {
+				policyName := progressPolicyNames[seed%uint64(len(progressPolicyNames))]
+				r := newRandomFleet(newTestFleet(t, policyName), seed, shape.stationCount, shape.stageCount)
+				for range 2 * (shape.stageCount + 1) { // every node hears of every other
+					r.runRound()
+				}
+				r.runFaults()
+				if stuck := r.listStuckFiles(); len(stuck) > 0 && !r.hasOverrunFleet() {
+					t.Errorf("seed %d, policy %s: %d of %d files are stuck%s", seed, policyName, len(stuck), len(r.headers), r.describeState())
+				}
+			}
+		})
+	}
+}

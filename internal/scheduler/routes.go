@@ -1,0 +1,200 @@
+package scheduler
+
+import (
+	"math"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+)
+
+// minSilenceSeconds is the shortest time without news after which admission stops counting on a
+// node or on a link.
+const minSilenceSeconds = 14 * 24 * 3600
+
+// getSilenceLimit returns that time for the author of profile. It is longer for a node whose
+// contacts are rare.
+func getSilenceLimit(profile *custody.Profile) fleet.Time {
+	limit := fleet.Time(minSilenceSeconds)
+	for i := 1; i < len(profile.Visits); i++ {
+		limit = max(limit, 2*(profile.Visits[i].Start-profile.Visits[i-1].Start))
+	}
+	return limit
+}
+
+// routeMap is what the profiles say about the fleet's disks and about who meets whom.
+type routeMap struct {
+	scheduler *Scheduler
+	now       fleet.Time
+
+	stations []fleet.NodeID
+	// relayQuotas ascend.
+	relayQuotas    []int64
+	baseQuotaBytes int64
+	// minQuotaBytes is the size up to which a file fits every known node.
+	minQuotaBytes int64
+
+	// graph is nil until a file exceeds minQuotaBytes.
+	graph *routeGraph
+}
+
+// routeGraph has the relays that are in service and not silent, and their recent links.
+type routeGraph struct {
+	quotaBytes map[fleet.NodeID]int64
+	neighbors  map[fleet.NodeID][]fleet.NodeID
+	// maxWholeBytes is the size of the largest file that can travel whole from a node to the base.
+	// It lacks the nodes that have no known route.
+	maxWholeBytes map[fleet.NodeID]int64
+}
+
+// getRoutes returns the route map, which is valid until a profile or a mark changes.
+func (s *Scheduler) getRoutes(now fleet.Time) *routeMap {
+	if s.routes != nil {
+		return s.routes
+	}
+	routes := &routeMap{scheduler: s, now: now, baseQuotaBytes: math.MaxInt64}
+	for id, profile := range s.ledger.Profiles() {
+		switch {
+		case profile.Role == fleet.RoleStation:
+			routes.stations = append(routes.stations, id)
+		case profile.Role == fleet.RoleRelay:
+			routes.relayQuotas = append(routes.relayQuotas, profile.Usage.QuotaBytes)
+		case profile.Usage.QuotaBytes > 0:
+			routes.baseQuotaBytes = profile.Usage.QuotaBytes
+		}
+	}
+	slices.Sort(routes.relayQuotas)
+	routes.minQuotaBytes = routes.baseQuotaBytes
+	if len(routes.relayQuotas) > 0 {
+		routes.minQuotaBytes = min(routes.minQuotaBytes, routes.relayQuotas[0])
+	}
+	s.routes = routes
+	return routes
+}
+
+// invalidateRoutes is called when a profile or a mark has changed.
+func (s *Scheduler) invalidateRoutes() { s.routes = nil }
+
+func (r *routeMap) getGraph() *routeGraph {
+	if r.graph != nil {
+		return r.graph
+	}
+	s := r.scheduler
+	g := &routeGraph{quotaBytes: map[fleet.NodeID]int64{}, neighbors: map[fleet.NodeID][]fleet.NodeID{}}
+	for id, profile := range s.ledger.Profiles() {
+		limit := getSilenceLimit(profile)
+		if profile.Role != fleet.RoleRelay || !s.isInService(id) || r.now-s.getLastReportTime(id, r.now) > limit {
+			continue
+		}
+		g.quotaBytes[id] = profile.Usage.QuotaBytes
+		for _, visit := range profile.Visits {
+			if isOpen := visit.LinkBytes == 0; isOpen || profile.Time-visit.End() <= limit {
+				g.addLink(id, visit.Peer)
+			}
+		}
+	}
+	g.computeMaxWholeBytes(s.baseID)
+	r.graph = g
+	return g
+}
+
+// getLastReportTime returns when node was last known to work. This node's own contacts count too,
+// because they do not depend on the other node's clock.
+func (s *Scheduler) getLastReportTime(node fleet.NodeID, now fleet.Time) fleet.Time {
+	reportTime := s.GetNewsTime(node, now)
+	if visit := s.findVisit(node); visit != nil {
+		reportTime = max(reportTime, visit.End())
+	}
+	return reportTime
+}
+
+func (g *routeGraph) addLink(relay, peer fleet.NodeID) {
+	if !slices.Contains(g.neighbors[relay], peer) {
+		g.neighbors[relay] = append(g.neighbors[relay], peer)
+		g.neighbors[peer] = append(g.neighbors[peer], relay)
+	}
+}
+
+// computeMaxWholeBytes is a widest-path search from the base, in which only relays forward.
+func (g *routeGraph) computeMaxWholeBytes(base fleet.NodeID) {
+	g.maxWholeBytes = map[fleet.NodeID]int64{base: math.MaxInt64}
+	for queue := []fleet.NodeID{base}; len(queue) > 0; queue = queue[1:] {
+		for _, neighbor := range g.neighbors[queue[0]] {
+			sizeBytes := g.maxWholeBytes[queue[0]]
+			quotaBytes, isRelay := g.quotaBytes[neighbor]
+			if isRelay {
+				sizeBytes = min(sizeBytes, quotaBytes)
+			}
+			if knownBytes, isKnown := g.maxWholeBytes[neighbor]; isKnown && knownBytes >= sizeBytes {
+				continue
+			}
+			g.maxWholeBytes[neighbor] = sizeBytes
+			if isRelay {
+				queue = append(queue, neighbor)
+			}
+		}
+	}
+}
+
+// findPath returns the relays of a shortest route from source to base on which each satisfies
+// isUsable, or nil if there is none.
+func (g *routeGraph) findPath(source, base fleet.NodeID, isUsable func(fleet.NodeID) bool) (path []fleet.NodeID) {
+	previous := map[fleet.NodeID]fleet.NodeID{}
+	for queue := []fleet.NodeID{source}; len(queue) > 0; queue = queue[1:] {
+		for _, neighbor := range g.neighbors[queue[0]] {
+			if neighbor == base {
+				for relay := queue[0]; relay != source; relay = previous[relay] {
+					path = append(path, relay)
+				}
+				return path
+			}
+			_, isRelay := g.quotaBytes[neighbor]
+			if _, isVisited := previous[neighbor]; isRelay && !isVisited && isUsable(neighbor) {
+				previous[neighbor] = queue[0]
+				queue = append(queue, neighbor)
+			}
+		}
+	}
+	return nil
+}
+
+// mayTravelWhole is false if sizeBytes exceed the base's quota, or if node has known routes to the
+// base and each includes a relay that is too small. A new fleet, which knows no route, sends everything.
+func (r *routeMap) mayTravelWhole(node fleet.NodeID, sizeBytes int64) bool {
+	if sizeBytes <= r.minQuotaBytes {
+		return true
+	}
+	_, hasRoute := r.getGraph().maxWholeBytes[node]
+	return r.hasWholeRoute(node, sizeBytes) || !hasRoute && sizeBytes <= r.baseQuotaBytes
+}
+
+// hasWholeRoute reports whether sizeBytes fit the base and every relay of a known route from node.
+func (r *routeMap) hasWholeRoute(node fleet.NodeID, sizeBytes int64) bool {
+	return sizeBytes <= min(r.baseQuotaBytes, r.getGraph().maxWholeBytes[node])
+}
+
+// IsPeerCloser reports whether the peer has a shorter known path to the base than this node.
+func (c *Contact) IsPeerCloser() bool {
+	return c.scheduler.isCloser(c.peer.ID, c.scheduler.config.Self)
+}
+
+// isCloser reports whether relay has a shorter known path to the base than other.
+func (s *Scheduler) isCloser(relay, other fleet.NodeID) bool {
+	hopCount, otherHopCount := s.GetHopCount(relay), s.GetHopCount(other)
+	return hopCount > 0 && (otherHopCount == 0 || hopCount < otherHopCount)
+}
+
+// isShuttle reports whether the relay with these visits, the last of which is to station, has met the
+// base since it met that station before. It can then complete and deliver that station's files by itself.
+func isShuttle(visits []custody.Visit, station fleet.NodeID) bool {
+	stationVisitCount := 0
+	for _, visit := range slices.Backward(visits) {
+		if visit.Peer == station {
+			stationVisitCount++
+		}
+		if isBaseVisit(visit) {
+			return stationVisitCount <= 1
+		}
+	}
+	return false
+}

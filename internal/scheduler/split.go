@@ -1,0 +1,244 @@
+package scheduler
+
+import (
+	"maps"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+)
+
+const (
+	// splitReserveDivisor sets the share of a relay's quota that a split file leaves to other files.
+	splitReserveDivisor = 8
+	// maxSplitRedundancy limits the indexes of a split file that have a route, as a multiple of k.
+	maxSplitRedundancy = 3
+)
+
+// countCarriablePieces returns how many pieces of a file an empty relay takes: all requiredCount if
+// they fit, and otherwise those that fit outside its reserve.
+func countCarriablePieces(requiredCount int, pieceBytes, quotaBytes int64) int {
+	if int64(requiredCount)*pieceBytes <= quotaBytes {
+		return requiredCount
+	}
+	return int(getSplitShare(quotaBytes) / pieceBytes)
+}
+
+func getSplitShare(quotaBytes int64) int64 { return quotaBytes - quotaBytes/splitReserveDivisor }
+
+// getActiveSplit returns the split of a file if relays may take its pieces, and otherwise nil.
+func (s *Scheduler) getActiveSplit(id manifest.FileID, now fleet.Time) *custody.Split {
+	if claims := s.getCurrentClaims(id.Station, now); claims != nil && claims.Split.State == custody.SplitActive && claims.Split.ID == id {
+		return &claims.Split
+	}
+	return nil
+}
+
+// advanceSplit returns the next state of a station's split. candidates cannot travel whole.
+func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fleet.Time) custody.Split {
+	f := s.inventory.find(split.ID)
+	if f != nil && (split.State == custody.SplitActive || split.State == custody.SplitSuspended) {
+		if assignments, isComplete := s.assignIndexes(f, split.Assignments, 0, now); isComplete {
+			split.State, split.Assignments = custody.SplitActive, assignments
+			return split
+		}
+		if len(s.Describe(f.ID).Holders) > 0 {
+			split.State = custody.SplitSuspended
+			return split
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *File) int { return a.getClaim().Compare(b.getClaim()) })
+	for _, f := range candidates {
+		assignments, isComplete := s.assignIndexes(f, nil, 0, now)
+		if !isComplete {
+			continue
+		}
+		request := custody.Claim{ID: f.ID, Time: now, SizeBytes: f.estimatePieceBytes()}
+		if split.State == custody.SplitRequested && split.ID == f.ID {
+			request.Time = min(split.Time, now)
+		}
+		// A relay that has not reported since the request may be lost.
+		confirmed, isComplete := s.assignIndexes(f, nil, request.Time, now)
+		if isComplete && s.isFirstRequest(request, now) && (s.areRoutesDirect(confirmed) || !s.hasOlderClaim(request, now)) {
+			assignments, _ = s.assignIndexes(f, confirmed, 0, now)
+			return custody.Split{State: custody.SplitActive, Claim: request, K: f.K, Assignments: assignments}
+		}
+		return custody.Split{State: custody.SplitRequested, Claim: request, K: f.K, Assignments: assignments}
+	}
+	return custody.Split{}
+}
+
+// isFirstRequest is Lamport's mutual exclusion among the stations that share a relay: each of the
+// others has reported since request, and has neither an older request nor a split under way.
+func (s *Scheduler) isFirstRequest(request custody.Claim, now fleet.Time) bool {
+	for _, station := range s.getRoutes(now).stations {
+		profile := s.ledger.GetProfile(station)
+		if station == s.config.Self || now-profile.Time > getSilenceLimit(profile) || !s.sharesRelayWith(station) {
+			continue
+		}
+		if profile.Time <= request.Time {
+			return false
+		}
+		claims := s.ledger.GetClaims(station)
+		if claims != nil && claims.Split.State != custody.SplitNone && (claims.Split.State != custody.SplitRequested || claims.Split.Compare(request) < 0) {
+			return false
+		}
+	}
+	return true
+}
+
+// areRoutesDirect reports whether every relay in assignments meets this station and the base, and so
+// gets rid of its other files without help.
+func (s *Scheduler) areRoutesDirect(assignments []custody.Assignment) bool {
+	return !slices.ContainsFunc(assignments, func(assignment custody.Assignment) bool {
+		neighbors := s.routes.getGraph().neighbors[assignment.Relay]
+		return !slices.Contains(neighbors, s.config.Self) || !slices.Contains(neighbors, s.baseID)
+	})
+}
+
+// hasOlderClaim reports whether any station has a file that can travel whole and precedes request.
+func (s *Scheduler) hasOlderClaim(request custody.Claim, now fleet.Time) bool {
+	claims := s.claims.listClaims()
+	for _, station := range s.getRoutes(now).stations {
+		if other := s.getCurrentClaims(station, now); other != nil && station != s.config.Self {
+			claims = append(claims, other.Files...)
+		}
+	}
+	return slices.ContainsFunc(claims, func(claim custody.Claim) bool { return claim.Compare(request) < 0 })
+}
+
+// sharesRelayWith reports whether a chain of relays connects this station to another one.
+func (s *Scheduler) sharesRelayWith(station fleet.NodeID) bool {
+	return s.routes.getGraph().findPath(s.config.Self, station, func(fleet.NodeID) bool { return true }) != nil
+}
+
+// assignIndexes gives indexes of f a route each, over the relays that have reported since
+// minReportTime, and assigns the index to every relay on its route. It keeps the previous assignments
+// and what relays hold, because a relay cannot give a piece back. isComplete reports whether the
+// routed indexes complete the file at the base.
+func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minReportTime, now fleet.Time) (assignments []custody.Assignment, isComplete bool) {
+	routes := s.getRoutes(now)
+	if f.getClaim().SizeBytes > routes.baseQuotaBytes {
+		return nil, false
+	}
+	graph, base := routes.getGraph(), s.GetBaseHolding(f.ID)
+	indexesByRelay := map[fleet.NodeID]piece.IndexSet{}
+	var used piece.IndexSet
+	isGone := func(relay fleet.NodeID) bool { return graph.quotaBytes[relay] == 0 }
+	var broken piece.IndexSet // assignments of these indexes would only waste the remaining disks
+	for _, assignment := range previous {
+		if isGone(assignment.Relay) {
+			broken = broken.Union(assignment.Indexes)
+		}
+	}
+	for _, assignment := range previous {
+		if kept := assignment.Indexes.Subtract(broken); !kept.IsEmpty() {
+			indexesByRelay[assignment.Relay] = kept
+			used = used.Union(kept)
+		}
+	}
+	for holder := range s.publishedHolders(f.ID) {
+		if !isGone(holder.ID) {
+			indexesByRelay[holder.ID] = indexesByRelay[holder.ID].Union(holder.Indexes)
+			used = used.Union(holder.Indexes)
+		}
+	}
+
+	routed := base.Indexes
+	routeIndex := func(index uint8) bool {
+		isAssigned := func(relay fleet.NodeID) bool {
+			return indexesByRelay[relay].Contains(index) && s.getLastReportTime(relay, now) >= minReportTime
+		}
+		hasRoom := func(relay fleet.NodeID) bool {
+			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), graph.quotaBytes[relay])
+			return indexesByRelay[relay].Len() < carriableCount && s.getLastReportTime(relay, now) >= minReportTime
+		}
+		path := graph.findPath(s.config.Self, s.baseID, isAssigned)
+		if path == nil {
+			path = graph.findPath(s.config.Self, s.baseID, func(relay fleet.NodeID) bool { return isAssigned(relay) || hasRoom(relay) })
+		}
+		for _, relay := range path {
+			indexesByRelay[relay] = indexesByRelay[relay].Union(piece.NewIndexSet(index))
+			routed.Add(index)
+		}
+		return path != nil
+	}
+	for index := range used.Subtract(base.Indexes).All() {
+		routeIndex(index)
+	}
+	for index := range allIndexes.Subtract(used).Subtract(base.Indexes).All() {
+		if routed.Len() >= maxSplitRedundancy*int(f.K) || !routeIndex(index) {
+			break
+		}
+	}
+
+	for _, relay := range slices.Sorted(maps.Keys(indexesByRelay)) {
+		assignments = append(assignments, custody.Assignment{Relay: relay, Indexes: indexesByRelay[relay]})
+	}
+	return assignments, base.CountMissing(f.K, routed) <= 0 && len(assignments) <= custody.MaxClaimCount
+}
+
+// selectPermitted returns the indexes of f that the peer can be rid of again, as far as this node knows.
+func (c *Contact) selectPermitted(f *File) piece.IndexSet {
+	if c.peer.Role != fleet.RoleRelay {
+		return f.Indexes
+	}
+	s, sizeBytes := c.scheduler, f.getClaim().SizeBytes
+	routes, fitsPeer := s.getRoutes(c.now), sizeBytes <= c.peerUsage.QuotaBytes
+	split, remainingBytes := s.getActiveSplit(f.ID, c.now), c.space.freeBytes-sizeBytes
+	switch {
+	case split != nil && !split.GetAssignedIndexes(c.peer.ID).IsEmpty():
+		c.space.awaitsClaims = true
+		return split.GetAssignedIndexes(c.peer.ID)
+	case fitsPeer && (routes.mayTravelWhole(f.ID.Station, sizeBytes) || routes.hasWholeRoute(c.peer.ID, sizeBytes)):
+		return f.Indexes
+	case sizeBytes > routes.baseQuotaBytes && remainingBytes >= sizeBytes, remainingBytes >= getSplitShare(c.peerUsage.QuotaBytes):
+		return f.Indexes // the copy protects f, and leaves room for the files that can be delivered
+	case !fitsPeer && s.config.Role == fleet.RoleRelay && s.getCurrentClaims(f.ID.Station, c.now) == nil && c.IsPeerCloser():
+		return f.Indexes // the station is silent or runs an earlier release, so it assigns nothing
+	}
+	c.space.awaitsClaims = true
+	return piece.IndexSet{}
+}
+
+// Obstacle is the reason for which a station holds a file back.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	ObstacleNone           Obstacle = iota
+	ObstacleBaseTooSmall            // the file exceeds the base's quota
+	ObstacleRelaysTooSmall          // the known relays together cannot carry the file
+	ObstacleSplitPending            // the file waits for its turn to be divided among relays
+)
+
+// FindObstacle returns what keeps a station from sending f.
+func (s *Scheduler) FindObstacle(f *File, now fleet.Time) Obstacle {
+	routes, sizeBytes := s.getRoutes(now), f.getClaim().SizeBytes
+	fitsSomeRelay := len(routes.relayQuotas) == 0 || sizeBytes <= routes.relayQuotas[len(routes.relayQuotas)-1]
+	switch {
+	case sizeBytes > routes.baseQuotaBytes:
+		return ObstacleBaseTooSmall
+	case fitsSomeRelay && routes.mayTravelWhole(s.config.Self, sizeBytes), s.getActiveSplit(f.ID, now) != nil, s.IsConnected(s.baseID):
+		return ObstacleNone
+	}
+	if _, isComplete := s.assignIndexes(f, nil, 0, now); !isComplete || s.claims.split.State == custody.SplitSuspended {
+		return ObstacleRelaysTooSmall
+	}
+	return ObstacleSplitPending
+}
+
+// ListOversizeFiles returns a station's files that cannot be delivered until the fleet has more space.
+func (s *Scheduler) ListOversizeFiles(now fleet.Time) (files []*File) {
+	if s.config.Role != fleet.RoleStation || s.inventory.maxFileBytes <= s.getRoutes(now).minQuotaBytes {
+		return nil
+	}
+	for f := range s.inventory.all {
+		if obstacle := s.FindObstacle(f, now); obstacle == ObstacleBaseTooSmall || obstacle == ObstacleRelaysTooSmall {
+			files = append(files, f)
+		}
+	}
+	return files
+}
