@@ -28,16 +28,17 @@ func newScenarioGenerateCommand() *cobra.Command {
 		Short: "Generate a scenario from a preset or a fleet description",
 		Long: `Write a scenario into OUTPUT_DIRECTORY, which must be new or empty. The output
 depends only on the description and the seed. 'courier scenario presets' lists the
-presets, and prints one as a description to edit.`,
+presets, and prints one as a description to edit. With "random" and "random-wide"
+the seed also determines the structure of the fleet, so they have no description.`,
 		Example:   "  courier scenario generate govan govan --seed 7\n  courier scenario generate fleet.toml season",
 		Args:      cobra.ExactArgs(2),
 		ValidArgs: generator.ListPresets(),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			description, err := generator.LoadDescription(arguments[0])
+			generate, err := generator.Find(arguments[0])
 			if err != nil {
 				return err
 			}
-			return saveScenario(command, generator.Generate(description, seed), arguments[1])
+			return saveScenario(command, generate(seed), arguments[1])
 		},
 	}
 	command.Flags().Uint32Var(&seed, "seed", 1, "seed `N` of the movements, losses and files")
@@ -67,6 +68,9 @@ func newScenarioPresetsCommand() *cobra.Command {
 					return err
 				}
 				rows = append(rows, []string{name, description.Summary})
+			}
+			for _, family := range generator.Families {
+				rows = append(rows, []string{family.Name, family.Summary})
 			}
 			return printRows(command, rows)
 		},

@@ -17,18 +17,17 @@ const (
 	dropoutAwayDays   = 4
 )
 
-// generateContacts makes each relay talk to the station or the base on arrival and before departure,
+// generateContacts makes each relay talk to the node in fixedNodes of a site on arrival and before departure,
 // and elsewhere to some of the relays that are parked at the site when it arrives.
-func (g *generator) generateContacts(station int, visits []visit) {
+func (g *generator) generateContacts(fixedNodes map[string]int, visits []visit) {
 	slices.SortStableFunc(visits, func(a, b visit) int { return cmp.Compare(a.start, b.start) })
-	endpoints := map[string]int{stationSite: station, baseSite: baseIndex}
 	parked := map[string][]visit{}
 	for _, v := range visits {
 		kind := g.scenario.Nodes[v.relay].Kind
-		if endpoint, exists := endpoints[v.site]; exists {
-			g.addContact(v.start, endpoint, v.relay, kind)
+		if endpoint, exists := fixedNodes[v.site]; exists {
+			g.addContact(v.random, v.start, endpoint, v.relay, kind)
 			if v.end-v.start > scenario.Hour {
-				g.addContact(v.end-departureLeadSeconds, endpoint, v.relay, kind)
+				g.addContact(v.random, v.end-departureLeadSeconds, endpoint, v.relay, kind)
 			}
 			continue
 		}
@@ -37,25 +36,35 @@ func (g *generator) generateContacts(station int, visits []visit) {
 			peerCount = 5
 		}
 		present := slices.DeleteFunc(parked[v.site], func(other visit) bool { return other.end <= v.start+departureLeadSeconds })
-		for _, other := range drawSample(g.random, present, min(len(present), peerCount)) {
-			g.addContact(v.start, v.relay, other.relay, kind)
+		// Each pair has its own stream, so that one more parked relay displaces at most one peer.
+		peers := slices.Clone(present)
+		for i := range peers {
+			peers[i].random = v.random.deriveStream(peers[i].random.key)
+		}
+		slices.SortFunc(peers, func(a, b visit) int { return cmp.Compare(a.random.key, b.random.key) })
+		for _, other := range peers[:min(len(peers), peerCount)] {
+			g.addContact(other.random, v.start, v.relay, other.relay, kind)
 		}
 		parked[v.site] = append(present, v)
 	}
 }
 
-func (g *generator) addContact(startSeconds float64, nodeA, nodeB int, kind string) {
-	vehicle, roundTrips := g.Vehicles[kind], []float64{3, 5, 10, 30}
-	rate := g.random.drawUniform(vehicle.MbitPerSecond[0], vehicle.MbitPerSecond[1]) * g.RateFactor
-	durationSeconds := g.random.drawUniform(vehicle.WindowMinutes[0], vehicle.WindowMinutes[1]) * scenario.Minute
+func (g *generator) addContact(r *random, startSeconds float64, nodeA, nodeB int, kind string) {
+	vehicle := g.Vehicles[kind]
+	rate := r.drawUniform(vehicle.MbitPerSecond[0], vehicle.MbitPerSecond[1]) * g.RateFactor
+	durationSeconds := r.drawUniform(vehicle.WindowMinutes[0], vehicle.WindowMinutes[1]) * scenario.Minute
 	g.scenario.Contacts = append(g.scenario.Contacts, scenario.Contact{
 		StartSeconds:    math.RoundToEven(startSeconds),
 		EndSeconds:      math.RoundToEven(startSeconds) + math.RoundToEven(durationSeconds),
 		NodeA:           nodeA,
 		NodeB:           nodeB,
-		MbitPerSecond:   max(math.RoundToEven(rate*1000)/1000, minMbitPerSecond),
-		RTTMilliseconds: roundTrips[g.random.drawIndex(len(roundTrips))],
+		MbitPerSecond:   roundRate(rate),
+		RTTMilliseconds: drawChoice[float64](r, 3, 5, 10, 30),
 	})
+}
+
+func roundRate(mbitPerSecond float64) float64 {
+	return max(math.Round(mbitPerSecond*1000)/1000, minMbitPerSecond)
 }
 
 func (g *generator) sortContacts() {
@@ -94,18 +103,26 @@ func (g *generator) removeImpossibleContacts() {
 	if len(g.BlackoutDays) > 0 {
 		excluded = append(excluded, interval{g.BlackoutDays[0] * scenario.Day, g.BlackoutDays[1] * scenario.Day})
 	}
-	latest := map[[2]int]interval{}
 	g.scenario.Contacts = slices.DeleteFunc(g.scenario.Contacts, func(c scenario.Contact) bool {
-		window := interval{c.StartSeconds, c.EndSeconds}
+		period := interval{c.StartSeconds, c.EndSeconds}
 		for _, node := range c.Pair() {
-			if window.overlaps(g.silences[node]) || slices.ContainsFunc(g.storms[g.scenario.Nodes[node].Kind], window.overlaps) {
+			if period.overlaps(g.silences[node]) || slices.ContainsFunc(g.storms[g.scenario.Nodes[node].Kind], period.overlaps) {
 				return true
 			}
 		}
-		if slices.ContainsFunc(excluded, window.overlaps) || window.overlaps(latest[c.Pair()]) {
+		return slices.ContainsFunc(excluded, period.overlaps)
+	})
+	g.scenario.Contacts = removeOverlaps(g.scenario.Contacts)
+}
+
+// removeOverlaps removes each of contacts, which ascend by start, that overlaps an earlier one of the same pair.
+func removeOverlaps(contacts []scenario.Contact) []scenario.Contact {
+	endSeconds := map[[2]int]float64{}
+	return slices.DeleteFunc(contacts, func(c scenario.Contact) bool {
+		if c.StartSeconds < endSeconds[c.Pair()] {
 			return true
 		}
-		latest[c.Pair()] = window
+		endSeconds[c.Pair()] = c.EndSeconds
 		return false
 	})
 }

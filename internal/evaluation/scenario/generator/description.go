@@ -48,6 +48,7 @@ type Description struct {
 	SiteKilometres map[string]float64 `toml:"site_km"`
 	Vehicles       map[string]Vehicle `toml:"vehicles"`
 	Groups         []Group            `toml:"groups"`
+	Depots         []Depot            `toml:"depots"`
 	Weather        []Weather          `toml:"weather"`
 }
 
@@ -61,7 +62,7 @@ type Vehicle struct {
 	OperatingHours []float64 `toml:"operating_hours"`
 }
 
-// Group is Count relays of each station that shuttle along one route.
+// Group is Count relays of each station that travel along one route.
 type Group struct {
 	Kind  string   `toml:"kind"`
 	Count int      `toml:"count"`
@@ -72,9 +73,22 @@ type Group struct {
 	ConvoySize int `toml:"convoy_size"`
 	// IsShared makes the relays alternate between their station and the next, changing at the base.
 	IsShared bool `toml:"shared"`
+	// DepartureHours, if set, are the hours of the day at which the relays leave the first site of the route.
+	DepartureHours []float64 `toml:"departure_hours"`
+	// IsCircuit makes the relays go from the last site of the route straight to the first, which takes
+	// ReturnDays longer than the distance does.
+	IsCircuit  bool    `toml:"circuit"`
+	ReturnDays float64 `toml:"return_days"`
 	// NewRoute replaces Route at the first common site after ChangeDay.
 	NewRoute  []string `toml:"new_route"`
 	ChangeDay float64  `toml:"change_day"`
+}
+
+// Depot is a relay that stays at a site.
+type Depot struct {
+	Site string `toml:"site"`
+	// DiskBytes, if set, overrides Description.RelayBytes.
+	DiskBytes config.Size `toml:"disk_bytes"`
 }
 
 // Weather is a series of storms, in which no vehicle of Kinds departs or has a contact.

@@ -17,10 +17,10 @@ const (
 )
 
 // drawSizes returns fileCount log-normal sizes from minBytes to maxBytes whose sum is near totalBytes.
-func (r *random) drawSizes(fileCount int, totalBytes, minBytes, maxBytes float64) []float64 {
+func (r *random) drawSizes(fileCount int, sigma, totalBytes, minBytes, maxBytes float64) []float64 {
 	sizes := make([]float64, fileCount)
 	for i := range sizes {
-		sizes[i] = r.drawLogNormal(fileSizeSigma)
+		sizes[i] = r.drawLogNormal(sigma)
 	}
 	const normalizationCount = 10
 	for range normalizationCount {
@@ -38,7 +38,7 @@ func (r *random) drawSizes(fileCount int, totalBytes, minBytes, maxBytes float64
 // drawFile returns the file at index among those of one directory.
 func (r *random) drawFile(station int, seconds, sizeBytes float64, directory string, index int) scenario.File {
 	priority, instrument := scenario.PriorityNormal, "seismic"
-	if sizeBytes < smallFileBytes && r.drawFraction() < urgentShare {
+	if sizeBytes < smallFileBytes && r.drawEvent(urgentShare) {
 		priority = scenario.PriorityUrgent
 	}
 	if sizeBytes > smallFileBytes {
@@ -55,17 +55,17 @@ func (r *random) drawFile(station int, seconds, sizeBytes float64, directory str
 	}
 }
 
-func (g *generator) generateFiles(station int) {
+func (g *generator) generateFiles(station int, r *random) {
 	for day := range g.OfferedDays {
-		sizes := g.random.drawSizes(g.FilesPerDay, float64(g.BytesPerDay), float64(g.MinFileBytes), float64(g.MaxFileBytes))
-		burstSeconds, directory := g.random.drawUniform(0, scenario.Day-scenario.Hour), fmt.Sprintf("day-%03d", day)
+		sizes := r.drawSizes(g.FilesPerDay, fileSizeSigma, float64(g.BytesPerDay), float64(g.MinFileBytes), float64(g.MaxFileBytes))
+		burstSeconds, directory := r.drawUniform(0, scenario.Day-scenario.Hour), fmt.Sprintf("day-%03d", day)
 		for index, sizeBytes := range sizes {
 			startSeconds, spanSeconds := 0.0, scenario.Day
-			if g.random.drawFraction() < burstShare {
+			if r.drawEvent(burstShare) {
 				startSeconds, spanSeconds = burstSeconds, scenario.Hour
 			}
-			seconds := math.RoundToEven(float64(day)*scenario.Day + startSeconds + g.random.drawUniform(0, spanSeconds))
-			g.scenario.Files = append(g.scenario.Files, g.random.drawFile(station, seconds, sizeBytes, directory, index))
+			seconds := math.RoundToEven(float64(day)*scenario.Day + startSeconds + r.drawUniform(0, spanSeconds))
+			g.scenario.Files = append(g.scenario.Files, r.drawFile(station, seconds, sizeBytes, directory, index))
 		}
 	}
 }
@@ -80,9 +80,9 @@ type Workload struct {
 // GenerateFiles returns the files of w for one station, in no particular order. As in the reference
 // workload, sizes are from 1/40 to 100 times their mean.
 func (w Workload) GenerateFiles(station int, seed uint32) []scenario.File {
-	r, meanBytes := newRandom(seed, uint32(station)), float64(max(w.TotalBytes, 1))/float64(w.FileCount)
+	r, meanBytes := newRandom(seed, station), float64(max(w.TotalBytes, 1))/float64(w.FileCount)
 	files := make([]scenario.File, w.FileCount)
-	for index, sizeBytes := range r.drawSizes(w.FileCount, float64(w.TotalBytes), meanBytes/40, meanBytes*100) {
+	for index, sizeBytes := range r.drawSizes(w.FileCount, fileSizeSigma, float64(w.TotalBytes), meanBytes/40, meanBytes*100) {
 		seconds := math.Round(r.drawUniform(w.StartSeconds, w.EndSeconds)*1000) / 1000
 		files[index] = r.drawFile(station, seconds, sizeBytes, "imported", index)
 	}

@@ -1,8 +1,7 @@
-// Package generator creates scenarios from a description of a fleet and its workload.
+// Package generator creates scenarios, from a [Description] of a fleet or by drawing one from a [Family].
 //
-// Relays shuttle along routes between a station, intermediate sites and the base. Each station has its
-// own copy of the intermediate sites. The output depends only on the description and the seed, and the
-// order of random draws is part of that contract: it keeps the reference scenarios unchanged.
+// Relays travel along routes between a station, intermediate sites and the base. The output depends only
+// on the description or family, and on the seed.
 package generator
 
 import (
@@ -18,6 +17,7 @@ const (
 	baseName, stationName = "kessock", "govan"
 	baseSite, stationSite = "base", "station"
 	baseIndex             = 0
+	depotKind             = "depot"
 
 	// Relays start this many days before time 0, so that the fleet is dispersed by then.
 	minWarmUpDays, maxWarmUpDays = 10, 17
@@ -55,8 +55,12 @@ func Generate(d *Description, seed uint32) *scenario.Scenario {
 		}
 		station := g.addNode(name, scenario.RoleStation, "", int64(d.StationBytes))
 		g.generateRelays(region, false)
-		g.generateContacts(station, g.visits[region])
-		g.generateFiles(station)
+		fixedNodes := map[string]int{stationSite: station, baseSite: baseIndex}
+		for _, depot := range d.Depots {
+			fixedNodes[depot.Site] = g.addNode("at-"+depot.Site+getRegionSuffix(region), scenario.RoleRelay, depotKind, int64(cmp.Or(depot.DiskBytes, d.RelayBytes)))
+		}
+		g.generateContacts(fixedNodes, g.visits[region])
+		g.generateFiles(station, g.random.deriveStream("files", region))
 	}
 	g.sortContacts()
 	g.applyDropout()
@@ -70,19 +74,38 @@ func (g *generator) addNode(name string, role scenario.Role, kind string, diskBy
 	return len(g.scenario.Nodes) - 1
 }
 
+// getRegionSuffix distinguishes the names of the relays of each station after the first.
+func getRegionSuffix(region int) string {
+	if region == 0 {
+		return ""
+	}
+	return fmt.Sprint("-s", region+1)
+}
+
+// generateRelays identifies each vehicle's random stream by the kind and route of its group, and by its
+// number in that group. Adding a vehicle or a group therefore changes no other vehicle's trips.
 func (g *generator) generateRelays(region int, isShared bool) {
-	for _, group := range g.Groups {
+	groupCounts := map[string]int{}
+	for groupIndex, group := range g.Groups {
 		if group.IsShared != isShared {
 			continue
 		}
+		class := fmt.Sprintln(region, isShared, group.Kind, group.Route)
+		groupCounts[class]++
 		var convoyVisits []visit
 		for member := range group.Count {
-			startSeconds := -g.random.drawUniform(minWarmUpDays, maxWarmUpDays) * scenario.Day
+			r := g.random.deriveStream(class, groupCounts[class], member)
+			startSeconds := -r.drawUniform(minWarmUpDays, maxWarmUpDays) * scenario.Day
 			if group.ConvoySize > 1 && member%group.ConvoySize == 0 {
-				convoyVisits = g.generateVisits(group, region, interval{startSeconds, g.endSeconds})
+				convoyVisits = g.generateVisits(r, group, region, interval{startSeconds, g.endSeconds})
 			}
-			for startSeconds < g.endSeconds {
-				startSeconds = g.generateRelay(group, region, startSeconds, convoyVisits) + g.ReplacementDays*scenario.Day
+			for replacement := 0; startSeconds < g.endSeconds; replacement++ {
+				name := fmt.Sprintf("%s-%d-%02d%s", group.Kind, groupIndex+1, member+1, getRegionSuffix(region))
+				if replacement > 0 {
+					name += fmt.Sprint("-r", replacement)
+				}
+				lossSeconds := g.generateRelay(r.deriveStream(replacement), name, group, region, startSeconds, convoyVisits)
+				startSeconds = lossSeconds + g.ReplacementDays*scenario.Day
 			}
 		}
 	}
@@ -90,18 +113,17 @@ func (g *generator) generateRelays(region int, isShared bool) {
 
 // generateRelay adds a relay that follows convoyVisits, or travels alone if that is nil, and returns
 // the time at which it is lost.
-func (g *generator) generateRelay(group Group, region int, startSeconds float64, convoyVisits []visit) float64 {
-	name := fmt.Sprintf("%s-%03d", group.Kind, len(g.scenario.Nodes))
+func (g *generator) generateRelay(r *random, name string, group Group, region int, startSeconds float64, convoyVisits []visit) float64 {
 	relay := g.addNode(name, scenario.RoleRelay, group.Kind, int64(cmp.Or(group.DiskBytes, g.RelayBytes)))
-	lossSeconds := max(startSeconds, 0) + g.random.drawExponential(g.WeeklyLoss/(7*scenario.Day))
+	lossSeconds := max(startSeconds, 0) + r.drawExponential(7*scenario.Day/g.WeeklyLoss)
 	life := interval{startSeconds, min(lossSeconds, g.endSeconds)}
 
 	visits := slices.DeleteFunc(slices.Clone(convoyVisits), func(v visit) bool { return !life.contains(v.start) })
 	if convoyVisits == nil {
-		visits = g.generateVisits(group, region, life)
+		visits = g.generateVisits(r, group, region, life)
 	}
-	for _, v := range visits {
-		v.relay = relay
+	for index, v := range visits {
+		v.relay, v.random = relay, r.deriveStream("visit", index)
 		g.visits[v.region] = append(g.visits[v.region], v)
 	}
 	if lossSeconds < g.endSeconds {
@@ -115,8 +137,13 @@ func (g *generator) destroyRelay(relay int, seconds float64) {
 	g.scenario.Faults = append(g.scenario.Faults, scenario.Fault{TimeSeconds: math.Ceil(seconds), Node: relay, Kind: scenario.FaultDestroy})
 }
 
-// Find returns the generator of a preset, or of the description at a path that ends in ".toml".
+// Find returns the generator of a family, of a preset, or of the description at a path that ends in ".toml".
 func Find(source string) (func(seed uint32) *scenario.Scenario, error) {
+	for _, family := range Families {
+		if family.Name == source {
+			return family.Generate, nil
+		}
+	}
 	description, err := LoadDescription(source)
 	if err != nil {
 		return nil, err

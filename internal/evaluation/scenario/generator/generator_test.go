@@ -1,10 +1,8 @@
 package generator
 
 import (
-	"cmp"
+	"fmt"
 	"math"
-	"os"
-	"os/exec"
 	"reflect"
 	"slices"
 	"strings"
@@ -24,46 +22,64 @@ func generatePreset(t *testing.T, name, overrides string) *scenario.Scenario {
 	return Generate(description, 7)
 }
 
-func TestOutputEqualsTheReferenceGenerator(t *testing.T) {
-	const script = "../../../../../shared/scenarios/generate.py"
-	_, statErr := os.Stat(script)
-	if _, err := exec.LookPath("python3"); err != nil || statErr != nil {
-		t.Skip("python3 or the reference generator is missing")
+func requireLoadable(t *testing.T, generated *scenario.Scenario) {
+	t.Helper()
+	directory := t.TempDir()
+	if err := generated.Save(directory); err != nil {
+		t.Fatal(err)
 	}
-	for _, name := range []string{"smoke", "dropout"} {
-		directory := t.TempDir()
-		if output, err := exec.CommandContext(t.Context(), "python3", script, name, directory, "--seed", "7").CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v: %s", script, err, output)
-		}
-		expected, err := scenario.Load(directory)
-		if err != nil {
-			t.Fatal(err)
-		}
-		actual := generatePreset(t, name, "")
-		for _, s := range []*scenario.Scenario{actual, expected} { // rows with equal times may be in any order
-			slices.SortFunc(s.Files, func(a, b scenario.File) int { return cmp.Compare(a.Path, b.Path) })
-			slices.SortStableFunc(s.Faults, func(a, b scenario.Fault) int { return a.Node - b.Node })
-			slices.SortStableFunc(s.Contacts, func(a, b scenario.Contact) int { return cmp.Or(a.NodeA-b.NodeA, a.NodeB-b.NodeB) })
-		}
-		isEqual := []bool{
-			slices.Equal(actual.Nodes, expected.Nodes), slices.Equal(actual.Contacts, expected.Contacts),
-			slices.Equal(actual.Files, expected.Files), slices.Equal(actual.Faults, expected.Faults),
-		}
-		if slices.Contains(isEqual, false) {
-			t.Errorf("%s: equality of nodes, contacts, files and faults is %v", name, isEqual)
-		}
+	if loaded, err := scenario.Load(directory); err != nil || !reflect.DeepEqual(loaded, generated) {
+		t.Errorf("the scenario does not load as it was generated: %v", err)
 	}
 }
 
 func TestEveryPresetIsAValidScenario(t *testing.T) {
 	for _, name := range ListPresets() {
-		generated, directory := generatePreset(t, name, smallWorkload), t.TempDir()
-		if err := generated.Save(directory); err != nil {
-			t.Fatal(err)
+		t.Run(name, func(t *testing.T) { requireLoadable(t, generatePreset(t, name, smallWorkload)) })
+	}
+}
+
+func TestAddedDroneChangesNoOtherTrip(t *testing.T) {
+	description, err := ParseDescription("extends = 'weather'" + smallWorkload)
+	if err != nil {
+		t.Fatal(err)
+	}
+	describeOthers := func() (lines []string, contactCount int) {
+		s := Generate(description, 7)
+		for _, c := range s.Contacts {
+			if name := s.Nodes[c.NodeB].Name; s.Nodes[c.NodeA].Role != scenario.RoleRelay && !strings.HasPrefix(name, "drone-1-11") {
+				lines = append(lines, fmt.Sprintln(name, s.Nodes[c.NodeA].Name, c.StartSeconds, c.EndSeconds, c.MbitPerSecond))
+			}
 		}
-		if loaded, err := scenario.Load(directory); err != nil || !reflect.DeepEqual(loaded, generated) {
-			t.Errorf("%s does not load as it was generated: %v", name, err)
+		for _, file := range s.Files {
+			lines = append(lines, fmt.Sprintln(file.Path, file.TimeSeconds, file.SizeBytes))
 		}
+		return lines, len(s.Contacts)
+	}
+	expected, previousCount := describeOthers()
+	description.Groups[0].Count++
+	if lines, contactCount := describeOthers(); !slices.Equal(lines, expected) || contactCount <= previousCount {
+		t.Errorf("with an 11th drone there are %d contacts instead of %d, and equality of the other trips is %t", contactCount, previousCount, slices.Equal(lines, expected))
+	}
+}
+
+func TestCircuitWithATimetablePassesItsDepotOneWay(t *testing.T) {
+	s := generatePreset(t, "govan", smallWorkload+`weekly_loss = 0
+depots = [{ site = "depot-a", disk_bytes = "8TB" }]
+groups = [{ kind = "drone", count = 1, route = ["station", "depot-a", "base"], circuit = true, return_days = 2, departure_hours = [9] }]`)
+	requireLoadable(t, s)
+	previous := s.Contacts[0]
+	for _, c := range s.Contacts {
+		hour, gapDays := math.Mod(c.StartSeconds, scenario.Day)/scenario.Hour, (c.StartSeconds-previous.StartSeconds)/scenario.Day
+		leg := s.Nodes[previous.NodeA].Name + " to " + s.Nodes[c.NodeA].Name
+		isExpected := map[string]bool{"govan to at-depot-a": hour >= 9.5 && hour < 12, "at-depot-a to kessock": true, "kessock to govan": gapDays > 2}[leg]
+		if c.NodeA != previous.NodeA && !isExpected {
+			t.Errorf("the leg from %s takes %.1f days and ends at hour %.1f", leg, gapDays, hour)
+		}
+		previous = c
+	}
+	if depot := s.Nodes[len(s.Nodes)-1]; depot.DiskBytes != 8e12 || len(s.Contacts) < 20 {
+		t.Errorf("the scenario has the depot %+v and %d contacts, expected 8 TB and at least 20", depot, len(s.Contacts))
 	}
 }
 
@@ -132,6 +148,7 @@ func TestParseDescriptionNamesTheCause(t *testing.T) {
 		"extends = 'mars'":               `unknown preset "mars"`,
 		"files_per_day = 10":             "outside min_file_bytes",
 		"files_per_day = 2000000000":     "files_per_day is 2000000000",
+		"depots = [{ site = 'base' }]":   "already has",
 		"weekly_loss = nan":              "weekly_loss is NaN",
 		"vehicles.drone.mbit_s = [9, 1]": "vehicles.drone.mbit_s is [9 1]",
 

@@ -1,96 +1,41 @@
 package generator
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
 	"math"
-	"math/bits"
-	"slices"
+	"math/rand/v2"
 )
 
-const twisterWords = 624
-
-// random reproduces the sequences of Python's random.Random (the Mersenne Twister MT19937 and
-// the distributions on top of it), because the reference scenarios are defined by a Python program.
+// random is a stream of random numbers. Each vehicle, workload and kind of weather has its own, so that a
+// change to one leaves the others as they were.
 type random struct {
-	words    [twisterWords]uint32
-	position int
+	*rand.Rand
+	key uint64
 }
 
-func newRandom(key ...uint32) *random {
-	r := &random{}
-	r.words[0] = 19650218
-	mixPrevious := func(i int) uint32 { return r.words[i-1] ^ r.words[i-1]>>30 }
-	for i := 1; i < twisterWords; i++ {
-		r.words[i] = 1812433253*mixPrevious(i) + uint32(i)
-	}
-	for step, i := 0, 1; step < 2*twisterWords-1; step++ {
-		if j := step % len(key); step < twisterWords {
-			r.words[i] = (r.words[i] ^ mixPrevious(i)*1664525) + key[j] + uint32(j)
-		} else {
-			r.words[i] = (r.words[i] ^ mixPrevious(i)*1566083941) - uint32(i)
-		}
-		if i++; i == twisterWords {
-			r.words[0], i = r.words[twisterWords-1], 1
-		}
-	}
-	r.words[0] = 1 << 31
-	return r
+// newRandom returns the stream that labels identify.
+func newRandom(labels ...any) *random {
+	digest := sha256.Sum256(fmt.Appendln(nil, labels...))
+	key := binary.BigEndian.Uint64(digest[:])
+	return &random{rand.New(rand.NewPCG(key, binary.BigEndian.Uint64(digest[8:]))), key}
 }
 
-func (r *random) drawWord() uint32 {
-	i := r.position
-	r.position = (i + 1) % twisterWords
-	y := r.words[i]&(1<<31) | r.words[r.position]&(1<<31-1)
-	y = r.words[(i+397)%twisterWords] ^ y>>1 ^ (y&1)*0x9908b0df
-	r.words[i] = y
-	y ^= y >> 11
-	y ^= y << 7 & 0x9d2c5680
-	y ^= y << 15 & 0xefc60000
-	return y ^ y>>18
-}
+// deriveStream returns a stream that depends on the labels of r and on labels, but not on the draws from r.
+func (r *random) deriveStream(labels ...any) *random { return newRandom(r.key, labels) }
 
-// drawFraction returns a number in [0, 1).
-func (r *random) drawFraction() float64 {
-	return (float64(r.drawWord()>>5)*(1<<26) + float64(r.drawWord()>>6)) / (1 << 53)
-}
+// drawEvent returns true with probability.
+func (r *random) drawEvent(probability float64) bool { return r.Float64() < probability }
 
-func (r *random) drawUniform(low, high float64) float64 { return low + (high-low)*r.drawFraction() }
+func (r *random) drawUniform(low, high float64) float64 { return low + (high-low)*r.Float64() }
 
-func (r *random) drawExponential(rate float64) float64 { return -math.Log(1-r.drawFraction()) / rate }
+// drawInteger returns a number from low to high, inclusive.
+func (r *random) drawInteger(low, high int) int { return low + r.IntN(high-low+1) }
 
-// drawLogNormal returns a number with median 1, by the ratio method of Kinderman and Monahan.
-func (r *random) drawLogNormal(sigma float64) float64 {
-	for {
-		u, v := r.drawFraction(), 1-r.drawFraction()
-		if z := 4 / math.SqrtE / math.Sqrt2 * (u - 0.5) / v; z*z/4 <= -math.Log(v) {
-			return math.Exp(z * sigma)
-		}
-	}
-}
+func (r *random) drawExponential(mean float64) float64 { return r.ExpFloat64() * mean }
 
-// drawIndex returns an integer in [0, count).
-func (r *random) drawIndex(count int) int {
-	for {
-		if index := int(r.drawWord() >> (32 - bits.Len(uint(count)))); index < count {
-			return index
-		}
-	}
-}
+// drawLogNormal returns a number with median 1.
+func (r *random) drawLogNormal(sigma float64) float64 { return math.Exp(r.NormFloat64() * sigma) }
 
-// drawSample returns count distinct elements of population.
-func drawSample[T any](r *random, population []T, count int) (sample []T) {
-	const maxPoolSize = 21
-	if len(population) <= maxPoolSize {
-		for pool := slices.Clone(population); len(sample) < count; pool = pool[:len(pool)-1] {
-			index := r.drawIndex(len(pool))
-			sample = append(sample, pool[index])
-			pool[index] = pool[len(pool)-1]
-		}
-		return sample
-	}
-	for isDrawn := make([]bool, len(population)); len(sample) < count; {
-		if index := r.drawIndex(len(population)); !isDrawn[index] {
-			sample, isDrawn[index] = append(sample, population[index]), true
-		}
-	}
-	return sample
-}
+func drawChoice[T any](r *random, choices ...T) T { return choices[r.IntN(len(choices))] }

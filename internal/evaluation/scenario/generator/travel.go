@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	layoverProbability   = 1.0 / 25 // of a stop of 2 to 7 days at either end of a route
-	breakdownProbability = 0.015    // of a delay of 1 to 5 days between two sites
-	nightEndHour         = 5
+	layoverProbability    = 1.0 / 25 // of a stop of 2 to 7 days at either end of a route
+	breakdownProbability  = 0.015    // of a delay of 1 to 5 days between two sites
+	nightEndHour          = 5
+	minTerminalDwellHours = 0.5
+	meanLatenessSeconds   = 15 * scenario.Minute // of a departure by timetable
 )
 
 // interval is a period in seconds, without its end.
@@ -25,41 +27,57 @@ type visit struct {
 	interval
 	relay, region int
 	site          string
+	// random determines the contacts of the visit.
+	random *random
 }
 
 // listRoundTrip returns the sites of route, out and back.
-func listRoundTrip(route []string) []string {
+func listRoundTrip[T any](route []T) []T {
 	back := slices.Clone(route[1 : len(route)-1])
 	slices.Reverse(back)
 	return slices.Concat(route, back)
 }
 
-// generateVisits shuttles one vehicle of group along its route during life.
-func (g *generator) generateVisits(group Group, homeRegion int, life interval) (visits []visit) {
+// listCycle returns the sites that a vehicle of g visits, in order, before it is at the start of route again.
+func (g Group) listCycle(route []string) []string {
+	if g.IsCircuit {
+		return route
+	}
+	return listRoundTrip(route)
+}
+
+// generateVisits moves one vehicle of group along its route during life.
+func (g *generator) generateVisits(r *random, group Group, homeRegion int, life interval) (visits []visit) {
 	vehicle, route, region := g.Vehicles[group.Kind], group.Route, homeRegion
-	roundTrip := listRoundTrip(route)
-	medianDwellHours := vehicle.MedianDwellHours * g.random.drawLogNormal(0.4)
-	index := g.random.drawIndex(len(roundTrip))
+	cycle := group.listCycle(route)
+	medianDwellHours := vehicle.MedianDwellHours * r.drawLogNormal(0.4)
+	index := r.IntN(len(cycle))
 	for arrival := life.start; arrival < life.end; {
-		site := roundTrip[index]
+		site := cycle[index]
 		if arrival >= group.ChangeDay*scenario.Day && slices.Contains(group.NewRoute, site) {
 			route, group.NewRoute = group.NewRoute, nil
-			roundTrip, index = listRoundTrip(route), slices.Index(route, site)
+			cycle, index = group.listCycle(route), slices.Index(route, site)
 		}
 		var departure float64
-		if site == route[0] || site == route[len(route)-1] {
-			departure = g.drawTerminalDeparture(arrival, medianDwellHours)
-		} else {
-			departure = arrival + g.random.drawUniform(0.35, 0.8)*scenario.Hour
+		switch {
+		case index == 0 && len(group.DepartureHours) > 0:
+			departure = r.drawScheduledDeparture(arrival+minTerminalDwellHours*scenario.Hour, group.DepartureHours)
+		case site == route[0] || site == route[len(route)-1]:
+			departure = r.drawTerminalDeparture(arrival, medianDwellHours)
+		default:
+			departure = arrival + r.drawUniform(0.35, 0.8)*scenario.Hour
 		}
-		departure = g.delayDeparture(group.Kind, departure)
+		departure = r.delayDeparture(departure, g.storms[group.Kind], vehicle.OperatingHours)
 		visits = append(visits, visit{interval: interval{arrival, min(departure, life.end)}, region: region, site: site})
 
-		index = (index + 1) % len(roundTrip)
-		kilometres := math.Abs(g.SiteKilometres[roundTrip[index]] - g.SiteKilometres[site])
-		arrival = departure + kilometres/vehicle.KilometresPerHour*g.random.drawUniform(1, 1.5)*scenario.Hour
-		if g.random.drawFraction() < breakdownProbability {
-			arrival += g.random.drawUniform(1, 5) * scenario.Day
+		index = (index + 1) % len(cycle)
+		kilometres := math.Abs(g.SiteKilometres[cycle[index]] - g.SiteKilometres[site])
+		arrival = departure + kilometres/vehicle.KilometresPerHour*r.drawUniform(1, 1.5)*scenario.Hour
+		if r.drawEvent(breakdownProbability) {
+			arrival += r.drawUniform(1, 5) * scenario.Day
+		}
+		if index == 0 {
+			arrival += group.ReturnDays * scenario.Day
 		}
 		if site == baseSite {
 			arrival += g.ReturnSilenceDays * scenario.Day
@@ -73,34 +91,47 @@ func (g *generator) generateVisits(group Group, homeRegion int, life interval) (
 	return visits
 }
 
-func getMidnight(seconds float64) float64 { return math.Floor(seconds/scenario.Day) * scenario.Day }
+// getLastOccurrence returns the latest time up to seconds at which it was that hour of the day.
+func getLastOccurrence(hour, seconds float64) float64 {
+	return math.Floor((seconds-hour*scenario.Hour)/scenario.Day)*scenario.Day + hour*scenario.Hour
+}
 
-func (g *generator) drawTerminalDeparture(arrival, medianDwellHours float64) float64 {
-	departure := arrival + max(0.5, medianDwellHours*g.random.drawLogNormal(0.7))*scenario.Hour
-	if g.random.drawFraction() < layoverProbability {
-		departure += g.random.drawUniform(2, 7) * scenario.Day
+// drawScheduledDeparture returns a time shortly after the first of the hours of the day that follows readySeconds.
+func (r *random) drawScheduledDeparture(readySeconds float64, hours []float64) float64 {
+	departure := math.Inf(1)
+	for _, hour := range hours {
+		departure = min(departure, getLastOccurrence(hour, readySeconds)+scenario.Day)
 	}
-	if departure-getMidnight(departure) < nightEndHour*scenario.Hour {
-		departure += g.random.drawUniform(5, 8) * scenario.Hour
+	return departure + r.drawExponential(meanLatenessSeconds)
+}
+
+func (r *random) drawTerminalDeparture(arrival, medianDwellHours float64) float64 {
+	departure := arrival + max(minTerminalDwellHours, medianDwellHours*r.drawLogNormal(0.7))*scenario.Hour
+	if r.drawEvent(layoverProbability) {
+		departure += r.drawUniform(2, 7) * scenario.Day
+	}
+	if departure-getLastOccurrence(0, departure) < nightEndHour*scenario.Hour {
+		departure += r.drawUniform(5, 8) * scenario.Hour
 	}
 	return departure
 }
 
 // delayDeparture postpones a departure until it is within the operating hours and outside every
 // storm. Delayed vehicles leave within two hours, not all at once.
-func (g *generator) delayDeparture(kind string, departure float64) float64 {
+func (r *random) delayDeparture(departure float64, storms []interval, operatingHours []float64) float64 {
 	const spreadHours = 2
+	const toleranceSeconds = 1 // keeps rounding from excluding operating hours of zero length
 	for previous := math.Inf(-1); departure > previous; {
 		previous = departure
-		for _, storm := range g.storms[kind] {
+		for _, storm := range storms {
 			if storm.contains(departure) {
-				departure = storm.end + g.random.drawUniform(0, spreadHours)*scenario.Hour
+				departure = storm.end + r.drawUniform(0, spreadHours)*scenario.Hour
 			}
 		}
-		if hours := g.Vehicles[kind].OperatingHours; len(hours) > 0 {
-			opening := getMidnight(departure-hours[0]*scenario.Hour) + hours[0]*scenario.Hour
-			if openHours := hours[1] - hours[0]; departure > opening+openHours*scenario.Hour && departure < g.endSeconds {
-				departure = opening + scenario.Day + g.random.drawUniform(0, min(spreadHours, openHours))*scenario.Hour
+		if len(operatingHours) > 0 {
+			opening := getLastOccurrence(operatingHours[0], departure+toleranceSeconds)
+			if openHours := operatingHours[1] - operatingHours[0]; departure > opening+openHours*scenario.Hour+toleranceSeconds {
+				departure = opening + scenario.Day + r.drawUniform(0, min(spreadHours, openHours))*scenario.Hour
 			}
 		}
 	}
@@ -109,10 +140,11 @@ func (g *generator) delayDeparture(kind string, departure float64) float64 {
 
 func (g *generator) generateStorms() {
 	g.storms = map[string][]interval{}
-	for _, weather := range g.Weather {
+	for index, weather := range g.Weather {
+		r := g.random.deriveStream("weather", index)
 		for storm := (interval{}); storm.end < g.endSeconds; {
-			storm.start = storm.end + g.random.drawExponential(1/(weather.MeanClearDays*scenario.Day))
-			storm.end = storm.start + g.random.drawExponential(1/(weather.MeanStormDays*scenario.Day))
+			storm.start = storm.end + r.drawExponential(weather.MeanClearDays*scenario.Day)
+			storm.end = storm.start + r.drawExponential(weather.MeanStormDays*scenario.Day)
 			for _, kind := range weather.Kinds {
 				g.storms[kind] = append(g.storms[kind], storm)
 			}

@@ -72,6 +72,13 @@ func (d *Description) validate() error {
 		relayDays += float64(group.Count) * float64(d.StationCount) * float64(d.OfferedDays+d.DrainDays+maxWarmUpDays)
 	}
 	requireWithin(v, "the number of relays times days", relayDays, 1, maxRelayDays)
+	hasNode := map[string]bool{stationSite: true, baseSite: true}
+	for _, depot := range d.Depots {
+		requireKeys(v, "depots.site", []string{depot.Site}, d.SiteKilometres)
+		v.require(scenario.IsValidName(depot.Site), "depots.site is %q, expected only a-z, 0-9 and -", depot.Site)
+		v.require(!hasNode[depot.Site], "depots.site is %q, which already has a station, the base or a depot", depot.Site)
+		hasNode[depot.Site] = true
+	}
 	for _, weather := range d.Weather {
 		requireKeys(v, "weather.kinds", weather.Kinds, d.Vehicles)
 		requireWithin(v, "weather.mean_clear_days", weather.MeanClearDays, 0.1, maxDays)
@@ -97,6 +104,11 @@ func (v *validator) checkGroup(d *Description, prefix string, group Group) {
 	requireWithin(v, prefix+"count", group.Count, 1, maxRelayDays)
 	requireWithin(v, prefix+"convoy_size", group.ConvoySize, 0, group.Count)
 	requireWithin(v, prefix+"change_day", group.ChangeDay, 0, maxDays)
+	requireWithin(v, prefix+"return_days", group.ReturnDays, 0, maxDays)
+	v.require(group.ReturnDays == 0 || group.IsCircuit, "%sreturn_days needs circuit = true", prefix)
+	for _, hour := range group.DepartureHours {
+		requireWithin(v, prefix+"departure_hours", hour, 0, 24)
+	}
 	requireKeys(v, prefix+"route", slices.Concat(group.Route, group.NewRoute), d.SiteKilometres)
 	v.require(len(group.Route) >= 2 && len(group.NewRoute) != 1, "%sa route needs at least 2 sites", prefix)
 	hasCommonSite := slices.ContainsFunc(group.NewRoute, func(site string) bool { return slices.Contains(group.Route, site) })

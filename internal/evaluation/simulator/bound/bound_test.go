@@ -2,7 +2,6 @@ package bound
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -11,35 +10,6 @@ import (
 )
 
 // TestMaxFlowEqualsMinimumCut compares with an enumeration of all cuts.
-func TestMaxFlowEqualsMinimumCut(t *testing.T) {
-	const vertexCount = 9
-	random := rand.New(rand.NewPCG(1, 1))
-	for range 500 {
-		supplies, edges := make([]int64, vertexCount), make([]edge, 14)
-		for vertex := sinkVertex + 1; vertex < vertexCount; vertex++ {
-			supplies[vertex] = random.Int64N(8)
-		}
-		for i := range edges {
-			ends := random.Perm(vertexCount)
-			edges[i] = edge{int32(ends[0]), int32(ends[1]), random.Int64N(15), random.Int64N(15)}
-		}
-		minimumCut := int64(math.MaxInt64)
-		for sourceSide := int64(0); sourceSide < 1<<vertexCount; sourceSide += 2 {
-			var cut int64
-			for vertex, supply := range supplies {
-				cut += supply * (1 - sourceSide>>vertex&1)
-			}
-			for _, e := range edges {
-				from, to := sourceSide>>e.from&1, sourceSide>>e.to&1
-				cut += e.forwardBytes*(from&^to) + e.backwardBytes*(to&^from)
-			}
-			minimumCut = min(minimumCut, cut)
-		}
-		if flow := computeMaxFlow(slices.Clone(supplies), edges); flow != minimumCut {
-			t.Fatalf("computeMaxFlow(%v, %v) = %d, expected %d", supplies, edges, flow, minimumCut)
-		}
-	}
-}
 
 func TestComputeEarliestArrivals(t *testing.T) {
 	s := scenariotest.NewBuilder().

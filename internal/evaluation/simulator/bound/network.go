@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"courier/internal/evaluation/maxflow"
 	"courier/internal/evaluation/scenario"
 )
 
@@ -28,7 +29,7 @@ type network struct {
 	timelines    [][]slotVertex // by node, in ascending order of slots
 	storageBytes []int64        // by node
 	vertexCount  int32
-	edges        []edge
+	edges        []maxflow.Edge
 }
 
 type slotVertex struct {
@@ -44,7 +45,7 @@ type contactSlice struct {
 }
 
 func newNetwork(s *scenario.Scenario, contacts []scenario.Contact, stations []int, hasQuotas bool) *network {
-	n := &network{base: s.BaseIndex(), stations: stations, timelines: make([][]slotVertex, len(s.Nodes)), vertexCount: sinkVertex + 1}
+	n := &network{base: s.BaseIndex(), stations: stations, timelines: make([][]slotVertex, len(s.Nodes)), vertexCount: maxflow.Sink + 1}
 	n.storageBytes = slices.Repeat([]int64{unlimitedBytes}, len(s.Nodes))
 	for index, node := range s.Nodes {
 		if hasQuotas && node.Role == scenario.RoleRelay {
@@ -58,12 +59,15 @@ func newNetwork(s *scenario.Scenario, contacts []scenario.Contact, stations []in
 	}
 	n.slotSeconds = max(totalSeconds/float64(max(slicesPerContact*len(contacts), minSliceCount)), 0.001)
 	for _, slice := range n.sliceContacts(contacts) {
-		link := edge{n.addVertex(slice.nodeA, slice.slot), n.addVertex(slice.nodeB, slice.slot), slice.capacityBytes, slice.capacityBytes}
+		link := maxflow.Edge{
+			From: n.addVertex(slice.nodeA, slice.slot), To: n.addVertex(slice.nodeB, slice.slot),
+			ForwardBytes: slice.capacityBytes, BackwardBytes: slice.capacityBytes,
+		}
 		switch n.base {
 		case slice.nodeA:
-			link.forwardBytes = 0
+			link.ForwardBytes = 0
 		case slice.nodeB:
-			link.backwardBytes = 0
+			link.BackwardBytes = 0
 		}
 		n.edges = append(n.edges, link)
 	}
@@ -113,7 +117,7 @@ func (n *network) addVertex(node int, slot int64) int32 {
 		if last.slot == slot {
 			return last.vertex
 		}
-		n.edges = append(n.edges, edge{last.vertex, n.vertexCount, n.storageBytes[node], 0})
+		n.edges = append(n.edges, maxflow.Edge{From: last.vertex, To: n.vertexCount, ForwardBytes: n.storageBytes[node]})
 	}
 	n.timelines[node] = append(timeline, slotVertex{slot, n.vertexCount})
 	n.vertexCount++
@@ -129,9 +133,9 @@ func (n *network) countSlotsBefore(node int, slot int64) int {
 // at its offer time, and the base demands that size deadlineSeconds later.
 func (n *network) computeFlow(files []scenario.File, deadlineSeconds float64) int64 {
 	supplyBytes := make([]int64, n.vertexCount)
-	demands := make([]edge, len(n.timelines[n.base]))
+	demands := make([]maxflow.Edge, len(n.timelines[n.base]))
 	for index, entry := range n.timelines[n.base] {
-		demands[index] = edge{from: entry.vertex, to: sinkVertex}
+		demands[index] = maxflow.Edge{From: entry.vertex, To: maxflow.Sink}
 	}
 	for _, file := range files {
 		if !slices.Contains(n.stations, file.Station) {
@@ -141,8 +145,8 @@ func (n *network) computeFlow(files []scenario.File, deadlineSeconds float64) in
 		demandIndex := n.countSlotsBefore(n.base, n.getSlot(file.TimeSeconds+deadlineSeconds)+1) - 1
 		if supplyIndex < len(n.timelines[file.Station]) && demandIndex >= 0 {
 			supplyBytes[n.timelines[file.Station][supplyIndex].vertex] += file.SizeBytes
-			demands[demandIndex].forwardBytes += file.SizeBytes
+			demands[demandIndex].ForwardBytes += file.SizeBytes
 		}
 	}
-	return computeMaxFlow(supplyBytes, slices.Concat(demands, n.edges))
+	return maxflow.Compute(supplyBytes, slices.Concat(demands, n.edges))
 }

@@ -39,7 +39,10 @@ func requireAllDelivered(t *testing.T, outcome *compare.Outcome) {
 func TestPoliciesAreDeterministicAndAboveTheBound(t *testing.T) {
 	s := scenariotest.Generate(t, smoke, 1)
 	bounds := []*compare.Outcome{runPolicy(t, compare.Runner{}, s, compare.BoundName), runPolicy(t, compare.Runner{}, s, "protocol-bound")}
-	for _, policyName := range append(baseline.ListNames(), "first", policy.DefaultName) {
+	for _, policyName := range append(baseline.ListNames(), "first", compare.CGRName, policy.DefaultName) {
+		if policyName == "fixed-code" { // its default needs 8 different carriers for each file
+			policyName += ":shares=4"
+		}
 		outcome := runPolicy(t, compare.Runner{}, s, policyName)
 		requireAllDelivered(t, outcome)
 		for _, lowest := range bounds {

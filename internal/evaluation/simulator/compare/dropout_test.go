@@ -1,31 +1,51 @@
 package compare_test
 
 import (
+	"archive/zip"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
-	"courier/internal/evaluation/scenario/scenariotest"
+	"courier/internal/evaluation/scenario"
 	"courier/internal/evaluation/simulator"
 	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/scheduler/policy"
 )
 
+// extractDropouts returns a directory with the scenarios RELAY_COUNT-SEED. Snowmobiles carry 80 GB a day
+// over 250 km, with a dropout on day 3.5. They are stored, so that a change of the generator does not
+// change the workload of the test.
+func extractDropouts(t *testing.T) string {
+	t.Helper()
+	archive, err := zip.OpenReader("testdata/dropouts.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	directory := t.TempDir()
+	if err := os.CopyFS(directory, archive); err != nil {
+		t.Fatal(err)
+	}
+	return directory
+}
+
 // Ten relays vanish at once. One contact decides the byte_p99 of a seed, whose ratio therefore varies by
 // 20% with any change. The median alone would leave half of the seeds unlimited. See journal/promise-check.md.
 func TestDeadOrAwayRelays(t *testing.T) {
 	const controlSeedCount, maxRatio = 5, 1.15
+	directory := extractDropouts(t)
 	for relayCount, seedCount := range map[int]uint32{16: 5, 30: 16} {
 		t.Run(fmt.Sprintf("%d relays", relayCount), func(t *testing.T) {
 			t.Parallel()
 			var held, offered, unrepaired []float64
 			for seed := range seedCount {
-				s := scenariotest.Generate(t, regressionWorkload+fmt.Sprintf(`
-files_per_day = 600
-dropout_day = 3.5
-groups = [{ kind = "snowmobile", count = %d, route = ["station", "base"] }]
-site_km.base = 250`, relayCount), 1+seed).MergeSmallFiles(300e6)
+				s, err := scenario.Load(filepath.Join(directory, fmt.Sprintf("%d-%d", relayCount, 1+seed)))
+				if err != nil {
+					t.Fatal(err)
+				}
 				outcome := runPolicy(t, compare.Runner{}, s, policy.DefaultName)
 				requireAllDelivered(t, outcome)
 				oracle := runPolicy(t, compare.Runner{Options: simulator.Options{DeathOracle: true}}, s, policy.DefaultName).Dropout

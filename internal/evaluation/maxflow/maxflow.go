@@ -1,14 +1,15 @@
-package bound
+// Package maxflow computes maximum flows.
+package maxflow
 
 import "slices"
 
-// sinkVertex is the sink of every flow problem.
-const sinkVertex = 0
+// Sink is the sink of every flow problem.
+const Sink = 0
 
-// edge joins two vertices with a capacity in each direction.
-type edge struct {
-	from, to                    int32
-	forwardBytes, backwardBytes int64
+// Edge joins two vertices with a capacity in each direction.
+type Edge struct {
+	From, To                    int32
+	ForwardBytes, BackwardBytes int64
 }
 
 // arc is one direction of an edge in the residual graph.
@@ -25,9 +26,9 @@ type flowSolver struct {
 	heights     []int32 // lower bounds of the distance to the sink; len(heights) if there is no path
 }
 
-// computeMaxFlow returns how much of supplyBytes, which is indexed by vertex, can flow to
-// sinkVertex. It overwrites supplyBytes.
-func computeMaxFlow(supplyBytes []int64, edges []edge) int64 {
+// Compute returns how much of supplyBytes, which is indexed by vertex, can flow to
+// Sink. It overwrites supplyBytes.
+func Compute(supplyBytes []int64, edges []Edge) int64 {
 	vertexCount := len(supplyBytes)
 	s := flowSolver{
 		firstArcs:   make([]int32, vertexCount+1),
@@ -36,18 +37,18 @@ func computeMaxFlow(supplyBytes []int64, edges []edge) int64 {
 		heights:     make([]int32, vertexCount),
 	}
 	for _, e := range edges {
-		s.firstArcs[e.from+1]++
-		s.firstArcs[e.to+1]++
+		s.firstArcs[e.From+1]++
+		s.firstArcs[e.To+1]++
 	}
 	for vertex := range vertexCount {
 		s.firstArcs[vertex+1] += s.firstArcs[vertex]
 	}
 	nextArcs := slices.Clone(s.firstArcs)
 	for _, e := range edges {
-		s.arcs[nextArcs[e.from]] = arc{e.to, nextArcs[e.to], e.forwardBytes}
-		s.arcs[nextArcs[e.to]] = arc{e.from, nextArcs[e.from], e.backwardBytes}
-		nextArcs[e.from]++
-		nextArcs[e.to]++
+		s.arcs[nextArcs[e.From]] = arc{e.To, nextArcs[e.To], e.ForwardBytes}
+		s.arcs[nextArcs[e.To]] = arc{e.From, nextArcs[e.From], e.BackwardBytes}
+		nextArcs[e.From]++
+		nextArcs[e.To]++
 	}
 
 	var next []int32
@@ -61,7 +62,7 @@ func computeMaxFlow(supplyBytes []int64, edges []edge) int64 {
 			active, relabelCount = s.relabelGlobally(), 0
 		}
 	}
-	return s.excessBytes[sinkVertex]
+	return s.excessBytes[Sink]
 }
 
 func (s *flowSolver) getArcs(vertex int32) []arc {
@@ -75,8 +76,8 @@ func (s *flowSolver) relabelGlobally() (active []int32) {
 	for vertex := range s.heights {
 		s.heights[vertex] = unreachable
 	}
-	s.heights[sinkVertex] = 0
-	queue := append(make([]int32, 0, len(s.heights)), sinkVertex)
+	s.heights[Sink] = 0
+	queue := append(make([]int32, 0, len(s.heights)), Sink)
 	for i := 0; i < len(queue); i++ {
 		for _, a := range s.getArcs(queue[i]) {
 			if s.heights[a.to] == unreachable && s.arcs[a.reverse].residualBytes > 0 {
@@ -107,7 +108,7 @@ func (s *flowSolver) discharge(vertex int32, activated *[]int32) (relabelCount i
 				lowestHeight = min(lowestHeight, s.heights[a.to]+1)
 				continue
 			}
-			if s.excessBytes[a.to] == 0 && a.to != sinkVertex {
+			if s.excessBytes[a.to] == 0 && a.to != Sink {
 				*activated = append(*activated, a.to)
 			}
 			pushedBytes := min(s.excessBytes[vertex], a.residualBytes)
