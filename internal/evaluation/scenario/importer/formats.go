@@ -21,7 +21,7 @@ type format struct {
 
 var formats = []format{
 	{"hdtn", regexp.MustCompile(`(?i)"contacts"\s*:`), (*converter).readHDTN},
-	{"ion", regexp.MustCompile(`(?im)^\s*a\s+contact\s`), (*converter).readION},
+	{"ion", regexp.MustCompile(`(?im)^\s*a\w*\s+contact\s`), (*converter).readION},
 	{"one", regexp.MustCompile(`(?im)^\s*[\d.]+\s+CONN\s`), (*converter).readONE},
 	{"dtnsim2", regexp.MustCompile(`(?m)^\s*@\S+\s+\S+\s+<->\s`), (*converter).readDTNSim2},
 	{"dieselnet", regexp.MustCompile(`(?m)^\s*([[:xdigit:]]{2}:){5}`), (*converter).readDieselNet},

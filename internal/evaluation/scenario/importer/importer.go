@@ -74,13 +74,16 @@ type converter struct {
 	windows     []window
 	scenario    scenario.Scenario
 	nodeIndexes map[string]int // by identifier in the input
+	// normalizeNode returns the one spelling of an identifier that the format allows several of.
+	normalizeNode func(identifier string) (string, error)
 
 	notes      []string // in order of first occurrence
 	noteCounts map[string]int
 }
 
 func newConverter(options Options) *converter {
-	return &converter{Options: options, nodeIndexes: map[string]int{}, noteCounts: map[string]int{}}
+	keepSpelling := func(identifier string) (string, error) { return identifier, nil }
+	return &converter{Options: options, normalizeNode: keepSpelling, nodeIndexes: map[string]int{}, noteCounts: map[string]int{}}
 }
 
 // window is a period in which from can send to to, as the input states it.

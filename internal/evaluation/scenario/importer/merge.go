@@ -10,13 +10,11 @@ import (
 	"time"
 
 	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/simulator"
 )
 
 // minUnixSeconds is the first time, in 1980, that is taken as a date instead of an offset.
 const minUnixSeconds = 3.2e8
-
-// handshakeRoundTrips precede the first payload byte of a contact.
-const handshakeRoundTrips = 4
 
 var invalidNameCharacters = regexp.MustCompile(`[^a-z0-9]`)
 
@@ -108,10 +106,13 @@ func (c *converter) selectWindows() (selected []window) {
 func (c *converter) mergeWindows(group []window) scenario.Contact {
 	first := group[0]
 	var times []float64
-	rttMilliseconds := 0.0
+	rttBySender := map[string]float64{}
 	for _, w := range group {
-		times, rttMilliseconds = append(times, w.startSeconds, w.endSeconds), max(rttMilliseconds, w.rttMilliseconds)
+		times = append(times, w.startSeconds, w.endSeconds)
+		rttBySender[w.from] = max(rttBySender[w.from], w.rttMilliseconds)
 	}
+	// A window that knows only its own light time has twice that, so the mean is the sum of both.
+	rttMilliseconds := (rttBySender[first.from] + rttBySender[first.to]) / float64(len(rttBySender))
 	slices.Sort(times)
 	endSeconds, megabits := times[len(times)-1], 0.0
 	var active []window
@@ -134,7 +135,7 @@ func (c *converter) mergeWindows(group []window) scenario.Contact {
 	if first.isOneWay && !slices.ContainsFunc(group, func(w window) bool { return w.from != first.from }) {
 		c.countNote("one-way contacts made two-way")
 	}
-	if handshakeRoundTrips*rttMilliseconds/1000 >= endSeconds-first.startSeconds {
+	if simulator.HandshakeRoundTrips*rttMilliseconds/1000 >= endSeconds-first.startSeconds {
 		c.countNote("contacts that only the bound can use, because a handshake outlasts them")
 	}
 	if rttMilliseconds == 0 {

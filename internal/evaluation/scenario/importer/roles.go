@@ -50,8 +50,9 @@ func (c *converter) assignRoles() error {
 }
 
 func (c *converter) setRole(identifier string, role scenario.Role) error {
-	index, exists := c.nodeIndexes[strings.ToLower(identifier)]
-	if !exists {
+	normalized, err := c.normalizeNode(strings.ToLower(identifier))
+	index, exists := c.nodeIndexes[normalized]
+	if err != nil || !exists { // it may be the name in the scenario
 		index = slices.IndexFunc(c.scenario.Nodes, func(node scenario.Node) bool { return node.Name == identifier })
 	}
 	if index < 0 {

@@ -6,122 +6,55 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
-	"unicode"
-
-	"courier/internal/evaluation/scenario"
 )
-
-// linkEvent is a line of a trace that reports a link going up or down.
-type linkEvent struct {
-	window // endSeconds is not set
-	isUp   bool
-}
-
-func parseLinkEvent(timeText, nodeA, nodeB, state string) (linkEvent, error) {
-	if state != "up" && state != "down" {
-		return linkEvent{}, fmt.Errorf("the link state is %q, expected up or down", state)
-	}
-	seconds, err := parseValue("the time", timeText)
-	return linkEvent{window{from: nodeA, to: nodeB, startSeconds: seconds}, state == "up"}, err
-}
 
 // readONE reads the external events of the simulator The ONE.
 func (c *converter) readONE(_, text string) error {
-	var events []linkEvent
+	c.normalizeNode = func(host string) (string, error) { return getHostAddress(host), nil }
+	var trace linkTrace
 	err := readLines(text, func(fields []string) error {
 		if len(fields) > 1 && slices.Contains([]string{"c", "s", "de", "a", "dr", "r"}, fields[1]) {
 			c.countNote("message events ignored")
-			return nil
+			_, err := trace.parseTime(fields[0])
+			return err
 		}
 		if len(fields) < 5 || fields[1] != "conn" {
-			return errors.New("expected TIME CONN NODE NODE up|down")
+			return errors.New("expected TIME CONN NODE NODE up|down [INTERFACE]")
 		}
-		event, err := parseLinkEvent(fields[0], c.trimHostPrefix(fields[2]), c.trimHostPrefix(fields[3]), fields[4])
-		events = append(events, event)
-		return err
+		from, to := getHostAddress(fields[2]), getHostAddress(fields[3])
+		if from != fields[2] || to != fields[3] {
+			c.countNote("events with host name prefixes removed, as The ONE does")
+		}
+		return trace.addEvent(fields[0], from, to, fields[4], append(fields, "")[5])
 	})
-	c.pairEvents(events)
+	c.addLinkWindows(&trace)
 	return err
 }
 
-// trimHostPrefix returns the number that identifies a host in The ONE.
-func (c *converter) trimHostPrefix(host string) string {
-	number := cmp.Or(strings.TrimLeftFunc(host, func(r rune) bool { return !unicode.IsDigit(r) }), host)
-	if number != host {
-		c.countNote("host name prefixes removed, as The ONE does")
-	}
-	return number
-}
+var hostPattern = regexp.MustCompile(`^\D*0*(\d+)$`)
+
+// getHostAddress returns the number that identifies a host in The ONE, or host itself if it has none.
+func getHostAddress(host string) string { return hostPattern.ReplaceAllString(host, "$1") }
 
 // readDTNSim2 reads a trace of the simulator dtnsim2.
 func (c *converter) readDTNSim2(_, text string) error {
-	var events []linkEvent
+	var trace linkTrace
 	err := readLines(text, func(fields []string) error {
 		if len(fields) != 5 || fields[2] != "<->" {
 			return errors.New("expected @TIME NODE <-> NODE up|down")
 		}
-		event, err := parseLinkEvent(strings.TrimPrefix(fields[0], "@"), fields[1], fields[3], fields[4])
-		events = append(events, event)
-		return err
+		return trace.addEvent(strings.TrimPrefix(fields[0], "@"), fields[1], fields[3], fields[4], "")
 	})
-	c.pairEvents(events)
+	if trace.hasLostEvents() {
+		c.addPlausibleWindows(&trace)
+	} else {
+		c.addLinkWindows(&trace)
+	}
 	return err
-}
-
-// pairEvents converts up and down events into windows.
-func (c *converter) pairEvents(events []linkEvent) {
-	slices.SortStableFunc(events, func(a, b linkEvent) int { return cmp.Compare(a.startSeconds, b.startSeconds) })
-	hasLostEvents := findUnbalancedPairs(events)
-	open := map[[2]string][]window{}
-	for _, event := range events {
-		switch pair := event.getPair(); {
-		case event.isUp && len(open[pair]) > 0 && hasLostEvents[pair]:
-			// Waiting for the next down event would invent a contact of days or months.
-			c.countNote("up events without a down event omitted")
-			open[pair][0] = event.window
-		case event.isUp:
-			open[pair] = append(open[pair], event.window)
-		case len(open[pair]) > 0 && len(hasLostEvents) > 0 && event.startSeconds-open[pair][0].startSeconds > scenario.Day:
-			c.countNote("contacts of over a day omitted because the trace has lost events")
-			open[pair] = nil
-		case len(open[pair]) > 0:
-			open[pair][0].endSeconds = event.startSeconds
-			c.windows, open[pair] = append(c.windows, open[pair][0]), open[pair][1:]
-		default:
-			c.countNote("down events without an up event omitted")
-		}
-	}
-	for _, windows := range open {
-		for range windows {
-			c.countNote("up events without a down event omitted")
-		}
-	}
-}
-
-// findUnbalancedPairs returns the pairs with an up or down event that lacks its counterpart. For
-// any other pair, consecutive up events are overlapping contacts.
-func findUnbalancedPairs(events []linkEvent) map[[2]string]bool {
-	balances, isUnbalanced := map[[2]string]int{}, map[[2]string]bool{}
-	for _, event := range events {
-		pair := event.getPair()
-		if event.isUp {
-			balances[pair]++
-		} else {
-			balances[pair]--
-		}
-		if balances[pair] < 0 {
-			isUnbalanced[pair] = true
-		}
-	}
-	for pair, balance := range balances {
-		if balance > 0 {
-			isUnbalanced[pair] = true
-		}
-	}
-	return isUnbalanced
 }
 
 // parseDieselNetDay returns the day that the name of a DieselNet file, MDDYYYY, states.
