@@ -41,15 +41,17 @@ func NewSummary(node fleet.NodeID) *Summary {
 
 // Summarize returns the summary that this node sends at the start of a contact.
 func (l *Ledger) Summarize() *Summary {
-	s := NewSummary(l.self.id)
+	s := &Summary{node: l.self.id, facts: make(map[factID]bool, len(l.facts)), authors: make(map[fleet.NodeID]*authorCursor, len(l.authors))}
 	if profile := l.GetProfile(l.self.id); profile != nil {
 		s.stations = profile.Stations
 	}
 	for _, record := range l.facts {
 		s.facts[record.factID] = true
 	}
-	for _, a := range l.authors {
-		cursor := &authorCursor{a.incarnation, make([]feedCursor, len(a.feeds))}
+	cursors := make([]authorCursor, len(l.authors))
+	for index, a := range l.authors {
+		cursor := &cursors[index]
+		*cursor = authorCursor{a.incarnation, make([]feedCursor, len(a.feeds))}
 		for i, f := range a.feeds {
 			cursor.feeds[i] = newFeedCursor(f.station, f.listCounters())
 		}

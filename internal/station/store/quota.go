@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// urgentShareDivisor keeps 2% of the quota for urgent files.
-	urgentShareDivisor = 50
 	// nonBulkShareDivisor keeps the last quarter of the quota from bulk files.
 	nonBulkShareDivisor = 4
 	// The default of Options.ReserveBytes is 5% of the file system, up to 1 GB.
@@ -36,7 +34,7 @@ func (s *Station) countAvailableBytes(priority manifest.Priority, usedBytes int6
 	if priority == manifest.PriorityBulk && usedBytes > 0 {
 		limitBytes -= limitBytes / nonBulkShareDivisor
 	} else if priority != manifest.PriorityUrgent {
-		limitBytes -= limitBytes / urgentShareDivisor
+		limitBytes -= manifest.ComputeUrgentReserve(limitBytes)
 	}
 	return limitBytes - usedBytes
 }
@@ -105,6 +103,6 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64) error {
 // the urgent share, so that a full station, which needs its contacts most, still computes rows in groups.
 func (s *Station) measureCacheRoom() int64 {
 	quotaBytes, cacheBytes := s.options.QuotaBytes, s.cache.sizeBytes.Load()
-	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes)/2, quotaBytes/urgentShareDivisor)
+	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes)/2, manifest.ComputeUrgentReserve(quotaBytes))
 	return min(limitBytes, (s.spareDiskBytes.Load()+cacheBytes)/2) - cacheBytes
 }

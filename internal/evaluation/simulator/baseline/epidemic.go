@@ -52,6 +52,8 @@ func (e *epidemic) beginContact(c *scheduler.Contact) scheduler.RankFunc {
 	}
 }
 
+func (*epidemic) isNextHop(*scheduler.Contact) bool { return true }
+
 // countCopyPieces returns the number of pieces in a full copy of what the node holds of f.
 func countCopyPieces(f *scheduler.File) int { return min(f.Indexes.Len(), int(f.K)) }
 

@@ -2,7 +2,6 @@ package baseline
 
 import (
 	"math"
-	"sync"
 
 	"courier/internal/format/piece"
 	"courier/internal/scheduler"
@@ -49,12 +48,8 @@ func newForwardingFactory(v Variant, settings forwarding) scheduler.PolicyFactor
 	})
 }
 
-func (r *forwarding) beginContact(c *scheduler.Contact) scheduler.RankFunc {
-	isNextHop := sync.OnceValue(func() bool { return r.isNextHop(c) }) // evaluated after gossip
+func (r *forwarding) beginContact(*scheduler.Contact) scheduler.RankFunc {
 	return func(c *scheduler.Contact, f *scheduler.File, demand scheduler.Demand) (scheduler.Proposal, bool) {
-		if !isNextHop() {
-			return scheduler.Proposal{}, false
-		}
 		forwarded := r.getForwarded(c, f)
 		if !r.isLeastSentFirst {
 			forwarded.resendCount = 0

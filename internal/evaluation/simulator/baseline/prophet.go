@@ -2,7 +2,6 @@ package baseline
 
 import (
 	"math"
-	"sync"
 
 	"courier/internal/fleet"
 	"courier/internal/scheduler"
@@ -45,19 +44,13 @@ func newProphetFactory(v Variant) scheduler.PolicyFactory {
 }
 
 func (p *prophet) beginContact(c *scheduler.Contact) scheduler.RankFunc {
-	peer := p.peers[c.Peer().ID]
-	p.recordEncounter(peer, c.Now())
-	rank := p.epidemic.beginContact(c)
-	isPeerBetter := sync.OnceValue(func() bool { // evaluated after both ends have recorded the encounter
-		base := c.Scheduler().BaseID()
-		return peer.predictabilities[base] >= p.predictabilities[base]
-	})
-	return func(c *scheduler.Contact, f *scheduler.File, demand scheduler.Demand) (scheduler.Proposal, bool) {
-		if !isPeerBetter() {
-			return scheduler.Proposal{}, false
-		}
-		return rank(c, f, demand)
-	}
+	p.recordEncounter(p.peers[c.Peer().ID], c.Now())
+	return p.epidemic.beginContact(c)
+}
+
+func (p *prophet) isNextHop(c *scheduler.Contact) bool {
+	base := c.Scheduler().BaseID()
+	return p.peers[c.Peer().ID].predictabilities[base] >= p.predictabilities[base]
 }
 
 func (p *prophet) recordEncounter(peer *prophet, now fleet.Time) {

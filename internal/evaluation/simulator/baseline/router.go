@@ -1,6 +1,8 @@
 package baseline
 
 import (
+	"sync"
+
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -12,6 +14,8 @@ import (
 type rules interface {
 	// beginContact is called before gossip. It returns the ranking of files for a peer that is a relay.
 	beginContact(c *scheduler.Contact) scheduler.RankFunc
+	// isNextHop is called once after gossip. It reports whether the relay at the other end of c gets any file.
+	isNextHop(c *scheduler.Contact) bool
 	// recordCopy reports that the relay at the other end of c has stored more pieces of f.
 	recordCopy(c *scheduler.Contact, f *scheduler.File, stored piece.IndexSet)
 }
@@ -54,7 +58,8 @@ func (r *router) NewPlanner(c *scheduler.Contact) scheduler.Planner {
 		return scheduler.RankFunc(rankDelivery).NewPlanner(c)
 	}
 	r.proposed[c] = map[*scheduler.File]piece.IndexSet{}
-	return &planner{Planner: rank.NewPlanner(c), router: r, contact: c}
+	isNextHop := sync.OnceValue(func() bool { return r.rules.isNextHop(c) })
+	return &planner{Planner: rank.NewPlanner(c), router: r, contact: c, isNextHop: isNextHop}
 }
 
 func rankDelivery(_ *scheduler.Contact, f *scheduler.File, demand scheduler.Demand) (scheduler.Proposal, bool) {
@@ -80,10 +85,23 @@ func (r *router) ObserveEnd(c *scheduler.Contact, _ int64) {
 // planner sends a file to one relay at a time, so that concurrent contacts do not spend the same copy.
 type planner struct {
 	scheduler.Planner
-	router  *router
-	contact *scheduler.Contact
+	router    *router
+	contact   *scheduler.Contact
+	isNextHop func() bool
 	// lastFile is that of the latest proposal, which the contact may have withheld.
 	lastFile *scheduler.File
+}
+
+func (p *planner) Reset() {
+	if p.contact.Scheduler().FileCount() > 0 && p.isNextHop() {
+		p.Planner.Reset()
+	}
+}
+
+func (p *planner) Update(f *scheduler.File) {
+	if p.isNextHop() {
+		p.Planner.Update(f)
+	}
 }
 
 func (p *planner) Next() (scheduler.Proposal, bool) {

@@ -19,8 +19,9 @@ const (
 	// tuningPassCount limits how often a search visits each parameter.
 	tuningPassCount = 2
 	// contenderRatio is how far a baseline's byte_p99 may be above the best one's while its runs are completed.
-	contenderRatio = 1.5
-	// leaderRatio is the same for a leader, which may be the best once its files are not merged.
+	contenderRatio = 1.25
+	// leaderRatio is the same for a leader, which gets a second pass and may be the best once its files
+	// are not merged.
 	leaderRatio    = 1.15
 	maxLeaderCount = 3
 )
@@ -109,7 +110,7 @@ func TuneBaselines(ctx context.Context, names []string, run RunFunc) ([]string, 
 		err := runRound(descents, func(d *descent) []baseline.Variant {
 			best := d.getBest()
 			pass := round / best.variant.ParameterCount()
-			if pass >= tuningPassCount || pass > 0 && best.result.ByteP99 > contenderRatio*bestLatency {
+			if pass >= tuningPassCount || pass > 0 && best.result.ByteP99 > leaderRatio*bestLatency {
 				return nil
 			}
 			return best.variant.VaryParameter(round % best.variant.ParameterCount())
