@@ -80,7 +80,7 @@ func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
 		}
 	}
 	if isNoise(sample) {
-		return c.appendDense(b, content, sample)
+		return c.encodeDense(b, content, sample)
 	}
 
 	// The thorough encoder does about a sixteenth better on a whole chunk than the fast one on a sample.
@@ -106,19 +106,23 @@ func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
 	case bestFilter != noFilter:
 		return c.preferMatches(c.appendSection(append(b, methodSection), content, bestFilter, c.fast), content)
 	case plainBytes > len(sample)*7/8:
-		return c.appendDense(b, content, sample)
+		return c.encodeDense(b, content, sample)
 	}
 	return c.appendSection(append(b, methodSection), content, noFilter, c.thorough)
 }
 
-// appendDense appends content that is compressed or encrypted already. Its headers and padding may
-// still shrink, and zstd skips the rest at several gigabytes a second.
-func (c *chunkCoder) appendDense(b, content, sample []byte) []byte {
-	if estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor) {
-		return c.appendSection(append(b, methodSection), content, noFilter, c.fast)
+// encodeDense is encodeChunk for content that is compressed or encrypted already. Its headers and
+// padding may still shrink, and zstd skips the rest at several gigabytes a second.
+func (c *chunkCoder) encodeDense(b, content, sample []byte) []byte {
+	b = c.appendSection(append(b[:0], methodSection), content, noFilter, c.fast)
+	if len(b) < len(content)-len(content)/(2*minSavingDivisor) {
+		b = c.appendSection(append(b[:0], methodSection), content, noFilter, c.thorough)
 	}
-	c.section = c.appendSection(c.section[:0], content, noFilter, c.fast)
-	return c.appendHuffman(append(b, methodHuffman), c.section)
+	if estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor) {
+		return b
+	}
+	c.section = append(c.section[:0], b[1:]...)
+	return c.appendHuffman(append(b[:0], methodHuffman), c.section)
 }
 
 // preferMatches replaces body with plain zstd if that is shorter, as it can be when content repeats
