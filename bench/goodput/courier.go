@@ -4,7 +4,10 @@ package main
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -103,8 +106,7 @@ func (e *experiment) prepareFleet(ctx context.Context, directory string, station
 	return e.runCourier(ctx, "send", "-d", station.directory, sourceDirectory)
 }
 
-// createSources creates files of log-uniform sizes. They are sparse, which cannot affect the result:
-// courier does not compress, and the link carries ciphertext.
+// createSources creates files of log-uniform sizes. They are random, so that they do not compress.
 func (e *experiment) createSources(directory string) error {
 	if err := os.Mkdir(directory, 0o755); err != nil {
 		return err
@@ -113,10 +115,12 @@ func (e *experiment) createSources(directory string) error {
 	for index, totalBytes := 0, 0.0; totalBytes < e.conditions.BytesPerSecond*e.window.Seconds(); index++ {
 		path := filepath.Join(directory, strconv.Itoa(index))
 		sizeBytes := e.minFileBytes * math.Pow(e.maxFileBytes/e.minFileBytes, random.Float64())
-		if err := os.WriteFile(path, []byte(path), 0o644); err != nil {
+		file, err := os.Create(path)
+		if err != nil {
 			return err
 		}
-		if err := os.Truncate(path, int64(sizeBytes)); err != nil {
+		_, err = io.CopyN(file, cryptorand.Reader, int64(sizeBytes))
+		if err := errors.Join(err, file.Close()); err != nil {
 			return err
 		}
 		totalBytes += sizeBytes
