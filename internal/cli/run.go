@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +38,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a node in the foreground",
 		Long: `Run a station, a relay or the base until SIGINT or SIGTERM. Killing the process or
 cutting its power loses no accepted file. Flags override courier.toml. Logs go to
-standard error.
+standard error. SIGHUP does not stop the node.
 
 Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 		Example: `  courier run -d truck-1
@@ -54,6 +56,7 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 				Directory: directory, Config: settings, FS: vfs.OS, Clock: clock.System,
 				Logger: newLogger(command.ErrOrStderr(), settings),
 			}
+			surviveHangups(options.Logger)
 			if controlPath != "" {
 				if options.FS, options.Clock, err = control.Attach(controlPath); err != nil {
 					return err
@@ -108,4 +111,16 @@ func addStartHint(err error) error {
 	default:
 		return err
 	}
+}
+
+// surviveHangups keeps the node running when the terminal that started it closes. It does not use
+// [signal.Ignore], which hooks would inherit.
+func surviveHangups(logger *slog.Logger) {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	go func() {
+		for range hangups {
+			logger.Info("received SIGHUP; the node keeps running with its current settings")
+		}
+	}()
 }
