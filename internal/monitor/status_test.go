@@ -203,3 +203,16 @@ func TestFileWithoutProgressIsStalledAtTheBase(t *testing.T) {
 		})
 	}
 }
+
+func TestFileThatExceedsTheRelaysIsNamedInAWarning(t *testing.T) {
+	c := startChain(t, megabyte/8, 100*megabyte)
+	c.station.Send("data", megabyte, api.SendOptions{})
+	c.relay.Visit(c.station, c.base, c.station, c.base, c.station, c.base)
+	checkFile(t, c.station, api.StateAccepted, api.ReasonRelaysTooSmall)
+	if message := c.station.FindWarning("relays_too_small"); !strings.Contains(message, "data") {
+		t.Errorf("warning relays_too_small = %q, expected the file's path", message)
+	}
+	if message := c.base.FindWarning("member_unhealthy"); !strings.Contains(message, "relays_too_small") {
+		t.Errorf("the base reports %q, expected the station's warning", message)
+	}
+}

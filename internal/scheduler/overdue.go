@@ -29,6 +29,9 @@ func (s *Scheduler) SetTime(now fleet.Time) {
 	}
 }
 
+// GetTime returns the latest argument of [Scheduler.SetTime].
+func (s *Scheduler) GetTime() fleet.Time { return s.overdue.now }
+
 // GetLastSeenTime returns the time of the newest known contact of node, or 0 if none is known.
 func (s *Scheduler) GetLastSeenTime(node fleet.NodeID) fleet.Time {
 	cache := &s.overdue

@@ -61,6 +61,8 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonBaseFull
 	case base.CountMissing(file.K, available) <= 0:
 		result.Reason = api.ReasonInTransit
+	case exceedsRelays(s, file.ID):
+		result.Reason = api.ReasonRelaysTooSmall
 	case base.CountMissing(file.K, published) <= 0:
 		result.Reason = api.ReasonHoldersMissing
 	case s.IsOverdue(file.ID.Station):
@@ -69,6 +71,12 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonAtStation
 	}
 	return result
+}
+
+// exceedsRelays is false except at the file's station, which decides whether to split a file.
+func exceedsRelays(s *scheduler.Scheduler, id manifest.FileID) bool {
+	source := s.FindFile(id)
+	return source != nil && s.Config().Self == id.Station && s.FindObstacle(source, s.GetTime()) == scheduler.ObstacleRelaysTooSmall
 }
 
 // GetMemberState returns the state of a node whose key is not revoked.
