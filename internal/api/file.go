@@ -1,6 +1,11 @@
 package api
 
-import "time"
+import (
+	"fmt"
+	"time"
+
+	"courier/internal/format/display"
+)
 
 // State is the position of a file in its life cycle, as one node knows it.
 type State string
@@ -56,6 +61,10 @@ type File struct {
 	ModifiedAt  time.Time `json:"modified_at,omitzero"`
 	AcceptedAt  time.Time `json:"accepted_at,omitzero"`
 	DeliveredAt time.Time `json:"delivered_at,omitzero"`
+	// Arrival is the base's estimate for a pending file, or nil if it has none.
+	Arrival *Arrival `json:"arrival,omitempty"`
+	// IsExpedited reports that a request makes every node rank the pending file as urgent.
+	IsExpedited bool `json:"expedited,omitempty"`
 	// Destination is where the base wrote the file.
 	Destination Path `json:"destination,omitempty"`
 
@@ -74,6 +83,19 @@ type File struct {
 
 // CountUsefulPieces returns DistinctPieces, or RequiredPieces if that is less.
 func (f File) CountUsefulPieces() int { return min(f.DistinctPieces, f.RequiredPieces) }
+
+// Arrival is the median time of a delivery, and an interval that holds it with a probability of 80%.
+type Arrival struct {
+	EarliestAt time.Time `json:"earliest_at"`
+	ExpectedAt time.Time `json:"expected_at"`
+	LatestAt   time.Time `json:"latest_at"`
+}
+
+// FormatWait returns the time from now until the arrival, such as "expected in 9 h (80%: 3 h to 20 h)".
+func (a *Arrival) FormatWait(now time.Time) string {
+	return fmt.Sprintf("expected in %s (80%%: %s to %s)",
+		display.FormatDuration(a.ExpectedAt.Sub(now)), display.FormatDuration(a.EarliestAt.Sub(now)), display.FormatDuration(a.LatestAt.Sub(now)))
+}
 
 // Holder is a relay that reported custody of pieces of a file.
 type Holder struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/base/arrival"
 	"courier/internal/base/progress"
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -41,9 +42,20 @@ func (o *outlook) findStall(id manifest.FileID) (since fleet.Time, isStalled boo
 	return o.progress.FindStall(id, min(max(stallLatencyFactor*o.recent.slowLatency, minStallTimeout), maxStallTimeout))
 }
 
+// addOutlook sets either the stall or the expected arrival of file, which already has its reason.
+// Earlier latencies say nothing about a file that waits for an operator.
 func (s *Service) addOutlook(file *api.File, pending undeliveredFile) {
-	if since, isStalled := s.outlook.Load().findStall(pending.ID); isStalled {
+	latest := s.outlook.Load()
+	if since, isStalled := latest.findStall(pending.ID); isStalled {
 		file.StalledSince = since.UTC()
+		return
+	}
+	if !slices.Contains([]api.Reason{api.ReasonAtStation, api.ReasonInTransit, api.ReasonHoldersMissing}, file.ReasonCode) {
+		return
+	}
+	subject := arrival.File{AcceptedAt: pending.AcceptedAt, Priority: pending.Priority}
+	if estimate, isKnown := latest.recent.arrivals.EstimateArrival(fleet.ConvertTime(s.Clock.Now()), subject); isKnown {
+		file.Arrival = &api.Arrival{EarliestAt: estimate.Earliest.UTC(), ExpectedAt: estimate.Median.UTC(), LatestAt: estimate.Latest.UTC()}
 	}
 }
 
@@ -76,7 +88,8 @@ func (s *Service) observeContacts(ctx context.Context) {
 		saved, savedAt = tracker, time.Now()
 	}
 	defer saveProgress()
-	s.outlook.Store(&outlook{progress: saved, recent: s.readRecentDeliveries(ctx)})
+	_, samples := s.listPendingFiles()
+	s.outlook.Store(&outlook{progress: saved, recent: s.readRecentDeliveries(ctx, samples)})
 	for s.waitForContact(ctx) {
 		start := time.Now()
 		s.updateOutlook(ctx)
@@ -108,12 +121,18 @@ func (s *Service) waitForContact(ctx context.Context) (isConnected bool) {
 	return true
 }
 
-func (s *Service) updateOutlook(ctx context.Context) {
-	var files []progress.File
+// listPendingFiles returns the pending files in the forms that the two parts of an outlook need.
+func (s *Service) listPendingFiles() (files []progress.File, samples []arrival.File) {
 	s.ScanPendingFiles(func(file diagnosis.File, result diagnosis.Result) {
 		level := result.BasePieceCount + min(result.DistinctPieceCount, int(file.K))
 		files = append(files, progress.File{ID: file.ID, Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
+		samples = append(samples, arrival.File{AcceptedAt: file.AcceptedAt, Priority: file.Priority})
 	})
+	return files, samples
+}
+
+func (s *Service) updateOutlook(ctx context.Context) {
+	files, samples := s.listPendingFiles()
 	var now fleet.Time
 	stations := map[fleet.NodeID]progress.Station{}
 	s.Node.WithState(func(state *node.State) {
@@ -124,5 +143,5 @@ func (s *Service) updateOutlook(ctx context.Context) {
 			}
 		}
 	})
-	s.outlook.Store(&outlook{progress: s.outlook.Load().progress.ObserveContact(now, files, stations), recent: s.readRecentDeliveries(ctx)})
+	s.outlook.Store(&outlook{progress: s.outlook.Load().progress.ObserveContact(now, files, stations), recent: s.readRecentDeliveries(ctx, samples)})
 }

@@ -6,29 +6,30 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/base/arrival"
+	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/storage/history"
 )
 
-const (
-	// recentWindow is the age of the oldest acceptance in [recentDeliveries].
-	recentWindow = 14 * 24 * time.Hour
-	// minTimeUntilFull is the notice that the warning disk_low gives.
-	minTimeUntilFull = 3 * 24 * time.Hour
-)
+// minTimeUntilFull is the notice that the warning disk_low gives.
+const minTimeUntilFull = 3 * 24 * time.Hour
 
-// recentDeliveries summarizes the delivered files that were accepted within recentWindow.
+// recentDeliveries summarizes the delivered files that were accepted within [arrival.Window].
 type recentDeliveries struct {
 	// slowLatency is the 90th percentile of the time from acceptance to delivery.
 	slowLatency time.Duration
 	// writtenBytes is the size of the files that were written within minTimeUntilFull.
 	writtenBytes int64
+	arrivals     arrival.Model
 }
 
-func (s *Service) readRecentDeliveries(ctx context.Context) (recent recentDeliveries) {
+// readRecentDeliveries appends the delivered files to files, which has the pending ones.
+func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File) (recent recentDeliveries) {
 	now := s.Clock.Now()
 	var latencies []time.Duration
-	err := s.store.History().Scan(ctx, history.Filter{Since: now.Add(-recentWindow)}, func(entry *history.Entry) error {
+	err := s.store.History().Scan(ctx, history.Filter{Since: now.Add(-arrival.Window)}, func(entry *history.Entry) error {
+		files = append(files, arrival.File{AcceptedAt: entry.AcceptedAt, DeliveredAt: entry.SettledAt, Priority: entry.Priority})
 		latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
 		if entry.Outcome != history.Duplicate && now.Sub(entry.SettledAt.UTC()) < minTimeUntilFull {
 			recent.writtenBytes += entry.SizeBytes
@@ -42,6 +43,7 @@ func (s *Service) readRecentDeliveries(ctx context.Context) (recent recentDelive
 		slices.Sort(latencies)
 		recent.slowLatency = latencies[len(latencies)*9/10]
 	}
+	recent.arrivals = arrival.FitModel(fleet.ConvertTime(now), files)
 	return recent
 }
 

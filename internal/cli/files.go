@@ -108,6 +108,12 @@ func formatFileRow(file api.File, now time.Time) string {
 	if !file.StalledSince.IsZero() {
 		details = append(details, "no progress for "+display.FormatDuration(now.Sub(file.StalledSince)))
 	}
+	if file.Arrival != nil {
+		details = append(details, file.Arrival.FormatWait(now))
+	}
+	if file.IsExpedited {
+		details = append(details, "expedited")
+	}
 	if file.BasePieces > 0 {
 		details = append(details, fmt.Sprintf("%d at the base", file.BasePieces))
 	}

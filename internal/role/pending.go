@@ -67,6 +67,7 @@ func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeByte
 			file.State = api.StateProtected
 		}
 		file.ReasonCode, file.RequiredPieces = result.Reason, int(pending.K)
+		file.IsExpedited = state.Ledger.Expedited().Contains(pending.ID)
 		file.BasePieces, file.DistinctPieces = result.BasePieceCount, result.DistinctPieceCount
 		for _, holder := range result.Holders {
 			described := api.Holder{

@@ -43,6 +43,9 @@ func (sim *simulation) recordSample() {
 	r := &sim.recorder
 	sample, pieceCount := Sample{Seconds: sim.nowSeconds, BacklogBytes: r.backlogBytes}, 0
 	for _, n := range sim.nodes {
+		if n.role == fleet.RoleBase && sim.options.ObserveBase != nil {
+			sim.options.ObserveBase(n.buildBaseView())
+		}
 		if n.role != fleet.RoleRelay {
 			continue
 		}

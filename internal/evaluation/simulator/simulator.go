@@ -31,6 +31,8 @@ type Options struct {
 	ResetRelayClocks bool
 	// RestartRelays also restarts a relay's daemon between contacts. It implies ResetRelayClocks.
 	RestartRelays bool
+	// ObserveBase, unless nil, is called at regular intervals.
+	ObserveBase func(BaseView)
 	// DeathOracle marks a destroyed relay as lost in every ledger at once.
 	DeathOracle bool
 	// MaxByteP99, unless zero, lets a search end a run early. See [ErrDeadlineMissed].

@@ -1,0 +1,75 @@
+package arrival
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"courier/internal/fleet"
+)
+
+// sample has the latency of a delivered file, or the age of a pending one, which is a lower bound.
+type sample struct {
+	File
+	seconds fleet.Time
+}
+
+// survivalCurve is a Kaplan-Meier estimate, with one step for each delivery in ascending order of latency.
+type survivalCurve []step
+
+type step struct {
+	latency fleet.Time
+	// survival is the probability that a file takes longer than latency.
+	survival float64
+	// batchCount counts the distinct batches of this and all later steps.
+	batchCount int
+	// effectiveCount is the number of equal batches that would be as informative (Kish's formula).
+	effectiveCount float64
+}
+
+// fitCurve requires samples in ascending order of their seconds.
+func fitCurve(samples []sample) (curve survivalCurve) {
+	var batches []fleet.Time
+	survival := 1.0
+	for index, s := range samples {
+		if s.DeliveredAt != 0 {
+			survival *= 1 - 1/float64(len(samples)-index)
+			curve = append(curve, step{latency: s.seconds, survival: survival})
+			batches = append(batches, s.DeliveredAt/batchSeconds)
+		}
+	}
+	sizeByBatch, sumOfSquares := map[fleet.Time]float64{}, 0.0
+	for index, batch := range slices.Backward(batches) {
+		sumOfSquares += 2*sizeByBatch[batch] + 1
+		sizeByBatch[batch]++
+		fileCount := float64(len(batches) - index)
+		curve[index].batchCount = len(sizeByBatch)
+		curve[index].effectiveCount = fileCount * fileCount / sumOfSquares
+	}
+	return curve
+}
+
+func (c survivalCurve) estimateArrival(now, acceptedAt fleet.Time) (Estimate, bool) {
+	age := now - acceptedAt
+	first := sort.Search(len(c), func(index int) bool { return c[index].latency > age })
+	if first == len(c) || c[first].batchCount < minBatchCount {
+		return Estimate{}, false
+	}
+	survivalAtAge := 1.0
+	if first > 0 {
+		survivalAtAge = c[first-1].survival
+	}
+	findQuantile := func(probability float64) fleet.Time {
+		target := survivalAtAge * (1 - probability)
+		if index := sort.Search(len(c), func(index int) bool { return c[index].survival <= target }); index < len(c) {
+			return acceptedAt + c[index].latency
+		}
+		// Files are pending beyond the longest latency. They are assumed to arrive at the mean rate so far.
+		last := c[len(c)-1]
+		return now + fleet.Time(float64(last.latency-age)*math.Log(1-probability)/math.Log(last.survival/survivalAtAge))
+	}
+	// The central share q of n observations holds a further one with the probability q*n/(n+1).
+	n := c[first].effectiveCount
+	tail := max((1-coverage*(n+1)/n)/2, minTailProbability)
+	return Estimate{Earliest: findQuantile(tail), Median: findQuantile(0.5), Latest: findQuantile(1 - tail)}, true
+}

@@ -1,0 +1,71 @@
+// Package arrival estimates when a pending file reaches the base, from the latencies of recent files
+// that were still pending at the same age. It is independent of the scheduler. See
+// journal/arrival-estimates.md.
+package arrival
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+)
+
+const (
+	// Window is the age of the oldest acceptance that a model uses.
+	Window = 30 * 24 * time.Hour
+	// coverage is the probability that an [Estimate] holds the arrival.
+	coverage = 0.8
+	// Files that arrive within the same batchSeconds usually share a relay, so they are one observation.
+	batchSeconds = 3600
+	// minBatchCount is the fewest observations that give an estimate.
+	minBatchCount = 5
+	// minTailProbability keeps an interval finite when a few large batches dominate.
+	minTailProbability = 0.01
+)
+
+// File is a delivered or a pending file.
+type File struct {
+	AcceptedAt fleet.Time
+	// DeliveredAt is 0 while the file is pending.
+	DeliveredAt fleet.Time
+	Priority    manifest.Priority
+}
+
+// Estimate is the median time of an arrival, and an interval that holds it with a probability of 80%.
+type Estimate struct{ Earliest, Median, Latest fleet.Time }
+
+// Model is immutable. The zero value gives no estimate.
+type Model struct {
+	all        survivalCurve
+	byPriority map[manifest.Priority]survivalCurve
+}
+
+// FitModel returns the model of the files that were accepted within [Window] before now. files must
+// include the pending ones: without them, only the fast files would count.
+func FitModel(now fleet.Time, files []File) Model {
+	var all []sample
+	for _, file := range files {
+		if now.UTC().Sub(file.AcceptedAt.UTC()) <= Window {
+			all = append(all, sample{file, cmp.Or(file.DeliveredAt, now) - file.AcceptedAt})
+		}
+	}
+	// At equal durations a pending file, whose DeliveredAt is 0, has outlasted a delivered one.
+	slices.SortFunc(all, func(a, b sample) int {
+		return cmp.Or(cmp.Compare(a.seconds, b.seconds), cmp.Compare(b.DeliveredAt, a.DeliveredAt))
+	})
+	model := Model{all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}}
+	for _, priority := range []manifest.Priority{manifest.PriorityUrgent, manifest.PriorityNormal, manifest.PriorityBulk} {
+		model.byPriority[priority] = fitCurve(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Priority != priority }))
+	}
+	return model
+}
+
+// EstimateArrival returns false if too few recent files took longer than the pending file's age.
+func (m Model) EstimateArrival(now fleet.Time, file File) (Estimate, bool) {
+	if estimate, isKnown := m.byPriority[file.Priority].estimateArrival(now, file.AcceptedAt); isKnown {
+		return estimate, true
+	}
+	return m.all.estimateArrival(now, file.AcceptedAt)
+}
