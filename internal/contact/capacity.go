@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"courier/internal/node"
+	"courier/internal/storage/concurrency"
 )
 
 const (
@@ -28,19 +29,20 @@ func (c *Contact) sendCapacity() {
 // writeBackoff delays the offers that follow a failed write, which would otherwise repeat at link speed.
 type writeBackoff struct {
 	deadline   time.Time // zero unless a write has failed
-	delay      time.Duration
+	delays     concurrency.Backoff
 	isDiskFull bool
 }
 
 func (b *writeBackoff) start() {
 	if b.deadline.IsZero() {
-		b.deadline = time.Now().Add(b.delay)
+		b.deadline = time.Now().Add(b.delays.NextDelay())
 	}
 }
 
 func (c *Contact) endBackoffIfDue(now time.Time) {
 	if !c.backoff.deadline.IsZero() && !now.Before(c.backoff.deadline) {
-		c.backoff, c.needsUpdate = writeBackoff{delay: min(2*c.backoff.delay, maxRetryDelay)}, true
+		c.backoff = writeBackoff{delays: c.backoff.delays}
+		c.needsUpdate = true
 		c.node.WithState(func(*node.State) { c.plan.AllowRetry() })
 	}
 }

@@ -38,14 +38,14 @@ func (c *Contact) isCommitDue() bool {
 	case hasEndedOffers:
 		interval = minCommitInterval
 	}
-	return c.receivedPayloadBytes.Load()-r.payloadBytesAtCommit >= minCommitBytes && time.Since(r.commitTime) >= interval
+	return c.payload.byteCount.Load()-r.payloadBytesAtCommit >= minCommitBytes && time.Since(r.commitTime) >= interval
 }
 
 // startCommit commits, in the background, the offers that have ended since the last commit began.
 // The duration of one commit thus sets the size of the next group.
 func (c *Contact) startCommit() {
 	r := &c.receiver
-	r.isCommitting, r.commitTime, r.payloadBytesAtCommit = true, time.Now(), c.receivedPayloadBytes.Load()
+	r.isCommitting, r.commitTime, r.payloadBytesAtCommit = true, time.Now(), c.payload.byteCount.Load()
 	offerCount := r.endedCount - r.committedCount
 	files := listOfferedFiles(r.offers[r.committedCount:r.endedCount])
 	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit(files...)} })
@@ -59,6 +59,7 @@ func listOfferedFiles(offers []receivedOffer) (ids []manifest.FileID) {
 }
 
 func (c *Contact) finishCommit(result commitResult) {
+	c.needsUpdate = true
 	c.receiver.isCommitting = false
 	c.receiver.committedCount += result.offerCount
 	if result.err != nil {
@@ -85,6 +86,8 @@ func (c *Contact) releaseCommitted(s *node.State) (isStored bool) {
 		case offer.admitted.IsEmpty():
 		case s.Ledger.Settled().Contains(id) || offer.admitted.Subtract(c.findOwnIndexes(s.Ledger, offer)).IsEmpty():
 			storedCount++
+		case offer.isAborted:
+			c.backoff.start()
 		default:
 			failedCount++
 			c.backoff.start()

@@ -10,11 +10,19 @@
 //	                          <-  new holdings or acks, then a confirmation
 //
 // Nothing in the protocol deletes data or transfers responsibility, so the link may be cut at any
-// byte. Two goroutines share the protocol state: one reads and handles messages, and the event loop
-// handles everything else. Others write messages, send pieces, verify offers and commit.
+// byte.
+//
+// The event loop alone owns the protocol state, so that state has no lock. The other goroutines
+// exchange values with it through channels and queues:
+//
+//	reader     decodes frames, writes blocks to the store, and passes everything else to the loop
+//	writer     writes the messages that the loop has queued
+//	streamer   reads requested pieces from the store and writes them to the connection
+//	workers    verify one offer, or run one commit
 package contact
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +57,10 @@ const (
 	// minWindowBytes keeps a fleet with very small pieces from needing a round trip for each file.
 	minWindowBytes = 512 << 10
 	maxWindowBytes = 256 << 20
+	// maxQueuedEvents is how far the reader runs ahead of the event loop, and maxQueuedRecordFrames how
+	// many of those events may be frames of records, which are large.
+	maxQueuedEvents       = 64
+	maxQueuedRecordFrames = 2
 )
 
 // Options configures a [Contact].
@@ -77,19 +89,18 @@ type Contact struct {
 	options Options
 	logger  *slog.Logger
 
-	workers              sync.WaitGroup
-	inbound              inbound
-	outbound             *outbound
-	streamer             streamer
-	commitResults        chan commitResult
-	updateRequested      concurrency.Signal
-	snapshot             atomic.Pointer[snapshot]
-	receivedPayloadBytes atomic.Int64
-	createdAt            time.Time
-	firstBlockNanos      atomic.Int64
+	// These fields are shared between goroutines, and are safe for that.
+	workers       sync.WaitGroup
+	inbound       inbound
+	payload       payloadWriter
+	outbound      *outbound
+	streamer      streamer
+	events        chan event
+	recordSlots   concurrency.Semaphore
+	commitResults chan commitResult
+	snapshot      atomic.Pointer[snapshot]
 
-	// mutex guards the remaining fields. The peer's hello sets the first two.
-	mutex       sync.Mutex
+	// The event loop owns the remaining fields. The peer's hello sets the first two.
 	plan        *scheduler.Contact
 	peerSummary *custody.Summary
 	sender      sender
@@ -106,9 +117,17 @@ type Contact struct {
 	sentCount, receivedCount   uint64
 	sentIdle                   idleMessage
 	peerIdle                   *idleMessage
-	handledFrameCount          uint64
+	handledEventCount          uint64
 	payloadStall, confirmStall stallTimer
 	hasReportedInvalidData     bool
+}
+
+// event is what the reader passes to the event loop: a message, the outcome of payload, or the error
+// that ended the reading.
+type event struct {
+	message message
+	payload payloadResult
+	err     error
 }
 
 // New returns the contact of self with the authenticated peer at the other end of conn.
@@ -118,18 +137,20 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 	logger := self.Logger.With("peer", peer.Name)
 	output := newOutbound(conn, options.Timeout)
 	return &Contact{
-		node: self, peer: peer, conn: conn, options: options, logger: logger, createdAt: time.Now(),
+		node: self, peer: peer, conn: conn, options: options, logger: logger,
+		payload:  payloadWriter{expected: make(chan *expectedPayload, maxOpenOffers), progressed: concurrency.NewSignal(), createdAt: time.Now()},
 		inbound:  inbound{conn: conn, timeout: options.Timeout},
 		outbound: output,
 		streamer: streamer{
-			source: source, logger: logger, requests: make(chan streamRequest, maxOpenOffers), output: output,
+			source: source, logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output,
 			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
-		commitResults:   make(chan commitResult, 1),
-		updateRequested: concurrency.NewSignal(),
-		sender:          sender{announcedRank: noRank, peerRank: noRank},
-		receiver:        receiver{sink: sink},
-		backoff:         writeBackoff{delay: minRetryDelay},
+		commitResults: make(chan commitResult, 1),
+		events:        make(chan event, maxQueuedEvents),
+		recordSlots:   concurrency.NewSemaphore(maxQueuedRecordFrames),
+		sender:        sender{announcedRank: noRank, peerRank: noRank},
+		receiver:      receiver{sink: sink},
+		backoff:       writeBackoff{delays: concurrency.Backoff{Min: minRetryDelay, Max: maxRetryDelay}},
 	}
 }
 
@@ -140,7 +161,7 @@ func (c *Contact) Run(ctx context.Context) error {
 	c.node.WithState(func(s *node.State) {
 		c.sendMessage(helloMessage{s.Clock.Read(), custody.AppendSummary(nil, s.Ledger.Summarize())})
 	})
-	c.workers.Go(func() { cancel(c.inbound.run(ctx, c.receiveMessage)) })
+	c.workers.Go(func() { c.runReader(ctx) })
 	c.workers.Go(func() { cancel(c.outbound.run(ctx)) })
 	c.workers.Go(func() { c.streamer.run(ctx) })
 
@@ -151,44 +172,82 @@ func (c *Contact) Run(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
+// runReader reads until ctx ends or the connection fails. Its error follows the messages before it.
+func (c *Contact) runReader(ctx context.Context) {
+	postEvent := func(e event) {
+		c.inbound.eventCount.Add(1)
+		select {
+		case c.events <- e:
+		case <-ctx.Done():
+		}
+	}
+	frameCount := 0
+	postEvent(event{err: c.inbound.run(ctx, func(m message) error {
+		frameCount++
+		if _, isHello := m.(helloMessage); isHello != (frameCount == 1) {
+			return fmt.Errorf("%w: frame %d has type %d", ErrProtocol, frameCount, m.appendTo(nil)[0])
+		}
+		switch m := m.(type) {
+		case heartbeatMessage:
+		case blockMessage, signatureMessage, abortMessage:
+			result, err := c.payload.handleMessage(m)
+			if result.hasRequestEnded || result.storeErr != nil {
+				postEvent(event{payload: result})
+			}
+			return err
+		case helloMessage:
+			postEvent(event{message: helloMessage{m.clock, bytes.Clone(m.summary)}})
+		case recordsMessage:
+			select {
+			case c.recordSlots <- struct{}{}:
+				postEvent(event{message: m.clone()})
+			case <-ctx.Done():
+			}
+		default:
+			postEvent(event{message: m})
+		}
+		return nil
+	})})
+}
+
 func (c *Contact) runEventLoop(ctx context.Context) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	for ticks := time.Tick(tickInterval); ; c.advanceProtocol() {
-		if err := errors.Join(c.handleNextEvent(ctx, ticks), c.outbound.checkBacklog()); err != nil {
+		var err error
+		select {
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		case e := <-c.events:
+			err = c.handleEvents(e)
+		case <-c.payload.progressed:
+		case <-c.receiver.watchVerification():
+			c.answerVerifiedOffers()
+		case result := <-c.commitResults:
+			c.finishCommit(result)
+		case <-c.nodeChanged:
+			c.needsUpdate = true
+		case <-c.streamer.windowOpened:
+			c.sendOffers()
+		case <-ticks:
+			err = c.handleTick(time.Now())
+		}
+		if err := errors.Join(err, c.outbound.checkBacklog()); err != nil {
 			return err
 		}
 	}
 }
 
-// handleNextEvent requires mutex, and releases it while it waits.
-func (c *Contact) handleNextEvent(ctx context.Context, ticks <-chan time.Time) error {
-	verified, nodeChanged := c.receiver.watchVerification(), c.nodeChanged
-	c.mutex.Unlock()
-	select {
-	case <-ctx.Done():
-		c.mutex.Lock()
-		return context.Cause(ctx)
-	case <-c.updateRequested:
-		c.mutex.Lock()
-	case <-verified:
-		c.mutex.Lock()
-		c.answerVerifiedOffers()
-	case result := <-c.commitResults:
-		c.mutex.Lock()
-		c.finishCommit(result)
-		c.needsUpdate = true
-	case <-nodeChanged:
-		c.mutex.Lock()
-		c.needsUpdate = true
-	case <-c.streamer.windowOpened:
-		c.mutex.Lock()
-		c.sendOffers()
-	case <-ticks:
-		c.mutex.Lock()
-		return c.handleTick(time.Now())
+// handleEvents handles first and the events that are queued behind it, which then share one update.
+func (c *Contact) handleEvents(first event) error {
+	err := c.handleEvent(first)
+	// The hello is answered alone: the peer's next records would withdraw the hints of its previous
+	// run, which it needs back if it has lost its store.
+	if _, isHello := first.message.(helloMessage); isHello {
+		return err
 	}
-	return nil
+	for queuedCount := len(c.events); queuedCount > 0 && err == nil; queuedCount-- {
+		err = c.handleEvent(<-c.events)
+	}
+	return err
 }
 
 // advanceProtocol does what the latest events and messages have made due.
@@ -209,6 +268,7 @@ func (c *Contact) handleTick(now time.Time) error {
 		c.ageConflictsIfDue(now)
 	}
 	c.endBackoffIfDue(now)
+	c.sender.preemptIfDue(now)
 	if c.receiver.expectsPayload() && !c.receiver.isCommitting {
 		c.startCommit() // the finished pieces of an offer that takes minutes
 	}
@@ -230,12 +290,13 @@ func (c *Contact) updatePeer() {
 		s.Scheduler.Publish(s.Now())
 		isStored = c.releaseCommitted(s)
 		urgent, other = s.Ledger.ListMissing(c.peerSummary)
+		c.replanIfUrgent(s)
 		needsCapacity = c.plan.TakeRetry() || isFirst
 		c.nodeChanged, c.isNodeFlushed = s.Changed(), s.IsFlushed()
 	})
 	c.needsUpdate, c.updatedAt = false, time.Now()
 	if isStored {
-		c.backoff.delay = minRetryDelay
+		c.backoff.delays.Reset()
 		c.reportStoreResult(nil)
 	}
 
@@ -252,41 +313,19 @@ func (c *Contact) sendMessage(m message) {
 	c.outbound.queueControl(m)
 }
 
-// receiveMessage handles m on the reading goroutine. It leaves an update to the event loop, where
-// several messages share one.
-func (c *Contact) receiveMessage(m message) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.handledFrameCount++
-	_, isHello := m.(helloMessage)
-	if isHello != (c.plan == nil) {
-		return fmt.Errorf("%w: frame %d has type %d", ErrProtocol, c.handledFrameCount, m.appendTo(nil)[0])
-	}
-	if err := c.handleMessage(m); err != nil {
-		return err
-	}
-	if c.needsUpdate {
-		c.updateRequested.Notify()
-	}
-	// The hello is answered alone: the peer's next records would withdraw the hints of its previous
-	// run, which it needs back if it has lost its store.
-	if isHello || !c.needsUpdate {
-		c.advanceProtocol()
-	}
-	return nil
-}
-
-func (c *Contact) handleMessage(m message) error {
-	switch m := m.(type) {
-	case heartbeatMessage:
+func (c *Contact) handleEvent(e event) error {
+	c.handledEventCount++
+	switch m := e.message.(type) {
+	case nil:
+		c.handlePayloadResult(e.payload)
+		return e.err
 	case idleMessage:
 		c.peerIdle = &m
-	case blockMessage, signatureMessage, abortMessage:
-		return c.handlePayload(m)
 	case recordsMessage:
 		c.receivedCount += uint64(len(m))
 		c.needsUpdate = true
 		c.handleRecords(m)
+		c.recordSlots.Release()
 	default:
 		c.receivedCount++
 		c.needsUpdate = true
@@ -327,13 +366,20 @@ func (c *Contact) finish() {
 	if c.plan == nil {
 		return
 	}
-	if c.receiver.abortWriter(); len(c.receiver.offers) > 0 {
+	for len(c.events) > 0 {
+		if records, isRecords := (<-c.events).message.(recordsMessage); isRecords {
+			c.handleRecords(records)
+		}
+	}
+	c.payload.abortWriter()
+	if len(c.receiver.offers) > 0 {
 		if err := c.receiver.sink.Commit(listOfferedFiles(c.receiver.offers)...); err != nil {
 			c.node.ReportResult(node.OperationReceive, err)
 		}
 	}
 	usage, status := c.node.Store.GetUsage(), c.GetStatus()
 	c.node.WithState(func(s *node.State) {
+		c.countShortContact(s)
 		c.plan.End(s.Now(), status.SentBytes+status.ReceivedBytes)
 		s.Scheduler.SetUsage(usage)
 		s.Scheduler.Publish(s.Now())

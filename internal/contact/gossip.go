@@ -1,11 +1,9 @@
 package contact
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
-	"courier/internal/clock"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/identity"
@@ -26,16 +24,8 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.KnowsAuthor(c.node.Identity.ID)
-	if c.peer.Role == fleet.RoleRelay {
-		hello.clock.Quality = min(hello.clock.Quality, clock.QualityDerived)
-	}
-	usage := c.node.Store.GetUsage()
-	c.node.WithState(func(s *node.State) {
-		s.Ledger.RenewConflictLimit()
-		s.Clock.Adjust(hello.clock)
-		s.Scheduler.SetUsage(usage)
-		c.plan = s.Scheduler.BeginContact(s.Now(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind})
-	})
+	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
+	c.node.WithState(func(s *node.State) { c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage) })
 	return nil
 }
 
@@ -44,7 +34,7 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 	var records []*custody.Record
 	for _, encoded := range encodedRecords {
-		if record, err := custody.DecodeRecord(bytes.Clone(encoded)); err != nil {
+		if record, err := custody.DecodeRecord(encoded); err != nil {
 			c.reportInvalidData(err)
 		} else {
 			records = append(records, record)

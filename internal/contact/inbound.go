@@ -9,26 +9,34 @@ import (
 	"time"
 )
 
-// inbound reads messages from a connection into one buffer, and handles each on the same goroutine
-// while it is in that core's cache. See journal/pipeline-speed.md.
+// inbound reads messages from a connection into one buffer.
 type inbound struct {
 	conn    Conn
 	timeout time.Duration
 	buffer  []byte
 
-	byteCount  atomic.Int64
-	frameCount atomic.Uint64
+	byteCount, heartbeatBytes atomic.Int64
+	// eventCount counts what the reader has passed to the event loop.
+	eventCount atomic.Uint64
 	isWaiting  atomic.Bool
 }
 
+// readTimeoutSetter is a [Conn] that can apply a timeout to each read below its encryption.
+type readTimeoutSetter interface{ SetReadTimeout(time.Duration) }
+
 // run calls handleMessage, which must not retain a message's bytes, until ctx ends or an error occurs.
 func (in *inbound) run(ctx context.Context, handleMessage func(message) error) error {
+	if conn, ok := in.conn.(readTimeoutSetter); ok {
+		conn.SetReadTimeout(in.timeout)
+	}
 	for reader := bufio.NewReader(in); ctx.Err() == nil; {
 		m, err := in.receiveMessage(reader)
 		if err != nil {
 			return err
 		}
-		in.frameCount.Add(1)
+		if _, isHeartbeat := m.(heartbeatMessage); isHeartbeat {
+			in.heartbeatBytes.Add(lengthBytes + 1)
+		}
 		if err := handleMessage(m); err != nil {
 			return err
 		}
@@ -56,6 +64,9 @@ func (in *inbound) receiveMessage(reader *bufio.Reader) (m message, err error) {
 	}
 	return blockMessage(in.buffer), err
 }
+
+// countUsefulBytes returns the bytes that have arrived, without heartbeats.
+func (in *inbound) countUsefulBytes() int64 { return in.byteCount.Load() - in.heartbeatBytes.Load() }
 
 // Read implements [io.Reader].
 func (in *inbound) Read(buffer []byte) (int, error) { return in.readWithTimeout(in.conn.Read, buffer) }

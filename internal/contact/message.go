@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"bytes"
 	"fmt"
 
 	"courier/internal/clock"
@@ -86,6 +87,15 @@ func (m helloMessage) appendTo(b []byte) []byte {
 
 func (m recordsMessage) appendTo(b []byte) []byte {
 	return wire.AppendList(append(b, byte(frameRecords)), m, wire.AppendBytes)
+}
+
+// clone returns a copy that does not alias the frame.
+func (m recordsMessage) clone() recordsMessage {
+	cloned := make(recordsMessage, len(m))
+	for i, encoded := range m {
+		cloned[i] = bytes.Clone(encoded)
+	}
+	return cloned
 }
 
 func (m capacityMessage) appendTo(b []byte) []byte {

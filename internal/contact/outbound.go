@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// writeBytes must leave within the timeout, which makes a stalled peer an error.
+	// writeBytes is the size of a write.
 	writeBytes = 64 << 10
+	// writeStallFactor is the multiple of the timeout within which a write must progress. On a slow
+	// link the kernel accepts bytes only in long intervals, and the reader notices a dead link anyway.
+	writeStallFactor = 60
 	// maxQueuedMessages bounds the memory that a peer can occupy by not reading.
 	maxQueuedMessages = 4 * maxOpenOffers
 	// maxBackgroundMessages is the queue length from which no more hints of third nodes are added.
@@ -133,7 +136,7 @@ func (out *outbound) writeFrames(frames, rawBlock []byte) error {
 	// Unlike a TLS write, a raw one can continue after a timeout, so it needs no chunks.
 	for len(rawBlock) > 0 {
 		count, err := out.writeWithTimeout(out.conn.WriteRaw, rawBlock)
-		if err != nil && (count < writeBytes || !errors.Is(err, os.ErrDeadlineExceeded)) {
+		if err != nil && (count == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
 			return err
 		}
 		rawBlock = rawBlock[count:]
@@ -142,7 +145,7 @@ func (out *outbound) writeFrames(frames, rawBlock []byte) error {
 }
 
 func (out *outbound) writeWithTimeout(write func([]byte) (int, error), data []byte) (int, error) {
-	if err := out.conn.SetWriteDeadline(time.Now().Add(out.timeout)); err != nil {
+	if err := out.conn.SetWriteDeadline(time.Now().Add(writeStallFactor * out.timeout)); err != nil {
 		return 0, err
 	}
 	count, err := write(data)

@@ -13,7 +13,7 @@ import (
 )
 
 // maxPendingBytes keeps a peer from reserving a whole quota. Offers are declined while more payload
-// than this is requested and has not arrived, which a sender that respects its window never reaches.
+// than this is requested behind the file that is arriving, unless they are urgent.
 const maxPendingBytes = 4 * maxWindowBytes
 
 // receiver is the state of the pieces that arrive at this node.
@@ -28,15 +28,10 @@ type receiver struct {
 	endedCount     int
 	committedCount int
 	isCommitting   bool
-	pendingBytes   int64 // the sum over offers
+	pendingBytes   int64 // of the offers that have not ended
 	// commitTime is when the latest commit began, and payloadBytesAtCommit what had been received.
 	commitTime           time.Time
 	payloadBytesAtCommit int64
-
-	// writer stores the range that is arriving. It is nil before the range's first block, and after
-	// an error, when the rest of the range is discarded.
-	writer     piece.Writer
-	blockCount int
 }
 
 type unansweredOffer struct {
@@ -48,13 +43,11 @@ type unansweredOffer struct {
 }
 
 type receivedOffer struct {
-	manifest    *manifest.Manifest
-	createPiece piece.CreateFunc
-	admitted    piece.IndexSet
-	// ranges have not ended yet.
-	ranges []piece.Range
-	// pendingBytes of payload have not arrived yet.
-	pendingBytes int64
+	manifest *manifest.Manifest
+	admitted piece.IndexSet
+	// requestedBytes is the payload of the admitted pieces, less their prefixes.
+	requestedBytes int64
+	isAborted      bool
 }
 
 // handleOffer verifies the manifest in the background. For a tiny file that takes longer than all
@@ -96,16 +89,22 @@ func (c *Contact) answerVerifiedOffers() {
 
 // answerOffer requests the offered pieces that the scheduler admits, from where their prefixes end.
 func (c *Contact) answerOffer(offer *unansweredOffer) {
-	received := receivedOffer{manifest: offer.manifest, createPiece: offer.createPiece}
+	r, header := &c.receiver, offer.manifest.Header
+	received := receivedOffer{manifest: offer.manifest}
+	var ranges []piece.Range
 	if offer.err != nil {
 		c.reportInvalidData(offer.err)
-	} else if !c.backoff.isDiskFull && c.receiver.pendingBytes <= maxPendingBytes {
-		received.admitted, received.ranges = c.admitRanges(offer.offerMessage)
-		c.receiver.addPendingBytes(&received, streamRequest{offer.manifest.Header, received.ranges}.countBytes())
+	} else if !c.backoff.isDiskFull && (r.countQueuedBytes() <= maxPendingBytes || header.Priority == manifest.PriorityUrgent) {
+		received.admitted, ranges = c.admitRanges(offer.offerMessage)
 	}
-	c.receiver.offers = append(c.receiver.offers, received)
-	c.receiver.skipEndedOffers()
-	c.sendMessage(requestMessage(received.ranges))
+	if len(ranges) > 0 {
+		received.requestedBytes = countRangeBytes(header, ranges)
+		r.pendingBytes += received.requestedBytes
+		c.payload.expected <- &expectedPayload{header, offer.createPiece, ranges} // it has room for all open offers
+	}
+	r.offers = append(r.offers, received)
+	r.skipDeclinedOffers()
+	c.sendMessage(requestMessage(ranges))
 }
 
 func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, ranges []piece.Range) {
@@ -124,80 +123,27 @@ func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, rang
 	return admitted, ranges
 }
 
-func (r *receiver) addPendingBytes(offer *receivedOffer, byteCount int64) {
-	offer.pendingBytes += byteCount
-	r.pendingBytes += byteCount
+// countQueuedBytes returns the requested payload behind that of the offer which is arriving.
+func (r *receiver) countQueuedBytes() int64 {
+	if !r.expectsPayload() {
+		return 0
+	}
+	return r.pendingBytes - r.offers[r.endedCount].requestedBytes
 }
 
-func (r *receiver) skipEndedOffers() {
-	for r.expectsPayload() && len(r.offers[r.endedCount].ranges) == 0 {
+func (r *receiver) skipDeclinedOffers() {
+	for r.expectsPayload() && r.offers[r.endedCount].admitted.IsEmpty() {
 		r.endedCount++
 	}
 }
 
 func (r *receiver) expectsPayload() bool { return r.endedCount < len(r.offers) }
 
-// handlePayload applies a block, a signature or an abort to the oldest range that has not ended.
-func (c *Contact) handlePayload(m message) error {
-	r := &c.receiver
-	if !r.expectsPayload() {
-		return fmt.Errorf("%w: payload without a request", ErrProtocol)
-	}
-	offer := &r.offers[r.endedCount]
-	header, stripe := offer.manifest.Header, offer.ranges[0].FirstStripe+r.blockCount
-
-	switch m := m.(type) {
-	case blockMessage:
-		if stripe == header.StripeCount() || len(m) != header.SealedBlockSize(stripe) {
-			return fmt.Errorf("%w: block of %d bytes at stripe %d of file %s", ErrProtocol, len(m), stripe, header.ID)
-		}
-		r.addPendingBytes(offer, -int64(len(m)))
-		c.writeBlock(offer, m)
-		return nil
-	case signatureMessage:
-		if stripe != header.StripeCount() {
-			return fmt.Errorf("%w: signature at stripe %d of file %s", ErrProtocol, stripe, header.ID)
-		}
-		if r.writer != nil {
-			c.checkWrite(r.writer.Finish(m))
-		}
-		offer.ranges = offer.ranges[1:]
-	default:
-		r.abortWriter()
-		r.addPendingBytes(offer, -offer.pendingBytes)
-		offer.ranges = nil
-	}
-	r.writer, r.blockCount = nil, 0
-	r.skipEndedOffers()
-	return nil
-}
-
-func (c *Contact) writeBlock(offer *receivedOffer, sealed []byte) {
-	r := &c.receiver
-	c.countReceivedBlock(len(sealed))
-	if r.blockCount++; r.blockCount == 1 {
-		if writer, err := offer.createPiece(offer.ranges[0]); c.checkWrite(err) {
-			r.writer = writer
-		}
-	}
-	if r.writer != nil && !c.checkWrite(r.writer.WriteBlock(sealed)) {
-		r.abortWriter()
-	}
-}
-
-func (r *receiver) abortWriter() {
-	if r.writer != nil {
-		r.writer.Abort()
-		r.writer = nil
-	}
-}
-
-// checkWrite reports whether err is nil. An error costs one piece and does not end the contact,
-// which may be bringing the ack that frees the disk.
-func (c *Contact) checkWrite(err error) bool {
-	switch {
+// handlePayloadResult does not end the contact after an error of the store, because the contact may
+// be bringing the ack that frees the disk.
+func (c *Contact) handlePayloadResult(result payloadResult) {
+	switch err := result.storeErr; {
 	case err == nil:
-		return true
 	case errors.Is(err, piece.ErrCorrupt):
 		c.reportInvalidData(err)
 	case errors.Is(err, piece.ErrQuotaExceeded), errors.Is(err, piece.ErrNotFound):
@@ -205,5 +151,11 @@ func (c *Contact) checkWrite(err error) bool {
 	default:
 		c.reportStoreResult(err)
 	}
-	return false
+	if r := &c.receiver; result.hasRequestEnded {
+		offer := &r.offers[r.endedCount]
+		offer.isAborted = result.isAborted
+		r.pendingBytes -= offer.requestedBytes
+		r.endedCount++
+		r.skipDeclinedOffers()
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"courier/internal/format/piece"
 	"courier/internal/node"
@@ -22,7 +23,7 @@ type sender struct {
 	// isInvited is set by the peer's first capacity message, which follows its acks and holdings.
 	isInvited bool
 	// next is planned but not yet offered, because the window is full or the peer outranks it.
-	next *scheduler.Transfer
+	next *sentOffer
 	// offers await confirmation, oldest first. The first answeredCount have had their request.
 	offers        []sentOffer
 	answeredCount int
@@ -32,18 +33,36 @@ type sender struct {
 
 type sentOffer struct {
 	transfer scheduler.Transfer
-	admitted piece.IndexSet
+	isUrgent bool
+	// urgentCount is [scheduler.Scheduler.CountUrgentArrivals] at the time of planning.
+	urgentCount int
+	// precedesUrgent is set if the policy has put the transfer ahead of an urgent one.
+	precedesUrgent bool
+	offeredAt      time.Time
+	// request is nil until the peer has requested a range.
+	request *streamRequest
+}
+
+// getSentIndexes returns the indexes that the peer requested, without those that a preemption held back.
+func (o sentOffer) getSentIndexes() piece.IndexSet {
+	switch {
+	case o.request == nil:
+		return piece.IndexSet{}
+	case o.request.isPreempted.Load():
+		return piece.CollectIndexes(o.request.ranges[:o.request.finishedCount.Load()])
+	}
+	return piece.CollectIndexes(o.request.ranges)
 }
 
 func countOfferedBytes(transfer scheduler.Transfer) int64 {
 	return int64(transfer.Count) * transfer.Header.PieceBytes()
 }
 
-func quantizeRank(transfer *scheduler.Transfer) rankMessage {
-	if transfer == nil {
+func quantizeRank(offer *sentOffer) rankMessage {
+	if offer == nil {
 		return noRank
 	}
-	return rankMessage(scheduler.QuantizeRank(transfer.Rank))
+	return rankMessage(scheduler.QuantizeRank(offer.transfer.Rank))
 }
 
 // sendOffers offers transfers in rank order while the window has room and the peer has nothing
@@ -54,8 +73,10 @@ func (c *Contact) sendOffers() {
 		return
 	}
 	for c.planNext() && quantizeRank(s.next) >= s.peerRank && c.isWindowOpen() {
-		c.sendOffer(*s.next)
+		offer := *s.next
 		s.next = nil
+		offer.precedesUrgent = c.planNext() && s.next.isUrgent && s.next.urgentCount == offer.urgentCount
+		c.sendOffer(offer)
 	}
 	if rank := quantizeRank(s.next); rank != s.announcedRank && c.receiver.sink != nil {
 		s.announcedRank = rank
@@ -63,10 +84,18 @@ func (c *Contact) sendOffers() {
 	}
 }
 
+// isWindowOpen reports whether the next transfer may be offered. An urgent one does not wait for the
+// payload of other files, which it will preempt.
 func (c *Contact) isWindowOpen() bool {
-	openCount := len(c.sender.offers)
-	return c.streamer.unsentBytes.Load() < c.streamer.windowBytes &&
-		openCount < maxOpenOffers && openCount-c.sender.answeredCount < maxUnansweredOffers
+	s := &c.sender
+	openCount := len(s.offers)
+	if openCount >= maxOpenOffers || openCount-s.answeredCount >= maxUnansweredOffers {
+		return false
+	}
+	if openCount > 0 && s.next.isUrgent && !s.offers[openCount-1].isUrgent && !s.offers[openCount-1].precedesUrgent {
+		return true
+	}
+	return c.streamer.unsentBytes.Load() < c.streamer.windowBytes
 }
 
 // planNext reports whether there is a next transfer, and plans one if necessary.
@@ -74,14 +103,17 @@ func (c *Contact) planNext() bool {
 	if c.sender.next == nil {
 		c.node.WithState(func(s *node.State) {
 			if transfer, ok := c.plan.PlanTransfer(s.Now()); ok {
-				c.sender.next = &transfer
+				c.sender.next = &sentOffer{
+					transfer: transfer, isUrgent: s.Scheduler.IsUrgent(transfer.Header.ID), urgentCount: s.Scheduler.CountUrgentArrivals(),
+				}
 			}
 		})
 	}
 	return c.sender.next != nil
 }
 
-func (c *Contact) sendOffer(transfer scheduler.Transfer) {
+func (c *Contact) sendOffer(offer sentOffer) {
+	transfer := offer.transfer
 	fileManifest, err := c.streamer.source.GetManifest(transfer.Header.ID)
 	if err != nil {
 		if !errors.Is(err, piece.ErrNotFound) {
@@ -93,7 +125,8 @@ func (c *Contact) sendOffer(transfer scheduler.Transfer) {
 	if manifestBytes := len(fileManifest.Encoded); manifestBytes > scheduler.TypicalManifestBytes {
 		c.node.WithState(func(s *node.State) { s.Scheduler.SetManifestBytes(fileManifest.ID, manifestBytes) })
 	}
-	c.sender.offers = append(c.sender.offers, sentOffer{transfer: transfer})
+	offer.offeredAt = time.Now()
+	c.sender.offers = append(c.sender.offers, offer)
 	c.streamer.unsentBytes.Add(countOfferedBytes(transfer))
 	c.sendMessage(offerMessage{fileManifest, transfer.Indexes, transfer.Count})
 }
@@ -111,20 +144,21 @@ func (c *Contact) handleRequest(ranges requestMessage) error {
 	offer := &s.offers[s.answeredCount]
 	s.answeredCount++
 	transfer := offer.transfer
+	var admitted piece.IndexSet
 	for i, r := range ranges {
-		if i >= transfer.Count || !transfer.Indexes.Subtract(offer.admitted).Contains(r.Index) ||
+		if i >= transfer.Count || !transfer.Indexes.Subtract(admitted).Contains(r.Index) ||
 			r.FirstStripe >= transfer.Header.StripeCount() {
 			return fmt.Errorf("%w: range %+v of file %s was not offered", ErrProtocol, r, transfer.Header.ID)
 		}
-		offer.admitted.Add(r.Index)
+		admitted.Add(r.Index)
 	}
-	request := streamRequest{transfer.Header, ranges}
-	c.streamer.releaseWindow(countOfferedBytes(transfer) - request.countBytes())
+	c.streamer.releaseWindow(countOfferedBytes(transfer) - countRangeBytes(transfer.Header, ranges))
 	if len(ranges) == 0 {
 		return nil
 	}
+	offer.request = &streamRequest{header: transfer.Header, ranges: ranges}
 	select {
-	case c.streamer.requests <- request:
+	case c.streamer.requests <- offer.request:
 		return nil
 	default:
 		return fmt.Errorf("%w: offers were confirmed before their payload was sent", ErrProtocol)
@@ -138,7 +172,7 @@ func (c *Contact) handleConfirm(count int) error {
 	}
 	c.node.WithState(func(*node.State) {
 		for _, offer := range s.offers[:count] {
-			c.plan.FinishTransfer(offer.transfer, offer.admitted)
+			c.plan.FinishTransfer(offer.transfer, offer.getSentIndexes())
 		}
 	})
 	s.offers = slices.Delete(s.offers, 0, count)

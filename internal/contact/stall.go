@@ -9,7 +9,8 @@ import (
 
 // A peer that sends only heartbeats holds reservations that other contacts could use. These are the
 // multiples of the timeout for which it may withhold requested payload, and a confirmation. The
-// base confirms a file only after it has verified all of it.
+// base confirms a file only after it has verified all of it. Any other byte resets the timers, so
+// that a slow link is not taken for a stalled peer.
 const (
 	payloadStallFactor = 3
 	confirmStallFactor = 60
@@ -29,15 +30,26 @@ func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64
 }
 
 func (c *Contact) checkProgress(now time.Time) error {
-	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload(), c.receivedPayloadBytes.Load())
+	usefulBytes := c.inbound.countUsefulBytes()
+	// While the reader is busy with this node's disk, the peer is not at fault.
+	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload() && !c.payload.isWriting.Load(), usefulBytes)
 	if stall > payloadStallFactor*c.options.Timeout {
 		return fmt.Errorf("%w: no payload for %s", ErrStalled, stall.Round(time.Second))
 	}
-	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, c.streamer.sentBytes.Load())
+	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, usefulBytes+c.streamer.sentBytes.Load())
 	if stall > confirmStallFactor*c.options.Timeout {
 		return fmt.Errorf("%w: no confirmation for %s", ErrStalled, stall.Round(time.Second))
 	}
 	return nil
+}
+
+// countShortContact notes whether the contact has ended before the first block that it requested.
+func (c *Contact) countShortContact(s *node.State) {
+	if c.payload.byteCount.Load() > 0 {
+		s.ShortContactCount = 0
+	} else if c.receiver.expectsPayload() {
+		s.ShortContactCount++
+	}
 }
 
 // ageConflictsIfDue counts, in timeouts, how long this link has been idle while another contact had

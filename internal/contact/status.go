@@ -19,14 +19,14 @@ type Status struct {
 // snapshot is the protocol state after the latest event.
 type snapshot struct {
 	isDone, isDrained bool
-	frameCount        uint64
+	eventCount        uint64
 	nodeChanged       <-chan struct{}
 }
 
 // GetStatus is safe for concurrent use. A contact stops being done at the instant that its node
 // changes, before the event loop has noticed.
 func (c *Contact) GetStatus() Status {
-	status := Status{ReceivedPayloadBytes: c.receivedPayloadBytes.Load(), FirstBlockDelay: time.Duration(c.firstBlockNanos.Load())}
+	status := Status{ReceivedPayloadBytes: c.payload.byteCount.Load(), FirstBlockDelay: time.Duration(c.payload.firstBlockNanos.Load())}
 	status.SentBytes, status.ReceivedBytes = c.outbound.byteCount.Load(), c.inbound.byteCount.Load()
 	status.SentPayloadBytes = min(c.streamer.sentBytes.Load(), status.SentBytes)
 	if last := c.snapshot.Load(); last != nil {
@@ -34,16 +34,10 @@ func (c *Contact) GetStatus() Status {
 		case <-last.nodeChanged:
 		default:
 			status.IsDone = last.isDone
-			status.IsDrained = last.isDrained && c.inbound.isWaiting.Load() && c.inbound.frameCount.Load() == last.frameCount
+			status.IsDrained = last.isDrained && c.inbound.isWaiting.Load() && c.inbound.eventCount.Load() == last.eventCount
 		}
 	}
 	return status
-}
-
-func (c *Contact) countReceivedBlock(sizeBytes int) {
-	if c.receivedPayloadBytes.Add(int64(sizeBytes)) == int64(sizeBytes) {
-		c.firstBlockNanos.Store(int64(time.Since(c.createdAt)))
-	}
 }
 
 // publishStatus tells the peer when this side is idle. The contact is done when both sides are idle
@@ -60,7 +54,7 @@ func (c *Contact) publishStatus() {
 	if isDone && c.peerKnewNode {
 		c.node.MarkCaughtUp()
 	}
-	c.snapshot.Store(&snapshot{isDone, isDrained, c.handledFrameCount, c.nodeChanged})
+	c.snapshot.Store(&snapshot{isDone, isDrained, c.handledEventCount, c.nodeChanged})
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()
 	}

@@ -25,7 +25,7 @@ const (
 type streamer struct {
 	source   piece.Source
 	logger   *slog.Logger
-	requests chan streamRequest
+	requests chan *streamRequest
 	output   *outbound
 
 	// unsentBytes counts the payload that has been offered, and neither declined nor sent yet.
@@ -36,17 +36,21 @@ type streamer struct {
 	sentBytes    atomic.Int64
 }
 
+// streamRequest is shared by the event loop and one [stream].
 type streamRequest struct {
 	header manifest.Header
 	ranges []piece.Range
+	// isPreempted makes the stream abort before its next block.
+	isPreempted atomic.Bool
+	// finishedCount is the number of ranges that have been read completely.
+	finishedCount atomic.Int32
 }
 
-func (r streamRequest) countBytes() int64 {
-	var total int64
-	for _, requested := range r.ranges {
-		total += r.header.PieceBytes() - r.header.SealedOffset(requested.FirstStripe)
+func countRangeBytes(header manifest.Header, ranges []piece.Range) (totalBytes int64) {
+	for _, r := range ranges {
+		totalBytes += header.PieceBytes() - header.SealedOffset(r.FirstStripe)
 	}
-	return total
+	return totalBytes
 }
 
 func (s *streamer) run(ctx context.Context) {
@@ -59,7 +63,7 @@ func (s *streamer) run(ctx context.Context) {
 		case <-ctx.Done():
 		case request := <-s.requests:
 			slots.Acquire()
-			output := &stream{streamer: s, turn: turn, nextTurn: make(chan struct{}), openRangeCount: len(request.ranges)}
+			output := &stream{streamer: s, turn: turn, nextTurn: make(chan struct{}), request: request}
 			turn = output.nextTurn
 			readers.Go(func() {
 				s.streamRanges(request, output)
@@ -69,14 +73,17 @@ func (s *streamer) run(ctx context.Context) {
 	}
 }
 
-func (s *streamer) streamRanges(request streamRequest, output *stream) {
-	err := s.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
-	if output.openRangeCount == 0 {
+func (s *streamer) streamRanges(request *streamRequest, output *stream) {
+	err := errPreempted
+	if !request.isPreempted.Load() {
+		err = s.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
+	}
+	if int(request.finishedCount.Load()) == len(request.ranges) {
 		return
 	}
 	output.appendMessage(abortMessage{})
-	s.releaseWindow(request.countBytes() - output.payloadBytes)
-	if output.endTurn() == nil && !errors.Is(err, piece.ErrNotFound) {
+	s.releaseWindow(countRangeBytes(request.header, request.ranges) - output.payloadBytes)
+	if output.endTurn() == nil && !errors.Is(err, piece.ErrNotFound) && !errors.Is(err, errPreempted) {
 		s.logger.Error("piece is unreadable", "file", request.header.ID, "error", err)
 	}
 }
@@ -91,16 +98,19 @@ func (s *streamer) releaseWindow(byteCount int64) {
 // the [piece.Writer] of all of them.
 type stream struct {
 	streamer *streamer
+	request  *streamRequest
 	// turn is closed when the previous request has been written, and nextTurn when this one has.
 	turn, nextTurn chan struct{}
 	// pending frames share the next write.
 	pending                 []byte
 	payloadBytes, sentBytes int64
-	openRangeCount          int
 }
 
 // WriteBlock implements [piece.Writer].
 func (s *stream) WriteBlock(sealed []byte) error {
+	if s.request.isPreempted.Load() {
+		return errPreempted
+	}
 	s.payloadBytes += int64(len(sealed))
 	if len(sealed) >= minRawBlockBytes {
 		s.appendMessage(rawBlockMessage(len(sealed)))
@@ -115,7 +125,7 @@ func (s *stream) WriteBlock(sealed []byte) error {
 // Finish implements [piece.Writer].
 func (s *stream) Finish(signature []byte) error {
 	s.appendMessage(signatureMessage(signature))
-	if s.openRangeCount--; s.openRangeCount == 0 {
+	if int(s.request.finishedCount.Add(1)) == len(s.request.ranges) {
 		return s.endTurn() // the link does not wait while the store removes its temporary files
 	}
 	return nil

@@ -68,6 +68,8 @@ type State struct {
 	Clock     *clock.Estimator
 	// DamagedPieceCount counts the pieces that the store has withdrawn in this run.
 	DamagedPieceCount int
+	// ShortContactCount counts the consecutive contacts that requested payload and ended before one block.
+	ShortContactCount int
 
 	changed           chan struct{} // nil while nobody waits
 	factCount         uint64        // facts merged so far

@@ -67,7 +67,7 @@ func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 		return piece.IndexSet{}
 	}
 	f, own, conflicting := s.inventory.find(header.ID), c.admitted[header.ID].indexes, c.getConflictingIndexes(header.ID)
-	covered, requiredCount := s.getCoverage(header, f)
+	covered, requiredCount := s.getCoverage(header, f, c.now)
 	covered = covered.Union(own).Union(conflicting)
 	missingCount := requiredCount - covered.Len()
 
@@ -155,14 +155,16 @@ func (c *Contact) setReservation(r reservation) {
 
 // getCoverage returns the indexes that this node or the base stores, and how many the base requires.
 // f is the file's inventory entry, or nil.
-func (s *Scheduler) getCoverage(header manifest.Header, f *File) (covered piece.IndexSet, requiredCount int) {
+func (s *Scheduler) getCoverage(header manifest.Header, f *File, now fleet.Time) (covered piece.IndexSet, requiredCount int) {
 	requiredCount = int(header.K)
 	if f != nil {
 		covered, requiredCount = f.Indexes, requiredCount+int(f.extraCount)
 	}
 	if s.config.Role != fleet.RoleBase {
 		base := s.GetBaseHolding(header.ID)
-		covered, requiredCount = covered.Union(base.Indexes), requiredCount+int(base.ExtraCount)
+		stranded := covered.Subtract(s.selectUseful(header.ID, s.config.Self, covered, now)).Subtract(base.Indexes)
+		requiredCount += int(base.ExtraCount) + stranded.Len()
+		covered = covered.Union(base.Indexes)
 	}
 	return covered, requiredCount
 }

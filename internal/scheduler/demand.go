@@ -44,9 +44,9 @@ func (c *Contact) GetPeerIndexes(f *File) piece.IndexSet {
 func (c *Contact) GetDemand(f *File) Demand {
 	holdings, offset := c.loadHoldings(f)
 	base := holdings.base.Find(offset)
-	covered := base.Indexes.Union(holdings.peer.Find(offset).Indexes)
-	demand := Demand{Indexes: f.Indexes.Subtract(covered)}
-	missingCount := base.CountMissing(f.K, covered)
+	held := holdings.peer.Find(offset).Indexes
+	demand := Demand{Indexes: f.Indexes.Subtract(base.Indexes).Subtract(held)}
+	missingCount := base.CountMissing(f.K, base.Indexes.Union(c.scheduler.selectUseful(f.ID, c.peer.ID, held, c.now)))
 	if missingCount <= 0 {
 		return demand
 	}

@@ -48,6 +48,9 @@ func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 		s.noteAddedFile(f)
 	}
 	f.Indexes = f.Indexes.Union(indexes)
+	if s.GetPriority(f) == manifest.PriorityUrgent {
+		s.urgentArrivalCount++
+	}
 	s.inventory.markDirty(f)
 	s.reconsiderFile(f)
 }

@@ -39,9 +39,10 @@ type Scheduler struct {
 	// minQuotaBytes is the smallest quota that a peer may have been told last.
 	minQuotaBytes int64
 	// settled is the ledger's settled set as of the last removal from the inventory.
-	settled        custody.IDSet
-	baseID         fleet.NodeID
-	directiveCount int
+	settled            custody.IDSet
+	baseID             fleet.NodeID
+	directiveCount     int
+	urgentArrivalCount int
 
 	contacts []*Contact
 	// incomingBytes is the space for what all contacts have admitted and not released.

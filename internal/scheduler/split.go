@@ -36,6 +36,18 @@ func (s *Scheduler) getActiveSplit(id manifest.FileID, now fleet.Time) *custody.
 	return nil
 }
 
+// selectUseful returns those of a relay's indexes that can reach the base. A loss can leave pieces of
+// a split file without a route, and they must not keep the relay from taking others.
+func (s *Scheduler) selectUseful(id manifest.FileID, relay fleet.NodeID, held piece.IndexSet, now fleet.Time) piece.IndexSet {
+	if held.IsEmpty() || relay == s.baseID {
+		return held
+	}
+	if split := s.getActiveSplit(id, now); split != nil && !split.GetAssignedIndexes(relay).IsEmpty() {
+		return held.Intersect(split.GetAssignedIndexes(relay))
+	}
+	return held
+}
+
 // advanceSplit returns the next state of a station's split. candidates cannot travel whole.
 func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fleet.Time) custody.Split {
 	f := s.inventory.find(split.ID)
@@ -175,7 +187,9 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 	}
 
 	for _, relay := range slices.Sorted(maps.Keys(indexesByRelay)) {
-		assignments = append(assignments, custody.Assignment{Relay: relay, Indexes: indexesByRelay[relay]})
+		if indexes := indexesByRelay[relay].Intersect(routed); !indexes.IsEmpty() {
+			assignments = append(assignments, custody.Assignment{Relay: relay, Indexes: indexes})
+		}
 	}
 	return assignments, base.CountMissing(f.K, routed) <= 0 && len(assignments) <= custody.MaxClaimCount
 }

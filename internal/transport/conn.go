@@ -36,6 +36,10 @@ func (c *Conn) WriteRaw(data []byte) (int, error) { return c.TCP.Write(data) }
 // ReadRaw reads what the peer passed to WriteRaw, after Read has returned all that preceded it.
 func (c *Conn) ReadRaw(buffer []byte) (int, error) { return c.monitor.Read(buffer) }
 
+// SetReadTimeout makes Read and ReadRaw fail once no byte has arrived for timeout. Unlike a deadline,
+// it does not depend on how long a whole TLS record takes on a slow link.
+func (c *Conn) SetReadTimeout(timeout time.Duration) { c.monitor.timeout = timeout }
+
 // processStart is the origin of the monotonic timestamps in [silenceMonitor].
 var processStart = time.Now()
 
@@ -43,10 +47,16 @@ var processStart = time.Now()
 // application does not read, for example during an fsync, is not silence.
 type silenceMonitor struct {
 	net.Conn
-	readStart atomic.Int64 // nanoseconds since processStart; 0 while no Read is in progress
+	timeout   time.Duration // of each Read, or 0; set before the reading starts
+	readStart atomic.Int64  // nanoseconds since processStart; 0 while no Read is in progress
 }
 
 func (m *silenceMonitor) Read(buffer []byte) (int, error) {
+	if m.timeout > 0 {
+		if err := m.SetReadDeadline(time.Now().Add(m.timeout)); err != nil {
+			return 0, err
+		}
+	}
 	m.readStart.Store(int64(time.Since(processStart)))
 	defer m.readStart.Store(0)
 	return m.Conn.Read(buffer)

@@ -1,0 +1,29 @@
+package scheduler
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+)
+
+// IsUrgent reports whether a file of the inventory is urgent or expedited.
+func (s *Scheduler) IsUrgent(id manifest.FileID) bool {
+	f := s.inventory.find(id)
+	return f != nil && s.GetPriority(f) == manifest.PriorityUrgent
+}
+
+// CountUrgentArrivals increases whenever the node may have gained something urgent to send.
+func (s *Scheduler) CountUrgentArrivals() int { return s.urgentArrivalCount + s.directiveCount }
+
+// WithdrawTransfer reverses [Contact.PlanTransfer] for a transfer that was not offered.
+func (c *Contact) WithdrawTransfer(transfer Transfer) {
+	delete(c.offered, transfer.Header.ID)
+	if transfer.peerStateCount == c.peerStateCount {
+		c.setPeerFreeBytes(c.space.freeBytes + transfer.estimateBytes(transfer.Count))
+	}
+	if f := c.scheduler.inventory.find(transfer.Header.ID); f != nil {
+		if c.peer.Role == fleet.RoleRelay {
+			f.issued = f.issued.Subtract(transfer.Indexes)
+		}
+		c.reconsiderFile(f)
+	}
+}
