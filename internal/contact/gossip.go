@@ -26,6 +26,7 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.KnowsAuthor(c.node.Identity.ID)
 	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
 	c.node.WithState(func(s *node.State) { c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage) })
+	c.node.RequestFlush() // a vehicle may lose its power before the contact ends
 	return nil
 }
 

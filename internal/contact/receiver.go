@@ -13,7 +13,7 @@ import (
 )
 
 // maxPendingBytes keeps a peer from reserving a whole quota. Offers are declined while more payload
-// than this is requested behind the file that is arriving, unless they are urgent.
+// than this is in unfinished requests.
 const maxPendingBytes = 4 * maxWindowBytes
 
 // receiver is the state of the pieces that arrive at this node.
@@ -94,7 +94,7 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 	var ranges []piece.Range
 	if offer.err != nil {
 		c.reportInvalidData(offer.err)
-	} else if !c.backoff.isDiskFull && (r.countQueuedBytes() <= maxPendingBytes || header.Priority == manifest.PriorityUrgent) {
+	} else if !c.backoff.isDiskFull && r.mayRequestMore(header.Priority) {
 		received.admitted, ranges = c.admitRanges(offer.offerMessage)
 	}
 	if len(ranges) > 0 {
@@ -123,12 +123,14 @@ func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, rang
 	return admitted, ranges
 }
 
-// countQueuedBytes returns the requested payload behind that of the offer which is arriving.
-func (r *receiver) countQueuedBytes() int64 {
-	if !r.expectsPayload() {
-		return 0
+// mayRequestMore applies maxPendingBytes. One large file alone does not reach the limit, so that an
+// urgent file can preempt it.
+func (r *receiver) mayRequestMore(priority manifest.Priority) bool {
+	if r.pendingBytes <= maxPendingBytes {
+		return true
 	}
-	return r.pendingBytes - r.offers[r.endedCount].requestedBytes
+	last := r.offers[len(r.offers)-1]
+	return r.pendingBytes == r.offers[r.endedCount].requestedBytes || priority == manifest.PriorityUrgent && last.manifest.Priority != priority
 }
 
 func (r *receiver) skipDeclinedOffers() {

@@ -77,13 +77,13 @@ func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 	admitted := extendSelection(resumed, candidates, admittedCount)
 
 	pieceBytes := estimatePieceBytes(header, offer.ManifestBytes)
+	completing := extendSelection(admitted, prefixes, missingCount)
 	if s.config.Role == fleet.RoleBase {
-		completing := extendSelection(admitted, prefixes, missingCount)
 		missingBytes := int64(missingCount)*pieceBytes - countPrefixBytes(offer, resumable, completing)
 		if s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount) < missingBytes {
 			admitted = piece.IndexSet{}
 		}
-	} else if !admitted.IsEmpty() && !c.hasRelaySpace(offer, admitted, own.Union(conflicting), resumable) {
+	} else if !admitted.IsEmpty() && !c.hasRelaySpace(offer, admitted, own.Union(conflicting), countPrefixBytes(offer, resumable, completing)) {
 		admitted = piece.IndexSet{}
 	}
 	c.hasDeclined = c.hasDeclined || admitted.Len() < count
@@ -108,7 +108,7 @@ func countPrefixBytes(offer Offer, resumable []piece.Range, indexes piece.IndexS
 // The relay takes the admitted indexes only if it has room for the rest of their file, and besides
 // for the rest of any one older file. The oldest file therefore fits on every relay of its route.
 // docs/admission.md has the argument. incoming are the indexes that contacts have already reserved.
-func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, resumable []piece.Range) bool {
+func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, prefixBytes int64) bool {
 	s, header := c.scheduler, offer.Header
 	pieceBytes, held := estimatePieceBytes(header, offer.ManifestBytes), incoming
 	if f := s.inventory.find(header.ID); f != nil {
@@ -124,8 +124,8 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 	case finalCount < int(header.K) && (s.getCurrentClaims(header.ID.Station, c.now) != nil || held.Len()+admitted.Len() > finalCount):
 		return false // only a station that publishes no claims splits a file without assignments
 	}
-	// The store drops a file's prefixes to make room for its other pieces, so all of them count.
-	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - countPrefixBytes(offer, resumable, allIndexes.Subtract(incoming))
+	// A prefix counts even if it is never resumed, because the store then drops it for another piece.
+	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - prefixBytes
 	if c.peer.ID != header.ID.Station || !isShuttle(s.profile.Visits, c.peer.ID) {
 		requiredBytes += s.getClaimedBytes(header, s.config.Self, s.usage.QuotaBytes, c.now, s.countHeldBytes)
 	}

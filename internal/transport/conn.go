@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"errors"
 	"net"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +42,13 @@ func (c *Conn) ReadRaw(buffer []byte) (int, error) { return c.monitor.Read(buffe
 // it does not depend on how long a whole TLS record takes on a slow link.
 func (c *Conn) SetReadTimeout(timeout time.Duration) { c.monitor.timeout = timeout }
 
+const (
+	// progressCheckInterval is shorter than SilenceTimeout.
+	progressCheckInterval = 2 * time.Second
+	// minProgressBytes is less than one full packet, and more than the heartbeats of that interval.
+	minProgressBytes = 512
+)
+
 // processStart is the origin of the monotonic timestamps in [silenceMonitor].
 var processStart = time.Now()
 
@@ -47,19 +56,35 @@ var processStart = time.Now()
 // application does not read, for example during an fsync, is not silence.
 type silenceMonitor struct {
 	net.Conn
-	timeout   time.Duration // of each Read, or 0; set before the reading starts
-	readStart atomic.Int64  // nanoseconds since processStart; 0 while no Read is in progress
+	timeout    time.Duration // of each Read, or 0; set before the reading starts
+	ackedBytes uint64        // at the latest check
+	readStart  atomic.Int64  // nanoseconds since processStart; 0 while no Read is in progress
 }
 
+// Read takes the progress of this node's own payload as a sign of life too. On a slow link, the
+// acknowledgements of the peer's heartbeats queue behind that payload, and TCP holds further ones back.
 func (m *silenceMonitor) Read(buffer []byte) (int, error) {
-	if m.timeout > 0 {
-		if err := m.SetReadDeadline(time.Now().Add(m.timeout)); err != nil {
+	defer m.readStart.Store(0)
+	for start := time.Now(); ; {
+		m.readStart.Store(int64(start.Sub(processStart)))
+		if m.timeout == 0 {
+			return m.Conn.Read(buffer)
+		}
+		if err := m.SetReadDeadline(time.Now().Add(min(m.timeout-time.Since(start), progressCheckInterval))); err != nil {
 			return 0, err
 		}
+		count, err := m.Conn.Read(buffer)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return count, err
+		}
+		previousBytes := m.ackedBytes
+		m.ackedBytes = countAckedBytes(m.Conn)
+		if m.ackedBytes >= previousBytes+minProgressBytes {
+			start = time.Now()
+		} else if time.Since(start) >= m.timeout {
+			return count, err
+		}
 	}
-	m.readStart.Store(int64(time.Since(processStart)))
-	defer m.readStart.Store(0)
-	return m.Conn.Read(buffer)
 }
 
 // isSilent reports whether a Read has been blocked for longer than SilenceTimeout.

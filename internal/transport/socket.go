@@ -20,6 +20,11 @@ func tuneSocket(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
+// tuneListener is tuneSocket for the listener, whose address may appear only when a radio comes up.
+func tuneListener(network, address string, socket syscall.RawConn) error {
+	return cmp.Or(tuneSocket(network, address, socket), setSocketOptions(socket, allowAbsentAddress))
+}
+
 // checkCongestionControl returns an error if contacts cannot use BBR, and so use the system's
 // default. The error wraps [errors.ErrUnsupported] on systems other than Linux.
 func (t *Transport) checkCongestionControl() error {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"os"
 	"strconv"
 	"strings"
@@ -36,4 +37,25 @@ func enlargeSendBuffer(descriptor int) error {
 // radio loss as congestion: at 1% loss it uses 4% of a 100 Mbit/s link, and BBR 97%.
 func selectBBR(descriptor int) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}
+
+// allowAbsentAddress lets a listener bind an address that no interface has yet. The option covers IPv6 too.
+func allowAbsentAddress(descriptor int) error {
+	return unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_FREEBIND, 1)
+}
+
+// countAckedBytes returns how many bytes the peer's TCP has acknowledged, or 0 if that is unknown.
+func countAckedBytes(conn net.Conn) (ackedBytes uint64) {
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return 0
+	}
+	if socket, err := tcp.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				ackedBytes = info.Bytes_acked
+			}
+		})
+	}
+	return ackedBytes
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"os"
 	"testing"
 
@@ -38,5 +39,25 @@ func TestBothEndsOverrideDefaultSocketOptions(t *testing.T) {
 		if algorithm != "bbr" || limitBytes != unsentLimitBytes {
 			t.Errorf("%s uses %q with the unsent limit %d, expected bbr with %d", name, algorithm, limitBytes, unsentLimitBytes)
 		}
+	}
+}
+
+// The test binds only loopback addresses, so it reads the option that makes absent ones work.
+func TestListenerMayBindAnAbsentAddress(t *testing.T) {
+	config := net.ListenConfig{Control: tuneListener}
+	config.SetMultipathTCP(false)
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	socket, _ := listener.(*net.TCPListener).SyscallConn()
+	var value int
+	err = setSocketOptions(socket, func(descriptor int) (err error) {
+		value, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_FREEBIND)
+		return err
+	})
+	if value != 1 {
+		t.Errorf("IP_FREEBIND = %d, %v, expected 1", value, err)
 	}
 }

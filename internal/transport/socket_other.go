@@ -2,8 +2,15 @@
 
 package transport
 
-import "errors"
+import (
+	"errors"
+	"net"
+)
 
 func enlargeSendBuffer(int) error { return nil }
 
 func selectBBR(int) error { return errors.ErrUnsupported }
+
+func allowAbsentAddress(int) error { return nil }
+
+func countAckedBytes(net.Conn) uint64 { return 0 }

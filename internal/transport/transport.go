@@ -83,7 +83,7 @@ func Listen(options Options) (*Transport, error) {
 	if len(options.Versions) == 0 {
 		options.Versions = []int{2}
 	}
-	config := net.ListenConfig{Control: tuneSocket}
+	config := net.ListenConfig{Control: tuneListener}
 	config.SetMultipathTCP(false) // Go's default for listeners; MPTCP sockets lack some TCP options
 	listener, err := config.Listen(context.Background(), "tcp", options.Address)
 	if err != nil {
