@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -150,19 +151,25 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 			l.Publish(previous.Body.(Hint))
 		}
 	}
-	if l.shouldInherit(hint) {
+	if l.shouldInherit(record, hint) {
 		l.Publish(hint)
+		if hint.Kind() != KindCatalogue {
+			l.inherited[getHintKey(record)] = record
+		}
 	}
 }
 
 // shouldInherit reports whether a hint from another run of this node says something that this run
 // cannot derive from its store: contact history, the operator's requests, a split under way, or the
 // names of lost files.
-func (l *Ledger) shouldInherit(hint Hint) bool {
+func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
 	switch hint := hint.(type) {
 	case *Profile, *Request, *Claims:
-		return own == nil
+		// The archive replays every saved version, oldest first.
+		previous := l.inherited[getHintKey(record)]
+		return own == nil || previous != nil && own == previous.Body &&
+			cmp.Or(record.Version.compare(previous.Version.Incarnation), cmp.Compare(record.Version.Counter, previous.Version.Counter)) > 0
 	case *Catalogue:
 		return own == nil || hint.getLastID().Compare(own.(*Catalogue).getLastID()) > 0
 	}

@@ -34,8 +34,9 @@ type Ledger struct {
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
 	holders    map[Chunk][]*Record
-	requested  Request   // the union over all stations
-	usage      hintUsage // of the other nodes' hints
+	inherited  map[hintKey]*Record // the hints of earlier runs that this run has published again
+	requested  Request             // the union over all stations
+	usage      hintUsage           // of the other nodes' hints
 
 	counter   uint64
 	revision  uint64
@@ -51,6 +52,7 @@ type Ledger struct {
 // have zero signatures.
 func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
+	l.inherited = map[hintKey]*Record{}
 	l.marks = map[fleet.NodeID]Mark{}
 	l.self = l.ensureAuthor(self)
 	l.self.incarnation = Incarnation{Generation: 1, Epoch: epoch}
