@@ -5,9 +5,10 @@ import (
 	"courier/internal/custody"
 	"courier/internal/format/display"
 	"courier/internal/node"
+	"courier/internal/relay/store"
 )
 
-// AddStatus implements [role.Service]. It reports the effect of an operator's mark.
+// AddStatus implements [role.Service]. It reports a rebuild, and the effect of an operator's mark.
 func (s *Service) AddStatus(status *api.Status) {
 	var mark custody.RelayState
 	var fileCount int
@@ -15,6 +16,9 @@ func (s *Service) AddStatus(status *api.Status) {
 		mark = state.Ledger.GetMark(s.Identity.ID).State
 		fileCount = state.Scheduler.FileCount()
 	})
+	if relayStore, ok := s.Node.Store.(*store.Store); ok && relayStore.IsRebuilding() {
+		status.AddWarning("index_rebuilding", "the index was damaged; the relay works while it searches its disk for the remaining pieces")
+	}
 	switch {
 	case mark == custody.RelayLost:
 		status.AddWarning("marked_lost", "this relay is marked lost and takes no data; at the base or a station, run 'courier relay mark' to mark it active")

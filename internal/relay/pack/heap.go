@@ -56,7 +56,8 @@ type Heap struct {
 	needsTrim          bool
 	needsDirectorySync bool
 	syncFailureCount   int
-	idleStream         *stream // ends where the latest object ended
+	scanPosition       *Position // nil unless bytes are quarantined
+	idleStream         *stream   // ends where the latest object ended
 }
 
 type packFile struct {
@@ -65,6 +66,9 @@ type packFile struct {
 	free      freeList
 	claims    []byteRange // only until FinishClaims
 	needsTrim bool
+	// quarantined ranges are neither free nor claimed.
+	quarantined   freeList
+	existedAtOpen bool
 
 	file        vfs.File // open while writerCount is positive
 	writerCount int
@@ -92,7 +96,7 @@ func Open(options Options) (*Heap, error) {
 			return nil, err
 		}
 		pack := h.addPack(id)
-		pack.needsTrim = true
+		pack.needsTrim, pack.existedAtOpen = true, true
 		h.resizePack(pack, uint32(min(info.Size(), int64(options.PackBytes))))
 	}
 	return h, nil
@@ -136,19 +140,20 @@ func (h *Heap) containsExtent(extent Extent) bool {
 	return pack != nil && extent.Length > headerBytes && int64(extent.Offset)+int64(extent.Length) <= int64(pack.sizeBytes)
 }
 
-// FinishClaims frees everything that was not claimed. It fails if two claims overlap.
-func (h *Heap) FinishClaims() error {
+// FinishClaims frees everything that was not claimed. It returns the IDs of the packs in which claims
+// overlap. If there are any, the heap must not be used.
+func (h *Heap) FinishClaims() (conflictingPackIDs []uint32) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, pack := range h.packs {
 		free, err := buildFreeList(pack.claims, h.options.PackBytes)
 		if err != nil {
-			return fmt.Errorf("%s: %w", h.getPath(pack.id), err)
+			conflictingPackIDs = append(conflictingPackIDs, pack.id)
 		}
 		pack.free, pack.claims = free, nil
 		h.fragmentBytes += free.countFragmentBytes(h.options.PackBytes)
 	}
-	return nil
+	return conflictingPackIDs
 }
 
 // acquireFile opens or creates the pack for one more writer. The caller holds mutex.

@@ -29,8 +29,8 @@ func openHeap(t testing.TB, options Options, objects []testObject) *Heap {
 			t.Fatalf("Claim(%v) = false, expected true", object.extents)
 		}
 	}
-	if err := heap.FinishClaims(); err != nil {
-		t.Fatal(err)
+	if packIDs := heap.FinishClaims(); len(packIDs) > 0 {
+		t.Fatalf("claims overlap in the packs %v", packIDs)
 	}
 	return heap
 }
@@ -235,8 +235,9 @@ func FuzzScan(f *testing.F) {
 			t.Fatal(err)
 		}
 		heap := openHeap(t, Options{FS: memory, Directory: "/"}, nil)
-		_, err := heap.Scan(func(extents []Extent) (bool, error) {
-			if !heap.Claim(extents) {
+		heap.BeginQuarantine(Position{})
+		_, err := heap.Scan(int64(len(contents)), false, func(extents []Extent) (bool, error) {
+			if slices.ContainsFunc(extents, func(extent Extent) bool { return !heap.containsExtent(extent) }) {
 				t.Errorf("Scan visited %v, which is outside the %d bytes of the pack", extents, len(contents))
 			}
 			return true, nil

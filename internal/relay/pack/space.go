@@ -30,6 +30,13 @@ func (h *Heap) GetUsage() piece.Usage {
 	return piece.Usage{UsedBytes: h.usedBytes + withheldBytes, QuotaBytes: h.computeCapacity(diskBytes, withheldBytes) + withheldBytes}
 }
 
+// GetUsedBytes returns the size of all objects. It does no I/O.
+func (h *Heap) GetUsedBytes() int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.usedBytes
+}
+
 // measureFreeDisk returns the free bytes of the file system beyond the reserve.
 func (h *Heap) measureFreeDisk() int64 {
 	// A file system that cannot be queried, such as an unmounted one, has no free space.
@@ -49,7 +56,7 @@ func (h *Heap) computeCapacity(diskBytes, excludedBytes int64) int64 {
 func (h *Heap) Release(extents []Extent) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.releaseExtents(extents)
+	h.releaseExtents(h.quarantineUnscanned(extents))
 }
 
 func (h *Heap) releaseExtents(extents []Extent) {

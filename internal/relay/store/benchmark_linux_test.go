@@ -280,7 +280,15 @@ func BenchmarkMaintenance(b *testing.B) {
 	const pieceCount, callCount = 8192, 500
 	directory := fillInChildProcess(b, pieceCount/manifest.DefaultK, manifest.DefaultK, 256<<10)
 	requireSuccess(b, os.Remove(filepath.Join(directory, indexFileName)))
-	store := reportOpen(b, "rebuild", directory, pieceCount)
+	evictPageCache(b, directory)
+	store, counter := openDiskStore(b, directory, unlimitedQuotaBytes)
+	rebuildSeconds, _ := measureSeconds(b, func() {
+		for store.IsRebuilding() {
+			requireSuccess(b, store.Maintain(b.Context(), true))
+		}
+	})
+	counter.requireCount(b, pieceCount)
+	b.ReportMetric(rebuildSeconds, "rebuild-s")
 	requireSuccess(b, store.Maintain(b.Context(), false))
 	evictPageCache(b, directory)
 	initialBytes := readProcessCounter(b, "io", "write_bytes")

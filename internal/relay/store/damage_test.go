@@ -2,12 +2,15 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"courier/internal/format/piece"
 	"courier/internal/storage/recordlog"
@@ -36,44 +39,111 @@ func TestFlippedPackByteIsNeverSentAndThePieceIsReplaced(t *testing.T) {
 	}
 }
 
-func TestOnlyARepeatedReadErrorWithdrawsAPiece(t *testing.T) {
-	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
-		t.Run(errno.Error(), func(t *testing.T) {
-			failureCount := 0
-			fileSystem := vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
-				if op != vfs.OpRead || failureCount == 0 {
+func TestOnlyALastingReadErrorWithdrawsAPiece(t *testing.T) {
+	for name, test := range map[string]struct {
+		errno       syscall.Errno
+		isWholeDisk bool
+		duration    time.Duration
+		// The first pack has the first four of the eight pieces.
+		expectedLostCount int
+	}{
+		"bus reset":         {syscall.EIO, true, 2 * time.Second, 0},
+		"loose cable":       {syscall.EIO, true, 5 * time.Minute, 0},
+		"dead disk":         {syscall.EIO, true, time.Hour, 8},
+		"passing error":     {syscall.EIO, false, 15 * time.Second, 0},
+		"bad sector":        {syscall.EIO, false, 5 * time.Minute, 4},
+		"checksum mismatch": {syscall.EBADMSG, false, 5 * time.Minute, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				failingSuffix, memory := "none", vfs.NewMemory()
+				fileSystem := vfs.Inject(memory, func(op vfs.Op, path string) error {
+					if op == vfs.OpRead && strings.HasSuffix(path, failingSuffix) {
+						return test.errno
+					}
 					return nil
+				})
+				pieces := generatePieces(t, 2, 2, 2, 2)
+				store := createStore(t, fileSystem, testQuotaBytes, pieces...)
+				failingSuffix = fmt.Sprintf("%08x.pack", store.index.getExtents(pieces[0].ID)[0].PackID)
+				if test.isWholeDisk {
+					failingSuffix = ".pack"
 				}
-				failureCount--
-				return errno
+				for _, p := range pieces {
+					_ = store.comparePiece(p, 0) // as a contact would
+				}
+				for start := time.Now(); time.Since(start) < test.duration+time.Minute; time.Sleep(time.Second) {
+					if time.Since(start) >= test.duration {
+						failingSuffix = "none"
+					}
+					_ = store.Maintain(t.Context(), false)
+				}
+				store.requirePieces(t, pieces[test.expectedLostCount:]...)
 			})
-			pieces := generatePieces(t, 2)
-			store := createStore(t, fileSystem, testQuotaBytes, pieces...)
-			failureCount = 1
-			store.requirePieces(t, pieces...)
-			failureCount = 2
-			store.requirePieces(t, pieces[1])
 		})
 	}
 }
 
-func TestScrubIsRateLimitedAndNeverWrites(t *testing.T) {
-	const pieceCount = 3 * scrubBytesPerCall / scrubSeekBytes
+func TestScrubMakesOnePassAWeekAndNeverWrites(t *testing.T) {
+	const pieceCount = 3 * minScrubBatchBytes / scrubSeekBytes
 	operationCounts := map[vfs.Op]int{}
 	fileSystem := vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
 		operationCounts[op]++
 		return nil
 	})
-	store := createStore(t, fileSystem, testQuotaBytes, generatePieces(t, make([]int, pieceCount/2)...)...)
+	pieces := generatePieces(t, slices.Repeat([]int{2}, pieceCount/2)...)
+	store := createStore(t, fileSystem, testQuotaBytes, pieces...)
 	requireSuccess(t, store.Maintain(t.Context(), false))
-	for call, test := range []struct{ isIdle, expectsReads bool }{{false, false}, {true, true}, {true, true}, {false, false}, {true, true}} {
-		clear(operationCounts)
-		requireSuccess(t, store.Maintain(t.Context(), test.isIdle))
-		hasMutation := slices.ContainsFunc(slices.Collect(maps.Keys(operationCounts)), vfs.Op.IsMutation)
-		if hasMutation || (len(operationCounts) > 0) != test.expectsReads {
-			t.Errorf("call %d with %+v made operations %v", call, test, operationCounts)
+	clear(operationCounts)
+	if requireSuccess(t, store.Maintain(t.Context(), false)); len(operationCounts) > 0 {
+		t.Errorf("a busy store made the operations %v, expected none", operationCounts)
+	}
+	for _, p := range pieces {
+		requireSuccess(t, store.comparePiece(p, 0))
+	}
+	readsPerPass := operationCounts[vfs.OpRead]
+	clear(operationCounts)
+	for range scrubPassCalls {
+		if err := store.scrubPieces(t.Context()); err != nil {
+			t.Fatal(err)
 		}
 	}
+	hasMutation := slices.ContainsFunc(slices.Collect(maps.Keys(operationCounts)), vfs.Op.IsMutation)
+	if readCount := operationCounts[vfs.OpRead]; hasMutation || readCount < readsPerPass || readCount > readsPerPass*3/2 {
+		t.Errorf("an idle week made the operations %v, expected about %d reads and no write", operationCounts, readsPerPass)
+	}
+}
+
+func TestOneDamagedRecordLeavesTheOtherPiecesInService(t *testing.T) {
+	memory, pieces := vfs.NewMemory(), generatePieces(t, 5, 5, 5, 5)
+	store := createStore(t, memory, testQuotaBytes, pieces[:2]...)
+	damagedOffset := int(store.index.log.Size()) + 30
+	requireSuccess(t, store.commitPieces(pieces[4:6]...), store.commitPieces(pieces[2:4]...), store.Close())
+	editFile(t, memory, testIndexPath, flipByte(damagedOffset))
+
+	store, err := openStoreWithStep(memory, testQuotaBytes, 1)
+	requireSuccess(t, err)
+	store.requirePieces(t, pieces[:4]...)
+	requireSuccess(t, store.commitPieces(pieces[6:]...), store.Maintain(t.Context(), true))
+	store.requirePieces(t, pieces...)
+}
+
+func TestRebuildResumesAfterEachPowerLoss(t *testing.T) {
+	memory, pieces := vfs.NewMemory(), generatePieces(t, 5, 30, 5, 5, 1)
+	usage := createStore(t, memory, testQuotaBytes, pieces...).GetUsage()
+	editFile(t, memory, testIndexPath, flipByte(0))
+	for range 100 {
+		memory = memory.Crash(nil)
+		store, err := openStoreWithStep(memory, testQuotaBytes, 1000)
+		requireSuccess(t, err, store.Maintain(t.Context(), false))
+		if !store.IsRebuilding() {
+			if store.requirePieces(t, pieces...); store.GetUsage() != usage {
+				t.Errorf("usage = %+v, expected %+v", store.GetUsage(), usage)
+			}
+			return
+		}
+	}
+	t.Error("the rebuild is unfinished after 100 starts of one step each")
 }
 
 func TestIndexIsRebuiltFromPacks(t *testing.T) {

@@ -116,11 +116,15 @@ type testStore struct {
 	held      map[piece.ID]bool
 }
 
-func openStore(fileSystem vfs.FS, quotaBytes int64) (s *testStore, err error) {
+func openStore(fileSystem vfs.FS, quotaBytes int64) (*testStore, error) {
+	return openStoreWithStep(fileSystem, quotaBytes, 0)
+}
+
+func openStoreWithStep(fileSystem vfs.FS, quotaBytes, rebuildStepBytes int64) (s *testStore, err error) {
 	s = &testStore{held: map[piece.ID]bool{}}
 	s.Store, err = Open(Options{
 		FS: fileSystem, Directory: testDirectory, QuotaBytes: quotaBytes, Verifier: hashSigner{}, Observer: s,
-		packBytes: testPackBytes, generatePackID: rand.New(rand.NewPCG(1, 1)).Uint32,
+		packBytes: testPackBytes, generatePackID: rand.New(rand.NewPCG(1, 1)).Uint32, rebuildStepBytes: rebuildStepBytes,
 	})
 	return s, err
 }

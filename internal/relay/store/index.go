@@ -27,6 +27,8 @@ type index struct {
 	prefixes        map[piece.ID]*prefixEntry
 	// generation counts commits. Packs record it, which reveals an index that is older than they.
 	generation uint64
+	// rebuildPosition is nil unless the packs may have pieces that the index lacks, from that position on.
+	rebuildPosition *pack.Position
 	// retiredExtents are no longer referenced, and can be reused once the log is synced.
 	retiredExtents []pack.Extent
 }
@@ -55,6 +57,8 @@ func (x *index) applyRecord(record []byte, scratch *fileEntry) error {
 		}
 	case recordGeneration:
 		x.generation = d.ReadUvarint()
+	case recordRebuildPosition:
+		x.rebuildPosition = readRebuildPosition(d)
 	default:
 		d.Failf("unknown record type %d", kind)
 	}
@@ -78,7 +82,7 @@ func (x *index) logRecord(record []byte) {
 	x.appendRecord(record)
 }
 
-// appendRecord queues a record in the log without applying it. During a rebuild there is no log yet.
+// appendRecord queues a record in the log without applying it. While a damaged index is salvaged there is no log.
 func (x *index) appendRecord(record []byte) {
 	if x.log == nil {
 		return
@@ -212,6 +216,11 @@ func (x *index) writeSnapshot(appendRecord recordlog.AppendFunc) error {
 	}
 	for _, prefix := range x.prefixes {
 		if _, err := appendRecord(prefix.encode()); err != nil {
+			return err
+		}
+	}
+	if x.rebuildPosition != nil {
+		if _, err := appendRecord(encodeRebuildPosition(x.rebuildPosition)); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ const (
 	recordFileRemoval
 	recordPrefix
 	recordGeneration
+	recordRebuildPosition
 )
 
 // A pieceExtent is one extent of the piece with the given index.
@@ -93,4 +94,20 @@ func readPrefixEntry(d *wire.Decoder) *prefixEntry {
 
 func encodeGeneration(generation uint64) []byte {
 	return wire.AppendUvarint([]byte{recordGeneration}, generation)
+}
+
+// encodeRebuildPosition returns the record of where a rebuild continues. A nil position ends the rebuild.
+func encodeRebuildPosition(position *pack.Position) []byte {
+	record := wire.AppendBool([]byte{recordRebuildPosition}, position != nil)
+	if position == nil {
+		return record
+	}
+	return wire.AppendUint32(wire.AppendUint32(record, position.PackID), position.Offset)
+}
+
+func readRebuildPosition(d *wire.Decoder) *pack.Position {
+	if !d.ReadBool() {
+		return nil
+	}
+	return &pack.Position{PackID: d.ReadUint32(), Offset: d.ReadUint32()}
 }

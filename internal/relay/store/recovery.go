@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"courier/internal/format/piece"
 	"courier/internal/format/wire"
@@ -15,14 +16,15 @@ import (
 // errIndexMismatch reports an index that is intact but contradicts the packs.
 var errIndexMismatch = errors.New("index does not match the packs")
 
-// recoverIndex sets s.index and s.heap, after a rebuild if the index cannot be trusted.
+// recoverIndex sets s.index and s.heap. If the index cannot be trusted, it keeps what it can of it and
+// begins a rebuild.
 func (s *Store) recoverIndex() error {
 	err := s.loadIndex()
 	if !needsRebuild(err) {
 		return err
 	}
 	s.options.Logger.Warn("rebuilding the relay index from the packs", "error", err)
-	if err := s.rebuildIndex(); err != nil {
+	if err := s.salvageIndex(errors.Is(err, recordlog.ErrDamaged)); err != nil {
 		return fmt.Errorf("rebuild index: %w", err)
 	}
 	return s.loadIndex()
@@ -76,8 +78,11 @@ func (s *Store) claimExtents() error {
 		}
 	}
 	missingCount := s.claimPieces()
-	if err := s.heap.FinishClaims(); err != nil {
-		return fmt.Errorf("%w: %w", errIndexMismatch, err)
+	if packIDs := s.heap.FinishClaims(); len(packIDs) > 0 {
+		return fmt.Errorf("%w: pieces overlap in pack %08x", errIndexMismatch, packIDs[0])
+	}
+	if s.index.rebuildPosition != nil {
+		return nil
 	}
 	isOutdated, err := s.heap.FindNewerGeneration(s.index.generation)
 	if isOutdated {
@@ -107,40 +112,29 @@ func (s *Store) claimPieces() (missingCount int) {
 	return missingCount
 }
 
-// rebuildIndex replaces the index file with one that lists every intact piece in the packs.
-// Prefixes are dropped. A crash leaves the old index or none, so the next start rebuilds again.
-func (s *Store) rebuildIndex() error {
+// salvageIndex replaces the index file with one whose rebuild is at its start. With keepsEntries, the
+// new index has the pieces that s.index has loaded, so that the rebuild reads only the space between
+// them. Prefixes are dropped. A crash leaves the old index or none.
+func (s *Store) salvageIndex(keepsEntries bool) error {
+	if !keepsEntries || s.index == nil {
+		s.index = newIndex()
+	}
+	s.index.log, s.index.rebuildPosition = nil, &pack.Position{}
+	clear(s.index.prefixes)
 	if err := s.openHeap(); err != nil {
 		return err
 	}
-	rebuilt, pieceCount := newIndex(), 0
-	reader := s.heap.NewReader()
-	defer reader.Close()
-	generation, err := s.heap.Scan(func(extents []pack.Extent) (bool, error) {
-		reader.ExpectExtents(extents)
-		stored, err := openStoredPiece(reader, extents)
-		if err == nil {
-			err = stored.copyRange(0, piece.DiscardWriter{})
+	s.claimPieces()
+	// Entries overlap if the record of a removal is lost. The rebuild finds out which is stale.
+	conflictingPackIDs := s.heap.FinishClaims()
+	for entry := range s.index.iterateFiles() {
+		if slices.ContainsFunc(entry.extents, func(extent pieceExtent) bool { return slices.Contains(conflictingPackIDs, extent.PackID) }) {
+			s.index.setFileRecord(entry.header.ID, nil)
 		}
-		if isDamage(err) {
-			return false, nil
-		} else if err != nil {
-			return false, err
-		}
-		if update := rebuilt.beginUpdate(); update.addPiece(stored.manifest.Header, stored.id.Index, extents) {
-			update.logEntries()
-			pieceCount++
-		}
-		return true, nil
-	})
-	if err != nil {
-		return err
 	}
-	rebuilt.generation = generation
-	s.options.Logger.Info("scanned the relay packs", "piece_count", pieceCount)
 	// On a full disk the new index needs the space of the old one.
 	if err := vfs.RemoveIfExists(s.options.FS, s.getPath(indexFileName)); err != nil {
 		return err
 	}
-	return recordlog.Write(s.options.FS, s.getPath(indexFileName), indexFormat, rebuilt.writeSnapshot)
+	return recordlog.Write(s.options.FS, s.getPath(indexFileName), indexFormat, s.index.writeSnapshot)
 }

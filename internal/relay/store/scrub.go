@@ -13,30 +13,32 @@ import (
 )
 
 const (
-	// scrubBytesPerCall, at one call a second, covers 2 TB in under six idle days.
-	scrubBytesPerCall = 4 << 20
-	// scrubSeekBytes is charged for each piece, which limits the seeks of a store of small pieces.
+	// scrubPassCalls spreads one pass over a week of idle time, at one call a second.
+	scrubPassCalls = 7 * 24 * 3600
+	// A batch of reads is a minute's share of a pass, within these limits. Each batch wastes some read-ahead.
+	minScrubBatchBytes = 4 << 20
+	maxScrubBatchBytes = 64 << 20
+	// scrubSeekBytes is charged to the batch for each piece, which limits the seeks in a store of small pieces.
 	scrubSeekBytes = 64 << 10
-	// scrubPauseCalls separates two passes, so that a small store is not read continuously.
-	scrubPauseCalls = 30
 )
 
 // A scrubber is the position of a pass over all pieces. It is not stored, because an idle relay
 // does not write. Each pass has a new random order, so frequent restarts neglect no file.
 type scrubber struct {
-	mutex          sync.Mutex
-	pauseCallCount int
-	pendingFiles   []manifest.FileID
-	pendingPieces  []piece.ID // of the current file
-	stripe         int        // of pendingPieces[0]
+	mutex sync.Mutex
+	// advanceBytes is how far the scrub is ahead of its pace.
+	advanceBytes  float64
+	pendingFiles  []manifest.FileID
+	pendingPieces []piece.ID // of the current file
+	stripe        int        // of pendingPieces[0]
 }
 
-// Maintain implements [piece.Store]. It finishes any reclamation, and on an idle store verifies
-// the next 4 MiB of pieces and withdraws the damaged ones.
+// Maintain implements [piece.Store]. It finishes any reclamation and continues any rebuild. An idle
+// store verifies all its pieces once a week, and withdraws the damaged ones.
 func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
-	err := s.reclaimSpace()
-	if isIdle {
-		err = errors.Join(err, s.scrubPieces(ctx))
+	err := errors.Join(s.continueRebuild(ctx, isIdle), s.recheckSuspects(), s.reclaimSpace())
+	if isIdle && err == nil {
+		err = s.scrubPieces(ctx)
 	}
 	return err
 }
@@ -45,12 +47,18 @@ func (s *Store) scrubPieces(ctx context.Context) error {
 	position := &s.scrubber
 	position.mutex.Lock()
 	defer position.mutex.Unlock()
+	bytesPerCall := float64(s.heap.GetUsedBytes()) / scrubPassCalls
+	position.advanceBytes = max(position.advanceBytes-bytesPerCall, 0)
+	if position.advanceBytes > 0 {
+		return nil
+	}
 	if len(position.pendingFiles)+len(position.pendingPieces) == 0 {
 		s.beginScrubPass()
 	}
 	reader := s.heap.NewReader()
 	defer reader.Close()
-	for budgetBytes := scrubBytesPerCall; budgetBytes > 0 && ctx.Err() == nil && s.findScrubPiece(); {
+	budgetBytes := int(min(max(60*bytesPerCall, minScrubBatchBytes), maxScrubBatchBytes))
+	for budgetBytes > 0 && ctx.Err() == nil && s.findScrubPiece() {
 		budgetBytes -= scrubSeekBytes
 		isDone, err := s.scrubSections(reader, &budgetBytes)
 		if isDone || err != nil {
@@ -63,19 +71,11 @@ func (s *Store) scrubPieces(ctx context.Context) error {
 	return nil
 }
 
-// beginScrubPass queues every file, once the pause after the previous pass is over.
+// beginScrubPass queues every file.
 func (s *Store) beginScrubPass() {
-	position := &s.scrubber
-	if position.pauseCallCount > 0 {
-		position.pauseCallCount--
-		return
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if fileCount := len(s.index.files); fileCount > 0 {
-		position.pendingFiles = slices.AppendSeq(make([]manifest.FileID, 0, fileCount), maps.Keys(s.index.files))
-		position.pauseCallCount = scrubPauseCalls
-	}
+	s.scrubber.pendingFiles = slices.AppendSeq(make([]manifest.FileID, 0, len(s.index.files)), maps.Keys(s.index.files))
 }
 
 // findScrubPiece fills pendingPieces. It returns false at the end of the pass.
@@ -99,6 +99,7 @@ func (s *Store) scrubSections(reader *pack.Reader, budgetBytes *int) (isDone boo
 		return false, err
 	}
 	reader.ExpectExtents(stored.extents)
+	position.advanceBytes += float64(stored.preambleBytes)
 	for ; position.stripe <= stored.manifest.StripeCount(); position.stripe++ {
 		if *budgetBytes <= 0 {
 			return false, nil
@@ -108,6 +109,7 @@ func (s *Store) scrubSections(reader *pack.Reader, budgetBytes *int) (isDone boo
 			return false, s.handleReadError(stored.id, stored.extents, err)
 		}
 		*budgetBytes -= len(section)
+		position.advanceBytes += float64(len(section))
 	}
 	return true, nil
 }

@@ -8,6 +8,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/relay/pack"
+	"courier/internal/storage/vfs"
 )
 
 // GetManifest reads the manifest from the first intact piece of the file. If there is none, the
@@ -15,16 +16,17 @@ import (
 func (s *Store) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	reader := s.heap.NewReader()
 	defer reader.Close()
+	lastErr := fmt.Errorf("file %s: %w", id, piece.ErrNotFound)
 	for index := range s.getIndexes(id).All() {
 		stored, err := s.openPiece(reader, piece.ID{File: id, Index: index})
 		if err == nil {
 			return stored.manifest, nil
 		}
 		if !errors.Is(err, piece.ErrNotFound) {
-			return nil, err
+			lastErr = err
 		}
 	}
-	return nil, fmt.Errorf("file %s: %w", id, piece.ErrNotFound)
+	return nil, lastErr
 }
 
 // ReadPieces implements [piece.Source]. It checks every block before passing it on. A damaged piece
@@ -68,6 +70,7 @@ func (s *Store) getIndexes(id manifest.FileID) piece.IndexSet {
 func (s *Store) openPiece(reader *pack.Reader, id piece.ID) (*storedPiece, error) {
 	s.mutex.Lock()
 	extents := s.index.getExtents(id)
+	_, isSuspect := s.suspects[id]
 	s.mutex.Unlock()
 	if extents == nil {
 		return nil, fmt.Errorf("piece %s: %w", id, piece.ErrNotFound)
@@ -78,6 +81,9 @@ func (s *Store) openPiece(reader *pack.Reader, id piece.ID) (*storedPiece, error
 	}
 	if err != nil {
 		return nil, s.handleReadError(id, extents, err)
+	}
+	if !isSuspect {
+		s.intactReadCount.Add(1)
 	}
 	return stored, nil
 }
@@ -93,6 +99,10 @@ func (s *Store) handleReadError(id piece.ID, extents []pack.Extent, err error) e
 	if !slices.Equal(s.index.getExtents(id), extents) {
 		return fmt.Errorf("piece %s was removed during the read: %w", id, piece.ErrNotFound)
 	}
+	if vfs.IsUnreadable(err) && !s.confirmBadSector(id) {
+		return fmt.Errorf("read piece %s: %w", id, err)
+	}
+	delete(s.suspects, id)
 	indexes := piece.NewIndexSet(id.Index)
 	s.index.retiredExtents = append(s.index.retiredExtents, s.index.removePieces(s.index.getFile(id.File), indexes)...)
 	s.options.Observer.RemovePieces(id.File, indexes)

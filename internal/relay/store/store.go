@@ -11,6 +11,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -46,17 +48,21 @@ type Options struct {
 	Observer piece.Observer
 	Logger   *slog.Logger
 
-	// Tests set these to get small packs with reproducible names.
-	packBytes      uint32
-	generatePackID func() uint32
+	// Tests set these to get small packs with reproducible names, and small steps of a rebuild.
+	packBytes        uint32
+	generatePackID   func() uint32
+	rebuildStepBytes int64
 }
 
 // Store implements [piece.Source] and [piece.Sink].
 type Store struct {
-	options  Options
-	lock     io.Closer
-	heap     *pack.Heap
-	scrubber scrubber
+	options   Options
+	lock      io.Closer
+	heap      *pack.Heap
+	scrubber  scrubber
+	rebuilder rebuilder
+	// intactReadCount counts the pieces that were opened, except for suspects.
+	intactReadCount atomic.Uint64
 
 	commitMutex sync.Mutex // serializes syncs and rewrites of the index; taken before mutex
 
@@ -64,8 +70,9 @@ type Store struct {
 	index             *index
 	durableGeneration uint64
 	isSettled         func(manifest.FileID) bool
-	endedWriters      []*pieceWriter                     // wait for the sync of the packs
-	checkpoints       map[*pieceWriter]checkpoint        // of open writers; wait for the sync of the packs
+	endedWriters      []*pieceWriter              // wait for the sync of the packs
+	checkpoints       map[*pieceWriter]checkpoint // of open writers; wait for the sync of the packs
+	suspects          map[piece.ID]suspect
 	unreported        map[manifest.FileID]piece.IndexSet // wait for the sync of the index
 }
 
@@ -94,17 +101,19 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 }
 
 // Open loads the store and reports its pieces to the observer. A missing, damaged or outdated
-// index is first rebuilt, which reads every pack. Pieces of settled files can reappear after a
+// index is rebuilt by [Store.Maintain], unless one step suffices. Pieces of settled files can reappear after a
 // crash or a rebuild, so the caller follows Open with RemoveSettled. Open never creates a store: if
 // there is none, the error wraps [ErrNotInitialized].
 func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
+	options.rebuildStepBytes = cmp.Or(options.rebuildStepBytes, defaultRebuildStepBytes)
 	s := &Store{
 		options:     options,
 		isSettled:   func(manifest.FileID) bool { return false },
 		checkpoints: map[*pieceWriter]checkpoint{},
+		suspects:    map[piece.ID]suspect{},
 		unreported:  map[manifest.FileID]piece.IndexSet{},
 	}
 	_, err := options.FS.Stat(s.getPath(packDirectoryName))
@@ -119,6 +128,9 @@ func Open(options Options) (*Store, error) {
 	}
 	for entry := range s.index.iterateFiles() {
 		options.Observer.AddPieces(entry.header, entry.getIndexes())
+	}
+	if position := s.index.rebuildPosition; position != nil && s.heap.BeginQuarantine(*position) <= options.rebuildStepBytes {
+		_ = s.runRebuildStep() // Maintain repeats a step that fails, and reports its error.
 	}
 	return s, nil
 }
