@@ -41,6 +41,8 @@ type daemon struct {
 	node      *node.Node
 	transport *transport.Transport
 	contacts  contactSet
+	// unflushedDisk names the store's disk if fsync does not reach it.
+	unflushedDisk string
 	monitoring
 }
 
@@ -63,6 +65,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	d.node = d.GetCore().Node
+	d.unflushedDisk = findUnflushedDisk(role.LocateStore(d.Directory, d.identity.Role))
 	defer func() { err = errors.Join(err, d.node.Close()) }()
 
 	d.transport, err = transport.Listen(transport.Options{
