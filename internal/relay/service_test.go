@@ -17,7 +17,7 @@ func TestRelayThatIsStoppedAfterEachContactProtectsFiles(t *testing.T) {
 		relay.Visit(peer)
 		relay.Restart()
 	}
-	station.Send("file", 1000, api.SendOptions{LossTolerance: new(uint8)})
+	station.Send("file", 1000, api.SendOptions{LossTolerance: new(int)})
 	relay.Visit(station)
 	if file := station.GetFile("file"); file.State != api.StateProtected {
 		t.Errorf("the file is %s, expected it to be protected by a relay that has met the base", file.State)
