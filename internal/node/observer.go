@@ -56,9 +56,8 @@ func (n *Node) RequireExtraPieces(id manifest.FileID, count int) {
 	})
 }
 
-// MarkDelivered implements [piece.Observer].
-func (n *Node) MarkDelivered(ids []manifest.FileID) {
-	files := custody.NewIDSet(ids...)
+// MarkDelivered acks files that the base has durably delivered.
+func (n *Node) MarkDelivered(files custody.IDSet) {
 	n.WithState(func(s *State) { s.Ledger.Acknowledge(files) })
 }
 

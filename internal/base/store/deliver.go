@@ -188,7 +188,7 @@ func (s *Store) logDeliveries() error {
 	}
 	ids, err := s.writeHistory(files)
 	if err == nil {
-		s.reportDelivered(ids)
+		s.reportDelivered(custody.NewIDSet(ids...))
 	} else {
 		err = fmt.Errorf("log %d deliveries: %w", len(files), err)
 	}
@@ -234,9 +234,9 @@ func (s *Store) writeHistory(files []*stagedFile) (ids []manifest.FileID, err er
 	return ids, s.history.Sync()
 }
 
-func (s *Store) reportDelivered(ids []manifest.FileID) {
+func (s *Store) reportDelivered(ids custody.IDSet) {
 	s.mutex.Lock()
-	s.delivered = s.delivered.Union(custody.NewIDSet(ids...))
+	s.delivered = s.delivered.Union(ids)
 	s.mutex.Unlock()
 	s.options.Observer.MarkDelivered(ids)
 	s.deliveryEvents.Notify()

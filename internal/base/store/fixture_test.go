@@ -136,10 +136,10 @@ func (r *recorder) RequireExtraPieces(id manifest.FileID, count int) {
 	r.extraCounts[id] = count
 }
 
-func (r *recorder) MarkDelivered(ids []manifest.FileID) {
+func (r *recorder) MarkDelivered(ids custody.IDSet) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, id := range ids {
+	for id := range ids.All() {
 		r.delivered[id] = true
 	}
 }

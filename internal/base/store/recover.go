@@ -11,9 +11,6 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// reportBatchLength bounds the IDs of one report of past deliveries.
-const reportBatchLength = 1 << 16
-
 // recoverState accesses staged files without locks, because nothing else can until its last step.
 func (s *Store) recoverState() error {
 	if err := errors.Join(s.layout.checkSeparation(), s.layout.checkMounted(s.fs)); err != nil {
@@ -46,7 +43,9 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
-	s.reportPastDeliveries()
+	if ids := s.history.CollectIDs(); !ids.IsEmpty() {
+		s.reportDelivered(ids)
+	}
 	for _, file := range s.files {
 		s.reportPieces(file)
 	}
@@ -131,18 +130,5 @@ func (s *Store) discardAbsentBlocks(file *stagedFile) {
 	}
 	if !file.data.mayExist && !file.parity.mayExist && !file.content.mayExist {
 		s.setState(file, stateRemoved)
-	}
-}
-
-func (s *Store) reportPastDeliveries() {
-	var ids []manifest.FileID
-	for id := range s.history.IterateIDs {
-		if ids = append(ids, id); len(ids) == reportBatchLength {
-			s.reportDelivered(ids)
-			ids = ids[:0]
-		}
-	}
-	if len(ids) > 0 {
-		s.reportDelivered(ids)
 	}
 }

@@ -42,6 +42,13 @@ import (
 // maxLogReserveBytes limits the disk space that pieces leave free for logs, directories and gossip.
 const maxLogReserveBytes = 64 << 20
 
+// Observer learns of the changes to the base's store.
+type Observer interface {
+	piece.Observer
+	// MarkDelivered reports files that the base has durably delivered, or recognized as duplicates.
+	MarkDelivered(custody.IDSet)
+}
+
 // Options configures [Open].
 type Options struct {
 	FS     vfs.FS
@@ -58,7 +65,7 @@ type Options struct {
 	CompareRuns func(station fleet.NodeID, a, b fleet.Epoch) int
 	Now         func() fleet.Time
 	Guard       Guard
-	Observer    piece.Observer
+	Observer    Observer
 	Logger      *slog.Logger
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
 	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.

@@ -98,7 +98,4 @@ type Observer interface {
 	// RequireExtraPieces reports that the base needs k+count pieces of a file, because those that
 	// it has do not decode to the file's hash.
 	RequireExtraPieces(id manifest.FileID, count int)
-	// MarkDelivered reports files that the base has durably delivered, or recognized as duplicates.
-	// It must not retain ids.
-	MarkDelivered(ids []manifest.FileID)
 }

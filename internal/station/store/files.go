@@ -59,7 +59,7 @@ func (s *Station) openHistory() (err error) {
 	if err != nil {
 		return err
 	}
-	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow)}, func(entry *history.Entry) error {
+	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow), SkipsVersionLookup: true}, func(entry *history.Entry) error {
 		s.intake.addFile(entry.AcceptedAt, entry.GetPayloadBytes())
 		return nil
 	})

@@ -18,6 +18,10 @@ type Filter struct {
 	Station fleet.NodeID
 	// Since (inclusive) and Until (exclusive) bound the acceptance time.
 	Since, Until time.Time
+	// IsNewestFirst reverses the order of a scan.
+	IsNewestFirst bool
+	// SkipsVersionLookup makes a scan leave [Entry.IsSuperseded] unset, which saves a lookup for each match.
+	SkipsVersionLookup bool
 }
 
 // Matches reports whether f selects a file.
@@ -26,9 +30,11 @@ func (f *Filter) Matches(id manifest.FileID, acceptedAt fleet.Time, path string)
 }
 
 func (f *Filter) matchesHeader(id manifest.FileID, acceptedAt fleet.Time) bool {
-	return (f.Station == 0 || f.Station == id.Station) &&
-		(f.Since.IsZero() || !acceptedAt.UTC().Before(f.Since)) &&
-		(f.Until.IsZero() || acceptedAt.UTC().Before(f.Until))
+	return (f.Station == 0 || f.Station == id.Station) && f.overlapsPeriod(acceptedAt, acceptedAt)
+}
+
+func (f *Filter) overlapsPeriod(oldest, newest fleet.Time) bool {
+	return (f.Since.IsZero() || !newest.UTC().Before(f.Since)) && (f.Until.IsZero() || oldest.UTC().Before(f.Until))
 }
 
 // Pattern selects files by ID or by path. The zero value matches every file.

@@ -1,18 +1,18 @@
 // Package history is the permanent record of the files that a station or the base has settled.
 //
 // Entries stay on disk in an append-only log, of which there may be several replicas that restore
-// each other. Memory holds only their offsets and hashes, which a summary file saves for the next
-// start. docs/formats/history.md describes the files.
+// each other. Sorted tables of hashes, which are only a cache, locate the entries, so neither memory
+// nor a start grows much with their number. docs/formats/history.md describes the files.
 package history
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
+	"crypto/sha256"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
@@ -30,26 +30,20 @@ type Options struct {
 	ReportLoss func() error
 	Logger     *slog.Logger
 
-	blockRows int // tests set it to get a summary of few entries
+	// Tests set these to get tables of few entries, and merges of several steps.
+	recentRows, stepCost int
 }
 
 // History is an open history. It is safe for concurrent use.
 type History struct {
-	options   Options
 	isDamaged atomic.Bool // a read has failed its checksum since the logs were opened
 
 	// Locks are taken in the order of their declaration, and all are held while state is replaced.
-	maintenanceMutex sync.Mutex   // guards the summary and the scrub
+	maintenanceMutex sync.Mutex   // guards merging and the scrub
 	logsMutex        sync.RWMutex // held for reading during a sync
 	mutex            sync.RWMutex // guards the index and appends
 	*state
-}
-
-// Total sums entries.
-type Total struct {
-	FileCount  int
-	SizeBytes  int64
-	SavedBytes int64
+	merging mergeRunner
 }
 
 // Create durably creates an empty replica at path, replacing any existing file.
@@ -58,20 +52,19 @@ func Create(fileSystem vfs.FS, path string) error {
 }
 
 // Open reads the replicas, and restores each that is missing, old or damaged from the others. If
-// they match their summary, it reads only their newest entries and leaves the rest to
+// they match their tables, it reads only their newest entries and leaves the rest to
 // [History.Maintain]. It creates no directory.
 func Open(options Options) (*History, error) {
-	options.blockRows = cmp.Or(options.blockRows, segmentRows)
+	options.recentRows = cmp.Or(options.recentRows, segmentRows)
+	options.stepCost = cmp.Or(options.stepCost, defaultStepCost)
 	loaded, err := resumeState(options)
 	if err != nil {
-		if !errors.Is(err, fs.ErrNotExist) {
-			options.Logger.Info("reading the whole history instead of its summary", "error", err)
-		}
+		options.Logger.Info("reading the whole history instead of its tables", "error", err)
 		if loaded, err = rebuildState(options); err != nil {
 			return nil, err
 		}
 	}
-	return &History{options: options, state: loaded}, nil
+	return &History{state: loaded}, nil
 }
 
 // Append adds entry, unless its ID already has one. Lookups see it at once, and [History.Sync] makes
@@ -88,9 +81,6 @@ func (h *History) Append(entry Entry) error {
 		}
 		return h.replicas[0].last.offset, nil
 	})
-	if h.index.openBlock.rowCount >= h.options.blockRows {
-		h.index.closeBlock(h.listAnchors())
-	}
 	return h.noteDamage(err)
 }
 
@@ -105,48 +95,52 @@ func (h *History) Sync() error {
 func (h *History) Contains(id manifest.FileID) bool {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.index.ids.Get(id) != 0
+	return h.index.containsID(id)
+}
+
+func (h *History) findEntries(k key, isMatch func(*Entry) bool) ([]*Entry, error) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	entries, err := h.index.findEntries(k, isMatch)
+	return entries, h.noteDamage(err)
+}
+
+func (h *History) findEntry(k key, isMatch func(*Entry) bool) (*Entry, error) {
+	entries, err := h.findEntries(k, isMatch)
+	if len(entries) == 0 {
+		return nil, err
+	}
+	return entries[0], nil
 }
 
 // GetEntry returns the entry of id, or nil.
 func (h *History) GetEntry(id manifest.FileID) (*Entry, error) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	entry, err := h.index.readRow(h.index.ids.Get(id))
-	return entry, h.noteDamage(err)
+	if !h.Contains(id) {
+		return nil, nil
+	}
+	return h.findEntry(computeIDKey(id), func(entry *Entry) bool { return entry.ID == id })
 }
 
 // GetLatest returns the [Delivered] or [Expired] entry of a path that has the highest version, or nil.
 func (h *History) GetLatest(key PathKey) (*Entry, error) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	entry, _, err := h.index.findLatest(key)
-	return entry, h.noteDamage(err)
+	return h.findEntry(key.computeKey(), func(entry *Entry) bool { return entry.PathKey() == key })
 }
 
 // ListCopies returns the entries with key that are not [Expired], in no particular order.
-func (h *History) ListCopies(key ContentKey) (copies []*Entry, err error) {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	latest, _, err := h.index.findLatest(key.PathKey)
-	if err == nil {
-		copies, err = h.index.listOthers(key)
-	}
-	if latest != nil && latest.Outcome != Expired && latest.ContentKey() == key {
-		copies = append(copies, latest)
-	}
-	return copies, h.noteDamage(err)
+func (h *History) ListCopies(key ContentKey) ([]*Entry, error) {
+	return h.findEntries(key.computeKey(), func(entry *Entry) bool { return entry.ContentKey() == key })
 }
 
-// IterateIDs yields every ID in ascending order, without I/O. The loop must not call the history.
-func (h *History) IterateIDs(yield func(manifest.FileID) bool) {
+// FindDelivered returns the last [Delivered] entry that has a SHA-256, whatever its station and path, or nil.
+func (h *History) FindDelivered(digest [sha256.Size]byte) (*Entry, error) {
+	return h.findEntry(newKey(byDigest, digest[:]), func(entry *Entry) bool { return entry.SHA256 == digest })
+}
+
+// CollectIDs returns the IDs of all entries. It does no I/O.
+func (h *History) CollectIDs() custody.IDSet {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	for id := range h.index.ids.All {
-		if !yield(id) {
-			return
-		}
-	}
+	return h.index.collectIDs()
 }
 
 // GetTotal sums the entries that have one of outcomes, in constant time.
@@ -155,16 +149,22 @@ func (h *History) GetTotal(outcomes ...Outcome) Total {
 	defer h.mutex.RUnlock()
 	var total Total
 	for _, outcome := range outcomes {
-		total.FileCount += h.index.totals[outcome].FileCount
-		total.SizeBytes += h.index.totals[outcome].SizeBytes
-		total.SavedBytes += h.index.totals[outcome].SavedBytes
+		total.add(h.index.summary.totals[outcome])
 	}
 	return total
+}
+
+// ListDayTotals sums the entries by day, station and outcome, in that order. It does no I/O.
+func (h *History) ListDayTotals() []DayTotal {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return h.index.summary.listDayTotals()
 }
 
 // Close closes the replicas and drops the entries that were not synced.
 func (h *History) Close() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
+	h.merging.stopMerge()
 	return h.closeFiles()
 }

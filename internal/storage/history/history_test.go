@@ -26,7 +26,7 @@ func requireSuccess(t testing.TB, errs ...error) {
 
 func openHistory(t testing.TB, fileSystem vfs.FS, paths ...string) (h *History, hasLoss bool) {
 	t.Helper()
-	h, err := Open(Options{FS: fileSystem, Paths: paths, Logger: slog.New(slog.DiscardHandler), ReportLoss: func() error {
+	h, err := Open(Options{FS: fileSystem, Paths: paths, Logger: slog.New(slog.DiscardHandler), recentRows: 100, stepCost: 50_000, ReportLoss: func() error {
 		hasLoss = true
 		return nil
 	}})
@@ -46,11 +46,15 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 	memory, random := vfs.NewMemory(), rand.New(rand.NewPCG(1, 2))
 	h, _ := openHistory(t, memory, "/log")
 	var entries []Entry
+	lastDelivered := map[[32]byte]manifest.FileID{}
 	latest, copyCounts := map[PathKey]Entry{}, map[ContentKey]int{}
 	for _, sequence := range random.Perm(2*segmentRows + 5) {
 		entry := newEntry(sequence, fmt.Sprint(random.IntN(2000)))
 		entry.ID.Station, entry.SHA256[0], entry.Outcome = fleet.NodeID(1+random.IntN(2)), byte(random.IntN(4)), Outcome(random.IntN(5))
-		requireSuccess(t, h.Append(entry), h.Append(entry))
+		requireSuccess(t, h.Append(entry), h.Maintain(), h.Append(entry))
+		if entry.Outcome == Delivered {
+			lastDelivered[entry.SHA256] = entry.ID
+		}
 		entries = append(entries, entry)
 		if entry.Outcome <= Expired && entry.Version > latest[entry.PathKey()].Version {
 			latest[entry.PathKey()] = entry
@@ -68,15 +72,16 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 			byID, idErr := h.GetEntry(entry.ID)
 			byPath, pathErr := h.GetLatest(entry.PathKey())
 			byContent, contentErr := h.ListCopies(entry.ContentKey())
-			requireSuccess(t, idErr, pathErr, contentErr)
+			byDigest, digestErr := h.FindDelivered(entry.SHA256)
+			requireSuccess(t, idErr, pathErr, contentErr, digestErr)
 			expectedLatest, hasLatest := latest[entry.PathKey()]
 			if *entry != expected || *byID != expected || hasLatest != (byPath != nil) || hasLatest && *byPath != expectedLatest ||
-				copyCounts[entry.ContentKey()] != len(byContent) {
+				copyCounts[entry.ContentKey()] != len(byContent) || byDigest.ID != lastDelivered[entry.SHA256] {
 				t.Fatalf("%s: scanned %v, by ID %v, by path %v, by content %v; expected %v, latest %v", phase, entry, byID, byPath, byContent, expected, expectedLatest)
 			}
 			return nil
 		}))
-		ids := slices.Collect(h.IterateIDs)
+		ids := slices.Collect(h.CollectIDs().All())
 		total := h.GetTotal(Delivered, Expired, Duplicate, Late, Conflict)
 		if scannedCount != len(entries) || total.FileCount != len(entries) || len(ids) != len(entries) || !slices.IsSortedFunc(ids, manifest.FileID.Compare) {
 			t.Errorf("%s: %d scanned, %d in total and %d IDs, expected %d, sorted", phase, scannedCount, total.FileCount, len(ids), len(entries))
@@ -157,6 +162,36 @@ func TestScanAppliesFilters(t *testing.T) {
 	}
 	checkFilter(Filter{Station: 1, Since: newEntry(1, "").AcceptedAt.UTC(), Until: newEntry(3, "").AcceptedAt.UTC()}, []uint32{1, 2})
 	checkFilter(Filter{Station: 2}, nil)
+	checkFilter(Filter{IsNewestFirst: true}, []uint32{5, 4, 3, 2, 1, 0})
+}
+
+func TestDayTotalsAndReverseOrderSpanTablesAndRestarts(t *testing.T) {
+	const entryCount = segmentRows + 8
+	memory := vfs.NewMemory()
+	h, _ := openHistory(t, memory, "/log")
+	for sequence := range entryCount {
+		entry := newEntry(sequence, fmt.Sprint(sequence))
+		entry.AcceptedAt, entry.SavedBytes = fleet.Time(sequence*2/entryCount*secondsPerDay), 3
+		requireSuccess(t, h.Append(entry))
+	}
+	half := Total{entryCount / 2, entryCount / 2 * 40e6, entryCount / 2 * 3}
+	expected := []DayTotal{{DayGroup{1, 0, Delivered}, half}, {DayGroup{1, 1, Delivered}, half}}
+	for range 3 { // from memory, from the log, and from the tables
+		if totals := h.ListDayTotals(); !slices.Equal(totals, expected) {
+			t.Errorf("ListDayTotals() = %v, expected %v", totals, expected)
+		}
+		remainingCount := uint32(entryCount)
+		requireSuccess(t, h.Scan(t.Context(), Filter{IsNewestFirst: true}, func(entry *Entry) error {
+			if remainingCount--; entry.ID.Sequence != remainingCount {
+				return fmt.Errorf("the scan visits %s, expected sequence %d", entry.ID, remainingCount)
+			}
+			return nil
+		}), h.Sync(), h.Close())
+		if remainingCount != 0 {
+			t.Errorf("the scan omits %d entries", remainingCount)
+		}
+		h, _ = openHistory(t, memory, "/log")
+	}
 }
 
 func TestEveryMatchOfAGlobContainsItsLiterals(t *testing.T) {

@@ -2,7 +2,7 @@ package history
 
 import (
 	"errors"
-	"slices"
+	"iter"
 
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
@@ -11,30 +11,72 @@ import (
 // scrubBytesPerCall of each replica, at one call a second, cover 3.65 million entries in five minutes.
 const scrubBytesPerCall = 2 << 20
 
-// Maintain extends the summary, verifies the next of the records that [Open] skipped, and repairs
-// the replicas if any read has found damage. With none of that to do, it does no I/O.
+// mergeRetryCalls of Maintain pass after a merge has failed.
+const mergeRetryCalls = 60
+
+// mergeRunner runs one merge at a time, as a coroutine of Maintain.
+type mergeRunner struct {
+	resume          func() (_ struct{}, isPaused bool) // nil without a merge
+	stop            func()
+	err             error // of the last merge
+	callsUntilRetry int
+}
+
+// Maintain moves recent keys to the tables, verifies the next of the records that [Open] skipped, and
+// repairs the replicas if any read has found damage. With none of that to do, it does no I/O.
 func (h *History) Maintain() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
-	return errors.Join(h.extendSummary(), h.scrubReplicas(), h.repairDamage())
+	return errors.Join(h.advanceMerge(), h.scrubReplicas(), h.repairDamage())
 }
 
-// extendSummary writes the full blocks. A full disk only postpones that.
-func (h *History) extendSummary() error {
-	h.mutex.RLock()
-	blocks := h.index.fullBlocks
-	h.mutex.RUnlock()
-	if len(blocks) == 0 {
+// advanceMerge runs one step of a merge. A full disk only postpones it.
+func (h *History) advanceMerge() error {
+	r := &h.merging
+	r.callsUntilRetry = max(r.callsUntilRetry-1, 0)
+	if r.resume == nil {
+		h.mutex.RLock()
+		isDue := h.isMergeDue()
+		h.mutex.RUnlock()
+		if !isDue || r.callsUntilRetry > 0 {
+			return nil
+		}
+		r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
+			r.err = h.runMerge(func() bool { return yield(struct{}{}) })
+		})
+	}
+	if _, isPaused := r.resume(); isPaused {
 		return nil
 	}
-	if err := h.Sync(); err != nil {
-		return ignoreNoSpace(err)
+	r.resume = nil
+	if r.err == nil || isDamage(h.noteDamage(r.err)) {
+		return nil
 	}
-	takenCount, err := h.summary.writeBlocks(blocks)
+	r.callsUntilRetry = mergeRetryCalls
+	return ignoreNoSpace(r.err)
+}
+
+func (r *mergeRunner) stopMerge() {
+	if r.resume != nil {
+		r.stop()
+		r.resume = nil
+	}
+}
+
+func (h *History) runMerge(pause func() bool) error {
+	h.mutex.RLock()
+	m := h.planMerge(h.listAnchors())
+	h.mutex.RUnlock()
+	if err := h.Sync(); err != nil {
+		return err
+	}
+	if err := m.writeOutput(pause); err != nil {
+		return err
+	}
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.index.fullBlocks = slices.Delete(h.index.fullBlocks, 0, takenCount)
-	return ignoreNoSpace(err)
+	m.installOutput()
+	h.mutex.Unlock()
+	return m.removeInputs()
 }
 
 func (h *History) scrubReplicas() (err error) {
@@ -52,6 +94,7 @@ func (h *History) repairDamage() error {
 	if !h.isDamaged.Load() {
 		return nil
 	}
+	h.merging.stopMerge()
 	h.logsMutex.Lock()
 	defer h.logsMutex.Unlock()
 	h.mutex.Lock()

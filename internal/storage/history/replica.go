@@ -15,8 +15,8 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// A replica is one copy of the history. Its tail is the records that the summary did not cover when
-// it was opened, which without a summary is all of them.
+// A replica is one copy of the history. Its tail is the records that no table covered when it
+// was opened, which without tables is all of them.
 type replica struct {
 	path        string
 	log         *recordlog.Log // nil if the file is missing
@@ -29,6 +29,8 @@ type replica struct {
 	recordCount int
 	isDamaged   bool
 }
+
+type idTable = manifest.IDTable[bool]
 
 func readRecordID(record []byte) manifest.FileID { return manifest.ReadFileID(wire.NewDecoder(record)) }
 
@@ -59,7 +61,7 @@ func (r *replica) openLog(fileSystem vfs.FS) error {
 
 func (r *replica) countRecord(id manifest.FileID) {
 	r.recordCount++
-	r.ids.Set(id, rowNumber(r.recordCount))
+	r.ids.Set(id, true)
 }
 
 // appendRecord passes record to the Append of r's log, or to that of its rewrite.
@@ -86,7 +88,7 @@ func (r *replica) scanTail(visit recordlog.Visitor) error {
 
 func (r *replica) containsAll(other *replica) bool {
 	for id := range other.ids.All {
-		if r.ids.Get(id) == 0 {
+		if !r.ids.Get(id) {
 			return false
 		}
 	}
@@ -101,7 +103,7 @@ func (r *replica) copyMissing(source *replica) error {
 	}
 	err := source.scanTail(func(_ int64, record []byte) error {
 		id := readRecordID(record)
-		if r.ids.Get(id) != 0 {
+		if r.ids.Get(id) {
 			return nil
 		}
 		r.countRecord(id)

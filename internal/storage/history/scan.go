@@ -5,8 +5,8 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
-	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -28,11 +28,14 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 		}
 		return visit(entry)
 	}
-	x, segments := h.splitLog(filter.Since)
+	x, segments := h.splitLog(&filter)
+	if filter.IsNewestFirst {
+		slices.Reverse(segments)
+	}
 	var damageErr error
 	for len(segments) > 0 && ctx.Err() == nil {
 		segmentCount := min(runtime.GOMAXPROCS(0), len(segments))
-		matches, errs := make([][]*Entry, segmentCount), make([]error, segmentCount)
+		matches, errs := make([][]storedEntry, segmentCount), make([]error, segmentCount)
 		var group sync.WaitGroup
 		for i := range segmentCount {
 			group.Go(func() { matches[i], errs[i] = h.filterSegment(x, segments[i], &filter) })
@@ -44,7 +47,7 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 			}
 			damageErr = cmp.Or(damageErr, h.noteDamage(err))
 			for _, entry := range matches[i] {
-				if err := visit(entry); err != nil {
+				if err := visit(entry.Entry); err != nil {
 					return err
 				}
 			}
@@ -54,29 +57,30 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 	return cmp.Or(ctx.Err(), damageErr)
 }
 
-// A segment is the range of the log's offsets that holds segmentRows entries.
-type segment struct{ start, end int64 }
+// An offsetRange holds the entries of a segment.
+type offsetRange struct{ start, end int64 }
 
-// splitLog returns the current index and its segments, without those that were accepted before since.
-func (h *History) splitLog(since time.Time) (x *index, segments []segment) {
+// splitLog returns the current index and those of its segments that overlap the period of filter.
+func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	x = h.index
-	for i, newestTime := range x.newestTimes {
+	all := x.summary.segments
+	for i, s := range all {
 		end := x.log.Size()
-		if nextRow := (i + 1) * segmentRows; nextRow < len(x.offsets) {
-			end = x.offsets[nextRow]
+		if i+1 < len(all) {
+			end = all[i+1].startOffset
 		}
-		if since.IsZero() || !newestTime.UTC().Before(since) {
-			segments = append(segments, segment{x.offsets[i*segmentRows], end})
+		if filter.overlapsPeriod(s.oldestTime, s.newestTime) {
+			segments = append(segments, offsetRange{s.startOffset, end})
 		}
 	}
 	return x, segments
 }
 
-func (h *History) filterSegment(x *index, s segment, filter *Filter) ([]*Entry, error) {
-	var matches []*Entry
-	err := x.log.ScanRange(s.start, s.end, func(_ int64, record []byte) error {
+func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]storedEntry, error) {
+	var matches []storedEntry
+	err := x.log.ScanRange(s.start, s.end, func(offset int64, record []byte) error {
 		d := wire.NewDecoder(record)
 		id, acceptedAt, path := manifest.ReadFileID(d), fleet.Time(d.ReadVarint()), d.ReadBytes()
 		if !filter.Pattern.containsLiterals(path) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {
@@ -84,16 +88,22 @@ func (h *History) filterSegment(x *index, s segment, filter *Filter) ([]*Entry, 
 		}
 		entry, err := DecodeEntry(record)
 		if err == nil {
-			matches = append(matches, &entry)
+			matches = append(matches, storedEntry{&entry, offset})
 		}
 		return err
 	})
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	for _, entry := range matches {
-		if row := x.ids.Get(entry.ID); row != 0 {
-			entry.IsSuperseded = x.isSuperseded[row-1]
-		}
+	if filter.IsNewestFirst {
+		slices.Reverse(matches)
 	}
+	if filter.SkipsVersionLookup {
+		return matches, err
+	}
+	matches = slices.DeleteFunc(matches, func(entry storedEntry) bool {
+		h.mutex.RLock() // for one lookup at a time, so that a slow disk does not keep appends waiting
+		defer h.mutex.RUnlock()
+		lookupErr := x.markIfSuperseded(entry)
+		err = cmp.Or(err, lookupErr)
+		return lookupErr != nil
+	})
 	return matches, err
 }

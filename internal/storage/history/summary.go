@@ -1,26 +1,59 @@
 package history
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
-	"path/filepath"
+	"cmp"
+	"maps"
 	"slices"
-	"sync"
 
+	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
-	"courier/internal/storage/recordlog"
-	"courier/internal/storage/vfs"
 )
 
-var summaryFormat = recordlog.Format{Name: "history summary", Version: 2}
+const secondsPerDay = 24 * 60 * 60
 
-const (
-	summarySuffix = ".summary"
-	// syncIntervalBlocks bounds the memory of the blocks that are queued in the log.
-	syncIntervalBlocks = 64
-)
+// Total sums entries.
+type Total struct {
+	FileCount  int
+	SizeBytes  int64
+	SavedBytes int64
+}
+
+func (t *Total) add(other Total) {
+	t.FileCount += other.FileCount
+	t.SizeBytes += other.SizeBytes
+	t.SavedBytes += other.SavedBytes
+}
+
+// DayGroup is the entries of one station, day and outcome.
+type DayGroup struct {
+	Station fleet.NodeID
+	// Day is the acceptance time in whole days since 1970.
+	Day     int
+	Outcome Outcome
+}
+
+// DayTotal sums a group.
+type DayTotal struct {
+	DayGroup
+	Total
+}
+
+// A summary is all that memory holds about old entries.
+type summary struct {
+	ids       custody.IDSet
+	totals    [Conflict + 1]Total
+	dayTotals map[DayGroup]Total
+	segments  []segment
+	rowCount  int
+}
+
+// A segment is segmentRows consecutive entries.
+type segment struct {
+	startOffset            int64
+	oldestTime, newestTime fleet.Time // of acceptance
+}
 
 // An anchor is a record of a replica.
 type anchor struct {
@@ -28,127 +61,71 @@ type anchor struct {
 	id     manifest.FileID
 }
 
-// A block is one record of a summary: the changes of consecutive rows.
-type block struct {
-	rowCount int
-	// anchors has, for each replica, the record up to which it holds exactly the entries of this and
-	// the earlier blocks. It is empty where replicas may differ in order.
-	anchors []anchor
-	changes []byte
+// addEntry updates everything but s.ids.
+func (s *summary) addEntry(entry *Entry, offset int64) {
+	if s.rowCount%segmentRows == 0 {
+		s.segments = append(s.segments, segment{offset, entry.AcceptedAt, entry.AcceptedAt})
+	}
+	last := &s.segments[len(s.segments)-1]
+	last.oldestTime = min(last.oldestTime, entry.AcceptedAt)
+	last.newestTime = max(last.newestTime, entry.AcceptedAt)
+	s.addTotal(DayGroup{entry.ID.Station, int(entry.AcceptedAt / secondsPerDay), entry.Outcome}, Total{1, entry.SizeBytes, entry.SavedBytes})
 }
 
-func (b *block) encode() []byte {
-	record := wire.AppendList(nil, b.anchors, func(record []byte, a anchor) []byte {
-		return manifest.AppendFileID(wire.AppendSize(record, a.offset), a.id)
+func (s *summary) addTotal(group DayGroup, total Total) {
+	s.rowCount += total.FileCount
+	s.totals[group.Outcome].add(total)
+	total.add(s.dayTotals[group])
+	s.dayTotals[group] = total
+}
+
+func newSummary() summary { return summary{dayTotals: map[DayGroup]Total{}} }
+
+func (s summary) clone() summary {
+	s.dayTotals = maps.Clone(s.dayTotals)
+	s.segments = slices.Clone(s.segments)
+	return s
+}
+
+func (s *summary) listDayTotals() []DayTotal {
+	totals := make([]DayTotal, 0, len(s.dayTotals))
+	for group, total := range s.dayTotals {
+		totals = append(totals, DayTotal{group, total})
+	}
+	slices.SortFunc(totals, func(a, b DayTotal) int {
+		return cmp.Or(cmp.Compare(a.Day, b.Day), cmp.Compare(a.Station, b.Station), cmp.Compare(a.Outcome, b.Outcome))
 	})
-	return append(wire.AppendUvarint(record, b.rowCount), b.changes...)
+	return totals
 }
 
-// decodeBlock returns a block whose changes alias record.
-func decodeBlock(record []byte) (block, error) {
-	d := wire.NewDecoder(record)
-	anchors := wire.ReadList(d, func(d *wire.Decoder) anchor { return anchor{d.ReadSize(), manifest.ReadFileID(d)} })
-	b := block{anchors: anchors, rowCount: d.ReadCount(), changes: d.ReadRest()}
-	return b, d.Finish()
-}
-
-// decodeChanges appends to changes those of a block that follows rowCount rows.
-func decodeChanges(changes []rowChange, record []byte, rowCount int) ([]rowChange, error) {
-	b, err := decodeBlock(record)
-	d := wire.NewDecoder(b.changes)
-	for i := 0; i < b.rowCount && d.Err() == nil; i++ {
-		changes = append(changes, readRowChange(d, rowCount+i))
-	}
-	return changes, errors.Join(err, d.Finish())
-}
-
-// A summary is a log of the changes that built the index, with which a start reads only the newest
-// entries of each replica. It is a cache: if it is missing, damaged or does not match the replicas,
-// they are read in full. It is not safe for concurrent use.
-type summary struct {
-	fileSystem vfs.FS
-	path       string
-	log        *recordlog.Log // nil if there is no file
-	// rowCount and anchors describe the file as it was opened.
-	rowCount int
-	anchors  []anchor
-}
-
-func newSummary(options Options) *summary {
-	return &summary{fileSystem: options.FS, path: options.Paths[0] + summarySuffix}
-}
-
-// openFile fails unless the file is intact and ends with an anchor for each of replicaCount replicas.
-func (s *summary) openFile(replicaCount int) error {
-	log, recovery, err := recordlog.Open(s.fileSystem, s.path, summaryFormat, func(_ int64, record []byte) error {
-		b, err := decodeBlock(record)
-		s.rowCount, s.anchors = s.rowCount+b.rowCount, b.anchors
-		return err
+func appendSummary(b []byte, s *summary) []byte {
+	b = wire.AppendList(custody.AppendIDSet(b, s.ids), s.listDayTotals(), func(b []byte, t DayTotal) []byte {
+		b = append(wire.AppendVarint(wire.AppendUint32(b, t.Station), int64(t.Day)), byte(t.Outcome))
+		return wire.AppendSize(wire.AppendSize(wire.AppendUvarint(b, t.FileCount), t.SizeBytes), t.SavedBytes)
 	})
-	if s.log = log; err == nil && (recovery.DamagedBytes > 0 || len(s.anchors) != replicaCount) {
-		return fmt.Errorf("%s has %d damaged bytes and anchors for %d of %d replicas", s.path, recovery.DamagedBytes, len(s.anchors), replicaCount)
-	}
-	return err
-}
-
-// removeFile is durable, so that no summary outlives a rewrite of a replica.
-func (s *summary) removeFile() error {
-	if _, err := s.fileSystem.Stat(s.path); errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return errors.Join(s.fileSystem.Remove(s.path), s.fileSystem.SyncDirectory(filepath.Dir(s.path)))
-}
-
-// replayChanges applies the changes in the file, if there is one, to an empty index.
-func (s *summary) replayChanges(x *index) error {
-	if s.log == nil {
-		return nil
-	}
-	// One block is decoded while the previous one waits for the cache misses of the hash tables.
-	var hashing sync.WaitGroup
-	defer hashing.Wait()
-	var previous, spare []rowChange
-	return s.log.Scan(func(_ int64, record []byte) error {
-		rowCount := len(x.offsets)
-		changes, err := decodeChanges(spare[:0], record, rowCount)
-		if err != nil {
-			return err
-		}
-		for i := range changes {
-			x.appendRow(&changes[i])
-		}
-		hashing.Wait()
-		hashing.Go(func() {
-			for i := range changes {
-				x.hashRow(&changes[i], rowNumber(rowCount+1+i))
-			}
-		})
-		previous, spare = changes, previous
-		return nil
+	return wire.AppendList(b, s.segments, func(b []byte, s segment) []byte {
+		return wire.AppendVarint(wire.AppendVarint(wire.AppendSize(b, s.startOffset), s.oldestTime), s.newestTime)
 	})
 }
 
-// writeBlocks adds blocks whose entries are durable in every replica. It returns how many the log
-// has taken, also after an error.
-func (s *summary) writeBlocks(blocks []block) (takenCount int, err error) {
-	if s.log == nil {
-		if err := recordlog.Create(s.fileSystem, s.path, summaryFormat); err != nil {
-			return 0, err
-		}
-		if s.log, _, err = recordlog.Open(s.fileSystem, s.path, summaryFormat, nil); err != nil {
-			return 0, err
-		}
+func readSummary(d *wire.Decoder) summary {
+	s := newSummary()
+	s.ids = custody.ReadIDSet(d)
+	for range d.ReadCount() {
+		group := DayGroup{fleet.NodeID(d.ReadUint32()), int(d.ReadVarint()), Outcome(d.ReadBounded(uint64(Conflict)))}
+		s.addTotal(group, Total{d.ReadInt(), d.ReadSize(), d.ReadSize()})
 	}
-	for batch := range slices.Chunk(blocks, syncIntervalBlocks) {
-		for _, b := range batch {
-			if _, err := s.log.Append(b.encode()); err != nil {
-				return takenCount, err
-			}
-			takenCount++
-		}
-		if err := s.log.Sync(); err != nil {
-			return takenCount, err
-		}
+	s.segments = wire.ReadList(d, func(d *wire.Decoder) segment {
+		return segment{d.ReadSize(), fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint())}
+	})
+	if len(s.segments) != (s.rowCount+segmentRows-1)/segmentRows {
+		d.Failf("%d segments for %d entries", len(s.segments), s.rowCount)
 	}
-	return takenCount, nil
+	return s
 }
+
+func appendAnchor(b []byte, a anchor) []byte {
+	return manifest.AppendFileID(wire.AppendSize(b, a.offset), a.id)
+}
+
+func readAnchor(d *wire.Decoder) anchor { return anchor{d.ReadSize(), manifest.ReadFileID(d)} }
