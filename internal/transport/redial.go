@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"courier/internal/identity"
+	"courier/internal/storage/concurrency"
 )
 
 const (
@@ -25,7 +26,8 @@ func (t *Transport) redialAddress(ctx context.Context, address string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var lastPeer atomic.Pointer[identity.Certificate] // the node that last answered at address
-	for interval := minRedialInterval; ; interval = min(2*interval, maxRedialInterval) {
+	backoff := concurrency.Backoff{Min: minRedialInterval, Max: maxRedialInterval}
+	for {
 		if peer := lastPeer.Load(); peer == nil || t.contacts.needsContact(peer.ID) {
 			attempts.Go(func() {
 				err := t.attemptContact(ctx, address, &lastPeer)
@@ -39,7 +41,7 @@ func (t *Transport) redialAddress(ctx context.Context, address string) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(interval):
+		case <-time.After(backoff.NextDelay()):
 		}
 	}
 }

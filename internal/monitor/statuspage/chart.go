@@ -2,16 +2,19 @@ package statuspage
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
+
+	"courier/internal/format/display"
 )
 
 const (
 	maxWindow      = 14 * 24 * time.Hour
 	maxBucketCount = 30
 	minBucketCount = 12
+
+	maxGridIntervalCount = 4
 
 	// The plot area within a chart's SVG view box of 360 by 170.
 	plotLeft, plotWidth    = 50.0, 306.0
@@ -52,18 +55,6 @@ func (a timeAxis) formatTime(t int64) string {
 	return time.Unix(t, 0).UTC().Format("Jan 2 15:04")
 }
 
-// unit is a scale of a value axis.
-type unit struct {
-	name string
-	size float64
-}
-
-var (
-	byteUnits     = []unit{{"B", 1}, {"kB", 1e3}, {"MB", 1e6}, {"GB", 1e9}, {"TB", 1e12}}
-	durationUnits = []unit{{"s", 1}, {"min", 60}, {"h", 3600}}
-	countUnits    = []unit{{"", 1}}
-)
-
 // chart is a bar chart whose series are drawn over each other, first at the back.
 type chart struct {
 	Title, Caption       string
@@ -85,36 +76,23 @@ type gridline struct {
 	Label string
 }
 
-func newChart(title, caption string, axis timeAxis, units []unit, allSeries ...series) chart {
+func newChart(title, caption string, axis timeAxis, units []display.Unit, allSeries ...series) chart {
 	var maxValue float64
 	for _, s := range allSeries {
 		maxValue = max(maxValue, slices.Max(s.values))
 	}
-	scale, top := chooseScale(maxValue, units)
+	valueAxis := display.NewAxis(units, maxValue, maxGridIntervalCount)
 	result := chart{
 		Title: title, Caption: caption, Series: allSeries, IsEmpty: maxValue == 0,
 		StartLabel: axis.formatTime(axis.start), EndLabel: axis.formatTime(axis.start + axis.getSeconds()),
 	}
-	for _, fraction := range []float64{0, 0.5, 1} {
-		result.Gridlines = append(result.Gridlines, gridline{plotBottom - fraction*plotHeight, fmt.Sprintf("%g %s", fraction*top, scale.name)})
+	for fraction, label := range valueAxis.IterateTicks {
+		result.Gridlines = append(result.Gridlines, gridline{plotBottom - fraction*plotHeight, label + " " + valueAxis.Unit.Name})
 	}
 	for index := range allSeries {
-		allSeries[index].Path = drawBars(allSeries[index].values, top*scale.size)
+		allSeries[index].Path = drawBars(allSeries[index].values, valueAxis.GetLimit())
 	}
 	return result
-}
-
-// chooseScale returns a unit, and a round even number of that unit that is at least maxValue.
-func chooseScale(maxValue float64, units []unit) (scale unit, top float64) {
-	scale = units[0]
-	for _, candidate := range units {
-		if maxValue > candidate.size {
-			scale = candidate
-		}
-	}
-	half := max(maxValue/scale.size/2, 1)
-	magnitude := math.Pow10(int(math.Log10(half)))
-	return scale, 2 * math.Ceil(half/magnitude) * magnitude
 }
 
 func drawBars(values []float64, top float64) string {

@@ -73,7 +73,7 @@ func newBacklogChart(axis timeAxis, spans []fileSpan) chart {
 	for index := 1; index < len(values); index++ {
 		values[index] += values[index-1]
 	}
-	return newChart("Backlog", "at the end of each "+formatBucket(axis), axis, byteUnits,
+	return newChart("Backlog", "at the end of each "+formatBucket(axis), axis, display.ByteUnits,
 		series{Name: "accepted, not yet delivered", Class: "primary", values: values})
 }
 
@@ -97,7 +97,7 @@ func newLatencyChart(axis timeAxis, spans []fileSpan, role string) chart {
 	if role == "station" {
 		caption = "from acceptance to ack"
 	}
-	return newChart("Latency", caption, axis, durationUnits,
+	return newChart("Latency", caption, axis, display.SecondUnits,
 		series{Name: "99th percentile", Class: "secondary", values: tails}, series{Name: "median", Class: "primary", values: medians})
 }
 
@@ -117,7 +117,7 @@ func newContactChart(axis timeAxis, visits []api.Visit) chart {
 			s.values[axis.findBucket(visit.StartedAt.Unix())] += weight
 		}
 	}
-	return newChart("Contacts", "in the fleet, per "+formatBucket(axis), axis, countUnits, stack...)
+	return newChart("Contacts", "in the fleet, per "+formatBucket(axis), axis, display.CountUnits, stack...)
 }
 
 func formatBucket(axis timeAxis) string {

@@ -3,8 +3,9 @@ package compare
 import (
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
+
+	"courier/internal/format/display"
 )
 
 // The plot area of a line chart, in SVG units. report.html.tmpl draws the axes around it.
@@ -26,18 +27,6 @@ func (s *series) addPoint(x, y float64) {
 	}
 }
 
-// unit is a unit of an axis, with its size in the unit of the data.
-type unit struct {
-	name string
-	size float64
-}
-
-var (
-	timeUnits    = []unit{{"s", 1}, {"min", 60}, {"h", 3600}, {"days", 86400}}
-	byteUnits    = []unit{{"B", 1}, {"kB", 1e3}, {"MB", 1e6}, {"GB", 1e9}, {"TB", 1e12}}
-	percentUnits = []unit{{"%", 0.01}}
-)
-
 // axis runs from 0 to limit.
 type axis struct {
 	Label string
@@ -50,26 +39,13 @@ type tick struct {
 	Position float64
 }
 
-// newAxis returns an axis of length SVG units that includes maxValue and has at most 6 round intervals.
-func newAxis(label string, units []unit, maxValue, length float64) axis {
-	const maxIntervalCount, minUnitCount = 6, 5
-	selected := units[0]
-	for _, u := range units {
-		if maxValue >= minUnitCount*u.size {
-			selected = u
-		}
-	}
-	top := math.Max(maxValue/selected.size, 0.001)
-	magnitude, step := math.Pow(10, math.Floor(math.Log10(top/maxIntervalCount))), 0.0
-	for _, multiple := range []float64{10, 5, 2, 1} {
-		if multiple*magnitude*maxIntervalCount >= top {
-			step = multiple * magnitude
-		}
-	}
-	intervalCount := math.Ceil(top / step)
-	a := axis{Label: fmt.Sprintf("%s (%s)", label, selected.name), limit: intervalCount * step * selected.size}
-	for i := 0.0; i <= intervalCount; i++ {
-		a.Ticks = append(a.Ticks, tick{strconv.FormatFloat(i*step, 'g', 6, 64), math.Round(length * i / intervalCount)})
+// newAxis returns an axis of length SVG units that includes maxValue.
+func newAxis(label string, units []display.Unit, maxValue, length float64) axis {
+	const maxIntervalCount = 6
+	scale := display.NewAxis(units, maxValue, maxIntervalCount)
+	a := axis{Label: fmt.Sprintf("%s (%s)", label, scale.Unit.Name), limit: scale.GetLimit()}
+	for fraction, tickLabel := range scale.IterateTicks {
+		a.Ticks = append(a.Ticks, tick{tickLabel, math.Round(length * fraction)})
 	}
 	return a
 }
@@ -81,14 +57,14 @@ type lineChart struct {
 	Series         []series
 }
 
-func newLineChart(title, caption, xLabel, yLabel string, yUnits []unit, lines []series) lineChart {
+func newLineChart(title, caption, xLabel, yLabel string, yUnits []display.Unit, lines []series) lineChart {
 	var maxX, maxY float64
 	for _, line := range lines {
 		for i := range line.xs {
 			maxX, maxY = max(maxX, line.xs[i]), max(maxY, line.ys[i])
 		}
 	}
-	chart := lineChart{title, caption, newAxis(xLabel, timeUnits, maxX, plotWidth), newAxis(yLabel, yUnits, maxY, plotHeight), lines}
+	chart := lineChart{title, caption, newAxis(xLabel, display.SecondUnits, maxX, plotWidth), newAxis(yLabel, yUnits, maxY, plotHeight), lines}
 	for index, line := range lines {
 		var points strings.Builder
 		for i := range line.xs {

@@ -92,7 +92,7 @@ func (c *Comparison) buildLatencyChart() lineChart {
 		}
 	}
 	return newLineChart("Latency", "The share of bytes delivered within each latency, up to 99%. Further left is better.",
-		"latency", "bytes delivered", percentUnits, lines)
+		"latency", "bytes delivered", display.FractionUnits, lines)
 }
 
 func (c *Comparison) buildTimeChart(title, caption string, getBytes func(simulator.Sample) int64) lineChart {
@@ -106,7 +106,7 @@ func (c *Comparison) buildTimeChart(title, caption string, getBytes func(simulat
 			lines = append(lines, line)
 		}
 	}
-	return newLineChart(title, caption, "time", "size", byteUnits, lines)
+	return newLineChart(title, caption, "time", "size", display.ByteUnits, lines)
 }
 
 func (c *Comparison) buildLinkChart() barChart {
