@@ -96,7 +96,8 @@ func TestEveryRelativeLinkResolves(t *testing.T) {
 	}
 }
 
-// A page writes a test of test/ as `TestName`, and any other as `package.TestName`.
+// A page writes a test of test/ as `TestName`, and any other as `package.TestName`
+// or, with its path below internal/, as `base/store.TestName`.
 func TestEveryNamedTestExists(t *testing.T) {
 	sources := readFiles(t, "../internal", "_test.go")
 	maps.Copy(sources, readFiles(t, "../test", "_test.go"))
@@ -105,10 +106,11 @@ func TestEveryNamedTestExists(t *testing.T) {
 	for path, source := range sources {
 		for _, name := range findSubmatches(`(?m)^func (\w+)\(`, source) {
 			exists[strings.TrimPrefix(filepath.Base(filepath.Dir(path))+"."+name, "test.")] = true
+			exists[strings.TrimPrefix(filepath.Dir(path), "../internal/")+"."+name] = true
 		}
 	}
 	for pagePath, page := range readPages(t) {
-		for _, name := range findSubmatches("`((?:\\w+\\.)?(?:Test|Fuzz)[A-Z]\\w*)`", page) {
+		for _, name := range findSubmatches("`((?:[\\w/]+\\.)?(?:Test|Fuzz)[A-Z]\\w*)`", page) {
 			if !exists[name] {
 				t.Errorf("%s names %s, which does not exist", pagePath, name)
 			}
