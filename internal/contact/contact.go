@@ -142,7 +142,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		inbound:  inbound{conn: conn, timeout: options.Timeout},
 		outbound: output,
 		streamer: streamer{
-			source: source, logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output,
+			source: source, logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output, readAheadSlots: self.ReadAheadSlots,
 			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
 		commitResults: make(chan commitResult, 1),

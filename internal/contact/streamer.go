@@ -12,14 +12,9 @@ import (
 	"courier/internal/storage/concurrency"
 )
 
-const (
-	// maxStreamsAhead limits the requests that are being read while an earlier one is sent, so that
-	// the link does not wait for the disk at the start of each file.
-	maxStreamsAhead = 4
-	// minRawBlockBytes is the size from which a block bypasses TLS. Smaller blocks share system calls
-	// with other frames instead. See journal/payload-beside-tls.md.
-	minRawBlockBytes = 16 << 10
-)
+// minRawBlockBytes is the size from which a block bypasses TLS. Smaller blocks share system calls
+// with other frames instead. See journal/payload-beside-tls.md.
+const minRawBlockBytes = 16 << 10
 
 // streamer reads the ranges of several requests from the store at once, each into a [stream].
 type streamer struct {
@@ -27,6 +22,8 @@ type streamer struct {
 	logger   *slog.Logger
 	requests chan *streamRequest
 	output   *outbound
+	// readAheadSlots is [node.Node.ReadAheadSlots].
+	readAheadSlots concurrency.Semaphore
 
 	// unsentBytes counts the payload that has been offered, and neither declined nor sent yet.
 	unsentBytes atomic.Int64
@@ -56,19 +53,24 @@ func countRangeBytes(header manifest.Header, ranges []piece.Range) (totalBytes i
 func (s *streamer) run(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	slots, turn := concurrency.NewSemaphore(1+maxStreamsAhead), make(chan struct{})
+	turn := make(chan struct{})
 	close(turn)
 	for ctx.Err() == nil {
 		select {
 		case <-ctx.Done():
 		case request := <-s.requests:
-			slots.Acquire()
 			output := &stream{streamer: s, turn: turn, nextTurn: make(chan struct{}), request: request}
+			// A request is read when its turn has come, or earlier if a slot is free until then.
+			select {
+			case <-output.turn:
+			case s.readAheadSlots <- struct{}{}:
+				readers.Go(func() {
+					<-output.turn
+					s.readAheadSlots.Release()
+				})
+			}
 			turn = output.nextTurn
-			readers.Go(func() {
-				s.streamRanges(request, output)
-				slots.Release()
-			})
+			readers.Go(func() { s.streamRanges(request, output) })
 		}
 	}
 }

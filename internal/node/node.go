@@ -26,6 +26,8 @@ import (
 	"courier/internal/storage/vfs"
 )
 
+const readAheadSlotCount = 4
+
 // Options configures [Open].
 type Options struct {
 	Identity       *identity.Identity
@@ -50,6 +52,9 @@ type Node struct {
 	// Epoch identifies this run, in gossip and in the IDs of a station's files.
 	Epoch   fleet.Epoch
 	Lineage *lineage.Lineage
+	// ReadAheadSlots limits the requests that all contacts together read from the store while they send
+	// an earlier one. Reading ahead hides the disk's latency, and costs several MiB for each request.
+	ReadAheadSlots concurrency.Semaphore
 
 	unofferedFile unofferedFile
 
@@ -98,13 +103,14 @@ func Open(options Options) (*Node, error) {
 		epoch = runs.BorrowEpoch()
 	}
 	n := &Node{
-		Identity:      self,
-		Keyring:       identity.NewKeyring(self),
-		Logger:        options.Logger,
-		Epoch:         epoch,
-		Lineage:       runs,
-		unofferedFile: unofferedFile{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "unoffered")},
-		flushRequests: concurrency.NewSignal(),
+		Identity:       self,
+		Keyring:        identity.NewKeyring(self),
+		Logger:         options.Logger,
+		Epoch:          epoch,
+		Lineage:        runs,
+		unofferedFile:  unofferedFile{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "unoffered")},
+		ReadAheadSlots: concurrency.NewSemaphore(readAheadSlotCount),
+		flushRequests:  concurrency.NewSignal(),
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
 			errorsByOperation: map[string]error{},
