@@ -104,3 +104,18 @@ The first versions of two failed, and each was examined before it was changed.
 - **Dead or away**, 10 of 16 relays lost: 1.17 times the oracle, against 1.15. The 6 survivors could not carry the load,
   and the oracle alone moved between 73 and 103 h under small parameter changes, so the ratio measured overload. With 30
   relays the held files take 41.0 h, 37.4 h with the oracle and 50.3 h without repair.
+
+## Agreement with real processes
+
+A review found four places where the simulator had drifted from the daemon: a parity piece charged to the station's quota, no
+call of `AgeConflicts`, a summary taken after the new visit instead of before, and copies of the urgent reserve and of the rank
+quantization. Each now has one definition, and a test runs one scenario both ways. Finding a scenario for it took three attempts.
+
+| scenario | simulated | real processes | cause |
+| --- | --- | --- | --- |
+| 3 relays; a file of 5 pieces is cut after 3 | `byte_p99` 6,161 s | about 8,600 to 9,575 s | The real station sent the same file to the next relay, apparently without knowing of the first 3 pieces. A receiver commits the finished pieces of an unfinished offer on a timer of 1 s, and the emulator passes a whole contact in less. |
+| 3 relays; files of one piece | station links 5.87 MB | 5.84, 6.12 and 6.68 MB | Real runs differ from each other, so no tight limit is possible. |
+| one path of three legs, with cuts, resumes and a full station | links 22.30, 22.11 and 22.53 MB | 22.21, 22.11 and 22.40 MB | Kept. |
+
+So the test checks the accounting of links, cuts, quotas and acks, and not the choice among relays. Only the long emulations
+compare that, statistically.
