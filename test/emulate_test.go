@@ -127,6 +127,24 @@ func TestEmulatorFindsAFileWhosePathIsTaken(t *testing.T) {
 	emulateScenario(t, s, 2, "--keep-delivered")
 }
 
+func TestEmulatedContentHasTheStatedCompressionRatio(t *testing.T) {
+	s := newShuttleScenario(2, 2e6)
+	s.Files[0].Content, s.Files[0].CompressionRatio = scenario.ContentRandom, 2.5
+	if result := emulateScenario(t, s, 1); result.BaseLinkBytes < 800e3 || result.BaseLinkBytes > 880e3 {
+		t.Errorf("base_link_bytes = %d, expected 800 to 880 kB", result.BaseLinkBytes)
+	}
+}
+
+func TestEmulatorOffersACorpusUnscaled(t *testing.T) {
+	corpus := t.TempDir()
+	for path, sizeBytes := range map[string]int64{"a": 10, "b/c": 2000, "b/d": 30_000} {
+		clitest.WriteRandomFile(t, filepath.Join(corpus, path), sizeBytes)
+	}
+	if result := emulateScenario(t, newShuttleScenario(2, 5, 5), 3, "--corpus", corpus, "--scale", "0.5"); result.DeliveredBytes != 32_010 {
+		t.Errorf("delivered_bytes = %d, expected 32010", result.DeliveredBytes)
+	}
+}
+
 func TestEmulatorRunsInRealTime(t *testing.T) {
 	s := newShuttleScenario(0, 1e6)
 	s.Contacts = []scenario.Contact{{EndSeconds: 600, NodeA: shuttleStation, NodeB: shuttleBase, MbitPerSecond: 16, RTTMilliseconds: 10}}

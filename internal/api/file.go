@@ -44,6 +44,8 @@ type File struct {
 	ID        string `json:"id"`
 	Path      Path   `json:"path"`
 	SizeBytes int64  `json:"size_bytes"`
+	// SavedBytes is the part of SizeBytes that does not travel. The base knows it once it has a piece.
+	SavedBytes int64 `json:"saved_bytes,omitempty"`
 	// SHA256 is the hexadecimal hash of the content.
 	SHA256 string `json:"sha256"`
 	State  State  `json:"state"`

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"courier/internal/api"
+	"courier/internal/base/contactlog"
 	"courier/internal/base/store"
 	"courier/internal/config"
 	"courier/internal/custody/catalogue"
@@ -29,6 +30,7 @@ type Service struct {
 
 	outlook      atomic.Pointer[outlook]
 	contactEnded concurrency.Signal
+	contactLog   *contactlog.Log
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.
@@ -44,6 +46,7 @@ func Open(options role.Options) (*Service, error) {
 		catalogue: catalogue.Reader{BaseKey: options.Identity.BasePrivateKey, Logger: options.Logger},
 
 		contactEnded: concurrency.NewSignal(),
+		contactLog:   contactlog.New(options.FS, filepath.Join(options.Directory, role.StoreDirectoryName, "contacts")),
 	}
 	s.loadOutlook()
 	if err := s.OpenNode(s.openStore, buildLayout(s.Directory, s.Config).ListHistoryDirectories()...); err != nil {
@@ -56,6 +59,7 @@ func Open(options role.Options) (*Service, error) {
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	group.Go(func() { s.observeContacts(ctx) })
+	group.Go(func() { s.logContacts(ctx) })
 	group.Wait()
 }
 
@@ -64,6 +68,7 @@ func (s *Service) RegisterEndpoints(server *api.Server) {
 	s.Core.RegisterEndpoints(server)
 	api.ChecksumsEndpoint.HandleStream(server, s.exportChecksums)
 	api.VerifyEndpoint.HandleStream(server, s.verifyDelivered)
+	api.ContactLogEndpoint.HandleStream(server, s.ListLoggedContacts)
 	api.RequestEndpoint.Handle(server, s.changeRequests)
 	api.ConfirmEndpoint.Handle(server, s.confirmBase)
 }

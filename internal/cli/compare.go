@@ -22,27 +22,41 @@ func newCompareCommand() *cobra.Command {
 		flags       = simulationFlags{deadline: config.Duration{Duration: 72 * time.Hour}}
 		policyNames []string
 		reportPath  string
+		seedList    string
 		workerCount int
 	)
 	command := &cobra.Command{
-		Use:   "compare SCENARIO",
-		Short: "Compare routing policies on a scenario and write an HTML report",
+		Use:   "compare SCENARIO | compare --seeds LIST PRESET|DESCRIPTION.toml...",
+		Short: "Find a fleet's bottleneck, and compare policies or fleets",
 		Long: `Simulate the default policy, each baseline with its best parameters, and the bound.
-Print a table, say whether the fleet meets the deadline, and write one
-self-contained HTML report. --deadline 0 omits the search for sustained loads.`,
+Print a table, say whether the fleet meets the deadline, name its bottleneck and the
+disk that each role needs under the first policy, and write one self-contained HTML
+report. --deadline 0 omits the search for sustained loads.
+
+With --seeds, simulate only the first policy, on each fleet description with each seed,
+and print how each fleet differs from the first. No report is written.
+
+Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 		Example: `  courier compare smoke
-  courier compare govan --policy ` + policy.DefaultName + ` --policy bound --deadline 48h --output govan.html`,
-		Args: cobra.ExactArgs(1),
+  courier compare govan --policy ` + policy.DefaultName + ` --policy bound --deadline 48h --output govan.html
+  courier compare --seeds 1-5 fleet.toml one-more-drone.toml`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if err := checkCompareFlags(policyNames, reportPath, workerCount); err != nil {
 				return usageError{err}
 			}
-			s, runner, err := flags.prepareRun(arguments[0])
+			if seedList != "" {
+				return compareFleets(command, arguments, seedList, policyNames[0], workerCount, &flags)
+			}
+			if len(arguments) > 1 {
+				return newUsageError("found %d arguments, expected one scenario, or fleet descriptions and --seeds", len(arguments))
+			}
+			s, err := flags.loadScenario(newDirectorySource(arguments[0]))
 			if err != nil {
 				return err
 			}
 			var violations []string
-			comparison, err := runner.ComparePolicies(command.Context(), s, policyNames, workerCount, func(outcome *compare.Outcome) {
+			comparison, err := flags.buildRunner().ComparePolicies(command.Context(), s, policyNames, workerCount, func(outcome *compare.Outcome) {
 				fmt.Fprintf(command.ErrOrStderr(), "finished %s: byte_p99 %s\n", outcome.Name(), outcome.ByteP99)
 				violations = append(violations, outcome.Violations...)
 			})
@@ -66,6 +80,7 @@ self-contained HTML report. --deadline 0 omits the search for sustained loads.`,
 	defaultNames := slices.Compact(slices.Concat([]string{policy.DefaultName, "first"}, baseline.ListNames(), []string{compare.BoundName}))
 	command.Flags().StringArrayVar(&policyNames, "policy", defaultNames, "policy `NAME`, as in simulate; repeatable")
 	command.Flags().StringVarP(&reportPath, "output", "o", "comparison.html", "`PATH` of the report")
+	command.Flags().StringVar(&seedList, "seeds", "", "compare fleet descriptions over this `LIST` of seeds, such as 1-5")
 	command.Flags().IntVar(&workerCount, "jobs", runtime.GOMAXPROCS(0), "run `N` simulations at once")
 	command.Flags().BoolVar(&flags.runner.IsTuned, "tune", true, "search for each baseline's best parameters")
 	flags.addTo(command)
@@ -96,9 +111,10 @@ func printComparison(command *cobra.Command, comparison *compare.Comparison, isJ
 	if isJSON {
 		return printJSON(command.OutOrStdout(), comparison.Outcomes)
 	}
-	if err := printRows(command, compare.BuildTable(comparison.Outcomes)); err != nil {
-		return err
+	blank := [][]string{{}}
+	rows := slices.Concat(compare.BuildTable(comparison.Outcomes), blank, [][]string{{comparison.Summarize()}})
+	if sizing := comparison.Sizing; sizing != nil {
+		rows = slices.Concat(rows, [][]string{{sizing.DescribeBottleneck()}}, blank, sizing.BuildUpgradeTable(), blank, sizing.BuildDiskTable())
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "\n%s\n", comparison.Summarize())
-	return err
+	return printRows(command, slices.Concat(rows, blank, compare.Glossary))
 }

@@ -58,6 +58,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 				options.KeepDelivered = len(options.Scenario.Files) <= maxKeptFiles &&
 					float64(options.Scenario.OfferedBytes())*options.Scale <= maxKeptBytes
 			}
+			options.IsCorpus = options.SourceDirectory != ""
 			if isPacketLevel {
 				network := new(link.PacketNetwork)
 				defer network.Close()
@@ -70,6 +71,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 	flags.StringVar(&options.OutputDirectory, "output-directory", "", "empty or new `DIR` for the nodes and the history")
 	flags.Float64Var(&options.Scale, "scale", 1, "multiply sizes, quotas and rates by `X`")
 	flags.Float64Var(&offeredDays, "offered-days", 0, "offer only the files of the first `N` days")
+	flags.StringVar(&options.SourceDirectory, "corpus", "", "offer each file below `DIR` once, unscaled, instead of the scenario's files")
 	flags.BoolVar(&options.RealTime, "real-time", false, "pace links and scenario time by the host's clock")
 	flags.BoolVar(&isPacketLevel, "packet-level", false, "--real-time in network namespaces, with packet loss and discovery (Linux; root or 'unshare --map-root-user')")
 	flags.BoolVar(&options.KeepDelivered, "keep-delivered", false, "leave verified files at the base (default: if at most 1,000 files and 1 GB)")

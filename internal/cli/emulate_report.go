@@ -18,15 +18,14 @@ const loggedProgressInterval = 10 * time.Second
 type emulationProgress struct {
 	output        io.Writer
 	terminalWidth int
-	fileCount     int
 	drawnAt       time.Time
 }
 
 func startEmulationProgress(output io.Writer, s *scenario.Scenario) *emulationProgress {
-	fmt.Fprintf(output, "Emulating %s, %s, %s and %s.\n",
-		display.FormatCount(len(s.Nodes), "node"), display.FormatCount(len(s.Files), "file"),
+	fmt.Fprintf(output, "Emulating %s, %s and %s.\n",
+		display.FormatCount(len(s.Nodes), "node"),
 		display.FormatCount(len(s.Contacts), "contact"), display.FormatCount(len(s.Faults), "fault"))
-	return &emulationProgress{output, getTerminalWidth(output), len(s.Files), time.Now()}
+	return &emulationProgress{output, getTerminalWidth(output), time.Now()}
 }
 
 func (p *emulationProgress) update(event audit.Event, progress emulator.Progress) {
@@ -36,7 +35,7 @@ func (p *emulationProgress) update(event audit.Event, progress emulator.Progress
 	p.drawnAt = time.Now()
 	line := fmt.Sprintf("day %.2f: %d accepted and %d delivered of %s; %s on relays",
 		event.TimeSeconds/scenario.Day, progress.AcceptedFiles, progress.DeliveredFiles,
-		display.FormatCount(p.fileCount, "file"), display.FormatCount(progress.PiecesInFlight, "piece"))
+		display.FormatCount(progress.OfferedFiles, "file"), display.FormatCount(progress.PiecesInFlight, "piece"))
 	if p.terminalWidth == 0 {
 		fmt.Fprintln(p.output, line)
 	} else {
@@ -72,6 +71,9 @@ func printMeasures(table io.Writer, result scenario.Result) {
 	fmt.Fprintf(table, "Latency:\tbyte p50 %s, byte p99 %s, p99 %s", result.ByteP50, result.ByteP99, result.P99)
 	if result.UrgentFiles > 0 {
 		fmt.Fprintf(table, ", urgent p99 %s", result.UrgentP99)
+	}
+	if result.ReadableP99 > 0 {
+		fmt.Fprintf(table, ", readable p99 %s", result.ReadableP99)
 	}
 	fmt.Fprintf(table, "\nLink bytes:\tstation %s, relay %s, base %s; control %s\n",
 		display.FormatBytes(result.StationLinkBytes), display.FormatBytes(result.RelayLinkBytes),

@@ -43,6 +43,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newRequestCommand(),
 		newVerifyCommand(),
 		newChecksumsCommand(),
+		newLegsCommand(),
 		newConfirmCommand(),
 	)
 	addCommandGroup(root, "Manage the fleet:",

@@ -16,8 +16,8 @@ import (
 )
 
 func newScenarioCommand() *cobra.Command {
-	command := &cobra.Command{Use: "scenario", Short: "Generate or import a scenario"}
-	command.AddCommand(newScenarioGenerateCommand(), newScenarioPresetsCommand(), newScenarioImportCommand())
+	command := &cobra.Command{Use: "scenario", Short: "Generate, import or export a scenario"}
+	command.AddCommand(newScenarioGenerateCommand(), newScenarioPresetsCommand(), newScenarioImportCommand(), newScenarioExportCommand())
 	return command
 }
 

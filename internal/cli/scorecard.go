@@ -124,7 +124,8 @@ func (f *scorecardFlags) buildOptions(hasLossTolerance bool) (scorecard.Options,
 		}
 	}
 	options.MaxBound = scenario.Latency(f.maxBound.Seconds())
-	options.MinPieceBytes = int64(f.minPieceSize)
+	options.Runner.Seed = scorecard.ReferenceSeed
+	options.Runner.MinPieceBytes = int64(f.minPieceSize)
 	options.Variation = func(s *scenario.Scenario) *scenario.Scenario {
 		if hasLossTolerance {
 			s = s.ReplaceLossTolerance(int(f.lossTolerance))
@@ -143,7 +144,7 @@ func listScenarioSources(arguments []string, seedList string) (sources []scoreca
 	}
 	for _, argument := range arguments {
 		if len(seeds) == 0 {
-			sources = append(sources, scorecard.Source{Name: argument, Load: func() (*scenario.Scenario, error) { return scenario.Load(argument) }})
+			sources = append(sources, newDirectorySource(argument))
 			continue
 		}
 		generate, err := generator.Find(argument)
@@ -184,12 +185,7 @@ func parseSeeds(text string) (seeds []uint32, err error) {
 
 func printScorecard(command *cobra.Command, rows []*scorecard.Row, options scorecard.Options, isJSON bool) error {
 	if isJSON {
-		for _, row := range rows {
-			if err := printJSON(command.OutOrStdout(), row); err != nil {
-				return err
-			}
-		}
-		return nil
+		return printJSONLines(command.OutOrStdout(), rows)
 	}
 	separator := [][]string{{}}
 	return printRows(command, slices.Concat(scorecard.BuildScenarioTable(rows, options), separator, scorecard.BuildSummaryTable(rows, options)))

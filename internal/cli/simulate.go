@@ -31,11 +31,11 @@ Exit codes: 0 finished, 1 failure or a violated promise, 2 invalid usage.`,
 			if err := compare.CheckPolicy(policyName); err != nil {
 				return usageError{err}
 			}
-			s, runner, err := flags.prepareRun(arguments[0])
+			s, err := flags.loadScenario(newDirectorySource(arguments[0]))
 			if err != nil {
 				return err
 			}
-			outcome, err := runner.EvaluatePolicy(command.Context(), s, policyName)
+			outcome, err := flags.buildRunner().EvaluatePolicy(command.Context(), s, policyName)
 			if err != nil {
 				return err
 			}

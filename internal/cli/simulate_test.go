@@ -29,6 +29,13 @@ func TestPlanningCommands(t *testing.T) {
 		{"simulate smoke --load 0", 2, "--load is 0"},
 		{"simulate missing", 1, "nodes.csv"},
 		{"compare plan --deadline 0", 0, "wrote comparison.html"},
+		{"compare plan --deadline 0 --policy first", 0, "The bottleneck is"},
+		{"compare plan smoke", 2, "--seeds"},
+		{"compare smoke smoke --seeds 1-2 --policy custody", 0, "+0.0 s (+0.0 s to +0.0 s)"},
+		{"scorecard plan --cache results", 0, "best of all baselines"},
+		{"scorecard smoke --seeds 1,3 --references cgr --policy custody --bulk-share 0.25", 0, "byte_p99 of bulk files"},
+		{"scorecard random --seeds 9-1", 2, "ascending range"},
+		{"scorecard random --seeds 0-4000000000", 2, "over 10000 seeds"},
 		{"compare plan --output missing/report.html", 2, "--output"},
 	} {
 		var output bytes.Buffer

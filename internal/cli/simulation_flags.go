@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/config"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/scorecard"
 	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/format/manifest"
 )
@@ -34,26 +35,34 @@ func (f *simulationFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
 }
 
-// prepareRun returns the scenario in directory and a runner, both adjusted by the flags.
-func (f *simulationFlags) prepareRun(directory string) (*scenario.Scenario, compare.Runner, error) {
+func (f *simulationFlags) buildRunner() compare.Runner {
 	runner := f.runner
-	if !(f.offeredDays >= 0) {
-		return nil, runner, newUsageError("--offered-days is %g, expected at least 0", f.offeredDays)
-	}
-	s, err := scenario.Load(directory)
-	if err != nil {
-		return nil, runner, err
-	}
-	if s = s.LimitOfferedDays(f.offeredDays); len(s.Files) == 0 || len(s.Contacts) == 0 {
-		return nil, runner, fmt.Errorf("%s has %d offered files and %d contacts, expected at least 1 of each", directory, len(s.Files), len(s.Contacts))
-	}
-	if err := errors.Join(s.CheckFactor("--load", f.load), s.CheckFactor("--scale", f.scale)); err != nil {
-		return nil, runner, usageError{err}
-	}
-	if err := s.CheckFactor("--load times --scale", f.load*f.scale); err != nil {
-		return nil, runner, usageError{err}
-	}
 	runner.MinPieceBytes = scenario.ScaleBytes(manifest.DefaultMinPieceBytes, f.scale)
 	runner.DeadlineSeconds = f.deadline.Seconds()
-	return s.MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale), runner, nil
+	return runner
+}
+
+// loadScenario returns the scenario of source, adjusted by the flags.
+func (f *simulationFlags) loadScenario(source scorecard.Source) (*scenario.Scenario, error) {
+	if !(f.offeredDays >= 0) {
+		return nil, newUsageError("--offered-days is %g, expected at least 0", f.offeredDays)
+	}
+	s, err := source.Load()
+	if err != nil {
+		return nil, err
+	}
+	if s = s.LimitOfferedDays(f.offeredDays); len(s.Files) == 0 || len(s.Contacts) == 0 {
+		return nil, fmt.Errorf("%s has %d offered files and %d contacts, expected at least 1 of each", source.Name, len(s.Files), len(s.Contacts))
+	}
+	if err := errors.Join(s.CheckFactor("--load", f.load), s.CheckFactor("--scale", f.scale)); err != nil {
+		return nil, usageError{err}
+	}
+	if err := s.CheckFactor("--load times --scale", f.load*f.scale); err != nil {
+		return nil, usageError{err}
+	}
+	return s.MergeSmallFiles(int64(f.mergeBelow)).MultiplyLoad(f.load).Scale(f.scale), nil
+}
+
+func newDirectorySource(directory string) scorecard.Source {
+	return scorecard.Source{Name: directory, Load: func() (*scenario.Scenario, error) { return scenario.Load(directory) }}
 }

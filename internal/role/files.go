@@ -61,7 +61,7 @@ func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 // DescribeEntry converts a history entry.
 func (c *Core) DescribeEntry(entry *history.Entry, state api.State) api.File {
 	file := api.File{
-		ID: entry.ID.String(), Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes,
+		ID: entry.ID.String(), Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, SavedBytes: entry.SavedBytes,
 		SHA256: hex.EncodeToString(entry.SHA256[:]), State: state, Station: c.GetNodeName(entry.ID.Station),
 		Priority: entry.Priority.String(), ModifiedAt: entry.ModTime.UTC(), AcceptedAt: entry.AcceptedAt.UTC(),
 	}

@@ -48,6 +48,27 @@ func (r keystreamReader) Read(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// dilutingReader zeroes all but the start of each block of incompressible content, so that it compresses
+// by a given ratio.
+type dilutingReader struct {
+	io.Reader
+	ratio  float64
+	offset int // within the block
+}
+
+func (r *dilutingReader) Read(data []byte) (int, error) {
+	const blockBytes = 4096
+	length, err := r.Reader.Read(data)
+	keptBytes := int(blockBytes / r.ratio)
+	for index := range data[:length] {
+		if r.offset >= keptBytes {
+			data[index] = 0
+		}
+		r.offset = (r.offset + 1) % blockBytes
+	}
+	return length, err
+}
+
 // newContentReader returns the content of file, drawn from source.
 func newContentReader(file scenario.File, source *rand.ChaCha8) (io.Reader, error) {
 	if file.Content == scenario.ContentTrace {
@@ -59,7 +80,11 @@ func newContentReader(file scenario.File, source *rand.ChaCha8) (io.Reader, erro
 	if err != nil {
 		return nil, err
 	}
-	return io.LimitReader(keystreamReader{cipher.NewCTR(block, counter[:])}, file.SizeBytes), nil
+	content := io.LimitReader(keystreamReader{cipher.NewCTR(block, counter[:])}, file.SizeBytes)
+	if file.CompressionRatio > 1 {
+		content = &dilutingReader{Reader: content, ratio: file.CompressionRatio}
+	}
+	return content, nil
 }
 
 // generateFile writes the content of file at path, with its offer time as mtime, and describes it

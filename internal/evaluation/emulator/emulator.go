@@ -43,7 +43,9 @@ type Options struct {
 
 	// SourceDirectory holds the offered files. If it is empty, they are generated from Seed.
 	SourceDirectory string
-	Seed            uint64
+	// IsCorpus offers all files of SourceDirectory, at their own size, instead of those that Scenario names.
+	IsCorpus bool
+	Seed     uint64
 	// KeepDelivered leaves verified files in the base's output tree instead of removing them.
 	KeepDelivered bool
 	// InventoryIntervalSeconds is the least scenario time between two listings of a relay's pieces
@@ -59,7 +61,7 @@ type Options struct {
 // Progress is the state of a run after an event.
 type Progress struct {
 	audit.Totals
-	DeliveredFiles int
+	OfferedFiles, DeliveredFiles int
 }
 
 // Result is the outcome of a run.
@@ -118,6 +120,11 @@ func newEmulation(options Options) (*emulation, error) {
 	var err error
 	if e.SourceDirectory != "" {
 		if e.SourceDirectory, err = filepath.Abs(e.SourceDirectory); err != nil {
+			return nil, err
+		}
+	}
+	if e.IsCorpus {
+		if e.Scenario, err = substituteCorpus(e.Scenario, e.SourceDirectory); err != nil {
 			return nil, err
 		}
 	}

@@ -91,7 +91,7 @@ func (r *recorder) appendEvent(event audit.Event) {
 	r.measureEvent(event)
 	deliveredCount := r.checker.CountDeliveries()
 	if r.observe != nil && !r.isComplete {
-		r.observe(event, Progress{Totals: r.checker.GetTotals(), DeliveredFiles: deliveredCount})
+		r.observe(event, Progress{Totals: r.checker.GetTotals(), OfferedFiles: len(r.scenario.Files), DeliveredFiles: deliveredCount})
 	}
 	if !r.isComplete && deliveredCount == len(r.scenario.Files) && !r.checker.AwaitsAcks() {
 		r.isComplete, r.endSeconds = true, event.TimeSeconds

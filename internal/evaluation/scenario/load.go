@@ -22,14 +22,23 @@ const (
 var (
 	nodesSchema    = schema{"nodes.csv", []string{"name", "role", "disk_bytes"}, []string{"kind"}}
 	contactsSchema = schema{"contacts.csv", []string{"start_s", "end_s", "node_a", "node_b", "mbit_s"}, []string{"rtt_ms", "loss_percent"}}
-	filesSchema    = schema{"files.csv", []string{"time_s", "station", "path", "size_bytes"}, []string{"content", "priority", "loss_tolerance"}}
+	filesSchema    = schema{"files.csv", []string{"time_s", "station", "path", "size_bytes"}, []string{"content", "priority", "loss_tolerance", "compression_ratio", "growth_s"}}
 	faultsSchema   = schema{"faults.csv", []string{"time_s", "node", "fault"}, []string{"duration_s", "value"}}
 
-	nodeNamePattern = regexp.MustCompile(`^[a-z0-9-]+$`)
+	invalidNameCharacters = regexp.MustCompile(`[^a-z0-9-]`)
 )
 
 // IsValidName reports whether name can name a node.
-func IsValidName(name string) bool { return nodeNamePattern.MatchString(name) }
+func IsValidName(name string) bool { return name != "" && !invalidNameCharacters.MatchString(name) }
+
+// ChooseName returns a valid name that resembles text and that no node of s has.
+func (s *Scenario) ChooseName(text string) string {
+	name := invalidNameCharacters.ReplaceAllString(strings.ToLower(text), "-")
+	for slices.ContainsFunc(s.Nodes, func(node Node) bool { return node.Name == name }) {
+		name += "-x"
+	}
+	return name
+}
 
 // Load reads and validates the scenario in directory. An error names the file, and the line and
 // value if one row is the cause.
@@ -131,6 +140,8 @@ func (l *loader) parseFile(r *row) {
 		Priority:      getChoice(r, "priority", PriorityNormal, PriorityUrgent, PriorityNormal, PriorityBulk),
 		LossTolerance: DefaultLossTolerance,
 	}
+	file.CompressionRatio = r.getOptionalNumber("compression_ratio", 1, float64(MaxBytes), 0)
+	file.GrowthSeconds = r.getOptionalNumber("growth_s", 0, file.TimeSeconds, 0)
 	if r.getText("loss_tolerance") != "" {
 		file.LossTolerance = int(r.getCount("loss_tolerance", maxLossTolerance))
 	}

@@ -57,6 +57,8 @@ type Result struct {
 	ByteP99        Latency `json:"byte_p99_s"`
 	P99            Latency `json:"p99_s"`
 	UrgentP99      Latency `json:"urgent_p99_s"` // 0 if UrgentFiles is 0
+	// ReadableP99 is the result of [MeasureReadableP99].
+	ReadableP99 Latency `json:"readable_p99_s,omitzero"`
 	Traffic
 	// Violations describes each broken promise. It is never nil, so that it encodes as a list.
 	Violations []string `json:"violations"`
@@ -70,12 +72,25 @@ type Traffic struct {
 	ControlBytes     int64 `json:"control_bytes"`      // the part of the three that is not payload
 }
 
-// AddLinkBytes counts byteCount bytes, payload or control, on a contact of nodes with roles a and b.
-func (t *Traffic) AddLinkBytes(a, b Role, byteCount int64) {
+// ClassifyLink returns the role to which a link between nodes with roles a and b belongs: the base if it
+// is one end, or else a station, or else the relays.
+func ClassifyLink(a, b Role) Role {
 	switch {
 	case a == RoleBase || b == RoleBase:
-		t.BaseLinkBytes += byteCount
+		return RoleBase
 	case a == RoleStation || b == RoleStation:
+		return RoleStation
+	default:
+		return RoleRelay
+	}
+}
+
+// AddLinkBytes counts byteCount bytes, payload or control, on a contact of nodes with roles a and b.
+func (t *Traffic) AddLinkBytes(a, b Role, byteCount int64) {
+	switch ClassifyLink(a, b) {
+	case RoleBase:
+		t.BaseLinkBytes += byteCount
+	case RoleStation:
 		t.StationLinkBytes += byteCount
 	default:
 		t.RelayLinkBytes += byteCount

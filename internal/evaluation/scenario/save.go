@@ -31,6 +31,7 @@ func (s *Scenario) Save(directory string) error {
 			return []string{
 				formatNumber(f.TimeSeconds), getName(f.Station), f.Path, strconv.FormatInt(f.SizeBytes, 10),
 				string(f.Content), string(f.Priority), strconv.Itoa(f.LossTolerance),
+				formatOptionalNumber(f.CompressionRatio), formatOptionalNumber(f.GrowthSeconds),
 			}
 		}),
 		writeTable(directory, faultsSchema, s.Faults, func(f Fault) []string {
@@ -50,6 +51,14 @@ func writeTable[T any](directory string, layout schema, rows []T, formatRow func
 		return fmt.Errorf("encode %s: %w", layout.fileName, err)
 	}
 	return os.WriteFile(filepath.Join(directory, layout.fileName), buffer.Bytes(), 0o644)
+}
+
+// formatOptionalNumber leaves the cell of a zero empty.
+func formatOptionalNumber(value float64) string {
+	if value == 0 {
+		return ""
+	}
+	return formatNumber(value)
 }
 
 func formatNumber(value float64) string { return strconv.FormatFloat(value, 'f', -1, 64) }

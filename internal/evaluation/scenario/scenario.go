@@ -97,6 +97,10 @@ type File struct {
 	Content       Content
 	Priority      Priority
 	LossTolerance int
+	// CompressionRatio is SizeBytes divided by the bytes that travel. Zero is the same as 1.
+	CompressionRatio float64
+	// GrowthSeconds is the period before TimeSeconds in which the file is appended to at a constant rate.
+	GrowthSeconds float64
 }
 
 // FaultKind is the fault column of faults.csv.

@@ -17,7 +17,7 @@ func TestMeasureDeliveries(t *testing.T) {
 	}
 	files[7].Priority = PriorityUrgent
 	result := MeasureDeliveries(files, deliverySeconds)
-	expected := Result{100, 99, 1, 1010, 990, 51, Latency(math.Inf(1)), 99, 7, Traffic{}, []string{}}
+	expected := Result{100, 99, 1, 1010, 990, 51, Latency(math.Inf(1)), 99, 7, 0, Traffic{}, []string{}}
 	if !reflect.DeepEqual(result, expected) {
 		t.Errorf("MeasureDeliveries = %+v, expected %+v", result, expected)
 	}

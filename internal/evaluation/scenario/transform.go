@@ -59,16 +59,21 @@ func (s *Scenario) LimitOfferedDays(dayCount float64) *Scenario {
 }
 
 // MergeSmallFiles returns a scenario with the same bytes in fewer files, which simulates faster.
-// Consecutive files below thresholdBytes of one station, priority and loss tolerance are merged
-// until they reach it, and are offered at the time of the last. Urgent files are not merged.
+// Consecutive files below thresholdBytes of one station, priority, loss tolerance and ratio are merged
+// until they reach it, and are offered at the time of the last. Urgent and growing files are not merged.
 func (s *Scenario) MergeSmallFiles(thresholdBytes int64) *Scenario {
 	type class struct {
-		station       int
-		priority      Priority
-		lossTolerance int
+		station          int
+		priority         Priority
+		lossTolerance    int
+		compressionRatio float64
 	}
-	getClass := func(file File) class { return class{file.Station, file.Priority, file.LossTolerance} }
-	isSmall := func(file File) bool { return file.SizeBytes < thresholdBytes && file.Priority != PriorityUrgent }
+	getClass := func(file File) class {
+		return class{file.Station, file.Priority, file.LossTolerance, file.CompressionRatio}
+	}
+	isSmall := func(file File) bool {
+		return file.SizeBytes < thresholdBytes && file.Priority != PriorityUrgent && file.GrowthSeconds == 0
+	}
 
 	lastIndexes := map[class]int{}
 	for index, file := range s.Files {

@@ -17,6 +17,10 @@ import (
 	"courier/internal/evaluation/simulator/compare"
 )
 
+// ReferenceSeed seeds the runs of the references. It is the default of courier simulate, which therefore
+// reproduces them.
+const ReferenceSeed = 1
+
 // Reference is a result that policies are compared with, besides the bound.
 type Reference string
 
@@ -41,8 +45,8 @@ type Options struct {
 	MaxBound scenario.Latency
 	// Variation, unless nil, changes the scenario of the policies. The references keep the original.
 	Variation func(*scenario.Scenario) *scenario.Scenario
-	// MinPieceBytes is [simulator.Options.MinPieceBytes] for the policies.
-	MinPieceBytes int64
+	// Runner has the settings of the policies' runs.
+	Runner compare.Runner
 
 	// CacheDirectory, unless empty, keeps the result of every run. Those of the policies are reused by
 	// the same Build only, and those of the bound and the references by any.
@@ -101,7 +105,8 @@ func (e *evaluator) evaluateSource(ctx context.Context, source Source) (*Row, er
 	if len(s.Files) == 0 || len(s.Contacts) == 0 {
 		return nil, fmt.Errorf("%d files and %d contacts, expected at least 1 of each", len(s.Files), len(s.Contacts))
 	}
-	run := e.newRunFunc(s, compare.Runner{}, "")
+	s = s.ConvertToPayloads().Scenario // so that the bound and the policies measure the same bytes
+	run := e.newRunFunc(s, compare.Runner{Options: simulator.Options{Seed: ReferenceSeed}}, "")
 	row := &Row{Scenario: source.Name, References: map[Reference]*Score{}}
 	if row.Bound, err = run(ctx, compare.ProtocolBoundName, 0); err != nil || row.Bound.ByteP99 > e.MaxBound {
 		return row, err
@@ -112,8 +117,7 @@ func (e *evaluator) evaluateSource(ctx context.Context, source Source) (*Row, er
 	if e.Variation != nil {
 		varied = e.Variation(s)
 	}
-	runner := compare.Runner{Options: simulator.Options{MinPieceBytes: e.MinPieceBytes}}
-	runVaried := e.newRunFunc(varied, runner, fmt.Sprintf("+build=%s+piece=%d", e.Build, e.MinPieceBytes))
+	runVaried := e.newRunFunc(varied, e.Runner, "+build="+computeDigest(fmt.Append(nil, e.Build, e.Runner)))
 	row.Policies = make([]*Score, len(e.PolicyNames))
 	for index, policyName := range e.PolicyNames {
 		group.Go(func() (err error) {
@@ -140,7 +144,7 @@ func (e *evaluator) evaluateReference(ctx context.Context, s *scenario.Scenario,
 	if names == nil {
 		return run(ctx, string(reference), 0)
 	}
-	runMerged := e.newRunFunc(compare.ReduceWorkload(s), compare.Runner{Options: simulator.Options{EndsAtDelivery: true}}, "+search")
+	runMerged := e.newRunFunc(compare.ReduceWorkload(s, compare.TuningFileCount), compare.Runner{Options: simulator.Options{Seed: ReferenceSeed, EndsAtDelivery: true}}, "+search")
 	leaders, err := compare.TuneBaselines(ctx, names, func(ctx context.Context, policyName string, deadline scenario.Latency) (*compare.Outcome, error) {
 		score, err := runMerged(ctx, policyName, deadline)
 		if err != nil {
@@ -173,7 +177,6 @@ type runFunc func(ctx context.Context, policyName string, deadline scenario.Late
 // newRunFunc returns a function that uses the cache and the workers. cacheSuffix identifies the
 // settings of runner.
 func (e *evaluator) newRunFunc(s *scenario.Scenario, runner compare.Runner, cacheSuffix string) runFunc {
-	runner.Seed = 1 // the default of courier simulate, which therefore reproduces a score
 	getDigest := sync.OnceValues(func() (string, error) { return computeScenarioDigest(s) })
 	return func(ctx context.Context, policyName string, deadline scenario.Latency) (*Score, error) {
 		digest, err := getDigest()

@@ -84,10 +84,6 @@ func TestCacheKeepsReferencesAcrossBuildsAndPoliciesWithinOne(t *testing.T) {
 }
 
 func TestSummaryHasGeometricMeansAndPercentiles(t *testing.T) {
-	newScore := func(hours int) *scorecard.Score {
-		result := scenario.Result{ByteP99: scenario.Latency(hours) * scenario.Hour}
-		return &scorecard.Score{Outcome: compare.Outcome{Result: &simulator.Result{Result: result, Diagnostics: &simulator.Diagnostics{}}}}
-	}
 	var rows []*scorecard.Row
 	for _, hours := range []int{1, 1, 1, 1, 1, 1, 1, 2, 64, 8} { // the product is 2^10
 		references := map[scorecard.Reference]*scorecard.Score{scorecard.ReferenceClassic: newScore(4), scorecard.ReferenceLearned: newScore(1)}
@@ -96,4 +92,18 @@ func TestSummaryHasGeometricMeansAndPercentiles(t *testing.T) {
 	requireLines(t, scorecard.BuildSummaryTable(rows, newOptions()),
 		[]string{"byte_p99 / bound", "2.000 (8.00, 64.00)"}, []string{"byte_p99 / best classic baseline", "0.500 (2.00, 16.00)"},
 		[]string{"  over 1.05", "on 2 of 10"}, []string{"  over 1.05", "on 3 of 10"})
+}
+
+func TestWhatIfPairsTheSeeds(t *testing.T) {
+	var rows []*scorecard.Row
+	for _, hours := range []int{20, 50, 30, 18, 51, 27} {
+		rows = append(rows, &scorecard.Row{Policies: []*scorecard.Score{newScore(hours)}})
+	}
+	requireLines(t, scorecard.BuildWhatIfTable([]string{"now", "more"}, rows, 29*scenario.Hour),
+		[]string{"more", "0.0 s (0.0 s to 0.0 s)", "27.0 h (18.0 h to 51.0 h)", "-2.0 h (-3.0 h to +1.0 h)", "2 of 3 seeds"})
+}
+
+func newScore(hours int) *scorecard.Score {
+	result := scenario.Result{ByteP99: scenario.Latency(hours) * scenario.Hour}
+	return &scorecard.Score{Outcome: compare.Outcome{Result: &simulator.Result{Result: result, Diagnostics: &simulator.Diagnostics{}}}}
 }

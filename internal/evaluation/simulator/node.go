@@ -20,6 +20,8 @@ type node struct {
 	role fleet.Role
 
 	store *store
+	// peakBytes is the highest use of the store so far.
+	peakBytes int64
 	// delivered is the base's delivery log, which is outside its store.
 	delivered custody.IDSet
 	// newlyDelivered is what the base has delivered since its last commit.
@@ -133,6 +135,7 @@ func (n *node) discardPieces(f *file, indexes piece.IndexSet) {
 
 // commit acks what was delivered and publishes what was stored since the last commit.
 func (n *node) commit() {
+	n.peakBytes = max(n.peakBytes, n.store.usedBytes)
 	if n.store.usedBytes > n.DiskBytes {
 		n.sim.reportViolation("%s stores %d bytes, above its quota of %d", n.Name, n.store.usedBytes, n.DiskBytes)
 	}

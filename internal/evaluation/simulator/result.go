@@ -10,6 +10,8 @@ type Result struct {
 	Latencies scenario.Distribution `json:"-"`
 	// Timeline has samples at equal intervals.
 	Timeline []Sample `json:"-"`
+	// PeakBytes has the highest disk use of each node.
+	PeakBytes []int64 `json:"-"`
 }
 
 // Diagnostics are the measures that only the simulator reports.
@@ -66,13 +68,14 @@ type Sample struct {
 	RelayBytes, StaleBytes int64
 }
 
-func (sim *simulation) buildResult() *Result {
-	files := sim.scenario.Files
-	deliverySeconds, protectionSeconds := make([]float64, len(files)), make([]float64, len(files))
+// buildResult measures the latencies of files, which sim has carried as payloads.
+func (sim *simulation) buildResult(files []scenario.File, payloads scenario.Payloads) *Result {
+	payloadSeconds, protectionSeconds := make([]float64, len(sim.files)), make([]float64, len(sim.files))
 	for index := range sim.files {
 		f := &sim.files[index]
-		deliverySeconds[index], protectionSeconds[index] = f.deliverySeconds, min(f.protectionSeconds, f.deliverySeconds)
+		payloadSeconds[index], protectionSeconds[index] = f.deliverySeconds, min(f.protectionSeconds, f.deliverySeconds)
 	}
+	deliverySeconds, readable := payloads.AssembleDeliveries(payloadSeconds)
 	diagnostics := sim.recorder.Diagnostics // a copy, so that the result does not retain the simulation
 	result := &Result{
 		Result:      scenario.MeasureDeliveries(files, deliverySeconds),
@@ -80,6 +83,10 @@ func (sim *simulation) buildResult() *Result {
 		Latencies:   scenario.NewDistribution(files, deliverySeconds, nil),
 		Timeline:    sim.recorder.timeline,
 	}
+	for _, n := range sim.nodes {
+		result.PeakBytes = append(result.PeakBytes, n.peakBytes)
+	}
+	result.ReadableP99 = scenario.MeasureReadableP99(files, readable)
 	result.Traffic = sim.recorder.traffic
 	result.Violations = append(result.Violations, sim.recorder.violations...)
 	result.ByteP999, result.ByteP99ByPriority = result.Latencies.ByteQuantile(0.999), map[scenario.Priority]scenario.Latency{}
@@ -91,10 +98,10 @@ func (sim *simulation) buildResult() *Result {
 	for index := range sim.files {
 		result.countProtection(&sim.files[index])
 	}
-	protection := scenario.NewDistribution(files, protectionSeconds, nil)
+	protection := scenario.NewDistribution(payloads.Files, protectionSeconds, nil)
 	result.ProtectedP50, result.ProtectedP99 = protection.Quantile(0.5), protection.Quantile(0.99)
 	if result.Dropout != nil {
-		result.Dropout.measureLatencies(files, deliverySeconds)
+		result.Dropout.measureLatencies(payloads.Files, payloadSeconds)
 	}
 	var relayBytes, staleBytes float64
 	for _, sample := range result.Timeline {

@@ -61,9 +61,11 @@ type simulation struct {
 	recorder recorder
 }
 
-// Run simulates s until every station has the acks of all its files or the contacts end. It returns
+// Run simulates a scenario until every station has the acks of all its files or the contacts end. It returns
 // [ErrDeadlineMissed], or an error if ctx is cancelled or two node names have the same ID.
-func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, error) {
+func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Result, error) {
+	payloads := offered.ConvertToPayloads()
+	s := payloads.Scenario
 	options.MinPieceBytes = cmp.Or(options.MinPieceBytes, manifest.DefaultMinPieceBytes)
 	sim := &simulation{
 		scenario:         s,
@@ -100,7 +102,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, e
 		sim.nowSeconds = -rank
 		handleEvent()
 	}
-	return sim.buildResult(), nil
+	return sim.buildResult(offered.Files, payloads), nil
 }
 
 func (sim *simulation) isFinished() bool {

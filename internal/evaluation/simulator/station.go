@@ -90,6 +90,7 @@ func (n *node) acceptFile(f *file) bool {
 	n.sim.fileByID[f.header.ID] = f
 	n.unprotected = append(n.unprotected, f)
 	n.store.addSource(f)
+	n.peakBytes = max(n.peakBytes, n.store.usedBytes)
 	n.scheduler.AddSource(f.header)
 	n.scheduler.SetUsage(n.getUsage())
 	n.wakeLinks(nil)

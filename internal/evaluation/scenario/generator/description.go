@@ -32,6 +32,11 @@ type Description struct {
 	BytesPerDay  config.Size `toml:"bytes_per_day"`
 	MinFileBytes config.Size `toml:"min_file_bytes"`
 	MaxFileBytes config.Size `toml:"max_file_bytes"`
+	// CompressionRatio, if set, is that of every file.
+	CompressionRatio float64 `toml:"compression_ratio"`
+	// Besides the FilesPerDay, DayFileCount files grow to DayFileBytes from each midnight to the next.
+	DayFileCount int         `toml:"day_files"`
+	DayFileBytes config.Size `toml:"day_file_bytes"`
 
 	StationCount int         `toml:"station_count"`
 	StationBytes config.Size `toml:"station_bytes"`

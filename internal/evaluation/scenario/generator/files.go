@@ -56,7 +56,18 @@ func (r *random) drawFile(station int, seconds, sizeBytes float64, directory str
 }
 
 func (g *generator) generateFiles(station int, r *random) {
+	addFile := func(file scenario.File) {
+		file.CompressionRatio = g.CompressionRatio
+		g.scenario.Files = append(g.scenario.Files, file)
+	}
 	for day := range g.OfferedDays {
+		for index := range g.DayFileCount {
+			addFile(scenario.File{
+				TimeSeconds: float64(day+1) * scenario.Day, GrowthSeconds: scenario.Day, Station: station,
+				Path: fmt.Sprintf("channel-%03d/day-%03d.bin", index, day), SizeBytes: int64(g.DayFileBytes),
+				Content: scenario.ContentRandom, Priority: scenario.PriorityNormal, LossTolerance: scenario.DefaultLossTolerance,
+			})
+		}
 		sizes := r.drawSizes(g.FilesPerDay, fileSizeSigma, float64(g.BytesPerDay), float64(g.MinFileBytes), float64(g.MaxFileBytes))
 		burstSeconds, directory := r.drawUniform(0, scenario.Day-scenario.Hour), fmt.Sprintf("day-%03d", day)
 		for index, sizeBytes := range sizes {
@@ -65,7 +76,7 @@ func (g *generator) generateFiles(station int, r *random) {
 				startSeconds, spanSeconds = burstSeconds, scenario.Hour
 			}
 			seconds := math.RoundToEven(float64(day)*scenario.Day + startSeconds + r.drawUniform(0, spanSeconds))
-			g.scenario.Files = append(g.scenario.Files, r.drawFile(station, seconds, sizeBytes, directory, index))
+			addFile(r.drawFile(station, seconds, sizeBytes, directory, index))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package generator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -49,6 +50,9 @@ func (d *Description) validate() error {
 	requireWithin(v, "station_count", d.StationCount, 1, 1000)
 	requireWithin(v, "files_per_day", d.FilesPerDay, 1, maxFileCount/max(d.OfferedDays*d.StationCount, 1))
 	requireWithin(v, "bytes_per_day", d.BytesPerDay, 1, config.Size(scenario.MaxBytes/int64(max(d.OfferedDays*d.StationCount, 1))))
+	requireWithin(v, "day_files", d.DayFileCount, 0, maxFileCount/max(d.OfferedDays*d.StationCount, 1))
+	requireWithin(v, "day_file_bytes", d.DayFileBytes, 0, config.Size(scenario.MaxBytes/maxFileCount))
+	requireWithin(v, "compression_ratio", cmp.Or(d.CompressionRatio, 1), 1, 1e6)
 	meanBytes := d.BytesPerDay / config.Size(max(d.FilesPerDay, 1))
 	v.require(d.MinFileBytes <= meanBytes && meanBytes <= d.MaxFileBytes,
 		"bytes_per_day / files_per_day is %v, outside min_file_bytes %v to max_file_bytes %v", meanBytes, d.MinFileBytes, d.MaxFileBytes)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"courier/internal/evaluation/scenario"
@@ -15,13 +13,6 @@ import (
 
 // minUnixSeconds is the first time, in 1980, that is taken as a date instead of an offset.
 const minUnixSeconds = 3.2e8
-
-var invalidNameCharacters = regexp.MustCompile(`[^a-z0-9]`)
-
-// getNodeName returns the name in the scenario of the node that the input calls identifier.
-func getNodeName(identifier string) string {
-	return "node-" + invalidNameCharacters.ReplaceAllString(strings.ToLower(identifier), "-")
-}
 
 func (w window) getPair() [2]string { return [2]string{min(w.from, w.to), max(w.from, w.to)} }
 
@@ -59,10 +50,7 @@ func (c *converter) buildContacts() error {
 func (c *converter) ensureNode(identifier string) int {
 	index, exists := c.nodeIndexes[identifier]
 	if !exists {
-		name := getNodeName(identifier)
-		for slices.ContainsFunc(c.scenario.Nodes, func(node scenario.Node) bool { return node.Name == name }) {
-			name += "-x"
-		}
+		name := c.scenario.ChooseName("node-" + identifier)
 		index, c.nodeIndexes[identifier] = len(c.scenario.Nodes), len(c.scenario.Nodes)
 		c.scenario.Nodes = append(c.scenario.Nodes, scenario.Node{Name: name, Role: scenario.RoleRelay, DiskBytes: c.DiskBytes})
 	}

@@ -16,6 +16,8 @@ var boundFractions = []float64{0.1, 0.3, 0.5, 0.7, 0.9, 0.95, 0.99}
 // Comparison is the outcomes of several policies on one scenario.
 type Comparison struct {
 	Outcomes []*Outcome
+	// Sizing is that of the first policy, or nil if that is a bound.
+	Sizing *Sizing
 
 	scenario        *scenario.Scenario
 	deadlineSeconds float64
@@ -28,6 +30,7 @@ type Comparison struct {
 func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, policyNames []string, workerCount int, reportOutcome func(*Outcome)) (*Comparison, error) {
 	c := &Comparison{Outcomes: make([]*Outcome, len(policyNames)), scenario: s, deadlineSeconds: r.DeadlineSeconds}
 	r.DeadlineSeconds = 0
+	reduced := ReduceWorkload(s, EstimateFileCount)
 	var reportMutex sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
@@ -37,7 +40,7 @@ func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, polic
 			if err != nil {
 				return err
 			}
-			if err := r.addSustainedLoad(ctx, ReduceWorkload(s), outcome, c.deadlineSeconds); err != nil {
+			if err := r.addSustainedLoad(ctx, reduced, outcome, c.deadlineSeconds); err != nil {
 				return err
 			}
 			c.Outcomes[index] = outcome
@@ -47,8 +50,11 @@ func (r Runner) ComparePolicies(ctx context.Context, s *scenario.Scenario, polic
 			return nil
 		})
 	}
+	if bounds[policyNames[0]] == nil {
+		c.Sizing = r.startSizing(ctx, group, reduced, policyNames[0])
+	}
 	group.Go(func() error {
-		b := bound.New(s)
+		b := bound.New(s.ConvertToPayloads().Scenario)
 		for i := 0; i < len(boundFractions) && ctx.Err() == nil; i++ {
 			c.boundLatencies = append(c.boundLatencies, b.FindByteQuantile(boundFractions[i]))
 		}

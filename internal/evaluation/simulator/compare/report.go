@@ -14,8 +14,9 @@ import (
 //go:embed report.html.tmpl
 var reportSource string
 
-// palette is that of Okabe and Ito, which stays distinct under colour blindness, with a darker yellow.
-var palette = []string{"#0072b2", "#e69f00", "#009e73", "#cc79a7", "#d55e00", "#56b4e9", "#a39a00", "#888888"}
+// palette is that of Okabe and Ito, which stays distinct under colour blindness, with a darker yellow
+// and two more colours.
+var palette = []string{"#0072b2", "#e69f00", "#009e73", "#cc79a7", "#d55e00", "#56b4e9", "#a39a00", "#888888", "#332288", "#882255"}
 
 // WriteReport writes one HTML page that refers to no other resource.
 func (c *Comparison) WriteReport(output io.Writer, scenarioName string) error {
@@ -35,8 +36,9 @@ func (c *Comparison) WriteReport(output io.Writer, scenarioName string) error {
 			display.FormatCount(len(s.Contacts), "contact"), scenario.Latency(s.EndSeconds()),
 			display.FormatCount(len(s.Files), "file"), display.FormatBytes(s.OfferedBytes())),
 		"Conclusion": c.Summarize(),
-		"Header":     table[0],
-		"Rows":       table[1:],
+		"Policies":   table,
+		"Sizing":     c.Sizing,
+		"Glossary":   Glossary,
 		"LineCharts": []lineChart{
 			c.buildLatencyChart(),
 			c.buildTimeChart("Backlog", "Bytes offered and not yet delivered.", func(s simulator.Sample) int64 { return s.BacklogBytes }),

@@ -106,7 +106,7 @@ func findPolicy(policyName string) (string, scheduler.PolicyFactory, error) {
 // RunPolicy runs a policy of the daemon, a baseline in the form of [baseline.Parse], or the bound.
 func (r Runner) RunPolicy(ctx context.Context, s *scenario.Scenario, policyName string) (*Outcome, error) {
 	if newBound := bounds[policyName]; newBound != nil {
-		return &Outcome{Policy: policyName, Result: &simulator.Result{Result: newBound(s).Measure()}}, nil
+		return &Outcome{Policy: policyName, Result: &simulator.Result{Result: newBound(s.ConvertToPayloads().Scenario).Measure()}}, nil
 	}
 	if policyName == CGRName {
 		r.NewOracle = cgr.NewFactory

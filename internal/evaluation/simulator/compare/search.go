@@ -11,25 +11,27 @@ import (
 )
 
 const (
-	// searchFileCount is about the number of files to which a larger workload is merged for a search.
-	searchFileCount = 2000
+	// TuningFileCount is the size of a workload on which parameters are ranked, and EstimateFileCount that of
+	// one whose latencies are reported.
+	TuningFileCount   = 2000
+	EstimateFileCount = 8000
 	// loadTolerance is the relative precision of a policy's sustained load.
 	loadTolerance = 0.02
 )
 
-// ReduceWorkload returns s with few enough files for a search that runs it many times.
-func ReduceWorkload(s *scenario.Scenario) *scenario.Scenario {
-	if len(s.Files) <= 2*searchFileCount {
+// ReduceWorkload merges a much larger workload to about fileCount files, for a search that runs it many times.
+func ReduceWorkload(s *scenario.Scenario, fileCount int) *scenario.Scenario {
+	if len(s.Files) <= 2*fileCount {
 		return s
 	}
-	return s.MergeSmallFiles(s.OfferedBytes() / searchFileCount)
+	return s.MergeSmallFiles(s.OfferedBytes() / int64(fileCount))
 }
 
 // FindSustainedLoad returns the largest multiple of the file sizes of s at which the policy's
 // byte_p99 is at most deadlineSeconds, within the range of [bound.SearchLoad].
 func (r Runner) FindSustainedLoad(ctx context.Context, s *scenario.Scenario, policyName string, deadlineSeconds float64) (load float64, err error) {
 	if policyName == BoundName {
-		return bound.New(s).FindSustainedLoad(deadlineSeconds), nil
+		return bound.New(s.ConvertToPayloads().Scenario).FindSustainedLoad(deadlineSeconds), nil
 	}
 	r.MaxByteP99 = scenario.Latency(deadlineSeconds)
 	load = bound.SearchLoad(s, loadTolerance, func(load float64) bool {

@@ -11,6 +11,18 @@ import (
 // notApplicable fills a cell that has no value.
 const notApplicable = "-"
 
+// Glossary has the terms of a comparison, each with its meaning.
+var Glossary = [][]string{
+	{"byte_p50, byte_p99", "the time within which half, or 99%, of the bytes reach the base"},
+	{"p99, urgent_p99", "the time within which 99% of all files, or of the urgent files, reach the base"},
+	{"link bytes/byte", "the bytes sent over all links for each byte delivered"},
+	{"control", "the share of those bytes that is not file data"},
+	{"sustained load", "the largest multiple of the workload whose byte_p99 meets the deadline"},
+	{"bound", "a latency that no routing can beat, even with knowledge of every future contact"},
+	{"doubled", "the same trips with twice this link rate or disk; small files are merged for these runs"},
+	{"needed", "the most that one node stores if no disk is ever full; data stays until its ack returns"},
+}
+
 // ListDetails returns the measures of o as rows of a label and a value.
 func (o *Outcome) ListDetails() [][]string {
 	var rows [][]string
@@ -20,6 +32,9 @@ func (o *Outcome) ListDetails() [][]string {
 	addRow("policy", "%s", o.Policy)
 	addRow("delivered", "%d of %d files, %s of %s", o.DeliveredFiles, o.OfferedFiles, display.FormatBytes(o.DeliveredBytes), display.FormatBytes(o.OfferedBytes))
 	addRow("latency", "byte_p50 %s, byte_p99 %s, p99 %s, urgent_p99 %s", o.ByteP50, o.ByteP99, o.P99, o.formatUrgentP99())
+	if o.ReadableP99 > 0 {
+		addRow("growing files", "99%% of the bytes readable within %s of being written", o.ReadableP99)
+	}
 	if o.SustainedLoad != nil {
 		addRow("sustained load", "%s", o.formatSustainedLoad())
 	}

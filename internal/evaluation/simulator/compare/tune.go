@@ -137,7 +137,7 @@ func (r Runner) TunePolicy(ctx context.Context, s *scenario.Scenario, policyName
 	if !slices.Contains(baseline.ListNames(), policyName) {
 		return policyName, nil
 	}
-	s, r.EndsAtDelivery = ReduceWorkload(s), true
+	s, r.EndsAtDelivery = ReduceWorkload(s, TuningFileCount), true
 	var mutex sync.Mutex
 	leaders, err := TuneBaselines(ctx, []string{policyName}, func(ctx context.Context, variant string, deadline scenario.Latency) (*Outcome, error) {
 		mutex.Lock()

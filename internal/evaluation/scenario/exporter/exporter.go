@@ -1,0 +1,143 @@
+// Package exporter converts what a base has recorded about its fleet into a scenario.
+package exporter
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/format/display"
+)
+
+const (
+	minMbitPerSecond = 0.001
+	// unknownQuotaBytes is the quota of a node that has not reported one.
+	unknownQuotaBytes = 2e12
+)
+
+// Record is what a base reports about a period.
+type Record struct {
+	Period   api.Period
+	Status   api.Status
+	Contacts []api.LoggedContact
+	Files    []api.File
+}
+
+type converter struct {
+	Record
+	scenario    scenario.Scenario
+	origin      time.Time
+	nodeIndexes map[string]int
+	notes       []string
+}
+
+// Export returns the scenario of record, and a sentence for each approximation. Its time 0 is the UTC
+// midnight before the first contact or file, so that the hours of the day are kept.
+func Export(record Record) (*scenario.Scenario, []string, error) {
+	if len(record.Contacts) == 0 {
+		return nil, nil, errors.New("the base knows of no contact in this period")
+	}
+	c := &converter{Record: record, origin: record.Contacts[0].StartedAt, nodeIndexes: map[string]int{}}
+	c.Files = slices.DeleteFunc(slices.Clone(c.Files), func(file api.File) bool { return file.ID == "" || file.AcceptedAt.IsZero() })
+	slices.SortStableFunc(c.Files, func(a, b api.File) int { return a.AcceptedAt.Compare(b.AcceptedAt) })
+	if len(c.Files) > 0 && c.Files[0].AcceptedAt.Before(c.origin) {
+		c.origin = c.Files[0].AcceptedAt
+	}
+	if c.origin.Before(c.Period.Since) {
+		c.origin = c.Period.Since
+	}
+	c.origin = c.origin.Truncate(24 * time.Hour)
+	c.addNote("times count from the start of %s UTC", c.origin.UTC().Format(time.DateOnly))
+	c.addNodes()
+	c.addContacts()
+	c.addFiles()
+	if c.scenario.CountNodes(scenario.RoleStation) == 0 {
+		return nil, nil, errors.New("the base has not heard of a station")
+	}
+	c.scenario.Sort()
+	return &c.scenario, c.notes, nil
+}
+
+func (c *converter) addNote(format string, arguments ...any) {
+	c.notes = append(c.notes, fmt.Sprintf(format, arguments...))
+}
+
+func (c *converter) convertTime(t time.Time) float64 {
+	return min(max(t.Sub(c.origin), 0), c.Period.Until.Sub(c.origin)).Seconds()
+}
+
+func (c *converter) addNodes() {
+	base := api.Member{Name: c.Status.Name, Role: c.Status.Role, Kind: c.Status.Kind, QuotaBytes: c.Status.QuotaBytes}
+	for _, member := range append([]api.Member{base}, c.Status.Fleet...) {
+		c.ensureNode(api.ContactEnd{Name: member.Name, Role: member.Role, Kind: member.Kind}, member.QuotaBytes)
+	}
+}
+
+// ensureNode returns the index of a node. A quotaBytes of 0 is unknown.
+func (c *converter) ensureNode(node api.ContactEnd, quotaBytes int64) int {
+	if index, exists := c.nodeIndexes[node.Name]; exists {
+		return index
+	}
+	if quotaBytes == 0 {
+		quotaBytes = unknownQuotaBytes
+		c.addNote("%s, which has not reported a quota, given %s", node.Name, display.FormatBytes(quotaBytes))
+	}
+	c.nodeIndexes[node.Name] = len(c.scenario.Nodes)
+	c.scenario.Nodes = append(c.scenario.Nodes, scenario.Node{
+		Name: c.scenario.ChooseName(node.Name), Role: scenario.Role(node.Role), Kind: node.Kind, DiskBytes: min(quotaBytes, scenario.MaxBytes),
+	})
+	return c.nodeIndexes[node.Name]
+}
+
+func (c *converter) addContacts() {
+	counts := map[api.RateSource]int{}
+	for _, contact := range c.Contacts {
+		counts[contact.RateSource]++
+		c.scenario.Contacts = append(c.scenario.Contacts, scenario.Contact{
+			StartSeconds: c.convertTime(contact.StartedAt), EndSeconds: c.convertTime(contact.GetEnd()),
+			NodeA: c.ensureNode(contact.Nodes[0], 0), NodeB: c.ensureNode(contact.Nodes[1], 0),
+			MbitPerSecond: min(max(contact.MbitPerSecond, minMbitPerSecond), scenario.MaxMbitPerSecond), RTTMilliseconds: scenario.DefaultRTTMilliseconds,
+		})
+	}
+	if count := counts[api.RateEstimated]; count > 0 {
+		c.addNote("contacts with idle time given the rate of the same nodes' cut contacts: %d", count)
+	}
+	if count := counts[api.RateLowerBound]; count > 0 {
+		c.addNote("contacts of nodes that were never cut given the highest rate that they averaged, which may be far too low: %d", count)
+	}
+}
+
+// addFiles omits the files that were accepted too late to arrive within the contacts. They would count
+// as undelivered and make every percentile infinite. A file is named by its ID, because a path can have
+// several versions.
+func (c *converter) addFiles() {
+	latencies := []float64{0}
+	for _, file := range c.Files {
+		if !file.DeliveredAt.IsZero() {
+			latencies = append(latencies, file.DeliveredAt.Sub(file.AcceptedAt).Seconds())
+		}
+	}
+	slices.Sort(latencies)
+	drainSeconds, endSeconds := latencies[len(latencies)*99/100], c.scenario.EndSeconds()
+	for index, file := range c.Files {
+		seconds := c.convertTime(file.AcceptedAt)
+		if seconds+drainSeconds > endSeconds {
+			c.addNote("files of the last %s omitted, because deliveries took that long: %d", scenario.Latency(drainSeconds), len(c.Files)-index)
+			return
+		}
+		exported := scenario.File{
+			TimeSeconds: seconds, Station: c.ensureNode(api.ContactEnd{Name: file.Station, Role: string(scenario.RoleStation)}, 0),
+			Path: file.ID, SizeBytes: file.SizeBytes, Content: scenario.ContentRandom,
+			Priority: cmp.Or(scenario.Priority(file.Priority), scenario.PriorityNormal), LossTolerance: scenario.DefaultLossTolerance,
+		}
+		if file.SavedBytes > 0 { // rounded, because only files with equal ratios can be merged
+			exported.CompressionRatio = math.Round(20*float64(file.SizeBytes)/float64(max(file.SizeBytes-file.SavedBytes, 1))) / 20
+		}
+		c.scenario.Files = append(c.scenario.Files, exported)
+	}
+}
