@@ -5,9 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/klauspost/compress/huff0"
 
+	"courier/internal/format/compression/series"
 	"courier/internal/format/wire"
 )
 
@@ -28,6 +32,13 @@ const (
 	// Methods are tried on sampleWindowCount windows of a chunk.
 	sampleWindowCount = 8
 	sampleWindowBytes = 4 * alignmentBytes
+)
+
+var (
+	trialEffort = series.Effort{BlockLength: 1 << 16}
+	arrayEffort = series.Effort{BlockLength: 1 << 16, FindsPeriods: true}
+	// Ground motion changes its spectrum often, and has no rows.
+	steimEffort = series.Effort{BlockLength: 1 << 14}
 )
 
 // A chunkCoder holds the reusable memory for one chunk at a time.
@@ -53,7 +64,7 @@ func (c *chunkCoder) compressChunk(content []byte) (body []byte, err error) {
 		}
 	}()
 	c.body = c.encodeChunk(c.body, content)
-	if len(content)-len(c.body) <= len(content)/minSavingDivisor+maxTableEntryBytes {
+	if len(c.body) == 0 || len(content)-len(c.body) <= len(content)/minSavingDivisor+maxTableEntryBytes {
 		return nil, nil
 	}
 	if err := c.checkRoundTrip(c.body, content); err != nil {
@@ -71,12 +82,13 @@ func (c *chunkCoder) checkRoundTrip(body, content []byte) error {
 }
 
 // encodeChunk encodes content by the method that does best on a sample, into the memory of scratch.
+// An empty result means that no method is worth trying.
 func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
 	b, sample := scratch[:0], c.takeSample(content)
 	if hasRecordHeader(content) {
 		if c.records = findSteimRecords(c.records[:0], content); countFrameBytes(c.records) > len(content)/4 {
 			c.parts.splitSteim(content, c.records)
-			return c.preferMatches(c.appendParts(append(b, methodSteim)), content)
+			return c.preferMatches(c.appendParts(append(b, methodSteim), steimEffort), content)
 		}
 	}
 	if isNoise(sample) {
@@ -91,18 +103,10 @@ func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
 			bestFilter, bestBytes = f, sizeBytes
 		}
 	}
-	var bestGuess *arrayGuess
-	for _, guess := range guessArrays(content) {
-		c.parts.splitArray(sample, guess)
-		// The whole chunk has fewer discontinuities than the sample, and may have rows to predict from.
-		if sizeBytes := (len(c.appendParts(b)) - len(b)) * 31 / 32; sizeBytes < bestBytes {
-			bestGuess, bestBytes = &guess, sizeBytes
-		}
-	}
-	switch {
-	case bestGuess != nil:
-		c.parts.splitArray(content, *bestGuess)
-		return c.preferMatches(c.appendParts(append(b, methodArray)), content)
+	switch guess, isSmaller := c.tryArrays(b, content, sample, bestBytes); {
+	case isSmaller:
+		c.parts.splitArray(content, guess)
+		return c.preferMatches(c.appendParts(append(b, methodArray), arrayEffort), content)
 	case bestFilter != noFilter:
 		return c.preferMatches(c.appendSection(append(b, methodSection), content, bestFilter, c.fast), content)
 	case plainBytes > len(sample)*7/8:
@@ -111,18 +115,52 @@ func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
 	return c.appendSection(append(b, methodSection), content, noFilter, c.thorough)
 }
 
+// tryArrays returns the guess that does best on sample, and whether it needs less than otherBytes there.
+func (c *chunkCoder) tryArrays(scratch, content, sample []byte, otherBytes int) (best arrayGuess, isSmaller bool) {
+	measureGuess := func(guess arrayGuess, effort series.Effort) int {
+		c.parts.splitArray(sample, guess)
+		return len(c.appendParts(scratch[:0], effort)) * 31 / 32 // the chunk has fewer discontinuities than its sample
+	}
+	bestBytes := math.MaxInt
+	for _, guess := range guessArrays(content) {
+		if sizeBytes := measureGuess(guess, trialEffort); sizeBytes < bestBytes {
+			best, bestBytes = guess, sizeBytes
+		}
+	}
+	return best, bestBytes < otherBytes || bestBytes < otherBytes*3/2 && measureGuess(best, arrayEffort) < otherBytes
+}
+
 // encodeDense is encodeChunk for content that is compressed or encrypted already. Its headers and
-// padding may still shrink, and zstd skips the rest at several gigabytes a second.
+// padding may still shrink. The result is empty if nothing suggests that.
 func (c *chunkCoder) encodeDense(b, content, sample []byte) []byte {
+	isUniform := estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor)
+	if isUniform && !hasPlainRegion(content) && !hasLongRepeats(content) {
+		return b[:0]
+	}
 	b = c.appendSection(append(b[:0], methodSection), content, noFilter, c.fast)
 	if len(b) < len(content)-len(content)/(2*minSavingDivisor) {
 		b = c.appendSection(append(b[:0], methodSection), content, noFilter, c.thorough)
 	}
-	if estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor) {
+	if isUniform {
 		return b
 	}
 	c.section = append(c.section[:0], b[1:]...)
 	return c.appendHuffman(append(b[:0], methodHuffman), c.section)
+}
+
+// hasPlainRegion looks every KiB for 32 bytes of which nearly all are below 128, as in text, zeros and
+// tables of small numbers, or none is, as in erased flash memory.
+func hasPlainRegion(content []byte) bool {
+	for offset := 0; offset+32 <= len(content); offset += 1 << 10 {
+		highCount := 0
+		for word := range slices.Chunk(content[offset:offset+32], 8) {
+			highCount += bits.OnesCount64(binary.LittleEndian.Uint64(word) & 0x8080808080808080)
+		}
+		if highCount <= 3 || highCount == 32 {
+			return true
+		}
+	}
+	return false
 }
 
 // preferMatches replaces body with plain zstd if that is shorter, as it can be when content repeats

@@ -12,9 +12,10 @@ type parts struct {
 	// literals are the bytes that are not samples, such as headers.
 	literals []byte
 	// wordCodes has one byte for each word of a Steim frame.
-	wordCodes []byte
-	series    series.Series
-	encoded   series.Encoded
+	wordCodes  []byte
+	series     series.Series
+	encoded    series.Encoded
+	bitLengths []byte // scratch of measureSamples
 
 	// headerBytes is the length of most runs of literals, if most have the same. See voteForHeaderBytes.
 	headerBytes, headerVoteCount int
@@ -48,7 +49,7 @@ func (p *parts) voteForHeaderBytes(runBytes int) {
 }
 
 // appendParts appends the sections of c.parts.
-func (c *chunkCoder) appendParts(b []byte) []byte {
+func (c *chunkCoder) appendParts(b []byte, effort series.Effort) []byte {
 	p := &c.parts
 	literalFilter := noFilter
 	if p.headerVoteCount > 1 && p.headerBytes > 0 && p.headerBytes <= maxStride {
@@ -57,7 +58,7 @@ func (c *chunkCoder) appendParts(b []byte) []byte {
 			literalFilter = byField
 		}
 	}
-	p.series.Encode(&p.encoded)
+	p.series.Encode(&p.encoded, effort)
 	b = c.appendSection(b, p.layout, noFilter, c.fast)
 	b = c.appendSection(b, p.literals, literalFilter, c.thorough)
 	b = c.appendSection(b, p.wordCodes, noFilter, c.fast)

@@ -139,26 +139,33 @@ func (r *steimRecord) countWordCodes() int {
 	return r.frameCount*(frameWordCount-1) - (firstDataWord - 1)
 }
 
-// getPaddedSamples returns the samples, followed by enough zeros for a word to start at any of them.
-func (p *parts) getPaddedSamples() []int64 {
+// measureSamples returns the samples and their signed bit lengths. Enough zeros follow for a word to
+// start at any sample.
+func (p *parts) measureSamples() (padded []int64, lengths []byte) {
 	sampleCount := len(p.series.Samples())
-	padded := p.series.Resize(sampleCount + maxWordLength)
+	padded = p.series.Resize(sampleCount + maxWordLength)
 	clear(padded[sampleCount:])
 	p.series.Resize(sampleCount)
-	return padded
+	lengths = resizeBytes(p.bitLengths, len(padded))
+	for i, sample := range padded {
+		lengths[i] = byte(bits.Len64(uint64(sample<<1^sample>>63) | 1))
+	}
+	p.bitLengths = lengths
+	return padded, lengths
 }
 
 // markPredictedPackings replaces each word code that a decoder can predict with codePredicted.
 func (p *parts) markPredictedPackings(records []steimRecord) {
-	differences, codes := p.getPaddedSamples(), p.wordCodes
+	_, lengths := p.measureSamples()
+	codes := p.wordCodes
 	for _, r := range records {
 		version := r.getVersion()
 		for i, code := range codes[:r.countWordCodes()] {
 			if index := int(code) - codePacking; index >= 0 {
-				if index == version.predictPacking((*[maxWordLength]int64)(differences)) {
+				if index == version.predictPacking((*[maxWordLength]byte)(lengths)) {
 					codes[i] = codePredicted
 				}
-				differences = differences[version.packings[index].length:]
+				lengths = lengths[version.packings[index].length:]
 			}
 		}
 		codes = codes[r.countWordCodes():]
@@ -176,11 +183,11 @@ func (p *parts) joinSteim(content []byte) error {
 		return layout.Err()
 	}
 	sortByChannel(records)
-	differences := p.getPaddedSamples()
+	differences, lengths := p.measureSamples()
 	var sample uint32
 	for _, r := range records {
 		frames := content[r.offset:][:r.frameCount*frameBytes]
-		count, err := r.joinFrames(frames, codes.ReadFixed(r.countWordCodes()), differences, layout)
+		count, err := r.joinFrames(frames, codes.ReadFixed(r.countWordCodes()), differences, lengths, layout)
 		if err != nil {
 			return err
 		}
@@ -189,7 +196,7 @@ func (p *parts) joinSteim(content []byte) error {
 		r.setWord(frames, 1, sample)
 		sample += toLast + uint32(layout.ReadVarint())
 		r.setWord(frames, 2, sample)
-		differences = differences[count:]
+		differences, lengths = differences[count:], lengths[count:]
 	}
 	return errors.Join(layout.Finish(), codes.Finish())
 }
@@ -220,21 +227,20 @@ func placeLiterals(content []byte, layout, literals *wire.Decoder) []steimRecord
 }
 
 // joinFrames reverses splitFrames, and returns how many of the padded differences it used.
-func (r *steimRecord) joinFrames(frames, codes []byte, differences []int64, layout *wire.Decoder) (count int, err error) {
+func (r *steimRecord) joinFrames(frames, codes []byte, differences []int64, lengths []byte, layout *wire.Decoder) (count int, err error) {
 	version, i := r.getVersion(), firstDataWord
 	var control uint32
 	for _, code := range codes {
 		var word, nibble uint32
 		if index := int(code) - codePacking; code == codePredicted || index >= 0 {
-			next := (*[maxWordLength]int64)(differences[count:])
 			if code == codePredicted {
-				index = version.predictPacking(next)
+				index = version.predictPacking((*[maxWordLength]byte)(lengths[count:]))
 			}
 			if index >= len(version.packings) || count+version.packings[index].length+maxWordLength > len(differences) {
 				return 0, fmt.Errorf("word code %d is unknown or has too few samples", code)
 			}
 			packing := &version.packings[index]
-			word, nibble = packing.packWord(next), packing.nibble
+			word, nibble = packing.packWord((*[maxWordLength]int64)(differences[count:])), packing.nibble
 			if r.isLittleEndian {
 				word = packing.orderDifferences(word)
 			}

@@ -13,6 +13,8 @@ type packing struct {
 	prefix         uint32
 	length         int
 	differenceBits uint
+	// weights holds the value of the lowest bit of each difference. newSteimVersion sets it.
+	weights [maxWordLength]uint32
 }
 
 // A steimVersion is the packings of Steim-1 or Steim-2, from the fewest differences to the most.
@@ -20,16 +22,26 @@ type steimVersion struct {
 	packings []packing
 	// indexes holds, for a nibble and the top two bits of a word, the index of its packing, or -1.
 	indexes [16]int8
-	// limits holds, for the position of a difference in a word and its bit length, the number of leading
-	// packings that either fit it or end before it.
-	limits [maxWordLength][64]uint8
+	// fitMasks holds, for the bit length of a difference, a bit for each packing that is wide enough.
+	fitMasks [256]byte
+	// endMasks holds, for each position in a word, a bit for each packing that ends before it.
+	endMasks [maxWordLength]byte
 }
 
 var (
-	steim1 = newSteimVersion([]packing{{3, 0, 1, 32}, {2, 0, 2, 16}, {1, 0, 4, 8}})
+	steim1 = newSteimVersion([]packing{
+		{nibble: 3, length: 1, differenceBits: 32},
+		{nibble: 2, length: 2, differenceBits: 16},
+		{nibble: 1, length: 4, differenceBits: 8},
+	})
 	steim2 = newSteimVersion([]packing{
-		{2, 1 << 30, 1, 30}, {2, 2 << 30, 2, 15}, {2, 3 << 30, 3, 10}, {1, 0, 4, 8},
-		{3, 0, 5, 6}, {3, 1 << 30, 6, 5}, {3, 2 << 30, 7, 4},
+		{nibble: 2, prefix: 1 << 30, length: 1, differenceBits: 30},
+		{nibble: 2, prefix: 2 << 30, length: 2, differenceBits: 15},
+		{nibble: 2, prefix: 3 << 30, length: 3, differenceBits: 10},
+		{nibble: 1, length: 4, differenceBits: 8},
+		{nibble: 3, length: 5, differenceBits: 6},
+		{nibble: 3, prefix: 1 << 30, length: 6, differenceBits: 5},
+		{nibble: 3, prefix: 2 << 30, length: 7, differenceBits: 4},
 	})
 )
 
@@ -43,13 +55,16 @@ func newSteimVersion(packings []packing) *steimVersion {
 			}
 		}
 	}
-	for position := range v.limits {
-		for length := range v.limits[position] {
-			for _, p := range packings {
-				if position >= p.length || uint(length) <= p.differenceBits {
-					v.limits[position][length]++
-				}
-			}
+	for i := range packings {
+		p := &packings[i]
+		for length := range p.differenceBits + 1 {
+			v.fitMasks[length] |= 1 << i
+		}
+		for position := p.length; position < maxWordLength; position++ {
+			v.endMasks[position] |= 1 << i
+		}
+		for position := range p.length {
+			p.weights[position] = 1 << (uint(p.length-1-position) * p.differenceBits)
 		}
 	}
 	return v
@@ -64,14 +79,13 @@ func (v *steimVersion) findPacking(nibble, word uint32) int {
 	return index
 }
 
-// predictPacking returns the index of the packing that holds the most of differences, which is what
-// nearly every digitizer chooses.
-func (v *steimVersion) predictPacking(differences *[maxWordLength]int64) int {
-	limit := uint(len(v.packings))
-	for position, difference := range differences {
-		limit = min(limit, uint(v.limits[position][bits.Len64(uint64(difference<<1^difference>>63)|1)&63]))
-	}
-	return int(max(limit, 1) - 1)
+// predictPacking returns the index of the packing that holds the most differences, which is what nearly
+// every digitizer chooses. It takes their bit lengths.
+func (v *steimVersion) predictPacking(lengths *[maxWordLength]byte) int {
+	fit, end := &v.fitMasks, &v.endMasks
+	mask := fit[lengths[0]] & (fit[lengths[1]] | end[1]) & (fit[lengths[2]] | end[2]) & (fit[lengths[3]] | end[3]) &
+		(fit[lengths[4]] | end[4]) & (fit[lengths[5]] | end[5]) & (fit[lengths[6]] | end[6])
+	return bits.Len8(mask >> 1)
 }
 
 func (p *packing) matchPrefix(word uint32) bool {
@@ -90,20 +104,21 @@ func (p *packing) orderDifferences(word uint32) uint32 {
 	return word
 }
 
-// unpackWord sets the first p.length differences, and overwrites the others.
-func (p *packing) unpackWord(differences *[maxWordLength]int64, word uint32) {
-	rest := int64(word) << (-(uint(p.length) * p.differenceBits) & 63)
-	for i := range differences { // a constant count avoids a mispredicted branch
-		differences[i] = rest >> (-p.differenceBits & 63)
-		rest <<= p.differenceBits & 63
-	}
+// unpackWord sets the first p.length differences, and overwrites the others. It and packWord have no
+// loop, because a processor cannot predict the length.
+func (p *packing) unpackWord(d *[maxWordLength]int64, word uint32) {
+	first := int64(word) << (-(uint(p.length) * p.differenceBits) & 63)
+	step, shift := int64(1)<<(p.differenceBits&63), -p.differenceBits&63
+	third := first * step * step
+	fifth := third * step * step
+	d[0], d[1] = first>>shift, first*step>>shift
+	d[2], d[3] = third>>shift, third*step>>shift
+	d[4], d[5], d[6] = fifth>>shift, fifth*step>>shift, fifth*step*step>>shift
 }
 
 // packWord reverses unpackWord.
-func (p *packing) packWord(differences *[maxWordLength]int64) uint32 {
-	var word uint64
-	for i := maxWordLength - 1; i >= 0; i-- {
-		word = word>>(p.differenceBits&63) | uint64(differences[i])<<(-p.differenceBits&63)
-	}
-	return p.prefix | uint32(word>>(-(uint(p.length)*p.differenceBits)&63))
+func (p *packing) packWord(d *[maxWordLength]int64) uint32 {
+	mask, w := uint32(uint64(1)<<(p.differenceBits&63)-1), &p.weights
+	return p.prefix + uint32(d[0])&mask*w[0] + uint32(d[1])&mask*w[1] + uint32(d[2])&mask*w[2] + uint32(d[3])&mask*w[3] +
+		uint32(d[4])&mask*w[4] + uint32(d[5])&mask*w[5] + uint32(d[6])&mask*w[6]
 }

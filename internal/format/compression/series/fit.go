@@ -13,7 +13,7 @@ const (
 	// A fit observes at most maxBatchCount batches of its block.
 	maxBatchCount = 8
 	// A group must save minGroupGainBits for each sample to be worth its multiplications.
-	minGroupGainBits = 0.02
+	minGroupGainBits = 0.03
 )
 
 // A fitter finds predictors by weighted least squares. Its floating-point results affect only the

@@ -48,9 +48,13 @@ func (f *fitter) findPeriods(values []int64) (periods []int) {
 	signs := signBuffer[:min(len(signBuffer), (len(values)-historyLength)/64)]
 	start := (historyLength + len(values) - 64*len(signs)) / 2
 	p, _ := f.fitPredictor(values, start, start+64*len(signs), adjacentLags[:1])
+	var sums [64]int64
 	for i := range 64 * len(signs) {
+		if i%64 == 0 {
+			sumGroups(sums[:], p.groups[:1], values, start+i)
+		}
 		// An exact prediction takes a pseudorandom sign, so that flat areas correlate with nothing.
-		doubledError := 2*(values[start+i]-p.predictValue(values, start+i)) - int64(bits.OnesCount32(uint32(i)*0x9e3779b9)&1)
+		doubledError := 2*(values[start+i]-sums[i%64]>>fractionBits) - int64(bits.OnesCount32(uint32(i)*0x9e3779b9)&1)
 		signs[i/64] |= uint64(doubledError) >> 63 << (i % 64)
 	}
 

@@ -21,16 +21,26 @@ type tapGroup struct {
 	coefficients [groupLength]int64
 }
 
-// predictValue returns the prediction of values[index].
-func (p *predictor) predictValue(values []int64, index int) int64 {
-	sum := int64(1) << (fractionBits - 1)
-	groups := p.groups[:p.groupCount]
-	for i := len(groups) - 1; i >= 0; i-- { // the newest sample comes last, because a decoder waits for it
-		first := index - groups[i].lag
-		c, v := &groups[i].coefficients, (*[groupLength]int64)(values[first:first+groupLength:first+groupLength])
-		sum += c[0]*v[0] + c[1]*v[1] + c[2]*v[2] + c[3]*v[3] + c[4]*v[4] + c[5]*v[5] + c[6]*v[6] + c[7]*v[7]
+// sumGroups sets sums[i] to the terms that groups contribute to the prediction of values[start+i], plus
+// a half for rounding.
+func sumGroups(sums []int64, groups []tapGroup, values []int64, start int) {
+	for i := range sums {
+		sums[i] = 1 << (fractionBits - 1)
 	}
-	return sum >> fractionBits
+	for i := range groups {
+		addTerms(sums, &groups[i].coefficients, values[start-groups[i].lag:])
+	}
+}
+
+// addTerms is the innermost loop of compression. By itself, it keeps every coefficient in a register.
+//
+//go:noinline
+func addTerms(sums []int64, c *[groupLength]int64, values []int64) {
+	c0, c1, c2, c3, c4, c5, c6, c7 := c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7]
+	for i := range sums {
+		v := (*[groupLength]int64)(values[i : i+groupLength : i+groupLength])
+		sums[i] += c0*v[0] + c1*v[1] + c2*v[2] + c3*v[3] + c4*v[4] + c5*v[5] + c6*v[6] + c7*v[7]
+	}
 }
 
 func appendPredictor(b []byte, p *predictor) []byte {
@@ -46,6 +56,9 @@ func appendPredictor(b []byte, p *predictor) []byte {
 // readPredictor reverses appendPredictor, for a block that maxLag values precede.
 func readPredictor(d *wire.Decoder, maxLag int) predictor {
 	p := predictor{groupCount: d.ReadBoundedCount(maxGroupCount)}
+	if p.groupCount == 0 {
+		d.Failf("a predictor has no group")
+	}
 	for i := range p.groupCount {
 		p.groups[i].lag = groupLength + int(d.ReadBounded(uint64(maxLag-groupLength)))
 		for j := range groupLength {

@@ -29,10 +29,15 @@ const (
 	// The unit follows the mean error of about 2^errorDecayBits samples, which is 2^symbolBits units at most.
 	errorDecayBits = 4
 	symbolBits     = 3
-
-	// Each block of about blockLength samples has its own predictor.
-	blockLength = 16384
 )
+
+// Effort trades the time of [Series.Encode] against the size of its result.
+type Effort struct {
+	// BlockLength is about the number of samples that share a predictor.
+	BlockLength int
+	// FindsPeriods lets a predictor use earlier rows, traces or frames.
+	FindsPeriods bool
+}
 
 // Series is a reusable buffer of samples. Call [Series.Reset] before the first use.
 type Series struct {
@@ -43,6 +48,7 @@ type Series struct {
 	ZeroBits *[64]uint8
 
 	fitter fitter
+	sums   []int64 // scratch for the predictions of one block
 }
 
 // Encoded is the result of [Series.Encode].
@@ -69,22 +75,28 @@ func (s *Series) Resize(sampleCount int) []int64 {
 }
 
 // Encode replaces the contents of encoded with the encoding of the samples.
-func (s *Series) Encode(encoded *Encoded) {
+func (s *Series) Encode(encoded *Encoded, effort Effort) {
 	sampleCount := len(s.Samples())
 	encoded.Symbols = slices.Grow(encoded.Symbols[:0], sampleCount)[:sampleCount]
 	encoded.Predictors = encoded.Predictors[:0]
 	encoded.LowBits = encoded.LowBits[:0]
-	chosenLags := s.fitter.chooseLags(s.values)
+	chosenLags := adjacentLags
+	if effort.FindsPeriods {
+		chosenLags = s.fitter.chooseLags(s.values)
+	}
 	var errorSum uint64
+	groupCount := maxGroupCount
 	for start := historyLength; start < len(s.values); {
-		end, lags := start+blockLength, chosenLags
-		if end+blockLength/2 > len(s.values) {
+		end, lags := start+effort.BlockLength, chosenLags
+		if end+effort.BlockLength/2 > len(s.values) {
 			end = len(s.values)
 		}
 		if maxLag := slices.Max(lags); start < maxLag {
 			end, lags = maxLag, adjacentLags
 		}
-		p, _ := s.fitter.fitPredictor(s.values, start, end, lags)
+		// The cost of a fit is quadratic in its groups, so it tries only one more than the last block used.
+		p, _ := s.fitter.fitPredictor(s.values, start, end, lags[:min(len(lags), groupCount+1)])
+		groupCount = p.groupCount
 		encoded.Predictors = appendPredictor(wire.AppendUvarint(encoded.Predictors, end-start), &p)
 		errorSum = s.encodeBlock(encoded, &p, start, end, errorSum)
 		start = end
@@ -93,14 +105,21 @@ func (s *Series) Encode(encoded *Encoded) {
 
 func (s *Series) encodeBlock(encoded *Encoded, p *predictor, start, end int, errorSum uint64) uint64 {
 	lowBits, writer := bitstream.StartWriting(encoded.LowBits, (end-start)*bitstream.MaxBits)
-	symbols := encoded.Symbols[start-historyLength : end-historyLength]
-	for i := range symbols {
-		prediction := p.predictValue(s.values, start+i)
-		sample, unitBits := s.values[start+i], getUnitBits(errorSum)
+	s.sums = slices.Grow(s.sums, end-start)
+	sums := s.sums[:end-start]
+	sumGroups(sums, p.groups[:p.groupCount], s.values, start)
+	samples, symbols := s.values[start:][:len(sums)], encoded.Symbols[start-historyLength:][:len(sums)]
+	for i, sample := range samples {
+		prediction, unitBits := sums[i]>>fractionBits, getUnitBits(errorSum)
 		if symbol := encodeZigzag(sample>>unitBits - prediction>>unitBits); symbol < escapeSymbol {
 			symbols[i] = byte(symbol)
-			zeroBits := s.countZeroBits(sample, unitBits)
-			writer = writer.WriteBits(lowBits, uint64(sample>>zeroBits), unitBits-zeroBits)
+			stored := sample
+			if s.ZeroBits != nil {
+				zeroBits := s.countZeroBits(sample, unitBits)
+				stored >>= zeroBits
+				unitBits -= zeroBits
+			}
+			writer = writer.WriteBits(lowBits, uint64(stored), unitBits)
 		} else {
 			symbols[i] = escapeSymbol
 			length := uint(bits.Len64(encodeZigzag(sample)))
@@ -137,9 +156,27 @@ type decoderState struct {
 	bitOffset uint
 }
 
+// decodeBlock works in batches so short that only the first group reaches into the current one.
 func (s *Series) decodeBlock(encoded *Encoded, p *predictor, start, end int, state decoderState) decoderState {
-	for i, symbol := range encoded.Symbols[start-historyLength : end-historyLength] {
-		prediction := p.predictValue(s.values, start+i)
+	laterGroups, maxLength := p.groups[1:p.groupCount], 1024
+	for _, group := range laterGroups {
+		maxLength = min(maxLength, group.lag-groupLength+1)
+	}
+	s.sums = slices.Grow(s.sums, maxLength)
+	for ; start < end; start += maxLength {
+		sums := s.sums[:min(maxLength, end-start)]
+		sumGroups(sums, laterGroups, s.values, start)
+		state = s.decodeBatch(encoded, &p.groups[0], sums, start, state)
+	}
+	state.bitOffset = (state.bitOffset + 7) &^ 7
+	return state
+}
+
+func (s *Series) decodeBatch(encoded *Encoded, firstGroup *tapGroup, sums []int64, start int, state decoderState) decoderState {
+	c, taps, samples := &firstGroup.coefficients, s.values[start-firstGroup.lag:], s.values[start:][:len(sums)]
+	for i, symbol := range encoded.Symbols[start-historyLength:][:len(sums)] {
+		v := (*[groupLength]int64)(taps[i : i+groupLength : i+groupLength])
+		prediction := (sums[i] + c[0]*v[0] + c[1]*v[1] + c[2]*v[2] + c[3]*v[3] + c[4]*v[4] + c[5]*v[5] + c[6]*v[6] + c[7]*v[7]) >> fractionBits
 		var sample int64
 		if symbol < escapeSymbol {
 			unitBits := getUnitBits(state.errorSum)
@@ -156,19 +193,15 @@ func (s *Series) decodeBlock(encoded *Encoded, p *predictor, start, end int, sta
 			sample = decodeZigzag(bitstream.ReadBits(encoded.LowBits, state.bitOffset+escapeLengthBits, length))
 			state.bitOffset += escapeLengthBits + length
 		}
-		s.values[start+i] = sample
+		samples[i] = sample
 		state.errorSum = addError(state.errorSum, sample-prediction)
 	}
-	state.bitOffset = (state.bitOffset + 7) &^ 7
 	return state
 }
 
 // countZeroBits returns how many of the low unitBits of sample are implied by ZeroBits. The result
 // does not depend on the values of those bits.
 func (s *Series) countZeroBits(sample int64, unitBits uint) uint {
-	if s.ZeroBits == nil {
-		return 0
-	}
 	return min(uint(s.ZeroBits[bits.Len64(uint64(sample^sample>>63))&63]), unitBits) & 63
 }
 

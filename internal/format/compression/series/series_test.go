@@ -22,12 +22,12 @@ func TestAnySamplesSurvive(t *testing.T) {
 			return int64(rand.NewPCG(uint64(index%(maxPeriod-1)), 0).Uint64() >> 50)
 		},
 	} {
-		for _, sampleCount := range []int{0, 1, 2, 33, minPeriodicLength, 3 * blockLength} {
+		for _, sampleCount := range []int{0, 1, 2, 33, minPeriodicLength, 3 * maxPeriod} {
 			original.Reset()
 			for i := range original.Resize(sampleCount) {
 				original.Samples()[i] = generate(i)
 			}
-			original.Encode(&encoded)
+			original.Encode(&encoded, Effort{BlockLength: 10_000, FindsPeriods: true})
 			decoded.Reset()
 			if err := decoded.Decode(&encoded); err != nil || !slices.Equal(decoded.Samples(), original.Samples()) {
 				t.Errorf("%s: %d samples do not survive; error %v", name, sampleCount, err)
