@@ -110,12 +110,17 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 func (c *Contact) admitRanges(offer offerMessage) (admitted piece.IndexSet, ranges []piece.Range) {
 	ranges = c.receiver.sink.ListResumable(offer.manifest.ID)
 	usage := c.receiver.sink.GetUsage()
+	var eviction *piece.Eviction
 	c.node.WithState(func(s *node.State) {
 		s.Scheduler.SetUsage(usage)
 		admitted = c.plan.Admit(scheduler.Offer{
 			Header: offer.manifest.Header, Indexes: offer.indexes, Count: offer.count, ManifestBytes: len(offer.manifest.Encoded),
 		}, ranges)
+		eviction = c.plan.TakeEviction()
 	})
+	if eviction != nil { // the change of the node then invites the offer again
+		c.reportStoreResult(c.receiver.sink.(piece.Evictor).EvictFiles(*eviction))
+	}
 	ranges = slices.DeleteFunc(ranges, func(r piece.Range) bool { return !admitted.Contains(r.Index) })
 	for index := range admitted.Subtract(piece.CollectIndexes(ranges)).All() {
 		ranges = append(ranges, piece.Range{Index: index})

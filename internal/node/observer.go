@@ -48,6 +48,14 @@ func (n *Node) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	})
 }
 
+// EvictFile implements [piece.Observer].
+func (n *Node) EvictFile(id manifest.FileID) {
+	n.WithState(func(s *State) {
+		s.Scheduler.EvictFile(id)
+		s.NotifyChange()
+	})
+}
+
 // RequireExtraPieces implements [piece.Observer].
 func (n *Node) RequireExtraPieces(id manifest.FileID, count int) {
 	n.WithState(func(s *State) {

@@ -80,7 +80,7 @@ func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 	completing := extendSelection(admitted, prefixes, missingCount)
 	if s.config.Role == fleet.RoleBase {
 		missingBytes := int64(missingCount)*pieceBytes - countPrefixBytes(offer, resumable, completing)
-		if s.grantSpaceAtBase(missingBytes, !covered.IsEmpty() || admitted.Len() == missingCount) < missingBytes {
+		if !admitted.IsEmpty() && !c.hasBaseSpace(header, missingBytes, !covered.IsEmpty(), admitted.Len() == missingCount) {
 			admitted = piece.IndexSet{}
 		}
 	} else if !admitted.IsEmpty() && !c.hasRelaySpace(offer, admitted, own.Union(conflicting), countPrefixBytes(offer, resumable, completing)) {
@@ -170,18 +170,6 @@ func (s *Scheduler) getCoverage(header manifest.Header, f *File, now fleet.Time)
 }
 
 func (s *Scheduler) getFreeBytes() int64 { return s.usage.FreeBytes() - s.incomingBytes }
-
-// grantSpaceAtBase grants space only if missingBytes fit. isCompleting is false for an offer that starts
-// a file without completing it. Such files may together claim half of the quota, so that they do not
-// block the files that a relay holds in full.
-func (s *Scheduler) grantSpaceAtBase(missingBytes int64, isCompleting bool) int64 {
-	claimedBytes := s.inventory.completeBytes + s.incomingBytes
-	isWithinShare := claimedBytes == 0 || claimedBytes+missingBytes <= s.usage.QuotaBytes/2
-	if missingBytes > s.getFreeBytes() || !isCompleting && !isWithinShare {
-		return 0
-	}
-	return missingBytes
-}
 
 // Release ends the reservation of admitted pieces, after [Scheduler.AddPieces] has reported them or
 // after they failed.

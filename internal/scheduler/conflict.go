@@ -13,6 +13,7 @@ const maxConflictAge = 3
 // reservation whose owner is slow, or keeps renewing it, at the cost of duplicates on an idle link.
 // The caller then checks [Contact.TakeRetry].
 func (c *Contact) AgeConflicts() {
+	c.ageBaseRound()
 	for id, age := range c.conflictAges {
 		switch {
 		case c.scheduler.settled.Contains(id):

@@ -47,6 +47,8 @@ type Contact struct {
 	// hasDeclined is set when Admit refuses pieces for a reason that can end.
 	hasDeclined bool
 	isRetryDue  bool
+	baseRound   *baseRound // nil until the base refuses an offer for lack of space
+	eviction    *piece.Eviction
 }
 
 // BeginContact records a visit and publishes it. The caller calls it before summarizing the ledger,

@@ -151,6 +151,12 @@ func (l *testLink) transferPieces(maxPieceCount int) (sent []manifest.Header) {
 		}
 		header := transfer.Header
 		admitted := l.receiving.Admit(scheduler.Offer{Header: header, Indexes: transfer.Indexes, Count: transfer.Count}, nil)
+		if eviction := l.receiving.TakeEviction(); eviction != nil {
+			for _, id := range eviction.Files {
+				l.receiver.EvictFile(id)
+			}
+			l.receiver.reportUsage()
+		}
 		stored := admitted.TakeLowest(maxPieceCount)
 		if maxPieceCount -= stored.Len(); !stored.IsEmpty() {
 			sent = append(sent, header)

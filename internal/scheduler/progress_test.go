@@ -43,6 +43,7 @@ func newRandomFleet(f *testFleet, seed uint64, stationCount, stageCount int) *ra
 		}
 		r.stages = append(r.stages, stage)
 	}
+	f.base.quotaBytes = (17 + r.random.Int64N(24)) * megabyte
 	return r
 }
 

@@ -47,6 +47,7 @@ type Scheduler struct {
 	contacts []*Contact
 	// incomingBytes is the space for what all contacts have admitted and not released.
 	incomingBytes int64
+	baseSpace     baseSpace
 	claims        claimsWriter
 	routes        *routeMap
 	relayClaims   relayClaims

@@ -53,6 +53,9 @@ func (s *Store) decodeMissingData(file *stagedFile) error {
 	if missing.IsEmpty() {
 		return nil
 	}
+	if s.mustDecodeInPlace() {
+		return s.decodeInPlace(file)
+	}
 	return s.rebuildData(file, sortDataFirst(s.listPieces(file)))
 }
 

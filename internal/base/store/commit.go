@@ -167,7 +167,12 @@ func (s *Store) reportPieces(file *stagedFile) {
 
 // isEmpty reports whether a file has neither a block nor a writer. It requires Store.mutex.
 func (f *stagedFile) isEmpty() bool {
-	return !slices.ContainsFunc(f.pieces, func(p *stagedPiece) bool {
-		return p.writerCount > 0 || slices.ContainsFunc(p.blocks, func(b block) bool { return b.state != blockMissing })
+	return !f.hasWriter() && !slices.ContainsFunc(f.pieces, func(p *stagedPiece) bool {
+		return slices.ContainsFunc(p.blocks, func(b block) bool { return b.state != blockMissing })
 	})
+}
+
+// hasWriter requires Store.mutex.
+func (f *stagedFile) hasWriter() bool {
+	return slices.ContainsFunc(f.pieces, func(p *stagedPiece) bool { return p.writerCount > 0 })
 }

@@ -29,6 +29,7 @@ type fileDecoder struct {
 	file         *stagedFile
 	pieces       []*stagedPiece
 	check        *manifest.HashCheck // if nil, the decoded blocks are written instead of hashed
+	isInPlace    bool                // the written blocks become pieces of the file, and so outlive its parity
 	isIncomplete atomic.Bool
 
 	mutex      sync.Mutex
@@ -155,6 +156,9 @@ func (d *fileDecoder) decodeStripe(stripe int, buffers *[][]byte) ([][]byte, err
 	}
 	for i := 0; i < len(outputs) && err == nil && d.check == nil; i++ {
 		err = d.file.writeDecoded(outputIndexes[i], stripe, outputs[i])
+		if err == nil && d.isInPlace {
+			d.store.addDecodedBlock(d.file, outputIndexes[i], stripe, outputs[i])
+		}
 	}
 	return data, err
 }

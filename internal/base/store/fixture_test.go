@@ -130,6 +130,8 @@ func (r *recorder) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	r.pieces[id] = r.pieces[id].Subtract(indexes)
 }
 
+func (r *recorder) EvictFile(id manifest.FileID) { r.RemovePieces(id, piece.NewIndexRange(0, 256)) }
+
 func (r *recorder) RequireExtraPieces(id manifest.FileID, count int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

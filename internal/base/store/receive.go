@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 
 	"courier/internal/format/manifest"
@@ -29,7 +30,7 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	if err := r.Validate(m.Header); err != nil {
 		return nil, err
 	}
-	if err := s.limitUncommitted(); err != nil {
+	if err := cmp.Or(s.limitUncommitted(), s.checkInodes(m.ID)); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()

@@ -36,6 +36,9 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.journal = journal
+	if err := s.probeHolePunching(); err != nil {
+		return err
+	}
 	if recovery.DamagedBytes > 0 {
 		s.options.Logger.Warn("staging journal is damaged, the affected pieces will be pulled again", "damaged_bytes", recovery.DamagedBytes)
 	}

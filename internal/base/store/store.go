@@ -39,14 +39,13 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// maxLogReserveBytes limits the disk space that pieces leave free for logs, directories and gossip.
-const maxLogReserveBytes = 64 << 20
-
 // Observer learns of the changes to the base's store.
 type Observer interface {
 	piece.Observer
 	// MarkDelivered reports files that the base has durably delivered, or recognized as duplicates.
 	MarkDelivered(custody.IDSet)
+	// EvictFile reports that the base has given up all its pieces of a file.
+	EvictFile(id manifest.FileID)
 }
 
 // Options configures [Open].
@@ -93,6 +92,7 @@ type Store struct {
 	deliveryEvents       concurrency.Signal // wakes the notifier
 
 	maintenance maintenanceState
+	space       diskSpace
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 	displaced   atomic.Pointer[custody.IDSet]
 
@@ -157,20 +157,6 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open the base store: %w", err), s.Close())
 	}
 	return s, nil
-}
-
-// GetUsage implements [piece.Store]. Decoding writes one byte for each byte of parity, so the
-// reported free space leaves room for that, and admitted pieces can always complete their files.
-func (s *Store) GetUsage() piece.Usage {
-	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	usedBytes := s.dataBytes + s.parityBytes
-	var freeBytes int64
-	if err == nil {
-		freeBytes = max(0, space.FreeBytes-s.parityBytes-min(maxLogReserveBytes, space.TotalBytes/50)) / 2
-	}
-	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes, usedBytes+freeBytes)}
 }
 
 // RemoveSettled implements [piece.Store].

@@ -38,6 +38,8 @@ func (g *taskGroup) startTask(task func()) {
 	}()
 }
 
+func (g *taskGroup) countRunning() int { return len(g.slots) }
+
 func (g *taskGroup) waitForStarted() {
 	g.mutex.Lock()
 	started := slices.Collect(maps.Keys(g.running))

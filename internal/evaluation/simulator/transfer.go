@@ -67,6 +67,7 @@ func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	t.admitted = receiver.contact.Admit(scheduler.Offer{
 		Header: f.header, Indexes: offer.Indexes, Count: offer.Count, ManifestBytes: scheduler.TypicalManifestBytes,
 	}, t.resumed)
+	receiver.applyEviction()
 	if t.admitted.Len() > offer.Count || !t.admitted.Subtract(offer.Indexes).IsEmpty() {
 		l.sim.reportViolation("%s admitted pieces %v of %s from an offer of %d of %v", receiver.Name, t.admitted, f.Path, offer.Count, offer.Indexes)
 	}

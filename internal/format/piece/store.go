@@ -20,7 +20,7 @@ type Store interface {
 	// GetUsage is called after every commit, so it must be fast.
 	GetUsage() Usage
 	// RemoveSettled frees the space of the files for which isSettled reports an ack or an expiry.
-	// It is the only operation that removes intact data, and it works on a full disk. isSettled is
+	// Apart from an [Evictor], nothing else removes intact data. It works on a full disk. isSettled is
 	// an immutable snapshot that the store may keep.
 	RemoveSettled(isSettled func(manifest.FileID) bool) error
 	// Maintain does a bounded amount of background work, such as scrubbing, and returns early
@@ -82,6 +82,19 @@ type Sink interface {
 	// The base delivers a complete file in the background, and Commit skips the pieces of such a file.
 	// It waits only for the deliveries of awaitedFiles, and returns their errors.
 	Commit(awaitedFiles ...manifest.FileID) error
+}
+
+// Eviction names the incomplete files whose pieces the base gives up to make room for ForFile.
+type Eviction struct {
+	Files   []manifest.FileID
+	ForFile manifest.FileID
+}
+
+// Evictor is the base's [Sink]. A relay never evicts.
+type Evictor interface {
+	// EvictFiles removes eviction.Files, and every file other than ForFile that has no complete piece.
+	// It skips a file that is complete or is being received.
+	EvictFiles(eviction Eviction) error
 }
 
 // Observer learns what a store durably holds: all of it while the store opens, then every change.

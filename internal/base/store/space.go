@@ -1,0 +1,189 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"sync"
+	"syscall"
+
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	// Pieces leave this much of the disk, at most, to logs, gossip and the directories of the output tree.
+	maxLogReserveBytes = 64 << 20
+	maxReserveInodes   = 1024
+	// decodeReserveBytes is one stripe, which is all that decoding in place needs.
+	decodeReserveBytes = manifest.DefaultK * manifest.DefaultBlockBytes
+	// maxWindowStripes are decoded in place with one commit.
+	maxWindowStripes = 16
+)
+
+// diskSpace is the state with which a file is decoded on a disk that has no room for it beside its parity.
+type diskSpace struct {
+	canPunchHoles bool       // constant once the store is open
+	reserveMutex  sync.Mutex // held by the assembly that uses decodeReserveBytes; taken before all other locks
+}
+
+// probeHolePunching changes nothing, because the hole is beyond the end of the journal.
+func (s *Store) probeHolePunching() error {
+	file, err := s.fs.OpenFile(s.layout.journalPath(), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	s.space.canPunchHoles = !errors.Is(file.PunchHole(s.journal.Size()+decodeReserveBytes, vfs.BulkAlignmentBytes), errors.ErrUnsupported)
+	return file.Close()
+}
+
+// getAvailableSpace returns the free space of the output disk beyond the reserves.
+func (s *Store) getAvailableSpace() (availableBytes int64, availableInodes uint64) {
+	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
+	if err != nil {
+		return 0, math.MaxUint64 // the next write reports the cause
+	}
+	availableBytes = max(0, space.FreeBytes-min(maxLogReserveBytes, space.TotalBytes/50)-s.expandingBytes.Load())
+	if space.TotalInodes == 0 {
+		return availableBytes, math.MaxUint64
+	}
+	return availableBytes, space.FreeInodes - min(space.FreeInodes, maxReserveInodes, space.TotalInodes/5)
+}
+
+// checkInodes fails if staging id as a new file could leave a delivery without inodes for its directories.
+func (s *Store) checkInodes(id manifest.FileID) error {
+	s.mutex.Lock()
+	isStaged, unwrittenCount := s.files[id] != nil, len(s.unflushed)+s.runs.countRunning() // each may create a payload
+	s.mutex.Unlock()
+	if isStaged {
+		return nil
+	}
+	if _, availableInodes := s.getAvailableSpace(); availableInodes <= uint64(unwrittenCount) {
+		return fmt.Errorf("the disk of %s has too few free inodes: %w", s.layout.OutputDirectory, syscall.ENOSPC)
+	}
+	return nil
+}
+
+// GetUsage implements [piece.Store]. The reported free space leaves room for decoding, so admitted
+// pieces can always complete their files. Without holes, that is one byte for each byte of parity.
+func (s *Store) GetUsage() piece.Usage {
+	availableBytes, availableInodes := s.getAvailableSpace()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usedBytes := s.dataBytes + s.parityBytes
+	freeBytes := max(0, availableBytes-s.parityBytes) / 2
+	switch {
+	case availableInodes == 0:
+		freeBytes = 0
+	case s.space.canPunchHoles:
+		freeBytes = max(freeBytes, availableBytes-decodeReserveBytes)
+	}
+	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes, usedBytes+freeBytes)}
+}
+
+// mustDecodeInPlace leaves a margin for the pieces that arrive during the decoding.
+func (s *Store) mustDecodeInPlace() bool {
+	availableBytes, _ := s.getAvailableSpace()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.space.canPunchHoles && availableBytes < 2*s.parityBytes
+}
+
+// decodeInPlace replaces a file's parity with the missing data blocks, a window of stripes at a time.
+func (s *Store) decodeInPlace(file *stagedFile) error {
+	for first := 0; first < file.StripeCount(); {
+		end, err := s.decodeWindow(file, first)
+		if errors.Is(err, errTooFewBlocks) && first > 0 {
+			s.discardAllBlocks(file) // its parity pieces are now partial, and leave no room for others
+		}
+		if err != nil {
+			return err
+		}
+		first = end
+	}
+	return nil
+}
+
+// decodeWindow frees the parity of the stripes from first up to end once their data is durable.
+func (s *Store) decodeWindow(file *stagedFile, first int) (end int, err error) {
+	s.space.reserveMutex.Lock()
+	defer s.space.reserveMutex.Unlock()
+	availableBytes, _ := s.getAvailableSpace()
+	windowStripes := min(max(1, availableBytes/2/file.StripeBytes()), maxWindowStripes)
+	end = min(first+int(windowStripes), file.StripeCount())
+
+	pieces := sortDataFirst(s.listPieces(file))
+	decoder := s.newDecoder(file, pieces, nil)
+	decoder.isInPlace = true
+	if err := decoder.processStripes(first, end); err != nil {
+		return 0, err
+	}
+	if err := s.commitFiles(func(other *stagedFile) bool { return other == file }); err != nil {
+		return 0, err
+	}
+	for _, p := range pieces {
+		if p.index >= file.K {
+			err = cmp.Or(err, s.freeParity(file, p, first, end))
+		}
+	}
+	return end, err
+}
+
+// addDecodedBlock records a written block as if it had been received.
+func (s *Store) addDecodedBlock(file *stagedFile, index uint8, stripe int, content []byte) {
+	_, sizeBytes := file.locateData(index, stripe)
+	checksum := piece.ComputeChecksum(content[:sizeBytes])
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if file.state.hasBlocks() {
+		s.setBlock(file, file.getOrAddPiece(index), stripe, block{checksum, blockWritten})
+		s.markUncommitted(file)
+	}
+}
+
+func (s *Store) freeParity(file *stagedFile, p *stagedPiece, first, end int) error {
+	s.mutex.Lock()
+	for stripe := first; stripe < end; stripe++ {
+		s.setBlock(file, p, stripe, block{})
+	}
+	s.mutex.Unlock()
+	_, offset, _ := file.locateBlock(p, first)
+	return file.parity.write(func(parity vfs.File) error {
+		return parity.PunchHole(offset, max(1, file.PlainOffset(end)-file.PlainOffset(first))) // 0 is invalid
+	})
+}
+
+func (s *Store) discardAllBlocks(file *stagedFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range file.pieces {
+		for stripe := range p.blocks {
+			s.discardBlock(file, p, stripe)
+		}
+	}
+}
+
+// EvictFiles implements [piece.Evictor].
+func (s *Store) EvictFiles(eviction piece.Eviction) (err error) {
+	selected := custody.NewIDSet(eviction.Files...)
+	s.mutex.Lock() // also during the removals, because a new piece would create payloads with the same names
+	defer s.mutex.Unlock()
+	for _, file := range s.files {
+		isIncomplete := file.state == stateReceiving || file.state == stateMismatched
+		isSelected := selected.Contains(file.ID) || file.ID != eviction.ForFile && file.findCompletePieces(blockWritten).IsEmpty()
+		if !isIncomplete || !isSelected || file.hasWriter() || s.uncommitted[file.ID] != nil || s.intents[file.ID] {
+			continue
+		}
+		s.options.Logger.Warn("incomplete file evicted to make room, its pieces will be pulled again",
+			"file", file.ID, "pieces", file.reported.Len(), "for_file", eviction.ForFile)
+		s.setState(file, stateRemoved)
+		s.options.Observer.EvictFile(file.ID)
+		s.needsCompaction = true
+		err = cmp.Or(err, file.removePayloads())
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package scheduler_test
+
+import (
+	"testing"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/scheduler"
+)
+
+// The relay is full with one file, for which a part of another would leave no room at the base.
+func TestBaseAndRelayDoNotWaitForEachOther(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		f.base.quotaBytes = 20 * megabyte
+		relay, carried := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
+		f.runContact(relay, f.base, unlimited)
+		f.runContact(f.station, relay, unlimited)
+		staged := f.acceptFile(16, manifest.PriorityUrgent)
+		f.runContact(f.station, f.base, 8)
+		f.requireDelivery(5, func() { f.runTrip(relay) }, carried, staged)
+	})
+}
+
+// addPieceHolder returns a relay that has count pieces of a file, from index first on.
+func (f *testFleet) addPieceHolder(header manifest.Header, first uint8, count int) *testNode {
+	relay := f.addRelay()
+	relay.AddPieces(header, piece.NewIndexRange(first, count))
+	return relay
+}
+
+func TestPiecesOfALostFileDoNotBlockTheBase(t *testing.T) {
+	for _, quotaMegabytes := range []int64{20, 30} { // too little space, and too little of the share
+		runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+			f.base.quotaBytes = quotaMegabytes * megabyte
+			remnant := f.addPieceHolder(f.acceptFile(16, manifest.PriorityNormal), 0, 13)
+			for range 8 { // the wait must not grow with each eviction
+				later := f.acceptFile(16, manifest.PriorityNormal)
+				relays := []*testNode{remnant, f.addPieceHolder(later, 0, 8), f.addPieceHolder(later, 8, 8)}
+				f.requireDelivery(5, func() {
+					for _, relay := range relays {
+						f.runContact(relay, f.base, unlimited)
+					}
+				}, later)
+			}
+		})
+	}
+}
+
+func TestCutContactsDoNotEvictEachOtherForEver(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		f.base.quotaBytes = 17 * megabyte
+		first, second := f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal)
+		relays := []*testNode{f.addPieceHolder(first, 0, 16), f.addPieceHolder(second, 0, 16)}
+		f.requireDelivery(12, func() {
+			for _, relay := range relays {
+				f.runContact(relay, f.base, 6)
+			}
+		}, first, second)
+	})
+}
+
+func TestContactThatNeverEndsOutlastsAStalledFile(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		f.base.quotaBytes = 20 * megabyte
+		stalled, later := f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal)
+		f.runContact(f.addPieceHolder(stalled, 0, 13), f.base, unlimited)
+		l := f.openLink(f.addPieceHolder(later, 0, 8), f.base)
+		if sent := l.transferPieces(unlimited); len(sent) > 0 {
+			t.Fatal("the base evicted at once for half a file, expected it to wait")
+		}
+		for range 200 {
+			l.receiving.AgeConflicts()
+			if l.receiving.TakeRetry() {
+				l.sending.UpdatePeer(scheduler.PeerState{Usage: f.base.reportUsage()})
+			}
+			l.transferPieces(unlimited)
+		}
+		if count := f.base.getIndexes(later).Len(); count != 8 {
+			t.Errorf("the base has %d pieces of the later file, expected 8", count)
+		}
+	})
+}
