@@ -45,6 +45,11 @@ type competitor struct {
 // baseRound is a contact's part of a round.
 type baseRound struct {
 	agingCount int
+	// reservedBytes stay free for reservedFile, for which the base has evicted, until it is offered again.
+	reservedFile  manifest.FileID
+	reservedBytes int64
+	// isEvicted has the files that the contact may bring again only in full.
+	isEvicted map[manifest.FileID]bool
 	// unavailableBytes is the least that evictions could not free, by whether the offer completed its file.
 	unavailableBytes map[bool]int64
 }
@@ -65,10 +70,14 @@ func (s *Scheduler) EvictFile(id manifest.FileID) { s.RemovePieces(id, allIndexe
 // may together claim half of the quota, so that evictions are rare.
 func (c *Contact) hasBaseSpace(header manifest.Header, missingBytes int64, isStarted, isCompleting bool) bool {
 	s := c.scheduler
+	c.noteBrought(header.ID)
+	if c.baseRound != nil && c.baseRound.isEvicted[header.ID] && !isCompleting {
+		return false
+	}
+	reservedBytes := s.takeReservation(header.ID)
+	isFitting := missingBytes <= s.getFreeBytes()-reservedBytes
 	claimedBytes := s.inventory.completeBytes + s.incomingBytes
-	isWithinShare := isStarted || isCompleting || claimedBytes == 0 || claimedBytes+missingBytes <= s.usage.QuotaBytes/2
-	if isWithinShare && missingBytes <= s.getFreeBytes() {
-		c.noteBrought(header.ID)
+	if isFitting && (isStarted || isCompleting || claimedBytes == 0 || claimedBytes+missingBytes <= s.usage.QuotaBytes/2) {
 		return true
 	}
 	if missingBytes > s.usage.QuotaBytes {
@@ -84,15 +93,34 @@ func (c *Contact) hasBaseSpace(header manifest.Header, missingBytes int64, isSta
 		s.baseSpace.round += stallRounds
 	}
 	isStalled := s.baseSpace.round-refused.refusalRound >= stallRounds
-	if isStalled && missingBytes <= s.getFreeBytes() {
+	if isStalled && isFitting {
 		refused.refusalRound = 0
 		return true
 	}
 	// What is arriving will soon be delivered, or become evictable.
-	if shortfallBytes := missingBytes - s.usage.FreeBytes() - s.incomingBytes; shortfallBytes > 0 && (isCompleting || isStalled) {
+	shortfallBytes := missingBytes - s.usage.FreeBytes() - s.incomingBytes
+	if shortfallBytes > 0 && reservedBytes == 0 && (isCompleting || isStalled) {
 		c.planEviction(header.ID, shortfallBytes, isCompleting, isStalled)
 	}
+	if c.eviction != nil && len(c.eviction.Files) > 0 {
+		c.baseRound.reservedFile = header.ID
+		c.baseRound.reservedBytes = missingBytes
+	}
 	return false
+}
+
+// takeReservation ends the reservation of an offered file, and returns the bytes that other files have reserved.
+func (s *Scheduler) takeReservation(id manifest.FileID) (otherBytes int64) {
+	for _, c := range s.contacts {
+		switch round := c.baseRound; {
+		case round == nil:
+		case round.reservedFile == id || s.settled.Contains(round.reservedFile):
+			round.reservedBytes = 0
+		default:
+			otherBytes += round.reservedBytes
+		}
+	}
+	return otherBytes
 }
 
 func (b *baseSpace) getOrAddCompetitor(id manifest.FileID) *competitor {
@@ -121,7 +149,7 @@ func (c *Contact) startRound() {
 	if c.baseRound != nil {
 		return
 	}
-	c.baseRound = &baseRound{unavailableBytes: map[bool]int64{}}
+	c.baseRound = &baseRound{isEvicted: map[manifest.FileID]bool{}, unavailableBytes: map[bool]int64{}}
 	s, b := c.scheduler, &c.scheduler.baseSpace
 	b.round++
 	maps.DeleteFunc(b.competitors, func(id manifest.FileID, _ *competitor) bool { return s.settled.Contains(id) })
@@ -180,6 +208,7 @@ func (c *Contact) planEviction(forFile manifest.FileID, shortfallBytes int64, is
 	c.eviction = &piece.Eviction{ForFile: forFile}
 	for _, f := range evictable[:selectedCount] {
 		c.eviction.Files = append(c.eviction.Files, f.ID)
+		c.baseRound.isEvicted[f.ID] = true
 		s.baseSpace.competitors[f.ID].countEviction(f)
 	}
 }

@@ -46,6 +46,18 @@ func TestPiecesOfALostFileDoNotBlockTheBase(t *testing.T) {
 	}
 }
 
+func TestEvictedFileDoesNotTakeItsSpaceBack(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		f.base.quotaBytes = 17 * megabyte
+		relay := f.addPieceHolder(f.acceptFile(16, manifest.PriorityUrgent), 0, 13)
+		later := f.acceptFile(5, manifest.PriorityNormal)
+		relay.AddPieces(later, piece.NewIndexRange(0, 5))
+		if sent := f.runContact(relay, f.base, unlimited); len(sent) > 2 || !f.isDelivered(later) {
+			t.Errorf("%d transfers, delivered: %t; expected at most one of each file, and the delivery", len(sent), f.isDelivered(later))
+		}
+	})
+}
+
 func TestCutContactsDoNotEvictEachOtherForEver(t *testing.T) {
 	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
 		f.base.quotaBytes = 17 * megabyte
