@@ -18,6 +18,8 @@ const (
 // FileRequest applies an action to the files that match a query and to which it can apply.
 type FileRequest struct {
 	Action RequestAction `json:"action"`
+	// IsStanding makes [RequestExpedite] also apply to future matches, until it is cancelled.
+	IsStanding bool `json:"standing,omitempty"`
 	FileQuery
 }
 
@@ -25,6 +27,8 @@ type FileRequest struct {
 type RequestedFile struct {
 	File
 	Request RequestAction `json:"request"`
+	// IsStanding reports that Path is a standing pattern and not a file.
+	IsStanding bool `json:"standing,omitempty"`
 }
 
 // RequestEndpoint durably changes the base's requests, and returns the files concerned.

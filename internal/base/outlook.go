@@ -93,6 +93,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 	for s.waitForContact(ctx) {
 		start := time.Now()
 		s.updateOutlook(ctx)
+		s.refreshStandingPatterns()
 		pause := time.After(observationPauseFactor * time.Since(start))
 		if time.Since(savedAt) >= progressSaveInterval {
 			saveProgress()

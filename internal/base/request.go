@@ -2,6 +2,9 @@ package base
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -13,12 +16,18 @@ import (
 
 // changeRequests implements [api.RequestEndpoint].
 func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
+	s.queryMutex.Lock()
+	defer s.queryMutex.Unlock()
 	files, ids, err := s.selectRequestedFiles(ctx, request)
 	if err != nil {
 		return nil, err
 	}
+	patterns, err := s.changeStandingPatterns(request)
+	if err != nil {
+		return nil, err
+	}
 	queries, err := s.changeResendQueries(request)
-	files = append(files, queries...)
+	files = slices.Concat(files, patterns, queries)
 	if err != nil || request.Action == api.RequestList {
 		return files, err
 	}
@@ -40,7 +49,11 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 			state.Ledger.Publish(&record)
 		}
 	})
-	return files, s.Node.Flush()
+	covered, err := s.applyStandingPatterns()
+	if count := ids.Len() - ids.Subtract(covered).Len(); count > 0 && request.Action == api.RequestCancel {
+		err = errors.Join(err, fmt.Errorf("a standing pattern still expedites %d of the selected files; see 'courier request list'", count))
+	}
+	return files, errors.Join(err, s.Node.Flush())
 }
 
 // selectRequestedFiles returns the files that match request and to which its action can apply.
@@ -52,7 +65,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		ids                        []manifest.FileID
 	)
 	s.Node.WithState(func(state *node.State) {
-		expedited, resendRequested, records = state.Ledger.Expedited(), state.Ledger.ResendRequested(), state.Ledger.ListCatalogueRecords()
+		expedited, resendRequested, records = state.Ledger.ExpediteRequested(), state.Ledger.ResendRequested(), state.Ledger.ListCatalogueRecords()
 	})
 	failures := map[manifest.FileID]string{}
 	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {

@@ -14,13 +14,11 @@ import (
 )
 
 // changeResendQueries applies request to the deliveries that the history lacks, whose paths and times
-// only their stations know. It returns one row for each query concerned.
+// only their stations know. It returns one row for each query concerned. The caller holds queryMutex.
 func (s *Service) changeResendQueries(request api.FileRequest) (rows []api.RequestedFile, err error) {
 	if _, err := manifest.ParseFileID(string(request.Pattern)); err == nil || request.Action == api.RequestExpedite {
 		return nil, nil
 	}
-	s.queryMutex.Lock()
-	defer s.queryMutex.Unlock()
 	unrecorded := s.store.ListUnrecorded()
 	for _, station := range unrecorded.ListStations() {
 		if request.Station != "" && station != fleet.ComputeNodeID(request.Station) {

@@ -16,10 +16,12 @@ func newRequestCommand() *cobra.Command {
 		Short: "Ask a station to expedite files or to send them again",
 		Long: `Ask a station, from the base, to expedite files or to send them again. The request
 travels on the relays, and stays open until the file is delivered or it is cancelled.
-Files are selected as in 'courier files'.
+Files are selected as in 'courier files'. 'expedite --standing' also covers the matching
+files that the base has not heard of, until the same selection is cancelled.
 
 Exit codes: 0 success, 1 failure or no match, 2 invalid usage.`,
 		Example: `  courier request expedite -d base 'events/2027-01-05*'
+  courier request expedite -d base --standing events
   courier request resend -d base camera2/frame-0412.jpg
   courier request list -d base`,
 	}
@@ -55,6 +57,8 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 			switch {
 			case err != nil:
 				return err
+			case len(files) == 0 && action == api.RequestExpedite:
+				return fmt.Errorf("the selection matches no %s; --standing also covers the files that the base has not heard of", subject)
 			case len(files) == 0 && action != api.RequestList:
 				return fmt.Errorf("the selection matches no %s", subject)
 			case len(files) == 0 && !isJSON:
@@ -65,6 +69,9 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 	}
 	addNodeDirectoryFlag(command)
 	addFileFilterFlags(command, &request.FileQuery)
+	if action == api.RequestExpedite {
+		command.Flags().BoolVar(&request.IsStanding, "standing", false, "also expedite future matches, until the selection is cancelled")
+	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
 	return command
 }

@@ -165,7 +165,7 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
 	switch hint := hint.(type) {
-	case *Profile, *Request, *Claims:
+	case *Profile, *Request, *StandingPatterns, *Claims:
 		// The archive replays every saved version, oldest first.
 		previous := l.inherited[getHintKey(record)]
 		return own == nil || previous != nil && own == previous.Body &&
@@ -232,6 +232,9 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	}
 	if key.kind == KindRequest {
 		l.indexRequest(removed, added)
+	}
+	if key.kind == KindPatternMatches {
+		l.indexPatternMatches(removed, added)
 	}
 	if key.kind == KindProfile {
 		a.profile, _ = l.GetHint(a.id, KindProfile, Chunk{}).(*Profile)

@@ -33,14 +33,16 @@ const (
 	KindTakeover    Kind = 9
 	KindClearance   Kind = 10
 
-	KindProfile       Kind = 16
-	KindHoldings      Kind = 17
-	KindCatalogue     Kind = 18
-	KindExceptions    Kind = 19
-	KindRequest       Kind = 20
-	KindHealth        Kind = 21
-	KindClaims        Kind = 22
-	KindResendQueries Kind = 28
+	KindProfile          Kind = 16
+	KindHoldings         Kind = 17
+	KindCatalogue        Kind = 18
+	KindExceptions       Kind = 19
+	KindRequest          Kind = 20
+	KindHealth           Kind = 21
+	KindClaims           Kind = 22
+	KindResendQueries    Kind = 28
+	KindStandingPatterns Kind = 30
+	KindPatternMatches   Kind = 31
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -53,14 +55,16 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindTakeover:    readTakeover,
 	KindClearance:   readClearance,
 
-	KindProfile:       readProfile,
-	KindHoldings:      readHoldings,
-	KindCatalogue:     readCatalogue,
-	KindExceptions:    readExceptions,
-	KindRequest:       readRequest,
-	KindHealth:        readHealth,
-	KindClaims:        readClaims,
-	KindResendQueries: readResendQueries,
+	KindProfile:          readProfile,
+	KindHoldings:         readHoldings,
+	KindCatalogue:        readCatalogue,
+	KindExceptions:       readExceptions,
+	KindRequest:          readRequest,
+	KindHealth:           readHealth,
+	KindClaims:           readClaims,
+	KindResendQueries:    readResendQueries,
+	KindStandingPatterns: readStandingPatterns,
+	KindPatternMatches:   readPatternMatches,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

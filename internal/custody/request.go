@@ -40,8 +40,11 @@ func (l *Ledger) GetRequest(station fleet.NodeID) Request {
 	return Request{station, l.requested.Expedite.SelectStation(station), l.requested.Resend.SelectStation(station)}
 }
 
-// Expedited returns the files of all stations that the base has asked to expedite.
-func (l *Ledger) Expedited() IDSet { return l.requested.Expedite }
+// ExpediteRequested returns the files of all stations that the base has asked to expedite by ID.
+func (l *Ledger) ExpediteRequested() IDSet { return l.requested.Expedite }
+
+// Expedited returns those files and the ones that match a standing pattern.
+func (l *Ledger) Expedited() IDSet { return l.expedited }
 
 // ResendRequested returns the files of all stations that the base has asked to send again.
 func (l *Ledger) ResendRequested() IDSet { return l.requested.Resend }
@@ -57,4 +60,5 @@ func (l *Ledger) indexRequest(removed, added *Record) {
 		request := added.Body.(*Request)
 		all.Expedite, all.Resend = all.Expedite.Union(request.Expedite), all.Resend.Union(request.Resend)
 	}
+	l.expedited = all.Expedite.Union(l.patternMatches)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"courier/internal/custody"
-	"courier/internal/custody/catalogue"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
@@ -63,13 +62,8 @@ func (s *Service) resolveQueries(ctx context.Context) (selected custody.IDSet) {
 }
 
 func (s *Service) findMatches(ctx context.Context, query custody.ResendQuery) (ids []manifest.FileID, err error) {
-	key, err := s.Identity.GetOpeningKey()
+	filter, err := s.openFilter(query.SealedToStation)
 	if err != nil {
-		return nil, err
-	}
-	selector, openErr := catalogue.OpenSelector(query.SealedToStation, key)
-	filter, parseErr := selector.ParseFilter()
-	if err := errors.Join(openErr, parseErr); err != nil {
 		return nil, err
 	}
 	err = s.store.ListFiles(ctx, filter, func(file *store.File) error {

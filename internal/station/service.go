@@ -90,6 +90,7 @@ func (s *Service) Run(ctx context.Context) {
 	for _, watcher := range s.watchers {
 		group.Go(func() { watcher.Run(ctx) })
 	}
+	group.Go(func() { s.matchStandingPatterns(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.resendRequestedFiles(ctx) }) })
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)
