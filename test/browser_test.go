@@ -83,6 +83,22 @@ func TestPagesFollowADeliveryInChromium(t *testing.T) {
 	runInBrowser(tab, chromedp.Navigate(station.GetStatus().StatusURL))
 	checkContains(t, tab.waitForText("Files at risk"), markupName, "0/16")
 	tab.checkLayout("station")
+	runInBrowser(tab, chromedp.Evaluate[bool](`getSelection().selectAllChildren(document.querySelector("h1")), true`))
+	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "notes.txt"), 1000))
+	tab.waitForText("notes.txt")
+	if selection := runInBrowser(tab, chromedp.Evaluate[string]("getSelection().toString()")); selection != station.Name {
+		t.Errorf("selection after an update = %q, expected %q", selection, station.Name)
+	}
+
+	runInBrowser(tab, chromedp.Navigate(station.GetStatus().StatusURL+"files"))
+	checkContains(t, tab.waitForText("Files by day"), "2 files")
+	tab.checkLayout("days")
+	runInBrowser(tab, chromedp.SendKeys("input[name=q]", "onerror\r"))
+	runInBrowser(tab, chromedp.WaitVisible("#files"))
+	if text := tab.waitForText("at the station for a relay"); !strings.Contains(text, markupName) || strings.Contains(text, "notes.txt") {
+		t.Errorf("the search shows %q, expected only %q", text, markupName)
+	}
+	tab.checkLayout("search")
 
 	runInBrowser(tab, chromedp.Navigate(relay.GetStatus().StatusURL+"drive"))
 	tab.waitForText("Not connected")
@@ -98,7 +114,7 @@ func TestPagesFollowADeliveryInChromium(t *testing.T) {
 	}
 
 	runInBrowser(tab, chromedp.Navigate(relay.Start().GetStatus().StatusURL))
-	tab.waitForText("16 pieces")
+	tab.waitForText("17 pieces")
 	tab.checkLayout("relay")
 
 	runInBrowser(tab, chromedp.Navigate(base.GetStatus().StatusURL))

@@ -76,6 +76,22 @@ func BenchmarkHistory(b *testing.B) {
 		}
 		b.ReportMetric(residentKiB/1024, "rss-MiB")
 	})
+	for _, page := range []struct{ name, parameters, expectedText string }{
+		{"days", "", "10,000 files"},
+		{"first-day", "day=2027-01-01", ".2027.001"},
+		{"rare-text", "q=S042..H00.D.2027.005", "H00.D/XX.S042..H00.D.2027.005"},
+		{"common-text", "q=XX", `rel="next"`},
+		{"no-match", "q=absent", "No file matches"},
+		{"weak-glob", "q=*S*X.D", "No file matches"},
+	} {
+		b.Run("page-"+page.name, func(b *testing.B) {
+			for b.Loop() {
+				if body := fetchPage(b, base, "files?"+page.parameters); !strings.Contains(body, page.expectedText) {
+					b.Fatalf("the page for %q lacks %q", page.parameters, page.expectedText)
+				}
+			}
+		})
+	}
 	for _, query := range []struct {
 		name              string
 		arguments         []string

@@ -10,7 +10,7 @@ import (
 
 func TestMain(m *testing.M) { clitest.Main(m) }
 
-func requireSuccess(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

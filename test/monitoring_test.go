@@ -19,7 +19,7 @@ import (
 	"courier/internal/config"
 )
 
-func fetchPage(t *testing.T, node *clitest.Node, path string) string {
+func fetchPage(t testing.TB, node *clitest.Node, path string) string {
 	t.Helper()
 	response, err := http.Get(node.GetStatus().StatusURL + path)
 	requireSuccess(t, err)

@@ -116,6 +116,10 @@ type FileQuery struct {
 	ReasonCode Reason `json:"reason_code,omitempty"`
 	// IsStalled selects the files that have [File.StalledSince].
 	IsStalled bool `json:"stalled,omitempty"`
+	// OmitsHistory leaves out the files that the node has recorded as delivered or expired.
+	OmitsHistory bool `json:"omits_history,omitempty"`
+	// IsNewestFirst reverses the order, which is otherwise the history and then the undelivered files.
+	IsNewestFirst bool `json:"newest_first,omitempty"`
 	// Since (inclusive) and Until (exclusive) bound the acceptance time.
 	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until,omitzero"`

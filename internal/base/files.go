@@ -2,6 +2,7 @@ package base
 
 import (
 	"context"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/format/manifest"
@@ -20,38 +21,43 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
 }
 
-// listFiles lists the delivered files, then those that are staged or in a station's catalogue.
-// A file that is delivered meanwhile occurs once.
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsDelivered bool, emit func(api.File) error) error {
-	undelivered := s.collectUndelivered(filter)
-	isEmitted := make(map[manifest.FileID]bool, len(undelivered))
-	for _, file := range undelivered {
-		isEmitted[file.ID] = false
+// ListDayTotals implements [role.Service].
+func (s *Service) ListDayTotals() []history.DayTotal { return s.store.History().ListDayTotals() }
+
+// listFiles lists the delivered files and those that are staged or in a station's catalogue. A file
+// that is delivered meanwhile occurs once.
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+	undelivered, baseFreeBytes := s.collectUndelivered(filter), s.GetBaseFreeBytes()
+	if filter.IsNewestFirst {
+		slices.Reverse(undelivered)
 	}
-	if needsDelivered {
-		err := s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
-			if _, wasUndelivered := isEmitted[entry.ID]; wasUndelivered {
-				isEmitted[entry.ID] = true
+	listUndelivered := func() error {
+		for _, file := range undelivered {
+			if err := emit(s.describeUndelivered(file, baseFreeBytes)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if !needsHistory {
+		return listUndelivered()
+	}
+	isUndelivered := make(map[manifest.FileID]bool, len(undelivered))
+	for _, file := range undelivered {
+		isUndelivered[file.ID] = true
+	}
+	listUnrecorded := func() error {
+		return s.listUnrecorded(filter, func(id manifest.FileID) bool { return isUndelivered[id] }, emit)
+	}
+	listHistory := func() error {
+		return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
+			if isUndelivered[entry.ID] {
+				return nil
 			}
 			return emit(s.describeDelivery(entry))
 		})
-		if err == nil {
-			err = s.listUnrecorded(filter, func(id manifest.FileID) bool { _, isListed := isEmitted[id]; return isListed }, emit)
-		}
-		if err != nil {
-			return err
-		}
 	}
-	baseFreeBytes := s.GetBaseFreeBytes()
-	for _, file := range undelivered {
-		if isEmitted[file.ID] {
-			continue
-		}
-		if err := emit(s.describeUndelivered(file, baseFreeBytes)); err != nil {
-			return err
-		}
-	}
-	return nil
+	return role.ListInOrder(filter, listUnrecorded, listHistory, listUndelivered)
 }
 
 func (s *Service) describeDelivery(entry *history.Entry) api.File {

@@ -21,23 +21,28 @@ const tableBlockRows = 1000
 
 func newFilesCommand() *cobra.Command {
 	var (
-		query  api.FileQuery
-		isJSON bool
+		query           api.FileQuery
+		isJSON, isByDay bool
 	)
 	command := &cobra.Command{
 		Use:   "files [flags] [PATTERN]",
-		Short: "List files with their state and last known holders",
+		Short: "List files with their state, holders and expected arrival",
 		Long: `List the files that the node knows. PATTERN is a file ID, a path, a directory or a
 glob (*, ?, **); without a slash it matches a name at any depth. PIECES is the number
 of distinct pieces known to have left the station, out of those that rebuild the file.
-A relay knows no paths. Times are UTC.
+An undelivered file has the reason why it waits, and at the base an expected arrival
+with an 80% interval. A relay knows no paths. Times are UTC.
 
 Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 		Example: `  courier files -d base '*.2027.005'
+  courier files -d base --by-day
   courier files -d base --since 2027-01-05 --until 2027-01-06 --json`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			query.Pattern = getPatternArgument(arguments)
+			if isByDay {
+				return printDays(command, client, query, isJSON)
+			}
 			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 			if isJSON {
 				err := client.ListFiles(command.Context(), query, func(file api.File) error { return printJSON(output, file) })
@@ -55,7 +60,8 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 	addFileQueryFlags(command, &query)
 	command.Flags().StringVar((*string)(&query.ReasonCode), "reason", "", "only files that wait for this `REASON`, a code that 'courier status' prints")
 	command.Flags().BoolVar(&query.IsStalled, "stalled", false, "only files without progress despite contacts; needs the base")
-	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
+	command.Flags().BoolVar(&isByDay, "by-day", false, "count the files of each day instead of listing them")
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file or day")
 	return command
 }
 
@@ -131,4 +137,26 @@ func formatFileRow(file api.File, now time.Time) string {
 		row += "  (" + strings.Join(details, "; ") + ")"
 	}
 	return row
+}
+
+func printDays(command *cobra.Command, client *api.Client, query api.FileQuery, isJSON bool) error {
+	days, err := api.DaysEndpoint.Call(command.Context(), client, query)
+	if err != nil {
+		return err
+	}
+	if isJSON {
+		for _, day := range days {
+			if err := printJSON(command.OutOrStdout(), day); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	table := newTableWriter(command.OutOrStdout())
+	fmt.Fprintln(table, "DAY\tDELIVERED\tPENDING\tPROBLEMS")
+	for _, day := range days {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", cmp.Or(day.Date, "unknown"),
+			formatFileTotal(day.DeliveredFiles, day.DeliveredBytes), formatFileTotal(day.PendingFiles, day.PendingBytes), day.ProblemFiles)
+	}
+	return table.Flush()
 }

@@ -83,6 +83,7 @@ func Run(ctx context.Context, options Options) (err error) {
 func (d *daemon) runServices(ctx context.Context) error {
 	server := api.NewServer(d)
 	d.RegisterEndpoints(server)
+	api.DaysEndpoint.Handle(server, d.ListDays)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })

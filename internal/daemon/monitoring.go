@@ -11,6 +11,7 @@ import (
 	"courier/internal/monitor"
 	"courier/internal/monitor/hook"
 	"courier/internal/monitor/statuspage"
+	"courier/internal/role"
 )
 
 const (
@@ -94,4 +95,8 @@ func (d *daemon) GetStatus(context.Context) (api.Status, error) { return d.monit
 
 func (d *daemon) ListVisits(_ context.Context, emit func(api.Visit) error) error {
 	return d.monitor.ListVisits(emit)
+}
+
+func (d *daemon) ListDays(ctx context.Context, query api.FileQuery) ([]api.Day, error) {
+	return role.ListDays(ctx, d.Service, query)
 }

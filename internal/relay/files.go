@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/format/manifest"
@@ -30,6 +31,9 @@ func (s *Service) listFiles(_ context.Context, filter history.Filter, _ bool, em
 			}
 		}
 	})
+	if filter.IsNewestFirst {
+		slices.Reverse(files)
+	}
 	for _, held := range files {
 		file := api.File{
 			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: api.StateAccepted,

@@ -13,9 +13,9 @@ import (
 	"courier/internal/storage/history"
 )
 
-// FileLister calls emit for each file that matches filter. It may omit the delivered files
-// unless needsDelivered is true.
-type FileLister func(ctx context.Context, filter history.Filter, needsDelivered bool, emit func(api.File) error) error
+// FileLister calls emit for each file that matches filter. It omits the files in the
+// history unless needsHistory is true.
+type FileLister func(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error
 
 // QueryFiles implements [Service.ListFiles] with the role's listFiles.
 func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles FileLister, emit func(api.File) error) error {
@@ -30,8 +30,7 @@ func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles Fi
 		return fmt.Errorf("%w: reason %q is not one of %v", api.ErrInvalidRequest, query.ReasonCode, slices.Sorted(maps.Keys(api.ReasonMessages)))
 	}
 	_, isStationKnown := c.Node.Keyring.GetCertificate(filter.Station)
-	needsDelivered := query.MatchesState(&api.File{State: api.StateDelivered})
-	err = listFiles(ctx, filter, needsDelivered, func(file api.File) error {
+	err = listFiles(ctx, filter, c.needsHistory(query), func(file api.File) error {
 		isStationKnown = true
 		if file.CompleteReason(); !query.MatchesState(&file) {
 			return nil
@@ -45,13 +44,35 @@ func (c *Core) QueryFiles(ctx context.Context, query api.FileQuery, listFiles Fi
 	return err
 }
 
+// ListInOrder calls each of lists, in reverse if filter.IsNewestFirst, and stops at the first error.
+func ListInOrder(filter history.Filter, lists ...func() error) error {
+	if filter.IsNewestFirst {
+		slices.Reverse(lists)
+	}
+	for _, list := range lists {
+		if err := list(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// needsHistory reports whether query can match an entry of the history. Only a station records expiries there.
+func (c *Core) needsHistory(query api.FileQuery) bool {
+	matchesExpired := c.Identity.Role == fleet.RoleStation && query.MatchesState(&api.File{State: api.StateExpired, ReasonCode: api.ReasonExpired})
+	return !query.OmitsHistory && (matchesExpired || query.MatchesState(&api.File{State: api.StateDelivered}))
+}
+
+// ListDayTotals implements [Service] for a role without a history.
+func (c *Core) ListDayTotals() []history.DayTotal { return nil }
+
 // ParseFileQuery converts the fields of query that [api.FileQuery.MatchesState] does not test.
 func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 	pattern, err := history.ParsePattern(string(query.Pattern))
 	if err != nil {
 		return history.Filter{}, api.MarkError(err, api.ErrInvalidRequest)
 	}
-	filter := history.Filter{Pattern: pattern, Since: query.Since, Until: query.Until}
+	filter := history.Filter{Pattern: pattern, Since: query.Since, Until: query.Until, IsNewestFirst: query.IsNewestFirst}
 	if query.Station != "" {
 		filter.Station = fleet.ComputeNodeID(query.Station)
 	}

@@ -16,6 +16,7 @@ import (
 	"courier/internal/identity"
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -39,6 +40,8 @@ type Service interface {
 	AddStatus(status *api.Status)
 	// ScanPendingFiles calls visit, under the node's mutex, with the diagnosis of each pending file.
 	ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
+	// ListDayTotals sums the history by day, without I/O.
+	ListDayTotals() []history.DayTotal
 	// CheckDelivered reports whether [api.ConditionDelivered] holds. changed is closed when the
 	// result may have changed.
 	CheckDelivered() (isMet bool, changed <-chan struct{})

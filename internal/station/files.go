@@ -2,10 +2,12 @@ package station
 
 import (
 	"context"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/role"
 	"courier/internal/station/store"
 	"courier/internal/storage/history"
 )
@@ -22,11 +24,34 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
 }
 
-func (s *Service) listFiles(ctx context.Context, filter history.Filter, _ bool, emit func(api.File) error) error {
-	err := s.store.ListFiles(ctx, filter, func(file *store.File) error { return emit(s.describeFile(file)) })
-	if err == nil {
-		err = s.listRefusedFiles(filter, emit)
+// ListDayTotals implements [role.Service].
+func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTotals() }
+
+func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+	pending := s.store.ListPending(filter)
+	if filter.IsNewestFirst {
+		slices.Reverse(pending)
 	}
+	listSettled := func() error {
+		if !needsHistory {
+			return nil
+		}
+		return s.store.ListSettled(ctx, filter, pending, func(file *store.File) error { return emit(s.describeFile(file)) })
+	}
+	listPending := func() error {
+		for _, file := range pending {
+			if err := emit(s.describeFile(file)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return role.ListInOrder(filter, listSettled, listPending, func() error { return s.listUnstoredFiles(filter, emit) })
+}
+
+// listUnstoredFiles lists the files that the station knows of and its store has no record of.
+func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) error) error {
+	err := s.listRefusedFiles(filter, emit)
 	for _, id := range s.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
 			err = emit(api.File{ID: id.String(), State: api.StateSourceLost, Station: s.Identity.Name,

@@ -1,10 +1,10 @@
 package statuspage
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"slices"
 	"time"
 
@@ -26,8 +26,8 @@ type dashboard struct {
 	Timelines map[string]map[string]string
 }
 
-func (h *handler) renderDashboard(ctx context.Context, output io.Writer, status api.Status) error {
-	page := dashboard{Status: status}
+func (h *handler) renderDashboard(request *http.Request, output io.Writer, status api.Status) error {
+	ctx, page := request.Context(), dashboard{Status: status}
 	for _, member := range status.Fleet {
 		if member.Role == "relay" {
 			page.RelayCount++

@@ -23,6 +23,7 @@ import (
 type Source interface {
 	GetStatus(ctx context.Context) (api.Status, error)
 	ListFiles(ctx context.Context, query api.FileQuery, visit func(api.File) error) error
+	ListDays(ctx context.Context, query api.FileQuery) ([]api.Day, error)
 	ListVisits(ctx context.Context, visit func(api.Visit) error) error
 }
 
@@ -39,22 +40,24 @@ type handler struct {
 	files     fileSummaryCache
 }
 
-// NewHandler returns the handler of "/", "/drive", "/status.json" and "/metrics".
+// NewHandler returns the handler of "/", "/files", "/drive", "/status.json" and "/metrics".
 func NewHandler(source Source) http.Handler {
 	functions := template.FuncMap{
-		"formatBytes": display.FormatBytes,
-		"formatCount": display.FormatCount,
-		"formatAge":   display.FormatAge,
-		"formatDays":  display.FormatDays,
-		"formatTime":  func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
+		"formatBytes":  display.FormatBytes,
+		"formatCount":  display.FormatCount,
+		"formatAge":    display.FormatAge,
+		"formatDays":   display.FormatDays,
+		"formatMinute": func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
+		"formatTime":   func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	}
 	h := &handler{source: source, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", h.serveStatus("text/html; charset=utf-8", h.renderDashboard))
-	mux.Handle("GET /drive", h.serveStatus("text/html; charset=utf-8", func(_ context.Context, output io.Writer, status api.Status) error {
+	mux.Handle("GET /files", h.serveStatus("text/html; charset=utf-8", h.renderSearch))
+	mux.Handle("GET /drive", h.serveStatus("text/html; charset=utf-8", func(_ *http.Request, output io.Writer, status api.Status) error {
 		return h.templates.ExecuteTemplate(output, "drive.html", status)
 	}))
-	mux.Handle("GET /status.json", h.serveStatus("application/json", func(_ context.Context, output io.Writer, status api.Status) error {
+	mux.Handle("GET /status.json", h.serveStatus("application/json", func(_ *http.Request, output io.Writer, status api.Status) error {
 		return json.NewEncoder(output).Encode(status)
 	}))
 	mux.Handle("GET /metrics", metrics.NewHandler(source.GetStatus))
@@ -63,12 +66,12 @@ func NewHandler(source Source) http.Handler {
 }
 
 // serveStatus renders into a buffer, so that a failure never produces half a page.
-func (h *handler) serveStatus(contentType string, render func(context.Context, io.Writer, api.Status) error) http.HandlerFunc {
+func (h *handler) serveStatus(contentType string, render func(*http.Request, io.Writer, api.Status) error) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
 		var body bytes.Buffer
 		status, err := h.source.GetStatus(request.Context())
 		if err == nil {
-			err = render(request.Context(), &body, status)
+			err = render(request, &body, status)
 		}
 		if err != nil {
 			http.Error(response, err.Error(), http.StatusInternalServerError)
@@ -89,7 +92,7 @@ func protectHandler(next http.Handler) http.HandlerFunc {
 			http.Error(response, "on loopback, the Host header must be localhost or an IP address", http.StatusMisdirectedRequest)
 			return
 		}
-		response.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'none'")
+		response.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'")
 		response.Header().Set("X-Content-Type-Options", "nosniff")
 		response.Header().Set("Cache-Control", "no-store")
 		next.ServeHTTP(response, request)
