@@ -53,7 +53,7 @@ func (s *Service) addOutlook(file *api.File, pending undeliveredFile) {
 	if !slices.Contains([]api.Reason{api.ReasonAtStation, api.ReasonInTransit, api.ReasonHoldersMissing}, file.ReasonCode) {
 		return
 	}
-	subject := arrival.File{AcceptedAt: pending.AcceptedAt, Priority: pending.Priority}
+	subject := arrival.File{Station: pending.ID.Station, AcceptedAt: pending.AcceptedAt, Priority: pending.Priority}
 	if estimate, isKnown := latest.recent.arrivals.EstimateArrival(fleet.ConvertTime(s.Clock.Now()), subject); isKnown {
 		file.Arrival = &api.Arrival{EarliestAt: estimate.Earliest.UTC(), ExpectedAt: estimate.Median.UTC(), LatestAt: estimate.Latest.UTC()}
 	}
@@ -127,7 +127,7 @@ func (s *Service) listPendingFiles() (files []progress.File, samples []arrival.F
 	s.ScanPendingFiles(func(file diagnosis.File, result diagnosis.Result) {
 		level := result.BasePieceCount + min(result.DistinctPieceCount, int(file.K))
 		files = append(files, progress.File{ID: file.ID, Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
-		samples = append(samples, arrival.File{AcceptedAt: file.AcceptedAt, Priority: file.Priority})
+		samples = append(samples, arrival.File{Station: file.ID.Station, AcceptedAt: file.AcceptedAt, Priority: file.Priority})
 	})
 	return files, samples
 }

@@ -38,7 +38,7 @@ func (o *outcomes) addRun(t *testing.T, preset string, seed uint32) {
 	observeBase := func(view simulator.BaseView) {
 		files := make([]arrival.File, len(view.Files))
 		for index, file := range view.Files {
-			files[index] = arrival.File{AcceptedAt: file.AcceptedAt, DeliveredAt: file.DeliveredAt, Priority: file.Priority}
+			files[index] = arrival.File{Station: file.ID.Station, AcceptedAt: file.AcceptedAt, DeliveredAt: file.DeliveredAt, Priority: file.Priority}
 		}
 		model := arrival.FitModel(view.Now, files)
 		for index, file := range view.Files {
@@ -80,7 +80,7 @@ func TestIntervalCoverage(t *testing.T) {
 			}
 			estimateCount := len(o.widthHours)
 			if estimateCount <= o.unknownCount {
-				t.Fatalf("%d pending files had an estimate and %d had none, expected most to have one", estimateCount, o.unknownCount)
+				t.Fatalf("%s: %d pending files had an estimate and %d had none, expected most to have one", preset, estimateCount, o.unknownCount)
 			}
 			computePercent := func(count int) float64 { return 100 * float64(count) / float64(estimateCount) }
 			slices.Sort(o.widthHours)

@@ -49,8 +49,8 @@ func fitCurve(samples []sample) (curve survivalCurve) {
 	return curve
 }
 
-func (c survivalCurve) estimateArrival(now, acceptedAt fleet.Time) (Estimate, bool) {
-	age := now - acceptedAt
+func (c survivalCurve) estimateArrival(now, waitingSince fleet.Time) (Estimate, bool) {
+	age := now - waitingSince
 	first := sort.Search(len(c), func(index int) bool { return c[index].latency > age })
 	if first == len(c) || c[first].batchCount < minBatchCount {
 		return Estimate{}, false
@@ -62,7 +62,7 @@ func (c survivalCurve) estimateArrival(now, acceptedAt fleet.Time) (Estimate, bo
 	findQuantile := func(probability float64) fleet.Time {
 		target := survivalAtAge * (1 - probability)
 		if index := sort.Search(len(c), func(index int) bool { return c[index].survival <= target }); index < len(c) {
-			return acceptedAt + c[index].latency
+			return waitingSince + c[index].latency
 		}
 		// Files are pending beyond the longest latency. They are assumed to arrive at the mean rate so far.
 		last := c[len(c)-1]

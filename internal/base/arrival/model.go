@@ -23,10 +23,16 @@ const (
 	minBatchCount = 5
 	// minTailProbability keeps an interval finite when a few large batches dominate.
 	minTailProbability = 0.01
+
+	// An outage is a time without deliveries, while files wait, that exceeds both minOutageSeconds and
+	// outageGapFactor times the 90th percentile of the gaps between batches.
+	minOutageSeconds = 3 * 24 * 3600
+	outageGapFactor  = 4
 )
 
 // File is a delivered or a pending file.
 type File struct {
+	Station    fleet.NodeID
 	AcceptedAt fleet.Time
 	// DeliveredAt is 0 while the file is pending.
 	DeliveredAt fleet.Time
@@ -38,6 +44,12 @@ type Estimate struct{ Earliest, Median, Latest fleet.Time }
 
 // Model is immutable. The zero value gives no estimate.
 type Model struct {
+	byStation map[fleet.NodeID]stationModel
+}
+
+type stationModel struct {
+	// start is the end of the last outage, or 0. Ages and latencies count from it at the earliest.
+	start      fleet.Time
 	all        survivalCurve
 	byPriority map[manifest.Priority]survivalCurve
 }
@@ -45,27 +57,74 @@ type Model struct {
 // FitModel returns the model of the files that were accepted within [Window] before now. files must
 // include the pending ones: without them, only the fast files would count.
 func FitModel(now fleet.Time, files []File) Model {
-	var all []sample
+	filesByStation := map[fleet.NodeID][]File{}
 	for _, file := range files {
 		if now.UTC().Sub(file.AcceptedAt.UTC()) <= Window {
-			all = append(all, sample{file, cmp.Or(file.DeliveredAt, now) - file.AcceptedAt})
+			filesByStation[file.Station] = append(filesByStation[file.Station], file)
+		}
+	}
+	model := Model{byStation: map[fleet.NodeID]stationModel{}}
+	for station, stationFiles := range filesByStation {
+		model.byStation[station] = fitStation(now, stationFiles)
+	}
+	return model
+}
+
+func fitStation(now fleet.Time, files []File) stationModel {
+	start := findOutageEnd(files)
+	var all []sample
+	for _, file := range files {
+		if end := cmp.Or(file.DeliveredAt, now); end >= start {
+			all = append(all, sample{file, end - max(file.AcceptedAt, start)})
 		}
 	}
 	// At equal durations a pending file, whose DeliveredAt is 0, has outlasted a delivered one.
 	slices.SortFunc(all, func(a, b sample) int {
 		return cmp.Or(cmp.Compare(a.seconds, b.seconds), cmp.Compare(b.DeliveredAt, a.DeliveredAt))
 	})
-	model := Model{all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}}
+	model := stationModel{start: start, all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}}
 	for _, priority := range []manifest.Priority{manifest.PriorityUrgent, manifest.PriorityNormal, manifest.PriorityBulk} {
 		model.byPriority[priority] = fitCurve(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Priority != priority }))
 	}
 	return model
 }
 
+// findOutageEnd returns the start of the first batch after the last outage, or 0 if there was none. The latencies
+// that include an outage would make every later estimate far too late.
+func findOutageEnd(files []File) fleet.Time {
+	var batches, gaps []fleet.Time
+	for _, file := range files {
+		if file.DeliveredAt != 0 {
+			batches = append(batches, file.DeliveredAt/batchSeconds*batchSeconds)
+		}
+	}
+	slices.Sort(batches)
+	batches = slices.Compact(batches)
+	for index := 1; index < len(batches); index++ {
+		gaps = append(gaps, batches[index]-batches[index-1])
+	}
+	if len(gaps) == 0 {
+		return 0
+	}
+	slices.Sort(gaps)
+	minSeconds := max(minOutageSeconds, outageGapFactor*gaps[(len(gaps)-1)*9/10])
+	for index, end := range slices.Backward(batches) {
+		hasWaited := func(file File) bool {
+			return file.AcceptedAt < end-minSeconds && (file.DeliveredAt == 0 || file.DeliveredAt >= end)
+		}
+		if (index == 0 || batches[index-1] < end-minSeconds) && slices.ContainsFunc(files, hasWaited) {
+			return end
+		}
+	}
+	return 0
+}
+
 // EstimateArrival returns false if too few recent files took longer than the pending file's age.
 func (m Model) EstimateArrival(now fleet.Time, file File) (Estimate, bool) {
-	if estimate, isKnown := m.byPriority[file.Priority].estimateArrival(now, file.AcceptedAt); isKnown {
+	station := m.byStation[file.Station]
+	waitingSince := max(file.AcceptedAt, station.start)
+	if estimate, isKnown := station.byPriority[file.Priority].estimateArrival(now, waitingSince); isKnown {
 		return estimate, true
 	}
-	return m.all.estimateArrival(now, file.AcceptedAt)
+	return station.all.estimateArrival(now, waitingSince)
 }
