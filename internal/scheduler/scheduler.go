@@ -130,7 +130,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		if added != nil {
 			s.removeSettled()
 		}
-	case *custody.Mark, *custody.Request:
+	case *custody.Mark, *custody.Request, *custody.PatternMatches:
 		s.directiveCount++
 		s.discardPlans()
 		s.invalidateRoutes()
