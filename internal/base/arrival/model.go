@@ -23,11 +23,6 @@ const (
 	minBatchCount = 5
 	// minTailProbability keeps an interval finite when a few large batches dominate.
 	minTailProbability = 0.01
-
-	// An outage is a time without deliveries, while files wait, that exceeds both minOutageSeconds and
-	// outageGapFactor times the 90th percentile of the gaps between batches.
-	minOutageSeconds = 3 * 24 * 3600
-	outageGapFactor  = 4
 )
 
 // File is a delivered or a pending file.
@@ -87,36 +82,6 @@ func fitStation(now fleet.Time, files []File) stationModel {
 		model.byPriority[priority] = fitCurve(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Priority != priority }))
 	}
 	return model
-}
-
-// findOutageEnd returns the start of the first batch after the last outage, or 0 if there was none. The latencies
-// that include an outage would make every later estimate far too late.
-func findOutageEnd(files []File) fleet.Time {
-	var batches, gaps []fleet.Time
-	for _, file := range files {
-		if file.DeliveredAt != 0 {
-			batches = append(batches, file.DeliveredAt/batchSeconds*batchSeconds)
-		}
-	}
-	slices.Sort(batches)
-	batches = slices.Compact(batches)
-	for index := 1; index < len(batches); index++ {
-		gaps = append(gaps, batches[index]-batches[index-1])
-	}
-	if len(gaps) == 0 {
-		return 0
-	}
-	slices.Sort(gaps)
-	minSeconds := max(minOutageSeconds, outageGapFactor*gaps[(len(gaps)-1)*9/10])
-	for index, end := range slices.Backward(batches) {
-		hasWaited := func(file File) bool {
-			return file.AcceptedAt < end-minSeconds && (file.DeliveredAt == 0 || file.DeliveredAt >= end)
-		}
-		if (index == 0 || batches[index-1] < end-minSeconds) && slices.ContainsFunc(files, hasWaited) {
-			return end
-		}
-	}
-	return 0
 }
 
 // EstimateArrival returns false if too few recent files took longer than the pending file's age.
