@@ -24,9 +24,9 @@ type Direction struct {
 	settled                custody.IDSet
 	holdersByChunk         map[custody.Chunk][]*custody.Record
 	isMissingByRelay       map[fleet.NodeID]bool
-	// stationFiles and stationBacklog are set if the sender is a station.
-	stationFiles   iter.Seq[manifest.FileID]
-	stationBacklog custody.Backlog
+	// stationFiles and stationBytes describe the pending files if the sender is a station.
+	stationFiles iter.Seq[manifest.FileID]
+	stationBytes int64
 }
 
 // CaptureDirection takes time proportional to the chunks, not to the files. freeBytes is the free
@@ -44,8 +44,10 @@ func CaptureDirection(s *scheduler.Scheduler, sender, receiver fleet.NodeID, fre
 	for id := range ledger.Profiles() {
 		d.isMissingByRelay[id] = id != d.base && s.IsMissing(id)
 	}
-	if health := ledger.GetHealth(sender); health != nil && health.Backlog != nil {
-		d.stationFiles, d.stationBacklog = ledger.IterateMentionedFiles(sender), *health.Backlog
+	if health, profile := ledger.GetHealth(sender), ledger.GetProfile(sender); health != nil && health.Backlog != nil && profile != nil {
+		d.stationFiles = ledger.IterateMentionedFiles(sender)
+		// PendingBytes ignores compression, and UsedBytes includes the spool's parity.
+		d.stationBytes = min(health.Backlog.PendingBytes, profile.Usage.UsedBytes)
 	}
 	return d
 }
@@ -149,7 +151,7 @@ func (d *Direction) measureRelayRemainder() (left remainder) {
 }
 
 func (d *Direction) measureStationRemainder() (left remainder) {
-	remainingBytes := d.stationBacklog.PendingBytes
+	remainingBytes := d.stationBytes
 	for id := range custody.NewIDSet(slices.Collect(d.stationFiles)...).All() {
 		file := d.findCustody(id)
 		k, sizeBytes := max(file.outline.K, 1), int64(file.outline.SizeBytes())
