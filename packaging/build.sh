@@ -34,6 +34,7 @@ stage_shared_files() {
 	# The low number lets every other file override it.
 	install -D -m 0644 packaging/sysctl.conf "$package_root/usr/lib/sysctl.d/00-courier.conf"
 	install -D packaging/uplink/rclone-hook.sh "$package_root/usr/share/courier/rclone-hook.sh"
+	install -D packaging/upgrade-hook.sh "$package_root/usr/share/courier/upgrade-hook.sh"
 	install -D packaging/mount-node-disk "$package_root/usr/lib/courier/mount-node-disk"
 	install -D -m 0644 packaging/NetworkManager.conf "$package_root/usr/lib/NetworkManager/conf.d/00-courier.conf"
 	install -D -m 0644 packaging/udev.rules "$package_root/lib/udev/rules.d/90-courier.rules"

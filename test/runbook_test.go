@@ -41,6 +41,7 @@ func TestRunbook(t *testing.T) {
 		"Replaced base computer": checkReplacedBase,
 		"Lost node key":          checkLostNodeKey,
 		"Lost fleet directory":   checkLostFleetDirectory,
+		"Fleet upgrade":          checkFleetUpgrade,
 		"Long blackout":          checkLongBlackout,
 	}
 	headings := findSubmatches(`(?m)^## (.+)$`, readText(t, runbookPath))

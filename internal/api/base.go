@@ -49,4 +49,7 @@ var (
 )
 
 // BaseEndpointNames lists the endpoints that a station and a relay refuse with [ErrWrongRole].
-var BaseEndpointNames = []string{ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name}
+var BaseEndpointNames = []string{
+	ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name,
+	PreparePushEndpoint.Name, PushPieceEndpoint.Name,
+}

@@ -31,6 +31,8 @@ type Member struct {
 	DamagedPieces    int      `json:"damaged_pieces"`
 	ClockSkewSeconds int64    `json:"clock_skew_s"`
 	WarningCodes     []string `json:"warning_codes,omitempty"`
+	// Applied is what the member has done with its pushes.
+	Applied PushOutcome `json:"applied,omitzero"`
 	// Backlog is set for a station.
 	Backlog *Backlog `json:"backlog,omitempty"`
 }

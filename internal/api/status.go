@@ -44,6 +44,9 @@ type Status struct {
 	Totals   Traffic   `json:"totals"`
 	Warnings []Warning `json:"warnings"`
 	Watches  []Watch   `json:"watches,omitempty"`
+	// Applied is what this node has done with its pushes, and Pushes are those of the fleet that are pending.
+	Applied PushOutcome `json:"applied,omitzero"`
+	Pushes  []Push      `json:"pushes,omitempty"`
 	// Fleet lists the other known nodes: the base, stations, then relays, each by name.
 	Fleet []Member `json:"fleet"`
 }

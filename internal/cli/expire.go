@@ -23,7 +23,8 @@ relay deletes its pieces when the expiry reaches it. A file whose pieces reach t
 first is still delivered. The original source is not touched.
 
 Run it at the files' station. If that is destroyed or revoked, run it at another node
-with --fleet, which signs the expiry with the fleet key.
+with --fleet, which signs the expiry with the fleet key. The ID of a push always needs
+--fleet.
 
 A PATTERN, as in 'courier files', only lists its matches unless --yes is given.
 
@@ -32,6 +33,13 @@ Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missin
   courier expire -d station --yes 'camera2/2026-12-*'`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
+			if slices.ContainsFunc(arguments, isPushID) {
+				expired, err := expirePushes(command, client, arguments)
+				if err != nil {
+					return err
+				}
+				return printFileStates(command, expired, isJSON)
+			}
 			ids, matches, err := selectUndeliveredFiles(command.Context(), client, arguments)
 			if err != nil {
 				return err

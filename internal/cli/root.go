@@ -47,6 +47,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newConfirmCommand(),
 	)
 	addCommandGroup(root, "Manage the fleet:",
+		newPushCommand(),
 		newRelayCommand(),
 		newRevokeCommand(),
 		newDiskCommand(),

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -45,18 +46,20 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
   courier run -d truck-1 --no-discovery --peer 10.0.0.2:7420 --peer 10.1.0.2:7420`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, settings, err := loadConfig(command)
-			if err != nil {
+			logger := new(atomic.Pointer[slog.Logger])
+			options := daemon.Options{FS: vfs.OS, Clock: clock.System}
+			options.ApplyFlags = func(settings *config.Config) (*slog.Logger, error) {
+				logger.Store(newLogger(command.ErrOrStderr(), *settings))
+				return logger.Load(), flags.overrideConfig(command, settings)
+			}
+			var err error
+			if options.Directory, options.Config, err = loadConfig(command); err != nil {
 				return err
 			}
-			if err := flags.overrideConfig(command, &settings); err != nil {
+			if options.Logger, err = options.ApplyFlags(&options.Config); err != nil {
 				return usageError{err}
 			}
-			options := daemon.Options{
-				Directory: directory, Config: settings, FS: vfs.OS, Clock: clock.System,
-				Logger: newLogger(command.ErrOrStderr(), settings),
-			}
-			surviveHangups(options.Logger)
+			surviveHangups(logger)
 			if controlPath != "" {
 				if options.FS, options.Clock, err = control.Attach(controlPath); err != nil {
 					return err
@@ -115,12 +118,12 @@ func addStartHint(err error) error {
 
 // surviveHangups keeps the node running when the terminal that started it closes. It does not use
 // [signal.Ignore], which hooks would inherit.
-func surviveHangups(logger *slog.Logger) {
+func surviveHangups(logger *atomic.Pointer[slog.Logger]) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	go func() {
 		for range hangups {
-			logger.Info("received SIGHUP; the node keeps running with its current settings")
+			logger.Load().Info("received SIGHUP; the node keeps running with its current settings")
 		}
 	}()
 }

@@ -95,6 +95,12 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.ExpiredFiles > 0 {
 		printRow("Expired", "%s", display.FormatCount(status.ExpiredFiles, "file"))
 	}
+	if applied := status.Applied.Describe(); applied != "" {
+		printRow("Applied", "%s", applied)
+	}
+	for _, push := range status.Pushes {
+		printRow("Push", "%s", formatPush(push))
+	}
 	printRow("Fleet", "%s known; --fleet lists them", display.FormatCount(len(status.Fleet), "other node"))
 	if status.StatusURL != "" {
 		printRow("Status page", "%s", status.StatusURL)
@@ -115,6 +121,9 @@ func printFleet(output io.Writer, status api.Status) error {
 		}
 		if member.HeldFiles > 0 {
 			notes = append(notes, "pieces of "+display.FormatCount(member.HeldFiles, "pending file"))
+		}
+		if applied := member.Applied.Describe(); applied != "" {
+			notes = append(notes, "pushes: "+display.EscapeControl(applied))
 		}
 		if backlog := member.Backlog; backlog != nil {
 			notes = append(notes, fmt.Sprintf("%d pending, %d unprotected, %d refused", backlog.PendingFiles, backlog.UnprotectedFiles, backlog.RefusedFiles))

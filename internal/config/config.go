@@ -44,6 +44,7 @@ type Config struct {
 
 	StatusListen string     `toml:"status_listen" comment:"HOST:PORT of the read-only status page and metrics. Port 0 selects a free port; empty disables them."`
 	ContactHook  []string   `toml:"contact_hook" comment:"Program and arguments to run when the contact state changes."`
+	InboxHook    []string   `toml:"inbox_hook" comment:"Program and arguments to run for each pushed file that arrives in inbox/."`
 	LogLevel     slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat    string     `toml:"log_format" comment:"text (key=value) or json."`
 

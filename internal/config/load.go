@@ -26,7 +26,7 @@ func Load(nodeDirectory string) (Config, error) { return loadFile(nodeDirectory)
 // Check is [Load], and also requires the settings to suit role, and the programs and directories
 // that they name to exist.
 func Check(nodeDirectory string, role fleet.Role) error {
-	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.checkPaths(nodeDirectory, role) })
+	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.CheckPaths(nodeDirectory, role) })
 	return err
 }
 
@@ -42,21 +42,38 @@ func loadFile(nodeDirectory string, checks ...func(*Config) error) (Config, erro
 // Parse decodes content over [Default] and validates the result, also with checks. Content is
 // UTF-8, or UTF-16 with a byte order mark. Errors start with "path:line:".
 func Parse(path string, content []byte, checks ...func(*Config) error) (Config, error) {
+	document, err := convertToUTF8(path, content)
+	if err != nil {
+		return Config{}, err
+	}
+	settings, err := decodeDocument(path, document)
+	if err != nil {
+		return Config{}, err
+	}
+	for _, check := range slices.Insert(checks, 0, (*Config).Validate) {
+		if err := check(&settings); err != nil {
+			return Config{}, locateError(path, document, err)
+		}
+	}
+	return settings, nil
+}
+
+func convertToUTF8(path string, content []byte) ([]byte, error) {
 	document, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return document, nil
+}
+
+// decodeDocument decodes document over [Default], without validating the values.
+func decodeDocument(path string, document []byte) (Config, error) {
 	settings := Default()
 	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(&settings); err != nil {
 		return Config{}, locateError(path, document, err)
 	}
 	if line, err := CheckKeySpelling(document); err != nil {
 		return Config{}, fmt.Errorf("%s:%d: %w", path, line, err)
-	}
-	for _, check := range slices.Insert(checks, 0, (*Config).Validate) {
-		if err := check(&settings); err != nil {
-			return Config{}, locateError(path, document, err)
-		}
 	}
 	return settings, nil
 }

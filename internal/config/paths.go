@@ -19,8 +19,8 @@ func ResolvePath(nodeDirectory, path string) string {
 	return filepath.Join(nodeDirectory, path)
 }
 
-// checkPaths returns a [*KeyError] for the first program or directory that a node of role cannot use.
-func (c *Config) checkPaths(nodeDirectory string, role fleet.Role) error {
+// CheckPaths returns a [*KeyError] for the first program or directory that a node of role cannot use.
+func (c *Config) CheckPaths(nodeDirectory string, role fleet.Role) error {
 	nodeDirectory, err := filepath.Abs(nodeDirectory)
 	if err != nil {
 		return err
@@ -36,7 +36,8 @@ func (c *Config) checkPaths(nodeDirectory string, role fleet.Role) error {
 	if err := checkDirectory(nodeDirectory, c.OutputDirectory); err != nil && role == fleet.RoleBase {
 		return newKeyError("output_directory", "%v: mount its disk, or create it with 'courier init store'", err)
 	}
-	return cmp.Or(checkProgram("contact_hook", c.ContactHook, nodeDirectory), checkProgram("delivery_hook", c.DeliveryHook, nodeDirectory))
+	return cmp.Or(checkProgram("contact_hook", c.ContactHook, nodeDirectory), checkProgram("delivery_hook", c.DeliveryHook, nodeDirectory),
+		checkProgram("inbox_hook", c.InboxHook, nodeDirectory))
 }
 
 func checkDirectory(nodeDirectory, path string) error {

@@ -48,7 +48,7 @@ func (c *Contact) startCommit() {
 	r.isCommitting, r.commitTime, r.payloadBytesAtCommit = true, time.Now(), c.payload.byteCount.Load()
 	offerCount := r.endedCount - r.committedCount
 	files := listOfferedFiles(r.offers[r.committedCount:r.endedCount])
-	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, r.sink.Commit(files...)} })
+	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, c.commitStores(files)} })
 }
 
 func listOfferedFiles(offers []receivedOffer) (ids []manifest.FileID) {
@@ -83,7 +83,7 @@ func (c *Contact) releaseCommitted(s *node.State) (isStored bool) {
 	for _, offer := range c.receiver.offers[:c.receiver.committedCount] {
 		c.plan.Release(offer.manifest.Header, offer.admitted)
 		switch id := offer.manifest.ID; {
-		case offer.admitted.IsEmpty():
+		case offer.admitted.IsEmpty(), id.IsPush():
 		case s.Ledger.Settled().Contains(id) || offer.admitted.Subtract(c.findOwnIndexes(s.Ledger, offer)).IsEmpty():
 			storedCount++
 		case offer.isAborted:

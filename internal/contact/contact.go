@@ -69,6 +69,8 @@ type Options struct {
 	Timeout time.Duration
 	// MinPieceBytes is the fleet's smallest piece size, which scales the offer window.
 	MinPieceBytes int64
+	// Pushes is nil at a node that takes no part in them.
+	Pushes Pushes
 	// OnDone, unless nil, is called whenever the contact is found done. It must not block.
 	OnDone func()
 }
@@ -105,6 +107,7 @@ type Contact struct {
 	peerSummary *custody.Summary
 	sender      sender
 	receiver    receiver
+	pushSender  pushSender
 	backoff     writeBackoff
 
 	nodeChanged     <-chan struct{}
@@ -142,13 +145,13 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		inbound:  inbound{conn: conn, timeout: options.Timeout},
 		outbound: output,
 		streamer: streamer{
-			source: source, logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output, readAheadSlots: self.ReadAheadSlots,
+			logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output, readAheadSlots: self.ReadAheadSlots,
 			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
 		events:        make(chan event, maxQueuedEvents),
 		recordSlots:   concurrency.NewSemaphore(maxQueuedRecordFrames),
-		sender:        sender{announcedRank: noRank, peerRank: noRank},
+		sender:        sender{source: source, announcedRank: noRank, peerRank: noRank},
 		receiver:      receiver{sink: sink},
 		backoff:       writeBackoff{delays: concurrency.Backoff{Min: minRetryDelay, Max: maxRetryDelay}},
 	}
@@ -289,6 +292,7 @@ func (c *Contact) updatePeer() {
 		s.Scheduler.SetUsage(usage)
 		s.Scheduler.Publish(s.Now())
 		isStored = c.releaseCommitted(s)
+		c.updatePushes(s)
 		urgent, other = s.Ledger.ListMissing(c.peerSummary)
 		c.replanIfUrgent(s)
 		needsCapacity = c.plan.TakeRetry() || isFirst
@@ -306,6 +310,7 @@ func (c *Contact) updatePeer() {
 		c.sendCapacity()
 	}
 	c.sendOffers()
+	c.offerPush()
 }
 
 func (c *Contact) sendMessage(m message) {
@@ -373,7 +378,7 @@ func (c *Contact) finish() {
 	}
 	c.payload.abortWriter()
 	if len(c.receiver.offers) > 0 {
-		if err := c.receiver.sink.Commit(listOfferedFiles(c.receiver.offers)...); err != nil {
+		if err := c.commitStores(listOfferedFiles(c.receiver.offers)); err != nil {
 			c.node.ReportResult(node.OperationReceive, err)
 		}
 	}

@@ -48,13 +48,18 @@ type contactPair struct {
 	cutLink func()
 }
 
-func connectNodes(t *testing.T, first, second *roletest.Node, bytesPerSecond int) *contactPair {
+// connectNodes starts a contact. pushes is empty, or has an element for each node.
+func connectNodes(t *testing.T, first, second *roletest.Node, bytesPerSecond int, pushes ...contact.Pushes) *contactPair {
 	firstConn, secondConn := net.Pipe()
 	nodes, pair := [2]*roletest.Node{first, second}, &contactPair{}
 	var group sync.WaitGroup
 	for i, conn := range []net.Conn{firstConn, secondConn} {
 		peer := &nodes[1-i].GetCore().Identity.Certificate
-		pair.sides[i] = contact.New(nodes[i].GetCore().Node, peer, slowLink{conn, bytesPerSecond}, contact.Options{Timeout: contactTimeout})
+		options := contact.Options{Timeout: contactTimeout}
+		if len(pushes) > 0 {
+			options.Pushes = pushes[i]
+		}
+		pair.sides[i] = contact.New(nodes[i].GetCore().Node, peer, slowLink{conn, bytesPerSecond}, options)
 		group.Go(func() { _ = pair.sides[i].Run(context.Background()) }) // It always returns the reason for its end.
 	}
 	pair.cutLink = func() {

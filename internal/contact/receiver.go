@@ -53,8 +53,8 @@ type receivedOffer struct {
 // handleOffer verifies the manifest in the background. For a tiny file that takes longer than all
 // the work on its payload.
 func (c *Contact) handleOffer(m offerMessage) error {
-	r := &c.receiver
-	if openCount := len(r.unanswered) + len(r.offers); r.sink == nil || openCount >= maxOpenOffers {
+	r, sink := &c.receiver, c.getSink(m.manifest.ID)
+	if openCount := len(r.unanswered) + len(r.offers); sink == nil || openCount >= maxOpenOffers {
 		return fmt.Errorf("%w: offer to a %s with %d open offers", ErrProtocol, c.node.Identity.Role, openCount)
 	}
 	offer := &unansweredOffer{offerMessage: m, verified: make(chan struct{})}
@@ -62,7 +62,7 @@ func (c *Contact) handleOffer(m offerMessage) error {
 	c.workers.Go(func() {
 		defer close(offer.verified)
 		if offer.err = m.manifest.Verify(c.node.Keyring); offer.err == nil {
-			offer.createPiece = r.sink.PrepareFile(m.manifest)
+			offer.createPiece = sink.PrepareFile(m.manifest)
 		}
 	})
 	return nil
@@ -92,9 +92,12 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 	r, header := &c.receiver, offer.manifest.Header
 	received := receivedOffer{manifest: offer.manifest}
 	var ranges []piece.Range
-	if offer.err != nil {
+	switch {
+	case offer.err != nil:
 		c.reportInvalidData(offer.err)
-	} else if !c.backoff.isDiskFull && r.mayRequestMore(header.Priority) {
+	case header.ID.IsPush():
+		received.admitted, ranges = c.admitPush(offer.offerMessage)
+	case !c.backoff.isDiskFull && r.mayRequestMore(header.Priority):
 		received.admitted, ranges = c.admitRanges(offer.offerMessage)
 	}
 	if len(ranges) > 0 {
@@ -155,6 +158,8 @@ func (c *Contact) handlePayloadResult(result payloadResult) {
 		c.reportInvalidData(err)
 	case errors.Is(err, piece.ErrQuotaExceeded), errors.Is(err, piece.ErrNotFound):
 		c.logger.Debug("piece refused", "error", err)
+	case c.receiver.offers[c.receiver.endedCount].manifest.ID.IsPush():
+		c.logger.Warn("piece of a push not stored", "error", err)
 	default:
 		c.reportStoreResult(err)
 	}

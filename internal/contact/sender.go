@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/scheduler"
@@ -20,6 +21,7 @@ const (
 
 // sender is the state of the pieces that leave this node.
 type sender struct {
+	source piece.Source // nil at the base
 	// isInvited is set by the peer's first capacity message, which follows its acks and holdings.
 	isInvited bool
 	// next is planned but not yet offered, because the window is full or the peer outranks it.
@@ -69,7 +71,7 @@ func quantizeRank(offer *sentOffer) rankMessage {
 // better to use the shared radio for.
 func (c *Contact) sendOffers() {
 	s := &c.sender
-	if !s.isInvited || c.streamer.source == nil {
+	if !s.isInvited || s.source == nil {
 		return
 	}
 	for c.planNext() && quantizeRank(s.next) >= s.peerRank && c.isWindowOpen() {
@@ -114,7 +116,7 @@ func (c *Contact) planNext() bool {
 
 func (c *Contact) sendOffer(offer sentOffer) {
 	transfer := offer.transfer
-	fileManifest, err := c.streamer.source.GetManifest(transfer.Header.ID)
+	fileManifest, err := c.sender.source.GetManifest(transfer.Header.ID)
 	if err != nil {
 		if !errors.Is(err, piece.ErrNotFound) {
 			c.logger.Error("manifest is unreadable", "file", transfer.Header.ID, "error", err)
@@ -125,6 +127,11 @@ func (c *Contact) sendOffer(offer sentOffer) {
 	if manifestBytes := len(fileManifest.Encoded); manifestBytes > scheduler.TypicalManifestBytes {
 		c.node.WithState(func(s *node.State) { s.Scheduler.SetManifestBytes(fileManifest.ID, manifestBytes) })
 	}
+	c.queueOffer(offer, fileManifest)
+}
+
+func (c *Contact) queueOffer(offer sentOffer, fileManifest *manifest.Manifest) {
+	transfer := offer.transfer
 	offer.offeredAt = time.Now()
 	c.sender.offers = append(c.sender.offers, offer)
 	c.streamer.unsentBytes.Add(countOfferedBytes(transfer))
@@ -156,7 +163,7 @@ func (c *Contact) handleRequest(ranges requestMessage) error {
 	if len(ranges) == 0 {
 		return nil
 	}
-	offer.request = &streamRequest{header: transfer.Header, ranges: ranges}
+	offer.request = &streamRequest{source: c.getSource(transfer.Header.ID), header: transfer.Header, ranges: ranges}
 	select {
 	case c.streamer.requests <- offer.request:
 		return nil
@@ -172,7 +179,11 @@ func (c *Contact) handleConfirm(count int) error {
 	}
 	c.node.WithState(func(*node.State) {
 		for _, offer := range s.offers[:count] {
-			c.plan.FinishTransfer(offer.transfer, offer.getSentIndexes())
+			if offer.transfer.Header.ID.IsPush() {
+				c.pushSender.finishOffer(offer)
+			} else {
+				c.plan.FinishTransfer(offer.transfer, offer.getSentIndexes())
+			}
 		}
 	})
 	s.offers = slices.Delete(s.offers, 0, count)

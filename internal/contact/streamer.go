@@ -18,7 +18,6 @@ const minRawBlockBytes = 16 << 10
 
 // streamer reads the ranges of several requests from the store at once, each into a [stream].
 type streamer struct {
-	source   piece.Source
 	logger   *slog.Logger
 	requests chan *streamRequest
 	output   *outbound
@@ -35,6 +34,7 @@ type streamer struct {
 
 // streamRequest is shared by the event loop and one [stream].
 type streamRequest struct {
+	source pieceSource
 	header manifest.Header
 	ranges []piece.Range
 	// isPreempted makes the stream abort before its next block.
@@ -78,7 +78,7 @@ func (s *streamer) run(ctx context.Context) {
 func (s *streamer) streamRanges(request *streamRequest, output *stream) {
 	err := errPreempted
 	if !request.isPreempted.Load() {
-		err = s.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
+		err = request.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
 	}
 	if int(request.finishedCount.Load()) == len(request.ranges) {
 		return

@@ -148,6 +148,10 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	var redundant []*Record
 	for _, known := range l.facts {
 		switch {
+		case settlesPush(known.Body, fact):
+			return
+		case settlesPush(fact, known.Body):
+			redundant = append(redundant, known)
 		case known.Author != record.Author:
 		case known.factID == record.factID || known.Body.(Fact).implies(fact):
 			return

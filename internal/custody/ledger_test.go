@@ -246,6 +246,8 @@ func generateLedger() *Ledger {
 func FuzzDecodeRecord(f *testing.F) {
 	seeds, files := generateLedger(), NewIDSet(manifest.FileID{Station: 1})
 	seeds.MarkRelay(2, RelayAway, 100, 200)
+	seeds.Merge(NewFact(fleet.Authority, &Push{manifest.Header{K: 1, BlockBytes: 16}, []PushRecipient{{2, []byte("key")}}}, nil))
+	seeds.Merge(NewFact(fleet.Authority, &PushSettlement{files}, nil))
 	seeds.DeclareRun(5)
 	seeds.PublishTakeover(7)
 	seeds.PublishClearance(TakeoverID{Token: 7}, NewEpochSet(1, 5))
@@ -254,6 +256,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		&Profile{Stations: []fleet.NodeID{1}, Visits: []Visit{{Peer: 2, IsCut: true}}},
 		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},
 		&Exceptions{1, []byte("sealed")},
+		&PushReport{files, files, PushOutcome{1, 2, 3, 4, "failure"}},
 		&Request{1, files, files},
 		&Claims{Time: 7, Files: []Claim{{SizeBytes: 9}}, Split: Split{State: SplitActive, Assignments: []Assignment{{Relay: 2}}}},
 		&Health{SoftwareVersion: "1.0", WarningCodes: []string{"a", "b"}, Backlog: &Backlog{}},

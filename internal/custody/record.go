@@ -24,14 +24,16 @@ type Kind uint8
 
 // The kinds. Their values are part of the wire and disk formats.
 const (
-	KindCertificate Kind = 1
-	KindRevocation  Kind = 2
-	KindAck         Kind = 3
-	KindExpiry      Kind = 4
-	KindMark        Kind = 5
-	KindRunOrder    Kind = 6
-	KindTakeover    Kind = 9
-	KindClearance   Kind = 10
+	KindCertificate    Kind = 1
+	KindRevocation     Kind = 2
+	KindAck            Kind = 3
+	KindExpiry         Kind = 4
+	KindMark           Kind = 5
+	KindRunOrder       Kind = 6
+	KindPushSettlement Kind = 7
+	KindPush           Kind = 8
+	KindTakeover       Kind = 9
+	KindClearance      Kind = 10
 
 	KindProfile          Kind = 16
 	KindHoldings         Kind = 17
@@ -40,20 +42,23 @@ const (
 	KindRequest          Kind = 20
 	KindHealth           Kind = 21
 	KindClaims           Kind = 22
+	KindPushReport       Kind = 23
 	KindResendQueries    Kind = 28
 	KindStandingPatterns Kind = 30
 	KindPatternMatches   Kind = 31
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
-	KindCertificate: readCertificate,
-	KindRevocation:  readRevocation,
-	KindAck:         readAck,
-	KindExpiry:      readExpiry,
-	KindMark:        readMark,
-	KindRunOrder:    readRunOrder,
-	KindTakeover:    readTakeover,
-	KindClearance:   readClearance,
+	KindCertificate:    readCertificate,
+	KindRevocation:     readRevocation,
+	KindAck:            readAck,
+	KindExpiry:         readExpiry,
+	KindMark:           readMark,
+	KindRunOrder:       readRunOrder,
+	KindPushSettlement: readPushSettlement,
+	KindPush:           readPush,
+	KindTakeover:       readTakeover,
+	KindClearance:      readClearance,
 
 	KindProfile:          readProfile,
 	KindHoldings:         readHoldings,
@@ -62,6 +67,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindRequest:          readRequest,
 	KindHealth:           readHealth,
 	KindClaims:           readClaims,
+	KindPushReport:       readPushReport,
 	KindResendQueries:    readResendQueries,
 	KindStandingPatterns: readStandingPatterns,
 	KindPatternMatches:   readPatternMatches,

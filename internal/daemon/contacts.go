@@ -33,6 +33,7 @@ func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	c.Contact = contact.New(d.node, conn.Peer, conn, contact.Options{
 		Timeout:       d.Config.ContactTimeout.Duration,
 		MinPieceBytes: int64(d.Config.MinPieceBytes),
+		Pushes:        d.pushes,
 		OnDone:        d.contacts.notifyChange,
 	})
 	d.contacts.add(c)

@@ -16,6 +16,7 @@ import (
 	"courier/internal/config"
 	"courier/internal/identity"
 	"courier/internal/node"
+	"courier/internal/push"
 	"courier/internal/role"
 	"courier/internal/storage/vfs"
 	"courier/internal/transport"
@@ -29,6 +30,9 @@ type Options struct {
 	FS        vfs.FS
 	Clock     clock.Source
 	Logger    *slog.Logger
+	// ApplyFlags overrides pushed settings with the command line, and returns the logger for them. If it is
+	// nil, the node is a disk that runs only for a moment, and saves pushed settings without a trial.
+	ApplyFlags func(*config.Config) (*slog.Logger, error)
 	// Control, unless nil, is called instead of serving the local API. If it fails, the node stops.
 	Control func(context.Context, api.Node) error
 }
@@ -43,21 +47,65 @@ type daemon struct {
 	contacts  contactSet
 	// unflushedDisk names the store's disk if fsync does not reach it.
 	unflushedDisk string
+	pushes        *push.Service
+	// isTrial is set if Config has pushed settings that are not in courier.toml yet.
+	isTrial    bool
+	hasStarted bool
 	monitoring
 }
 
-// Run serves the node until ctx ends, and then returns nil.
-func Run(ctx context.Context, options Options) (err error) {
-	d := &daemon{Options: options}
-	if d.identity, err = identity.Load(d.Directory); err != nil {
+// Run serves the node until ctx ends, and then returns nil. It restarts the node whenever pushed settings
+// take effect or are given up.
+func Run(ctx context.Context, options Options) error {
+	self, err := identity.Load(options.Directory)
+	if err != nil {
 		return err
 	}
-	lock, err := d.FS.Lock(filepath.Join(d.Directory, "daemon.lock"))
+	lock, err := options.FS.Lock(filepath.Join(options.Directory, "daemon.lock"))
 	if err != nil {
-		return fmt.Errorf("lock node directory %q: %w", d.Directory, err)
+		return fmt.Errorf("lock node directory %q: %w", options.Directory, err)
 	}
 	defer lock.Close()
+	pushState := push.LoadState(options.FS, options.Directory)
+	if options.ApplyFlags == nil {
+		d := &daemon{Options: options, identity: self}
+		return errors.Join(d.serve(ctx, pushState), pushState.AcceptTrial())
+	}
 
+	for {
+		d := &daemon{Options: options, identity: self}
+		err := d.serveWithPushedSettings(ctx, pushState)
+		if !errors.Is(err, push.ErrRestart) {
+			return err
+		}
+		d.Logger.Info("node restarts", "reason", err)
+		if options.Config, err = config.Load(options.Directory); err != nil {
+			return err
+		}
+		if options.Logger, err = options.ApplyFlags(&options.Config); err != nil {
+			return err
+		}
+	}
+}
+
+// serveWithPushedSettings is serve with the settings that are on trial, if there are any.
+func (d *daemon) serveWithPushedSettings(ctx context.Context, pushState *push.StateFile) (err error) {
+	var settings config.Config
+	if settings, d.isTrial = pushState.BeginStart(); !d.isTrial {
+		return d.serve(ctx, pushState)
+	}
+	if d.Logger, err = d.ApplyFlags(&settings); err == nil {
+		d.Config = settings
+		err = d.serve(ctx, pushState)
+	}
+	if err != nil && !d.hasStarted && pushState.ReportFailedStart() == nil {
+		return fmt.Errorf("%w: the pushed settings failed: %w", push.ErrRestart, err)
+	}
+	return err
+}
+
+// serve opens the node, and runs it until ctx ends or a service fails.
+func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err error) {
 	d.Service, err = openService(role.Options{
 		Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger,
 	})
@@ -67,6 +115,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	d.node = d.GetCore().Node
 	d.unflushedDisk = findUnflushedDisk(role.LocateStore(d.Directory, d.identity.Role))
 	defer func() { err = errors.Join(err, d.node.Close()) }()
+	d.pushes = push.Open(d.GetCore(), pushState)
+	defer func() { err = errors.Join(err, d.pushes.Close()) }()
 
 	d.transport, err = transport.Listen(transport.Options{
 		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery,
@@ -76,6 +126,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer d.transport.Close()
+	d.hasStarted = true
 	return d.runServices(ctx)
 }
 
@@ -84,11 +135,16 @@ func (d *daemon) runServices(ctx context.Context) error {
 	server := api.NewServer(d)
 	d.RegisterEndpoints(server)
 	api.DaysEndpoint.Handle(server, d.ListDays)
+	d.pushes.RegisterEndpoints(server)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
 	group.Go(func() error { d.Service.Run(ctx); return nil })
+	group.Go(func() error { d.pushes.Run(ctx); return nil })
+	if d.ApplyFlags != nil {
+		group.Go(func() error { return d.pushes.RunTrial(ctx, d.isTrial, d.contacts.list) })
+	}
 	for _, path := range d.listStoreDirectories() {
 		group.Go(func() error { return detectRemount(ctx, path) })
 	}

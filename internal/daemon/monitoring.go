@@ -91,7 +91,11 @@ func (d *daemon) addStatusPage(status *api.Status) {
 
 func formatStatusURL(listener net.Listener) string { return "http://" + listener.Addr().String() + "/" }
 
-func (d *daemon) GetStatus(context.Context) (api.Status, error) { return d.monitor.GetStatus(), nil }
+func (d *daemon) GetStatus(context.Context) (api.Status, error) {
+	status := d.monitor.GetStatus()
+	d.pushes.AddFleetStatus(&status)
+	return status, nil
+}
 
 func (d *daemon) ListVisits(_ context.Context, emit func(api.Visit) error) error {
 	return d.monitor.ListVisits(emit)

@@ -2,12 +2,14 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"os"
 	"time"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 
 	"courier/internal/api"
+	"courier/internal/push"
 )
 
 // notifySystemd implements Type=notify and WatchdogSec. Both notifications follow a successful
@@ -18,7 +20,11 @@ func (d *daemon) notifySystemd(ctx context.Context) {
 		return
 	}
 	d.sendSystemdState(systemd.SdNotifyReady)
-	defer d.sendSystemdState(systemd.SdNotifyStopping)
+	defer func() {
+		if !errors.Is(context.Cause(ctx), push.ErrRestart) { // systemd would wait for the process to exit
+			d.sendSystemdState(systemd.SdNotifyStopping)
+		}
+	}()
 
 	timeout, err := systemd.SdWatchdogEnabled(false)
 	if err != nil {

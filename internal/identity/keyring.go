@@ -163,6 +163,10 @@ func (k *Keyring) Verify(author fleet.NodeID, message, signature []byte) (fleet.
 // VerifyFile implements [manifest.Verifier]. A revoked key stays valid for the files within the
 // cut-off of any of its revocations, so a second revocation can correct a cut-off that was too early.
 func (k *Keyring) VerifyFile(id manifest.FileID, message, signature []byte) error {
+	if id.IsPush() {
+		_, err := k.Verify(fleet.Authority, message, signature)
+		return err
+	}
 	signer, err := k.findSigner(id.Station, message, signature)
 	if err != nil {
 		return err

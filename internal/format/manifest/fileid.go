@@ -20,6 +20,9 @@ type FileID struct {
 // String returns STATION-EPOCH-SEQUENCE, which is a valid file name on every file system.
 func (id FileID) String() string { return fmt.Sprintf("%s-%s-%d", id.Station, id.Epoch, id.Sequence) }
 
+// IsPush reports whether id names a push, which the fleet key signs in the place of a station.
+func (id FileID) IsPush() bool { return id.Station == fleet.Authority }
+
 // ParseFileID reverses [FileID.String], ignoring letter case.
 func ParseFileID(text string) (FileID, error) {
 	var id FileID

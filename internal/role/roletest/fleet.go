@@ -64,6 +64,9 @@ func NewFleet(test testing.TB) *Fleet {
 	return &Fleet{Clock: &Clock{start: time.Now().Truncate(time.Second)}, test: test, authority: identitytest.NewFleet(test)}
 }
 
+// GetFleetKey returns the signer of the records that need the fleet key.
+func (f *Fleet) GetFleetKey() identitytest.Fleet { return f.authority }
+
 // Node is a running service with its monitor.
 type Node struct {
 	role.Service

@@ -1,0 +1,254 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/display"
+	"courier/internal/format/manifest"
+	"courier/internal/push/bundle"
+)
+
+// maxPushFileCount keeps a recipient's record of its inbox small.
+const maxPushFileCount = 1000
+
+const pushHelp = `
+--to names a node, a kind of relay such as "truck", a role ("station", "relay", "base"),
+or "all", which is every node but the base. It can be repeated. The fleet key signs the
+push in this command, and only the recipients can read it. A node applies its pushes once
+each, in order. 'courier status' lists the pending pushes, 'courier status --fleet' shows
+what each node has applied, and 'courier expire --fleet' gives a push up.
+
+Exit codes: 0 the base has durably stored the push, 1 failure, 2 invalid usage.`
+
+func newPushCommand() *cobra.Command {
+	var root string
+	command := &cobra.Command{
+		Use:   "push [flags] --to NODE|KIND|all PATH...",
+		Short: "Send files from the base to other nodes",
+		Long: `Send files to NODE_DIRECTORY/inbox/ on other nodes, where inbox_hook runs for each. As in
+'courier send', directories are included and paths are relative to --root.
+` + pushHelp,
+		Example: `  courier push -d base --fleet fleet --to volcano calibration.csv
+  courier push -d base --fleet fleet --to truck --to station dist/courier-linux-arm64`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
+			directory, _ := getNodeDirectory(command) // checked by runWithClient
+			list, err := listSources(command.Context(), arguments, root, directory)
+			if err != nil {
+				return err
+			}
+			if err := checkPushSources(list); err != nil {
+				return fmt.Errorf("nothing was pushed: %w", err)
+			}
+			return createPush(command, client, bundle.KindFiles, func(archive *bundle.Writer) (err error) {
+				for i := 0; i < len(list.sources) && err == nil; i++ {
+					err = addPushSource(archive, list.sources[i], list.sizes[i])
+				}
+				return err
+			})
+		}),
+	}
+	addPushFlags(command)
+	command.Flags().StringVar(&root, "root", "", "the `DIRECTORY` to which paths are relative (default: the parent of each PATH)")
+	return command
+}
+
+func newConfigPushCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "push [flags] --to NODE|KIND|all FILE",
+		Short: "Change the settings of other nodes from the base",
+		Long: `Change settings without a visit. FILE, or standard input for "-", has the format of
+courier.toml and lists only the keys to change. Its [[watch]] tables, if any, replace all of
+the node's.
+
+A node checks the settings, restarts with them, and then saves them in its courier.toml. It
+returns to its previous settings if it cannot start, or if new network settings bring no
+contact.
+` + pushHelp,
+		Example: `  echo 'quota = "1TB"' | courier config push -d base --fleet fleet --to truck -
+  courier config push -d base --fleet fleet --to volcano watches.toml`,
+		Args: cobra.ExactArgs(1),
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
+			patch, err := readConfigPatch(command.InOrStdin(), arguments[0])
+			if err != nil {
+				return fmt.Errorf("nothing was pushed: %w", err)
+			}
+			return createPush(command, client, bundle.KindConfig, func(archive *bundle.Writer) error {
+				return archive.AddFile(bundle.Entry{Path: config.FileName, SizeBytes: int64(len(patch))}, bytes.NewReader(patch))
+			})
+		}),
+	}
+	addPushFlags(command)
+	return command
+}
+
+func addPushFlags(command *cobra.Command) {
+	addNodeDirectoryFlag(command)
+	addFleetDirectoryFlag(command)
+	command.Flags().StringSlice("to", nil, "the recipients: a `NODE`, a kind, a role or all (repeatable)")
+	command.Flags().Bool("json", false, "print one JSON object")
+}
+
+func checkPushSources(list *sourceList) error {
+	switch {
+	case len(list.excluded) > 0:
+		return fmt.Errorf("%s: %s", list.excluded[0].Path.Quote(), list.excluded[0].Reason)
+	case len(list.sources) == 0:
+		return errors.New("the paths contain no file")
+	case len(list.sources) > maxPushFileCount:
+		return fmt.Errorf("%d files exceed the limit of %d; push an archive instead", len(list.sources), maxPushFileCount)
+	case list.totalBytes > bundle.MaxPayloadBytes:
+		return fmt.Errorf("%s exceed the limit of 1 GiB", display.FormatBytes(list.totalBytes))
+	}
+	for _, source := range list.sources {
+		for parent := filepath.Dir(string(source.Path)); parent != "."; parent = filepath.Dir(parent) {
+			if other, isFile := list.sourceByPath[parent]; isFile {
+				return fmt.Errorf("%q would get the path of a directory of %s", other, source.SourcePath.Quote())
+			}
+		}
+	}
+	return nil
+}
+
+func addPushSource(archive *bundle.Writer, source api.Source, sizeBytes int64) error {
+	file, err := os.Open(string(source.SourcePath))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	return archive.AddFile(bundle.Entry{Path: string(source.Path), SizeBytes: sizeBytes, ModTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}, file)
+}
+
+// readConfigPatch reads and checks the settings in the file at path, or in input if path is "-".
+func readConfigPatch(input io.Reader, path string) ([]byte, error) {
+	if path == "-" {
+		path = "standard input"
+	} else {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	patch, err := io.ReadAll(io.LimitReader(input, config.MaxPatchBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	defaults := config.Default()
+	_, err = defaults.ApplyPatch(path, patch)
+	return patch, err
+}
+
+// createPush seals the archive that fill writes, hands it to the base, and prints the push.
+func createPush(command *cobra.Command, client *api.Client, kind bundle.Kind, fill func(*bundle.Writer) error) error {
+	ctx := command.Context()
+	authority, err := openFleet(command)
+	if err != nil {
+		return err
+	}
+	recipients, plan, err := selectRecipients(command, client, authority)
+	if err != nil {
+		return err
+	}
+	file, payload, err := writePayload(fill)
+	if err != nil {
+		return fmt.Errorf("nothing was pushed: %w", err)
+	}
+	defer file.Close()
+	sequence, err := authority.ReservePushSequence(plan.LastSequence)
+	if err != nil {
+		return fmt.Errorf("reserve a sequence number in the fleet directory: %w", err)
+	}
+	draft := bundle.Draft{Kind: kind, Sequence: sequence, Time: fleet.ConvertTime(time.Now()), Payload: payload, Recipients: recipients}
+	push, err := bundle.Seal(draft, authority, func(sealed bundle.Piece) error {
+		_, err := api.PushPieceEndpoint.Call(ctx, client, sealed)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("nothing was pushed: %w", err)
+	}
+	if err := publishFact(ctx, client, authority, push); err != nil {
+		return err
+	}
+
+	created := api.Push{ID: push.ID.String(), Sequence: sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC()}
+	for _, recipient := range recipients {
+		created.AwaitedNodes = append(created.AwaitedNodes, recipient.Name)
+	}
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
+		return printJSON(command.OutOrStdout(), created)
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), formatPush(created))
+	return err
+}
+
+// writePayload builds an archive in a temporary file without a name, which the caller closes.
+func writePayload(fill func(*bundle.Writer) error) (*os.File, *io.SectionReader, error) {
+	file, err := os.CreateTemp("", "courier-push-")
+	if err != nil {
+		return nil, nil, err
+	}
+	archive := bundle.NewWriter(file)
+	err = cmp.Or(os.Remove(file.Name()), fill(archive), archive.Close())
+	sizeBytes, seekErr := file.Seek(0, io.SeekCurrent)
+	if err := cmp.Or(err, seekErr); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, io.NewSectionReader(file, 0, sizeBytes), nil
+}
+
+func formatPush(push api.Push) string {
+	const maxListedNames = 5
+	awaited := strings.Join(push.AwaitedNodes, ", ")
+	if len(push.AwaitedNodes) > maxListedNames || len(push.AwaitedNodes) == 0 {
+		awaited = display.FormatCount(len(push.AwaitedNodes), "node")
+	}
+	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, display.FormatBytes(push.SizeBytes), awaited)
+}
+
+func isPushID(argument string) bool {
+	id, err := manifest.ParseFileID(argument)
+	return err == nil && id.IsPush()
+}
+
+// expirePushes signs the settlement of pending pushes with the fleet key.
+func expirePushes(command *cobra.Command, client *api.Client, arguments []string) (expired []api.File, err error) {
+	authority, err := openFleet(command)
+	if err != nil {
+		return nil, err
+	}
+	status, err := client.GetStatus(command.Context())
+	if err != nil {
+		return nil, err
+	}
+	var ids []manifest.FileID
+	for _, argument := range arguments {
+		id, _ := manifest.ParseFileID(argument)
+		if !slices.ContainsFunc(status.Pushes, func(push api.Push) bool { return push.ID == id.String() }) {
+			return nil, fmt.Errorf("nothing was expired: %q is not a pending push", argument)
+		}
+		ids = append(ids, id)
+		expired = append(expired, api.File{ID: id.String(), State: api.StateExpired})
+	}
+	return expired, publishFact(command.Context(), client, authority, &custody.PushSettlement{Pushes: custody.NewIDSet(ids...)})
+}

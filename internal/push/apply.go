@@ -1,0 +1,84 @@
+package push
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/node"
+	"courier/internal/push/bundle"
+)
+
+// refusal is the error of a push that the node will never apply. Every relay can read its reason.
+type refusal struct {
+	reason string
+	cause  error // only for the node's own log
+}
+
+func (r refusal) Error() string { return fmt.Sprintf("%s: %v", r.reason, r.cause) }
+
+// applyCompletePushes processes this node's pushes in order, up to the first that is incomplete.
+func (s *Service) applyCompletePushes() {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if time.Now().Before(s.retryAt) {
+		return
+	}
+	err := errors.Join(s.state.loadErr, s.finishInstall())
+	for push := s.findNextPush(); push != nil && err == nil; push = s.findNextPush() {
+		err = s.applyPush(push)
+		if refused, isRefused := errors.AsType[refusal](err); isRefused {
+			s.core.Logger.Error("push refused", "push", push.ID.String(), "error", refused)
+			err = s.state.update(func(state *savedState) { state.markProcessed(push.ID, refused.reason) })
+		}
+	}
+	if err != nil {
+		s.retryAt = time.Now().Add(retryInterval)
+	}
+	s.reportResult(codeApplyFailed, err)
+	s.core.Node.WithState(s.PublishReport)
+}
+
+// findNextPush returns the oldest push for this node that it has not processed, if that is complete.
+// Nothing follows a push of settings until its trial has ended.
+func (s *Service) findNextPush() (next *custody.Push) {
+	saved := s.state.get()
+	s.core.Node.WithState(func(state *node.State) {
+		for _, push := range state.Ledger.ListPendingPushes() {
+			if push.FindRecipient(s.core.Identity.ID) != nil && !saved.hasProcessed(push.ID) {
+				if saved.Trial == nil && s.isComplete(push) {
+					next = push
+				}
+				return
+			}
+		}
+	})
+	return next
+}
+
+func (s *Service) applyPush(push *custody.Push) error {
+	m, err := s.GetManifest(push.ID)
+	if err != nil {
+		return err
+	}
+	if err := m.Verify(s.core.Node.Keyring); err != nil {
+		return refusal{"its stored manifest is forged", err}
+	}
+	opened, err := bundle.Open(m, push.FindRecipient(s.core.Identity.ID).SealedKey, s.core.Identity)
+	if err != nil {
+		return refusal{"it was sealed to an earlier key of this node", err}
+	}
+	switch kind := opened.GetKind(); kind {
+	case bundle.KindFiles:
+		err = s.installFiles(push.ID, opened)
+	case bundle.KindConfig:
+		err = s.stageConfig(push.ID, opened)
+	default:
+		err = refusal{"it needs a newer version of courier", fmt.Errorf("unknown kind %q", kind)}
+	}
+	if errors.Is(err, bundle.ErrInvalid) {
+		return refusal{"its content is invalid", err}
+	}
+	return err
+}

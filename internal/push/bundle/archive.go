@@ -1,0 +1,89 @@
+package bundle
+
+import (
+	"archive/tar"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"courier/internal/format/manifest"
+)
+
+// Entry describes one file of a push.
+type Entry struct {
+	// Path is relative and slash-separated.
+	Path         string
+	SizeBytes    int64
+	ModTime      time.Time
+	IsExecutable bool
+}
+
+// Writer builds the payload of a push.
+type Writer struct {
+	compressor *gzip.Writer
+	archive    *tar.Writer
+}
+
+// NewWriter returns a writer of a payload to output.
+func NewWriter(output io.Writer) *Writer {
+	compressor := gzip.NewWriter(output)
+	return &Writer{compressor, tar.NewWriter(compressor)}
+}
+
+// AddFile appends a file. It fails unless content has exactly entry.SizeBytes.
+func (w *Writer) AddFile(entry Entry, content io.Reader) error {
+	header := &tar.Header{Typeflag: tar.TypeReg, Name: entry.Path, Size: entry.SizeBytes, ModTime: entry.ModTime, Mode: 0o644, Format: tar.FormatPAX}
+	if entry.IsExecutable {
+		header.Mode = 0o755
+	}
+	if err := w.archive.WriteHeader(header); err != nil {
+		return err
+	}
+	copiedBytes, err := io.Copy(w.archive, content)
+	if errors.Is(err, tar.ErrWriteTooLong) || err == nil && copiedBytes != entry.SizeBytes {
+		return fmt.Errorf("%q changed while it was read", entry.Path)
+	}
+	return err
+}
+
+// Close completes the payload.
+func (w *Writer) Close() error { return errors.Join(w.archive.Close(), w.compressor.Close()) }
+
+// ReadFiles calls visit for each file of the push. The contents are verified only once it has
+// returned nil.
+func (o *Opened) ReadFiles(readPieces PieceReader, visit func(Entry, io.Reader) error) error {
+	payload, output := io.Pipe()
+	var decrypting sync.WaitGroup
+	defer decrypting.Wait()
+	defer payload.Close()
+	decrypting.Go(func() { output.CloseWithError(o.copyPayload(output, readPieces)) })
+	if err := readArchive(payload, visit); err != nil {
+		return err
+	}
+	_, err := io.Copy(io.Discard, payload) // The result of the hash check follows the last byte.
+	return err
+}
+
+func readArchive(payload io.Reader, visit func(Entry, io.Reader) error) error {
+	decompressor, err := gzip.NewReader(payload)
+	if err != nil {
+		return err
+	}
+	for archive := tar.NewReader(decompressor); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if header.Typeflag != tar.TypeReg || manifest.ValidatePath(header.Name) != nil {
+			return fmt.Errorf("%w: %q is not a regular file with a valid path", ErrInvalid, header.Name)
+		}
+		if err := visit(Entry{header.Name, header.Size, header.ModTime, header.Mode&0o100 != 0}, archive); err != nil {
+			return err
+		}
+	}
+}

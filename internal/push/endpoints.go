@@ -1,0 +1,70 @@
+package push
+
+import (
+	"context"
+	"errors"
+
+	"courier/internal/api"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/node"
+	"courier/internal/push/bundle"
+)
+
+// RegisterEndpoints registers the operations through which `courier push` hands a push to the base.
+func (s *Service) RegisterEndpoints(server *api.Server) {
+	if s.core.Identity.Role == fleet.RoleBase {
+		api.PreparePushEndpoint.Handle(server, s.preparePush)
+		api.PushPieceEndpoint.Handle(server, func(_ context.Context, uploaded bundle.Piece) (api.Empty, error) {
+			return api.Empty{}, s.AddPiece(uploaded)
+		})
+	}
+}
+
+func (s *Service) preparePush(_ context.Context, certificates [][]byte) (plan api.PushPlan, err error) {
+	for _, der := range certificates {
+		// A replaced node is thus no longer revoked, even if the base has yet to hear from it.
+		certificate, err := s.core.Node.Keyring.AddCertificate(der)
+		if err != nil {
+			return plan, errors.Join(errors.New("the fleet directory is not that of this base"), err)
+		}
+		if s.core.Node.Keyring.IsRevoked(certificate.ID) {
+			plan.RevokedNodes = append(plan.RevokedNodes, certificate.Name)
+		}
+	}
+	s.core.Node.WithState(func(state *node.State) {
+		for id := range state.Ledger.GetSettledPushes().All() {
+			plan.LastSequence = max(plan.LastSequence, id.Sequence)
+		}
+		for _, push := range state.Ledger.ListPendingPushes() {
+			plan.LastSequence = max(plan.LastSequence, push.ID.Sequence)
+		}
+	})
+	return plan, nil
+}
+
+// AddPiece durably stores a piece of a push, ahead of the record that announces the push.
+func (s *Service) AddPiece(uploaded bundle.Piece) error {
+	m, err := manifest.Decode(uploaded.Manifest)
+	if err == nil {
+		err = m.Verify(s.core.Node.Keyring)
+	}
+	if err == nil && (!m.ID.IsPush() || uploaded.Index >= m.K) {
+		err = errors.New("the piece does not belong to a push")
+	}
+	if err != nil {
+		return api.MarkError(err, api.ErrInvalidRequest)
+	}
+	writer, err := s.PrepareFile(m)(piece.Range{Index: uploaded.Index})
+	if err != nil {
+		return err
+	}
+	for _, block := range uploaded.Blocks {
+		if err := writer.WriteBlock(block); err != nil {
+			writer.Abort()
+			return err
+		}
+	}
+	return errors.Join(writer.Finish(uploaded.Signature), s.commitPieces())
+}

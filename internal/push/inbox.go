@@ -1,0 +1,153 @@
+package push
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"courier/internal/format/manifest"
+	"courier/internal/push/bundle"
+	"courier/internal/storage/vfs"
+)
+
+// The directories in a node directory that pushed files pass through.
+const (
+	InboxDirectoryName    = "inbox"
+	stagingDirectoryName  = "inbox.staging"
+	replacedDirectoryName = "inbox.replaced"
+)
+
+func (s *Service) getPath(elements ...string) string {
+	return filepath.Join(s.core.Directory, filepath.Join(elements...))
+}
+
+func (s *Service) getStagingPath(index int) string {
+	return s.getPath(stagingDirectoryName, strconv.Itoa(index))
+}
+
+// installFiles puts the files of a push into the inbox exactly once: it stages and verifies all of
+// them, records that, and only then renames them. A file that a newer push has written is skipped.
+func (s *Service) installFiles(id manifest.FileID, opened *bundle.Opened) error {
+	if err := s.clearStaging(); err != nil {
+		return err
+	}
+	install := &arrival{Push: id.String(), Sequence: id.Sequence}
+	err := opened.ReadFiles(s.ReadPieces, func(entry bundle.Entry, content io.Reader) error {
+		if s.state.get().isSuperseded(entry.Path, id.Sequence) {
+			return nil
+		}
+		install.Paths = append(install.Paths, []byte(entry.Path))
+		return s.stageFile(s.getStagingPath(len(install.Paths)-1), entry, content)
+	})
+	if err != nil {
+		return errors.Join(fmt.Errorf("unpack push %s: %w", id, err), s.clearStaging())
+	}
+	err = s.state.update(func(state *savedState) {
+		state.markProcessed(id, "")
+		state.Install = install
+		for _, path := range install.Paths {
+			state.SequenceByPath[encodePath(string(path))] = id.Sequence
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return s.finishInstall()
+}
+
+// clearStaging leaves an empty staging directory. After a failed save, the state on disk may still list
+// the staged files, so it is written again first.
+func (s *Service) clearStaging() error {
+	directory := s.getPath(stagingDirectoryName)
+	if err := vfs.MkdirAllSynced(s.core.FS, directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := s.core.FS.ReadDir(directory)
+	if err == nil && len(entries) > 0 {
+		err = s.state.update(func(*savedState) {})
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		err = s.core.FS.Remove(filepath.Join(directory, entries[i].Name()))
+	}
+	return err
+}
+
+func (s *Service) stageFile(path string, entry bundle.Entry, content io.Reader) error {
+	mode := fs.FileMode(0o644)
+	if entry.IsExecutable {
+		mode = 0o755
+	}
+	return vfs.FillFileAtomic(s.core.FS, path, mode, func(file vfs.File) error {
+		if _, err := io.Copy(io.NewOffsetWriter(file, 0), content); err != nil {
+			return err
+		}
+		return s.core.FS.Chtimes(path+vfs.TemporarySuffix, entry.ModTime)
+	})
+}
+
+// finishInstall renames the recorded files that are still staged, and queues their hooks.
+func (s *Service) finishInstall() error {
+	install := s.state.get().Install
+	if install == nil {
+		return nil
+	}
+	for index, path := range install.Paths {
+		if err := s.moveToInbox(s.getStagingPath(index), string(path), fmt.Sprintf("%d-%d", install.Sequence, index)); err != nil {
+			return fmt.Errorf("install push %s: %w", install.Push, err)
+		}
+	}
+	s.core.Logger.Info("push arrived", "push", install.Push, "file_count", len(install.Paths))
+	return s.state.update(func(state *savedState) {
+		state.Install, state.FilesSequence = nil, max(state.FilesSequence, install.Sequence)
+		if len(s.core.Config.InboxHook) > 0 {
+			state.PendingHooks = append(state.PendingHooks, *install)
+		}
+	})
+}
+
+// moveToInbox renames a staged file, unless that was done before a crash. A directory in the place
+// of the file, or anything else in the place of one of its directories, is kept as replacedName.
+func (s *Service) moveToInbox(stagingPath, path, replacedName string) error {
+	fileSystem, destination := s.core.FS, s.getPath(InboxDirectoryName, path)
+	_, err := fileSystem.Lstat(stagingPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := fileSystem.SyncDirectory(filepath.Dir(destination)); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if obstacle := s.findObstacle(path); obstacle != "" {
+		if err := s.renameSynced(obstacle, s.getPath(replacedDirectoryName, replacedName)); err != nil {
+			return err
+		}
+	}
+	return s.renameSynced(stagingPath, destination)
+}
+
+// findObstacle returns the entry of the inbox that has the wrong type for path, or "".
+func (s *Service) findObstacle(path string) string {
+	names := strings.Split(path, "/")
+	for count := 1; count <= len(names); count++ {
+		entryPath := s.getPath(InboxDirectoryName, filepath.Join(names[:count]...))
+		if info, err := s.core.FS.Lstat(entryPath); err == nil && info.IsDir() != (count < len(names)) {
+			return entryPath
+		}
+	}
+	return ""
+}
+
+func (s *Service) renameSynced(oldPath, newPath string) error {
+	if err := vfs.MkdirAllSynced(s.core.FS, filepath.Dir(newPath), 0o755); err != nil {
+		return err
+	}
+	if err := s.core.FS.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return s.core.FS.SyncDirectory(filepath.Dir(newPath))
+}
