@@ -109,6 +109,10 @@ func TestBaseOrdersVersionsAndDoesNotRedeliverMovedFiles(t *testing.T) {
 	x.expectContent(string(x.base.ListFiles(older.ID)[0].Destination), older)
 	x.expectResult(x.base.Run("checksums", "--versions"), 0, older.SHA256+"  north/"+older.ID+"-day\n")
 	x.expectResult(x.base.Run("verify"), 0, "2 intact")
+	x.expectResult(x.base.Run("prune"), 0, "Found 1 superseded version ")
+	x.expectResult(x.base.Run("prune", "--yes", "--until", "1d"), 0, "Deleted 0")
+	x.expectResult(x.base.Run("prune", "--yes"), 0, older.ID)
+	x.expectResult(x.base.Run("verify"), 0, "1 intact")
 
 	x.requireSuccess(os.Remove(x.base.GetDeliveredPath("north", "day")))
 	x.base.Kill()

@@ -19,7 +19,7 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 	}
 	return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
 		path, isVersion := s.store.LocateRelative(entry)
-		if entry.Outcome == history.Duplicate || isVersion != query.Versions {
+		if !s.store.HasFile(entry) || isVersion != query.Versions {
 			return nil
 		}
 		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})

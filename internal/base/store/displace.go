@@ -7,8 +7,6 @@ import (
 	"path"
 	"path/filepath"
 
-	"courier/internal/custody"
-	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 )
 
@@ -79,15 +77,12 @@ func (s *Store) displaceFiles(entries []*history.Entry) error {
 	if err := walkDirectories(s.layout.versionPath(entries[0]).parent(), directories, s.createDirectory); err != nil {
 		return err
 	}
-	var ids []manifest.FileID
-	for _, entry := range entries {
-		ids = append(ids, entry.ID)
-	}
-	displaced := s.displaced.Load().Union(custody.NewIDSet(ids...))
-	if err := errors.Join(s.syncDirectories(directories), s.newIDSetFile(displacedFileName).saveIDs(displaced)); err != nil {
+	if err := s.syncDirectories(directories); err != nil {
 		return err
 	}
-	s.displaced.Store(&displaced)
+	if err := s.displaced.addEntries(entries); err != nil {
+		return err
+	}
 	for _, entry := range entries {
 		source := s.layout.outputPath(entry)
 		if err := s.output.RenameNoReplace(source.String(), s.layout.versionPath(entry).String()); err != nil {
@@ -96,14 +91,4 @@ func (s *Store) displaceFiles(entries []*history.Entry) error {
 		directories[source.parent()] = true
 	}
 	return s.syncDirectories(directories)
-}
-
-func (s *Store) loadDisplaced() error {
-	file := s.newIDSetFile(displacedFileName)
-	displaced, exists, err := file.loadIDs()
-	s.displaced.Store(&displaced)
-	if !exists {
-		return err
-	}
-	return file.repairReplicas(displaced)
 }

@@ -4,10 +4,14 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 
 	"courier/internal/custody"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/format/wire"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -62,6 +66,39 @@ func (f idSetFile) removeReplicas() (err error) {
 		err = errors.Join(err, vfs.RemoveIfExists(f.fs, path))
 	}
 	return err
+}
+
+// A durableIDSet is the content of an idSetFile. It is safe for concurrent use.
+type durableIDSet struct {
+	atomic.Pointer[custody.IDSet]
+	file       idSetFile
+	writeMutex sync.Mutex
+}
+
+func (s *durableIDSet) openFile(file idSetFile) error {
+	ids, exists, err := file.loadIDs()
+	s.file = file
+	s.Store(&ids)
+	if !exists {
+		return err
+	}
+	return file.repairReplicas(ids)
+}
+
+// addEntries changes the set once the change is durable.
+func (s *durableIDSet) addEntries(entries []*history.Entry) error {
+	var added []manifest.FileID
+	for _, entry := range entries {
+		added = append(added, entry.ID)
+	}
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	ids := s.Load().Union(custody.NewIDSet(added...))
+	if err := s.file.saveIDs(ids); err != nil {
+		return err
+	}
+	s.Store(&ids)
+	return nil
 }
 
 func encodeIDSetFile(ids custody.IDSet) []byte {

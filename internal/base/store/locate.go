@@ -1,6 +1,20 @@
 package store
 
-import "courier/internal/storage/history"
+import (
+	"errors"
+
+	"courier/internal/storage/history"
+)
+
+// loadLocations reads which files are no longer where their history entries put them.
+func (s *Store) loadLocations() error {
+	return errors.Join(s.displaced.openFile(s.newIDSetFile(displacedFileName)), s.pruned.openFile(s.newIDSetFile(prunedFileName)))
+}
+
+// HasFile reports whether the base wrote a file for entry and has not pruned it.
+func (s *Store) HasFile(entry *history.Entry) bool {
+	return entry.Outcome != history.Duplicate && !s.pruned.Load().Contains(entry.ID)
+}
 
 func (s *Store) getCurrentPath(entry *history.Entry) treePath {
 	if entry.IsSuperseded || s.displaced.Load().Contains(entry.ID) {
@@ -10,9 +24,9 @@ func (s *Store) getCurrentPath(entry *history.Entry) treePath {
 }
 
 // LocateFile returns the path of a delivered file, unless another program has moved it.
-// A duplicate has none.
+// It is empty unless [Store.HasFile].
 func (s *Store) LocateFile(entry *history.Entry) string {
-	if entry.Outcome == history.Duplicate {
+	if !s.HasFile(entry) {
 		return ""
 	}
 	return s.getCurrentPath(entry).String()

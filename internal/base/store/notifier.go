@@ -172,7 +172,7 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) error {
 	s := n.store
 	return s.usePinned(id, func(entry *history.Entry) error {
-		if entry.Outcome == history.Duplicate {
+		if !s.HasFile(entry) {
 			return nil
 		}
 		_, isVersion := s.LocateRelative(entry)

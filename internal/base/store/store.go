@@ -94,7 +94,8 @@ type Store struct {
 	maintenance maintenanceState
 	space       diskSpace
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
-	displaced   atomic.Pointer[custody.IDSet]
+	displaced   durableIDSet
+	pruned      durableIDSet
 
 	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 

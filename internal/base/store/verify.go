@@ -26,7 +26,7 @@ func (s *Store) VerifyDelivered(ctx context.Context, filter history.Filter, repo
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiedFiles))
 	scanErr := s.history.Scan(groupContext, filter, func(entry *history.Entry) error {
-		if entry.Outcome != history.Duplicate {
+		if s.HasFile(entry) {
 			group.Go(func() error { return report(entry, s.verifyFile(groupContext, entry)) })
 		}
 		return groupContext.Err()

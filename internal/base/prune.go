@@ -1,0 +1,21 @@
+package base
+
+import (
+	"context"
+
+	"courier/internal/api"
+	"courier/internal/role"
+	"courier/internal/storage/history"
+)
+
+func (s *Service) pruneVersions(ctx context.Context, query api.PruneQuery, emit func(api.PrunedVersion) error) error {
+	filter, err := role.ParseFileQuery(query.FileQuery)
+	if err != nil {
+		return err
+	}
+	return s.store.PruneVersions(ctx, filter, !query.Delete, func(entry *history.Entry) error {
+		return emit(api.PrunedVersion{
+			ID: entry.ID.String(), Station: entry.StationName, Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, Deleted: query.Delete,
+		})
+	})
+}

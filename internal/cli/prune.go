@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"courier/internal/api"
+	"courier/internal/format/display"
+)
+
+func newPruneCommand() *cobra.Command {
+	var (
+		query  api.PruneQuery
+		isJSON bool
+	)
+	command := &cobra.Command{
+		Use:   "prune [flags] [PATTERN]",
+		Short: "Delete superseded versions at the base",
+		Long: `List the files in the versions directory that a newer delivered version of the same path
+has superseded, and delete them if --yes is given. PATTERN is as in 'courier files'.
+
+A file that could not take its path is the only copy of its data, and is always kept. So is
+a version that was edited, or for which the delivery hook has not yet succeeded.
+
+Exit codes: 0 success, also if nothing matches, 1 failure, 2 invalid usage.`,
+		Example: `  courier prune -d base
+  courier prune -d base --until 30d --yes 'sds/2027'`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
+			query.Pattern = getPatternArgument(arguments)
+			fileCount, totalBytes := 0, int64(0)
+			err := api.PruneEndpoint.Stream(command.Context(), client, query, func(version api.PrunedVersion) error {
+				fileCount++
+				totalBytes += version.SizeBytes
+				if isJSON {
+					return printJSON(command.OutOrStdout(), version)
+				}
+				_, err := fmt.Fprintf(command.OutOrStdout(), "%s  %s  %s\n", version.ID, version.Station, version.Path.Quote())
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			total := fmt.Sprintf("%s (%s)", display.FormatCount(fileCount, "superseded version"), display.FormatBytes(totalBytes))
+			if query.Delete {
+				command.PrintErrf("Deleted %s.\n", total)
+			} else {
+				command.PrintErrf("Found %s. Nothing is deleted without --yes.\n", total)
+			}
+			return nil
+		}),
+	}
+	addNodeDirectoryFlag(command)
+	addFileFilterFlags(command, &query.FileQuery)
+	command.Flags().BoolVar(&query.Delete, "yes", false, "delete the versions instead of listing them")
+	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per version")
+	return command
+}
