@@ -9,9 +9,7 @@ import (
 )
 
 const (
-	// Files of one stripe mostly wait for their fsync, which many can share.
-	smallPoolWorkers = maxConcurrentOperations
-	smallPoolBytes   = 16 << 20
+	smallPoolBytes = 16 << 20
 
 	largePoolWorkers      = 8
 	largePoolBytesPerCore = 16 << 20
@@ -35,7 +33,8 @@ func newAssemblyPools() (small, large *assemblyPool) {
 		return &assemblyPool{maxWorkerCount: maxWorkerCount, memoryBytes: memoryBytes, memory: semaphore.NewWeighted(memoryBytes)}
 	}
 	largeBytes := min(int64(runtime.GOMAXPROCS(0))*largePoolBytesPerCore, maxLargePoolBytes)
-	return newPool(smallPoolWorkers, smallPoolBytes), newPool(largePoolWorkers, largeBytes)
+	// Small files mostly wait for their fsync, which many can share.
+	return newPool(maxConcurrentOperations, smallPoolBytes), newPool(largePoolWorkers, largeBytes)
 }
 
 func (s *Store) selectPool(file *stagedFile) *assemblyPool {

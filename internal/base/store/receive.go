@@ -6,10 +6,11 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/storage/vfs"
 )
 
-// maxUncommittedFiles bounds the open descriptors.
-const maxUncommittedFiles = 1024
+// maxUncommittedFiles bounds the open descriptors, of which a file has up to four.
+var maxUncommittedFiles = min(2*vfs.GetDescriptorShare(16), 1024)
 
 // PrepareFile implements [piece.Sink]. The pieces of a delivered or settled file are discarded.
 func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
 )
 
 // A taskGroup runs a bounded number of goroutines. Unlike with a [sync.WaitGroup], a waiter is not
@@ -50,7 +51,7 @@ func (g *taskGroup) waitForStarted() {
 }
 
 // maxConcurrentOperations is also the number of fsyncs that can share one commit of the file system's journal.
-const maxConcurrentOperations = 64
+var maxConcurrentOperations = min(vfs.GetDescriptorShare(16), 64)
 
 // runConcurrently returns the result of operation for each item.
 func runConcurrently[T any](items []T, operation func(T) error) []error {

@@ -2,11 +2,11 @@ package store
 
 import (
 	"context"
-	"syscall"
 
 	"golang.org/x/sync/semaphore"
 
 	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
 )
 
 // The inputs that are being accepted may take these fractions of the process's descriptors. Urgent
@@ -18,9 +18,7 @@ const (
 
 // newDescriptorShare returns a semaphore for a fraction of RLIMIT_NOFILE.
 func newDescriptorShare(divisor uint64) *semaphore.Weighted {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only on an invalid resource.
-	return semaphore.NewWeighted(int64(max(limit.Cur/divisor, 1)))
+	return semaphore.NewWeighted(int64(vfs.GetDescriptorShare(divisor)))
 }
 
 func (s *Station) acquireDescriptor(ctx context.Context, priority manifest.Priority) (release func(), err error) {
