@@ -193,7 +193,11 @@ func writeRange(createPiece piece.CreateFunc, f *sourceFile, r piece.Range, bloc
 // writePieces writes the pieces of one offer.
 func writePieces(store *Store, f *sourceFile, indexes ...uint8) (err error) {
 	createPiece := store.PrepareFile(f.manifest)
-	for _, index := range indexes {
+	for i, index := range indexes {
+		if i > 0 { // a piece that arrives during an assembly is dropped, and no test offers it again
+			store.runs.waitForStarted()
+			_, _ = store.waitForDeliveries([]manifest.FileID{f.ID})
+		}
 		err = errors.Join(err, writeRange(createPiece, f, piece.Range{Index: index}, f.sealPiece(index)))
 	}
 	return err
