@@ -98,6 +98,9 @@ func (s sparseFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, e
 func (s sparseFS) addCapacity(sizeBytes int64) { s.SetCapacity(s.capacityBytes.Add(sizeBytes)) }
 
 func (f sparseFile) PunchHole(offset, length int64) error {
+	if offset >= requireValue(f.Size()) { // a hole never extends a file
+		return nil
+	}
 	f.sparseFS.addCapacity(length)
 	_, err := f.WriteAt(make([]byte, length), offset)
 	return err
