@@ -107,9 +107,7 @@ func (s *Service) openStore(self *node.Node) (piece.Store, error) {
 	}
 	if len(s.Config.DeliveryHook) > 0 {
 		command := hook.Command{Arguments: s.Config.DeliveryHook, Directory: directory, Timeout: s.Config.DeliveryHookTimeout.Duration}
-		options.Notify = func(ctx context.Context, notification store.Notification) error {
-			return command.Run(ctx, notification.ListVariables())
-		}
+		options.Notify = newDeliveryHook(command).announceFile
 	}
 	s.store, err = store.Open(options)
 	return s.store, err

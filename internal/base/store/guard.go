@@ -71,12 +71,17 @@ func (s *Store) ListUnrecorded() custody.IDSet {
 }
 
 // adoptOccupant handles a file at the path of d that the history does not describe. After a restore it
-// may be an unrecorded delivery, which d supersedes. Otherwise the error is [fs.ErrExist].
-func (s *Store) adoptOccupant(d *delivery) error {
+// may be an unrecorded delivery, and if d was sent again on request, a damaged one. d supersedes
+// either. Otherwise the error is [fs.ErrExist].
+func (s *Store) adoptOccupant(d *delivery, latest *history.Entry) error {
 	location := s.layout.outputPath(&d.entry).String()
 	info, err := s.fs.Lstat(location)
 	if err != nil {
 		return err
+	}
+	if info.Mode().IsRegular() && latest != nil && d.file.secret.Again && !s.options.Guard.WasRestored() {
+		d.supersedeUnknownFile()
+		return nil
 	}
 	if !info.Mode().IsRegular() || !s.options.Guard.WasRestored() {
 		return fs.ErrExist
@@ -94,6 +99,11 @@ func (s *Store) adoptOccupant(d *delivery) error {
 			return errNewerOccupant
 		}
 	}
-	d.superseded = &history.Entry{ID: d.entry.ID, StationName: d.entry.StationName, Path: path.Base(d.entry.Path) + ".replaced"}
+	d.supersedeUnknownFile()
 	return nil
+}
+
+// supersedeUnknownFile plans to move the occupant of d's path to the versions directory, under d's ID.
+func (d *delivery) supersedeUnknownFile() {
+	d.superseded = &history.Entry{ID: d.entry.ID, StationName: d.entry.StationName, Path: path.Base(d.entry.Path) + ".replaced"}
 }

@@ -144,7 +144,7 @@ func (p *planner) inspectDestination(d *delivery, latest *history.Entry) error {
 		return err
 	}
 	if err := s.findObstacles(d, occupiedPath); errors.Is(err, fs.ErrExist) && occupiedPath == d.entry.Path {
-		return s.adoptOccupant(d)
+		return s.adoptOccupant(d, latest)
 	} else if err != nil {
 		return err
 	}

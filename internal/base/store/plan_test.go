@@ -95,3 +95,12 @@ func TestFaultsDuringDisplacementLoseNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestFileSentAgainReplacesItsDamagedDelivery(t *testing.T) {
+	x, original, damaged := newMemoryFixture(t), newSource(1, "a", 100), newSource(9, "a", 10)
+	x.sendFiles(original)
+	x.writeFile(original.outputName(), damaged.content)
+	again := newSource(2, "a", 0, copyContentOf(original), func(f *sourceFile) { f.Again = true })
+	x.sendFiles(again)
+	x.expectTree(map[string]*sourceFile{again.outputName(): again, again.versionName("a.replaced"): damaged})
+}

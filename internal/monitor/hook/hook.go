@@ -17,6 +17,9 @@ const (
 	stderrCloseTimeout = 200 * time.Millisecond
 )
 
+// ErrTimeout is wrapped by the error of a program that was killed at its timeout.
+var ErrTimeout = errors.New("timeout")
+
 // Command is a program to run without a shell.
 type Command struct {
 	// Arguments starts with the program and must not be empty.
@@ -29,7 +32,7 @@ type Command struct {
 // Run runs the program with variables added to its environment, and returns an error unless it
 // exits with status 0. At the timeout, or when ctx ends, it kills the program's process group.
 func (c Command) Run(ctx context.Context, variables map[string]string) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("timeout after %s", c.Timeout))
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("%w after %s", ErrTimeout, c.Timeout))
 	defer cancel()
 	command := exec.CommandContext(ctx, c.Arguments[0], c.Arguments[1:]...)
 	command.Dir = c.Directory
