@@ -56,6 +56,10 @@ cannot arrive. It now names the file that it repeats, and the base orders it the
 [version-order.md](version-order.md#not-solved) left a run unordered if it ended before it heard of the lost ones, because the next run could
 not tell a restore from a return to an earlier disk. The lineage tells them apart, so the next run now vouches for it.
 
+That was not enough. An independent test sent the new version on a relay that had never met the station, after an old version dated 2103, and the
+version numbers decided wrongly. A store that knows it was restored now adds 2^50 to its numbers. The price is a rarer case: a return to the first
+disk loses to the replacement until a relay has told it of that.
+
 ## Marks
 
 Putting the key's generation into a mark would change a released record. Instead a base or station that holds a mark, and then learns of

@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
@@ -242,6 +244,36 @@ func TestResendByARestoredStationKeepsTheNewerVersion(t *testing.T) {
 		return len(x.base.ListFiles("--state", "delivered")) == 3
 	})
 	x.expectOutput(x.base, map[string]string{"day": "new"})
+}
+
+func TestEmptiedStationSupersedesAVersionFromTheFutureThroughANewRelay(t *testing.T) {
+	x := newRestoreTest(t)
+	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "frame"), 100)
+	requireSuccess(t, os.Chtimes(source, time.Time{}, time.Now().AddDate(5, 0, 0)))
+	x.station.Send(source)
+	x.runRoundTrip()
+	x.station.Kill()
+	requireSuccess(t, os.RemoveAll(filepath.Join(x.station.Directory, "store")))
+	x.station.MustRun("init", "store")
+	x.station.Start()
+	x.sendText("frame", "new")
+	relay := x.fleet.AddNode("new", "relay").Start()
+	relay.Visit(x.station)
+	relay.Visit(x.base)
+	x.expectOutput(x.base, map[string]string{"frame": "new"})
+}
+
+func TestResendIsRetriedWhenItsSourceReturns(t *testing.T) {
+	x := newRestoreTest(t)
+	source, _ := x.sendText("event", "1")
+	x.runRoundTrip()
+	requireSuccess(t, os.Remove(x.base.GetDeliveredPath("station", "event")))
+	requireSuccess(t, os.Rename(source, source+".absent"))
+	x.base.MustRun("request", "resend", "event")
+	x.station.Connect(x.base)
+	clitest.WaitUntil(t, "the resend fails", func() bool { return strings.Contains(x.station.ReadLog(), "cannot send a requested file again") })
+	requireSuccess(t, os.Rename(source+".absent", source))
+	x.expectOutput(x.base, map[string]string{"event": "1"})
 }
 
 func TestMarkEndsWithTheRelaysKey(t *testing.T) {

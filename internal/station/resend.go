@@ -3,15 +3,33 @@ package station
 import (
 	"context"
 	"errors"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/station/store"
+	"courier/internal/storage/concurrency"
 )
 
-// resendRequestedFiles attempts each requested file once, or until there is space for it.
+// resendRetry is when a failed resend is attempted again. Its source's disk may only be unmounted.
+type resendRetry struct {
+	backoff   concurrency.Backoff
+	dueUptime time.Duration
+}
+
+func (s *Service) scheduleResendRetry(id manifest.FileID, cause error) {
+	retry, hasFailedBefore := s.resendRetries[id]
+	if !hasFailedBefore {
+		s.Logger.Warn("cannot send a requested file again", "file_id", id, "error", cause)
+		retry.backoff = concurrency.Backoff{Min: 5 * time.Second, Max: 6 * time.Hour}
+	}
+	retry.dueUptime = s.Clock.Uptime() + retry.backoff.NextDelay()
+	s.resendRetries[id] = retry
+}
+
+// resendRequestedFiles attempts each requested file that has not succeeded and is due.
 func (s *Service) resendRequestedFiles(ctx context.Context) {
 	var requested custody.IDSet
 	s.Node.WithState(func(state *node.State) { requested = state.Ledger.GetRequest(s.Identity.ID).Resend })
@@ -19,10 +37,11 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 	for id := range s.resendResults.Range {
 		if !requested.Contains(id.(manifest.FileID)) {
 			s.resendResults.Delete(id)
+			delete(s.resendRetries, id.(manifest.FileID))
 		}
 	}
 	for id := range requested.All() {
-		if _, isAttempted := s.resendResults.Load(id); isAttempted {
+		if result, isAttempted := s.resendResults.Load(id); isAttempted && (result == nil || s.Clock.Uptime() < s.resendRetries[id].dueUptime) {
 			continue
 		}
 		file, err := s.store.Resend(ctx, id, uint8(s.Config.LossTolerance))
@@ -32,7 +51,7 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 		case errors.Is(err, piece.ErrQuotaExceeded) || errors.Is(err, store.ErrPending):
 			continue
 		case err != nil:
-			s.Logger.Warn("cannot send a requested file again", "file_id", id, "error", err)
+			s.scheduleResendRetry(id, err)
 		case file != nil:
 			s.Logger.Info("accepted a requested file again", "path", file.Path, "file_id", file.ID)
 		}

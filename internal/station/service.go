@@ -32,6 +32,8 @@ type Service struct {
 	overtaken overtakenExpiries
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
+	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
+	resendRetries map[manifest.FileID]resendRetry
 	// queryMatches has the files of each open query, by its sealed selector. Only resolveQueries uses it.
 	queryMatches map[string]custody.IDSet
 	// unknownFileCount is the length of the last result of listUnknownFiles.
@@ -55,7 +57,7 @@ func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
 
 // Open restores a station from its node directory.
 func Open(options role.Options) (*Service, error) {
-	s := &Service{Core: role.Core{Options: options}}
+	s := &Service{Core: role.Core{Options: options}, resendRetries: map[manifest.FileID]resendRetry{}}
 	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {
 		return nil, err
 	}
@@ -75,6 +77,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isDelivered = state.Ledger.Delivered().Contains(id) })
 			return isDelivered
 		},
+		IsRestored:    self.WasRestored(),
 		QuotaBytes:    int64(s.Config.Quota),
 		ReserveBytes:  int64(s.Config.MinFreeSpace),
 		MaxFileBytes:  int64(s.Config.MaxFileBytes),

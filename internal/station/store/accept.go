@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/format/compression"
@@ -213,12 +212,6 @@ func (s *Station) storeFile(a *acceptance) (src *source, err error) {
 	return s.storeLargeFile(a)
 }
 
-// chooseVersion returns a number above those of the versions of a's path that this store knows. The
-// time also puts it above those of a lost store; in case the clock is behind, so does the file's.
-func (a *acceptance) chooseVersion(now time.Time) uint64 {
-	return max(a.latest.Version+1, uint64(max(0, now.UnixMilli(), a.info.ModTime().UnixMilli())))
-}
-
 // chooseHeader returns the input's header, still without an ID and a time.
 func (s *Station) chooseHeader(a *acceptance, payloadBytes int64) manifest.Header {
 	k := manifest.ChooseK(payloadBytes, s.options.MinPieceBytes)
@@ -260,7 +253,7 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 		return a.lost.Header, a.lost.secret
 	}
 	now := s.options.Now()
-	secret := manifest.Secret{Path: a.Path, Version: a.chooseVersion(now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
+	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
 	secret.Encoding = a.encoded.Encoding
 	if hasLostContent && a.lost.ID != a.latest.ID { // another release compressed it differently
 		secret.Version = a.lost.secret.Version

@@ -50,6 +50,9 @@ type Options struct {
 	Signer  manifest.Signer
 	BaseKey hpke.PublicKey
 
+	// IsRestored states that the store is a copy of an earlier one, or replaces a lost one.
+	IsRestored bool
+
 	Observer piece.Observer
 	// IsDelivered reports whether a file has an ack. A settled file without one is expired.
 	IsDelivered func(manifest.FileID) bool

@@ -1,0 +1,25 @@
+package store
+
+import "time"
+
+const (
+	// restoredVersionOffset exceeds every time in milliseconds up to the year 30,000.
+	restoredVersionOffset = 1 << 50
+	// minClockYear separates a clock that was set from one that started at its default.
+	minClockYear = 2025
+)
+
+// chooseVersion returns a number above those of the versions of a's path that this store knows. The
+// base compares it with the versions of a lost store only if the two stores' runs have no known order.
+// A store that knows that it was restored outranks the first store. Otherwise the time decides, or the
+// file's time if the clock may be behind.
+func (s *Station) chooseVersion(a *acceptance, now time.Time) uint64 {
+	milliseconds := max(now.UnixMilli(), 0)
+	if !s.options.IsRestored || now.Year() < minClockYear {
+		milliseconds = max(milliseconds, a.info.ModTime().UnixMilli())
+	}
+	if s.options.IsRestored {
+		milliseconds += restoredVersionOffset
+	}
+	return max(a.latest.Version+1, uint64(milliseconds))
+}
