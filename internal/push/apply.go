@@ -40,14 +40,14 @@ func (s *Service) applyCompletePushes() {
 	s.core.Node.WithState(s.PublishReport)
 }
 
-// findNextPush returns the oldest push for this node that it has not processed, if that is complete.
+// findNextPush returns the oldest push for this node that it has not processed, if that is complete or too large.
 // Nothing follows a push of settings until its trial has ended.
 func (s *Service) findNextPush() (next *custody.Push) {
 	saved := s.state.get()
 	s.core.Node.WithState(func(state *node.State) {
 		for _, push := range state.Ledger.ListPendingPushes() {
 			if push.FindRecipient(s.core.Identity.ID) != nil && !saved.hasProcessed(push.ID) {
-				if saved.Trial == nil && s.isComplete(push) {
+				if saved.Trial == nil && (s.isComplete(push) || push.SizeBytes > s.maxPushBytes) {
 					next = push
 				}
 				return
@@ -58,6 +58,9 @@ func (s *Service) findNextPush() (next *custody.Push) {
 }
 
 func (s *Service) applyPush(push *custody.Push) error {
+	if push.SizeBytes > s.maxPushBytes {
+		return refusal{"it is too large for this node's disk", fmt.Errorf("%d bytes exceed %d", push.SizeBytes, s.maxPushBytes)}
+	}
 	m, err := s.GetManifest(push.ID)
 	if err != nil {
 		return err

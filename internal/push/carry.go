@@ -45,7 +45,7 @@ func (s *Service) isComplete(push *custody.Push) bool { return s.held[push.ID].L
 // its own pushes, and the other nodes carry all.
 func (s *Service) needsPieces(push *custody.Push) bool {
 	isAwaited := push.FindRecipient(s.core.Identity.ID) != nil && !s.state.get().hasProcessed(push.ID)
-	return !s.isComplete(push) && (isAwaited || s.core.Identity.Role != fleet.RoleStation)
+	return !s.isComplete(push) && push.SizeBytes <= s.maxPushBytes && (isAwaited || s.core.Identity.Role != fleet.RoleStation)
 }
 
 // PublishReport implements [contact.Pushes].

@@ -26,6 +26,8 @@ const (
 	maintenanceInterval = time.Second
 	// retryInterval separates the attempts to apply a push after an error of the disk.
 	retryInterval = time.Minute
+	// diskShareDivisor sets the largest push that a station or a relay takes, as a share of its disk.
+	diskShareDivisor = 8
 )
 
 // Service is the part of a node that handles pushes. It is safe for concurrent use.
@@ -33,6 +35,8 @@ type Service struct {
 	core  *role.Core
 	state *StateFile
 	pieceStore
+	// maxPushBytes keeps a push from taking a small disk away from data.
+	maxPushBytes int64
 
 	// applyMutex serializes the processing of complete pushes, and guards retryAt.
 	applyMutex sync.Mutex
@@ -52,8 +56,11 @@ func Open(core *role.Core, state *StateFile) *Service {
 	s := &Service{core: core, state: state, held: map[manifest.FileID]piece.IndexSet{}, errorsByCode: map[string]error{}}
 	s.pieceStore = pieceStore{core: core, directory: filepath.Join(core.Directory, role.StoreDirectoryName, "push"), observer: heldObserver{service: s}}
 	s.reportResult(codeStoreFailed, s.openIfPresent())
+	s.maxPushBytes = storeQuotaBytes
 	if core.Identity.Role == fleet.RoleBase {
 		s.removeUnannounced()
+	} else if space, err := core.FS.GetSpace(filepath.Dir(s.directory)); err == nil {
+		s.maxPushBytes = space.TotalBytes / diskShareDivisor
 	}
 	return s
 }

@@ -20,6 +20,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/identity"
 	"courier/internal/identity/identitytest"
+	"courier/internal/node"
 	"courier/internal/push/bundle"
 	"courier/internal/relay"
 	"courier/internal/role"
@@ -236,4 +237,16 @@ func TestSettingsThatCrashTheNodeAreGivenUp(t *testing.T) {
 			t.Errorf("start %d is a trial: %t, expected %d trials", startCount, isTrial, maxTrialStarts)
 		}
 	}
+}
+
+func TestPushThatIsTooLargeIsRefusedWithoutItsPieces(t *testing.T) {
+	authority, self, s := startRecipient(t)
+	s.maxPushBytes = 10
+	_, err := s.core.Node.MergeRecords(sealPush(t, authority, self, bundle.KindFiles, 1, "file", "content").record)
+	requireSuccess(t, err, s.Commit())
+	s.core.Node.WithState(func(state *node.State) {
+		if report := state.Ledger.GetPushReport(self.ID); !report.Missing.IsEmpty() || report.Acked.Len() != 1 || report.FailedSequence != 1 {
+			t.Errorf("the report is %+v, expected an acked failure and nothing missing", report)
+		}
+	})
 }
