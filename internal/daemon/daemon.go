@@ -140,7 +140,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
 	group.Go(func() error { d.node.Run(ctx, d.contacts.isIdle); return nil })
-	group.Go(func() error { d.Service.Run(ctx); return nil })
+	group.Go(func() error { d.Run(ctx); return nil })
 	group.Go(func() error { d.pushes.Run(ctx); return nil })
 	if d.ApplyFlags != nil {
 		group.Go(func() error { return d.pushes.RunTrial(ctx, d.isTrial, d.contacts.list) })

@@ -46,10 +46,6 @@ func (s *Scheduler) GetBaseHolding(id manifest.FileID) custody.Holding {
 	return s.ledger.GetHoldings(s.baseID, chunk).Find(offset)
 }
 
-func (s *Scheduler) countMissingAtBase(f *File) int {
-	return s.GetBaseHolding(f.ID).CountMissing(f.K, piece.IndexSet{})
-}
-
 func (s *Scheduler) publishedHolders(id manifest.FileID) iter.Seq[Holder] {
 	return func(yield func(Holder) bool) {
 		chunk, offset := custody.LocateFile(id)

@@ -1,0 +1,39 @@
+# Pushes are files that the fleet key signs
+
+## Problem
+Nothing reached a node that nobody could visit. A push goes to many recipients, against the direction of the scheduler,
+and must not delay data or be open to a stolen relay.
+
+## Carrying
+| option | outcome |
+| --- | --- |
+| Put the content into gossip records. | Not built. Records are held in memory and precede payload, and a binary has tens of megabytes. |
+| Treat the base as one more station in the scheduler. | Not built. Every forecast and ack assumes one destination. |
+| New frames and a new store. | Not built. It would repeat resumption, checksums and crash recovery. |
+| Ordinary manifests, pieces and offers, a second relay store, and flooding. | Chosen. |
+
+Flooding is affordable because each relay takes a push once. It needs no parity, since every copy is whole. The peer
+asks for a push in its report, which also shows that it is upgraded, so the protocol needs no new version.
+
+Sending only on idle links would never reach an overloaded station, which is the one that needs new settings. Pushes
+therefore get 64 KiB and 0.5% of a busy contact. In simulated time on a full-duplex link, 8 MB of data took 8.07 s both
+with a push of 200 B and with one of 4 MB, of which 66 kB crossed meanwhile. On a shared radio those bytes would cost 0.8%.
+
+## Acks
+An ack fact from each recipient would not spread, because nodes do not learn the certificates of unrelated relays. The
+base's ordinary ack would have counted pushes as delivered files. So recipients ack in a hint, and the base signs one
+settlement. That also removes the push's record, which has about 85 bytes for each recipient.
+
+## Order
+One applied sequence number was the first design. It drops push 1 if a relay brings push 2 first. A node now waits for
+the earlier pushes that it knows of, and remembers a sequence number for each path, so a late push delivers its other
+files and rolls nothing back. The number is counted in the fleet directory as well, since a restored base would reuse one.
+
+## Settings
+Writing `courier.toml` first and keeping a backup needs a working disk to go back. Instead the file changes only after
+the trial. The wait for a contact is counted both in uptime, for relays without a clock, and by the clock, for stations
+that are mostly off. The restart happens inside the process, so it needs no supervisor. It must not tell systemd that
+the service is stopping, or systemd would wait for the exit and then kill it.
+
+A root unit that installs packages from the inbox would give the user `courier` root. The upgrade hook instead installs
+a binary that runs as that user.
