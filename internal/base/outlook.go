@@ -43,14 +43,14 @@ func (o *outlook) findStall(id manifest.FileID) (since fleet.Time, isStalled boo
 }
 
 // addOutlook sets either the stall or the expected arrival of file, which already has its reason.
-// Earlier latencies say nothing about a file that waits for an operator.
+// Earlier latencies say nothing about a file that waits for a repair or an operator.
 func (s *Service) addOutlook(file *api.File, pending undeliveredFile) {
 	latest := s.outlook.Load()
 	if since, isStalled := latest.findStall(pending.ID); isStalled {
 		file.StalledSince = since.UTC()
 		return
 	}
-	if !slices.Contains([]api.Reason{api.ReasonAtStation, api.ReasonInTransit, api.ReasonHoldersMissing}, file.ReasonCode) {
+	if file.ReasonCode != api.ReasonAtStation && file.ReasonCode != api.ReasonInTransit {
 		return
 	}
 	subject := arrival.File{Station: pending.ID.Station, AcceptedAt: pending.AcceptedAt, Priority: pending.Priority}
