@@ -216,3 +216,14 @@ func TestFileThatExceedsTheRelaysIsNamedInAWarning(t *testing.T) {
 		t.Errorf("the base reports %q, expected the station's warning", message)
 	}
 }
+
+func TestReportFromTheFutureProtectsNothing(t *testing.T) {
+	c := startChain(t, 100*megabyte, 100*megabyte)
+	c.station.Send("data", megabyte, api.SendOptions{LossTolerance: new(0)})
+	c.relay.Visit(c.base)
+	c.Clock.Advance(2000 * day)
+	c.relay.Visit(c.station)
+	checkFile(t, c.station, api.StateProtected, api.ReasonInTransit)
+	c.Clock.Advance((40 - 2000) * day)
+	checkFile(t, c.station, api.StateAccepted, api.ReasonHoldersMissing)
+}

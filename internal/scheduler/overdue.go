@@ -13,6 +13,9 @@ const (
 	maxUsualSilence   fleet.Time = 14 * 24 * 3600
 )
 
+// maxClockLead is how far in the future a profile may be dated and still count as current.
+const maxClockLead fleet.Time = 24 * 3600
+
 // overdueCache has the results of [Scheduler.IsOverdue] at the time now. Both maps are computed on
 // demand, and are nil after the time or a profile has changed.
 type overdueCache struct {
@@ -46,7 +49,17 @@ func (s *Scheduler) GetLastSeenTime(node fleet.NodeID) fleet.Time {
 			}
 		}
 	}
-	return max(cache.lastVisitByPeer[node], s.GetNewsTime(node, cache.now))
+	return max(cache.lastVisitByPeer[node], s.getReportTime(node))
+}
+
+// getReportTime is [Scheduler.GetNewsTime], except that it returns 0 for a profile that a wrong clock
+// has dated in the future, and whose age is therefore unknown.
+func (s *Scheduler) getReportTime(node fleet.NodeID) fleet.Time {
+	profile, now := s.ledger.GetProfile(node), s.overdue.now
+	if profile != nil && profile.Time > now+maxClockLead && node != s.config.Self && !s.IsConnected(node) {
+		return 0
+	}
+	return s.GetNewsTime(node, now)
 }
 
 // IsOverdue reports whether node has been silent for much longer than is usual for it. The silence
@@ -59,9 +72,9 @@ func (s *Scheduler) IsOverdue(node fleet.NodeID) bool {
 	cutoff := cache.now - computeUsualSilence(s.ledger.GetProfile(node))
 	isOverdue := false
 	// The node's own report usually decides, which avoids reading the visits of all the others.
-	if max(s.GetNewsTime(node, cache.now), s.ledger.GetMark(node).Until) < cutoff {
+	if max(s.getReportTime(node), s.ledger.GetMark(node).Until) < cutoff {
 		lastSeen := s.GetLastSeenTime(node)
-		isOverdue = lastSeen > 0 && lastSeen < cutoff
+		isOverdue = lastSeen < cutoff && (lastSeen > 0 || s.ledger.GetProfile(node) != nil)
 	}
 	if cache.isOverdueByNode == nil {
 		cache.isOverdueByNode = map[fleet.NodeID]bool{}

@@ -49,7 +49,7 @@ func (c *Clock) Now() time.Time { return c.start.Add(c.Uptime()) }
 // Uptime implements [clock.Source].
 func (c *Clock) Uptime() time.Duration { return time.Duration(c.uptime.Load()) }
 
-// Advance moves the clock forward.
+// Advance moves the clock, backward if duration is negative.
 func (c *Clock) Advance(duration time.Duration) { c.uptime.Add(int64(duration)) }
 
 // Fleet enrolls and starts nodes. Its methods fail the test instead of returning errors.
