@@ -191,8 +191,11 @@ func TestBaseRequestsFilesAgain(t *testing.T) {
 func emptyStation(t *testing.T, startCount int) (r *route, drone *clitest.Node, id string) {
 	r = startRoute(t, nil)
 	id = r.station.Send(r.writeFile("survey.segy", 3_000_000))[0].ID
-	drone = r.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
-	drone.Visit(r.station)
+	drone = r.fleet.AddNode("drone", "relay").Start()
+	runCutContact(t, r.station, drone, 1_000_000)
+	if drone.GetStatus().PieceCount == 0 {
+		t.Fatal("the relay took no piece, expected a part of the file")
+	}
 	r.station.Kill()
 	r.requireNoError(os.RemoveAll(filepath.Join(r.station.Directory, daemon.StoreDirectoryName)))
 	r.requireNoError(daemon.InitializeStore(vfs.OS, r.station.Directory, fleet.RoleStation, config.Default(), false))
