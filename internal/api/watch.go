@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // Watch counts the paths in a watched directory that are not accepted, by state.
 type Watch struct {
 	Directory     Path `json:"directory"`
@@ -7,4 +9,17 @@ type Watch struct {
 	RefusedFiles  int  `json:"refused_files"`
 	FailedFiles   int  `json:"failed_files"`
 	IgnoredFiles  int  `json:"ignored_files"`
+	// MissedFiles counts the contents that were overwritten or purged before their acceptance.
+	MissedFiles int `json:"missed_files"`
+	// UnacceptedFiles have UnacceptedBytes that exist only in the directory.
+	UnacceptedFiles int   `json:"unaccepted_files"`
+	UnacceptedBytes int64 `json:"unaccepted_bytes"`
+}
+
+// Instrument is whatever writes to one watched directory of a station.
+type Instrument struct {
+	Station string `json:"station"`
+	Prefix  string `json:"prefix"`
+	// NewestFileAt is when a file last appeared or changed, by the station's clock.
+	NewestFileAt time.Time `json:"newest_file_at"`
 }

@@ -24,8 +24,10 @@ import (
 // Service implements [role.Service] for the base.
 type Service struct {
 	role.Core
-	store      *store.Store
-	catalogue  catalogue.Reader
+	store     *store.Store
+	catalogue catalogue.Reader
+	// exceptions reads only the stations' exceptions, whose number is bounded.
+	exceptions catalogue.Reader
 	queryMutex sync.Mutex // serializes changeResendQueries
 
 	outlook      atomic.Pointer[outlook]
@@ -42,8 +44,9 @@ func Initialize(fileSystem vfs.FS, directory string, settings config.Config, isN
 // Open restores the base from its node directory.
 func Open(options role.Options) (*Service, error) {
 	s := &Service{
-		Core:      role.Core{Options: options},
-		catalogue: catalogue.Reader{BaseKey: options.Identity.BasePrivateKey, Logger: options.Logger},
+		Core:       role.Core{Options: options},
+		exceptions: catalogue.Reader{BaseKey: options.Identity.BasePrivateKey, Logger: options.Logger},
+		catalogue:  catalogue.Reader{BaseKey: options.Identity.BasePrivateKey, Logger: options.Logger},
 
 		contactEnded: concurrency.NewSignal(),
 		contactLog:   contactlog.New(options.FS, filepath.Join(options.Directory, role.StoreDirectoryName, "contacts")),

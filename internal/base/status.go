@@ -14,6 +14,7 @@ func (s *Service) AddStatus(status *api.Status) {
 		status.ExpiredFiles = int(state.Ledger.Settled().Len() - state.Ledger.Delivered().Len())
 	})
 	s.addDiskWarning(status)
+	s.addInstruments(status)
 	s.addRestoreStatus(status, summary.HeldFiles)
 	if summary.DeliveryErr != nil {
 		status.AddFault("delivery_blocked", "%v", summary.DeliveryErr)

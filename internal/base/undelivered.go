@@ -21,6 +21,7 @@ var statesByCatalogueState = map[catalogue.State]api.State{
 	catalogue.StateExpired:    api.StateExpired,
 	catalogue.StateRefused:    api.StateRefused,
 	catalogue.StateFailed:     api.StateFailed,
+	catalogue.StateChanging:   api.StateChanging,
 }
 
 // undeliveredFile is a file that is staged or in a station's catalogue, and not in the history.

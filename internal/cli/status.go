@@ -88,6 +88,9 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Watching", "%s: %d changing, %d refused, %d failed, %d ignored",
 			watch.Directory.Quote(), watch.ChangingFiles, watch.RefusedFiles, watch.FailedFiles, watch.IgnoredFiles)
 	}
+	for _, instrument := range status.Instruments {
+		printRow("Newest file", "%s/%s: %s", instrument.Station, api.Path(instrument.Prefix).Quote(), display.FormatAge(status.Time, instrument.NewestFileAt))
+	}
 	if status.RefusedFiles > 0 {
 		printRow("Refused", "%s, the oldest from %s", display.FormatCount(status.RefusedFiles, "file"), display.FormatAge(status.Time, status.OldestRefusedAt))
 	}

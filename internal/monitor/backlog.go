@@ -109,6 +109,10 @@ func (m *Monitor) addBacklog(status *api.Status, report *backlogReport) {
 	case fleet.RoleStation:
 		status.UnprotectedFiles, status.UnprotectedBytes = report.Unprotected.FileCount, report.Unprotected.SizeBytes
 		status.ExposedFiles, status.ExposedBytes = report.Exposed.FileCount, report.Exposed.SizeBytes
+		for _, watch := range status.Watches {
+			status.ExposedFiles += watch.UnacceptedFiles
+			status.ExposedBytes += watch.UnacceptedBytes
+		}
 	case fleet.RoleBase:
 		status.PendingFiles, status.PendingBytes = report.Pending.FileCount, report.Pending.SizeBytes
 		role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) { status.PieceCount += file.Indexes.Len() })

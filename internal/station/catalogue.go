@@ -1,7 +1,6 @@
 package station
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -15,7 +14,6 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/station/store"
-	"courier/internal/station/watch"
 	"courier/internal/storage/history"
 )
 
@@ -35,6 +33,7 @@ type cataloguePublisher struct {
 	mutex        sync.Mutex
 	addedIDs     []manifest.FileID
 	exceptions   exceptionReport
+	watches      watchReport
 }
 
 func (p *cataloguePublisher) AddSource(header manifest.Header) {
@@ -171,29 +170,6 @@ func (s *Service) listUnavailableEntries() []catalogue.Entry {
 		}
 	}
 	slices.SortFunc(entries, func(a, b catalogue.Entry) int { return a.ID.Compare(b.ID) })
-	return entries[:min(len(entries), maxExceptionsPerList)]
-}
-
-// listWatchEntries returns the oldest refused and failed files. It omits the reason of a refusal,
-// which changes with every freed byte.
-func (s *Service) listWatchEntries() []catalogue.Entry {
-	var entries []catalogue.Entry
-	for _, watcher := range s.watchers {
-		for _, file := range watcher.ListFiles() {
-			modTime := fleet.ConvertTime(file.ModTime)
-			entry := catalogue.Entry{
-				ID: manifest.FileID{Station: s.Identity.ID}, Path: file.Path, SizeBytes: file.SizeBytes,
-				ModTime: modTime, AcceptedAt: modTime, State: catalogue.StateRefused,
-			}
-			if file.State == watch.StateFailed {
-				entry.State, entry.Reason = catalogue.StateFailed, file.Reason
-			} else if file.State != watch.StateRefused {
-				continue
-			}
-			entries = append(entries, entry)
-		}
-	}
-	slices.SortStableFunc(entries, func(a, b catalogue.Entry) int { return cmp.Compare(a.ModTime, b.ModTime) })
 	return entries[:min(len(entries), maxExceptionsPerList)]
 }
 

@@ -3,7 +3,6 @@ package station
 import (
 	"courier/internal/api"
 	"courier/internal/format/display"
-	"courier/internal/station/watch"
 )
 
 // AddStatus sets the fields and warnings that only a station has.
@@ -30,31 +29,8 @@ func (s *Service) AddStatus(status *api.Status) {
 		status.AddWarning("spool_repaired", "repaired %s from parity; check the disk", display.FormatCount(int(statistics.RepairedPageCount), "damaged page"))
 	}
 
-	var unreadable []error
-	failedCount := 0
-	for _, watcher := range s.watchers {
-		summary := watcher.GetSummary()
-		counts := summary.FileCounts
-		status.Watches = append(status.Watches, api.Watch{
-			Directory: api.Path(summary.Directory), ChangingFiles: counts[watch.StateChanging], RefusedFiles: counts[watch.StateRefused],
-			FailedFiles: counts[watch.StateFailed], IgnoredFiles: counts[watch.StateIgnored],
-		})
-		if counts[watch.StateRefused] > 0 && (status.RefusedFiles == 0 || summary.OldestRefused.Before(status.OldestRefusedAt)) {
-			status.OldestRefusedAt = summary.OldestRefused.UTC()
-		}
-		status.RefusedFiles += counts[watch.StateRefused]
-		failedCount += counts[watch.StateFailed]
-		if summary.Err != nil {
-			unreadable = append(unreadable, summary.Err)
-		}
-	}
+	s.addWatchStatus(status)
 	if status.RefusedFiles > 0 {
 		status.AddWarning("files_refused", "no space for %s; see 'courier files --state refused'", display.FormatCount(status.RefusedFiles, "file"))
-	}
-	if failedCount > 0 {
-		status.AddWarning("watch_failed", "cannot process %s; see 'courier files --state failed'", display.FormatCount(failedCount, "watched file"))
-	}
-	if len(unreadable) > 0 {
-		status.AddWarning("watch_unreadable", "cannot read %d of the watched directories: %v; check that the disk is mounted", len(unreadable), unreadable[0])
 	}
 }

@@ -3,7 +3,6 @@ package station
 import (
 	"io/fs"
 	"path/filepath"
-	"time"
 
 	"courier/internal/config"
 	"courier/internal/fleet"
@@ -28,7 +27,7 @@ func (s *Service) createWatchers() error {
 		settings.Prefix, settings.Directory = settings.GetPrefix(), directory
 		watcher, err := watch.New(watch.Options{
 			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
-			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: func() time.Time { return time.Time{} },
+			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: s.Node.Lineage.GetRestoredAt,
 			Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
 		})
 		if err != nil {

@@ -28,6 +28,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is full within 2 days unless an ack reaches it."}
 
+      - alert: CourierInstrumentIsSilent
+        # Add a copy with a prefix label and a shorter time for an instrument that writes continuously.
+        expr: courier_newest_file_age_seconds - ignoring (prefix) group_left courier_report_age_seconds > 26 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.prefix }} at {{ $labels.node }} has had no new data for over 26 hours."}
+
       - alert: CourierFileIsLate
         expr: courier_oldest_pending_age_seconds{role="station"} - courier_report_age_seconds > 7 * 86400
         labels: {severity: warning}

@@ -28,8 +28,10 @@ tests:
       - {series: 'courier_quota_bytes{node="good"}', values: 100x800}
       - {series: 'courier_exposed_bytes{node="bad"}', values: 30x800}
       - {series: 'courier_exposed_bytes{node="good"}', values: 20x800}
+      - {series: 'courier_newest_file_age_seconds{node="bad", role="station", prefix="sds"}', values: 200000x800}
+      - {series: 'courier_newest_file_age_seconds{node="good", role="station", prefix="sds"}', values: 150000x800}
     promql_expr_test:
       - expr: count by (node) (ALERTS{alertstate="firing"})
         eval_time: 13h
         exp_samples:
-          - {labels: '{node="bad"}', value: 8}
+          - {labels: '{node="bad"}', value: 9}

@@ -40,6 +40,11 @@ const (
 	// StateUnavailable: the base asked for a settled file again, and its source is gone or changed.
 	// It has only an ID and a reason.
 	StateUnavailable
+	// StateChanging: a watched file has had data that is not accepted since AcceptedAt. It has no ID.
+	StateChanging
+	// StateDirectory is not a file: Path is the prefix of a watched directory, and ModTime is when a
+	// file in it last appeared or changed.
+	StateDirectory
 )
 
 // Entry describes one file.
@@ -59,7 +64,9 @@ type Entry struct {
 }
 
 // HasID reports whether the station accepted the file.
-func (e *Entry) HasID() bool { return e.State != StateRefused && e.State != StateFailed }
+func (e *Entry) HasID() bool {
+	return e.State != StateRefused && e.State != StateFailed && e.State != StateChanging && e.State != StateDirectory
+}
 
 // A compressor allocates about 1 MB.
 var compressors = sync.Pool{New: func() any {
@@ -123,7 +130,7 @@ func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
 	var entries []Entry
 	entry := Entry{ID: manifest.FileID{Station: station}}
 	for d.Len() > 0 && d.Err() == nil {
-		entry.State = State(d.ReadBounded(uint64(StateUnavailable)))
+		entry.State = State(d.ReadBounded(uint64(StateDirectory)))
 		entry.Priority = manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk)))
 		entry.Reason = d.ReadString()
 		entry.ID.Epoch ^= fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch)))

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -47,7 +48,7 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 	var matches []Entry
 	for _, entries := range opened {
 		for _, entry := range entries {
-			if entry.State == StateSourceLost || !filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
+			if entry.State == StateSourceLost || !entry.matchesFilter(filter) {
 				continue
 			}
 			if entry.State == StatePending && lostIDs[entry.ID] {
@@ -77,4 +78,12 @@ func (r *Reader) openRecord(record *custody.Record) []Entry {
 		r.Logger.Warn("cannot open a catalogue record", "station", record.Author, "error", err)
 	}
 	return entries
+}
+
+// matchesFilter lets an entry that stands for an open period match every later time too.
+func (e *Entry) matchesFilter(filter history.Filter) bool {
+	if isUnreadable := e.State == StateFailed && e.ModTime == 0; isUnreadable || e.State == StateChanging {
+		filter.Since = time.Time{}
+	}
+	return filter.Matches(e.ID, e.AcceptedAt, e.Path)
 }

@@ -44,6 +44,10 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 	for _, member := range append([]api.Member{self}, s.Fleet...) {
 		writer{output, member, s.Time}.writeMember()
 	}
+	for _, instrument := range s.Instruments {
+		writer{output, api.Member{Name: instrument.Station, Role: "station"}, s.Time}.writeAge("newest_file_age_seconds",
+			"Time since a file appeared or changed in a watched directory.", instrument.NewestFileAt, "prefix", instrument.Prefix)
+	}
 
 	w := writer{output, self, s.Time}
 	w.writeGauge("pieces", "Complete pieces in the store.", float64(s.PieceCount))
@@ -110,9 +114,9 @@ func (w writer) writeBacklog(backlog *api.Backlog) {
 }
 
 // writeAge emits nothing for the zero time.
-func (w writer) writeAge(name, help string, event time.Time) {
+func (w writer) writeAge(name, help string, event time.Time, labelPairs ...string) {
 	if !event.IsZero() {
-		w.writeGauge(name, help, max(w.now.Sub(event), 0).Seconds())
+		w.writeGauge(name, help, max(w.now.Sub(event), 0).Seconds(), labelPairs...)
 	}
 }
 

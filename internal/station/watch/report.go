@@ -101,7 +101,8 @@ type Summary struct {
 	Directory, Prefix string
 	// FileCounts counts the results of [Watcher.ListFiles].
 	FileCounts map[State]int
-	// UnacceptedBytes is the data that exists only in the directory.
+	// UnacceptedCount files have UnacceptedBytes that exist only in the directory.
+	UnacceptedCount int
 	UnacceptedBytes int64
 	// OldestRefused is the earliest modification time of a refused file.
 	OldestRefused time.Time
@@ -132,7 +133,8 @@ func (w *Watcher) GetSummary() Summary {
 		if tracked.state != "" {
 			summary.FileCounts[tracked.state]++
 		}
-		if tracked.isWaiting {
+		if tracked.isWaiting && tracked.unacceptedBytes > 0 {
+			summary.UnacceptedCount++
 			summary.UnacceptedBytes += tracked.unacceptedBytes
 		}
 		if tracked.state == StateRefused && (summary.OldestRefused.IsZero() || tracked.modTime.Before(summary.OldestRefused)) {
