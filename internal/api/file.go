@@ -28,6 +28,11 @@ const (
 	StateFailed State = "failed"
 	// StateChanging: a watched file has not stayed unchanged for its settle time.
 	StateChanging State = "changing"
+	// StatePartial: an increment of a growing file, or bytes that the base lacks, on their way. Only a query
+	// for this state lists them.
+	StatePartial State = "partial"
+	// StateReconciling: a restored station has asked whether the base has an old watched file. It is not accepted.
+	StateReconciling State = "reconciling"
 	// StateIgnored: a watched path is excluded for the reason in File.Reason.
 	StateIgnored State = "ignored"
 	// StateSkipped: the path is not a regular file.
@@ -37,7 +42,10 @@ const (
 )
 
 // ListedStates are the states that [Node.ListFiles] can report.
-var ListedStates = []State{StateIgnored, StateChanging, StateFailed, StateRefused, StateAccepted, StateProtected, StateDelivered, StateExpired, StateSourceLost}
+var ListedStates = []State{
+	StateIgnored, StateChanging, StatePartial, StateReconciling, StateFailed, StateRefused,
+	StateAccepted, StateProtected, StateDelivered, StateExpired, StateSourceLost,
+}
 
 // File describes one version of a path. A relay knows neither Path nor SHA256.
 type File struct {
@@ -55,6 +63,8 @@ type File struct {
 	Reason string `json:"reason,omitempty"`
 	// StalledSince is set at the base if the file has made no progress since then, despite contacts.
 	StalledSince time.Time `json:"stalled_since,omitzero"`
+	// Unfinished reports a version that was taken while its source was still being written.
+	Unfinished bool `json:"unfinished,omitempty"`
 	// Duplicate reports that send found this version already accepted.
 	Duplicate bool `json:"duplicate,omitempty"`
 
@@ -127,6 +137,6 @@ type FileQuery struct {
 
 // MatchesState reports whether file has the State, the ReasonCode and the stall that q selects.
 func (q FileQuery) MatchesState(file *File) bool {
-	return (q.State == "" || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
+	return (q.State == "" && file.State != StatePartial || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
 		(!q.IsStalled || !file.StalledSince.IsZero())
 }

@@ -18,6 +18,7 @@ const (
 	ReasonAtStation      Reason = "at_station"
 	ReasonInTransit      Reason = "in_transit"
 	ReasonAtBase         Reason = "at_base"
+	ReasonAwaitsContent  Reason = "awaits_content"
 	ReasonHoldersMissing Reason = "holders_missing"
 	ReasonStationOverdue Reason = "station_overdue"
 	ReasonSourceLost     Reason = "source_lost"
@@ -45,6 +46,7 @@ var ReasonMessages = map[Reason]string{
 	ReasonAtStation:      "waiting at the station for a relay",
 	ReasonInTransit:      "on relays, waiting for a contact with the base",
 	ReasonAtBase:         "the base has enough pieces and is verifying them",
+	ReasonAwaitsContent:  "at the base, waiting for earlier content that it refers to",
 	ReasonHoldersMissing: "holders are overdue or lost; the station must send more pieces",
 	ReasonStationOverdue: "waiting at a station that is overdue",
 	ReasonSourceLost:     "the station has lost its copy, and relays hold too few pieces",

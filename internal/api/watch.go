@@ -23,3 +23,7 @@ type Instrument struct {
 	// NewestFileAt is when a file last appeared or changed, by the station's clock.
 	NewestFileAt time.Time `json:"newest_file_at"`
 }
+
+// ScanEndpoint makes a station scan its watched directories now. It returns once the versions that are due
+// are accepted and, if a peer is connected, the increments are stored. The emulator uses it when its clock jumps.
+var ScanEndpoint = Endpoint[Empty, Empty]{Name: "scan"}

@@ -66,6 +66,8 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	file.Destination, file.Duplicate = api.Path(s.store.LocateFile(entry)), entry.Outcome == history.Duplicate
 	if entry.IsSuperseded {
 		file.Reason = "superseded by a newer version"
+	} else if entry.IsUnfinished && file.Reason == "" {
+		file.Reason = "unfinished: the source was still being written"
 	}
 	return file
 }

@@ -140,7 +140,7 @@ func (s *Service) updateOutlook(ctx context.Context) {
 		now = state.Now()
 		for id, profile := range state.Ledger.Profiles() {
 			if profile.Role == fleet.RoleStation {
-				stations[id] = progress.Station{Report: profile, DeliveredCount: state.Ledger.Delivered().SelectStation(id).Len()}
+				stations[id] = progress.Station{Report: profile, DeliveredCount: state.Ledger.Delivered().SelectStation(id).SelectFiles().Len()}
 			}
 		}
 	})

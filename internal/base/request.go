@@ -108,7 +108,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 // findFulfilledResends returns the requested files whose path has since received a newer version.
 func (s *Service) findFulfilledResends() (custody.IDSet, error) {
 	var requested custody.IDSet
-	s.Node.WithState(func(state *node.State) { requested = state.Ledger.ResendRequested() })
+	s.Node.WithState(func(state *node.State) { requested = state.Ledger.ResendRequested().SelectFiles() })
 	var fulfilled []manifest.FileID
 	for id := range requested.All() {
 		if isNewest, err := s.isNewestVersion(id); err != nil {
@@ -128,4 +128,16 @@ func (s *Service) isNewestVersion(id manifest.FileID) (bool, error) {
 	}
 	latest, err := s.store.History().GetLatest(entry.PathKey())
 	return err == nil && (latest == nil || latest.Version <= entry.Version), err
+}
+
+// requestRefills makes bases the only ones in the requests to the stations. It leaves the operator's requests.
+func requestRefills(ledger *custody.Ledger, bases custody.IDSet) {
+	for _, station := range bases.Union(ledger.ResendRequested()).ListStations() {
+		record := ledger.GetRequest(station)
+		resend := record.Resend.SelectFiles().Union(bases.SelectStation(station))
+		if resend.Len() != record.Resend.Len() || !resend.Subtract(record.Resend).IsEmpty() {
+			record.Resend = resend
+			ledger.Publish(&record)
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"courier/internal/base/contactlog"
 	"courier/internal/base/store"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
@@ -102,6 +103,9 @@ func (s *Service) openStore(self *node.Node) (piece.Store, error) {
 				return certificate.Name, true
 			}
 			return "", false
+		},
+		RequestRefills: func(bases custody.IDSet) {
+			self.WithState(func(state *node.State) { requestRefills(state.Ledger, bases) })
 		},
 		CompareRuns: func(station fleet.NodeID, a, b fleet.Epoch) (order int) {
 			self.WithState(func(state *node.State) { order = state.Ledger.CompareRuns(station, a, b) })

@@ -11,7 +11,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	summary := s.store.GetSummary()
 	status.DeliveredBytes = summary.DeliveredBytes
 	s.Node.WithState(func(state *node.State) {
-		status.ExpiredFiles = int(state.Ledger.Settled().Len() - state.Ledger.Delivered().Len())
+		status.ExpiredFiles = int(state.Ledger.Settled().Subtract(state.Ledger.Delivered()).SelectFiles().Len())
 	})
 	s.addDiskWarning(status)
 	s.addInstruments(status)

@@ -42,6 +42,7 @@ func (f undeliveredFile) convertToPending() diagnosis.File {
 			ID: f.ID, SizeBytes: f.SizeBytes, AcceptedAt: f.AcceptedAt, Priority: f.Priority, K: f.K, LossTolerance: f.LossTolerance,
 		},
 		IsSourceLost: f.State == catalogue.StateSourceLost,
+		HasReference: f.HasReference,
 		IsBlocked:    f.staged != nil && f.staged.Err != nil,
 	}
 }
@@ -54,6 +55,7 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		entry := &catalogue.Entry{
 			ID: staged.ID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
 			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: catalogue.StatePending,
+			HasReference: staged.HasReference,
 		}
 		if staged.Err != nil {
 			entry.Reason = staged.Err.Error()
@@ -75,7 +77,7 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 			continue
 		}
 		state, isListed := statesByCatalogueState[entry.State]
-		if !isListed || s.store.History().Contains(entry.ID) {
+		if !isListed || !entry.ID.IsFile() && settled.Contains(entry.ID) || s.store.History().Contains(entry.ID) {
 			continue
 		}
 		if acked.Contains(entry.ID) {

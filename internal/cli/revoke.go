@@ -129,11 +129,22 @@ func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, c
 		return nil, err
 	}
 	lastFiles, err := findLastFiles(ctx, client, query)
-	return append(slices.DeleteFunc(lastFiles, func(id manifest.FileID) bool { return id.Epoch == last.Epoch }), last), err
+	return append(slices.DeleteFunc(lastFiles, func(id manifest.FileID) bool { return id.Epoch == last.Epoch && id.IsFile() }), last), err
 }
 
-// findLastFiles returns, for each epoch, the highest ID that matches query.
+// findLastFiles returns, for each epoch, the last file and the last part that match query.
 func findLastFiles(ctx context.Context, client *api.Client, query api.FileQuery) ([]manifest.FileID, error) {
+	files, err := findLastIDs(ctx, client, query)
+	if err != nil {
+		return nil, err
+	}
+	query.State = api.StatePartial
+	parts, err := findLastIDs(ctx, client, query)
+	return append(files, parts...), err
+}
+
+// findLastIDs returns, for each epoch, the highest ID that matches query.
+func findLastIDs(ctx context.Context, client *api.Client, query api.FileQuery) ([]manifest.FileID, error) {
 	lastByEpoch := map[fleet.Epoch]manifest.FileID{}
 	err := client.ListFiles(ctx, query, func(file api.File) error {
 		// A refused file has no ID.

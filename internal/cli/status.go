@@ -84,6 +84,9 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Unprotected", "%s, of which %s would be lost with this disk",
 			formatFileTotal(status.UnprotectedFiles, status.UnprotectedBytes), formatFileTotal(status.ExposedFiles, status.ExposedBytes))
 	}
+	if status.RetainedBytes > 0 {
+		printRow("Retained", "%s of growing files and known content", display.FormatBytes(status.RetainedBytes))
+	}
 	for _, watch := range status.Watches {
 		printRow("Watching", "%s: %d changing, %d refused, %d failed, %d ignored",
 			watch.Directory.Quote(), watch.ChangingFiles, watch.RefusedFiles, watch.FailedFiles, watch.IgnoredFiles)

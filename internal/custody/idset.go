@@ -139,6 +139,17 @@ func (s IDSet) SelectStation(station fleet.NodeID) IDSet {
 	return IDSet{s.ranges[start:end]}
 }
 
+// SelectFiles returns s without the IDs of parts and bases.
+func (s IDSet) SelectFiles() IDSet {
+	var ranges []idRange
+	for _, r := range s.ranges {
+		if r.first.IsFile() {
+			ranges = append(ranges, idRange{r.first, min(r.lastSequence, manifest.FirstPartSequence-1)})
+		}
+	}
+	return IDSet{ranges}
+}
+
 // ListStations returns the stations that have an ID in s, in ascending order.
 func (s IDSet) ListStations() []fleet.NodeID {
 	var stations []fleet.NodeID

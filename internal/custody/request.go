@@ -11,7 +11,7 @@ type Request struct {
 	// Expedite lists undelivered files that every node ranks as urgent.
 	Expedite IDSet
 	// Resend lists settled files that the station accepts again from their sources, each for as
-	// long as it is the newest version of its path.
+	// long as it is the newest version of its path. It also lists the bases that the base lacks.
 	Resend IDSet
 }
 

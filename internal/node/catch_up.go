@@ -36,7 +36,7 @@ func (n *Node) checkRoundTrip() {
 	if !own.IsBehind {
 		return
 	}
-	for first := range n.state.Ledger.Delivered().SelectStation(n.Identity.ID).Ranges() {
+	for first := range n.state.Ledger.Delivered().SelectStation(n.Identity.ID).SelectFiles().Ranges() {
 		if slices.Contains(own.Epochs, first.Epoch) {
 			n.markCaughtUp()
 			return

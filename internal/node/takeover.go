@@ -124,7 +124,7 @@ func (n *Node) defendTakeover() {
 func (n *Node) checkOwnRecord(record *custody.Record) {
 	own := n.Lineage.GetState()
 	if ack, ok := record.Body.(*custody.Ack); ok {
-		for _, last := range ack.Files.Subtract(n.state.Ledger.Delivered()).Ranges() {
+		for _, last := range ack.Files.SelectFiles().Subtract(n.state.Ledger.Delivered()).Ranges() {
 			if own.Token == 0 || n.isCleared(last) {
 				n.beginTakeover("a peer has an ack of files that this base did not deliver")
 				return

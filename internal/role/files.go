@@ -84,7 +84,7 @@ func (c *Core) DescribeEntry(entry *history.Entry, state api.State) api.File {
 	file := api.File{
 		ID: entry.ID.String(), Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, SavedBytes: entry.SavedBytes,
 		SHA256: hex.EncodeToString(entry.SHA256[:]), State: state, Station: c.GetNodeName(entry.ID.Station),
-		Priority: entry.Priority.String(), ModifiedAt: entry.ModTime.UTC(), AcceptedAt: entry.AcceptedAt.UTC(),
+		Unfinished: entry.IsUnfinished, Priority: entry.Priority.String(), ModifiedAt: entry.ModTime.UTC(), AcceptedAt: entry.AcceptedAt.UTC(),
 	}
 	if state == api.StateDelivered {
 		file.DeliveredAt = entry.SettledAt.UTC()

@@ -63,7 +63,9 @@ func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeByte
 		now := state.Now()
 		state.Scheduler.SetTime(now)
 		result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
-		if result.IsProtected && file.State == api.StateAccepted {
+		if !pending.ID.IsFile() {
+			file.State = api.StatePartial
+		} else if result.IsProtected && file.State == api.StateAccepted {
 			file.State = api.StateProtected
 		}
 		file.ReasonCode, file.RequiredPieces = result.Reason, int(pending.K)

@@ -113,7 +113,13 @@ func (c *Core) RegisterEndpoints(server *api.Server) {
 // CheckDelivered implements [Service].
 func (c *Core) CheckDelivered() (isMet bool, changed <-chan struct{}) {
 	c.Node.WithState(func(state *node.State) {
-		isMet, changed = state.Scheduler.FileCount() == 0 && state.IsFlushed(), state.Changed()
+		isMet, changed = state.IsFlushed(), state.Changed()
+		for file := range state.Scheduler.Files() {
+			if file.ID.IsFile() || c.Identity.Role == fleet.RoleRelay { // each contact with a station may add parts
+				isMet = false
+				break
+			}
+		}
 	})
 	return isMet, changed
 }

@@ -62,6 +62,7 @@ func (p *cataloguePublisher) takeAddedID() (id manifest.FileID, isFound bool) {
 
 // PrepareContact implements [role.Service].
 func (s *Service) PrepareContact(ctx context.Context) {
+	s.prepareIncrements(ctx)
 	ctx, cancel := context.WithTimeout(ctx, catalogueTimeout)
 	defer cancel()
 	s.publishCatalogue(ctx)
@@ -112,6 +113,7 @@ func newCatalogueEntry(file *store.File, state catalogue.State, reason string) c
 	return catalogue.Entry{
 		ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: fleet.ConvertTime(file.ModTime),
 		AcceptedAt: file.AcceptedAt, K: file.K, LossTolerance: file.LossTolerance, Priority: file.Priority, State: state, Reason: reason,
+		HasReference: file.HasReference,
 	}
 }
 
@@ -189,9 +191,14 @@ func (s *Service) listLostEntries() []catalogue.Entry {
 // listUnknownFiles returns the unsettled files of this station that gossip mentions and its store
 // lacks, because the store was emptied or restored from a backup.
 func (s *Service) listUnknownFiles() []manifest.FileID {
-	var mentioned iter.Seq[manifest.FileID]
-	s.Node.WithState(func(state *node.State) { mentioned = state.Ledger.IterateMentionedFiles(s.Identity.ID) })
-	ids := s.store.SelectUnknown(mentioned)
+	ids := slices.DeleteFunc(s.listUnknownIDs(), func(id manifest.FileID) bool { return !id.IsFile() })
 	s.unknownFileCount.Store(int64(len(ids)))
 	return ids
+}
+
+// listUnknownIDs is listUnknownFiles with the parts.
+func (s *Service) listUnknownIDs() []manifest.FileID {
+	var mentioned iter.Seq[manifest.FileID]
+	s.Node.WithState(func(state *node.State) { mentioned = state.Ledger.IterateMentionedFiles(s.Identity.ID) })
+	return s.store.SelectUnknown(mentioned)
 }

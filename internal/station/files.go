@@ -72,6 +72,9 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 func (s *Service) describeFile(file *store.File) api.File {
 	described := s.DescribeEntry(&file.Entry, stationStates[file.State])
 	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
+	if file.IsInquiry {
+		described.State = api.StateReconciling
+	}
 	if !file.IsSettled() {
 		s.AddDiagnosis(&described, convertToPending(file), s.GetBaseFreeBytes())
 	}

@@ -32,7 +32,7 @@ func (s *Service) scheduleResendRetry(id manifest.FileID, cause error) {
 // resendRequestedFiles attempts each requested file that has not succeeded and is due.
 func (s *Service) resendRequestedFiles(ctx context.Context) {
 	var requested custody.IDSet
-	s.Node.WithState(func(state *node.State) { requested = state.Ledger.GetRequest(s.Identity.ID).Resend })
+	s.Node.WithState(func(state *node.State) { requested = state.Ledger.GetRequest(s.Identity.ID).Resend.SelectFiles() })
 	requested = requested.Union(s.resolveQueries(ctx))
 	for id := range s.resendResults.Range {
 		if !requested.Contains(id.(manifest.FileID)) {

@@ -31,7 +31,7 @@ type gapCache struct {
 
 func (s *Service) listGaps() []manifest.FileID {
 	var settled custody.IDSet
-	s.Node.WithState(func(state *node.State) { settled = state.Ledger.Settled().SelectStation(s.Identity.ID) })
+	s.Node.WithState(func(state *node.State) { settled = state.Ledger.Settled().SelectStation(s.Identity.ID).SelectFiles() })
 	s.gaps.mutex.Lock()
 	defer s.gaps.mutex.Unlock()
 	if count := settled.Len(); count != s.gaps.settledCount {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -25,6 +26,7 @@ import (
 type Service struct {
 	role.Core
 	store     *store.Station
+	sourceFS  *watch.TimeoutFS
 	watchers  []*watch.Watcher
 	publisher cataloguePublisher
 	refusals  refusalTable
@@ -36,6 +38,8 @@ type Service struct {
 	resendRetries map[manifest.FileID]resendRetry
 	// queryMatches has the files of each open query, by its sealed selector. Only resolveQueries uses it.
 	queryMatches map[string]custody.IDSet
+	// orphanSearchAt belongs to listOrphanedParts.
+	orphanSearchAt time.Time
 	// unknownFileCount is the length of the last result of listUnknownFiles.
 	unknownFileCount atomic.Int64
 }
@@ -57,7 +61,7 @@ func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
 
 // Open restores a station from its node directory.
 func Open(options role.Options) (*Service, error) {
-	s := &Service{Core: role.Core{Options: options}, resendRetries: map[manifest.FileID]resendRetry{}}
+	s := &Service{Core: role.Core{Options: options}, resendRetries: map[manifest.FileID]resendRetry{}, sourceFS: watch.NewTimeoutFS(options.FS)}
 	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {
 		return nil, err
 	}
@@ -71,7 +75,7 @@ func Open(options role.Options) (*Service, error) {
 func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 	s.publisher.Observer = self
 	s.store, err = store.Open(store.Options{
-		FS: s.FS, Directory: role.LocateStore(s.Directory, fleet.RoleStation), Logger: s.Logger, Now: s.Clock.Now,
+		FS: s.FS, SourceFS: s.sourceFS, Directory: role.LocateStore(s.Directory, fleet.RoleStation), Logger: s.Logger, Now: s.Clock.Now,
 		Self: s.Identity.ID, Epoch: self.Epoch, Signer: s.Identity, BaseKey: s.Identity.BasePublicKey, Observer: &s.publisher,
 		IsDelivered: func(id manifest.FileID) (isDelivered bool) {
 			self.WithState(func(state *node.State) { isDelivered = state.Ledger.Delivered().Contains(id) })
@@ -86,6 +90,12 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 	return offerReporter{s.store, self}, err
 }
 
+// RegisterEndpoints implements [role.Service].
+func (s *Service) RegisterEndpoints(server *api.Server) {
+	s.Core.RegisterEndpoints(server)
+	api.ScanEndpoint.Handle(server, s.ScanWatches)
+}
+
 // Run watches directories, reports to the base and serves its requests until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var group sync.WaitGroup
@@ -94,6 +104,8 @@ func (s *Service) Run(ctx context.Context) {
 		group.Go(func() { watcher.Run(ctx) })
 	}
 	group.Go(func() { s.matchStandingPatterns(ctx) })
+	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
+	group.Go(func() { repeatEverySecond(ctx, func() { s.serveRefills(ctx) }) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.resendRequestedFiles(ctx) }) })
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)

@@ -29,6 +29,8 @@ func (s *Service) AddStatus(status *api.Status) {
 		status.AddWarning("spool_repaired", "repaired %s from parity; check the disk", display.FormatCount(int(statistics.RepairedPageCount), "damaged page"))
 	}
 
+	status.RetainedBytes = statistics.RetainedBytes
+	status.IsLimitedByDisk = status.QuotaBytes+status.RetainedBytes < int64(s.Config.Quota)
 	s.addWatchStatus(status)
 	if status.RefusedFiles > 0 {
 		status.AddWarning("files_refused", "no space for %s; see 'courier files --state refused'", display.FormatCount(status.RefusedFiles, "file"))

@@ -1,9 +1,11 @@
 package station
 
 import (
+	"context"
 	"io/fs"
 	"path/filepath"
 
+	"courier/internal/api"
 	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/role"
@@ -28,7 +30,7 @@ func (s *Service) createWatchers() error {
 		watcher, err := watch.New(watch.Options{
 			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
 			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: s.Node.Lineage.GetRestoredAt,
-			Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
+			IsConnected: s.isConnected, Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
 		})
 		if err != nil {
 			return err
@@ -36,4 +38,12 @@ func (s *Service) createWatchers() error {
 		s.watchers = append(s.watchers, watcher)
 	}
 	return nil
+}
+
+// ScanWatches implements [api.ScanEndpoint].
+func (s *Service) ScanWatches(ctx context.Context, _ api.Empty) (api.Empty, error) {
+	for _, watcher := range s.watchers {
+		watcher.ScanNow(ctx)
+	}
+	return api.Empty{}, ctx.Err()
 }

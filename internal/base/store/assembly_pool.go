@@ -69,7 +69,7 @@ func (s *Store) startAssemblyIfReady(file *stagedFile) {
 		pool.workerCount++
 		s.workers.Go(func() {
 			for file := s.takeQueued(pool); file != nil; file = s.takeQueued(pool) {
-				s.finishAssembly(file, s.assembleFile(file))
+				s.runAssembly(file)
 			}
 		})
 	}

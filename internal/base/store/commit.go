@@ -15,6 +15,7 @@ func (s *Store) Commit(awaitedFiles ...manifest.FileID) error {
 	s.runs.waitForStarted()
 	commitErr := s.commitChanges()
 	hasUncommitted, deliveryErr := s.waitForDeliveries(awaitedFiles)
+	s.requestRefills()
 	if hasUncommitted {
 		commitErr = cmp.Or(commitErr, s.commitChanges())
 	}
@@ -41,6 +42,7 @@ func (s *Store) waitForDeliveries(ids []manifest.FileID) (hasUncommitted bool, e
 		}
 		hasUncommitted = hasUncommitted || s.uncommitted[id] != nil
 	}
+	s.waitForWoken()
 	return hasUncommitted, err
 }
 

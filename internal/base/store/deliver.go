@@ -198,6 +198,7 @@ func (s *Store) logDeliveries() error {
 		file.err = err
 		if err == nil {
 			s.setState(file, stateDelivered)
+			s.wakeDependents(file.ID)
 			s.workers.Go(func() { s.removeDelivered(file) })
 		}
 	}
@@ -207,6 +208,9 @@ func (s *Store) logDeliveries() error {
 
 // removeDelivered runs beside the deliverer, because removing gigabytes of parity can take seconds.
 func (s *Store) removeDelivered(file *stagedFile) {
+	if file.ID.IsFile() {
+		s.retirePrefixes(file.delivery)
+	}
 	if err := file.removePayloads(); err != nil {
 		s.options.Logger.Warn("payload of a delivered file stays in staging until the next start", "file", file.ID, "error", err)
 	}

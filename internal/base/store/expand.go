@@ -10,12 +10,13 @@ import (
 
 	"courier/internal/format/compression"
 	"courier/internal/format/display"
+	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
 
 // isEncoded reports whether the pieces carry something else than the file's content. file.data is then
 // expanded into file.content.
-func (f *stagedFile) isEncoded() bool { return !f.secret.Encoding.IsZero() }
+func (f *stagedFile) isEncoded() bool { return f.secret.IsEncoded() }
 
 // getDeliverable returns the staged file that delivery renames. Its name always ends in dataSuffix.
 func (f *stagedFile) getDeliverable() *payload {
@@ -63,7 +64,14 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 				return err
 			}
 		}
-		return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)
+		if !file.secret.Delta.IsSpliced() {
+			return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)
+		}
+		splicer := manifest.NewSplicer(e, file.known, file.secret.Delta)
+		if err := s.codec.Decode(s.lifetime, splicer, e, file.SizeBytes, file.secret.Encoding); err != nil {
+			return err
+		}
+		return splicer.Flush()
 	})
 	if errors.Is(err, compression.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
 		errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(e.readErr) {

@@ -32,10 +32,10 @@ type Guard interface {
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
 func (s *Store) checkHold(file *stagedFile) error {
-	if s.options.Guard.IsHeld(file.ID) {
+	if file.ID.IsFile() && s.options.Guard.IsHeld(file.ID) { // applying a part twice is harmless
 		return errHeld
 	}
-	return nil
+	return s.checkDependency(file)
 }
 
 // ListHistoryDirectories returns the directories that each have a replica of the history.
@@ -64,7 +64,7 @@ func (s *Store) migrateSuspension() error {
 
 // ListUnrecorded returns the files that have an ack and no entry in the history.
 func (s *Store) ListUnrecorded() custody.IDSet {
-	acked := s.options.Guard.ListDelivered()
+	acked := s.options.Guard.ListDelivered().SelectFiles()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return acked.Subtract(s.delivered)

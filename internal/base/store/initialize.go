@@ -57,7 +57,9 @@ func (l Layout) checkSeparation() error {
 	if err != nil {
 		return err
 	}
-	for _, directory := range []string{l.IndexDirectory, l.stagingDirectory(), l.versionsDirectory(), l.logDirectory()} {
+	for _, directory := range []string{
+		l.IndexDirectory, l.stagingDirectory(), l.versionsDirectory(), l.logDirectory(), l.basisDirectory(), l.joinWorkPath(growingDirectoryName),
+	} {
 		if directory, err = filepath.Abs(directory); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s.codec.Maintain()
-	err := s.history.Maintain()
+	err := errors.Join(s.history.Maintain(), s.maintainDeltas())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction

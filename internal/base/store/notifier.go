@@ -52,6 +52,7 @@ func (n Notification) ListVariables() map[string]string {
 		"COURIER_PATH":        uploadPath,
 		"COURIER_SOURCE_PATH": sourcePath,
 		"COURIER_IS_CURRENT":  strconv.FormatBool(n.IsCurrent),
+		"COURIER_IS_FINISHED": strconv.FormatBool(!n.IsUnfinished),
 		"COURIER_DESTINATION": n.Destination,
 		"COURIER_SHA256":      hex.EncodeToString(n.SHA256[:]),
 		"COURIER_SIZE_BYTES":  strconv.FormatInt(n.SizeBytes, 10),
@@ -186,6 +187,7 @@ func (n *notifier) updateStatus(err error) error {
 	s := n.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.notified = n.notified
 	if s.unnotifiedCount = int(pendingCount); err != nil || pendingCount == 0 {
 		s.notifyErr = err
 	}

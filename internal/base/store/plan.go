@@ -79,7 +79,8 @@ func (p *planner) planDelivery(d *delivery) error {
 	if err != nil {
 		return err
 	}
-	if latest != nil && latest.ContentKey() == entry.ContentKey() && !d.file.secret.Again && !s.displaced.Load().Contains(latest.ID) {
+	isRepeat := latest != nil && latest.ContentKey() == entry.ContentKey() && (entry.IsUnfinished || !latest.IsUnfinished)
+	if d.file.isDuplicate || isRepeat && !d.file.secret.Again && !s.displaced.Load().Contains(latest.ID) {
 		entry.Outcome = history.Duplicate
 		return nil
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"errors"
 
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
@@ -40,7 +41,7 @@ func (s *Store) GetSummary() Summary {
 	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.findDeliveryError())
 	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
-	summary.HeldFiles = len(s.filesByState[stateHeld])
+	summary.HeldFiles = s.countGuardedFiles()
 	return summary
 }
 
@@ -62,6 +63,7 @@ type PendingFile struct {
 	history.Entry
 	K, LossTolerance uint8
 	Indexes          piece.IndexSet
+	HasReference     bool
 	// Err is why a file that has enough pieces is not delivered, or nil.
 	Err error
 }
@@ -75,7 +77,11 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 		if !file.state.hasBlocks() || !filter.Matches(id, file.AcceptedAt, file.secret.Path) {
 			continue
 		}
-		pending = append(pending, PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, file.err})
+		described := PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, file.secret.Delta.HasReference(), file.err}
+		if errors.Is(file.err, errAwaitsPrevious) || errors.Is(file.err, errLacksBasis) { // no operator is needed
+			described.Err = nil
+		}
+		pending = append(pending, described)
 	}
 	return pending
 }

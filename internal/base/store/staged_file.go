@@ -62,6 +62,8 @@ type stagedFile struct {
 	delivery         *delivery      // set from stateRenamed on
 	syncFailureCount int
 	isJournaled      bool
+
+	deltaProgress
 }
 
 // getOrAddPiece requires Store.mutex.

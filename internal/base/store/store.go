@@ -66,6 +66,8 @@ type Options struct {
 	Guard       Guard
 	Observer    Observer
 	Logger      *slog.Logger
+	// RequestRefills, if not nil, receives all the bases that complete files lack, whenever those change.
+	RequestRefills func(bases custody.IDSet)
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
 	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.
 	Notify func(context.Context, Notification) error
@@ -118,6 +120,8 @@ type Store struct {
 	pin             *pin          // nil unless the hook is running
 	dataBytes       int64
 	parityBytes     int64
+	deltas          deltaState
+	notified        custody.IDSet // a copy of the notifier's
 	conflictCount   int
 	unnotifiedCount int
 	notifyErr       error

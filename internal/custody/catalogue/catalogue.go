@@ -22,6 +22,8 @@ const (
 	domain = "courier catalogue 1\x00"
 	// maxPlaintextBytes limits the entries of one record before compression.
 	maxPlaintextBytes = 2 << 20
+	// referenceFlag is added to the byte of Entry.K.
+	referenceFlag = 0x80
 )
 
 // State is the station's view of a file. The values are part of the wire format.
@@ -61,6 +63,8 @@ type Entry struct {
 	Priority      manifest.Priority
 	State         State
 	Reason        string
+	// HasReference reports that the pieces alone do not rebuild the file.
+	HasReference bool
 }
 
 // HasID reports whether the station accepted the file.
@@ -113,6 +117,9 @@ func encodeEntries(entries []Entry) []byte {
 		b = wire.AppendBytes(b, entry.Path)
 		b = wire.AppendVarint(b, entry.AcceptedAt-previous.AcceptedAt)
 		b = wire.AppendVarint(b, entry.AcceptedAt-entry.ModTime)
+		if entry.HasReference {
+			entry.K |= referenceFlag
+		}
 		b = append(wire.AppendSize(b, entry.SizeBytes), entry.K, entry.LossTolerance)
 		if len(b) > maxPlaintextBytes {
 			return b[:entryOffset]
@@ -139,6 +146,8 @@ func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
 		entry.AcceptedAt += fleet.Time(d.ReadVarint())
 		entry.ModTime = entry.AcceptedAt - fleet.Time(d.ReadVarint())
 		entry.SizeBytes, entry.K, entry.LossTolerance = d.ReadSize(), d.ReadUint8(), d.ReadUint8()
+		entry.HasReference = entry.K&referenceFlag != 0
+		entry.K &^= referenceFlag
 		entries = append(entries, entry)
 	}
 	if err := d.Finish(); err != nil {

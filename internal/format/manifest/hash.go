@@ -89,7 +89,7 @@ type HashCheck struct {
 // NewHashCheck returns a check that has seen no content.
 func NewHashCheck(header Header, secret *Secret) (*HashCheck, error) {
 	c := &HashCheck{secret: secret, sizeBytes: header.SizeBytes, segmentBytes: header.getSegmentBytes()}
-	if !secret.Encoding.IsZero() {
+	if secret.IsEncoded() {
 		for range divideUp(c.sizeBytes, c.segmentBytes) {
 			c.segments = append(c.segments, NewChecksum())
 		}
@@ -121,7 +121,7 @@ func (c *HashCheck) AddContent(data []byte, offset int64) {
 
 // Matches reports whether the added content is the file's payload.
 func (c *HashCheck) Matches() bool {
-	if !c.secret.Encoding.IsZero() {
+	if c.secret.IsEncoded() {
 		var checksum uint32
 		for i, segment := range c.segments {
 			checksum = joinChecksums(checksum, segment.(hash.Hash32).Sum32(), min(c.segmentBytes, c.sizeBytes-int64(i)*c.segmentBytes))

@@ -28,6 +28,10 @@ type Secret struct {
 	Encoding Encoding
 	// ResendOf is the file that the base asked for again, if this one answers such a request.
 	ResendOf FileID
+	// Delta is nil unless the base builds the content with the help of a basis, or the manifest is of a part.
+	Delta *Delta
+	// IsUnfinished reports that the source was still being written, so that a later version will follow.
+	IsUnfinished bool
 }
 
 // Encoding describes a payload, which is what the pieces carry, that differs from the file's content.
@@ -43,12 +47,19 @@ type Encoding struct {
 // IsZero reports whether the payload is the content itself.
 func (e Encoding) IsZero() bool { return e == Encoding{} }
 
+// IsEncoded reports whether the payload differs from the bytes that have [Secret.SHA256].
+func (s *Secret) IsEncoded() bool { return !s.Encoding.IsZero() || s.Delta.IsSpliced() }
+
 // GetContentBytes returns the size of the delivered file. [Header.SizeBytes] is that of its payload.
 func (s *Secret) GetContentBytes(header Header) int64 {
-	if s.Encoding.IsZero() {
+	switch {
+	case s.Delta.IsSpliced():
+		return s.Delta.CountReferencedBytes() + s.Encoding.ContentBytes
+	case s.Encoding.IsZero():
 		return header.SizeBytes
+	default:
+		return s.Encoding.ContentBytes
 	}
-	return s.Encoding.ContentBytes
 }
 
 // A secretExtension encodes one optional field of a [Secret].
@@ -81,6 +92,16 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.ResendOf != FileID{} },
 		appendTo:  func(b []byte, s *Secret) []byte { return AppendFileID(b, s.ResendOf) },
 		readFrom:  func(d *wire.Decoder, s *Secret) { s.ResendOf = ReadFileID(d) },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.Delta != nil },
+		appendTo:  func(b []byte, s *Secret) []byte { return appendDelta(b, s.Delta) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.Delta = readDelta(d) },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.IsUnfinished },
+		appendTo:  func(b []byte, _ *Secret) []byte { return b },
+		readFrom:  func(_ *wire.Decoder, s *Secret) { s.IsUnfinished = true },
 	},
 }
 

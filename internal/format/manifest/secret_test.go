@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -13,13 +14,23 @@ import (
 
 // extendedSecret has every optional field, at its largest.
 var extendedSecret = Secret{
-	Path:        strings.Repeat("p", MaxPathBytes),
-	Version:     math.MaxUint64,
-	ModTime:     time.Unix(1<<40, 999_999_999),
-	Checkpoints: strings.Repeat("c", (DefaultK-1)*sha256.Size),
-	ResendOf:    FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
-	Again:       true,
-	Encoding:    Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7},
+	Path:         strings.Repeat("p", MaxPathBytes),
+	Version:      math.MaxUint64,
+	ModTime:      time.Unix(1<<40, 999_999_999),
+	Checkpoints:  strings.Repeat("c", (DefaultK-1)*sha256.Size),
+	ResendOf:     FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
+	Again:        true,
+	Encoding:     Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7},
+	IsUnfinished: true,
+	Delta:        &Delta{Kind: DeltaVersion, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
+}
+
+func encodeLongestPatches() string {
+	var patches []Extent
+	for index := range int64(MaxPatchCount) {
+		patches = append(patches, Extent{(2*index + 1) << 49, (2*index + 2) << 49})
+	}
+	return EncodePatches(patches)
 }
 
 func TestEveryOptionalFieldFitsInAManifest(t *testing.T) {
@@ -31,7 +42,7 @@ func TestEveryOptionalFieldFitsInAManifest(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if secret, err := m.Open(baseKey); err != nil || secret != extendedSecret {
+	if secret, err := m.Open(baseKey); err != nil || !reflect.DeepEqual(secret, extendedSecret) {
 		t.Errorf("Open = %+v, %v, expected %+v", secret, err, extendedSecret)
 	}
 }

@@ -16,6 +16,8 @@ type File struct {
 	// Header needs only ID, SizeBytes, AcceptedAt, Priority, K and LossTolerance.
 	manifest.Header
 	IsSourceLost bool
+	// HasReference reports that the pieces alone do not rebuild the file.
+	HasReference bool
 	// IsBlocked reports that the base has enough pieces and cannot deliver.
 	IsBlocked bool
 	// IsStalled reports that the base has seen no progress despite contacts.
@@ -46,13 +48,17 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		}
 	}
 	result := Result{
-		IsProtected: s.IsProtected(file.Header), IsExposed: available.Len() < int(file.K), Holders: holders,
+		IsProtected: !file.HasReference && s.IsProtected(file.Header), IsExposed: available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
 	}
 	missingAtBase := base.CountMissing(file.K, piece.IndexSet{})
 	switch {
 	case file.IsBlocked:
 		result.Reason = api.ReasonBaseBlocked
+	case file.IsSourceLost && file.HasReference:
+		result.Reason = api.ReasonSourceLost
+	case missingAtBase <= 0 && file.HasReference:
+		result.Reason = api.ReasonAwaitsContent
 	case missingAtBase <= 0:
 		result.Reason = api.ReasonAtBase
 	case file.IsSourceLost && base.CountMissing(file.K, available) > 0:

@@ -42,6 +42,11 @@ type Request struct {
 	// IsGrowing allows appends during the copy. The station accepts the bytes that the file had when
 	// it was opened, provided that a second read finds them unchanged.
 	IsGrowing bool
+	// IsUnfinished is [manifest.Secret.IsUnfinished].
+	IsUnfinished bool
+	// IsArchived reports that an earlier store may have sent the file, and that it will stay where it is.
+	// The result may then be an inquiry; see [File.IsInquiry].
+	IsArchived bool
 	// IsOutdated, if not nil, reports a version that the file must not be taken for, because the fleet
 	// may know of its expiry or of a later version.
 	IsOutdated func(manifest.FileID) bool
@@ -64,6 +69,13 @@ type acceptance struct {
 	reservedBytes int64
 	encoded       compression.Result // set by encodeInput
 	releaseSpace  func()             // requires Station.mutex
+
+	isIncrement bool
+	mayBeKnown  bool  // enables checkKnownContent
+	known       *File // set by checkKnownContent
+	// If delta is not nil, the input is its literals, and contentDigest is the hash of the whole file.
+	delta         *manifest.Delta
+	contentDigest [sha256.Size]byte
 }
 
 // Accept copies a file into the spool and returns once the copy and its manifest are durable. If
@@ -73,6 +85,9 @@ type acceptance struct {
 // applies. Concurrent calls share commits, and their memory is bounded.
 func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 	result, err := s.acceptFile(ctx, request)
+	if errors.Is(err, piece.ErrQuotaExceeded) && s.removeIdleBases(true) > 0 {
+		result, err = s.acceptFile(ctx, request)
+	}
 	if vfs.IsNoSpace(err) {
 		s.cache.evictBytes(s.cache.sizeBytes.Load())
 		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
@@ -83,34 +98,46 @@ func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 	return result, nil
 }
 
-func (s *Station) acceptFile(ctx context.Context, request Request) (Result, error) {
+func (s *Station) acceptFile(ctx context.Context, request Request) (result Result, err error) {
+	err = s.useInput(ctx, request, func(in *input) error {
+		result, err = s.acceptInput(in)
+		return err
+	})
+	return result, err
+}
+
+// useInput calls use with the open source of request, and with its path locked.
+func (s *Station) useInput(ctx context.Context, request Request, use func(*input) error) error {
 	if err := manifest.ValidatePath(request.Path); err != nil {
-		return Result{}, err
+		return err
 	}
 	unlockPath, err := s.lockPath(ctx, request.Path)
 	if err != nil {
-		return Result{}, err
+		return err
 	}
 	defer unlockPath()
 	releaseDescriptor, err := s.acquireDescriptor(ctx, request.Priority)
 	if err != nil {
-		return Result{}, err
+		return err
 	}
 	defer releaseDescriptor()
 	in, err := openInput(ctx, s.options.FS, request)
 	if err != nil {
-		return Result{}, err
+		return err
 	}
 	defer in.file.Close()
 	if in.info.Size() > s.options.MaxFileBytes {
-		return Result{}, fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
+		return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
 	}
+	return use(in)
+}
 
+func (s *Station) acceptInput(in *input) (Result, error) {
 	a := &acceptance{input: in}
 	if isDuplicate, err := s.compareWithLatest(a); isDuplicate || err != nil {
 		return Result{File: a.latest, IsDuplicate: true}, err
 	}
-	src, err := s.storeFile(a)
+	src, err := s.storeVersion(a)
 	if err != nil {
 		return Result{}, err
 	}
@@ -152,7 +179,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
-	if a.IsOutdated != nil && a.IsOutdated(latest.GetPosition()) {
+	if latest.IsInquiry || latest.IsUnfinished && !a.IsUnfinished || a.IsOutdated != nil && a.IsOutdated(latest.GetPosition()) {
 		return false, nil
 	}
 
@@ -231,11 +258,18 @@ func (s *Station) chooseHeader(a *acceptance, payloadBytes int64) manifest.Heade
 // createSource gives a completely read input its ID and manifest.
 func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source, error) {
 	digest, checkpoints := hasher.Sum()
-	if err := a.finishReading(digest); err != nil {
-		return nil, err
+	if a.delta.IsSpliced() {
+		digest = a.contentDigest
+	} else if a.delta == nil {
+		if err := a.finishReading(a.info.Size(), digest); err != nil {
+			return nil, err
+		}
+		if err := s.checkKnownContent(a, digest); err != nil {
+			return nil, err
+		}
 	}
 	header, secret := s.identifyFile(a, digest)
-	if secret.Encoding.IsZero() {
+	if !secret.IsEncoded() {
 		secret.Checkpoints = checkpoints
 	}
 	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)
@@ -254,13 +288,20 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
-	secret.Encoding = a.encoded.Encoding
+	secret.Encoding, secret.Delta, secret.IsUnfinished = a.encoded.Encoding, a.delta, a.IsUnfinished
 	if hasLostContent && a.lost.ID != a.latest.ID { // another release compressed it differently
 		secret.Version = a.lost.secret.Version
 	}
 	rand.Read(secret.Key[:])
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
-	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.fileCount.Add(1) - 1}
+	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.issueSequence(a.delta)}
 	header.AcceptedAt = fleet.ConvertTime(now)
 	return header, secret
+}
+
+func (s *Station) issueSequence(delta *manifest.Delta) uint32 {
+	if delta == nil || delta.IsSpliced() {
+		return s.fileCount.Add(1) - 1
+	}
+	return manifest.FirstPartSequence + s.partCount.Add(1) - 1
 }

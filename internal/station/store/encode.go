@@ -14,6 +14,10 @@ import (
 func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source, err error) {
 	hasher := manifest.NewHasher(s.chooseHeader(a, a.info.Size()))
 	destination = &quotaWriter{station: s, acceptance: a, destination: destination}
+	var checksum manifest.ChecksumWriter
+	if a.delta.IsSpliced() {
+		destination = io.MultiWriter(destination, &checksum)
+	}
 	if a.lost != nil && a.lost.secret.Encoding.IsZero() { // its pieces on relays are of the plain bytes
 		a.encoded.PayloadBytes, err = io.CopyN(io.MultiWriter(destination, hasher), a, a.info.Size())
 	} else {
@@ -21,6 +25,9 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	}
 	if err != nil {
 		return nil, err
+	}
+	if a.delta.IsSpliced() && a.encoded.Encoding.IsZero() { // the file's SHA-256 cannot vouch for the payload alone
+		a.encoded.Encoding = manifest.Encoding{ContentBytes: a.encoded.PayloadBytes, Checksum: uint32(checksum)}
 	}
 	if a.encoded.RoundTripErr != nil {
 		s.options.Logger.Warn("compression failed its check, so part of the file is stored as it is; test the computer's memory",

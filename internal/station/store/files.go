@@ -36,6 +36,11 @@ type File struct {
 	Reason string
 	// K is the number of pieces that rebuild the file, or 0 once it is settled.
 	K, LossTolerance uint8
+	// HasReference reports an unsettled file whose payload alone does not suffice.
+	HasReference bool
+	// IsInquiry reports an unsettled file that is not accepted: the station has only asked whether the
+	// base has it, and reads the source again if not.
+	IsInquiry bool
 }
 
 // IsSettled reports whether the store has processed the file's ack or expiry.
@@ -73,7 +78,11 @@ func (s *Station) openHistory() (err error) {
 func (src *source) describeFile() File {
 	entry := history.NewEntry(src.Header, src.secret)
 	entry.Origin = src.origin.Value()
-	return File{Entry: entry, K: src.K, LossTolerance: src.LossTolerance}
+	delta := src.secret.Delta
+	return File{
+		Entry: entry, K: src.K, LossTolerance: src.LossTolerance,
+		HasReference: delta.HasReference(), IsInquiry: delta != nil && delta.Kind == manifest.DeltaInquiry,
+	}
 }
 
 // describeState is describeFile with the loss. The caller holds Station.mutex.

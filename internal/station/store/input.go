@@ -63,28 +63,35 @@ func (in *input) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
-// finishReading checks that the bytes that were read, whose hash is digest, are a state of the file
+// finishReading checks that the first sizeBytes, whose hash was digest, are a state of the file
 // and not a mixture of two. It rewinds the input.
-func (in *input) finishReading(digest [sha256.Size]byte) error {
-	readBytes := in.readBytes
+func (in *input) finishReading(sizeBytes int64, digest [sha256.Size]byte) error {
 	in.readBytes = 0
 	err := in.checkUnchanged()
 	if !errors.Is(err, ErrChanged) || !in.IsGrowing {
 		return err
 	}
-	secondDigest, readErr := in.hashPrefix(readBytes)
-	in.readBytes = 0
+	secondDigest, readErr := in.hashPrefix(sizeBytes)
 	if readErr != nil || secondDigest == digest {
 		return readErr
 	}
-	return fmt.Errorf("%w: its first %d bytes were overwritten during the copy", ErrChanged, readBytes)
+	return fmt.Errorf("%w: its first %d bytes were overwritten during the copy", ErrChanged, sizeBytes)
 }
 
-// hashPrefix reads the first sizeBytes of a rewound input.
-func (in *input) hashPrefix(sizeBytes int64) ([sha256.Size]byte, error) {
-	digest, scratch := sha256.New(), buffer.Acquire(256<<10)
+// copyRange copies the bytes from start to end, and rewinds the input.
+func (in *input) copyRange(destination io.Writer, start, end int64) error {
+	scratch := buffer.Acquire(256 << 10)
 	defer buffer.Release(scratch)
-	_, err := io.CopyBuffer(digest, io.LimitReader(in, sizeBytes), scratch)
+	in.readBytes = start
+	_, err := io.CopyBuffer(destination, io.LimitReader(in, end-start), scratch)
+	in.readBytes = 0
+	return err
+}
+
+// hashPrefix reads the first sizeBytes, also into others.
+func (in *input) hashPrefix(sizeBytes int64, others ...io.Writer) ([sha256.Size]byte, error) {
+	digest := sha256.New()
+	err := in.copyRange(io.MultiWriter(append(others, digest)...), 0, sizeBytes)
 	return [sha256.Size]byte(digest.Sum(nil)), err
 }
 

@@ -28,7 +28,7 @@ type newestSources map[string]*source
 // addSources lets a later copy of the same version replace an earlier one.
 func (n newestSources) addSources(sources []*source) {
 	for _, src := range sources {
-		if newest := n[src.secret.Path]; newest == nil || newest.secret.Version <= src.secret.Version {
+		if newest := n[src.secret.Path]; src.ID.IsFile() && (newest == nil || newest.secret.Version <= src.secret.Version) {
 			n[src.secret.Path] = src
 		}
 	}
@@ -50,6 +50,7 @@ func (s *Station) addSpool(file *spoolFile) {
 			s.intake.addFile(src.AcceptedAt, src.SizeBytes)
 		}
 		s.sources.Set(src.ID, src)
+		s.bases.addSource(src)
 		s.usedBytes += src.SizeBytes
 		s.pendingSavedBytes += src.describeFile().SavedBytes
 		wasReadable := previous != nil && previous.loss == nil
@@ -69,6 +70,7 @@ func (s *Station) addSpool(file *spoolFile) {
 // removeSource reverses addSpool for one source. The caller holds s.mutex.
 func (s *Station) removeSource(src *source) {
 	s.sources.Delete(src.ID)
+	s.bases.removeSource(src)
 	delete(s.lostSources, src.ID)
 	if s.newestSources[src.secret.Path] == src {
 		delete(s.newestSources, src.secret.Path)
@@ -130,7 +132,11 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	// A file enters the history before it leaves the inventory, so a retried send always finds it.
 	var settledIDs []manifest.FileID
 	for _, src := range settled {
-		entry := src.describeFile().Entry
+		settledIDs = append(settledIDs, src.ID)
+		entry, isRecorded := s.describeForHistory(src)
+		if !isRecorded {
+			continue
+		}
 		entry.SettledAt, entry.Outcome = fleet.ConvertTime(s.options.Now()), history.Expired
 		if s.options.IsDelivered(src.ID) {
 			entry.Outcome = history.Delivered
@@ -138,7 +144,6 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 		if err := s.history.Append(entry); err != nil {
 			return fmt.Errorf("record settled file %s: %w", src.ID, err)
 		}
-		settledIDs = append(settledIDs, src.ID)
 	}
 	s.mutex.Lock()
 	for _, id := range settledIDs {
@@ -148,7 +153,23 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	}
 	s.mutex.Unlock()
 	s.cache.removeFiles(settledIDs)
+	s.removeIdleBases(false)
 	return s.removeObsoleteSpools()
+}
+
+// describeForHistory omits a part, and an inquiry that has failed: its file must be offered again.
+func (s *Station) describeForHistory(src *source) (entry history.Entry, isRecorded bool) {
+	file := src.describeFile()
+	if src.secret.Delta == nil {
+		return file.Entry, true
+	}
+	isDelivered := s.options.IsDelivered(src.ID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if b := s.bases.byID[src.secret.Delta.Basis]; b != nil && b.isRefilled {
+		file.SavedBytes = 0
+	}
+	return file.Entry, src.ID.IsFile() && (!file.IsInquiry || src.loss == nil || isDelivered)
 }
 
 // removeObsoleteSpools deletes the spool files that have no source left, and retries earlier failures.

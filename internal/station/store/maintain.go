@@ -51,6 +51,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	}
 	s.saveChains()
 	s.codec.Maintain()
+	s.removeIdleBases(false)
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {

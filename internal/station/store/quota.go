@@ -19,11 +19,12 @@ const (
 	maxDefaultReserveBytes = 1e9
 )
 
-// GetUsage implements [piece.Store]. The quota counts the sizes of the pending files.
+// GetUsage implements [piece.Store]. The used bytes are the payloads of the pending files. The bases
+// are not waiting for a relay, so they lower the quota instead.
 func (s *Station) GetUsage() piece.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	quotaBytes := min(s.options.QuotaBytes, s.usedBytes+max(s.spareDiskBytes.Load()+s.cache.sizeBytes.Load(), 0))
+	quotaBytes := min(s.options.QuotaBytes-s.bases.sizeBytes, s.usedBytes+max(s.spareDiskBytes.Load()+s.cache.sizeBytes.Load(), 0))
 	return piece.Usage{UsedBytes: s.usedBytes, QuotaBytes: quotaBytes}
 }
 
@@ -36,7 +37,7 @@ func (s *Station) countAvailableBytes(priority manifest.Priority, usedBytes int6
 	} else if priority != manifest.PriorityUrgent {
 		limitBytes -= manifest.ComputeUrgentReserve(limitBytes)
 	}
-	return limitBytes - usedBytes
+	return limitBytes - usedBytes - s.bases.sizeBytes
 }
 
 // measureSpareDisk returns the free space of the file system above the reserve, which is negative

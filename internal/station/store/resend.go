@@ -53,7 +53,8 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 		return nil, piece.ErrQuotaExceeded
 	}
 	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true, ResendOf: id}
-	if request.Expected, err = s.options.FS.Stat(request.SourcePath); err != nil {
+	request.FS = s.options.SourceFS
+	if request.Expected, err = request.FS.Stat(request.SourcePath); err != nil {
 		return nil, err
 	}
 	if hasPrefix, err := MatchPrefix(ctx, s.options.FS, request, file); err != nil {
@@ -86,5 +87,5 @@ func (in *input) matchPrefix(file *File) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return digest == file.SHA256, in.finishReading(digest)
+	return digest == file.SHA256, in.finishReading(file.SizeBytes, digest)
 }

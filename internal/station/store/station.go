@@ -39,7 +39,9 @@ const (
 
 // Options configures [Open]. Every field except Epoch and ReserveBytes is required.
 type Options struct {
-	FS        vfs.FS
+	FS vfs.FS
+	// SourceFS, if not nil, replaces FS for the sources that the base asks for again.
+	SourceFS  vfs.FS
 	Directory string
 	Logger    *slog.Logger
 	Now       func() time.Time
@@ -76,11 +78,13 @@ type Station struct {
 	// Acceptance.
 	codec             *compression.Codec
 	fileCount         atomic.Uint32 // IDs issued in this epoch
-	spoolNumber       atomic.Int64  // of the newest spool file
-	spareDiskBytes    atomic.Int64  // the last result of measureSpareDisk
-	lockedPaths       sync.Map      // from a path to a channel that is closed when it is unlocked
+	partCount         atomic.Uint32
+	spoolNumber       atomic.Int64 // of the newest spool file
+	spareDiskBytes    atomic.Int64 // the last result of measureSpareDisk
+	lockedPaths       sync.Map     // from a path to a channel that is closed when it is unlocked
 	smallFileMemory   *semaphore.Weighted
 	streams           *semaphore.Weighted
+	snapshotSlots     *semaphore.Weighted
 	urgentStreams     *semaphore.Weighted
 	descriptors       *semaphore.Weighted
 	urgentDescriptors *semaphore.Weighted
@@ -120,6 +124,7 @@ type Station struct {
 	isIndexDamaged     bool
 	intake             intakeMeter
 	waiters            waiterTable
+	bases              basisTable
 }
 
 var _ piece.Source = (*Station)(nil)
@@ -153,12 +158,14 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 // Open recovers the store in options.Directory, reports its sources to the observer, and starts a
 // new epoch. It reads no payload. If there is no store, the error wraps [fs.ErrNotExist].
 func Open(options Options) (*Station, error) {
+	options.SourceFS = cmp.Or(options.SourceFS, options.FS)
 	s := &Station{
 		options:           options,
 		epoch:             cmp.Or(options.Epoch, fleet.GenerateEpoch()),
 		codec:             compression.NewCodec(),
 		smallFileMemory:   semaphore.NewWeighted(smallFileMemoryBytes),
 		streams:           semaphore.NewWeighted(maxStreamCount),
+		snapshotSlots:     semaphore.NewWeighted(maxConcurrentSnapshots),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),
 		descriptors:       newDescriptorShare(descriptorDivisor),
 		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
@@ -195,7 +202,7 @@ func (s *Station) loadStore() error {
 	if _, err := s.measureSpareDisk(); err != nil {
 		return err
 	}
-	if err := s.openHistory(); err != nil {
+	if err := errors.Join(s.loadBases(), s.openHistory()); err != nil {
 		return err
 	}
 	return s.loadSpools(names)

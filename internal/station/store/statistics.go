@@ -25,6 +25,8 @@ type Statistics struct {
 	RepairedPageCount int64
 	// UnreadableSpools are the paths of spool files of which not even the file list could be read.
 	UnreadableSpools []string
+	// RetainedBytes is the size of the bases.
+	RetainedBytes int64
 	// AvailableBytes is the free quota without the urgent share.
 	AvailableBytes int64
 	// IntakeBytesPerDay is the mean rate of acceptance over the last 7 days.
@@ -34,9 +36,7 @@ type Statistics struct {
 // GetStatistics returns a summary at a cost that is independent of the number of files.
 func (s *Station) GetStatistics() Statistics {
 	usage := s.GetUsage()
-	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics := Statistics{
-		AvailableBytes:    usage.FreeBytes(),
 		Delivered:         s.history.GetTotal(history.Delivered),
 		Expired:           s.history.GetTotal(history.Expired),
 		RepairedPageCount: s.repairedPageCount.Load(),
@@ -45,7 +45,10 @@ func (s *Station) GetStatistics() Statistics {
 	now := s.options.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics.Pending = history.Total{FileCount: s.sources.Len(), SizeBytes: s.usedBytes, SavedBytes: s.pendingSavedBytes}
+	statistics.Pending = history.Total{FileCount: s.sources.Len() - s.bases.partCount, SizeBytes: s.usedBytes, SavedBytes: s.pendingSavedBytes}
+	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
+	statistics.AvailableBytes = usage.FreeBytes()
+	statistics.RetainedBytes = s.bases.sizeBytes
 	statistics.LostFileCount = len(s.lostSources)
 	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
 	return statistics

@@ -29,12 +29,13 @@ type fixture struct {
 	wallOffset time.Duration
 	restoredAt time.Time
 
-	stationMutex  sync.Mutex
-	attemptCount  int
-	acceptErr     error
-	latest        map[string]*stationstore.File
-	requests      map[string]stationstore.Request
-	acceptedSizes []int
+	stationMutex   sync.Mutex
+	attemptCount   int
+	acceptErr      error
+	latest         map[string]*stationstore.File
+	requests       map[string]stationstore.Request
+	incrementPaths []string
+	acceptedSizes  []int
 }
 
 // newFixture takes the keys of a [[watch]] table. Delivered paths have no prefix.
@@ -44,7 +45,7 @@ func newFixture(t *testing.T, keys string) *fixture {
 	f := &fixture{t: t, uptime: time.Hour, latest: map[string]*stationstore.File{}, requests: map[string]stationstore.Request{}}
 	f.Watcher, err = New(Options{Watch: settings.Watches[0], DefaultLossTolerance: 2,
 		StateDirectory: t.TempDir(), GetRestoredAt: func() time.Time { return f.restoredAt },
-		Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
+		IsConnected: func() bool { return true }, Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
 	t.Cleanup(func() { f.closeLog() })
 	return f
@@ -155,4 +156,11 @@ func requireLeases(t *testing.T) {
 	if f.probeWriter(f.writeFile("a", "")) != writerAbsent {
 		t.Skip("the temporary directory has no leases")
 	}
+}
+
+func (f *fixture) AcceptIncrement(_ context.Context, request stationstore.Request) error {
+	f.stationMutex.Lock()
+	defer f.stationMutex.Unlock()
+	f.incrementPaths = append(f.incrementPaths, request.Path)
+	return nil
 }

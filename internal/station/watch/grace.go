@@ -8,7 +8,7 @@ import (
 // isInGracePeriod reports whether remove_after delays a removal that remove_when permits. The clock can
 // only keep a file: it never permits a removal.
 func (w *Watcher) isInGracePeriod(version *stationstore.File) bool {
-	if w.options.RemoveAfter == nil || w.options.RemoveAfter.Duration == 0 || !w.isRemovable(version.State) {
+	if w.options.RemoveAfter == nil || w.options.RemoveAfter.Duration == 0 || !w.isRemovable(version) {
 		return false
 	}
 	start := version.AcceptedAt

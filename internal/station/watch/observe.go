@@ -49,7 +49,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 	s.updateTimers(tracked, &o, now)
 	s.updateAttributes(tracked, &o)
 	isInGracePeriod := o.isAccepted && s.isInGracePeriod(o.latest)
-	isRemovable := o.isAccepted && s.isRemovable(o.latest.State) && !isInGracePeriod
+	isRemovable := o.isAccepted && s.isRemovable(o.latest) && !isInGracePeriod
 	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
 		s.due = append(s.due, tracked)
 	} else if !isRemovable && !tracked.needsTracking() {
@@ -91,6 +91,7 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 		tracked.waitingSince = now
 	}
 	tracked.isWaiting = !o.isAccepted
+	tracked.isUnfinished = tracked.isUnfinished || o.isAccepted && o.latest.IsUnfinished && o.latest.State != stationstore.StateExpired
 	if tracked.isWaiting && tracked.state == "" {
 		tracked.state, tracked.reason = StateChanging, ""
 	} else if before.isWaiting && !tracked.isWaiting {
@@ -117,6 +118,9 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	case o.change == changeAppended && tracked.sizeBytes > 0 && (tracked.sample.writer != writerPresent || !tracked.isWaiting):
 		tracked.isOverwritten = false // unless the last scan saw a part of a frame
 	}
+	if o.change != changeUnknown {
+		tracked.isGrowing = o.change == changeAppended
+	}
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
 	if o.isAccepted {
 		return
@@ -140,8 +144,9 @@ func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 			tracked.unacceptedBytes -= o.latest.SizeBytes
 		}
 	}
+	// With remove_when, what is left was probably never sent.
 	// The change time keeps the new files of a camera without a clock from counting as old.
-	tracked.isArchived = o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
+	tracked.isArchived = !s.removesFiles() && o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
 		(o.latest == nil || o.latest.IsSettled() && o.latest.AcceptedAt.UTC().Before(s.restoredAt))
 	tracked.priority, _ = applyRules(s.rules, tracked.relativePath)
 	if tracked.isArchived {

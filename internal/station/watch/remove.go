@@ -23,9 +23,15 @@ const (
 	openGracePeriod = 50 * time.Millisecond
 )
 
-func (w *Watcher) isRemovable(state stationstore.State) bool {
-	return w.options.RemoveWhen == config.RemoveWhenAccepted && (state == stationstore.StatePending || state == stationstore.StateDelivered) ||
-		w.options.RemoveWhen == config.RemoveWhenDelivered && state == stationstore.StateDelivered
+func (w *Watcher) removesFiles() bool {
+	return w.options.RemoveWhen == config.RemoveWhenAccepted || w.options.RemoveWhen == config.RemoveWhenDelivered
+}
+
+func (w *Watcher) isRemovable(version *stationstore.File) bool {
+	if version.State == stationstore.StatePending {
+		return w.options.RemoveWhen == config.RemoveWhenAccepted && !version.IsInquiry
+	}
+	return w.removesFiles() && version.State == stationstore.StateDelivered
 }
 
 // removeSource deletes a file whose content was accepted when it had the stamp of verified.

@@ -174,7 +174,7 @@ func (w *Watcher) saveVolume(relativePath string, v volume) {
 }
 
 // syncState makes the queued records durable. While a file waits it also saves the time, less often as
-// the run goes on. With no file waiting it writes nothing. Only the scanning goroutine calls it.
+// the run goes on. With no file waiting it writes nothing. It requires w.scanMutex.
 func (w *Watcher) syncState() {
 	w.mutex.Lock()
 	now := w.getTime()
@@ -242,8 +242,11 @@ func (w *Watcher) rewriteState() error {
 	return err
 }
 
-// closeState saves the results of the last workers, which have stopped.
+// closeState waits for the last workers and saves their results.
 func (w *Watcher) closeState() {
+	w.scanMutex.Lock()
+	defer w.scanMutex.Unlock()
+	w.workers.Wait()
 	w.syncState()
 	w.closeLog()
 }

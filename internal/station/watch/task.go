@@ -98,12 +98,16 @@ type task struct {
 	isUnfinished bool
 }
 
+func (w *Watcher) newRequest(relativePath string) stationstore.Request {
+	request := stationstore.Request{FS: w.source, SourcePath: w.getSourcePath(relativePath), Path: w.getDeliveredPath(relativePath)}
+	request.Priority, request.LossTolerance = applyRules(w.rules, relativePath)
+	return request
+}
+
 func (t *task) runAction(ctx context.Context) error {
-	request := stationstore.Request{
-		FS: t.source, SourcePath: t.getSourcePath(t.file.relativePath), Path: t.getDeliveredPath(t.file.relativePath),
-		Priority: t.file.priority, IsGrowing: t.file.action == actionSnapshot,
-	}
-	_, request.LossTolerance = applyRules(t.rules, t.file.relativePath)
+	request := t.newRequest(t.file.relativePath)
+	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
+	request.IsArchived = t.file.isArchived
 	info, err := t.source.Lstat(request.SourcePath)
 	if err != nil {
 		return err
@@ -116,6 +120,7 @@ func (t *task) runAction(ctx context.Context) error {
 	if t.isUnfinished && !t.file.isWaiting && t.startedAt-t.file.waitingSince < t.options.GetMaxDelay() {
 		return nil
 	}
+	request.IsUnfinished = t.isUnfinished
 	latest, err := t.options.Station.GetLatest(request.Path)
 	if err != nil {
 		return err
@@ -125,8 +130,10 @@ func (t *task) runAction(ctx context.Context) error {
 			return err
 		}
 	}
-	switch isSame := t.isAppend && latest.MatchesAttributes(info); {
-	case isSame && t.file.action == actionRemove && !t.isUnfinished && t.isRemovable(latest.State):
+	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == stationstore.StateExpired)
+	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
+	switch {
+	case isSame && t.file.action == actionRemove && !t.isUnfinished && t.isRemovable(latest):
 		return t.removeFile(info, latest)
 	case isSame:
 		t.version = latest
@@ -168,7 +175,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 			tracked.appendCount = min(before.appendCount+1, maxSettleDoublings)
 		}
 	}
-	mayRemove := t.isRemovable(stationstore.StateDelivered)
+	mayRemove := t.removesFiles()
 	if t.isUnfinished && mayRemove && t.startedAt-tracked.changedAt >= t.options.GetMaxDelay() {
 		tracked.state, tracked.reason = StateFailed, fmt.Sprintf("accepted, but remove_when=%q keeps it: %v", t.options.RemoveWhen, errHasWriter)
 	}

@@ -25,9 +25,9 @@ const (
 
 var errNoResponse = errors.New("the file system does not respond")
 
-// timeoutFS abandons the operations of a watcher that do not return, as on a network share whose server
+// TimeoutFS abandons the operations that do not return, as on a network share whose server
 // is down. No system call can cancel them, so each runs on its own goroutine.
-type timeoutFS struct {
+type TimeoutFS struct {
 	vfs.FS
 	timeout      time.Duration
 	stopped      chan struct{}
@@ -38,16 +38,17 @@ type timeoutFS struct {
 	abandoned map[string]bool
 }
 
-func newTimeoutFS(fileSystem vfs.FS) *timeoutFS {
-	return &timeoutFS{FS: fileSystem, timeout: operationTimeout, stopped: make(chan struct{}), abandoned: map[string]bool{}}
+// NewTimeoutFS returns a view of fileSystem for reading, renaming and removing sources.
+func NewTimeoutFS(fileSystem vfs.FS) *TimeoutFS {
+	return &TimeoutFS{FS: fileSystem, timeout: operationTimeout, stopped: make(chan struct{}), abandoned: map[string]bool{}}
 }
 
-// stopWaiting makes every operation time out after stopTimeout from now.
-func (t *timeoutFS) stopWaiting() { time.AfterFunc(stopTimeout, func() { close(t.stopped) }) }
+// StopWaiting makes every operation time out after stopTimeout from now.
+func (t *TimeoutFS) StopWaiting() { time.AfterFunc(stopTimeout, func() { close(t.stopped) }) }
 
 // callWithTimeout returns the result of operation, or an error that wraps errNoResponse. It closes a
 // result that arrives too late.
-func callWithTimeout[Result any](t *timeoutFS, path string, operation func() (Result, error)) (zero Result, _ error) {
+func callWithTimeout[Result any](t *TimeoutFS, path string, operation func() (Result, error)) (zero Result, _ error) {
 	t.mutex.Lock()
 	isBlocked := t.abandoned[path] || len(t.abandoned) >= maxAbandonedCount
 	t.mutex.Unlock()
@@ -79,7 +80,7 @@ func callWithTimeout[Result any](t *timeoutFS, path string, operation func() (Re
 	return zero, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
 }
 
-func (t *timeoutFS) waitUntilDone(done <-chan struct{}) (isDone bool) {
+func (t *TimeoutFS) waitUntilDone(done <-chan struct{}) (isDone bool) {
 	timer := time.NewTimer(t.timeout)
 	defer timer.Stop()
 	select {
@@ -92,36 +93,36 @@ func (t *timeoutFS) waitUntilDone(done <-chan struct{}) (isDone bool) {
 	return false
 }
 
-func (t *timeoutFS) runWithTimeout(path string, operation func() error) error {
+func (t *TimeoutFS) runWithTimeout(path string, operation func() error) error {
 	_, err := callWithTimeout(t, path, func() (struct{}, error) { return struct{}{}, operation() })
 	return err
 }
 
-func (t *timeoutFS) Stat(path string) (fs.FileInfo, error) {
+func (t *TimeoutFS) Stat(path string) (fs.FileInfo, error) {
 	return callWithTimeout(t, path, func() (fs.FileInfo, error) { return t.FS.Stat(path) })
 }
 
-func (t *timeoutFS) Lstat(path string) (fs.FileInfo, error) {
+func (t *TimeoutFS) Lstat(path string) (fs.FileInfo, error) {
 	return callWithTimeout(t, path, func() (fs.FileInfo, error) { return t.FS.Lstat(path) })
 }
 
-func (t *timeoutFS) ReadDir(path string) ([]fs.DirEntry, error) {
+func (t *TimeoutFS) ReadDir(path string) ([]fs.DirEntry, error) {
 	return callWithTimeout(t, path, func() ([]fs.DirEntry, error) { return t.FS.ReadDir(path) })
 }
 
-func (t *timeoutFS) GetSpace(path string) (vfs.Space, error) {
+func (t *TimeoutFS) GetSpace(path string) (vfs.Space, error) {
 	return callWithTimeout(t, path, func() (vfs.Space, error) { return t.FS.GetSpace(path) })
 }
 
-func (t *timeoutFS) RenameNoReplace(oldPath, newPath string) error {
+func (t *TimeoutFS) RenameNoReplace(oldPath, newPath string) error {
 	return t.runWithTimeout(oldPath, func() error { return t.FS.RenameNoReplace(oldPath, newPath) })
 }
 
-func (t *timeoutFS) Remove(path string) error {
+func (t *TimeoutFS) Remove(path string) error {
 	return t.runWithTimeout(path, func() error { return t.FS.Remove(path) })
 }
 
-func (t *timeoutFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error) {
+func (t *TimeoutFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error) {
 	file, err := callWithTimeout(t, path, func() (vfs.File, error) { return t.FS.OpenFile(path, flag, mode) })
 	if err != nil {
 		return nil, err
@@ -129,10 +130,10 @@ func (t *timeoutFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File,
 	return &timeoutFile{file, t, path}, nil
 }
 
-// timeoutFile is a file of a [timeoutFS] that is open for reading.
+// timeoutFile is a file of a [TimeoutFS] that is open for reading.
 type timeoutFile struct {
 	vfs.File
-	fileSystem *timeoutFS
+	fileSystem *TimeoutFS
 	path       string
 }
 

@@ -78,6 +78,8 @@ type trackedFile struct {
 	action    action
 	// isLikelyAccepted reports that the newest version has the file's size and modification time.
 	isLikelyAccepted bool
+	// isGrowing reports that the last change that could be classified was an append.
+	isGrowing bool
 	// isArchived reports that the file predates the station's store, so an earlier store may have sent it.
 	isArchived bool
 	isFAT      bool

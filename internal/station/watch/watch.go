@@ -25,6 +25,7 @@ import (
 	"courier/internal/clock"
 	"courier/internal/config"
 	stationstore "courier/internal/station/store"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -38,6 +39,7 @@ const (
 // Station is the part of [stationstore.Station] that a watcher uses.
 type Station interface {
 	Accept(ctx context.Context, request stationstore.Request) (stationstore.Result, error)
+	AcceptIncrement(ctx context.Context, request stationstore.Request) error
 	GetLatest(path string) (*stationstore.File, error)
 }
 
@@ -52,6 +54,8 @@ type Options struct {
 	StateDirectory string
 	// GetRestoredAt returns when the station's store was found restored or replaced, or zero.
 	GetRestoredAt func() time.Time
+	// IsConnected reports whether a peer could take an increment now.
+	IsConnected func() bool
 
 	Station Station
 	FS      vfs.FS
@@ -64,8 +68,10 @@ type Watcher struct {
 	options     Options
 	rules       []rule
 	ignoreRules []rule
-	source      *timeoutFS // for every access to the watched directory
+	source      *TimeoutFS // for every access to the watched directory
 	workers     sync.WaitGroup
+	scanMutex   sync.Mutex // held during a scan; taken before mutex
+	increments  incrementRequests
 	// removals has the relative paths to which removals in progress have renamed their files.
 	removals sync.Map
 
@@ -93,11 +99,12 @@ func New(options Options) (*Watcher, error) {
 		return nil, err
 	}
 	w := &Watcher{
-		options: options, rules: rules, ignoreRules: ignoreRules, source: newTimeoutFS(options.FS),
+		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS),
 		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
 		queue:        workQueue{maxWorkerCount: maxWorkerCount},
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
 	}
+	w.increments.signal = concurrency.NewSignal()
 	w.loadState()
 	return w, nil
 }
@@ -106,11 +113,15 @@ func New(options Options) (*Watcher, error) {
 // system does not respond.
 func (w *Watcher) Run(ctx context.Context) {
 	defer w.closeState()
-	defer w.workers.Wait()
-	context.AfterFunc(ctx, w.source.stopWaiting)
+	var group sync.WaitGroup
+	defer group.Wait()
+	group.Go(func() { w.runIncrements(ctx) })
+	context.AfterFunc(ctx, w.source.StopWaiting)
 	for {
+		w.scanMutex.Lock()
 		start, timeoutCount := time.Now(), w.source.timeoutCount.Load()
 		w.scanTree(ctx)
+		w.scanMutex.Unlock()
 		pause := w.getScanInterval()
 		if w.source.timeoutCount.Load() == timeoutCount { // a timeout says nothing about the size of the tree
 			pause = max(pause, scanPauseFactor*time.Since(start))
@@ -120,6 +131,17 @@ func (w *Watcher) Run(ctx context.Context) {
 			return
 		case <-time.After(pause):
 		}
+	}
+}
+
+// ScanNow scans the directory, and returns when the work that is due has been done.
+func (w *Watcher) ScanNow(ctx context.Context) {
+	w.scanMutex.Lock()
+	w.scanTree(ctx)
+	w.workers.Wait()
+	w.scanMutex.Unlock()
+	if w.isIncrementDue() {
+		w.FlushIncrements(ctx)
 	}
 }
 

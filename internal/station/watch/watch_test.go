@@ -420,3 +420,19 @@ func TestMemoryPerFileIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFileThatKeepsGrowingHasIncrements(t *testing.T) {
+	f := newFixture(t, "settle_time = '3m'")
+	for minute := range 4 {
+		f.writeFile("day", generateContent(0, 10_000*(minute+1)))
+		f.writeFile("frame", generateContent(byte(minute), 10_000+minute))
+		f.advanceMinutes(1)
+	}
+	for step := range 2 {
+		f.writeFile("upload", generateContent(0, 10_000*(step+1)))
+		f.advanceMinutes(0)
+	}
+	if f.storeIncrements(t.Context()); len(f.incrementPaths) != 1 || f.incrementPaths[0] != "day" {
+		t.Errorf("increments of %q, expected only day", f.incrementPaths)
+	}
+}

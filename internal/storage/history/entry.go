@@ -51,6 +51,8 @@ type Entry struct {
 	ResendOf manifest.FileID
 	// SavedBytes is how much smaller than SizeBytes the payload was that travelled.
 	SavedBytes int64
+	// IsUnfinished is [manifest.Secret.IsUnfinished].
+	IsUnfinished bool
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -59,10 +61,14 @@ type Entry struct {
 
 // NewEntry returns an entry with the fields that come from a file's manifest.
 func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
+	travelledBytes := header.SizeBytes
+	if secret.Delta != nil {
+		travelledBytes += secret.Delta.PartBytes
+	}
 	return Entry{
 		ID: header.ID, SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
 		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version, ResendOf: secret.ResendOf,
-		SavedBytes: max(secret.GetContentBytes(header)-header.SizeBytes, 0),
+		SavedBytes: max(secret.GetContentBytes(header)-travelledBytes, 0), IsUnfinished: secret.IsUnfinished,
 	}
 }
 
@@ -73,6 +79,7 @@ func (e *Entry) GetPayloadBytes() int64 { return e.SizeBytes - e.SavedBytes }
 const (
 	hasResendOf = 1 << iota
 	hasSavedBytes
+	isUnfinished
 )
 
 func (e *Entry) getFlags() (flags uint64) {
@@ -81,6 +88,9 @@ func (e *Entry) getFlags() (flags uint64) {
 	}
 	if e.SavedBytes != 0 {
 		flags |= hasSavedBytes
+	}
+	if e.IsUnfinished {
+		flags |= isUnfinished
 	}
 	return flags
 }
@@ -107,6 +117,7 @@ func (e *Entry) readOptionalFields(d *wire.Decoder) {
 	if flags&hasSavedBytes != 0 {
 		e.SavedBytes = d.ReadSize()
 	}
+	e.IsUnfinished = flags&isUnfinished != 0
 	if flags == 0 || flags != e.getFlags() {
 		d.Failf("flags %#x announce an empty or unknown field", flags)
 	}

@@ -1,0 +1,34 @@
+package roletest
+
+import (
+	"path/filepath"
+
+	"courier/internal/config"
+	"courier/internal/role"
+	"courier/internal/station"
+	"courier/internal/storage/vfs"
+)
+
+// RestartWith stops the service, lets edit change its settings or its disk, and opens it again.
+func (n *Node) RestartWith(edit func(*config.Config)) {
+	n.stop()
+	edit(&n.options.Config)
+	n.startService()
+}
+
+// ReplaceStationStore restarts a station with an empty store.
+func (n *Node) ReplaceStationStore() {
+	n.RestartWith(func(*config.Config) {
+		n.RemoveTree(filepath.Join(nodeDirectory, role.StoreDirectoryName))
+		n.requireSuccess(station.Initialize(n.Disk, nodeDirectory, false))
+	})
+}
+
+// RemoveTree removes path and everything below it, if it exists.
+func (n *Node) RemoveTree(path string) {
+	entries, _ := n.Disk.ReadDir(path) // It fails unless path is a directory.
+	for _, entry := range entries {
+		n.RemoveTree(filepath.Join(path, entry.Name()))
+	}
+	n.requireSuccess(vfs.RemoveIfExists(n.Disk, path))
+}

@@ -1,0 +1,225 @@
+package station_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/role/roletest"
+	"courier/internal/storage/vfs"
+)
+
+func TestGrowingFileTravelsOnceInAnyOrder(t *testing.T) {
+	r := newRoute(t)
+	for _, relay := range r.relays {
+		r.growFile("day", 100_000)
+		r.visitStation(relay)
+	}
+	r.relays[1].Visit(r.base)
+	r.relays[0].Visit(r.base, r.station)
+	r.expectAtBase(growingDirectory+"day", r.readSource("day"))
+	r.expectEmptyAtBase(deliveredDirectory)
+	for _, n := range []*roletest.Node{r.base, r.station} {
+		if status := n.Monitor.GetStatus(); status.DeliveredFiles+status.PendingFiles+status.ExpiredFiles > 0 || len(status.Warnings) > 0 {
+			t.Errorf("%s counts increments as files, or warns: %+v", status.Name, status)
+		}
+	}
+	if retainedBytes := r.station.Monitor.GetStatus().RetainedBytes; retainedBytes != 200_000 {
+		t.Errorf("%d bytes retained after the increments' acks, expected all 200000", retainedBytes)
+	}
+
+	r.growFile("day", 50_000)
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("day")
+	r.expectPayloadBytes(250_000)
+	roletest.WaitUntil(t, "the station retains nothing", func() bool { return r.station.Monitor.GetStatus().RetainedBytes == 0 })
+	r.clock.Advance(3 * 24 * time.Hour)
+	r.expectEmptyAtBase("/node/basis")
+}
+
+func TestGrowingFileSurvivesADisturbance(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturb       func(*route)
+		expectedBytes int64
+	}{
+		"header rewritten":  {func(r *route) { r.writeRandom("day", 300, 20) }, 300_000 + 2*512},
+		"truncated":         {func(r *route) { r.station.RemoveTree(watchedDirectory + "day"); r.growFile("day", 100_000) }, 400_000},
+		"both ends restart": {func(r *route) { r.station.Restart(); r.base.Restart() }, 300_000},
+		"increment expired": {func(r *route) {
+			_, err := r.station.ExpireFiles(r.t.Context(), []string{r.station.QueryFiles(api.FileQuery{State: api.StatePartial})[0].ID})
+			r.requireNoError(err)
+		}, 300_000 + 200_000},
+		"base loses its copy": {func(r *route) { r.base.RemoveTree("/node/basis") }, 300_000 + 200_000},
+		"both lose their copies": {func(r *route) {
+			r.base.RemoveTree("/node/basis")
+			r.station.RemoveTree("/node/store/station/basis")
+			r.deliverAll()
+		}, 200_000 + 100_000 + 300_000},
+		"station's store replaced": {func(r *route) { r.station.ReplaceStationStore() }, 200_000 + 300_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoute(t)
+			r.growFile("day", 100_000)
+			r.deliverAll()
+			r.growFile("day", 100_000)
+			r.visitStation(r.relays[0])
+			test.disturb(r)
+			r.growFile("day", 100_000)
+			r.deliverAll()
+			r.expectAtBase(growingDirectory+"day", r.readSource("day"))
+			r.settleFiles()
+			r.deliverAll()
+			r.expectFinished("day")
+			r.expectPayloadBytes(test.expectedBytes)
+		})
+	}
+}
+
+func TestVersionPatchesScatteredChanges(t *testing.T) {
+	r := newRoute(t)
+	r.growFile("day", 1_024_000)
+	r.deliverAll()
+	for index := range 100 {
+		r.writeRandom("day", index*10_240, 8)
+	}
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("day")
+	r.expectPayloadBytes(1_024_000 + 64*512 + 36*10_240)
+}
+
+func TestUnfinishedVersionsAreMarkedAndLeaveNoPrefixes(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("moved by the uplink: ", isMoved), func(t *testing.T) {
+			r := newRoute(t)
+			r.station.RestartWith(func(settings *config.Config) { settings.Watches[0].MaxDelay = &config.Duration{Duration: time.Minute} })
+			for range 3 {
+				r.growFile("day", 100_000)
+				r.deliverAll()
+				r.expectAtBase(deliveredDirectory+"day", r.readSource("day"))
+				if isMoved {
+					r.base.RemoveTree(deliveredDirectory)
+				}
+			}
+			r.settleFiles()
+			r.deliverAll()
+			r.expectFinished("day")
+			r.expectEmptyAtBase("/node/versions/station")
+			r.expectPayloadBytes(300_000)
+			if files := r.base.QueryFiles(api.FileQuery{State: api.StateDelivered}); len(files) != 4 || !files[2].Unfinished || files[3].Unfinished {
+				t.Errorf("files = %+v, expected three unfinished versions and a finished one", files)
+			}
+		})
+	}
+}
+
+func TestKnownContentTravelsOnlyIfTheBaseLacksIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeOutput  func(*route)
+		expectedBytes int64
+	}{
+		"kept":    {func(*route) {}, 100_000},
+		"removed": {func(r *route) { r.base.RemoveTree(deliveredDirectory) }, 200_000},
+		"damaged": {func(r *route) {
+			r.requireNoError(vfs.WriteFileAtomic(r.base.Disk, deliveredDirectory+"clip", make([]byte, 100_000), 0o600))
+		}, 200_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoute(t)
+			r.writeRandom("clip", 0, 100_000)
+			content := r.readSource("clip")
+			for range 2 { // the second time only the modification time changes
+				r.writeSource("clip", 0, content)
+				r.settleFiles()
+				r.deliverAll()
+			}
+			r.expectEmptyAtBase("/node/versions/station")
+			test.changeOutput(r)
+			r.writeSource("copy", 0, content)
+			r.settleFiles()
+			r.station.RestartWith(func(*config.Config) { r.station.RemoveTree(watchedDirectory + "copy") })
+			r.deliverAll()
+			r.expectAtBase(deliveredDirectory+"copy", content)
+			r.expectPayloadBytes(test.expectedBytes)
+		})
+	}
+}
+
+func TestReferenceIsNeverProtected(t *testing.T) {
+	r := newRoute(t)
+	options := api.SendOptions{Priority: "normal", LossTolerance: new(0)}
+	r.relays[0].Visit(r.base)
+	r.station.Send("original", 100_000, options)
+	_, err := r.station.AcceptFile(t.Context(), api.Source{SourcePath: "/input", Path: "copy"}, options, nil)
+	r.requireNoError(err)
+	r.visitStation(r.relays[0])
+	if original, copied := r.station.GetFile("original"), r.station.GetFile("copy"); original.State != api.StateProtected || copied.State != api.StateAccepted {
+		t.Errorf("the original is %s and the copy %s, expected protected and accepted", original.State, copied.State)
+	}
+	r.deliverAll()
+	r.expectPayloadBytes(100_000)
+}
+
+func TestReplacedStationSendsOnlyWhatTheBaseNeverHad(t *testing.T) {
+	r := newRoute(t)
+	r.writeRandom("sent", 0, 100_000)
+	r.settleFiles()
+	r.deliverAll()
+	r.base.RemoveTree(deliveredDirectory)
+	for _, name := range []string{"unsent", "purged"} {
+		r.writeRandom(name, 0, 50_000)
+	}
+	r.clock.Advance(2 * time.Second)
+	r.station.ReplaceStationStore()
+	r.settleFiles()
+	if files := r.station.QueryFiles(api.FileQuery{State: api.StateReconciling}); len(files) != 3 {
+		t.Fatalf("reconciling files = %+v, expected all 3", files)
+	}
+	r.station.RemoveTree(watchedDirectory + "purged")
+	r.deliverAll()
+	r.expectFinished("unsent")
+	r.expectAtBase(deliveredDirectory+"sent", nil)
+	r.expectPayloadBytes(150_000)
+}
+
+func TestRandomHistoryEndsWithTheSourcesAtTheBase(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, random := newRoute(t), rand.New(rand.NewPCG(seed, 0))
+			steps := []func(){
+				func() { r.writeRandom("edited", random.IntN(1000), 10) },
+				func() { r.writeRandom("edited", random.IntN(len(r.readSource("edited"))+1), 3000) },
+				func() { r.station.RemoveTree(watchedDirectory + "edited") },
+				func() { r.writeSource("copy", 0, r.readSource("log")) },
+				func() { r.base.RestartWith(func(*config.Config) { r.base.RemoveTree(deliveredDirectory + "log") }) },
+				func() { r.base.RestartWith(func(*config.Config) { r.base.RemoveTree("/node/basis") }) },
+				r.station.Restart, r.settleFiles, r.settleFiles,
+			}
+			for range 12 {
+				steps[random.IntN(len(steps))]()
+				r.growFile([]string{"log", "edited"}[random.IntN(2)], 2+random.IntN(80_000))
+				r.visitStation(r.relays[random.IntN(2)])
+				r.relays[random.IntN(2)].Visit(r.base)
+				if prefix, _ := vfs.ReadFile(r.base.Disk, growingDirectory+"log"); !bytes.HasPrefix(r.readSource("log"), prefix) {
+					t.Fatalf("the %d growing bytes are not a prefix of the source", len(prefix))
+				}
+			}
+			for _, name := range []string{"log", "edited", "copy"} {
+				r.growFile(name, 10)
+			}
+			r.settleFiles()
+			r.deliverAll()
+			for _, name := range []string{"log", "edited", "copy"} {
+				r.expectFinished(name)
+			}
+			if status := r.station.Monitor.GetStatus(); status.ExpiredFiles > 0 {
+				t.Errorf("%d versions expired, expected none", status.ExpiredFiles)
+			}
+		})
+	}
+}
