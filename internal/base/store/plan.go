@@ -80,6 +80,9 @@ func (p *planner) planDelivery(d *delivery) error {
 		return err
 	}
 	isRepeat := latest != nil && latest.ContentKey() == entry.ContentKey() && (entry.IsUnfinished || !latest.IsUnfinished)
+	if d.file.isDuplicate && latest != nil && latest.SHA256 == entry.SHA256 {
+		entry.ModTime = latest.ModTime // so that isNewerThanCopies finds it
+	}
 	if d.file.isDuplicate || isRepeat && !d.file.secret.Again && !s.displaced.Load().Contains(latest.ID) {
 		entry.Outcome = history.Duplicate
 		return nil

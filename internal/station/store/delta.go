@@ -141,6 +141,9 @@ func (s *Station) storeInquiry(a *acceptance) (*source, error) {
 	s.mutex.Lock()
 	delta := &manifest.Delta{Kind: manifest.DeltaInquiry, Basis: s.issueBasisID(), KnownBytes: a.info.Size(), Checksum: uint32(checksum)}
 	s.mutex.Unlock()
+	if a.latest.SHA256 == digest {
+		delta.Previous = a.latest.ID
+	}
 	return s.storeLiterals(a, delta, digest, literals{File: a.file})
 }
 

@@ -107,7 +107,7 @@ func (w *Watcher) newRequest(relativePath string) stationstore.Request {
 func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
-	request.IsArchived = t.file.isArchived
+	request.IsArchived, request.IsOutdated = t.file.isArchived, t.options.IsOutdated
 	info, err := t.source.Lstat(request.SourcePath)
 	if err != nil {
 		return err
@@ -131,6 +131,8 @@ func (t *task) runAction(ctx context.Context) error {
 		}
 	}
 	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == stationstore.StateExpired)
+	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
+	isSame = isSame && (!t.file.isWaiting || !request.IsOutdated(latest.GetPosition()))
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
 	switch {
 	case isSame && t.file.action == actionRemove && !t.isUnfinished && t.isRemovable(latest):

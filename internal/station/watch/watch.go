@@ -24,6 +24,7 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
@@ -54,6 +55,8 @@ type Options struct {
 	StateDirectory string
 	// GetRestoredAt returns when the station's store was found restored or replaced, or zero.
 	GetRestoredAt func() time.Time
+	// IsOutdated is [stationstore.Request.IsOutdated].
+	IsOutdated func(manifest.FileID) bool
 	// IsConnected reports whether a peer could take an increment now.
 	IsConnected func() bool
 

@@ -436,3 +436,15 @@ func TestOnlyAFileThatKeepsGrowingHasIncrements(t *testing.T) {
 		t.Errorf("increments of %q, expected only day", f.incrementPaths)
 	}
 }
+
+func TestRestoredStationSendsARewrittenFileThoughItKnowsTheContent(t *testing.T) {
+	f := newFixture(t, "")
+	f.writeFile("untouched", "123")
+	path := f.writeFile("reverted", "old")
+	f.advanceMinutes(2)
+	f.restoredAt = f.Now()
+	f.forgeFile(path, "old", true)
+	f.restartWatcher(0)
+	f.advanceMinutes(3)
+	f.requireAccepted(3, 3, 3)
+}
