@@ -22,11 +22,6 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 		if !s.store.HasFile(entry) || isVersion != query.Versions {
 			return nil
 		}
-		if entry.IsSuperseded {
-			if _, err := s.FS.Lstat(s.store.LocateFile(entry)); errors.Is(err, fs.ErrNotExist) {
-				return nil // An uplink took it first, or the newer version contains it.
-			}
-		}
 		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})
 	})
 }

@@ -223,3 +223,17 @@ func TestRandomHistoryEndsWithTheSourcesAtTheBase(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitingIncrementsLeaveTheBaseRoomForTheirRefill(t *testing.T) {
+	r := newRoute(t)
+	r.base.RestartWith(func(settings *config.Config) { settings.Quota = 450_000 })
+	r.growFile("day", 100_000)
+	r.deliverAll()
+	r.base.RemoveTree("/node/basis")
+	for range 3 {
+		r.growFile("day", 100_000)
+		r.visitStation(r.relays[0])
+	}
+	r.deliverAll()
+	r.expectAtBase(growingDirectory+"day", r.readSource("day"))
+}

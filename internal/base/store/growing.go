@@ -160,9 +160,7 @@ func (s *Store) removeRedundantVersions() {
 		return isNotified
 	})
 	s.mutex.Unlock()
-	for _, entry := range removed {
-		if err := vfs.RemoveIfExists(s.fs, s.layout.versionPath(entry).String()); err != nil {
-			s.options.Logger.Warn("a prefix of a newer version stays in the versions directory", "error", err)
-		}
+	if err := s.removeVersions(removed, func(*history.Entry) error { return nil }); err != nil {
+		s.options.Logger.Warn("a prefix of a newer version stays in the versions directory", "error", err)
 	}
 }

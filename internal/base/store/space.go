@@ -82,7 +82,8 @@ func (s *Store) GetUsage() piece.Usage {
 	case s.space.canPunchHoles:
 		freeBytes = max(freeBytes, availableBytes-decodeReserveBytes)
 	}
-	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes, usedBytes+freeBytes)}
+	// Files that wait for earlier content must not take the quota that this content needs.
+	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes+s.deltas.heldBytes, usedBytes+freeBytes)}
 }
 
 // mustDecodeInPlace leaves a margin for the pieces that arrive during the decoding.

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"testing"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+	"courier/internal/storage/vfs/vfstest"
+)
+
+// newChain returns two increments and the version that ends them, and the content of that version.
+func newChain() (chain []*sourceFile, content []byte) {
+	var previous manifest.FileID
+	for _, sequence := range []uint32{manifest.FirstPartSequence, manifest.FirstPartSequence + 1, 0} {
+		f := newSource(sequence, "day", 100, func(f *sourceFile) { f.K, f.Version = 1, uint64(len(chain)) })
+		f.Delta = &manifest.Delta{
+			Kind: manifest.DeltaIncrement, Basis: manifest.FileID{Sequence: manifest.FirstBasisSequence}, Previous: previous,
+			KnownBytes: int64(len(content)), Checksum: manifest.UpdateChecksum(0, content),
+		}
+		content = append(content, f.content...)
+		if f.ID.IsFile() {
+			f.Delta.Kind, f.SHA256 = manifest.DeltaVersion, sha256.Sum256(content)
+			f.Encoding = manifest.Encoding{ContentBytes: f.SizeBytes, Checksum: manifest.UpdateChecksum(0, f.payload)}
+		}
+		f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
+		chain, previous = append(chain, f), f.ID
+	}
+	return chain, content
+}
+
+func TestAckedIncrementsSurviveEveryDiskFault(t *testing.T) {
+	t.Parallel()
+	chain, content := newChain()
+	vfstest.Run(t, func() vfstest.Trial {
+		var acked map[manifest.FileID]bool
+		// sendUnacked sends the newest first, so that each file has to wait for the next.
+		sendUnacked := func(fileSystem vfs.FS) (map[manifest.FileID]bool, error) {
+			store, observed, err := openStore(fileSystem, memoryLayout)
+			if err != nil {
+				return nil, err
+			}
+			earlier := acked
+			err = store.RemoveSettled(func(id manifest.FileID) bool { return earlier[id] })
+			for _, f := range []*sourceFile{chain[2], chain[1], chain[0]} {
+				if !earlier[f.ID] {
+					err = errors.Join(err, writePieces(store, f, 0), commitAll(store))
+				}
+			}
+			err = errors.Join(err, commitAll(store), store.Close())
+			return observed.delivered, err
+		}
+		return vfstest.Trial{
+			Prepare: func(fileSystem vfs.FS) error { return Initialize(fileSystem, memoryLayout, true) },
+			Run: func(fileSystem vfs.FS) (err error) {
+				acked, err = sendUnacked(fileSystem)
+				return err
+			},
+			Check: func(fileSystem vfs.FS) error {
+				_, sendErr := sendUnacked(fileSystem)
+				if delivered, err := vfs.ReadFile(fileSystem, "/delivered/north/day"); !bytes.Equal(delivered, content) {
+					return fmt.Errorf("%d bytes delivered after the acks %v, expected %d: %w", len(delivered), acked, len(content), errors.Join(sendErr, err))
+				}
+				return nil
+			},
+		}
+	})
+}
