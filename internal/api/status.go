@@ -30,6 +30,9 @@ type Status struct {
 	StalledFiles int `json:"stalled_files"`
 	// DeliveredFiles counts the files that this node knows to be acked; at a station, its own.
 	DeliveredFiles int `json:"delivered_files"`
+	// SavedBytes is the size of the files that a station has accepted, or the base has delivered, minus
+	// the size of their payloads.
+	SavedBytes int64 `json:"saved_bytes"`
 	// DeliveredBytes and ExpiredFiles are known at a station and at the base.
 	DeliveredBytes int64 `json:"delivered_bytes"`
 	ExpiredFiles   int   `json:"expired_files"`

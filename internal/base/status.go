@@ -10,6 +10,7 @@ import (
 func (s *Service) AddStatus(status *api.Status) {
 	summary := s.store.GetSummary()
 	status.DeliveredBytes = summary.DeliveredBytes
+	status.SavedBytes = summary.SavedBytes
 	s.Node.WithState(func(state *node.State) {
 		status.ExpiredFiles = int(state.Ledger.Settled().Subtract(state.Ledger.Delivered()).SelectFiles().Len())
 	})

@@ -98,6 +98,9 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Refused", "%s, the oldest from %s", display.FormatCount(status.RefusedFiles, "file"), display.FormatAge(status.Time, status.OldestRefusedAt))
 	}
 	printRow("Delivered", "%s", formatFileTotal(status.DeliveredFiles, status.DeliveredBytes))
+	if status.SavedBytes > 0 {
+		printRow("Saved", "%s that need not travel", display.FormatBytes(status.SavedBytes))
+	}
 	if status.ExpiredFiles > 0 {
 		printRow("Expired", "%s", display.FormatCount(status.ExpiredFiles, "file"))
 	}

@@ -10,6 +10,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	statistics := s.store.GetStatistics()
 	status.PendingFiles, status.PendingBytes = statistics.Pending.FileCount, statistics.Pending.SizeBytes
 	status.DeliveredFiles, status.DeliveredBytes = statistics.Delivered.FileCount, statistics.Delivered.SizeBytes
+	status.SavedBytes = statistics.Pending.SavedBytes + statistics.Delivered.SavedBytes + statistics.Expired.SavedBytes
 	status.ExpiredFiles = statistics.Expired.FileCount
 	s.addOvertakenExpiries(status)
 	s.addRefusalStatus(status)

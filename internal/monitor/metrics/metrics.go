@@ -61,6 +61,7 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 	w.writeGauge("departure", "Always 1.", 1, "state", string(s.Departure.State), "reason", string(s.Departure.ReasonCode))
 	w.writeCounter("delivered_files_total", "Files known to be delivered.", int64(s.DeliveredFiles))
 	w.writeCounter("delivered_bytes_total", "Size of the delivered files.", s.DeliveredBytes)
+	w.writeCounter("saved_bytes_total", "Size of the accepted or delivered files, minus the size of what travels for them.", s.SavedBytes)
 	const trafficHelp = "Bytes on links since the daemon started."
 	w.writeCounter("link_bytes_total", trafficHelp, s.Totals.SentPayloadBytes, "direction", "sent", "content", "payload")
 	w.writeCounter("link_bytes_total", trafficHelp, s.Totals.SentControlBytes, "direction", "sent", "content", "control")
