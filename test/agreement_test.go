@@ -40,3 +40,21 @@ func TestSimulatorAgreesWithRealProcesses(t *testing.T) {
 		}
 	}
 }
+
+func TestGrowingFileIsReadableAsSoonAsSimulated(t *testing.T) {
+	t.Parallel()
+	b := scenariotest.NewBuilder().AddFile(6000, 3)
+	for start := 1000.0; start < 12_000; start += 1000 {
+		b.AddContact(start, 100, "station", "relay").AddContact(start+400, 100, "relay", "base")
+	}
+	s := b.Build()
+	s.Files[0].GrowthSeconds = 6000
+	emulated := emulateScenario(t, s, 1)
+	simulated := clitest.DecodeLines[scenario.Result](t, clitest.MustRun(t, "simulate", saveEmulatedScenario(t, s), "--json"))[0]
+	if math.Abs(float64(emulated.ReadableP99-simulated.ReadableP99)) > scenario.IncrementSeconds || simulated.ReadableP99 < 1000 {
+		t.Errorf("readable_p99_s is %.0f on real processes and %.0f in the simulator, expected both near 1340", emulated.ReadableP99, simulated.ReadableP99)
+	}
+	if emulated.BaseLinkBytes > 3.3e6 {
+		t.Errorf("base_link_bytes = %d, expected the file's 3 MB once", emulated.BaseLinkBytes)
+	}
+}

@@ -38,6 +38,9 @@ type WatchRule struct {
 	LossTolerance *int   `toml:"loss_tolerance"`
 }
 
+// MaxIncrementInterval is the longest time between two increments of a growing file during a contact.
+const MaxIncrementInterval = 45 * time.Second
+
 // The values of Watch.RemoveWhen.
 const (
 	RemoveNever         = "never"

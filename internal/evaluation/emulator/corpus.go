@@ -32,6 +32,7 @@ func substituteCorpus(s *scenario.Scenario, directory string) (*scenario.Scenari
 	for index, found := range corpus {
 		corpus[index] = s.Files[int64(index)*int64(len(s.Files))/int64(len(corpus))]
 		corpus[index].Path, corpus[index].SizeBytes = found.Path, found.SizeBytes
+		corpus[index].GrowthSeconds = 0
 	}
 	substituted := *s
 	substituted.Files = corpus

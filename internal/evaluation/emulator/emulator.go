@@ -137,7 +137,7 @@ func newEmulation(options Options) (*emulation, error) {
 	for index := range e.Scenario.Nodes {
 		e.nodes = append(e.nodes, newNode(e, index))
 	}
-	e.uplink = &uplink{base: e.nodes[e.Scenario.BaseIndex()], keptPaths: map[string]bool{}}
+	e.uplink = &uplink{base: e.nodes[e.Scenario.BaseIndex()], keptPaths: map[string]bool{}, prefixReaders: map[string]*prefixReader{}}
 	return e, nil
 }
 

@@ -214,7 +214,8 @@ func (p *episode) getNextBoundarySeconds() float64 {
 func (p *episode) getNextOfferSeconds() float64 {
 	seconds := math.Inf(1)
 	for _, held := range p.sessions {
-		seconds = min(seconds, p.nodes[held.nodeIndex].offers.getNextSeconds())
+		n := p.nodes[held.nodeIndex]
+		seconds = min(seconds, n.offers.getNextSeconds(), n.instrument.getNextSeconds(scenario.IncrementSeconds))
 	}
 	return seconds
 }

@@ -117,6 +117,7 @@ func (n *node) beginFault(ctx context.Context, action faultAction) error {
 	switch fault.Kind {
 	case scenario.FaultDestroy:
 		n.faults.actions, n.offers = nil, newOfferQueue(nil, n.index)
+		n.instrument = instrument{}
 		return removeAllExcept(n.directory, logFileName, n.settings.OutputDirectory)
 	case scenario.FaultWipe, scenario.FaultRollback:
 		return errors.Join(os.RemoveAll(n.getStoreDirectory()), os.Rename(n.getSnapshotDirectory(action), n.getStoreDirectory()))

@@ -51,6 +51,7 @@ type node struct {
 
 	faults           faultState
 	offers           offerQueue // of a station
+	instrument       instrument // of a station
 	inventorySeconds float64    // of a relay: when its pieces were last listed
 }
 
@@ -60,13 +61,14 @@ func newNode(e *emulation, index int) *node {
 		return e.Network.DialNode(ctx, e.Scenario.Nodes[index].Name, address)
 	}
 	return &node{
-		Node:      e.Scenario.Nodes[index],
-		emulation: e,
-		index:     index,
-		directory: directory,
-		client:    api.NewClient(directory).WithDialer(dialDaemon),
-		faults:    faultState{actions: planFaultActions(e.Scenario.Faults, index)},
-		offers:    newOfferQueue(e.Scenario.Files, index),
+		Node:       e.Scenario.Nodes[index],
+		emulation:  e,
+		index:      index,
+		directory:  directory,
+		client:     api.NewClient(directory).WithDialer(dialDaemon),
+		faults:     faultState{actions: planFaultActions(e.Scenario.Faults, index)},
+		offers:     newOfferQueue(e.Scenario.Files, index),
+		instrument: newInstrument(e, index),
 	}
 }
 
@@ -79,6 +81,9 @@ func (n *node) enroll(ctx context.Context) error {
 		return err
 	}
 	if n.settings, err = config.Load(n.directory); err != nil {
+		return err
+	}
+	if n.settings.Watches, err = n.instrument.createWatches(); err != nil {
 		return err
 	}
 	n.settings.Quota = config.Size(n.DiskBytes)
@@ -203,7 +208,7 @@ func (n *node) playSessions(ctx context.Context, sessions []*session, startEpiso
 func (n *node) playAlone(ctx context.Context, endSeconds float64) error {
 	timeline := n.emulation.timeline
 	for {
-		seconds := min(endSeconds, n.faults.getNextSeconds(), n.getNextBatchSeconds())
+		seconds := min(endSeconds, n.faults.getNextSeconds(), n.getNextBatchSeconds(), n.instrument.getNextSeconds(batchSeconds))
 		if err := timeline.waitUntil(ctx, n.index, seconds); err != nil {
 			return err
 		}
@@ -219,6 +224,9 @@ func (n *node) playAlone(ctx context.Context, endSeconds float64) error {
 func (n *node) advanceTo(ctx context.Context, seconds float64) error {
 	n.setTime(seconds)
 	if err := n.offerDueFiles(ctx); err != nil {
+		return err
+	}
+	if err := n.growFiles(ctx); err != nil {
 		return err
 	}
 	return n.applyDueFaults(ctx)

@@ -48,7 +48,7 @@ type offerQueue struct {
 func newOfferQueue(files []scenario.File, stationIndex int) offerQueue {
 	queue := offerQueue{retrySeconds: math.Inf(1)}
 	for index, file := range files {
-		if file.Station == stationIndex {
+		if file.Station == stationIndex && file.GrowthSeconds == 0 {
 			queue.future = append(queue.future, &offer{File: file, fileIndex: index})
 		}
 	}
@@ -205,10 +205,7 @@ func (n *node) sendRequest(ctx context.Context, offers []*offer) error {
 		switch {
 		case event.File != nil:
 			o.isAccepted = true
-			n.emulation.outputPathsByID.Store(event.File.ID, outputPath)
-			n.recordEvent(audit.Event{Accepted: &audit.File{
-				Path: outputPath, ID: event.File.ID, SizeBytes: event.File.SizeBytes, SHA256: event.File.SHA256,
-			}})
+			n.recordAcceptance(outputPath, *event.File)
 		case event.Error == nil: // The event reports progress.
 		case errors.Is(event.Error, api.ErrQuotaExceeded) || n.faults.fullDiskCount > 0:
 			n.recordEvent(audit.Event{Refused: &audit.Refusal{Path: outputPath, Reason: event.Error.Message}})
@@ -217,4 +214,9 @@ func (n *node) sendRequest(ctx context.Context, offers []*offer) error {
 		}
 		return nil
 	})
+}
+
+func (n *node) recordAcceptance(outputPath string, file api.File) {
+	n.emulation.outputPathsByID.Store(file.ID, outputPath)
+	n.recordEvent(audit.Event{Accepted: &audit.File{Path: outputPath, ID: file.ID, SizeBytes: file.SizeBytes, SHA256: file.SHA256}})
 }

@@ -31,6 +31,7 @@ type recorder struct {
 	writeErr        error
 	checker         *audit.Checker
 	deliverySeconds []float64
+	readable        []scenario.Prefix
 	traffic         scenario.Traffic
 	isComplete      bool    // every file is delivered and acked at its station
 	endSeconds      float64 // when that happened, or else the end of the scenario
@@ -103,11 +104,21 @@ func (r *recorder) measureEvent(event audit.Event) {
 		if index, ok := r.fileIndexes[event.Delivered.Path]; ok {
 			r.deliverySeconds[index] = min(r.deliverySeconds[index], event.TimeSeconds)
 		}
+		r.measurePrefix(event.Delivered.Path, event.Delivered.SizeBytes, event.TimeSeconds)
+	}
+	if event.Readable != nil {
+		r.measurePrefix(event.Readable.Path, event.Readable.SizeBytes, event.TimeSeconds)
 	}
 	// How many contacts run after the last ack depends on the host, so they are not measured.
 	if contact := event.Contact; contact != nil && contact.StartSeconds < r.endSeconds {
 		r.traffic.AddLinkBytes(r.roles[event.Node], r.roles[contact.Peer], contact.LinkBytes)
 		r.traffic.ControlBytes += contact.LinkBytes - contact.PayloadBytes
+	}
+}
+
+func (r *recorder) measurePrefix(outputPath string, sizeBytes int64, seconds float64) {
+	if index, ok := r.fileIndexes[outputPath]; ok {
+		r.readable = append(r.readable, scenario.Prefix{File: index, SizeBytes: sizeBytes, Seconds: seconds})
 	}
 }
 
@@ -122,6 +133,7 @@ func (r *recorder) close() error {
 // getResult returns the measures of the history. It must follow close.
 func (r *recorder) getResult() Result {
 	measures := scenario.MeasureDeliveries(r.scenario.Files, r.deliverySeconds)
+	measures.ReadableP99 = scenario.MeasureReadableP99(r.scenario.Files, r.readable)
 	measures.Traffic, measures.Violations = r.traffic, r.checker.ListViolations()
 	return Result{Result: measures, Totals: r.checker.GetTotals(), ScenarioSeconds: r.endSeconds}
 }

@@ -17,9 +17,10 @@ import (
 
 // uplink takes the files out of the base's output tree. It is safe for concurrent use.
 type uplink struct {
-	base      *node
-	mutex     sync.Mutex
-	keptPaths map[string]bool // verified files that remain in the output tree
+	base          *node
+	mutex         sync.Mutex
+	keptPaths     map[string]bool          // verified files that remain in the output tree
+	prefixReaders map[string]*prefixReader // by STATION/PATH
 }
 
 // collectDeliveries records each new file as delivered at nowSeconds. It also reads the versions
@@ -40,6 +41,7 @@ func (u *uplink) collectDeliveries(nowSeconds float64) error {
 		return nil
 	}
 	err := errors.Join(
+		u.collectPrefixes(nowSeconds),
 		walkFiles(root, func(path string) error { return startCollection(path, filepath.ToSlash(path[len(root)+1:])) }),
 		walkFiles(filepath.Join(u.base.directory, "versions"), func(path string) error {
 			return startCollection(path, u.base.emulation.resolveVersion(path))

@@ -4,10 +4,13 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
+
+	"courier/internal/config"
 )
 
 // IncrementSeconds is how often a station that has a contact cuts what a growing file has gained.
-const IncrementSeconds = 45.0
+const IncrementSeconds = float64(config.MaxIncrementInterval / time.Second)
 
 // GetStartSeconds returns when the first byte of f is written.
 func (f File) GetStartSeconds() float64 { return f.TimeSeconds - f.GrowthSeconds }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/config"
 	"courier/internal/storage/concurrency"
 )
 
@@ -14,7 +15,7 @@ import (
 // Without one they would gain nothing, and each costs a manifest.
 const (
 	minIncrementInterval = 2 * time.Second
-	maxIncrementInterval = 45 * time.Second
+	maxIncrementInterval = config.MaxIncrementInterval
 )
 
 // incrementRequests lets callers share the next round of increments.

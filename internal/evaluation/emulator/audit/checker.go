@@ -82,6 +82,8 @@ func (c *Checker) CheckEvent(event Event) {
 		c.totals.RefusedOffers++
 	case event.Delivered != nil:
 		c.checkDelivery(*event.Delivered)
+	case event.Readable != nil && !event.Readable.IsIntact:
+		c.addViolation("delivery", "the first %d bytes of the growing %q differ from those written", event.Readable.SizeBytes, event.Readable.Path)
 	case event.Contact != nil:
 		c.totals.ContactCount++
 		c.totals.RedialCount += event.Contact.RedialCount

@@ -13,6 +13,7 @@ type Event struct {
 	Accepted  *File      `json:"accepted,omitempty"`  // as the station reported it
 	Refused   *Refusal   `json:"refused,omitempty"`   // the file will be offered again
 	Delivered *File      `json:"delivered,omitempty"` // as the emulator read it in the output tree
+	Readable  *Prefix    `json:"readable,omitempty"`  // as the emulator read it in the growing tree
 	Contact   *Contact   `json:"contact,omitempty"`   // recorded when the link is cut
 	Fault     *Fault     `json:"fault,omitempty"`
 	Recovery  *Fault     `json:"recovery,omitempty"` // the fault's duration has ended
@@ -28,6 +29,14 @@ type File struct {
 	SizeBytes    int64  `json:"size_bytes"`
 	SHA256       string `json:"sha256"`
 	ModTimeNanos int64  `json:"mtime_ns,omitempty"`
+}
+
+// Prefix is the start of a file that is still growing.
+type Prefix struct {
+	Path      string `json:"path"` // STATION/PATH
+	SizeBytes int64  `json:"size_bytes"`
+	// IsIntact reports that the bytes since the previous Prefix are those that were written at the station.
+	IsIntact bool `json:"intact"`
 }
 
 // Refusal is an offer that the station did not accept.

@@ -63,7 +63,7 @@ func (g *generator) generateFiles(station int, r *random) {
 	for day := range g.OfferedDays {
 		for index := range g.DayFileCount {
 			addFile(scenario.File{
-				TimeSeconds: float64(day+1) * scenario.Day, GrowthSeconds: scenario.Day, Station: station,
+				TimeSeconds: float64(day+1)*scenario.Day - 1, GrowthSeconds: scenario.Day - 1, Station: station,
 				Path: fmt.Sprintf("channel-%03d/day-%03d.bin", index, day), SizeBytes: int64(g.DayFileBytes),
 				Content: scenario.ContentRandom, Priority: scenario.PriorityNormal, LossTolerance: scenario.DefaultLossTolerance,
 			})
