@@ -13,6 +13,7 @@ import (
 // Service implements [role.Service] for a relay.
 type Service struct {
 	role.Core
+	strandedCache strandedCache
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.

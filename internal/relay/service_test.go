@@ -1,6 +1,7 @@
 package relay_test
 
 import (
+	"strings"
 	"testing"
 
 	"courier/internal/api"
@@ -21,5 +22,21 @@ func TestRelayThatIsStoppedAfterEachContactProtectsFiles(t *testing.T) {
 	relay.Visit(station)
 	if file := station.GetFile("file"); file.State != api.StateProtected {
 		t.Errorf("the file is %s, expected it to be protected by a relay that has met the base", file.State)
+	}
+}
+
+func TestRelayNamesTheFileThatItCannotBeRidOf(t *testing.T) {
+	const megabyte = 1_000_000
+	f := roletest.NewFleet(t)
+	base, station := f.StartNode("base", fleet.RoleBase, megabyte), f.StartNode("station", fleet.RoleStation, 100*megabyte)
+	relay := f.StartNode("relay", fleet.RoleRelay, 2*megabyte)
+	file := station.Send("file", 3*megabyte/2, api.SendOptions{})
+	relay.Visit(station)
+	if warning := relay.FindWarning("pieces_stranded"); warning != "" {
+		t.Errorf("before it knows the base, the relay warns %q, expected nothing", warning)
+	}
+	relay.Visit(base)
+	if warning := relay.FindWarning("pieces_stranded"); !strings.Contains(warning, file.ID) {
+		t.Errorf("the warning is %q, expected it to name %s", warning, file.ID)
 	}
 }
