@@ -116,6 +116,9 @@ func TestEmulatorDeliversDespiteEveryFault(t *testing.T) {
 func TestEmulatorOffersRefusedFilesAgain(t *testing.T) {
 	s := newShuttleScenario(24, 100e3, 100e3, 100e3, 100e3, 100e3)
 	s.Nodes[shuttleStation].DiskBytes = 450e3
+	for index := range s.Files {
+		s.Files[index].Content = scenario.ContentRandom // the quota counts compressed bytes
+	}
 	if result := emulateScenario(t, s, len(s.Files)); result.RefusedOffers == 0 {
 		t.Error("refused_offers = 0, expected at least 1")
 	}
