@@ -119,3 +119,7 @@ quantization. Each now has one definition, and a test runs one scenario both way
 
 So the test checks the accounting of links, cuts, quotas and acks, and not the choice among relays. Only the long emulations
 compare that, statistically.
+
+One larger run compared both with growing files: `smoke` with `drain_days = 2`, 30 files and 100 MB a day, 4 day files of 20 MB,
+a compression ratio of 1.5 and a rate factor of 0.002. Both gave a `byte_p99` of 16.1 h and a `readable_p99` of 17.2 h. The
+simulator had 3.92 link bytes per byte, and the real processes 3.89.
