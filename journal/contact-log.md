@@ -13,8 +13,21 @@ fleet, adding a drone moved every other trip, and `byte_p99` changed by -15 or +
 
 The first was not built. With the second, treating bytes / duration as the rate would show every leg at 100% use, and the
 export would have exactly the capacity that was used. So an idle contact gets the median rate of cut contacts of the same
-pair, or else of the slower node, and is marked as an estimate. Where nothing was ever cut, the report says "at least"; that
-is also the case in which the links are not the problem.
+pair, and is marked as an estimate. Where a node was never cut, the report says "at least".
+
+The estimate was checked by emulating a 12-node fleet for 3 days and comparing the base's log with the scenario. All 64 contacts
+of the first two days were there. 32 of 34 cut contacts had carried 0.95 to 1.10 of their true capacity. For the 56 others, the
+rule for a pair without a cut contact matters:
+
+| rate of an idle contact | estimated / true capacity | median error factor |
+| --- | --- | --- |
+| its own bytes / duration | 0.24 | 375 |
+| the median of the slower node's cut contacts (the first version) | 0.66 | 1.53 |
+| the median of the faster node's | 0.81 | 1.36 |
+| the highest rate of the slower node (chosen) | 0.88 | 1.35 |
+
+The first version overlooked that slow contacts are the ones that get cut, so the base's median was that of the drones. With it,
+the exported scenario had a simulated `byte_p99` of 23.2 h against the true 16.1 h. This is one run, on which the rule was also chosen.
 
 Both ends report a contact, by clocks that can differ by more than it lasts, so matching reports by time would count it
 twice. For each pair and day, all reports are taken from the end that has reported more bytes.

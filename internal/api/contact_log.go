@@ -44,6 +44,6 @@ const (
 	RateMeasured RateSource = "measured"
 	// RateEstimated: the rate is that of the measured contacts of the same nodes.
 	RateEstimated RateSource = "estimated"
-	// RateLowerBound: neither node has a measured contact. The rate is the highest that the pair has averaged.
+	// RateLowerBound: one of the nodes has no measured contact. The rate is the highest that both have averaged.
 	RateLowerBound RateSource = "lower-bound"
 )

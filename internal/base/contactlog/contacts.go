@@ -100,33 +100,35 @@ func (e entry) convertToContact() Contact {
 	return c
 }
 
-// estimateRates raises the rate of each contact with idle time to the median measured rate of its pair,
-// or else to that of the slower of its nodes.
+// estimateRates raises the rate of each contact with idle time to the median measured rate of its pair.
+// A pair without one gets the highest rate that the slower of its nodes has reached. A node's median
+// would be too low, because slow contacts are the ones that are cut.
 func estimateRates(contacts []Contact) {
-	type group [2]fleet.NodeID // a pair, or one node twice
-	measured, highest := map[group][]float64{}, map[group]float64{}
+	measured, isMeasured, highest := map[[2]fleet.NodeID][]float64{}, map[fleet.NodeID]bool{}, map[fleet.NodeID]float64{}
 	for _, c := range contacts {
-		highest[c.Nodes] = max(highest[c.Nodes], c.BytesPerSecond)
-		for _, g := range []group{c.Nodes, {c.Nodes[0], c.Nodes[0]}, {c.Nodes[1], c.Nodes[1]}} {
-			if c.RateSource == api.RateMeasured {
-				measured[g] = append(measured[g], c.BytesPerSecond)
-			}
+		for _, node := range c.Nodes {
+			highest[node] = max(highest[node], c.BytesPerSecond)
+			isMeasured[node] = isMeasured[node] || c.RateSource == api.RateMeasured
+		}
+		if c.RateSource == api.RateMeasured {
+			measured[c.Nodes] = append(measured[c.Nodes], c.BytesPerSecond)
 		}
 	}
-	medians := map[group]float64{}
-	for g, rates := range measured {
+	for _, rates := range measured {
 		slices.Sort(rates)
-		medians[g] = rates[len(rates)/2]
 	}
 	for index := range contacts {
 		c := &contacts[index]
-		first, second := medians[group{c.Nodes[0], c.Nodes[0]}], medians[group{c.Nodes[1], c.Nodes[1]}]
-		switch estimate := cmp.Or(medians[c.Nodes], min(first, second), first, second); {
-		case c.RateSource == api.RateMeasured:
-		case estimate > 0:
-			c.BytesPerSecond, c.RateSource = max(c.BytesPerSecond, estimate), api.RateEstimated
-		default:
-			c.BytesPerSecond = highest[c.Nodes]
+		if c.RateSource == api.RateMeasured {
+			continue
+		}
+		estimate := min(highest[c.Nodes[0]], highest[c.Nodes[1]])
+		if rates := measured[c.Nodes]; len(rates) > 0 {
+			estimate = rates[len(rates)/2]
+		}
+		c.BytesPerSecond = max(c.BytesPerSecond, estimate)
+		if isMeasured[c.Nodes[0]] && isMeasured[c.Nodes[1]] {
+			c.RateSource = api.RateEstimated
 		}
 	}
 }

@@ -40,6 +40,7 @@ func TestLogOutlivesProfilesAndCountsEachContactOnce(t *testing.T) {
 	disk := vfs.NewMemory()
 	addAndList(t, New(disk, "/contacts"), profiles{
 		1: newProfile(newVisit(2, -50, 9000, true), newVisit(3, 1000, 100, false), custody.Visit{Peer: 2, Start: today + 4950}),
+		3: newProfile(newVisit(2, 500, 4000, true)),
 		4: newProfile(newVisit(5, 2000, 700, false), newVisit(5, 3000, 100, false)),
 		5: newProfile(newVisit(4, 2500, 700, false)), // its clock is 500 s ahead
 	}, 0)
@@ -47,7 +48,8 @@ func TestLogOutlivesProfilesAndCountsEachContactOnce(t *testing.T) {
 	contacts := addAndList(t, restarted, profiles{1: newProfile(newVisit(2, 4950, 300, false))}, today)
 	expected := []Contact{
 		{[2]fleet.NodeID{1, 2}, today - 50, 100, 9000, 90, api.RateMeasured},
-		{[2]fleet.NodeID{1, 3}, today + 1000, 100, 100, 90, api.RateEstimated},
+		{[2]fleet.NodeID{2, 3}, today + 500, 100, 4000, 40, api.RateMeasured},
+		{[2]fleet.NodeID{1, 3}, today + 1000, 100, 100, 40, api.RateEstimated},
 		{[2]fleet.NodeID{4, 5}, today + 2000, 100, 700, 7, api.RateLowerBound},
 		{[2]fleet.NodeID{4, 5}, today + 3000, 100, 100, 7, api.RateLowerBound},
 		{[2]fleet.NodeID{1, 2}, today + 4950, 100, 300, 90, api.RateEstimated},

@@ -108,7 +108,7 @@ func (c *converter) addContacts() {
 		c.addNote("contacts with idle time given the rate of the same nodes' cut contacts: %d", count)
 	}
 	if count := counts[api.RateLowerBound]; count > 0 {
-		c.addNote("contacts of nodes that were never cut given the highest rate that they averaged, which may be far too low: %d", count)
+		c.addNote("contacts of a node that was never cut given the highest rate that it averaged, which may be far too low: %d", count)
 	}
 }
 
