@@ -11,6 +11,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/config"
+	"courier/internal/fleet"
 )
 
 // A baseTest is a running station that sends files from a directory of its own, and a stopped base.
@@ -23,8 +24,8 @@ type baseTest struct {
 
 func newBaseTest(t *testing.T) baseTest {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	return baseTest{t, fleet, fleet.AddNode("north", "station").Start(), fleet.Base, t.TempDir()}
+	testFleet := clitest.NewFleet(t)
+	return baseTest{t, testFleet, testFleet.AddNode("north", "station").Start(), testFleet.Base, t.TempDir()}
 }
 
 func (x baseTest) sendFile(path string, sizeBytes int64, flags ...string) api.File {
@@ -142,7 +143,7 @@ func TestBaseListsFilesAheadOfTheirData(t *testing.T) {
 	for _, file := range x.base.Start().ListFiles("--station", "north", "--since", "1d", "tuesday") {
 		files[filepath.Base(string(file.Path))] = file
 	}
-	for name, state := range map[string]api.State{"carried": "protected", "queued": "accepted", "small": "delivered", "abandoned": "expired"} {
+	for name, state := range map[string]fleet.FileState{"carried": "protected", "queued": "accepted", "small": "delivered", "abandoned": "expired"} {
 		if files[name].State != state || len(files) != 4 {
 			t.Fatalf("files are %+v, expected 4, with %s in state %s", files, name, state)
 		}

@@ -7,20 +7,20 @@ import (
 	"strings"
 	"testing"
 
-	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/config"
+	"courier/internal/fleet"
 )
 
 // COURIER_TEST_DISK names a directory on the file system to test, such as a mounted exFAT image.
 func TestDiskCarriesFilesAndAcks(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base, station := fleet.Base.Start(), fleet.AddNode("station", "station").Start()
+	testFleet := clitest.NewFleet(t)
+	base, station := testFleet.Base.Start(), testFleet.AddNode("station", "station").Start()
 	disk, err := os.MkdirTemp(cmp.Or(os.Getenv("COURIER_TEST_DISK"), t.TempDir()), "courier")
 	requireSuccess(t, err)
 	defer os.RemoveAll(disk)
-	clitest.MustRun(t, "init", "node", disk, "--fleet", fleet.Directory, "--name", "usb", "--role", "relay", "--kind", "disk")
+	clitest.MustRun(t, "init", "node", disk, "--fleet", testFleet.Directory, "--name", "usb", "--role", "relay", "--kind", "disk")
 	for _, name := range []string{"first", "second"} {
 		source, id := sendRandomFile(t, station, name)
 		station.MustRun("disk", "sync", disk)
@@ -29,16 +29,16 @@ func TestDiskCarriesFilesAndAcks(t *testing.T) {
 		}
 		clitest.CompareTrees(t, base.GetDeliveredPath("station", name), source)
 		station.MustRun("disk", "sync", disk)
-		expectFileState(t, station, id, api.StateDelivered)
+		expectFileState(t, station, id, fleet.FileDelivered)
 	}
-	base.MustRun("revoke", "usb", "--fleet", fleet.Directory)
+	base.MustRun("revoke", "usb", "--fleet", testFleet.Directory)
 	requireExit(t, base.Run("disk", "sync", disk), 1, "revoked")
 }
 
 func TestDiskSyncDistrustsTheDisk(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base, disk := fleet.Base.Start(), fleet.AddNode("usb", "relay")
+	testFleet := clitest.NewFleet(t)
+	base, disk := testFleet.Base.Start(), testFleet.AddNode("usb", "relay")
 	requireExit(t, base.Run("disk", "sync", t.TempDir()), 1, "mount the disk")
 	requireExit(t, base.Run("disk", "sync", base.Directory), 1, "expected a relay")
 	requireExit(t, base.Run("disk", "sync", clitest.NewFleet(t).AddNode("usb", "relay").Directory), 1, "another fleet")

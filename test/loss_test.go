@@ -9,14 +9,15 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 )
 
 // startRelays starts relays that have each visited the base, so that the station counts them as holders.
-func startRelays(fleet *clitest.Fleet, count int) []*clitest.Node {
+func startRelays(testFleet *clitest.Fleet, count int) []*clitest.Node {
 	relays := make([]*clitest.Node, count)
 	for index := range relays {
-		relays[index] = fleet.AddNode(fmt.Sprintf("relay-%d", index), "relay").Start()
-		relays[index].Visit(fleet.Base)
+		relays[index] = testFleet.AddNode(fmt.Sprintf("relay-%d", index), "relay").Start()
+		relays[index].Visit(testFleet.Base)
 	}
 	return relays
 }
@@ -26,7 +27,7 @@ func visitUntilProtected(t *testing.T, station *clitest.Node, relays []*clitest.
 	t.Helper()
 	for index, relay := range relays {
 		relay.Visit(station)
-		if station.ListFiles()[0].State == api.StateProtected {
+		if station.ListFiles()[0].State == fleet.FileProtected {
 			return relays[:index+1]
 		}
 	}
@@ -44,14 +45,14 @@ func startCopy(t *testing.T, original *clitest.Node) *clitest.Node {
 
 func TestProtectedFileSurvivesLossOfStationAndAnyTwoHolders(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	fleet.Base.Start()
-	station := fleet.AddNode("station", "station").Start()
+	testFleet := clitest.NewFleet(t)
+	testFleet.Base.Start()
+	station := testFleet.AddNode("station", "station").Start()
 	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "event.mseed"), 4_500_000)
 	station.Send("--loss-tolerance", "2", source)
-	holders := visitUntilProtected(t, station, startRelays(fleet, 6))
+	holders := visitUntilProtected(t, station, startRelays(testFleet, 6))
 	station.Destroy()
-	fleet.Base.Kill()
+	testFleet.Base.Kill()
 	for _, holder := range holders {
 		holder.Kill()
 	}
@@ -62,7 +63,7 @@ func TestProtectedFileSurvivesLossOfStationAndAnyTwoHolders(t *testing.T) {
 	for second := range holders {
 		for first := range second {
 			t.Run(fmt.Sprintf("without relays %d and %d", first, second), func(t *testing.T) {
-				base := startCopy(t, fleet.Base)
+				base := startCopy(t, testFleet.Base)
 				for index, holder := range holders {
 					if index != first && index != second {
 						startCopy(t, holder).Visit(base)
@@ -76,11 +77,11 @@ func TestProtectedFileSurvivesLossOfStationAndAnyTwoHolders(t *testing.T) {
 
 func TestStationRepairsLossOfEveryHolder(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base, station := fleet.Base.Start(), fleet.AddNode("station", "station").Start()
+	testFleet := clitest.NewFleet(t)
+	base, station := testFleet.Base.Start(), testFleet.AddNode("station", "station").Start()
 	source := clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "event.mseed"), 4_500_000)
 	station.Send(source)
-	relays := startRelays(fleet, 7)
+	relays := startRelays(testFleet, 7)
 	survivor := relays[0]
 	for _, holder := range visitUntilProtected(t, station, relays[1:]) {
 		holder.Destroy()

@@ -12,6 +12,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 )
 
 // sendRandomFile has station accept a new file of 600 kB.
@@ -21,7 +22,7 @@ func sendRandomFile(t *testing.T, station *clitest.Node, name string, sendFlags 
 	return sourcePath, station.Send(append(sendFlags, sourcePath)...)[0].ID
 }
 
-func expectFileState(t *testing.T, node *clitest.Node, id string, expected api.State) {
+func expectFileState(t *testing.T, node *clitest.Node, id string, expected fleet.FileState) {
 	t.Helper()
 	if file := node.ListFiles(id)[0]; file.State != expected {
 		t.Fatalf("%s lists %+v, expected the state %s", node.Name, file, expected)
@@ -34,9 +35,9 @@ func hasWarningCode(node *clitest.Node, code string) bool {
 
 func TestInitEnrollsSixtyRelaysOrNone(t *testing.T) {
 	t.Parallel()
-	fleet, directory := clitest.NewFleet(t), t.TempDir()
+	testFleet, directory := clitest.NewFleet(t), t.TempDir()
 	enrollTrucks := func(count, firstNumber string) clitest.Result {
-		return clitest.Run(t, "init", "node", directory, "--fleet", fleet.Directory, "--name", "truck", "--role", "relay", "--count", count, "--first-number", firstNumber)
+		return clitest.Run(t, "init", "node", directory, "--fleet", testFleet.Directory, "--name", "truck", "--role", "relay", "--count", count, "--first-number", firstNumber)
 	}
 	requireExit(t, enrollTrucks("0", "1"), 2, "--count 0")
 	requireExit(t, enrollTrucks("60", "1"), 0, "")
@@ -44,7 +45,7 @@ func TestInitEnrollsSixtyRelaysOrNone(t *testing.T) {
 	if entries, err := os.ReadDir(directory); len(entries) != 60 {
 		t.Fatalf("%d node directories (%v), expected 60", len(entries), err)
 	}
-	clitest.OpenNode(t, "truck-60", filepath.Join(directory, "truck-60")).Start().Visit(fleet.Base.Start())
+	clitest.OpenNode(t, "truck-60", filepath.Join(directory, "truck-60")).Start().Visit(testFleet.Base.Start())
 }
 
 func TestOnlyInitStoreRecreatesMissingStore(t *testing.T) {
@@ -64,9 +65,9 @@ func TestOnlyInitStoreRecreatesMissingStore(t *testing.T) {
 
 func TestRevocationSpreadsEndsContactAndPurgesCustody(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base, station := fleet.Base.Start(), fleet.AddNode("station", "station").Start()
-	relays := startRelays(fleet, 2)
+	testFleet := clitest.NewFleet(t)
+	base, station := testFleet.Base.Start(), testFleet.AddNode("station", "station").Start()
+	relays := startRelays(testFleet, 2)
 	stolen, carrier := relays[0], relays[1]
 	source, id := sendRandomFile(t, station, "event")
 	isHolder := func() bool {
@@ -78,8 +79,8 @@ func TestRevocationSpreadsEndsContactAndPurgesCustody(t *testing.T) {
 	otherFleet := clitest.NewFleet(t)
 	otherFleet.AddNode(stolen.Name, "relay")
 	requireExit(t, base.Run("revoke", stolen.Name, "--fleet", otherFleet.Directory), 1, "invalid signature")
-	requireExit(t, base.Run("revoke", "typo", "--fleet", fleet.Directory), 1, "not enrolled")
-	base.MustRun("revoke", stolen.Name, "--fleet", fleet.Directory)
+	requireExit(t, base.Run("revoke", "typo", "--fleet", testFleet.Directory), 1, "not enrolled")
+	base.MustRun("revoke", stolen.Name, "--fleet", testFleet.Directory)
 	base.Kill()
 	carrier.Visit(base.Start())
 	carrier.Visit(station)
@@ -96,11 +97,11 @@ func TestRevocationSpreadsEndsContactAndPurgesCustody(t *testing.T) {
 		t.Errorf("the revoked relay tells its driver %q, expected a fault with the cause", line)
 	}
 
-	replacement := fleet.AddNode(stolen.Name, "relay", "--replace").Start()
-	requireExit(t, base.Run("revoke", stolen.Name, "--fleet", fleet.Directory), 2, "--generation 1")
+	replacement := testFleet.AddNode(stolen.Name, "relay", "--replace").Start()
+	requireExit(t, base.Run("revoke", stolen.Name, "--fleet", testFleet.Directory), 2, "--generation 1")
 	replacement.Visit(base)
 	replacement.Visit(station)
-	station.MustRun("revoke", stolen.Name, "--fleet", fleet.Directory, "--generation", "1")
+	station.MustRun("revoke", stolen.Name, "--fleet", testFleet.Directory, "--generation", "1")
 	if !isHolder() {
 		t.Error("the replacement does not count as a holder")
 	}
@@ -111,16 +112,16 @@ func TestRevocationSpreadsEndsContactAndPurgesCustody(t *testing.T) {
 
 func TestRevokedStationDeliversUpToCutOffAndFleetKeyExpiresTheRest(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base, station := fleet.Base.Start(), fleet.AddNode("station", "station").Start()
-	relay := startRelays(fleet, 1)[0]
+	testFleet := clitest.NewFleet(t)
+	base, station := testFleet.Base.Start(), testFleet.AddNode("station", "station").Start()
+	relay := startRelays(testFleet, 1)[0]
 	_, firstID := sendRandomFile(t, station, "first")
 	_, secondID := sendRandomFile(t, station, "second")
 	_, forgedID := sendRandomFile(t, station, "forged")
 	relay.Visit(station)
-	requireExit(t, base.Run("revoke", "station", "--fleet", fleet.Directory), 2, "--last-valid-file")
+	requireExit(t, base.Run("revoke", "station", "--fleet", testFleet.Directory), 2, "--last-valid-file")
 	for index, id := range []string{firstID, secondID} {
-		base.MustRun("revoke", "station", "--fleet", fleet.Directory, "--last-valid-file", id)
+		base.MustRun("revoke", "station", "--fleet", testFleet.Directory, "--last-valid-file", id)
 		relay.Visit(base)
 		paths := slices.Sorted(maps.Keys(clitest.SummarizeTree(t, base.GetDeliveredPath("station", ""))))
 		if expected := []string{"first", "second"}[:index+1]; !slices.Equal(paths, expected) {
@@ -129,9 +130,9 @@ func TestRevokedStationDeliversUpToCutOffAndFleetKeyExpiresTheRest(t *testing.T)
 	}
 	requireExit(t, relay.Run("connect", station.Address), 1, "revoked")
 
-	requireExit(t, relay.Run("expire", "--fleet", fleet.Directory, forgedID+"0"), 1, "has not heard of")
+	requireExit(t, relay.Run("expire", "--fleet", testFleet.Directory, forgedID+"0"), 1, "has not heard of")
 	requireExit(t, relay.Run("expire", "--fleet", clitest.NewFleet(t).Directory, forgedID), 1, "invalid signature")
-	relay.MustRun("expire", "--fleet", fleet.Directory, forgedID)
+	relay.MustRun("expire", "--fleet", testFleet.Directory, forgedID)
 	if status := relay.GetStatus(); status.UsedBytes != 0 {
 		t.Errorf("the relay uses %d bytes after the expiry, expected 0", status.UsedBytes)
 	}
@@ -139,15 +140,15 @@ func TestRevokedStationDeliversUpToCutOffAndFleetKeyExpiresTheRest(t *testing.T)
 
 func TestReplacedStationDeliversFilesOfBothKeys(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base, old := fleet.Base.Start(), fleet.AddNode("station", "station").Start()
-	relay := startRelays(fleet, 1)[0]
+	testFleet := clitest.NewFleet(t)
+	base, old := testFleet.Base.Start(), testFleet.AddNode("station", "station").Start()
+	relay := startRelays(testFleet, 1)[0]
 	oldSource, oldID := sendRandomFile(t, old, "old")
 	relay.Visit(old)
-	if output := relay.MustRun("revoke", "station", "--fleet", fleet.Directory, "--keep-known-files"); !strings.Contains(output, oldID) {
+	if output := relay.MustRun("revoke", "station", "--fleet", testFleet.Directory, "--keep-known-files"); !strings.Contains(output, oldID) {
 		t.Errorf("output = %q, expected the cut-off %s", output, oldID)
 	}
-	current := fleet.AddNode("station", "station", "--replace").Start()
+	current := testFleet.AddNode("station", "station", "--replace").Start()
 	newSource, _ := sendRandomFile(t, current, "new")
 	makeRoundTrip(relay, current, base)
 	clitest.CompareTrees(t, base.GetDeliveredPath("station", "old"), oldSource)
@@ -163,12 +164,12 @@ func TestMarksChangeProtectionAndRetiredRelayReportsSafeWipe(t *testing.T) {
 	requireExit(t, station.Run("relay", "mark", "relay", "typo", "lost"), 1, `"typo"`)
 	requireExit(t, station.Run("relay", "mark", "relay", "away"), 2, "--until")
 	station.MustRun("relay", "mark", "relay", "away", "--until", "10d")
-	expectFileState(t, station, id, api.StateProtected)
+	expectFileState(t, station, id, fleet.FileProtected)
 	station.MustRun("relay", "mark", "relay", "lost")
 	station.Kill()
-	expectFileState(t, station.Start(), id, api.StateAccepted)
+	expectFileState(t, station.Start(), id, fleet.FileAccepted)
 	station.MustRun("relay", "mark", "relay", "active")
-	expectFileState(t, station, id, api.StateProtected)
+	expectFileState(t, station, id, fleet.FileProtected)
 
 	station.MustRun("relay", "mark", "relay", "retired")
 	sendRandomFile(t, station, "later")
@@ -225,9 +226,9 @@ func TestConnectedClonesStopRepublishing(t *testing.T) {
 
 func TestClonedBaseStopsAtTheFirstAckOfTheOriginal(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	clone, original, station := startCopy(t, fleet.Base), fleet.Base.Start(), fleet.AddNode("station", "station").Start()
-	relays := startRelays(fleet, 2)
+	testFleet := clitest.NewFleet(t)
+	clone, original, station := startCopy(t, testFleet.Base), testFleet.Base.Start(), testFleet.AddNode("station", "station").Start()
+	relays := startRelays(testFleet, 2)
 	sendRandomFile(t, station, "first")
 	makeRoundTrip(relays[0], station, original)
 	sendRandomFile(t, station, "second")

@@ -12,6 +12,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 )
 
 // restoreTest is a running base, a station and two relays that have all met.
@@ -23,10 +24,10 @@ type restoreTest struct {
 
 func newRestoreTest(t *testing.T) restoreTest {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	base := fleet.Base.Start()
-	relays := startRelays(fleet, 2)
-	x := restoreTest{t, fleet, base, fleet.AddNode("station", "station").Start(), relays[0], relays[1]}
+	testFleet := clitest.NewFleet(t)
+	base := testFleet.Base.Start()
+	relays := startRelays(testFleet, 2)
+	x := restoreTest{t, testFleet, base, testFleet.AddNode("station", "station").Start(), relays[0], relays[1]}
 	for _, relay := range relays {
 		makeRoundTrip(relay, x.station, x.base)
 	}
@@ -141,12 +142,12 @@ func TestExactlyOneOfTwoRunningBasesContinues(t *testing.T) {
 
 func TestBaseNoticesARunOfAnotherMachineBeforeAnyAck(t *testing.T) {
 	t.Parallel()
-	fleet := clitest.NewFleet(t)
-	clone := startCopy(t, fleet.Base) // has no lineage yet, and so starts as an original
-	relay := fleet.AddNode("truck", "relay").Start()
-	relay.Visit(fleet.Base.Start())
+	testFleet := clitest.NewFleet(t)
+	clone := startCopy(t, testFleet.Base) // has no lineage yet, and so starts as an original
+	relay := testFleet.AddNode("truck", "relay").Start()
+	relay.Visit(testFleet.Base.Start())
 	for index := range 2 { // Its gossip generation outranks the other's.
-		fleet.AddNode(fmt.Sprint("drone-", index), "relay").Start().Visit(clone)
+		testFleet.AddNode(fmt.Sprint("drone-", index), "relay").Start().Visit(clone)
 		clone.Stop()
 		clone.Start()
 	}
@@ -293,7 +294,7 @@ func TestDeliveryThatOvertakesAnExpiryCountsAsDelivered(t *testing.T) {
 	x.station.MustRun("expire", id)
 	x.truck.Visit(x.base)
 	x.truck.Visit(x.station)
-	expectFileState(t, x.station, id, api.StateDelivered)
+	expectFileState(t, x.station, id, fleet.FileDelivered)
 	if status := x.station.GetStatus(); status.DeliveredFiles != 1 || status.ExpiredFiles != 0 {
 		t.Errorf("%d delivered and %d expired files, expected 1 and 0", status.DeliveredFiles, status.ExpiredFiles)
 	}

@@ -11,10 +11,11 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 )
 
-func indexStatesByPath(files []api.File) map[api.Path]api.State {
-	states := map[api.Path]api.State{}
+func indexStatesByPath(files []api.File) map[api.Path]fleet.FileState {
+	states := map[api.Path]fleet.FileState{}
 	for _, file := range files {
 		states[file.Path] = file.State
 	}
@@ -41,7 +42,7 @@ func TestFullQuotaExitsWith3AndLosesNothing(t *testing.T) {
 		t.Fatalf("states %v and %d delivered files, expected %d results and a delivery", states, len(delivered), fileCount)
 	}
 	for path, state := range states {
-		if _, isDelivered := delivered[string(path)]; isDelivered != (state == api.StateAccepted) {
+		if _, isDelivered := delivered[string(path)]; isDelivered != (state == fleet.FileAccepted) {
 			t.Errorf("%s was %s, but delivered = %t", path, state, isDelivered)
 		}
 	}
@@ -58,10 +59,10 @@ func TestSendContinuesPastFailuresAndKeepsNameBytes(t *testing.T) {
 	t.Parallel()
 	station, relay, base := startChain(t)
 	source := t.TempDir()
-	expected := map[api.Path]api.State{"link": api.StateSkipped, "pipe": api.StateSkipped, "absent": api.StateFailed}
+	expected := map[api.Path]fleet.FileState{"link": fleet.FileSkipped, "pipe": fleet.FileSkipped, "absent": fleet.FileFailed}
 	for _, name := range []string{"MN.VLC..LHN", "caf\xe9", "caf\u00e9", "cafe\u0301", "line\nbreak\x1b[2J", `-a\b "c"`, strings.Repeat("n", 255)} {
 		clitest.WriteRandomFile(t, filepath.Join(source, name), 100)
-		expected[api.Path(name)] = api.StateAccepted
+		expected[api.Path(name)] = fleet.FileAccepted
 	}
 	requireSuccess(t, os.Symlink(".", filepath.Join(source, "link")))
 	requireSuccess(t, syscall.Mkfifo(filepath.Join(source, "pipe"), 0o600))
@@ -119,7 +120,7 @@ func TestExpiryFreesStationAndRelay(t *testing.T) {
 	station.Kill()
 	makeRoundTrip(relay, station.Start(), base)
 
-	expected := map[api.Path]api.State{"keep.mseed": api.StateDelivered, "fog.jpg": api.StateExpired}
+	expected := map[api.Path]fleet.FileState{"keep.mseed": fleet.FileDelivered, "fog.jpg": fleet.FileExpired}
 	if states := indexStatesByPath(station.ListFiles()); !maps.Equal(states, expected) {
 		t.Errorf("states = %v, expected %v", states, expected)
 	}

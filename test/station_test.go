@@ -61,7 +61,7 @@ func (r *route) runRoundTrip() {
 	r.relay.Visit(r.station)
 }
 
-func (r *route) waitForState(state api.State, expectedCount int) []api.File {
+func (r *route) waitForState(state fleet.FileState, expectedCount int) []api.File {
 	r.t.Helper()
 	var files []api.File
 	clitest.WaitUntil(r.t, "the station lists the "+string(state)+" files", func() bool {
@@ -72,7 +72,7 @@ func (r *route) waitForState(state api.State, expectedCount int) []api.File {
 }
 
 // requireStateAtBase lets a relay without room for pieces carry gossip until the base lists path in state.
-func (r *route) requireStateAtBase(path string, state api.State) {
+func (r *route) requireStateAtBase(path string, state fleet.FileState) {
 	r.t.Helper()
 	messenger := r.fleet.AddNode("bike-"+string(state), "relay", "--quota", "1kB").Start()
 	clitest.WaitUntil(r.t, "the base lists "+path+" as "+string(state), func() bool {
@@ -94,22 +94,22 @@ func TestWatchedDayFileEndsWithItsFinalBytes(t *testing.T) {
 	r.writeFile(dayFile, 1000)
 	r.writeFile("events/12:00 été.mseed", 0)
 	upload := r.writeFile("IMG_0001.JPG.filepart", 10)
-	r.waitForState(api.StateAccepted, 2)
-	r.waitForState(api.StateIgnored, 1)
+	r.waitForState(fleet.FileAccepted, 2)
+	r.waitForState(fleet.FileIgnored, 1)
 	if files := r.station.ListFiles("events"); files[0].Priority != "urgent" {
 		t.Errorf("files in events = %+v, expected priority urgent", files)
 	}
 
 	r.writeFile(dayFile, 2000)
-	r.waitForState(api.StateAccepted, 3)
+	r.waitForState(fleet.FileAccepted, 3)
 	r.runRoundTrip()
 	r.station.Kill()
 	r.writeFile(dayFile, 3000)
 	r.station.Start()
-	r.waitForState(api.StateDelivered, 3)
-	r.waitForState(api.StateAccepted, 1)
+	r.waitForState(fleet.FileDelivered, 3)
+	r.waitForState(fleet.FileAccepted, 1)
 	r.runRoundTrip()
-	r.waitForState(api.StateDelivered, 4)
+	r.waitForState(fleet.FileDelivered, 4)
 	r.requireNoError(os.Remove(upload))
 	clitest.CompareTrees(t, r.base.GetDeliveredPath("ridge", "data"), r.dataDirectory)
 }
@@ -117,19 +117,19 @@ func TestWatchedDayFileEndsWithItsFinalBytes(t *testing.T) {
 func TestRefusedWatchedFileIsRetriedAndRemovedAfterDelivery(t *testing.T) {
 	r := startRoute(t, &config.Watch{RemoveWhen: config.RemoveWhenDelivered}, "--quota", "1MB")
 	first := r.writeFile("first", 600_000)
-	r.waitForState(api.StateAccepted, 1)
+	r.waitForState(fleet.FileAccepted, 1)
 	second := r.writeFile("second", 600_000)
-	r.waitForState(api.StateRefused, 1)
+	r.waitForState(fleet.FileRefused, 1)
 	status := r.station.GetStatus()
 	if status.RefusedFiles != 1 || status.OldestRefusedAt.IsZero() || status.DaysUntilFull == nil || int(*status.DaysUntilFull*100) != 63 {
 		t.Errorf("backlog = %+v, expected 1 refused file, and 380 kB free at 600 kB a day", status.Backlog)
 	}
-	r.requireStateAtBase("data/second", api.StateRefused)
+	r.requireStateAtBase("data/second", fleet.FileRefused)
 	_, err := os.Stat(first)
 	r.requireNoError(err)
 
 	r.runRoundTrip()
-	r.waitForState(api.StateRefused, 0)
+	r.waitForState(fleet.FileRefused, 0)
 	r.relay.Visit(r.station)
 	r.relay.Visit(r.base)
 	clitest.CompareTrees(t, r.base.GetDeliveredPath("ridge", "data/second"), second)
@@ -146,7 +146,7 @@ func TestBaseExpeditesAFileThatItKnowsFromTheCatalogue(t *testing.T) {
 		ids = append(ids, r.station.Send(r.writeFile(name, 1_000_000))[0].ID)
 	}
 	r.station.MustRun("expire", ids[0])
-	r.requireStateAtBase("a", api.StateExpired)
+	r.requireStateAtBase("a", fleet.FileExpired)
 	if files := r.base.ListFiles("d"); len(files) != 1 || files[0].ID != ids[3] || files[0].SizeBytes != 1_000_000 || files[0].DistinctPieces != 0 {
 		t.Fatalf("the base lists %+v, expected file %s of 1 MB without pieces", files, ids[3])
 	}
@@ -230,10 +230,10 @@ func TestEmptiedStationListsItsLostFiles(t *testing.T) {
 	r, drone, id := emptyStation(t, 1)
 	drone.Visit(r.station)
 
-	if lost := r.waitForState(api.StateSourceLost, 1); lost[0].ID != id {
+	if lost := r.waitForState(fleet.FileSourceLost, 1); lost[0].ID != id {
 		t.Errorf("lost files = %+v, expected %s", lost, id)
 	}
-	r.requireStateAtBase("survey.segy", api.StateSourceLost)
+	r.requireStateAtBase("survey.segy", fleet.FileSourceLost)
 	if !r.hasWarning("source_lost") {
 		t.Error("the station's status has no source_lost warning")
 	}

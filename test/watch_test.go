@@ -9,12 +9,13 @@ import (
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/config"
+	"courier/internal/fleet"
 )
 
 func TestBaseLearnsOfAGrownFileAndASilentInstrument(t *testing.T) {
 	r := startRoute(t, &config.Watch{MaxIdleTime: &config.Duration{Duration: time.Second}})
 	r.writeFile("day", 1000)
-	r.waitForState(api.StateAccepted, 1)
+	r.waitForState(fleet.FileAccepted, 1)
 	r.runRoundTrip()
 	r.station.Stop()
 	r.station.Configure(func(settings *config.Config) { settings.Watches[0].SettleTime.Duration = time.Hour })

@@ -1,5 +1,7 @@
 package api
 
+import "courier/internal/fleet"
+
 // Day counts the files that were accepted on one day. A file that was never accepted belongs to the
 // day of its modification.
 type Day struct {
@@ -17,11 +19,11 @@ type Day struct {
 // AddFile counts file, unless it is ignored.
 func (d *Day) AddFile(file File) {
 	switch file.State {
-	case StateIgnored:
-	case StateDelivered:
+	case fleet.FileIgnored:
+	case fleet.FileDelivered:
 		d.DeliveredFiles++
 		d.DeliveredBytes += file.SizeBytes
-	case StateChanging, StateAccepted, StateProtected:
+	case fleet.FileChanging, fleet.FileAccepted, fleet.FileProtected:
 		d.PendingFiles++
 		d.PendingBytes += file.SizeBytes
 	default:

@@ -4,47 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/display"
 )
 
-// State is the position of a file in its life cycle, as one node knows it.
-type State string
-
-// The states of a [File].
-const (
-	// StateAccepted: the station has durably stored the file.
-	StateAccepted State = "accepted"
-	// StateProtected: the file survives the loss of the station and of LossTolerance relays.
-	StateProtected State = "protected"
-	// StateDelivered: the base has verified and stored the file.
-	StateDelivered State = "delivered"
-	// StateExpired: an operator gave the file up.
-	StateExpired State = "expired"
-	// StateSourceLost: the station no longer has an intact copy of the undelivered file.
-	StateSourceLost State = "source-lost"
-	// StateRefused: the station had no space; the source is untouched.
-	StateRefused State = "refused"
-	// StateFailed: the file was not accepted for the reason in File.Reason.
-	StateFailed State = "failed"
-	// StateChanging: a watched file has not stayed unchanged for its settle time.
-	StateChanging State = "changing"
-	// StatePartial: an increment of a growing file, or bytes that the base lacks, on their way. Only a query
-	// for this state lists them.
-	StatePartial State = "partial"
-	// StateReconciling: a restored station has asked whether the base has an old watched file. It is not accepted.
-	StateReconciling State = "reconciling"
-	// StateIgnored: a watched path is excluded for the reason in File.Reason.
-	StateIgnored State = "ignored"
-	// StateSkipped: the path is not a regular file.
-	StateSkipped State = "skipped"
-	// StatePlanned: a dry run found the file.
-	StatePlanned State = "planned"
-)
-
 // ListedStates are the states that [Node.ListFiles] can report.
-var ListedStates = []State{
-	StateIgnored, StateChanging, StatePartial, StateReconciling, StateFailed, StateRefused,
-	StateAccepted, StateProtected, StateDelivered, StateExpired, StateSourceLost,
+var ListedStates = []fleet.FileState{
+	fleet.FileIgnored, fleet.FileChanging, fleet.FilePartial, fleet.FileReconciling, fleet.FileFailed, fleet.FileRefused,
+	fleet.FileAccepted, fleet.FileProtected, fleet.FileDelivered, fleet.FileExpired, fleet.FileSourceLost,
 }
 
 // File describes one version of a path. A relay knows neither Path nor SHA256.
@@ -55,8 +22,8 @@ type File struct {
 	// SavedBytes is the part of SizeBytes that does not travel. The base knows it once it has a piece.
 	SavedBytes int64 `json:"saved_bytes,omitempty"`
 	// SHA256 is the hexadecimal hash of the content.
-	SHA256 string `json:"sha256"`
-	State  State  `json:"state"`
+	SHA256 string          `json:"sha256"`
+	State  fleet.FileState `json:"state"`
 	// ReasonCode says why a listed file is not delivered.
 	ReasonCode Reason `json:"reason_code,omitempty"`
 	// Reason is the text of ReasonCode with any details, or a note about a delivery.
@@ -120,10 +87,10 @@ type Holder struct {
 // FileQuery selects files. A zero field matches every file.
 type FileQuery struct {
 	// Pattern is a file ID, a path, a directory or a glob.
-	Pattern    Path   `json:"pattern,omitempty"`
-	Station    string `json:"station,omitempty"`
-	State      State  `json:"state,omitempty"`
-	ReasonCode Reason `json:"reason_code,omitempty"`
+	Pattern    Path            `json:"pattern,omitempty"`
+	Station    string          `json:"station,omitempty"`
+	State      fleet.FileState `json:"state,omitempty"`
+	ReasonCode Reason          `json:"reason_code,omitempty"`
 	// IsStalled selects the files that have [File.StalledSince].
 	IsStalled bool `json:"stalled,omitempty"`
 	// OmitsHistory leaves out the files that the node has recorded as delivered or expired.
@@ -137,6 +104,6 @@ type FileQuery struct {
 
 // MatchesState reports whether file has the State, the ReasonCode and the stall that q selects.
 func (q FileQuery) MatchesState(file *File) bool {
-	return (q.State == "" && file.State != StatePartial || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
+	return (q.State == "" && file.State != fleet.FilePartial || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
 		(!q.IsStalled || !file.StalledSince.IsZero())
 }

@@ -1,5 +1,7 @@
 package api
 
+import "courier/internal/fleet"
+
 // Reason is a stable code that says why a file is not delivered, or why a contact is done with work
 // left. The command line, the pages and the metrics all use it. docs/monitoring.md lists each one.
 type Reason string
@@ -60,10 +62,10 @@ var ReasonMessages = map[Reason]string{
 	ReasonWithheld:       "the station keeps them for another contact",
 }
 
-var reasonsByState = map[State]Reason{
-	StateIgnored: ReasonIgnored, StateChanging: ReasonChanging, StateFailed: ReasonFailed,
-	StateRefused: ReasonStationFull, StateExpired: ReasonExpired, StateSourceLost: ReasonSourceLost,
-	StateAccepted: ReasonAtStation, StateProtected: ReasonInTransit,
+var reasonsByState = map[fleet.FileState]Reason{
+	fleet.FileIgnored: ReasonIgnored, fleet.FileChanging: ReasonChanging, fleet.FileFailed: ReasonFailed,
+	fleet.FileRefused: ReasonStationFull, fleet.FileExpired: ReasonExpired, fleet.FileSourceLost: ReasonSourceLost,
+	fleet.FileAccepted: ReasonAtStation, fleet.FileProtected: ReasonInTransit,
 }
 
 // CompleteReason derives an empty ReasonCode from f.State, and an empty Reason from ReasonCode.

@@ -67,7 +67,7 @@ type Backlog struct {
 
 	// The remaining fields are set only for a station.
 
-	// UnprotectedFiles counts the pending files that are not in [StateProtected].
+	// UnprotectedFiles counts the pending files that are not in [fleet.FileProtected].
 	UnprotectedFiles int   `json:"unprotected_files"`
 	UnprotectedBytes int64 `json:"unprotected_bytes"`
 	// ExposedFiles counts the pending files that would be lost with the station's disk.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/role"
 	"courier/internal/storage/history"
@@ -61,7 +62,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 }
 
 func (s *Service) describeDelivery(entry *history.Entry) api.File {
-	file := s.DescribeEntry(entry, api.StateDelivered)
+	file := s.DescribeEntry(entry, fleet.FileDelivered)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
 	file.Destination, file.Duplicate = api.Path(s.store.LocateFile(entry)), entry.Outcome == history.Duplicate
 	if entry.IsSuperseded {
@@ -78,7 +79,7 @@ func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes
 		Station: s.GetNodeName(undelivered.ID.Station), ModifiedAt: undelivered.ModTime.UTC(),
 	}
 	if staged := undelivered.staged; staged != nil {
-		file = s.DescribeEntry(&staged.Entry, api.StateAccepted)
+		file = s.DescribeEntry(&staged.Entry, fleet.FileAccepted)
 		role.AddOwnPieces(&file, staged.Indexes)
 	} else if undelivered.HasID() {
 		file.ID, file.AcceptedAt, file.Priority = undelivered.ID.String(), undelivered.AcceptedAt.UTC(), undelivered.Priority.String()

@@ -9,6 +9,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/storage/history"
@@ -16,8 +17,8 @@ import (
 
 // changeRequests implements [api.RequestEndpoint].
 func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
-	s.queryMutex.Lock()
-	defer s.queryMutex.Unlock()
+	s.requestMutex.Lock()
+	defer s.requestMutex.Unlock()
 	files, ids, err := s.selectRequestedFiles(ctx, request)
 	if err != nil {
 		return nil, err
@@ -88,7 +89,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		} else if selectsOpenRequests && resendRequested.Contains(id) {
 			action = api.RequestResend
 		}
-		isSettled := file.State == api.StateDelivered || file.State == api.StateExpired
+		isSettled := file.State == fleet.FileDelivered || file.State == fleet.FileExpired
 		canApply := action == api.RequestExpedite && !isSettled
 		if action == api.RequestResend && isSettled {
 			canApply, err = s.isNewestVersion(id)

@@ -14,7 +14,7 @@ import (
 )
 
 // changeResendQueries applies request to the deliveries that the history lacks, whose paths and times
-// only their stations know. It returns one row for each query concerned. The caller holds queryMutex.
+// only their stations know. It returns one row for each query concerned. The caller holds requestMutex.
 func (s *Service) changeResendQueries(request api.FileRequest) (rows []api.RequestedFile, err error) {
 	if _, err := manifest.ParseFileID(string(request.Pattern)); err == nil || request.Action == api.RequestExpedite {
 		return nil, nil
@@ -84,7 +84,7 @@ func (s *Service) describeQuery(action api.RequestAction, station fleet.NodeID, 
 		action = api.RequestResend
 	}
 	return api.RequestedFile{Request: action, File: api.File{
-		Path: api.Path(selector.Pattern), State: api.StateDelivered, Station: s.GetNodeName(station),
+		Path: api.Path(selector.Pattern), State: fleet.FileDelivered, Station: s.GetNodeName(station),
 		Reason: fmt.Sprintf("the station selects among %s that the history lacks", display.FormatCount(int(files.Len()), "file")),
 	}}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
@@ -57,7 +58,7 @@ func (s *Service) listUnrecorded(filter history.Filter, isListed func(manifest.F
 		if !filter.Matches(id, 0, "") || isListed(id) {
 			continue
 		}
-		if err := emit(api.File{ID: id.String(), State: api.StateDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}); err != nil {
+		if err := emit(api.File{ID: id.String(), State: fleet.FileDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}); err != nil {
 			return err
 		}
 	}

@@ -28,8 +28,8 @@ type Service struct {
 	store     *store.Store
 	catalogue catalogue.Reader
 	// exceptions reads only the stations' exceptions, whose number is bounded.
-	exceptions catalogue.Reader
-	queryMutex sync.Mutex // serializes changeResendQueries
+	exceptions   catalogue.Reader
+	requestMutex sync.Mutex // serializes the changes of requests, resend queries and standing patterns
 
 	outlook      atomic.Pointer[outlook]
 	contactEnded concurrency.Signal

@@ -48,7 +48,7 @@ func (s *Service) listStandingPatterns() (patterns []standingPattern, err error)
 }
 
 // changeStandingPatterns applies request to the standing patterns, and returns one row for each that
-// it concerns. The caller holds queryMutex.
+// it concerns. The caller holds requestMutex.
 func (s *Service) changeStandingPatterns(request api.FileRequest) (rows []api.RequestedFile, err error) {
 	patterns, err := s.listStandingPatterns()
 	if err != nil {
@@ -114,7 +114,7 @@ func (s *Service) describePattern(pattern standingPattern, action api.RequestAct
 
 // applyStandingPatterns gives each station its patterns, and requests the known matches by ID, which
 // also reaches the nodes of a release without patterns. It returns those matches. The caller holds
-// queryMutex.
+// requestMutex.
 func (s *Service) applyStandingPatterns() (custody.IDSet, error) {
 	patterns, err := s.listStandingPatterns()
 	if err != nil {
@@ -186,8 +186,8 @@ func (s *Service) publishStationPatterns(station *identity.Certificate, patterns
 
 // refreshStandingPatterns applies the patterns to the stations and the files that a contact has announced.
 func (s *Service) refreshStandingPatterns() {
-	s.queryMutex.Lock()
-	defer s.queryMutex.Unlock()
+	s.requestMutex.Lock()
+	defer s.requestMutex.Unlock()
 	if _, err := s.applyStandingPatterns(); err != nil {
 		s.Logger.Warn("cannot apply the standing patterns", "error", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"courier/internal/base/store"
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
@@ -15,25 +16,16 @@ import (
 	"courier/internal/storage/history"
 )
 
-var statesByCatalogueState = map[catalogue.State]api.State{
-	catalogue.StatePending:    api.StateAccepted,
-	catalogue.StateSourceLost: api.StateSourceLost,
-	catalogue.StateExpired:    api.StateExpired,
-	catalogue.StateRefused:    api.StateRefused,
-	catalogue.StateFailed:     api.StateFailed,
-	catalogue.StateChanging:   api.StateChanging,
-}
-
 // undeliveredFile is a file that is staged or in a station's catalogue, and not in the history.
 type undeliveredFile struct {
 	*catalogue.Entry
-	state api.State
+	state fleet.FileState
 	// staged is nil unless the base has blocks of the file.
 	staged *store.PendingFile
 }
 
 func (f undeliveredFile) isPending() bool {
-	return f.state == api.StateAccepted || f.state == api.StateSourceLost
+	return f.state == fleet.FileAccepted || f.state == fleet.FileSourceLost
 }
 
 func (f undeliveredFile) convertToPending() diagnosis.File {
@@ -41,7 +33,7 @@ func (f undeliveredFile) convertToPending() diagnosis.File {
 		Header: manifest.Header{
 			ID: f.ID, SizeBytes: f.SizeBytes, AcceptedAt: f.AcceptedAt, Priority: f.Priority, K: f.K, LossTolerance: f.LossTolerance,
 		},
-		IsSourceLost: f.State == catalogue.StateSourceLost,
+		IsSourceLost: f.State == fleet.FileSourceLost,
 		HasReference: f.HasReference,
 		IsBlocked:    f.staged != nil && f.staged.Err != nil,
 	}
@@ -54,14 +46,14 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 	for _, staged := range s.store.ListPending(filter) {
 		entry := &catalogue.Entry{
 			ID: staged.ID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
-			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: catalogue.StatePending,
+			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: fleet.FileAccepted,
 			HasReference: staged.HasReference,
 		}
 		if staged.Err != nil {
 			entry.Reason = staged.Err.Error()
 		}
 		stagedEntries[staged.ID] = entry
-		files = append(files, undeliveredFile{entry, api.StateAccepted, &staged})
+		files = append(files, undeliveredFile{entry, fleet.FileAccepted, &staged})
 	}
 
 	var records []*custody.Record
@@ -76,14 +68,14 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 			staged.State = entry.State
 			continue
 		}
-		state, isListed := statesByCatalogueState[entry.State]
+		state, isListed := entry.State, slices.Contains(api.ListedStates, entry.State)
 		if !isListed || !entry.ID.IsFile() && settled.Contains(entry.ID) || s.store.History().Contains(entry.ID) {
 			continue
 		}
 		if acked.Contains(entry.ID) {
-			state, entry.Reason = api.StateDelivered, unrecordedReason
+			state, entry.Reason = fleet.FileDelivered, unrecordedReason
 		} else if settled.Contains(entry.ID) {
-			state = api.StateExpired
+			state = fleet.FileExpired
 		}
 		files = append(files, undeliveredFile{Entry: entry, state: state})
 	}

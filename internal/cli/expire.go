@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 )
@@ -87,8 +88,8 @@ func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]ap
 		if err != nil {
 			return nil, fmt.Errorf("nothing was expired: this node has not heard of file %s", text)
 		}
-		if file.State != api.StateDelivered {
-			file.State = api.StateExpired
+		if file.State != fleet.FileDelivered {
+			file.State = fleet.FileExpired
 			expired, expiredIDs = append(expired, file), append(expiredIDs, id)
 		}
 	}
@@ -111,7 +112,7 @@ func selectUndeliveredFiles(ctx context.Context, client *api.Client, arguments [
 		}
 		previousCount := len(matches)
 		err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(argument)}, func(file api.File) error {
-			if file.ID != "" && file.State != api.StateDelivered && file.State != api.StateExpired {
+			if file.ID != "" && file.State != fleet.FileDelivered && file.State != fleet.FileExpired {
 				ids, matches = append(ids, file.ID), append(matches, file)
 			}
 			return nil

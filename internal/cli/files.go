@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/display"
 )
 
@@ -71,7 +72,7 @@ func printFileTable(ctx context.Context, client *api.Client, query api.FileQuery
 	if err != nil {
 		return "", err
 	}
-	table, rowCount, totalBytes, countByState := newTableWriter(output), 0, int64(0), map[api.State]int{}
+	table, rowCount, totalBytes, countByState := newTableWriter(output), 0, int64(0), map[fleet.FileState]int{}
 	err = client.ListFiles(ctx, query, func(file api.File) error {
 		if rowCount == 0 {
 			fmt.Fprintln(table, "ID\tSTATE\tSIZE\tACCEPTED\tPIECES\tSTATION\tPATH")

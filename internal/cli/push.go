@@ -248,7 +248,7 @@ func expirePushes(command *cobra.Command, client *api.Client, arguments []string
 			return nil, fmt.Errorf("nothing was expired: %q is not a pending push", argument)
 		}
 		ids = append(ids, id)
-		expired = append(expired, api.File{ID: id.String(), State: api.StateExpired})
+		expired = append(expired, api.File{ID: id.String(), State: fleet.FileExpired})
 	}
 	return expired, publishFact(command.Context(), client, authority, &custody.PushSettlement{Pushes: custody.NewIDSet(ids...)})
 }

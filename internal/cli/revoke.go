@@ -138,7 +138,7 @@ func findLastFiles(ctx context.Context, client *api.Client, query api.FileQuery)
 	if err != nil {
 		return nil, err
 	}
-	query.State = api.StatePartial
+	query.State = fleet.FilePartial
 	parts, err := findLastIDs(ctx, client, query)
 	return append(files, parts...), err
 }

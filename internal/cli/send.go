@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/fleet"
 )
 
 // sendBatchSize keeps a request with the longest possible paths within the API's size limit.
@@ -99,13 +100,13 @@ func sendSources(ctx context.Context, client *api.Client, options api.SendOption
 // previewSources reports each source as planned, or as failed if it is unreadable.
 func previewSources(list *sourceList, report *sendReport) error {
 	for index, source := range list.sources {
-		result := api.File{Path: source.Path, SizeBytes: list.sizes[index], State: api.StatePlanned}
+		result := api.File{Path: source.Path, SizeBytes: list.sizes[index], State: fleet.FilePlanned}
 		file, err := os.Open(string(source.SourcePath))
 		if err == nil {
 			err = file.Close()
 		}
 		if err != nil {
-			result.State, result.Reason = api.StateFailed, err.Error()
+			result.State, result.Reason = fleet.FileFailed, err.Error()
 		}
 		if err := report.printResult(result); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/display"
 )
 
@@ -24,7 +25,7 @@ type sendReport struct {
 	isJSON         bool
 	list           *sourceList
 
-	countByState   map[api.State]int
+	countByState   map[fleet.FileState]int
 	duplicateCount int
 	acceptedCount  int
 	acceptedBytes  int64
@@ -40,7 +41,7 @@ type sendReport struct {
 func newSendReport(stdout, stderr io.Writer, isJSON bool, list *sourceList) *sendReport {
 	return &sendReport{
 		stdout: stdout, stderr: stderr, isJSON: isJSON, list: list, startedAt: time.Now(),
-		countByState: map[api.State]int{}, readBytesByIndex: make([]int64, len(list.sources)),
+		countByState: map[fleet.FileState]int{}, readBytesByIndex: make([]int64, len(list.sources)),
 		terminalWidth: getTerminalWidth(stderr),
 	}
 }
@@ -65,9 +66,9 @@ func (r *sendReport) handleEvent(index int, event api.SendEvent) error {
 	}
 	file := event.File
 	if file == nil {
-		file = &api.File{Path: r.list.sources[index].Path, SizeBytes: r.list.sizes[index], State: api.StateFailed, Reason: event.Error.Message}
+		file = &api.File{Path: r.list.sources[index].Path, SizeBytes: r.list.sizes[index], State: fleet.FileFailed, Reason: event.Error.Message}
 		if getExitCode(event.Error) == exitQuotaFull {
-			file.State = api.StateRefused
+			file.State = fleet.FileRefused
 		}
 	}
 	err := r.printResult(*file)
@@ -82,7 +83,7 @@ func (r *sendReport) printResult(file api.File) error {
 	switch {
 	case file.Duplicate:
 		r.duplicateCount++
-	case file.ID != "" || file.State == api.StatePlanned:
+	case file.ID != "" || file.State == fleet.FilePlanned:
 		r.acceptedCount++
 		r.acceptedBytes += file.SizeBytes
 	}
@@ -95,7 +96,7 @@ func (r *sendReport) printResult(file api.File) error {
 		err = printJSON(r.stdout, file)
 	case file.ID != "":
 		_, err = fmt.Fprintf(r.stdout, "%s  %s\n", file.ID, file.Path.Quote())
-	case file.State == api.StatePlanned:
+	case file.State == fleet.FilePlanned:
 		_, err = fmt.Fprintf(r.stdout, "%7s  %s\n", display.FormatBytes(file.SizeBytes), file.Path.Quote())
 	}
 	return err
@@ -131,18 +132,18 @@ func (r *sendReport) printSummary(verb string) error {
 	if r.duplicateCount > 0 {
 		summary += fmt.Sprintf(", %d accepted earlier", r.duplicateCount)
 	}
-	for _, state := range []api.State{api.StateSkipped, api.StateRefused, api.StateFailed} {
+	for _, state := range []fleet.FileState{fleet.FileSkipped, fleet.FileRefused, fleet.FileFailed} {
 		if count := r.countByState[state]; count > 0 {
 			summary += fmt.Sprintf(", %d %s", count, state)
 		}
 	}
 	fmt.Fprintln(r.stderr, summary)
 
-	if count := r.countByState[api.StateRefused]; count > 0 {
+	if count := r.countByState[fleet.FileRefused]; count > 0 {
 		err := fmt.Errorf("%w: %s refused", api.ErrQuotaExceeded, display.FormatCount(count, "file"))
 		return addHint(err, "repeat the command after delivery acks have freed space, or raise quota in courier.toml")
 	}
-	if count := r.countByState[api.StateFailed]; count > 0 {
+	if count := r.countByState[fleet.FileFailed]; count > 0 {
 		return fmt.Errorf("%s failed", display.FormatCount(count, "path"))
 	}
 	return nil

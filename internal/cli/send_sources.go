@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
 
@@ -33,9 +34,9 @@ func listSources(ctx context.Context, arguments []string, root, nodeDirectory st
 			return nil, err
 		}
 		if sourcePath, err := filepath.EvalSymlinks(absolutePath); err != nil {
-			list.excludePath(path, api.StateFailed, err.Error())
+			list.excludePath(path, fleet.FileFailed, err.Error())
 		} else {
-			list.addTree(ctx, sourcePath, path, api.StateFailed)
+			list.addTree(ctx, sourcePath, path, fleet.FileFailed)
 		}
 	}
 	return list, context.Cause(ctx)
@@ -65,11 +66,11 @@ func resolveArgument(argument, root string) (absolutePath, path string, err erro
 
 // addTree adds sourcePath and its descendants. specialState is the state of
 // sourcePath if it is of a type that cannot be sent.
-func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, specialState api.State) {
+func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, specialState fleet.FileState) {
 	info, err := os.Lstat(sourcePath)
 	switch {
 	case err != nil:
-		l.excludePath(path, api.StateFailed, err.Error())
+		l.excludePath(path, fleet.FileFailed, err.Error())
 	case info.Mode().IsRegular():
 		l.addFile(sourcePath, path, info.Size())
 	case info.Mode()&fs.ModeSymlink != 0:
@@ -81,10 +82,10 @@ func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, speci
 	case ctx.Err() == nil:
 		entries, err := os.ReadDir(sourcePath)
 		if err != nil {
-			l.excludePath(path, api.StateFailed, err.Error())
+			l.excludePath(path, fleet.FileFailed, err.Error())
 		}
 		for _, entry := range entries {
-			l.addTree(ctx, filepath.Join(sourcePath, entry.Name()), filepath.Join(path, entry.Name()), api.StateSkipped)
+			l.addTree(ctx, filepath.Join(sourcePath, entry.Name()), filepath.Join(path, entry.Name()), fleet.FileSkipped)
 		}
 	}
 }
@@ -92,12 +93,12 @@ func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, speci
 func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64) {
 	if previous, found := l.sourceByPath[path]; found {
 		if previous != sourcePath {
-			l.excludePath(path, api.StateFailed, fmt.Sprintf("%q would get the same path as %q; pass a common --root", sourcePath, previous))
+			l.excludePath(path, fleet.FileFailed, fmt.Sprintf("%q would get the same path as %q; pass a common --root", sourcePath, previous))
 		}
 		return
 	}
 	if err := manifest.ValidatePath(path); err != nil {
-		l.excludePath(path, api.StateFailed, err.Error())
+		l.excludePath(path, fleet.FileFailed, err.Error())
 		return
 	}
 	l.sourceByPath[path] = sourcePath
@@ -106,6 +107,6 @@ func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64) {
 	l.totalBytes += sizeBytes
 }
 
-func (l *sourceList) excludePath(path string, state api.State, reason string) {
+func (l *sourceList) excludePath(path string, state fleet.FileState, reason string) {
 	l.excluded = append(l.excluded, api.File{Path: api.Path(path), State: state, Reason: reason})
 }

@@ -106,7 +106,7 @@ func TestContactsThatAreCutDeliverEveryFile(t *testing.T) {
 			pair.cutLink()
 		}
 		for _, sizeBytes := range sizes {
-			if file := station.GetFile(fmt.Sprint(sizeBytes)); file.State != api.StateDelivered {
+			if file := station.GetFile(fmt.Sprint(sizeBytes)); file.State != fleet.FileDelivered {
 				t.Errorf("the file of %d bytes is %s, expected delivered", sizeBytes, file.State)
 			}
 		}
@@ -152,13 +152,13 @@ func TestUrgentFilePreemptsALongTransfer(t *testing.T) {
 		for _, path := range []string{"first alert", "second alert"} {
 			station.Send(path, 1000, api.SendOptions{Priority: "urgent"})
 			time.Sleep(12 * time.Second)
-			if file := station.GetFile(path); file.State != api.StateDelivered {
+			if file := station.GetFile(path); file.State != fleet.FileDelivered {
 				t.Errorf("after 12 s %q is %s, expected delivered", path, file.State)
 			}
 		}
 		pair.requireDoneAfter(t, 50*time.Second)
 		sentBytes := pair.sides[0].GetStatus().SentPayloadBytes
-		if file := station.GetFile("large"); file.State != api.StateDelivered || sentBytes > largeBytes*105/100 {
+		if file := station.GetFile("large"); file.State != fleet.FileDelivered || sentBytes > largeBytes*105/100 {
 			t.Errorf("the large file is %s after %d bytes, expected it to be delivered without a restart", file.State, sentBytes)
 		}
 	})

@@ -49,7 +49,7 @@ func checkDeparture(t *testing.T, own, peer *roletest.Node, expectedOwn, expecte
 }
 
 // checkFile checks that the file list and the status agree about a node's only pending file.
-func checkFile(t *testing.T, observer *roletest.Node, expectedState api.State, expectedReason api.Reason) api.File {
+func checkFile(t *testing.T, observer *roletest.Node, expectedState fleet.FileState, expectedReason api.Reason) api.File {
 	t.Helper()
 	file, status := observer.GetFile("data"), observer.Monitor.GetStatus()
 	if file.State != expectedState || file.ReasonCode != expectedReason || file.Reason == "" {
@@ -65,9 +65,9 @@ func checkFile(t *testing.T, observer *roletest.Node, expectedState api.State, e
 func TestOrdinaryDeliveryHasReasonsAndNoWarning(t *testing.T) {
 	c := startChain(t, 100*megabyte, 100*megabyte)
 	c.station.Send("data", megabyte, api.SendOptions{})
-	checkFile(t, c.station, api.StateAccepted, api.ReasonAtStation)
+	checkFile(t, c.station, fleet.FileAccepted, api.ReasonAtStation)
 	checkDeparture(t, c.relay, c.station, api.DepartureDone, api.DepartureDone, "")
-	checkFile(t, c.station, api.StateAccepted, api.ReasonInTransit)
+	checkFile(t, c.station, fleet.FileAccepted, api.ReasonInTransit)
 	checkDeparture(t, c.relay, c.base, api.DepartureDone, api.DepartureDone, "")
 	checkDeparture(t, c.relay, c.station, api.DepartureDone, api.DepartureDone, "")
 	for _, observer := range []*roletest.Node{c.station, c.relay, c.base} {
@@ -92,7 +92,7 @@ func TestFullBaseIsReportedEverywhere(t *testing.T) {
 	checkDeparture(t, c.relay, c.base, api.DepartureBlocked, api.DepartureBlocked, api.ReasonBaseFull)
 	c.relay.Visit(c.station)
 	for _, observer := range []*roletest.Node{c.base, c.station} {
-		checkFile(t, observer, api.StateAccepted, api.ReasonBaseFull)
+		checkFile(t, observer, fleet.FileAccepted, api.ReasonBaseFull)
 		if message := observer.FindWarning("base_full"); !strings.Contains(message, "data") {
 			t.Errorf("warning base_full = %q, expected the file's path", message)
 		}
@@ -153,10 +153,10 @@ func TestMissingHolderEndsProtection(t *testing.T) {
 			c := startChain(t, 100*megabyte, 100*megabyte)
 			c.station.Send("data", megabyte, api.SendOptions{LossTolerance: new(0)})
 			c.relay.Visit(c.base, c.station)
-			checkFile(t, c.station, api.StateProtected, api.ReasonInTransit)
+			checkFile(t, c.station, fleet.FileProtected, api.ReasonInTransit)
 
 			loseHolder(c)
-			file := checkFile(t, c.station, api.StateAccepted, api.ReasonHoldersMissing)
+			file := checkFile(t, c.station, fleet.FileAccepted, api.ReasonHoldersMissing)
 			if file.DistinctPieces != 0 || len(file.Holders) != 1 || file.Holders[0].State != expectedState {
 				t.Errorf("the file has %d distinct pieces and the holders %+v, expected 0 and one that is %s", file.DistinctPieces, file.Holders, expectedState)
 			}
@@ -208,7 +208,7 @@ func TestFileThatExceedsTheRelaysIsNamedInAWarning(t *testing.T) {
 	c := startChain(t, megabyte/8, 100*megabyte)
 	c.station.Send("data", megabyte, api.SendOptions{})
 	c.relay.Visit(c.station, c.base, c.station, c.base, c.station, c.base)
-	checkFile(t, c.station, api.StateAccepted, api.ReasonRelaysTooSmall)
+	checkFile(t, c.station, fleet.FileAccepted, api.ReasonRelaysTooSmall)
 	if message := c.station.FindWarning("relays_too_small"); !strings.Contains(message, "data") {
 		t.Errorf("warning relays_too_small = %q, expected the file's path", message)
 	}
@@ -223,7 +223,7 @@ func TestReportFromTheFutureProtectsNothing(t *testing.T) {
 	c.relay.Visit(c.base)
 	c.Clock.Advance(2000 * day)
 	c.relay.Visit(c.station)
-	checkFile(t, c.station, api.StateProtected, api.ReasonInTransit)
+	checkFile(t, c.station, fleet.FileProtected, api.ReasonInTransit)
 	c.Clock.Advance((40 - 2000) * day)
-	checkFile(t, c.station, api.StateAccepted, api.ReasonHoldersMissing)
+	checkFile(t, c.station, fleet.FileAccepted, api.ReasonHoldersMissing)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/monitor/diagnosis"
@@ -36,7 +37,7 @@ func (s *Service) listFiles(_ context.Context, filter history.Filter, _ bool, em
 	}
 	for _, held := range files {
 		file := api.File{
-			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: api.StateAccepted,
+			ID: held.ID.String(), SizeBytes: held.SizeBytes, State: fleet.FileAccepted,
 			Station: s.GetNodeName(held.ID.Station), Priority: held.Priority.String(), AcceptedAt: held.AcceptedAt.UTC(),
 		}
 		role.AddOwnPieces(&file, held.indexes)

@@ -20,7 +20,7 @@ func TestRelayThatIsStoppedAfterEachContactProtectsFiles(t *testing.T) {
 	}
 	station.Send("file", 1000, api.SendOptions{LossTolerance: new(int)})
 	relay.Visit(station)
-	if file := station.GetFile("file"); file.State != api.StateProtected {
+	if file := station.GetFile("file"); file.State != fleet.FileProtected {
 		t.Errorf("the file is %s, expected it to be protected by a relay that has met the base", file.State)
 	}
 }

@@ -59,8 +59,8 @@ func ListInOrder(filter history.Filter, lists ...func() error) error {
 
 // needsHistory reports whether query can match an entry of the history. Only a station records expiries there.
 func (c *Core) needsHistory(query api.FileQuery) bool {
-	matchesExpired := c.Identity.Role == fleet.RoleStation && query.MatchesState(&api.File{State: api.StateExpired, ReasonCode: api.ReasonExpired})
-	return !query.OmitsHistory && (matchesExpired || query.MatchesState(&api.File{State: api.StateDelivered}))
+	matchesExpired := c.Identity.Role == fleet.RoleStation && query.MatchesState(&api.File{State: fleet.FileExpired, ReasonCode: api.ReasonExpired})
+	return !query.OmitsHistory && (matchesExpired || query.MatchesState(&api.File{State: fleet.FileDelivered}))
 }
 
 // ListDayTotals implements [Service] for a role without a history.
@@ -80,13 +80,13 @@ func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 }
 
 // DescribeEntry converts a history entry.
-func (c *Core) DescribeEntry(entry *history.Entry, state api.State) api.File {
+func (c *Core) DescribeEntry(entry *history.Entry, state fleet.FileState) api.File {
 	file := api.File{
 		ID: entry.ID.String(), Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, SavedBytes: entry.SavedBytes,
 		SHA256: hex.EncodeToString(entry.SHA256[:]), State: state, Station: c.GetNodeName(entry.ID.Station),
 		Unfinished: entry.IsUnfinished, Priority: entry.Priority.String(), ModifiedAt: entry.ModTime.UTC(), AcceptedAt: entry.AcceptedAt.UTC(),
 	}
-	if state == api.StateDelivered {
+	if state == fleet.FileDelivered {
 		file.DeliveredAt = entry.SettledAt.UTC()
 	}
 	return file

@@ -64,9 +64,9 @@ func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeByte
 		state.Scheduler.SetTime(now)
 		result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
 		if !pending.ID.IsFile() {
-			file.State = api.StatePartial
-		} else if result.IsProtected && file.State == api.StateAccepted {
-			file.State = api.StateProtected
+			file.State = fleet.FilePartial
+		} else if result.IsProtected && file.State == fleet.FileAccepted {
+			file.State = fleet.FileProtected
 		}
 		file.ReasonCode, file.RequiredPieces = result.Reason, int(pending.K)
 		file.IsExpedited = state.Ledger.Expedited().Contains(pending.ID)

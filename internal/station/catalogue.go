@@ -93,7 +93,7 @@ func (s *Service) publishNextRange() bool {
 	}
 	var entries []catalogue.Entry
 	for _, file := range s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
-		entries = append(entries, newCatalogueEntry(file, catalogue.StatePending, ""))
+		entries = append(entries, newCatalogueEntry(file, fleet.FileAccepted, ""))
 	}
 	if len(entries) > 0 {
 		s.publishSealed(catalogue.SealRange(entries, s.Identity.BasePublicKey))
@@ -109,7 +109,7 @@ func (s *Service) publishSealed(hint custody.Hint, sealErr error) {
 	s.Node.WithState(func(state *node.State) { state.Ledger.Publish(hint) })
 }
 
-func newCatalogueEntry(file *store.File, state catalogue.State, reason string) catalogue.Entry {
+func newCatalogueEntry(file *store.File, state fleet.FileState, reason string) catalogue.Entry {
 	return catalogue.Entry{
 		ID: file.ID, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: fleet.ConvertTime(file.ModTime),
 		AcceptedAt: file.AcceptedAt, K: file.K, LossTolerance: file.LossTolerance, Priority: file.Priority, State: state, Reason: reason,
@@ -153,8 +153,8 @@ func (s *Service) publishExceptions(ctx context.Context) {
 func (s *Service) listExpiredEntries(ctx context.Context) []catalogue.Entry {
 	var entries []catalogue.Entry
 	err := s.store.ListFiles(ctx, history.Filter{}, func(file *store.File) error {
-		if file.State == store.StateExpired {
-			entries = append(entries[len(entries)/maxExceptionsPerList:], newCatalogueEntry(file, catalogue.StateExpired, ""))
+		if file.State == fleet.FileExpired {
+			entries = append(entries[len(entries)/maxExceptionsPerList:], newCatalogueEntry(file, fleet.FileExpired, ""))
 		}
 		return nil
 	})
@@ -183,7 +183,7 @@ func (s *Service) listLostEntries() []catalogue.Entry {
 	}
 	entries := make([]catalogue.Entry, len(ids))
 	for i, id := range ids {
-		entries[i] = catalogue.Entry{ID: id, State: catalogue.StateSourceLost}
+		entries[i] = catalogue.Entry{ID: id, State: fleet.FileSourceLost}
 	}
 	return entries
 }

@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
 )
@@ -51,7 +52,7 @@ func TestGrowingFileSurvivesADisturbance(t *testing.T) {
 		"truncated":         {func(r *route) { r.station.RemoveTree(watchedDirectory + "day"); r.growFile("day", 100_000) }, 400_000},
 		"both ends restart": {func(r *route) { r.station.Restart(); r.base.Restart() }, 300_000},
 		"increment expired": {func(r *route) {
-			_, err := r.station.ExpireFiles(r.t.Context(), []string{r.station.QueryFiles(api.FileQuery{State: api.StatePartial})[0].ID})
+			_, err := r.station.ExpireFiles(r.t.Context(), []string{r.station.QueryFiles(api.FileQuery{State: fleet.FilePartial})[0].ID})
 			r.requireNoError(err)
 		}, 300_000 + 200_000},
 		"base loses its copy": {func(r *route) { r.base.RemoveTree("/node/basis") }, 300_000 + 200_000},
@@ -111,7 +112,7 @@ func TestUnfinishedVersionsAreMarkedAndLeaveNoPrefixes(t *testing.T) {
 			r.expectFinished("day")
 			r.expectEmptyAtBase("/node/versions/station")
 			r.expectPayloadBytes(300_000)
-			if files := r.base.QueryFiles(api.FileQuery{State: api.StateDelivered}); len(files) != 4 || !files[2].Unfinished || files[3].Unfinished {
+			if files := r.base.QueryFiles(api.FileQuery{State: fleet.FileDelivered}); len(files) != 4 || !files[2].Unfinished || files[3].Unfinished {
 				t.Errorf("files = %+v, expected three unfinished versions and a finished one", files)
 			}
 		})
@@ -158,7 +159,7 @@ func TestReferenceIsNeverProtected(t *testing.T) {
 	_, err := r.station.AcceptFile(t.Context(), api.Source{SourcePath: "/input", Path: "copy"}, options, nil)
 	r.requireNoError(err)
 	r.visitStation(r.relays[0])
-	if original, copied := r.station.GetFile("original"), r.station.GetFile("copy"); original.State != api.StateProtected || copied.State != api.StateAccepted {
+	if original, copied := r.station.GetFile("original"), r.station.GetFile("copy"); original.State != fleet.FileProtected || copied.State != fleet.FileAccepted {
 		t.Errorf("the original is %s and the copy %s, expected protected and accepted", original.State, copied.State)
 	}
 	r.deliverAll()
@@ -177,7 +178,7 @@ func TestReplacedStationSendsOnlyWhatTheBaseNeverHad(t *testing.T) {
 	r.clock.Advance(2 * time.Second)
 	r.station.ReplaceStationStore()
 	r.settleFiles()
-	if files := r.station.QueryFiles(api.FileQuery{State: api.StateReconciling}); len(files) != 3 {
+	if files := r.station.QueryFiles(api.FileQuery{State: fleet.FileReconciling}); len(files) != 3 {
 		t.Fatalf("reconciling files = %+v, expected all 3", files)
 	}
 	r.station.RemoveTree(watchedDirectory + "purged")

@@ -7,9 +7,9 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
-	"courier/internal/station/store"
 	"courier/internal/storage/history"
 )
 
@@ -28,12 +28,12 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 		case err != nil:
 			return nil, err
 		case unknownIDs.Contains(id):
-			ids, expired = append(ids, id), append(expired, api.File{ID: id.String(), State: api.StateExpired})
+			ids, expired = append(ids, id), append(expired, api.File{ID: id.String(), State: fleet.FileExpired})
 		case file == nil:
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
 		case !file.IsSettled():
-			ids, expired = append(ids, id), append(expired, s.DescribeEntry(&file.Entry, api.StateExpired))
-		case file.State == store.StateExpired:
+			ids, expired = append(ids, id), append(expired, s.DescribeEntry(&file.Entry, fleet.FileExpired))
+		case file.State == fleet.FileExpired:
 			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
 		}
 	}

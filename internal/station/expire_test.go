@@ -21,6 +21,6 @@ func TestBaseLearnsTheNamesOfAnInterruptedExpiry(t *testing.T) {
 	}
 	station.Connect(base)
 	roletest.WaitUntil(t, "the base lists the expired file", func() bool {
-		return len(base.QueryFiles(api.FileQuery{Pattern: "event", State: api.StateExpired})) == 1
+		return len(base.QueryFiles(api.FileQuery{Pattern: "event", State: fleet.FileExpired})) == 1
 	})
 }

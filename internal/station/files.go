@@ -12,13 +12,6 @@ import (
 	"courier/internal/storage/history"
 )
 
-var stationStates = map[store.State]api.State{
-	store.StatePending:    api.StateAccepted,
-	store.StateSourceLost: api.StateSourceLost,
-	store.StateDelivered:  api.StateDelivered,
-	store.StateExpired:    api.StateExpired,
-}
-
 // ListFiles implements [role.Service].
 func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
@@ -54,7 +47,7 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 	err := s.listRefusedFiles(filter, emit)
 	for _, id := range s.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
-			err = emit(api.File{ID: id.String(), State: api.StateSourceLost, Station: s.Identity.Name,
+			err = emit(api.File{ID: id.String(), State: fleet.FileSourceLost, Station: s.Identity.Name,
 				Reason: "other nodes know the file, and this store does not; the base may have its name"})
 		}
 	}
@@ -62,7 +55,7 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 		for _, file := range watcher.ListFiles() {
 			if err == nil && filter.Matches(manifest.FileID{Station: s.Identity.ID}, fleet.ConvertTime(file.ModTime), file.Path) {
 				err = emit(api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: file.ModTime.UTC(),
-					State: api.State(file.State), Reason: file.Reason, Station: s.Identity.Name})
+					State: file.State, Reason: file.Reason, Station: s.Identity.Name})
 			}
 		}
 	}
@@ -70,10 +63,10 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 }
 
 func (s *Service) describeFile(file *store.File) api.File {
-	described := s.DescribeEntry(&file.Entry, stationStates[file.State])
+	described := s.DescribeEntry(&file.Entry, file.State)
 	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
 	if file.IsInquiry {
-		described.State = api.StateReconciling
+		described.State = fleet.FileReconciling
 	}
 	if !file.IsSettled() {
 		s.AddDiagnosis(&described, convertToPending(file), s.GetBaseFreeBytes())

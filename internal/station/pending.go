@@ -2,6 +2,7 @@ package station
 
 import (
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
@@ -32,6 +33,6 @@ func convertToPending(file *store.File) diagnosis.File {
 			ID: file.ID, SizeBytes: file.GetPayloadBytes(), AcceptedAt: file.AcceptedAt, Priority: file.Priority, K: file.K, LossTolerance: file.LossTolerance,
 		},
 		HasReference: file.HasReference,
-		IsSourceLost: file.State == store.StateSourceLost,
+		IsSourceLost: file.State == fleet.FileSourceLost,
 	}
 }

@@ -113,7 +113,7 @@ func (s *Service) listRefusedEntries() []catalogue.Entry {
 	for _, r := range refusals[:min(len(refusals), maxExceptionsPerList)] {
 		entries = append(entries, catalogue.Entry{
 			ID: manifest.FileID{Station: s.Identity.ID}, Path: r.path, SizeBytes: r.sizeBytes,
-			ModTime: r.modTime, AcceptedAt: r.modTime, State: catalogue.StateRefused,
+			ModTime: r.modTime, AcceptedAt: r.modTime, State: fleet.FileRefused,
 		})
 	}
 	return entries
@@ -122,7 +122,7 @@ func (s *Service) listRefusedEntries() []catalogue.Entry {
 func (s *Service) listRefusedFiles(filter history.Filter, emit func(api.File) error) (err error) {
 	for _, r := range s.listRefusals() {
 		if err == nil && filter.Matches(manifest.FileID{Station: s.Identity.ID}, r.modTime, r.path) {
-			err = emit(api.File{Path: api.Path(r.path), SizeBytes: r.sizeBytes, ModifiedAt: r.modTime.UTC(), State: api.StateRefused,
+			err = emit(api.File{Path: api.Path(r.path), SizeBytes: r.sizeBytes, ModifiedAt: r.modTime.UTC(), State: fleet.FileRefused,
 				Reason: "the station had no space; repeat 'courier send'", Station: s.Identity.Name})
 		}
 	}

@@ -26,8 +26,8 @@ func (s *Service) addWatchStatus(status *api.Status) {
 		summary := watcher.GetSummary()
 		counts := summary.FileCounts
 		described := api.Watch{
-			Directory: api.Path(summary.Directory), ChangingFiles: counts[watch.StateChanging], RefusedFiles: counts[watch.StateRefused],
-			FailedFiles: counts[watch.StateFailed], IgnoredFiles: counts[watch.StateIgnored], MissedFiles: summary.MissedCount,
+			Directory: api.Path(summary.Directory), ChangingFiles: counts[fleet.FileChanging], RefusedFiles: counts[fleet.FileRefused],
+			FailedFiles: counts[fleet.FileFailed], IgnoredFiles: counts[fleet.FileIgnored], MissedFiles: summary.MissedCount,
 			UnacceptedFiles: summary.UnacceptedCount, UnacceptedBytes: summary.UnacceptedBytes,
 		}
 		status.Watches = append(status.Watches, described)
@@ -92,7 +92,7 @@ func (s *Service) listWatchEntries() []catalogue.Entry {
 
 // compareWatchEntries ignores sizes and times.
 func compareWatchEntries(a, b catalogue.Entry) int {
-	return cmp.Or(cmp.Compare(b.State, a.State), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Reason, b.Reason))
+	return cmp.Or(catalogue.CompareStates(b.State, a.State), cmp.Compare(a.Path, b.Path), cmp.Compare(a.Reason, b.Reason))
 }
 
 // newWatchEntry omits the reason of a refusal, which changes with every freed byte.
@@ -100,12 +100,12 @@ func newWatchEntry(station manifest.FileID, file watch.File) catalogue.Entry {
 	modTime := max(fleet.ConvertTime(file.ModTime), 0)
 	entry := catalogue.Entry{ID: station, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: modTime, AcceptedAt: modTime}
 	switch file.State {
-	case watch.StateChanging:
-		entry.State, entry.AcceptedAt = catalogue.StateChanging, file.UnacceptedSince
-	case watch.StateFailed:
-		entry.State, entry.Reason = catalogue.StateFailed, file.Reason
+	case fleet.FileChanging:
+		entry.State, entry.AcceptedAt = fleet.FileChanging, file.UnacceptedSince
+	case fleet.FileFailed:
+		entry.State, entry.Reason = fleet.FileFailed, file.Reason
 	default:
-		entry.State = catalogue.StateRefused
+		entry.State = fleet.FileRefused
 	}
 	return entry
 }

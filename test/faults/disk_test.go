@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 )
 
 // snapshotStore copies the store of a running node. The result restarts the node from that copy.
@@ -183,8 +183,8 @@ func TestDamageBeyondParityIsReportedByFileName(t *testing.T) {
 	r.sendFiles(mebibyte)
 	damageFiles(t, r.station, ".spool", func(content []byte) { clear(content[len(content)/8 : len(content)*3/4]) })
 	r.relay.Visit(r.station)
-	if file := r.station.ListFiles("file-1")[0]; file.State != api.StateSourceLost {
-		t.Fatalf("file-1 is %s, expected %s", file.State, api.StateSourceLost)
+	if file := r.station.ListFiles("file-1")[0]; file.State != fleet.FileSourceLost {
+		t.Fatalf("file-1 is %s, expected %s", file.State, fleet.FileSourceLost)
 	}
 	r.station.Send(filepath.Join(r.sourceDirectory, "file-1"))
 	r.requireDelivery(1)

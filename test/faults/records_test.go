@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/clock"
 	"courier/internal/config"
@@ -101,7 +100,7 @@ func TestFalseCustodyAndHistoryDoNotStopDelivery(t *testing.T) {
 				node.MustRun("status")
 			}
 			for _, file := range r.station.ListFiles() {
-				if len(file.Holders) != 1 || file.State != api.StateAccepted {
+				if len(file.Holders) != 1 || file.State != fleet.FileAccepted {
 					t.Errorf("%s is %s with holders %+v, expected accepted with the mock", file.Path, file.State, file.Holders)
 				}
 			}

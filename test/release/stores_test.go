@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 )
 
 func (f pinnedFile) getSHA256() string { return fmt.Sprintf("%x", sha256.Sum256(f.getContent())) }
@@ -31,9 +32,9 @@ func TestReleasedStoresFinishDelivery(t *testing.T) {
 	f.enableHook()
 	f.startBase()
 	listing := f.station.Start().ListFiles()
-	for file, expectedState := range map[pinnedFile]api.State{
-		firstVersion: api.StateDelivered, watchedFile: api.StateDelivered, expiredFile: api.StateExpired,
-		unackedFile: api.StateAccepted, cutFile: api.StateAccepted, queuedFile: api.StateAccepted,
+	for file, expectedState := range map[pinnedFile]fleet.FileState{
+		firstVersion: fleet.FileDelivered, watchedFile: fleet.FileDelivered, expiredFile: fleet.FileExpired,
+		unackedFile: fleet.FileAccepted, cutFile: fleet.FileAccepted, queuedFile: fleet.FileAccepted,
 	} {
 		if state := findListing(t, listing, file).State; state != expectedState {
 			t.Errorf("the station lists %+v as %s, expected %s", file, state, expectedState)

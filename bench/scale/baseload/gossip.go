@@ -123,8 +123,9 @@ func buildCatalogue(station *identity.Identity) ([]custody.Hint, error) {
 	entries := make([]catalogue.Entry, pendingFileCount)
 	for index := range entries {
 		entries[index] = catalogue.Entry{
-			ID:   manifest.FileID{Station: station.ID, Epoch: absentEpoch, Sequence: uint32(index)},
-			Path: fmt.Sprintf("seismic/%05d.bin", index), SizeBytes: meanFileBytes + int64(index), K: 16,
+			State: fleet.FileAccepted,
+			ID:    manifest.FileID{Station: station.ID, Epoch: absentEpoch, Sequence: uint32(index)},
+			Path:  fmt.Sprintf("seismic/%05d.bin", index), SizeBytes: meanFileBytes + int64(index), K: 16,
 		}
 	}
 	var hints []custody.Hint

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"sync"
 
 	"courier/internal/fleet"
@@ -26,28 +27,32 @@ const (
 	referenceFlag = 0x80
 )
 
-// State is the station's view of a file. The values are part of the wire format.
-type State uint8
-
-// The states of an [Entry]. All but StatePending are exceptions.
+// The states of the entries that are not files.
 const (
-	StatePending State = iota
-	// StateSourceLost travels with only an ID, and [Reader] applies it to that pending file.
-	StateSourceLost
-	StateExpired
-	// StateRefused: a watched file found no space. It has no ID.
-	StateRefused
-	// StateFailed: a watched file could not be read. It has no ID.
-	StateFailed
 	// StateUnavailable: the base asked for a settled file again, and its source is gone or changed.
-	// It has only an ID and a reason.
-	StateUnavailable
-	// StateChanging: a watched file has had data that is not accepted since AcceptedAt. It has no ID.
-	StateChanging
-	// StateDirectory is not a file: Path is the prefix of a watched directory, and ModTime is when a
-	// file in it last appeared or changed.
-	StateDirectory
+	// The entry has only an ID and a reason.
+	StateUnavailable fleet.FileState = "unavailable"
+	// StateDirectory: Path is the prefix of a watched directory, and ModTime is when a file in it last
+	// appeared or changed.
+	StateDirectory fleet.FileState = "directory"
 )
+
+// encodedStates has the states of an [Entry]. Their indexes are part of the wire format.
+var encodedStates = []fleet.FileState{
+	fleet.FileAccepted,
+	fleet.FileSourceLost, // It travels with only an ID, and [Reader] applies it to that accepted file.
+	fleet.FileExpired,
+	fleet.FileRefused,
+	fleet.FileFailed,
+	StateUnavailable,
+	fleet.FileChanging, // AcceptedAt is since when the file has had data that is not accepted.
+	StateDirectory,
+}
+
+// CompareStates orders two states by their encoding, in which every exception follows [fleet.FileAccepted].
+func CompareStates(a, b fleet.FileState) int {
+	return slices.Index(encodedStates, a) - slices.Index(encodedStates, b)
+}
 
 // Entry describes one file.
 type Entry struct {
@@ -61,7 +66,7 @@ type Entry struct {
 	K             uint8
 	LossTolerance uint8
 	Priority      manifest.Priority
-	State         State
+	State         fleet.FileState
 	Reason        string
 	// HasReference reports that the pieces alone do not rebuild the file.
 	HasReference bool
@@ -69,7 +74,7 @@ type Entry struct {
 
 // HasID reports whether the station accepted the file.
 func (e *Entry) HasID() bool {
-	return e.State != StateRefused && e.State != StateFailed && e.State != StateChanging && e.State != StateDirectory
+	return e.State != fleet.FileRefused && e.State != fleet.FileFailed && e.State != fleet.FileChanging && e.State != StateDirectory
 }
 
 // A compressor allocates about 1 MB.
@@ -110,7 +115,7 @@ func encodeEntries(entries []Entry) []byte {
 	var previous Entry
 	for _, entry := range entries {
 		entryOffset := len(b)
-		b = append(b, byte(entry.State), byte(entry.Priority))
+		b = append(b, byte(slices.Index(encodedStates, entry.State)), byte(entry.Priority))
 		b = wire.AppendBytes(b, entry.Reason)
 		b = wire.AppendUvarint(b, entry.ID.Epoch^previous.ID.Epoch)
 		b = wire.AppendUvarint(b, entry.ID.Sequence-previous.ID.Sequence)
@@ -137,7 +142,7 @@ func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
 	var entries []Entry
 	entry := Entry{ID: manifest.FileID{Station: station}}
 	for d.Len() > 0 && d.Err() == nil {
-		entry.State = State(d.ReadBounded(uint64(StateDirectory)))
+		entry.State = encodedStates[d.ReadBounded(uint64(len(encodedStates)-1))]
 		entry.Priority = manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk)))
 		entry.Reason = d.ReadString()
 		entry.ID.Epoch ^= fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch)))

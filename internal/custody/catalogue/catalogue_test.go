@@ -29,6 +29,7 @@ func generateEntries(count int) []Entry {
 		now += fleet.Time(random.IntN(18))
 		modTime, sizeBytes := now-60-fleet.Time(random.IntN(10)), int64(1e7*math.Exp(1.7*random.NormFloat64()))
 		entries[i] = Entry{
+			State:     fleet.FileAccepted,
 			ID:        manifest.FileID{Station: stationID, Epoch: fleet.MaxEpoch, Sequence: uint32(i)},
 			Path:      fmt.Sprintf("images/camera%02d/%s.jpg", random.IntN(20), modTime.UTC().Format("2006/01/02/20060102T150405")),
 			SizeBytes: sizeBytes, ModTime: modTime, AcceptedAt: now,
@@ -71,11 +72,11 @@ func TestCatalogueReachesTheBaseAndEndsWithTheAck(t *testing.T) {
 		t.Errorf("%d files take %d bytes, expected at most 25 each", len(ids), sizeBytes)
 	}
 
-	expected[5].State = StateSourceLost
+	expected[5].State = fleet.FileSourceLost
 	for _, path := range []string{"a", "b\xff"} {
-		expected = append(expected, Entry{ID: manifest.FileID{Station: stationID}, Path: path, State: StateRefused, AcceptedAt: 2e9})
+		expected = append(expected, Entry{ID: manifest.FileID{Station: stationID}, Path: path, State: fleet.FileRefused, AcceptedAt: 2e9})
 	}
-	exceptions, err := SealExceptions(stationID, slices.Concat([]Entry{{ID: ids[5], State: StateSourceLost}}, expected[len(ids):]), baseKey.PublicKey())
+	exceptions, err := SealExceptions(stationID, slices.Concat([]Entry{{ID: ids[5], State: fleet.FileSourceLost}}, expected[len(ids):]), baseKey.PublicKey())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 )
@@ -38,7 +39,7 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 		}
 		opened[record] = entries
 		for _, entry := range entries {
-			if entry.State == StateSourceLost {
+			if entry.State == fleet.FileSourceLost {
 				lostIDs[entry.ID] = true
 			}
 		}
@@ -48,18 +49,18 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 	var matches []Entry
 	for _, entries := range opened {
 		for _, entry := range entries {
-			if entry.State == StateSourceLost || !entry.matchesFilter(filter) {
+			if entry.State == fleet.FileSourceLost || !entry.matchesFilter(filter) {
 				continue
 			}
-			if entry.State == StatePending && lostIDs[entry.ID] {
-				entry.State = StateSourceLost
+			if entry.State == fleet.FileAccepted && lostIDs[entry.ID] {
+				entry.State = fleet.FileSourceLost
 			}
 			matches = append(matches, entry)
 		}
 	}
 	slices.SortFunc(matches, func(a, b Entry) int {
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID),
-			cmp.Compare(b.State, a.State), strings.Compare(a.Path, b.Path))
+			CompareStates(b.State, a.State), strings.Compare(a.Path, b.Path))
 	})
 	return slices.CompactFunc(matches, func(a, b Entry) bool { return a.ID == b.ID && a.HasID() && b.HasID() })
 }
@@ -82,7 +83,7 @@ func (r *Reader) openRecord(record *custody.Record) []Entry {
 
 // matchesFilter lets an entry that stands for an open period match every later time too.
 func (e *Entry) matchesFilter(filter history.Filter) bool {
-	if isUnreadable := e.State == StateFailed && e.ModTime == 0; isUnreadable || e.State == StateChanging {
+	if isUnreadable := e.State == fleet.FileFailed && e.ModTime == 0; isUnreadable || e.State == fleet.FileChanging {
 		filter.Since = time.Time{}
 	}
 	return filter.Matches(e.ID, e.AcceptedAt, e.Path)

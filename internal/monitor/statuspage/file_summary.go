@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 )
 
 const (
@@ -36,8 +37,8 @@ type fileSummary struct {
 
 func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 	switch {
-	case file.State == api.StateExpired:
-	case file.State == api.StateDelivered:
+	case file.State == fleet.FileExpired:
+	case file.State == fleet.FileDelivered:
 		if file.DeliveredAt.After(windowStart) {
 			s.spans = append(s.spans, fileSpan{file.AcceptedAt.Unix(), file.DeliveredAt.Unix(), file.SizeBytes})
 		}
@@ -45,10 +46,10 @@ func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 		s.spans = append(s.spans, fileSpan{acceptedAt: file.AcceptedAt.Unix(), sizeBytes: file.SizeBytes})
 		s.InTransitCount++
 		s.InTransitBytes += file.SizeBytes
-		if file.State != api.StateProtected {
+		if file.State != fleet.FileProtected {
 			s.addFileAtRisk(file)
 		}
-	case file.State == api.StateRefused:
+	case file.State == fleet.FileRefused:
 		s.addFileAtRisk(file)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
 
@@ -56,7 +57,7 @@ func (h *handler) renderSearch(request *http.Request, output io.Writer, status a
 
 func (p *searchPage) parseParameters() (err error) {
 	p.Query = api.FileQuery{
-		Pattern: convertToPattern(p.Parameters.Get("q")), Station: p.Parameters.Get("station"), State: api.State(p.Parameters.Get("state")),
+		Pattern: convertToPattern(p.Parameters.Get("q")), Station: p.Parameters.Get("station"), State: fleet.FileState(p.Parameters.Get("state")),
 		ReasonCode: api.Reason(p.Parameters.Get("reason")), IsStalled: p.Parameters.Has("stalled"),
 	}
 	if state := p.Query.State; state != "" && !slices.Contains(api.ListedStates, state) {
@@ -128,4 +129,4 @@ func (p *searchPage) FormatPageURL(offset int) string {
 }
 
 // ListStates returns the choices of the state filter.
-func (*searchPage) ListStates() []api.State { return api.ListedStates }
+func (*searchPage) ListStates() []fleet.FileState { return api.ListedStates }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 )
 
 func TestChartValues(t *testing.T) {
@@ -45,7 +46,7 @@ func TestFileSummaryListsTheOldestUnprotectedFiles(t *testing.T) {
 	var summary fileSummary
 	for index := range 100 {
 		second := int64(index * 37 % 100)
-		state := []api.State{api.StateAccepted, api.StateProtected}[second%2]
+		state := []fleet.FileState{fleet.FileAccepted, fleet.FileProtected}[second%2]
 		summary.addFile(api.File{ID: fmt.Sprint(second), State: state, AcceptedAt: time.Unix(second, 0)}, time.Time{})
 	}
 	if summary.AtRiskCount != 50 || summary.InTransitCount != 100 || len(summary.AtRisk) != maxListedFiles {

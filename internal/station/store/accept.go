@@ -175,7 +175,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 	if a.Again {
 		return false, nil
 	}
-	if latest.State == StateExpired || latest.State == StateSourceLost || !latest.MatchesAttributes(a.info) {
+	if latest.State == fleet.FileExpired || latest.State == fleet.FileSourceLost || !latest.MatchesAttributes(a.info) {
 		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
@@ -191,7 +191,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		}
 		defer releaseStream()
 	}
-	if isDuplicate, err = a.matchPrefix(latest); !isDuplicate || err != nil || latest.State != StatePending {
+	if isDuplicate, err = a.matchPrefix(latest); !isDuplicate || err != nil || latest.State != fleet.FileAccepted {
 		return isDuplicate, err
 	}
 	// A header is signed and relays store it, so a higher priority or loss tolerance needs a new ID.
@@ -207,7 +207,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if a.latest.State == StateSourceLost && a.latest.MatchesAttributes(a.info) {
+	if a.latest.State == fleet.FileSourceLost && a.latest.MatchesAttributes(a.info) {
 		return s.sources.Get(a.latest.ID)
 	}
 	for _, src := range s.lostSources {

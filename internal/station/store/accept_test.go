@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
@@ -54,7 +55,7 @@ func TestNewVersionsAscend(t *testing.T) {
 	requireNewVersion("Again, with the clock at 1970", f.acceptRequest(again))
 
 	requireNoError(t, f.RemoveSettled(func(manifest.FileID) bool { return true }))
-	f.requireState(previous.ID, StateExpired)
+	f.requireState(previous.ID, fleet.FileExpired)
 	requireNewVersion("expired", f.acceptRequest(newRequest("a")))
 
 	emptied := newFixture(t)
@@ -194,12 +195,12 @@ func TestListFilesAndIntakeSurviveRestart(t *testing.T) {
 	f.acknowledgeFiles(results[2])
 	f.restartStation()
 
-	var states []State
+	var states []fleet.FileState
 	requireNoError(t, f.ListFiles(context.Background(), history.Filter{}, func(file *File) error {
 		states = append(states, file.State)
 		return nil
 	}))
-	if expected := []State{StateDelivered, StateExpired, StateDelivered, StatePending}; !slices.Equal(states, expected) {
+	if expected := []fleet.FileState{fleet.FileDelivered, fleet.FileExpired, fleet.FileDelivered, fleet.FileAccepted}; !slices.Equal(states, expected) {
 		t.Errorf("states = %v, expected %v", states, expected)
 	}
 	for _, step := range []struct{ elapsedDays, expectedRate int }{{0, 4000}, {4, 1000}, {8, 0}} {

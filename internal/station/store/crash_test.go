@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"testing"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -58,7 +59,7 @@ func (trial *faultTrial) checkPromises(s *Station) error {
 		if trial.node.hasAck(id) {
 			continue
 		}
-		if retry, err := s.Accept(context.Background(), newRequest(path)); err != nil || retry.ID != id || retry.State != StatePending {
+		if retry, err := s.Accept(context.Background(), newRequest(path)); err != nil || retry.ID != id || retry.State != fleet.FileAccepted {
 			return errors.Join(fmt.Errorf("accepted file %q (%s) is lost: a retry gave ID %s", path, id, retry.ID), err)
 		}
 	}
@@ -159,5 +160,5 @@ func TestOldAckCoversNoFileOfARestoredStation(t *testing.T) {
 	f.openStation()
 	result := f.acceptContent("new", []byte("new"))
 	f.acknowledgeFiles()
-	f.requireState(result.ID, StatePending)
+	f.requireState(result.ID, fleet.FileAccepted)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
@@ -107,7 +108,7 @@ func (s *Station) isReliable(a *acceptance, file *File) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	src := s.sources.Get(file.ID)
-	return file.State == StateDelivered || src != nil && !file.IsInquiry && a.mayRelyOn(src)
+	return file.State == fleet.FileDelivered || src != nil && !file.IsInquiry && a.mayRelyOn(src)
 }
 
 // checkKnownContent returns errKnownContent, and sets a.known, if the input need not travel.

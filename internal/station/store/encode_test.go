@@ -7,6 +7,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/fleet"
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -112,7 +113,7 @@ func TestLostCopyKeepsItsIDOnlyWithTheSamePayload(t *testing.T) {
 }
 
 func TestCompressedFileIsSalvagedOnlyIfIntact(t *testing.T) {
-	for expected, flippedOffsets := range map[State][]int64{StatePending: nil, StateSourceLost: {100}} {
+	for expected, flippedOffsets := range map[fleet.FileState][]int64{fleet.FileAccepted: nil, fleet.FileSourceLost: {100}} {
 		synctest.Test(t, func(t *testing.T) {
 			f, content := newFixture(t), generateHalfZeros("a", 50_000)
 			result := f.acceptContent("a", content)

@@ -9,30 +9,18 @@ import (
 	"path/filepath"
 	"slices"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
-)
-
-// State is what the station's store knows about a file.
-type State uint8
-
-// The states of a [File].
-const (
-	// StatePending: the station has an intact copy and no ack.
-	StatePending State = iota
-	// StateSourceLost: the file is not settled, and its copy cannot be read.
-	StateSourceLost
-	StateDelivered
-	StateExpired
 )
 
 // File describes one accepted version of a path. Entry.Outcome and Entry.SettledAt are valid only
 // for a settled file.
 type File struct {
 	history.Entry
-	State State
-	// Reason explains StateSourceLost.
+	State fleet.FileState
+	// Reason explains fleet.FileSourceLost.
 	Reason string
 	// K is the number of pieces that rebuild the file, or 0 once it is settled.
 	K, LossTolerance uint8
@@ -44,7 +32,9 @@ type File struct {
 }
 
 // IsSettled reports whether the store has processed the file's ack or expiry.
-func (f *File) IsSettled() bool { return f.State == StateDelivered || f.State == StateExpired }
+func (f *File) IsSettled() bool {
+	return f.State == fleet.FileDelivered || f.State == fleet.FileExpired
+}
 
 // MatchesAttributes reports whether info has the file's size and modification time.
 func (f *File) MatchesAttributes(info fs.FileInfo) bool {
@@ -80,7 +70,7 @@ func (src *source) describeFile() File {
 	entry.Origin = src.origin.Value()
 	delta := src.secret.Delta
 	return File{
-		Entry: entry, K: src.K, LossTolerance: src.LossTolerance,
+		Entry: entry, State: fleet.FileAccepted, K: src.K, LossTolerance: src.LossTolerance,
 		HasReference: delta.HasReference(), IsInquiry: delta != nil && delta.Kind == manifest.DeltaInquiry,
 	}
 }
@@ -92,7 +82,7 @@ func (src *source) describeState() *File {
 	}
 	file := src.describeFile()
 	if src.loss != nil {
-		file.State, file.Reason = StateSourceLost, src.loss.reason
+		file.State, file.Reason = fleet.FileSourceLost, src.loss.reason
 	}
 	return &file
 }
@@ -102,9 +92,9 @@ func (s *Station) describeSettled(entry *history.Entry) *File {
 		return nil
 	}
 	if entry.Outcome == history.Expired && !s.options.IsDelivered(entry.ID) { // an ack overrides an expiry
-		return &File{Entry: *entry, State: StateExpired}
+		return &File{Entry: *entry, State: fleet.FileExpired}
 	}
-	return &File{Entry: *entry, State: StateDelivered}
+	return &File{Entry: *entry, State: fleet.FileDelivered}
 }
 
 // GetFile returns the file of id, or nil.
@@ -148,7 +138,7 @@ func (s *Station) ListPending(filter history.Filter) []*File {
 	return files
 }
 
-// ListLost returns the files in StateSourceLost, in the order of their IDs.
+// ListLost returns the files in fleet.FileSourceLost, in the order of their IDs.
 func (s *Station) ListLost() []*File {
 	var files []*File
 	s.mutex.Lock()
@@ -164,16 +154,7 @@ func (s *Station) ListLost() []*File {
 // no lock during visit, and stops at visit's first error.
 func (s *Station) ListFiles(ctx context.Context, filter history.Filter, visit func(*File) error) error {
 	pending := s.ListPending(filter)
-	isPending := make(map[manifest.FileID]bool, len(pending))
-	for _, file := range pending {
-		isPending[file.ID] = true
-	}
-	err := s.history.Scan(ctx, filter, func(entry *history.Entry) error {
-		if isPending[entry.ID] { // settled since ListPending
-			return nil
-		}
-		return visit(s.describeSettled(entry))
-	})
+	err := s.ListSettled(ctx, filter, pending, visit)
 	for ; err == nil && len(pending) > 0; pending = pending[1:] {
 		err = visit(pending[0])
 	}

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -304,13 +305,13 @@ func (f *fixture) flipBytes(path string, offsets ...int64) {
 	}
 }
 
-func (f *fixture) requireState(id manifest.FileID, expected State) {
+func (f *fixture) requireState(id manifest.FileID, expected fleet.FileState) {
 	f.t.Helper()
 	if file, err := f.GetFile(id); file == nil || file.State != expected {
-		f.t.Fatalf("GetFile(%s) = %+v, %v, expected state %d", id, file, err, expected)
+		f.t.Fatalf("GetFile(%s) = %+v, %v, expected state %s", id, file, err, expected)
 	}
-	if f.node.hasSource(id) && expected == StateSourceLost || !f.node.hasSource(id) && expected == StatePending {
-		f.t.Fatalf("the observer has source %s: %t, which contradicts state %d", id, f.node.hasSource(id), expected)
+	if f.node.hasSource(id) && expected == fleet.FileSourceLost || !f.node.hasSource(id) && expected == fleet.FileAccepted {
+		f.t.Fatalf("the observer has source %s: %t, which contradicts state %s", id, f.node.hasSource(id), expected)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/spool"
@@ -54,7 +55,7 @@ func TestIndexIsRebuiltFromSpoolFiles(t *testing.T) {
 			damageStore(f)
 			f.openStation()
 			for _, result := range results {
-				f.requireState(result.ID, StatePending)
+				f.requireState(result.ID, fleet.FileAccepted)
 				requireNoError(t, checkRebuild(f.Station, result.ID, 0, generateContent(result.Path, 100)))
 			}
 			f.runIdleMaintenance(1)
@@ -106,16 +107,16 @@ func TestLostSourceIsNamedAndRestoredBySend(t *testing.T) {
 			if err := checkRebuild(f.Station, lost.ID, 0, content); !errors.Is(err, piece.ErrNotFound) || !strings.Contains(err.Error(), lost.Path) {
 				t.Errorf("read error = %v, expected %v with the path", err, piece.ErrNotFound)
 			}
-			f.requireState(lost.ID, StateSourceLost)
+			f.requireState(lost.ID, fleet.FileSourceLost)
 			f.restartStation()
-			f.requireState(lost.ID, StateSourceLost)
+			f.requireState(lost.ID, fleet.FileSourceLost)
 
 			f.options.QuotaBytes = sizeBytes
 			if restored := f.acceptRequest(newRequest(lost.Path)); restored.ID != lost.ID {
 				t.Errorf("restored ID = %s, expected %s", restored.ID, lost.ID)
 			}
 			for range 2 {
-				f.requireState(lost.ID, StatePending)
+				f.requireState(lost.ID, fleet.FileAccepted)
 				requireNoError(t, checkRebuild(f.Station, lost.ID, 0, content))
 				f.restartStation()
 			}
@@ -144,7 +145,7 @@ func TestDamagedManifestIsSealedAgainWithItsOriginalContent(t *testing.T) {
 	if _, err := f.GetManifest(id); !errors.Is(err, piece.ErrNotFound) {
 		t.Errorf("GetManifest = %v, expected %v", err, piece.ErrNotFound)
 	}
-	f.requireState(id, StateSourceLost)
+	f.requireState(id, fleet.FileSourceLost)
 	f.acceptRequest(newRequest("a"))
 	f.restartStation()
 	if header, secret := openManifest(); header != expectedHeader || secret != expectedSecret {
@@ -162,10 +163,10 @@ func TestSourceReturnsAfterTransientReadError(t *testing.T) {
 		return nil
 	}
 	f.runIdleMaintenance(minIdleCalls)
-	f.requireState(result.ID, StateSourceLost)
+	f.requireState(result.ID, fleet.FileSourceLost)
 	f.hook = nil
 	f.runIdleMaintenance(retryIntervalCalls)
-	f.requireState(result.ID, StatePending)
+	f.requireState(result.ID, fleet.FileAccepted)
 }
 
 func TestCompactionFreesAPartlySettledSpool(t *testing.T) {
@@ -181,7 +182,7 @@ func TestCompactionFreesAPartlySettledSpool(t *testing.T) {
 		t.Errorf("spool files have %d bytes, expected those of one file of %d", spoolBytes, sizeBytes)
 	}
 	f.restartStation()
-	f.requireState(results[2].ID, StatePending)
+	f.requireState(results[2].ID, fleet.FileAccepted)
 	requireNoError(t, checkRebuild(f.Station, results[2].ID, 9, generateContent("c", sizeBytes)))
 	f.acknowledgeFiles(results[2])
 	f.requireEmptyStore()
@@ -212,7 +213,7 @@ func TestUnreadableIndexIsRebuilt(t *testing.T) {
 		return nil
 	}
 	f.restartStation()
-	f.requireState(result.ID, StatePending)
+	f.requireState(result.ID, fleet.FileAccepted)
 }
 
 func TestRestoredOlderVersionKeepsItsIDAndStaysOlder(t *testing.T) {
@@ -226,7 +227,7 @@ func TestRestoredOlderVersionKeepsItsIDAndStaysOlder(t *testing.T) {
 	newerRequest.Path = older.Path
 	newer := f.acceptRequest(newerRequest)
 	f.restartStation()
-	f.requireState(older.ID, StateSourceLost)
+	f.requireState(older.ID, fleet.FileSourceLost)
 
 	if restored := f.acceptRequest(newRequest(older.Path)); restored.ID != older.ID || !restored.IsDuplicate {
 		t.Errorf("restored ID = %s, duplicate: %t, expected %s again", restored.ID, restored.IsDuplicate, older.ID)

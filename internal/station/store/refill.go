@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
@@ -156,7 +157,7 @@ func (s *Station) ListAbandoned() (ids []manifest.FileID) {
 		}
 		if src.secret.Delta.Kind == manifest.DeltaVersion {
 			latest, _ := s.GetLatest(src.secret.Path) // after an error the file stays
-			if latest == nil || latest.ID == src.ID || latest.SHA256 != src.secret.SHA256 || latest.State != StateDelivered {
+			if latest == nil || latest.ID == src.ID || latest.SHA256 != src.secret.SHA256 || latest.State != fleet.FileDelivered {
 				continue
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/fleet"
 	"courier/internal/station/spool"
 	"courier/internal/storage/vfs"
 )
@@ -43,11 +44,11 @@ func TestIntactFilesAreSalvagedFromADamagedSpool(t *testing.T) {
 					synctest.Wait()
 					f.restartStation()
 					for _, result := range results[:test.intactCount] {
-						f.requireState(result.ID, StatePending)
+						f.requireState(result.ID, fleet.FileAccepted)
 						requireNoError(t, checkRebuild(f.Station, result.ID, 1, generateContent(result.Path, sizeBytes)))
 					}
 					for _, result := range results[test.intactCount:] {
-						f.requireState(result.ID, StateSourceLost)
+						f.requireState(result.ID, fleet.FileSourceLost)
 					}
 					f.acknowledgeFiles(results...)
 					f.requireEmptyStore()

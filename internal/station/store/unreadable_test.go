@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/vfs/vfstest"
 )
 
@@ -22,7 +23,7 @@ func TestUnreadableLogDoesNotStopTheStation(t *testing.T) {
 			f.Station = restarted
 			requireNoError(t, checkRebuild(restarted, pending.ID, 0, content))
 			f.acknowledgeFiles(pending)
-			f.requireState(pending.ID, StateDelivered)
+			f.requireState(pending.ID, fleet.FileDelivered)
 		})
 	}
 }

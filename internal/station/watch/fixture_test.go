@@ -77,7 +77,7 @@ func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stati
 	if err := errors.Join(err, f.acceptErr); err != nil {
 		return stationstore.Result{}, err
 	}
-	file := stationstore.File{Entry: history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}}
+	file := stationstore.File{State: fleet.FileAccepted, Entry: history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}}
 	file.AcceptedAt = fleet.ConvertTime(f.Now())
 	f.latest[request.Path], f.requests[request.Path] = &file, request
 	f.acceptedSizes = append(f.acceptedSizes, len(content))
@@ -107,9 +107,9 @@ func (f *fixture) requireAccepted(expectedSizes ...int) {
 	}
 }
 
-func (f *fixture) requireStates(expected map[string]State) {
+func (f *fixture) requireStates(expected map[string]fleet.FileState) {
 	f.t.Helper()
-	states := map[string]State{}
+	states := map[string]fleet.FileState{}
 	for _, file := range f.ListFiles() {
 		states[file.Path] = file.State
 	}

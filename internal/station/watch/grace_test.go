@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
-	stationstore "courier/internal/station/store"
 )
 
 func TestGracePeriodOnlyDelaysAPermittedRemoval(t *testing.T) {
@@ -14,7 +13,7 @@ func TestGracePeriodOnlyDelaysAPermittedRemoval(t *testing.T) {
 		f := newFixture(t, "remove_after = '30m'\nremove_when = '"+removeWhen+"'")
 		path := f.writeFile("a", "content")
 		f.advanceMinutes(undeliveredMinutes)
-		f.latest["a"].State, f.latest["a"].SettledAt = stationstore.StateDelivered, fleet.ConvertTime(f.Now())
+		f.latest["a"].State, f.latest["a"].SettledAt = fleet.FileDelivered, fleet.ConvertTime(f.Now())
 		f.advanceMinutes(15)
 		f.restartWatcher(0)
 		f.advanceMinutes(10)

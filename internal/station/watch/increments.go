@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/storage/concurrency"
 )
 
@@ -93,7 +94,7 @@ func (w *Watcher) listGrowingFiles() (relativePaths []string) {
 	lateSince := w.getTime() - min(w.options.GetSettleTime(), time.Minute)
 	for _, tracked := range w.files {
 		isGrowing := tracked.isGrowing && tracked.waitingSince <= lateSince || tracked.appendCount > 0
-		if tracked.state == StateChanging && isGrowing && !tracked.isOverwritten {
+		if tracked.state == fleet.FileChanging && isGrowing && !tracked.isOverwritten {
 			relativePaths = append(relativePaths, tracked.relativePath)
 		}
 	}

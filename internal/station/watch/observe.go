@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
 	"courier/internal/storage/vfs"
@@ -32,7 +33,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 		return nil
 	}
 	o.latest, err = s.options.Station.GetLatest(s.getDeliveredPath(relativePath))
-	o.isAccepted = o.latest != nil && o.latest.State != stationstore.StateSourceLost && shortenDigest(o.latest.SHA256) == verified.digest
+	o.isAccepted = o.latest != nil && o.latest.State != fleet.FileSourceLost && shortenDigest(o.latest.SHA256) == verified.digest
 	isKnown := tracked.fingerprint != 0
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
 		s.sampleCount++
@@ -91,9 +92,9 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 		tracked.waitingSince = now
 	}
 	tracked.isWaiting = !o.isAccepted
-	tracked.isUnfinished = tracked.isUnfinished || o.isAccepted && o.latest.IsUnfinished && o.latest.State != stationstore.StateExpired
+	tracked.isUnfinished = tracked.isUnfinished || o.isAccepted && o.latest.IsUnfinished && o.latest.State != fleet.FileExpired
 	if tracked.isWaiting && tracked.state == "" {
-		tracked.state, tracked.reason = StateChanging, ""
+		tracked.state, tracked.reason = fleet.FileChanging, ""
 	} else if before.isWaiting && !tracked.isWaiting {
 		tracked.state, tracked.reason = "", ""
 	}
@@ -128,7 +129,7 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	if o.latest == nil || !o.latest.MatchesAttributes(o.info) {
 		s.totals.newDataAt = now
 	}
-	if tracked.tornCount == 0 && tracked.state != StateRefused {
+	if tracked.tornCount == 0 && tracked.state != fleet.FileRefused {
 		tracked.state, tracked.retryAt = "", 0
 	}
 }
@@ -136,7 +137,7 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 // updateAttributes requires w.mutex.
 func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.stamp.ModTime, o.stamp.Inode
-	tracked.isLikelyAccepted = o.latest != nil && o.latest.State != stationstore.StateSourceLost && o.latest.MatchesAttributes(o.info)
+	tracked.isLikelyAccepted = o.latest != nil && o.latest.State != fleet.FileSourceLost && o.latest.MatchesAttributes(o.info)
 	tracked.unacceptedBytes = tracked.sizeBytes
 	if o.latest != nil {
 		tracked.latestAcceptedAt = o.latest.AcceptedAt

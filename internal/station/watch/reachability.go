@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/vfs"
 )
 
@@ -55,9 +56,9 @@ func (s *scan) scanLink(relativePath string) error {
 		target = filepath.Join(filepath.Dir(sourcePath), target)
 	}
 	if relativeTarget, err := filepath.Rel(s.options.Directory, target); err == nil && filepath.IsLocal(relativeTarget) {
-		s.markSkipped(relativePath, StateIgnored, "symbolic link within the watched directory")
+		s.markSkipped(relativePath, fleet.FileIgnored, "symbolic link within the watched directory")
 	} else {
-		s.markSkipped(relativePath, StateFailed,
+		s.markSkipped(relativePath, fleet.FileFailed,
 			fmt.Sprintf("symbolic link to %q, which is not sent: watch the target, mount it here, or ignore the link", target))
 	}
 	return nil

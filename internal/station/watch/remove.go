@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"courier/internal/config"
+	"courier/internal/fleet"
 	stationstore "courier/internal/station/store"
 	"courier/internal/storage/vfs"
 )
@@ -28,10 +29,10 @@ func (w *Watcher) removesFiles() bool {
 }
 
 func (w *Watcher) isRemovable(version *stationstore.File) bool {
-	if version.State == stationstore.StatePending {
+	if version.State == fleet.FileAccepted {
 		return w.options.RemoveWhen == config.RemoveWhenAccepted && !version.IsInquiry
 	}
-	return w.removesFiles() && version.State == stationstore.StateDelivered
+	return w.removesFiles() && version.State == fleet.FileDelivered
 }
 
 // removeSource deletes a file whose content was accepted when it had the stamp of verified.

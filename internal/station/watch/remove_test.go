@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/vfs"
 )
 
@@ -47,7 +48,7 @@ func TestStalledUploadIsKeptAndReported(t *testing.T) {
 	upload, err := os.OpenFile(f.writeFile("a", "start"), os.O_WRONLY|os.O_APPEND, 0)
 	requireNoError(t, err)
 	f.advanceMinutes(12)
-	f.requireStates(map[string]State{"a": StateFailed})
+	f.requireStates(map[string]fleet.FileState{"a": fleet.FileFailed})
 	_, err = upload.WriteString(" and end")
 	requireNoError(t, errors.Join(err, upload.Close()))
 	f.advanceMinutes(6)

@@ -12,29 +12,13 @@ import (
 // missedWarningTime is how long a missed file is reported. It exceeds the time that news takes to reach the base.
 const missedWarningTime = 7 * 24 * time.Hour
 
-// State is why a file is not accepted.
-type State string
-
-// The states of a [File].
-const (
-	// StateChanging: the file has not stayed unchanged for its settle time, or is being copied.
-	StateChanging State = "changing"
-	// StateRefused: the station has no space. The file is offered again.
-	StateRefused State = "refused"
-	// StateFailed: reading, accepting or removing the file failed, or the path hides data that cannot
-	// be read. It is tried again.
-	StateFailed State = "failed"
-	// StateIgnored: the path matches an ignore pattern, or is not a regular file.
-	StateIgnored State = "ignored"
-)
-
 // File is a path in the watched directory that is not accepted in its present form.
 type File struct {
 	// Path is the name under which the file would be delivered.
 	Path      string
 	SizeBytes int64
 	ModTime   time.Time
-	State     State
+	State     fleet.FileState
 	Reason    string
 	// UnacceptedSince is the time of the path's newest version, or else when the file was first seen.
 	UnacceptedSince fleet.Time
@@ -75,7 +59,7 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 	lateSince := w.getTime() - 2*w.options.GetSettleTime()
 	for _, tracked := range w.files {
 		isGrowing := tracked.latestAcceptedAt != 0 || tracked.waitingSince < min(lateSince, tracked.changedAt)
-		if tracked.state == StateRefused || tracked.state == StateFailed || tracked.state == StateChanging && isGrowing && !tracked.isLikelyAccepted {
+		if tracked.state == fleet.FileRefused || tracked.state == fleet.FileFailed || tracked.state == fleet.FileChanging && isGrowing && !tracked.isLikelyAccepted {
 			selected = append(selected, tracked)
 		}
 	}
@@ -83,7 +67,7 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 		return cmp.Or(a.modTime.Compare(b.modTime), strings.Compare(a.relativePath, b.relativePath))
 	})
 	var files []File
-	counts := map[State]int{}
+	counts := map[fleet.FileState]int{}
 	for _, tracked := range selected {
 		counts[tracked.state]++
 		if counts[tracked.state] <= maxCount {
@@ -91,7 +75,7 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 		}
 	}
 	if w.directoryErr != nil {
-		files = append(files, File{Path: w.options.GetPrefix(), State: StateFailed, Reason: w.directoryErr.Error()})
+		files = append(files, File{Path: w.options.GetPrefix(), State: fleet.FileFailed, Reason: w.directoryErr.Error()})
 	}
 	return files
 }
@@ -100,7 +84,7 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 type Summary struct {
 	Directory, Prefix string
 	// FileCounts counts the results of [Watcher.ListFiles].
-	FileCounts map[State]int
+	FileCounts map[fleet.FileState]int
 	// UnacceptedCount files have UnacceptedBytes that exist only in the directory.
 	UnacceptedCount int
 	UnacceptedBytes int64
@@ -122,7 +106,7 @@ func (w *Watcher) GetSummary() Summary {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	summary := Summary{
-		Directory: w.options.Directory, Prefix: w.options.GetPrefix(), FileCounts: map[State]int{},
+		Directory: w.options.Directory, Prefix: w.options.GetPrefix(), FileCounts: map[fleet.FileState]int{},
 		NewDataAt: w.convertTime(w.totals.newDataAt), MissedCount: w.totals.missedCount, Err: w.directoryErr,
 	}
 	summary.IsIdle = w.options.GetMaxIdleTime() > 0 && w.getTime()-w.totals.newDataAt > w.options.GetMaxIdleTime()
@@ -137,7 +121,7 @@ func (w *Watcher) GetSummary() Summary {
 			summary.UnacceptedCount++
 			summary.UnacceptedBytes += tracked.unacceptedBytes
 		}
-		if tracked.state == StateRefused && (summary.OldestRefused.IsZero() || tracked.modTime.Before(summary.OldestRefused)) {
+		if tracked.state == fleet.FileRefused && (summary.OldestRefused.IsZero() || tracked.modTime.Before(summary.OldestRefused)) {
 			summary.OldestRefused = tracked.modTime
 		}
 	}

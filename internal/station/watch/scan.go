@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/vfs"
 )
 
@@ -99,7 +100,7 @@ func (s *scan) scanDirectory(d directory) error {
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.isIncomplete = true
-			s.markSkipped(relativePath, StateFailed, err.Error())
+			s.markSkipped(relativePath, fleet.FileFailed, err.Error())
 		}
 	}
 	if err != nil {
@@ -116,7 +117,7 @@ func (s *scan) scanEntry(parent directory, relativePath string) error {
 		return s.restoreSource(relativePath)
 	}
 	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.Matches(relativePath) }); index >= 0 {
-		s.markSkipped(relativePath, StateIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))
+		s.markSkipped(relativePath, fleet.FileIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))
 		return nil
 	}
 	switch info, err := s.source.Lstat(s.getSourcePath(relativePath)); {
@@ -127,9 +128,9 @@ func (s *scan) scanEntry(parent directory, relativePath string) error {
 	case info.Mode()&fs.ModeSymlink != 0:
 		return s.scanLink(relativePath)
 	case !info.IsDir():
-		s.markSkipped(relativePath, StateIgnored, "not a regular file")
+		s.markSkipped(relativePath, fleet.FileIgnored, "not a regular file")
 	case slices.ContainsFunc(s.options.ExcludedDirectories, func(excluded fs.FileInfo) bool { return os.SameFile(excluded, info) }):
-		s.markSkipped(relativePath, StateIgnored, "the node's own directory")
+		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
 		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT})
 	}
@@ -147,11 +148,11 @@ func (w *Watcher) trackPath(relativePath string) *trackedFile {
 	return tracked
 }
 
-func (w *Watcher) markSkipped(relativePath string, state State, reason string) {
+func (w *Watcher) markSkipped(relativePath string, state fleet.FileState, reason string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	tracked := w.trackPath(relativePath)
-	if state == StateFailed && tracked.state != StateFailed {
+	if state == fleet.FileFailed && tracked.state != fleet.FileFailed {
 		w.options.Logger.Warn("skipping a watched path", "path", w.getSourcePath(relativePath), "reason", reason)
 	}
 	tracked.state, tracked.reason = state, reason
@@ -163,7 +164,7 @@ func (w *Watcher) markSkipped(relativePath string, state State, reason string) {
 func (s *scan) countMissedFiles() {
 	missed := s.overwritten
 	for _, tracked := range s.files {
-		if tracked.lastScan != s.scanNumber && tracked.state == StateRefused && !tracked.isArchived && !s.isIncomplete {
+		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && !tracked.isArchived && !s.isIncomplete {
 			missed[tracked.inode] = tracked.relativePath
 		}
 	}

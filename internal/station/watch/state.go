@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/wire"
 	"courier/internal/storage/recordlog"
 )
@@ -202,7 +203,7 @@ func (w *Watcher) syncState() {
 // hasWaitingFile requires w.mutex.
 func (w *Watcher) hasWaitingFile() bool {
 	for _, tracked := range w.files {
-		if tracked.state == StateChanging {
+		if tracked.state == fleet.FileChanging {
 			return true
 		}
 	}

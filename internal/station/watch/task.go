@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	stationstore "courier/internal/station/store"
@@ -130,7 +131,7 @@ func (t *task) runAction(ctx context.Context) error {
 			return err
 		}
 	}
-	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == stationstore.StateExpired)
+	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
 	isSame = isSame && (!t.file.isWaiting || !request.IsOutdated(latest.GetPosition()))
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
@@ -179,7 +180,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 	}
 	mayRemove := t.removesFiles()
 	if t.isUnfinished && mayRemove && t.startedAt-tracked.changedAt >= t.options.GetMaxDelay() {
-		tracked.state, tracked.reason = StateFailed, fmt.Sprintf("accepted, but remove_when=%q keeps it: %v", t.options.RemoveWhen, errHasWriter)
+		tracked.state, tracked.reason = fleet.FileFailed, fmt.Sprintf("accepted, but remove_when=%q keeps it: %v", t.options.RemoveWhen, errHasWriter)
 	}
 	if tracked.timers != before {
 		t.saveTimers(tracked)
@@ -197,21 +198,21 @@ func (t *task) recordFailure(tracked *trackedFile, err error) {
 		tracked.tornCount = min(t.file.tornCount+1, maxSettleDoublings)
 		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, scanPauseFactor*(t.getTime()-t.startedAt))
 		if tracked.tornCount >= maxTornCount {
-			tracked.state, tracked.reason = StateFailed, err.Error()
+			tracked.state, tracked.reason = fleet.FileFailed, err.Error()
 		}
 	case errors.Is(err, stationstore.ErrChanged):
-		tracked.state, tracked.reason = StateChanging, ""
+		tracked.state, tracked.reason = fleet.FileChanging, ""
 	case errors.Is(err, piece.ErrQuotaExceeded):
-		tracked.state, tracked.reason = StateRefused, piece.ErrQuotaExceeded.Error()
+		tracked.state, tracked.reason = fleet.FileRefused, piece.ErrQuotaExceeded.Error()
 		t.reasonCount++
 		if t.reasonCount <= maxReasonCount {
 			tracked.reason = err.Error()
 		}
 	default:
-		if tracked.state != StateFailed && !errors.Is(err, fs.ErrNotExist) {
+		if tracked.state != fleet.FileFailed && !errors.Is(err, fs.ErrNotExist) {
 			t.options.Logger.Warn("cannot process a watched file", "path", t.getDeliveredPath(tracked.relativePath), "error", err)
 		}
-		tracked.state, tracked.reason = StateFailed, err.Error()
+		tracked.state, tracked.reason = fleet.FileFailed, err.Error()
 		tracked.retryAt = t.getTime() + failureRetryDelay
 	}
 }

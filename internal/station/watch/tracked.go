@@ -60,7 +60,7 @@ type timers struct {
 type trackedFile struct {
 	timers
 	relativePath string
-	state        State // empty while the file is accepted and has no problem
+	state        fleet.FileState // empty while the file is accepted and has no problem
 	reason       string
 	sizeBytes    int64
 	modTime      time.Time

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	stationstore "courier/internal/station/store"
@@ -27,15 +28,15 @@ func TestFileIsAcceptedOnceAfterItsSettleTime(t *testing.T) {
 		f.writeFile("a", content)
 		f.advanceMinutes(2)
 		f.requireAccepted()
-		f.requireStates(map[string]State{"a": StateChanging})
+		f.requireStates(map[string]fleet.FileState{"a": fleet.FileChanging})
 	}
 	f.advanceMinutes(1)
 	f.requireAccepted(2)
 
-	f.latest["a"].State = stationstore.StateSourceLost
+	f.latest["a"].State = fleet.FileSourceLost
 	f.advanceMinutes(10)
 	f.requireAccepted(2, 2)
-	f.latest["a"].State = stationstore.StateExpired
+	f.latest["a"].State = fleet.FileExpired
 	f.advanceMinutes(10)
 	f.requireAccepted(2, 2)
 	f.requireStates(nil)
@@ -46,7 +47,7 @@ func TestReusedNameGivesAVersionEachTime(t *testing.T) {
 	for _, content := range []string{"a", "bb", "ccc", "ddd", "e"} {
 		f.writeFile("snapshot.jpg", content)
 		f.advanceMinutes(1)
-		f.latest["snapshot.jpg"].State = stationstore.StateDelivered
+		f.latest["snapshot.jpg"].State = fleet.FileDelivered
 		f.advanceMinutes(0)
 	}
 	f.requireAccepted(1, 2, 3, 3, 1)
@@ -82,8 +83,8 @@ func TestIgnoredFilesAreListed(t *testing.T) {
 	f.options.ExcludedDirectories = []fs.FileInfo{nodeInfo}
 	f.advanceMinutes(2)
 	f.requireAccepted(1)
-	f.requireStates(map[string]State{".hidden": StateIgnored, "x/upload.filepart": StateIgnored,
-		"scratch": StateIgnored, "node": StateIgnored, "link": StateIgnored, "fifo": StateIgnored})
+	f.requireStates(map[string]fleet.FileState{".hidden": fleet.FileIgnored, "x/upload.filepart": fleet.FileIgnored,
+		"scratch": fleet.FileIgnored, "node": fleet.FileIgnored, "link": fleet.FileIgnored, "fifo": fleet.FileIgnored})
 
 	f = newFixture(t, `no_default_ignore = true`)
 	f.writeFile(".hidden", "1")
@@ -108,12 +109,12 @@ rule = [{pattern = "events", priority = "urgent"}, {pattern = "*.mseed", priorit
 }
 
 func TestRefusedAndFailedFilesAreRetried(t *testing.T) {
-	for state, err := range map[State]error{StateRefused: piece.ErrQuotaExceeded, StateFailed: syscall.EIO, StateChanging: stationstore.ErrChanged} {
+	for state, err := range map[fleet.FileState]error{fleet.FileRefused: piece.ErrQuotaExceeded, fleet.FileFailed: syscall.EIO, fleet.FileChanging: stationstore.ErrChanged} {
 		f := newFixture(t, `remove_when = "accepted"`)
 		f.writeFile("a", "123")
 		f.acceptErr = err
 		f.advanceMinutes(3)
-		f.requireStates(map[string]State{"a": state})
+		f.requireStates(map[string]fleet.FileState{"a": state})
 		f.acceptErr = nil
 		f.advanceMinutes(1)
 		f.requireAccepted(3)
@@ -124,16 +125,16 @@ func TestRefusedAndFailedFilesAreRetried(t *testing.T) {
 func TestOnlyAnUnchangedFileIsRemoved(t *testing.T) {
 	for _, test := range []struct {
 		removeWhen        string
-		state             stationstore.State
+		state             fleet.FileState
 		isRewritten       bool // with the same size and modification time
 		isRemovalExpected bool
 	}{
-		{"", stationstore.StateDelivered, false, false},
-		{"accepted", stationstore.StatePending, false, true},
-		{"accepted", stationstore.StateExpired, false, false},
-		{"delivered", stationstore.StatePending, false, false},
-		{"delivered", stationstore.StateDelivered, false, true},
-		{"delivered", stationstore.StateDelivered, true, false},
+		{"", fleet.FileDelivered, false, false},
+		{"accepted", fleet.FileAccepted, false, true},
+		{"accepted", fleet.FileExpired, false, false},
+		{"delivered", fleet.FileAccepted, false, false},
+		{"delivered", fleet.FileDelivered, false, true},
+		{"delivered", fleet.FileDelivered, true, false},
 	} {
 		requireLeases(t)
 		f := newFixture(t, "remove_when = '"+test.removeWhen+"'")
@@ -170,7 +171,7 @@ func TestNewContentWithTheSameSizeAndTimeIsSent(t *testing.T) {
 			f := newFixture(t, "")
 			path := f.writeFile("a", "old")
 			f.advanceMinutes(1)
-			f.latest["a"].State = stationstore.StateDelivered
+			f.latest["a"].State = fleet.FileDelivered
 			f.advanceMinutes(1)
 			f.forgeFile(path, "new", isRenamed)
 			if isRestarted {
@@ -186,7 +187,7 @@ func TestUnchangedFileIsReadAgainOnlyWithoutTheStateFile(t *testing.T) {
 	f := newFixture(t, "")
 	path := f.writeFile("a", "old")
 	f.advanceMinutes(2)
-	f.latest["a"].State = stationstore.StateExpired
+	f.latest["a"].State = fleet.FileExpired
 	var isRead atomic.Bool
 	f.options.FS = vfs.Inject(vfs.OS, func(op vfs.Op, accessedPath string) error {
 		isRead.CompareAndSwap(false, op == vfs.OpRead && accessedPath == path)
@@ -290,7 +291,7 @@ func TestSpoiledCopiesBackOffAndAreReported(t *testing.T) {
 		f.writeFile("a", strings.Repeat("x", minute+1))
 		f.advanceMinutes(1)
 	}
-	f.requireStates(map[string]State{"a": StateFailed})
+	f.requireStates(map[string]fleet.FileState{"a": fleet.FileFailed})
 	if f.attemptCount > 5 {
 		t.Errorf("%d copies in an hour, expected at most 5", f.attemptCount)
 	}
@@ -314,7 +315,7 @@ func TestUnreachableDataIsAnException(t *testing.T) {
 		f := newFixture(t, "")
 		requireNoError(t, hideData(f))
 		f.advanceMinutes(1)
-		if exceptions := f.ListExceptions(10); len(exceptions) != 1 || exceptions[0].State != StateFailed {
+		if exceptions := f.ListExceptions(10); len(exceptions) != 1 || exceptions[0].State != fleet.FileFailed {
 			t.Errorf("%s: exceptions = %+v, expected one failure", name, exceptions)
 		}
 	}

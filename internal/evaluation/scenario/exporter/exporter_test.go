@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/fleet"
 )
 
 func TestExportKeepsTheHoursOfTheDayAndOmitsFilesThatCannotArrive(t *testing.T) {
@@ -21,7 +22,7 @@ func TestExportKeepsTheHoursOfTheDayAndOmitsFilesThatCannotArrive(t *testing.T) 
 		Files: []api.File{
 			{ID: "late", Station: "A.b", AcceptedAt: getTime(10)},
 			{ID: "delivered", Station: "A.b", SizeBytes: 300, SavedBytes: 100, Priority: "bulk", AcceptedAt: getTime(8), DeliveredAt: getTime(12)},
-			{Station: "A.b", State: api.StateRefused},
+			{Station: "A.b", State: fleet.FileRefused},
 		},
 	})
 	expected := &scenario.Scenario{
