@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,7 +60,7 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	lock, err := options.FS.Lock(filepath.Join(options.Directory, "daemon.lock"))
+	lock, err := lockNodeDirectory(options.FS, options.Directory)
 	if err != nil {
 		return fmt.Errorf("lock node directory %q: %w", options.Directory, err)
 	}
