@@ -95,6 +95,8 @@ type FileQuery struct {
 	IsStalled bool `json:"stalled,omitempty"`
 	// OmitsHistory leaves out the files that the node has recorded as delivered or expired.
 	OmitsHistory bool `json:"omits_history,omitempty"`
+	// SkipsVersionLookup is faster, but a superseded file's Reason and Destination are then those of a current one.
+	SkipsVersionLookup bool `json:"-"`
 	// IsNewestFirst reverses the order, which is otherwise the history and then the undelivered files.
 	IsNewestFirst bool `json:"newest_first,omitempty"`
 	// Since (inclusive) and Until (exclusive) bound the acceptance time.

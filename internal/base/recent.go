@@ -28,7 +28,7 @@ type recentDeliveries struct {
 func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File) (recent recentDeliveries) {
 	now := s.Clock.Now()
 	var latencies []time.Duration
-	err := s.store.History().Scan(ctx, history.Filter{Since: now.Add(-arrival.Window)}, func(entry *history.Entry) error {
+	err := s.store.History().Scan(ctx, history.Filter{Since: now.Add(-arrival.Window), SkipsVersionLookup: true}, func(entry *history.Entry) error {
 		files = append(files, arrival.File{Station: entry.ID.Station, AcceptedAt: entry.AcceptedAt, DeliveredAt: entry.SettledAt, Priority: entry.Priority})
 		latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
 		if entry.Outcome != history.Duplicate && now.Sub(entry.SettledAt.UTC()) < minTimeUntilFull {

@@ -72,7 +72,9 @@ func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 	if err != nil {
 		return history.Filter{}, api.MarkError(err, api.ErrInvalidRequest)
 	}
-	filter := history.Filter{Pattern: pattern, Since: query.Since, Until: query.Until, IsNewestFirst: query.IsNewestFirst}
+	filter := history.Filter{
+		Pattern: pattern, Since: query.Since, Until: query.Until, IsNewestFirst: query.IsNewestFirst, SkipsVersionLookup: query.SkipsVersionLookup,
+	}
 	if query.Station != "" {
 		filter.Station = fleet.ComputeNodeID(query.Station)
 	}

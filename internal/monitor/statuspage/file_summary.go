@@ -80,7 +80,7 @@ func (c *fileSummaryCache) getSummary(ctx context.Context, source Source, status
 		return c.summary
 	}
 	summary, fileCount, windowStart := &fileSummary{}, 0, status.Time.Add(-maxWindow)
-	summary.Err = source.ListFiles(ctx, api.FileQuery{Since: findScanStart(status)}, func(file api.File) error {
+	summary.Err = source.ListFiles(ctx, api.FileQuery{Since: findScanStart(status), SkipsVersionLookup: true}, func(file api.File) error {
 		fileCount++
 		summary.addFile(file, windowStart)
 		return nil
