@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 
 	"courier/internal/format/compression"
-	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
@@ -95,28 +93,6 @@ type expansion struct {
 	reservedBytes int64 // this expansion's part of Store.expandingBytes
 }
 
-func (e *expansion) reserveSpace() error {
-	s, contentBytes := e.store, e.file.getContentBytes()
-	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
-	if err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	spareBytes := space.FreeBytes - min(maxLogReserveBytes, space.TotalBytes/50) - s.expandingBytes.Load()
-	requiredBytes := contentBytes
-	if e.isConsuming = contentBytes > spareBytes; e.isConsuming {
-		requiredBytes -= e.file.SizeBytes
-	}
-	if requiredBytes > spareBytes {
-		return fmt.Errorf("decompression requires %s, and %s are free: %w",
-			display.FormatBytes(requiredBytes), display.FormatBytes(max(spareBytes, 0)), syscall.ENOSPC)
-	}
-	e.reservedBytes = requiredBytes
-	s.expandingBytes.Add(requiredBytes)
-	return nil
-}
-
 // ReadAt reads the payload.
 func (e *expansion) ReadAt(data []byte, offset int64) (byteCount int, err error) {
 	byteCount, e.readErr = e.data.ReadAt(data, offset)
@@ -126,9 +102,7 @@ func (e *expansion) ReadAt(data []byte, offset int64) (byteCount int, err error)
 	e.readBytes += int64(byteCount)
 	start, end := offset&^(vfs.BulkAlignmentBytes-1), e.readBytes&^(vfs.BulkAlignmentBytes-1)
 	if end > start {
-		if err := e.data.PunchHole(start, end-start); errors.Is(err, errors.ErrUnsupported) {
-			return 0, fmt.Errorf("decompression requires %s: %w", display.FormatBytes(e.file.getContentBytes()), syscall.ENOSPC)
-		} else if err != nil {
+		if err := e.data.PunchHole(start, end-start); err != nil {
 			return 0, err
 		}
 	}

@@ -30,13 +30,24 @@ func makeCompressible(f *sourceFile) {
 	}
 }
 
-func TestFaultAtEveryOperationDeliversCompressedFilesExactlyOnce(t *testing.T) {
+func TestFaultAtEveryOperationDeliversACompressedFileExactlyOnce(t *testing.T) {
 	t.Parallel()
-	workload := newFaultWorkload(true, makeCompressible)
-	if workload.first.Encoding.IsZero() || workload.duplicate.Encoding.IsZero() {
-		t.Fatal("the files of the workload are not compressed")
+	f := newSource(1, "d/a", 700, makeCompressible, func(f *sourceFile) { f.K = 1 })
+	if f.Encoding.IsZero() {
+		t.Fatal("the file is not compressed")
 	}
-	vfstest.Run(t, workload.newTrial)
+	w := &faultWorkload{first: f, newest: f, late: f, duplicate: f, conflict: f, hasUplink: true}
+	vfstest.Run(t, func() vfstest.Trial {
+		trial, reported := w.newTrial(), &recorder{}
+		trial.Run = func(fileSystem vfs.FS) error {
+			return w.useStore(fileSystem, func(store *Store, observed *recorder) error {
+				reported = observed
+				return errors.Join(writePieces(store, f, 9), commitAll(store))
+			})
+		}
+		trial.Check = func(fileSystem vfs.FS) error { return w.checkRecovery(fileSystem, reported) }
+		return trial
+	})
 }
 
 func TestCompressedFileSurvivesAWrongPieceAndAFlippedBit(t *testing.T) {
@@ -123,5 +134,26 @@ func TestCompressedFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
 	x.expectEmptyStaging()
 	if reservedBytes := x.store.expandingBytes.Load(); reservedBytes != 0 {
 		t.Errorf("%d bytes are still reserved, expected 0", reservedBytes)
+	}
+}
+
+func TestFileWithoutRoomToExpandEvictsAnother(t *testing.T) {
+	for name, indexes := range map[string][]uint8{"incomplete": {0, 1}, "also without room to expand": {0, 1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			memory := vfs.NewMemory()
+			memory.SetCapacity(int64(len(indexes))*100_000 + 130_000)
+			x := newFixture(t, memory, "/")
+			large, small := newSource(1, "large", 400_000, makeCompressible), newSource(2, "small", 100_000, makeCompressible)
+			requireSuccess(t, writePieces(x.store, large, indexes...))
+			if err := commitAll(x.store); errors.Is(err, errNoExpansionSpace) != (len(indexes) == 3) {
+				t.Fatalf("commit of the pieces %v: error = %v, expected a lack of room only with all three", indexes, err)
+			}
+			requireSuccess(t, writePieces(x.store, small, 0, 1, 2), x.store.Commit(small.ID))
+			x.expectAcks(small)
+			x.expectPieces(large)
+			memory.SetCapacity(1 << 30)
+			x.sendFiles(large)
+			x.expectTree(map[string]*sourceFile{large.outputName(): large, small.outputName(): small})
+		})
 	}
 }

@@ -44,11 +44,11 @@ type faultWorkload struct {
 	hasUplink                                         bool
 }
 
-func newFaultWorkload(hasUplink bool, edit func(*sourceFile)) *faultWorkload {
+func newFaultWorkload(hasUplink bool) *faultWorkload {
 	setK1 := func(f *sourceFile) { f.K = 1 }
-	newest := newSource(3, "d/a", 700, setK1, edit)
+	newest := newSource(3, "d/a", 700, setK1)
 	return &faultWorkload{
-		first: newSource(1, "d/a", 2000, edit), late: newSource(2, "d/a", 30, setK1), newest: newest,
+		first: newSource(1, "d/a", 2000), late: newSource(2, "d/a", 30, setK1), newest: newest,
 		duplicate: newSource(4, "d/a", 0, setK1, copyContentOf(newest)),
 		conflict:  newSource(5, "../b", 10, setK1), expired: newSource(6, "c", 100), hasUplink: hasUplink,
 	}
@@ -158,7 +158,7 @@ func TestFaultAtEveryOperationDeliversExactlyOnce(t *testing.T) {
 	for name, hasUplink := range map[string]bool{"with an uplink": true, "without an uplink": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			vfstest.Run(t, newFaultWorkload(hasUplink, func(*sourceFile) {}).newTrial)
+			vfstest.Run(t, newFaultWorkload(hasUplink).newTrial)
 		})
 	}
 }

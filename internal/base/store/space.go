@@ -28,7 +28,7 @@ const (
 // diskSpace is the state with which a file is decoded on a disk that has no room for it beside its parity.
 type diskSpace struct {
 	canPunchHoles bool       // constant once the store is open
-	reserveMutex  sync.Mutex // held by the assembly that uses decodeReserveBytes; taken before all other locks
+	reserveMutex  sync.Mutex // held by the assembly that uses decodeReserveBytes or reserves space; taken before all other locks
 }
 
 // probeHolePunching changes nothing, because the hole is beyond the end of the journal.
@@ -179,12 +179,17 @@ func (s *Store) EvictFiles(eviction piece.Eviction) (err error) {
 		if !isIncomplete || !isSelected || file.hasWriter() || s.uncommitted[file.ID] != nil || s.intents[file.ID] {
 			continue
 		}
-		s.options.Logger.Warn("incomplete file evicted to make room, its pieces will be pulled again",
-			"file", file.ID, "pieces", file.reported.Len(), "for_file", eviction.ForFile)
-		s.setState(file, stateRemoved)
-		s.options.Observer.EvictFile(file.ID)
-		s.needsCompaction = true
-		err = cmp.Or(err, file.removePayloads())
+		err = cmp.Or(err, s.evictFile(file, eviction.ForFile))
 	}
 	return err
+}
+
+// evictFile requires mutex.
+func (s *Store) evictFile(file *stagedFile, forFile manifest.FileID) error {
+	s.options.Logger.Warn("staged file evicted to make room, its pieces will be pulled again",
+		"file", file.ID, "pieces", file.reported.Len(), "for_file", forFile)
+	s.setState(file, stateRemoved)
+	s.options.Observer.EvictFile(file.ID)
+	s.needsCompaction = true
+	return file.removePayloads()
 }

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"courier/internal/format/display"
+)
+
+var errNoExpansionSpace = fmt.Errorf("no room to expand the file: %w", syscall.ENOSPC)
+
+// reserveSpace sets e.isConsuming and e.reservedBytes. Admission knows only the sizes of payloads, so
+// staging can fill with files of which none has room for its content. Some are then evicted.
+func (e *expansion) reserveSpace() error {
+	s := e.store
+	s.space.reserveMutex.Lock()
+	defer s.space.reserveMutex.Unlock()
+	availableBytes, _ := s.getAvailableSpace()
+	requiredBytes := e.file.getContentBytes()
+	if e.isConsuming = requiredBytes > availableBytes && s.space.canPunchHoles; e.isConsuming {
+		requiredBytes -= e.file.SizeBytes
+	}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if requiredBytes > availableBytes {
+		victims := s.chooseVictims(e.file, requiredBytes-availableBytes)
+		if victims == nil {
+			return fmt.Errorf("%w: %s required, %s available", errNoExpansionSpace, display.FormatBytes(requiredBytes), display.FormatBytes(availableBytes))
+		}
+		for _, victim := range victims {
+			if err := s.evictFile(victim, e.file.ID); err != nil {
+				return err
+			}
+		}
+	}
+	if errors.Is(e.file.err, errNoExpansionSpace) {
+		e.file.err = nil
+	}
+	e.reservedBytes = requiredBytes
+	s.expandingBytes.Add(requiredBytes)
+	return nil
+}
+
+// chooseVictims returns the smallest of the incomplete files, and of those that wait for room to expand,
+// that together hold missingBytes. It returns nil if all of them hold less. It requires mutex.
+func (s *Store) chooseVictims(forFile *stagedFile, missingBytes int64) []*stagedFile {
+	if forFile.state == stateRemoved {
+		return nil
+	}
+	var candidates []*stagedFile
+	stagedBytes := map[*stagedFile]int64{}
+	for _, file := range s.files {
+		isWaiting := (file.state == statePostponed || file.state == stateAssembling) && errors.Is(file.err, errNoExpansionSpace)
+		isIncomplete := file.state == stateReceiving || file.state == stateMismatched
+		if file != forFile && (isWaiting || isIncomplete && s.uncommitted[file.ID] == nil) && !file.hasWriter() && !s.intents[file.ID] {
+			candidates = append(candidates, file)
+			stagedBytes[file] = file.countStagedBytes()
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *stagedFile) int {
+		return cmp.Or(cmp.Compare(stagedBytes[a], stagedBytes[b]), b.ID.Compare(a.ID))
+	})
+	for i, file := range candidates {
+		if missingBytes -= stagedBytes[file]; missingBytes <= 0 {
+			return candidates[:i+1]
+		}
+	}
+	return nil
+}
+
+// countStagedBytes requires Store.mutex.
+func (f *stagedFile) countStagedBytes() (stagedBytes int64) {
+	for _, p := range f.pieces {
+		for stripe, b := range p.blocks {
+			if b.state != blockMissing {
+				_, _, sizeBytes := f.locateBlock(p, stripe)
+				stagedBytes += int64(sizeBytes)
+			}
+		}
+	}
+	return stagedBytes
+}
