@@ -1,0 +1,52 @@
+# Estimating when a file arrives
+
+The target is an 80% interval that holds 70 to 90% of arrivals in simulation. The scheduler has forecasts,
+but they rank transfers and were never calibrated, and the base runs no plan for a file of which it has no
+piece. So the estimate uses only observed latencies.
+
+The measure samples the base at 300 regular instants of a run, and checks the interval of every pending file
+that the base has heard of. The base hears late of most files, so these are the slow ones.
+
+## What to condition on
+Three Kaplan-Meier estimators were tried in a throwaway script on 28-day runs with 200 files a day, seeds 1
+and 2, with a 14-day window. Each cell has the coverage and the interval score in hours (width plus ten
+times the miss; lower is better).
+
+| scenario | latency given age | remaining time given the reason | given both |
+| --- | --- | --- | --- |
+| govan | 79%, 14; 80%, 15 | 79%, 15; 77%, 15 | 79%, 15; 77%, 15 |
+| acklag | 74%, 37; 75%, 35 | 79%, 37; 77%, 36 | 78%, 36; 76%, 36 |
+| small-disk | 78%, 116; 76%, 147 | 82%, 115; 81%, 145 | 80%, 113; 79%, 153 |
+| chain | 79%, 93; 78%, 87 | 82%, 96; 79%, 94 | 80%, 93; 79%, 87 |
+| weather | 80%, 33; 77%, 20 | 79%, 29; 77%, 18 | 77%, 29; 77%, 18 |
+| three | 63%, 67; 64%, 21 | 89%, 29; 58%, 25 | 65%, 43; 52%, 26 |
+
+I expected "on a relay" against "at the station" to matter most. It gains about 10% in `weather` and nothing
+consistent elsewhere, probably because the base's news of the holders is as old as the trip. It also needs
+stored snapshots, while age needs only the history. Age won.
+
+## Small fleets
+With three relays, hundreds of files arrive together, so a month is a dozen observations. The quantiles of
+n observations hold a new one with a probability of only 0.8 n/(n+1), and the tails are narrowed to correct that.
+
+| `three`, 90 days, from seed 101 | inside | no estimate |
+| --- | --- | --- |
+| n = hours with an arrival, 14-day window (3 seeds) | 68% | 21% |
+| 30-day window (3 seeds) | 72% | 14% |
+| n = Kish's effective count, as batches differ in size (5 seeds) | 76% | 17% |
+
+## Outages
+The first full run, on seeds 201 and 202, gave 77 to 81% on ten presets and **27% on `blackout`**: for a month
+afterwards, new files inherited the latencies of those that had waited 14 days. Options, on two small runs:
+
+| `blackout`, 40 files a day | inside | score | with an estimate |
+| --- | --- | --- | --- |
+| unchanged | 42%, 22% | 506, 593 | 97%, 97% |
+| hazards from the last 60 batches only | 48%, 32% | 338, 431 | 96%, 97% |
+| the clock stops during an outage | 61%, 65% | 259, 203 | 85%, 86% |
+| both | 62%, 55% | 177, 158 | 84%, 86% |
+| **start again after the outage, and count ages from its end** | 69%, 80% | 213, 160 | 76%, 72% |
+
+The queue after an outage is a regime that the earlier data does not describe, and saying nothing for the
+first days is the honest answer. My first version also took a slow fleet's first delivery for the end of an
+outage; the unit tests caught it. `docs/finding-files.md` has the final figures, on new seeds.
