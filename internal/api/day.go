@@ -9,7 +9,7 @@ type Day struct {
 	Date           string `json:"date"`
 	DeliveredFiles int    `json:"delivered_files"`
 	DeliveredBytes int64  `json:"delivered_bytes"`
-	// PendingFiles counts the files that are changing, accepted or protected.
+	// PendingFiles counts the files that are expected to arrive without an operator.
 	PendingFiles int   `json:"pending_files"`
 	PendingBytes int64 `json:"pending_bytes"`
 	// ProblemFiles counts the files that are refused, failed, expired or source-lost.
@@ -23,7 +23,7 @@ func (d *Day) AddFile(file File) {
 	case fleet.FileDelivered:
 		d.DeliveredFiles++
 		d.DeliveredBytes += file.SizeBytes
-	case fleet.FileChanging, fleet.FileAccepted, fleet.FileProtected:
+	case fleet.FileChanging, fleet.FilePartial, fleet.FileReconciling, fleet.FileAccepted, fleet.FileProtected:
 		d.PendingFiles++
 		d.PendingBytes += file.SizeBytes
 	default:

@@ -104,8 +104,12 @@ type FileQuery struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
-// MatchesState reports whether file has the State, the ReasonCode and the stall that q selects.
+// MatchesState reports whether file has the State, the ReasonCode and the stall that q selects. A query
+// that sets none of them omits the parts of growing files.
 func (q FileQuery) MatchesState(file *File) bool {
-	return (q.State == "" && file.State != fleet.FilePartial || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
+	if q.State == "" && q.ReasonCode == "" && !q.IsStalled {
+		return file.State != fleet.FilePartial
+	}
+	return (q.State == "" || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
 		(!q.IsStalled || !file.StalledSince.IsZero())
 }

@@ -22,7 +22,7 @@ const (
 	// FileChanging: a watched file has not stayed unchanged for its settle time.
 	FileChanging FileState = "changing"
 	// FilePartial: an increment of a growing file, or bytes that the base lacks, on their way. Only a query
-	// for this state lists them.
+	// by state or reason lists them.
 	FilePartial FileState = "partial"
 	// FileReconciling: a restored station has asked whether the base has an old watched file. It is not accepted.
 	FileReconciling FileState = "reconciling"

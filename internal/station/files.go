@@ -21,6 +21,7 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTotals() }
 
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
+	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.
 	pending := s.store.ListPending(filter)
 	if filter.IsNewestFirst {
 		slices.Reverse(pending)
