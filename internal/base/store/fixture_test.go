@@ -86,12 +86,16 @@ func copyContentOf(original *sourceFile) func(*sourceFile) {
 func (f *sourceFile) sealPiece(index uint8) (blocks [][]byte) {
 	cipher := requireValue(piece.NewCipher(f.Cipher, f.Key))
 	encoder := requireValue(erasure.NewEncoder(int(f.K), []uint8{index}))
-	padded := slices.Concat(f.payload, make([]byte, f.BlockOffset(f.K, 0)-f.SizeBytes))
+	payload := f.payload
 	for stripe := range f.StripeCount() {
 		block := make([]byte, f.BlockSize(stripe), f.SealedBlockSize(stripe))
 		var data [][]byte
 		for dataIndex := range f.K {
-			data = append(data, padded[f.BlockOffset(dataIndex, stripe):][:len(block)])
+			rest := payload[min(f.BlockOffset(dataIndex, stripe), f.SizeBytes):]
+			if len(rest) < len(block) {
+				rest = slices.Concat(rest, make([]byte, len(block)))
+			}
+			data = append(data, rest[:len(block)])
 		}
 		requireValue(0, encoder.Apply(data, [][]byte{block}))
 		blocks = append(blocks, cipher.Seal(block[:0], index, stripe, block))

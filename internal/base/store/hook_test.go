@@ -97,3 +97,32 @@ func TestPendingHooksSurviveTheLossOfEitherDirectory(t *testing.T) {
 		})
 	}
 }
+
+type restoredGuard struct{ Guard }
+
+func (restoredGuard) WasRestored() bool { return true }
+
+func TestHookOfARestoredBaseNeverGetsAnotherContent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, older, edited := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "b", 10)
+		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.sendFiles(older, edited)
+		backup := requireValue(vfs.ReadFile(x.fs, memoryLayout.deliveryLogPath()))
+		x.sendFiles(newSource(3, "a", 10, func(f *sourceFile) { f.ModTime = older.ModTime }))
+		requireSuccess(t, x.store.compactJournal())
+		x.closeStore()
+		x.writeFile(edited.outputName(), older.content)
+		for _, path := range memoryLayout.historyPaths() {
+			x.writeFile(path, backup)
+		}
+		var destinations []string
+		x.restartStore(func(options *Options) { options.Guard = restoredGuard{options.Guard} }, setHook(func(n Notification) error {
+			destinations = append(destinations, n.Destination)
+			return nil
+		}))
+		synctest.Wait()
+		if expected := []string{"/" + older.versionName("a")}; !slices.Equal(destinations, expected) {
+			t.Errorf("the hook ran for %q, expected %q", destinations, expected)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"io/fs"
 
 	"courier/internal/storage/history"
 )
@@ -21,6 +22,37 @@ func (s *Store) getCurrentPath(entry *history.Entry) treePath {
 		return s.layout.versionPath(entry)
 	}
 	return s.layout.deliveryPath(entry)
+}
+
+// findDelivered returns where entry's content is, and false if another content has taken its place.
+// A file that another program has moved away counts as intact. The history of a restored base can lack
+// the delivery that moved the file to the versions directory.
+func (s *Store) findDelivered(entry *history.Entry) (location treePath, isIntact bool, err error) {
+	expected := s.getCurrentPath(entry)
+	isIntact = true
+	for _, location := range []treePath{expected, s.layout.versionPath(entry)} {
+		switch hasContent, err := s.hasContent(location.String(), entry); {
+		case errors.Is(err, fs.ErrNotExist) || isNameConflict(err):
+		case err != nil || hasContent:
+			return location, hasContent, err
+		default:
+			isIntact = false
+		}
+	}
+	return expected, isIntact, nil
+}
+
+// hasContent trusts the size and the modification time only if the history has every version of the path.
+func (s *Store) hasContent(path string, entry *history.Entry) (bool, error) {
+	info, err := s.fs.Lstat(path)
+	if err != nil {
+		return false, err
+	}
+	if isCopy, err := s.isCopyOf(entry, path, info); !isCopy || !s.options.Guard.WasRestored() {
+		return isCopy, err
+	}
+	digest, err := hashFile(s.lifetime, s.fs, path)
+	return digest == entry.SHA256, err
 }
 
 // LocateFile returns the path of a delivered file, unless another program has moved it.

@@ -176,8 +176,15 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) error {
 		if !s.HasFile(entry) {
 			return nil
 		}
-		_, isVersion := s.LocateRelative(entry)
-		return s.options.Notify(ctx, Notification{Entry: entry, Destination: s.LocateFile(entry), IsCurrent: !isVersion})
+		location, isIntact, err := s.findDelivered(entry)
+		if err != nil {
+			return err
+		}
+		if !isIntact {
+			s.options.Logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
+			return nil
+		}
+		return s.options.Notify(ctx, Notification{Entry: entry, Destination: location.String(), IsCurrent: location.root == s.layout.OutputDirectory})
 	})
 }
 
