@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +16,7 @@ import (
 	"courier/internal/evaluation/scenario"
 	"courier/internal/evaluation/scenario/generator"
 	"courier/internal/evaluation/scorecard"
+	"courier/internal/evaluation/simulator/compare"
 	"courier/internal/scheduler/policy"
 )
 
@@ -113,6 +115,9 @@ func (f *scorecardFlags) buildOptions(hasLossTolerance bool) (scorecard.Options,
 	options := f.options
 	if !(f.bulkShare >= 0 && f.bulkShare <= 1) {
 		return options, fmt.Errorf("--bulk-share is %g, expected 0 to 1", f.bulkShare)
+	}
+	if slices.Contains(options.PolicyNames, compare.BoundName) || slices.Contains(options.PolicyNames, compare.ProtocolBoundName) {
+		return options, errors.New("--policy names a bound, expected a policy: every scorecard has the bound")
 	}
 	for _, name := range f.references {
 		switch reference := scorecard.Reference(name); reference {

@@ -34,6 +34,7 @@ func TestPlanningCommands(t *testing.T) {
 		{"compare smoke smoke --seeds 1-2 --policy custody", 0, "+0.0 s (+0.0 s to +0.0 s)"},
 		{"scorecard plan --cache results", 0, "best of all baselines"},
 		{"scorecard smoke --seeds 1,3 --references cgr --policy custody --bulk-share 0.25", 0, "byte_p99 of bulk files"},
+		{"scorecard plan --policy bound", 2, "names a bound"},
 		{"scorecard random --seeds 9-1", 2, "ascending range"},
 		{"scorecard random --seeds 0-4000000000", 2, "over 10000 seeds"},
 		{"compare plan --output missing/report.html", 2, "--output"},
