@@ -57,3 +57,5 @@ counted. The first rule took a small SAC file for a frame, because its rewritten
 
 **A hung share.** A watchdog on the scan would have raised the warning, but blocked workers would still have held the store's six
 streams and stopped the other directories. So each operation has a timeout, and reads go through a buffer that can be abandoned.
+A goroutine for every `lstat`, with the ignore patterns tested against every ancestor, made a scan cost 21.6 µs of CPU per file
+(`BenchmarkScanOfDeliveredFiles`, one run on a busy 2-core VM). Batches of 64 and one test per entry, measured only together, gave 9.9 µs.

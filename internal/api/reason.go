@@ -51,7 +51,7 @@ var ReasonMessages = map[Reason]string{
 	ReasonAwaitsContent:  "at the base, waiting for earlier content that it refers to",
 	ReasonHoldersMissing: "holders are overdue or lost; the station must send more pieces",
 	ReasonStationOverdue: "waiting at a station that is overdue",
-	ReasonSourceLost:     "the station has lost its copy, and relays hold too few pieces",
+	ReasonSourceLost:     "the station has lost its copy, and what it had sent does not suffice",
 	ReasonRelaysTooSmall: "larger than the relays can carry together",
 	ReasonBaseFull:       "the base has no space",
 	ReasonBaseBlocked:    "the base has enough pieces but does not deliver",

@@ -80,18 +80,20 @@ func (w *Watch) resemblesAbsolutePath(glob string) bool {
 
 // Matches reports whether p matches relativePath or one of its ancestor directories.
 func (p WatchPattern) Matches(relativePath string) bool {
-	for {
+	for !p.MatchesExactly(relativePath) {
 		slash := strings.LastIndexByte(relativePath, '/')
-		name := relativePath
-		if !p.isAnchored {
-			name = relativePath[slash+1:]
-		}
-		if doublestar.MatchUnvalidated(p.glob, name) {
-			return true
-		}
 		if slash < 0 {
 			return false
 		}
 		relativePath = relativePath[:slash]
 	}
+	return true
+}
+
+// MatchesExactly is Matches without the ancestors.
+func (p WatchPattern) MatchesExactly(relativePath string) bool {
+	if !p.isAnchored {
+		relativePath = path.Base(relativePath)
+	}
+	return doublestar.MatchUnvalidated(p.glob, relativePath)
 }

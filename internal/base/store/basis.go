@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	basisEntryFormat statefile.Format = "courier basis 1"
-	basisEntrySuffix                  = ".entry"
+	basisEntryFormat = statefile.Format("courier basis 1")
+	basisEntrySuffix = ".entry"
 	// basisLifetime is how long an unused basis is kept. It exceeds that at a station by the time of a trip.
 	basisLifetime = 7 * 24 * time.Hour
 	// finishedBasisLifetime applies once a finished version is delivered. A writer may only have paused.

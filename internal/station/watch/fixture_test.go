@@ -25,7 +25,7 @@ import (
 // fixture is a watcher of a temporary directory, and that watcher's station and clock.
 type fixture struct {
 	*Watcher
-	t          *testing.T
+	t          testing.TB
 	uptime     time.Duration
 	wallOffset time.Duration
 	restoredAt time.Time
@@ -40,7 +40,7 @@ type fixture struct {
 }
 
 // newFixture takes the keys of a [[watch]] table. Delivered paths have no prefix.
-func newFixture(t *testing.T, keys string) *fixture {
+func newFixture(t testing.TB, keys string) *fixture {
 	settings, err := config.Parse("test.toml", []byte("[[watch]]\nprefix = '.'\ndirectory = '"+t.TempDir()+"'\n"+keys))
 	requireNoError(t, err)
 	f := &fixture{t: t, uptime: time.Hour, latest: map[string]*stationstore.File{}, requests: map[string]stationstore.Request{}}
@@ -53,7 +53,7 @@ func newFixture(t *testing.T, keys string) *fixture {
 	return f
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 )
 
 const (
+	// statBatchLength files share one goroutine of the [TimeoutFS].
+	statBatchLength = 64
 	// maxSamplesPerScan keeps the first scan of a large tree from reading every file.
 	maxSamplesPerScan = 1000
 	// maxUnseenScans is how long a verification outlasts its file while parts of the tree are unreadable.
@@ -89,18 +92,9 @@ func (s *scan) scanDirectory(d directory) error {
 		d.isFAT = space.IsFAT
 	}
 	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
-	for _, entry := range entries {
-		if s.ctx.Err() != nil {
-			break
-		}
-		relativePath := path.Join(d.relativePath, entry.Name())
-		err := s.scanEntry(d, relativePath)
-		if errors.Is(err, errNoResponse) && !entry.IsDir() { // every other file would time out too
+	for batch := range slices.Chunk(entries, statBatchLength) {
+		if err := cmp.Or(s.scanBatch(d, batch), s.ctx.Err()); err != nil {
 			return err
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			s.isIncomplete = true
-			s.markSkipped(relativePath, fleet.FileFailed, err.Error())
 		}
 	}
 	if err != nil {
@@ -109,18 +103,46 @@ func (s *scan) scanDirectory(d directory) error {
 	return s.checkMounted(d, len(entries) == 0)
 }
 
-func (s *scan) scanEntry(parent directory, relativePath string) error {
+// scanBatch examines the regular files under one timeout. Any other entry may be a mount point that hangs by itself.
+func (s *scan) scanBatch(d directory, entries []fs.DirEntry) error {
+	directoryPath := s.getSourcePath(d.relativePath)
+	infos, err := callWithTimeout(s.source, directoryPath, func() (infos [statBatchLength]fs.FileInfo, _ error) {
+		for index, entry := range entries {
+			if entry.Type().IsRegular() {
+				infos[index], _ = entry.Info() // scanEntry tries again
+			}
+		}
+		return infos, nil
+	})
+	if err != nil {
+		return err
+	}
+	for index, entry := range entries {
+		relativePath := path.Join(d.relativePath, entry.Name())
+		if err := s.scanEntry(d, relativePath, infos[index]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.isIncomplete = true
+			s.markSkipped(relativePath, fleet.FileFailed, err.Error())
+		}
+	}
+	return nil
+}
+
+// scanEntry looks up info if it is nil.
+func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo) (err error) {
 	if strings.HasPrefix(path.Base(relativePath), asidePrefix) {
 		if _, isInProgress := s.removals.Load(relativePath); isInProgress {
 			return nil
 		}
 		return s.restoreSource(relativePath)
 	}
-	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.Matches(relativePath) }); index >= 0 {
+	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) }); index >= 0 {
 		s.markSkipped(relativePath, fleet.FileIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))
 		return nil
 	}
-	switch info, err := s.source.Lstat(s.getSourcePath(relativePath)); {
+	if info == nil {
+		info, err = s.source.Lstat(s.getSourcePath(relativePath))
+	}
+	switch {
 	case err != nil:
 		return err
 	case info.Mode().IsRegular():

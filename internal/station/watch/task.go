@@ -27,6 +27,8 @@ const (
 	maxReasonCount = 1000
 )
 
+var errVanished = errors.New("the file has been removed since the scan")
+
 type workQueue struct {
 	files                       []*trackedFile
 	workerCount, maxWorkerCount int
@@ -110,7 +112,9 @@ func (t *task) runAction(ctx context.Context) error {
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
 	request.IsArchived, request.IsOutdated = t.file.isArchived, t.options.IsOutdated
 	info, err := t.source.Lstat(request.SourcePath)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return errVanished
+	} else if err != nil {
 		return err
 	}
 	if !request.IsGrowing && computeFingerprint(t.file.relativePath, vfs.GetStamp(info), t.file.isFAT) != t.file.fingerprint {
@@ -194,6 +198,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 func (t *task) recordFailure(tracked *trackedFile, err error) {
 	tracked.tornCount = 0
 	switch {
+	case errors.Is(err, errVanished): // the next scan forgets it
 	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot:
 		tracked.tornCount = min(t.file.tornCount+1, maxSettleDoublings)
 		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, scanPauseFactor*(t.getTime()-t.startedAt))

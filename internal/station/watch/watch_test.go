@@ -449,3 +449,25 @@ func TestRestoredStationSendsARewrittenFileThoughItKnowsTheContent(t *testing.T)
 	f.advanceMinutes(3)
 	f.requireAccepted(3, 3, 3)
 }
+
+func BenchmarkScanOfDeliveredFiles(b *testing.B) {
+	const fileCount = 2000
+	f := newFixture(b, "")
+	for index := range fileCount {
+		f.writeFile(fmt.Sprintf("2027/XX/STA/HHZ.D/XX.STA..HHZ.D.2027.%04d", index), "")
+	}
+	f.advanceMinutes(1)
+	for _, file := range f.latest {
+		file.State = fleet.FileDelivered
+	}
+	measureCPU := func() int64 {
+		var usage syscall.Rusage
+		requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+		return usage.Utime.Nano() + usage.Stime.Nano()
+	}
+	start := measureCPU()
+	for b.Loop() {
+		f.scanTree(b.Context())
+	}
+	b.ReportMetric(float64(measureCPU()-start)/float64(b.N*fileCount), "cpu-ns/file")
+}
