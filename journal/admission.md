@@ -79,3 +79,84 @@ sets it after a failed write.
 holder delays a file by a bounded time, and an idle link sends everything anyway. That makes it safe in
 tests that last seconds, and slow: 77 h on `govan` against 52 h for least-sent epidemic (geometric
 means of `byte_p99` over seeds 1 to 5, small files merged).
+
+## The rule in full, and its argument
+
+Files are ordered across the fleet by their time of acceptance. A relay takes any number of pieces of a file if
+its free space covers both of these:
+
+1. **The rest of that file.** This is k pieces, less those that the relay already has.
+2. **The rest of any one older file** that is still pending and fits the relay.
+
+Nothing stays reserved, so one relay may hold parts of many files, and the rule costs it the space of one file.
+Relays learn about older files from each station's **claims**, a short [hint](../docs/formats/records.md) with the
+station's oldest file and each later file that is larger than all before it.
+
+The second condition has two exceptions.
+
+- A **shuttle** is a relay that has met the base since its previous visit to a station. It fills its whole disk at
+  that station, because it can complete and deliver those files without another relay.
+- A claim can arrive after a newer file has taken the space. The newer file then inherits the older file's position,
+  so that it can leave.
+
+### Files that are larger than a relay
+
+A station knows each relay's quota and recent contacts. If no known route to the base can carry a file whole, the
+station **splits** it:
+
+1. It finds a route for each of at least k indexes, and assigns the index to the relays on that route. A relay that is
+   smaller than the file gives it at most 7/8 of its quota.
+2. It waits until those relays have reported again, since one of them may be lost. It also waits until each station
+   that shares relays with it has reported, and has no older request. Where pieces must change relays, it waits for
+   the delivery of all older files too.
+3. Relays then take exactly their assigned indexes. The split file precedes all others until it is delivered.
+
+A split takes about three round trips, and one file is split at a time. Other files keep moving meanwhile.
+
+If the relays together cannot hold the file, or it exceeds the base's quota, it stays at the station, which names it
+in a warning. It leaves by itself once the fleet has the space. Until then it is copied only to relays with so much
+room that the copy is in no other file's way.
+
+A node, or a link between two nodes, stops counting after 14 days without news, or after twice the longest gap between
+that node's contacts if that is longer. `courier relay mark NAME lost` has that effect at once.
+
+### At the base
+
+The base takes a piece if the rest of its file fits. Files that it starts without completing them may together claim half
+of its quota. Unlike a relay it can make room, by **evicting** incomplete files. That loses nothing that was promised: relays
+keep their pieces until the ack and offer them again, and `protected` never counts the base's pieces.
+
+The base cannot tell a lost file from a slow one, so it counts **rounds**. A round is a contact, or some idle minutes of a
+lasting contact, in which it refused a file for lack of space.
+
+| The refused offer | The base evicts |
+| --- | --- |
+| completes its file | at once |
+| does not | after four rounds, and only files that have gained no piece in four rounds |
+
+It evicts the smallest files that suffice, and reserves the space for the refused file. If it evicts a file of which its
+peers had k pieces, that file's timeout doubles. A file that keeps being offered therefore soon outlasts the gaps between its
+contacts and is completed, while the remains of a lost file never gain time.
+
+### Why delivery progresses
+
+The argument makes three assumptions.
+
+- Contacts keep happening along at least one route whose relays can each hold the file.
+- On an idle link, the policy eventually offers every file.
+- The base eventually completes a file that fits its quota and keeps being offered. It may drop pieces to do so,
+  and no relay relies on the base's pieces.
+
+Let G be the oldest pending file. Whenever a relay took pieces of a newer file, it left room for the rest of G. So
+every relay on G's route has room for all of G, whichever contacts were cut and whichever relays were lost. G moves
+along its route and is delivered. Its ack frees its space, the next file becomes the oldest, and the argument repeats.
+
+A shuttle may have used G's space. But the file that it extended last fits it completely, so it delivers that file.
+The ack restores the space that the file before it had, and so on, until G's space is free again.
+
+A split file has room for the same reason: newer files have left its assignments free since the request, and older
+files are delivered or are on shuttles. Each index has one route, so copies do not use that room up.
+
+`scheduler.TestNoFleetStopsProgressing` searches for counterexamples in random fleets of up to three stations and three stages
+of relays, whose disks hold one or two files, with cut contacts, restarts and lost relays. Run a longer search with
+`go test ./internal/scheduler -run NoFleet -fleets 100 -first-seed 1000`.

@@ -1,6 +1,6 @@
 # The baseline commit
 
-Later versions are measured against commit `46029e753a8ebce79e0f96deed24c8447736ef1c`, tagged
+Later versions are measured against commit `46029e753a8ebce79e0f96deed24c8447736ef1c`, which the tables call
 `baseline`. It is the first commit on which the whole process-level suite was run after the demo,
 `smoke`, two days of `govan` and the 4 GiB + 1 B transfer had each passed.
 

@@ -48,7 +48,7 @@ the connection opening (one 30 s run). Both were removed.
 
 ## Through the binary
 
-2-minute windows, timed from link up; `docs/goodput.md` has the ratios.
+2-minute windows, timed from link up; `release-measurements.md` has the ratios.
 
 | | 100 | 100, 1% loss | 1,000 |
 | --- | --- | --- | --- |

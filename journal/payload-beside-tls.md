@@ -4,7 +4,7 @@
 16 KiB with a system call each.
 
 `bench/pipeline/run.sh mixed 1000 courier` on a 32-core VM, median (range) of three interleaved runs. The first row is
-the same code with `minRawBlockBytes = 1 << 30`; the tag `baseline` also has that design.
+the same code with `minRawBlockBytes = 1 << 30`; the commit [`baseline`](baseline.md) also has that design.
 
 | design | both hops, s | whole pipeline, s | CPU s/GB |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Speed of the whole pipeline
 
-**Problem.** The tag `baseline` took 8.8 s and 13.6 CPU s/GB for 2 GB of mixed files. The targets were 6.7 s, half of
+**Problem.** The commit [`baseline`](baseline.md) took 8.8 s and 13.6 CPU s/GB for 2 GB of mixed files. The targets were 6.7 s, half of
 rsync's time, and 5.2 CPU s/GB. An earlier run on a busy machine, with courier twice as slow as rsync, did not repeat on
 an idle one. All figures are from `bench/pipeline/run.sh` on idle 32-core EPYC VMs unless stated.
 

@@ -56,3 +56,21 @@ no part dominated: gossip 18 to 29%, claimed space 18%, hop counts up to 20%, pu
 Searching on the first week only would be about three times cheaper. It was not built, because a weaker baseline flatters the
 policy. Instead every run is cached under a digest of its scenario, and a policy's under a digest of the executable too, so the
 cost is paid once.
+
+## What the random fleets contain
+
+A `random` fleet has 12 to about 60 relays on shuttles, stages, one-way circuits and local loops. Depots, timetables,
+daylight hours, small disks on the carriers, storms, a change of routes and a dropout each occur in some fleets. It is
+offered 400 GB in 1,000 files a day for 21 days. Its link rates are scaled so that this is 30 to 70% of its estimated
+capacity.
+
+A `random-wide` fleet also has each of these with a probability of 0.3:
+
+- small disks on the feeders and the depots;
+- a circuit whose return takes 5 to 8 days without any contact;
+- encounters of 20 to 120 s between vehicles that pass each other;
+- radio gaps in a third of the contacts;
+- vehicles that stay connected for up to 2 h while parked;
+- no `kind` labels;
+- three bursts, each with nearly a day's bytes in one hour;
+- one or two further stations, which share the workload.

@@ -2,7 +2,7 @@
 
 Two claims were inferred and not run: that a relay's memory and control bytes stay within 2x in a tenfold fleet's steady state,
 and that one base keeps up with 4 TB a day. All runs are single ones, on a 32-core VM with a load average of 50 to 170, of which
-they had 3 to 7 cores. [docs/scale.md](../docs/scale.md) has the final tables.
+they had 3 to 7 cores. [release-measurements.md](release-measurements.md) has the final tables.
 
 ## Making four days fit
 

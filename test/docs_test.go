@@ -48,6 +48,18 @@ func TestEveryCommandIsDocumented(t *testing.T) {
 	checkDocumented(t, "cli.md", commands)
 }
 
+func TestEveryWarningCodeAndMetricIsDocumented(t *testing.T) {
+	var warningCodes, metricNames []string
+	for path, source := range readFiles(t, "../internal", ".go") {
+		if !strings.HasSuffix(path, "_test.go") {
+			warningCodes = append(warningCodes, findSubmatches(`(?:(?:New|Add)(?:Warning|Fault)\(|\bcode[A-Z]\w* += )"(\w+)"`, source)...)
+			metricNames = append(metricNames, findSubmatches(`\.write(?:Gauge|Counter|Age)\("(\w+)"`, source)...)
+		}
+	}
+	checkDocumented(t, "monitoring.md", warningCodes)
+	checkDocumented(t, "monitoring.md", metricNames)
+}
+
 func TestDeploymentGuideEnrollsAFleet(t *testing.T) {
 	t.Parallel()
 	runScript(t, t.TempDir(), readShellBlocks(t, "../docs/deployment.md", "Enroll the fleet"))

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Goodput measures the payload that one contact window moves over a packet-level link, through the
-// courier binary or through a bare transport. table.sh runs the cases of docs/goodput.md.
+// courier binary or through a bare transport. table.sh runs the cases of docs/measurements.md.
 package main
 
 import (

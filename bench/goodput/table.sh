@@ -1,5 +1,5 @@
 #!/bin/bash
-# Prints one table of docs/goodput.md, with one line per case and one result per seed.
+# Prints a table of goodput, with one line per case and one result per seed.
 # The cases of a seed run at the same time, so the host needs about 32 idle cores and, for
 # 1000 Mbit/s, 70 GB in $TMPDIR.
 #

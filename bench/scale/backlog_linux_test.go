@@ -1,4 +1,4 @@
-// Package scale measures real courier processes that hold a full backlog. docs/scale.md has the
+// Package scale measures real courier processes that hold a full backlog. docs/measurements.md has the
 // commands and the results.
 package scale
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Takeover is the statement of a base that it may lack deliveries of another machine or an earlier
-// store, and that it alone delivers from now on. See docs/restore.md.
+// store, and that it alone delivers from now on. See docs/design.md.
 type Takeover struct {
 	// Token is random, and names the store that published the fact.
 	Token uint64

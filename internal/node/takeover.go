@@ -10,7 +10,7 @@ import (
 	"courier/internal/node/lineage"
 )
 
-// This file is the base's half of the rule in docs/restore.md. clearance.go is the station's.
+// This file is the base's half of the rule in docs/design.md. clearance.go is the station's.
 
 // DeliveryScope says which files the base may deliver.
 type DeliveryScope uint8

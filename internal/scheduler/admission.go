@@ -107,7 +107,7 @@ func countPrefixBytes(offer Offer, resumable []piece.Range, indexes piece.IndexS
 // hasRelaySpace is the admission rule of a relay, which keeps every piece until its file is settled.
 // The relay takes the admitted indexes only if it has room for the rest of their file, and besides
 // for the rest of any one older file. The oldest file therefore fits on every relay of its route.
-// docs/admission.md has the argument. incoming are the indexes that contacts have already reserved.
+// journal/admission.md has the argument. incoming are the indexes that contacts have already reserved.
 func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, prefixBytes int64) bool {
 	s, header := c.scheduler, offer.Header
 	pieceBytes, held := estimatePieceBytes(header, offer.ManifestBytes), incoming

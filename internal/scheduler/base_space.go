@@ -13,7 +13,7 @@ import (
 
 // The base admits a piece only if the rest of its file fits. It makes room by evicting incomplete files,
 // whose pieces the relays still have. It cannot tell a lost file from a slow one, so it counts rounds:
-// contacts in which it refused a file for lack of space. docs/admission.md has the argument.
+// contacts in which it refused a file for lack of space. journal/admission.md has the argument.
 const (
 	// stallRounds pass before the base evicts for an offer that does not complete its file.
 	stallRounds = 4

@@ -21,7 +21,7 @@ import (
 	"courier/internal/identity"
 )
 
-// Limits and timeouts, also listed in docs/security.md.
+// Limits and timeouts, also listed in docs/formats/protocol.md.
 const (
 	// SilenceTimeout is how long a Read may block before the peer is dialed again.
 	// Handle must make its peer send something at least once a second.

@@ -1,5 +1,5 @@
 // Command baseload emulates ten stations that feed one base with full-size files in real time, and
-// prints how the base keeps up. docs/scale.md has the command line and the results.
+// prints how the base keeps up. docs/measurements.md has the command line and the results.
 package main
 
 import (

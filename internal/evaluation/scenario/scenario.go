@@ -1,7 +1,7 @@
 // Package scenario reads, writes and transforms scenarios, and defines the measures of a run.
 //
 // A scenario is a directory of four CSV files that describe a fleet's nodes, contacts, offered
-// files and faults; docs/scenarios.md specifies them. Only the emulator and the simulator read
+// files and faults; docs/formats/scenario.md specifies them. Only the emulator and the simulator read
 // one. A node never does.
 package scenario
 

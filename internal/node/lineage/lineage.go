@@ -1,5 +1,5 @@
 // Package lineage records the runs of a station's or the base's store, and notices when the store is
-// a copy. docs/restore.md explains what a node does then.
+// a copy. docs/design.md explains what a node does then.
 package lineage
 
 import (

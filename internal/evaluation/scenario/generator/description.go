@@ -20,7 +20,7 @@ const rootPreset = "govan"
 //go:embed presets/*.toml
 var presets embed.FS
 
-// Description is a fleet description; docs/scenarios.md documents its keys.
+// Description is a fleet description; docs/formats/scenario.md documents its keys.
 type Description struct {
 	Summary string `toml:"summary"`
 	// Extends names the preset whose values apply where this description has none.
