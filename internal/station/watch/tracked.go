@@ -49,7 +49,7 @@ type timers struct {
 	// appendCount counts the consecutive versions that only extended the previous one. Each doubles
 	// the settle time, which thus outgrows the pauses of a writer that flushes periodically.
 	appendCount uint8
-	// isOverwritten reports that a content was replaced before it settled. Later ones do not wait.
+	// isOverwritten reports that a content was replaced before it was stable. Later ones do not wait.
 	isOverwritten bool
 	// isUnfinished reports that the file was not finished when it was accepted. It is compared again
 	// once it is, because writes through a memory mapping need not change the stamp.
@@ -92,35 +92,35 @@ type action uint8
 
 const (
 	actionNone action = iota
-	// actionAccept accepts a file that has settled, provided that its fingerprint is the same.
+	// actionAccept accepts a stable file, provided that its fingerprint is the same.
 	actionAccept
 	// actionSnapshot accepts a file that has been changing for max_delay.
 	actionSnapshot
 	actionRemove
 )
 
-// isSettled reports whether a file has stopped changing. The caller holds w.mutex.
-func (w *Watcher) isSettled(tracked *trackedFile, now time.Duration) bool {
+// isStable reports whether a file has stopped changing. The caller holds w.mutex.
+func (w *Watcher) isStable(tracked *trackedFile, now time.Duration) bool {
 	quietTime := now - tracked.changedAt
 	return quietTime >= w.options.GetSettleTime()<<min(tracked.appendCount, maxSettleDoublings)
 }
 
-// isFrameComplete reports whether a file that is overwritten faster than it settles is between two writes.
+// isFrameComplete reports whether a file that is overwritten within its settle time is between two writes.
 func (tracked *trackedFile) isFrameComplete(now time.Duration) bool {
 	return tracked.isOverwritten && (tracked.sample.writer == writerAbsent || now > tracked.changedAt)
 }
 
 // chooseAction returns what is due for a file. The caller holds w.mutex.
 func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.Duration) action {
-	isSettled := w.isSettled(tracked, now)
+	isStable := w.isStable(tracked, now)
 	switch {
-	case now < tracked.retryAt && (tracked.tornCount == 0 || !isSettled):
+	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable):
 		return actionNone
-	case tracked.isWaiting && (isSettled || tracked.isFrameComplete(now)):
+	case tracked.isWaiting && (isStable || tracked.isFrameComplete(now)):
 		return actionAccept
 	case tracked.isWaiting && now-tracked.waitingSince >= w.options.GetMaxDelay():
 		return actionSnapshot
-	case tracked.isWaiting || !isSettled:
+	case tracked.isWaiting || !isStable:
 		return actionNone
 	case tracked.isUnfinished:
 		return actionAccept
