@@ -367,3 +367,22 @@ At a station with 300,000 pending files, on a busy 32-core VM with the store on 
 | `/` | 1.1 s, then about 20 ms while its file summary is cached |
 
 With more than 2,000 files, the page reuses its file summary for 30 times as long as it took to compute.
+
+## The relay's store
+
+The store alone, without gossip or network, on a 32-core AMD EPYC VM with ext4. Ranges cover three runs.
+
+```sh
+go test ./internal/relay/store -run '^$' -benchtime 1x -bench 'Restart/^640000x1$'
+```
+
+| `-bench` | case | result |
+| --- | --- | --- |
+| `Restart/^40000x16$` | 640,000 pieces, 16 a file; start after SIGKILL, cold cache | 0.21 to 0.30 s, 43 MiB peak RSS |
+| `Restart/^640000x1$` | 640,000 pieces, 1 a file | 1.2 to 1.5 s, 128 MiB |
+| `Restart/^400000x16$` | 6.4 million pieces, 16 a file; busy machine | 2.4 to 3.0 s, 292 MiB |
+| `Restart/^6400000x1$` | 6.4 million pieces, 1 a file; busy machine | 18.5 to 19.4 s, 1,144 MiB |
+| `Churn/256` | full store, random acks, pieces of 256 KiB to 4 MiB; one run | 1.001 bytes written per byte stored; pieces fill 99.8% of the quota |
+| `Churn/^4KiB` | the same with pieces of 4 to 64 KiB; one run | 1.04; 89% |
+| `Maintenance` | idle scrub | 0 bytes written, 0.20 to 0.25% of a core |
+| `Maintenance` | rebuild from 2 GiB of packs | 2.4 to 2.6 s |
