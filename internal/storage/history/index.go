@@ -14,14 +14,14 @@ type index struct {
 	log    *recordlog.Log
 	tables []*table // oldest first
 
-	recentOffsets map[key][]int64
-	recentIDs     idTable
+	recent    recentKeys
+	recentIDs idTable
 	// summary describes every entry, except that its ids lack recentIDs.
 	summary summary
 }
 
 func newIndex(tables []*table) *index {
-	x := &index{tables: tables, recentOffsets: map[key][]int64{}, summary: newSummary()}
+	x := &index{tables: tables, recent: newRecentKeys(), summary: newSummary()}
 	if len(tables) > 0 {
 		x.summary = tables[len(tables)-1].summary.clone()
 	}
@@ -52,7 +52,7 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 		if !k.keepsOnlyLatest() {
 			continue
 		}
-		if predecessors[i], err = x.readEntries(x.recentOffsets[k]); err != nil {
+		if predecessors[i], err = x.readEntries(x.recent.appendOffsets(nil, k)); err != nil {
 			return err
 		}
 	}
@@ -62,9 +62,12 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 	}
 	for i, k := range keys {
 		if len(predecessors[i]) == 0 {
-			x.recentOffsets[k] = append(x.recentOffsets[k], offset)
-		} else {
-			x.recentOffsets[k] = listOffsets(k.selectLatest(append(predecessors[i], storedEntry{entry, offset})))
+			x.recent.addOffset(k, offset)
+			continue
+		}
+		x.recent.deleteKey(k)
+		for _, latest := range k.selectLatest(append(predecessors[i], storedEntry{entry, offset})) {
+			x.recent.addOffset(k, latest.offset)
 		}
 	}
 	x.recentIDs.Set(entry.ID, true)
@@ -94,7 +97,7 @@ func (x *index) findOffsets(k key) (offsets []int64, err error) {
 			return nil, err
 		}
 	}
-	return append(offsets, x.recentOffsets[k]...), nil
+	return x.recent.appendOffsets(offsets, k), nil
 }
 
 // findEntries returns the entries that the lookup of k selects and that isMatch accepts.

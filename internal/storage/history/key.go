@@ -13,7 +13,10 @@ import (
 // each entry that has its key and compares them. Keys are part of the format of a table.
 type key uint64
 
-const hashBits = 46
+const (
+	hashBits = 46
+	keyBits  = hashBits + 2
+)
 
 // A keyKind names the lookup that a key serves.
 type keyKind uint64

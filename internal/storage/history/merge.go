@@ -1,7 +1,6 @@
 package history
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -41,12 +40,8 @@ type merge struct {
 // planMerge requires that s.index does not change during the call, and that anchors follow its last entry.
 func (s *state) planMerge(anchors []anchor) *merge {
 	x := s.index
-	m := &merge{fileSystem: s.options.FS, index: x, stepCost: s.options.stepCost, recent: make([]item, 0, len(x.recentOffsets))}
-	for k, offsets := range x.recentOffsets {
-		for _, offset := range offsets {
-			m.recent = append(m.recent, item{k, offset})
-		}
-	}
+	m := &merge{fileSystem: s.options.FS, index: x, stepCost: s.options.stepCost}
+	m.recent = x.recent.appendItems(make([]item, 0, len(x.recent.firstOffsets)), 0)
 	m.output.anchors = anchors
 	m.output.summary = x.summary.clone()
 	m.output.summary.ids = x.collectIDs()
@@ -100,17 +95,11 @@ func (m *merge) writeOutput(pause func() bool) (err error) {
 }
 
 func (m *merge) copyItems(w *tableWriter, pause func() bool) error {
-	slices.SortFunc(m.recent, func(a, b item) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
-		}
-		return cmp.Compare(a.offset, b.offset)
-	})
 	var cursors []*cursor
 	for _, t := range m.inputs {
 		cursors = append(cursors, &cursor{table: t})
 	}
-	cursors = append(cursors, &cursor{items: m.recent, table: &table{}})
+	cursors = append(cursors, &cursor{items: sortItems(m.recent), table: &table{}})
 
 	var offsets []int64
 	for cost := 0; ; {
@@ -151,18 +140,14 @@ func (m *merge) installOutput() {
 	x.tables = append(slices.Clone(x.tables[:len(x.tables)-len(m.inputs)]), &output)
 	x.summary.ids = output.summary.ids
 
-	laterOffsets, laterIDs := map[key][]int64{}, idTable{}
-	for k, offsets := range x.recentOffsets {
-		if offsets = slices.DeleteFunc(offsets, func(offset int64) bool { return offset <= lastOffset }); len(offsets) > 0 {
-			laterOffsets[k] = offsets
-		}
-	}
+	x.recent.deleteUpTo(lastOffset)
+	var laterIDs idTable
 	for id := range x.recentIDs.All {
 		if !x.summary.ids.Contains(id) {
 			laterIDs.Set(id, true)
 		}
 	}
-	x.recentOffsets, x.recentIDs = laterOffsets, laterIDs
+	x.recentIDs = laterIDs
 }
 
 // removeInputs need not be durable: a start ignores a table that does not continue the older ones.
