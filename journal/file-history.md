@@ -57,3 +57,51 @@ and the report reuses its buffer, but that gained only about 0.2 s (on 2 cores).
 
 Each 8,192 entries also have their newest acceptance time in memory, so `--since` skips older ones. Without that, a station
 would still scan its whole history at each start for the intake of the last week.
+
+## Ten years, and the libraries
+
+With the summary, a base with ten years of history still needed 1,163 MiB and 13.2 s to start, and the history had never been
+compared with a library. `experiments/history` in commit e730ecc ("Compare the history with Pebble, bbolt and SQLite") runs one
+replica of each store: Pebble 2.1.7 with default options, bbolt 1.5.1, and modernc SQLite 1.64.0 with a write-ahead log and full
+syncs. The libraries index only IDs and paths. The log also indexes content and digests, in the tables described below.
+
+Each store got the same faults on 25,000 entries, 100 times each, and was then asked for every entry:
+
+| fault | log and tables | Pebble | bbolt | SQLite |
+| --- | --- | --- | --- | --- |
+| SIGKILL during commits | 100 intact | 100 intact | 100 intact | 100 intact |
+| one flipped bit | 18 intact; 82 report the loss of one entry | 50 intact; 50 exit | 20 intact; 21 errors; 1 exit; **58 wrong answers** | 10 intact; 15 errors; **75 wrong answers** |
+| one zeroed page of 4 KiB | 18 intact; 82 report the loss of up to 31 entries | 50 intact; 50 exit | 12 intact; 88 exit | 100 errors, on up to 2,600 entries |
+| the disk fills, and is freed | refuses, then continues | **exits** | refuses, then continues | refuses, then continues |
+| a start on a full disk | works | **exits** | works | works |
+
+A wrong answer is a changed or missing entry without an error. Power loss was not tried on the libraries, because two of them cannot run on the
+file system that the tests crash.
+
+The stores were then filled on tmpfs, on a 32-core VM, with a commit for each day of 10,000 SDS files. None quite reached ten years (36.5 million
+entries) in the six minutes allowed. Single runs:
+
+| | log and tables | Pebble | bbolt | SQLite |
+| --- | --- | --- | --- | --- |
+| million entries reached | 35.8 | 24.4 | 17.3 | 10.5 |
+| start, ms | 21 | 73 | 3 | under 1 |
+| anonymous memory after 10,000 lookups, MiB | 32 | 43 | 8 | 12 |
+| peak RSS while filling, MiB | 92 | 69 | 1,505, with the mapped file | 39 |
+| lookup by path, µs | 8 | 108 | 31 | 45 |
+| scan for one name, ms per million entries | 35, on all cores | 375 | 104 | 508 |
+| bytes stored / written per entry | 187 / 848 | 79 / 660 | 338 / 4,917 | 262 / 11,274 |
+
+Every library fixes the memory and the start, and none is safe enough. bbolt and SQLite do not checksum their pages, and a missing entry means a file
+that is delivered twice. Pebble is never wrong, but a full disk is a normal state for a base. Pebble could be configured to survive damage, or any of
+them could serve as a cache beside the logs, but that keeps the logs, the replicas and the scan, which are most of the code. Neither was built.
+
+**Decision: keep the logs, and move the index to disk.** I had rejected tables on disk above, for their random writes and their own crash recovery.
+That was true of a hash table, and is not of immutable sorted tables: they are written in sequence, renamed into place and thrown away at any doubt.
+A single table would have been simpler, but rewriting it costs kilobytes per entry at ten years, so there are levels. A merge runs as a coroutine of
+`Maintain`, which keeps every disk operation within reach of the fault harness.
+
+The prices:
+
+- The tables take 48 bytes per entry instead of 32, now with a fourth key.
+- Whether an entry is superseded was a flag in memory, and is now a lookup for each match of a scan.
+- A full rebuild, after an upgrade or a repair, took 6.0 µs per entry at first, against 0.9 for the old tables in memory.
