@@ -1,0 +1,54 @@
+# Reading every file back, without holding up the base
+
+## Problem
+A file that arrived in one offer was hashed as it was written. A bit that flipped in staging meanwhile was delivered and
+acked, and every good copy was then deleted. Other files were read back, but from the page cache. And a commit waited for
+every assembly: a commit of 100 bytes took 5 s behind a slowed read of another file, which a read-back would make common.
+
+## When to read
+
+| option | verdict |
+| --- | --- |
+| Read each piece back while the next one arrives | Not built. It would cost no time, but misses damage to an earlier piece, which is the reproduced case. |
+| `O_DIRECT` alone | Not built. Small files, unaligned ends and macOS would still read the cache. |
+| After the last write: fsync, drop the cached pages, read | Chosen. Eight segments are read and hashed at once. |
+
+The usual file is hashed once and no block checksum is computed again. Only a mismatch starts the pass that finds the
+damaged block.
+
+## One state for each file
+A file's state was spread over six maps and four flags, and a read-write lock kept writes away from its assembly. It is now
+one field, which also says who owns the payloads. Assemblies have two pools, so a file of one stripe never queues behind a
+large one, and deliveries have their own goroutine. A commit waits only for the files that its contact brought.
+
+Blocks that arrive during an assembly are dropped. Making them wait would hold queue memory, and with it other contacts.
+
+The fault test found one mistake. Without the commit before each delivery, an intent reached the journal before the file's
+blocks. After a power loss the delivery could not resume, and the superseded version stayed both at its path and in `versions/`.
+The blocks are now recorded with the intent.
+
+## Cost
+`bench/pipeline/run.sh` on a 32-core VM, alternating with the release. Seconds for the hop to the base, in three runs. The host was
+busy during the release's first run and the read-back's third.
+
+| files | release | with the read-back |
+| --- | --- | --- |
+| `mixed`, 2 GB | 2.40, 2.86, 2.69 | 3.07, 3.12, 3.19 |
+| the same from parity only | 3.75, 3.71, 3.84 | 4.15, 3.70, 3.83 |
+| `small`, 2 GB | 6.02, 3.12, 3.11 | 3.32, 3.31, 4.67 |
+| `large`, 2 GB | 5.35, 2.77, 3.05 | 3.27, 3.64, 4.23 |
+| `tiny`, 20 MB | 2.33, 0.87, 0.68 | 1.45, 1.47, 2.13 |
+
+Four guesses at the remaining cost, on a quiet VM, as medians of three:
+
+| change | `tiny` (release: 0.57) | `large` |
+| --- | --- | --- |
+| none | 1.22 | 2.99 |
+| read from the page cache | 1.33 | |
+| 50 ms between batches of deliveries | 1.42 | |
+| 16 small assemblies at once instead of 64 | 1.32 | |
+| 16 segments in reads of 4 MiB | 1.22 | 2.95, with 113 MiB of RSS instead of 53 |
+
+None was kept. The read itself costs tiny files nothing, so their loss comes from the new order of fsyncs. My guess, which I
+have not tested, is that ext4 without a journal writes the staging directory again for each file that is synced while others
+are being created.
