@@ -29,6 +29,15 @@ One applied sequence number was the first design. It drops push 1 if a relay bri
 the earlier pushes that it knows of, and remembers a sequence number for each path, so a late push delivers its other
 files and rolls nothing back. The number is counted in the fleet directory as well, since a restored base would reuse one.
 
+That wait had no end. The promise check wiped the base while a relay knew of a push but lacked its pieces, and no later push
+was applied again. A push that is too large for every relay has the same effect.
+
+| option | outcome |
+| --- | --- |
+| Apply every complete push at once. | Not built. Small settings would overtake the large file that they name, and be refused. |
+| The base settles a push whose pieces it has lost. | Not built. That deletes the copies with which a relay could still deliver it. |
+| Wait unless the base reports the push as missing, and for 14 days at most. | Chosen. The base already publishes that report, so no record changes. |
+
 ## Settings
 Writing `courier.toml` first and keeping a backup needs a working disk to go back. Instead the file changes only after
 the trial. The wait for a contact is counted both in uptime, for relays without a clock, and by the clock, for stations

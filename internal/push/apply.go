@@ -6,9 +6,14 @@ import (
 	"time"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
 )
+
+// orderTimeoutSeconds is the age at which an incomplete push stops blocking later ones. It may never
+// arrive, for example because it is too large for every relay.
+const orderTimeoutSeconds = 14 * 24 * 3600
 
 // refusal is the error of a push that the node will never apply. Every relay can read its reason.
 type refusal struct {
@@ -18,7 +23,7 @@ type refusal struct {
 
 func (r refusal) Error() string { return fmt.Sprintf("%s: %v", r.reason, r.cause) }
 
-// applyCompletePushes processes this node's pushes in order, up to the first that is incomplete.
+// applyCompletePushes processes this node's pushes in the order of [Service.findNextPush].
 func (s *Service) applyCompletePushes() {
 	s.applyMutex.Lock()
 	defer s.applyMutex.Unlock()
@@ -40,21 +45,43 @@ func (s *Service) applyCompletePushes() {
 	s.core.Node.WithState(s.PublishReport)
 }
 
-// findNextPush returns the oldest push for this node that it has not processed, if that is complete or too large.
-// Nothing follows a push of settings until its trial has ended.
+// findNextPush returns the oldest unprocessed push for this node that is complete or too large, unless an
+// earlier one blocks it. Nothing follows a push of settings until its trial has ended.
 func (s *Service) findNextPush() (next *custody.Push) {
 	saved := s.state.get()
+	if saved.Trial != nil {
+		return nil
+	}
 	s.core.Node.WithState(func(state *node.State) {
 		for _, push := range state.Ledger.ListPendingPushes() {
-			if push.FindRecipient(s.core.Identity.ID) != nil && !saved.hasProcessed(push.ID) {
-				if saved.Trial == nil && (s.isComplete(push) || push.SizeBytes > s.maxPushBytes) {
-					next = push
-				}
+			switch {
+			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID):
+			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
+				next = push
+				return
+			case blocksLaterPushes(state, push):
 				return
 			}
 		}
 	})
 	return next
+}
+
+// blocksLaterPushes reports whether a recipient still expects an incomplete push. Otherwise the push
+// stays pending, and is applied out of order if a relay completes it.
+func blocksLaterPushes(state *node.State, push *custody.Push) bool {
+	return !isMissingAtBase(state.Ledger, push) && state.Now()-push.AcceptedAt < orderTimeoutSeconds
+}
+
+// isMissingAtBase reports whether the base has lost pieces of push. It stores all of them before it
+// announces a push.
+func isMissingAtBase(ledger *custody.Ledger, push *custody.Push) bool {
+	for id, profile := range ledger.Profiles() {
+		if profile.Role == fleet.RoleBase && ledger.GetPushReport(id).Missing.Contains(push.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Service) applyPush(push *custody.Push) error {

@@ -52,7 +52,7 @@ func sealPush(t *testing.T, signer manifest.Signer, recipient *identity.Identity
 	}
 	requireSuccess(t, archive.Close())
 	push, err := bundle.Seal(bundle.Draft{
-		Kind: kind, Sequence: sequence, Recipients: []*identity.Certificate{&recipient.Certificate},
+		Kind: kind, Sequence: sequence, Time: fleet.Time(time.Now().Unix()), Recipients: []*identity.Certificate{&recipient.Certificate},
 		Payload: io.NewSectionReader(bytes.NewReader(payload.Bytes()), 0, int64(payload.Len())),
 	}, signer, func(p bundle.Piece) error {
 		sealed.pieces = append(sealed.pieces, p)
@@ -150,6 +150,41 @@ func TestDelayedPushRollsNothingBack(t *testing.T) {
 	}
 	if outcome := s.state.get().getOutcome(); outcome.ConfigSequence != 4 || outcome.TrialSequence != 0 {
 		t.Errorf("the outcome is %+v, expected the settings of push 4", outcome)
+	}
+}
+
+func TestIncompletePushBlocksLaterOnesOnlyWhileItIsExpected(t *testing.T) {
+	for name, endWait := range map[string]func(ledger *custody.Ledger, id manifest.FileID){
+		"timeout": func(*custody.Ledger, manifest.FileID) { time.Sleep(orderTimeoutSeconds * time.Second) },
+		"lost at the base": func(ledger *custody.Ledger, id manifest.FileID) {
+			base := custody.NewLedger(fleet.ComputeNodeID("base"), 1, nil)
+			base.Publish(&custody.Profile{Role: fleet.RoleBase})
+			base.Publish(&custody.PushReport{Missing: custody.NewIDSet(id)})
+			for record := range base.Records() {
+				ledger.Merge(record)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				authority, self, s := startRecipient(t)
+				first := sealPush(t, authority, self, bundle.KindFiles, 1, "shared", "old", "only old", "old")
+				_, err := s.core.Node.MergeRecords(first.record)
+				requireSuccess(t, err, s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 2, "shared", "new")))
+				if content := s.readInbox("shared"); content != "" {
+					t.Fatalf("the inbox has %q while push 1 is expected, expected no file", content)
+				}
+				s.core.Node.WithState(func(state *node.State) { endWait(state.Ledger, first.record.Body.(*custody.Push).ID) })
+				requireSuccess(t, s.Commit())
+				if content := s.readInbox("shared"); content != "new" {
+					t.Fatalf("the inbox has %q, expected the file of push 2", content)
+				}
+				requireSuccess(t, s.receivePush(first))
+				if shared, own := s.readInbox("shared"), s.readInbox("only old"); shared != "new" || own != "old" {
+					t.Errorf("after push 1 the inbox has %q and %q, expected \"new\" and \"old\"", shared, own)
+				}
+			})
+		})
 	}
 }
 

@@ -35,10 +35,16 @@ func (s *Service) AddStatus(status *api.Status) {
 	if status.Applied.Failure != "" {
 		status.AddWarning("push_failed", "push %d failed: %s", status.Applied.FailedSequence, status.Applied.Failure)
 	}
-	s.core.Node.WithState(func(*node.State) {
+	s.core.Node.WithState(func(state *node.State) {
 		for _, code := range slices.Sorted(maps.Keys(s.errorsByCode)) {
 			if err := s.errorsByCode[code]; err != nil {
 				status.AddWarning(code, "%v", err)
+			}
+		}
+		for _, push := range state.Ledger.ListPendingPushes() {
+			if s.core.Identity.Role == fleet.RoleBase && s.needsPieces(push) {
+				status.AddWarning("push_lost", "the base has lost pieces of push %d; unless a relay returns them, push it again and run 'courier expire' with %s",
+					push.ID.Sequence, push.ID)
 			}
 		}
 	})
