@@ -82,7 +82,7 @@ func BenchmarkHistory(b *testing.B) {
 		{"rare-text", "q=S042..H00.D.2027.005", "H00.D/XX.S042..H00.D.2027.005"},
 		{"common-text", "q=XX", `rel="next"`},
 		{"no-match", "q=absent", "No file matches"},
-		{"weak-glob", "q=*S*X.D", "No file matches"},
+		{"glob-without-text", "q=*[xyz]", "No file matches"},
 	} {
 		b.Run("page-"+page.name, func(b *testing.B) {
 			for b.Loop() {
