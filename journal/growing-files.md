@@ -56,5 +56,8 @@ into place would save the last, but a writer that has only paused would then nee
 
 - When the base lost its basis, the refill made a new inode and `growing/` kept showing the old one.
 - The same loss left a name in `growing/` that nothing owned. The seeded random histories found it in 2 of 8 seeds.
+- Twenty clips that were uploaded twice more left 15 copies in `versions/` in one run and none in another. The first guess was that the
+  repeats overtook each other, but a test of that passed without any change. The copies were removed after the ack, where a reader could
+  still see them; they now go before it, and four runs left none.
 
 Rereading found that increments which wait in staging could take the quota that their refill needs. They no longer count against it.

@@ -238,3 +238,18 @@ func TestWaitingIncrementsLeaveTheBaseRoomForTheirRefill(t *testing.T) {
 	r.deliverAll()
 	r.expectAtBase(growingDirectory+"day", r.readSource("day"))
 }
+
+func TestRepeatsThatArriveTogetherLeaveNoCopies(t *testing.T) {
+	r := newRoute(t)
+	r.writeRandom("clip", 0, 100_000)
+	r.settleFiles()
+	r.deliverAll()
+	for range 6 {
+		r.writeSource("clip", 0, r.readSource("clip"))
+		r.settleFiles()
+	}
+	r.deliverAll()
+	if copies, _ := r.base.Disk.ReadDir("/node/versions/station"); len(copies) > 0 {
+		t.Errorf("%d copies in the versions directory, expected none", len(copies))
+	}
+}

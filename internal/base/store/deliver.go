@@ -188,6 +188,7 @@ func (s *Store) logDeliveries() error {
 	}
 	ids, err := s.writeHistory(files)
 	if err == nil {
+		s.dropRepeatedVersions(files)
 		s.reportDelivered(custody.NewIDSet(ids...))
 	} else {
 		err = fmt.Errorf("log %d deliveries: %w", len(files), err)

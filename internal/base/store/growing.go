@@ -113,12 +113,28 @@ func (s *Store) retirePrefixes(d *delivery) {
 	}
 	s.deltas.treeMutex.Unlock()
 
-	if old := d.superseded; old != nil && (d.file.secret.Delta != nil || old.IsUnfinished) && s.startsWith(&d.entry, old) {
+	if old := d.superseded; d.mayDropSuperseded() && old.SHA256 != d.entry.SHA256 && s.startsWith(&d.entry, old) {
 		s.mutex.Lock()
 		s.deltas.redundant = append(s.deltas.redundant, old)
 		s.mutex.Unlock()
 		s.removeRedundantVersions()
 	}
+}
+
+func (d *delivery) mayDropSuperseded() bool {
+	return d.superseded != nil && (d.file.secret.Delta != nil || d.superseded.IsUnfinished)
+}
+
+// dropRepeatedVersions removes the superseded versions that files repeat. It reads nothing, so it can precede their ack.
+func (s *Store) dropRepeatedVersions(files []*stagedFile) {
+	s.mutex.Lock()
+	for _, file := range files {
+		if d := file.delivery; d.mayDropSuperseded() && d.superseded.SHA256 == d.entry.SHA256 {
+			s.deltas.redundant = append(s.deltas.redundant, d.superseded)
+		}
+	}
+	s.mutex.Unlock()
+	s.removeRedundantVersions()
 }
 
 // finishBasis shortens the life of the basis that a finished version ends, and returns it.

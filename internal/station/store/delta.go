@@ -120,7 +120,8 @@ func (s *Station) checkKnownContent(a *acceptance, digest [sha256.Size]byte) err
 	pending := s.bases.pendingContent[[8]byte(digest[:])].describeState()
 	s.mutex.Unlock()
 	delivered, _ := s.history.FindDelivered(digest) // after an error the file travels whole
-	for _, file := range []*File{s.describeSettled(delivered), &a.latest, pending} {
+	// The previous version comes first, because the base then delivers the versions of a path in order.
+	for _, file := range []*File{&a.latest, s.describeSettled(delivered), pending} {
 		if file != nil && file.SHA256 == digest && s.isReliable(a, file) {
 			a.known = file
 			return errKnownContent
