@@ -118,6 +118,7 @@ type testLink struct {
 	*testFleet
 	sender, receiver   *testNode
 	sending, receiving *scheduler.Contact
+	observeTransfer    func(transfer scheduler.Transfer, storedCount int)
 }
 
 func (f *testFleet) openLink(sender, receiver *testNode) *testLink {
@@ -125,7 +126,7 @@ func (f *testFleet) openLink(sender, receiver *testNode) *testLink {
 		n.reportUsage()
 		return n.BeginContact(f.now, scheduler.Peer{ID: peer.getID(), Role: peer.Config().Role})
 	}
-	l := &testLink{f, sender, receiver, beginContact(sender, receiver), beginContact(receiver, sender)}
+	l := &testLink{f, sender, receiver, beginContact(sender, receiver), beginContact(receiver, sender), func(scheduler.Transfer, int) {}}
 	l.exchangeGossip()
 	l.sending.UpdatePeer(scheduler.PeerState{Usage: receiver.reportUsage()})
 	return l
@@ -160,6 +161,7 @@ func (l *testLink) transferPieces(maxPieceCount int) (sent []manifest.Header) {
 		stored := admitted.TakeLowest(maxPieceCount)
 		if maxPieceCount -= stored.Len(); !stored.IsEmpty() {
 			sent = append(sent, header)
+			l.observeTransfer(transfer, stored.Len())
 			l.storePieces(header, stored)
 		}
 		l.exchangeGossip()

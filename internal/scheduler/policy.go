@@ -31,11 +31,34 @@ type Planner interface {
 	Next() (Proposal, bool)
 }
 
+// Class says what entitles a proposal to link time.
+type Class uint8
+
+const (
+	// ClassGain is for proposals that compete by their rank.
+	ClassGain Class = iota
+	// ClassUrgent precedes the others.
+	ClassUrgent
+	// ClassSpare uses a link that would otherwise be idle.
+	ClassSpare
+	// ClassOverdue guarantees progress when hints or forecasts are wrong.
+	ClassOverdue
+	// ClassCount is the number of classes.
+	ClassCount
+)
+
+func (c Class) String() string { return [...]string{"gain", "urgent", "spare", "overdue"}[c] }
+
+// Reason names the rule of a policy that made a proposal. A policy with one rule leaves it empty.
+type Reason string
+
 // Proposal asks to send Count pieces of File. The contact reduces it to the peer's [Demand].
 type Proposal struct {
-	File  *File
-	Count int
-	Rank  float64
+	File   *File
+	Count  int
+	Class  Class
+	Reason Reason
+	Rank   float64
 	// Indexes, unless empty, restricts the indexes that the contact selects.
 	Indexes piece.IndexSet
 }

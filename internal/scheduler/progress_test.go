@@ -19,7 +19,7 @@ var (
 	firstSeed  = flag.Uint64("first-seed", 0, "the seed of the first of those fleets")
 )
 
-var progressPolicyNames = []string{"first", scatterPolicyName}
+var progressPolicyNames = []string{"first", scatterPolicyName, "utility"}
 
 // randomFleet is a fleet of a few nodes whose disks hold only a few files.
 type randomFleet struct {

@@ -19,6 +19,8 @@ type Transfer struct {
 	Header  manifest.Header
 	Indexes piece.IndexSet
 	Count   int
+	Class   Class
+	Reason  Reason
 	// Rank orders the transfers of both directions of a link; the higher one goes first.
 	Rank float64
 
@@ -68,7 +70,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 		if count <= 0 {
 			continue
 		}
-		transfer := Transfer{f.Header, demand.Indexes, count, proposal.Rank, c.peerStateCount}
+		transfer := Transfer{f.Header, demand.Indexes, count, proposal.Class, proposal.Reason, proposal.Rank, c.peerStateCount}
 		if c.peer.Role == fleet.RoleRelay { // the base selects indexes itself
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
 		}

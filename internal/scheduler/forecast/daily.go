@@ -1,89 +1,71 @@
 package forecast
 
-import (
-	"math"
+import "math"
 
-	"courier/internal/fleet"
+const (
+	// An hour counts in full if it has restingShare of the mean number of visits, and as minActivity at least.
+	restingShare = 0.7
+	minActivity  = 0.1
 )
 
-const hoursPerDay = 24
-
-// splitDay returns the last midnight before hours, the hour of that day, and the elapsed part of that hour.
-func splitDay(hours float64) (midnight float64, hour int, fraction float64) {
-	midnight = hoursPerDay * math.Floor(hours/hoursPerDay)
-	hour = min(max(int(hours-midnight), 0), hoursPerDay-1)
-	return midnight, hour, hours - midnight - float64(hour)
+// dailyCycle converts between hours and active hours, which pass slowly at the times of day at which the
+// fleet rests. A replay in active hours waits for the morning wherever the night catches it.
+type dailyCycle struct {
+	// activeHours[h] is the active time from now until h hours later. A day has 24 of either kind.
+	activeHours [hoursPerDay + 1]float32
+	// strength is 0 if the fleet is equally active at all hours, and near 1 if it stops at some.
+	strength float32
 }
 
-// dailyObservations counts intervals between contacts by the hour of the day. It omits their whole days,
-// so that a few breakdowns do not dominate the exposure.
-type dailyObservations struct {
-	startCounts, endCounts [hoursPerDay]float64
-	// partialExposures corrects the exposure of the hours in which intervals start or end.
-	partialExposures [hoursPerDay]float64
-	midnightCount    float64
-}
-
-func (o *dailyObservations) addInterval(start, end fleet.Time) {
-	_, startHour, startFraction := splitDay(subtractHours(start, 0))
-	_, endHour, endFraction := splitDay(subtractHours(end, 0))
-	o.startCounts[startHour]++
-	o.endCounts[endHour]++
-	o.partialExposures[startHour] -= startFraction
-	o.partialExposures[endHour] += endFraction
-	if float64(endHour)+endFraction < float64(startHour)+startFraction {
-		o.midnightCount++
+// fitDailyCycle measures the daily cycle and converts the model's times to active hours.
+func (m *Model) fitDailyCycle() {
+	const priorCount = 2
+	var counts [hoursPerDay]float32
+	for i := range m.events {
+		counts[int(m.events[i].startHours+maxHistoryHours)%hoursPerDay]++
+	}
+	c, normalCount := &m.cycle, restingShare*float32(len(m.events))/hoursPerDay
+	c.strength = 0
+	for hour, count := range counts {
+		activity := float32(1)
+		if m.HistoryHours > hoursPerDay {
+			activity = max(min((count+priorCount)/(normalCount+priorCount), 1), minActivity)
+		}
+		c.activeHours[hour+1] = c.activeHours[hour] + activity
+		c.strength = max(c.strength, 1-activity)
+	}
+	for hour := range c.activeHours {
+		c.activeHours[hour] *= hoursPerDay / c.activeHours[hoursPerDay]
+	}
+	for i := range m.events {
+		e := &m.events[i]
+		e.hourOfDay = e.startHours - hoursPerDay*float32(int(e.startHours/hoursPerDay))
+		e.startHours, e.endHours = c.convertToActive(e.startHours), c.convertToActive(e.endHours)
+	}
+	for i := range m.Nodes {
+		m.Nodes[i].reportHours = c.convertToActive(m.Nodes[i].reportHours)
 	}
 }
 
-// dailyClock maps real time to operational time, which advances in proportion to the rate of contacts at
-// each hour of the day. A hazard in operational time therefore pauses while vehicles do not move.
-// Element i is the operational time at hour i. Both times are hours since the epoch, and agree at midnight.
-type dailyClock [hoursPerDay + 1]float64
-
-var uniformClock = func() *dailyClock {
-	var c dailyClock
-	for hour := range c {
-		c[hour] = float64(hour)
-	}
-	return &c
-}()
-
-// fitClock returns the posterior mean of each hour's relative rate, with a gamma prior.
-func (o *dailyObservations) fitClock(prior *dailyClock) *dailyClock {
-	var exposures [hoursPerDay]float64
-	var totalCount, totalExposure float64
-	openCount := o.midnightCount
-	for hour, count := range o.endCounts {
-		openCount += o.startCounts[hour] - count
-		exposures[hour] = openCount + o.partialExposures[hour]
-		totalCount, totalExposure = totalCount+count, totalExposure+exposures[hour]
-	}
-	var c dailyClock
-	for hour, count := range o.endCounts {
-		expectedCount := totalCount * exposures[hour] / max(totalExposure, 1)
-		c[hour+1] = c[hour] + (count+priorHourlyCount*(prior[hour+1]-prior[hour]))/(expectedCount+priorHourlyCount)
-	}
-	for hour := range c {
-		c[hour] *= hoursPerDay / c[hoursPerDay]
-	}
-	return &c
+func splitDays(hours float32) (wholeDayHours, restHours float32) {
+	wholeDayHours = hoursPerDay * float32(math.Floor(float64(hours)/hoursPerDay))
+	return wholeDayHours, hours - wholeDayHours
 }
 
-func (c *dailyClock) convertToOperational(realHours float64) float64 {
-	midnight, hour, fraction := splitDay(realHours)
-	return midnight + c[hour] + fraction*(c[hour+1]-c[hour])
+func (c *dailyCycle) convertToActive(hours float32) float32 {
+	wholeDayHours, restHours := splitDays(hours)
+	hour := min(int(restHours), hoursPerDay-1)
+	return wholeDayHours + c.activeHours[hour] + (restHours-float32(hour))*(c.activeHours[hour+1]-c.activeHours[hour])
 }
 
-// convertToReal is the inverse of convertToOperational. operationalHours must be finite.
-func (c *dailyClock) convertToReal(operationalHours float64) float64 {
-	midnight, hour, _ := splitDay(operationalHours)
-	target := operationalHours - midnight
-	for hour > 0 && c[hour] > target {
+func (c *dailyCycle) convertFromActive(activeHours float32) float32 {
+	wholeDayHours, restHours := splitDays(activeHours)
+	hour := min(int(restHours), hoursPerDay-1)
+	for hour > 0 && c.activeHours[hour] > restHours {
 		hour--
 	}
-	for hour < hoursPerDay-1 && c[hour+1] <= target {
+	for hour < hoursPerDay-1 && c.activeHours[hour+1] < restHours {
 		hour++
 	}
-	return midnight + float64(hour) + (target-c[hour])/(c[hour+1]-c[hour])
+	return wholeDayHours + float32(hour) + (restHours-c.activeHours[hour])/(c.activeHours[hour+1]-c.activeHours[hour])
 }

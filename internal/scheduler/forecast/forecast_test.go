@@ -1,8 +1,6 @@
-package forecast_test
+package forecast
 
 import (
-	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,166 +8,163 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/scheduler"
-	"courier/internal/scheduler/forecast"
-	"courier/internal/scheduler/utility"
 )
 
 const (
-	hour = 3600
-	day  = 24 * hour
-	// departure is when the relays last left the station, after 20 daily trips.
-	departure = 20 * day
-
-	stationID, baseID, truckID, feederID fleet.NodeID = 1, 2, 3, 4
+	station, base, depot, firstVehicle fleet.NodeID = 1, 2, 3, 10
+	startTime                          fleet.Time   = 20_000 * hoursPerDay * secondsPerHour
+	windowBytes                                     = 1e9
 )
 
-func newStation(profiles map[fleet.NodeID]*custody.Profile) *scheduler.Scheduler {
-	ledger := custody.NewLedger(stationID, 1, nil)
-	for id, profile := range profiles {
+// history has the visits of each node.
+type history map[fleet.NodeID][]custody.Visit
+
+func getRole(id fleet.NodeID) fleet.Role {
+	switch id {
+	case station:
+		return fleet.RoleStation
+	case base:
+		return fleet.RoleBase
+	}
+	return fleet.RoleRelay
+}
+
+func convertHours(hours float64) fleet.Time { return startTime + fleet.Time(hours*secondsPerHour) }
+
+func (h history) addContact(hours float64, a, b fleet.NodeID) {
+	for _, pair := range [][2]fleet.NodeID{{a, b}, {b, a}} {
+		visit := custody.Visit{Peer: pair[1], PeerRole: getRole(pair[1]), Start: convertHours(hours), DurationSeconds: 60, LinkBytes: windowBytes, IsCut: true}
+		h[pair[0]] = append(h[pair[0]], visit)
+	}
+}
+
+// fitModel returns the model of a node that has just heard from every fixed node.
+func (h history) fitModel(nowHours float64) *Model {
+	ledger, now := custody.NewLedger(999, 1, nil), convertHours(nowHours)
+	for id, visits := range h {
+		visits = slices.DeleteFunc(slices.Clone(visits), func(v custody.Visit) bool { return v.Start > now })
+		slices.SortStableFunc(visits, func(a, b custody.Visit) int { return int(a.Start - b.Start) })
+		profile := &custody.Profile{Role: getRole(id), Time: now, Visits: visits[max(len(visits)-custody.MaxVisitCount, 0):]}
+		if id >= firstVehicle {
+			profile.Time = visits[len(visits)-1].End()
+		}
 		author := custody.NewLedger(id, 1, nil)
+		author.Watch(func(_, added *custody.Record) { ledger.Merge(added) })
 		author.Publish(profile)
-		for record := range author.Records() {
-			ledger.Merge(record)
-		}
 	}
-	return scheduler.New(scheduler.Config{Self: stationID, Role: fleet.RoleStation, NewPolicy: utility.New}, ledger)
+	newPolicy := func(*scheduler.Scheduler) scheduler.Policy { return nil }
+	m := new(Model)
+	m.Fit(scheduler.New(scheduler.Config{Self: 999, NewPolicy: newPolicy}, ledger), now, scheduler.Peer{ID: station, Role: fleet.RoleStation})
+	return m
 }
 
-// listDailyProfiles has a truck that reaches the base 10 hours after the station, and a feeder that hands
-// off to it on the way.
-func listDailyProfiles(baseNews fleet.Time) map[fleet.NodeID]*custody.Profile {
-	truck := &custody.Profile{Role: fleet.RoleRelay, VehicleKind: "truck", Time: departure}
-	feeder := &custody.Profile{Role: fleet.RoleRelay, VehicleKind: "drone", Time: departure}
-	addVisit := func(profile *custody.Profile, peer fleet.NodeID, role fleet.Role, start fleet.Time) {
-		if start <= departure {
-			profile.Visits = append(profile.Visits, custody.Visit{Peer: peer, PeerRole: role, Start: start, LinkBytes: 1000 * int64(role), IsCut: true})
-		}
-	}
-	for start := fleet.Time(0); start <= departure; start += day {
-		addVisit(truck, stationID, fleet.RoleStation, start)
-		addVisit(truck, feederID, fleet.RoleRelay, start+3*hour)
-		addVisit(truck, baseID, fleet.RoleBase, start+10*hour)
-		addVisit(feeder, stationID, fleet.RoleStation, start)
-		addVisit(feeder, truckID, fleet.RoleRelay, start+3*hour)
-	}
-	return map[fleet.NodeID]*custody.Profile{
-		truckID: truck, feederID: feeder, baseID: {Role: fleet.RoleBase, Time: baseNews},
-	}
-}
-
-func TestShareOfFirstWindowsInInterval(t *testing.T) {
-	for name, test := range map[string]struct {
-		relay               fleet.NodeID
-		now, baseNews       fleet.Time
-		lowHours, highHours float32
-		minShare, maxShare  float64
-	}{
-		"direct trip":                  {truckID, departure, departure, 7, 13, 0.8, 1},
-		"through a hand-off":           {feederID, departure, departure, 7, 13, 0.5, 1},
-		"arrived without news":         {truckID, departure + 16*hour, departure, -9, -3, 0.8, 1},
-		"news excludes a past arrival": {truckID, departure + 3*day, departure + 3*day, -1000, 0, 0, 0},
-		"overdue is not dead":          {truckID, departure + 3*day, departure + 3*day, 0, 100, 0.25, 0.45},
-	} {
-		t.Run(name, func(t *testing.T) {
-			futures := forecast.Fit(newStation(listDailyProfiles(test.baseNews)), test.now).SampleFutures(test.relay, test.now, 1000)
-			futures = slices.DeleteFunc(futures, func(f forecast.Future) bool {
-				return f[0].Hours < test.lowHours || f[0].Hours >= test.highHours
-			})
-			if share := float64(len(futures)) / 1000; share < test.minShare || share > test.maxShare {
-				t.Errorf("share %.3f in [%g, %g) hours, expected %g to %g", share, test.lowHours, test.highHours, test.minShare, test.maxShare)
-			}
-		})
-	}
-}
-
-func TestHandoffsShareTheirOnwardDelay(t *testing.T) {
-	const sampleCount, maxDifferenceHours = 1000, 2
-	profiles := listDailyProfiles(departure)
-	for i := range profiles[truckID].Visits {
-		if visit := &profiles[truckID].Visits[i]; visit.Peer == baseID {
-			visit.Start += (visit.Start/day - 6) * hour
-		}
-	}
-	model := forecast.Fit(newStation(profiles), departure)
-	first, second := model.SampleFutures(feederID, departure, sampleCount), model.SampleFutures(feederID, departure, sampleCount)
-	closeCount := 0
-	for i := range first {
-		if math.Abs(float64(first[i][0].Hours-second[i][0].Hours)) < maxDifferenceHours {
-			closeCount++
-		}
-	}
-	if closeCount < sampleCount/2 {
-		t.Errorf("%d of %d pairs of samples are within %d hours, expected at least half", closeCount, sampleCount, maxDifferenceHours)
-	}
-}
-
-func TestStayLastsUntilTheMorning(t *testing.T) {
-	const stayHours, tripHours, openingHour, closingHour, sampleCount = 2, 1, 8, 18, 101
+// measureShare returns the share of samples in which the next contact of a with b is within an hour of
+// expectedHours. If b is 0, any other vehicle counts.
+func measureShare(m *Model, a, b fleet.NodeID, expectedHours float32) (share float64) {
+	const sampleCount = 200
 	random := rand.New(rand.NewPCG(1, 0))
-	profiles := map[fleet.NodeID]*custody.Profile{baseID: {Role: fleet.RoleBase, Time: departure}}
-	for id := feederID; id < feederID+10; id++ {
-		profiles[id] = &custody.Profile{Role: fleet.RoleRelay, Time: departure}
-		for now := fleet.Time(0); now < departure-2*day; {
-			for _, visit := range []custody.Visit{{Peer: stationID, PeerRole: fleet.RoleStation}, {Peer: baseID, PeerRole: fleet.RoleBase}} {
-				arrival := visit
-				arrival.Start, visit.Start = now, now+stayHours*hour+fleet.Time(random.IntN(2*hour))
-				if visit.Start%day > closingHour*hour {
-					visit.Start += day - visit.Start%day + openingHour*hour + fleet.Time(random.IntN(hour))
-				}
-				profiles[id].Visits, now = append(profiles[id].Visits, arrival, visit), visit.Start+tripHours*hour
-			}
-		}
-	}
-	for name, test := range map[string]struct{ arrivalHour, expectedHours float32 }{
-		"morning arrival": {10, 4},
-		"evening arrival": {18, 15.5},
-	} {
-		t.Run(name, func(t *testing.T) {
-			now := departure + fleet.Time(test.arrivalHour*hour)
-			profiles[truckID] = &custody.Profile{Role: fleet.RoleRelay, Time: now, Visits: []custody.Visit{
-				{Peer: baseID, PeerRole: fleet.RoleBase, Start: now - tripHours*hour}, {Peer: stationID, PeerRole: fleet.RoleStation, Start: now},
-			}}
-			futures := forecast.Fit(newStation(profiles), now).SampleFutures(truckID, now, sampleCount)
-			slices.SortFunc(futures, func(a, b forecast.Future) int { return cmp.Compare(a[0].Hours, b[0].Hours) })
-			if median := futures[sampleCount/2][0].Hours; math.Abs(float64(median-test.expectedHours)) > 2 {
-				t.Errorf("median time to the base is %.1f hours, expected within 2 of %g", median, test.expectedHours)
-			}
+	for range sampleCount {
+		contacts := m.SampleContacts(random, 72, [2]int32{})
+		position := slices.IndexFunc(contacts, func(c Contact) bool {
+			first, second := m.Nodes[c.Nodes[0]].ID, m.Nodes[c.Nodes[1]].ID
+			return first == a && second == b || b == 0 && second >= firstVehicle && (first == a || second == a)
 		})
+		if position >= 0 && abs(contacts[position].Hours-expectedHours) <= 1 && abs(contacts[position].Bytes/windowBytes-1) < 0.01 {
+			share += 1.0 / sampleCount
+		}
 	}
+	return share
 }
 
-func TestModelLearnsTimeScaleAndCapacity(t *testing.T) {
-	model := forecast.Fit(newStation(listDailyProfiles(departure)), departure)
-	if hours := model.DelayHours(); hours < 8 || hours > 12 {
-		t.Errorf("DelayHours() = %g, expected about 10", hours)
-	}
-	if bytes, expected := model.GetContactBytes("truck"), 1000*float32(fleet.RoleBase); bytes != expected {
-		t.Errorf("GetContactBytes(truck) = %g, expected %g", bytes, expected)
-	}
-}
-
-func TestArbitraryProfilesGiveValidFutures(t *testing.T) {
-	extremes := []int64{math.MinInt64, -1, 0, hour, day, departure, math.MaxInt64}
-	for seed := range uint64(100) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		drawValue := func() int64 { return extremes[random.IntN(len(extremes))] }
-		profiles := map[fleet.NodeID]*custody.Profile{baseID: {Role: fleet.RoleBase, Time: fleet.Time(drawValue())}}
-		for id := truckID; id < 8; id++ {
-			profiles[id] = &custody.Profile{Role: fleet.RoleRelay, Time: fleet.Time(drawValue())}
-			for range random.IntN(20) {
-				profiles[id].Visits = append(profiles[id].Visits, custody.Visit{
-					Peer: fleet.NodeID(random.IntN(9)), PeerRole: fleet.Role(random.IntN(4)), Start: fleet.Time(drawValue()),
-					DurationSeconds: random.IntN(day), LinkBytes: max(drawValue(), 0), IsCut: random.IntN(2) == 0,
-				})
+// newShuttles has 12 vehicles leave the station in turn, one an hour. They pass the depot after 2 and 10
+// hours, and the base after 5. The first leaves at every multiple of 12 hours, unless isSkipped says otherwise.
+func newShuttles(isSkipped func(vehicle fleet.NodeID, hours float64) bool) history {
+	h := history{}
+	for hour := range 200 {
+		vehicle := firstVehicle + fleet.NodeID(hour%12)
+		for offsetHours, peer := range [...]fleet.NodeID{0: station, 2: depot, 5: base, 10: depot} {
+			if hours := float64(hour + offsetHours); peer != 0 && !isSkipped(vehicle, hours) {
+				h.addContact(hours, vehicle, peer)
 			}
 		}
-		model := forecast.Fit(newStation(profiles), departure)
-		for id := range fleet.NodeID(9) {
-			for _, f := range model.SampleFutures(id, departure, 10) {
-				if isValid := f[0].Hours <= f[1].Hours && f[1].Hours <= f[2].Hours && f[0].Bytes >= 0; !isValid {
-					t.Fatalf("seed %d: future %v of relay %d, expected ascending times", seed, f, id)
-				}
+	}
+	return h
+}
+
+func skipNothing(fleet.NodeID, float64) bool { return false }
+
+func TestReplayKnowsTheDirectionAtADepot(t *testing.T) {
+	for nowHours, expectedHours := range map[float64]float32{120.1: 5, 122.1: 3, 130.1: 7} {
+		m := newShuttles(skipNothing).fitModel(nowHours)
+		if share := measureShare(m, firstVehicle, base, expectedHours); share < 0.9 {
+			t.Errorf("at %g h, %.2f of the samples reach the base after %g h, expected at least 0.9", nowHours, share, expectedHours)
+		}
+		if node, _ := m.FindNode(depot); !m.Nodes[node].IsFixed || m.Nodes[node].HopCount != 2 {
+			t.Errorf("the depot has IsFixed %t and HopCount %d, expected true and 2", m.Nodes[node].IsFixed, m.Nodes[node].HopCount)
+		}
+	}
+}
+
+func TestOverdueVehicleLosesItsFuture(t *testing.T) {
+	h := newShuttles(func(vehicle fleet.NodeID, hours float64) bool { return vehicle == firstVehicle && hours > 120 })
+	m, random, arrivalCount := h.fitModel(170), rand.New(rand.NewPCG(1, 0)), 0
+	vehicle, _ := m.FindNode(firstVehicle)
+	for range 100 {
+		for _, c := range m.SampleContacts(random, 24, [2]int32{}) {
+			if c.Hours < 0 {
+				t.Fatalf("a sample has a contact at %g h, which the fixed nodes' reports contradict", c.Hours)
 			}
+			if c.Nodes == [2]int32{vehicle, m.Base} {
+				arrivalCount++
+				break
+			}
+		}
+	}
+	if arrivalCount == 0 || arrivalCount > 35 {
+		t.Errorf("a vehicle that is 45 h overdue arrives within a day in %d of 100 samples, expected 1 to 35", arrivalCount)
+	}
+}
+
+func TestEncountersArePairedAcrossGroups(t *testing.T) {
+	h := history{}
+	for hour := range 150 { // the groups have different periods, so the pairs change
+		feeder, carrier := firstVehicle+fleet.NodeID(hour%7), firstVehicle+10+fleet.NodeID(hour%9)
+		h.addContact(float64(hour), feeder, station)
+		h.addContact(float64(hour+3), feeder, carrier)
+		h.addContact(float64(hour+7), carrier, base)
+	}
+	if share := measureShare(h.fitModel(140.1), firstVehicle, 0, 3); share < 0.8 {
+		t.Errorf("%.2f of the samples have the feeder's encounter after 3 h, expected at least 0.8", share)
+	}
+}
+
+func TestNewVehicleMayGoToTheBase(t *testing.T) {
+	h := history{}
+	h.addContact(0, firstVehicle, station)
+	for hour := range 10 { // a local loop
+		h.addContact(float64(3*hour), firstVehicle+1, station)
+	}
+	m, random, arrivalCounts := h.fitModel(28), rand.New(rand.NewPCG(1, 0)), map[fleet.NodeID]int{}
+	for range 100 {
+		for _, c := range m.SampleContacts(random, 12, [2]int32{}) {
+			if c.Nodes[1] == m.Base {
+				arrivalCounts[m.Nodes[c.Nodes[0]].ID]++
+			}
+		}
+	}
+	if arrivalCounts[firstVehicle] < 80 || arrivalCounts[firstVehicle+1] > 10 {
+		t.Errorf("arrivals in 100 samples are %v, expected at least 80 of the vehicle that left and at most 10 of the local one", arrivalCounts)
+	}
+}
+
+func TestNightsPassQuicklyInActiveHours(t *testing.T) {
+	cycle := &newShuttles(func(_ fleet.NodeID, hours float64) bool { return int(hours)%hoursPerDay >= 12 }).fitModel(120).cycle
+	if dayHours := cycle.convertToActive(12); dayHours < 20 {
+		t.Errorf("the 12 hours of daylight are %g of 24 active hours, expected at least 20", dayHours)
+	}
+	for hours := float32(-50); hours < 50; hours += 0.7 {
+		if restored := cycle.convertFromActive(cycle.convertToActive(hours)); abs(restored-hours) > 0.01 {
+			t.Errorf("%g h converts back to %g h", hours, restored)
 		}
 	}
 }

@@ -1,338 +1,238 @@
-// Package forecast predicts when, and with how much capacity, each relay will reach the base. It
-// learns only from the contact histories that gossip has brought.
+// Package forecast samples future contact graphs of a fleet from the contact histories that its nodes
+// publish.
 //
-// A relay is a semi-Markov process. In each state three events compete: meeting a station, meeting
-// the base, and handing off to a relay that is closer to the base. Each has a hazard function that is
-// fitted with censoring, and shrunk from the relay towards its kind, the fleet and a heavy-tailed
-// prior. Durations are in the operational time of the relay's kind, which follows its daily pattern.
-// A sample is conditioned on silence only as far as news of that event could have arrived, so an
-// overdue relay fades without ever being declared dead.
+// A vehicle's future is a replay of what followed a similar moment in its own history, or in that of a
+// similar vehicle. The package therefore has no model of routes, stays or timetables. All times are
+// hours relative to the time of [Model.Fit]. The future of a node begins at its last report, so a graph
+// also contains the contacts that have probably happened since.
 package forecast
 
 import (
 	"math"
-	"math/rand/v2"
-	"sort"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/scheduler"
 )
 
 const (
 	secondsPerHour = 3600
-	// minDelayHours keeps the time scale above the resolution of the hazards.
-	minDelayHours = 2
+	hoursPerDay    = 24
+	// maxHistoryHours excludes visits whose times cannot be right.
+	maxHistoryHours = 365 * hoursPerDay
+	// unlimitedRate is the bytes per hour of the links in a fleet where no contact has been cut.
+	unlimitedRate = 1e20
+	// NoRoute is the hop count of a relay with no known path to the base.
+	NoRoute = 7
 )
 
-var (
-	likelyPrior   = newLogLogistic(priorMedianHours, 1)
-	possiblePrior = newLogLogistic(priorMedianHours, 0.4)
-	unlikelyPrior = newLogLogistic(priorMedianHours, 0.02)
-	neverPrior    = &hazard{}
+// Node is a member of the fleet.
+type Node struct {
+	ID      fleet.NodeID
+	Profile *custody.Profile
+	Mark    custody.Mark
+	// IsFixed is true for a station, the base and a depot. Their contacts come from the vehicles' replays.
+	IsFixed bool
+	// HopCount is the number of contacts to the base over recent visits, at most [NoRoute].
+	HopCount int
 
-	eventPriors = [routeCount][eventCount]*hazard{
-		routeUnknown:  {eventStation: possiblePrior, eventBase: likelyPrior, eventHandoff: unlikelyPrior},
-		routeDirect:   {eventStation: possiblePrior, eventBase: likelyPrior, eventHandoff: neverPrior},
-		routeIndirect: {eventStation: possiblePrior, eventBase: unlikelyPrior, eventHandoff: likelyPrior},
-		routeIsolated: {eventStation: likelyPrior, eventBase: unlikelyPrior, eventHandoff: unlikelyPrior},
-	}
-)
-
-// Knowledge is what a node knows about the fleet. A scheduler implements it.
-type Knowledge interface {
-	Ledger() *custody.Ledger
-	Random() *rand.Rand
-	BaseID() fleet.NodeID
-	GetHopCount(relay fleet.NodeID) int
-	// GetNewsTime returns the time up to which the contacts of node are known.
-	GetNewsTime(node fleet.NodeID, now fleet.Time) fleet.Time
+	// reportHours is the time up to which the node's contacts are known.
+	reportHours float32
+	events      []event
+	// openEvents are the events that neither end has reported as ended.
+	openEvents []*event
+	// meetsStation and meetsEndpoint report recent visits of a station, and of a station or the base.
+	meetsStation, meetsEndpoint bool
+	// encounterRate is the number of contacts with relays per hour.
+	encounterRate float32
+	// linkRate is in bytes per hour.
+	linkRate float32
+	route    routeSummary
+	analogs  []analog
 }
 
-// Model is the result of [Fit]. It is not safe for concurrent use.
+// event is a visit in a node's history.
+type event struct {
+	startHours, endHours float32
+	bytes                float32
+	// hourOfDay is the start modulo one day.
+	hourOfDay     float32
+	peer          int32
+	isCut, isOpen bool
+	state         state
+}
+
+// Model is a node's knowledge of the fleet's movements. The zero value is ready for [Model.Fit], which
+// reuses its memory.
 type Model struct {
-	knowledge Knowledge
-	relays    map[fleet.NodeID]*relayModel
-	kinds     map[string]*kindModel
-	// fleet pools all kinds.
-	fleet *kindModel
-	// handoffs has the carrier of every observed hand-off.
-	handoffs             []*carrier
-	delayHours           float64
-	historyHours         float64
-	visitCount, cutCount int
+	Nodes []Node
+	// Base is the index of the base, which is in Nodes even if nothing is known about it.
+	Base int32
+	// HistoryHours is the age of the oldest known visit.
+	HistoryHours float32
+	// CutShare is the share of the known visits that ended during a transfer.
+	CutShare float32
+
+	now        fleet.Time
+	indexes    map[fleet.NodeID]int32
+	events     []event
+	analogs    []analog
+	candidates []candidate
+	cycle      dailyCycle
+	sampler    sampler
 }
 
-// kindModel describes the relays of one kind.
-type kindModel struct {
-	parent *kindModel
-	states map[state]*stateModel
-	// carriers are by hop count.
-	carriers map[int]*carrier
-	// capacities are by the event of the visit; for a hand-off, this kind is the receiver.
-	capacities [eventCount]capacity
-	daily      [phaseCount]dailyObservations
-	clocks     [phaseCount]*dailyClock // fitted on first use
-}
-
-type stateModel struct {
-	parent       *stateModel
-	route        route
-	observations [eventCount]observations
-	hazards      [eventCount]*hazard // fitted on first use
-}
-
-// carrier describes the time from a hand-off to the base, for receivers of one kind and hop count.
-type carrier struct {
-	kind         *kindModel
-	observations observations
-	delay        *hazard // fitted on first use
-}
-
-// relayModel is one relay's history, and how it differs from its kind.
-type relayModel struct {
-	kind      *kindModel
-	hopCount  int
-	intervals []interval
-	// deliveries are the visits that were base or hand-off events.
-	deliveries []custody.Visit
-	// departures are the times of the last visit of each stay at a station.
-	departures []fleet.Time
-	handoffs   []*carrier
-	rates      *relativeRates // fitted on first use
-}
-
-// interval is the time from entering a state to the next event.
-type interval struct {
-	state state
-	start fleet.Time
-	event event
-	// ends has the time up to which each event could have been observed.
-	ends      [eventCount]fleet.Time
-	durations [eventCount]position
-}
-
-// Fit learns a model from the profiles in the ledger.
-func Fit(knowledge Knowledge, now fleet.Time) *Model {
-	m := &Model{
-		knowledge: knowledge,
-		relays:    map[fleet.NodeID]*relayModel{},
-		kinds:     map[string]*kindModel{},
-		fleet:     newKindModel(nil),
+// Fit replaces the model with what s knows at now. The model includes peer even if it has no profile yet.
+func (m *Model) Fit(s *scheduler.Scheduler, now fleet.Time, peer scheduler.Peer) {
+	m.now, m.Nodes, m.indexes = now, m.Nodes[:0], make(map[fleet.NodeID]int32, len(m.Nodes))
+	for id, profile := range s.Ledger().Profiles() {
+		m.addNode(s, id, profile)
 	}
-	var relays []*relayModel
-	for id, profile := range knowledge.Ledger().Profiles() {
-		if profile.Role == fleet.RoleRelay {
-			m.relays[id] = m.observeRelay(id, profile, now)
-			relays = append(relays, m.relays[id])
+	for _, required := range []scheduler.Peer{peer, {ID: s.BaseID(), Role: fleet.RoleBase}} {
+		if _, isKnown := m.indexes[required.ID]; !isKnown {
+			m.addNode(s, required.ID, &custody.Profile{Role: required.Role})
 		}
 	}
-	var trips observations
-	baseNews := knowledge.GetNewsTime(knowledge.BaseID(), now)
-	for _, relay := range relays {
-		if len(relay.intervals) > 0 {
-			m.historyHours = max(m.historyHours, subtractHours(now, relay.intervals[0].start))
-		}
-		relay.observeDurations()
-		m.observeHandoffs(relay, baseNews)
-		for _, departure := range relay.departures {
-			m.observeDelay(&trips, relay, departure, baseNews)
-		}
-	}
-	m.delayHours = min(max(trips.fitHazard(likelyPrior).findHours(math.Ln2), minDelayHours), binStartHours[binCount])
-	return m
-}
-
-// DelayHours returns the median time from leaving a station to reaching the base, which is the
-// fleet's time scale.
-func (m *Model) DelayHours() float64 { return m.delayHours }
-
-// HistoryHours returns the age of the oldest known visit.
-func (m *Model) HistoryHours() float64 { return m.historyHours }
-
-// MeetsStationAndBase reports whether a relay has visits of both in its history.
-func (m *Model) MeetsStationAndBase(id fleet.NodeID) bool {
-	relay := m.relays[id]
-	return relay != nil && relay.hopCount == 1 && len(relay.departures) > 0
-}
-
-// CutShare returns the share of the known visits that ended during a transfer.
-func (m *Model) CutShare() float64 { return float64(m.cutCount) / float64(max(m.visitCount, 1)) }
-
-func newKindModel(parent *kindModel) *kindModel {
-	return &kindModel{parent: parent, states: map[state]*stateModel{}, carriers: map[int]*carrier{}}
-}
-
-func (m *Model) ensureKind(name string) *kindModel {
-	if m.kinds[name] == nil {
-		m.kinds[name] = newKindModel(m.fleet)
-	}
-	return m.kinds[name]
-}
-
-func (k *kindModel) ensureState(s state) *stateModel {
-	model := k.states[s]
-	if model == nil {
-		model = &stateModel{route: s.route}
-		if k.parent != nil {
-			model.parent = k.parent.ensureState(s)
-		}
-		k.states[s] = model
-	}
-	return model
-}
-
-func (k *kindModel) getClock(p phase) *dailyClock {
-	if k.clocks[p] == nil {
-		prior := uniformClock
-		if k.parent != nil {
-			prior = k.parent.getClock(p)
-		}
-		k.clocks[p] = k.daily[p].fitClock(prior)
-	}
-	return k.clocks[p]
-}
-
-func (s *stateModel) getHazard(e event) *hazard {
-	if s.hazards[e] == nil {
-		prior := eventPriors[s.route][e]
-		if s.parent != nil {
-			prior = s.parent.getHazard(e)
-		}
-		s.hazards[e] = s.observations[e].fitHazard(prior)
-	}
-	return s.hazards[e]
-}
-
-// getNewsTimes returns, for each event, the time up to which it is known whether a relay had it.
-func (m *Model) getNewsTimes(id fleet.NodeID, profile *custody.Profile, now fleet.Time) [eventCount]fleet.Time {
-	own := m.knowledge.GetNewsTime(id, now)
-	stations := now
-	for _, station := range profile.Stations {
-		stations = min(stations, m.knowledge.GetNewsTime(station, now))
-	}
-	base := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
-	return [eventCount]fleet.Time{eventStation: max(own, stations), eventBase: max(own, base), eventHandoff: own}
-}
-
-func (m *Model) observeRelay(id fleet.NodeID, profile *custody.Profile, now fleet.Time) *relayModel {
-	relay := &relayModel{kind: m.ensureKind(profile.VehicleKind), hopCount: m.knowledge.GetHopCount(id)}
-	relay.intervals = make([]interval, 0, len(profile.Visits))
-	baseNews := m.knowledge.GetNewsTime(m.knowledge.BaseID(), now)
-	t, firstOpen := tracker{state: state{lastEvent: eventNone}}, 0
-	for _, visit := range profile.Visits {
-		if m.visitCount++; visit.IsCut {
-			m.cutCount++
-		}
-		previous := t
-		e := t.applyVisit(visit, relay.hopCount, m.knowledge.GetHopCount(visit.Peer))
-		if e != eventNone {
-			// After the base's news, only relays that did not go there have reported, so that time
-			// is no evidence against meeting the base.
-			ends := [eventCount]fleet.Time{eventStation: visit.Start, eventBase: min(visit.Start, baseNews), eventHandoff: visit.Start}
-			ends[e] = visit.Start
-			relay.closeIntervals(firstOpen, e, ends)
-			firstOpen = len(relay.intervals)
-			relay.observeEvent(e, visit, t.isRepeat)
-		}
-		if e == eventNone && t.since == previous.since && len(relay.intervals) > firstOpen {
-			relay.intervals[len(relay.intervals)-1].state = t.state
-		} else {
-			relay.openInterval(t.state, t.since)
+	m.Base = m.indexes[s.BaseID()]
+	m.loadEvents()
+	m.findOpenEvents()
+	m.estimateCapacities()
+	m.countHops()
+	m.findDepots()
+	m.fitDailyCycle()
+	m.describeVehicles()
+	m.analogs = m.analogs[:0]
+	for i := range m.Nodes {
+		if n := &m.Nodes[i]; n.isVehicle() {
+			m.findAnalogs(n)
 		}
 	}
-	relay.closeIntervals(firstOpen, eventNone, m.getNewsTimes(id, profile, now))
-	return relay
 }
 
-func (r *relayModel) observeEvent(e event, visit custody.Visit, isRepeat bool) {
-	if e != eventHandoff {
-		r.kind.addCapacity(e, visit)
-	}
-	switch {
-	case e != eventStation:
-		r.deliveries = append(r.deliveries, visit)
-	case r.hopCount == 0:
-	case isRepeat:
-		r.departures[len(r.departures)-1] = visit.Start
-	default:
-		r.departures = append(r.departures, visit.Start)
-	}
+// FindNode returns the index of a node in Nodes.
+func (m *Model) FindNode(id fleet.NodeID) (index int32, isKnown bool) {
+	index, isKnown = m.indexes[id]
+	return index, isKnown
 }
 
-func (r *relayModel) openInterval(s state, start fleet.Time) {
-	if len(r.intervals) > 0 {
-		previous := &r.intervals[len(r.intervals)-1]
-		for k := r.kind; k != nil; k = k.parent {
-			k.daily[previous.state.getPhase()].addInterval(previous.start, start)
+func (m *Model) convertTime(t fleet.Time) float32 {
+	return float32((float64(t) - float64(m.now)) / secondsPerHour)
+}
+
+func (m *Model) addNode(s *scheduler.Scheduler, id fleet.NodeID, profile *custody.Profile) {
+	m.indexes[id] = int32(len(m.Nodes))
+	m.Nodes = append(m.Nodes, Node{
+		ID:          id,
+		Profile:     profile,
+		Mark:        s.Ledger().GetMark(id),
+		reportHours: max(m.convertTime(s.GetNewsTime(id, m.now)), -maxHistoryHours),
+		IsFixed:     profile.Role != fleet.RoleRelay,
+	})
+}
+
+// loadEvents converts the visits of all nodes. It omits those that a clock step has put out of order.
+func (m *Model) loadEvents() {
+	m.events, m.HistoryHours = slices.Grow(m.events[:0], len(m.Nodes)*custody.MaxVisitCount), 0
+	for i := range m.Nodes {
+		n, first := &m.Nodes[i], len(m.events)
+		visits := n.Profile.Visits
+		if len(visits) == custody.MaxVisitCount && visits[0].LinkBytes > 0 {
+			visits = visits[1:] // a full profile retains the last visit of the base, however old it is
 		}
-	}
-	r.intervals = append(r.intervals, interval{state: s, start: start})
-}
-
-// closeIntervals ends the intervals from index first with event e.
-func (r *relayModel) closeIntervals(first int, e event, ends [eventCount]fleet.Time) {
-	for i := first; i < len(r.intervals); i++ {
-		r.intervals[i].event, r.intervals[i].ends = e, ends
-	}
-}
-
-// observeDurations adds the intervals to the hazards. It fits the clocks, so every relay must have
-// been observed.
-func (r *relayModel) observeDurations() {
-	for i := range r.intervals {
-		interval := &r.intervals[i]
-		model, clock := r.kind.ensureState(interval.state), r.kind.getClock(interval.state.getPhase())
-		start := clock.convertToOperational(subtractHours(interval.start, 0))
-		for e := range eventCount {
-			if e > 0 && interval.ends[e] == interval.ends[0] {
-				interval.durations[e] = interval.durations[0]
-			} else {
-				interval.durations[e] = convertHours(clock.convertToOperational(subtractHours(interval.ends[e], 0)) - start)
+		for _, visit := range visits {
+			peer, isKnown := m.indexes[visit.Peer]
+			startHours := min(m.convertTime(visit.Start), 0)
+			if !isKnown || int(peer) == i || startHours < -maxHistoryHours {
+				continue
 			}
-			model.observations[e].addDuration(interval.durations[e], e == interval.event)
-			model.parent.observations[e].addDuration(interval.durations[e], e == interval.event)
+			for len(m.events) > first && m.events[len(m.events)-1].startHours > startHours {
+				m.events = m.events[:len(m.events)-1]
+			}
+			e := event{startHours: startHours, bytes: float32(visit.LinkBytes), peer: peer, isCut: visit.IsCut, isOpen: visit.LinkBytes == 0}
+			e.endHours = min(startHours+float32(visit.DurationSeconds)/secondsPerHour, 0)
+			if e.isOpen {
+				e.endHours, e.isCut = max(n.reportHours, startHours), false
+			}
+			m.events = append(m.events, e)
+		}
+		if n.events = m.events[first:]; len(n.events) > 0 {
+			m.HistoryHours = max(m.HistoryHours, -n.events[0].startHours)
 		}
 	}
 }
 
-func (m *Model) observeHandoffs(relay *relayModel, baseNews fleet.Time) {
-	for _, visit := range relay.deliveries {
-		receiver := m.relays[visit.Peer]
-		if receiver == nil {
-			continue
+// findOpenEvents sets the openEvents of each node. A profile usually travels during its author's last
+// contact, so that contact is open in it, and only the peer's newer report can show that it has ended.
+func (m *Model) findOpenEvents() {
+	for i := range m.Nodes {
+		n := &m.Nodes[i]
+		for j := range n.events {
+			e := &n.events[j]
+			if e.isOpen && slices.ContainsFunc(m.Nodes[e.peer].events, func(other event) bool { return other.isOpen && int(other.peer) == i }) {
+				n.openEvents = append(n.openEvents, e)
+			}
 		}
-		c := receiver.kind.carriers[receiver.hopCount]
-		if c == nil {
-			c = &carrier{kind: receiver.kind}
-			receiver.kind.carriers[receiver.hopCount] = c
+	}
+}
+
+func (n *Node) isVehicle() bool { return !n.IsFixed && len(n.events) > 0 }
+
+func (e *event) getDurationHours() float32 { return max(e.endHours-e.startHours, 1.0/secondsPerHour) }
+
+// estimateCapacities replaces the bytes of each visit that had idle time with what it could have carried.
+// Only a visit that was cut shows the rate of a link.
+func (m *Model) estimateCapacities() {
+	var fleetRate, fleetDuration Mean
+	for i := range m.Nodes {
+		var rate Mean
+		for j := range m.Nodes[i].events {
+			if e := &m.Nodes[i].events[j]; e.isCut {
+				rate.Add(e.bytes/e.getDurationHours(), 1)
+				fleetDuration.Add(e.getDurationHours(), 1)
+			}
 		}
-		receiver.kind.addCapacity(eventHandoff, visit)
-		m.observeDelay(&c.observations, receiver, visit.Start, baseNews)
-		relay.handoffs, m.handoffs = append(relay.handoffs, c), append(m.handoffs, c)
+		m.Nodes[i].linkRate = rate.Get(0)
+		fleetRate.Add(rate.Get(0), rate.weight)
+	}
+	m.CutShare = fleetRate.weight / float32(max(len(m.events), 1))
+	for i := range m.Nodes {
+		n := &m.Nodes[i]
+		if n.linkRate == 0 {
+			n.linkRate = fleetRate.Get(unlimitedRate)
+		}
+		for j := range n.events {
+			if e := &n.events[j]; e.isOpen {
+				e.bytes = n.linkRate * max(e.getDurationHours(), fleetDuration.Get(0))
+			} else if !e.isCut {
+				e.bytes = max(e.bytes, n.linkRate*e.getDurationHours())
+			}
+		}
 	}
 }
 
-// observeDelay adds the time that data on relay at start took to reach the base.
-func (m *Model) observeDelay(delays *observations, relay *relayModel, start, baseNews fleet.Time) {
-	arrival := m.findArrival(relay, start)
-	delays.addDuration(convertHours(subtractHours(min(arrival, baseNews), start)), arrival <= baseNews)
-}
-
-// findArrival follows each relay's next base visit or hand-off from start. It returns the largest
-// time if that path has not reached the base.
-func (m *Model) findArrival(relay *relayModel, start fleet.Time) fleet.Time {
-	next := sort.Search(len(relay.deliveries), func(i int) bool { return relay.deliveries[i].End() >= start })
-	for _, visit := range relay.deliveries[next:] {
-		if visit.PeerRole == fleet.RoleBase {
-			return max(visit.Start, start)
-		}
-		if receiver := m.relays[visit.Peer]; receiver != nil && receiver.hopCount < relay.hopCount {
-			return m.findArrival(receiver, max(visit.Start, start))
-		}
+// GetContactBytes returns the mean capacity of the node's contacts.
+func (n *Node) GetContactBytes() float32 {
+	var bytes Mean
+	for i := range n.events {
+		bytes.Add(n.events[i].bytes, 1)
 	}
-	return math.MaxInt64
+	return bytes.Get(math.MaxFloat32)
 }
 
-func subtractHours(end, start fleet.Time) float64 {
-	return (float64(end) - float64(start)) / secondsPerHour
+// Mean is a weighted arithmetic mean. Its zero value is empty.
+type Mean struct{ sum, weight float32 }
+
+// Add includes value in the mean.
+func (m *Mean) Add(value, weight float32) {
+	m.sum += value * weight
+	m.weight += weight
+}
+
+// Get returns the mean, or emptyValue if the total weight is zero.
+func (m *Mean) Get(emptyValue float32) float32 {
+	if m.weight == 0 {
+		return emptyValue
+	}
+	return m.sum / m.weight
 }

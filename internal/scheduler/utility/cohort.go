@@ -9,6 +9,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/scheduler"
+	"courier/internal/scheduler/forecast"
 )
 
 // offsetSet is a set of files of one chunk.
@@ -25,54 +26,52 @@ type cohort struct {
 	ageHours float32
 	members  []member
 
-	sizeBytes float32
-	// missingBytes is what the base lacks.
+	// missingCount and missingBytes are what the base lacks.
+	missingCount int
 	missingBytes float32
-	// partialBytes is what the members with less than missingBytes hold together, without duplicates.
-	partialBytes float32
-	// demandBytes is what the peer can use of this node's pieces.
-	demandBytes float32
-	// isCompleting is true if the peer would then hold everything that the base lacks.
-	isCompleting bool
+	// demand is what the peer can use of this node's pieces.
+	demand scheduler.Demand
+	// holderCount is the number of relays besides the peer that have pieces.
+	holderCount int
+	// hopCount is the least hop count within which the members together complete the files.
+	hopCount int
 }
 
-// listFiles returns the files of c that are still in the inventory.
-func (c *cohort) listFiles() []*scheduler.File {
-	files := make([]*scheduler.File, 0, c.offsets.Len())
-	for offset := range c.offsets.All() {
-		if f := c.files[offset]; f != nil {
-			files = append(files, f)
-		}
-	}
-	return files
+// getBytes returns the size of pieceCount pieces of every file.
+func (c *cohort) getBytes(pieceCount int) float32 {
+	return c.missingBytes * float32(pieceCount) / float32(c.missingCount)
 }
 
-// member is a relay's part of a cohort, without the pieces that the base has.
+// member is a node's part of a cohort, without the pieces that the base has.
 type member struct {
-	holder    int32 // index into snapshot.holders
-	bytes     float32
-	isPartial bool
+	node int32 // index into forecast.Model.Nodes
+	// isUpstream is true if members that are closer to the base complete the files.
+	isUpstream bool
+	count      int
+	// indexes are empty for the station, which can produce any.
+	indexes piece.IndexSet
 }
+
+func (m *member) isStation() bool { return m.indexes.IsEmpty() }
 
 // snapshot is every unsettled file that a node knows of, grouped into cohorts.
 type snapshot struct {
 	cohorts []cohort
-	// holders are the relays that occur in cohorts. The peer is first.
-	holders []fleet.NodeID
-	// directiveCount is the scheduler's at the time of the snapshot.
-	directiveCount int
+	intakes []intake
 
-	holderIndexes map[fleet.NodeID]int32
-	members       []member
-	groups        []offsetSet
+	members []member
+	groups  []offsetSet
 }
 
 const (
-	peerIndex = 0
 	// A cohort that the peer cannot use is left out if it is this many times smaller than the maximum.
 	negligibleDivisor = 16
 	// Beyond maxSnapshotCohorts, chunks outside the inventory are left out: a relay can invent them.
 	maxSnapshotCohorts = 1 << 15
+	// A time of acceptance is wrong if it is over maxSkewHours ahead. Ages stop at maxAgeHours, so that one
+	// which is decades behind does not exhaust the precision of costs.
+	maxSkewHours = 24
+	maxAgeHours  = 120 * 24
 )
 
 // chunkView is what is known about one chunk.
@@ -91,13 +90,17 @@ type holderView struct {
 type fileClass struct {
 	priority      manifest.Priority
 	lossTolerance uint8
-	offsets       offsetSet
+	// acceptedDay separates files of very different ages, also when a clock was wrong.
+	acceptedDay fleet.Time
+	offsets     offsetSet
 }
 
 // cohortBuilder fills a snapshot, one chunk at a time.
 type cohortBuilder struct {
 	*snapshot
 	contact  *scheduler.Contact
+	model    *forecast.Model
+	station  fleet.NodeID
 	maxBytes float32
 
 	// offerable has this node's files that the peer may have a demand for.
@@ -111,18 +114,30 @@ type cohortBuilder struct {
 
 // groupFiles replaces the snapshot with the view of contact c, in which unconfirmed transfers count as
 // stored. A cohort of several files has at most maxBytes.
-func (s *snapshot) groupFiles(c *scheduler.Contact, maxBytes float32) {
-	s.cohorts, s.members, s.holders = s.cohorts[:0], s.members[:0], append(s.holders[:0], c.Peer().ID)
-	s.holderIndexes = map[fleet.NodeID]int32{c.Peer().ID: peerIndex}
-	s.directiveCount = c.Scheduler().DirectiveCount()
-	if c.Scheduler().FileCount() == 0 {
-		return
-	}
-	builder := cohortBuilder{snapshot: s, contact: c, maxBytes: maxBytes}
+func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBytes float32) {
+	s.cohorts, s.members, s.intakes = s.cohorts[:0], s.members[:0], s.intakes[:0]
+	builder := cohortBuilder{snapshot: s, contact: c, model: model, maxBytes: maxBytes}
 	for _, chunk := range listChunks(c.Scheduler()) {
 		if chunk.files != nil || len(s.cohorts) < maxSnapshotCohorts {
 			builder.addChunk(chunk)
 		}
+	}
+	s.replaceFutureAges()
+}
+
+// replaceFutureAges gives the age of the oldest cohort to those that were accepted under a clock that was
+// ahead. Their true age is unknown, and as new files they would starve.
+func (s *snapshot) replaceFutureAges() {
+	var oldestHours float32
+	for i := range s.cohorts {
+		oldestHours = max(oldestHours, s.cohorts[i].ageHours)
+	}
+	for i := range s.cohorts {
+		c := &s.cohorts[i]
+		if c.ageHours < -maxSkewHours {
+			c.ageHours = oldestHours
+		}
+		c.ageHours = max(c.ageHours, 0)
 	}
 }
 
@@ -168,8 +183,8 @@ func (b *cohortBuilder) loadHolders(chunk chunkView, settled offsetSet) {
 		}
 		if id == s.BaseID() {
 			b.base = holdings
-		} else if s.Ledger().GetMark(id).State != custody.RelayLost {
-			b.relays = append(b.relays, holderView{b.indexHolder(id), holdings})
+		} else if node, isKnown := b.model.FindNode(id); isKnown && s.Ledger().GetMark(id).State != custody.RelayLost {
+			b.relays = append(b.relays, holderView{node, holdings})
 		}
 	}
 	for _, record := range s.Ledger().ListHolders(chunk.id) {
@@ -216,6 +231,8 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 		return
 	}
 
+	b.station = chunk.id.Station
+	b.addIntake(chunk.id, unsettled, &b.outlines)
 	b.offerable = own
 	if b.peer != nil && b.base == nil {
 		b.offerable = own.Subtract(b.peer.Levels()[custody.LevelCount-1])
@@ -237,12 +254,13 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 }
 
 func (b *cohortBuilder) ensureClass(f *scheduler.File) *fileClass {
+	day := f.AcceptedAt / (24 * secondsPerHour)
 	for i := range b.classes {
-		if class := &b.classes[i]; class.priority == f.Priority && class.lossTolerance == f.LossTolerance {
+		if class := &b.classes[i]; class.priority == f.Priority && class.lossTolerance == f.LossTolerance && class.acceptedDay == day {
 			return class
 		}
 	}
-	b.classes = append(b.classes, fileClass{priority: f.Priority, lossTolerance: f.LossTolerance})
+	b.classes = append(b.classes, fileClass{priority: f.Priority, lossTolerance: f.LossTolerance, acceptedDay: day})
 	return &b.classes[len(b.classes)-1]
 }
 
@@ -298,52 +316,48 @@ func (b *cohortBuilder) addGroup(group offsetSet, low, high int) {
 		b.addGroup(group.Intersect(lowerOffsets[middle]), low, middle)
 		b.addGroup(group.Subtract(lowerOffsets[middle]), middle, high)
 	} else if sizeBytes > b.maxBytes/negligibleDivisor || b.offerable.Contains(largest) {
-		b.addCohort(cohort{offsets: group, largest: largest, sizeBytes: sizeBytes})
+		b.addCohort(cohort{offsets: group, largest: largest, priority: manifest.PriorityNormal}, sizeBytes)
 	}
 }
 
-func (b *cohortBuilder) addCohort(c cohort) {
+func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 	outline, base := b.outlines[c.largest], b.base.Find(c.largest)
-	missingCount := max(base.CountMissing(outline.K, piece.IndexSet{}), 0)
-	pieceBytes := c.sizeBytes / float32(max(outline.K, 1))
-	c.missingBytes = pieceBytes * float32(missingCount)
-	c.ageHours = max(float32(b.contact.Now()-outline.AcceptedAt())/secondsPerHour, 0)
+	c.missingCount = max(base.CountMissing(outline.K, piece.IndexSet{}), 1)
+	c.missingBytes = sizeBytes * float32(c.missingCount) / float32(max(outline.K, 1))
+	c.ageHours = min(convertToHours(b.contact.Now()-outline.AcceptedAt()), maxAgeHours)
 
 	firstMember := len(b.members)
-	var partial piece.IndexSet
 	for _, relay := range b.relays {
 		if !relay.holdings.Levels()[0].Contains(c.largest) {
 			continue
 		}
-		count := missingCount
-		if !relay.holdings.Levels()[custody.LevelCount-1].Contains(c.largest) || base.ExtraCount > 0 {
-			indexes := relay.holdings.Find(c.largest).Indexes.Subtract(base.Indexes)
-			if indexes.Len() < missingCount {
-				count, partial = indexes.Len(), partial.Union(indexes)
-			}
+		if relay.holdings != b.peer {
+			c.holderCount++
 		}
-		if count > 0 {
-			b.members = append(b.members, member{relay.index, pieceBytes * float32(count), count < missingCount})
+		if indexes := relay.holdings.Find(c.largest).Indexes.Subtract(base.Indexes); !indexes.IsEmpty() {
+			b.members = append(b.members, member{node: relay.index, count: min(indexes.Len(), c.missingCount), indexes: indexes})
 		}
 	}
-	c.members, c.partialBytes = b.members[firstMember:], pieceBytes*float32(partial.Len())
+	if node, isKnown := b.model.FindNode(b.station); isKnown {
+		b.members = append(b.members, member{node: node, count: c.missingCount})
+	}
+	c.members = b.members[firstMember:]
 
-	if b.offerable.Contains(c.largest) {
-		f := b.files[c.largest]
-		covered := base.Indexes.Union(b.peer.Find(c.largest).Indexes)
-		uncoveredCount := base.CountMissing(f.K, covered)
-		demandCount := min(uncoveredCount, f.Indexes.Subtract(covered).Len())
-		c.isCompleting = demandCount == uncoveredCount
-		c.files, c.priority, c.demandBytes = b.files, b.contact.Scheduler().GetPriority(f), pieceBytes*float32(max(demandCount, 0))
+	if b.files != nil && b.files[c.largest] != nil {
+		c.files, c.priority = b.files, b.contact.Scheduler().GetPriority(b.files[c.largest])
+		c.demand = b.findDemand(&c)
 	}
 	b.cohorts = append(b.cohorts, c)
 }
 
-func (s *snapshot) indexHolder(id fleet.NodeID) int32 {
-	index, isIndexed := s.holderIndexes[id]
-	if !isIndexed {
-		index = int32(len(s.holders))
-		s.holderIndexes[id], s.holders = index, append(s.holders, id)
+// findDemand returns the peer's demand for the largest file of c, or else for any other.
+func (b *cohortBuilder) findDemand(c *cohort) scheduler.Demand {
+	demand := b.contact.GetDemand(b.files[c.largest])
+	for offset := range c.offsets.Intersect(b.offerable).All() {
+		if demand.Count > 0 {
+			break
+		}
+		demand = b.contact.GetDemand(b.files[offset])
 	}
-	return index
+	return demand
 }

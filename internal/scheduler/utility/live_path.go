@@ -15,33 +15,27 @@ const (
 	hedgeSeconds = 60
 )
 
-// proposeSlice is Next for a station on a live path. It divides files among all such paths, because a
-// copy on each would leave the station with the throughput of one. Only an idle link repeats pieces.
-func (p *planner) proposeSlice() (scheduler.Proposal, bool) {
-	for f, rank := p.takeSharedFile(); f != nil; f, rank = p.takeSharedFile() {
-		indexes, missingCount := p.policy.scheduler.GetUnrouted(f)
-		if count := min(missingCount, countSlicePieces(f)); count > 0 {
-			if count < missingCount {
-				p.split = append(p.split, f)
-			}
-			return scheduler.Proposal{File: f, Count: count, Rank: rank, Indexes: indexes}, true
-		}
-		if p.mayHedge(f) {
-			p.hedged = append(p.hedged, f)
-		}
+// limitToSlice reduces a station's proposal from b on a live path. It divides files among all such paths,
+// because a copy on each would leave the station with the throughput of one. Only an idle link repeats pieces.
+func (p *planner) limitToSlice(proposal *scheduler.Proposal, b *batch) {
+	f := proposal.File
+	proposal.Count = min(proposal.Count, int(max(sliceBytes/f.PieceBytes(), 1)))
+	if b.reason == reasonHedge {
+		return
 	}
-	if f := p.takeDemanded(&p.hedged); f != nil {
-		return scheduler.Proposal{File: f, Count: countSlicePieces(f), Rank: unrankedRank}, true
+	indexes, missingCount := p.scheduler.GetUnrouted(f)
+	proposal.Indexes, proposal.Count = indexes, min(proposal.Count, missingCount)
+	if proposal.Count < missingCount {
+		p.deferRest(f, b)
+	} else if missingCount <= 0 && p.mayHedge(f) {
+		p.queueBatch(batch{class: scheduler.ClassSpare, reason: reasonHedge, gain: -1, file: f})
 	}
-	return scheduler.Proposal{}, false
 }
-
-func countSlicePieces(f *scheduler.File) int { return int(max(sliceBytes/f.PieceBytes(), 1)) }
 
 // mayHedge reports whether the peer may be sent pieces of f although live paths carry enough.
 func (p *planner) mayHedge(f *scheduler.File) bool {
 	return isOlderThan(f.AcceptedAt, p.contact.Now(), hedgeSeconds) || p.contact.Peer().Role == fleet.RoleBase ||
-		p.policy.scheduler.GetPriority(f) == manifest.PriorityUrgent
+		p.scheduler.GetPriority(f) == manifest.PriorityUrgent
 }
 
 // isArriving reports whether f is new, and this node's pieces of it are on their way over live paths.
@@ -49,7 +43,7 @@ func (p *planner) isArriving(f *scheduler.File) bool {
 	if p.mayHedge(f) {
 		return false
 	}
-	node := p.policy.scheduler
+	node := p.scheduler
 	_, missingCount := node.GetUnrouted(f)
 	return missingCount <= 0 || node.IsConnected(node.BaseID())
 }

@@ -1,78 +1,67 @@
 package utility
 
-// One set of values serves every fleet. Times are multiples of the time scale, which each node
-// learns. journal/utility-ranking.md and journal/link-and-disk-price.md have the effect of each.
-const (
-	// One more unit of time costs linearCost + min(latency, maxRateLatency)^costExponent per byte.
-	// The limit keeps a slight risk to very old files from displacing new ones.
-	linearCost     float64 = 0.5
-	costExponent   float64 = 3
-	maxRateLatency float64 = 5
-	// The fallback time is the mean time in which a copy that the sender does not know of would arrive.
-	// It is shorter when the peer is the base, because copies made behind the sender are on their way.
-	relayFallbackTime float64 = 1.5
-	baseFallbackTime  float64 = 0.5
+// parameters are the values that tune the policy. One set serves every fleet, because times are
+// multiples of the time scale that each node learns, and prices are in the unit of [booking.Costs].
+// journal/path-booking.md has the effect of each.
+type parameters struct {
+	// stationSampleCount and relaySampleCount are the numbers of futures in a plan.
+	stationSampleCount, relaySampleCount int
+	// horizon is the length of a future.
+	horizon float32
+	// maxScaleRatio limits the time scale to a multiple of the latency in an empty fleet. It would
+	// otherwise grow with a backlog, and so tolerate it.
+	maxScaleRatio float32
+	// reactionTime is how long a holder takes to learn that a copy closer to the base has failed.
+	reactionTime float32
+	// retryTime is the delay that a failed route causes if no other copy arrives.
+	retryTime float32
 
-	// The time scale is the largest of three weighted times: the fleet's median delay, the mean age of
-	// the bytes that the base is known to lack, and the age of that knowledge.
-	delayWeight   float32 = 0.8
-	backlogWeight float32 = 0.6
-	newsWeight    float32 = 0.1
-	// A station adds the weighted mean time for which its unsettled bytes have been waiting for their
-	// first copy. A longer scale favors first copies over backups, which a queue needs to drain.
-	queueWeight float32 = 3
-	// A relay that does not meet both a station and the base multiplies the scale by legScaleFactor,
-	// because it decides on one leg of the trip. That favors the files that are becoming late.
-	legScaleFactor float32 = 0.65
+	// A risk is the probability that a contact in a sampled future does not carry a byte that the
+	// booking assigns to it, because its sender knows less. It depends on the other end.
+	baseRisk, depotRisk, encounterRisk float32
+	// failureCorrelation makes each failure of a station's earlier copies predict the next, because relays
+	// that leave one after another share a route and its weather.
+	failureCorrelation float32
 
-	// A capacity factor corrects for the rollouts' order, oldest first: a relay in fact first delivers
-	// what no other relay will bring, which makes better use of a window. A station also counts on
-	// relays passing their excess to each other.
-	relayCapacityFactor   float32 = 1.2
-	stationCapacityFactor float32 = 1.45
-	// partialCredit is the value of pieces that do not complete a file, relative to those that do.
-	partialCredit float32 = 0.5
-	bulkWeight    float32 = 0.05
+	// linkPrice is the least gain for which a byte is sent. A relay requires lateralPrice instead if
+	// the peer is no closer to the base.
+	linkPrice, lateralPrice float32
+	// fullDiskPrice is added for a peer whose disk is full. It falls with the cube of the used share.
+	fullDiskPrice float32
 
-	// The least gain per byte for which a node sends to a relay.
-	stationPrice float64 = 0.05
-	// forwardPrice applies if the peer is closer to the base than the sending relay.
-	forwardPrice float64 = 0.05
-	// Otherwise carrierPrice applies if the sender meets both a station and the base. Files on other
-	// relays depend on which relay meets which next, so spreading them has the lower lateralPrice.
-	carrierPrice float64 = 1.6
-	lateralPrice float64 = 0.05
-	// Those prices are 0 while at most idleCutShare of the fleet's contacts end during a transfer,
-	// because flooding is then fastest and uses little link time. They apply in full from busyCutShare.
-	idleCutShare float64 = 0.2
-	busyCutShare float64 = 0.35
-	// A relay's disk is free up to freeDiskShare. Beyond it a transfer must remove a share of its
-	// files' possible cost, which rises to fullDiskPrice.
-	freeDiskShare float32 = 0.5
-	fullDiskPrice float32 = 0.6
+	// queueWeight discounts a station's backups while files wait for their first copy.
+	queueWeight float32
+	// rivalWeight discounts a hand-off for each copy that is already as close to the base as the peer.
+	rivalWeight float32
+	// stationAgeExponent and relayAgeExponent favor older files where prices make gains nearly equal.
+	stationAgeExponent, relayAgeExponent float32
+	// bulkWeight is the cost of a bulk file's latency, relative to a normal file's.
+	bulkWeight float32
+	// protectionGain is the gain of a byte that works towards a file's loss tolerance.
+	protectionGain float32
+	// overdueAge is how long a file is known to be undelivered before no holder is trusted.
+	overdueAge float32
+}
 
-	// A file is overdue after overdueDelays median delays, not counting the time, up to
-	// maxNewsHours, for which the base has not been heard of.
-	overdueDelays float32 = 6
-	maxNewsHours  float32 = 168
-	// guaranteedShare of a station's bytes goes to overdue files, whatever their holders claim.
-	guaranteedShare float32 = 0.03
-	// After a burst of one contact's capacity, or maxUrgentBurstBytes, urgent files get
-	// urgentBytesRatio bytes for each byte of other files.
-	urgentBytesRatio    float64 = 4
-	maxUrgentBurstBytes float64 = 16e9
-	// guaranteedDiskShare of a relay's quota is available to overdue files in each idle contact.
-	guaranteedDiskShare float32 = 0.005
-	// Without minHistoryHours of contact history the forecast is not trusted to withhold a transfer
-	// from an idle link; the price of a disk applies after minDiskHistoryHours.
-	minHistoryHours     float64 = 24
-	minDiskHistoryHours float64 = 1
-
-	stationSampleCount int = 96
-	relaySampleCount   int = 24
-	// A typical contact carries about cohortsPerContact cohorts in plansPerContact plans, unless the
-	// inventory would then be split into more than maxCohortCount.
-	cohortsPerContact float32 = 8
-	plansPerContact   float32 = 1.5
-	maxCohortCount    float32 = 256
-)
+var defaults = parameters{
+	stationSampleCount: 8,
+	relaySampleCount:   4,
+	horizon:            5,
+	maxScaleRatio:      1,
+	reactionTime:       0.6,
+	retryTime:          3,
+	baseRisk:           0.05,
+	depotRisk:          0.15,
+	encounterRisk:      0.25,
+	failureCorrelation: 2,
+	linkPrice:          0.02,
+	lateralPrice:       0.15,
+	fullDiskPrice:      0.8,
+	queueWeight:        6,
+	rivalWeight:        0.3,
+	stationAgeExponent: 1.2,
+	relayAgeExponent:   0.8,
+	bulkWeight:         0.2,
+	protectionGain:     0.1,
+	overdueAge:         6,
+}

@@ -35,11 +35,8 @@ var bounds = map[string]func(*scenario.Scenario) *bound.Bound{
 	},
 }
 
-// repairVariants are the extremes between which the utility policy's treatment of silent relays lies.
-var repairVariants = map[string]scheduler.PolicyFactory{
-	"utility-repair-everything": utility.NewRepairEverything,
-	"utility-never-repair":      utility.NewNeverRepair,
-}
+// variants are changes of the utility policy that show what one of its parts gains.
+var variants = map[string]scheduler.PolicyFactory{"utility-never-repair": baseline.DisableRepair(utility.New)}
 
 // Outcome is the result of one policy on one scenario.
 type Outcome struct {
@@ -93,7 +90,7 @@ func findPolicy(policyName string) (string, scheduler.PolicyFactory, error) {
 		}
 		return variant.String(), variant.NewFactory(), nil
 	}
-	if factory := repairVariants[policyName]; factory != nil {
+	if factory := variants[policyName]; factory != nil {
 		return policyName, factory, nil
 	}
 	factory, err := policy.Find(policyName)
