@@ -52,3 +52,11 @@ Four guesses at the remaining cost, on a quiet VM, as medians of three:
 None was kept. The read itself costs tiny files nothing, so their loss comes from the new order of fsyncs. My guess, which I
 have not tested, is that ext4 without a journal writes the staging directory again for each file that is synced while others
 are being created.
+
+## Small acks beside a large file
+`BenchmarkAckBesideAssembly` delivers files of 100 bytes, one after another, while 4 GB is decoded from parity and read back.
+Three assemblies took 11.3, 3.8 and 7.4 s, and the slowest small ack in each took 0.15, 0.18 and 3.2 s. The target is 1 s.
+
+I have not found the cause of the third. `TestStalledAssemblyDelaysNoOtherFile` blocks the large file's read, fsync and
+removal for good, and the small file is still acked, so I suspect the shared disk: writeback, or the removal of 4 GB of parity.
+The benchmark now also times plain fsyncs on that disk, which will tell a stall of the disk from one of the store.
