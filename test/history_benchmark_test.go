@@ -11,10 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"courier/internal/cli/clitest"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
+	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
 
@@ -27,30 +30,49 @@ const historyFilesPerDay = 10_000
 
 // writeHistory fills the log and the index of a base with SDS day files from 1 January 2027 on.
 func writeHistory(baseDirectory string) error {
+	paths := []string{baseDirectory + "/store/base/index.log", baseDirectory + "/delivery-log/deliveries.log"}
+	var group errgroup.Group
+	for _, path := range paths {
+		group.Go(func() error { return writeReplica(path) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
 	h, err := history.Open(history.Options{
-		FS: vfs.OS, Paths: []string{baseDirectory + "/store/base/index.log", baseDirectory + "/delivery-log/deliveries.log"},
-		Logger: slog.Default(), ReportLoss: func() error { return fmt.Errorf("%s has no history", baseDirectory) },
+		FS: vfs.OS, Paths: paths, Logger: slog.Default(), ReportLoss: func() error { return fmt.Errorf("%s has no history", baseDirectory) },
 	})
 	if err != nil {
 		return err
 	}
-	defer h.Close()
+	for range 200 { // enough for the largest merge
+		err = errors.Join(err, h.Maintain())
+	}
+	return errors.Join(err, h.Close())
+}
+
+// writeReplica bypasses the index, which is built faster at once than day by day.
+func writeReplica(path string) error {
+	log, _, err := recordlog.Open(vfs.OS, path, recordlog.Format{Name: "history", Version: 1}, nil)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
 	station := fleet.ComputeNodeID("north")
 	for day := range *historyDays {
-		date, epoch := time.Date(2027, 1, 1+day, 12, 0, 0, 0, time.UTC), fleet.GenerateEpoch()
+		date, epoch := time.Date(2027, 1, 1+day, 12, 0, 0, 0, time.UTC), fleet.Epoch(1+day)
 		for sequence := range historyFilesPerDay {
 			channel := sequence / *historyVersions * *historyVersions
-			err := h.Append(history.Entry{
+			_, err := log.Append(history.AppendEntry(nil, history.Entry{
 				ID:        manifest.FileID{Station: station, Epoch: epoch, Sequence: uint32(sequence)},
 				Path:      fmt.Sprintf("sds/%[1]d/XX/S%03[2]d/H%02[3]d.D/XX.S%03[2]d..H%02[3]d.D.%[1]d.%03[4]d", date.Year(), channel/100, channel%100, date.YearDay()),
 				SizeBytes: 40e6, ModTime: date.Add(time.Duration(sequence)), Version: uint64(date.UnixMicro()) + uint64(sequence),
 				AcceptedAt: fleet.ConvertTime(date), SettledAt: fleet.ConvertTime(date), StationName: "north",
-			})
+			}))
 			if err != nil {
 				return err
 			}
 		}
-		if err := errors.Join(h.Sync(), h.Maintain()); err != nil {
+		if err := log.Sync(); err != nil {
 			return err
 		}
 	}

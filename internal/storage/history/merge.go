@@ -140,7 +140,7 @@ func (m *merge) installOutput() {
 	x.tables = append(slices.Clone(x.tables[:len(x.tables)-len(m.inputs)]), &output)
 	x.summary.ids = output.summary.ids
 
-	x.recent.deleteUpTo(lastOffset)
+	x.recent = x.recent.selectAfter(lastOffset)
 	var laterIDs idTable
 	for id := range x.recentIDs.All {
 		if !x.summary.ids.Contains(id) {

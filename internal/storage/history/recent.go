@@ -52,14 +52,13 @@ func (r recentKeys) appendItems(items []item, lastOffset int64) []item {
 	return items
 }
 
-// deleteUpTo deletes the offsets up to lastOffset, and keeps the memory.
-func (r recentKeys) deleteUpTo(lastOffset int64) {
-	kept := r.appendItems(nil, lastOffset)
-	clear(r.firstOffsets)
-	clear(r.laterOffsets)
-	for _, it := range kept {
-		r.addOffset(it.key, it.offset)
+// selectAfter returns the offsets that exceed lastOffset.
+func (r recentKeys) selectAfter(lastOffset int64) recentKeys {
+	later := newRecentKeys()
+	for _, it := range r.appendItems(nil, lastOffset) {
+		later.addOffset(it.key, it.offset)
 	}
+	return later
 }
 
 // sortItems returns items in the order of their keys, and is stable. Keys are hashes, so their top
