@@ -104,4 +104,7 @@ The prices:
 
 - The tables take 48 bytes per entry instead of 32, now with a fourth key.
 - Whether an entry is superseded was a flag in memory, and is now a lookup for each match of a scan.
-- A full rebuild, after an upgrade or a repair, took 6.0 µs per entry at first, against 0.9 for the old tables in memory.
+- A full rebuild, after an upgrade or a repair, took 6.0 µs per entry at first, against 0.9 for the old tables in memory. A map without
+  slices and a bucket sort brought that to 3.4 (3.4 to 3.8), or 13 s for each year of history.
+
+With a year of history, the whole daemon starts in 0.16 s with 81 MiB, where it took 1.5 s and 227 MiB in the same run, beside other benchmarks.
