@@ -1,133 +1,161 @@
 package promises
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 )
 
-// A rule is one checked consequence of a promise.
-type rule string
+// rank orders the states of a path: by version, and within a version by the length of the prefix.
+type rank int64
 
-const (
-	ruleAcceptance rule = "P1 wrong acceptance"
-	ruleQuota      rule = "P1 quota"
-	ruleCorrupt    rule = "P2 corrupt"
-	ruleDuplicate  rule = "P2 delivered twice"
-	ruleLost       rule = "P3 lost"
-	ruleStalled    rule = "P3 stalled"
-	ruleRetention  rule = "P4 dropped early"
-	ruleVersions   rule = "P5 version order"
-	ruleTheft      rule = "P6 theft"
-)
+const wholeFile = math.MaxInt32
 
-const defaultTolerance = 2
+func newRank(version, prefixBytes int) rank { return rank(version)<<32 | rank(prefixBytes) }
 
-type violation struct {
-	rule    rule
-	message string
+func (r rank) getVersion() int { return int(r >> 32) }
+
+// pathState is what the history says about a path.
+type pathState struct {
+	versions []*fileState // as created, oldest first; a restored version occurs again
+	appeared []*fileState // in the order of their first appearances
+	// occupant is the file that last appeared in the output tree, as the state occupantRank.
+	occupant        *fileState
+	occupantRank    rank
+	hookSHA256      string   // stated in the latest run of the hook with this COURIER_PATH
+	announcedHashes []string // stated in any run for a version of the path
+	isRemoved       bool     // the station has deleted the newest version's source
+	// hasForgottenDelivery reports that a file of the path has isForgotten set.
+	hasForgottenDelivery bool
 }
 
-func newViolation(rule rule, format string, arguments ...any) violation {
-	return violation{rule, fmt.Sprintf(format, arguments...)}
+func (p *pathState) getNewest() *fileState { return p.versions[len(p.versions)-1] }
+
+// hasSeveralStates reports whether one delivery of the path can supersede another.
+func (p *pathState) hasSeveralStates() bool {
+	return len(p.versions) > 1 || p.versions[0].IsWrittenInPlace
 }
 
-// fileState is what the history says about one version of a path.
+// fileState is what the history says about a [fileKey].
 type fileState struct {
-	creationEvent
+	creationEvent // the first with this key
 	creationIndex int
-	lossTolerance int // the lowest of all attempts, since any of them may have been the accepted one
+	path          *pathState
+	ranks         []rank // the states of the path that have this key, ascending
 	ids           []*idState
-	isAccepted    bool
-	mayBeAccepted bool // a send did not refuse it
-	// appearanceIndex is the first of the appearances, of which each directory may have one.
-	appearanceIndex      int
-	inOutput, inVersions *appearanceEvent
+	// lowestOptions are those of all sends that did not refuse the file, or nil if there was none.
+	lowestOptions *sendOptions
+	// wasRaised reports that a send had higher options than an earlier one, which may create a new ID.
+	wasRaised  bool
+	isAccepted bool
+	wasRemoved bool
+
+	appearanceIndex int // of the first delivery
+	deliveries      []delivery
+	// repeatCount is how many more deliveries than ranks an operator has asked for or permitted.
+	repeatCount int
+	resend      *resendRequest
+	// isForgotten reports that the base was restored from a copy that may lack a delivery of the file.
+	isForgotten bool
 }
 
-// idState is what the history says about a file ID. A file that is sent again after its station
-// lost its store has several.
+func (f *fileState) isRemovable() bool {
+	return f.RemoveWhen == removeAccepted || f.RemoveWhen == removeDelivered
+}
+
+func (f *fileState) startsWith(prefix fileKey) bool {
+	return prefix.SizeBytes <= f.SizeBytes && computeSHA256(generateContent(f.ContentSeed, prefix.SizeBytes)) == prefix.SHA256
+}
+
+// isWatchedNow reports whether the file is the current content of a watched path.
+func (f *fileState) isWatchedNow() bool {
+	return f.RemoveWhen != "" && f == f.path.getNewest() && !f.path.isRemoved
+}
+
+// idState is what the history says about a file ID. A file that is accepted again has several.
 type idState struct {
 	id   string
 	file *fileState // nil until a station or the base names the file
+	rank rank       // the lowest that the ID can stand for
+	// lossTolerance is the lowest that the ID can have.
+	lossTolerance int
 	// heldIndex is the event since which the station must have the source, or 0.
-	heldIndex   int
-	isStoreLost bool // an injected fault may have taken the source
-	isAcked     bool
-	expiryIndex int
-	isCleanedUp bool     // the expiry followed the loss
-	protectedBy []holder // the holders when the station last called the file protected
+	heldIndex           int
+	isStoreLost         bool // an injected fault may have taken the source
+	isAcked             bool
+	baseAckIndex        int // the listing in which the base first called it delivered
+	expiryIndex         int
+	wasLostBeforeExpiry bool
+	protectedBy         []holder // the holders when the station last called the file protected
+	// lostUndelivered reports that the station lost its store before the file had appeared.
+	lostUndelivered bool
+	// lacksBasis reports that the base had enough pieces, but not the earlier content that they refer to.
+	lacksBasis bool
 }
 
-type pieceID struct {
-	id    *idState
-	index int
+func (id *idState) String() string { return id.id }
+
+// isSettledBefore reports whether the file appeared, or its expiry was requested, before the event at index.
+func (id *idState) isSettledBefore(index int) bool {
+	isBefore := func(other int) bool { return other != 0 && other < index }
+	return isBefore(id.expiryIndex) || id.file != nil && isBefore(id.file.appearanceIndex)
 }
 
-// withdrawal is the disappearance of a piece from a node's listing. The verdict judges it, because
-// the file of the ID may not be known yet.
-type withdrawal struct {
-	piece      pieceID
-	eventIndex int
-	// flippedBytes and emptiedIndex are those of the node at that event.
-	flippedBytes, emptiedIndex int
-}
-
+// nodeState is what the history says about a node.
 type nodeState struct {
-	role   string
-	lines  map[string]fileLine // the latest listing, by ID
-	held   map[string]*idState // the sources that a station must have
-	losses []int               // the events at which the node lost all or part of its store
+	listing listingEvent        // the latest
+	lines   map[string]fileLine // its lines that are not delivered, by ID
+	held    map[string]*idState // the sources that a station must have
+	// lossIndex is the latest of the lossCount faults that took all or part of the store.
+	lossIndex, lossCount int
 	// damageIndex is the latest fault that could take pieces.
 	damageIndex int
 	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
 	// excuses the loss of one piece.
-	emptiedIndex  int
-	flippedBytes  int
-	withdrawals   []withdrawal
-	exceedsParity bool
-	hasLostNames  bool // the index was damaged too, and it had the only other copy of a path
-	freeBytes     int64
+	emptiedIndex    int
+	flippedBytes    int
+	withdrawals     []withdrawal
+	exceedsParity   bool
+	hasLostNames    bool // the index was damaged too, and it had the only other copy of a path
+	wasClockSetBack bool
+	// doneIndex is the start of a relay's latest contact with the base that became done.
+	doneIndex int
+	inbox     inboxState
 }
-
-// hasLostStoreSince reports whether the node lost all or part of its store after the event at index.
-func (n *nodeState) hasLostStoreSince(index int) bool {
-	return len(n.losses) > 0 && n.losses[len(n.losses)-1] > index
-}
-
-type stationPath struct{ station, path string }
 
 // checker judges a history, one event at a time.
 type checker struct {
-	index      int
-	files      map[fileKey]*fileState
-	byModTime  map[int64]*fileState
-	versions   map[stationPath][]*fileState // oldest first
-	ids        map[string]*idState
-	nodes      map[string]*nodeState
-	counts     counts
-	violations []violation
+	verdict
+	index       int
+	files       map[fileKey]*fileState
+	paths       map[pathKey]*pathState
+	ids         map[string]*idState
+	nodes       map[string]*nodeState
+	offerCounts map[string]int        // by SHA-256
+	pushes      map[string]*pushState // by SHA-256
 }
 
 func newChecker() *checker {
 	return &checker{
-		files: map[fileKey]*fileState{}, byModTime: map[int64]*fileState{}, versions: map[stationPath][]*fileState{},
-		ids: map[string]*idState{}, nodes: map[string]*nodeState{}, counts: counts{},
+		verdict: verdict{counts: counts{}}, offerCounts: map[string]int{}, pushes: map[string]*pushState{},
+		files: map[fileKey]*fileState{}, paths: map[pathKey]*pathState{}, ids: map[string]*idState{}, nodes: map[string]*nodeState{},
 	}
 }
 
 func (c *checker) applyEvent(e event) {
 	c.index++
+	earlierCount := len(c.violations)
 	e.applyTo(c)
-}
-
-func (c *checker) reportViolation(rule rule, format string, arguments ...any) {
-	c.violations = append(c.violations, newViolation(rule, "event %d: %s", c.index, fmt.Sprintf(format, arguments...)))
+	for index := earlierCount; index < len(c.violations); index++ {
+		c.violations[index].message = fmt.Sprintf("event %d: %s", c.index, c.violations[index].message)
+	}
 }
 
 func (c *checker) getNode(name string) *nodeState {
 	if c.nodes[name] == nil {
-		c.nodes[name] = &nodeState{held: map[string]*idState{}}
+		c.nodes[name] = &nodeState{held: map[string]*idState{}, inbox: newInboxState()}
 	}
 	return c.nodes[name]
 }
@@ -139,217 +167,95 @@ func (c *checker) getID(id string) *idState {
 	return c.ids[id]
 }
 
-func (c *checker) listNewerVersions(file *fileState) []*fileState {
-	return c.versions[stationPath{file.Station, file.Path}][file.Version+1:]
+// hasStationLostStore reports whether the station of file lost all or part of its store after the file's creation.
+func (c *checker) hasStationLostStore(file *fileState) bool {
+	return c.getNode(file.Station).lossIndex > file.creationIndex
 }
 
 func (e creationEvent) applyTo(c *checker) {
-	file := &fileState{creationEvent: e, creationIndex: c.index, lossTolerance: defaultTolerance}
-	path := stationPath{e.Station, e.Path}
-	c.files[e.fileKey], c.byModTime[e.ModTimeNanos], c.versions[path] = file, file, append(c.versions[path], file)
+	key := newPathKey(e.Station, e.Path)
+	if c.paths[key] == nil {
+		c.paths[key] = &pathState{}
+	}
+	path := c.paths[key]
+	if c.files[e.fileKey] == nil {
+		c.files[e.fileKey] = &fileState{creationEvent: e, creationIndex: c.index, path: path}
+	}
+	file := c.files[e.fileKey]
+	file.ranks = append(file.ranks, newRank(e.Version, wholeFile))
+	path.versions = append(path.versions, file)
+	path.isRemoved = false
+	c.offerCounts[e.SHA256]++
 }
 
-// bindID checks that line describes the file of key, and that its ID names no other. It returns nil if not.
-func (c *checker) bindID(key fileKey, line fileLine) *idState {
-	file, id := c.files[key], c.getID(line.ID)
-	switch {
-	case file == nil || file.SHA256 != line.SHA256 || file.SizeBytes != line.SizeBytes:
-		c.reportViolation(ruleAcceptance, "ID %s is %s with %d bytes and SHA-256 %s, which was not offered", line.ID, key, line.SizeBytes, line.SHA256)
-		return nil
-	case id.file == nil:
-		id.file, file.ids = file, append(file.ids, id)
-	case id.file != file:
-		c.reportViolation(ruleAcceptance, "ID %s names both %s and %s", line.ID, id.file.fileKey, key)
-		return nil
+// findFile returns the state of key, or nil if the path never had that content and modification time.
+func (c *checker) findFile(key fileKey) *fileState {
+	path := c.paths[newPathKey(key.Station, key.Path)]
+	if path == nil {
+		return c.findRecoveredFile(key)
 	}
-	return id
-}
-
-// holdSource obliges the station to keep the source of id from now on.
-func (c *checker) holdSource(station *nodeState, id *idState) {
-	if station.held[id.id] == nil {
-		station.held[id.id], id.heldIndex, id.isStoreLost = id, c.index, false
+	if c.files[key] != nil || path.getNewest().Path != key.Path {
+		return c.files[key]
 	}
-}
-
-func (e sendEvent) applyTo(c *checker) {
-	lines, refusedCount, acceptedCount := map[string]fileLine{}, 0, 0
-	for _, line := range e.Lines {
-		lines[line.Path] = line
-	}
-	for _, key := range e.Files {
-		file, line := c.files[key], lines[key.Path]
-		file.lossTolerance = min(file.lossTolerance, e.LossTolerance)
-		if line.State == stateRefused {
-			refusedCount++
+	for _, whole := range path.versions {
+		if !whole.IsWrittenInPlace || !whole.startsWith(key) {
 			continue
 		}
-		file.mayBeAccepted = true
-		if line.ID != "" {
-			c.checkAcceptance(file, line, e.StartIndex)
-			acceptedCount++
+		if c.files[key] == nil {
+			c.files[key] = &fileState{creationEvent: whole.creationEvent, creationIndex: whole.creationIndex, path: path}
+			c.files[key].fileKey = key
 		}
+		c.files[key].ranks = append(c.files[key].ranks, newRank(whole.Version, key.SizeBytes))
+		slices.Sort(c.files[key].ranks)
 	}
-	c.counts["refusals"] += refusedCount
-	if e.ExitCode == 0 && acceptedCount < len(e.Files) || e.ExitCode == exitQuotaFull && refusedCount == 0 {
-		c.reportViolation(ruleQuota, "send exited with %d after accepting %d and refusing %d of %d files", e.ExitCode, acceptedCount, refusedCount, len(e.Files))
-	}
+	return c.files[key]
 }
 
-func (c *checker) checkAcceptance(file *fileState, line fileLine, startIndex int) {
-	station, earlierIDs := c.getNode(file.Station), file.ids
-	if file.isAccepted {
-		c.counts["repeated sends"]++
+// findRecoveredFile recognizes a source that the station had renamed for its removal, and could not
+// rename back because a newer file had taken the path. It returns nil for any other key.
+func (c *checker) findRecoveredFile(key fileKey) *fileState {
+	originalKey := key
+	originalKey.Path, _, _ = strings.Cut(key.Path, ".recovered-")
+	original := c.files[originalKey]
+	if original == nil || !original.isRemovable() {
+		return nil
 	}
-	file.isAccepted = true
-	id := c.bindID(file.fileKey, line)
-	if id == nil {
-		return
-	}
-	isLive := func(earlier *idState) bool { return earlier != id && earlier.expiryIndex == 0 }
-	if id.expiryIndex == 0 && slices.ContainsFunc(earlierIDs, isLive) && !station.hasLostStoreSince(file.creationIndex) {
-		c.reportViolation(ruleAcceptance, "sending %s again created a second ID, %s", file.fileKey, id.id)
-	}
-	if !station.hasLostStoreSince(startIndex) {
-		c.holdSource(station, id)
-	} else if station.held[id.id] == nil {
-		id.isStoreLost = true // unless the next listing shows it
+	creationEvent{fileKey: key, ContentSeed: original.ContentSeed, RemoveWhen: original.RemoveWhen}.applyTo(c)
+	recovered := c.files[key]
+	recovered.creationIndex, recovered.path.isRemoved = original.creationIndex, true // no instrument observes its source
+	return recovered
+}
+
+func (e expiryEvent) applyTo(c *checker) {
+	for _, text := range e.IDs {
+		if id := c.getID(text); id.expiryIndex == 0 {
+			id.expiryIndex, id.wasLostBeforeExpiry = c.index, e.AreLost
+		}
 	}
 }
 
 func (e listingEvent) applyTo(c *checker) {
 	node, lines := c.getNode(e.Node), map[string]fileLine{}
 	for _, line := range e.Lines {
-		if line.ID == "" {
-			continue
+		if e.Role != roleStation && e.Role != roleBase {
+			c.checkRule(ruleSecrecy, line.Path+line.SHA256 == "", "%s knows the path %q or the hash %q of %s", e.Node, line.Path, line.SHA256, line.ID)
 		}
-		if line.State != stateDelivered {
+		if line.State == stateDelivered {
+			c.checkAck(e, line)
+		} else if line.ID != "" {
 			lines[line.ID] = line
-		} else if id := c.bindID(line.getKey(), line); id != nil {
-			id.isAcked, id.file.isAccepted = true, true
-			if id.file.appearanceIndex == 0 {
-				c.reportViolation(ruleLost, "%s lists %s as delivered, but %s has not appeared", e.Node, id.id, id.file.fileKey)
-			}
-		}
-		if e.Role != roleStation && e.Role != roleBase && line.Path+line.SHA256 != "" {
-			c.reportViolation(ruleTheft, "%s knows the path %q or the hash %q of %s", e.Node, line.Path, line.SHA256, line.ID)
+			id := c.getID(line.ID)
+			id.lacksBasis = id.lacksBasis || e.Role == roleBase && c.isUnresolvedReference(line)
 		}
 	}
-	if e.UsedBytes > e.QuotaBytes {
-		c.reportViolation(ruleQuota, "%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
-	}
+	c.checkRule(ruleQuota, e.UsedBytes <= e.QuotaBytes, "%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
 	if e.Role == roleStation {
 		c.checkSources(e, node, lines)
 	} else {
-		c.checkPieces(node, lines)
+		c.checkPieces(e, node, lines)
 	}
-	node.role, node.lines, node.freeBytes = e.Role, lines, e.QuotaBytes-e.UsedBytes
-	c.counts["listings"]++
-}
-
-// checkSources compares a station's listing with the sources that it must have.
-func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[string]fileLine) {
-	for _, id := range station.held {
-		switch line := lines[id.id]; {
-		case id.heldIndex > e.StartIndex || line.isPending():
-		case line.State == stateSourceLost && line.Path == id.file.Path && station.exceedsParity:
-		case station.hasLostNames && e.HasUnreadableSpool && line.Path == "":
-			id.isStoreLost = true
-			delete(station.held, id.id)
-		default:
-			if !id.isSettledBefore(c.index) {
-				c.reportViolation(ruleRetention, "%s no longer has the source of %s, and lists it as %q", e.Node, id, line.State)
-			}
-			delete(station.held, id.id)
-		}
-	}
-	station.hasLostNames = false // only the first listing after that fault
-	for _, line := range lines {
-		if !line.isPending() {
-			continue
-		}
-		if id := c.bindID(line.getKey(), line); id != nil {
-			id.file.isAccepted = true
-			c.holdSource(station, id)
-			if line.State == stateProtected {
-				id.protectedBy = line.Holders
-			}
-		}
-	}
-}
-
-// checkPieces compares the listing of a relay or the base with its previous one.
-func (c *checker) checkPieces(node *nodeState, lines map[string]fileLine) {
-	for _, previous := range node.lines {
-		id := c.getID(previous.ID)
-		for _, index := range previous.PieceIndexes {
-			if !slices.Contains(lines[id.id].PieceIndexes, index) && !id.isSettledBefore(c.index) {
-				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex})
-			}
-		}
-		c.counts["pieces compared"] += len(previous.PieceIndexes)
-	}
-}
-
-// isSettledBefore reports whether the file appeared, or its expiry was requested, before the event at index.
-func (id *idState) isSettledBefore(index int) bool {
-	isBefore := func(other int) bool { return other != 0 && other < index }
-	return isBefore(id.expiryIndex) || id.file != nil && isBefore(id.file.appearanceIndex)
-}
-
-func (e appearanceEvent) applyTo(c *checker) {
-	file := c.byModTime[e.ModTimeNanos]
-	if file == nil || file.SHA256 != e.SHA256 || file.Station != e.Station || !e.InVersions && file.Path != e.Path {
-		c.reportViolation(ruleCorrupt, "%+v is not a file that was offered", e)
-		return
-	}
-	same, other := &file.inOutput, file.inVersions
-	if e.InVersions {
-		same, other = &file.inVersions, file.inOutput
-	}
-	// The base links a superseded version into versions/ before it replaces it, so the uplink can
-	// see one delivery under both names.
-	newerVersions := c.listNewerVersions(file)
-	if *same != nil || other != nil && (other.Inode != e.Inode || len(c.versions[stationPath{file.Station, file.Path}]) == 1) {
-		c.reportViolation(ruleDuplicate, "%s appeared at event %d and again as %+v", file.fileKey, file.appearanceIndex, e)
-	}
-	if *same = &e; file.appearanceIndex == 0 {
-		file.appearanceIndex = c.index
-	}
-	// A station that has lost its store orders versions by its clock, which the faults also step.
-	allVersions := c.versions[stationPath{file.Station, file.Path}]
-	if len(allVersions) > 1 && c.getNode(file.Station).hasLostStoreSince(allVersions[0].creationIndex) {
-		return
-	}
-	if e.InVersions && len(newerVersions) == 0 {
-		c.reportViolation(ruleVersions, "%s is the newest version, but went to versions/", file.fileKey)
-	}
-	if !e.InVersions && slices.ContainsFunc(newerVersions, func(newer *fileState) bool { return newer.inOutput != nil }) {
-		c.reportViolation(ruleVersions, "%s took the path after a newer version", file.fileKey)
-	}
-}
-
-func (e removalEvent) applyTo(c *checker) {
-	c.counts["watched sources removed"]++
-	if file := c.files[e.fileKey]; !file.IsRemovable || file.appearanceIndex == 0 {
-		c.reportViolation(ruleRetention, "the station removed the watched source %s", e.fileKey)
-	}
-}
-
-func (e expiryEvent) applyTo(c *checker) {
-	for _, text := range e.IDs {
-		if id := c.getID(text); id.expiryIndex == 0 {
-			id.expiryIndex = c.index
-		}
-	}
-}
-
-func (e cleanupEvent) applyTo(c *checker) {
-	expiryEvent(e).applyTo(c)
-	for _, text := range e.IDs {
-		c.getID(text).isCleanedUp = true
-	}
-	c.counts["lost files expired to free the base"] += len(e.IDs)
+	node.listing, node.lines = e, lines
+	node.inbox.enrollmentIndex = cmp.Or(node.inbox.enrollmentIndex, c.index)
 }
 
 func (e faultEvent) applyTo(c *checker) {
@@ -367,33 +273,43 @@ func (e faultEvent) applyTo(c *checker) {
 		node.exceedsParity = node.exceedsParity || e.ExceedsParity
 	case faultIndexDamage:
 		node.hasLostNames = node.exceedsParity
+	case faultClockSkew:
+		node.wasClockSetBack = node.wasClockSetBack || e.ClockStep < 0
+	case faultRestore:
+		c.forgetDeliveries(e.SnapshotIndex)
+		c.loseStore(e, node)
 	case faultDestroy, faultTheft, faultWipe, faultRollback:
-		node.damageIndex, node.lines = c.index, nil
-		if e.Kind == faultTheft {
-			node.damageIndex = math.MaxInt // what the thief collects before the revocation is lost too
-		}
-		node.losses = append(node.losses, c.index)
-		// A rollback may restore damage, and the base stages pieces outside its store.
-		if e.Kind != faultRollback && e.Role != roleBase {
-			node.emptiedIndex, node.flippedBytes, node.exceedsParity = c.index, 0, false
-		}
-		for _, id := range node.held {
-			if id.heldIndex > e.SnapshotIndex {
-				id.isStoreLost = true
-				delete(node.held, id.id)
-			}
-		}
+		c.loseStore(e, node)
 	default: // No other fault excuses anything.
 	}
 }
 
-func (e intrusionEvent) applyTo(c *checker) {
-	c.counts["intrusions"]++
-	if e.ExitCode != exitFailure {
-		c.reportViolation(ruleTheft, "%s: exit code %d, expected %d", e.Description, e.ExitCode, exitFailure)
+func (c *checker) loseStore(e faultEvent, node *nodeState) {
+	node.lossIndex, node.damageIndex = c.index, c.index
+	node.lossCount++
+	node.lines, node.doneIndex = nil, 0
+	if e.Kind == faultTheft || e.Kind == faultDestroy {
+		node.inbox = newInboxState()
+	}
+	if e.Kind == faultTheft {
+		node.damageIndex = math.MaxInt // what the thief collects before the revocation is lost too
+	}
+	// A rollback may restore damage, and the base stages pieces outside its store.
+	if e.Kind != faultRollback && e.Role != roleBase {
+		node.emptiedIndex, node.flippedBytes, node.exceedsParity = c.index, 0, false
+	}
+	for _, id := range node.held {
+		if id.heldIndex > e.SnapshotIndex {
+			id.isStoreLost, id.lostUndelivered = true, id.file.appearanceIndex == 0
+			delete(node.held, id.id)
+		}
 	}
 }
 
+func (e intrusionEvent) applyTo(c *checker) {
+	c.checkRule(ruleIntrusion, e.ExitCode == exitFailure, "%s: exit code %d, expected %d", e.Description, e.ExitCode, exitFailure)
+}
+
 func (e disclosureEvent) applyTo(c *checker) {
-	c.reportViolation(ruleTheft, "%s contains a path or content in plain text", e.Path)
+	c.checkRule(ruleSecrecy, false, "%s contains a path or content in plain text", e.Path)
 }

@@ -94,6 +94,16 @@ func (n *node) visitPeer(ctx context.Context, peer *node, fault linkFault, timeo
 	return isDone
 }
 
+// visitWithoutFault reports whether the contact became done. The node must have no other contact.
+func (n *node) visitWithoutFault(ctx context.Context, peer *node) bool {
+	startIndex := n.trial.history.getLastIndex()
+	isDone := n.visitPeer(ctx, peer, linkFault{}, longContactTimeout)
+	if isDone && peer.role == roleBase {
+		n.trial.history.recordEvent(contactDoneEvent{startIndex, n.name})
+	}
+	return isDone
+}
+
 // visitRandomPeers makes contacts until ctx ends, with a pause of up to maxGap before each. Most have
 // a link fault, which strikes if the contact carries enough bytes.
 func (n *node) visitRandomPeers(ctx context.Context, peers []*node, maxGap time.Duration) {
@@ -138,7 +148,7 @@ func (t *trial) runContactRound(ctx context.Context) bool {
 	for _, relay := range t.listNodes(roleRelay) {
 		group.Go(func() {
 			for _, peer := range route {
-				if !relay.visitPeer(ctx, peer, linkFault{}, longContactTimeout) {
+				if !relay.visitWithoutFault(ctx, peer) {
 					isIncomplete.Store(true)
 				}
 			}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -30,6 +31,8 @@ const (
 	faultFullRestart   faultKind = "crash_with_disk_full"
 	faultIndexDamage   faultKind = "index_damage"
 	faultTerminate     faultKind = "terminate"
+	faultRestore       faultKind = "restore" // of the base's node directory, staging and delivery log
+	faultUpgrade       faultKind = "upgrade"
 	faultTheft         faultKind = "theft"
 	faultUnplug        faultKind = "unplug"
 
@@ -38,14 +41,18 @@ const (
 	faultOneWaySilence faultKind = "one_way_silence"
 )
 
-// listFaultKinds returns the faults that strike a node of role in each round.
-func listFaultKinds(role string) []faultKind {
+// listFaultKinds returns the faults that strike the node in each round.
+func (n *node) listFaultKinds() []faultKind {
+	role := n.role
 	kinds := []faultKind{faultDestroy, faultWipe, faultRollback, faultCorrupt, faultIndexDamage}
 	if role != roleDisk {
 		kinds = append(kinds, faultCrash, faultCrash, faultPause, faultClockSkew, faultDiskFull, faultRecoveryCrash, faultFullRestart, faultTerminate)
 	}
 	if role == roleRelay || role == roleDisk {
 		kinds = append(kinds, faultTheft)
+	}
+	if role == roleBase && n.trial.restoresBase() {
+		kinds = append(kinds, faultRestore)
 	}
 	return kinds
 }
@@ -54,16 +61,16 @@ func listFaultKinds(role string) []faultKind {
 // node's files before and after each, so the events of one node never overlap.
 func (n *node) injectFaults(ctx context.Context, roundCount int) error {
 	t := n.trial
-	kinds := slices.Repeat(listFaultKinds(n.role), roundCount)
-	for number, kindIndex := range t.newRandom(n.label, "faults").Perm(len(kinds)) {
+	kinds := slices.Repeat(n.listFaultKinds(), roundCount)
+	for number, kind := range append(n.listUpgradeFaults(), selectSome(t.newRandom(n.label, "faults"), kinds, len(kinds))...) {
 		random := t.newRandom(n.label, "fault", number)
 		if err := errors.Join(n.waitForLoad(ctx), n.awaitTraffic(ctx, random)); err != nil {
 			return err
 		}
-		if err := n.injectFault(ctx, random, kinds[kindIndex]); err != nil {
-			return fmt.Errorf("fault %s on %s: %w", kinds[kindIndex], n.label, err)
+		if err := n.injectFault(ctx, random, kind); err != nil {
+			return fmt.Errorf("fault %s on %s: %w", kind, n.label, err)
 		}
-		if _, err := n.recordListing(ctx); err != nil {
+		if err := n.recordListing(ctx); err != nil {
 			return err
 		}
 		n.endedFaultCount.Add(1)
@@ -82,9 +89,11 @@ func (n *node) awaitTraffic(ctx context.Context, random *rand.Rand) error {
 		}
 	}
 	sleepErr := sleepUpTo(ctx, random, 1500*time.Millisecond)
-	_, err := n.recordListing(ctx)
+	err := n.recordListing(ctx)
 	if n.role == roleRelay || n.role == roleDisk {
 		err = errors.Join(err, n.searchPlainText())
+	} else if n.role == roleStation {
+		err = errors.Join(err, n.recordWait(ctx, waitEvent{}))
 	}
 	return errors.Join(sleepErr, err, n.awaitWrite(ctx, random))
 }
@@ -117,12 +126,16 @@ func (n *node) injectFault(ctx context.Context, random *rand.Rand, kind faultKin
 	switch kind {
 	case faultPause:
 		n.recordFault(fault)
-		return n.runWhilePaused(func() error { return sleepUpTo(ctx, random, silenceDuration) })
+		// The kernel sends SIGHUP before SIGCONT if a paused daemon's shell exits.
+		return n.runWhilePaused(func() error {
+			return errors.Join(sleepUpTo(ctx, random, silenceDuration), n.daemon.process.Signal(syscall.SIGHUP))
+		})
 	case faultClockSkew:
-		n.recordFault(fault)
 		const maxSeconds = 10 * 365 * 24 * 3600
 		offset := time.Duration(drawLogUniform(random, maxSeconds)*selectOne(random, []int{-1, 1})) * time.Second
-		n.page.StepWallClock(offset - n.clockOffset)
+		fault.ClockStep = offset - n.clockOffset
+		n.recordFault(fault)
+		n.page.StepWallClock(fault.ClockStep)
 		n.clockOffset = offset
 		return nil
 	case faultDiskFull:
@@ -138,27 +151,76 @@ func (n *node) injectFault(ctx context.Context, random *rand.Rand, kind faultKin
 		}
 		n.stopDaemon(syscall.SIGKILL)
 		return errors.Join(n.corruptPayload(random), n.startDaemon(ctx))
-	case faultRollback:
+	case faultRollback, faultRestore:
 		fault.SnapshotIndex = n.trial.history.getLastIndex()
-		copyStore := func() error { return os.CopyFS(n.directory+".snapshot", os.DirFS(n.getStoreDirectory())) }
-		if err := errors.Join(n.runWhilePaused(copyStore), n.awaitTraffic(ctx, random)); err != nil {
+		if err := errors.Join(n.runWhilePaused(func() error { return n.takeSnapshot(kind) }), n.awaitTraffic(ctx, random)); err != nil {
 			return err
+		}
+		if kind == faultRestore { // so that the base has deliveries to forget, of which only some are acked
+			for _, peer := range n.trial.listNodes(roleRelay) {
+				n.visitPeer(ctx, peer, linkFault{}, shortContactTimeout)
+			}
 		}
 	case faultFullRestart:
 		n.page.SetDiskFull(true)
 		if err := sleepUpTo(ctx, random, time.Second); err != nil {
 			return err
 		}
+	case faultUpgrade:
+		if err := n.waitForEarlierUpgrades(ctx); err != nil {
+			return err
+		}
+		n.stopDaemon(selectOne(random, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}))
+		n.runsRelease.Store(false)
 	case faultTerminate:
-		n.stopDaemon(syscall.SIGTERM)
+		terminated := n.daemon
+		if n.stopDaemon(syscall.SIGTERM); n.daemon == nil && terminated.exitErr != nil {
+			return terminated.exitErr
+		}
 	default: // The others start with the kill.
 	}
 	n.stopDaemon(syscall.SIGKILL)
+	if err := n.trial.uplink.collectFiles(); err != nil {
+		return err
+	}
 	n.recordFault(fault)
+	n.page.StepWallClock(time.Second) // A restart takes time, even between two steps of the trial's clock.
 	if err := n.injectWhileDown(ctx, random, kind); err != nil {
 		return err
 	}
-	return n.startDaemon(ctx)
+	if err := n.startDaemon(ctx); err != nil {
+		return err
+	}
+	if n.role == roleStation && slices.Contains([]faultKind{faultDestroy, faultWipe, faultRollback}, kind) {
+		return n.recordWait(ctx, waitEvent{IsIsolated: true})
+	}
+	return nil
+}
+
+// listSnapshotDirectories returns the directories that a rollback or a restore replaces.
+func (n *node) listSnapshotDirectories(kind faultKind) []string {
+	if kind == faultRestore {
+		return []string{n.directory, n.trial.getPath("archive", "staging"), n.trial.getPath("archive", "delivery-log")}
+	}
+	return []string{n.getStoreDirectory()}
+}
+
+func (n *node) getSnapshotPath(directory string) string {
+	return n.directory + ".snapshot-" + filepath.Base(directory)
+}
+
+func (n *node) takeSnapshot(kind faultKind) (err error) {
+	for _, directory := range n.listSnapshotDirectories(kind) {
+		err = errors.Join(err, exec.Command("cp", "-a", directory, n.getSnapshotPath(directory)).Run())
+	}
+	return err
+}
+
+func (n *node) restoreSnapshot(kind faultKind) (err error) {
+	for _, directory := range n.listSnapshotDirectories(kind) {
+		err = errors.Join(err, os.RemoveAll(directory), os.Rename(n.getSnapshotPath(directory), directory))
+	}
+	return err
 }
 
 // injectWhileDown is the part of a fault between the end of the daemon and its restart.
@@ -170,8 +232,8 @@ func (n *node) injectWhileDown(ctx context.Context, random *rand.Rand, kind faul
 		return errors.Join(n.stealMachine(ctx), n.replaceMachine(ctx))
 	case faultWipe:
 		return errors.Join(os.RemoveAll(n.getStoreDirectory()), n.runCommand(ctx, "init", "store").err)
-	case faultRollback:
-		return errors.Join(os.RemoveAll(n.getStoreDirectory()), os.Rename(n.directory+".snapshot", n.getStoreDirectory()))
+	case faultRollback, faultRestore:
+		return n.restoreSnapshot(kind)
 	case faultIndexDamage:
 		return errors.Join(n.damageIndex(random), n.crashDuringStart(ctx, random, n.startDuration, false))
 	case faultFullRestart:
@@ -201,11 +263,7 @@ func (n *node) replaceMachine(ctx context.Context) error {
 		n.name = fmt.Sprint(n.label, ".", n.replacementCount)
 		return n.enrollMachine(ctx)
 	}
-	if err := n.enrollMachine(ctx, "--replace"); err != nil || n.role == roleStation {
-		return err
-	}
-	defer n.stopDaemon(syscall.SIGKILL)
-	return errors.Join(n.startDaemon(ctx), n.runCommand(ctx, "confirm").err)
+	return n.enrollMachine(ctx, "--replace")
 }
 
 // walkStoredFiles visits the store and, at the base, the staging directory.
@@ -222,7 +280,7 @@ func (n *node) corruptPayload(random *rand.Rand) error {
 	var paths []string
 	err := n.walkStoredFiles(func(path string) error {
 		info, err := os.Stat(path)
-		if err == nil && info.Size() > 0 && slices.Contains([]string{".pack", ".spool", ".parity", ".part"}, filepath.Ext(path)) {
+		if err == nil && info.Size() > 0 && slices.Contains([]string{".pack", ".spool", ".parity", ".part", ".encoded"}, filepath.Ext(path)) {
 			paths = append(paths, path)
 		}
 		return err
@@ -241,16 +299,20 @@ func (n *node) corruptPayload(random *rand.Rand) error {
 	return err
 }
 
-// damageIndex deletes the store's index or flips a byte in it.
+// damageIndex deletes each of the store's indexes, or flips a byte in it.
 func (n *node) damageIndex(random *rand.Rand) error {
 	paths, err := filepath.Glob(filepath.Join(n.getStoreDirectory(), "*", "index.log"))
-	if err != nil || len(paths) != 1 {
-		return errors.Join(err, fmt.Errorf("the store has the indexes %q, expected one", paths))
+	if len(paths) == 0 {
+		return errors.Join(err, errors.New("the store has no index"))
 	}
-	if random.IntN(3) == 0 {
-		return os.Remove(paths[0])
+	for _, path := range paths {
+		if random.IntN(3) == 0 {
+			err = errors.Join(err, os.Remove(path))
+		} else {
+			err = errors.Join(err, flipByte(random, path))
+		}
 	}
-	return flipByte(random, paths[0])
+	return err
 }
 
 // flipByte inverts one byte of a file that is not empty.

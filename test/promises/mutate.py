@@ -2,6 +2,7 @@
 """Shows that the tests can fail: removes one safeguard at a time, and requires a test to notice.
 
 The source tree is not changed; the Go compiler reads each mutation from an overlay.
+The result means something only if the tests pass without a mutation.
 """
 
 import argparse
@@ -19,100 +20,136 @@ ROOT = Path(__file__).resolve().parents[2]
 
 
 @dataclass(frozen=True)
-class Test:
-    package: str
-    name: str
-
-
-@dataclass(frozen=True)
 class Mutation:
-    """Replaces `original`, which must occur once in `package`. Each of `tests` must then fail."""
+    """Replaces `original`, which must occur in exactly one file of internal/`package`.
+
+    `detector` must then fail. It is PACKAGE.TestName, or a pattern for the rules of the promise check.
+    """
 
     package: str
     original: str
     replacement: str
-    tests: tuple[Test, ...]
+    detector: str
 
+    def get_unit_test(self) -> tuple[str, str] | None:
+        match = re.fullmatch(r"([\w/]+)\.(Test\w+)", self.detector)
+        return (match[1], match[2]) if match else None
 
-PROMISE_CHECK = Test("test/promises", "TestPromisesHoldUnderFaults")
 
 MUTATIONS = {
-    "acceptance-fsync": Mutation(
-        "internal/station/spool", "err = w.file.Sync()", "err = nil",
-        (Test("internal/station/store", "TestFaultsDuringAcceptanceAndAcks"),)),
+    "acceptance-fsync": Mutation("station/spool", "err = w.file.Sync()", "err = nil", "station/store.TestFaultsDuringAcceptanceAndAcks"),
     "piece-fsync": Mutation(
-        "internal/relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()",
-        (Test("internal/relay/store", "TestFaultsLoseNoConfirmedPiece"),)),
+        "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "relay/store.TestFaultsLoseNoConfirmedPiece"),
     "delivery-fsync": Mutation(
-        "internal/base/store", "return file.Sync()", "_ = file; return nil",
-        (Test("internal/base/store", "TestFaultAtEveryOperationDeliversExactlyOnce"),)),
-    "hash-check": Mutation(
-        "internal/base/store", "case !check.Matches():", "case false:",
-        (Test("internal/base/store", "TestHashMismatchDecodesOtherSubsets"),)),
-    "arrival-hash-check": Mutation(
-        "internal/base/store", " && hash.Matches()", "",
-        (Test("internal/base/store", "TestWrongFileThatArrivesInOrderIsNotDelivered"),)),
+        "base/store", "return file.Sync()", "_ = file; return nil", "base/store.TestFaultAtEveryOperationDeliversExactlyOnce"),
+    "read-back": Mutation(
+        "base/store", "judgeReadBack(err, check.Matches())", "judgeReadBack(err, true)",
+        "base/store.TestWriteThatOnlyThePageCacheHoldsIsNotDelivered"),
     "checkpoint-check": Mutation(
-        "internal/format/manifest", "range c.segments[:last]", "range c.segments[:0]",
-        (Test("internal/format/manifest", "TestHashCheckAcceptsExactlyTheContentWithTheSHA256"),)),
-    "duplicate-check": Mutation(
-        "internal/base/store", "if !d.file.secret.Again {", "if false {",
-        (Test("internal/base/store", "TestMovedFileIsDeliveredAgainOnlyOnRequest"), PROMISE_CHECK)),
+        "format/manifest", "range c.segments[:last]", "range c.segments[:0]",
+        "format/manifest.TestHashCheckAcceptsExactlyTheContentWithTheSHA256"),
     "epoch-change": Mutation(
-        "internal/station/store", "fleet.GenerateEpoch()", "fleet.Epoch(1)",
-        (Test("internal/station/store", "TestOldAckCoversNoFileOfARestoredStation"), PROMISE_CHECK)),
+        "station/store", "fleet.GenerateEpoch()", "fleet.Epoch(1)", "station/store.TestOldAckCoversNoFileOfARestoredStation"),
+    "repeated-send": Mutation(
+        "station/store", "s.compareWithLatest(a); isDuplicate ||", "s.compareWithLatest(a); isDuplicate && false ||", "P1 a repeated send"),
+    "duplicate-check": Mutation("base/store", "latest.ContentKey() == entry.ContentKey() &&", "false &&", "P2 a file is delivered once"),
+    "restored-base": Mutation("base/store", "s.options.Guard.IsHeld(file.ID)", "false", "P2 a file is delivered once"),
     "early-ack": Mutation(
-        "internal/node", "files := custody.NewIDSet(ids...)",
-        "next := ids[0]; next.Sequence++; files := custody.NewIDSet(next).Union(custody.NewIDSet(ids...))",
-        (PROMISE_CHECK,)),
+        "base/store", "s.reportDelivered(custody.NewIDSet(ids...))",
+        "for _, id := range ids { next := id; next.Sequence++; s.reportDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
+    "hook-destination": Mutation(
+        "base/store", "Destination: location.String()", "Destination: s.layout.outputPath(entry).String()", "P2 the hook's file"),
+    "hook-order": Mutation("base/store", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
+    "loss-tolerance": Mutation("scheduler", "holders, int(header.LossTolerance))", "holders, 0)", "P3 protected meets"),
+    "false-protection": Mutation(
+        "scheduler", "return search.survivesLosses(", "return len(holders) > 0 || search.survivesLosses(", "P3 a protected file survives"),
+    "ignored-request": Mutation("station", "s.resendResults.Load(id); isAttempted", "s.resendResults.Load(id); true || isAttempted", "P3 a requested file"),
+    "removal-of-open-file": Mutation(
+        "station/watch", "unix.FcntlInt(", "func(uintptr, int, int) (int, error) { return unix.F_RDLCK, nil }(", "P4 remove_when"),
+    "removal-before-delivery": Mutation(
+        "station/watch", "w.options.RemoveWhen == config.RemoveWhenAccepted && !version", "w.removesFiles() && !version", "P4 remove_when"),
+    "size-and-time-as-identity": Mutation(
+        "station/watch", "\tfields := wire.AppendSize(", "\tstamp.Inode, stamp.ChangeTime = 0, stamp.ModTime; fields := wire.AppendSize(",
+        "P3 an accepted file|P5 the newest"),
+    "version-order": Mutation("base/store", "return x.Sequence > y.Sequence", "return true", "P5 no older version"),
+    "run-order": Mutation(
+        "base/store", "cmp.Compare(a.Version, b.Version)) > 0", "cmp.Compare(a.Version, b.Version)) < 0", "P5 "),
+    "reverted-version": Mutation(
+        "base/store", "if entry.Outcome == history.Delivered {\n\t\tif latest",
+        "if copies, _ := s.history.ListCopies(entry.ContentKey()); len(copies) == 0 && entry.Outcome == history.Delivered {\n\t\tif latest",
+        "P5 the newest"),
+    "growing-path": Mutation(
+        "base/store", "filepath.Join(growingDirectoryName, entry.StationName, entry.Path)",
+        'filepath.Join(growingDirectoryName, entry.StationName, entry.Path[:len(entry.Path)-1]+"0")', "P2 growing/"),
+    "push-state-in-store": Mutation("push", 'StateFileName = "push.state"', 'StateFileName = "store/push.state"', "a push is applied"),
+    "skipped-push": Mutation("push", "s.state.get().isSuperseded(entry.Path, id.Sequence)", "id.Sequence%2 == 0", "a push reaches"),
+    "wait-while-behind": Mutation("station", "!isMet || s.Node.Lineage.GetState().IsBehind", "!isMet", "wait --until delivered"),
+    "early-done": Mutation("daemon", "len(contacts) > 0 && areAllDone(contacts), changed", "len(contacts) > 0, changed", "a done contact"),
+    "status-count": Mutation(
+        "station", "status.ExpiredFiles = statistics.Expired.FileCount", "status.DeliveredFiles += statistics.Expired.FileCount", "status agrees"),
+    "verify-without-hash": Mutation("base/store", "if err == nil && digest != entry.SHA256 {", "if false {", "verify agrees"),
 }
 
 
 def write_overlay(mutation: Mutation, directory: Path) -> Path:
     """Writes the mutated file and an overlay for `go build -overlay` to directory, and returns the overlay."""
-    sources = [path for path in (ROOT / mutation.package).glob("*.go") if not path.name.endswith("_test.go")]
-    matches = [path for path in sources for _ in range(path.read_text().count(mutation.original))]
+    sources = [path for path in (ROOT / "internal" / mutation.package).glob("*.go") if not path.name.endswith("_test.go")]
+    matches = [path for path in sources if mutation.original in path.read_text()]
     if len(matches) != 1:
-        raise SystemExit(f"{mutation.original!r} occurs {len(matches)} times in {mutation.package}, expected once")
+        raise SystemExit(f"{mutation.original!r} occurs in {len(matches)} files of {mutation.package}, expected one")
     mutated_path, overlay_path = directory / matches[0].name, directory / "overlay.json"
     mutated_path.write_text(matches[0].read_text().replace(mutation.original, mutation.replacement))
     overlay_path.write_text(json.dumps({"Replace": {str(matches[0]): str(mutated_path)}}))
     return overlay_path
 
 
-def run_test(test: Test, mutation: Mutation | None = None) -> str | None:
-    """Returns the first message of a test that fails, or None if it passes. A build error ends the script."""
+def run_go(*arguments: str | Path) -> None:
+    subprocess.run(["go", *arguments], cwd=ROOT, check=True)
+
+
+def build_mutant(name: str, binary_directory: Path) -> None:
+    """Builds the unit test's binary, or else courier, with the mutation."""
+    mutation = MUTATIONS[name]
     with tempfile.TemporaryDirectory() as directory:
-        environment = dict(os.environ, TMPDIR=directory)  # A failed trial keeps its files there.
-        if mutation:
-            # GOFLAGS also reaches the "go build" that process-level tests run.
-            environment["GOFLAGS"] = f"{environment.get('GOFLAGS', '')} -overlay={write_overlay(mutation, Path(directory))}"
-        result = subprocess.run(
-            ["go", "test", "-vet=off", "-count=1", "-timeout=0", "-run", f"^{test.name}$", f"./{test.package}"],
-            cwd=ROOT, env=environment, capture_output=True, text=True, errors="replace", check=False)
-    if result.returncode == 0:
-        return None
-    failure = re.search(r"--- FAIL: .*\n\s+\w+\.go:\d+: (?!totals of)(.*)", result.stdout)
-    if not failure:
-        raise SystemExit(f"{test.name} did not run to a verdict:\n{result.stdout}{result.stderr}")
-    return failure[1]
+        flags = [f"-overlay={write_overlay(mutation, Path(directory))}", "-ldflags=-s -w", "-o", binary_directory / name]
+        if unit_test := mutation.get_unit_test():
+            run_go("test", "-c", "-vet=off", *flags, f"./internal/{unit_test[0]}")
+        else:
+            run_go("build", *flags, "./cmd/courier")
+
+
+def run_mutant(name: str, binary_directory: Path) -> bool:
+    """Prints the detector's first message, and returns whether there was one."""
+    mutation = MUTATIONS[name]
+    if unit_test := mutation.get_unit_test():
+        command, pattern = [binary_directory / name, f"-test.run=^{unit_test[1]}$"], r"--- FAIL: .*\n\s+\w+\.go:\d+: (.*)"
+    else:
+        command, pattern = [binary_directory / "promises.test", "-test.run=UnderFaults"], rf"\.go:\d+: ((?:{mutation.detector}).*)"
+    with tempfile.TemporaryDirectory() as directory:  # A failed trial keeps its files there.
+        environment = dict(os.environ, TMPDIR=directory, COURIER_TEST_BINARY=str(binary_directory / name))
+        result = subprocess.run(command, env=environment, capture_output=True, text=True, errors="replace", check=False)
+    (binary_directory / f"{name}.txt").write_text(result.stdout + result.stderr)
+    failure = re.search(pattern, result.stdout)
+    print(f"{name}:", failure[1][:200] if failure else f"NOT DETECTED (exit code {result.returncode})", flush=True)
+    return bool(failure)
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", action="append", choices=list(MUTATIONS), help="run this mutation (repeatable)")
-    parser.add_argument("--jobs", type=int, default=1, help="tests to run at once")
+    parser.add_argument("steps", nargs="+", choices=["build", "run"], help="run needs only the binaries, so it can use another machine")
+    parser.add_argument("--only", action="append", choices=list(MUTATIONS), help="use this mutation (repeatable)")
+    parser.add_argument("--jobs", type=int, default=1, help="mutants to run at once")
+    parser.add_argument("--binary-directory", type=Path, default=ROOT / "bin/mutants", help="also receives each test's output")
     arguments = parser.parse_args()
-    cases = [(name, test) for name in arguments.only or MUTATIONS for test in MUTATIONS[name].tests]
-    tests = list({test for _, test in cases})
-    with ThreadPoolExecutor(arguments.jobs) as executor:
-        for test, failure in zip(tests, executor.map(run_test, tests)):
-            if failure is not None:
-                raise SystemExit(f"{test.name} fails without a mutation: {failure}")
-        failures = list(executor.map(lambda case: run_test(case[1], MUTATIONS[case[0]]), cases))
-    for (name, test), failure in zip(cases, failures):
-        print(f"{name}: {test.name}", "STILL PASSES" if failure is None else f"fails: {failure[:200]}")
-    return int(None in failures)
+    names, binary_directory = arguments.only or list(MUTATIONS), arguments.binary_directory.resolve()
+    if "build" in arguments.steps:
+        run_go("test", "-c", "-o", binary_directory / "promises.test", "./test/promises")
+        for name in names:
+            build_mutant(name, binary_directory)
+    if "run" in arguments.steps:
+        with ThreadPoolExecutor(arguments.jobs) as executor:
+            return int(not all(list(executor.map(lambda name: run_mutant(name, binary_directory), names))))
+    return 0
 
 
 if __name__ == "__main__":

@@ -36,12 +36,12 @@ type commandResult struct {
 	err      error // nil exactly if exitCode is 0
 }
 
-// runCommand runs the binary until it exits, ctx ends, or it exceeds the timeout that detects a hang.
-func (t *trial) runCommand(ctx context.Context, arguments ...string) commandResult {
+// runCommand runs binary until it exits, ctx ends, or it exceeds the timeout that detects a hang.
+func (t *trial) runCommand(ctx context.Context, binary string, arguments ...string) commandResult {
 	hangTimer := time.AfterFunc(clitest.Timeout, func() { t.abort(fmt.Errorf("courier %q did not exit within %s", arguments, clitest.Timeout)) })
 	defer hangTimer.Stop()
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, t.binary, arguments...)
+	command := exec.CommandContext(ctx, binary, arguments...)
 	command.Stderr = &stderr
 	stdout, err := command.Output()
 	if command.ProcessState.ExitCode() == 0 {
@@ -50,9 +50,9 @@ func (t *trial) runCommand(ctx context.Context, arguments ...string) commandResu
 	return commandResult{stdout, command.ProcessState.ExitCode(), fmt.Errorf("courier %q: %w: %s", arguments, err, &stderr)}
 }
 
-func decodeFileLines(output []byte) (lines []fileLine, err error) {
+func decodeLines[T any](output []byte) (lines []T, err error) {
 	for text := range bytes.Lines(output) {
-		var line fileLine
+		var line T
 		if err := json.Unmarshal(text, &line); err != nil {
 			return nil, fmt.Errorf("decode output line %q: %w", text, err)
 		}
@@ -73,6 +73,7 @@ type node struct {
 	address         atomic.Pointer[string] // nil while the daemon is down
 	faultCount      int                    // in the whole trial
 	endedFaultCount atomic.Int64
+	runsRelease     atomic.Bool
 
 	name             string // as enrolled; a relay's replacement has a new one
 	replacementCount int
@@ -80,6 +81,7 @@ type node struct {
 	daemon           *daemon
 	startDuration    time.Duration // of the latest start
 	listedDelivered  map[string]bool
+	resentIDs        map[string]bool
 	damagedPaths     map[string]bool
 }
 
@@ -87,11 +89,12 @@ type node struct {
 type daemon struct {
 	process  *os.Process
 	lifetime context.Context // ends when the process has exited
+	exitErr  error           // set before lifetime ends
 	mayExit  atomic.Bool
 }
 
 func (n *node) runCommand(ctx context.Context, arguments ...string) commandResult {
-	return n.trial.runCommand(ctx, slices.Concat(arguments, []string{"-d", n.directory})...)
+	return n.trial.runCommand(ctx, n.getBinary(), slices.Concat(arguments, []string{"-d", n.directory})...)
 }
 
 func (n *node) getStoreDirectory() string { return filepath.Join(n.directory, "store") }
@@ -102,7 +105,7 @@ func (n *node) enrollMachine(ctx context.Context, flags ...string) error {
 	switch n.role {
 	case roleBase:
 		flags = append(flags, "--role", n.role, "--output-directory", n.trial.uplink.outputDirectory)
-		settings += fmt.Sprintf("output_directory = %q\n", n.trial.uplink.outputDirectory)
+		settings += fmt.Sprintf("output_directory = %q\n", n.trial.uplink.outputDirectory) + n.trial.uplink.formatHookSetting()
 	case roleStation:
 		flags = append(flags, "--role", n.role)
 		settings += "min_piece_bytes = 4096\n" + n.formatWatchSettings()
@@ -110,29 +113,27 @@ func (n *node) enrollMachine(ctx context.Context, flags ...string) error {
 		flags = append(flags, "--role", roleRelay, "--kind", n.role)
 	}
 	arguments := append([]string{"init", "node", n.directory, "--fleet", n.trial.getPath("fleet"), "--name", n.name}, flags...)
-	if err := n.trial.runCommand(ctx, arguments...).err; err != nil {
+	if err := n.trial.runCommand(ctx, n.getBinary(), arguments...).err; err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(n.directory, "courier.toml"), []byte(settings), 0o600)
 }
 
-// spawnDaemon starts the process. Unless mayExit is set, an exit that the trial did not cause aborts it.
+// spawnDaemon starts the process. Its exit status goes to the node's log. A panic aborts the trial,
+// and so does any exit that the trial did not cause, unless mayExit is set.
 func (n *node) spawnDaemon(mayExit bool) error {
 	log, err := os.OpenFile(n.directory+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	command := exec.Command(n.trial.binary, "run", "-d", n.directory, "--"+control.FlagName, n.directory+".control")
+	command := exec.Command(n.getBinary(), "run", "-d", n.directory, "--"+control.FlagName, n.directory+".control")
 	command.Stdout, command.Stderr = log, log
 	// If the test is killed, a running daemon exits because its standard input closes, and a paused
 	// one because the kernel continues an orphaned process group.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if _, err := command.StdinPipe(); err != nil {
-		return err
-	}
-	if err := command.Start(); err != nil {
-		return err
+	_, pipeErr := command.StdinPipe()
+	if err := errors.Join(pipeErr, command.Start()); err != nil {
+		return errors.Join(err, log.Close())
 	}
 	lifetime, endLifetime := context.WithCancel(context.Background())
 	started := &daemon{process: command.Process, lifetime: lifetime}
@@ -140,9 +141,11 @@ func (n *node) spawnDaemon(mayExit bool) error {
 	n.daemon = started
 	go func() {
 		defer endLifetime()
-		_ = command.Wait() // ProcessState has the outcome.
-		if !started.mayExit.Load() {
-			n.trial.abort(fmt.Errorf("the daemon of %s ended by itself: %s", n.label, command.ProcessState))
+		defer log.Close()
+		started.exitErr = command.Wait()
+		fmt.Fprintf(log, "%s process %d ended: %s\n", time.Now().Format(time.RFC3339Nano), command.Process.Pid, command.ProcessState)
+		if !started.mayExit.Load() || command.ProcessState.ExitCode() > exitFailure {
+			n.trial.abort(fmt.Errorf("the daemon of %s ended by itself with %s; see %s", n.label, command.ProcessState, log.Name()))
 		}
 	}()
 	return nil
@@ -150,13 +153,15 @@ func (n *node) spawnDaemon(mayExit bool) error {
 
 // nodeStatus is the part of "status --json" that the check reads.
 type nodeStatus struct {
-	ListenAddress string    `json:"listen_address"`
-	UsedBytes     int64     `json:"used_bytes"`
-	Warnings      []warning `json:"warnings"`
-}
-
-type warning struct {
-	Code string `json:"code"`
+	ListenAddress string `json:"listen_address"`
+	UsedBytes     int64  `json:"used_bytes"`
+	fileCounts
+	Totals struct {
+		ReceivedControlBytes int64 `json:"received_control_bytes"`
+	} `json:"totals"`
+	Warnings []struct {
+		Code string `json:"code"`
+	} `json:"warnings"`
 }
 
 func (n *node) getStatus(ctx context.Context) (status nodeStatus, err error) {
@@ -209,22 +214,48 @@ func (n *node) runWhilePaused(action func() error) error {
 	return errors.Join(err, action(), n.daemon.process.Signal(syscall.SIGCONT))
 }
 
-// recordListing records the files and pieces that the node has, and returns the lines of that event.
-func (n *node) recordListing(ctx context.Context) ([]fileLine, error) {
-	listing := listingEvent{StartIndex: n.trial.history.getLastIndex(), Node: n.name, Role: n.role, QuotaBytes: n.quotaBytes}
+// recordListing records the files and pieces that the node has.
+func (n *node) recordListing(ctx context.Context) error {
+	listing := listingEvent{StartIndex: n.trial.history.getLastIndex(), Node: n.name, Role: n.role, QuotaBytes: n.quotaBytes, RunsRelease: n.runsRelease.Load()}
 	status, statusErr := n.getStatus(ctx)
 	result := n.runCommand(ctx, "files", "--json")
-	lines, decodeErr := decodeFileLines(result.stdout)
-	if err := errors.Join(statusErr, result.err, decodeErr, n.trial.uplink.collectFiles()); err != nil {
-		return nil, err
+	lines, decodeErr := decodeLines[fileLine](result.stdout)
+	if err := errors.Join(statusErr, result.err, decodeErr, n.emptyInbox(), n.trial.uplink.collectFiles()); err != nil {
+		return err
 	}
 	for _, line := range lines {
+		listing.ListedCounts.addLine(line)
 		if line.State != stateDelivered || !n.listedDelivered[line.ID] {
 			listing.Lines = append(listing.Lines, line)
 		}
 		n.listedDelivered[line.ID] = line.State == stateDelivered
 	}
-	listing.UsedBytes, listing.HasUnreadableSpool = status.UsedBytes, slices.Contains(status.Warnings, warning{"spool_unreadable"})
+	if status.PieceCount > listing.ListedCounts.PieceCount && n.role != roleStation && !listing.RunsRelease {
+		// The status also counts the parts of growing files, which are listed only on request.
+		parts, _ := decodeLines[fileLine](n.runCommand(ctx, "files", "--json", "--state", statePartial).stdout) // A failure violates ruleStatus.
+		for _, line := range parts {
+			listing.ListedCounts.addLine(line)
+		}
+	}
+	listing.UsedBytes, listing.StatusCounts = status.UsedBytes, status.fileCounts
+	for _, warning := range status.Warnings {
+		listing.WarningCodes = append(listing.WarningCodes, warning.Code)
+	}
 	n.trial.history.recordEvent(listing)
-	return listing.Lines, nil
+	return nil
+}
+
+func (c *fileCounts) addLine(line fileLine) {
+	c.PieceCount += len(line.PieceIndexes)
+	switch line.State {
+	case stateAccepted:
+		c.PendingFiles++
+		c.UnprotectedFiles++
+	case stateProtected, statePartial:
+		c.PendingFiles++
+	case stateDelivered:
+		c.DeliveredFiles++
+	case stateExpired:
+		c.ExpiredFiles++
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 
@@ -11,10 +12,11 @@ import (
 )
 
 var (
-	firstSeed  = flag.Uint64("seed", 1, "seed of the first trial")
-	trialCount = flag.Uint64("trials", 2, "number of trials, with consecutive seeds; -parallel limits how many run at once")
-	fileCount  = flag.Int("files", 1200, "files offered in each trial")
-	roundCount = flag.Int("rounds", 1, "times that each kind of fault strikes each node in a trial")
+	firstSeed     = flag.Uint64("seed", 1, "seed of the first trial")
+	trialCount    = flag.Uint64("trials", 2, "number of trials, with consecutive seeds; -parallel limits how many run at once")
+	fileCount     = flag.Int("files", 1200, "files offered in each trial")
+	releaseBinary = flag.String("release-binary", "", "absolute path of a released binary on which the fleet starts, to be upgraded under load")
+	roundCount    = flag.Int("rounds", 1, "times that each kind of fault strikes each node in a trial")
 )
 
 func TestMain(m *testing.M) { clitest.Main(m) }
@@ -23,7 +25,13 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	binary := clitest.GetBinary(t)
 	var totalsMutex sync.Mutex
 	totals := counts{}
-	t.Cleanup(func() { t.Logf("totals of %d trials:\n%s", *trialCount, totals) })
+	t.Cleanup(func() {
+		t.Logf("totals of %d trials:\n%s", *trialCount, totals)
+		unappliedRules := slices.DeleteFunc(slices.Clone(allRules), func(r rule) bool { return totals[formatRuleCount(r)] > 0 })
+		if len(unappliedRules) > 0 && !t.Failed() {
+			t.Errorf("the rules %q never applied", unappliedRules)
+		}
+	})
 	for seed := *firstSeed; seed < *firstSeed+*trialCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -43,12 +51,24 @@ func runTrial(t *testing.T, binary string, seed uint64) counts {
 	if err != nil {
 		t.Fatal(err)
 	}
-	figures, violations, err := (&trial{binary: binary, directory: directory, seed: seed}).runPhases(t.Context(), *fileCount, *roundCount)
+	result, err := (&trial{binary: binary, releaseBinary: *releaseBinary, directory: directory, seed: seed}).runPhases(t.Context(), *fileCount, *roundCount)
+	figures := result.counts
 	if err != nil {
 		t.Error(err)
 	} else if figures[countDelivered] == 0 || figures[countLinkFaults] == 0 {
 		t.Errorf("the trial delivered no file or injected no link fault:\n%s", figures)
 	}
+	reportViolations(t, result.violations)
+	if t.Failed() {
+		t.Logf("history.jsonl, the logs and the stores are in %s\nreproduce with: go test ./test/promises -run UnderFaults -timeout 0 -seed %d -trials 1 -files %d -rounds %d -release-binary=%s",
+			directory, seed, *fileCount, *roundCount, *releaseBinary)
+	} else if err := os.RemoveAll(directory); err != nil {
+		t.Error(err)
+	}
+	return figures
+}
+
+func reportViolations(t *testing.T, violations []violation) {
 	const maxPrintedCount = 5 // of each rule
 	printedCounts := map[rule]int{}
 	for _, found := range violations {
@@ -56,11 +76,4 @@ func runTrial(t *testing.T, binary string, seed uint64) counts {
 			t.Errorf("%s: %s", found.rule, found.message)
 		}
 	}
-	if t.Failed() {
-		t.Logf("history.jsonl, the logs and the stores are in %s\nreproduce with: go test ./test/promises -run UnderFaults -timeout 0 -seed %d -trials 1 -files %d -rounds %d",
-			directory, seed, *fileCount, *roundCount)
-	} else if err := os.RemoveAll(directory); err != nil {
-		t.Error(err)
-	}
-	return figures
 }

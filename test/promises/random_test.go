@@ -16,6 +16,14 @@ func (t *trial) newRandom(labels ...any) *rand.Rand {
 
 func selectOne[T any](random *rand.Rand, values []T) T { return values[random.IntN(len(values))] }
 
+// selectSome returns count of the values, in random order.
+func selectSome[T any](random *rand.Rand, values []T, count int) (selected []T) {
+	for _, index := range random.Perm(len(values))[:count] {
+		selected = append(selected, values[index])
+	}
+	return selected
+}
+
 // drawLogUniform returns a value from 1 to limit. Each order of magnitude is equally likely.
 func drawLogUniform(random *rand.Rand, limit int) int {
 	return min(int(math.Pow(float64(limit+1), random.Float64())), limit)

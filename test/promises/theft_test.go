@@ -39,7 +39,7 @@ func (n *node) stealMachine(ctx context.Context) error {
 		return err
 	}
 	result := stolen.runCommand(ctx, "files", "--json")
-	lines, err := decodeFileLines(result.stdout)
+	lines, err := decodeLines[fileLine](result.stdout)
 	stolen.recordIntrusion(ctx, "send", filepath.Join(stolen.directory, "courier.toml"))
 	if len(lines) > 0 {
 		stolen.recordIntrusion(ctx, "expire", lines[0].ID)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -36,6 +35,8 @@ const (
 // trial is one seeded run of one fleet.
 type trial struct {
 	binary, directory string
+	releaseBinary     string // empty unless the trial upgrades the fleet
+	upgradeOrder      []*node
 	seed              uint64
 	abort             context.CancelCauseFunc
 
@@ -52,6 +53,10 @@ type trial struct {
 	stolenMutex sync.Mutex
 	stolen      []*node
 }
+
+// restoresBase reports whether the faults include [faultRestore]. In the other trials no operator
+// ever runs "courier confirm".
+func (t *trial) restoresBase() bool { return t.seed/2%2 == 1 }
 
 // paceClient delays the next newCount files of a client that has created createdCount of fileCount.
 // It waits for the slowest node's faults, and spreads the files over the duration of a fault.
@@ -94,12 +99,12 @@ func (t *trial) abortOnError(err error) {
 
 // runPhases runs the whole trial and ends its processes. An error means that a command or a daemon failed
 // where the documentation allows no failure.
-func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (counts, []violation, error) {
+func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (verdict, error) {
 	ctx, t.abort = context.WithCancelCause(ctx)
 	defer t.abort(nil)
 	log, err := os.Create(t.getPath("history.jsonl"))
 	if err != nil {
-		return nil, nil, err
+		return verdict{}, err
 	}
 	defer log.Close()
 	t.history = &history{checker: newChecker(), log: log}
@@ -110,22 +115,27 @@ func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (count
 		}
 	}()
 	if err := t.createFleet(ctx); err != nil {
-		return nil, nil, errors.Join(context.Cause(ctx), err)
+		return verdict{}, errors.Join(context.Cause(ctx), err)
 	}
 	t.runLoadWithFaults(ctx, fileCount, roundCount)
-	t.abortOnError(t.checkRevocations(ctx))
-	t.abortOnError(t.drainFleet(ctx))
-	if ctx.Err() != nil {
-		return nil, t.history.checker.violations, context.Cause(ctx)
+	for _, runPhase := range []func(context.Context) error{
+		t.checkRevocations, t.drainFleet, t.pushWithoutFaults, t.requestFilesAgain,
+		t.deliverRedundantCopies, t.loseStationAndHolders, t.settleLostFiles, t.verifyArchive,
+	} {
+		if ctx.Err() == nil {
+			t.abortOnError(runPhase(ctx))
+		}
 	}
-	figures, violations := t.history.checker.computeVerdict()
-	return figures, violations, nil
+	if err := context.Cause(ctx); err != nil && !errors.Is(err, errStalled) {
+		return t.history.checker.verdict, err
+	}
+	return t.history.checker.computeVerdict(), context.Cause(ctx)
 }
 
 func (t *trial) newNode(label, role string, quotaBytes int64) (n *node, err error) {
 	n = &node{
 		trial: t, label: label, name: label, role: role, directory: t.getPath(label), quotaBytes: quotaBytes,
-		listedDelivered: map[string]bool{}, damagedPaths: map[string]bool{},
+		listedDelivered: map[string]bool{}, resentIDs: map[string]bool{}, damagedPaths: map[string]bool{},
 	}
 	n.page, err = control.Create(n.directory+".control", time.Now())
 	return n, err
@@ -135,11 +145,11 @@ func (t *trial) newNode(label, role string, quotaBytes int64) (n *node, err erro
 func (t *trial) createFleet(ctx context.Context) error {
 	t.uplink = &uplink{
 		history: t.history, outputDirectory: t.getPath("archive", "output"), versionsDirectory: t.getPath("archive", "versions"),
-		takenPath: t.getPath("taken"), seenVersions: map[string]bool{},
+		growingDirectory: t.getPath("archive", "growing"), takenPath: t.getPath("taken"), hookLogPath: t.getPath("hook.log"), seenFiles: map[string]os.FileInfo{},
 	}
 	t.abortOnError(os.MkdirAll(t.uplink.outputDirectory, 0o700))
-	t.abortOnError(t.runCommand(ctx, "init", "fleet", t.getPath("fleet")).err)
-	t.abortOnError(t.runCommand(ctx, "init", "fleet", t.getPath("other-fleet")).err)
+	t.abortOnError(t.runCommand(ctx, t.binary, "init", "fleet", t.getPath("fleet")).err)
+	t.abortOnError(t.runCommand(ctx, t.binary, "init", "fleet", t.getPath("other-fleet")).err)
 	for _, position := range []struct {
 		label, role string
 		quotaBytes  int64
@@ -157,9 +167,16 @@ func (t *trial) createFleet(ctx context.Context) error {
 		t.nodes = append(t.nodes, n)
 		if n.role == roleStation {
 			t.instruments = append(t.instruments, &instrument{station: n})
-			t.abortOnError(os.MkdirAll(filepath.Join(n.getWatchRoot(), keptDirectory), 0o700))
-			t.abortOnError(os.MkdirAll(filepath.Join(n.getWatchRoot(), removedDirectory), 0o700))
+			for _, directory := range watchedDirectories {
+				t.abortOnError(os.MkdirAll(filepath.Join(n.getWatchRoot(), directory), 0o700))
+			}
 		}
+	}
+	t.base = t.nodes[0]
+	if t.releaseBinary != "" {
+		t.planUpgrades()
+	}
+	for _, n := range t.nodes {
 		if err := n.enrollMachine(ctx); err != nil {
 			return err
 		}
@@ -167,7 +184,6 @@ func (t *trial) createFleet(ctx context.Context) error {
 			return err
 		}
 	}
-	t.base = t.nodes[0]
 	return nil
 }
 
@@ -178,7 +194,7 @@ func (t *trial) runLoadWithFaults(ctx context.Context, fileCount, roundCount int
 	shareCount := max(fileCount/len(t.instruments)/(clientCount+1), 1)
 	t.fileCount = shareCount * len(t.instruments) * (clientCount + 1)
 	for _, n := range t.nodes {
-		n.faultCount = roundCount * len(listFaultKinds(n.role))
+		n.faultCount = len(n.listUpgradeFaults()) + roundCount*len(n.listFaultKinds())
 	}
 
 	var work, background sync.WaitGroup
@@ -193,6 +209,7 @@ func (t *trial) runLoadWithFaults(ctx context.Context, fileCount, roundCount int
 	for _, n := range t.nodes {
 		work.Go(func() { t.abortOnError(n.injectFaults(ctx, roundCount)) })
 	}
+	work.Go(func() { t.abortOnError(t.pushFiles(ctx)) })
 	peers := slices.Concat(t.listNodes(roleBase, roleStation, roleRelay), t.listNodes(roleBase, roleStation))
 	for _, relay := range t.listNodes(roleRelay) {
 		background.Go(func() { relay.visitRandomPeers(backgroundContext, peers, 700*time.Millisecond) })
@@ -215,38 +232,5 @@ func (t *trial) advanceClocks(step time.Duration) {
 	t.elapsed += step
 	for _, n := range t.nodes {
 		n.page.SetTime(t.elapsed)
-	}
-}
-
-// drainFleet makes contacts without faults until nothing is outstanding or the fleet has stalled.
-// It restarts no station, relay or base, and the stations never meet the base.
-func (t *trial) drainFleet(ctx context.Context) error {
-	random := t.newRandom("operator")
-	fewestCount, progressRound, progressTime := math.MaxInt, 0, time.Now()
-	for round := 0; ; round++ {
-		for _, n := range t.nodes {
-			lines, err := n.recordListing(ctx)
-			if err == nil && n.role == roleStation {
-				err = n.resendDamagedFiles(ctx, random, lines)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		for _, i := range t.instruments {
-			t.abortOnError(i.recordRemovals())
-		}
-		outstandingCount := len(t.history.checker.listOutstanding())
-		if outstandingCount < fewestCount {
-			fewestCount, progressRound, progressTime = outstandingCount, round, time.Now()
-		}
-		if outstandingCount == 0 || round-progressRound >= stalledRoundCount && time.Since(progressTime) > stalledTimeout {
-			return nil
-		}
-		if round-progressRound == stalledRoundCount/2 {
-			t.abortOnError(t.expireLostFiles(ctx))
-		}
-		t.advanceClocks(roundClockStep)
-		t.runContactRound(ctx)
 	}
 }

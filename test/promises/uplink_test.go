@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,14 +13,17 @@ import (
 	"syscall"
 )
 
-// uplink empties the output tree, as a program that forwards the files would, and reads versions/.
+// uplink moves most files out of the output tree, as a program that forwards them would. It only reads
+// versions/ and the paths that end in 0, 1 or 2, so that the base also has to replace files.
 type uplink struct {
 	history                            *history
 	outputDirectory, versionsDirectory string
+	growingDirectory, hookLogPath      string
 	takenPath                          string // where a file is read after it has left the output tree
 
-	mutex        sync.Mutex
-	seenVersions map[string]bool
+	mutex         sync.Mutex
+	seenFiles     map[string]fs.FileInfo // what each path had when it was last read in place
+	hookLogOffset int
 }
 
 // collectFiles records every file that was delivered before the call. It is safe for concurrent use.
@@ -28,33 +32,83 @@ func (u *uplink) collectFiles() error {
 	defer u.mutex.Unlock()
 	// A superseded file moves from the output tree to versions/, so this order cannot miss it.
 	outputErr := walkFiles(u.outputDirectory, func(path string) error {
+		if strings.ContainsAny(path[len(path)-1:], "012") {
+			return u.recordIfNew(path, u.outputDirectory)
+		}
 		if err := os.Rename(path, u.takenPath); err != nil {
 			return err
 		}
-		return errors.Join(u.recordAppearance(u.takenPath, path, u.outputDirectory), os.Remove(u.takenPath))
+		_, err := u.recordAppearance(u.takenPath, path, u.outputDirectory)
+		return errors.Join(err, os.Remove(u.takenPath))
 	})
-	return errors.Join(outputErr, walkFiles(u.versionsDirectory, func(path string) error {
-		if u.seenVersions[path] {
+	versionsErr := walkFiles(u.versionsDirectory, func(path string) error {
+		if u.seenFiles[path] != nil {
 			return nil
 		}
-		u.seenVersions[path] = true
-		return u.recordAppearance(path, path, u.versionsDirectory)
-	}))
+		return u.recordIfNew(path, u.versionsDirectory)
+	})
+	return errors.Join(outputErr, versionsErr, walkFiles(u.growingDirectory, u.recordPrefix))
+}
+
+// recordPrefix records a file in growing/ whose size has changed.
+func (u *uplink) recordPrefix(path string) error {
+	info, err := os.Stat(path)
+	if seen := u.seenFiles[path]; err != nil || seen != nil && seen.Size() == info.Size() {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if err == nil {
+		u.seenFiles[path] = info
+		station, relativePath, _ := strings.Cut(strings.TrimPrefix(path, u.growingDirectory+"/"), "/")
+		u.history.recordEvent(prefixEvent{fileKey{station, relativePath, 0, len(content), computeSHA256(content)}})
+	}
+	return err
+}
+
+// recordIfNew records the file at path, unless it was there at the previous call.
+func (u *uplink) recordIfNew(path, root string) error {
+	info, err := os.Stat(path)
+	if seen := u.seenFiles[path]; err != nil || os.SameFile(info, seen) && info.ModTime().Equal(seen.ModTime()) {
+		return err
+	}
+	u.seenFiles[path], err = u.recordAppearance(path, path, root)
+	return err
 }
 
 // recordAppearance reads the file at currentPath, which was found at foundPath under root.
-func (u *uplink) recordAppearance(currentPath, foundPath, root string) error {
-	content, readErr := os.ReadFile(currentPath)
-	info, statErr := os.Stat(currentPath)
+func (u *uplink) recordAppearance(currentPath, foundPath, root string) (fs.FileInfo, error) {
+	file, err := os.Open(currentPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, readErr := io.ReadAll(file)
+	info, statErr := file.Stat()
 	if err := errors.Join(readErr, statErr); err != nil {
-		return err
+		return nil, err
 	}
 	station, path, _ := strings.Cut(strings.TrimPrefix(foundPath, root+"/"), "/")
-	u.history.recordEvent(appearanceEvent{
-		Station: station, Path: path, ModTimeNanos: info.ModTime().UnixNano(), SHA256: computeSHA256(content),
-		InVersions: root == u.versionsDirectory, Inode: info.Sys().(*syscall.Stat_t).Ino,
-	})
-	return nil
+	key := fileKey{station, path, info.ModTime().UnixNano(), len(content), computeSHA256(content)}
+	u.history.recordEvent(appearanceEvent{key, root == u.versionsDirectory, info.Sys().(*syscall.Stat_t).Ino})
+	return info, nil
+}
+
+// formatHookSetting returns a delivery hook that appends the fields of a [hookEvent] to the hook log.
+func (u *uplink) formatHookSetting() string {
+	const script = `echo "$COURIER_STATION|$COURIER_PATH|$COURIER_SHA256|$(sha256sum <"$COURIER_DESTINATION")" >>"$0"`
+	return fmt.Sprintf("delivery_hook = ['sh', '-c', %q, %q]\n", script, u.hookLogPath)
+}
+
+// recordHookRuns records the lines that the hook log has gained. Calls must not overlap.
+func (u *uplink) recordHookRuns() {
+	log, _ := os.ReadFile(u.hookLogPath) // It is absent until the first run.
+	for line := range strings.Lines(string(log[u.hookLogOffset:])) {
+		if strings.HasSuffix(line, "\n") {
+			fields := strings.Split(strings.TrimRight(line, " -\n"), "|")
+			u.history.recordEvent(hookEvent{fields[0], fields[1], fields[2], fields[3]})
+			u.hookLogOffset += len(line)
+		}
+	}
 }
 
 // removeEmptyDirectories removes those below directory, which docs/base.md allows at any time.

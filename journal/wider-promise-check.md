@@ -1,0 +1,94 @@
+# Widening the promise check
+
+## Problem
+
+The [first check](promise-check.md) passed release 0.1.0 on over 100,000 files, and a review then reproduced dozens of faults
+in that release. The check was blind in three ways.
+
+- **Its model chose its workload.** It identified a version by its modification time, so it could never reuse a time, a
+  content or a name. Most of the watcher's and the base's faults need exactly that.
+- **A rule can pass by never applying.** The rule for `protected` bound 0 of 2,243 files, because random faults nearly always
+  damaged more holders than a file tolerated. Nothing reported that.
+- **Its exemptions were wider than the physics.** Any loss of a store switched P5 off, and an operator step expired files to
+  unblock the base, which hid a real stall.
+
+The wider check was again written by a model that wrote none of the product. On release 0.1.0, its two default trials reported
+189 violations of nine rules.
+
+## Decisions
+
+**What identifies a file.** A version is now (path, time, size, hash), and one key can stand for several positions in a
+path's history, as in A, B, A. The output's appearances must be a subsequence of those positions, and must end at the
+newest acked one. A file that is written in place stands for all its prefixes, which are created in the model when a node
+first shows one. Every other rule then applies to growing files unchanged.
+
+**How to make `protected` bind.** Gentler faults would have raised the count, at the cost of every other rule. Instead there
+are three checks: each listed line against its own holders; an audit against the relays' piece indexes while nothing moves;
+and a final phase that loads the relays and then wipes the station and up to three of them. In two trials the first two applied
+1,893 times and the third 32 times, where the random faults alone had bound 2 files.
+
+**Counting.** Every rule goes through one function that counts it, and a rule with a count of 0 fails the run. That caught a
+new rule at once: "a done contact has brought the acks" never applied, because all relays reached the base together. They now
+also arrive one at a time. Each use of an exemption is counted too.
+
+**The uplink leaves three tenths of the paths in place.** When it took every file within 40 ms, the base hardly ever had to
+replace one, and the hook could hash its file in 350 of about 2,100 deliveries. Now it can in about 900. Bug 2 appeared with this change.
+
+**Only half of the trials restore the base.** `courier confirm` ends every hold, so a trial that runs it cannot notice a
+needless one.
+
+## Bugs in the product
+
+| | Found by | Bug |
+| --- | --- | --- |
+| 1 | seeds 1 and 101 | A watched file went A, B, A, and the station was restored to the first A. The watcher trusted that record, so the base kept B while the station said `delivered`. |
+| 2 | seeds 2, 106, 111, 202 and 203 | A restored base ran a pending hook with the old version's hash, while the path had a version that it had forgotten. |
+| 3 | seed 114 | A base that was killed could not take its lock 30 ms later. The inferred cause is a hook's process, which shares the lock until its exec. |
+| 4 | seeds 1 and 2 | A push that the base lost with its store blocked every later push to its recipients. |
+
+Thirteen scripted variations of the known faults found six more. A resent file did not replace its damaged copy. A resend
+was never retried after its source was absent for 3 s. A file dated 2103 kept its path against a replaced station. A relay that
+met a station whose clock was ahead was never overdue. Those four were fixed. The other two are pieces of an undeliverable file
+that fill a small relay, which P4 forbids it to drop; it now names the file in a warning. Halving, zeroing or deleting each of
+about 20 state files of a stopped fleet, one at a time, found nothing.
+
+**The station that vanished around SIGCONT.** When the shell that started a stopped process exits, its process group is
+orphaned, and the kernel sends it SIGHUP and then SIGCONT. The release dies of that SIGHUP without a log line, which a script
+reproduced at the first attempt. The original exit status was not kept, so this is a cause that fits and not a proof. The daemon now
+survives SIGHUP, every pause sends one, and each node's log ends with the exit status of each process.
+
+## Errors in the check
+
+Each of these narrows the check by the stated case only.
+
+| Report | Why it was wrong |
+| --- | --- |
+| `verify` called an intact file changed | The restored base's record was older than the disk, so `changed` was true. |
+| A relay dropped a piece of an undelivered ID | The station and the base had both lost the ID's record, so no listing could name its file. Or the station had given up reconciling it, and had never accepted it. |
+| An acked prefix never appeared | The base deletes a version that the next one extends. It now counts as delivered within that version. |
+| An ID changed its modification time | Reconciliation after the loss of a store compares only path and hash. |
+| k pieces were never delivered | They were a reference whose basis was lost with the station. The check believes the base's reason only for watched or repeated content, and never for a `protected` file. |
+
+## Review of changed tests
+
+Changes that are not listed follow a new signature, or replace compressible input by random input under the same limits.
+
+| Test | Verdict |
+| --- | --- |
+| `TestFileLargerThanOneRelayIsDelivered`, 3 rounds instead of 1; `TestFilesLargerThanEveryRelayDoNotBlockEachOther`, 5 instead of 4 | Weaker. Three disks that each make one trip used to deliver a file larger than each, and no longer do. That is the price of starting no file that the known relays cannot finish. |
+| `TestFileThatArrivesInOrderIsNotReadBack` | It asserted the fault. Its replacement fails a write behind the page cache. |
+| `TestFsyncThatFailsDuringAssemblyDeliversNothing` | As strict. The lock whose race its predecessor drove is gone. |
+| `TestReplacedBaseDeliversOnlyNewFiles` | Stricter: the new file must arrive without an operator. |
+| `TestResumedPieceEqualsTheWholePiece`, `TestQuotaKeepsTheUrgentShare`, `TestOnlyALastingReadErrorWithdrawsAPiece`, `TestScrubMakesOnePassAWeekAndNeverWrites` | Stricter: each keeps its cases and adds a bound. |
+| `TestDeadOrAwayRelays` | Same limits, on stored scenarios. |
+| `TestIdleNodesWriteNothing` | It retried until 3 s were quiet. Its replacement observes 65 s once, and allows only the parity that a start computes ahead. |
+
+## Runs
+
+These ran on a 32-core VM at a load average of about 100, with 2,000 files a trial. Seeds 200 to 205 and 400 to 404 start on
+release 0.1.0 and upgrade under load.
+
+| Seeds | Trials that passed | Causes |
+| --- | --- | --- |
+| 100 to 115, 200 to 205 | 15 of 22 | Bugs 1 to 3; the release counts the base's pieces towards `protected` |
+| 300 to 311, 400 to 404 | 1 of 17 | Bug 4; growing files and known content were new, and the check did not know their rules yet |

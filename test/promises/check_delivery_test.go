@@ -1,0 +1,162 @@
+package promises
+
+import "slices"
+
+// delivery is one copy of a file that the base wrote. The base links a superseded version into
+// versions/ before it replaces it, so the uplink can see one delivery in both directories.
+type delivery struct {
+	appearanceEvent
+	index        int
+	isSeenInBoth bool
+}
+
+// resendRequest is the latest "request resend" of a file.
+type resendRequest struct {
+	index, earlierDeliveryCount int
+	isConfirmed                 bool
+}
+
+func (e appearanceEvent) applyTo(c *checker) {
+	key := e.fileKey
+	if path := c.paths[newPathKey(e.Station, e.Path)]; path != nil && e.InVersions {
+		key.Path = path.getNewest().Path
+	}
+	file := c.findFile(key)
+	if !c.checkRule(ruleIntact, file != nil, "%s is not a file that was offered", e.fileKey) {
+		return
+	}
+	if file.appearanceIndex == 0 {
+		file.appearanceIndex = c.index
+		file.path.appeared = append(file.path.appeared, file)
+	}
+	c.checkDeliveryCount(file, e)
+	if !e.InVersions {
+		c.checkOrder(file)
+	}
+}
+
+func (c *checker) checkDeliveryCount(file *fileState, e appearanceEvent) {
+	for index, earlier := range file.deliveries {
+		canBeSuperseded := file.path.hasSeveralStates() || file.repeatCount > 0
+		if canBeSuperseded && earlier.Inode == e.Inode && earlier.InVersions != e.InVersions && !earlier.isSeenInBoth {
+			file.deliveries[index].isSeenInBoth = true
+			return
+		}
+	}
+	file.deliveries = append(file.deliveries, delivery{appearanceEvent: e, index: c.index})
+	// An ack names an ID. If the base has lost the file's hash, nothing tells it that a second ID has the same content.
+	isUnrecognizable := file.isForgotten && (c.hasStationLostStore(file) || file.wasRaised)
+	c.checkRuleUnless(isUnrecognizable, ruleOnce, len(file.deliveries) <= len(file.ranks)+file.repeatCount,
+		"%s appeared at event %d, and now %d times; its IDs are %v", file, file.appearanceIndex, len(file.deliveries), file.ids)
+}
+
+// checkOrder makes file the occupant of its path.
+func (c *checker) checkOrder(file *fileState) {
+	path := file.path
+	index := slices.IndexFunc(file.ranks, func(r rank) bool { return r >= path.occupantRank })
+	if path.occupant != nil {
+		c.checkRuleUnless(c.isOrderUnknowable(file), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
+	}
+	path.occupant, path.occupantRank = file, file.ranks[max(index, 0)]
+}
+
+// isOrderUnknowable reports whether faults may have erased the evidence that later versions are
+// newer than file: two of the station's stores together with its clock, or the base's record of one of them.
+func (c *checker) isOrderUnknowable(file *fileState) bool {
+	station := c.getNode(file.Station)
+	return c.hasStationLostStore(file) && station.lossCount > 1 && station.wasClockSetBack || file.path.hasForgottenDelivery
+}
+
+// forgetDeliveries marks the files that appeared after the event at snapshotIndex.
+func (c *checker) forgetDeliveries(snapshotIndex int) {
+	for _, file := range c.files {
+		if slices.ContainsFunc(file.deliveries, func(d delivery) bool { return d.index > snapshotIndex }) {
+			file.isForgotten, file.path.hasForgottenDelivery = true, true
+			c.counts["deliveries that a restored base forgot"]++
+		}
+	}
+}
+
+// A confirmation permits one more delivery of each forgotten file whose ack has not returned.
+func (confirmationEvent) applyTo(c *checker) {
+	c.counts["confirmations"]++
+	isPermitted := map[*fileState]bool{}
+	for text := range c.getNode(roleBase).lines {
+		if file := c.getID(text).file; file != nil && file.isForgotten && !isPermitted[file] {
+			isPermitted[file] = true
+			file.repeatCount++
+			c.counts["repeats permitted by a confirmation"]++
+		}
+	}
+}
+
+// areReconcilable reports whether two files differ only in their modification times, which a station
+// that has lost its store ignores when it compares its watched files with the base's.
+func (c *checker) areReconcilable(a, b *fileState) bool {
+	return a.path == b.path && a.SHA256 == b.SHA256 && a.RemoveWhen == removeNever && c.getNode(a.Station).lossIndex != 0
+}
+
+// creditEquivalentDelivery counts an acked file as delivered if its bytes have appeared as another
+// version. The base deletes a version that the next one extends or repeats, so the uplink can miss it.
+func (c *checker) creditEquivalentDelivery(file *fileState) {
+	for _, other := range file.path.appeared {
+		if file.appearanceIndex != 0 {
+			return
+		}
+		isExtension := slices.Max(other.ranks) >= file.ranks[0] && c.canBeReference(other) && other.startsWith(file.fileKey)
+		if isExtension || c.areReconcilable(file, other) {
+			file.appearanceIndex = other.appearanceIndex
+			c.counts["files delivered within another version"]++
+		}
+	}
+}
+
+// checkAck judges a line in the state delivered.
+func (c *checker) checkAck(e listingEvent, line fileLine) {
+	id := c.getID(line.ID)
+	// A node that has lost its history knows only the ID.
+	if line.SHA256 != "" && c.bindID(line) == nil {
+		return
+	}
+	id.isAcked = true
+	if e.Role == roleBase {
+		id.baseAckIndex = c.index
+	}
+	if listed := c.findFile(line.getKey()); listed != nil {
+		c.creditEquivalentDelivery(listed)
+	}
+	if id.file != nil {
+		c.creditEquivalentDelivery(id.file)
+		c.checkRule(ruleAck, id.file.appearanceIndex != 0, "%s lists %s as delivered, but %s has not appeared", e.Node, id, id.file)
+	}
+}
+
+func (e prefixEvent) applyTo(c *checker) {
+	path := c.paths[newPathKey(e.Station, e.Path)]
+	isPrefix := path != nil && slices.ContainsFunc(path.versions, func(whole *fileState) bool { return whole.startsWith(e.fileKey) })
+	c.checkRule(rulePrefix, isPrefix, "growing/ has %s, with which no version starts", e.fileKey)
+}
+
+func (e hookEvent) applyTo(c *checker) {
+	path := c.paths[newPathKey(e.Station, e.Path)]
+	if path == nil || e.ActualSHA256 != "" {
+		c.checkRule(ruleHookHash, path != nil && e.ActualSHA256 == e.StatedSHA256, "the hook ran with %+v", e)
+	}
+	if path == nil {
+		return
+	}
+	path.announcedHashes = append(path.announcedHashes, e.StatedSHA256)
+	if e.Path == path.getNewest().Path { // a file in versions/ has another COURIER_PATH
+		path.hookSHA256 = e.StatedSHA256
+	}
+}
+
+func (e resendEvent) applyTo(c *checker) {
+	file := c.files[e.fileKey]
+	if e.IsConfirmed {
+		file.resend.isConfirmed = true
+		return
+	}
+	file.repeatCount++
+	file.resend = &resendRequest{index: c.index, earlierDeliveryCount: len(file.deliveries)}
+}

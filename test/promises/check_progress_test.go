@@ -1,0 +1,186 @@
+package promises
+
+import (
+	"maps"
+	"slices"
+)
+
+// survivingPieces are the pieces of one ID in the latest listings of the relays and the base.
+type survivingPieces struct {
+	requiredCount int
+	indexes       map[int]bool
+	nodeNames     []string
+	lacksBasis    bool
+}
+
+func (p *survivingPieces) isDeliverable() bool {
+	return p != nil && len(p.indexes) >= p.requiredCount && !p.lacksBasis
+}
+
+// isUnresolvedReference reports whether a line of the base has k pieces that wait for earlier content.
+func (c *checker) isUnresolvedReference(line fileLine) bool {
+	if len(line.PieceIndexes) < max(line.RequiredPieces, 1) || line.ReasonCode != "awaits_content" && line.ReasonCode != "source_lost" {
+		return false
+	}
+	file := c.findFile(line.getKey())
+	return file != nil && c.canBeReference(file)
+}
+
+// canBeReference reports whether file can travel as a reference to earlier content.
+func (c *checker) canBeReference(file *fileState) bool {
+	return file.RemoveWhen != "" || c.offerCounts[file.SHA256] > 1
+}
+
+func (c *checker) collectPieces() map[string]*survivingPieces {
+	pieces := map[string]*survivingPieces{}
+	for name, node := range c.nodes {
+		for id, line := range node.lines {
+			if len(line.PieceIndexes) == 0 {
+				continue
+			}
+			if pieces[id] == nil {
+				pieces[id] = &survivingPieces{requiredCount: line.RequiredPieces, indexes: map[int]bool{}, lacksBasis: c.getID(id).lacksBasis}
+			}
+			pieces[id].nodeNames = append(pieces[id].nodeNames, name)
+			for _, index := range line.PieceIndexes {
+				pieces[id].indexes[index] = true
+			}
+		}
+	}
+	return pieces
+}
+
+// countOutstanding returns how many things the fleet has yet to do, according to the latest listings.
+// Each becomes a violation if contacts continue without faults and it remains.
+func (c *checker) countOutstanding() int {
+	v := verdict{counts: counts{}}
+	c.checkProgress(&v)
+	return len(v.violations)
+}
+
+func (c *checker) checkProgress(v *verdict) {
+	pieces := c.collectPieces()
+	for _, file := range c.files {
+		if file.isAccepted || file.appearanceIndex != 0 || file.isWatchedNow() {
+			c.checkOutcome(v, file, pieces)
+		}
+	}
+	c.checkPaths(v)
+	c.checkPushArrivals(v)
+	c.checkRelease(v, pieces)
+	c.checkStatusCounts(v)
+}
+
+func (c *checker) checkOutcome(v *verdict, file *fileState, pieces map[string]*survivingPieces) {
+	outcome, appliedRule := c.classifyFile(file, pieces), ruleDelivery
+	if slices.ContainsFunc(file.ids, func(id *idState) bool { return id.lostUndelivered && c.isWithinTolerance(id) }) {
+		appliedRule = ruleSurvival
+	}
+	v.counts[countAccepted]++
+	if v.checkRule(appliedRule, outcome != "", "%s was not delivered; its IDs are %v", file, file.ids) {
+		v.counts[outcome]++
+	}
+	if file.appearanceIndex != 0 {
+		v.checkRuleUnless(file.isForgotten, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
+	}
+	// A request needs an unchanged source, and either end can lose it with its store.
+	if request := file.resend; request != nil && request.isConfirmed && file.isWatchedNow() && len(file.ranks) == 1 {
+		isExempt := c.getNode(roleBase).lossIndex > request.index || c.hasStationLostStore(file)
+		v.checkRuleUnless(isExempt, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
+	}
+}
+
+// classifyFile returns countDelivered, countExpired, countExcused, or "" for a file that is still due.
+func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPieces) (outcome string) {
+	if file.appearanceIndex != 0 {
+		return countDelivered
+	}
+	for _, id := range file.ids {
+		switch {
+		case id.expiryIndex != 0 && !id.wasLostBeforeExpiry:
+			outcome = countExpired
+		case !id.isStoreLost || pieces[id.id].isDeliverable() || c.isWithinTolerance(id):
+			return ""
+		}
+	}
+	// A station accepts a watched file again after it has lost its store. It may also have accepted
+	// and removed a source, and then lost its store before any listing showed the ID.
+	if outcome == "" && !file.isWatchedNow() && (len(file.ids) > 0 || file.wasRemoved && c.hasStationLostStore(file)) {
+		return countExcused
+	}
+	return outcome
+}
+
+// isWithinTolerance reports whether id was protected, and faults have struck no more of its holders
+// than it tolerates.
+func (c *checker) isWithinTolerance(id *idState) bool {
+	damagedCount := 0
+	for _, relay := range id.protectedBy {
+		if c.getNode(relay.Name).damageIndex > id.file.creationIndex {
+			damagedCount++
+		}
+	}
+	return id.protectedBy != nil && damagedCount <= id.lossTolerance
+}
+
+// checkPaths compares the last occupant of each path with its newest acked version and with the hook's last run.
+func (c *checker) checkPaths(v *verdict) {
+	expectedRanks := map[*pathState]rank{}
+	for _, id := range c.ids {
+		if id.isAcked && id.file != nil {
+			expectedRanks[id.file.path] = max(expectedRanks[id.file.path], id.rank)
+		}
+	}
+	for _, path := range c.paths {
+		if newest := path.getNewest(); newest.appearanceIndex != 0 && (newest.isWatchedNow() || len(newest.ranks) == 1) {
+			expectedRanks[path] = slices.Max(newest.ranks)
+		}
+		if path.occupant != nil {
+			v.checkRuleUnless(path.hasForgottenDelivery, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
+				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)
+		}
+	}
+	for path, expectedRank := range expectedRanks {
+		occupant := path.occupant
+		isMet := occupant != nil && (slices.Max(occupant.ranks) >= expectedRank || c.areReconcilable(occupant, path.versions[expectedRank.getVersion()]))
+		if path.hasSeveralStates() || !isMet {
+			v.checkRuleUnless(occupant != nil && c.isOrderUnknowable(occupant), ruleNewest, isMet,
+				"%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
+		}
+	}
+}
+
+// checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.
+func (c *checker) checkRelease(v *verdict, pieces map[string]*survivingPieces) {
+	for text, id := range c.ids {
+		var stationLine fileLine
+		for _, node := range c.nodes {
+			if line, isListed := node.lines[text]; isListed && node.listing.Role == roleStation {
+				stationLine = line
+			}
+		}
+		surviving := pieces[text]
+		hasObsoletePieces := surviving != nil && (id.isAcked || stationLine.State == stateExpired)
+		v.checkRule(ruleRelease, !stationLine.isPending() && !surviving.isDeliverable() && !hasObsoletePieces,
+			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)
+	}
+	for _, path := range c.paths {
+		if file := path.getNewest(); file.appearanceIndex != 0 && file.isRemovable() {
+			v.checkRule(ruleRelease, path.isRemoved, "the source of %s was not removed", file)
+		}
+	}
+}
+
+// computeVerdict judges a history that has ended.
+func (c *checker) computeVerdict() verdict {
+	v := verdict{maps.Clone(c.counts), slices.Clone(c.violations)}
+	c.checkWithdrawals(&v)
+	c.checkProgress(&v)
+	for _, file := range c.files {
+		if file.RemoveWhen == "" && file.lowestOptions == nil {
+			v.checkRule(ruleRefusal, !file.isAccepted && file.appearanceIndex == 0, "%s was stored although every send refused it", file)
+		}
+	}
+	v.counts["violations"] = len(v.violations)
+	return v
+}

@@ -1,0 +1,113 @@
+package promises
+
+import "slices"
+
+type pieceID struct {
+	id    *idState
+	index int
+}
+
+// withdrawal is the disappearance of a piece from a node's listing. It is judged at the end, because
+// the file of the ID may not be known yet.
+type withdrawal struct {
+	piece      pieceID
+	eventIndex int
+	// flippedBytes and emptiedIndex are those of the node at that event.
+	flippedBytes, emptiedIndex int
+}
+
+// holdSource obliges the station to keep the source of id from now on.
+func (c *checker) holdSource(station *nodeState, id *idState) {
+	if station.held[id.id] == nil {
+		station.held[id.id], id.heldIndex, id.isStoreLost = id, c.index, false
+	}
+}
+
+// checkSources compares a station's listing with the sources that it must have.
+func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[string]fileLine) {
+	for _, id := range station.held {
+		switch line := lines[id.id]; {
+		case id.heldIndex > e.StartIndex:
+		case line.State == stateSourceLost && line.Path == id.file.Path && station.exceedsParity:
+		case station.hasLostNames && slices.Contains(e.WarningCodes, "spool_unreadable") && line.Path == "":
+			id.isStoreLost = true
+			delete(station.held, id.id)
+		default:
+			c.checkRule(ruleSource, line.isPending() || id.isSettledBefore(c.index), "%s no longer has the source of %s, and lists it as %q", e.Node, id, line.State)
+			if !line.isPending() {
+				delete(station.held, id.id)
+			}
+		}
+	}
+	station.hasLostNames = false // only the first listing after that fault
+	for _, line := range lines {
+		if !line.isPending() && (line.State != stateSourceLost || line.SHA256 == "" || !station.exceedsParity) {
+			continue
+		}
+		if id := c.bindID(line); id != nil && line.isPending() {
+			c.holdSource(station, id)
+			if !e.RunsRelease { // which also counts the base's pieces
+				c.checkStatedProtection(id, line)
+			}
+		}
+	}
+}
+
+// checkPieces compares the listing of a relay or the base with its previous one.
+func (c *checker) checkPieces(e listingEvent, node *nodeState, lines map[string]fileLine) {
+	// A base that runs out of space may drop the pieces of an incomplete file.
+	mayEvict := e.Role == roleBase && e.QuotaBytes < largeQuotaBytes
+	for _, previous := range node.lines {
+		id := c.getID(previous.ID)
+		if id.baseAckIndex > c.getNode(roleBase).lossIndex && id.baseAckIndex <= node.doneIndex {
+			c.checkRule(ruleDone, len(lines[id.id].PieceIndexes) == 0, "%s still has pieces of %s after a done contact with the base", e.Node, id)
+		}
+		if mayEvict && len(previous.PieceIndexes) < previous.RequiredPieces {
+			continue
+		}
+		for _, index := range previous.PieceIndexes {
+			if slices.Contains(lines[id.id].PieceIndexes, index) || id.isSettledBefore(c.index) {
+				c.counts[formatRuleCount(rulePiece)]++
+			} else {
+				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex})
+			}
+		}
+	}
+}
+
+// isSettledWithoutName reports whether the fleet has settled an ID that no node has listed as an accepted
+// file. Either its station and the base both lost its record, or the station gave up reconciling it.
+func (c *checker) isSettledWithoutName(id *idState) bool {
+	for _, node := range c.nodes {
+		if line, isListed := node.lines[id.id]; isListed && line.State != stateExpired {
+			return false
+		}
+	}
+	return id.file == nil && !id.wasLostBeforeExpiry
+}
+
+// checkWithdrawals reports the pieces that were dropped before their file was settled.
+func (c *checker) checkWithdrawals(v *verdict) {
+	for name, node := range c.nodes {
+		isExcused, emptiedIndex := map[pieceID]bool{}, 0
+		for _, w := range node.withdrawals {
+			if w.emptiedIndex != emptiedIndex {
+				isExcused, emptiedIndex = map[pieceID]bool{}, w.emptiedIndex
+			}
+			isSettled, isSettledWithoutName := w.piece.id.isSettledBefore(w.eventIndex), c.isSettledWithoutName(w.piece.id)
+			if !isSettled && !isSettledWithoutName && len(isExcused) < w.flippedBytes {
+				isExcused[w.piece] = true
+			}
+			v.checkRuleUnless(isExcused[w.piece] || isSettledWithoutName, rulePiece, isSettled, "event %d: %s dropped piece %d of %s", w.eventIndex, name, w.piece.index, w.piece.id)
+		}
+	}
+}
+
+// A source that is removed on acceptance becomes an accepted file, so its loss violates [ruleDelivery].
+func (e removalEvent) applyTo(c *checker) {
+	file := c.files[e.fileKey]
+	c.counts["sources removed when "+file.RemoveWhen]++
+	isAllowed := file.RemoveWhen == removeAccepted || file.RemoveWhen == removeDelivered && file.appearanceIndex != 0
+	c.checkRule(ruleRemoval, isAllowed && !e.IsOpen, "the station removed the watched source %s (open: %t)", file, e.IsOpen)
+	file.isAccepted, file.wasRemoved, file.path.isRemoved = true, true, true
+}

@@ -1,0 +1,236 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+)
+
+var errStalled = errors.New("the fleet stopped making progress")
+
+// drainFleet makes contacts without faults until nothing is outstanding, or returns [errStalled].
+// It restarts no station, relay or base, and the stations never meet the base.
+func (t *trial) drainFleet(ctx context.Context) error {
+	c := t.history.checker
+	fewestCount, progressRound, progressTime := math.MaxInt, 0, time.Now()
+	for round := 0; ; round++ {
+		if err := t.recordFleet(ctx); err != nil {
+			return err
+		}
+		outstandingCount := c.countOutstanding()
+		if outstandingCount < fewestCount {
+			fewestCount, progressRound, progressTime = outstandingCount, round, time.Now()
+		}
+		if outstandingCount == 0 {
+			return nil
+		}
+		if round-progressRound >= stalledRoundCount && time.Since(progressTime) > stalledTimeout {
+			return errStalled
+		}
+		// As docs/runbook.md asks, the operator confirms only after the relays have returned their acks.
+		if t.restoresBase() && round-progressRound == 2 && slices.Contains(c.getNode(t.base.name).listing.WarningCodes, "history_lost") {
+			t.history.recordEvent(confirmationEvent{})
+			t.abortOnError(t.base.runCommand(ctx, "confirm").err)
+		}
+		for _, station := range t.listNodes(roleStation) {
+			t.abortOnError(station.resendDamagedFiles(ctx))
+		}
+		t.advanceClocks(roundClockStep)
+		t.runContactRound(ctx)
+	}
+}
+
+// recordFleet records every node's listing, the removed sources and the runs of the hook.
+func (t *trial) recordFleet(ctx context.Context) (err error) {
+	for _, n := range t.nodes {
+		err = errors.Join(err, n.recordListing(ctx))
+	}
+	for _, i := range t.instruments {
+		err = errors.Join(err, i.recordRemovals())
+	}
+	t.uplink.recordHookRuns()
+	return err
+}
+
+// resendDamagedFiles does what docs/station.md asks of an operator: it sends the files again that
+// the station reports by name as damaged beyond repair. Nothing else may be recording events.
+func (n *node) resendDamagedFiles(ctx context.Context) error {
+	c := n.trial.history.checker
+	for text, line := range c.getNode(n.name).lines {
+		id := c.getID(text)
+		if line.State != stateSourceLost || id.file == nil || id.isStoreLost || id.file.isWatchedNow() || n.resentIDs[text] {
+			continue
+		}
+		if id.file != id.file.path.getNewest() && c.hasStationLostStore(id.file) {
+			// A restored station would accept the old content as the newest version.
+			n.trial.history.recordEvent(expiryEvent{IDs: []string{text}})
+			n.runCommand(ctx, "expire", text) // It fails if the ack has arrived.
+			continue
+		}
+		ids, err := n.sendBatch(ctx, sendOptions{}, n.trial.getPath("sources", n.label, "operator"), []creationEvent{id.file.creationEvent})
+		if err != nil {
+			return err
+		}
+		n.resentIDs[text] = ids[id.file.Path] != ""
+		c.counts["damaged sources sent again"]++
+	}
+	return nil
+}
+
+// recordWait runs "wait --until delivered" at a station and records the result in e.
+func (n *node) recordWait(ctx context.Context, e waitEvent) error {
+	timeout := 200 * time.Millisecond
+	if e.IsFinal {
+		timeout = stalledTimeout
+	}
+	e.StartIndex, e.Station = n.trial.history.getLastIndex(), n.name
+	e.ExitCode = n.runCommand(ctx, "wait", "--until", "delivered", "--timeout", timeout.String()).exitCode
+	status, err := n.getStatus(ctx)
+	e.IsIsolated = e.IsIsolated && status.Totals.ReceivedControlBytes == 0
+	if err := errors.Join(err, n.trial.uplink.collectFiles()); err != nil {
+		return err
+	}
+	n.trial.history.recordEvent(e)
+	return nil
+}
+
+// requestResend asks the base for a file again. The command fails if the base is down or has not delivered the path.
+func (t *trial) requestResend(ctx context.Context, file creationEvent) {
+	t.history.recordEvent(resendEvent{fileKey: file.fileKey})
+	result := t.base.runCommand(ctx, "request", "resend", "--json", "--station", file.Station, file.Path)
+	if lines, _ := decodeLines[fileLine](result.stdout); slices.ContainsFunc(lines, func(line fileLine) bool { return line.getKey() == file.fileKey }) {
+		t.history.recordEvent(resendEvent{file.fileKey, true})
+	}
+}
+
+// requestFilesAgain delivers new watched files and then requests them, with no fault to excuse a failure.
+func (t *trial) requestFilesAgain(ctx context.Context) error {
+	const countPerStation = 4
+	random := t.newRandom("requests")
+	var files []creationEvent
+	for _, i := range t.instruments {
+		for number := range countPerStation {
+			file := t.recordCreation(drawContent(random, i.newFile(removeNever, "request", number)))
+			t.abortOnError(writeSource(i.station.getWatchRoot(), file))
+			files = append(files, file)
+		}
+	}
+	if err := t.drainFleet(ctx); err != nil {
+		return err
+	}
+	for _, file := range files {
+		t.requestResend(ctx, file)
+	}
+	return t.drainFleet(ctx)
+}
+
+// loadRelays sends new files of every loss tolerance, and lets the relays collect them one after the other.
+func (t *trial) loadRelays(ctx context.Context, station *node, clientName string) error {
+	const filesPerTolerance = 8
+	random := t.newRandom(clientName)
+	for tolerance := range len(t.listNodes(roleRelay)) {
+		var batch []creationEvent
+		for number := range filesPerTolerance {
+			batch = append(batch, t.recordCreation(drawContent(random, station.newFile(clientName, clientName, tolerance*filesPerTolerance+number))))
+		}
+		if _, err := station.sendBatch(ctx, sendOptions{1 + random.IntN(2), tolerance}, t.getPath("sources", station.label, clientName), batch); err != nil {
+			return err
+		}
+	}
+	return t.visitWithAudits(ctx, random, station)
+}
+
+// visitWithAudits takes one relay at a time to peer, and audits the fleet after each contact.
+func (t *trial) visitWithAudits(ctx context.Context, random *rand.Rand, peer *node) error {
+	relays := t.listNodes(roleRelay)
+	for _, relay := range selectSome(random, relays, len(relays)) {
+		if !relay.visitWithoutFault(ctx, peer) {
+			return fmt.Errorf("the contact of %s with %s did not become done", relay.label, peer.label)
+		}
+		if err := t.recordFleet(ctx); err != nil {
+			return err
+		}
+		t.history.recordEvent(auditEvent{})
+	}
+	return nil
+}
+
+// deliverRedundantCopies makes later relays arrive at the base with files that it has delivered.
+func (t *trial) deliverRedundantCopies(ctx context.Context) error {
+	if err := t.loadRelays(ctx, t.listNodes(roleStation)[0], "copies"); err != nil {
+		return err
+	}
+	return errors.Join(t.visitWithAudits(ctx, t.newRandom("arrivals"), t.base), t.drainFleet(ctx))
+}
+
+// loseStationAndHolders wipes a station and up to three relays that have just collected its files.
+func (t *trial) loseStationAndHolders(ctx context.Context) error {
+	random, station, relays := t.newRandom("losses"), t.listNodes(roleStation)[0], t.listNodes(roleRelay)
+	if err := t.loadRelays(ctx, station, "survey"); err != nil {
+		return err
+	}
+	for _, n := range append(selectSome(random, relays, 1+random.IntN(len(relays)-1)), station) {
+		if err := n.injectFault(ctx, random, faultWipe); err != nil {
+			return err
+		}
+	}
+	return t.drainFleet(ctx)
+}
+
+// settleLostFiles expires the files that the stations lost for good, as docs/runbook.md asks, after
+// which "wait" must succeed. Everything else has been delivered without that step.
+func (t *trial) settleLostFiles(ctx context.Context) error {
+	for _, station := range t.listNodes(roleStation) {
+		var ids []string
+		for id, line := range t.history.checker.getNode(station.name).lines {
+			if line.State == stateSourceLost {
+				ids = append(ids, id)
+			}
+		}
+		if len(ids) > 0 {
+			t.history.recordEvent(expiryEvent{ids, true})
+			t.abortOnError(station.runCommand(ctx, append([]string{"expire"}, ids...)...).err)
+		}
+		t.abortOnError(station.recordListing(ctx))
+	}
+	err := t.drainFleet(ctx)
+	for _, station := range t.listNodes(roleStation) {
+		err = errors.Join(err, station.recordWait(ctx, waitEvent{IsFinal: true}))
+	}
+	return err
+}
+
+// verifyArchive damages a file in versions/ without changing its size or time, and compares "courier verify" with the disk.
+func (t *trial) verifyArchive(ctx context.Context) error {
+	listing := t.base.runCommand(ctx, "files", "--json", "--state", stateDelivered)
+	lines, err := decodeLines[fileLine](listing.stdout)
+	e := verificationEvent{Results: map[string]string{}, ExpectedResults: map[string]string{}}
+	hasDamage := false
+	for _, line := range lines {
+		if _, statErr := os.Stat(line.Destination); statErr != nil || e.ExpectedResults[line.Destination] != "" {
+			continue
+		}
+		if t.history.checker.paths[newPathKey(line.Station, line.Path)].hasForgottenDelivery {
+			e.ExpectedResults[line.Destination] = resultUnknown
+			continue
+		}
+		e.ExpectedResults[line.Destination] = resultIntact
+		if !hasDamage && line.SizeBytes > 0 {
+			err = errors.Join(err, flipByte(t.newRandom("verify"), line.Destination), os.Chtimes(line.Destination, line.ModifiedAt, line.ModifiedAt))
+			e.ExpectedResults[line.Destination], hasDamage = resultChanged, true
+		}
+	}
+	result := t.base.runCommand(ctx, "verify", "--json", "--ignore-missing")
+	verifications, decodeErr := decodeLines[struct{ Destination, Result string }](result.stdout)
+	for _, verification := range verifications {
+		e.Results[verification.Destination] = verification.Result
+	}
+	e.ExitCode = result.exitCode
+	t.history.recordEvent(e)
+	return errors.Join(listing.err, err, decodeErr)
+}
