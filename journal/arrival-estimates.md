@@ -49,4 +49,4 @@ afterwards, new files inherited the latencies of those that had waited 14 days. 
 
 The queue after an outage is a regime that the earlier data does not describe, and saying nothing for the
 first days is the honest answer. My first version also took a slow fleet's first delivery for the end of an
-outage; the unit tests caught it. `docs/base.md` has the final figures, on new seeds.
+outage; the unit tests caught it. `docs/measurements.md` has the final figures, on new seeds.
