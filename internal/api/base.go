@@ -51,5 +51,5 @@ var (
 // BaseEndpointNames lists the endpoints that a station and a relay refuse with [ErrWrongRole].
 var BaseEndpointNames = []string{
 	ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name,
-	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name,
+	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name, ExportAckEndpoint.Name,
 }

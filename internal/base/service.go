@@ -75,6 +75,7 @@ func (s *Service) RegisterEndpoints(server *api.Server) {
 	api.PruneEndpoint.HandleStream(server, s.pruneVersions)
 	api.ContactLogEndpoint.HandleStream(server, s.ListLoggedContacts)
 	api.RequestEndpoint.Handle(server, s.changeRequests)
+	api.ExportAckEndpoint.Handle(server, s.exportShortAck)
 	api.ConfirmEndpoint.Handle(server, s.confirmBase)
 }
 

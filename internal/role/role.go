@@ -102,6 +102,7 @@ func (c *Core) FinishContact() {}
 // RegisterEndpoints registers the operations of all roles. Except at the base, it also refuses the base's.
 func (c *Core) RegisterEndpoints(server *api.Server) {
 	api.PublishEndpoint.Handle(server, c.publishRecord)
+	api.ImportAckEndpoint.Handle(server, c.importShortAck)
 	api.MarkRelayEndpoint.Handle(server, c.markRelays)
 	if c.Identity.Role != fleet.RoleBase {
 		for _, name := range api.BaseEndpointNames {

@@ -1,0 +1,71 @@
+package custody
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"courier/internal/fleet"
+	"courier/internal/format/wire"
+)
+
+const (
+	// MaxShortAckBytes is the size of one message on a satellite or LoRa channel.
+	MaxShortAckBytes = 340
+	shortAckVersion  = 1
+)
+
+// ExportShortAck returns a message of at most [MaxShortAckBytes] from the base to station. It has two
+// ordinary records: an ack of as many delivered files as fit, and a profile that says no more than
+// the base's time and disk use. The ledger must have the base's profile.
+func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time) []byte {
+	profile := *l.self.profile
+	profile.Time = now
+	l.Publish(&Profile{Role: profile.Role, Time: now, Usage: profile.Usage})
+	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.hints[hintKey{kind: KindProfile}].Encoded)
+	l.Publish(&profile) // Relays still get the visits.
+
+	emptyAckBytes := len(NewFact(l.self.id, &Ack{}, nil).Encoded)
+	files := l.selectDelivered(station, MaxShortAckBytes-len(message)-emptyAckBytes)
+	return append(message, NewFact(l.self.id, &Ack{files}, l.signer).Encoded...)
+}
+
+// selectDelivered returns the ranges of station's delivered files that [AppendIDSet] encodes in maxBytes.
+// It prefers long ranges of recent runs, because relays have probably brought the acks of old ones.
+func (l *Ledger) selectDelivered(station fleet.NodeID, maxBytes int) IDSet {
+	laterRunCounts := map[fleet.Epoch]int{}
+	for _, order := range l.listRunOrders(station) {
+		for index, run := range order.Runs {
+			laterRunCounts[run.Epoch] = max(laterRunCounts[run.Epoch], len(order.Runs)-1-index)
+		}
+	}
+	computeScore := func(r idRange) float64 {
+		age := float64(1 + laterRunCounts[r.first.Epoch])
+		return (1 + float64(r.lastSequence-r.first.Sequence)) / (age * age)
+	}
+	ranked := slices.SortedStableFunc(slices.Values(l.delivered.SelectStation(station).ranges), func(a, b idRange) int {
+		return cmp.Compare(computeScore(b), computeScore(a))
+	})
+	selectRanges := func(count int) IDSet {
+		return IDSet{slices.SortedFunc(slices.Values(ranked[:count]), func(a, b idRange) int { return a.first.Compare(b.first) })}
+	}
+	return selectRanges(sort.Search(len(ranked), func(count int) bool { return len(AppendIDSet(nil, selectRanges(count+1))) > maxBytes }))
+}
+
+// DecodeShortAck returns the records in a result of [Ledger.ExportShortAck]. It checks no signature.
+func DecodeShortAck(message []byte) ([]*Record, error) {
+	d := wire.NewDecoder(bytes.Clone(message))
+	if version := d.ReadUint8(); version != shortAckVersion || len(message) > MaxShortAckBytes {
+		return nil, fmt.Errorf("short ack: %w: %d bytes of version %d, expected at most %d of version %d",
+			wire.ErrMalformed, len(message), version, MaxShortAckBytes, shortAckVersion)
+	}
+	profile, profileErr := DecodeRecord(d.ReadBytes())
+	ack, ackErr := DecodeRecord(d.ReadRest())
+	if err := errors.Join(profileErr, ackErr); err != nil {
+		return nil, fmt.Errorf("short ack: %w", err)
+	}
+	return []*Record{ack, profile}, nil
+}

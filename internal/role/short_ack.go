@@ -1,0 +1,28 @@
+package role
+
+import (
+	"context"
+	"fmt"
+
+	"courier/internal/custody"
+	"courier/internal/custody/archive"
+)
+
+// importShortAck implements [api.ImportAckEndpoint]. It merges both records or neither, because the
+// base's time without its ack would suggest that files have not arrived.
+func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
+	records, err := custody.DecodeShortAck(message)
+	if err != nil {
+		return 0, err
+	}
+	for _, record := range records {
+		if err := archive.VerifyRecord(record, c.Node.Keyring); err != nil {
+			return 0, fmt.Errorf("the short ack is damaged, or %q has not heard of the base that signed it: %w", c.Identity.Name, err)
+		}
+	}
+	previousCount := c.Node.ListDelivered().Len()
+	if _, err := c.Node.MergeRecords(records...); err != nil {
+		return 0, err
+	}
+	return int(c.Node.ListDelivered().Len() - previousCount), c.Node.Flush()
+}
