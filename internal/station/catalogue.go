@@ -24,6 +24,8 @@ const (
 	exceptionPauseFactor = 200
 	// catalogueTimeout limits how long a contact waits for the catalogue. The rest follows during it.
 	catalogueTimeout = 100 * time.Millisecond
+	// inquiryReason is also what the base lists once the station has abandoned an inquiry.
+	inquiryReason = "not accepted: the station only asked whether the base had this file, and kept no copy"
 )
 
 // cataloguePublisher is the store's observer. It notes the files that the catalogue may lack.
@@ -93,7 +95,11 @@ func (s *Service) publishNextRange() bool {
 	}
 	var entries []catalogue.Entry
 	for _, file := range s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
-		entries = append(entries, newCatalogueEntry(file, fleet.FileAccepted, ""))
+		entry := newCatalogueEntry(file, fleet.FileAccepted, "")
+		if file.IsInquiry {
+			entry.Reason = inquiryReason
+		}
+		entries = append(entries, entry)
 	}
 	if len(entries) > 0 {
 		s.publishSealed(catalogue.SealRange(entries, s.Identity.BasePublicKey))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/role/roletest"
+	"courier/internal/station"
 	"courier/internal/storage/vfs"
 )
 
@@ -186,6 +188,47 @@ func TestReplacedStationSendsOnlyWhatTheBaseNeverHad(t *testing.T) {
 	r.expectFinished("unsent")
 	r.expectAtBase(deliveredDirectory+"sent", nil)
 	r.expectPayloadBytes(150_000)
+}
+
+func TestAbandonedInquiryIsNotAttributedToAnOperator(t *testing.T) {
+	r := newRoute(t)
+	r.base.RestartWith(func(settings *config.Config) { settings.Quota = 450_000 })
+	r.writeRandom("purged", 0, 50_000)
+	r.writeRandom("oversize", 0, 900_000) // It stays pending, so the base keeps the catalogue record of both.
+	r.clock.Advance(2 * time.Second)
+	r.station.ReplaceStationStore()
+	r.settleFiles()
+	r.station.RemoveTree(watchedDirectory + "purged")
+	roletest.WaitUntil(t, "the base lists the purged file as expired", func() bool {
+		r.station.Service.(*station.Service).ServeRefills(t.Context())
+		r.relays[0].Visit(r.station, r.base)
+		return len(r.base.QueryFiles(api.FileQuery{State: fleet.FileExpired})) == 1
+	})
+	if purged := r.base.GetFile("purged"); purged.State != fleet.FileExpired || !strings.HasPrefix(purged.Reason, "not accepted") {
+		t.Errorf("the base lists the purged file as %s (%s), expected expired and not accepted", purged.State, purged.Reason)
+	}
+}
+
+func TestInquiryOfALostStoreIsAnsweredByALaterDelivery(t *testing.T) {
+	r := newRoute(t)
+	r.writeRandom("unsent", 0, 50_000)
+	r.relays[0].Visit(r.station, r.base)
+	for range 2 {
+		r.clock.Advance(2 * time.Second)
+		r.station.ReplaceStationStore()
+		r.settleFiles()
+		if files := r.station.QueryFiles(api.FileQuery{State: fleet.FileReconciling}); len(files) != 1 {
+			t.Fatalf("reconciling files = %+v, expected 1", files)
+		}
+		r.relays[0].Visit(r.station, r.base)
+	}
+	r.deliverAll()
+	r.expectFinished("unsent")
+	roletest.WaitUntil(t, "the first inquiry is settled", func() bool {
+		r.relays[0].Visit(r.base, r.station)
+		return len(r.base.QueryFiles(api.FileQuery{State: fleet.FileDelivered})) == 2 &&
+			len(r.station.QueryFiles(api.FileQuery{State: fleet.FileSourceLost})) == 0
+	})
 }
 
 func TestRandomHistoryEndsWithTheSourcesAtTheBase(t *testing.T) {

@@ -203,6 +203,9 @@ func (s *Store) logDeliveries() error {
 			s.workers.Go(func() { s.removeDelivered(file) })
 		}
 	}
+	if err == nil {
+		s.wakeInquiries(files)
+	}
 	s.stateChanged.Broadcast()
 	return err
 }

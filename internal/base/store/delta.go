@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"slices"
@@ -27,7 +28,13 @@ func (s *Store) assembleDelta(file *stagedFile) error {
 	}
 	b := s.lockBasis(file)
 	defer b.mutex.Unlock()
-	return s.useKnownBytes(b, file, func(known io.ReaderAt, isBasis bool) error {
+	err := s.useKnownBytes(b, file, func(known io.ReaderAt, isBasis bool) error {
+		if isBasis && s.mustAssembleInPlace(file) {
+			if err := s.moveBasisToStaging(b, file); err != nil {
+				return err
+			}
+			return s.assembleInPlace(file, known)
+		}
 		file.known = known
 		if err := s.assembleFile(file); err != nil {
 			return err
@@ -40,6 +47,10 @@ func (s *Store) assembleDelta(file *stagedFile) error {
 		}
 		return nil
 	})
+	if errors.Is(err, errLacksBasis) {
+		return s.resumeInPlace(file)
+	}
+	return err
 }
 
 // answerInquiry reports whether the newest delivery of an inquiry's path had its content, wherever that is now.
@@ -84,7 +95,7 @@ func (s *Store) applyPart(part *stagedFile) error {
 				}
 			}
 			return part.getDeliverable().read(func(literals vfs.File) error {
-				return writeLiterals(copy, sizeBytes, part, cancellableReader{s.lifetime, literals})
+				return writeLiterals(copy, sizeBytes, part, cancellableReader{s.lifetime, s.newLiteralReader(part, literals)})
 			})
 		})
 	})
@@ -97,10 +108,14 @@ func (s *Store) applyPart(part *stagedFile) error {
 	return err
 }
 
+// locateTail returns the extent of a part's literals that follows the patches.
+func (f *stagedFile) locateTail() manifest.Extent {
+	return manifest.Extent{Start: f.secret.Delta.KnownBytes - f.secret.Delta.CountReferencedBytes(), End: f.getContentBytes()}
+}
+
 // writeLiterals writes the tail before the header that describes it. It leaves a later part's header in place.
 func writeLiterals(copy vfs.File, copyBytes int64, part *stagedFile, literals io.ReaderAt) error {
-	delta := part.secret.Delta
-	tail := manifest.Extent{Start: delta.KnownBytes - delta.CountReferencedBytes(), End: part.getContentBytes()}
+	delta, tail := part.secret.Delta, part.locateTail()
 	err := manifest.CopyExtent(io.NewOffsetWriter(copy, delta.KnownBytes), literals, tail)
 	if err != nil || delta.KnownBytes+tail.End-tail.Start < copyBytes {
 		return err
@@ -131,7 +146,7 @@ func (s *Store) useKnownBytes(b *basis, file *stagedFile, use func(known io.Read
 		known = s.openOtherCopy(file)
 	}
 	if known == nil {
-		return errLacksBasis
+		return errors.Join(errLacksBasis, s.freeBasisForRefill(b, file))
 	}
 	defer known.Close()
 	return use(cancellableReader{s.lifetime, known}, isBasis)

@@ -13,10 +13,10 @@ import (
 )
 
 // newChain returns two increments and the version that ends them, and the content of that version.
-func newChain() (chain []*sourceFile, content []byte) {
+func newChain(literalBytes [3]int) (chain []*sourceFile, content []byte) {
 	var previous manifest.FileID
-	for _, sequence := range []uint32{manifest.FirstPartSequence, manifest.FirstPartSequence + 1, 0} {
-		f := newSource(sequence, "day", 100, func(f *sourceFile) { f.K, f.Version = 1, uint64(len(chain)) })
+	for index, sequence := range []uint32{manifest.FirstPartSequence, manifest.FirstPartSequence + 1, 0} {
+		f := newSource(sequence, "day", literalBytes[index], func(f *sourceFile) { f.K, f.Version = 1, uint64(len(chain)) })
 		f.Delta = &manifest.Delta{
 			Kind: manifest.DeltaIncrement, Basis: manifest.FileID{Sequence: manifest.FirstBasisSequence}, Previous: previous,
 			KnownBytes: int64(len(content)), Checksum: manifest.UpdateChecksum(0, content),
@@ -34,12 +34,31 @@ func newChain() (chain []*sourceFile, content []byte) {
 
 func TestAckedIncrementsSurviveEveryDiskFault(t *testing.T) {
 	t.Parallel()
-	chain, content := newChain()
+	for name, wrapDisk := range map[string]func(vfs.FS) vfs.FS{
+		"beside the basis": func(disk vfs.FS) vfs.FS { return disk },
+		"in place":         func(disk vfs.FS) vfs.FS { return lowSpaceFS{disk, 150} },
+	} {
+		t.Run(name, func(t *testing.T) { runChainWithFaults(t, wrapDisk) })
+	}
+}
+
+// lowSpaceFS always reports freeBytes.
+type lowSpaceFS struct {
+	vfs.FS
+	freeBytes int64
+}
+
+func (l lowSpaceFS) GetSpace(string) (vfs.Space, error) {
+	return vfs.Space{FreeBytes: l.freeBytes, TotalBytes: l.freeBytes}, nil
+}
+
+func runChainWithFaults(t *testing.T, wrapDisk func(vfs.FS) vfs.FS) {
+	chain, content := newChain([3]int{100, 100, 100})
 	vfstest.Run(t, func() vfstest.Trial {
 		var acked map[manifest.FileID]bool
 		// sendUnacked sends the newest first, so that each file has to wait for the next.
 		sendUnacked := func(fileSystem vfs.FS) (map[manifest.FileID]bool, error) {
-			store, observed, err := openStore(fileSystem, memoryLayout)
+			store, observed, err := openStore(wrapDisk(fileSystem), memoryLayout)
 			if err != nil {
 				return nil, err
 			}
@@ -68,4 +87,35 @@ func TestAckedIncrementsSurviveEveryDiskFault(t *testing.T) {
 			},
 		}
 	})
+}
+
+func TestGrownFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
+	const capacityBytes = 2_600_000
+	chain, content := newChain([3]int{100_000, 1_800_000, 100_000})
+	refill := newSource(manifest.FirstPartSequence+2, "day", 0, func(f *sourceFile) {
+		f.K, f.content = 1, content[:chain[2].Delta.KnownBytes]
+		f.Delta = &manifest.Delta{Kind: manifest.DeltaRefill, Basis: chain[2].Delta.Basis}
+	})
+	for name, sendChain := range map[string]func(*fixture){
+		"large increment": func(x *fixture) {
+			x.sendPieces(chain[0], 0)
+			x.sendPieces(chain[1], 0)
+			x.sendPieces(chain[2], 0)
+		},
+		"refill of a damaged basis": func(x *fixture) {
+			x.sendPieces(chain[0], 0)
+			x.sendPieces(chain[1], 0)
+			x.flipBit(memoryLayout.basisPath(manifest.FileID{Station: refill.ID.Station, Sequence: manifest.FirstBasisSequence}), 5)
+			x.sendPieces(chain[2], 0)
+			x.sendPieces(refill, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newFixture(t, newSparseFS(capacityBytes), "/")
+			sendChain(x)
+			x.runMaintenance()
+			x.expectTree(map[string]*sourceFile{chain[2].outputName(): {Secret: chain[2].Secret, content: content}})
+			x.expectEmptyStaging()
+		})
+	}
 }

@@ -33,6 +33,7 @@ type deltaProgress struct {
 
 	// Set by the assembly.
 	known       io.ReaderAt // has the referenced bytes; valid only during the assembly
+	isInPlace   bool        // known reads the staged content
 	isDuplicate bool        // an inquiry that is answered, and has no staged content
 }
 
@@ -93,6 +94,21 @@ func (s *Store) wakeDependents(id manifest.FileID) {
 	delete(s.deltas.waiting, id)
 	for _, file := range dependents {
 		s.wakeFile(file)
+	}
+}
+
+// wakeInquiries starts the held inquiries that one of delivered may answer. The store that sent them may be
+// lost, and then no refill comes. It requires mutex.
+func (s *Store) wakeInquiries(delivered []*stagedFile) {
+	isPathDelivered := map[string]bool{}
+	for _, file := range delivered {
+		isPathDelivered[file.secret.Path] = true
+	}
+	for _, file := range s.filesByState[stateHeld] {
+		if file.lacksBasis && file.secret.Delta.Kind == manifest.DeltaInquiry && isPathDelivered[file.secret.Path] {
+			s.deltas.isRequestCurrent = false
+			s.wakeFile(file)
+		}
 	}
 }
 

@@ -41,13 +41,16 @@ func (s *Store) expandFile(file *stagedFile) error {
 	if err == nil || s.lifetime.Err() != nil {
 		return err
 	}
+	if errors.Is(err, errReadBack) { // the known bytes may be wrong despite their checksum
+		file.isInPlace = false
+	}
 	// The name stays, because recovery would take an earlier intent without it for a delivery.
-	return errors.Join(err, file.content.write(func(content vfs.File) error { return content.Truncate(0) }), file.content.sync())
+	return errors.Join(err, file.content.truncateFile(file.countBytesInPlace()))
 }
 
 // writeContent decodes file.data. If that is not the file's payload, the error wraps [errReadBack].
 func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
-	if err := content.Truncate(0); err != nil {
+	if err := content.Truncate(file.countBytesInPlace()); err != nil {
 		return err
 	}
 	e := &expansion{store: s, file: file, content: content}
@@ -61,6 +64,7 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 			if err := s.readBack(file, data); err != nil {
 				return err
 			}
+			e.data = newConsumingReader(data, 0)
 		}
 		if !file.secret.Delta.IsSpliced() {
 			return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)
@@ -80,14 +84,13 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 
 // An expansion is the input and the output of one call of [compression.Codec.Decode].
 type expansion struct {
-	store         *Store
-	file          *stagedFile
-	data, content vfs.File
+	store   *Store
+	file    *stagedFile
+	data    io.ReaderAt
+	content vfs.File
 	// isConsuming frees the payload as it is read, because the disk cannot hold both it and the content.
-	// After a crash the base finds those blocks damaged, and pulls them again.
 	isConsuming bool
 
-	readBytes     int64
 	readErr       error
 	writtenBytes  int64
 	reservedBytes int64 // this expansion's part of Store.expandingBytes
@@ -96,17 +99,7 @@ type expansion struct {
 // ReadAt reads the payload.
 func (e *expansion) ReadAt(data []byte, offset int64) (byteCount int, err error) {
 	byteCount, e.readErr = e.data.ReadAt(data, offset)
-	if e.readErr != nil || !e.isConsuming || offset != e.readBytes { // the chunk table is read out of order
-		return byteCount, e.readErr
-	}
-	e.readBytes += int64(byteCount)
-	start, end := offset&^(vfs.BulkAlignmentBytes-1), e.readBytes&^(vfs.BulkAlignmentBytes-1)
-	if end > start {
-		if err := e.data.PunchHole(start, end-start); err != nil {
-			return 0, err
-		}
-	}
-	return byteCount, nil
+	return byteCount, e.readErr
 }
 
 // Write appends to the content.

@@ -19,7 +19,7 @@ func (e *expansion) reserveSpace() error {
 	s.space.reserveMutex.Lock()
 	defer s.space.reserveMutex.Unlock()
 	availableBytes, _ := s.getAvailableSpace()
-	requiredBytes := e.file.getContentBytes()
+	requiredBytes := e.file.getContentBytes() - e.file.countBytesInPlace()
 	if e.isConsuming = requiredBytes > availableBytes && s.space.canPunchHoles; e.isConsuming {
 		requiredBytes -= e.file.SizeBytes
 	}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -94,16 +95,35 @@ func TestPayloadThatExpandsToAnotherHashIsNotDelivered(t *testing.T) {
 type sparseFS struct {
 	*vfs.Memory
 	capacityBytes *atomic.Int64
+	holeBytes     *sync.Map // an *atomic.Int64 by path
+}
+
+func newSparseFS(capacityBytes int64) sparseFS {
+	disk := sparseFS{vfs.NewMemory(), new(atomic.Int64), new(sync.Map)}
+	disk.addCapacity(capacityBytes)
+	return disk
+}
+
+func (s sparseFS) getHoleBytes(path string) *atomic.Int64 {
+	holeBytes, _ := s.holeBytes.LoadOrStore(path, new(atomic.Int64))
+	return holeBytes.(*atomic.Int64)
+}
+
+// Remove keeps the holes of path from being freed twice.
+func (s sparseFS) Remove(path string) error {
+	defer s.addCapacity(-s.getHoleBytes(path).Swap(0))
+	return s.Memory.Remove(path)
 }
 
 type sparseFile struct {
 	vfs.File
 	sparseFS sparseFS
+	path     string
 }
 
 func (s sparseFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error) {
 	file, err := s.Memory.OpenFile(path, flag, mode)
-	return sparseFile{file, s}, err
+	return sparseFile{file, s, path}, err
 }
 
 func (s sparseFS) addCapacity(sizeBytes int64) { s.SetCapacity(s.capacityBytes.Add(sizeBytes)) }
@@ -113,13 +133,13 @@ func (f sparseFile) PunchHole(offset, length int64) error {
 		return nil
 	}
 	f.sparseFS.addCapacity(length)
+	f.sparseFS.getHoleBytes(f.path).Add(length)
 	_, err := f.WriteAt(make([]byte, length), offset)
 	return err
 }
 
 func TestCompressedFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
-	disk := sparseFS{vfs.NewMemory(), new(atomic.Int64)}
-	disk.addCapacity(5_000_000)
+	disk := newSparseFS(5_000_000)
 	x := newFixture(t, disk, "/")
 	f := newSource(1, "a", 5_500_000, makeCompressible, func(f *sourceFile) { f.BlockBytes = manifest.DefaultBlockBytes })
 	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, syscall.ENOSPC) {

@@ -120,6 +120,11 @@ func (p *payload) sync() error {
 	return file.Sync()
 }
 
+// truncateFile durably sets the size of the file, which it creates if necessary.
+func (p *payload) truncateFile(sizeBytes int64) error {
+	return errors.Join(p.write(func(file vfs.File) error { return file.Truncate(sizeBytes) }), p.sync())
+}
+
 // close makes every later read and write fail.
 func (p *payload) close() {
 	p.mutex.Lock()
