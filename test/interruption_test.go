@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
 
@@ -50,8 +52,11 @@ func TestDeepQueueCrossesShortContacts(t *testing.T) {
 		for range contactCount {
 			runCutContact(t, hop.sender, hop.receiver, contactBytes)
 		}
-		status := hop.receiver.GetStatus()
-		if count := status.PendingFiles + status.DeliveredFiles; count < fileCount/10 || count == fileCount {
+		// The base also lists the files that it knows only from the station's catalogue.
+		received := slices.DeleteFunc(hop.receiver.ListFiles(), func(file api.File) bool {
+			return file.PieceCount == 0 && file.State != fleet.FileDelivered
+		})
+		if count := len(received); count < fileCount/10 || count == fileCount {
 			t.Errorf("%s has %d of %d files after the short contacts, expected at least a tenth and not all", hop.receiver.Name, count, fileCount)
 		}
 		hop.receiver.Visit(hop.sender)

@@ -59,7 +59,8 @@ func startThrottledContact(t *testing.T, sender, receiver *clitest.Node) (remove
 func TestHealthOfUnconnectedNodesReachesBaseMetrics(t *testing.T) {
 	t.Parallel()
 	fleet := clitest.NewFleet(t)
-	base, station := fleet.Base.Start(), fleet.AddNode("station", "station", "--quota", "50MB").Start()
+	base, station := fleet.Base.Start(), fleet.AddNode("station", "station", "--quota", "50MB")
+	station.Configure(func(settings *config.Config) { settings.Watches = []config.Watch{{Directory: t.TempDir()}} }).Start()
 	drone, truck := fleet.AddNode("drone", "relay", "--quota", "20MB"), fleet.AddNode("truck", "relay").Start()
 	drone.Configure(func(settings *config.Config) { settings.ContactHook = []string{"./absent-program"} }).Start()
 	clitest.WaitUntil(t, "the hook has failed", func() bool { return len(drone.GetStatus().Warnings) > 0 })
