@@ -53,7 +53,8 @@ const urgentRank, idleRank = 1e9, 1e-12
 
 // isOptional reports whether b has so little value that it must leave half of the peer's disk free.
 func (b *batch) isOptional() bool {
-	return b.reason == reasonIdleFleet || b.reason == reasonOverdue || b.reason == reasonProtection && b.class == scheduler.ClassSpare
+	return b.reason == reasonIdleFleet || b.reason == reasonOverdue ||
+		b.class == scheduler.ClassSpare && (b.reason == reasonProtection || b.reason == reasonCloser)
 }
 
 // takeFile removes and returns a file of b that is still in the inventory, or nil.

@@ -131,7 +131,7 @@ func (p *planner) classifyLoad(l *load, t terms) {
 		p.queueBatch(batch{class: class, reason: reason, gain: max(gain, 0) + tieBreaker, offsets: l.offsets, chunk: l.files, holderCount: l.holderCount})
 	}
 
-	if l.priority == manifest.PriorityUrgent && (p.unpricedReason != "" || mayUrgentCopyHelp(l, options[0].gain)) {
+	if l.priority == manifest.PriorityUrgent && (p.unpricedReason != "" || mayUrgentCopyHelp(l, options[0].gain*(1-o.deliveredShare))) {
 		queueBatch(scheduler.ClassUrgent, reasonUrgent, wholeGain)
 		return
 	}
@@ -159,6 +159,8 @@ func (p *planner) classifyLoad(l *load, t terms) {
 		queueBatch(scheduler.ClassSpare, reasonFirstCopy, 1+wholeGain)
 	} else if p.unpricedReason != "" {
 		queueBatch(scheduler.ClassSpare, p.unpricedReason, wholeGain)
+	} else if !p.isStation() && p.peerHopCount < l.hopCount {
+		queueBatch(scheduler.ClassSpare, reasonCloser, wholeGain)
 	}
 }
 

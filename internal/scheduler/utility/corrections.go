@@ -40,8 +40,12 @@ func (m *market) computeBackupDiscount(l *load, o outlook, queueHours float32) f
 
 // countRivalCopies returns the number of copies of c on third relays that are as close to the base as the peer.
 func (m *market) countRivalCopies(c *cohort) (count float32) {
+	peerHopCount := m.getHopCount(m.peer)
+	if m.model.Nodes[m.peer].MayMeetBase() {
+		peerHopCount = 1
+	}
 	for _, holder := range c.members {
-		if holder.node != m.self && holder.node != m.peer && m.getHopCount(holder.node) <= m.getHopCount(m.peer) {
+		if holder.node != m.self && holder.node != m.peer && m.getHopCount(holder.node) <= peerHopCount {
 			count += float32(holder.count) / float32(c.missingCount)
 		}
 	}

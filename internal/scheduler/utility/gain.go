@@ -137,11 +137,14 @@ func (m *market) isWaiting(holder *member, isBackup bool) bool {
 	return holder.isStation() || isBackup && holder.isUpstream
 }
 
-// isBystander reports whether node is another relay that is behind the peer, a relay, and not ahead of this node.
-// Such holders do not count, or each would leave the hand-off to the others.
+// isBystander reports whether, in an encounter of two vehicles, node is a third vehicle that is behind the
+// peer and not ahead of this one. Such holders do not count, or each would leave the hand-off to the others.
 func (m *market) isBystander(node int32) bool {
+	if nodes := m.model.Nodes; node == m.self || nodes[node].IsFixed || nodes[m.self].IsFixed || nodes[m.peer].IsFixed {
+		return false
+	}
 	hopCount := m.getHopCount(node)
-	return m.peer != m.model.Base && node != m.self && hopCount < forecast.NoRoute && hopCount > m.getHopCount(m.peer) && hopCount >= m.getHopCount(m.self)
+	return hopCount < forecast.NoRoute && hopCount > m.getHopCount(m.peer) && hopCount >= m.getHopCount(m.self)
 }
 
 // measureIndependence returns 0 if a holder of c has just left this station, and rises to 1 over half a

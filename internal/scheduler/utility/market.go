@@ -120,7 +120,7 @@ func (m *market) updateScale() {
 	const maxScaleHours = 14 * hoursPerDay
 	// Without any path, the horizon may be too short.
 	longerHours := min(2*m.scaleHours, max(m.model.HistoryHours/4, hoursPerDay))
-	latencyHours := min(m.latencyHours.Get(longerHours), m.maxScaleRatio*m.idleLatencyHours.Get(longerHours))
+	latencyHours := min(m.latencyHours.Get(longerHours), max(m.idleLatencyHours.Get(longerHours), m.maxScaleHours))
 	elapsedHours := max(convertToHours(m.contact.Now()-m.scaledAt), 0)
 	weight := elapsedHours / (elapsedHours + min(m.model.HistoryHours/4+0.1, hoursPerDay))
 	m.scaleHours += weight * (min(max(latencyHours, 1), maxScaleHours) - m.scaleHours)
@@ -173,6 +173,8 @@ func (m *market) markUpstreamMembers(c *cohort) {
 // buildNetwork samples a future into m.network, and returns the present free space of the peer in it.
 func (m *market) buildNetwork() (peerDisk booking.Resource) {
 	const hopTime = 0.02
+	// A relay first delivers what no other will bring, which uses a window better than the booking does.
+	const baseCapacityFactor = 1.15
 	n, nodes := &m.network, m.model.Nodes
 	n.Reset(len(nodes), m.model.Base, hopTime*m.scaleHours)
 	// Acks empty a disk at the base, and elsewhere once per round trip.
@@ -190,7 +192,7 @@ func (m *market) buildNetwork() (peerDisk booking.Resource) {
 		}
 		switch relay, other := c.Nodes[0], c.Nodes[1]; nodes[other].Profile.Role {
 		case fleet.RoleBase:
-			n.AddArc(c.Hours, m.baseRisk, relay, other, n.AddResource(c.Bytes), booking.Unlimited)
+			n.AddArc(c.Hours, m.baseRisk, relay, other, n.AddResource(baseCapacityFactor*c.Bytes), booking.Unlimited)
 			m.disks[relay].untilHours = c.Hours
 		case fleet.RoleStation:
 			if m.disks[relay].resource == peerDisk {

@@ -8,9 +8,9 @@ type parameters struct {
 	stationSampleCount, relaySampleCount int
 	// horizon is the length of a future.
 	horizon float32
-	// maxScaleRatio limits the time scale to a multiple of the latency in an empty fleet. It would
-	// otherwise grow with a backlog, and so tolerate it.
-	maxScaleRatio float32
+	// maxScaleHours limits the time scale, unless even an empty fleet is slower. The scale would otherwise
+	// grow with a backlog, and so tolerate it.
+	maxScaleHours float32
 	// reactionTime is how long a holder takes to learn that a copy closer to the base has failed.
 	reactionTime float32
 	// retryTime is the delay that a failed route causes if no other copy arrives.
@@ -47,7 +47,7 @@ var defaults = parameters{
 	stationSampleCount: 8,
 	relaySampleCount:   4,
 	horizon:            5,
-	maxScaleRatio:      1,
+	maxScaleHours:      18,
 	reactionTime:       0.6,
 	retryTime:          3,
 	baseRisk:           0.05,

@@ -68,7 +68,7 @@ func (p *planner) limitToShare(proposal *scheduler.Proposal, b *batch) {
 		partial, missingCount := p.collectPartialHoldings(f)
 		proposal.Count = min(proposal.Count, partial.countComplement(missingCount))
 		proposal.Indexes = f.Indexes.Subtract(partial.indexes)
-	case b.class == scheduler.ClassGain && !p.isStation() && !p.isLivePath:
+	case (b.reason == reasonCloser || b.reason == reasonBackup) && !p.isStation() && !p.isLivePath:
 		p.avoidDuplicates(proposal, b)
 	}
 }
