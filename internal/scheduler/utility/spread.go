@@ -36,7 +36,7 @@ func (m *market) listOptions(c *cohort, options []copyOption) []copyOption {
 	var held piece.IndexSet
 	var partial partialHoldings
 	for _, holder := range c.members {
-		if holder.node != m.self && m.getHopCount(holder.node) <= m.getHopCount(m.peer) {
+		if m.getHopCount(holder.node) <= m.getHopCount(m.peer) {
 			partial.addHolding(holder.indexes, c.missingCount)
 		}
 		if holder.node == m.peer {
@@ -93,7 +93,7 @@ func (p *planner) collectPartialHoldings(f *scheduler.File) (partial partialHold
 	m, base := &p.market, p.scheduler.GetBaseHolding(f.ID)
 	missingCount = base.CountMissing(f.K, piece.IndexSet{})
 	for holder := range p.scheduler.Holders(f.ID) {
-		if node, isKnown := m.model.FindNode(holder.ID); isKnown && node != m.self && m.getHopCount(node) <= p.peerHopCount {
+		if node, isKnown := m.model.FindNode(holder.ID); isKnown && m.getHopCount(node) <= p.peerHopCount {
 			partial.addHolding(holder.Indexes.Subtract(base.Indexes), missingCount)
 		}
 	}
