@@ -81,6 +81,8 @@ Changes that are not listed follow a new signature, or replace compressible inpu
 | `TestReplacedBaseDeliversOnlyNewFiles` | Stricter: the new file must arrive without an operator. |
 | `TestResumedPieceEqualsTheWholePiece`, `TestQuotaKeepsTheUrgentShare`, `TestOnlyALastingReadErrorWithdrawsAPiece`, `TestScrubMakesOnePassAWeekAndNeverWrites` | Stricter: each keeps its cases and adds a bound. |
 | `TestDeadOrAwayRelays` | Same limits, on stored scenarios. |
+| `TestRelayLeavesRoomForWhatPeerLoadsAtStation`, now the transcript `small_disk.txt` | It keeps one of three cases, and fails if the disk is large. |
+| `TestArbitraryProfilesGiveValidFutures` | It was deleted with the old forecast, so nothing fed the new one a stolen relay's histories. Written again as `TestArbitraryProfilesGiveValidContacts`. |
 | `TestIdleNodesWriteNothing` | It retried until 3 s were quiet. Its replacement observes 65 s once, and allows only the parity that a start computes ahead. |
 
 ## Runs

@@ -90,9 +90,10 @@ func (n *node) awaitTraffic(ctx context.Context, random *rand.Rand) error {
 	}
 	sleepErr := sleepUpTo(ctx, random, 1500*time.Millisecond)
 	err := n.recordListing(ctx)
-	if n.role == roleRelay || n.role == roleDisk {
+	switch n.role {
+	case roleRelay, roleDisk:
 		err = errors.Join(err, n.searchPlainText())
-	} else if n.role == roleStation {
+	case roleStation:
 		err = errors.Join(err, n.recordWait(ctx, waitEvent{}))
 	}
 	return errors.Join(sleepErr, err, n.awaitWrite(ctx, random))
