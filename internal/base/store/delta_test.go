@@ -119,3 +119,25 @@ func TestGrownFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
 		})
 	}
 }
+
+func TestPatchesAreAppliedInPlaceOnARealDisk(t *testing.T) {
+	const patchStart, patchBytes, literalBytes = 100, 5000, 600_000
+	x := newFixture(t, lowSpaceFS{vfs.OS, literalBytes - 1}, t.TempDir())
+	chain, _ := newChain([3]int{literalBytes, literalBytes, literalBytes})
+	content := bytes.Clone(chain[0].content)
+	for _, f := range chain[1:] {
+		f.Delta.KnownBytes = int64(len(content))
+		f.Delta.Patches = manifest.EncodePatches([]manifest.Extent{{Start: patchStart, End: patchStart + patchBytes}})
+		f.Delta.Checksum = manifest.UpdateChecksum(manifest.UpdateChecksum(0, content[:patchStart]), content[patchStart+patchBytes:])
+		copy(content[patchStart:], f.content[:patchBytes])
+		content = append(content, f.content[patchBytes:]...)
+		if f.ID.IsFile() {
+			f.SHA256 = sha256.Sum256(content)
+		}
+		f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
+	}
+	for _, f := range chain {
+		x.sendPieces(f, 0)
+	}
+	x.expectTree(map[string]*sourceFile{chain[2].outputName(): {Secret: chain[2].Secret, content: content}})
+}
