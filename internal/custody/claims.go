@@ -48,7 +48,7 @@ const (
 // Split describes the one file that a station divides among relays, because no route can carry it whole.
 type Split struct {
 	State SplitState
-	// Claim has the time of the request, and the space for one piece.
+	// Claim has the time of the request or of the latest suspension, and the space for one piece.
 	Claim
 	// K is the number of data pieces.
 	K uint8

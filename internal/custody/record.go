@@ -43,6 +43,7 @@ const (
 	KindHealth           Kind = 21
 	KindClaims           Kind = 22
 	KindPushReport       Kind = 23
+	KindStranded         Kind = 24
 	KindResendQueries    Kind = 28
 	KindStandingPatterns Kind = 30
 	KindPatternMatches   Kind = 31
@@ -68,6 +69,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindHealth:           readHealth,
 	KindClaims:           readClaims,
 	KindPushReport:       readPushReport,
+	KindStranded:         readStranded,
 	KindResendQueries:    readResendQueries,
 	KindStandingPatterns: readStandingPatterns,
 	KindPatternMatches:   readPatternMatches,

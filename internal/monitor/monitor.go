@@ -101,6 +101,7 @@ func (m *Monitor) getLocalStatus() api.Status {
 		}
 	})
 	status.Warnings = append(listOwnWarnings(status, storeErrors), status.Warnings...)
+	status.Warnings = append(status.Warnings, m.listStrandedWarnings()...)
 	if warning := m.hookWarning.Load(); warning != nil {
 		status.Warnings = append(status.Warnings, *warning)
 	}

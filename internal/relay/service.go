@@ -13,7 +13,6 @@ import (
 // Service implements [role.Service] for a relay.
 type Service struct {
 	role.Core
-	strandedCache strandedCache
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.

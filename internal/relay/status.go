@@ -8,7 +8,7 @@ import (
 	"courier/internal/relay/store"
 )
 
-// AddStatus implements [role.Service]. It reports a rebuild, stranded pieces, and the effect of an operator's mark.
+// AddStatus implements [role.Service]. It reports a rebuild and the effect of an operator's mark.
 func (s *Service) AddStatus(status *api.Status) {
 	var mark custody.RelayState
 	var fileCount int
@@ -19,7 +19,6 @@ func (s *Service) AddStatus(status *api.Status) {
 	if relayStore, ok := s.Node.Store.(*store.Store); ok && relayStore.IsRebuilding() {
 		status.AddWarning("index_rebuilding", "the index was damaged; the relay works while it searches its disk for the remaining pieces")
 	}
-	s.addStrandedWarning(status)
 	switch {
 	case mark == custody.RelayLost:
 		status.AddWarning("marked_lost", "this relay is marked lost and takes no data; at the base or a station, run 'courier relay mark' to mark it active")

@@ -54,7 +54,7 @@ func (s *Scheduler) SetManifestBytes(id manifest.FileID, manifestBytes int) {
 	if f := s.inventory.find(id); f != nil && f.manifestBytes == 0 && manifestBytes > TypicalManifestBytes {
 		f.manifestBytes = uint16(manifestBytes)
 		s.inventory.maxFileBytes = max(s.inventory.maxFileBytes, f.getClaim().SizeBytes)
-		s.claims.changeCount++
+		s.scan.changeCount++
 	}
 }
 
@@ -114,8 +114,9 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 	if f := s.inventory.find(header.ID); f != nil {
 		held = held.Union(f.Indexes)
 	}
+	quotaBytes := s.getUsableQuota(s.config.Self, s.usage.QuotaBytes)
 	// The base's pieces are not subtracted, because the base may drop them.
-	finalCount := countCarriablePieces(int(header.K), pieceBytes, s.usage.QuotaBytes)
+	finalCount := countCarriablePieces(int(header.K), pieceBytes, quotaBytes)
 	switch split := s.getActiveSplit(header.ID, c.now); {
 	case split != nil && admitted.Subtract(split.GetAssignedIndexes(s.config.Self)).IsEmpty():
 		if !held.IsEmpty() {
@@ -127,7 +128,7 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 	// A prefix counts even if it is never resumed, because the store then drops it for another piece.
 	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - prefixBytes
 	if c.peer.ID != header.ID.Station || !isShuttle(s.profile.Visits, c.peer.ID) {
-		requiredBytes += s.getClaimedBytes(header, s.config.Self, s.usage.QuotaBytes, c.now, s.countHeldBytes)
+		requiredBytes += s.getClaimedBytes(header, s.config.Self, quotaBytes, c.now, s.countHeldBytes)
 	}
 	return requiredBytes <= s.getFreeBytes()
 }

@@ -12,6 +12,7 @@ import (
 
 // handleClaims plans again what the previous claims of a station have held back.
 func (s *Scheduler) handleClaims() {
+	s.invalidateStranded()
 	for _, c := range s.contacts {
 		if c.space.awaitsClaims {
 			c.space.awaitsClaims, c.hasPlan = false, false
@@ -54,6 +55,7 @@ func (s *Scheduler) listRelayClaims(relay fleet.NodeID, now fleet.Time) []relayC
 		return claims
 	}
 	profile := cmp.Or(s.ledger.GetProfile(relay), &custody.Profile{})
+	quotaBytes := s.getUsableQuota(relay, profile.Usage.QuotaBytes)
 	for _, station := range s.getRoutes(now).stations {
 		stationClaims := s.getCurrentClaims(station, now)
 		if stationClaims == nil {
@@ -65,15 +67,15 @@ func (s *Scheduler) listRelayClaims(relay fleet.NodeID, now fleet.Time) []relayC
 			claims = append(claims, relayClaim{Claim: claim, heldBytes: heldBytes})
 		}
 		split := stationClaims.Split
-		if (split.State == custody.SplitRequested || split.State == custody.SplitActive) && slices.Contains(profile.Stations, station) {
-			claims = append(claims, s.getSplitClaim(split, relay, profile.Usage.QuotaBytes))
+		if split.State != custody.SplitNone && slices.Contains(profile.Stations, station) {
+			claims = append(claims, s.getSplitClaim(split, relay, quotaBytes))
 		}
 	}
 	slices.SortFunc(claims, func(a, b relayClaim) int { return a.Compare(b.Claim) })
 	availableBytes := profile.Usage.FreeBytes()
 	for i, claim := range claims {
 		availableBytes += claim.heldBytes
-		claims[i].isBlocked = availableBytes < claim.SizeBytes && claim.SizeBytes <= profile.Usage.QuotaBytes
+		claims[i].isBlocked = availableBytes < claim.SizeBytes && claim.SizeBytes <= quotaBytes
 	}
 	s.relayClaims.byRelay[relay] = claims
 	return claims
@@ -84,7 +86,7 @@ func (s *Scheduler) getSplitClaim(split custody.Split, relay fleet.NodeID, quota
 	pieceBytes := max(split.SizeBytes, 1)
 	claim := relayClaim{Claim: split.Claim, heldBytes: pieceBytes * int64(s.getHolding(relay, split.ID).Indexes.Len())}
 	claim.SizeBytes = pieceBytes * int64(countCarriablePieces(int(split.K), pieceBytes, quotaBytes))
-	if split.State == custody.SplitActive {
+	if split.State != custody.SplitRequested {
 		claim.Time = math.MinInt64 // it precedes every file
 	}
 	return claim

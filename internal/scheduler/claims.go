@@ -17,6 +17,17 @@ const (
 	rescanFilesPerChange = 256
 )
 
+// scanState paces the scans of the inventory, for a station's claims or a relay's stranded pieces.
+type scanState struct {
+	// changeCount counts the events that may have outdated the scan at scannedAt.
+	changeCount int
+	scannedAt   fleet.Time
+}
+
+func (s scanState) isDue(fileCount int, now fleet.Time) bool {
+	return s.changeCount > 0 && (s.changeCount*rescanFilesPerChange >= fileCount || max(now-s.scannedAt, s.scannedAt-now) >= replanSeconds)
+}
+
 // claimsWriter is the state from which a station derives its [custody.Claims].
 type claimsWriter struct {
 	// byClass has the oldest position and the largest size among the files of each class.
@@ -25,10 +36,7 @@ type claimsWriter struct {
 
 	// addedFiles are not in byClass yet.
 	addedFiles []*File
-	// changeCount counts the removals and the route changes since the scan at scannedAt.
-	changeCount int
-	scannedAt   fleet.Time
-	routes      *routeMap
+	routes     *routeMap
 	// hasExcludedFiles is true if byClass lacks a file that cannot travel whole.
 	hasExcludedFiles bool
 }
@@ -58,14 +66,13 @@ func (s *Scheduler) publishClaims(now fleet.Time) {
 	}
 	w, routes := &s.claims, s.getRoutes(now)
 	if routes != w.routes && (w.hasExcludedFiles || s.inventory.maxFileBytes > routes.minQuotaBytes) {
-		w.changeCount++
+		s.scan.changeCount++
 	}
 	w.routes = routes
 	published := s.ledger.GetClaims(s.config.Self)
 	isRenewalDue := s.inventory.fileCount > 0 && (published == nil || max(now-published.Time, published.Time-now) >= claimsRenewalSeconds)
-	isScanDue := w.changeCount*rescanFilesPerChange >= s.inventory.fileCount || max(now-w.scannedAt, w.scannedAt-now) >= replanSeconds
 	switch {
-	case w.byClass == nil || w.changeCount > 0 && isScanDue:
+	case w.byClass == nil || s.scan.isDue(s.inventory.fileCount, now):
 		s.scanClaims(now)
 	case len(w.addedFiles) > 0:
 		if excluded := w.addFiles(w.addedFiles); len(excluded) > 0 && w.split.State == custody.SplitNone {
@@ -95,7 +102,7 @@ func areClaimsEqual(a, b *custody.Claims) bool {
 func (s *Scheduler) scanClaims(now fleet.Time) {
 	w := &s.claims
 	w.byClass, w.hasExcludedFiles = map[sizeClass]custody.Claim{}, false
-	w.changeCount, w.scannedAt = 0, now
+	s.scan = scanState{scannedAt: now}
 	files := slices.AppendSeq(make([]*File, 0, s.inventory.fileCount), s.inventory.all)
 	w.split = s.advanceSplit(w.split, w.addFiles(files), now)
 }

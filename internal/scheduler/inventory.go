@@ -64,7 +64,7 @@ func (s *Scheduler) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	s.inventory.markDirty(f)
 	if f.Indexes = f.Indexes.Subtract(indexes); f.Indexes.IsEmpty() {
 		s.inventory.remove(f)
-		s.claims.changeCount++
+		s.scan.changeCount++
 	}
 	s.reconsiderFile(f)
 	s.allowRetries(nil)

@@ -21,13 +21,17 @@ func (t Transfer) estimateBytes(pieceCount int) int64 {
 	return int64(pieceCount) * estimatePieceBytes(t.Header, 0)
 }
 
+func (c *Contact) getPeerQuota() int64 {
+	return c.scheduler.getUsableQuota(c.peer.ID, c.peerUsage.QuotaBytes)
+}
+
 // GetUsableBytes returns how much of a relay's free space f may use. The rest is left for older files.
 func (c *Contact) GetUsableBytes(f *File) int64 {
 	s := c.scheduler
 	if profile := s.ledger.GetProfile(c.peer.ID); s.config.Role == fleet.RoleStation && profile != nil && isShuttle(profile.Visits, s.config.Self) {
 		return c.space.freeBytes
 	}
-	return c.space.freeBytes - s.getClaimedBytes(f.Header, c.peer.ID, c.peerUsage.QuotaBytes, c.now, c.countPeerBytes)
+	return c.space.freeBytes - s.getClaimedBytes(f.Header, c.peer.ID, c.getPeerQuota(), c.now, c.countPeerBytes)
 }
 
 // countPeerBytes returns at least the space of the peer's pieces of a file, including those offered.
@@ -42,7 +46,7 @@ func (c *Contact) countPeerBytes(id manifest.FileID) int64 {
 // withholdForSpace reports whether the peer is a relay that has no room to start f. If so, the
 // contact plans again when the peer has announced enough. Nothing is withheld that the peer would admit.
 func (c *Contact) withholdForSpace(f *File) bool {
-	if c.peer.Role != fleet.RoleRelay || f.getClaim().SizeBytes > c.peerUsage.QuotaBytes || c.scheduler.getActiveSplit(f.ID, c.now) != nil {
+	if c.peer.Role != fleet.RoleRelay || f.getClaim().SizeBytes > c.getPeerQuota() || c.scheduler.getActiveSplit(f.ID, c.now) != nil {
 		return false
 	}
 	sizeBytes, usableBytes := int64(f.K)*estimatePieceBytes(f.Header, 0), c.space.freeBytes

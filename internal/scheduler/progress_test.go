@@ -29,6 +29,8 @@ type randomFleet struct {
 	// stages has the relays that meet the stations first, and those that meet the base last.
 	stages  [][]*testNode
 	headers []manifest.Header
+	// losesSources makes stations lose files of which pieces may have left.
+	losesSources bool
 }
 
 func newRandomFleet(f *testFleet, seed uint64, stationCount, stageCount int) *randomFleet {
@@ -101,9 +103,20 @@ func (r *randomFleet) runFaults() {
 			lost := (*stage)[0]
 			*stage = (*stage)[1:]
 			r.replaceIfNeeded(stage, lost)
+		case draw < 10 && r.losesSources:
+			r.loseOldestSource()
 		default:
 			r.runLink(r.listLinks()[0], r.random.IntN(16))
 		}
+	}
+}
+
+// loseOldestSource removes a file from the station, so that its delivery is no longer required.
+func (r *randomFleet) loseOldestSource() {
+	isPending := func(header manifest.Header) bool { return r.station.FindFile(header.ID) != nil }
+	if index := slices.IndexFunc(r.headers, isPending); index >= 0 {
+		r.station.RemoveSource(r.headers[index].ID)
+		r.headers = slices.Delete(r.headers, index, index+1)
 	}
 }
 
@@ -115,16 +128,22 @@ func (r *randomFleet) replaceIfNeeded(stage *[]*testNode, lost *testNode) {
 	}
 }
 
-// fitsFleet reports whether the base and each stage can hold a file. A relay that is smaller than the
-// file keeps an eighth of its quota for others.
-func (r *randomFleet) fitsFleet(header manifest.Header) bool {
+// fitsFleet reports whether the base and each stage can hold a file beside the pieces of the files that
+// satisfy isStranded. A relay that is smaller than the file keeps an eighth of its quota for others.
+func (r *randomFleet) fitsFleet(header manifest.Header, isStranded func(manifest.Header) bool) bool {
 	for _, stage := range r.stages {
 		pieceCount := int64(0)
 		for _, relay := range stage {
-			if relay.quotaBytes > header.SizeBytes {
+			quotaBytes := relay.quotaBytes
+			for file := range relay.Files() {
+				if file.Header != header && isStranded(file.Header) {
+					quotaBytes -= int64(file.Indexes.Len()) * megabyte
+				}
+			}
+			if quotaBytes > header.SizeBytes {
 				pieceCount += int64(header.K)
 			}
-			pieceCount += (relay.quotaBytes*7/8 - 1) / megabyte
+			pieceCount += (quotaBytes*7/8 - 1) / megabyte
 		}
 		if pieceCount < int64(header.K) {
 			return false
@@ -133,10 +152,15 @@ func (r *randomFleet) fitsFleet(header manifest.Header) bool {
 	return r.base.quotaBytes > header.SizeBytes
 }
 
+// isUndeliverable reports whether a file has lost its source, or does not fit the empty fleet.
+func (r *randomFleet) isUndeliverable(header manifest.Header) bool {
+	return !slices.Contains(r.headers, header) || !r.fitsFleet(header, func(manifest.Header) bool { return false })
+}
+
 // isResolved reports whether a file is delivered, or cannot be and is reported by its station.
 func (r *randomFleet) isResolved(header manifest.Header) bool {
 	station := r.stations[slices.IndexFunc(r.stations, func(n *testNode) bool { return n.getID() == header.ID.Station })]
-	return r.isDelivered(header) || !r.fitsFleet(header) && slices.Contains(station.ListOversizeFiles(r.now), station.FindFile(header.ID))
+	return r.isDelivered(header) || !r.fitsFleet(header, r.isUndeliverable) && slices.Contains(station.ListOversizeFiles(r.now), station.FindFile(header.ID))
 }
 
 // listStuckFiles runs daily rounds of contacts until no file has been resolved for 40 days.
@@ -151,15 +175,6 @@ func (r *randomFleet) listStuckFiles() []manifest.Header {
 		}
 	}
 	return pending
-}
-
-// hasOverrunFleet reports whether a split is suspended because it began while a lost relay and its
-// replacement both seemed to work, and the remaining relays cannot hold its file.
-func (r *randomFleet) hasOverrunFleet() bool {
-	return slices.ContainsFunc(r.stations, func(station *testNode) bool {
-		claims := station.Ledger().GetClaims(station.getID())
-		return claims != nil && claims.Split.State == custody.SplitSuspended && !r.fitsFleet(station.FindFile(claims.Split.ID).Header)
-	})
 }
 
 func (r *randomFleet) describeState() string {
@@ -178,26 +193,43 @@ func (r *randomFleet) describeState() string {
 	return text.String()
 }
 
+// fleetShape is what a seed does not decide about a random fleet.
+type fleetShape struct {
+	stationCount, stageCount int
+	losesSources             bool
+}
+
+func requireProgress(t *testing.T, shape fleetShape, seed uint64, policyName string) {
+	t.Helper()
+	r := newRandomFleet(newTestFleet(t, policyName), seed, shape.stationCount, shape.stageCount)
+	r.losesSources = shape.losesSources
+	for range 2 * (shape.stageCount + 1) { // every node hears of every other
+		r.runRound()
+	}
+	r.runFaults()
+	if stuck := r.listStuckFiles(); len(stuck) > 0 {
+		t.Errorf("seed %d, policy %s: %d of %d files are stuck%s", seed, policyName, len(stuck), len(r.headers), r.describeState())
+	}
+}
+
 func TestNoFleetStopsProgressing(t *testing.T) {
-	for name, shape := range map[string]struct{ stationCount, stageCount int }{
-		"one station":              {1, 1},
-		"three stations":           {3, 1},
-		"two stages":               {1, 2},
-		"three stages":             {1, 3},
-		"two stations, two stages": {2, 2},
+	for name, shape := range map[string]fleetShape{
+		"one station":              {1, 1, false},
+		"three stations":           {3, 1, false},
+		"two stages":               {1, 2, false},
+		"three stages":             {1, 3, false},
+		"two stations, two stages": {2, 2, false},
+		"lost sources":             {1, 2, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for seed := *firstSeed; seed < *firstSeed+*fleetCount; seed++ {
-				policyName := progressPolicyNames[seed%uint64(len(progressPolicyNames))]
-				r := newRandomFleet(newTestFleet(t, policyName), seed, shape.stationCount, shape.stageCount)
-				for range 2 * (shape.stageCount + 1) { // every node hears of every other
-					r.runRound()
-				}
-				r.runFaults()
-				if stuck := r.listStuckFiles(); len(stuck) > 0 && !r.hasOverrunFleet() {
-					t.Errorf("seed %d, policy %s: %d of %d files are stuck%s", seed, policyName, len(stuck), len(r.headers), r.describeState())
-				}
+				requireProgress(t, shape, seed, progressPolicyNames[seed%uint64(len(progressPolicyNames))])
 			}
 		})
 	}
+}
+
+// Both feeders of this fleet are replaced during a split, which is suspended meanwhile.
+func TestSuspendedSplitKeepsItsSpace(t *testing.T) {
+	requireProgress(t, fleetShape{stationCount: 1, stageCount: 3}, 1017, scatterPolicyName)
 }

@@ -58,7 +58,7 @@ func (s *Scheduler) getRoutes(now fleet.Time) *routeMap {
 		case profile.Role == fleet.RoleStation:
 			routes.stations = append(routes.stations, id)
 		case profile.Role == fleet.RoleRelay:
-			routes.relayQuotas = append(routes.relayQuotas, profile.Usage.QuotaBytes)
+			routes.relayQuotas = append(routes.relayQuotas, s.getUsableQuota(id, profile.Usage.QuotaBytes))
 		case profile.Usage.QuotaBytes > 0:
 			routes.baseQuotaBytes = profile.Usage.QuotaBytes
 		}
@@ -73,7 +73,10 @@ func (s *Scheduler) getRoutes(now fleet.Time) *routeMap {
 }
 
 // invalidateRoutes is called when a profile or a mark has changed.
-func (s *Scheduler) invalidateRoutes() { s.routes = nil }
+func (s *Scheduler) invalidateRoutes() {
+	s.routes = nil
+	s.invalidateStranded()
+}
 
 func (r *routeMap) getGraph() *routeGraph {
 	if r.graph != nil {
@@ -86,7 +89,7 @@ func (r *routeMap) getGraph() *routeGraph {
 		if profile.Role != fleet.RoleRelay || !s.isInService(id) || r.now-s.getLastReportTime(id, r.now) > limit {
 			continue
 		}
-		g.quotaBytes[id] = profile.Usage.QuotaBytes
+		g.quotaBytes[id] = s.getUsableQuota(id, profile.Usage.QuotaBytes)
 		for _, visit := range profile.Visits {
 			if isOpen := visit.LinkBytes == 0; isOpen || profile.Time-visit.End() <= limit {
 				g.addLink(id, visit.Peer)
@@ -136,20 +139,25 @@ func (g *routeGraph) computeMaxWholeBytes(base fleet.NodeID) {
 	}
 }
 
-// findPath returns the relays of a shortest route from source to base on which each satisfies
-// isUsable, or nil if there is none.
-func (g *routeGraph) findPath(source, base fleet.NodeID, isUsable func(fleet.NodeID) bool) (path []fleet.NodeID) {
+// findPath returns the relays of a route from source to destination, or nil if there is none. Each relay
+// satisfies isPreferred or isUsable, and the route has the fewest relays that are not preferred.
+func (g *routeGraph) findPath(source, destination fleet.NodeID, isPreferred, isUsable func(fleet.NodeID) bool) (path []fleet.NodeID) {
 	previous := map[fleet.NodeID]fleet.NodeID{}
 	for queue := []fleet.NodeID{source}; len(queue) > 0; queue = queue[1:] {
 		for _, neighbor := range g.neighbors[queue[0]] {
-			if neighbor == base {
+			if neighbor == destination {
 				for relay := queue[0]; relay != source; relay = previous[relay] {
 					path = append(path, relay)
 				}
 				return path
 			}
 			_, isRelay := g.quotaBytes[neighbor]
-			if _, isVisited := previous[neighbor]; isRelay && !isVisited && isUsable(neighbor) {
+			switch _, isVisited := previous[neighbor]; {
+			case !isRelay || isVisited:
+			case isPreferred(neighbor):
+				previous[neighbor] = queue[0]
+				queue = slices.Insert(queue, 1, neighbor)
+			case isUsable(neighbor):
 				previous[neighbor] = queue[0]
 				queue = append(queue, neighbor)
 			}

@@ -49,6 +49,7 @@ type Scheduler struct {
 	incomingBytes int64
 	baseSpace     baseSpace
 	claims        claimsWriter
+	scan          scanState
 	routes        *routeMap
 	relayClaims   relayClaims
 
@@ -106,6 +107,7 @@ func (s *Scheduler) Publish(now fleet.Time) {
 	s.SetTime(now)
 	s.publishClaims(now) // first, so that the time in a profile vouches for the claims before it
 	s.publishProfile(now)
+	s.publishStranded(now)
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
 			s.ledger.PublishHoldings(chunk.id, chunk.listHoldings())
@@ -136,6 +138,9 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		s.invalidateRoutes()
 	case *custody.Claims:
 		s.handleClaims()
+	case *custody.Stranded:
+		s.invalidateRoutes()
+		s.handleClaims()
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)
 		s.hopCounts = nil
@@ -153,7 +158,7 @@ func (s *Scheduler) removeSettled() {
 	s.settled = s.ledger.Settled()
 	previousCount := s.inventory.fileCount
 	s.inventory.removeFiles(s.settled.Subtract(previous))
-	s.claims.changeCount += previousCount - s.inventory.fileCount
+	s.scan.changeCount += previousCount - s.inventory.fileCount
 }
 
 // reconsiderWithdrawn plans again the files of which a node has lost pieces or requires more. Other

@@ -15,6 +15,9 @@ const (
 	splitReserveDivisor = 8
 	// maxSplitRedundancy limits the indexes of a split file that have a route, as a multiple of k.
 	maxSplitRedundancy = 3
+	// suspensionTimeoutSeconds is how long a suspended split keeps its claims while replacement relays
+	// report. After that its pieces count as stranded, and its file needs a new request.
+	suspensionTimeoutSeconds = minSilenceSeconds
 )
 
 // countCarriablePieces returns how many pieces of a file an empty relay takes: all requiredCount if
@@ -56,13 +59,14 @@ func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fl
 			split.State, split.Assignments = custody.SplitActive, assignments
 			return split
 		}
-		if len(s.Describe(f.ID).Holders) > 0 {
-			split.State = custody.SplitSuspended
+		if split.State == custody.SplitActive || split.Time > now {
+			split.State, split.Time = custody.SplitSuspended, now
+		}
+		if len(s.Describe(f.ID).Holders) > 0 && now-split.Time < suspensionTimeoutSeconds {
 			return split
 		}
 	}
-	slices.SortFunc(candidates, func(a, b *File) int { return a.getClaim().Compare(b.getClaim()) })
-	for _, f := range candidates {
+	for _, f := range s.orderCandidates(candidates, now) {
 		assignments, isComplete := s.assignIndexes(f, nil, 0, now)
 		if !isComplete {
 			continue
@@ -80,6 +84,32 @@ func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fl
 		return custody.Split{State: custody.SplitRequested, Claim: request, K: f.K, Assignments: assignments}
 	}
 	return custody.Split{}
+}
+
+// orderCandidates sorts files by age. Those that left whole and have lost their route since come first,
+// because any other split may need their space.
+func (s *Scheduler) orderCandidates(files []*File, now fleet.Time) []*File {
+	slices.SortFunc(files, func(a, b *File) int { return a.getClaim().Compare(b.getClaim()) })
+	var started, others []*File
+	for _, f := range files {
+		if s.exceedsReserve(f, now) {
+			started = append(started, f)
+		} else {
+			others = append(others, f)
+		}
+	}
+	return append(started, others...)
+}
+
+// exceedsReserve reports whether f takes more of some relay than a split leaves to other files.
+func (s *Scheduler) exceedsReserve(f *File, now fleet.Time) bool {
+	for holder := range s.publishedHolders(f.ID) {
+		quotaBytes := s.getRoutes(now).getGraph().quotaBytes[holder.ID]
+		if quotaBytes > 0 && int64(holder.Indexes.Len())*f.estimatePieceBytes() > quotaBytes/splitReserveDivisor {
+			return true
+		}
+	}
+	return false
 }
 
 // isFirstRequest is Lamport's mutual exclusion among the stations that share a relay: each of the
@@ -123,7 +153,8 @@ func (s *Scheduler) hasOlderClaim(request custody.Claim, now fleet.Time) bool {
 
 // sharesRelayWith reports whether a chain of relays connects this station to another one.
 func (s *Scheduler) sharesRelayWith(station fleet.NodeID) bool {
-	return s.routes.getGraph().findPath(s.config.Self, station, func(fleet.NodeID) bool { return true }) != nil
+	acceptAny := func(fleet.NodeID) bool { return true }
+	return s.routes.getGraph().findPath(s.config.Self, station, acceptAny, acceptAny) != nil
 }
 
 // assignIndexes gives indexes of f a route each, over the relays that have reported since
@@ -164,13 +195,10 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 			return indexesByRelay[relay].Contains(index) && s.getLastReportTime(relay, now) >= minReportTime
 		}
 		hasRoom := func(relay fleet.NodeID) bool {
-			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), graph.quotaBytes[relay])
+			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), graph.quotaBytes[relay]+s.countStrandedBytes(relay, f))
 			return indexesByRelay[relay].Len() < carriableCount && s.getLastReportTime(relay, now) >= minReportTime
 		}
-		path := graph.findPath(s.config.Self, s.baseID, isAssigned)
-		if path == nil {
-			path = graph.findPath(s.config.Self, s.baseID, func(relay fleet.NodeID) bool { return isAssigned(relay) || hasRoom(relay) })
-		}
+		path := graph.findPath(s.config.Self, s.baseID, isAssigned, hasRoom)
 		for _, relay := range path {
 			indexesByRelay[relay] = indexesByRelay[relay].Union(piece.NewIndexSet(index))
 			routed.Add(index)
@@ -200,7 +228,7 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 		return f.Indexes
 	}
 	s, sizeBytes := c.scheduler, f.getClaim().SizeBytes
-	routes, fitsPeer := s.getRoutes(c.now), sizeBytes <= c.peerUsage.QuotaBytes
+	routes, fitsPeer := s.getRoutes(c.now), sizeBytes <= c.getPeerQuota()
 	split, remainingBytes := s.getActiveSplit(f.ID, c.now), c.space.freeBytes-sizeBytes
 	switch {
 	case split != nil && !split.GetAssignedIndexes(c.peer.ID).IsEmpty():

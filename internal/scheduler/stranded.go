@@ -1,21 +1,34 @@
 package scheduler
 
 import (
+	"slices"
+
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
 
-// Stranded sums a relay's pieces that no ack will free as the fleet stands.
-type Stranded struct {
-	SizeBytes int64
-	// Largest is the file that takes the most of that space. It either exceeds the base's quota, or its
-	// station has lost it before k pieces left.
-	Largest     manifest.FileID
-	ExceedsBase bool
+// publishStranded brings a relay's [custody.Stranded] up to date.
+func (s *Scheduler) publishStranded(now fleet.Time) {
+	if s.config.Role != fleet.RoleRelay || !s.scan.isDue(s.inventory.fileCount, now) {
+		return
+	}
+	stranded, published := s.findStranded(now), s.ledger.GetStranded(s.config.Self)
+	if stranded.SizeBytes != published.SizeBytes || stranded.Largest != published.Largest || stranded.ExceedsBase != published.ExceedsBase {
+		s.ledger.Publish(&stranded)
+	}
+	s.scan = scanState{scannedAt: now}
 }
 
-// FindStranded scans a relay's inventory.
-func (s *Scheduler) FindStranded(now fleet.Time) (stranded Stranded) {
+// invalidateStranded is called when a record has changed on which [Scheduler.findStranded] depends.
+func (s *Scheduler) invalidateStranded() {
+	if s.config.Role == fleet.RoleRelay {
+		s.scan.changeCount++
+	}
+}
+
+func (s *Scheduler) findStranded(now fleet.Time) (stranded custody.Stranded) {
+	var ids []manifest.FileID
 	var largestBytes int64
 	for f := range s.inventory.all {
 		exceedsBase := f.getClaim().SizeBytes > s.getRoutes(now).baseQuotaBytes
@@ -23,28 +36,49 @@ func (s *Scheduler) FindStranded(now fleet.Time) (stranded Stranded) {
 			continue
 		}
 		heldBytes := int64(f.Indexes.Len()) * f.estimatePieceBytes()
+		ids = append(ids, f.ID)
 		stranded.SizeBytes += heldBytes
 		if heldBytes > largestBytes {
 			largestBytes = heldBytes
 			stranded.Largest, stranded.ExceedsBase = f.ID, exceedsBase
 		}
 	}
+	stranded.Files = custody.NewIDSet(ids...)
 	return stranded
 }
 
-// isAbandoned reports whether the station of f no longer claims space for it, although fewer than k
-// pieces are known to exist.
+// isAbandoned reports whether the station of f is silent or no longer claims space for it, although
+// the base and the remaining relays have fewer than k pieces.
 func (s *Scheduler) isAbandoned(f *File, now fleet.Time) bool {
-	if f.Indexes.Len() >= int(f.K) {
+	if f.Indexes.Len() >= int(f.K) || s.ledger.GetClaims(f.ID.Station) == nil {
 		return false
 	}
+	coversFile := func(claim custody.Claim) bool {
+		return claim.Compare(f.getClaim()) <= 0 && claim.SizeBytes >= f.SizeBytes
+	}
 	claims := s.getCurrentClaims(f.ID.Station, now)
-	if claims == nil || claims.Time <= f.AcceptedAt || claims.Split.ID == f.ID || len(claims.Files) > 0 && claims.Files[0].Compare(f.getClaim()) <= 0 {
+	if claims != nil && (claims.Time <= f.AcceptedAt || claims.Split.ID == f.ID || slices.ContainsFunc(claims.Files, coversFile)) {
 		return false
 	}
 	indexes := f.Indexes.Union(s.GetBaseHolding(f.ID).Indexes)
-	for holder := range s.Holders(f.ID) {
-		indexes = indexes.Union(holder.Indexes)
+	for holder := range s.publishedHolders(f.ID) {
+		if !s.IsMissing(holder.ID) {
+			indexes = indexes.Union(holder.Indexes)
+		}
 	}
 	return indexes.Len() < int(f.K)
+}
+
+// getUsableQuota returns the part of quotaBytes that relay has free once all deliverable files are acked.
+// It is positive, because the route graph takes 0 for a relay that is gone.
+func (s *Scheduler) getUsableQuota(relay fleet.NodeID, quotaBytes int64) int64 {
+	return max(quotaBytes-s.ledger.GetStranded(relay).SizeBytes, 1)
+}
+
+// countStrandedBytes returns the space that [Scheduler.getUsableQuota] subtracts for the pieces of f.
+func (s *Scheduler) countStrandedBytes(relay fleet.NodeID, f *File) int64 {
+	if !s.ledger.GetStranded(relay).Files.Contains(f.ID) {
+		return 0
+	}
+	return int64(s.getHolding(relay, f.ID).Indexes.Len()) * f.estimatePieceBytes()
 }
