@@ -82,6 +82,8 @@ means of `byte_p99` over seeds 1 to 5, small files merged).
 
 ## The rule in full, and its argument
 
+[stranded-pieces.md](stranded-pieces.md) extends it to files that cannot be delivered and to relays that visit once.
+
 Files are ordered across the fleet by their time of acceptance. A relay takes any number of pieces of a file if
 its free space covers both of these:
 

@@ -50,5 +50,5 @@ has to assume that a policy eventually offers every file.
 ## Cost and what remains
 A split starts later than before: two files through three small relays take five rounds instead of four, and relays that
 each come only once no longer carry one. The one stuck fleet (three stages, seed 1017) had lost and replaced both
-feeders. A replacement holds a whole file that cannot pass the split, and has no room for its own assignment. How it
-came to take that file was not traced.
+feeders. A replacement holds a whole file that cannot pass the split, and has no room for its own assignment.
+[stranded-pieces.md](stranded-pieces.md) traces that fleet, and returns to the relays that come only once.

@@ -258,6 +258,8 @@ func FuzzDecodeRecord(f *testing.F) {
 		&Exceptions{1, []byte("sealed")},
 		&PushReport{files, files, PushOutcome{1, 2, 3, 4, "failure"}},
 		&Request{1, files, files},
+		&StandingPatterns{Recipient: 1, SourceDigest: []byte("digest")},
+		&PatternMatches{1, files},
 		&Stranded{SizeBytes: 9, ExceedsBase: true},
 		&Claims{Time: 7, Files: []Claim{{SizeBytes: 9}}, Split: Split{State: SplitActive, Assignments: []Assignment{{Relay: 2}}}},
 		&Health{SoftwareVersion: "1.0", WarningCodes: []string{"a", "b"}, Backlog: &Backlog{}},

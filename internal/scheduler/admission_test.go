@@ -16,6 +16,9 @@ func (f *testFleet) addSmallRelay(quotaMegabytes int64) *testNode {
 	return relay
 }
 
+// learnBaseQuota lets the station fill relays that have not met the base.
+func (f *testFleet) learnBaseQuota() { f.runContact(f.station, f.base, 0) }
+
 // requireDelivery calls runRound up to roundCount times, until headers are delivered.
 func (f *testFleet) requireDelivery(roundCount int, runRound func(), headers ...manifest.Header) {
 	f.t.Helper()
@@ -61,6 +64,7 @@ func TestCopiesDoNotBlockFileLargerThanEveryRelay(t *testing.T) {
 
 func TestFullRelayIsOfferedNothingUntilAnAckFreesIt(t *testing.T) {
 	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		f.learnBaseQuota()
 		relay, first := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
 		l := f.openLink(f.station, relay)
 		l.transferPieces(unlimited)
@@ -115,6 +119,7 @@ func TestFileThatTheRelaysCannotHoldIsReportedAndBlocksNothing(t *testing.T) {
 // Without claims, the carrier keeps half of one file and the remaining feeder fills with the other.
 func TestFeederAndCarrierDoNotWaitForEachOther(t *testing.T) {
 	f := newTestFleet(t, "first")
+	f.learnBaseQuota()
 	lostFeeder, feeder, carrier := f.addSmallRelay(20), f.addSmallRelay(20), f.addSmallRelay(20)
 	headers := []manifest.Header{f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal)}
 	f.runContact(f.station, lostFeeder, unlimited)

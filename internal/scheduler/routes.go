@@ -167,13 +167,15 @@ func (g *routeGraph) findPath(source, destination fleet.NodeID, isPreferred, isU
 }
 
 // mayTravelWhole is false if sizeBytes exceed the base's quota, or if node has known routes to the
-// base and each includes a relay that is too small. A new fleet, which knows no route, sends everything.
+// base and each includes a relay that is too small. A new fleet, which knows no route, sends everything
+// that fits some relay.
 func (r *routeMap) mayTravelWhole(node fleet.NodeID, sizeBytes int64) bool {
 	if sizeBytes <= r.minQuotaBytes {
 		return true
 	}
+	fitsSomeRelay := len(r.relayQuotas) == 0 || sizeBytes <= r.relayQuotas[len(r.relayQuotas)-1]
 	_, hasRoute := r.getGraph().maxWholeBytes[node]
-	return r.hasWholeRoute(node, sizeBytes) || !hasRoute && sizeBytes <= r.baseQuotaBytes
+	return r.hasWholeRoute(node, sizeBytes) || !hasRoute && sizeBytes <= r.baseQuotaBytes && fitsSomeRelay
 }
 
 // hasWholeRoute reports whether sizeBytes fit the base and every relay of a known route from node.

@@ -146,6 +146,9 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		s.hopCounts = nil
 		s.overdue = overdueCache{now: s.overdue.now}
 		s.invalidateRoutes()
+		if body.Role == fleet.RoleBase && removed == nil {
+			s.handleClaims()
+		}
 	case *custody.Holdings:
 		if removed != nil && record.Author != s.config.Self && s.isPlanning() {
 			s.reconsiderWithdrawn(removed, added)

@@ -18,6 +18,8 @@ const (
 	// suspensionTimeoutSeconds is how long a suspended split keeps its claims while replacement relays
 	// report. After that its pieces count as stranded, and its file needs a new request.
 	suspensionTimeoutSeconds = minSilenceSeconds
+	// baseQuotaTimeoutSeconds ends the wait for the base's quota, which relays that travel one way never bring.
+	baseQuotaTimeoutSeconds = 2 * minSilenceSeconds
 )
 
 // countCarriablePieces returns how many pieces of a file an empty relay takes: all requiredCount if
@@ -53,6 +55,10 @@ func (s *Scheduler) selectUseful(id manifest.FileID, relay fleet.NodeID, held pi
 
 // advanceSplit returns the next state of a station's split. candidates cannot travel whole.
 func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fleet.Time) custody.Split {
+	candidates = s.orderCandidates(candidates, now)
+	if openSplit, isPlanned := s.planOpenSplit(split, candidates, now); isPlanned {
+		return openSplit
+	}
 	f := s.inventory.find(split.ID)
 	if f != nil && (split.State == custody.SplitActive || split.State == custody.SplitSuspended) {
 		if assignments, isComplete := s.assignIndexes(f, split.Assignments, 0, now); isComplete {
@@ -62,11 +68,11 @@ func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fl
 		if split.State == custody.SplitActive || split.Time > now {
 			split.State, split.Time = custody.SplitSuspended, now
 		}
-		if len(s.Describe(f.ID).Holders) > 0 && now-split.Time < suspensionTimeoutSeconds {
+		if len(s.Describe(f.ID).Holders) > 0 && now-split.Time < suspensionTimeoutSeconds && !s.expectsNewRelays(f) {
 			return split
 		}
 	}
-	for _, f := range s.orderCandidates(candidates, now) {
+	for _, f := range candidates {
 		assignments, isComplete := s.assignIndexes(f, nil, 0, now)
 		if !isComplete {
 			continue
@@ -234,6 +240,7 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 	case split != nil && !split.GetAssignedIndexes(c.peer.ID).IsEmpty():
 		c.space.awaitsClaims = true
 		return split.GetAssignedIndexes(c.peer.ID)
+	case fitsPeer && c.awaitsBaseQuota(f):
 	case fitsPeer && (routes.mayTravelWhole(f.ID.Station, sizeBytes) || routes.hasWholeRoute(c.peer.ID, sizeBytes)):
 		return f.Indexes
 	case sizeBytes > routes.baseQuotaBytes && remainingBytes >= sizeBytes, remainingBytes >= getSplitShare(c.peerUsage.QuotaBytes):
@@ -243,6 +250,21 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 	}
 	c.space.awaitsClaims = true
 	return piece.IndexSet{}
+}
+
+// awaitsBaseQuota reports whether f must wait until the base's quota is known, because it would leave
+// less than its own size free on the peer. Should f exceed that quota, every file that does not must
+// still fit.
+func (c *Contact) awaitsBaseQuota(f *File) bool {
+	s := c.scheduler
+	if s.ledger.GetProfile(s.baseID) != nil {
+		return false
+	}
+	claims := s.getCurrentClaims(f.ID.Station, c.now)
+	if claims == nil || len(claims.Files) == 0 || c.now-claims.Files[0].Time >= baseQuotaTimeoutSeconds {
+		return false
+	}
+	return c.space.freeBytes+c.countPeerBytes(f.ID) < 2*f.getClaim().SizeBytes
 }
 
 // Obstacle is the reason for which a station holds a file back.
@@ -259,11 +281,10 @@ const (
 // FindObstacle returns what keeps a station from sending f.
 func (s *Scheduler) FindObstacle(f *File, now fleet.Time) Obstacle {
 	routes, sizeBytes := s.getRoutes(now), f.getClaim().SizeBytes
-	fitsSomeRelay := len(routes.relayQuotas) == 0 || sizeBytes <= routes.relayQuotas[len(routes.relayQuotas)-1]
 	switch {
 	case sizeBytes > routes.baseQuotaBytes:
 		return ObstacleBaseTooSmall
-	case fitsSomeRelay && routes.mayTravelWhole(s.config.Self, sizeBytes), s.getActiveSplit(f.ID, now) != nil, s.IsConnected(s.baseID):
+	case routes.mayTravelWhole(s.config.Self, sizeBytes), s.getActiveSplit(f.ID, now) != nil, s.IsConnected(s.baseID):
 		return ObstacleNone
 	}
 	if _, isComplete := s.assignIndexes(f, nil, 0, now); !isComplete || s.claims.split.State == custody.SplitSuspended {

@@ -9,6 +9,7 @@ import (
 
 func TestPiecesAreStrandedOnlyOnceTheirSourceIsLost(t *testing.T) {
 	f := newTestFleet(t, "first")
+	f.learnBaseQuota()
 	relay, lost := f.addSmallRelay(20), f.acceptFile(16, manifest.PriorityNormal)
 	f.runContact(f.station, relay, 15)
 	f.now += hour
@@ -57,6 +58,31 @@ func TestFileThatStrandedPiecesKeepOutIsReportedAndBlocksNothing(t *testing.T) {
 		if files := f.station.ListOversizeFiles(f.now); len(files) != 1 || files[0].ID != large.ID {
 			t.Errorf("ListOversizeFiles() = %v, expected only %v", files, large.ID)
 		}
+	})
+}
+
+func TestFileThatExceedsAnUnknownBaseBlocksNothing(t *testing.T) {
+	for name, pieceCounts := range map[string][]uint8{"one file": {16}, "two files": {9, 9}} {
+		t.Run(name, func(t *testing.T) {
+			runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+				f.base.quotaBytes = 8 * megabyte
+				feeder, carrier := f.addSmallRelay(20), f.addSmallRelay(20)
+				for _, k := range pieceCounts {
+					f.acceptFile(k, manifest.PriorityNormal)
+				}
+				f.runTwoStageTrip(feeder, carrier)
+				f.requireDelivery(5, func() { f.runTwoStageTrip(feeder, carrier) }, f.acceptFile(7, manifest.PriorityNormal))
+			})
+		})
+	}
+}
+
+func TestWaitForTheBaseQuotaEndsWithoutNews(t *testing.T) {
+	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
+		f.requireDelivery(5, func() {
+			f.runTrip(f.addSmallRelay(20))
+			f.now += 7 * 24 * hour
+		}, f.acceptFile(16, manifest.PriorityNormal))
 	})
 }
 

@@ -21,6 +21,7 @@ type Direction struct {
 	sender, receiver, base fleet.NodeID
 	receiverState          custody.RelayState
 	freeBytes              int64
+	isBaseKnown            bool
 	settled                custody.IDSet
 	holdersByChunk         map[custody.Chunk][]*custody.Record
 	isMissingByRelay       map[fleet.NodeID]bool
@@ -35,7 +36,7 @@ func CaptureDirection(s *scheduler.Scheduler, sender, receiver fleet.NodeID, fre
 	ledger := s.Ledger()
 	d := &Direction{
 		sender: sender, receiver: receiver, base: s.BaseID(), receiverState: ledger.GetMark(receiver).State,
-		freeBytes: freeBytes, settled: ledger.Settled(),
+		freeBytes: freeBytes, isBaseKnown: ledger.GetProfile(s.BaseID()) != nil, settled: ledger.Settled(),
 		holdersByChunk: map[custody.Chunk][]*custody.Record{}, isMissingByRelay: map[fleet.NodeID]bool{},
 	}
 	for chunk := range ledger.HeldChunks() {
@@ -69,6 +70,9 @@ func (d *Direction) FindRemainingWork() api.RemainingWork {
 		left = d.measureStationRemainder()
 	} else {
 		left = d.measureRelayRemainder()
+	}
+	if !d.isBaseKnown {
+		left.maxFileBytes *= 2 // until the base's quota is known, a file must leave its own size free
 	}
 	// An outline's size can be 6% too small.
 	isFull := left.maxFileBytes+left.maxFileBytes/8+fileOverheadBytes > d.freeBytes

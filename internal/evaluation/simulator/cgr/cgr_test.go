@@ -24,7 +24,7 @@ func TestRouterBooksOneCopyOnTheEarliestPaths(t *testing.T) {
 	}{
 		"three hops beat a later direct one":    {newFleet(50), 400, 3 * 32},
 		"a short contact takes only its volume": {newFleet(8.5), 700, 3*8 + 2*24},
-		"a small disk takes only its quota":     {newFleet(50).SetQuota("depot", 17), 700, 3*16 + 2*16},
+		"a small disk takes only its quota":     {newFleet(50).AddContact(20, 10, "depot", "base").SetQuota("depot", 17), 700, 3*16 + 2*16},
 		"a failed hop is routed again":          {newFleet(50).AddFault(290, "depot", scenario.FaultDiskFull, 100, 0), 900, 2 * 32},
 	} {
 		t.Run(name, func(t *testing.T) {
