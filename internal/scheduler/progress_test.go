@@ -229,7 +229,18 @@ func TestNoFleetStopsProgressing(t *testing.T) {
 	}
 }
 
-// Both feeders of this fleet are replaced during a split, which is suspended meanwhile.
-func TestSuspendedSplitKeepsItsSpace(t *testing.T) {
-	requireProgress(t, fleetShape{stationCount: 1, stageCount: 3}, 1017, scatterPolicyName)
+func TestFleetsFromLongerSearchesProgress(t *testing.T) {
+	for name, test := range map[string]struct {
+		shape      fleetShape
+		seed       uint64
+		policyName string
+	}{
+		"both feeders are replaced during a split": {fleetShape{1, 3, false}, 1017, scatterPolicyName},
+		"a whole file loses its route":             {fleetShape{1, 2, true}, 1063, scatterPolicyName},
+		"an index finds a shorter route":           {fleetShape{3, 1, false}, 2024, "utility"},
+		"a split file loses its source":            {fleetShape{1, 2, true}, 2052, "first"},
+		"a started file requests a split":          {fleetShape{1, 2, true}, 2071, scatterPolicyName},
+	} {
+		t.Run(name, func(t *testing.T) { requireProgress(t, test.shape, test.seed, test.policyName) })
+	}
 }

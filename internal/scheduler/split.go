@@ -188,8 +188,10 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 			used = used.Union(kept)
 		}
 	}
-	for holder := range s.publishedHolders(f.ID) {
+	heldByRelay := map[fleet.NodeID]piece.IndexSet{}
+	for holder := range s.Holders(f.ID) {
 		if !isGone(holder.ID) {
+			heldByRelay[holder.ID] = heldByRelay[holder.ID].Union(holder.Indexes)
 			indexesByRelay[holder.ID] = indexesByRelay[holder.ID].Union(holder.Indexes)
 			used = used.Union(holder.Indexes)
 		}
@@ -204,7 +206,17 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), graph.quotaBytes[relay]+s.countStrandedBytes(relay, f))
 			return indexesByRelay[relay].Len() < carriableCount && s.getLastReportTime(relay, now) >= minReportTime
 		}
-		path := graph.findPath(s.config.Self, s.baseID, isAssigned, hasRoom)
+		isHolder := func(relay fleet.NodeID) bool { return heldByRelay[relay].Contains(index) && isAssigned(relay) }
+		path := graph.findPath(s.config.Self, s.baseID, isHolder, isAssigned)
+		if path == nil {
+			path = graph.findPath(s.config.Self, s.baseID, isAssigned, hasRoom)
+		}
+		// A shorter route makes an assignment redundant. Only a connected relay is known not to have used it yet.
+		for _, c := range s.contacts {
+			if !heldByRelay[c.peer.ID].Contains(index) {
+				indexesByRelay[c.peer.ID] = indexesByRelay[c.peer.ID].Subtract(piece.NewIndexSet(index))
+			}
+		}
 		for _, relay := range path {
 			indexesByRelay[relay] = indexesByRelay[relay].Union(piece.NewIndexSet(index))
 			routed.Add(index)

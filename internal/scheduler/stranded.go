@@ -47,8 +47,8 @@ func (s *Scheduler) findStranded(now fleet.Time) (stranded custody.Stranded) {
 	return stranded
 }
 
-// isAbandoned reports whether the station of f is silent or no longer claims space for it, although
-// the base and the remaining relays have fewer than k pieces.
+// isAbandoned reports whether the station of f is silent or no longer claims space for it, although f
+// needs that station: it must be split, or the base and the remaining relays have fewer than k pieces.
 func (s *Scheduler) isAbandoned(f *File, now fleet.Time) bool {
 	if f.Indexes.Len() >= int(f.K) || s.ledger.GetClaims(f.ID.Station) == nil {
 		return false
@@ -57,8 +57,14 @@ func (s *Scheduler) isAbandoned(f *File, now fleet.Time) bool {
 		return claim.Compare(f.getClaim()) <= 0 && claim.SizeBytes >= f.SizeBytes
 	}
 	claims := s.getCurrentClaims(f.ID.Station, now)
-	if claims != nil && (claims.Time <= f.AcceptedAt || claims.Split.ID == f.ID || slices.ContainsFunc(claims.Files, coversFile)) {
-		return false
+	if claims != nil {
+		isSplit := claims.Split.ID == f.ID && claims.Split.State != custody.SplitRequested
+		if isSplit || claims.Time <= f.AcceptedAt || slices.ContainsFunc(claims.Files, coversFile) {
+			return false
+		}
+	}
+	if !s.getRoutes(now).mayTravelWhole(s.config.Self, f.getClaim().SizeBytes) {
+		return true
 	}
 	indexes := f.Indexes.Union(s.GetBaseHolding(f.ID).Indexes)
 	for holder := range s.publishedHolders(f.ID) {
