@@ -75,7 +75,7 @@ Changes that are not listed follow a new signature, or replace compressible inpu
 
 | Test | Verdict |
 | --- | --- |
-| `TestFileLargerThanOneRelayIsDelivered`, 3 rounds instead of 1; `TestFilesLargerThanEveryRelayDoNotBlockEachOther`, 5 instead of 4 | Weaker. Three disks that each make one trip used to deliver a file larger than each, and no longer do. That is the price of starting no file that the known relays cannot finish. |
+| `TestFileLargerThanOneRelayIsDelivered`, 3 rounds instead of 1; `TestFilesLargerThanEveryRelayDoNotBlockEachOther`, 5 instead of 4 | Weaker. Three disks that each make one trip used to deliver a file larger than each, and now only later ones do. That is the price of starting no file that the known relays cannot finish. |
 | `TestFileThatArrivesInOrderIsNotReadBack` | It asserted the fault. Its replacement fails a write behind the page cache. |
 | `TestFsyncThatFailsDuringAssemblyDeliversNothing` | As strict. The lock whose race its predecessor drove is gone. |
 | `TestReplacedBaseDeliversOnlyNewFiles` | Stricter: the new file must arrive without an operator. |
@@ -83,6 +83,7 @@ Changes that are not listed follow a new signature, or replace compressible inpu
 | `TestDeadOrAwayRelays` | Same limits, on stored scenarios. |
 | `TestRelayLeavesRoomForWhatPeerLoadsAtStation`, now the transcript `small_disk.txt` | It keeps one of three cases, and fails if the disk is large. |
 | `TestArbitraryProfilesGiveValidFutures` | It was deleted with the old forecast, so nothing fed the new one a stolen relay's histories. Written again as `TestArbitraryProfilesGiveValidContacts`. |
+| `TestDeepQueueCrossesShortContacts`, `TestProtectedFileSurvivesLossOfStationAndAnyTwoHolders` | As strict. The first counts the same files from the listing, and the second confirms its copied base. |
 | `TestIdleNodesWriteNothing` | It retried until 3 s were quiet. Its replacement observes 65 s once, and allows only the parity that a start computes ahead. |
 
 ## Runs
