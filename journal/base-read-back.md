@@ -57,6 +57,14 @@ are being created.
 `BenchmarkAckBesideAssembly` delivers files of 100 bytes, one after another, while 4 GB is decoded from parity and read back.
 Three assemblies took 11.3, 3.8 and 7.4 s, and the slowest small ack in each took 0.15, 0.18 and 3.2 s. The target is 1 s.
 
-I have not found the cause of the third. `TestStalledAssemblyDelaysNoOtherFile` blocks the large file's read, fsync and
-removal for good, and the small file is still acked, so I suspect the shared disk: writeback, or the removal of 4 GB of parity.
-The benchmark now also times plain fsyncs on that disk, which will tell a stall of the disk from one of the store.
+`TestStalledAssemblyDelaysNoOtherFile` blocks the large file's read, fsync and removal for good, and the small file is still
+acked. So I suspected the disk, and guessed at the removal of 4 GB of parity. I added plain fsyncs on the same disk as a control.
+They stalled too, for up to 3 s, and before the removal. The virtual disk is sometimes half as fast, and an fsync then waits
+behind all the writeback that the decoder has started.
+
+| after every 64 MiB, the decoder | assembly, usual | slowest ack, usual | slowest ack when an assembly took 8 to 9 s |
+| --- | --- | --- | --- |
+| starts writeback | 4.0 to 5.4 s; 16.9 s on the fresh VM | 0.12 to 0.22 s (7 runs) | 4.6 and 5.7 s |
+| waits for an fsync (chosen) | 3.8 to 4.6 s | 0.13 to 0.22 s (5 runs) | 0.96 s (1 run) |
+
+One slow run is thin evidence, and it is close to the target.

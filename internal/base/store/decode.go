@@ -12,7 +12,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/buffer"
-	"courier/internal/storage/vfs"
+	"courier/internal/storage/concurrency"
 )
 
 const (
@@ -31,13 +31,17 @@ type fileDecoder struct {
 	check        *manifest.HashCheck // if nil, the decoded blocks are written instead of hashed
 	isInPlace    bool                // the written blocks become pieces of the file, and so outlive its parity
 	isIncomplete atomic.Bool
+	syncSlot     concurrency.Semaphore // serializes the fsyncs of file.data
 
 	mutex      sync.Mutex
 	transforms map[piece.IndexSet]*erasure.Transform // by input indexes
 }
 
 func (s *Store) newDecoder(file *stagedFile, pieces []*stagedPiece, check *manifest.HashCheck) *fileDecoder {
-	return &fileDecoder{store: s, file: file, pieces: pieces, check: check, transforms: map[piece.IndexSet]*erasure.Transform{}}
+	return &fileDecoder{
+		store: s, file: file, pieces: pieces, check: check,
+		syncSlot: concurrency.NewSemaphore(1), transforms: map[piece.IndexSet]*erasure.Transform{},
+	}
 }
 
 // rebuildData writes the data blocks that are not among the first k of pieces.
@@ -108,10 +112,17 @@ func (d *fileDecoder) processStripe(stripe int, turns <-chan struct{}, hashed ch
 	}
 	if blocks == nil {
 		d.isIncomplete.Store(true)
-	} else if err == nil && d.check == nil && (stripe+1)%writebackStripeCount == 0 {
-		err = d.file.data.read(func(file vfs.File) error { return file.StartWriteback(0, d.file.SizeBytes) })
+	} else if err == nil && d.check == nil && !d.isInPlace && (stripe+1)%writebackStripeCount == 0 {
+		err = d.syncDecoded()
 	}
 	return err
+}
+
+// syncDecoded waits for the disk, which bounds the writes that another file's fsync queues behind.
+func (d *fileDecoder) syncDecoded() error {
+	d.syncSlot.Acquire()
+	defer d.syncSlot.Release()
+	return d.store.syncData(d.file)
 }
 
 // decodeStripe returns the data blocks of a stripe, or nil if it has fewer than k intact blocks.
