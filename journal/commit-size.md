@@ -56,7 +56,7 @@ The first 7-day `acklag` run (a2d4ba5) reported one violation: a relay had 39,34
 was the next line of the history, at the same scenario second. A postponed commit had run on the host's tick between the last
 slice and the cut, and the emulator then recorded the relay and the base concurrently. It had assumed that a drained base
 delivers nothing more. Since 9b8f43d it reads the output tree between fetching and recording the state of any node in the
-base's episode. The checker is unchanged.
+base's contact group. The checker is unchanged.
 
 The earlier runs of the two scenarios that were repeated, at a2d4ba5, emulated / simulated:
 

@@ -18,7 +18,7 @@ full size, and whatever the host cannot deliver appears as a shorter contact.
 theirs or are done. The daemon reads its clock from a shared memory page, so a step is one store.
 
 **One clock, or one for each node.** A node is influenced only through its contacts, so only contacts that overlap at a
-node (an episode) must advance together. An episode borrows each node when that node's earlier work is finished. Waits
+node (a contact group) must advance together. A contact group borrows each node when that node's earlier work is finished. Waits
 always point to an earlier scenario time, so there is no deadlock and no rollback. Events are sorted back into one
 history behind the slowest clock. Setting `lookaheadSeconds` to 0 approximates one shared clock.
 `govan --offered-days 0.05 --scale 0.002`, three runs each:

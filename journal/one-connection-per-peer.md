@@ -35,9 +35,9 @@ connections in opposite orders, and each closes the one that the other kept. Wit
 connection that the lower node ID dialed wins. Letting only the lower ID dial is simpler, but fails when only the higher
 one has the other's address.
 
-The 9-byte greeting after TLS costs one round trip (30 ms of 120 s). It was not in the first plan. A TLS 1.3 client
+The 9-byte handshake message after TLS costs one round trip (30 ms of 120 s). It was not in the first plan. A TLS 1.3 client
 finishes its handshake before the server has judged its certificate, so `courier connect` would report success for a
-revoked relay. The greeting also carries the reason for a refusal and the instance ID that exposes clones.
+revoked relay. The handshake message also carries the reason for a refusal and the instance ID that exposes clones.
 
 ## Discovery
 

@@ -25,7 +25,7 @@ const (
 	// and a 4-byte checksum per block of at least 64 KiB.
 	pieceMetadataBytes  = 1024
 	checksumShare       = 4.0 / (64 << 10)
-	handshakeRoundTrips = 3 // TCP, TLS and the greeting precede a contact
+	handshakeRoundTrips = 3 // TCP, TLS and the handshake message precede a contact
 	pollInterval        = 5 * time.Millisecond
 	startTimeout        = time.Minute
 )

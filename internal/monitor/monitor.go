@@ -97,7 +97,7 @@ func (m *Monitor) getLocalStatus() api.Status {
 		status.ClockSkewSeconds = (m.Clock.Now().Unix() - int64(s.Now())) / 60 * 60
 		status.DamagedPieces, storeErrors = s.DamagedPieceCount, s.ListErrors()
 		if m.Node.Identity.Role == fleet.RoleStation {
-			status.BaseNewsAt = convertToTime(s.Scheduler.GetNewsTime(s.Scheduler.BaseID(), s.Now()))
+			status.BaseNewsAt = convertToTime(s.Scheduler.GetLastReportTime(s.Scheduler.BaseID(), s.Now()))
 		}
 	})
 	status.Warnings = append(listOwnWarnings(status, storeErrors), status.Warnings...)

@@ -52,14 +52,14 @@ func (s *Scheduler) GetLastSeenTime(node fleet.NodeID) fleet.Time {
 	return max(cache.lastVisitByPeer[node], s.getReportTime(node))
 }
 
-// getReportTime is [Scheduler.GetNewsTime], except that it returns 0 for a profile that a wrong clock
+// getReportTime is [Scheduler.GetLastReportTime], except that it returns 0 for a profile that a wrong clock
 // has dated in the future, and whose age is therefore unknown.
 func (s *Scheduler) getReportTime(node fleet.NodeID) fleet.Time {
 	profile, now := s.ledger.GetProfile(node), s.overdue.now
 	if profile != nil && profile.Time > now+maxClockLead && node != s.config.Self && !s.IsConnected(node) {
 		return 0
 	}
-	return s.GetNewsTime(node, now)
+	return s.GetLastReportTime(node, now)
 }
 
 // IsOverdue reports whether node has been silent for much longer than is usual for it. The silence

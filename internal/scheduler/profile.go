@@ -18,8 +18,8 @@ func (s *Scheduler) IsConnected(node fleet.NodeID) bool {
 	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node })
 }
 
-// GetNewsTime returns the time up to which the contacts of node are known, or 0 if it is unknown.
-func (s *Scheduler) GetNewsTime(node fleet.NodeID, now fleet.Time) fleet.Time {
+// GetLastReportTime returns the time up to which the contacts of node are known, or 0 if it is unknown.
+func (s *Scheduler) GetLastReportTime(node fleet.NodeID, now fleet.Time) fleet.Time {
 	if node == s.config.Self || s.IsConnected(node) {
 		return now
 	}

@@ -104,7 +104,7 @@ func (r *routeMap) getGraph() *routeGraph {
 // getLastReportTime returns when node was last known to work. This node's own contacts count too,
 // because they do not depend on the other node's clock.
 func (s *Scheduler) getLastReportTime(node fleet.NodeID, now fleet.Time) fleet.Time {
-	reportTime := s.GetNewsTime(node, now)
+	reportTime := s.GetLastReportTime(node, now)
 	if visit := s.findVisit(node); visit != nil {
 		reportTime = max(reportTime, visit.End())
 	}

@@ -39,7 +39,7 @@ type contactTable struct {
 
 	mutex    sync.Mutex
 	current  map[fleet.NodeID]*contact
-	claims   map[fleet.NodeID]time.Time // start of the outgoing greeting that is in progress
+	claims   map[fleet.NodeID]time.Time // start of the outgoing handshake that is in progress
 	isClosed bool
 	running  sync.WaitGroup
 }

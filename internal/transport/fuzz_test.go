@@ -10,15 +10,15 @@ import (
 	"testing"
 )
 
-func FuzzReadGreeting(f *testing.F) {
+func FuzzReadHandshakeMessage(f *testing.F) {
 	f.Add([]byte{1, 2, 3, 4, 5, 6, 7, 8, 3})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		message, err := readGreeting(bytes.NewReader(encoded))
+		message, err := readHandshakeMessage(bytes.NewReader(encoded))
 		if err != nil {
 			return
 		}
 		var again bytes.Buffer
-		if err := writeGreeting(&again, message); err != nil || !bytes.HasPrefix(encoded, again.Bytes()) {
+		if err := writeHandshakeMessage(&again, message); err != nil || !bytes.HasPrefix(encoded, again.Bytes()) {
 			t.Errorf("%x encodes back to %x, %v", encoded, again.Bytes(), err)
 		}
 		if verdict := decodeVerdict(message.Code); (verdict == nil) != (message.Code == 0) {

@@ -38,7 +38,7 @@ func (t *Transport) dialPeer(ctx context.Context, address string, connectTimeout
 	return t.authenticatePeer(ctx, socket.(*net.TCPConn), tls.Client)
 }
 
-// requestContact is the dialer's half of the greeting. It starts the contact or closes conn.
+// requestContact is the dialer's half of the handshake messages. It starts the contact or closes conn.
 func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uint8) (err error) {
 	closeSocket := func() { conn.TCP.Close() }
 	defer context.AfterFunc(ctx, closeSocket)()
@@ -50,10 +50,10 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 	if err := t.options.Keyring.CheckPeer(conn.Peer); err != nil {
 		return err
 	}
-	if err := writeGreeting(conn.Conn, greeting{t.instance, dialCode}); err != nil {
+	if err := writeHandshakeMessage(conn.Conn, handshakeMessage{t.instance, dialCode}); err != nil {
 		return err
 	}
-	reply, err := readGreeting(conn)
+	reply, err := readHandshakeMessage(conn)
 	if err != nil {
 		return err
 	}
@@ -89,14 +89,14 @@ func (t *Transport) GetKeyRefusal() error {
 	return nil
 }
 
-// acceptContact is the listener's side of the handshake and the greeting. It starts the contact
+// acceptContact is the listener's side of TLS and of the handshake messages. It starts the contact
 // or closes socket. It calls endHandshake when it no longer waits for the peer.
 func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) error {
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
 	conn, err := t.authenticatePeer(t.lifetime, socket, tls.Server)
-	var request greeting
+	var request handshakeMessage
 	if err == nil {
-		request, err = readGreeting(conn)
+		request, err = readHandshakeMessage(conn)
 	}
 	endHandshake()
 	if err != nil {
@@ -108,7 +108,7 @@ func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) erro
 	if refusal == nil {
 		refusal = t.contacts.admit(t.lifetime, admitted)
 	}
-	err = cmp.Or(refusal, writeGreeting(conn.Conn, greeting{t.instance, encodeVerdict(refusal)}))
+	err = cmp.Or(refusal, writeHandshakeMessage(conn.Conn, handshakeMessage{t.instance, encodeVerdict(refusal)}))
 	if err != nil {
 		socket.Close()
 	}

@@ -1,9 +1,9 @@
 // Package emulator runs a scenario on real courier processes and checks what they do.
 //
-// Each node has its own scenario clock. Contacts that overlap at a node form an episode, whose
+// Each node has its own scenario clock. Contacts that overlap at a node form a contact group, whose
 // nodes advance together in slices: a slice ends when every link has spent its byte budget or has
-// nothing left to carry. Episodes that share no node at the same time cannot influence each other,
-// so they run in parallel. Between its episodes a node applies its own faults and offers.
+// nothing left to carry. Contact groups that share no node at the same time cannot influence each other,
+// so they run in parallel. Between its contact groups a node applies its own faults and offers.
 package emulator
 
 import (
@@ -74,7 +74,7 @@ type Result struct {
 	Resources       map[scenario.Role]Resources `json:"resources"`
 }
 
-// emulation is the state that the nodes and episodes of one run share.
+// emulation is the state that the nodes and contact groups of one run share.
 type emulation struct {
 	Options  // with Scenario scaled and the directories absolute
 	nodes    []*node
@@ -226,8 +226,8 @@ func (e *emulation) playScenario(ctx context.Context) error {
 	}
 	for _, n := range e.nodes {
 		spawn(func() error {
-			return n.playSessions(ctx, sessions[n.index], func(plan *episodePlan) {
-				spawn(func() error { return e.playEpisode(ctx, plan) })
+			return n.playSessions(ctx, sessions[n.index], func(plan *contactGroupPlan) {
+				spawn(func() error { return e.playContactGroup(ctx, plan) })
 			})
 		})
 	}

@@ -32,7 +32,7 @@ const (
 var scenarioOrigin = time.Date(2027, time.January, 4, 0, 0, 0, 0, time.UTC)
 
 // node is one emulated computer. It is used by one goroutine at a time: its own, or during a
-// session that of the episode.
+// session that of the contact group.
 type node struct {
 	scenario.Node
 	emulation *emulation
@@ -42,12 +42,12 @@ type node struct {
 	settings  config.Config
 	control   *control.Page
 
-	nowSeconds            float64
-	process               *process // nil while the node is down
-	isPaused              bool
-	listenAddress         string
-	resources             Resources
-	sharesEpisodeWithBase bool
+	nowSeconds                 float64
+	process                    *process // nil while the node is down
+	isPaused                   bool
+	listenAddress              string
+	resources                  Resources
+	sharesContactGroupWithBase bool
 
 	faults           faultState
 	offers           offerQueue // of a station
@@ -182,15 +182,15 @@ func (n *node) setTime(seconds float64) {
 	n.control.SetTime(convertSeconds(seconds))
 }
 
-// playSessions takes the node through the scenario, lending it to the episode of each session.
-// It calls startEpisode for each episode that begins with one of its sessions.
-func (n *node) playSessions(ctx context.Context, sessions []*session, startEpisode func(*episodePlan)) error {
+// playSessions takes the node through the scenario, lending it to the contact group of each session.
+// It calls startContactGroup for each contact group that begins with one of its sessions.
+func (n *node) playSessions(ctx context.Context, sessions []*session, startContactGroup func(*contactGroupPlan)) error {
 	for _, next := range sessions {
 		if err := n.playAlone(ctx, next.startSeconds); err != nil {
 			return err
 		}
-		if next == next.episode.sessions[0] {
-			startEpisode(next.episode)
+		if next == next.contactGroup.sessions[0] {
+			startContactGroup(next.contactGroup)
 		}
 		close(next.ready)
 		if err := n.emulation.timeline.waitForSignal(ctx, next.released); err != nil {

@@ -82,7 +82,7 @@ func (n *node) recordInventory(ctx context.Context) error {
 // collectDeliveries records the deliveries whose acks the node may have. A base can deliver at any
 // moment of a contact, so this comes between reading a node's state and recording it.
 func (n *node) collectDeliveries() error {
-	if n.Role != scenario.RoleBase && !n.sharesEpisodeWithBase {
+	if n.Role != scenario.RoleBase && !n.sharesContactGroupWithBase {
 		return nil
 	}
 	return n.emulation.uplink.collectDeliveries(n.nowSeconds)

@@ -6,24 +6,24 @@ import "courier/internal/evaluation/scenario"
 const silenceSeconds = 10.0
 
 // session is a maximal interval in which one node has a link, or has not yet noticed its cut.
-// The node's own goroutine closes ready to lend the node to the episode, which closes released to
+// The node's own goroutine closes ready to lend the node to the contact group, which closes released to
 // return it.
 type session struct {
 	nodeIndex                int
 	startSeconds, endSeconds float64
-	episode                  *episodePlan
+	contactGroup             *contactGroupPlan
 	ready, released          chan struct{}
 
-	parent *session // union-find link to a session of the same episode
+	parent *session // union-find link to a session of the same contact group
 }
 
-// episodePlan is a set of sessions that contacts connect. Both lists are sorted by start.
-type episodePlan struct {
+// contactGroupPlan is a set of sessions that contacts connect. Both lists are sorted by start.
+type contactGroupPlan struct {
 	sessions []*session
 	contacts []scenario.Contact
 }
 
-// planSessions groups the contacts into episodes and returns each node's sessions in order.
+// planSessions groups the contacts into contact groups and returns each node's sessions in order.
 func planSessions(s *scenario.Scenario) [][]*session {
 	sessionsByNode := make([][]*session, len(s.Nodes))
 	var sessions []*session
@@ -51,15 +51,15 @@ func planSessions(s *scenario.Scenario) [][]*session {
 	}
 	for _, member := range sessions {
 		root := member.findRoot()
-		if root.episode == nil {
-			root.episode = &episodePlan{}
+		if root.contactGroup == nil {
+			root.contactGroup = &contactGroupPlan{}
 		}
-		member.episode = root.episode
-		member.episode.sessions = append(member.episode.sessions, member)
+		member.contactGroup = root.contactGroup
+		member.contactGroup.sessions = append(member.contactGroup.sessions, member)
 	}
 	for index, contact := range s.Contacts {
-		episode := contactSessions[index].episode
-		episode.contacts = append(episode.contacts, contact)
+		contactGroup := contactSessions[index].contactGroup
+		contactGroup.contacts = append(contactGroup.contacts, contact)
 	}
 	return sessionsByNode
 }

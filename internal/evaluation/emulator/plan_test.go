@@ -6,7 +6,7 @@ import (
 	"courier/internal/evaluation/scenario"
 )
 
-func TestOnlyContactsThatOverlapAtANodeShareAnEpisode(t *testing.T) {
+func TestOnlyContactsThatOverlapAtANodeShareAContactGroup(t *testing.T) {
 	sessions := planSessions(&scenario.Scenario{Nodes: make([]scenario.Node, 4), Contacts: []scenario.Contact{
 		{StartSeconds: 0, EndSeconds: 1000, NodeA: 0, NodeB: 1},
 		{StartSeconds: 0, EndSeconds: 100, NodeA: 2, NodeB: 0},
@@ -17,13 +17,13 @@ func TestOnlyContactsThatOverlapAtANodeShareAnEpisode(t *testing.T) {
 	if len(sessions[2]) != 3 || len(sessions[3]) != 1 {
 		t.Fatalf("nodes 2 and 3 have %d and %d sessions, expected 3 and 1", len(sessions[2]), len(sessions[3]))
 	}
-	outer, inner := sessions[0][0].episode, sessions[3][0].episode
+	outer, inner := sessions[0][0].contactGroup, sessions[3][0].contactGroup
 	if len(outer.contacts) != 3 || len(inner.contacts) != 2 {
-		t.Errorf("the episodes have %d and %d contacts, expected 3 and 2", len(outer.contacts), len(inner.contacts))
+		t.Errorf("the contact groups have %d and %d contacts, expected 3 and 2", len(outer.contacts), len(inner.contacts))
 	}
-	for index, expected := range []*episodePlan{outer, inner, outer} {
-		if sessions[2][index].episode != expected {
-			t.Errorf("session %d of node 2 is in the wrong episode", index)
+	for index, expected := range []*contactGroupPlan{outer, inner, outer} {
+		if sessions[2][index].contactGroup != expected {
+			t.Errorf("session %d of node 2 is in the wrong contact group", index)
 		}
 	}
 	if endSeconds := sessions[3][0].endSeconds; endSeconds != 400+silenceSeconds {

@@ -57,7 +57,7 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 	for n := range statuses {
 		n.setTime(endSeconds)
 	}
-	// All ends are in one episode, so any of them collects for the others.
+	// All ends are in one contact group, so any of them collects for the others.
 	if err := connections[0].ends[0].collectDeliveries(); err != nil {
 		return false, err
 	}

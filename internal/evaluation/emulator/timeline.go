@@ -16,7 +16,7 @@ import (
 // results; a larger one finds more parallel work, and wastes more after the last ack.
 const lookaheadSeconds = 6 * scenario.Hour
 
-// errFinished stops the nodes and episodes of a run whose files are all acked.
+// errFinished stops the nodes and contact groups of a run whose files are all acked.
 var errFinished = errors.New("the emulation has finished")
 
 // timeline paces the nodes' clocks. It is safe for concurrent use.
@@ -72,7 +72,7 @@ func (t *timeline) setPosition(nodeIndex int, seconds float64) <-chan struct{} {
 	return allowed
 }
 
-// waitUntil blocks until a node that is in no episode may advance to seconds.
+// waitUntil blocks until a node that is in no contact group may advance to seconds.
 func (t *timeline) waitUntil(ctx context.Context, nodeIndex int, seconds float64) error {
 	if err := t.waitForSignal(ctx, t.setPosition(nodeIndex, seconds)); err != nil {
 		return err

@@ -126,7 +126,7 @@ func (m *Model) addNode(s *scheduler.Scheduler, id fleet.NodeID, profile *custod
 		ID:          id,
 		Profile:     profile,
 		Mark:        s.Ledger().GetMark(id),
-		reportHours: max(m.convertTime(s.GetNewsTime(id, m.now)), -maxHistoryHours),
+		reportHours: max(m.convertTime(s.GetLastReportTime(id, m.now)), -maxHistoryHours),
 		IsFixed:     profile.Role != fleet.RoleRelay,
 	})
 }

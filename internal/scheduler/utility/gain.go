@@ -153,7 +153,7 @@ func (m *market) measureIndependence(c *cohort) float32 {
 	independence := float32(1)
 	for _, holder := range c.members {
 		if n := &m.model.Nodes[holder.node]; n.Profile.Role == fleet.RoleRelay && holder.node != m.peer && n.HopCount <= m.getHopCount(m.peer) {
-			hours := convertToHours(m.contact.Now() - m.contact.Scheduler().GetNewsTime(n.ID, m.contact.Now()))
+			hours := convertToHours(m.contact.Now() - m.contact.Scheduler().GetLastReportTime(n.ID, m.contact.Now()))
 			independence = min(independence, 2*hours/m.costs.ScaleHours)
 		}
 	}

@@ -76,7 +76,7 @@ func (m *market) fitModel(c *scheduler.Contact) {
 	m.model.Fit(s, c.Now(), c.Peer())
 	m.self, _ = m.model.FindNode(s.Config().Self)
 	m.peer, _ = m.model.FindNode(c.Peer().ID)
-	m.baseReportHours = convertToHours(c.Now() - s.GetNewsTime(s.BaseID(), c.Now()))
+	m.baseReportHours = convertToHours(c.Now() - s.GetLastReportTime(s.BaseID(), c.Now()))
 }
 
 func (m *market) isStation() bool { return m.getHopCount(m.self) == stationHopCount }

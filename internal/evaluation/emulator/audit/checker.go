@@ -88,7 +88,7 @@ func (c *Checker) CheckEvent(event Event) {
 		c.totals.ContactCount++
 		c.totals.RedialCount += event.Contact.RedialCount
 	case event.Fault != nil:
-		c.excuseFault(node, event.Fault.Kind)
+		c.exemptFault(node, event.Fault.Kind)
 	case event.Status != nil:
 		c.checkStatus(node, *event.Status)
 	case event.Inventory != nil:
@@ -174,8 +174,8 @@ func (c *Checker) checkDelivery(delivered File) {
 	delete(file.station.sources, file)
 }
 
-// excuseFault releases a node from retaining what the fault took from it.
-func (c *Checker) excuseFault(node *nodeState, kind scenario.FaultKind) {
+// exemptFault releases a node from retaining what the fault took from it.
+func (c *Checker) exemptFault(node *nodeState, kind scenario.FaultKind) {
 	c.totals.FaultCount++
 	switch kind {
 	case scenario.FaultDestroy, scenario.FaultWipe, scenario.FaultRollback:
@@ -184,7 +184,7 @@ func (c *Checker) excuseFault(node *nodeState, kind scenario.FaultKind) {
 		c.setStatus(node, Status{})
 	case scenario.FaultCorrupt:
 		node.corrupted = true
-	default: // The other faults excuse nothing.
+	default: // The other faults exempt nothing.
 	}
 }
 

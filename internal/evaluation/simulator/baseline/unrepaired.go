@@ -32,7 +32,7 @@ func (p unrepairedPlanner) isRepair(f *scheduler.File) bool {
 	const silenceSeconds = 24 * 3600
 	s, now := p.contact.Scheduler(), p.contact.Now()
 	for holder := range s.Holders(f.ID) {
-		if holder.Indexes.Len() >= int(f.K) && now-s.GetNewsTime(holder.ID, now) > silenceSeconds {
+		if holder.Indexes.Len() >= int(f.K) && now-s.GetLastReportTime(holder.ID, now) > silenceSeconds {
 			return p.contact.Peer().ID != s.BaseID()
 		}
 	}

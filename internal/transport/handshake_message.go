@@ -22,9 +22,9 @@ var (
 // instanceID is a random number that distinguishes the processes that have used one identity.
 type instanceID uint64
 
-// greeting is the first message in each direction after the TLS handshake. It exists because a
+// handshakeMessage is the first message in each direction after the TLS handshake. It exists because a
 // TLS 1.3 client finishes its handshake before the server has judged its certificate.
-type greeting struct {
+type handshakeMessage struct {
 	Instance instanceID
 	// Code is dialAutomatic or dialExplicit from the dialer; from the listener, an index of verdicts.
 	Code uint8
@@ -65,17 +65,17 @@ func decodeVerdict(code uint8) error {
 	return verdicts[code]
 }
 
-func writeGreeting(writer io.Writer, message greeting) error {
+func writeHandshakeMessage(writer io.Writer, message handshakeMessage) error {
 	if err := binary.Write(writer, binary.BigEndian, message); err != nil {
-		return fmt.Errorf("send greeting: %w", err)
+		return fmt.Errorf("send handshake message: %w", err)
 	}
 	return nil
 }
 
-func readGreeting(reader io.Reader) (greeting, error) {
-	var message greeting
+func readHandshakeMessage(reader io.Reader) (handshakeMessage, error) {
+	var message handshakeMessage
 	if err := binary.Read(reader, binary.BigEndian, &message); err != nil {
-		return message, fmt.Errorf("receive greeting: %w", err)
+		return message, fmt.Errorf("receive handshake message: %w", err)
 	}
 	return message, nil
 }

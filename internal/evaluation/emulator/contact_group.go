@@ -11,10 +11,10 @@ import (
 	"courier/internal/evaluation/scenario"
 )
 
-// episode plays an [episodePlan]. The nodes that it has borrowed share its clock.
-type episode struct {
+// contactGroup plays a [contactGroupPlan]. The nodes that it has borrowed share its clock.
+type contactGroup struct {
 	*emulation
-	future     episodePlan // what has not started
+	future     contactGroupPlan // what has not started
 	nowSeconds float64
 	sessions   []*session
 	windows    []*window
@@ -27,8 +27,8 @@ type window struct {
 	connection *connection // nil while an end is down
 }
 
-func (e *emulation) playEpisode(ctx context.Context, plan *episodePlan) (err error) {
-	p := &episode{emulation: e, future: *plan, nowSeconds: plan.sessions[0].startSeconds}
+func (e *emulation) playContactGroup(ctx context.Context, plan *contactGroupPlan) (err error) {
+	p := &contactGroup{emulation: e, future: *plan, nowSeconds: plan.sessions[0].startSeconds}
 	defer func() { err = errors.Join(err, p.closeLinks()) }()
 	for !math.IsInf(p.nowSeconds, 1) {
 		if err := p.borrowNodes(ctx); err != nil {
@@ -41,9 +41,9 @@ func (e *emulation) playEpisode(ctx context.Context, plan *episodePlan) (err err
 	return nil
 }
 
-// borrowNodes waits for the nodes whose sessions start now. They may still be in other episodes,
-// but only at earlier times, so episodes cannot wait for each other in a cycle.
-func (p *episode) borrowNodes(ctx context.Context) error {
+// borrowNodes waits for the nodes whose sessions start now. They may still be in other contact groups,
+// but only at earlier times, so contact groups cannot wait for each other in a cycle.
+func (p *contactGroup) borrowNodes(ctx context.Context) error {
 	for _, held := range p.sessions {
 		p.timeline.setPosition(held.nodeIndex, p.nowSeconds)
 	}
@@ -58,7 +58,7 @@ func (p *episode) borrowNodes(ctx context.Context) error {
 }
 
 // playStep applies all that is due now, plays one slice, and moves nowSeconds to the next step.
-func (p *episode) playStep(ctx context.Context) error {
+func (p *contactGroup) playStep(ctx context.Context) error {
 	p.cutLinks()
 	p.updateBasePresence()
 	var advances errgroup.Group
@@ -93,7 +93,7 @@ func (p *episode) playStep(ctx context.Context) error {
 }
 
 // cutLinks silences the links whose contact ends now, or one of whose ends is about to be stopped.
-func (p *episode) cutLinks() {
+func (p *contactGroup) cutLinks() {
 	for _, w := range p.windows {
 		if w.EndSeconds <= p.nowSeconds ||
 			p.nodes[w.NodeA].faults.stopsNodeBy(p.nowSeconds) || p.nodes[w.NodeB].faults.stopsNodeBy(p.nowSeconds) {
@@ -103,7 +103,7 @@ func (p *episode) cutLinks() {
 	p.windows = slices.DeleteFunc(p.windows, func(w *window) bool { return w.EndSeconds <= p.nowSeconds })
 }
 
-func (p *episode) cutLink(w *window) {
+func (p *contactGroup) cutLink(w *window) {
 	if w.connection != nil {
 		w.connection.cut(p.nowSeconds)
 		p.silenced, w.connection = append(p.silenced, w.connection), nil
@@ -112,7 +112,7 @@ func (p *episode) cutLink(w *window) {
 
 // disconnectSilenced ends the contacts whose silence has lasted long enough to be noticed, and
 // those that a new link between the same nodes is about to replace.
-func (p *episode) disconnectSilenced(ctx context.Context) error {
+func (p *contactGroup) disconnectSilenced(ctx context.Context) error {
 	var disconnects errgroup.Group
 	p.silenced = slices.DeleteFunc(p.silenced, func(c *connection) bool {
 		isDue := c.cutSeconds+silenceSeconds <= p.nowSeconds ||
@@ -126,8 +126,8 @@ func (p *episode) disconnectSilenced(ctx context.Context) error {
 }
 
 // releaseNodes returns the nodes whose sessions end now to their own goroutines. They leave together,
-// so that none collects what the base delivers in a later episode.
-func (p *episode) releaseNodes(ctx context.Context) error {
+// so that none collects what the base delivers in a later contact group.
+func (p *contactGroup) releaseNodes(ctx context.Context) error {
 	var ended []*session
 	var recordings errgroup.Group
 	p.sessions = slices.DeleteFunc(p.sessions, func(held *session) bool {
@@ -144,24 +144,24 @@ func (p *episode) releaseNodes(ctx context.Context) error {
 	err := recordings.Wait()
 	p.updateBasePresence()
 	for _, held := range ended {
-		p.nodes[held.nodeIndex].sharesEpisodeWithBase = false
+		p.nodes[held.nodeIndex].sharesContactGroupWithBase = false
 		close(held.released)
 	}
 	return err
 }
 
-func (p *episode) updateBasePresence() {
+func (p *contactGroup) updateBasePresence() {
 	hasBase := slices.ContainsFunc(p.sessions, func(held *session) bool { return p.nodes[held.nodeIndex].Role == scenario.RoleBase })
 	for _, held := range p.sessions {
-		p.nodes[held.nodeIndex].sharesEpisodeWithBase = hasBase
+		p.nodes[held.nodeIndex].sharesContactGroupWithBase = hasBase
 	}
 }
 
-func (p *episode) canOpen(w *window) bool {
+func (p *contactGroup) canOpen(w *window) bool {
 	return w.connection == nil && p.nodes[w.NodeA].isUp() && p.nodes[w.NodeB].isUp()
 }
 
-func (p *episode) openLinks(ctx context.Context) (err error) {
+func (p *contactGroup) openLinks(ctx context.Context) (err error) {
 	for _, w := range p.windows {
 		if p.canOpen(w) {
 			if w.connection, err = p.openConnection(ctx, w.Contact, p.nowSeconds); err != nil {
@@ -172,7 +172,7 @@ func (p *episode) openLinks(ctx context.Context) (err error) {
 	return nil
 }
 
-func (p *episode) listConnections() []*connection {
+func (p *contactGroup) listConnections() []*connection {
 	var connections []*connection
 	for _, w := range p.windows {
 		if w.connection != nil {
@@ -182,8 +182,8 @@ func (p *episode) listConnections() []*connection {
 	return connections
 }
 
-// closeLinks releases the links of an episode that stops early.
-func (p *episode) closeLinks() (err error) {
+// closeLinks releases the links of a contact group that stops early.
+func (p *contactGroup) closeLinks() (err error) {
 	for _, w := range p.windows {
 		p.cutLink(w)
 	}
@@ -194,7 +194,7 @@ func (p *episode) closeLinks() (err error) {
 }
 
 // getNextBoundarySeconds returns the next time at which a link or a node changes, or +Inf.
-func (p *episode) getNextBoundarySeconds() float64 {
+func (p *contactGroup) getNextBoundarySeconds() float64 {
 	seconds := math.Inf(1)
 	if len(p.future.contacts) > 0 {
 		seconds = p.future.contacts[0].StartSeconds
@@ -211,7 +211,7 @@ func (p *episode) getNextBoundarySeconds() float64 {
 	return seconds
 }
 
-func (p *episode) getNextOfferSeconds() float64 {
+func (p *contactGroup) getNextOfferSeconds() float64 {
 	seconds := math.Inf(1)
 	for _, held := range p.sessions {
 		n := p.nodes[held.nodeIndex]
@@ -220,7 +220,7 @@ func (p *episode) getNextOfferSeconds() float64 {
 	return seconds
 }
 
-func (p *episode) getSliceSeconds() float64 {
+func (p *contactGroup) getSliceSeconds() float64 {
 	if p.RealTime {
 		return minSliceSeconds + p.timeline.measureLagSeconds(p.nowSeconds)
 	}
