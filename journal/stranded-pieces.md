@@ -46,6 +46,7 @@ only a reported file that does not fit beside the pieces of undeliverable ones.
 | 2024 | Five indexes were assigned to a chain of two relays, which later both met the base. Each took its copy, which left 10 distinct pieces of 14. | A connected relay loses the assignments that no route needs. |
 | 2052 | A split file lost its source with 13 of 12 pieces on feeders, and nobody assigned them a route. | Such pieces count as stranded. |
 | 2071 | A request made its file's pieces count as usable space. Another file then seemed to fit, and the request waited for it. | Pieces stay stranded until the split is active. |
+| 3023, 3053 | A whole file on a feeder no longer fitted the carrier. Its space counted as usable, so the files that it kept out were not reported. | A whole file without a route is stranded too. |
 
 ## Relays that visit once
 The release gave the first relay 7/8 of its quota in pieces. That delivers 16 MB with three relays of 8 MB, and blocks the fleet

@@ -13,7 +13,7 @@ type Stranded struct {
 	SizeBytes int64
 	// Largest is the file that takes the most of that space.
 	Largest manifest.FileID
-	// ExceedsBase is true if Largest exceeds the base's quota, and false if too few of its pieces exist.
+	// ExceedsBase is true if Largest exceeds the base's quota, and false if its station no longer sends it.
 	ExceedsBase bool
 }
 

@@ -152,9 +152,10 @@ func (r *randomFleet) fitsFleet(header manifest.Header, isStranded func(manifest
 	return r.base.quotaBytes > header.SizeBytes
 }
 
-// isUndeliverable reports whether a file has lost its source, or does not fit the empty fleet.
+// isUndeliverable reports whether a file has lost its source, or does not fit beside the files that have.
 func (r *randomFleet) isUndeliverable(header manifest.Header) bool {
-	return !slices.Contains(r.headers, header) || !r.fitsFleet(header, func(manifest.Header) bool { return false })
+	isLost := func(other manifest.Header) bool { return !slices.Contains(r.headers, other) }
+	return isLost(header) || !r.fitsFleet(header, isLost)
 }
 
 // isResolved reports whether a file is delivered, or cannot be and is reported by its station.
@@ -239,6 +240,8 @@ func TestFleetsFromLongerSearchesProgress(t *testing.T) {
 		"a whole file loses its route":             {fleetShape{1, 2, true}, 1063, scatterPolicyName},
 		"an index finds a shorter route":           {fleetShape{3, 1, false}, 2024, "utility"},
 		"a split file loses its source":            {fleetShape{1, 2, true}, 2052, "first"},
+		"a whole file cannot leave its feeder":     {fleetShape{1, 2, true}, 3023, "utility"},
+		"a lost file cannot leave its feeder":      {fleetShape{1, 2, true}, 3053, "utility"},
 		"a started file requests a split":          {fleetShape{1, 2, true}, 2071, scatterPolicyName},
 	} {
 		t.Run(name, func(t *testing.T) { requireProgress(t, test.shape, test.seed, test.policyName) })

@@ -50,7 +50,8 @@ func (s *Scheduler) findStranded(now fleet.Time) (stranded custody.Stranded) {
 // isAbandoned reports whether the station of f is silent or no longer claims space for it, although f
 // needs that station: it must be split, or the base and the remaining relays have fewer than k pieces.
 func (s *Scheduler) isAbandoned(f *File, now fleet.Time) bool {
-	if f.Indexes.Len() >= int(f.K) || s.ledger.GetClaims(f.ID.Station) == nil {
+	hasRoute := s.getRoutes(now).mayTravelWhole(s.config.Self, f.getClaim().SizeBytes)
+	if hasRoute && f.Indexes.Len() >= int(f.K) || s.ledger.GetClaims(f.ID.Station) == nil {
 		return false
 	}
 	coversFile := func(claim custody.Claim) bool {
@@ -63,7 +64,7 @@ func (s *Scheduler) isAbandoned(f *File, now fleet.Time) bool {
 			return false
 		}
 	}
-	if !s.getRoutes(now).mayTravelWhole(s.config.Self, f.getClaim().SizeBytes) {
+	if !hasRoute {
 		return true
 	}
 	indexes := f.Indexes.Union(s.GetBaseHolding(f.ID).Indexes)
