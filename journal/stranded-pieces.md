@@ -48,6 +48,11 @@ only a reported file that does not fit beside the pieces of undeliverable ones.
 | 2071 | A request made its file's pieces count as usable space. Another file then seemed to fit, and the request waited for it. | Pieces stay stranded until the split is active. |
 | 3023, 3053 | A whole file on a feeder no longer fitted the carrier. Its space counted as usable, so the files that it kept out were not reported. | A whole file without a route is stranded too. |
 
+After these fixes, `-fleets 100 -first-seed 1000` leaves none of 600 fleets stuck, with `utility` as one of three policies. Of 100
+unused seeds with lost sources (`-first-seed 4000`), one is stuck. In seed 4006 the only feeder holds 8 stranded pieces and a whole
+file of 8, and has no room for its assignments. The whole file does not fit the carrier beside 5 pieces of the split. That fleet
+is not traced.
+
 ## Relays that visit once
 The release gave the first relay 7/8 of its quota in pieces. That delivers 16 MB with three relays of 8 MB, and blocks the fleet
 if the first relay is the only one. At that contact the station knows the same in both cases, so no rule gets both right.
