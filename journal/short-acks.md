@@ -21,6 +21,13 @@ the station a message every 2 hours. Every run delivered all files. The path-boo
 
 The gain is 70%, on one seed. Truncating the ack cost 3% with the old scheduler.
 
+The committed scheduler gives the same verdict, with `--merge-below 1GB --offered-days 14`:
+
+| seed | no message | 340 bytes | gain |
+| --- | --- | --- | --- |
+| 101 | 130.8 h | 66.0 h | 50% |
+| 102 | 161.8 h | 40.3 h | 75% |
+
 ## Design
 
 The message is two released records: an ack and a profile without visits. A single signature would free 64 bytes for IDs, but it needs a new record kind.
