@@ -136,7 +136,7 @@ func requestRefills(ledger *custody.Ledger, bases custody.IDSet) {
 	for _, station := range bases.Union(ledger.ResendRequested()).ListStations() {
 		record := ledger.GetRequest(station)
 		resend := record.Resend.SelectFiles().Union(bases.SelectStation(station))
-		if resend.Len() != record.Resend.Len() || !resend.Subtract(record.Resend).IsEmpty() {
+		if !resend.Equal(record.Resend) {
 			record.Resend = resend
 			ledger.Publish(&record)
 		}

@@ -63,6 +63,9 @@ func NewEpochSet(station fleet.NodeID, epoch fleet.Epoch) IDSet {
 // IsEmpty reports whether s has no ID.
 func (s IDSet) IsEmpty() bool { return len(s.ranges) == 0 }
 
+// Equal reports whether s and other have the same IDs.
+func (s IDSet) Equal(other IDSet) bool { return s.Len() == other.Len() && s.Subtract(other).IsEmpty() }
+
 // Len returns the number of IDs.
 func (s IDSet) Len() int64 {
 	var count int64

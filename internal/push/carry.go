@@ -62,15 +62,13 @@ func (s *Service) PublishReport(state *node.State) {
 	}
 	report := custody.PushReport{Missing: custody.NewIDSet(missing...), Acked: custody.NewIDSet(acked...), PushOutcome: saved.getOutcome()}
 	previous := state.Ledger.GetPushReport(s.core.Identity.ID)
-	if report.PushOutcome != previous.PushOutcome || !areEqual(report.Missing, previous.Missing) || !areEqual(report.Acked, previous.Acked) {
+	if report.PushOutcome != previous.PushOutcome || !report.Missing.Equal(previous.Missing) || !report.Acked.Equal(previous.Acked) {
 		state.Ledger.Publish(&report)
 	}
 	if s.core.Identity.Role == fleet.RoleBase {
 		s.settleAcked(state.Ledger, pending)
 	}
 }
-
-func areEqual(a, b custody.IDSet) bool { return a.Len() == b.Len() && a.Subtract(b).IsEmpty() }
 
 // settleAcked publishes the settlement of the pushes that no recipient is waiting for.
 func (s *Service) settleAcked(ledger *custody.Ledger, pending []*custody.Push) {

@@ -50,7 +50,7 @@ func (s *Service) publishMatches(patterns []custody.StandingPattern) {
 	matches := custody.NewIDSet(ids...)
 	s.Node.WithState(func(state *node.State) {
 		published := state.Ledger.GetPatternMatches(s.Identity.ID)
-		if matches.Len() != published.Len() || !matches.Subtract(published).IsEmpty() {
+		if !matches.Equal(published) {
 			state.Ledger.Publish(&custody.PatternMatches{Station: s.Identity.ID, Files: matches})
 		}
 	})
