@@ -100,11 +100,6 @@ type PushOutcome struct {
 	Failure        string
 }
 
-// GetNewestSequence returns the highest sequence in o.
-func (o PushOutcome) GetNewestSequence() uint32 {
-	return max(o.FilesSequence, o.ConfigSequence, o.TrialSequence, o.FailedSequence)
-}
-
 // Kind implements [Body].
 func (*PushReport) Kind() Kind { return KindPushReport }
 

@@ -304,16 +304,3 @@ func (s *Scheduler) FindObstacle(f *File, now fleet.Time) Obstacle {
 	}
 	return ObstacleSplitPending
 }
-
-// ListOversizeFiles returns a station's files that cannot be delivered until the fleet has more space.
-func (s *Scheduler) ListOversizeFiles(now fleet.Time) (files []*File) {
-	if s.config.Role != fleet.RoleStation || s.inventory.maxFileBytes <= s.getRoutes(now).minQuotaBytes {
-		return nil
-	}
-	for f := range s.inventory.all {
-		if obstacle := s.FindObstacle(f, now); obstacle == ObstacleBaseTooSmall || obstacle == ObstacleRelaysTooSmall {
-			files = append(files, f)
-		}
-	}
-	return files
-}
