@@ -18,8 +18,8 @@ import (
 type loss struct {
 	reason      string
 	isPermanent bool // false if reading may succeed later
-	// isPayloadDamaged is set once the payload has failed its hash, so that salvage cannot help.
-	isPayloadDamaged bool
+	// isUnsalvageable is set if the payload has failed its hash, or if it is the basis that is lost.
+	isUnsalvageable bool
 }
 
 // newestSources has the source of each path that has the highest version.

@@ -122,7 +122,7 @@ func (s *Station) markLost(sources []*source, cause error) {
 	defer s.mutex.Unlock()
 	for _, src := range sources {
 		if s.sources.Get(src.ID) == src && src.loss == nil {
-			src.loss = &loss{reason: cause.Error(), isPermanent: !vfs.IsUnreadable(cause)}
+			src.loss = &loss{reason: cause.Error(), isPermanent: !vfs.IsUnreadable(cause), isUnsalvageable: true}
 			s.lostSources[src.ID] = src
 			s.options.Observer.RemoveSource(src.ID)
 		}

@@ -73,7 +73,7 @@ func (s *Station) runSalvage(ctx context.Context) {
 				s.options.Logger.Warn("salvaged an intact file from a damaged spool file", "path", src.secret.Path, "file_id", src.ID)
 			case errors.Is(err, errPayloadDamaged), errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF):
 				s.mutex.Lock()
-				src.loss.isPayloadDamaged = true
+				src.loss.isUnsalvageable = true
 				s.mutex.Unlock()
 			default:
 				s.options.Logger.Debug("salvage will be tried again", "file_id", src.ID, "error", err)
@@ -86,7 +86,7 @@ func (s *Station) listSalvageCandidates() (sources []*source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, src := range s.lostSources {
-		if src.loss.isPermanent && !src.loss.isPayloadDamaged {
+		if src.loss.isPermanent && !src.loss.isUnsalvageable {
 			sources = append(sources, src)
 		}
 	}
