@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxHeadBytes is the start of a file that may be rewritten while it grows.
 	maxHeadBytes = 64 << 10
+	// maxHeaderChangeBytes of the head may change during one copy. A larger change is an overwrite.
+	maxHeaderChangeBytes = 4 << 10
 	// seamBytes is how much of the end of the basis an increment compares with the source.
 	seamBytes = 4 << 10
 )
@@ -27,6 +30,7 @@ type snapshot struct {
 	basis   *basis
 	copy    vfs.File // the file of basis
 	patches patchSet
+	head    bytes.Buffer // the first maxHeadBytes as they were read
 	// digest has every byte that was read, and bodyChecksum those of body.
 	digest       hash.Hash
 	body         manifest.Extent
@@ -171,7 +175,7 @@ func (t *snapshot) compareHeadAndSeam() error {
 // readSource copies a range of the source to destination.
 func (t *snapshot) readSource(destination io.Writer, start, end int64) error {
 	destination = io.MultiWriter(destination, t.digest)
-	if err := t.copyRange(destination, start, min(end, t.body.Start)); err != nil {
+	if err := t.copyRange(io.MultiWriter(destination, &t.head), start, min(end, t.body.Start)); err != nil {
 		return err
 	}
 	return t.copyRange(io.MultiWriter(destination, &t.bodyChecksum), max(start, t.body.Start), end)
@@ -184,10 +188,27 @@ func (t *snapshot) checkConsistent() error {
 		return err
 	}
 	var checksum manifest.ChecksumWriter
-	if err := t.copyRange(&checksum, t.body.Start, t.body.End); err != nil || checksum == t.bodyChecksum {
+	if err := t.copyRange(&checksum, t.body.Start, t.body.End); err != nil {
 		return err
 	}
-	return fmt.Errorf("%w: it was overwritten during the copy", ErrChanged)
+	var head bytes.Buffer
+	if err := t.copyRange(&head, 0, int64(t.head.Len())); err != nil {
+		return err
+	}
+	if checksum != t.bodyChecksum || countDifferentBytes(t.head.Bytes(), head.Bytes()) > maxHeaderChangeBytes {
+		return fmt.Errorf("%w: it was overwritten during the copy", ErrChanged)
+	}
+	return nil
+}
+
+// countDifferentBytes compares two slices of equal length.
+func countDifferentBytes(before, after []byte) (byteCount int) {
+	for index := range before {
+		if before[index] != after[index] {
+			byteCount++
+		}
+	}
+	return byteCount
 }
 
 // literals is the input of a delta: its patches, then an extent of a file.
