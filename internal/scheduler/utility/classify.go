@@ -123,7 +123,7 @@ func (p *planner) classifyLoad(l *load, t terms) {
 	options := m.listOptions(l.cohort, buffer[:0])
 	o := m.valueCopies(l, options)
 	ageFactor, discount := m.computeAgeFactor(l, o), m.computeBackupDiscount(l, o, t.queueHours)
-	correctGain := func(gain float32) float32 { return p.rankPrimaryFirst(l, ageFactor*(discount*gain-t.diskPrice)) }
+	correctGain := func(gain float32) float32 { return ageFactor * (discount*gain - t.diskPrice) }
 	// Between equal gains, the more urgent cohort with fewer holders goes first.
 	tieBreaker := 1e-6 * m.costs.ComputeCost(l.urgency, m.costs.ScaleHours) / float32(1+l.holderCount)
 	wholeGain := correctGain(options[0].gain)

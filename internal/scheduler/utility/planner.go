@@ -134,7 +134,7 @@ func (p *planner) takeProposal(q *batchQueue) (scheduler.Proposal, bool) {
 		default:
 			p.limitToShare(&proposal, b)
 		}
-		if p.limitToHalf(&proposal); proposal.Count > 0 {
+		if proposal.Count > 0 {
 			return proposal, true
 		}
 	}

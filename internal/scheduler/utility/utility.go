@@ -29,8 +29,6 @@ type policy struct {
 	// shares has the account of the link time for each role of peer. It belongs to the node, so that it
 	// also works across short contacts.
 	shares [fleet.RoleBase + 1]linkShares
-
-	isPrimaryFirst, isHalving bool
 }
 
 // New is the [scheduler.PolicyFactory] of the utility policy.

@@ -36,11 +36,7 @@ var bounds = map[string]func(*scenario.Scenario) *bound.Bound{
 }
 
 // variants are changes of the utility policy that show what one of its parts gains.
-var variants = map[string]scheduler.PolicyFactory{
-	"utility-never-repair":  baseline.DisableRepair(utility.New),
-	"utility-primary-first": utility.NewPrimaryFirst,
-	"utility-halves":        utility.NewHalves,
-}
+var variants = map[string]scheduler.PolicyFactory{"utility-never-repair": baseline.DisableRepair(utility.New)}
 
 // Outcome is the result of one policy on one scenario.
 type Outcome struct {
