@@ -48,8 +48,8 @@ needless one.
 
 Thirteen scripted variations of the known faults found six more. A resent file did not replace its damaged copy. A resend
 was never retried after its source was absent for 3 s. A file dated 2103 kept its path against a replaced station. A relay that
-met a station whose clock was ahead was never overdue. Those four were fixed. The other two are pieces of an undeliverable file
-that fill a small relay, which P4 forbids it to drop; it now names the file in a warning. Halving, zeroing or deleting each of
+met a station whose clock was ahead was never overdue. A file that exceeded the base's quota filled the relays. Those five were fixed.
+In the sixth, pieces of a lost file fill a small relay, which P4 forbids it to drop; it now names the file in a warning. Halving, zeroing or deleting each of
 about 20 state files of a stopped fleet, one at a time, found nothing.
 
 **The station that vanished around SIGCONT.** When the shell that started a stopped process exits, its process group is
@@ -88,10 +88,11 @@ Changes that are not listed follow a new signature, or replace compressible inpu
 
 ## Runs
 
-These ran on a 32-core VM at a load average of about 100, with 2,000 files a trial. Seeds 200 to 205 and 400 to 404 start on
+These ran on a 32-core VM at a load average of about 100, with 2,000 files a trial. Seeds 200 to 205, 400 to 404 and 600 to 604 start on
 release 0.1.0 and upgrade under load.
 
 | Seeds | Trials that passed | Causes |
 | --- | --- | --- |
 | 100 to 115, 200 to 205 | 15 of 22 | Bugs 1 to 3; the release counts the base's pieces towards `protected` |
 | 300 to 311, 400 to 404 | 1 of 17 | Bug 4; growing files and known content were new, and the check did not know their rules yet |
+| 500 to 511, 600 to 604 | 16 of 17 | In seed 503, `wait` succeeded although two prefixes had not appeared. The hook had hashed both before the base deleted them, and only listings credited a prefix to its whole file. The saved history passes now that `wait` does too. |

@@ -76,6 +76,9 @@ func (e waitEvent) applyTo(c *checker) {
 	station := c.getNode(e.Station)
 	var unsettled []string
 	for text, id := range station.held {
+		if e.ExitCode == 0 && id.heldIndex <= e.StartIndex { // which claims an ack
+			c.creditEquivalentDelivery(id.file)
+		}
 		if id.heldIndex <= e.StartIndex && !id.isSettledBefore(c.index) {
 			unsettled = append(unsettled, text)
 		}
