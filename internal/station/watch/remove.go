@@ -18,8 +18,11 @@ import (
 
 const (
 	// asidePrefix starts the name that a file has during its removal.
-	asidePrefix  = ".courier-removing."
-	maxNameBytes = 255
+	asidePrefix = ".courier-removing."
+	// asideDirectoryPrefix starts the name of a directory that holds one file during its removal. That
+	// keeps a name that has no room for asidePrefix.
+	asideDirectoryPrefix = ".courier-removing-"
+	maxNameBytes         = 255
 	// openGracePeriod lets an open call that has resolved the old name reach the lease.
 	openGracePeriod = 50 * time.Millisecond
 )
@@ -54,36 +57,80 @@ func (w *Watcher) removeSource(relativePath string, verified fs.FileInfo) error 
 		return stationstore.ErrChanged
 	}
 
-	directory, name := path.Split(relativePath)
-	aside := directory + truncateName(asidePrefix+name, maxNameBytes)
-	if _, isTaken := w.removals.LoadOrStore(aside, true); isTaken { // by a long name with the same start
+	aside, asideFile := chooseAsidePaths(relativePath)
+	if _, isTaken := w.removals.LoadOrStore(aside, true); isTaken {
 		return stationstore.ErrChanged
 	}
 	defer w.removals.Delete(aside)
-	if err := w.source.RenameNoReplace(sourcePath, w.getSourcePath(aside)); err != nil {
+	if aside != asideFile {
+		if err := w.source.Mkdir(w.getSourcePath(aside), 0o700); err != nil {
+			return err
+		}
+		// If the directory still has the file, the next scan restores it.
+		defer func() { _ = w.source.Remove(w.getSourcePath(aside)) }()
+	}
+	if err := w.source.RenameNoReplace(sourcePath, w.getSourcePath(asideFile)); err != nil {
 		return err
 	}
 	time.Sleep(openGracePeriod)
-	renamed, err := w.source.Lstat(w.getSourcePath(aside))
+	renamed, err := w.source.Lstat(w.getSourcePath(asideFile))
 	if err != nil || !os.SameFile(renamed, leased) || !held.isIntact() {
-		return errors.Join(stationstore.ErrChanged, w.restoreSource(aside))
+		return errors.Join(stationstore.ErrChanged, w.restoreSource(asideFile, relativePath))
+	}
+	return w.source.Remove(w.getSourcePath(asideFile))
+}
+
+// chooseAsidePaths returns the directory entry that the removal of relativePath creates, and the file's
+// path meanwhile. They differ only for a long name, because a new directory needs free disk space.
+func chooseAsidePaths(relativePath string) (aside, asideFile string) {
+	directory, name := path.Split(relativePath)
+	if len(asidePrefix+name) <= maxNameBytes {
+		aside = directory + asidePrefix + name
+		return aside, aside
+	}
+	aside = directory + asideDirectoryPrefix + rand.Text()[:8]
+	return aside, path.Join(aside, name)
+}
+
+func isAsideName(name string) bool {
+	return strings.HasPrefix(name, asidePrefix) || strings.HasPrefix(name, asideDirectoryPrefix)
+}
+
+// recoverAside reverses the interrupted removal that created the directory entry aside.
+func (w *Watcher) recoverAside(aside string) error {
+	directory, asideName := path.Split(aside)
+	if name, isRenamedFile := strings.CutPrefix(asideName, asidePrefix); isRenamedFile {
+		return w.restoreSource(aside, directory+name)
+	}
+	info, err := w.source.Lstat(w.getSourcePath(aside))
+	if err != nil {
+		return err
+	}
+	if !info.IsDir() { // ReadDir would follow a symbolic link.
+		return fmt.Errorf("names that start with %q are reserved", asideDirectoryPrefix)
+	}
+	entries, err := w.source.ReadDir(w.getSourcePath(aside))
+	for _, entry := range entries {
+		err = errors.Join(err, w.restoreSource(path.Join(aside, entry.Name()), directory+entry.Name()))
+	}
+	if err != nil {
+		return err
 	}
 	return w.source.Remove(w.getSourcePath(aside))
 }
 
-// restoreSource reverses the rename of a removal that was cancelled or interrupted. If another file has
-// taken the name, it chooses a new one, under which the file is then sent.
-func (w *Watcher) restoreSource(aside string) error {
-	directory, name := path.Split(aside)
-	name = strings.TrimPrefix(name, asidePrefix)
-	err := w.source.RenameNoReplace(w.getSourcePath(aside), w.getSourcePath(directory+name))
+// restoreSource renames asideFile back to relativePath. If another file has taken that name, it chooses
+// a new one, under which the file is then sent.
+func (w *Watcher) restoreSource(asideFile, relativePath string) error {
+	err := w.source.RenameNoReplace(w.getSourcePath(asideFile), w.getSourcePath(relativePath))
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
+	directory, name := path.Split(relativePath)
 	suffix := ".recovered-" + rand.Text()[:8]
 	recoveredPath := w.getSourcePath(directory + truncateName(name, maxNameBytes-len(suffix)) + suffix)
 	w.options.Logger.Warn("another file took the name of a watched file during its removal", "new_path", recoveredPath)
-	return w.source.RenameNoReplace(w.getSourcePath(aside), recoveredPath)
+	return w.source.RenameNoReplace(w.getSourcePath(asideFile), recoveredPath)
 }
 
 func truncateName(name string, maxBytes int) string {

@@ -129,3 +129,32 @@ func TestInterruptedRemovalLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestUnfinishedRemovalKeepsALongName(t *testing.T) {
+	// A failed stat cancels the removal, and a failed unlink leaves the same state as a crash.
+	for _, op := range []vfs.Op{vfs.OpStat, vfs.OpRemove} {
+		for _, name := range []string{strings.Repeat("a", 237), strings.Repeat("é", 119), strings.Repeat("a", 255)} {
+			f := newRemovalFixture(t)
+			f.writeFile(name, "content")
+			var once sync.Once
+			f.source.FS = vfs.Inject(vfs.OS, func(actualOp vfs.Op, path string) (err error) {
+				if actualOp == op && strings.Contains(path, ".courier-removing") {
+					once.Do(func() { err = syscall.EIO })
+				}
+				return err
+			})
+			info, err := os.Stat(f.getSourcePath(name))
+			requireNoError(t, err)
+			if f.removeSource(name, info) == nil {
+				t.Fatalf("removeSource succeeded, expected the error of %v", op)
+			}
+			f.restartWatcher(0)
+			f.advanceMinutes(0)
+			if entries, err := os.ReadDir(f.options.Directory); len(entries) != 1 || entries[0].Name() != name {
+				t.Errorf("after a failed %v the directory has %v, %v; expected only the name of %d bytes", op, entries, err, len(name))
+			}
+			f.advanceMinutes(6)
+			f.requireOnlyAccepted("content")
+		}
+	}
+}

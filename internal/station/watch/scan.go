@@ -10,7 +10,6 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strings"
 	"time"
 
 	"courier/internal/fleet"
@@ -129,11 +128,11 @@ func (s *scan) scanBatch(d directory, entries []fs.DirEntry) error {
 
 // scanEntry looks up info if it is nil.
 func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo) (err error) {
-	if strings.HasPrefix(path.Base(relativePath), asidePrefix) {
+	if isAsideName(path.Base(relativePath)) {
 		if _, isInProgress := s.removals.Load(relativePath); isInProgress {
 			return nil
 		}
-		return s.restoreSource(relativePath)
+		return s.recoverAside(relativePath)
 	}
 	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) }); index >= 0 {
 		s.markSkipped(relativePath, fleet.FileIgnored, fmt.Sprintf("matches the ignore pattern %q", s.ignoreRules[index].Pattern))

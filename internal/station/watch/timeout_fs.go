@@ -118,6 +118,10 @@ func (t *TimeoutFS) RenameNoReplace(oldPath, newPath string) error {
 	return t.runWithTimeout(oldPath, func() error { return t.FS.RenameNoReplace(oldPath, newPath) })
 }
 
+func (t *TimeoutFS) Mkdir(path string, mode fs.FileMode) error {
+	return t.runWithTimeout(path, func() error { return t.FS.Mkdir(path, mode) })
+}
+
 func (t *TimeoutFS) Remove(path string) error {
 	return t.runWithTimeout(path, func() error { return t.FS.Remove(path) })
 }

@@ -75,7 +75,7 @@ type Watcher struct {
 	workers     sync.WaitGroup
 	scanMutex   sync.Mutex // held during a scan; taken before mutex
 	increments  incrementRequests
-	// removals has the relative paths to which removals in progress have renamed their files.
+	// removals has the relative paths of the directory entries that removals in progress have created.
 	removals sync.Map
 
 	// mutex guards the remaining fields. It is never held during an access to the watched directory.
