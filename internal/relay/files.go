@@ -41,7 +41,7 @@ func (s *Service) listFiles(_ context.Context, filter history.Filter, _ bool, em
 			Station: s.GetNodeName(held.ID.Station), Priority: held.Priority.String(), AcceptedAt: held.AcceptedAt.UTC(),
 		}
 		role.AddOwnPieces(&file, held.indexes)
-		s.AddDiagnosis(&file, diagnosis.File{Header: held.Header}, s.GetBaseFreeBytes())
+		s.AddDiagnosis(&file, diagnosis.File{Header: held.Header, IsSealed: true}, s.GetBaseFreeBytes())
 		if err := emit(file); err != nil {
 			return err
 		}

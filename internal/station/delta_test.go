@@ -164,6 +164,9 @@ func TestReferenceIsNeverProtected(t *testing.T) {
 	if original, copied := r.station.GetFile("original"), r.station.GetFile("copy"); original.State != fleet.FileProtected || copied.State != fleet.FileAccepted {
 		t.Errorf("the original is %s and the copy %s, expected protected and accepted", original.State, copied.State)
 	}
+	if carried := r.relays[0].GetFile(r.station.GetFile("copy").ID); carried.State != fleet.FileAccepted {
+		t.Errorf("the relay lists the copy as %s, expected accepted", carried.State)
+	}
 	r.deliverAll()
 	r.expectPayloadBytes(100_000)
 }

@@ -18,6 +18,8 @@ type File struct {
 	IsSourceLost bool
 	// HasReference reports that the pieces alone do not rebuild the file.
 	HasReference bool
+	// IsSealed reports that the node cannot open the manifest, so HasReference is unknown.
+	IsSealed bool
 	// IsBlocked reports that the base has enough pieces and cannot deliver.
 	IsBlocked bool
 	// IsStalled reports that the base has seen no progress despite contacts.
@@ -48,7 +50,8 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		}
 	}
 	result := Result{
-		IsProtected: !file.HasReference && s.IsProtected(file.Header), IsExposed: available.Len() < int(file.K), Holders: holders,
+		IsProtected: !file.IsSealed && !file.HasReference && s.IsProtected(file.Header),
+		IsExposed:   available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
 	}
 	missingAtBase := base.CountMissing(file.K, piece.IndexSet{})
