@@ -9,11 +9,15 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
+	"courier/internal/storage/vfs"
 )
 
 // orderTimeoutSeconds is the age at which an incomplete push stops blocking later ones. It may never
-// arrive, for example because it is too large for every relay.
+// arrive, for example because it is too large for every relay. At the same age, a push that still
+// lacks disk space is refused.
 const orderTimeoutSeconds = 14 * 24 * 3600
+
+const reasonTooLarge = "it is too large for this node's disk"
 
 // refusal is the error of a push that the node will never apply. Every relay can read its reason.
 type refusal struct {
@@ -30,19 +34,51 @@ func (s *Service) applyCompletePushes() {
 	if time.Now().Before(s.retryAt) {
 		return
 	}
+	if !time.Now().Before(s.deferredUntil) {
+		s.deferred, s.deferredErr = custody.IDSet{}, nil
+	}
 	err := errors.Join(s.state.loadErr, s.finishInstall())
 	for push := s.findNextPush(); push != nil && err == nil; push = s.findNextPush() {
 		err = s.applyPush(push)
 		if refused, isRefused := errors.AsType[refusal](err); isRefused {
-			s.core.Logger.Error("push refused", "push", push.ID.String(), "error", refused)
-			err = s.state.update(func(state *savedState) { state.markProcessed(push.ID, refused.reason) })
+			err = s.refusePush(push, refused)
+		} else if vfs.IsNoSpace(err) && !s.state.get().hasProcessed(push.ID) {
+			err = s.deferPush(push, err)
 		}
 	}
 	if err != nil {
 		s.retryAt = time.Now().Add(retryInterval)
 	}
-	s.reportResult(codeApplyFailed, err)
+	s.reportResult(codeApplyFailed, errors.Join(err, s.deferredErr))
 	s.core.Node.WithState(s.PublishReport)
+}
+
+// deferPush schedules a retry of a push that lacked disk space, or refuses it if it is too old.
+func (s *Service) deferPush(push *custody.Push, cause error) error {
+	var now fleet.Time
+	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
+	if now-push.AcceptedAt >= orderTimeoutSeconds {
+		return s.refusePush(push, refusal{"this node's disk has too little free space", cause})
+	}
+	s.deferred = s.deferred.Union(custody.NewIDSet(push.ID))
+	s.deferredErr = cause
+	s.deferredUntil = time.Now().Add(retryInterval)
+	return nil
+}
+
+// refusePush durably records that the node will never apply push.
+func (s *Service) refusePush(push *custody.Push, refused refusal) error {
+	s.core.Logger.Error("push refused", "push", push.ID.String(), "error", refused)
+	var newestSequence uint32
+	s.core.Node.WithState(func(state *node.State) {
+		for _, pending := range state.Ledger.ListPendingPushes() {
+			newestSequence = max(newestSequence, pending.ID.Sequence)
+		}
+	})
+	return s.state.update(func(state *savedState) {
+		state.markProcessed(push.ID, refused.reason)
+		state.NewestSequenceAtFailure = newestSequence
+	})
 }
 
 // findNextPush returns the oldest unprocessed push for this node that is complete or too large, unless an
@@ -55,7 +91,7 @@ func (s *Service) findNextPush() (next *custody.Push) {
 	s.core.Node.WithState(func(state *node.State) {
 		for _, push := range state.Ledger.ListPendingPushes() {
 			switch {
-			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID):
+			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID) || s.deferred.Contains(push.ID):
 			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
 				next = push
 				return
@@ -86,7 +122,7 @@ func isMissingAtBase(ledger *custody.Ledger, push *custody.Push) bool {
 
 func (s *Service) applyPush(push *custody.Push) error {
 	if push.SizeBytes > s.maxPushBytes {
-		return refusal{"it is too large for this node's disk", fmt.Errorf("%d bytes exceed %d", push.SizeBytes, s.maxPushBytes)}
+		return refusal{reasonTooLarge, fmt.Errorf("%d bytes exceed %d", push.SizeBytes, s.maxPushBytes)}
 	}
 	m, err := s.GetManifest(push.ID)
 	if err != nil {

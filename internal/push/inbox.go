@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"courier/internal/format/manifest"
 	"courier/internal/push/bundle"
@@ -36,10 +37,15 @@ func (s *Service) installFiles(id manifest.FileID, opened *bundle.Opened) error 
 		return err
 	}
 	install := &arrival{Push: id.String(), Sequence: id.Sequence}
+	var unpackedBytes int64
 	err := opened.ReadFiles(s.ReadPieces, func(entry bundle.Entry, content io.Reader) error {
 		if s.state.get().isSuperseded(entry.Path, id.Sequence) {
 			return nil
 		}
+		if entry.SizeBytes > s.maxPushBytes-unpackedBytes {
+			return refusal{reasonTooLarge, fmt.Errorf("its unpacked files exceed %d bytes", s.maxPushBytes)}
+		}
+		unpackedBytes += entry.SizeBytes
 		install.Paths = append(install.Paths, []byte(entry.Path))
 		return s.stageFile(s.getStagingPath(len(install.Paths)-1), entry, content)
 	})
@@ -77,6 +83,10 @@ func (s *Service) clearStaging() error {
 }
 
 func (s *Service) stageFile(path string, entry bundle.Entry, content io.Reader) error {
+	// Without this check, every retry would fill the disk that the node's data needs.
+	if space, err := s.core.FS.GetSpace(filepath.Dir(path)); err == nil && entry.SizeBytes > space.FreeBytes {
+		return fmt.Errorf("a file needs %d bytes, and %d are free: %w", entry.SizeBytes, space.FreeBytes, syscall.ENOSPC)
+	}
 	mode := fs.FileMode(0o644)
 	if entry.IsExecutable {
 		mode = 0o755

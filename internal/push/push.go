@@ -38,9 +38,13 @@ type Service struct {
 	// maxPushBytes keeps a push from taking a small disk away from data.
 	maxPushBytes int64
 
-	// applyMutex serializes the processing of complete pushes, and guards retryAt.
+	// applyMutex serializes the processing of complete pushes, and guards the fields up to deferredUntil.
 	applyMutex sync.Mutex
 	retryAt    time.Time
+	// deferred has the pushes that lacked disk space. Until deferredUntil, later pushes overtake them.
+	deferred      custody.IDSet
+	deferredErr   error
+	deferredUntil time.Time
 
 	// The node's mutex guards the remaining fields.
 	held map[manifest.FileID]piece.IndexSet

@@ -34,6 +34,9 @@ type savedState struct {
 	ConfigSequence uint32            `json:"config_sequence,omitempty"`
 	FailedSequence uint32            `json:"failed_sequence,omitempty"`
 	Failure        string            `json:"failure,omitempty"`
+	// NewestSequenceAtFailure is the newest push that was pending at the last refusal. Only a later one
+	// clears Failure, so that the pushes that were queued behind a refused one do not hide it from the base.
+	NewestSequenceAtFailure uint32 `json:"newest_sequence_at_failure,omitempty"`
 
 	// Install lists the files that are staged, and not all in the inbox yet.
 	Install *arrival `json:"install,omitempty"`
@@ -75,9 +78,10 @@ func (s *savedState) isSuperseded(path string, sequence uint32) bool {
 // markProcessed records a push. failure is empty unless the node refuses it.
 func (s *savedState) markProcessed(id manifest.FileID, failure string) {
 	s.Processed = append(s.Processed, id.String())
-	s.FailedSequence, s.Failure = 0, failure
 	if failure != "" {
-		s.FailedSequence = id.Sequence
+		s.FailedSequence, s.Failure = id.Sequence, failure
+	} else if id.Sequence > s.NewestSequenceAtFailure {
+		s.FailedSequence, s.Failure = 0, ""
 	}
 }
 
