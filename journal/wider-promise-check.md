@@ -96,3 +96,13 @@ release 0.1.0 and upgrade under load.
 | 100 to 115, 200 to 205 | 15 of 22 | Bugs 1 to 3; the release counts the base's pieces towards `protected` |
 | 300 to 311, 400 to 404 | 1 of 17 | Bug 4; growing files and known content were new, and the check did not know their rules yet |
 | 500 to 511, 600 to 604 | 16 of 17 | In seed 503, `wait` succeeded although two prefixes had not appeared. The hook had hashed both before the base deleted them, and only listings credited a prefix to its whole file. The saved history passes now that `wait` does too. |
+
+## Mutants
+
+`mutate.py` requires the intended rule to fail, not just any. In its one full run, 26 of 28 mutants were detected.
+
+- **A restored base that holds nothing back passed.** Under random contacts, the acks returned before any stale copy. A phase
+  now restores the base just after a delivery and lets the stale relays arrive first. It detects the mutant.
+- **A `wait` that ignores whether the contact is done** failed the run, but not by the rule for done contacts. Its replacement,
+  a relay that never deletes acked pieces, passed: a relay stops listing a piece before it deletes it. The rule now also
+  requires `used_bytes` to fall. Two saved histories meet that, but the mutant has not been run to its end since.

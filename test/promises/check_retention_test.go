@@ -57,10 +57,13 @@ func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[str
 func (c *checker) checkPieces(e listingEvent, node *nodeState, lines map[string]fileLine) {
 	// A base that runs out of space may drop the pieces of an incomplete file.
 	mayEvict := e.Role == roleBase && e.QuotaBytes < largeQuotaBytes
+	ackedPieceCount, ackedBytes := 0, 0
 	for _, previous := range node.lines {
 		id := c.getID(previous.ID)
 		if id.baseAckIndex > c.getNode(roleBase).lossIndex && id.baseAckIndex <= node.doneIndex {
 			c.checkRule(ruleDone, len(lines[id.id].PieceIndexes) == 0, "%s still has pieces of %s after a done contact with the base", e.Node, id)
+			ackedPieceCount += len(previous.PieceIndexes)
+			ackedBytes += previous.SizeBytes / max(previous.RequiredPieces, 1) * len(previous.PieceIndexes)
 		}
 		if mayEvict && len(previous.PieceIndexes) < previous.RequiredPieces {
 			continue
@@ -72,6 +75,11 @@ func (c *checker) checkPieces(e listingEvent, node *nodeState, lines map[string]
 				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex})
 			}
 		}
+	}
+	// A relay stops listing an acked piece before it deletes it, so only used_bytes shows the deletion.
+	const minNoticeableBytes = 64 << 10
+	if ackedBytes >= minNoticeableBytes && e.StatusCounts.PieceCount == node.listing.StatusCounts.PieceCount-ackedPieceCount {
+		c.checkRule(ruleDone, e.UsedBytes < node.listing.UsedBytes, "%s still uses %d bytes after acks of %d", e.Node, e.UsedBytes, ackedBytes)
 	}
 }
 

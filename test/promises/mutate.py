@@ -84,7 +84,7 @@ MUTATIONS = {
     "push-state-in-store": Mutation("push", 'StateFileName = "push.state"', 'StateFileName = "store/push.state"', "a push is applied"),
     "skipped-push": Mutation("push", "s.state.get().isSuperseded(entry.Path, id.Sequence)", "id.Sequence%2 == 0", "a push reaches"),
     "wait-while-behind": Mutation("station", "!isMet || s.Node.Lineage.GetState().IsBehind", "!isMet", "wait --until delivered"),
-    "early-done": Mutation("daemon", "len(contacts) > 0 && areAllDone(contacts), changed", "len(contacts) > 0, changed", "a done contact"),
+    "relay-ignores-acks": Mutation("node", "if needsRemoval {", 'if needsRemoval && n.Identity.Role.String() != "relay" {', "a done contact"),
     "status-count": Mutation(
         "station", "status.ExpiredFiles = statistics.Expired.FileCount", "status.DeliveredFiles += statistics.Expired.FileCount", "status agrees"),
     "verify-without-hash": Mutation("base/store", "if err == nil && digest != entry.SHA256 {", "if false {", "verify agrees"),

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -166,6 +167,30 @@ func (t *trial) deliverRedundantCopies(ctx context.Context) error {
 		return err
 	}
 	return errors.Join(t.visitWithAudits(ctx, t.newRandom("arrivals"), t.base), t.drainFleet(ctx))
+}
+
+// restoreBaseAfterDelivery restores the base to before a delivery, and then lets the relays that lack its ack arrive first.
+func (t *trial) restoreBaseAfterDelivery(ctx context.Context) error {
+	if !t.restoresBase() {
+		return nil
+	}
+	if err := t.loadRelays(ctx, t.listNodes(roleStation)[0], "backup"); err != nil {
+		return err
+	}
+	base, relays := t.base, t.listNodes(roleRelay)
+	fault := faultEvent{Kind: faultRestore, SnapshotIndex: t.history.getLastIndex()}
+	snapshotErr := base.runWhilePaused(func() error { return base.takeSnapshot(faultRestore) })
+	relays[0].visitWithoutFault(ctx, base)
+	base.stopDaemon(syscall.SIGKILL)
+	collectErr := t.uplink.collectFiles()
+	base.recordFault(fault)
+	if err := errors.Join(snapshotErr, collectErr, base.restoreSnapshot(faultRestore), base.startDaemon(ctx)); err != nil {
+		return err
+	}
+	for _, relay := range relays[1:] {
+		relay.visitWithoutFault(ctx, base)
+	}
+	return t.drainFleet(ctx)
 }
 
 // loseStationAndHolders wipes a station and up to three relays that have just collected its files.

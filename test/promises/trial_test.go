@@ -119,7 +119,7 @@ func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (verdi
 	}
 	t.runLoadWithFaults(ctx, fileCount, roundCount)
 	for _, runPhase := range []func(context.Context) error{
-		t.checkRevocations, t.drainFleet, t.pushWithoutFaults, t.requestFilesAgain,
+		t.checkRevocations, t.drainFleet, t.restoreBaseAfterDelivery, t.pushWithoutFaults, t.requestFilesAgain,
 		t.deliverRedundantCopies, t.loseStationAndHolders, t.settleLostFiles, t.verifyArchive,
 	} {
 		if ctx.Err() == nil {
