@@ -26,6 +26,7 @@ of `random_fleet.py` 1 to 96 with a bound of at most 72 h and under 10,000 conta
 | risks per hop, a cost that stays convex | 1.50 | |
 | backups discounted during a queue, urgent files not flooded for ever, a calibrated forecast | 1.41 | 2.06 |
 | retries, the riskiest hop instead of a product, bystanders ignored everywhere | 1.49 | 1.82 |
+| final: bystanders only between vehicles, a time scale of up to 18 h, cautious risks | 1.45 | |
 | the planner of row 4 with the true contacts | 1.34 | |
 | `cgr`: one copy, the true plan, one central planner | 1.08 | |
 
@@ -38,11 +39,12 @@ of `random_fleet.py` 1 to 96 with a bound of at most 72 h and under 10,000 conta
 - **Urgent files are cheap.** They are 0.5% of the bytes, but every carrier got all of the last five days. They took 10 to
   15% of each contact on fleet 84.
 - **The time scale can follow the predicted latency.** It ran away to 400 h, because a longer scale tolerates a longer
-  queue. A fixed limit of 20 h broke `chain`, whose bound is 65 h. The limit is now the latency in an empty fleet.
+  queue. A fixed limit of 20 h broke `chain`, whose bound is 65 h. The limit is now 18 h, or the latency in an empty
+  fleet if that is longer.
 - **Risks multiply along a path.** Then each of the first hops of `chain` is worth as little as any other copy: 170 h, against
   115 h with a risk of 0.1 per hop.
 - **Holders behind the peer never count.** At the base that ignores all other carriers, and cost 6.2% ± 1.1%. It now applies
-  only between relays.
+  only between two vehicles: at depots and stations it took fleet 2 from 26 to 34 h.
 - **A station should model which files an overloaded carrier drops.** With true contacts that helped. With sampled ones it
   gave 1.41 against 1.42, for more link bytes on presets. Removed.
 
@@ -68,6 +70,33 @@ mean of ten byte quantiles near 0.99. Each design had 88 to 137 pairs, and a sta
 | `horizon` | 4, 7 | +0.4% | +2.9% |
 | samples at a station; at a relay | 6, 20; 3, 8 | +0.5%; +0.5% | -2.1%; -0.4% |
 | plans per contact at a station | 1, 4 | +0.2% | +0.9% |
+
+## Two other designs
+Commit bfd86cc has both. Figures are for the 30 fleets.
+
+| design | against the bound | median in hours | link bytes |
+| --- | --- | --- | --- |
+| one ranking by sampled gain | 1.448 | 18.3 | 5.90 |
+| one primary copy by expected cost, and redundancy only in the time that this leaves | 1.436 | 18.2 | 5.95 |
+| a station gives each relay at most half of a new file | 1.518 | 21.6 | 5.74 |
+
+Primary-first shares the forecast and the prices, and ties within the noise of about 1.5%: the queue discount already does
+most of what its strict order does. I kept the single ranking, because it needs no second rule and was the one tested against
+dropouts. Halves make every file wait for a second carrier. They helped one fleet in eight in the prototype (fleet 78: 67 to 54 h).
+A planner that could tell when they help would gain, but a greedy gain per transfer never prefers the first half.
+
+## Where it loses
+On unused seeds the presets are 10% slower than under the old policy, `govan` 17% and `small-disk` 30%.
+
+- `govan` lies on a line between latency and bytes. With the time scale at 1.1 times the empty fleet's latency, seed 1 took 26 h
+  with 8.0 link bytes. With the final limit it took 27 h with 5.6, against 26 h and 6.8 for the old policy. I chose on that one
+  seed, and seeds 101 to 103 then showed a larger loss. `maxScaleHours` is the first thing to measure again, on many seeds.
+- In traces of `acklag` and `small-disk`, most late files were on a carrier that met the base but had no time for them. A priced
+  route says that any file can pay its way through, so the station counts all of them as delivered. Discounting the files
+  beyond the carrier's booked capacity, a reaction time that grows with the ack lag, ignoring other holders at the base, and
+  letting files age blindly without a queue each changed nothing beyond noise on 10 to 17 scenarios.
+- On `small-disk` backups also fill disks that first copies need days later, beyond the horizon: the median is 55 h against 31.
+- A simulation takes two to four times as long as before.
 
 ## Common causes
 With independent failures, five holders look safe, and `TestDeadOrAwayRelays` failed with a median of 1.2 times the oracle
