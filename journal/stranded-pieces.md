@@ -50,8 +50,29 @@ only a reported file that does not fit beside the pieces of undeliverable ones.
 
 After these fixes, `-fleets 100 -first-seed 1000` leaves none of 600 fleets stuck, with `utility` as one of three policies. Of 100
 unused seeds with lost sources (`-first-seed 4000`), one is stuck. In seed 4006 the only feeder holds 8 stranded pieces and a whole
-file of 8, and has no room for its assignments. The whole file does not fit the carrier beside 5 pieces of the split. That fleet
-is not traced.
+file of 8, and has no room for its assignments. The whole file does not fit the carrier beside 5 pieces of the split.
+
+## Assignments that no longer fit
+In seed 4006 a file of 10 pieces left whole, and its feeder was lost after 5. The other feeder was too small for that file's claim,
+so it took the file of 8. The split then became active with 7 indexes on that feeder, one day before the feeder published the
+file of 8 as stranded. The station kept previous assignments without comparing them with the usable quota, so the split stayed
+active for good, and no other file could be split.
+
+The station now drops the assignments that stranded pieces displace. The split is suspended on day 18 and times out on day 33.
+The file of 8 is then split and delivered, and the file of 10 follows.
+
+The first version overwrote a relay's held indexes with its kept assignments. That broke seed 7155 (three stages), where a relay
+holds pieces without a route and was assigned more than its quota. Both seeds are tests.
+
+`-fleets 200 -first-seed 7000` left 1 of 1,200 fleets stuck before this fix, which does not apply to it. In seed 7186 (three stages) a middle relay
+of 20 MiB holds an older file of 12 pieces and 5 of a newer file's 11. The only carrier that is large enough for the older file
+holds 5 pieces of the newer one. Why the carrier admitted those is not traced.
+
+## Two stations
+`TestAdditionalRelayResolvesTwoStationDeadlock` builds the deadlock of [the design page](../docs/design.md#admission). With 2, 4 or 7
+of 8 pieces on the carrier, both files are stuck. An additional feeder or carrier of 10 MiB delivers both, and a carrier of 6 MiB neither.
+With 2 or 4 pieces and no additional relay, only eviction would help. Splitting a file whose claim is blocked might resolve the
+other cases. It was not built, because claims are also blocked in ordinary fleets whose relays are full of small files.
 
 ## Relays that visit once
 The release gave the first relay 7/8 of its quota in pieces. That delivers 16 MB with three relays of 8 MB, and blocks the fleet

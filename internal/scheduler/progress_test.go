@@ -243,6 +243,8 @@ func TestFleetsFromLongerSearchesProgress(t *testing.T) {
 		"a whole file cannot leave its feeder":     {fleetShape{1, 2, true}, 3023, "utility"},
 		"a lost file cannot leave its feeder":      {fleetShape{1, 2, true}, 3053, "utility"},
 		"a started file requests a split":          {fleetShape{1, 2, true}, 2071, scatterPolicyName},
+		"assignments exceed the usable quota":      {fleetShape{1, 2, true}, 4006, scatterPolicyName},
+		"a relay holds pieces that have no route":  {fleetShape{1, 3, false}, 7155, "first"},
 	} {
 		t.Run(name, func(t *testing.T) { requireProgress(t, test.shape, test.seed, test.policyName) })
 	}

@@ -165,8 +165,8 @@ func (s *Scheduler) sharesRelayWith(station fleet.NodeID) bool {
 
 // assignIndexes gives indexes of f a route each, over the relays that have reported since
 // minReportTime, and assigns the index to every relay on its route. It keeps the previous assignments
-// and what relays hold, because a relay cannot give a piece back. isComplete reports whether the
-// routed indexes complete the file at the base.
+// that still fit and what relays hold, because a relay cannot give a piece back. isComplete reports
+// whether the routed indexes complete the file at the base.
 func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minReportTime, now fleet.Time) (assignments []custody.Assignment, isComplete bool) {
 	routes := s.getRoutes(now)
 	if f.getClaim().SizeBytes > routes.baseQuotaBytes {
@@ -176,24 +176,31 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 	indexesByRelay := map[fleet.NodeID]piece.IndexSet{}
 	var used piece.IndexSet
 	isGone := func(relay fleet.NodeID) bool { return graph.quotaBytes[relay] == 0 }
-	var broken piece.IndexSet // assignments of these indexes would only waste the remaining disks
-	for _, assignment := range previous {
-		if isGone(assignment.Relay) {
-			broken = broken.Union(assignment.Indexes)
-		}
-	}
-	for _, assignment := range previous {
-		if kept := assignment.Indexes.Subtract(broken); !kept.IsEmpty() {
-			indexesByRelay[assignment.Relay] = kept
-			used = used.Union(kept)
-		}
-	}
+	getQuotaBytes := func(relay fleet.NodeID) int64 { return graph.quotaBytes[relay] + s.countStrandedBytes(relay, f) }
 	heldByRelay := map[fleet.NodeID]piece.IndexSet{}
 	for holder := range s.Holders(f.ID) {
 		if !isGone(holder.ID) {
 			heldByRelay[holder.ID] = heldByRelay[holder.ID].Union(holder.Indexes)
 			indexesByRelay[holder.ID] = indexesByRelay[holder.ID].Union(holder.Indexes)
 			used = used.Union(holder.Indexes)
+		}
+	}
+	var broken piece.IndexSet // assignments of these indexes would only waste the remaining disks
+	for _, assignment := range previous {
+		if isGone(assignment.Relay) {
+			broken = broken.Union(assignment.Indexes)
+		} else if s.ledger.GetStranded(assignment.Relay).SizeBytes > 0 {
+			// Pieces that were stranded after the assignment may occupy its space.
+			held := heldByRelay[assignment.Relay]
+			pending := assignment.Indexes.Subtract(held)
+			freeCount := max(getQuotaBytes(assignment.Relay)/f.estimatePieceBytes()-int64(held.Len()), 0)
+			broken = broken.Union(pending.Subtract(pending.TakeLowest(int(min(freeCount, int64(pending.Len()))))))
+		}
+	}
+	for _, assignment := range previous {
+		if kept := assignment.Indexes.Subtract(broken); !kept.IsEmpty() {
+			indexesByRelay[assignment.Relay] = indexesByRelay[assignment.Relay].Union(kept)
+			used = used.Union(kept)
 		}
 	}
 
@@ -203,7 +210,7 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 			return indexesByRelay[relay].Contains(index) && s.getLastReportTime(relay, now) >= minReportTime
 		}
 		hasRoom := func(relay fleet.NodeID) bool {
-			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), graph.quotaBytes[relay]+s.countStrandedBytes(relay, f))
+			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), getQuotaBytes(relay))
 			return indexesByRelay[relay].Len() < carriableCount && s.getLastReportTime(relay, now) >= minReportTime
 		}
 		isHolder := func(relay fleet.NodeID) bool { return heldByRelay[relay].Contains(index) && isAssigned(relay) }
