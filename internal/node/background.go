@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
+	"courier/internal/fleet"
 )
 
 const (
@@ -31,14 +32,18 @@ func (n *Node) Run(ctx context.Context, isIdle func() bool) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() {
-		repeatUntilDone(ctx, n.flushRequests, func() time.Duration {
-			if n.Flush() != nil {
+		var err error
+		repeatUntilDone(ctx, n.flushRequests, func(isRequested bool) time.Duration {
+			if isRequested || err != nil || !n.hasOnlyDerivedHints() {
+				err = n.Flush()
+			}
+			if err != nil {
 				return flushRetryInterval
 			}
 			return hintFlushInterval
 		})
 	})
-	repeatUntilDone(ctx, nil, func() time.Duration {
+	repeatUntilDone(ctx, nil, func(bool) time.Duration {
 		if err := n.Store.Maintain(ctx, isIdle()); ctx.Err() == nil {
 			n.ReportResult(OperationMaintain, err)
 		}
@@ -49,14 +54,24 @@ func (n *Node) Run(ctx context.Context, isIdle func() bool) {
 	})
 }
 
-// repeatUntilDone calls step, then again after the delay that it returns or on a request.
-func repeatUntilDone(ctx context.Context, requests <-chan struct{}, step func() time.Duration) {
-	for ctx.Err() == nil {
-		delay := step()
+// hasOnlyDerivedHints reports whether the node is a station without contacts. Its new hints then describe
+// its store and watched directories, and the next start derives them again, so they are not worth a write.
+func (n *Node) hasOnlyDerivedHints() (isDerived bool) {
+	n.WithState(func(s *State) { isDerived = n.Identity.Role == fleet.RoleStation && !s.Scheduler.HasContacts() })
+	return isDerived
+}
+
+// repeatUntilDone calls step, then again after the delay that it returns or on a request. isRequested is
+// false only if the delay has passed.
+func repeatUntilDone(ctx context.Context, requests <-chan struct{}, step func(isRequested bool) time.Duration) {
+	for isRequested := true; ctx.Err() == nil; {
+		delay := step(isRequested)
 		select {
 		case <-ctx.Done():
 		case <-requests:
+			isRequested = true
 		case <-time.After(delay):
+			isRequested = false
 		}
 	}
 }

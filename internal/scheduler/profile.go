@@ -13,6 +13,9 @@ const (
 	reconnectSeconds = 120
 )
 
+// HasContacts reports whether this node has any contact.
+func (s *Scheduler) HasContacts() bool { return len(s.contacts) > 0 }
+
 // IsConnected reports whether this node has a contact with node.
 func (s *Scheduler) IsConnected(node fleet.NodeID) bool {
 	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node })
