@@ -131,6 +131,7 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 
 // runServices runs the daemon's services until ctx ends or one of them fails.
 func (d *daemon) runServices(ctx context.Context) error {
+	d.node.FlushStart()
 	server := api.NewServer(d)
 	d.RegisterEndpoints(server)
 	api.DaysEndpoint.Handle(server, d.ListDays)

@@ -61,10 +61,9 @@ func (n *Node) hasOnlyDerivedHints() (isDerived bool) {
 	return isDerived
 }
 
-// repeatUntilDone calls step, then again after the delay that it returns or on a request. isRequested is
-// false only if the delay has passed.
+// repeatUntilDone calls step, then again after the delay that it returns or on a request.
 func repeatUntilDone(ctx context.Context, requests <-chan struct{}, step func(isRequested bool) time.Duration) {
-	for isRequested := true; ctx.Err() == nil; {
+	for isRequested := false; ctx.Err() == nil; {
 		delay := step(isRequested)
 		select {
 		case <-ctx.Done():
@@ -87,6 +86,18 @@ func (n *Node) countFact(_, added *custody.Record) {
 		n.state.needsRemoval = true
 	}
 	n.RequestFlush()
+}
+
+// FlushStart saves what [Open] has changed, so that a daemon is not ready before that is durable.
+// [Node.Run] retries a failure.
+func (n *Node) FlushStart() {
+	select {
+	case <-n.flushRequests:
+	default:
+	}
+	if n.Flush() != nil {
+		n.RequestFlush()
+	}
 }
 
 // RequestFlush makes [Node.Run] call [Node.Flush]. It does not block.
