@@ -122,6 +122,10 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	if o.change != changeUnknown {
 		tracked.isGrowing = o.change == changeAppended
 	}
+	// A restart defers no snapshot, because a run may be shorter than the settle time.
+	deadline := tracked.waitingSince + s.options.GetMaxDelay()
+	followsScanGap := tracked.changedAt >= s.startedAt && s.isStable(tracked, now)
+	tracked.isSnapshotDeferred = tracked.isWaiting && followsScanGap && tracked.changedAt < deadline && deadline <= now
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
 	if o.isAccepted {
 		return

@@ -80,6 +80,9 @@ type trackedFile struct {
 	isLikelyAccepted bool
 	// isGrowing reports that the last change that could be classified was an append.
 	isGrowing bool
+	// isSnapshotDeferred reports that max_delay elapsed during a gap between scans in which the file may have
+	// been finished. A snapshot could then deliver the final content twice, so it waits for one more change.
+	isSnapshotDeferred bool
 	// isArchived reports that the file predates the station's store, so an earlier store may have sent it.
 	isArchived bool
 	isFAT      bool
@@ -118,7 +121,7 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 		return actionNone
 	case tracked.isWaiting && (isStable || tracked.isFrameComplete(now)):
 		return actionAccept
-	case tracked.isWaiting && now-tracked.waitingSince >= w.options.GetMaxDelay():
+	case tracked.isWaiting && !tracked.isSnapshotDeferred && now-tracked.waitingSince >= w.options.GetMaxDelay():
 		return actionSnapshot
 	case tracked.isWaiting || !isStable:
 		return actionNone

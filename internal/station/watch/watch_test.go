@@ -72,6 +72,29 @@ func TestFileThatNeverSettlesIsAcceptedAfterMaxDelay(t *testing.T) {
 	f.requireAccepted(10, 20)
 }
 
+func TestFileFinishedBetweenDistantScansIsAcceptedAsFinished(t *testing.T) {
+	f := newFixture(t, "settle_time = '2m'\nmax_delay = '10m'")
+	f.writeFile("log", "x")
+	f.advanceMinutes(0)
+	f.writeFile("log", "xx")
+	f.uptime += time.Hour
+	f.advanceMinutes(3)
+	f.requireAccepted(2)
+	if f.requests["log"].IsUnfinished {
+		t.Error("IsUnfinished = true, expected false: a finished version would deliver the same content again")
+	}
+}
+
+func TestDistantScansDeferASnapshotOnlyOnce(t *testing.T) {
+	f := newFixture(t, "settle_time = '2m'\nmax_delay = '10m'")
+	for index := range 3 {
+		f.writeFile("log", strings.Repeat("x", index+1))
+		f.advanceMinutes(0)
+		f.uptime += time.Hour
+	}
+	f.requireAccepted(3)
+}
+
 func TestIgnoredFilesAreListed(t *testing.T) {
 	f := newFixture(t, `ignore = ["scratch/**"]`)
 	for _, path := range []string{"a\xff:b", ".hidden", "x/upload.filepart", "scratch/a", "node/key"} {
