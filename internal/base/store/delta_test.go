@@ -141,30 +141,3 @@ func TestPatchesAreAppliedInPlaceOnARealDisk(t *testing.T) {
 	}
 	x.expectTree(map[string]*sourceFile{chain[2].outputName(): {Secret: chain[2].Secret, content: content}})
 }
-
-func TestOnlyFilesThatAwaitContentAreExemptFromTheQuota(t *testing.T) {
-	chain, content := newChain([3]int{100, 100, 100})
-	x := newFixture(t, newSparseFS(1<<30), "/")
-	const quotaBytes = 1000
-	x.restartStore(func(options *Options) { options.QuotaBytes = quotaBytes })
-	expectQuota := func(condition string, expectedBytes int64) {
-		t.Helper()
-		if actualBytes := x.store.GetUsage().QuotaBytes; actualBytes != expectedBytes {
-			t.Errorf("QuotaBytes is %d while the version is %s, expected %d", actualBytes, condition, expectedBytes)
-		}
-	}
-
-	requireSuccess(t, x.store.options.Guard.ReportHistoryLoss())
-	x.sendPieces(chain[2], 0)
-	expectQuota("held by the guard", quotaBytes)
-
-	requireSuccess(t, x.fs.Remove(x.store.options.Guard.(markerGuard).path))
-	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
-	expectQuota("waiting for its increments", quotaBytes+chain[2].SizeBytes)
-
-	x.sendPieces(chain[0], 0)
-	x.sendPieces(chain[1], 0)
-	x.runMaintenance()
-	x.expectTree(map[string]*sourceFile{chain[2].outputName(): {Secret: chain[2].Secret, content: content}})
-	expectQuota("delivered", quotaBytes)
-}

@@ -27,10 +27,9 @@ var (
 // deltaProgress is the state of a staged file that has a delta.
 type deltaProgress struct {
 	// Guarded by Store.mutex.
-	waitingSince  fleet.Time
-	lacksBasis    bool
-	needsRefill   bool // lacksBasis has been set at some time
-	isQuotaExempt bool // the payload is counted in exemptBytes
+	waitingSince fleet.Time
+	lacksBasis   bool
+	needsRefill  bool // lacksBasis has been set at some time
 
 	// Set by the assembly.
 	known       io.ReaderAt // has the referenced bytes; valid only during the assembly
@@ -76,14 +75,16 @@ func (s *Store) isExpected(id manifest.FileID) bool {
 	return !s.options.Guard.ListDelivered().Contains(id) && (!id.IsFile() || !s.options.Guard.IsHeld(id))
 }
 
-// updateExemptBytes precedes a change of file.state to state. It requires mutex.
-func (s *Store) updateExemptBytes(file *stagedFile, state fileState) {
-	if file.isQuotaExempt {
-		s.deltas.exemptBytes -= file.SizeBytes
+// updateHeldBytes precedes a change of file.state to state. It requires mutex.
+func (s *Store) updateHeldBytes(file *stagedFile, state fileState) {
+	if !file.secret.Delta.HasReference() {
+		return
 	}
-	file.isQuotaExempt = state == stateHeld && !errors.Is(file.err, errHeld)
-	if file.isQuotaExempt {
-		s.deltas.exemptBytes += file.SizeBytes
+	if file.state == stateHeld {
+		s.deltas.heldBytes -= file.SizeBytes
+	}
+	if state == stateHeld {
+		s.deltas.heldBytes += file.SizeBytes
 	}
 }
 

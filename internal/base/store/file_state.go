@@ -68,7 +68,7 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	if file.state.hasBlocks() && !state.hasBlocks() {
 		s.releaseBlocks(file)
 	}
-	s.updateExemptBytes(file, state)
+	s.updateHeldBytes(file, state)
 	delete(s.filesByState[file.state], file.ID)
 	file.state = state
 	if state == stateRemoved {

@@ -83,7 +83,7 @@ func (s *Store) GetUsage() piece.Usage {
 		freeBytes = max(freeBytes, availableBytes-decodeReserveBytes)
 	}
 	// Files that wait for earlier content must not take the quota that this content needs.
-	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes+s.deltas.exemptBytes, usedBytes+freeBytes)}
+	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes+s.deltas.heldBytes, usedBytes+freeBytes)}
 }
 
 // mustDecodeInPlace leaves a margin for the pieces that arrive during the decoding.
