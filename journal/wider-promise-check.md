@@ -106,3 +106,11 @@ release 0.1.0 and upgrade under load.
 - **A `wait` that ignores whether the contact is done** failed the run, but not by the rule for done contacts. Its replacement,
   a relay that never deletes acked pieces, passed: a relay stops listing a piece before it deletes it. The rule now also
   requires `used_bytes` to fall. Two saved histories meet that, but the mutant has not been run to its end since.
+
+## Open findings
+- Seed 811: a restored base used 17,014,258 of 16,777,216 bytes, because every held file with a reference is exempt from the quota.
+  Commit "Count files that the guard holds against the base's quota" narrowed that. With it, seed 819 alone of seeds 811 to 820 did not
+  finish in 220 s on an overloaded machine, so it was reverted without a trace of the cause.
+- Seed 2 with 1,200 files failed once, in the same build: the fleet stopped making progress, and the hook never ran for a watched file
+  that had three IDs from three runs of its station. Two of them were "acked before the history was lost". A reference whose
+  source was lost was also still held at the base. Either may be a fault of the product or of the check.
