@@ -114,3 +114,6 @@ release 0.1.0 and upgrade under load.
 - Seed 2 with 1,200 files failed once, in the same build: the fleet stopped making progress, and the hook never ran for a watched file
   that had three IDs from three runs of its station. Two of them were "acked before the history was lost". A reference whose
   source was lost was also still held at the base. Either may be a fault of the product or of the check.
+- After the revert, seeds 813 to 819 gave one more stall, in which a sent path ended without its newest version (P5), and seed 818 did
+  not finish in 170 s. So the quota change was probably not the cause. No stall had appeared in 35 long trials before three small
+  changes: the two to a node's flushes at its start and while idle, and the deferred snapshot. Rule those out first. The histories were not kept.
