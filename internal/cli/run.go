@@ -56,6 +56,9 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 			if options.Directory, options.Config, err = loadConfig(command); err != nil {
 				return err
 			}
+			if err := checkRunningUser(options.Directory); err != nil {
+				return err
+			}
 			if options.Logger, err = options.ApplyFlags(&options.Config); err != nil {
 				return usageError{err}
 			}
