@@ -20,6 +20,9 @@ const (
 // ErrTimeout is wrapped by the error of a program that was killed at its timeout.
 var ErrTimeout = errors.New("timeout")
 
+// A Substitute is called in place of a program, by a node that runs inside a simulation.
+type Substitute func(ctx context.Context, arguments []string, variables map[string]string) error
+
 // Command is a program to run without a shell.
 type Command struct {
 	// Arguments starts with the program and must not be empty.
@@ -27,6 +30,8 @@ type Command struct {
 	// Directory is the working directory, against which a relative program path is resolved.
 	Directory string
 	Timeout   time.Duration
+	// Substitute, unless nil, replaces the program.
+	Substitute Substitute
 }
 
 // Run runs the program with variables added to its environment, and returns an error unless it
@@ -34,6 +39,9 @@ type Command struct {
 func (c Command) Run(ctx context.Context, variables map[string]string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("%w after %s", ErrTimeout, c.Timeout))
 	defer cancel()
+	if c.Substitute != nil {
+		return c.Substitute(ctx, c.Arguments, variables)
+	}
 	command := exec.CommandContext(ctx, c.Arguments[0], c.Arguments[1:]...)
 	command.Dir = c.Directory
 	command.Env = command.Environ()
