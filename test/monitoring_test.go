@@ -96,6 +96,25 @@ func TestHealthOfUnconnectedNodesReachesBaseMetrics(t *testing.T) {
 	}
 }
 
+func TestOutputOfFailingHooksIsOnlyInTheLog(t *testing.T) {
+	t.Parallel()
+	fleet := clitest.NewFleet(t)
+	station := fleet.AddNode("station", "station").Start()
+	base := fleet.Base.Configure(func(settings *config.Config) {
+		settings.ContactHook = []string{"sh", "-c", "echo contact-password >&2; exit 1"}
+		settings.DeliveryHook = []string{"sh", "-c", "echo delivery-password >&2; exit 1"}
+	}).Start()
+	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "frame.jpg"), 1000))
+	station.Visit(base)
+	clitest.WaitUntil(t, "both hooks have failed", func() bool { return strings.Count(base.MustRun("status"), "_hook_failed]") == 2 })
+	for _, page := range []string{"", "files", "files?q=frame", "drive", "status.json", "metrics"} {
+		if strings.Contains(fetchPage(t, base, page), "-password") {
+			t.Errorf("/%s shows the output of a hook", page)
+		}
+	}
+	checkContains(t, base.ReadLog(), "contact-password", "delivery-password")
+}
+
 func TestDriverIsToldWhetherStayingHelps(t *testing.T) {
 	t.Parallel()
 	fleet := clitest.NewFleet(t)

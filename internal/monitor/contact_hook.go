@@ -22,7 +22,7 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 		status := m.getLocalStatus()
 		m.addRemainingWork(&status)
 		if departure := describeDeparture(status, 0); departure.State != reported {
-			if err := m.reportDeparture(ctx, departure); err == nil {
+			if err := m.reportDeparture(ctx, departure, failed == departure.State); err == nil {
 				reported, failed = departure.State, ""
 			} else {
 				if failed != departure.State && ctx.Err() == nil {
@@ -39,12 +39,17 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 	if reported != api.DepartureNoContact {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), hookStopTimeout)
 		defer cancel()
-		_ = m.reportDeparture(ctx, describeDeparture(api.Status{}, 0)) // The daemon stops regardless.
+		_ = m.reportDeparture(ctx, describeDeparture(api.Status{}, 0), false) // The daemon stops regardless.
 	}
 }
 
-func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure) error {
-	err := m.ContactHook.Run(ctx, map[string]string{
+// reportDeparture logs the output of a failure unless isRetry.
+func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure, isRetry bool) error {
+	command := m.ContactHook
+	if !isRetry {
+		command.Logger = m.Node.Logger
+	}
+	err := command.Run(ctx, map[string]string{
 		"COURIER_CONTACT_STATE":   string(departure.State),
 		"COURIER_CONTACT_REASON":  string(departure.ReasonCode),
 		"COURIER_CONTACT_MESSAGE": departure.Message,

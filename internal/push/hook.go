@@ -72,7 +72,7 @@ func (s *Service) runHook(ctx context.Context, pending arrival, path string) err
 	if err != nil {
 		return err
 	}
-	command := hook.Command{Arguments: s.core.Config.InboxHook, Directory: s.core.Directory, Timeout: hookTimeout}
+	command := hook.Command{Arguments: s.core.Config.InboxHook, Directory: s.core.Directory, Timeout: hookTimeout, Logger: s.core.Logger}
 	return command.Run(ctx, map[string]string{
 		"COURIER_PUSH_ID": pending.Push, "COURIER_PUSH_SEQUENCE": strconv.FormatUint(uint64(pending.Sequence), 10),
 		"COURIER_PATH": path, "COURIER_DESTINATION": destination,

@@ -2,9 +2,11 @@
 package hook
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -32,10 +34,15 @@ type Command struct {
 	Timeout   time.Duration
 	// Substitute, unless nil, replaces the program.
 	Substitute Substitute
+	// Logger, unless nil, receives the name and the standard error of a program that fails.
+	Logger *slog.Logger
 }
 
 // Run runs the program with variables added to its environment, and returns an error unless it
 // exits with status 0. At the timeout, or when ctx ends, it kills the program's process group.
+//
+// The error has no text from the program or from c.Arguments, either of which may hold a password. It
+// is therefore safe in a warning, which the status page shows without authentication.
 func (c Command) Run(ctx context.Context, variables map[string]string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("%w after %s", ErrTimeout, c.Timeout))
 	defer cancel()
@@ -58,13 +65,17 @@ func (c Command) Run(ctx context.Context, variables map[string]string) error {
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return nil
 	}
+	if c.Logger != nil {
+		c.Logger.Warn("hook program failed", "program", c.Arguments[0], "error", err, "stderr", strings.TrimSpace(string(stderr)))
+	}
 	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+		return context.Cause(ctx)
 	}
-	if text := strings.TrimSpace(string(stderr)); text != "" {
-		err = fmt.Errorf("%w; stderr: %q", err, text)
+	if command.Process == nil {
+		// Both exec.Error and fs.PathError add the program's name to their cause.
+		return fmt.Errorf("cannot start the program: %w", cmp.Or(errors.Unwrap(err), err))
 	}
-	return fmt.Errorf("run hook %q: %w", c.Arguments[0], err)
+	return fmt.Errorf("%w; the log has the program's output", err)
 }
 
 // A tailBuffer keeps the last maxStderrBytes that were written to it.

@@ -9,9 +9,7 @@ import (
 	"encoding/json"
 	"html/template"
 	"io"
-	"net"
 	"net/http"
-	"net/url"
 	"time"
 
 	"courier/internal/api"
@@ -41,7 +39,8 @@ type handler struct {
 }
 
 // NewHandler returns the handler of "/", "/files", "/drive", "/status.json" and "/metrics".
-func NewHandler(source Source) http.Handler {
+// listenAddress is the HOST:PORT of the setting status_listen.
+func NewHandler(source Source, listenAddress string) http.Handler {
 	functions := template.FuncMap{
 		"formatBytes":  display.FormatBytes,
 		"formatCount":  display.FormatCount,
@@ -62,7 +61,7 @@ func NewHandler(source Source) http.Handler {
 	}))
 	mux.Handle("GET /metrics", metrics.NewHandler(source.GetStatus))
 	mux.Handle("GET /assets/", http.FileServerFS(assetFiles))
-	return protectHandler(mux)
+	return protectHandler(mux, newHostPolicy(listenAddress))
 }
 
 // serveStatus renders into a buffer, so that a failure never produces half a page.
@@ -82,14 +81,11 @@ func (h *handler) serveStatus(contentType string, render func(*http.Request, io.
 	}
 }
 
-// protectHandler sets the security headers. On loopback it also rejects requests for a foreign host
-// name, through which a web site could read the pages by DNS rebinding.
-func protectHandler(next http.Handler) http.HandlerFunc {
+// protectHandler sets the security headers, and rejects the requests that hosts does not accept.
+func protectHandler(next http.Handler, hosts hostPolicy) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		local, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-		host := (&url.URL{Host: request.Host}).Hostname()
-		if local != nil && local.IP.IsLoopback() && host != "localhost" && net.ParseIP(host) == nil {
-			http.Error(response, "on loopback, the Host header must be localhost or an IP address", http.StatusMisdirectedRequest)
+		if !hosts.acceptsRequest(request) {
+			http.Error(response, "unknown name in the Host header: use this node's IP address, or put the name in its status_listen", http.StatusMisdirectedRequest)
 			return
 		}
 		response.Header().Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; form-action 'self'")

@@ -50,7 +50,7 @@ func TestSearchPageParameters(t *testing.T) {
 		"q=a&page=9999999": `is not a number from 1`,
 	} {
 		response := httptest.NewRecorder()
-		NewHandler(endlessSource{}).ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/files?"+parameters, nil))
+		NewHandler(endlessSource{}, "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/files?"+parameters, nil))
 		if !regexp.MustCompile(expected).Match(response.Body.Bytes()) {
 			t.Errorf("the page for %s does not match %s: %.300s", parameters, expected, response.Body)
 		}

@@ -1,10 +1,14 @@
 package statuspage
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,29 +64,37 @@ func TestFileSummaryListsTheOldestUnprotectedFiles(t *testing.T) {
 }
 
 func TestHandlerIsReadOnlyAndChecksTheHost(t *testing.T) {
-	server := httptest.NewServer(NewHandler(struct{ Source }{}))
-	defer server.Close()
+	hostname, err := os.Hostname()
+	if err != nil {
+		t.Fatal(err)
+	}
+	shortName, _, _ := strings.Cut(hostname, ".")
+	const loopback, lan = "127.0.0.1", "192.168.4.1"
 	for _, test := range []struct {
-		method, host string
-		expectedCode int
+		method, localIP, host string
+		expectedCode          int
 	}{
-		{http.MethodGet, "localhost:8080", http.StatusOK},
-		{http.MethodGet, "[::1]:8080", http.StatusOK},
-		{http.MethodGet, "rebound.example", http.StatusMisdirectedRequest},
-		{http.MethodPost, "localhost", http.StatusMethodNotAllowed},
+		{http.MethodGet, loopback, "localhost:8080", http.StatusOK},
+		{http.MethodGet, loopback, "[::1]:8080", http.StatusOK},
+		{http.MethodGet, loopback, "rebound.example", http.StatusMisdirectedRequest},
+		{http.MethodGet, loopback, shortName + ".local", http.StatusMisdirectedRequest},
+		{http.MethodPost, loopback, "localhost", http.StatusMethodNotAllowed},
+		{http.MethodGet, lan, lan + ":8080", http.StatusOK},
+		{http.MethodGet, lan, "[fe80::1%25wlan0]:8080", http.StatusOK},
+		{http.MethodGet, lan, "Base.Example.:8080", http.StatusOK},
+		{http.MethodGet, lan, hostname, http.StatusOK},
+		{http.MethodGet, lan, shortName + ".local:8080", http.StatusOK},
+		{http.MethodGet, lan, "rebound.example:8080", http.StatusMisdirectedRequest},
+		{http.MethodGet, lan, shortName + ".rebound.example", http.StatusMisdirectedRequest},
+		{http.MethodGet, lan, lan + ".rebound.example", http.StatusMisdirectedRequest},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), test.method, server.URL+"/assets/style.css", nil)
-		if err != nil {
-			t.Fatal(err)
-		}
+		ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP(test.localIP)})
+		request := httptest.NewRequestWithContext(ctx, test.method, "/assets/style.css", nil)
 		request.Host = test.host
-		response, err := server.Client().Do(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		response.Body.Close()
-		if response.StatusCode != test.expectedCode {
-			t.Errorf("%s with Host %s: status %d, expected %d", test.method, test.host, response.StatusCode, test.expectedCode)
+		response := httptest.NewRecorder()
+		NewHandler(struct{ Source }{}, "base.example:8080").ServeHTTP(response, request)
+		if response.Code != test.expectedCode {
+			t.Errorf("%s on %s with Host %s: status %d, expected %d", test.method, test.localIP, test.host, response.Code, test.expectedCode)
 		}
 	}
 }
