@@ -25,6 +25,8 @@ const (
 	maxPlaintextBytes = 2 << 20
 	// referenceFlag is added to the byte of Entry.K.
 	referenceFlag = 0x80
+	// replacementFlag is added to the byte of Entry.LossTolerance, and announces Entry.Replaces.
+	replacementFlag = 0x80
 )
 
 // The states of the entries that are not files.
@@ -70,6 +72,8 @@ type Entry struct {
 	Reason        string
 	// HasReference reports that the pieces alone do not rebuild the file.
 	HasReference bool
+	// Replaces is [manifest.Secret.Replaces].
+	Replaces manifest.FileID
 }
 
 // HasID reports whether the station accepted the file.
@@ -126,6 +130,10 @@ func encodeEntries(entries []Entry) []byte {
 			entry.K |= referenceFlag
 		}
 		b = append(wire.AppendSize(b, entry.SizeBytes), entry.K, entry.LossTolerance)
+		if entry.Replaces != (manifest.FileID{}) {
+			b[len(b)-1] |= replacementFlag
+			b = manifest.AppendFileID(b, entry.Replaces)
+		}
 		if len(b) > maxPlaintextBytes {
 			return b[:entryOffset]
 		}
@@ -153,6 +161,11 @@ func decodeEntries(station fleet.NodeID, plaintext []byte) ([]Entry, error) {
 		entry.SizeBytes, entry.K, entry.LossTolerance = d.ReadSize(), d.ReadUint8(), d.ReadUint8()
 		entry.HasReference = entry.K&referenceFlag != 0
 		entry.K &^= referenceFlag
+		entry.Replaces = manifest.FileID{}
+		if entry.LossTolerance&replacementFlag != 0 {
+			entry.LossTolerance &^= replacementFlag
+			entry.Replaces = manifest.ReadFileID(d)
+		}
 		entries = append(entries, entry)
 	}
 	if err := d.Finish(); err != nil {

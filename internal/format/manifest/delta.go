@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"io"
+	"time"
 
 	"courier/internal/format/wire"
 )
@@ -17,7 +18,25 @@ const (
 
 	// MaxPatchCount limits the patches of a [Delta].
 	MaxPatchCount = 64
+	// BasisLease is how long after a delta's acceptance its station may refer to it in another.
+	BasisLease = 2 * 24 * time.Hour
+
+	unusableFlag = 1 << 31 // of a sequence number
+	chainedFlag  = 0x80    // of the byte of a DeltaKind
 )
+
+// MarkUnusable returns the ID by which the base reports that it cannot use the delta id.
+func MarkUnusable(id FileID) FileID {
+	id.Sequence |= unusableFlag
+	return id
+}
+
+// ParseUnusable reverses [MarkUnusable]. isMark is false for every other ID.
+func ParseUnusable(mark FileID) (id FileID, isMark bool) {
+	id = mark
+	id.Sequence &^= unusableFlag
+	return id, id != mark
+}
 
 // IsFile reports whether id names a version of a path, as opposed to a part or a basis.
 func (id FileID) IsFile() bool { return id.Sequence < FirstPartSequence }
@@ -55,6 +74,9 @@ type Delta struct {
 	// Checksum is the CRC-32C of the known bytes outside the patches.
 	Checksum uint32
 	Kind     DeltaKind
+	// IsChained reports that the known bytes are those of the content of Previous. In the deltas of
+	// release 0.2.0 they are those of a basis that no patch changes.
+	IsChained bool
 }
 
 // Extent is the range of bytes from Start up to, and excluding, End.
@@ -112,17 +134,22 @@ func (d *Delta) CountReferencedBytes() (sizeBytes int64) {
 }
 
 func appendDelta(b []byte, d *Delta) []byte {
-	b = AppendFileID(AppendFileID(append(b, byte(d.Kind)), d.Basis), d.Previous)
+	kind := byte(d.Kind)
+	if d.IsChained {
+		kind |= chainedFlag
+	}
+	b = AppendFileID(AppendFileID(append(b, kind), d.Basis), d.Previous)
 	b = wire.AppendSize(wire.AppendSize(b, d.KnownBytes), d.PartBytes)
 	return wire.AppendUint32(wire.AppendBytes(b, d.Patches), d.Checksum)
 }
 
 func readDelta(decoder *wire.Decoder) *Delta {
+	kind := decoder.ReadUint8()
 	d := &Delta{
-		Kind: DeltaKind(decoder.ReadBounded(uint64(DeltaRefill))), Basis: ReadFileID(decoder), Previous: ReadFileID(decoder),
+		Kind: DeltaKind(kind &^ chainedFlag), IsChained: kind&chainedFlag != 0, Basis: ReadFileID(decoder), Previous: ReadFileID(decoder),
 		KnownBytes: decoder.ReadSize(), PartBytes: decoder.ReadSize(), Patches: decoder.ReadString(), Checksum: decoder.ReadUint32(),
 	}
-	if d.Kind == DeltaNone || d.Basis.Sequence < FirstBasisSequence || EncodePatches(d.ListPatches()) != d.Patches {
+	if d.Kind == DeltaNone || d.Kind > DeltaRefill || d.Basis.Sequence < FirstBasisSequence || EncodePatches(d.ListPatches()) != d.Patches {
 		decoder.Failf("invalid delta: kind=%d, basis=%s, known_bytes=%d, patches=%x", d.Kind, d.Basis, d.KnownBytes, d.Patches)
 	}
 	return d

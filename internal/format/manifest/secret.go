@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -32,7 +33,12 @@ type Secret struct {
 	Delta *Delta
 	// IsUnfinished reports that the source was still being written, so that a later version will follow.
 	IsUnfinished bool
+	// Replaces is the version that this part carries, because the version's own delta is unusable.
+	Replaces FileID
 }
+
+// GetFileID returns the ID under which the content is listed and delivered.
+func (s *Secret) GetFileID(header Header) FileID { return cmp.Or(s.Replaces, header.ID) }
 
 // Encoding describes a payload, which is what the pieces carry, that differs from the file's content.
 type Encoding struct {
@@ -102,6 +108,11 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.IsUnfinished },
 		appendTo:  func(b []byte, _ *Secret) []byte { return b },
 		readFrom:  func(_ *wire.Decoder, s *Secret) { s.IsUnfinished = true },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.Replaces != FileID{} },
+		appendTo:  func(b []byte, s *Secret) []byte { return AppendFileID(b, s.Replaces) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.Replaces = ReadFileID(d) },
 	},
 }
 

@@ -19,10 +19,11 @@ var extendedSecret = Secret{
 	ModTime:      time.Unix(1<<40, 999_999_999),
 	Checkpoints:  strings.Repeat("c", (DefaultK-1)*sha256.Size),
 	ResendOf:     FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
+	Replaces:     FileID{Station: math.MaxUint32, Epoch: 1<<40 - 1, Sequence: math.MaxUint32},
 	Again:        true,
 	Encoding:     Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7},
 	IsUnfinished: true,
-	Delta:        &Delta{Kind: DeltaVersion, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
+	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
 }
 
 func encodeLongestPatches() string {
