@@ -56,6 +56,14 @@ func (n *Node) EvictFile(id manifest.FileID) {
 	})
 }
 
+// SetHeld is [scheduler.Scheduler.SetHeld].
+func (n *Node) SetHeld(id manifest.FileID, isHeld bool) {
+	n.WithState(func(s *State) {
+		s.Scheduler.SetHeld(id, isHeld)
+		s.NotifyChange()
+	})
+}
+
 // RequireExtraPieces implements [piece.Observer].
 func (n *Node) RequireExtraPieces(id manifest.FileID, count int) {
 	n.WithState(func(s *State) {

@@ -11,8 +11,8 @@ import (
 	"courier/internal/format/piece"
 )
 
-// The base admits a piece only if the rest of its file fits. It makes room by evicting incomplete files,
-// whose pieces the relays still have. It cannot tell a lost file from a slow one, so it counts rounds:
+// The base admits a piece only if the rest of its file fits. It makes room by evicting held and incomplete
+// files, whose pieces the relays still have. It cannot tell a lost file from a slow one, so it counts rounds:
 // contacts in which it refused a file for lack of space. journal/admission.md has the argument.
 const (
 	// stallRounds pass before the base evicts for an offer that does not complete its file.
@@ -30,6 +30,7 @@ const (
 type baseSpace struct {
 	round       int
 	competitors map[manifest.FileID]*competitor
+	isHeld      map[manifest.FileID]bool // see [Scheduler.SetHeld]
 }
 
 type competitor struct {
@@ -66,18 +67,52 @@ func (c *Contact) TakeEviction() *piece.Eviction {
 // EvictFile reports that the base has evicted a file.
 func (s *Scheduler) EvictFile(id manifest.FileID) { s.RemovePieces(id, allIndexes) }
 
+// SetHeld reports whether a file waits at the base for something other than pieces. The base takes no piece
+// of such a file, and evicts its pieces for any other file.
+func (s *Scheduler) SetHeld(id manifest.FileID, isHeld bool) {
+	if s.baseSpace.isHeld == nil {
+		s.baseSpace.isHeld = map[manifest.FileID]bool{}
+	}
+	if isHeld {
+		s.baseSpace.isHeld[id] = true
+	} else {
+		delete(s.baseSpace.isHeld, id)
+	}
+	s.allowRetries(nil)
+}
+
+// listHeldFiles returns the held files that take space.
+func (s *Scheduler) listHeldFiles() (files []*File) {
+	for id := range s.baseSpace.isHeld {
+		if f := s.inventory.find(id); f != nil && f.SizeBytes > 0 {
+			files = append(files, f)
+		}
+	}
+	return files
+}
+
+// isWithinStartShare reports whether the base may start another file that lacks missingBytes.
+func (s *Scheduler) isWithinStartShare(missingBytes int64) bool {
+	claimedBytes, shareBytes := s.inventory.completeBytes+s.incomingBytes, s.usage.QuotaBytes/2
+	if claimedBytes+missingBytes > shareBytes {
+		for _, f := range s.listHeldFiles() {
+			claimedBytes -= estimateFileBytes(f.Header)
+		}
+	}
+	return claimedBytes == 0 || claimedBytes+missingBytes <= shareBytes
+}
+
 // hasBaseSpace is the admission rule of the base. The files that an offer starts without completing them
 // may together claim half of the quota, so that evictions are rare.
 func (c *Contact) hasBaseSpace(header manifest.Header, missingBytes int64, isStarted, isCompleting bool) bool {
 	s := c.scheduler
 	c.noteBrought(header.ID)
-	if c.baseRound != nil && c.baseRound.isEvicted[header.ID] && !isCompleting {
+	if s.baseSpace.isHeld[header.ID] || c.baseRound != nil && c.baseRound.isEvicted[header.ID] && !isCompleting {
 		return false
 	}
 	reservedBytes := s.takeReservation(header.ID)
 	isFitting := missingBytes <= s.getFreeBytes()-reservedBytes
-	claimedBytes := s.inventory.completeBytes + s.incomingBytes
-	if isFitting && (isStarted || isCompleting || claimedBytes == 0 || claimedBytes+missingBytes <= s.usage.QuotaBytes/2) {
+	if isFitting && (isStarted || isCompleting || s.isWithinStartShare(missingBytes)) {
 		return true
 	}
 	if missingBytes > s.usage.QuotaBytes {
@@ -99,8 +134,11 @@ func (c *Contact) hasBaseSpace(header manifest.Header, missingBytes int64, isSta
 	}
 	// What is arriving will soon be delivered, or become evictable.
 	shortfallBytes := missingBytes - s.usage.FreeBytes() - s.incomingBytes
-	if shortfallBytes > 0 && reservedBytes == 0 && (isCompleting || isStalled) {
-		c.planEviction(header.ID, shortfallBytes, isCompleting, isStalled)
+	if shortfallBytes > 0 && reservedBytes == 0 {
+		c.eviction = s.selectHeldFiles(header.ID, shortfallBytes)
+		if c.eviction == nil && (isCompleting || isStalled) {
+			c.planEviction(header.ID, shortfallBytes, isCompleting, isStalled)
+		}
 	}
 	if c.eviction != nil && len(c.eviction.Files) > 0 {
 		c.baseRound.reservedFile = header.ID
@@ -179,7 +217,23 @@ func (c *Contact) ageBaseRound() {
 	}
 }
 
-// planEviction selects the files with the fewest stored bytes that together free shortfallBytes, or
+// selectHeldFiles returns the eviction of the newest held files that free shortfallBytes, or else of all.
+// It returns nil if there is none.
+func (s *Scheduler) selectHeldFiles(forFile manifest.FileID, shortfallBytes int64) *piece.Eviction {
+	held := s.listHeldFiles()
+	if len(held) == 0 {
+		return nil
+	}
+	slices.SortFunc(held, func(a, b *File) int { return cmp.Or(cmp.Compare(b.AcceptedAt, a.AcceptedAt), b.ID.Compare(a.ID)) })
+	eviction := &piece.Eviction{ForFile: forFile}
+	for index := 0; index < len(held) && shortfallBytes > 0; index++ {
+		eviction.Files = append(eviction.Files, held[index].ID)
+		shortfallBytes -= held[index].countStoredBytes()
+	}
+	return eviction
+}
+
+// planEviction selects the incomplete files with the fewest stored bytes that together free shortfallBytes, or
 // none if all evictable files would not.
 func (c *Contact) planEviction(forFile manifest.FileID, shortfallBytes int64, isCompleting, isStalled bool) {
 	if unavailableBytes, isKnown := c.baseRound.unavailableBytes[isCompleting]; isKnown && shortfallBytes >= unavailableBytes {

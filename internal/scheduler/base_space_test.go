@@ -92,3 +92,21 @@ func TestContactThatNeverEndsOutlastsAStalledFile(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldFileYieldsItsSpaceAndIsDeclinedUntilItsHoldEnds(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		f.base.quotaBytes = 20 * megabyte
+		held, awaited := f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal)
+		carrier := f.addPieceHolder(held, 0, 16)
+		f.runContact(carrier, f.base, 15) // the test's base would deliver a complete file
+		f.base.SetHeld(held.ID, true)
+		for _, relay := range []*testNode{f.addPieceHolder(awaited, 0, 8), carrier, f.addPieceHolder(awaited, 8, 8), carrier} {
+			f.runContact(relay, f.base, unlimited)
+		}
+		if indexes := f.base.getIndexes(held); !f.isDelivered(awaited) || f.isDelivered(held) || !indexes.IsEmpty() {
+			t.Fatalf("awaited file delivered: %t, pieces of the held file: %s; expected true and none", f.isDelivered(awaited), indexes)
+		}
+		f.base.SetHeld(held.ID, false)
+		f.requireDelivery(1, func() { f.runContact(carrier, f.base, unlimited) }, held)
+	})
+}

@@ -49,6 +49,11 @@ func (s *Store) startAssemblyIfReady(file *stagedFile) {
 	if !file.state.acceptsWrites() {
 		return
 	}
+	if file.state == stateHeld {
+		if file.err = s.checkHold(file); file.err != nil {
+			return
+		}
+	}
 	if !file.isDecodable() {
 		if file.state == stateHeld || file.state == statePostponed {
 			s.stopDelivery(file, stateReceiving, nil)

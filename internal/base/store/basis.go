@@ -57,8 +57,6 @@ type deltaState struct {
 	// woken has the small files that a delivery has released, until they stop.
 	woken        fileSet
 	appliedParts custody.IDSet
-	// heldBytes is the payload of the held files that have a reference.
-	heldBytes int64
 	// isRequestCurrent reports that no file has begun or ceased to lack its basis since the last request.
 	isRequestCurrent bool
 	// redundant has the superseded versions that a newer one contains, until their hook has run.

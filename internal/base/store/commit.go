@@ -92,7 +92,7 @@ func (s *Store) commitFiles(isSelected func(*stagedFile) bool) error {
 	for _, file := range files {
 		switch {
 		case !file.state.hasBlocks():
-		case file.state.acceptsWrites() && file.isEmpty() && !s.intents[file.ID]:
+		case file.state.acceptsWrites() && file.state != stateHeld && file.isEmpty() && !s.intents[file.ID]:
 			// Removed under mutex, because a new piece would create payloads with the same names.
 			s.setState(file, stateRemoved)
 			err = cmp.Or(err, file.removePayloads())

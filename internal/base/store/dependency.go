@@ -75,19 +75,6 @@ func (s *Store) isExpected(id manifest.FileID) bool {
 	return !s.options.Guard.ListDelivered().Contains(id) && (!id.IsFile() || !s.options.Guard.IsHeld(id))
 }
 
-// updateHeldBytes precedes a change of file.state to state. It requires mutex.
-func (s *Store) updateHeldBytes(file *stagedFile, state fileState) {
-	if !file.secret.Delta.HasReference() {
-		return
-	}
-	if file.state == stateHeld {
-		s.deltas.heldBytes -= file.SizeBytes
-	}
-	if state == stateHeld {
-		s.deltas.heldBytes += file.SizeBytes
-	}
-}
-
 // wakeDependents starts the files that have waited for the delivery of id. It requires mutex.
 func (s *Store) wakeDependents(id manifest.FileID) {
 	dependents := s.deltas.waiting[id]

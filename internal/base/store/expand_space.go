@@ -45,7 +45,7 @@ func (e *expansion) reserveSpace() error {
 	return nil
 }
 
-// chooseVictims returns the smallest of the incomplete files, and of those that wait for room to expand,
+// chooseVictims returns the smallest of the evictable files, and of those that wait for room to expand,
 // that together hold missingBytes. It returns nil if all of them hold less. It requires mutex.
 func (s *Store) chooseVictims(forFile *stagedFile, missingBytes int64) []*stagedFile {
 	if forFile.state == stateRemoved {
@@ -55,8 +55,7 @@ func (s *Store) chooseVictims(forFile *stagedFile, missingBytes int64) []*staged
 	stagedBytes := map[*stagedFile]int64{}
 	for _, file := range s.files {
 		isWaiting := (file.state == statePostponed || file.state == stateAssembling) && errors.Is(file.err, errNoExpansionSpace)
-		isIncomplete := file.state == stateReceiving || file.state == stateMismatched
-		if file != forFile && (isWaiting || isIncomplete && s.uncommitted[file.ID] == nil) && !file.hasWriter() && !s.intents[file.ID] {
+		if file != forFile && (s.isEvictable(file) || isWaiting && !file.hasWriter() && !s.intents[file.ID]) && !file.isEmpty() {
 			candidates = append(candidates, file)
 			stagedBytes[file] = file.countStagedBytes()
 		}

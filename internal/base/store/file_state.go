@@ -23,7 +23,7 @@ const (
 	// In the first four states, writers, commits and the scrub share the payloads.
 	stateReceiving  fileState = iota // a stripe has fewer than k blocks
 	stateMismatched                  // no k pieces decode to the SHA-256, so the base pulls another
-	stateHeld                        // complete, but checkHold forbids its delivery
+	stateHeld                        // checkHold forbids its delivery; complete, unless it was evicted
 	statePostponed                   // complete, but an operation failed; Maintain retries it
 
 	stateAssembling // queued for a worker of an assemblyPool, or owned by one
@@ -68,7 +68,9 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	if file.state.hasBlocks() && !state.hasBlocks() {
 		s.releaseBlocks(file)
 	}
-	s.updateHeldBytes(file, state)
+	if isHeld := state == stateHeld; isHeld != (file.state == stateHeld) {
+		s.options.Observer.SetHeld(file.ID, isHeld)
+	}
 	delete(s.filesByState[file.state], file.ID)
 	file.state = state
 	if state == stateRemoved {
@@ -82,12 +84,16 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	s.stateChanged.Broadcast()
 }
 
-func (s *Store) releaseBlocks(file *stagedFile) {
+func (s *Store) forgetBlocks(file *stagedFile) {
 	for _, p := range file.pieces {
 		for stripe := range p.blocks {
 			s.setBlock(file, p, stripe, block{})
 		}
 	}
+}
+
+func (s *Store) releaseBlocks(file *stagedFile) {
+	s.forgetBlocks(file)
 	file.data.close()
 	file.parity.close()
 	file.content.close()
@@ -97,6 +103,11 @@ func (s *Store) releaseBlocks(file *stagedFile) {
 // stopDelivery returns a file to a state that accepts writes, where the next commit reports its
 // pieces. reason is nil for stateReceiving. It requires mutex.
 func (s *Store) stopDelivery(file *stagedFile, state fileState, reason error) {
+	// Decoding in place frees parity pieces, whose replacements the base needs only now.
+	if freed := file.reported.Subtract(file.findCompletePieces(blockWritten)); !freed.IsEmpty() {
+		file.reported = file.reported.Subtract(freed)
+		s.options.Observer.RemovePieces(file.ID, freed)
+	}
 	file.err = reason
 	s.setState(file, state)
 	s.markUncommitted(file)

@@ -120,6 +120,7 @@ type recorder struct {
 	pieces      map[manifest.FileID]piece.IndexSet
 	extraCounts map[manifest.FileID]int
 	delivered   map[manifest.FileID]bool
+	isHeld      map[manifest.FileID]bool
 }
 
 func (r *recorder) AddPieces(header manifest.Header, indexes piece.IndexSet) {
@@ -135,6 +136,12 @@ func (r *recorder) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 }
 
 func (r *recorder) EvictFile(id manifest.FileID) { r.RemovePieces(id, piece.NewIndexRange(0, 256)) }
+
+func (r *recorder) SetHeld(id manifest.FileID, isHeld bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isHeld[id] = isHeld
+}
 
 func (r *recorder) RequireExtraPieces(id manifest.FileID, count int) {
 	r.mutex.Lock()
@@ -157,7 +164,10 @@ func newLayout(root string) Layout {
 var memoryLayout = newLayout("/")
 
 func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Store, *recorder, error) {
-	observed := &recorder{pieces: map[manifest.FileID]piece.IndexSet{}, extraCounts: map[manifest.FileID]int{}, delivered: map[manifest.FileID]bool{}}
+	observed := &recorder{
+		pieces: map[manifest.FileID]piece.IndexSet{}, extraCounts: map[manifest.FileID]int{},
+		delivered: map[manifest.FileID]bool{}, isHeld: map[manifest.FileID]bool{},
+	}
 	options := Options{
 		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed, Guard: markerGuard{fileSystem, layout.IndexDirectory + "/held"},
 		GetStationName: func(fleet.NodeID) (string, bool) { return "north", true },

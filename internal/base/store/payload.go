@@ -133,7 +133,7 @@ func (p *payload) close() {
 	p.closeIfUnused()
 }
 
-// remove deletes a closed payload.
+// remove deletes a payload that is not open.
 func (p *payload) remove() error {
 	if !p.mayExist {
 		return nil

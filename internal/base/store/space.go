@@ -82,8 +82,7 @@ func (s *Store) GetUsage() piece.Usage {
 	case s.space.canPunchHoles:
 		freeBytes = max(freeBytes, availableBytes-decodeReserveBytes)
 	}
-	// Files that wait for earlier content must not take the quota that this content needs.
-	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes+s.deltas.heldBytes, usedBytes+freeBytes)}
+	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes, usedBytes+freeBytes)}
 }
 
 // mustDecodeInPlace leaves a margin for the pieces that arrive during the decoding.
@@ -174,21 +173,31 @@ func (s *Store) EvictFiles(eviction piece.Eviction) (err error) {
 	s.mutex.Lock() // also during the removals, because a new piece would create payloads with the same names
 	defer s.mutex.Unlock()
 	for _, file := range s.files {
-		isIncomplete := file.state == stateReceiving || file.state == stateMismatched
-		isSelected := selected.Contains(file.ID) || file.ID != eviction.ForFile && file.findCompletePieces(blockWritten).IsEmpty()
-		if !isIncomplete || !isSelected || file.hasWriter() || s.uncommitted[file.ID] != nil || s.intents[file.ID] {
-			continue
+		isSelected := selected.Contains(file.ID) || file.ID != eviction.ForFile && file.state != stateHeld && file.findCompletePieces(blockWritten).IsEmpty()
+		if isSelected && s.isEvictable(file) {
+			err = cmp.Or(err, s.evictFile(file, eviction.ForFile))
 		}
-		err = cmp.Or(err, s.evictFile(file, eviction.ForFile))
 	}
 	return err
 }
 
-// evictFile requires mutex.
+// isEvictable reports whether file is incomplete or held, and nothing is using its payloads. It requires mutex.
+func (s *Store) isEvictable(file *stagedFile) bool {
+	return file.state <= stateHeld && !file.hasWriter() && file.accessCount == 0 && s.uncommitted[file.ID] == nil && !s.intents[file.ID]
+}
+
+// evictFile keeps a held file without its blocks, so that the base declines it until the hold ends. It requires mutex.
 func (s *Store) evictFile(file *stagedFile, forFile manifest.FileID) error {
 	s.options.Logger.Warn("staged file evicted to make room, its pieces will be pulled again",
 		"file", file.ID, "pieces", file.reported.Len(), "for_file", forFile)
-	s.setState(file, stateRemoved)
+	if file.state == stateHeld {
+		s.forgetBlocks(file)
+		file.pieces = nil
+		file.reported = piece.IndexSet{}
+		file.isJournaled = false
+	} else {
+		s.setState(file, stateRemoved)
+	}
 	s.options.Observer.EvictFile(file.ID)
 	s.needsCompaction = true
 	return file.removePayloads()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
@@ -109,4 +110,42 @@ func TestEvictedFileIsWithdrawnAndReceivedAgain(t *testing.T) {
 	}
 	x.sendFiles(evicted)
 	x.expectTree(map[string]*sourceFile{evicted.outputName(): evicted})
+}
+
+func TestParityThatDecodingHasFreedIsWithdrawnAfterAFailure(t *testing.T) {
+	disk := lowSpaceFS{newSparseFS(1 << 30), 5_000_000}
+	f := newSource(1, "a", 4_500_000, makeCompressible, func(f *sourceFile) { f.BlockBytes = manifest.DefaultBlockBytes })
+	x := newFixture(t, vfs.Inject(disk, func(op vfs.Op, path string) error {
+		if op == vfs.OpWrite && filepath.Ext(path) == dataSuffix {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), "/")
+	if err := errors.Join(writePieces(x.store, f, 10, 11, 12), commitAll(x.store)); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("error = %v, expected ENOSPC", err)
+	}
+	x.expectPieces(f, 0, 1, 2)
+}
+
+func TestHeldFileCountsAgainstTheQuotaAndIsPulledAgainAfterItsHold(t *testing.T) {
+	x := newMemoryFixture(t)
+	x.restartStore(func(options *Options) { options.QuotaBytes = 1000 })
+	chain, content := newChain([3]int{100, 100, 700})
+	version := chain[2]
+	x.sendFiles(version)
+	if usage := x.store.GetUsage(); usage != (piece.Usage{UsedBytes: 700, QuotaBytes: 1000}) {
+		t.Errorf("GetUsage() = %+v, expected 700 of 1000 bytes", usage)
+	}
+	requireSuccess(t, x.store.EvictFiles(piece.Eviction{Files: []manifest.FileID{version.ID}, ForFile: chain[0].ID}))
+	x.sendFiles(chain[0])
+	x.runMaintenance()
+	x.expectPieces(version)
+	x.expectEmptyStaging()
+	wasHeld := x.observed.isHeld[version.ID]
+	x.sendFiles(chain[1])
+	if isHeld := x.observed.isHeld[version.ID]; !wasHeld || isHeld {
+		t.Errorf("held before its last increment: %t, afterwards: %t; expected true and false", wasHeld, isHeld)
+	}
+	x.sendFiles(version)
+	x.expectTree(map[string]*sourceFile{version.outputName(): {content: content}})
 }

@@ -46,6 +46,8 @@ type Observer interface {
 	MarkDelivered(custody.IDSet)
 	// EvictFile reports that the base has given up all its pieces of a file.
 	EvictFile(id manifest.FileID)
+	// SetHeld reports that a file has begun or ceased to wait for something other than pieces.
+	SetHeld(id manifest.FileID, isHeld bool)
 }
 
 // Options configures [Open].

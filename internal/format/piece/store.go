@@ -84,7 +84,7 @@ type Sink interface {
 	Commit(awaitedFiles ...manifest.FileID) error
 }
 
-// Eviction names the incomplete files whose pieces the base gives up to make room for ForFile.
+// Eviction names the files whose pieces the base gives up to make room for ForFile.
 type Eviction struct {
 	Files   []manifest.FileID
 	ForFile manifest.FileID
@@ -93,7 +93,7 @@ type Eviction struct {
 // Evictor is the base's [Sink]. A relay never evicts.
 type Evictor interface {
 	// EvictFiles removes eviction.Files, and every file other than ForFile that has no complete piece.
-	// It skips a file that is complete or is being received.
+	// It skips a file that is being received or delivered.
 	EvictFiles(eviction Eviction) error
 }
 
