@@ -45,6 +45,19 @@ type Visit struct {
 // End returns when the contact ended, or its start while it lasts.
 func (v Visit) End() fleet.Time { return v.Start + fleet.Time(v.DurationSeconds) }
 
+// ComputeSilenceTimeout returns the seconds without a contact after which a node with these visits is
+// unusually silent: twice the longest gap between them, limited to the range minSeconds to maxSeconds.
+func ComputeSilenceTimeout(visits []Visit, minSeconds, maxSeconds fleet.Time) fleet.Time {
+	var longestGap fleet.Time
+	for index := 1; index < len(visits); index++ {
+		longestGap = max(longestGap, visits[index].Start-visits[index-1].End())
+	}
+	if longestGap > maxSeconds/2 {
+		return maxSeconds
+	}
+	return max(2*longestGap, minSeconds)
+}
+
 // Kind implements [Body].
 func (*Profile) Kind() Kind { return KindProfile }
 

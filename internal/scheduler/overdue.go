@@ -5,12 +5,10 @@ import (
 	"courier/internal/fleet"
 )
 
-// A node is overdue when its silence exceeds both minOverdueSilence and overdueGapFactor times the
-// longest gap between its recorded contacts, and always beyond maxUsualSilence.
+// The limits of the silence after which a node is overdue.
 const (
-	overdueGapFactor             = 2
-	minOverdueSilence fleet.Time = 2 * 24 * 3600
-	maxUsualSilence   fleet.Time = 14 * 24 * 3600
+	minOverdueSeconds fleet.Time = 2 * 24 * 3600
+	maxOverdueSeconds fleet.Time = 14 * 24 * 3600
 )
 
 // maxClockLead is how far in the future a profile may be dated and still count as current.
@@ -69,12 +67,17 @@ func (s *Scheduler) IsOverdue(node fleet.NodeID) bool {
 	if isOverdue, isCached := cache.isOverdueByNode[node]; isCached {
 		return isOverdue
 	}
-	cutoff := cache.now - computeUsualSilence(s.ledger.GetProfile(node))
+	var visits []custody.Visit
+	profile := s.ledger.GetProfile(node)
+	if profile != nil {
+		visits = profile.Visits
+	}
+	cutoff := cache.now - custody.ComputeSilenceTimeout(visits, minOverdueSeconds, maxOverdueSeconds)
 	isOverdue := false
 	// The node's own report usually decides, which avoids reading the visits of all the others.
 	if max(s.getReportTime(node), s.ledger.GetMark(node).Until) < cutoff {
 		lastSeen := s.GetLastSeenTime(node)
-		isOverdue = lastSeen < cutoff && (lastSeen > 0 || s.ledger.GetProfile(node) != nil)
+		isOverdue = lastSeen < cutoff && (lastSeen > 0 || profile != nil)
 	}
 	if cache.isOverdueByNode == nil {
 		cache.isOverdueByNode = map[fleet.NodeID]bool{}
@@ -86,13 +89,4 @@ func (s *Scheduler) IsOverdue(node fleet.NodeID) bool {
 // IsMissing reports whether a relay is overdue or marked as lost, so that nobody should rely on its pieces.
 func (s *Scheduler) IsMissing(relay fleet.NodeID) bool {
 	return s.ledger.GetMark(relay).State == custody.RelayLost || s.IsOverdue(relay)
-}
-
-// computeUsualSilence accepts a nil profile.
-func computeUsualSilence(profile *custody.Profile) fleet.Time {
-	var longestGap fleet.Time
-	for index := 1; profile != nil && index < len(profile.Visits); index++ {
-		longestGap = max(longestGap, min(profile.Visits[index].Start-profile.Visits[index-1].End(), maxUsualSilence))
-	}
-	return min(max(overdueGapFactor*longestGap, minOverdueSilence), maxUsualSilence)
 }

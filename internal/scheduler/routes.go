@@ -15,11 +15,7 @@ const minSilenceSeconds = 14 * 24 * 3600
 // getSilenceLimit returns that time for the author of profile. It is longer for a node whose
 // contacts are rare.
 func getSilenceLimit(profile *custody.Profile) fleet.Time {
-	limit := fleet.Time(minSilenceSeconds)
-	for i := 1; i < len(profile.Visits); i++ {
-		limit = max(limit, 2*(profile.Visits[i].Start-profile.Visits[i-1].Start))
-	}
-	return limit
+	return custody.ComputeSilenceTimeout(profile.Visits, minSilenceSeconds, math.MaxInt64)
 }
 
 // routeMap is what the profiles say about the fleet's disks and about who meets whom.
