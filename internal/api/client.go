@@ -28,14 +28,22 @@ var httpClient = newHTTPClient((&net.Dialer{}).DialContext)
 type Client struct {
 	nodeDirectory string
 	httpClient    *http.Client
+	readAccess    func(nodeDirectory string) (access, error)
 }
 
 // NewClient returns a client for nodeDirectory without contacting the daemon.
-func NewClient(nodeDirectory string) *Client { return &Client{nodeDirectory, httpClient} }
+func NewClient(nodeDirectory string) *Client {
+	return &Client{nodeDirectory, httpClient, readAccessFile}
+}
+
+// NewInProcessClient returns a client whose requests transport passes to [Server.GetHandler].
+func NewInProcessClient(nodeName string, transport http.RoundTripper) *Client {
+	return &Client{nodeName, &http.Client{Transport: transport}, func(string) (access, error) { return access{}, nil }}
+}
 
 // WithDialer returns a client that connects through dial, for a daemon in another network namespace.
 func (c *Client) WithDialer(dial DialFunc) *Client {
-	return &Client{c.nodeDirectory, newHTTPClient(dial)}
+	return &Client{c.nodeDirectory, newHTTPClient(dial), c.readAccess}
 }
 
 // GetStatus calls [Node.GetStatus].
@@ -93,7 +101,7 @@ func (c *Client) Wait(ctx context.Context, condition Condition) error {
 }
 
 func (c *Client) postRequest(ctx context.Context, endpointName string, request any) (io.ReadCloser, error) {
-	credentials, err := readAccessFile(c.nodeDirectory)
+	credentials, err := c.readAccess(c.nodeDirectory)
 	if err != nil {
 		return nil, err
 	}

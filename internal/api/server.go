@@ -35,6 +35,9 @@ func (s *Server) RefuseEndpoint(name string, err error) {
 	Endpoint[any, Empty]{Name: name}.Handle(s, func(context.Context, any) (Empty, error) { return Empty{}, err })
 }
 
+// GetHandler returns the endpoints without authentication, for a client in the same process.
+func (s *Server) GetHandler() http.Handler { return s.mux }
+
 // Serve publishes the access file in nodeDirectory and serves until ctx ends.
 // It returns after every handler has returned. The caller must hold the node's lock.
 func (s *Server) Serve(ctx context.Context, nodeDirectory string) error {

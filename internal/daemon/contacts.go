@@ -8,7 +8,6 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/contact"
-	"courier/internal/transport"
 )
 
 // contactSet is the open contacts, and the traffic of those that have ended.
@@ -21,16 +20,16 @@ type contactSet struct {
 
 type openContact struct {
 	*contact.Contact
-	conn      *transport.Conn
+	link      Link
 	startedAt time.Time
 	ended     chan struct{}
 }
 
-func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
+func (d *daemon) runContact(ctx context.Context, link Link) {
 	d.monitor.PublishHealth()
 	d.PrepareContact(ctx)
-	c := &openContact{conn: conn, startedAt: d.Clock.Now(), ended: make(chan struct{})}
-	c.Contact = contact.New(d.node, conn.Peer, conn, contact.Options{
+	c := &openContact{link: link, startedAt: d.Clock.Now(), ended: make(chan struct{})}
+	c.Contact = contact.New(d.node, link.Peer, link.Conn, contact.Options{
 		Timeout:       d.Config.ContactTimeout.Duration,
 		MinPieceBytes: int64(d.Config.MinPieceBytes),
 		Pushes:        d.pushes,
@@ -39,12 +38,12 @@ func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 	d.contacts.add(c)
 	defer d.contacts.remove(c)
 	defer d.FinishContact()
-	d.Logger.Info("contact started", "peer", conn.Peer.Name, "peer_role", conn.Peer.Role)
+	d.Logger.Info("contact started", "peer", link.Peer.Name, "peer_role", link.Peer.Role)
 
 	startUptime := d.Clock.Uptime()
 	reason := c.Run(ctx)
 	status := c.GetStatus()
-	d.Logger.Info("contact ended", "peer", conn.Peer.Name, "duration_s", int((d.Clock.Uptime() - startUptime).Seconds()),
+	d.Logger.Info("contact ended", "peer", link.Peer.Name, "duration_s", int((d.Clock.Uptime() - startUptime).Seconds()),
 		"sent_bytes", status.SentBytes, "received_bytes", status.ReceivedBytes, "first_block_ms", status.FirstBlockDelay.Milliseconds(),
 		"reason", reason)
 }
@@ -52,7 +51,7 @@ func (d *daemon) runContact(ctx context.Context, conn *transport.Conn) {
 func (c *openContact) describe() api.Contact {
 	status := c.GetStatus()
 	return api.Contact{
-		Peer: c.conn.Peer.Name, PeerRole: c.conn.Peer.Role.String(), StartedAt: c.startedAt,
+		Peer: c.link.Peer.Name, PeerRole: c.link.Peer.Role.String(), StartedAt: c.startedAt,
 		Done: status.IsDone, Drained: status.IsDrained,
 		SentBytes: status.SentBytes, ReceivedBytes: status.ReceivedBytes,
 		Traffic: api.Traffic{
@@ -102,7 +101,7 @@ func (s *contactSet) find(peerName string) *openContact {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, c := range s.open {
-		if c.conn.Peer.Name == peerName {
+		if c.link.Peer.Name == peerName {
 			return c
 		}
 	}
@@ -156,7 +155,7 @@ func (d *daemon) Disconnect(ctx context.Context, peerName string) error {
 		return nil
 	}
 	// The contact reads what the kernel has buffered, then EOF. An error means that it is already closed.
-	_ = c.conn.TCP.CloseRead()
+	_ = c.link.CloseRead()
 	select {
 	case <-c.ended:
 		return nil

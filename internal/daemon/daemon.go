@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,6 @@ import (
 	"courier/internal/push"
 	"courier/internal/role"
 	"courier/internal/storage/vfs"
-	"courier/internal/transport"
 )
 
 // Options configures [Run].
@@ -34,6 +34,8 @@ type Options struct {
 	ApplyFlags func(*config.Config) (*slog.Logger, error)
 	// Control, unless nil, is called instead of serving the local API. If it fails, the node stops.
 	Control func(context.Context, api.Node) error
+	// Host is nil except in a simulation.
+	Host Host
 }
 
 // daemon implements [api.Node].
@@ -42,7 +44,7 @@ type daemon struct {
 	role.Service
 	identity  *identity.Identity
 	node      *node.Node
-	transport *transport.Transport
+	transport Network
 	contacts  contactSet
 	// unflushedDisk names the store's disk if fsync does not reach it.
 	unflushedDisk string
@@ -56,7 +58,7 @@ type daemon struct {
 // Run serves the node until ctx ends, and then returns nil. It restarts the node whenever pushed settings
 // take effect or are given up.
 func Run(ctx context.Context, options Options) error {
-	self, err := identity.Load(options.Directory)
+	self, err := options.loadIdentity()
 	if err != nil {
 		return err
 	}
@@ -78,13 +80,22 @@ func Run(ctx context.Context, options Options) error {
 			return err
 		}
 		d.Logger.Info("node restarts", "reason", err)
-		if options.Config, err = config.Load(options.Directory); err != nil {
+		if options.Config, err = options.loadConfig(); err != nil {
 			return err
 		}
 		if options.Logger, err = options.ApplyFlags(&options.Config); err != nil {
 			return err
 		}
 	}
+}
+
+func (o *Options) loadConfig() (config.Config, error) {
+	path := filepath.Join(o.Directory, config.FileName)
+	content, err := vfs.ReadFile(o.FS, path)
+	if err != nil {
+		return config.Config{}, fmt.Errorf("read configuration: %w", err)
+	}
+	return config.Parse(path, content)
 }
 
 // serveWithPushedSettings is serve with the settings that are on trial, if there are any.
@@ -105,9 +116,11 @@ func (d *daemon) serveWithPushedSettings(ctx context.Context, pushState *push.St
 
 // serve opens the node, and runs it until ctx ends or a service fails.
 func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err error) {
-	d.Service, err = openService(role.Options{
-		Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger,
-	})
+	options := role.Options{Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger}
+	if d.Host != nil {
+		options.HookSubstitute = d.Host.RunHook
+	}
+	d.Service, err = openService(options)
 	if err != nil {
 		return err
 	}
@@ -117,10 +130,7 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 	d.pushes = push.Open(d.GetCore(), pushState)
 	defer func() { err = errors.Join(err, d.pushes.Close()) }()
 
-	d.transport, err = transport.Listen(transport.Options{
-		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery,
-		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger, Handle: d.runContact,
-	})
+	d.transport, err = d.listenForPeers()
 	if err != nil {
 		return err
 	}
@@ -145,16 +155,22 @@ func (d *daemon) runServices(ctx context.Context) error {
 	if d.ApplyFlags != nil {
 		group.Go(func() error { return d.pushes.RunTrial(ctx, d.isTrial, d.contacts.list) })
 	}
-	for _, path := range d.listStoreDirectories() {
-		group.Go(func() error { return detectRemount(ctx, path) })
+	if d.Host == nil {
+		for _, path := range d.listStoreDirectories() {
+			group.Go(func() error { return detectRemount(ctx, path) })
+		}
+		group.Go(func() error { manageMemory(ctx); return nil })
 	}
-	group.Go(func() error { manageMemory(ctx); return nil })
 	group.Go(func() error { d.transport.Run(ctx); return nil })
 	group.Go(func() error {
-		if d.Control != nil {
+		switch {
+		case d.Control != nil:
 			return d.Control(ctx, d)
+		case d.Host != nil:
+			return d.Host.ServeAPI(ctx, server.GetHandler())
+		default:
+			return server.Serve(ctx, d.Directory)
 		}
-		return server.Serve(ctx, d.Directory)
 	})
 	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())
 	return group.Wait()

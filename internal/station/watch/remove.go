@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path"
 	"strings"
 	"time"
@@ -44,7 +43,7 @@ func (w *Watcher) isRemovable(version *stationstore.File) bool {
 // other program uses, and is checked there. A lease excludes writers from the first check to the unlink.
 func (w *Watcher) removeSource(relativePath string, verified fs.FileInfo) error {
 	sourcePath := w.getSourcePath(relativePath)
-	held, err := w.acquireLease(sourcePath)
+	held, err := w.source.AcquireLease(sourcePath)
 	if err != nil {
 		return fmt.Errorf("cannot prove that no process is writing it: %w", err)
 	}
@@ -74,7 +73,7 @@ func (w *Watcher) removeSource(relativePath string, verified fs.FileInfo) error 
 	}
 	time.Sleep(openGracePeriod)
 	renamed, err := w.source.Lstat(w.getSourcePath(asideFile))
-	if err != nil || !os.SameFile(renamed, leased) || !held.isIntact() {
+	if err != nil || !vfs.IsSameFile(renamed, leased) || !held.IsIntact() {
 		return errors.Join(stationstore.ErrChanged, w.restoreSource(asideFile, relativePath))
 	}
 	return w.source.Remove(w.getSourcePath(asideFile))

@@ -156,7 +156,7 @@ func (t *task) runAction(ctx context.Context) error {
 
 func (t *task) removeFile(verified fs.FileInfo, latest *stationstore.File) error {
 	switch err := t.removeSource(t.file.relativePath, verified); {
-	case errors.Is(err, errHasWriter):
+	case errors.Is(err, vfs.ErrHasWriter):
 		t.isUnfinished = true
 	case err != nil:
 		return fmt.Errorf("accepted as %s, but remove_when=%q keeps it: %w", latest.ID, t.options.RemoveWhen, err)
@@ -184,7 +184,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 	}
 	mayRemove := t.removesFiles()
 	if t.isUnfinished && mayRemove && t.startedAt-tracked.changedAt >= t.options.GetMaxDelay() {
-		tracked.state, tracked.reason = fleet.FileFailed, fmt.Sprintf("accepted, but remove_when=%q keeps it: %v", t.options.RemoveWhen, errHasWriter)
+		tracked.state, tracked.reason = fleet.FileFailed, fmt.Sprintf("accepted, but remove_when=%q keeps it: %v", t.options.RemoveWhen, vfs.ErrHasWriter)
 	}
 	if tracked.timers != before {
 		t.saveTimers(tracked)

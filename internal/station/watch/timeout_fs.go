@@ -114,6 +114,10 @@ func (t *TimeoutFS) GetSpace(path string) (vfs.Space, error) {
 	return callWithTimeout(t, path, func() (vfs.Space, error) { return t.FS.GetSpace(path) })
 }
 
+func (t *TimeoutFS) AcquireLease(path string) (vfs.Lease, error) {
+	return callWithTimeout(t, path, func() (vfs.Lease, error) { return t.FS.AcquireLease(path) })
+}
+
 func (t *TimeoutFS) RenameNoReplace(oldPath, newPath string) error {
 	return t.runWithTimeout(oldPath, func() error { return t.FS.RenameNoReplace(oldPath, newPath) })
 }

@@ -150,6 +150,10 @@ func (i *injectedFS) Lock(path string) (io.Closer, error) {
 	return runQuery(i.hook, OpLock, path, func() (io.Closer, error) { return i.inner.Lock(path) })
 }
 
+func (i *injectedFS) AcquireLease(path string) (Lease, error) {
+	return runQuery(i.hook, OpOpen, path, func() (Lease, error) { return i.inner.AcquireLease(path) })
+}
+
 type injectedFile struct {
 	inner File
 	path  string

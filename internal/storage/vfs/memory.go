@@ -129,6 +129,9 @@ func (m *Memory) OpenFile(path string, flag int, mode fs.FileMode) (file File, e
 			m.resizeFile(node, 0)
 		}
 		node.referenceCount++
+		if flag&syscall.O_ACCMODE != os.O_RDONLY {
+			node.openedWriterCount++
+		}
 		m.lastOpened[path] = node
 		file = &memoryFile{memory: m, node: node, path: path, accessMode: flag & syscall.O_ACCMODE}
 		return nil

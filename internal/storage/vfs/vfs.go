@@ -48,6 +48,9 @@ type FS interface {
 	// Lock creates path if necessary and locks it until Close or the end of the process.
 	// It does not wait: if the lock is held, the error wraps [ErrLocked].
 	Lock(path string) (io.Closer, error)
+	// AcquireLease returns a lease on the file at path. The error wraps [ErrHasWriter], or says why
+	// there is no proof.
+	AcquireLease(path string) (Lease, error)
 	// Confine returns the operations that change a tree to which other programs can write.
 	Confine(root string) Tree
 }

@@ -128,6 +128,50 @@ func TestTornCrashReordersSectorsButNotHalvesOfARename(t *testing.T) {
 	}
 }
 
+func TestFileIsDurableOnceItsContentAndEveryNameAreSynced(t *testing.T) {
+	for skipped := range 4 {
+		memory := NewMemory()
+		requireSuccess(t, memory.Mkdir("/d", 0o700))
+		file := createFile(t, memory, "/d/a", []byte("content"))
+		steps := []func() error{file.Sync, func() error { return memory.SyncDirectory("/d") }, func() error { return memory.SyncDirectory("/") }}
+		for index, runStep := range steps {
+			if index != skipped {
+				requireSuccess(t, runStep())
+			}
+		}
+		if isDurable, expected := memory.IsDurable("/d/a"), skipped == len(steps); isDurable != expected {
+			t.Errorf("IsDurable without step %d = %t, expected %t", skipped, isDurable, expected)
+		}
+	}
+}
+
+func TestHardLinksShareAnInodeAfterACrash(t *testing.T) {
+	memory := NewMemory()
+	createFile(t, memory, "/a", []byte("old"))
+	requireSuccess(t, memory.Link("/a", "/b"), memory.SyncFileSystem("/"))
+	memory = memory.Crash(nil)
+	createFile(t, memory, "/a", []byte("new"))
+	if content, err := ReadFile(memory, "/b"); string(content) != "new" {
+		t.Errorf("the second name has %q (error %v), expected %q", content, err, "new")
+	}
+}
+
+func TestMemoryLeaseNoticesWriters(t *testing.T) {
+	memory := NewMemory()
+	writer := createFile(t, memory, "/a", nil)
+	if _, err := memory.AcquireLease("/a"); !errors.Is(err, ErrHasWriter) {
+		t.Errorf("AcquireLease of an open file returned %v, expected %v", err, ErrHasWriter)
+	}
+	requireSuccess(t, writer.Close())
+	lease, err := memory.AcquireLease("/a")
+	requireSuccess(t, err)
+	wasIntact := lease.IsIntact()
+	requireSuccess(t, createFile(t, memory, "/a", nil).Close())
+	if !wasIntact || lease.IsIntact() {
+		t.Errorf("IsIntact = %t before and %t after a writer, expected true and false", wasIntact, lease.IsIntact())
+	}
+}
+
 func TestRemovedFileUsesCapacityUntilClosed(t *testing.T) {
 	memory := NewMemory()
 	memory.SetCapacity(10)

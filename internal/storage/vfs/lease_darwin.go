@@ -1,4 +1,4 @@
-package watch
+package vfs
 
 import (
 	"errors"
@@ -7,4 +7,4 @@ import (
 
 func setReadLease(*os.File) error { return errors.New("macOS has no file leases") }
 
-func (lease) isIntact() bool { return false }
+func (osLease) IsIntact() bool { return false }

@@ -1,4 +1,4 @@
-package watch
+package vfs
 
 import (
 	"errors"
@@ -36,7 +36,7 @@ func setReadLease(file *os.File) error {
 	}
 	switch _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); {
 	case errors.Is(err, unix.EAGAIN):
-		return errHasWriter
+		return ErrHasWriter
 	case errors.Is(err, unix.EACCES):
 		return fmt.Errorf("user ID %d neither owns the file nor has CAP_LEASE", os.Getuid())
 	default:
@@ -44,8 +44,7 @@ func setReadLease(file *os.File) error {
 	}
 }
 
-// isIntact reports whether no process has tried to open the file for writing since the lease began.
-func (l lease) isIntact() bool {
+func (l osLease) IsIntact() bool {
 	leaseType, err := unix.FcntlInt(l.Fd(), unix.F_GETLEASE, 0)
 	return err == nil && leaseType == unix.F_RDLCK
 }

@@ -1,0 +1,61 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+
+	"courier/internal/contact"
+	"courier/internal/identity"
+	"courier/internal/transport"
+)
+
+// Host replaces the keys, sockets and programs of a node, so that a simulation can run a fleet in one
+// process. A node with a Host leaves the memory and the mounts of that process alone.
+type Host interface {
+	// GetIdentity replaces the identity file.
+	GetIdentity() *identity.Identity
+	// Listen returns a network that calls handle for each connection, and closes it afterwards.
+	Listen(handle func(context.Context, Link)) Network
+	// ServeAPI serves the local API until ctx ends, and returns after every request has.
+	ServeAPI(ctx context.Context, handler http.Handler) error
+	// RunHook replaces the program of every hook.
+	RunHook(ctx context.Context, arguments []string, variables map[string]string) error
+}
+
+// Network connects a node to its peers. The methods are those of [transport.Transport].
+type Network interface {
+	Run(ctx context.Context)
+	Close()
+	Address() string
+	Connect(ctx context.Context, address string) (*identity.Certificate, error)
+	GetKeyRefusal() error
+	ListClones() []string
+}
+
+// Link is an authenticated connection to a peer.
+type Link struct {
+	Conn contact.Conn
+	Peer *identity.Certificate
+	// CloseRead makes Conn return what has already arrived, and then EOF.
+	CloseRead func() error
+}
+
+func (o *Options) loadIdentity() (*identity.Identity, error) {
+	if o.Host != nil {
+		return o.Host.GetIdentity(), nil
+	}
+	return identity.Load(o.Directory)
+}
+
+func (d *daemon) listenForPeers() (Network, error) {
+	if d.Host != nil {
+		return d.Host.Listen(d.runContact), nil
+	}
+	return transport.Listen(transport.Options{
+		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery,
+		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger,
+		Handle: func(ctx context.Context, conn *transport.Conn) {
+			d.runContact(ctx, Link{Conn: conn, Peer: conn.Peer, CloseRead: conn.TCP.CloseRead})
+		},
+	})
+}
