@@ -3,13 +3,11 @@ package base
 import (
 	"context"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"courier/internal/api"
 	"courier/internal/base/arrival"
 	"courier/internal/base/progress"
-	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/diagnosis"
@@ -114,9 +112,7 @@ func (s *Service) waitForContact(ctx context.Context) (isConnected bool) {
 		case <-s.contactEnded:
 			return true
 		case <-time.After(observationInterval):
-			s.Node.WithState(func(state *node.State) {
-				isConnected = slices.ContainsFunc(state.Scheduler.Visits(), func(visit custody.Visit) bool { return state.Scheduler.IsConnected(visit.Peer) })
-			})
+			s.Node.WithState(func(state *node.State) { isConnected = state.Scheduler.HasContacts() })
 		}
 	}
 	return true

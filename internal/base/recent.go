@@ -7,8 +7,10 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base/arrival"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
+	"courier/internal/node"
 	"courier/internal/storage/history"
 )
 
@@ -43,7 +45,9 @@ func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File
 		slices.Sort(latencies)
 		recent.slowLatency = latencies[len(latencies)*9/10]
 	}
-	recent.arrivals = arrival.FitModel(fleet.ConvertTime(now), files)
+	var visits []custody.Visit
+	s.Node.WithState(func(state *node.State) { visits = slices.Clone(state.Scheduler.Visits()) })
+	recent.arrivals = arrival.FitModel(fleet.ConvertTime(now), files, visits)
 	return recent
 }
 

@@ -3,11 +3,13 @@ package arrival_test
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"courier/internal/base/arrival"
+	"courier/internal/evaluation/scenario"
 	"courier/internal/evaluation/scenario/scenariotest"
 	"courier/internal/evaluation/simulator"
 	"courier/internal/fleet"
@@ -16,7 +18,7 @@ import (
 )
 
 var (
-	presets     = flag.String("presets", "three", "comma-separated scenario presets of TestIntervalCoverage")
+	presets     = flag.String("presets", "three,timetable", `comma-separated scenario presets of TestIntervalCoverage, or "timetable"`)
 	firstSeed   = flag.Uint("first-seed", 101, "first seed of each preset")
 	seedCount   = flag.Uint("seeds", 5, "seeds of each preset")
 	offeredDays = flag.Int("days", 90, "days on which files are offered")
@@ -27,6 +29,26 @@ var (
 type outcomes struct {
 	earlyCount, insideCount, lateCount, unknownCount int
 	widthHours                                       []float64
+}
+
+// generateScenario also knows "timetable": one truck calls every 12 h, give or take half an hour, and its
+// time at the station suffices for a quarter more than the mean load.
+func generateScenario(t *testing.T, preset string, seed uint32) *scenario.Scenario {
+	if preset != "timetable" {
+		return scenariotest.Generate(t, fmt.Sprintf("extends = %q\noffered_days = %d\nfiles_per_day = %d", preset, *offeredDays, *filesPerDay), seed)
+	}
+	const hour, fileMegabytes, drainDays = 3600.0, 20, 7
+	random, builder := rand.New(rand.NewPCG(uint64(seed), 0)), scenariotest.NewBuilder()
+	for range *offeredDays * *filesPerDay {
+		builder.AddFile(random.Float64()*float64(*offeredDays)*24*hour, fileMegabytes)
+	}
+	meanWindowSeconds := 1.25 * fileMegabytes * float64(*filesPerDay) / 2
+	for trip := range 2 * (*offeredDays + drainDays) {
+		start := (12*float64(trip) + 9 + random.Float64()) * hour
+		builder.AddContact(start, meanWindowSeconds*(0.5+random.Float64()), "station", "truck")
+		builder.AddContact(start+3*hour, 2*meanWindowSeconds, "truck", "base")
+	}
+	return builder.Build()
 }
 
 func (o *outcomes) addRun(t *testing.T, preset string, seed uint32) {
@@ -40,7 +62,7 @@ func (o *outcomes) addRun(t *testing.T, preset string, seed uint32) {
 		for index, file := range view.Files {
 			files[index] = arrival.File{Station: file.ID.Station, AcceptedAt: file.AcceptedAt, DeliveredAt: file.DeliveredAt, Priority: file.Priority}
 		}
-		model := arrival.FitModel(view.Now, files)
+		model := arrival.FitModel(view.Now, files, view.Visits)
 		for index, file := range view.Files {
 			if file.DeliveredAt != 0 {
 				deliveryByFile[file.ID] = file.DeliveredAt
@@ -51,8 +73,7 @@ func (o *outcomes) addRun(t *testing.T, preset string, seed uint32) {
 			}
 		}
 	}
-	s := scenariotest.Generate(t, fmt.Sprintf("extends = %q\noffered_days = %d\nfiles_per_day = %d", preset, *offeredDays, *filesPerDay), seed)
-	if _, err := simulator.Run(t.Context(), s, simulator.Options{NewPolicy: newPolicy, ObserveBase: observeBase}); err != nil {
+	if _, err := simulator.Run(t.Context(), generateScenario(t, preset, seed), simulator.Options{NewPolicy: newPolicy, ObserveBase: observeBase}); err != nil {
 		t.Fatal(err)
 	}
 	for id, estimates := range estimatesByFile {

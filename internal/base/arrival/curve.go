@@ -49,10 +49,11 @@ func fitCurve(samples []sample) (curve survivalCurve) {
 	return curve
 }
 
-func (c survivalCurve) estimateArrival(now, waitingSince fleet.Time) (Estimate, bool) {
+// estimateArrival returns false unless minCount batches took longer than the wait so far.
+func (c survivalCurve) estimateArrival(now, waitingSince fleet.Time, minCount int) (Estimate, bool) {
 	age := now - waitingSince
 	first := sort.Search(len(c), func(index int) bool { return c[index].latency > age })
-	if first == len(c) || c[first].batchCount < minBatchCount {
+	if first == len(c) || c[first].batchCount < minCount {
 		return Estimate{}, false
 	}
 	survivalAtAge := 1.0

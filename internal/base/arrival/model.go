@@ -1,6 +1,6 @@
 // Package arrival estimates when a pending file reaches the base, from the latencies of recent files
-// that were still pending at the same age. It is independent of the scheduler. See
-// journal/arrival-estimates.md.
+// that were still pending at the same age, and from the gaps between the visits of relays. It is
+// independent of the scheduler. See journal/arrival-estimates.md.
 package arrival
 
 import (
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
@@ -47,11 +48,12 @@ type stationModel struct {
 	start      fleet.Time
 	all        survivalCurve
 	byPriority map[manifest.Priority]survivalCurve
+	visits     visitModel
 }
 
 // FitModel returns the model of the files that were accepted within [Window] before now. files must
-// include the pending ones: without them, only the fast files would count.
-func FitModel(now fleet.Time, files []File) Model {
+// include the pending ones: without them, only the fast files would count. visits are the base's.
+func FitModel(now fleet.Time, files []File, visits []custody.Visit) Model {
 	filesByStation := map[fleet.NodeID][]File{}
 	for _, file := range files {
 		if now.UTC().Sub(file.AcceptedAt.UTC()) <= Window {
@@ -60,12 +62,12 @@ func FitModel(now fleet.Time, files []File) Model {
 	}
 	model := Model{byStation: map[fleet.NodeID]stationModel{}}
 	for station, stationFiles := range filesByStation {
-		model.byStation[station] = fitStation(now, stationFiles)
+		model.byStation[station] = fitStation(now, stationFiles, visits)
 	}
 	return model
 }
 
-func fitStation(now fleet.Time, files []File) stationModel {
+func fitStation(now fleet.Time, files []File, visits []custody.Visit) stationModel {
 	start := findOutageEnd(files)
 	var all []sample
 	for _, file := range files {
@@ -77,7 +79,7 @@ func fitStation(now fleet.Time, files []File) stationModel {
 	slices.SortFunc(all, func(a, b sample) int {
 		return cmp.Or(cmp.Compare(a.seconds, b.seconds), cmp.Compare(b.DeliveredAt, a.DeliveredAt))
 	})
-	model := stationModel{start: start, all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}}
+	model := stationModel{start: start, all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}, visits: fitVisits(visits, files)}
 	for _, priority := range []manifest.Priority{manifest.PriorityUrgent, manifest.PriorityNormal, manifest.PriorityBulk} {
 		model.byPriority[priority] = fitCurve(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Priority != priority }))
 	}
@@ -88,8 +90,10 @@ func fitStation(now fleet.Time, files []File) stationModel {
 func (m Model) EstimateArrival(now fleet.Time, file File) (Estimate, bool) {
 	station := m.byStation[file.Station]
 	waitingSince := max(file.AcceptedAt, station.start)
-	if estimate, isKnown := station.byPriority[file.Priority].estimateArrival(now, waitingSince); isKnown {
-		return estimate, true
+	for _, curve := range []survivalCurve{station.byPriority[file.Priority], station.all} {
+		if estimate, isKnown := curve.estimateArrival(now, waitingSince, minBatchCount); isKnown {
+			return station.visits.delayEstimate(now, estimate), true
+		}
 	}
-	return station.all.estimateArrival(now, waitingSince)
+	return Estimate{}, false
 }

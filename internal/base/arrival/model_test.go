@@ -41,7 +41,7 @@ func TestEstimateArrival(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			var hours []float64
-			if estimate, isKnown := FitModel(testTime, test.files).EstimateArrival(testTime, File{station, testTime - test.ageHours*hour, 0, test.priority}); isKnown {
+			if estimate, isKnown := FitModel(testTime, test.files, nil).EstimateArrival(testTime, File{station, testTime - test.ageHours*hour, 0, test.priority}); isKnown {
 				for _, bound := range []fleet.Time{estimate.Earliest, estimate.Median, estimate.Latest} {
 					hours = append(hours, float64(bound-testTime)/hour)
 				}
@@ -56,7 +56,7 @@ func TestEstimateArrival(t *testing.T) {
 func TestOutageDoesNotDelayLaterEstimates(t *testing.T) {
 	files := listDeliveries(hour/10, manifest.PriorityNormal)
 	queued := File{Station: station, AcceptedAt: testTime - 400*hour, DeliveredAt: testTime - 95*hour, Priority: manifest.PriorityNormal}
-	model := FitModel(testTime, append(files, slices.Repeat([]File{queued}, 50)...))
+	model := FitModel(testTime, append(files, slices.Repeat([]File{queued}, 50)...), nil)
 	pending := File{Station: station, AcceptedAt: testTime, Priority: manifest.PriorityNormal}
 	if estimate, isKnown := model.EstimateArrival(testTime, pending); !isKnown || estimate.Latest > testTime+10*hour {
 		t.Errorf("estimate = %+v, %t, expected an arrival within 10 h", estimate, isKnown)

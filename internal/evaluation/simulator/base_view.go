@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
@@ -10,6 +11,8 @@ type BaseView struct {
 	Now fleet.Time
 	// Files has the delivered files and those that the base has heard of.
 	Files []KnownFile
+	// Visits are the base's recent contacts.
+	Visits []custody.Visit
 }
 
 // KnownFile is a file in a [BaseView].
@@ -21,7 +24,7 @@ type KnownFile struct {
 
 // buildBaseView assumes that a station's catalogue travels with its profile, as it does in a daemon.
 func (n *node) buildBaseView() BaseView {
-	view := BaseView{Now: n.getTime()}
+	view := BaseView{Now: n.getTime(), Visits: n.scheduler.Visits()}
 	for index := range n.sim.files {
 		f := &n.sim.files[index]
 		if f.isDelivered() {
