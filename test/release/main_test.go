@@ -1,13 +1,15 @@
-// Package release checks this build against stores and contacts that release 0.1.0 wrote.
-// testdata/README.md describes the data, and [TestWriteTestdata] makes it.
+// Package release checks this build against stores and contacts that releases 0.1.0 and 0.2.0 wrote.
+// testdata/README.md describes the data and names the tests that wrote it.
 package release
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,10 +51,17 @@ var (
 	emptyFile      = pinnedFile{"empty.txt", 1, 0}
 )
 
+// getContent returns text, or 32-bit samples for the extension ".i32". A larger sizeBytes only appends to it,
+// and "copy/PATH" has the content of PATH.
 func (f pinnedFile) getContent() []byte {
 	var content []byte
-	for line := 0; len(content) < f.sizeBytes; line++ {
-		content = fmt.Appendf(content, "%-200s\n", fmt.Sprintf("%s version %d line %d", f.path, f.version, line))
+	for index := 0; len(content) < f.sizeBytes; index++ {
+		if filepath.Ext(f.path) == ".i32" {
+			content = binary.LittleEndian.AppendUint32(content, uint32(index*index/64+index*7919%13))
+		} else {
+			line := fmt.Sprintf("%s version %d line %d", strings.TrimPrefix(f.path, "copy/"), f.version, index)
+			content = fmt.Appendf(content, "%-200s\n", line)
+		}
 	}
 	return content[:f.sizeBytes]
 }

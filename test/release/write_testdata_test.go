@@ -22,17 +22,37 @@ const (
 	stationSettings = "[[watch]]\ndirectory = \"../watched\"\nsettle_time = \"1s\""
 )
 
-// TestWriteTestdata stops a fleet in mid-flight, archives it, and records contacts that start from that state.
-func TestWriteTestdata(t *testing.T) {
+func requireReleasedBinary(t *testing.T) {
 	if !*shouldWrite {
 		t.Skip("needs -write-testdata")
 	}
 	if os.Getenv("COURIER_TEST_BINARY") == "" {
 		t.Fatal("COURIER_TEST_BINARY must name the released binary")
 	}
+}
+
+func archiveDirectory(t *testing.T, directory, archivePath string) {
+	requireSuccess(t, os.MkdirAll(filepath.Dir(archivePath), 0o755))
+	runTar(t, "-czf", archivePath, "--format=posix", "--owner=0", "--group=0", "--exclude=api.json", "-C", directory, ".")
+}
+
+// startNewNode enrolls node in the fleet directory beside its own, appends settings to its courier.toml and starts it.
+func startNewNode(t *testing.T, node *clitest.Node, role, settings string) {
+	fleetDirectory := filepath.Join(filepath.Dir(node.Directory), "fleet")
+	clitest.MustRun(t, "init", "node", node.Directory, "--fleet", fleetDirectory, "--name", node.Name, "--role", role)
+	path := filepath.Join(node.Directory, "courier.toml")
+	defaults, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	requireSuccess(t, os.WriteFile(path, append(defaults, "\n"+settings+"\n"...), 0o644))
+	node.Start()
+}
+
+// TestWriteTestdata stops a fleet in mid-flight, archives it, and records contacts that start from that state.
+func TestWriteTestdata(t *testing.T) {
+	requireReleasedBinary(t)
 	f := enrollFleet(t)
 	f.runUntilMidFlight()
-	runTar(t, "-czf", storesArchive, "--format=posix", "--owner=0", "--group=0", "--exclude=api.json", "-C", f.directory, ".")
+	archiveDirectory(t, f.directory, storesArchive)
 
 	f = extractFleet(t)
 	f.startBase()
@@ -43,21 +63,12 @@ func TestWriteTestdata(t *testing.T) {
 
 func enrollFleet(t *testing.T) *pinnedFleet {
 	f := openFleet(t, t.TempDir())
-	fleetDirectory := filepath.Join(f.directory, "fleet")
-	clitest.MustRun(t, "init", "fleet", fleetDirectory)
+	clitest.MustRun(t, "init", "fleet", filepath.Join(f.directory, "fleet"))
 	watchedFile.writeSource(t, f.directory)
-	enroll := func(node *clitest.Node, role, settings string) {
-		clitest.MustRun(t, "init", "node", node.Directory, "--fleet", fleetDirectory, "--name", node.Name, "--role", role)
-		path := filepath.Join(node.Directory, "courier.toml")
-		defaults, err := os.ReadFile(path)
-		requireSuccess(t, err)
-		requireSuccess(t, os.WriteFile(path, append(defaults, "\n"+settings+"\n"...), 0o644))
-		node.Start()
-	}
-	enroll(f.base, "base", baseSettings)
-	enroll(f.station, "station", stationSettings)
+	startNewNode(t, f.base, "base", baseSettings)
+	startNewNode(t, f.station, "station", stationSettings)
 	for _, relay := range []*clitest.Node{f.truck, f.drone, f.van, f.stolen} {
-		enroll(relay, "relay", "")
+		startNewNode(t, relay, "relay", "")
 	}
 	return f
 }

@@ -1,0 +1,105 @@
+package release
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"courier/internal/api"
+	"courier/internal/cli/clitest"
+)
+
+const deltaStoresArchive = "testdata/0.2.0/stores.tar.gz"
+
+// The newest versions in the stores of 0.2.0, named by their state there.
+var (
+	extendedFile      = pinnedFile{"extended.txt", 1, 100_000}      // the base has delivered its first half
+	refilledFile      = pinnedFile{"refilled.txt", 1, 100_000}      // the truck has its refill
+	unrefilledFile    = pinnedFile{"unrefilled.txt", 1, 100_000}    // the van has the request for its refill
+	usableReference   = pinnedFile{"copy/original.txt", 1, 50_000}  // on the truck
+	unusableReference = pinnedFile{"copy/moved.txt", 1, 50_000}     // at the station; an uplink has moved its basis
+	samplesFile       = pinnedFile{"samples.i32", 1, 80_000}        // on the truck
+	growingLog        = pinnedFile{"logs/growing.log", 1, 100_000}  // two increments at the base, one on the truck, one at the station
+	finishedLog       = pinnedFile{"logs/finished.log", 1, 100_000} // an increment at the base, and the version on the truck
+	unfinishedLog     = pinnedFile{"open/day.log", 1, 50_000}       // on the truck
+	knownInquiry      = pinnedFile{"archive/known.txt", 1, 50_000}
+	unknownInquiry    = pinnedFile{"archive/unknown.txt", 1, 50_000}
+
+	appliedPush = pinnedFile{"applied.txt", 1, 300}
+	carriedPush = pinnedFile{"carried.txt", 1, 40_000}
+	queuedPush  = pinnedFile{"queued.txt", 1, 300}
+)
+
+const (
+	// carriedLogBytes is the prefix of growingLog that has left the station.
+	carriedLogBytes = 80_000
+	// The pushed quotas, in bytes.
+	stationQuota, ridgeQuota, vanQuota = 51e6, 52e6, 53e6
+)
+
+// truncateTo returns the state of f when it had sizeBytes.
+func (f pinnedFile) truncateTo(sizeBytes int) pinnedFile {
+	f.sizeBytes = sizeBytes
+	return f
+}
+
+// deltaFleet is the fleet of 0.2.0. It has a second station and no stolen relay.
+type deltaFleet struct {
+	*pinnedFleet
+	ridge *clitest.Node
+}
+
+func openDeltaFleet(t *testing.T) deltaFleet {
+	directory := t.TempDir()
+	return deltaFleet{openFleet(t, directory), clitest.OpenNode(t, "ridge", filepath.Join(directory, "ridge"))}
+}
+
+// extractDeltaFleet returns the archived fleet as an upgrade in place finds it, with no node started.
+func extractDeltaFleet(t *testing.T) deltaFleet {
+	f := openDeltaFleet(t)
+	runTar(t, "-xzf", deltaStoresArchive, "-C", f.directory)
+	requireSuccess(t, filepath.WalkDir(f.directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && (entry.Name() == "lineage" || entry.Name() == "unoffered") {
+			markOriginal(t, path, "courier "+entry.Name()+" 1")
+		}
+		return err
+	}))
+	return f
+}
+
+// markOriginal makes a self-identifying file what 0.2.0 would have written to its present inode.
+// It shares no code with package statefile.
+func markOriginal(t *testing.T, path, format string) {
+	encoded, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	if !bytes.HasPrefix(encoded, []byte(format)) {
+		t.Fatalf("%s starts with %.30q, expected %q", path, encoded, format)
+	}
+	var stat unix.Statx_t
+	requireSuccess(t, unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat))
+	checksum, body := encoded[len(format)+4:], encoded[len(format)+8:]
+	binary.BigEndian.PutUint64(body, stat.Ino)
+	binary.BigEndian.PutUint64(body[8:], uint64(stat.Btime.Sec*1e9+int64(stat.Btime.Nsec)))
+	binary.BigEndian.PutUint32(checksum, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
+	requireSuccess(t, os.WriteFile(path, encoded, 0o600))
+}
+
+// waitForQuota returns once node has restarted with a pushed quota, and updates its address.
+func (f deltaFleet) waitForQuota(node *clitest.Node, quotaBytes int64) {
+	f.t.Helper()
+	clitest.WaitUntil(f.t, node.Name+" has the pushed quota", func() bool {
+		status, err := api.NewClient(node.Directory).GetStatus(f.t.Context())
+		node.Address = status.ListenAddress
+		return err == nil && status.QuotaBytes == quotaBytes
+	})
+}
+
+func getInboxPath(node *clitest.Node, file pinnedFile) string {
+	return filepath.Join(node.Directory, "inbox", file.path)
+}
