@@ -39,8 +39,7 @@ type Request struct {
 	FS vfs.FS
 	// Expected, if not nil, has the [vfs.Stamp] that the file must still have.
 	Expected fs.FileInfo
-	// IsGrowing allows appends during the copy. The station accepts the bytes that the file had when
-	// it was opened, provided that a second read finds them unchanged.
+	// IsGrowing allows changes during the copy. The station accepts the content that the file had at one instant.
 	IsGrowing bool
 	// IsUnfinished is [manifest.Secret.IsUnfinished].
 	IsUnfinished bool
@@ -128,6 +127,9 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 	defer in.file.Close()
 	if in.info.Size() > s.options.MaxFileBytes {
 		return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
+	}
+	if in.IsGrowing || in.IsUnfinished {
+		return in.useFrozen(use)
 	}
 	return use(in)
 }
@@ -261,7 +263,7 @@ func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source,
 	if a.delta.IsSpliced() {
 		digest = a.contentDigest
 	} else if a.delta == nil {
-		if err := a.finishReading(a.info.Size(), digest); err != nil {
+		if err := a.finishReading(); err != nil {
 			return nil, err
 		}
 		if err := s.checkKnownContent(a, digest); err != nil {

@@ -135,7 +135,7 @@ func (s *Station) storeInquiry(a *acceptance) (*source, error) {
 	var checksum manifest.ChecksumWriter
 	digest, err := a.hashPrefix(a.info.Size(), &checksum)
 	if err == nil {
-		err = a.finishReading(a.info.Size(), digest)
+		err = a.finishReading()
 	}
 	if err != nil {
 		return nil, err

@@ -63,19 +63,14 @@ func (in *input) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
-// finishReading checks that the first sizeBytes, whose hash was digest, are a state of the file
-// and not a mixture of two. It rewinds the input.
-func (in *input) finishReading(sizeBytes int64, digest [sha256.Size]byte) error {
+// finishReading checks that the bytes read so far are not a mixture of two contents, and rewinds the input.
+// A growing input is either a [frozenFile], or is only compared with a hash.
+func (in *input) finishReading() error {
 	in.readBytes = 0
-	err := in.checkUnchanged()
-	if !errors.Is(err, ErrChanged) || !in.IsGrowing {
-		return err
+	if in.IsGrowing {
+		return nil
 	}
-	secondDigest, readErr := in.hashPrefix(sizeBytes)
-	if readErr != nil || secondDigest == digest {
-		return readErr
-	}
-	return fmt.Errorf("%w: its first %d bytes were overwritten during the copy", ErrChanged, sizeBytes)
+	return in.checkUnchanged()
 }
 
 // copyRange copies the bytes from start to end, and rewinds the input.

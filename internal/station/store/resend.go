@@ -87,5 +87,5 @@ func (in *input) matchPrefix(file *File) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return digest == file.SHA256, in.finishReading(file.SizeBytes, digest)
+	return digest == file.SHA256, in.finishReading()
 }

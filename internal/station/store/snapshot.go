@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -17,8 +16,6 @@ import (
 const (
 	// maxHeadBytes is the start of a file that may be rewritten while it grows.
 	maxHeadBytes = 64 << 10
-	// maxHeaderChangeBytes of the head may change during one copy. A larger change is an overwrite.
-	maxHeaderChangeBytes = 4 << 10
 	// seamBytes is how much of the end of the basis an increment compares with the source.
 	seamBytes = 4 << 10
 )
@@ -30,11 +27,7 @@ type snapshot struct {
 	basis   *basis
 	copy    vfs.File // the file of basis
 	patches patchSet
-	head    bytes.Buffer // the first maxHeadBytes as they were read
-	// digest has every byte that was read, and bodyChecksum those of body.
-	digest       hash.Hash
-	body         manifest.Extent
-	bodyChecksum manifest.ChecksumWriter
+	digest  hash.Hash // of every byte that was read
 }
 
 // storeSnapshot stores the input as a delta of b, and releases b. If known is not nil, b is empty and the
@@ -122,7 +115,6 @@ func (t *snapshot) getDigest() [sha256.Size]byte { return [sha256.Size]byte(t.di
 func (t *snapshot) buildDelta(known *File) (_ *manifest.Delta, err error) {
 	b := t.basis
 	delta := &manifest.Delta{Kind: manifest.DeltaVersion, Basis: b.id, Previous: b.tip, KnownBytes: b.sizeBytes, PartBytes: b.partBytes}
-	t.body = manifest.Extent{Start: maxHeadBytes, End: t.info.Size()}
 	switch {
 	case known != nil:
 		delta.Previous, delta.KnownBytes = known.ID, known.SizeBytes
@@ -145,9 +137,6 @@ func (t *snapshot) buildDelta(known *File) (_ *manifest.Delta, err error) {
 	if err := t.readSource(io.NewOffsetWriter(t.copy, delta.KnownBytes), delta.KnownBytes, t.info.Size()); err != nil {
 		return nil, err
 	}
-	if err := t.checkConsistent(); err != nil {
-		return nil, err
-	}
 	delta.Patches = manifest.EncodePatches(t.patches.extents)
 	if delta.Checksum, err = b.hasher.ComputeChecksum(delta, t.copy); err != nil {
 		return nil, err
@@ -160,13 +149,14 @@ func (t *snapshot) buildDelta(known *File) (_ *manifest.Delta, err error) {
 // in between goes unnoticed until the next version, which compares everything.
 func (t *snapshot) compareHeadAndSeam() error {
 	b := t.basis
+	seamStart := int64(maxHeadBytes)
 	if b.isCompared {
-		t.body.Start = max(maxHeadBytes, b.sizeBytes-seamBytes)
+		seamStart = max(maxHeadBytes, b.sizeBytes-seamBytes)
 	}
 	t.patches = newPatchSet(t.copy, b, 1)
 	err := t.readSource(&t.patches, 0, min(maxHeadBytes, b.sizeBytes))
 	if err == nil {
-		err = t.readSource(&patchSet{basis: t.copy, offset: t.body.Start}, t.body.Start, b.sizeBytes)
+		err = t.readSource(&patchSet{basis: t.copy, offset: seamStart}, seamStart, b.sizeBytes)
 	}
 	b.isDiverged = errors.Is(err, errDiverged)
 	return err
@@ -174,41 +164,7 @@ func (t *snapshot) compareHeadAndSeam() error {
 
 // readSource copies a range of the source to destination.
 func (t *snapshot) readSource(destination io.Writer, start, end int64) error {
-	destination = io.MultiWriter(destination, t.digest)
-	if err := t.copyRange(io.MultiWriter(destination, &t.head), start, min(end, t.body.Start)); err != nil {
-		return err
-	}
-	return t.copyRange(io.MultiWriter(destination, &t.bodyChecksum), max(start, t.body.Start), end)
-}
-
-// checkConsistent is [input.finishReading], except that a growing file may also have got a new header.
-func (t *snapshot) checkConsistent() error {
-	err := t.checkUnchanged()
-	if !errors.Is(err, ErrChanged) || !t.IsGrowing {
-		return err
-	}
-	var checksum manifest.ChecksumWriter
-	if err := t.copyRange(&checksum, t.body.Start, t.body.End); err != nil {
-		return err
-	}
-	var head bytes.Buffer
-	if err := t.copyRange(&head, 0, int64(t.head.Len())); err != nil {
-		return err
-	}
-	if checksum != t.bodyChecksum || countDifferentBytes(t.head.Bytes(), head.Bytes()) > maxHeaderChangeBytes {
-		return fmt.Errorf("%w: it was overwritten during the copy", ErrChanged)
-	}
-	return nil
-}
-
-// countDifferentBytes compares two slices of equal length.
-func countDifferentBytes(before, after []byte) (byteCount int) {
-	for index := range before {
-		if before[index] != after[index] {
-			byteCount++
-		}
-	}
-	return byteCount
+	return t.copyRange(io.MultiWriter(destination, t.digest), start, end)
 }
 
 // literals is the input of a delta: its patches, then an extent of a file.
@@ -226,14 +182,6 @@ func (l literals) ReadAt(data []byte, offset int64) (int, error) {
 	tailBytes, err := l.File.ReadAt(data[patchBytes:], l.tail.Start+max(offset-int64(len(l.patches)), 0))
 	return patchBytes + tailBytes, err
 }
-
-// resizedInfo has the attributes of a source and the size of its literals.
-type resizedInfo struct {
-	fs.FileInfo
-	sizeBytes int64
-}
-
-func (i resizedInfo) Size() int64 { return i.sizeBytes }
 
 // storeLiterals stores a delta of a's source like any other input. digest is the hash of the whole content.
 func (s *Station) storeLiterals(a *acceptance, delta *manifest.Delta, digest [sha256.Size]byte, l literals) (*source, error) {

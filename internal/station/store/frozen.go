@@ -1,0 +1,239 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	frozenBlockBytes = 32 << 10
+	frozenReadBytes  = 8 * frozenBlockBytes
+	// maxCapturedBytes limits both the volatile blocks and the tail of a frozenFile.
+	maxCapturedBytes = 4 << 20
+	// maxFreezeCount limits the copies of one acceptance. Each finds more of the volatile blocks.
+	maxFreezeCount = 4
+	// A capture must stay valid for maxQuietTime, which keeps it out of a burst of writes such as a commit.
+	// Each of the maxCaptureCount attempts halves that time.
+	maxQuietTime    = 16 * time.Millisecond
+	maxCaptureCount = 64
+)
+
+var errBlockChanged = fmt.Errorf("%w: it was overwritten during the copy", ErrChanged)
+
+// A frozenFile is the content that a changing file had at one instant. A byte that is equal in a read before
+// that instant and in a read after it is taken to have had that value in between. For most blocks the first
+// read keeps a hash, and the second is the caller's. The volatile blocks and the tail would not last that
+// long, so they are read twice in quick succession and kept in memory. See journal/consistent-snapshots.md.
+type frozenFile struct {
+	vfs.File
+	seed   maphash.Seed
+	hashes []uint64 // of each block before the tail
+	// volatile has the first and the last block, and those that are expected to change, by index.
+	volatile map[int][]byte
+	tail     []byte
+	info     fs.FileInfo
+}
+
+// useFrozen calls use with the input as it was at one instant. If a block is overwritten before use has read
+// it, useFrozen repeats the call with a later instant.
+func (in *input) useFrozen(use func(*input) error) (err error) {
+	frozen := &frozenFile{File: in.file, seed: maphash.MakeSeed(), volatile: map[int][]byte{}}
+	for range maxFreezeCount {
+		if err := frozen.hashBlocks(in.ctx); err != nil {
+			return err
+		}
+		if err := frozen.captureInstant(); err != nil {
+			return err
+		}
+		err = use(&input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info})
+		if !errors.Is(err, errBlockChanged) {
+			break
+		}
+	}
+	return err
+}
+
+// hashBlocks sets f.hashes and the keys of f.volatile.
+func (f *frozenFile) hashBlocks(ctx context.Context) error {
+	scratch := buffer.Acquire(frozenReadBytes)
+	defer buffer.Release(scratch)
+	previous := f.hashes
+	f.hashes = make([]uint64, 0, len(previous))
+	for data := scratch; len(data) == len(scratch); {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		var err error
+		if data, err = f.readSource(scratch, len(f.hashes)); err != nil {
+			return err
+		}
+		for block := range slices.Chunk(data[:len(data)-len(data)%frozenBlockBytes], frozenBlockBytes) {
+			f.hashes = append(f.hashes, maphash.Bytes(f.seed, block))
+		}
+	}
+	f.selectVolatileBlocks(previous)
+	return nil
+}
+
+// selectVolatileBlocks adds the blocks that differ from previousHashes, as far as they fit. For each of them it also
+// adds two later blocks, which a writer that fills the file in sequence reaches next.
+func (f *frozenFile) selectVolatileBlocks(previousHashes []uint64) {
+	var changed, following []int
+	for index := 1; index < min(len(f.hashes), len(previousHashes)); index++ {
+		if f.hashes[index] != previousHashes[index] {
+			changed = append(changed, index)
+		} else if len(following) < 2*len(changed) {
+			following = append(following, index)
+		}
+	}
+	for _, index := range slices.Concat([]int{0, len(f.hashes) - 1}, changed, following) {
+		if len(f.volatile) < maxCapturedBytes/frozenBlockBytes {
+			f.volatile[index] = nil
+		}
+	}
+	maps.DeleteFunc(f.volatile, func(index int, _ []byte) bool { return index < 0 || index >= len(f.hashes) })
+}
+
+// captureInstant sets f.info, f.tail and the values of f.volatile. The instant is that of the read that finds
+// the end of the file.
+func (f *frozenFile) captureInstant() error {
+	runs := f.allocateRuns()
+	for attempt := range maxCaptureCount {
+		for _, run := range runs {
+			if present, err := f.readSource(run.data, run.firstIndex); err != nil || len(present) < len(run.data) {
+				return cmp.Or(err, errBlockChanged)
+			}
+		}
+		if err := f.readTail(); err != nil {
+			return err
+		}
+		time.Sleep((maxQuietTime >> attempt).Truncate(time.Millisecond))
+		if isEqual, err := f.matchCapture(runs); isEqual || err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it was overwritten between two reads in each of %d attempts", ErrChanged, maxCaptureCount)
+}
+
+// A blockRun is consecutive volatile blocks, which share a read.
+type blockRun struct {
+	firstIndex int
+	data       []byte
+}
+
+// allocateRuns makes the values of f.volatile parts of the runs that it returns.
+func (f *frozenFile) allocateRuns() (runs []blockRun) {
+	for indexes := slices.Sorted(maps.Keys(f.volatile)); len(indexes) > 0; {
+		blockCount := 1
+		for blockCount < len(indexes) && indexes[blockCount] == indexes[0]+blockCount {
+			blockCount++
+		}
+		run := blockRun{indexes[0], make([]byte, blockCount*frozenBlockBytes)}
+		for position, index := range indexes[:blockCount] {
+			f.volatile[index] = run.data[position*frozenBlockBytes:][:frozenBlockBytes]
+		}
+		runs, indexes = append(runs, run), indexes[blockCount:]
+	}
+	return runs
+}
+
+// readTail sets f.tail and f.info.
+func (f *frozenFile) readTail() (err error) {
+	for sizeBytes := 2 * frozenBlockBytes; sizeBytes <= maxCapturedBytes; sizeBytes *= 4 {
+		if f.tail, err = f.readSource(slices.Grow(f.tail[:0], sizeBytes)[:sizeBytes], len(f.hashes)); err != nil {
+			return err
+		}
+		if len(f.tail) < sizeBytes {
+			info, err := f.File.Stat()
+			f.info = resizedInfo{info, int64(len(f.hashes))*frozenBlockBytes + int64(len(f.tail))}
+			return err
+		}
+	}
+	return fmt.Errorf("%w: it grew by %d bytes between two reads", ErrChanged, maxCapturedBytes)
+}
+
+// matchCapture reports whether the source still has runs and f.tail.
+func (f *frozenFile) matchCapture(runs []blockRun) (bool, error) {
+	for _, run := range append(runs, blockRun{len(f.hashes), f.tail}) {
+		scratch := buffer.Acquire(len(run.data))
+		present, err := f.readSource(scratch, run.firstIndex)
+		isEqual := bytes.Equal(present, run.data)
+		buffer.Release(scratch)
+		if !isEqual || err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// readSource reads into data from the start of a block. The result is shorter than data if the file ends.
+func (f *frozenFile) readSource(data []byte, blockIndex int) ([]byte, error) {
+	readBytes, err := f.File.ReadAt(data, int64(blockIndex)*frozenBlockBytes)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return data[:readBytes], err
+}
+
+func (f *frozenFile) Stat() (fs.FileInfo, error) { return f.info, nil }
+
+// ReadAt returns errBlockChanged if the source no longer has the bytes of the instant.
+func (f *frozenFile) ReadAt(data []byte, offset int64) (totalBytes int, _ error) {
+	scratch := buffer.Acquire(frozenReadBytes)
+	defer buffer.Release(scratch)
+	for totalBytes < len(data) {
+		position := offset + int64(totalBytes)
+		if position >= f.info.Size() {
+			return totalBytes, io.EOF
+		}
+		firstIndex := min(int(position/frozenBlockBytes), len(f.hashes))
+		skippedBytes := int(position - int64(firstIndex)*frozenBlockBytes)
+		content := f.tail
+		if firstIndex < len(f.hashes) {
+			neededCount := (skippedBytes+len(data)-totalBytes-1)/frozenBlockBytes + 1
+			content = scratch[:frozenBlockBytes*min(neededCount, len(f.hashes)-firstIndex, len(scratch)/frozenBlockBytes)]
+			if err := f.readBlocks(content, firstIndex); err != nil {
+				return totalBytes, err
+			}
+		}
+		totalBytes += copy(data[totalBytes:], content[skippedBytes:])
+	}
+	return totalBytes, nil
+}
+
+// readBlocks fills data with whole blocks as they were at the instant.
+func (f *frozenFile) readBlocks(data []byte, firstIndex int) error {
+	present, err := f.readSource(data, firstIndex)
+	if err != nil {
+		return err
+	}
+	for start := 0; start < len(data); start += frozenBlockBytes {
+		index, end := firstIndex+start/frozenBlockBytes, start+frozenBlockBytes
+		if captured, isVolatile := f.volatile[index]; isVolatile {
+			copy(data[start:end], captured)
+		} else if end > len(present) || maphash.Bytes(f.seed, data[start:end]) != f.hashes[index] {
+			return errBlockChanged
+		}
+	}
+	return nil
+}
+
+// resizedInfo has the attributes of a source and another size.
+type resizedInfo struct {
+	fs.FileInfo
+	sizeBytes int64
+}
+
+func (i resizedInfo) Size() int64 { return i.sizeBytes }
