@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,4 +17,14 @@ func readBirthTime(path string, _ *syscall.Stat_t) (int64, error) {
 		return 0, nil
 	}
 	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec), os.NewSyscallError("statx", err)
+}
+
+// hashFileHandle returns 0 if the file has no handle. A handle contains the inode's generation, which
+// changes when the file system reuses the inode number.
+func hashFileHandle(path string) uint64 {
+	handle, _, err := unix.NameToHandleAt(unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
+	if err != nil {
+		return 0
+	}
+	return xxhash.Sum64(handle.Bytes())
 }

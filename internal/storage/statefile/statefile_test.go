@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"courier/internal/format/wire"
 	"courier/internal/storage/vfs"
 )
 
@@ -49,6 +50,34 @@ func TestEveryFlipAndTruncationIsDetected(t *testing.T) {
 			if body, isIntact := testFormat.Decode(damaged); isIntact {
 				t.Errorf("Decode(%x) = %q, expected damage", damaged, body)
 			}
+		}
+	}
+}
+
+func TestReusedInodeIsACopyWithoutBirthTimes(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	var identities [2]fileIdentity
+	for index := range identities {
+		writeErr := testFormat.WriteOriginal(vfs.OS, path, nil)
+		identity, err := readIdentity(vfs.OS, path)
+		if err := errors.Join(writeErr, err, os.Remove(path)); err != nil {
+			t.Fatal(err)
+		}
+		if identity.handleHash == 0 { // This file system has no handles, so only the comparison is tested.
+			identity.handleHash = uint64(1 + index)
+		}
+		identities[index] = fileIdentity{inode: 12, handleHash: identity.handleHash}
+	}
+	for name, test := range map[string]struct {
+		written    fileIdentity
+		isOriginal bool
+	}{
+		"the same file":           {identities[1], true},
+		"an earlier file":         {identities[0], false},
+		"a file of release 0.2.0": {fileIdentity{inode: 12}, true},
+	} {
+		if isOriginal := identities[1].matchesEncoding(wire.NewDecoder(test.written.encode())); isOriginal != test.isOriginal {
+			t.Errorf("%s is the original: %t, expected %t", name, isOriginal, test.isOriginal)
 		}
 	}
 }
