@@ -172,6 +172,10 @@ func TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks(t *testing.T) {
 	x.base.MustRun("confirm")
 	x.sendText("day", "new")
 	x.runRoundTrip()
+	if !hasWarningCode(x.base, "version_unconfirmed") {
+		t.Error("the station has not answered the takeover, and the warning version_unconfirmed is missing")
+	}
+	x.runRoundTrip()
 	expected := map[string]string{"day": "new"}
 	x.expectOutput(x.base, expected)
 	if files := x.base.ListFiles("--state", "delivered"); len(files) != 5 || !hasWarningCode(x.base, "history_incomplete") {

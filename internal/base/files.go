@@ -12,9 +12,10 @@ import (
 )
 
 var reasonsByOutcome = map[history.Outcome]string{
-	history.Duplicate: "identical to an earlier delivery",
-	history.Late:      "in versions/: a newer version has the path",
-	history.Conflict:  "in versions/: the path is unavailable",
+	history.Duplicate:   "identical to an earlier delivery",
+	history.Late:        "in versions/: a newer version has the path",
+	history.Unconfirmed: "in versions/: it takes the path once its station confirms that it is the newest version",
+	history.Conflict:    "in versions/: the path is unavailable",
 }
 
 // ListFiles implements [role.Service].

@@ -11,6 +11,7 @@ import (
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
+	"courier/internal/storage/history"
 )
 
 // changeResendQueries applies request to the deliveries that the history lacks, whose paths and times
@@ -35,6 +36,7 @@ func (s *Service) changeResendQueries(request api.FileRequest) (rows []api.Reque
 
 func (s *Service) changeStationQueries(request api.FileRequest, station fleet.NodeID, files custody.IDSet) (rows []api.RequestedFile, err error) {
 	var open, kept []custody.ResendQuery
+	var queried custody.IDSet
 	s.Node.WithState(func(state *node.State) { open = state.Ledger.ListResendQueries(station) })
 	for _, query := range open {
 		selector, err := catalogue.OpenSelector(query.SealedToBase, s.Identity.BasePrivateKey)
@@ -45,7 +47,11 @@ func (s *Service) changeStationQueries(request api.FileRequest, station fleet.No
 			kept = append(kept, query)
 		} else {
 			rows = append(rows, s.describeQuery(request.Action, station, selector, query.Files))
+			queried = queried.Union(query.Files)
 		}
+	}
+	if request.Action == api.RequestList {
+		rows = append(rows, s.listUnavailableMatches(queried)...)
 	}
 	if request.Action == api.RequestResend {
 		if len(kept) == custody.MaxResendQueryCount {
@@ -63,6 +69,25 @@ func (s *Service) changeStationQueries(request api.FileRequest, station fleet.No
 		s.Node.WithState(func(state *node.State) { state.Ledger.Publish(&custody.ResendQueries{Station: station, Queries: kept}) })
 	}
 	return rows, nil
+}
+
+// listUnavailableMatches returns a row for each of the queried files that its station cannot send again.
+// It omits those that are also requested by ID, which have their own rows.
+func (s *Service) listUnavailableMatches(queried custody.IDSet) (rows []api.RequestedFile) {
+	var records []*custody.Record
+	s.Node.WithState(func(state *node.State) {
+		records = state.Ledger.ListCatalogueRecords()
+		queried = queried.Subtract(state.Ledger.ResendRequested())
+	})
+	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
+		if entry.State == catalogue.StateUnavailable && queried.Contains(entry.ID) {
+			rows = append(rows, api.RequestedFile{Request: api.RequestResend, File: api.File{
+				ID: entry.ID.String(), Path: api.Path(entry.Path), State: fleet.FileDelivered, Station: s.GetNodeName(entry.ID.Station),
+				Reason: "unavailable: " + entry.Reason,
+			}})
+		}
+	}
+	return rows
 }
 
 func (s *Service) sealQuery(station fleet.NodeID, selector catalogue.Selector, files custody.IDSet) (custody.ResendQuery, error) {

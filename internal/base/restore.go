@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"courier/internal/api"
+	"courier/internal/base/store"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
@@ -20,6 +21,12 @@ func (s *Service) confirmBase(_ context.Context, confirmation api.Confirmation) 
 		count := s.store.ListUnrecorded().Len()
 		s.Node.Lineage.Update(func(own *lineage.State) { own.DismissedCount = count })
 	}
+	if confirmation.AcceptsVersions {
+		if err := s.store.AcceptVersions(); err != nil {
+			return false, err
+		}
+		s.Node.Lineage.Update(func(own *lineage.State) { own.NeedsAnswers = false })
+	}
 	return s.Node.ConfirmBase()
 }
 
@@ -31,16 +38,21 @@ func (s *Service) countUnrecorded() int {
 	return 0
 }
 
-func (s *Service) addRestoreStatus(status *api.Status, heldCount int) {
+func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 	switch scope := s.Node.GetDeliveryScope(); {
 	case scope == node.DeliverNothing:
 		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: see 'courier confirm --help'")
 	case scope == node.DeliverCleared && !s.Node.IsTakeoverAnswered():
 		status.AddFault("history_lost",
 			"this base was restored, replaced or copied; nothing is delivered from a station until it has heard of that: see 'courier confirm --help'")
-	case scope == node.DeliverCleared && heldCount > 0:
+	case scope == node.DeliverCleared && summary.HeldFiles > 0:
 		status.AddFault("history_lost", "holding back %s that an earlier base may have delivered: see 'courier confirm --help'",
-			display.FormatCount(heldCount, "file"))
+			display.FormatCount(summary.HeldFiles, "file"))
+	}
+	if summary.UnconfirmedFiles > 0 {
+		status.AddWarning("version_unconfirmed",
+			"waiting for a station to confirm that no newer version of %s was delivered before the restore: see 'courier confirm --help'",
+			display.FormatCount(summary.UnconfirmedFiles, "file"))
 	}
 	if count := s.countUnrecorded(); count > 0 {
 		status.AddWarning("history_incomplete",

@@ -16,7 +16,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	})
 	s.addDiskWarning(status)
 	s.addInstruments(status)
-	s.addRestoreStatus(status, summary.HeldFiles)
+	s.addRestoreStatus(status, summary)
 	if summary.DeliveryErr != nil {
 		status.AddFault("delivery_blocked", "%v", summary.DeliveryErr)
 	}

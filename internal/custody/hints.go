@@ -165,7 +165,7 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
 	switch hint := hint.(type) {
-	case *Profile, *Request, *StandingPatterns, *Claims:
+	case *Profile, *Request, *ResendQueries, *StandingPatterns, *Claims:
 		// The archive replays every saved version, oldest first.
 		previous := l.inherited[getHintKey(record)]
 		return own == nil || previous != nil && own == previous.Body &&

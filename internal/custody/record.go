@@ -34,6 +34,7 @@ const (
 	KindPush           Kind = 8
 	KindTakeover       Kind = 9
 	KindClearance      Kind = 10
+	KindVersionList    Kind = 11
 
 	KindProfile          Kind = 16
 	KindHoldings         Kind = 17
@@ -60,6 +61,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindPush:           readPush,
 	KindTakeover:       readTakeover,
 	KindClearance:      readClearance,
+	KindVersionList:    readVersionList,
 
 	KindProfile:          readProfile,
 	KindHoldings:         readHoldings,

@@ -32,6 +32,12 @@ func (id TakeoverID) isLaterThan(other TakeoverID) bool {
 	return cmp.Or(cmp.Compare(id.ReplacedCount, other.ReplacedCount), cmp.Compare(id.Token, other.Token)) > 0
 }
 
+func appendTakeoverID(b []byte, id TakeoverID) []byte {
+	return wire.AppendUint64(wire.AppendUvarint(b, id.ReplacedCount), id.Token)
+}
+
+func readTakeoverID(d *wire.Decoder) TakeoverID { return TakeoverID{d.ReadInt(), d.ReadUint64()} }
+
 // Kind implements [Body].
 func (*Takeover) Kind() Kind { return KindTakeover }
 
@@ -75,12 +81,11 @@ func (c *Clearance) implies(other Body) bool {
 }
 
 func (c *Clearance) appendTo(b []byte) []byte {
-	b = wire.AppendUint64(wire.AppendUvarint(b, c.Takeover.ReplacedCount), c.Takeover.Token)
-	return AppendIDSet(wire.AppendUvarint(b, c.Epoch), c.Files)
+	return AppendIDSet(wire.AppendUvarint(appendTakeoverID(b, c.Takeover), c.Epoch), c.Files)
 }
 
 func readClearance(d *wire.Decoder) Body {
-	return &Clearance{TakeoverID{d.ReadInt(), d.ReadUint64()}, readEpoch(d), ReadIDSet(d)}
+	return &Clearance{readTakeoverID(d), readEpoch(d), ReadIDSet(d)}
 }
 
 // GetTakeover returns the latest takeover, or nil.

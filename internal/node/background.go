@@ -82,7 +82,7 @@ func (n *Node) countFact(_, added *custody.Record) {
 	}
 	n.state.factCount++
 	switch added.Body.(type) {
-	case *custody.Ack, *custody.Expiry, *custody.Clearance, *custody.RunOrder: // The last two can end a hold.
+	case *custody.Ack, *custody.Expiry, *custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits the last three.
 		n.state.needsRemoval = true
 	}
 	n.RequestFlush()

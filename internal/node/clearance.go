@@ -23,6 +23,8 @@ type unofferedSet struct {
 	isChanged bool
 	// answered is the takeover for which files is known to be cleared.
 	answered custody.TakeoverID
+	// listed is the takeover for which publishVersionList has run.
+	listed custody.TakeoverID
 }
 
 func (u *unofferedSet) getFiles() custody.IDSet {
@@ -117,4 +119,36 @@ func (n *Node) answerTakeover() {
 		n.declareRun()
 		ledger.PublishClearance(latest.ID(), unoffered.getFiles())
 	}
+}
+
+// VersionLister is implemented by the store of a station.
+type VersionLister interface {
+	// ListVersions returns a list whose Takeover is not set.
+	ListVersions() (*custody.VersionList, error)
+}
+
+// publishVersionList completes a station's answer to the latest takeover. It reads the whole history, so it
+// makes one attempt in a run. The caller must not hold the mutex.
+func (n *Node) publishVersionList() {
+	lister, isStation := n.Store.(VersionLister)
+	if !isStation {
+		return
+	}
+	var takeover custody.TakeoverID
+	var isDue bool
+	n.WithState(func(s *State) {
+		takeover = s.unoffered.answered
+		isDue = takeover != s.unoffered.listed && len(s.Ledger.GetTakeoverAnswer(n.Identity.ID).VersionLists) == 0
+		s.unoffered.listed = takeover
+	})
+	if !isDue {
+		return
+	}
+	list, err := lister.ListVersions()
+	if err != nil {
+		n.Logger.Warn("cannot list the versions for the restored base, which may ask for files again", "error", err)
+		return
+	}
+	list.Takeover = takeover
+	n.WithState(func(s *State) { s.Ledger.PublishVersionList(list) })
 }

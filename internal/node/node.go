@@ -139,6 +139,7 @@ func Open(options Options) (*Node, error) {
 	}
 	if self.Role == fleet.RoleStation {
 		n.loadUnoffered()
+		n.publishVersionList()
 	}
 	return n, nil
 }
@@ -195,6 +196,7 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		default:
 		}
 	})
+	n.publishVersionList()
 	return valid, firstErr
 }
 

@@ -86,7 +86,10 @@ func (n *Node) renewToken() uint64 {
 // beginTakeover voids all clearances and asks for new ones. The caller holds the mutex.
 func (n *Node) beginTakeover(evidence string) {
 	if n.computeScope() != DeliverNothing {
-		n.Lineage.Update(func(own *lineage.State) { own.MarkRestored(n.state.Now().UTC()) })
+		n.Lineage.Update(func(own *lineage.State) {
+			own.MarkRestored(n.state.Now().UTC())
+			own.NeedsAnswers = true
+		})
 		n.state.Ledger.PublishTakeover(n.renewToken())
 		n.Logger.Error(`holding back the files that another base may have delivered; see "courier confirm --help"`, "evidence", evidence)
 	}
@@ -161,4 +164,32 @@ func (n *Node) WasRestored() bool { return !n.Lineage.GetRestoredAt().IsZero() }
 func (n *Node) ListDelivered() (files custody.IDSet) {
 	n.WithState(func(s *State) { files = s.Ledger.Delivered() })
 	return files
+}
+
+// ListSettled returns the files that have an ack or an expiry.
+func (n *Node) ListSettled() (files custody.IDSet) {
+	n.WithState(func(s *State) { files = s.Ledger.Settled() })
+	return files
+}
+
+// GetTakeoverAnswer returns a station's answer to the latest takeover, and whether the base still awaits it.
+func (n *Node) GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isAwaited bool) {
+	n.WithState(func(s *State) {
+		answer = s.Ledger.GetTakeoverAnswer(station)
+		isAwaited = n.Lineage.GetState().NeedsAnswers && !answer.HasClearance
+	})
+	return answer, isAwaited
+}
+
+// ChangeResendRequests adds files to and withdraws files from those that the base asks to send again.
+func (n *Node) ChangeResendRequests(added, withdrawn custody.IDSet) {
+	n.WithState(func(s *State) {
+		for _, station := range added.Union(withdrawn).ListStations() {
+			request := s.Ledger.GetRequest(station)
+			if resend := request.Resend.Union(added.SelectStation(station)).Subtract(withdrawn); !resend.Equal(request.Resend) {
+				request.Resend = resend
+				s.Ledger.Publish(&request)
+			}
+		}
+	})
 }

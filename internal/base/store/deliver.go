@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"courier/internal/base/store/placement"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -20,14 +21,28 @@ const (
 
 // A delivery is the plan for one verified file.
 type delivery struct {
-	file  *stagedFile
-	entry history.Entry
+	file       *stagedFile // nil for the revision of an unconfirmed file
+	sourcePath string
+	entry      history.Entry
+	decision   placement.Decision
 	// superseded is the earlier version that occupies the destination, if any.
 	superseded    *history.Entry
 	obstacles     obstacles
 	attemptCount  int
 	conflictCount int
 	err           error
+}
+
+// setDecision discards the previous plan.
+func (d *delivery) setDecision(decision placement.Decision) {
+	d.decision = decision
+	d.entry.Outcome = decision.GetOutcome()
+	d.superseded = nil
+	d.obstacles = obstacles{}
+}
+
+func (d *delivery) needsRename() bool {
+	return d.decision != placement.DropDuplicate && d.decision != placement.AdoptOccupant
 }
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
@@ -125,7 +140,12 @@ func (d *delivery) countAttempt() bool {
 // publishBatch renames the files of batch into place, or sets their errors. Before the first rename,
 // the intents and all ancestors of the destinations are durable.
 func (s *Store) publishBatch(batch []*delivery) {
-	batch = slices.DeleteFunc(slices.Clone(batch), func(d *delivery) bool { return d.err != nil || d.entry.Outcome == history.Duplicate })
+	for _, d := range batch {
+		if d.err == nil && d.decision == placement.AdoptOccupant {
+			d.err = s.syncOccupant(&d.entry)
+		}
+	}
+	batch = slices.DeleteFunc(slices.Clone(batch), func(d *delivery) bool { return d.err != nil || !d.needsRename() })
 	runStep := func(step func(*delivery) error) {
 		for _, d := range batch {
 			if d.err == nil {
@@ -168,8 +188,11 @@ func (s *Store) markRenamed(d *delivery) {
 	d.file.delivery = d
 	d.file.err = nil
 	s.setState(d.file, stateRenamed)
-	d.file.getDeliverable().mayExist = d.entry.Outcome == history.Duplicate
+	d.file.getDeliverable().mayExist = !d.needsRename()
 	delete(s.intents, d.entry.ID)
+	if d.entry.Outcome == history.Unconfirmed {
+		s.markUnconfirmed(d.entry.ID)
+	}
 	if d.entry.Outcome == history.Conflict {
 		s.conflictCount++
 		s.options.Logger.Warn("path is unavailable, file delivered to the versions directory",

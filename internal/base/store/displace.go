@@ -2,10 +2,6 @@ package store
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
-	"path"
-	"path/filepath"
 
 	"courier/internal/storage/history"
 )
@@ -15,53 +11,41 @@ import (
 // the latest versions of their own paths, so the set of displaced files is stored beside the history.
 const displacedFileName = "displaced"
 
-var errNewerOccupant = errors.New("a newer delivery occupies the path")
-
-// obstacles are what must leave the output tree before a file can take its path.
+// obstacles are a tree that must leave the output directory before a file can take its path.
 type obstacles struct {
-	files       []*history.Entry
-	directories []string // children before their parents
+	rootPath       string // as the station names it
+	files          []*history.Entry
+	directories    []string // children before their parents
+	hasUnknownFile bool
 }
 
-func (o obstacles) isEmpty() bool { return len(o.files) == 0 && len(o.directories) == 0 }
+func (o obstacles) isEmpty() bool { return o.rootPath == "" }
 
-// findObstacles fills d.obstacles with the file or the tree at stationPath. It returns [errNewerOccupant]
-// for a newer delivery, and [fs.ErrExist] for a file that the base did not write or that was edited.
-func (s *Store) findObstacles(d *delivery, stationPath string) error {
-	location := filepath.Join(s.layout.OutputDirectory, d.entry.StationName, stationPath)
-	info, err := s.fs.Lstat(location)
-	if err != nil {
-		return err
-	}
-	if info.IsDir() {
-		children, err := s.fs.ReadDir(location)
-		for i := 0; i < len(children) && err == nil; i++ {
-			err = s.findObstacles(d, path.Join(stationPath, children[i].Name()))
-		}
-		d.obstacles.directories = append(d.obstacles.directories, location)
-		return err
-	}
-	occupant, err := s.history.GetLatest(history.PathKey{Station: d.entry.ID.Station, Path: stationPath})
-	if occupant == nil {
-		return cmp.Or(err, fs.ErrExist)
-	}
-	if isCopy, err := s.isCopyOf(occupant, location, info); !isCopy {
-		return cmp.Or(err, fs.ErrExist)
-	}
-	if isNewest, err := s.isNewerThanCopies(&d.entry, occupant); !isNewest {
-		return cmp.Or(err, errNewerOccupant)
-	}
-	d.obstacles.files = append(d.obstacles.files, occupant)
-	return nil
+// describeUnknownOccupant names the occupant of stationPath in the versions directory. It has no known
+// ID, so it gets that of the file that replaces it.
+func describeUnknownOccupant(replacement *history.Entry, stationPath string) *history.Entry {
+	return &history.Entry{ID: replacement.ID, StationName: replacement.StationName, Path: stationPath + ".replaced"}
 }
 
 // removeObstacles records the displacement first. If it is interrupted, the delivery that caused it is
-// planned again and completes it.
-func (s *Store) removeObstacles(o obstacles) error {
+// planned again and completes it. Unknown files move together, because only the tree has their paths.
+func (s *Store) removeObstacles(d *delivery) error {
+	o, directories := d.obstacles, directorySet{}
+	if o.isEmpty() {
+		return nil
+	}
+	archive := s.layout.versionPath(describeUnknownOccupant(&d.entry, o.rootPath))
+	if err := cmp.Or(walkDirectories(archive.parent(), directories, s.createDirectory), s.syncDirectories(directories)); err != nil {
+		return err
+	}
 	if len(o.files) > 0 {
 		if err := s.displaceFiles(o.files); err != nil {
 			return err
 		}
+	}
+	if o.hasUnknownFile {
+		root := s.layout.outputPath(&history.Entry{StationName: d.entry.StationName, Path: o.rootPath})
+		return cmp.Or(s.output.RenameNoReplace(root.String(), archive.String()), s.syncDirectories(directorySet{root.parent(): true, archive.parent(): true}))
 	}
 	for _, directory := range o.directories {
 		if err := s.output.Remove(directory); err != nil {
@@ -73,13 +57,7 @@ func (s *Store) removeObstacles(o obstacles) error {
 
 // displaceFiles moves files of one station to the versions directory. It requires deliveryMutex.
 func (s *Store) displaceFiles(entries []*history.Entry) error {
-	directories := directorySet{}
-	if err := walkDirectories(s.layout.versionPath(entries[0]).parent(), directories, s.createDirectory); err != nil {
-		return err
-	}
-	if err := s.syncDirectories(directories); err != nil {
-		return err
-	}
+	directories := directorySet{s.layout.versionPath(entries[0]).parent(): true}
 	if err := s.displaced.addEntries(entries); err != nil {
 		return err
 	}

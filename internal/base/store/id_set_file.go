@@ -91,9 +91,13 @@ func (s *durableIDSet) addEntries(entries []*history.Entry) error {
 	for _, entry := range entries {
 		added = append(added, entry.ID)
 	}
+	return s.addIDs(custody.NewIDSet(added...))
+}
+
+func (s *durableIDSet) addIDs(added custody.IDSet) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	ids := s.Load().Union(custody.NewIDSet(added...))
+	ids := s.Load().Union(added)
 	if err := s.file.saveIDs(ids); err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 
 // Initialize creates whatever is missing of layout and changes nothing that exists. isFirstBase
 // states that no base of the fleet has ever delivered a file. Without it, a base that has neither
-// a delivery log nor an index waits for [Store.ConfirmHistoryLoss].
+// a delivery log nor an index counts as restored.
 func Initialize(fileSystem vfs.FS, layout Layout, isFirstBase bool) error {
 	if err := layout.checkSeparation(); err != nil {
 		return err
@@ -58,7 +58,8 @@ func (l Layout) checkSeparation() error {
 		return err
 	}
 	for _, directory := range []string{
-		l.IndexDirectory, l.stagingDirectory(), l.versionsDirectory(), l.logDirectory(), l.basisDirectory(), l.joinWorkPath(growingDirectoryName),
+		l.IndexDirectory, l.stagingDirectory(), l.versionsDirectory(), l.logDirectory(), l.unconfirmedDirectory(),
+		l.basisDirectory(), l.joinWorkPath(growingDirectoryName),
 	} {
 		if directory, err = filepath.Abs(directory); err != nil {
 			return err

@@ -31,7 +31,7 @@ func (s *Store) findDelivered(entry *history.Entry) (location treePath, isIntact
 	expected := s.getCurrentPath(entry)
 	isIntact = true
 	for _, location := range []treePath{expected, s.layout.versionPath(entry)} {
-		switch hasContent, err := s.hasContent(location.String(), entry); {
+		switch hasContent, err := s.hasContent(location.String(), entry, s.options.Guard.WasRestored()); {
 		case errors.Is(err, fs.ErrNotExist) || isNameConflict(err):
 		case err != nil || hasContent:
 			return location, hasContent, err
@@ -40,19 +40,6 @@ func (s *Store) findDelivered(entry *history.Entry) (location treePath, isIntact
 		}
 	}
 	return expected, isIntact, nil
-}
-
-// hasContent trusts the size and the modification time only if the history has every version of the path.
-func (s *Store) hasContent(path string, entry *history.Entry) (bool, error) {
-	info, err := s.fs.Lstat(path)
-	if err != nil {
-		return false, err
-	}
-	if isCopy, err := s.isCopyOf(entry, path, info); !isCopy || !s.options.Guard.WasRestored() {
-		return isCopy, err
-	}
-	digest, err := hashFile(s.lifetime, s.fs, path)
-	return digest == entry.SHA256, err
 }
 
 // LocateFile returns the path of a delivered file, unless another program has moved it.

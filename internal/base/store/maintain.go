@@ -35,7 +35,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s.codec.Maintain()
-	err := errors.Join(s.history.Maintain(), s.maintainDeltas())
+	err := errors.Join(s.history.Maintain(), s.reviewUnconfirmed(), s.maintainDeltas())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"courier/internal/base/store/placement"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/concurrency"
@@ -17,7 +18,8 @@ import (
 )
 
 const (
-	notifiedFileName = "notified"
+	notifiedFileName    = "notified"
+	provisionalFileName = "notified-unconfirmed"
 	// saveInterval bounds the notifications that a crash repeats.
 	saveInterval         = time.Second
 	minNotificationRetry = time.Second
@@ -31,17 +33,17 @@ type Notification struct {
 	*history.Entry
 	// Destination is where the file is. The base does not change it during the notification.
 	Destination string
-	// IsCurrent reports that the file has its path, and is not in the versions directory.
+	// IsCurrent reports that the file has its path, and is known to be the newest delivered version.
 	IsCurrent bool
 }
 
-// ListVariables returns the environment of the delivery hook. A file in the versions directory gets
-// its unique name there, so a hook that copies to COURIER_PATH cannot replace a newer version.
+// ListVariables returns the environment of the delivery hook. A file that is not current gets its unique
+// name in the versions directory, so a hook that copies to COURIER_PATH cannot replace a newer version.
 func (n Notification) ListVariables() map[string]string {
 	sourcePath := strings.ReplaceAll(n.Path, "\x00", "_") // an environment cannot hold NUL
 	uploadPath := sourcePath
 	if !n.IsCurrent {
-		uploadPath = path.Base(n.Destination)
+		uploadPath = path.Base(Layout{}.versionPath(n.Entry).relative)
 		if manifest.ValidatePath(n.Path) == nil {
 			uploadPath = path.Join(path.Dir(n.Path), uploadPath)
 		}
@@ -66,6 +68,10 @@ type notifier struct {
 	notified custody.IDSet
 	failed   custody.IDSet // wait until every other pending file has had an attempt
 	isSaved  bool
+	// provisional are the files that were announced while unconfirmed. They stay out of notified until
+	// that ends, and are announced again if they are then current.
+	provisional      custody.IDSet
+	savedProvisional durableIDSet
 }
 
 // resetLostHookProgress announces every delivery again if the delivery log is lost and the index
@@ -99,6 +105,10 @@ func (s *Store) startNotifier() error {
 		return err
 	}
 	n := &notifier{store: s, file: file, notified: notified, isSaved: true}
+	if err := n.savedProvisional.openFile(s.newIDSetFile(provisionalFileName)); err != nil {
+		return err
+	}
+	n.provisional = *n.savedProvisional.Load()
 	s.workers.Go(func() { n.run(s.lifetime) })
 	return nil
 }
@@ -108,6 +118,9 @@ func (n *notifier) saveProgress() error {
 		return nil
 	}
 	err := n.file.saveIDs(n.notified)
+	if !n.provisional.Equal(*n.savedProvisional.Load()) {
+		err = cmp.Or(err, n.savedProvisional.addIDs(n.provisional))
+	}
 	n.isSaved = err == nil
 	return err
 }
@@ -144,13 +157,15 @@ func (n *notifier) run(ctx context.Context) {
 func (n *notifier) findPending() custody.IDSet {
 	n.store.mutex.Lock()
 	defer n.store.mutex.Unlock()
-	return n.store.delivered.Subtract(n.notified)
+	confirmed := n.provisional.Subtract(n.store.unconfirmed.files)
+	return n.store.delivered.Subtract(n.notified).Subtract(n.provisional.Subtract(confirmed))
 }
 
 func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 	savedAt, failureCount := time.Now(), 0
 	for id := range n.findPending().Subtract(n.failed).All() {
-		if err := n.notifyFile(ctx, id); err != nil {
+		isUnconfirmed, err := n.notifyFile(ctx, id)
+		if err != nil {
 			n.failed = n.failed.Union(custody.NewIDSet(id))
 			if ctx.Err() != nil {
 				break
@@ -162,7 +177,13 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 			}
 			continue
 		}
-		n.notified, n.isSaved, failureCount = n.notified.Union(custody.NewIDSet(id)), false, 0
+		if isUnconfirmed {
+			n.provisional = n.provisional.Union(custody.NewIDSet(id))
+		} else {
+			n.notified = n.notified.Union(custody.NewIDSet(id))
+		}
+		n.isSaved = false
+		failureCount = 0
 		if time.Since(savedAt) >= saveInterval {
 			lastErr, savedAt = cmp.Or(n.saveProgress(), lastErr), time.Now()
 		}
@@ -170,9 +191,9 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 	return lastErr
 }
 
-func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) error {
+func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconfirmed bool, err error) {
 	s := n.store
-	return s.usePinned(id, func(entry *history.Entry) error {
+	err = s.usePinned(id, func(entry *history.Entry) error {
 		if !s.HasFile(entry) {
 			return nil
 		}
@@ -184,8 +205,30 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) error {
 			s.options.Logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
 			return nil
 		}
-		return s.options.Notify(ctx, Notification{Entry: entry, Destination: location.String(), IsCurrent: location.root == s.layout.OutputDirectory})
+		var isCurrent bool
+		isCurrent, isUnconfirmed, err = s.checkCurrent(entry, location)
+		if err != nil || !isCurrent && n.provisional.Contains(id) {
+			return err
+		}
+		return s.options.Notify(ctx, Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent})
 	})
+	return isUnconfirmed, err
+}
+
+// checkCurrent classifies the pinned file at location. Even one that has its path is not current if its
+// hook was pending in a backup, and a newer version was delivered before the restore.
+func (s *Store) checkCurrent(entry *history.Entry, location treePath) (isCurrent, isUnconfirmed bool, err error) {
+	gap, hasPath := placement.NoGap, location.root == s.layout.OutputDirectory
+	if hasPath {
+		gap, err = s.newPlanner().findGapAfterDelivery(entry, entry.ID)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if gap == placement.PossibleGap {
+		s.markUnconfirmed(entry.ID)
+	}
+	isUnconfirmed = s.unconfirmed.files.Contains(entry.ID)
+	return hasPath && gap == placement.NoGap && !isUnconfirmed, isUnconfirmed, err
 }
 
 // updateStatus keeps the latest error until nothing is pending, and returns it.

@@ -1,40 +1,45 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
 	"slices"
-	"strings"
-	"syscall"
 
+	"courier/internal/base/store/placement"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 )
 
-// A planner chooses the destinations of one batch. The history does not have the batch yet, so a
-// file whose plan depends on another file of the batch waits for the next.
+// A planner collects the input of [placement.Decide] for the files of one batch. The history does not
+// have the batch yet, so a file whose plan depends on another file of the batch waits for the next.
 type planner struct {
 	store          *Store
 	newestVersions map[history.PathKey]*history.Entry
 	hasContent     map[history.ContentKey]bool
 	directories    directorySet // found to be directories, not symbolic links
+	completeness   map[fleet.NodeID]*placement.Completeness
+}
+
+func (s *Store) newPlanner() *planner {
+	return &planner{s, map[history.PathKey]*history.Entry{}, map[history.ContentKey]bool{}, directorySet{}, map[fleet.NodeID]*placement.Completeness{}}
+}
+
+func (s *Store) isNewer(a, b *history.Entry) bool {
+	return placement.Order(s.options.CompareRuns).IsNewer(a, b)
 }
 
 // planBatch splits queue into the deliveries that have a plan or an error, and those that must wait.
 func (s *Store) planBatch(queue []*delivery) (batch, waiting []*delivery) {
-	p := planner{s, map[history.PathKey]*history.Entry{}, map[history.ContentKey]bool{}, directorySet{}}
+	p := s.newPlanner()
 	for _, d := range queue {
-		d.superseded, d.obstacles = nil, obstacles{}
 		d.entry, d.err = s.describeFile(d.file)
-		if newest := p.newestVersions[d.entry.PathKey()]; newest == nil || s.isNewer(&d.entry, newest) {
+		if newest := p.newestVersions[d.entry.PathKey()]; d.entry.ID.IsFile() && (newest == nil || s.isNewer(&d.entry, newest)) {
 			p.newestVersions[d.entry.PathKey()] = &d.entry
 		}
 	}
 	for i, d := range queue {
 		if d.err == nil {
-			d.err = p.planDelivery(d)
+			d.err = p.planStagedFile(d)
 		}
 		switch {
 		case d.err == nil && !d.obstacles.isEmpty(): // changes the tree that the other plans rely on
@@ -71,102 +76,110 @@ func (p *planner) claimDestination(entry *history.Entry) bool {
 	return true
 }
 
-// planDelivery sets d.entry.Outcome, d.superseded and d.obstacles. Content that was delivered before is
-// written again only if that changes what its path holds, or on request.
-func (p *planner) planDelivery(d *delivery) error {
-	s, entry := p.store, &d.entry
-	latest, err := s.history.GetLatest(entry.PathKey())
-	if err != nil {
-		return err
+func (p *planner) planStagedFile(d *delivery) error {
+	if !d.file.isDuplicate {
+		d.sourcePath = d.file.getDeliverable().path
+		return p.planDelivery(d, d.file.secret.Again)
 	}
-	isRepeat := latest != nil && latest.ContentKey() == entry.ContentKey() && (entry.IsUnfinished || !latest.IsUnfinished)
-	if d.file.isDuplicate && latest != nil && latest.SHA256 == entry.SHA256 {
-		entry.ModTime = latest.ModTime // so that isNewerThanCopies finds it
+	// An answered inquiry has no content to place.
+	latest, err := p.store.history.GetLatest(d.entry.PathKey())
+	if latest != nil && latest.SHA256 == d.entry.SHA256 {
+		d.entry.ModTime = latest.ModTime // so that it is listed among the copies of latest
 	}
-	if d.file.isDuplicate || isRepeat && !d.file.secret.Again && !s.displaced.Load().Contains(latest.ID) {
-		entry.Outcome = history.Duplicate
-		return nil
-	}
-	if isRepeat, err := s.isRepeatedResend(entry); isRepeat || err != nil {
-		entry.Outcome = history.Duplicate
-		return err
-	}
-	if entry.Outcome, err = p.chooseOutcome(d, latest); err != nil {
-		return err
-	}
-	if entry.Outcome == history.Delivered {
-		if latest != nil {
-			entry.Version = max(entry.Version, latest.Version+1) // the history orders by number alone
-		}
-		return nil
-	}
-	d.obstacles = obstacles{}
-	copies, err := s.history.ListCopies(entry.ContentKey())
-	if len(copies) > 0 && !d.file.secret.Again {
-		entry.Outcome = history.Duplicate
-	}
+	d.setDecision(placement.DropDuplicate)
 	return err
 }
 
-// chooseOutcome returns Delivered, Late or Conflict. latest is nil if the path has no version yet.
-func (p *planner) chooseOutcome(d *delivery, latest *history.Entry) (history.Outcome, error) {
-	if latest != nil {
-		if isNewest, err := p.store.isNewerThanCopies(&d.entry, latest); !isNewest {
-			return history.Late, err
+// planDelivery sets the decision of d, and what must leave the output tree for it.
+func (p *planner) planDelivery(d *delivery, isRequested bool) error {
+	in, err := p.readHistory(&d.entry, isRequested)
+	if err != nil {
+		return err
+	}
+	var found obstacles
+	if d.conflictCount >= maxNameConflicts {
+		in.Occupant = placement.Unusable
+	} else if in.Occupant, found, err = p.inspectOccupant(&in); err != nil {
+		return err
+	}
+	for _, file := range found.files {
+		copies, err := p.listCopies(file, d.entry.ID)
+		if err != nil {
+			return err
 		}
+		in.Competitors = append(in.Competitors, copies...)
 	}
-	if manifest.ValidatePath(d.entry.Path) != nil || d.conflictCount >= maxNameConflicts {
-		return history.Conflict, nil
-	}
-	switch err := p.inspectDestination(d, latest); {
-	case err == nil || errors.Is(err, fs.ErrNotExist):
-		return history.Delivered, nil
-	case errors.Is(err, errNewerOccupant):
-		return history.Late, nil
-	case errors.Is(err, errAlreadyDelivered):
-		return history.Duplicate, nil
-	case isNameConflict(err):
-		return history.Conflict, nil
-	default:
-		return 0, err
-	}
-}
 
-// inspectDestination finds what occupies the path of d or one of its ancestors.
-func (p *planner) inspectDestination(d *delivery, latest *history.Entry) error {
-	s := p.store
-	stationDirectory := filepath.Join(s.layout.OutputDirectory, d.entry.StationName)
-	occupiedPath := d.entry.Path
-	err := walkDirectories(s.layout.outputPath(&d.entry).parent(), p.directories, func(path string) error {
-		err := s.checkDirectory(path)
-		if relative, isInside := strings.CutPrefix(path, stationDirectory+"/"); isInside && errors.Is(err, syscall.ENOTDIR) {
-			occupiedPath = relative
-		}
-		return err
-	})
-	if err != nil && occupiedPath == d.entry.Path {
-		return err
+	d.setDecision(placement.Decide(in))
+	if in.Latest != nil && (d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Unconfirmed) {
+		d.entry.Version = max(d.entry.Version, in.Latest.Version+1) // the history orders by number alone
 	}
-	if err := s.findObstacles(d, occupiedPath); errors.Is(err, fs.ErrExist) && occupiedPath == d.entry.Path {
-		return s.adoptOccupant(d, latest)
-	} else if err != nil {
-		return err
+	if d.decision != placement.TakePath {
+		return nil
 	}
-	if files := d.obstacles.files; latest != nil && len(files) == 1 && files[0].ID == latest.ID {
-		d.superseded, d.obstacles = latest, obstacles{} // replaced atomically
+	switch in.Occupant {
+	case placement.LatestFile:
+		d.superseded = in.Latest
+	case placement.IdenticalFile, placement.UnknownFile:
+		d.superseded = describeUnknownOccupant(&d.entry, d.entry.Path)
+	default:
+		d.obstacles = found
 	}
 	return nil
 }
 
-// isCopyOf reports whether the file at path is the one that entry describes. It reads the file only
-// if the modification time differs, as it does on a file system with coarse timestamps.
-func (s *Store) isCopyOf(entry *history.Entry, path string, info fs.FileInfo) (bool, error) {
-	if !info.Mode().IsRegular() || info.Size() != entry.SizeBytes {
-		return false, nil
+// readHistory returns the input for candidate as if its path were vacant.
+func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in placement.Input, err error) {
+	s := p.store
+	in = placement.Input{
+		Order: s.options.CompareRuns, Candidate: candidate, IsRequested: isRequested, WasRestored: s.options.Guard.WasRestored(),
+		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
 	}
-	if info.ModTime().Equal(entry.ModTime) {
-		return true, nil
+	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
+		return in, err
 	}
-	digest, err := hashFile(s.lifetime, s.fs, path)
-	return err == nil && digest == entry.SHA256, err
+	if in.Latest, err = s.history.GetLatest(candidate.PathKey()); in.Latest == nil {
+		return in, err
+	}
+	in.IsLatestDisplaced = s.displaced.Load().Contains(in.Latest.ID)
+	if in.Competitors, err = p.listCopies(in.Latest, candidate.ID); err != nil {
+		return in, err
+	}
+	in.GapAfterLatest, err = p.findGapAfterDelivery(in.Latest, candidate.ID)
+	return in, err
+}
+
+// listCopies returns the recorded files with the content of entry, except ignoredID.
+func (p *planner) listCopies(entry *history.Entry, ignoredID manifest.FileID) ([]*history.Entry, error) {
+	copies, err := p.store.history.ListCopies(entry.ContentKey())
+	return slices.DeleteFunc(copies, func(other *history.Entry) bool { return other.ID == ignoredID || !other.ID.IsFile() }), err
+}
+
+// findGapAfterDelivery returns the gap after a recorded file or after its newest duplicate.
+func (p *planner) findGapAfterDelivery(entry *history.Entry, ignoredID manifest.FileID) (placement.Gap, error) {
+	completeness := p.getCompleteness(entry.ID.Station)
+	gap := completeness.FindGap(entry, ignoredID)
+	if gap == placement.NoGap {
+		return gap, nil
+	}
+	copies, err := p.listCopies(entry, ignoredID)
+	for _, other := range copies {
+		if other.Outcome == history.Duplicate {
+			gap = min(gap, completeness.FindGap(other, ignoredID))
+		}
+	}
+	return gap, err
+}
+
+func (p *planner) getCompleteness(station fleet.NodeID) *placement.Completeness {
+	if p.completeness[station] == nil {
+		s := p.store
+		c := &placement.Completeness{Order: s.options.CompareRuns, Accepted: *s.unconfirmed.accepted.Load()}
+		// In this order, each value includes the acks that arrived before the previous one was read.
+		c.Answer, c.IsAnswerAwaited = s.options.Guard.GetTakeoverAnswer(station)
+		c.Settled = s.options.Guard.ListSettled()
+		c.Unrecorded = s.ListUnrecorded().SelectStation(station)
+		p.completeness[station] = c
+	}
+	return p.completeness[station]
 }

@@ -57,14 +57,11 @@ func (s *Store) isPrunable(entry *history.Entry) (bool, error) {
 	if latest == nil || !s.isNewer(latest, entry) {
 		return false, err
 	}
-	path := s.layout.versionPath(entry).String()
-	info, err := s.fs.Lstat(path)
+	isIntact, err := s.hasContent(s.layout.versionPath(entry).String(), entry, false)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
-	} else if err != nil {
-		return false, err
 	}
-	return s.isCopyOf(entry, path, info)
+	return isIntact, err
 }
 
 // removeVersions records the removals first, so that an interruption leaves no file that counts as missing.

@@ -28,6 +28,9 @@ func (s *Store) recoverState() error {
 	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadBases()); err != nil {
 		return err
 	}
+	if err := s.loadUnconfirmed(); err != nil {
+		return err
+	}
 	intents := map[manifest.FileID]history.Entry{}
 	journal, recovery, err := recordlog.Open(s.fs, s.layout.journalPath(), journalFormat, func(_ int64, record []byte) error {
 		return s.replayRecord(record, intents)

@@ -22,6 +22,8 @@ type Summary struct {
 	DeliveryErr error
 	// HeldFiles counts the complete files that the [Guard] holds back.
 	HeldFiles int
+	// UnconfirmedFiles counts the delivered files of which the base cannot tell whether they are the newest versions.
+	UnconfirmedFiles int
 	// NotifyErr is the latest unresolved error of [Options.Notify], or nil, and UnnotifiedFiles
 	// counts the deliveries that were pending after the latest attempt.
 	NotifyErr       error
@@ -30,7 +32,7 @@ type Summary struct {
 
 // GetSummary examines only the files that are on their way to delivery.
 func (s *Store) GetSummary() Summary {
-	total := s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict)
+	total := s.history.GetTotal(history.Delivered, history.Duplicate, history.Late, history.Conflict, history.Unconfirmed)
 	summary := Summary{
 		DeliveredBytes: total.SizeBytes,
 		SavedBytes:     total.SavedBytes,
@@ -42,6 +44,7 @@ func (s *Store) GetSummary() Summary {
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.findDeliveryError())
 	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
 	summary.HeldFiles = s.countGuardedFiles()
+	summary.UnconfirmedFiles = int(s.unconfirmed.files.Len())
 	return summary
 }
 

@@ -100,6 +100,7 @@ type Store struct {
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 	displaced   durableIDSet
 	pruned      durableIDSet
+	unconfirmed unconfirmedState
 
 	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 
@@ -170,7 +171,9 @@ func Open(options Options) (*Store, error) {
 func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.mutex.Lock()
 	s.isSettled = isSettled
+	s.unconfirmed.needsReview = true
 	s.mutex.Unlock()
+	_ = s.reviewUnconfirmed() // Maintain retries and reports a failure.
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
 	defer s.retryFiles(stateHeld)

@@ -68,8 +68,13 @@ func (s *Store) createDirectory(path string) error {
 // prepareDestination creates the ancestors of d's destination and links the version that it
 // supersedes into the versions directory. It adds the directories to sync to directories.
 func (s *Store) prepareDestination(d *delivery, directories directorySet) error {
-	if err := s.removeObstacles(d.obstacles); err != nil {
+	if err := s.removeObstacles(d); err != nil {
 		return err
+	}
+	if d.entry.Outcome == history.Unconfirmed {
+		if err := s.linkUnconfirmed(&d.entry, d.sourcePath, directories); err != nil {
+			return err
+		}
 	}
 	destination := s.layout.deliveryPath(&d.entry)
 	if err := walkDirectories(destination.parent(), directories, s.createDirectory); err != nil || d.superseded == nil {
@@ -91,9 +96,9 @@ func (s *Store) publishFile(d *delivery) error {
 		return err
 	}
 	if mayReplace {
-		err = s.output.Rename(d.file.getDeliverable().path, destination)
+		err = s.output.Rename(d.sourcePath, destination)
 	} else {
-		err = s.output.RenameNoReplace(d.file.getDeliverable().path, destination)
+		err = s.output.RenameNoReplace(d.sourcePath, destination)
 	}
 	if err != nil && s.isRenamed(d, destination, err) {
 		return nil
@@ -104,17 +109,14 @@ func (s *Store) publishFile(d *delivery) error {
 // isRenamed reports whether a rename that failed with cause took effect. POSIX allows that after
 // EIO, and NFS after any error, because it may send the request twice.
 func (s *Store) isRenamed(d *delivery, destination string, cause error) bool {
-	if _, err := s.fs.Lstat(d.file.getDeliverable().path); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := s.fs.Lstat(d.sourcePath); !errors.Is(err, fs.ErrNotExist) {
 		return false
 	}
 	if errors.Is(cause, syscall.EIO) {
 		return true
 	}
-	occupant, err := s.fs.Lstat(destination) // An unmounted disk also explains the missing source.
-	if err != nil {
-		return false
-	}
-	isCopy, _ := s.isCopyOf(&d.entry, destination, occupant) // the caller reports cause
+	// An unmounted disk also explains the missing source. The caller reports cause.
+	isCopy, _ := s.hasContent(destination, &d.entry, false)
 	return isCopy
 }
 
@@ -132,13 +134,23 @@ func (s *Store) vacateDestination(d *delivery, destination string) (mayReplace b
 	}
 	if d.superseded == nil {
 		// The name has the file's ID, so the file was delivered before the history was lost.
-		return s.isCopyOf(&d.entry, destination, occupant)
+		return s.hasContent(destination, &d.entry, false)
 	}
 	archive := s.layout.versionPath(d.superseded).String()
 	if link, err := s.fs.Lstat(archive); err == nil && link.Size() == occupant.Size() && link.ModTime().Equal(occupant.ModTime()) {
 		return true, nil
 	}
 	return false, s.output.RenameNoReplace(destination, archive)
+}
+
+// syncOccupant makes the file at the path of entry durable. An operator may just have copied it there.
+func (s *Store) syncOccupant(entry *history.Entry) error {
+	location, directories := s.layout.outputPath(entry), directorySet{}
+	file, err := s.fs.OpenFile(location.String(), os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Sync(), file.Close(), walkDirectories(location.parent(), directories, s.checkDirectory), s.syncDirectories(directories))
 }
 
 // syncDirectories ignores a directory that an uplink has moved or removed.

@@ -43,6 +43,9 @@ type State struct {
 	KnownGeneration uint64
 	// DismissedCount is the number of deliveries whose absence from the history the operator has accepted.
 	DismissedCount int64
+	// NeedsAnswers is set from a takeover until the operator waives the stations' answers. While it is set,
+	// a file takes its path only after its station has answered.
+	NeedsAnswers bool
 }
 
 // MarkRestored records that the store was found at now to lack what other runs have done.
@@ -168,7 +171,11 @@ func (l *Lineage) Save() error {
 func encodeState(s State, revision uint64) []byte {
 	b := wire.AppendList(wire.AppendUvarint(nil, revision), s.Epochs, wire.AppendUvarint)
 	b = wire.AppendBool(wire.AppendTime(b, s.RestoredAt), s.IsBehind)
-	return wire.AppendSize(wire.AppendUvarint(wire.AppendUint64(b, s.Token), s.KnownGeneration), s.DismissedCount)
+	b = wire.AppendSize(wire.AppendUvarint(wire.AppendUint64(b, s.Token), s.KnownGeneration), s.DismissedCount)
+	if s.NeedsAnswers {
+		b = wire.AppendBool(b, true)
+	}
+	return b
 }
 
 func decodeState(body []byte) (s State, revision uint64, err error) {
@@ -178,6 +185,10 @@ func decodeState(body []byte) (s State, revision uint64, err error) {
 		Epochs:     wire.ReadBoundedList(d, maxEpochCount, func(d *wire.Decoder) fleet.Epoch { return fleet.Epoch(d.ReadUvarint()) }),
 		RestoredAt: d.ReadTime(), IsBehind: d.ReadBool(),
 		Token: d.ReadUint64(), KnownGeneration: d.ReadUvarint(), DismissedCount: d.ReadSize(),
+	}
+	s.NeedsAnswers = d.Len() > 0
+	if s.NeedsAnswers && !d.ReadBool() {
+		d.Failf("NeedsAnswers is 0, expected 1 or no field")
 	}
 	return s, revision, d.Finish()
 }

@@ -26,6 +26,11 @@ const (
 	Late
 	// Conflict: the file went to the versions directory, because its path could not be created.
 	Conflict
+	// Unconfirmed: the file went to the versions directory, because a restored base could not tell whether
+	// its version was the newest. An entry with IsRevision replaces this one.
+	Unconfirmed
+	// revised is no entry's outcome. A summary counts revisions under it, so that every file counts once.
+	revised
 )
 
 // isVersion reports whether an entry with this outcome can be the latest of its path.
@@ -53,6 +58,8 @@ type Entry struct {
 	SavedBytes int64
 	// IsUnfinished is [manifest.Secret.IsUnfinished].
 	IsUnfinished bool
+	// IsRevision reports that the entry replaces an [Unconfirmed] one of the same ID.
+	IsRevision bool
 
 	// IsSuperseded reports that another entry is the result of [History.GetLatest] for the path.
 	// It is set by lookups and scans, and not stored.
@@ -80,6 +87,7 @@ const (
 	hasResendOf = 1 << iota
 	hasSavedBytes
 	isUnfinished
+	isRevision
 )
 
 func (e *Entry) getFlags() (flags uint64) {
@@ -91,6 +99,9 @@ func (e *Entry) getFlags() (flags uint64) {
 	}
 	if e.IsUnfinished {
 		flags |= isUnfinished
+	}
+	if e.IsRevision {
+		flags |= isRevision
 	}
 	return flags
 }
@@ -118,6 +129,7 @@ func (e *Entry) readOptionalFields(d *wire.Decoder) {
 		e.SavedBytes = d.ReadSize()
 	}
 	e.IsUnfinished = flags&isUnfinished != 0
+	e.IsRevision = flags&isRevision != 0
 	if flags == 0 || flags != e.getFlags() {
 		d.Failf("flags %#x announce an empty or unknown field", flags)
 	}
@@ -151,7 +163,7 @@ func DecodeEntry(record []byte) (Entry, error) {
 		Version:     d.ReadUvarint(),
 		SettledAt:   fleet.Time(d.ReadVarint()),
 		Priority:    manifest.Priority(d.ReadBounded(uint64(manifest.PriorityBulk))),
-		Outcome:     Outcome(d.ReadBounded(uint64(Conflict))),
+		Outcome:     Outcome(d.ReadBounded(uint64(Unconfirmed))),
 		StationName: d.ReadString(),
 		Origin:      d.ReadString(),
 	}

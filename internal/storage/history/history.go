@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -67,8 +68,8 @@ func Open(options Options) (*History, error) {
 	return &History{state: loaded}, nil
 }
 
-// Append adds entry, unless its ID already has one. Lookups see it at once, and [History.Sync] makes
-// it durable.
+// Append adds entry, unless its ID already has one and it is not the first revision of that. Lookups see
+// it at once, and [History.Sync] makes it durable.
 func (h *History) Append(entry Entry) error {
 	record := AppendEntry(nil, entry)
 	h.mutex.Lock()
@@ -143,7 +144,10 @@ func (h *History) CollectIDs() custody.IDSet {
 	return h.index.collectIDs()
 }
 
-// GetTotal sums the entries that have one of outcomes, in constant time.
+// MayHaveUnconfirmed is false if every [Unconfirmed] entry has a revision. It does no I/O.
+func (h *History) MayHaveUnconfirmed() bool { return h.GetTotal(Unconfirmed) != h.GetTotal(revised) }
+
+// GetTotal sums the entries that have one of outcomes, in constant time. A revised file stays [Unconfirmed] here.
 func (h *History) GetTotal(outcomes ...Outcome) Total {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
@@ -158,7 +162,7 @@ func (h *History) GetTotal(outcomes ...Outcome) Total {
 func (h *History) ListDayTotals() []DayTotal {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	return h.index.summary.listDayTotals()
+	return slices.DeleteFunc(h.index.summary.listDayTotals(), func(total DayTotal) bool { return total.Outcome == revised })
 }
 
 // Close closes the replicas and drops the entries that were not synced.

@@ -40,10 +40,15 @@ func (x *index) collectIDs() custody.IDSet {
 	return x.summary.ids.Union(custody.NewIDSet(recent...))
 }
 
-// addEntry indexes entry at the offset that store returns, unless its ID is already indexed.
+// addEntry indexes entry at the offset that store returns, unless its ID is already indexed and it is
+// not the first revision.
 // It calls store after the last step that can fail, so an error leaves log and index in agreement.
 func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (err error) {
-	if x.containsID(entry.ID) {
+	if entry.IsRevision {
+		if hasRevision, err := x.hasRevision(entry.ID); hasRevision || err != nil {
+			return err
+		}
+	} else if x.containsID(entry.ID) {
 		return nil
 	}
 	keys := entry.listKeys()
@@ -114,6 +119,11 @@ func (x *index) findEntries(k key, isMatch func(*Entry) bool) (matches []*Entry,
 		if !isMatch(candidate.Entry) {
 			continue
 		}
+		if isReplaced, err := x.isReplaced(candidate.Entry); err != nil {
+			return nil, err
+		} else if isReplaced {
+			continue
+		}
 		if k.getKind() != byPath {
 			if err := x.markIfSuperseded(candidate); err != nil {
 				return nil, err
@@ -122,6 +132,23 @@ func (x *index) findEntries(k key, isMatch func(*Entry) bool) (matches []*Entry,
 		matches = append(matches, candidate.Entry)
 	}
 	return matches, err
+}
+
+// isReplaced reports whether a revision hides entry from lookups and scans.
+func (x *index) isReplaced(entry *Entry) (bool, error) {
+	if entry.Outcome != Unconfirmed {
+		return false, nil
+	}
+	return x.hasRevision(entry.ID)
+}
+
+func (x *index) hasRevision(id manifest.FileID) (bool, error) {
+	offsets, err := x.findOffsets(computeIDKey(id))
+	if err != nil {
+		return false, err
+	}
+	entries, err := x.readEntries(offsets)
+	return slices.ContainsFunc(entries, func(entry storedEntry) bool { return entry.ID == id && entry.IsRevision }), err
 }
 
 // markIfSuperseded sets entry.IsSuperseded.

@@ -25,7 +25,7 @@ type replica struct {
 	scrubOffset int64 // records from here to tailOffset have not been verified
 
 	// The remaining fields describe the tail while the replica is being opened.
-	ids         idTable
+	ids         manifest.IDTable[recordTypes]
 	recordCount int
 	isDamaged   bool
 }
@@ -33,6 +33,21 @@ type replica struct {
 type idTable = manifest.IDTable[bool]
 
 func readRecordID(record []byte) manifest.FileID { return manifest.ReadFileID(wire.NewDecoder(record)) }
+
+// recordTypes is a set of the two records that one ID can have.
+type recordTypes uint8
+
+const (
+	firstRecord recordTypes = 1 << iota
+	revisionRecord
+)
+
+func readRecordType(record []byte) recordTypes {
+	if entry, _ := DecodeEntry(record); entry.IsRevision { // indexTail reports a malformed record
+		return revisionRecord
+	}
+	return firstRecord
+}
 
 // openLog reads the records after r.last. If that is set, it fails unless the log has that record
 // and no damage after it.
@@ -45,7 +60,7 @@ func (r *replica) openLog(fileSystem vfs.FS) error {
 		case offset == start.offset:
 			return fmt.Errorf("offset %d has file %s, expected %s", offset, r.last.id, start.id)
 		default:
-			r.countRecord(r.last.id)
+			r.countRecord(r.last.id, readRecordType(record))
 		}
 		return nil
 	})
@@ -59,9 +74,9 @@ func (r *replica) openLog(fileSystem vfs.FS) error {
 	return err
 }
 
-func (r *replica) countRecord(id manifest.FileID) {
+func (r *replica) countRecord(id manifest.FileID, recordType recordTypes) {
 	r.recordCount++
-	r.ids.Set(id, true)
+	r.ids.Set(id, r.ids.Get(id)|recordType)
 }
 
 // appendRecord passes record to the Append of r's log, or to that of its rewrite.
@@ -87,8 +102,8 @@ func (r *replica) scanTail(visit recordlog.Visitor) error {
 }
 
 func (r *replica) containsAll(other *replica) bool {
-	for id := range other.ids.All {
-		if !r.ids.Get(id) {
+	for id, types := range other.ids.All {
+		if types&^r.ids.Get(id) != 0 {
 			return false
 		}
 	}
@@ -102,11 +117,11 @@ func (r *replica) copyMissing(source *replica) error {
 		return nil
 	}
 	err := source.scanTail(func(_ int64, record []byte) error {
-		id := readRecordID(record)
-		if r.ids.Get(id) {
+		id, recordType := readRecordID(record), readRecordType(record)
+		if r.ids.Get(id)&recordType != 0 {
 			return nil
 		}
-		r.countRecord(id)
+		r.countRecord(id, recordType)
 		if err := r.appendRecord(r.log.Append, record); err != nil || r.recordCount%syncIntervalRecords != 0 {
 			return err
 		}

@@ -95,15 +95,16 @@ func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]stor
 	if filter.IsNewestFirst {
 		slices.Reverse(matches)
 	}
-	if filter.SkipsVersionLookup {
-		return matches, err
-	}
 	matches = slices.DeleteFunc(matches, func(entry storedEntry) bool {
+		if filter.SkipsVersionLookup && entry.Outcome != Unconfirmed {
+			return false
+		}
 		h.mutex.RLock() // for one lookup at a time, so that a slow disk does not keep appends waiting
 		defer h.mutex.RUnlock()
-		lookupErr := x.markIfSuperseded(entry)
+		isReplaced, lookupErr := x.isReplaced(entry.Entry)
+		lookupErr = cmp.Or(lookupErr, x.markIfSuperseded(entry))
 		err = cmp.Or(err, lookupErr)
-		return lookupErr != nil
+		return isReplaced || lookupErr != nil
 	})
 	return matches, err
 }

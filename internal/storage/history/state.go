@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/format/manifest"
+
 	"courier/internal/storage/vfs"
 )
 
@@ -105,7 +107,7 @@ func loadState(options Options, tables []*table) (*state, error) {
 // indexTail adds the entries that the tables lack.
 func (s *state) indexTail() error {
 	for _, r := range s.replicas {
-		r.ids = idTable{}
+		r.ids = manifest.IDTable[recordTypes]{}
 	}
 	s.index.log = s.replicas[0].log
 	hasSpace := s.index.log.Sync() == nil // a repair on a full disk leaves entries queued

@@ -43,7 +43,7 @@ type DayTotal struct {
 // A summary is all that memory holds about old entries.
 type summary struct {
 	ids       custody.IDSet
-	totals    [Conflict + 1]Total
+	totals    [revised + 1]Total
 	dayTotals map[DayGroup]Total
 	segments  []segment
 	rowCount  int
@@ -69,7 +69,11 @@ func (s *summary) addEntry(entry *Entry, offset int64) {
 	last := &s.segments[len(s.segments)-1]
 	last.oldestTime = min(last.oldestTime, entry.AcceptedAt)
 	last.newestTime = max(last.newestTime, entry.AcceptedAt)
-	s.addTotal(DayGroup{entry.ID.Station, int(entry.AcceptedAt / secondsPerDay), entry.Outcome}, Total{1, entry.SizeBytes, entry.SavedBytes})
+	group := DayGroup{entry.ID.Station, int(entry.AcceptedAt / secondsPerDay), entry.Outcome}
+	if entry.IsRevision {
+		group.Outcome = revised
+	}
+	s.addTotal(group, Total{1, entry.SizeBytes, entry.SavedBytes})
 }
 
 func (s *summary) addTotal(group DayGroup, total Total) {
@@ -112,7 +116,7 @@ func readSummary(d *wire.Decoder) summary {
 	s := newSummary()
 	s.ids = custody.ReadIDSet(d)
 	for range d.ReadCount() {
-		group := DayGroup{fleet.NodeID(d.ReadUint32()), int(d.ReadVarint()), Outcome(d.ReadBounded(uint64(Conflict)))}
+		group := DayGroup{fleet.NodeID(d.ReadUint32()), int(d.ReadVarint()), Outcome(d.ReadBounded(uint64(revised)))}
 		s.addTotal(group, Total{d.ReadInt(), d.ReadSize(), d.ReadSize()})
 	}
 	s.segments = wire.ReadList(d, func(d *wire.Decoder) segment {

@@ -1,0 +1,137 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"courier/internal/base/store/placement"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// inspectOccupant finds what is in the way of in.Candidate. found is empty unless that is a tree.
+func (p *planner) inspectOccupant(in *placement.Input) (occupant placement.Occupant, found obstacles, err error) {
+	if manifest.ValidatePath(in.Candidate.Path) != nil {
+		return placement.Unusable, obstacles{}, nil
+	}
+	occupiedPath, info, err := p.findOccupiedPath(in.Candidate)
+	switch {
+	case err != nil:
+	case occupiedPath == in.Candidate.Path && info.Mode().IsRegular():
+		occupant, err = p.store.identifyFile(in, info)
+	default:
+		occupant = placement.RecordedTree
+		err = p.store.findObstacles(&found, in.Candidate, occupiedPath)
+		if found.hasUnknownFile {
+			occupant = placement.UnknownTree
+		}
+		found.rootPath = occupiedPath
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return placement.Vacant, obstacles{}, nil
+	case isNameConflict(err):
+		return placement.Unusable, obstacles{}, nil
+	}
+	return occupant, found, err
+}
+
+// findOccupiedPath returns the path of entry, or its first ancestor that is not a directory.
+func (p *planner) findOccupiedPath(entry *history.Entry) (occupiedPath string, info fs.FileInfo, err error) {
+	s := p.store
+	stationDirectory := filepath.Join(s.layout.OutputDirectory, entry.StationName)
+	occupiedPath = entry.Path
+	err = walkDirectories(s.layout.outputPath(entry).parent(), p.directories, func(path string) error {
+		err := s.checkDirectory(path)
+		if relative, isInside := strings.CutPrefix(path, stationDirectory+"/"); isInside && errors.Is(err, syscall.ENOTDIR) {
+			occupiedPath = relative
+		}
+		return err
+	})
+	if err == nil || occupiedPath != entry.Path {
+		info, err = s.fs.Lstat(filepath.Join(stationDirectory, occupiedPath))
+	}
+	return occupiedPath, info, err
+}
+
+// identifyFile classifies the regular file at the path of in.Candidate.
+func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.Occupant, error) {
+	location := s.layout.outputPath(in.Candidate).String()
+	if in.Latest != nil {
+		needsHash := in.GapAfterLatest != placement.NoGap || in.WasRestored && in.Latest.SHA256 == in.Candidate.SHA256
+		if isLatest, err := s.hasContent(location, in.Latest, needsHash); isLatest || err != nil {
+			return placement.LatestFile, err
+		}
+	}
+	if info.ModTime().Equal(in.Candidate.ModTime) {
+		if isIdentical, err := s.hasContent(location, in.Candidate, true); isIdentical || err != nil {
+			return placement.IdenticalFile, err
+		}
+	}
+	return placement.UnknownFile, nil
+}
+
+// findObstacles adds the file or the tree at stationPath to found. It returns [fs.ErrExist] for a
+// symbolic link or a special file.
+func (s *Store) findObstacles(found *obstacles, candidate *history.Entry, stationPath string) error {
+	location := filepath.Join(s.layout.OutputDirectory, candidate.StationName, stationPath)
+	info, err := s.fs.Lstat(location)
+	switch {
+	case err != nil:
+		return err
+	case info.IsDir():
+		children, err := s.fs.ReadDir(location)
+		for _, child := range children {
+			if err := s.findObstacles(found, candidate, path.Join(stationPath, child.Name())); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+		found.directories = append(found.directories, location)
+		return err
+	case !info.Mode().IsRegular():
+		return fs.ErrExist
+	}
+	var isRecorded bool
+	entry, err := s.history.GetLatest(history.PathKey{Station: candidate.ID.Station, Path: stationPath})
+	if entry != nil {
+		isRecorded, err = s.hasContent(location, entry, s.options.Guard.WasRestored())
+	}
+	if isRecorded {
+		found.files = append(found.files, entry)
+	} else if err == nil {
+		found.hasUnknownFile = true
+	}
+	return err
+}
+
+// hasContent reports whether the file at path is the one that entry describes. needsHash rules out a
+// version with the same size and modification time, which the history of a restored base may lack.
+func (s *Store) hasContent(path string, entry *history.Entry, needsHash bool) (bool, error) {
+	info, err := s.fs.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() || info.Size() != entry.SizeBytes {
+		return false, err
+	}
+	if !needsHash && info.ModTime().Equal(entry.ModTime) { // It differs on a file system with coarse timestamps.
+		return true, nil
+	}
+	digest, err := hashFile(s.lifetime, s.fs, path)
+	return err == nil && digest == entry.SHA256, err
+}
+
+// hasKeptPath reports whether nothing shows that a delivery has taken the path from latest. A possible
+// gap alone does not, or a station with a new disk would send its whole archive to a restored base.
+func (s *Store) hasKeptPath(latest *history.Entry) (bool, error) {
+	gap, err := s.newPlanner().findGapAfterDelivery(latest, latest.ID)
+	if err != nil || gap == placement.KnownGap || s.displaced.Load().Contains(latest.ID) {
+		return false, err
+	}
+	if gap == placement.NoGap {
+		return true, nil
+	}
+	location, isIntact, err := s.findDelivered(latest)
+	return isIntact && location.root == s.layout.OutputDirectory, err
+}

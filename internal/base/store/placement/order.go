@@ -1,0 +1,31 @@
+package placement
+
+import (
+	"cmp"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// Order orders the files of a station by their acceptance. The function is [custody.Ledger.CompareRuns].
+type Order func(station fleet.NodeID, a, b fleet.Epoch) int
+
+// compareIDs returns 1 if a was accepted after b, -1 if before, and 0 if they are equal or their order is unknown.
+func (o Order) compareIDs(a, b manifest.FileID) int {
+	if a.Epoch == b.Epoch {
+		return cmp.Compare(a.Sequence, b.Sequence)
+	}
+	return o(a.Station, a.Epoch, b.Epoch)
+}
+
+// IsNewer reports whether a is a later version than b. Version numbers depend on the clock once a station
+// has lost its store, so they decide only between runs whose order is unknown.
+// A resend has the position of the file that it repeats, and follows other copies of its content.
+func (o Order) IsNewer(a, b *history.Entry) bool {
+	x, y := a.GetPosition(), b.GetPosition()
+	if a.SHA256 == b.SHA256 {
+		x, y = a.ID, b.ID
+	}
+	return x != y && cmp.Or(o.compareIDs(x, y), cmp.Compare(a.Version, b.Version)) > 0
+}

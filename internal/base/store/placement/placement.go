@@ -1,0 +1,147 @@
+// Package placement decides where the base puts a file: at its path, in the versions directory, or
+// nowhere because it is a duplicate. It does no I/O.
+package placement
+
+import (
+	"slices"
+
+	"courier/internal/storage/history"
+)
+
+// Occupant says what the output tree has at the candidate's path, or in place of one of its ancestors.
+type Occupant uint8
+
+// The occupants.
+const (
+	// Vacant: nothing is in the way.
+	Vacant Occupant = iota
+	// LatestFile: the path has the file of [Input.Latest].
+	LatestFile
+	// IdenticalFile: the path has the candidate's content and modification time, and the history does not say so.
+	IdenticalFile
+	// UnknownFile: the path has any other regular file.
+	UnknownFile
+	// RecordedTree: the path is a directory or an ancestor is a file, and the history describes every file there.
+	RecordedTree
+	// UnknownTree is RecordedTree with a regular file that the history does not describe.
+	UnknownTree
+	// Unusable: the file system rejects the name, or a symbolic link or a special file is in the way.
+	Unusable
+)
+
+// Input is all that a decision depends on. No list contains the candidate.
+type Input struct {
+	Order     Order
+	Candidate *history.Entry
+	// IsRequested reports that the candidate must be written even if its content was delivered before.
+	IsRequested bool
+
+	// Latest is the recorded version that last took the path, or nil.
+	Latest *history.Entry
+	// IsLatestDisplaced reports that a delivery to another path has moved Latest to the versions directory.
+	IsLatestDisplaced bool
+	// Competitors are Latest, the recorded files of the occupant, and the duplicates of both. A duplicate
+	// is a version too, which a file that was accepted before it must not replace.
+	Competitors []*history.Entry
+	// Copies are the recorded files with the candidate's path, modification time and hash.
+	Copies []*history.Entry
+
+	// WasRestored reports that a file which the history does not describe may be a delivery.
+	WasRestored                       bool
+	GapAfterLatest, GapAfterCandidate Gap
+
+	Occupant Occupant
+}
+
+// Decision is what the base does with a candidate. It acks the candidate in every case.
+type Decision uint8
+
+// The decisions.
+const (
+	// TakePath: the candidate takes its path, and any occupant moves to the versions directory.
+	TakePath Decision = iota
+	// AdoptOccupant: the occupant has the candidate's content, and is recorded as its delivery.
+	AdoptOccupant
+	// DropDuplicate: the candidate's content was delivered before, and nothing is written.
+	DropDuplicate
+	// KeepAsLate: the candidate goes to the versions directory, because it is not the newest version.
+	KeepAsLate
+	// KeepAsConflict: the candidate goes to the versions directory, because its path is unavailable.
+	KeepAsConflict
+	// KeepAsUnconfirmed: the candidate goes to the versions directory, and is decided again when the base knows more.
+	KeepAsUnconfirmed
+)
+
+// GetOutcome returns how the history records the decision.
+func (d Decision) GetOutcome() history.Outcome {
+	return [...]history.Outcome{
+		TakePath: history.Delivered, AdoptOccupant: history.Delivered, DropDuplicate: history.Duplicate,
+		KeepAsLate: history.Late, KeepAsConflict: history.Conflict, KeepAsUnconfirmed: history.Unconfirmed,
+	}[d]
+}
+
+// Decide returns the decision of the first rule that applies.
+func Decide(in Input) Decision {
+	switch {
+	case !in.Candidate.ID.IsFile(): // the increments of an abandoned growing file
+		return KeepAsLate
+	case in.isRepeatedResend() || in.repeatsLatest() && in.isLatestCurrent():
+		return DropDuplicate
+	case in.isSuperseded():
+		return in.dropIfDelivered(KeepAsLate)
+	case !in.mayReplaceOccupant():
+		return in.dropIfDelivered(KeepAsConflict)
+	case in.Occupant == IdenticalFile && !in.IsRequested:
+		return AdoptOccupant
+	case in.GapAfterCandidate == PossibleGap:
+		return KeepAsUnconfirmed
+	case in.Occupant == LatestFile && in.repeatsLatest(): // The hook may have uploaded a version in between.
+		return AdoptOccupant
+	default:
+		return TakePath
+	}
+}
+
+// isRepeatedResend reports whether the candidate answers a request that was already fulfilled, which a
+// restored station cannot know.
+func (in Input) isRepeatedResend() bool {
+	return in.Candidate.GetPosition() != in.Candidate.ID &&
+		slices.ContainsFunc(in.Copies, func(other *history.Entry) bool { return other.ResendOf == in.Candidate.ResendOf })
+}
+
+// repeatsLatest is false for a finished candidate after an unfinished version, which an uplink may have skipped.
+func (in Input) repeatsLatest() bool {
+	return !in.IsRequested && in.Latest != nil && in.Latest.ContentKey() == in.Candidate.ContentKey() &&
+		(in.Candidate.IsUnfinished || !in.Latest.IsUnfinished)
+}
+
+// isLatestCurrent reports whether no delivery has taken the path from in.Latest.
+func (in Input) isLatestCurrent() bool {
+	return !in.IsLatestDisplaced && in.GapAfterLatest == NoGap && (!in.WasRestored || !in.hasUnknownOccupant())
+}
+
+func (in Input) hasUnknownOccupant() bool {
+	return in.Occupant == IdenticalFile || in.Occupant == UnknownFile || in.Occupant == UnknownTree
+}
+
+func (in Input) isSuperseded() bool {
+	return in.GapAfterCandidate == KnownGap ||
+		slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool { return !in.Order.IsNewer(in.Candidate, other) })
+}
+
+// mayReplaceOccupant protects the files of other programs. An unknown file may instead be a delivery that
+// the history lacks, or a damaged one that the operator has asked for again.
+func (in Input) mayReplaceOccupant() bool {
+	if in.hasUnknownOccupant() {
+		return in.WasRestored || in.IsRequested && in.Latest != nil && in.Occupant != UnknownTree
+	}
+	return in.Occupant != Unusable
+}
+
+// dropIfDelivered keeps a second copy of a content out of the versions directory.
+func (in Input) dropIfDelivered(decision Decision) Decision {
+	if len(in.Copies) > 0 && !in.IsRequested {
+		return DropDuplicate
+	}
+	return decision
+}

@@ -1,0 +1,295 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"courier/internal/base/store/placement"
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/recordlog"
+	"courier/internal/storage/vfs"
+)
+
+// A delivered file is unconfirmed while a restored base cannot rule out that it has lost the record of a
+// newer version. Such a file waits in the versions directory. A hook may remove it there, so the
+// unconfirmed directory has a second link, which is the one that takes the path.
+
+const (
+	acceptedFileName = "accepted"
+	// maxReviewsPerCall bounds the time for which reviews keep deliveries waiting.
+	maxReviewsPerCall = 256
+)
+
+var errPinned = errors.New("the delivery hook is reading a file that must move")
+
+type unconfirmedState struct {
+	accepted durableIDSet // [placement.Completeness.Accepted]
+
+	// Guarded by Store.mutex.
+	files       custody.IDSet
+	unreviewed  custody.IDSet // the rest of the current pass over files
+	needsReview bool          // another pass must follow
+}
+
+func (l Layout) unconfirmedDirectory() string { return l.joinWorkPath("unconfirmed") }
+
+func (l Layout) unconfirmedPath(id manifest.FileID) string {
+	return filepath.Join(l.unconfirmedDirectory(), id.String())
+}
+
+// loadUnconfirmed finds the unconfirmed files in the history, and the links that a crash has left.
+func (s *Store) loadUnconfirmed() error {
+	var ids []manifest.FileID
+	links, err := s.fs.ReadDir(s.layout.unconfirmedDirectory())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, link := range links {
+		if id, err := manifest.ParseFileID(link.Name()); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	if s.history.MayHaveUnconfirmed() {
+		err := s.history.Scan(s.lifetime, history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error {
+			if entry.Outcome == history.Unconfirmed {
+				ids = append(ids, entry.ID)
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports damage.
+			return err
+		}
+	}
+	s.markUnconfirmed(ids...)
+	return s.unconfirmed.accepted.openFile(s.newIDSetFile(acceptedFileName))
+}
+
+// markUnconfirmed requires mutex.
+func (s *Store) markUnconfirmed(ids ...manifest.FileID) {
+	s.unconfirmed.files = s.unconfirmed.files.Union(custody.NewIDSet(ids...))
+	s.unconfirmed.needsReview = true
+}
+
+// AcceptVersions durably confirms the delivered and the staged files in place of their stations.
+func (s *Store) AcceptVersions() error {
+	s.mutex.Lock()
+	ids := s.delivered.Union(custody.NewIDSet(slices.Collect(maps.Keys(s.files))...))
+	s.mutex.Unlock()
+	return s.unconfirmed.accepted.addIDs(ids)
+}
+
+// linkUnconfirmed gives the file at sourcePath its second link, or a copy if the file system has no links.
+func (s *Store) linkUnconfirmed(entry *history.Entry, sourcePath string, directories directorySet) error {
+	directory, linkPath := treePath{s.layout.unconfirmedDirectory(), "."}, s.layout.unconfirmedPath(entry.ID)
+	if !directories[directory] {
+		if err := vfs.MkdirAllSynced(s.fs, directory.String(), 0o700); err != nil {
+			return err
+		}
+		directories[directory] = true
+	}
+	if err := vfs.RemoveIfExists(s.fs, linkPath); err != nil || s.fs.Link(sourcePath, linkPath) == nil {
+		return err
+	}
+	source, err := s.fs.OpenFile(sourcePath, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	return vfs.FillFileAtomic(s.fs, linkPath, s.options.FileMode, func(file vfs.File) error {
+		temporaryPath := linkPath + vfs.TemporarySuffix
+		return errors.Join(
+			manifest.CopyExtent(io.NewOffsetWriter(file, 0), source, manifest.Extent{End: entry.SizeBytes}),
+			ignoreUnsupportedMode(s.fs.Chmod(temporaryPath, s.options.FileMode)),
+			s.fs.Chtimes(temporaryPath, entry.ModTime))
+	})
+}
+
+// reviewUnconfirmed decides again about the next unconfirmed files, if the base has learned anything since
+// their last review. After an error, a later call tries again.
+func (s *Store) reviewUnconfirmed() error {
+	ids := s.takeUnreviewed()
+	if len(ids) == 0 {
+		return nil
+	}
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	resolved, err := s.reviewFiles(ids)
+	s.mutex.Lock()
+	s.unconfirmed.files = s.unconfirmed.files.Subtract(resolved)
+	s.unconfirmed.needsReview = s.unconfirmed.needsReview || err != nil
+	s.mutex.Unlock()
+	s.deliveryEvents.Notify()
+	if errors.Is(err, errPinned) {
+		return nil
+	}
+	return err
+}
+
+func (s *Store) takeUnreviewed() (ids []manifest.FileID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	u := &s.unconfirmed
+	if u.unreviewed.IsEmpty() && u.needsReview {
+		u.unreviewed = u.files
+		u.needsReview = false
+	}
+	for id := range u.unreviewed.All() {
+		if len(ids) == maxReviewsPerCall {
+			break
+		}
+		ids = append(ids, id)
+	}
+	u.unreviewed = u.unreviewed.Subtract(custody.NewIDSet(ids...))
+	return ids
+}
+
+// reviewFiles asks for a resend of the files that their station's answer leaves unconfirmed, as that of
+// release 0.2.0 does. A station resends only a newest version. It requires deliveryMutex.
+func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firstErr error) {
+	if err := cmp.Or(s.layout.checkMounted(s.fs), s.logDeliveries()); err != nil {
+		return resolved, err
+	}
+	var requested custody.IDSet
+	p := s.newPlanner()
+	for _, id := range slices.Backward(ids) { // An older version of the same run then needs no rename.
+		var isResolved bool
+		entry, err := s.history.GetEntry(id)
+		if err == nil {
+			isResolved, err = p.reviewEntry(entry)
+		}
+		if isResolved && err == nil {
+			err = s.history.Sync() // The link must outlast a revision that is not durable.
+		}
+		if isResolved && err == nil {
+			err = vfs.RemoveIfExists(s.fs, s.layout.unconfirmedPath(id))
+		}
+		switch {
+		case err != nil:
+			firstErr = cmp.Or(firstErr, err)
+		case isResolved:
+			resolved = resolved.Union(custody.NewIDSet(id))
+		case entry.Outcome == history.Unconfirmed && !p.getCompleteness(id.Station).IsAnswerAwaited:
+			requested = requested.Union(custody.NewIDSet(id))
+		}
+	}
+	s.options.Guard.ChangeResendRequests(requested, resolved)
+	return resolved, firstErr
+}
+
+// reviewEntry reports whether a file is no longer unconfirmed. entry is nil if its delivery was interrupted.
+func (p *planner) reviewEntry(entry *history.Entry) (isResolved bool, err error) {
+	s := p.store
+	switch {
+	case entry != nil && entry.Outcome == history.Unconfirmed:
+		return p.reviseEntry(entry)
+	case entry == nil || s.getCurrentPath(entry).root != s.layout.OutputDirectory:
+		return true, nil
+	}
+	if hasLink, err := existsAny(s.fs, s.layout.unconfirmedPath(entry.ID)); err != nil {
+		return false, err
+	} else if hasLink && entry.IsRevision {
+		return true, s.resumeRevision(entry)
+	}
+	gap, err := p.findGapAfterDelivery(entry, entry.ID) // The file has its path, and only its hook waits.
+	return gap != placement.PossibleGap, err
+}
+
+// reviseEntry records the final outcome of an unconfirmed entry if that is known. A file takes its path
+// after the record, so a link beside a revised entry proves that the rename is still due.
+func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) {
+	s := p.store
+	if in, err := p.readHistory(entry, true); err != nil || placement.Decide(in) == placement.KeepAsUnconfirmed {
+		return false, err
+	}
+	d := &delivery{entry: *entry, sourcePath: s.layout.unconfirmedPath(entry.ID)}
+	d.entry.IsRevision = true
+	clear(p.directories) // The previous revision has changed the tree.
+	if err := p.planDelivery(d, true); err != nil {
+		return false, err
+	}
+	if d.decision == placement.DropDuplicate { // It has a file.
+		d.setDecision(placement.KeepAsLate)
+	}
+	if d.decision == placement.TakePath {
+		if err := s.prepareRevision(d); isNameConflict(err) || errors.Is(err, ErrChanged) {
+			s.options.Logger.Warn("confirmed version cannot take its path", "path", entry.Path, "file", entry.ID, "error", err)
+			d.setDecision(placement.KeepAsConflict)
+		} else if err != nil {
+			return false, err
+		}
+	}
+	if err := s.history.Append(d.entry); err != nil || d.decision != placement.TakePath {
+		return true, err
+	}
+	return true, s.publishRevision(d)
+}
+
+// prepareRevision returns [ErrChanged] if neither link of the file has its content.
+func (s *Store) prepareRevision(d *delivery) error {
+	if s.isPinned(d) {
+		return errPinned
+	}
+	directories := directorySet{}
+	isIntact, err := s.hasContent(d.sourcePath, &d.entry, false)
+	if errors.Is(err, fs.ErrNotExist) { // A restore has kept only the versions directory.
+		if err = s.linkUnconfirmed(&d.entry, s.layout.versionPath(&d.entry).String(), directories); err == nil {
+			isIntact, err = s.hasContent(d.sourcePath, &d.entry, false)
+		}
+	}
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return err
+	case !isIntact:
+		return ErrChanged
+	}
+	return cmp.Or(s.prepareDestination(d, directories), s.syncDirectories(directories))
+}
+
+// isPinned reports whether the hook is reading the file of d, or one that d replaces.
+func (s *Store) isPinned(d *delivery) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pin.blocksDelivery(d) || s.pin != nil && s.pin.entry.ID == d.entry.ID
+}
+
+func (s *Store) publishRevision(d *delivery) error {
+	if err := s.history.Sync(); err != nil {
+		return err
+	}
+	if err := s.publishFile(d); err != nil {
+		return err
+	}
+	if err := s.syncDirectories(directorySet{s.layout.outputPath(&d.entry).parent(): true, {s.layout.unconfirmedDirectory(), "."}: true}); err != nil {
+		return err
+	}
+	version := s.layout.versionPath(&d.entry)
+	return cmp.Or(vfs.RemoveIfExists(s.fs, version.String()), s.syncDirectories(directorySet{version.parent(): true}))
+}
+
+// resumeRevision gives a file the path that the history already says it has. The history no longer names
+// the previous version, so any file at the path is kept as an unknown one.
+func (s *Store) resumeRevision(entry *history.Entry) error {
+	d, directories := &delivery{entry: *entry, sourcePath: s.layout.unconfirmedPath(entry.ID)}, directorySet{}
+	if s.isPinned(d) {
+		return errPinned
+	}
+	if info, err := s.fs.Lstat(s.layout.outputPath(entry).String()); err == nil && info.Mode().IsRegular() {
+		d.superseded = describeUnknownOccupant(entry, entry.Path)
+	}
+	err := cmp.Or(s.prepareDestination(d, directories), s.syncDirectories(directories))
+	if err == nil {
+		err = s.publishRevision(d)
+	}
+	if isNameConflict(err) {
+		return s.displaced.addEntries([]*history.Entry{entry})
+	}
+	return err
+}

@@ -1,0 +1,170 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+	"courier/internal/storage/vfs/vfstest"
+)
+
+func (markerGuard) ListSettled() custody.IDSet              { return custody.IDSet{} }
+func (markerGuard) ChangeResendRequests(_, _ custody.IDSet) {}
+func (markerGuard) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
+	return custody.TakeoverAnswer{}, false
+}
+
+// takeoverGuard is that of a restored and confirmed base whose station publishes no version list.
+type takeoverGuard struct {
+	markerGuard
+	isAnswerAwaited bool
+	acked           custody.IDSet
+	requested       atomic.Pointer[custody.IDSet]
+}
+
+func (g *takeoverGuard) install(options *Options) {
+	g.markerGuard = options.Guard.(markerGuard)
+	options.Guard = g
+	g.requested.Store(&custody.IDSet{})
+}
+
+func (*takeoverGuard) WasRestored() bool              { return true }
+func (g *takeoverGuard) ListDelivered() custody.IDSet { return g.acked }
+func (g *takeoverGuard) ListSettled() custody.IDSet   { return g.acked.Union(*g.requested.Load()) }
+func (g *takeoverGuard) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
+	return custody.TakeoverAnswer{}, g.isAnswerAwaited
+}
+
+func (g *takeoverGuard) ChangeResendRequests(added, withdrawn custody.IDSet) {
+	g.requested.Store(new(g.requested.Load().Union(added).Subtract(withdrawn)))
+}
+
+func setTakeover(isAnswerAwaited bool) func(*Options) {
+	return (&takeoverGuard{isAnswerAwaited: isAnswerAwaited}).install
+}
+
+func TestMovingHookGetsAnUnconfirmedVersionAgainWhenItIsCurrent(t *testing.T) {
+	for _, linkErr := range []error{nil, syscall.EPERM} {
+		synctest.Test(t, func(t *testing.T) {
+			x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpLink: linkErr}[op] }), "/")
+			older, newer := newSource(1, "a", 10), newSource(2, "a", 20)
+			var uploads []string
+			moveFile := setHook(func(n Notification) error {
+				content, err := vfs.ReadFile(x.fs, n.Destination)
+				uploads = append(uploads, fmt.Sprint(n.ListVariables()["COURIER_PATH"], " ", n.IsCurrent, " ", len(content)))
+				return errors.Join(err, x.fs.Remove(n.Destination))
+			})
+			for _, isAnswerAwaited := range []bool{true, true, false, false} {
+				x.restartStore(setTakeover(isAnswerAwaited), moveFile)
+				x.sendFiles(older)
+				x.sendFiles(newer)
+				synctest.Wait()
+				x.runMaintenance()
+				synctest.Wait()
+				x.expectAcks(older, newer)
+			}
+			if expected := []string{older.ID.String() + "-a false 10", newer.ID.String() + "-a false 20", "a true 20"}; !slices.Equal(uploads, expected) {
+				t.Errorf("link error %v: uploads are %q, expected %q", linkErr, uploads, expected)
+			}
+			if links := requireValue(readTree(x.fs, memoryLayout.unconfirmedDirectory())); len(links) > 0 {
+				t.Errorf("%d links remain, expected none", len(links))
+			}
+			x.expectTree(nil)
+		})
+	}
+}
+
+func TestHookThatWasPendingInABackupIsNotCurrentUntilConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.sendFiles(f)
+		var paths []string
+		for _, isAnswerAwaited := range []bool{true, true, false, false} {
+			x.restartStore(setTakeover(isAnswerAwaited), setHook(func(n Notification) error {
+				paths = append(paths, n.ListVariables()["COURIER_PATH"])
+				return nil
+			}))
+			synctest.Wait()
+		}
+		if expected := []string{f.ID.String() + "-a", "a"}; !slices.Equal(paths, expected) {
+			t.Errorf("the hook ran for %q, expected %q", paths, expected)
+		}
+	})
+}
+
+func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {
+	x, inFlight, unrecorded := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "b", 10)
+	guard := &takeoverGuard{acked: custody.NewIDSet(unrecorded.ID)}
+	x.restartStore(guard.install)
+	later := newSource(3, "c", 10)
+	x.sendFiles(inFlight, later)
+	x.runMaintenance()
+	x.expectTree(map[string]*sourceFile{inFlight.versionName("a"): inFlight, later.outputName(): later})
+	if requested := *guard.requested.Load(); !requested.Equal(custody.NewIDSet(inFlight.ID)) {
+		t.Errorf("requested resends are %v, expected file %s", requested, inFlight.ID)
+	}
+
+	resend := newSource(4, "a", 0, copyContentOf(inFlight), func(f *sourceFile) { f.Again, f.ResendOf = true, inFlight.ID })
+	x.sendFiles(resend)
+	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
+	x.expectTree(map[string]*sourceFile{inFlight.versionName("a"): inFlight, resend.outputName(): resend, later.outputName(): later})
+	if requested := *guard.requested.Load(); !requested.IsEmpty() || x.store.GetSummary().UnconfirmedFiles > 0 {
+		t.Errorf("requested resends are %v and the summary is %+v, expected nothing unconfirmed", requested, x.store.GetSummary())
+	}
+}
+
+func TestFaultsDuringConfirmationGiveThePathExactlyOnce(t *testing.T) {
+	t.Parallel()
+	setK1 := func(f *sourceFile) { f.K = 1 }
+	older, newer := newSource(1, "d/a", 10, setK1), newSource(2, "d/a", 20, setK1)
+	runStore := func(fileSystem vfs.FS, isAnswerAwaited bool, files ...*sourceFile) error {
+		store, _, err := openStore(fileSystem, memoryLayout, setTakeover(isAnswerAwaited))
+		if err != nil {
+			return err
+		}
+		for _, f := range files {
+			err = errors.Join(err, writePieces(store, f, 0), commitAll(store))
+		}
+		return errors.Join(err, store.reviewUnconfirmed(), store.reviewUnconfirmed(), store.Close())
+	}
+	for _, hasUplink := range []bool{false, true} {
+		confirmFile := func(fileSystem vfs.FS) error {
+			if hasUplink {
+				fileSystem = addUplink(fileSystem)
+			}
+			return runStore(fileSystem, false)
+		}
+		checkFiles := func(fileSystem vfs.FS) error {
+			published, err := readTree(fileSystem, memoryLayout.OutputDirectory, uplinkDirectory)
+			counts := map[string]int{}
+			for _, content := range published {
+				counts[string(content)]++
+			}
+			archived, _ := vfs.ReadFile(fileSystem, "/"+older.versionName("a")) // The uplink may have it instead.
+			if counts[string(newer.content)] != 1 || counts[string(older.content)] == 0 && !bytes.Equal(archived, older.content) {
+				return fmt.Errorf("published files are %x and the archived one is %x, expected the newer once and the older kept", published, archived)
+			}
+			return err
+		}
+		vfstest.Run(t, func() vfstest.Trial {
+			return vfstest.Trial{
+				Prepare: func(fileSystem vfs.FS) error {
+					return errors.Join(Initialize(fileSystem, memoryLayout, true), vfs.MkdirAllSynced(fileSystem, uplinkDirectory, 0o755),
+						runStore(fileSystem, false, older), runStore(fileSystem, true, newer))
+				},
+				Run:   confirmFile,
+				Check: func(fileSystem vfs.FS) error { return errors.Join(confirmFile(fileSystem), checkFiles(fileSystem)) },
+			}
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package custody
+
+import (
+	"iter"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+)
+
+// MaxSuccessorCount keeps a [VersionList] within one record.
+const MaxSuccessorCount = 50_000
+
+// VersionList accompanies a [Clearance]. It tells a restored base which files are versions of one path,
+// since the base knows the deliveries that its history lacks only by their IDs.
+type VersionList struct {
+	Takeover TakeoverID
+	// Known are all files in the station's store.
+	Known IDSet
+	// Covered are the files of which Successors has every later version among Known.
+	Covered IDSet
+	// Successors ascend by File.
+	Successors []Successor
+}
+
+// Successor states that Next is the version of a path that follows File.
+type Successor struct{ File, Next manifest.FileID }
+
+// Kind implements [Body].
+func (*VersionList) Kind() Kind { return KindVersionList }
+
+// IsAuthorized implements [Body].
+func (*VersionList) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation
+}
+
+func (v *VersionList) implies(other Body) bool {
+	list, ok := other.(*VersionList)
+	return ok && v.Takeover.isLaterThan(list.Takeover)
+}
+
+func (v *VersionList) appendTo(b []byte) []byte {
+	b = AppendIDSet(AppendIDSet(appendTakeoverID(b, v.Takeover), v.Known), v.Covered)
+	return wire.AppendList(b, v.Successors, func(b []byte, s Successor) []byte {
+		return manifest.AppendFileID(manifest.AppendFileID(b, s.File), s.Next)
+	})
+}
+
+func readVersionList(d *wire.Decoder) Body {
+	return &VersionList{readTakeoverID(d), ReadIDSet(d), ReadIDSet(d), wire.ReadBoundedList(d, MaxSuccessorCount, func(d *wire.Decoder) Successor {
+		return Successor{manifest.ReadFileID(d), manifest.ReadFileID(d)}
+	})}
+}
+
+// IterateLaterVersions iterates over the versions that follow id, oldest first.
+func (v *VersionList) IterateLaterVersions(id manifest.FileID) iter.Seq[manifest.FileID] {
+	return func(yield func(manifest.FileID) bool) {
+		current := id
+		for range v.Successors { // bounds a cycle in a malformed list
+			index, isFound := slices.BinarySearchFunc(v.Successors, current, func(s Successor, id manifest.FileID) int { return s.File.Compare(id) })
+			if !isFound || !yield(v.Successors[index].Next) {
+				return
+			}
+			current = v.Successors[index].Next
+		}
+	}
+}
+
+// PublishVersionList publishes list and retains it.
+func (l *Ledger) PublishVersionList(list *VersionList) { l.Merge(NewFact(l.self.id, list, l.signer)) }
+
+// TakeoverAnswer is all that one station has answered to the latest takeover.
+type TakeoverAnswer struct {
+	HasClearance bool
+	// Cleared is the union of the clearances' Files.
+	Cleared      IDSet
+	VersionLists []*VersionList
+}
+
+// GetTakeoverAnswer returns the zero value if there is no takeover or station has not answered it.
+func (l *Ledger) GetTakeoverAnswer(station fleet.NodeID) (answer TakeoverAnswer) {
+	latest := l.GetTakeover()
+	if latest == nil {
+		return answer
+	}
+	for _, record := range l.listFacts(KindClearance) {
+		if clearance := record.Body.(*Clearance); record.Author == station && clearance.Takeover == latest.ID() {
+			answer.HasClearance = true
+			answer.Cleared = answer.Cleared.Union(clearance.Files)
+		}
+	}
+	for _, record := range l.listFacts(KindVersionList) {
+		if list := record.Body.(*VersionList); record.Author == station && list.Takeover == latest.ID() {
+			answer.VersionLists = append(answer.VersionLists, list)
+		}
+	}
+	return answer
+}

@@ -1,0 +1,63 @@
+package station
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/station/store"
+	"courier/internal/storage/history"
+)
+
+// coveredSettledCount is how many of the last settled files a version list covers. A restored base may
+// have acked them without knowing whether they are the newest versions.
+const coveredSettledCount = 10_000
+
+// ListVersions implements [node.VersionLister]. The list covers the pending and the recently settled files.
+func (r offerReporter) ListVersions() (*custody.VersionList, error) {
+	type version struct {
+		id     manifest.FileID
+		number uint64
+	}
+	var known []manifest.FileID
+	versionsByPath, oldestNumbers := map[string][]version{}, map[string]uint64{}
+	pending := r.ListPending(history.Filter{})
+	addFile := func(file *store.File) {
+		known = append(known, file.ID)
+		oldestNumber, hasPath := oldestNumbers[file.Path]
+		if !hasPath || file.Version < oldestNumber {
+			if len(known) > len(pending)+coveredSettledCount {
+				return
+			}
+			oldestNumbers[file.Path] = file.Version
+		}
+		versionsByPath[file.Path] = append(versionsByPath[file.Path], version{file.ID, file.Version})
+	}
+	for _, file := range pending {
+		addFile(file)
+	}
+	err := r.ListSettled(context.Background(), history.Filter{IsNewestFirst: true, SkipsVersionLookup: true}, pending, func(file *store.File) error {
+		addFile(file)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+
+	var covered []manifest.FileID
+	var successors []custody.Successor
+	for _, path := range slices.Sorted(maps.Keys(versionsByPath)) {
+		versions := versionsByPath[path]
+		slices.SortFunc(versions, func(a, b version) int { return cmp.Compare(b.number, a.number) })
+		covered = append(covered, versions[0].id)
+		for i := 1; i < len(versions) && len(successors) < custody.MaxSuccessorCount; i++ {
+			covered = append(covered, versions[i].id)
+			successors = append(successors, custody.Successor{File: versions[i].id, Next: versions[i-1].id})
+		}
+	}
+	slices.SortFunc(successors, func(a, b custody.Successor) int { return a.File.Compare(b.File) })
+	return &custody.VersionList{Known: custody.NewIDSet(known...), Covered: custody.NewIDSet(covered...), Successors: successors}, nil
+}
