@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"courier/internal/cli/clitest"
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
 const (
@@ -22,7 +24,7 @@ const (
 
 // linkFault strikes after one direction of a connection has carried offsetBytes. The zero value never strikes.
 type linkFault struct {
-	kind        faultKind
+	kind        rules.FaultKind
 	direction   int // 0 from the dialer, 1 to it
 	offsetBytes int64
 }
@@ -56,8 +58,8 @@ func forwardConnection(ctx context.Context, listener net.Listener, peer *node, f
 			if fault.kind == "" || direction != fault.direction {
 				_, _ = io.Copy(destination, source) // Either end may be killed.
 			} else if _, err := io.CopyN(destination, source, fault.offsetBytes); err == nil && ctx.Err() == nil {
-				isSilent.Store(fault.kind != faultCut)
-				if fault.kind == faultSilence {
+				isSilent.Store(fault.kind != rules.FaultCut)
+				if fault.kind == rules.FaultSilence {
 					_ = destination.SetReadDeadline(time.Now()) // Ends the copy in the other direction.
 				}
 				onFault()
@@ -89,17 +91,17 @@ func (n *node) visitPeer(ctx context.Context, peer *node, fault linkFault, timeo
 	isDone = n.runCommand(contact, "connect", listener.Addr().String()).err == nil &&
 		n.runCommand(contact, "wait", "--until", "contact-done", "--timeout", timeout.String()).err == nil
 	if hasStruck.Load() {
-		n.trial.history.recordEvent(faultEvent{Node: n.label + " to " + peer.label, Role: roleLink, Kind: fault.kind})
+		n.trial.history.RecordEvent(rules.FaultEvent{Node: n.label + " to " + peer.label, Role: rules.RoleLink, Kind: fault.kind})
 	}
 	return isDone
 }
 
 // visitWithoutFault reports whether the contact became done. The node must have no other contact.
 func (n *node) visitWithoutFault(ctx context.Context, peer *node) bool {
-	startIndex := n.trial.history.getLastIndex()
+	startIndex := n.trial.history.GetLastIndex()
 	isDone := n.visitPeer(ctx, peer, linkFault{}, longContactTimeout)
-	if isDone && peer.role == roleBase {
-		n.trial.history.recordEvent(contactDoneEvent{startIndex, n.name})
+	if isDone && peer.role == rules.RoleBase {
+		n.trial.history.RecordEvent(rules.ContactDoneEvent{StartIndex: startIndex, Relay: n.name})
 	}
 	return isDone
 }
@@ -110,12 +112,12 @@ func (n *node) visitRandomPeers(ctx context.Context, peers []*node, maxGap time.
 	random := n.trial.newRandom(n.label, "contacts")
 	for sleepUpTo(ctx, random, maxGap) == nil {
 		fault := linkFault{
-			kind:      selectOne(random, []faultKind{"", faultCut, faultCut, faultSilence, faultOneWaySilence}),
+			kind:      workload.SelectOne(random, []rules.FaultKind{"", rules.FaultCut, rules.FaultCut, rules.FaultSilence, rules.FaultOneWaySilence}),
 			direction: random.IntN(2),
 			// The handshake takes about 2 kB in each direction, and the payload up to several MB.
-			offsetBytes: random.Int64N(int64(drawLogUniform(random, 4096)) << 11),
+			offsetBytes: random.Int64N(int64(workload.DrawLogUniform(random, 4096)) << 11),
 		}
-		if peer := selectOne(random, peers); peer != n && n.address.Load() != nil && peer.address.Load() != nil {
+		if peer := workload.SelectOne(random, peers); peer != n && n.address.Load() != nil && peer.address.Load() != nil {
 			n.visitPeer(ctx, peer, fault, shortContactTimeout)
 		}
 	}
@@ -132,7 +134,7 @@ func (n *node) syncDisk(ctx context.Context, unplugDelay time.Duration, hosts ..
 		}
 		plugged, unplug := context.WithTimeout(ctx, timeout)
 		if host.runCommand(plugged, "disk", "sync", n.directory).exitCode == -1 {
-			n.recordFault(faultEvent{Kind: faultUnplug})
+			n.recordFault(rules.FaultEvent{Kind: rules.FaultUnplug})
 		}
 		unplug()
 	}
@@ -143,9 +145,9 @@ func (n *node) syncDisk(ctx context.Context, unplugDelay time.Duration, hosts ..
 // It reports whether every contact of a relay was done.
 func (t *trial) runContactRound(ctx context.Context) bool {
 	var isIncomplete atomic.Bool
-	route := append(t.listNodes(roleStation), t.base)
+	route := append(t.listNodes(rules.RoleStation), t.base)
 	var group sync.WaitGroup
-	for _, relay := range t.listNodes(roleRelay) {
+	for _, relay := range t.listNodes(rules.RoleRelay) {
 		group.Go(func() {
 			for _, peer := range route {
 				if !relay.visitWithoutFault(ctx, peer) {
@@ -154,7 +156,7 @@ func (t *trial) runContactRound(ctx context.Context) bool {
 			}
 		})
 	}
-	for _, disk := range t.listNodes(roleDisk) {
+	for _, disk := range t.listNodes(rules.RoleDisk) {
 		t.abortOnError(disk.syncDisk(ctx, 0, route...))
 	}
 	group.Wait()

@@ -12,47 +12,23 @@ import (
 	"slices"
 	"syscall"
 	"time"
-)
 
-type faultKind string
-
-const (
-	// The faults of a scenario.
-	faultDestroy   faultKind = "destroy"
-	faultCrash     faultKind = "crash"
-	faultPause     faultKind = "pause"
-	faultWipe      faultKind = "wipe"
-	faultRollback  faultKind = "rollback"
-	faultCorrupt   faultKind = "corrupt"
-	faultClockSkew faultKind = "clock_skew"
-	faultDiskFull  faultKind = "disk_full"
-
-	faultRecoveryCrash faultKind = "crash_in_recovery"
-	faultFullRestart   faultKind = "crash_with_disk_full"
-	faultIndexDamage   faultKind = "index_damage"
-	faultTerminate     faultKind = "terminate"
-	faultRestore       faultKind = "restore" // of the base's node directory, staging and delivery log
-	faultUpgrade       faultKind = "upgrade"
-	faultTheft         faultKind = "theft"
-	faultUnplug        faultKind = "unplug"
-
-	faultCut           faultKind = "cut"
-	faultSilence       faultKind = "silence"
-	faultOneWaySilence faultKind = "one_way_silence"
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
 // listFaultKinds returns the faults that strike the node in each round.
-func (n *node) listFaultKinds() []faultKind {
+func (n *node) listFaultKinds() []rules.FaultKind {
 	role := n.role
-	kinds := []faultKind{faultDestroy, faultWipe, faultRollback, faultCorrupt, faultIndexDamage}
-	if role != roleDisk {
-		kinds = append(kinds, faultCrash, faultCrash, faultPause, faultClockSkew, faultDiskFull, faultRecoveryCrash, faultFullRestart, faultTerminate)
+	kinds := []rules.FaultKind{rules.FaultDestroy, rules.FaultWipe, rules.FaultRollback, rules.FaultCorrupt, rules.FaultIndexDamage}
+	if role != rules.RoleDisk {
+		kinds = append(kinds, rules.FaultCrash, rules.FaultCrash, rules.FaultPause, rules.FaultClockSkew, rules.FaultDiskFull, rules.FaultRecoveryCrash, rules.FaultFullRestart, rules.FaultTerminate)
 	}
-	if role == roleRelay || role == roleDisk {
-		kinds = append(kinds, faultTheft)
+	if role == rules.RoleRelay || role == rules.RoleDisk {
+		kinds = append(kinds, rules.FaultTheft)
 	}
-	if role == roleBase && n.trial.restoresBase() {
-		kinds = append(kinds, faultRestore)
+	if role == rules.RoleBase && n.trial.restoresBase() {
+		kinds = append(kinds, rules.FaultRestore)
 	}
 	return kinds
 }
@@ -62,7 +38,7 @@ func (n *node) listFaultKinds() []faultKind {
 func (n *node) injectFaults(ctx context.Context, roundCount int) error {
 	t := n.trial
 	kinds := slices.Repeat(n.listFaultKinds(), roundCount)
-	for number, kind := range append(n.listUpgradeFaults(), selectSome(t.newRandom(n.label, "faults"), kinds, len(kinds))...) {
+	for number, kind := range append(n.listUpgradeFaults(), workload.SelectSome(t.newRandom(n.label, "faults"), kinds, len(kinds))...) {
 		random := t.newRandom(n.label, "fault", number)
 		if err := errors.Join(n.waitForLoad(ctx), n.awaitTraffic(ctx, random)); err != nil {
 			return err
@@ -80,21 +56,21 @@ func (n *node) injectFaults(ctx context.Context, roundCount int) error {
 
 // awaitTraffic lets the node work for a random time, in the middle of which it lists its files.
 func (n *node) awaitTraffic(ctx context.Context, random *rand.Rand) error {
-	if n.role == roleDisk {
-		hosts := n.trial.listNodes(roleStation, roleRelay, roleBase)
+	if n.role == rules.RoleDisk {
+		hosts := n.trial.listNodes(rules.RoleStation, rules.RoleRelay, rules.RoleBase)
 		unplugDelay := 1 + time.Duration(random.Float64()*float64(3*n.startDuration))
-		station := selectOne(random, n.trial.listNodes(roleStation))
-		if err := n.syncDisk(ctx, unplugDelay, selectOne(random, hosts), n.trial.base, station); err != nil {
+		station := workload.SelectOne(random, n.trial.listNodes(rules.RoleStation))
+		if err := n.syncDisk(ctx, unplugDelay, workload.SelectOne(random, hosts), n.trial.base, station); err != nil {
 			return err
 		}
 	}
 	sleepErr := sleepUpTo(ctx, random, 1500*time.Millisecond)
 	err := n.recordListing(ctx)
 	switch n.role {
-	case roleRelay, roleDisk:
+	case rules.RoleRelay, rules.RoleDisk:
 		err = errors.Join(err, n.searchPlainText())
-	case roleStation:
-		err = errors.Join(err, n.recordWait(ctx, waitEvent{}))
+	case rules.RoleStation:
+		err = errors.Join(err, n.recordWait(ctx, rules.WaitEvent{}))
 	}
 	return errors.Join(sleepErr, err, n.awaitWrite(ctx, random))
 }
@@ -103,7 +79,7 @@ func (n *node) awaitTraffic(ctx context.Context, random *rand.Rand) error {
 // strike in the middle of an operation.
 func (n *node) awaitWrite(ctx context.Context, random *rand.Rand) error {
 	startTime, hasWritten := time.Now(), false
-	for !hasWritten && time.Since(startTime) < time.Second && n.role != roleDisk {
+	for !hasWritten && time.Since(startTime) < time.Second && n.role != rules.RoleDisk {
 		time.Sleep(5 * time.Millisecond)
 		if err := n.walkStoredFiles(func(path string) error {
 			info, err := os.Stat(path)
@@ -113,67 +89,67 @@ func (n *node) awaitWrite(ctx context.Context, random *rand.Rand) error {
 			return err
 		}
 	}
-	return sleepUpTo(ctx, random, time.Duration(drawLogUniform(random, 50))*time.Millisecond)
+	return sleepUpTo(ctx, random, time.Duration(workload.DrawLogUniform(random, 50))*time.Millisecond)
 }
 
-func (n *node) recordFault(fault faultEvent) {
+func (n *node) recordFault(fault rules.FaultEvent) {
 	fault.Node, fault.Role = n.name, n.role
-	n.trial.history.recordEvent(fault)
+	n.trial.history.RecordEvent(fault)
 }
 
 // injectFault returns once the fault has ended and the node serves requests again.
-func (n *node) injectFault(ctx context.Context, random *rand.Rand, kind faultKind) error {
-	fault := faultEvent{Kind: kind}
+func (n *node) injectFault(ctx context.Context, random *rand.Rand, kind rules.FaultKind) error {
+	fault := rules.FaultEvent{Kind: kind}
 	switch kind {
-	case faultPause:
+	case rules.FaultPause:
 		n.recordFault(fault)
 		// The kernel sends SIGHUP before SIGCONT if a paused daemon's shell exits.
 		return n.runWhilePaused(func() error {
 			return errors.Join(sleepUpTo(ctx, random, silenceDuration), n.daemon.process.Signal(syscall.SIGHUP))
 		})
-	case faultClockSkew:
+	case rules.FaultClockSkew:
 		const maxSeconds = 10 * 365 * 24 * 3600
-		offset := time.Duration(drawLogUniform(random, maxSeconds)*selectOne(random, []int{-1, 1})) * time.Second
+		offset := time.Duration(workload.DrawLogUniform(random, maxSeconds)*workload.SelectOne(random, []int{-1, 1})) * time.Second
 		fault.ClockStep = offset - n.clockOffset
 		n.recordFault(fault)
 		n.page.StepWallClock(fault.ClockStep)
 		n.clockOffset = offset
 		return nil
-	case faultDiskFull:
+	case rules.FaultDiskFull:
 		n.recordFault(fault)
 		n.page.SetDiskFull(true)
 		defer n.page.SetDiskFull(false)
 		return n.awaitTraffic(ctx, random)
-	case faultCorrupt:
+	case rules.FaultCorrupt:
 		// A running base may be between a file's hash check and its rename, where a flip damages a
 		// verified file. So its bytes are flipped while it is down; see journal/promise-check.md.
-		if n.role != roleBase {
+		if n.role != rules.RoleBase {
 			return n.runWhilePaused(func() error { return n.corruptPayload(random) })
 		}
 		n.stopDaemon(syscall.SIGKILL)
 		return errors.Join(n.corruptPayload(random), n.startDaemon(ctx))
-	case faultRollback, faultRestore:
-		fault.SnapshotIndex = n.trial.history.getLastIndex()
+	case rules.FaultRollback, rules.FaultRestore:
+		fault.SnapshotIndex = n.trial.history.GetLastIndex()
 		if err := errors.Join(n.runWhilePaused(func() error { return n.takeSnapshot(kind) }), n.awaitTraffic(ctx, random)); err != nil {
 			return err
 		}
-		if kind == faultRestore { // so that the base has deliveries to forget, of which only some are acked
-			for _, peer := range n.trial.listNodes(roleRelay) {
+		if kind == rules.FaultRestore { // so that the base has deliveries to forget, of which only some are acked
+			for _, peer := range n.trial.listNodes(rules.RoleRelay) {
 				n.visitPeer(ctx, peer, linkFault{}, shortContactTimeout)
 			}
 		}
-	case faultFullRestart:
+	case rules.FaultFullRestart:
 		n.page.SetDiskFull(true)
 		if err := sleepUpTo(ctx, random, time.Second); err != nil {
 			return err
 		}
-	case faultUpgrade:
+	case rules.FaultUpgrade:
 		if err := n.waitForEarlierUpgrades(ctx); err != nil {
 			return err
 		}
-		n.stopDaemon(selectOne(random, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}))
+		n.stopDaemon(workload.SelectOne(random, []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL}))
 		n.runsRelease.Store(false)
-	case faultTerminate:
+	case rules.FaultTerminate:
 		terminated := n.daemon
 		if n.stopDaemon(syscall.SIGTERM); n.daemon == nil && terminated.exitErr != nil {
 			return terminated.exitErr
@@ -192,15 +168,15 @@ func (n *node) injectFault(ctx context.Context, random *rand.Rand, kind faultKin
 	if err := n.startDaemon(ctx); err != nil {
 		return err
 	}
-	if n.role == roleStation && slices.Contains([]faultKind{faultDestroy, faultWipe, faultRollback}, kind) {
-		return n.recordWait(ctx, waitEvent{IsIsolated: true})
+	if n.role == rules.RoleStation && slices.Contains([]rules.FaultKind{rules.FaultDestroy, rules.FaultWipe, rules.FaultRollback}, kind) {
+		return n.recordWait(ctx, rules.WaitEvent{IsIsolated: true})
 	}
 	return nil
 }
 
 // listSnapshotDirectories returns the directories that a rollback or a restore replaces.
-func (n *node) listSnapshotDirectories(kind faultKind) []string {
-	if kind == faultRestore {
+func (n *node) listSnapshotDirectories(kind rules.FaultKind) []string {
+	if kind == rules.FaultRestore {
 		return []string{n.directory, n.trial.getPath("archive", "staging"), n.trial.getPath("archive", "delivery-log")}
 	}
 	return []string{n.getStoreDirectory()}
@@ -210,14 +186,14 @@ func (n *node) getSnapshotPath(directory string) string {
 	return n.directory + ".snapshot-" + filepath.Base(directory)
 }
 
-func (n *node) takeSnapshot(kind faultKind) (err error) {
+func (n *node) takeSnapshot(kind rules.FaultKind) (err error) {
 	for _, directory := range n.listSnapshotDirectories(kind) {
 		err = errors.Join(err, exec.Command("cp", "-a", directory, n.getSnapshotPath(directory)).Run())
 	}
 	return err
 }
 
-func (n *node) restoreSnapshot(kind faultKind) (err error) {
+func (n *node) restoreSnapshot(kind rules.FaultKind) (err error) {
 	for _, directory := range n.listSnapshotDirectories(kind) {
 		err = errors.Join(err, os.RemoveAll(directory), os.Rename(n.getSnapshotPath(directory), directory))
 	}
@@ -225,22 +201,22 @@ func (n *node) restoreSnapshot(kind faultKind) (err error) {
 }
 
 // injectWhileDown is the part of a fault between the end of the daemon and its restart.
-func (n *node) injectWhileDown(ctx context.Context, random *rand.Rand, kind faultKind) error {
+func (n *node) injectWhileDown(ctx context.Context, random *rand.Rand, kind rules.FaultKind) error {
 	switch kind {
-	case faultDestroy:
+	case rules.FaultDestroy:
 		return n.replaceMachine(ctx)
-	case faultTheft:
+	case rules.FaultTheft:
 		return errors.Join(n.stealMachine(ctx), n.replaceMachine(ctx))
-	case faultWipe:
+	case rules.FaultWipe:
 		return errors.Join(os.RemoveAll(n.getStoreDirectory()), n.runCommand(ctx, "init", "store").err)
-	case faultRollback, faultRestore:
+	case rules.FaultRollback, rules.FaultRestore:
 		return n.restoreSnapshot(kind)
-	case faultIndexDamage:
+	case rules.FaultIndexDamage:
 		return errors.Join(n.damageIndex(random), n.crashDuringStart(ctx, random, n.startDuration, false))
-	case faultFullRestart:
+	case rules.FaultFullRestart:
 		defer n.page.SetDiskFull(false)
 		return n.crashDuringStart(ctx, random, 4*n.startDuration, true)
-	case faultRecoveryCrash:
+	case rules.FaultRecoveryCrash:
 		return errors.Join(n.crashDuringStart(ctx, random, n.startDuration/2, false), n.crashDuringStart(ctx, random, n.startDuration, false))
 	default:
 		return nil
@@ -259,7 +235,7 @@ func (n *node) replaceMachine(ctx context.Context) error {
 	if err := os.RemoveAll(n.directory); err != nil {
 		return err
 	}
-	if n.role == roleRelay || n.role == roleDisk {
+	if n.role == rules.RoleRelay || n.role == rules.RoleDisk {
 		n.replacementCount++
 		n.name = fmt.Sprint(n.label, ".", n.replacementCount)
 		return n.enrollMachine(ctx)
@@ -270,7 +246,7 @@ func (n *node) replaceMachine(ctx context.Context) error {
 // walkStoredFiles visits the store and, at the base, the staging directory.
 func (n *node) walkStoredFiles(visit func(path string) error) error {
 	err := walkFiles(n.getStoreDirectory(), visit)
-	if n.role == roleBase {
+	if n.role == rules.RoleBase {
 		err = errors.Join(err, walkFiles(n.trial.getPath("archive", "staging"), visit))
 	}
 	return err
@@ -289,9 +265,9 @@ func (n *node) corruptPayload(random *rand.Rand) error {
 	if len(paths) == 0 {
 		return err
 	}
-	fault := faultEvent{Kind: faultCorrupt, FlippedBytes: 1 + random.IntN(8)}
+	fault := rules.FaultEvent{Kind: rules.FaultCorrupt, FlippedBytes: 1 + random.IntN(8)}
 	for range fault.FlippedBytes {
-		path := selectOne(random, paths)
+		path := workload.SelectOne(random, paths)
 		fault.ExceedsParity = fault.ExceedsParity || n.damagedPaths[path]
 		n.damagedPaths[path] = true
 		err = errors.Join(err, flipByte(random, path))

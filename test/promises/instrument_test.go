@@ -11,11 +11,17 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
-var watchedDirectories = []string{removeNever, removeAccepted, removeDelivered}
+var watchedDirectories = []string{rules.RemoveNever, rules.RemoveAccepted, rules.RemoveDelivered}
 
-const settleTime = time.Second
+const (
+	settleTime           = time.Second
+	defaultLossTolerance = 2
+)
 
 func (n *node) getWatchRoot() string { return n.trial.getPath("sources", n.label, "watched") }
 
@@ -33,9 +39,9 @@ type instrument struct {
 	existing, removed []source
 }
 
-func (i *instrument) newFile(removeWhen, writerName string, number int) creationEvent {
+func (i *instrument) newFile(removeWhen, writerName string, number int) rules.CreationEvent {
 	file := i.station.newFile(removeWhen, writerName, number)
-	file.RemoveWhen = removeWhen
+	file.RemoveWhen, file.LossTolerance = removeWhen, defaultLossTolerance
 	return file
 }
 
@@ -53,7 +59,7 @@ func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 		if err := errors.Join(t.paceClient(ctx, random, number, 1, fileCount), i.recordRemovals()); err != nil {
 			return err
 		}
-		removeWhen := selectOne(random, []string{removeNever, removeNever, removeAccepted, removeDelivered})
+		removeWhen := workload.SelectOne(random, []string{rules.RemoveNever, rules.RemoveNever, rules.RemoveAccepted, rules.RemoveDelivered})
 		file := drawContent(random, i.newFile(removeWhen, "instrument", number))
 		if random.IntN(10) == 0 && !i.station.runsRelease.Load() { // the release deletes open files
 			file.SizeBytes, file.IsWrittenInPlace = random.IntN(256<<10), true
@@ -64,7 +70,7 @@ func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 			return err
 		}
 		if len(i.existing) > 0 && random.IntN(10) == 0 && !i.station.runsRelease.Load() {
-			if file := selectOne(random, i.existing).current; file.RemoveWhen == removeNever {
+			if file := workload.SelectOne(random, i.existing).current; file.RemoveWhen == rules.RemoveNever {
 				t.requestResend(ctx, file)
 			}
 		}
@@ -74,7 +80,7 @@ func (i *instrument) writeFiles(ctx context.Context, fileCount int) error {
 }
 
 // writeWholeFile writes file, or in its stead a new version of an earlier path.
-func (i *instrument) writeWholeFile(ctx context.Context, random *rand.Rand, file creationEvent) error {
+func (i *instrument) writeWholeFile(ctx context.Context, random *rand.Rand, file rules.CreationEvent) error {
 	const pageBytes = 4096 // A reader can see a part of a larger write.
 	var replaced source
 	switch draw := random.IntN(8); {
@@ -83,12 +89,12 @@ func (i *instrument) writeWholeFile(ctx context.Context, random *rand.Rand, file
 		replaced = takeRecent(random, &i.existing)
 		file = replaced.drawNextVersion(random)
 		isNewContent := file.ContentSeed != replaced.current.ContentSeed && file.ContentSeed != replaced.previous.ContentSeed
-		file.IsWrittenInPlace = isNewContent && file.RemoveWhen == removeNever && file.SizeBytes == replaced.current.SizeBytes && file.SizeBytes <= pageBytes
+		file.IsWrittenInPlace = isNewContent && file.RemoveWhen == rules.RemoveNever && file.SizeBytes == replaced.current.SizeBytes && file.SizeBytes <= pageBytes
 	case draw == 2 && len(i.removed) > 0:
 		replaced = takeRecent(random, &i.removed)
 		file = replaced.drawNextVersion(random)
 	case draw == 3 && len(i.existing) > 0:
-		file = copyContent(file, selectOne(random, i.existing).current)
+		file = copyContent(file, workload.SelectOne(random, i.existing).current)
 	}
 	file = i.station.trial.recordCreation(file)
 	i.existing = append(i.existing, source{file, replaced.current})
@@ -100,9 +106,9 @@ func (i *instrument) writeWholeFile(ctx context.Context, random *rand.Rand, file
 
 // writeInPlace writes file under its final name in writeCount parts, and keeps it open meanwhile.
 // Some pauses between the parts exceed the settle time.
-func (i *instrument) writeInPlace(ctx context.Context, random *rand.Rand, file creationEvent, writeCount int) error {
+func (i *instrument) writeInPlace(ctx context.Context, random *rand.Rand, file rules.CreationEvent, writeCount int) error {
 	path := filepath.Join(i.station.getWatchRoot(), file.Path)
-	content, modTime := generateContent(file.ContentSeed, file.SizeBytes), time.Unix(0, file.ModTimeNanos)
+	content, modTime := workload.GenerateContent(file.ContentSeed, file.SizeBytes), time.Unix(0, file.ModTimeNanos)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -113,7 +119,7 @@ func (i *instrument) writeInPlace(ctx context.Context, random *rand.Rand, file c
 	defer output.Close()
 	for part := range writeCount {
 		if part > 0 {
-			err = sleepUpTo(ctx, random, selectOne(random, []time.Duration{settleTime / 2, settleTime / 2, 3 * settleTime}))
+			err = sleepUpTo(ctx, random, workload.SelectOne(random, []time.Duration{settleTime / 2, settleTime / 2, 3 * settleTime}))
 		}
 		_, writeErr := output.Write(content[len(content)*part/writeCount : len(content)*(part+1)/writeCount])
 		if err := errors.Join(err, writeErr); err != nil {
@@ -123,7 +129,7 @@ func (i *instrument) writeInPlace(ctx context.Context, random *rand.Rand, file c
 	if err := os.Chtimes(path, modTime, modTime); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
-	i.station.trial.history.recordEvent(removalEvent{file.fileKey, true})
+	i.station.trial.history.RecordEvent(rules.RemovalEvent{FileKey: file.FileKey, IsOpen: true})
 	return nil
 }
 
@@ -150,7 +156,7 @@ func (i *instrument) recordRemovals() (err error) {
 			return false
 		}
 		err = errors.Join(err, t.uplink.collectFiles())
-		t.history.recordEvent(removalEvent{fileKey: written.current.fileKey})
+		t.history.RecordEvent(rules.RemovalEvent{FileKey: written.current.FileKey})
 		i.removed = append(i.removed, written)
 		return true
 	})

@@ -16,17 +16,7 @@ import (
 
 	"courier/internal/cli/clitest"
 	"courier/internal/evaluation/emulator/control"
-)
-
-const (
-	roleBase    = "base"
-	roleStation = "station"
-	roleRelay   = "relay"
-	roleDisk    = "disk" // a relay whose only contacts are those of "disk sync"
-	roleLink    = "link" // the target of a fault that strikes no node
-
-	exitFailure   = 1
-	exitQuotaFull = 3
+	"courier/test/promises/rules"
 )
 
 // commandResult is the outcome of a command. exitCode is -1 if it was killed or did not start.
@@ -103,14 +93,14 @@ func (n *node) getStoreDirectory() string { return filepath.Join(n.directory, "s
 func (n *node) enrollMachine(ctx context.Context, flags ...string) error {
 	settings := fmt.Sprintf("listen = '127.0.0.1:0'\ndiscovery = false\nstatus_listen = ''\ncontact_timeout = '3s'\nquota = %d\n", n.quotaBytes)
 	switch n.role {
-	case roleBase:
+	case rules.RoleBase:
 		flags = append(flags, "--role", n.role, "--output-directory", n.trial.uplink.outputDirectory)
 		settings += fmt.Sprintf("output_directory = %q\n", n.trial.uplink.outputDirectory) + n.trial.uplink.formatHookSetting()
-	case roleStation:
+	case rules.RoleStation:
 		flags = append(flags, "--role", n.role)
 		settings += "min_piece_bytes = 4096\n" + n.formatWatchSettings()
 	default:
-		flags = append(flags, "--role", roleRelay, "--kind", n.role)
+		flags = append(flags, "--role", rules.RoleRelay, "--kind", n.role)
 	}
 	arguments := append([]string{"init", "node", n.directory, "--fleet", n.trial.getPath("fleet"), "--name", n.name}, flags...)
 	if err := n.trial.runCommand(ctx, n.getBinary(), arguments...).err; err != nil {
@@ -144,27 +134,14 @@ func (n *node) spawnDaemon(mayExit bool) error {
 		defer log.Close()
 		started.exitErr = command.Wait()
 		fmt.Fprintf(log, "%s process %d ended: %s\n", time.Now().Format(time.RFC3339Nano), command.Process.Pid, command.ProcessState)
-		if !started.mayExit.Load() || command.ProcessState.ExitCode() > exitFailure {
+		if !started.mayExit.Load() || command.ProcessState.ExitCode() > rules.ExitFailure {
 			n.trial.abort(fmt.Errorf("the daemon of %s ended by itself with %s; see %s", n.label, command.ProcessState, log.Name()))
 		}
 	}()
 	return nil
 }
 
-// nodeStatus is the part of "status --json" that the check reads.
-type nodeStatus struct {
-	ListenAddress string `json:"listen_address"`
-	UsedBytes     int64  `json:"used_bytes"`
-	fileCounts
-	Totals struct {
-		ReceivedControlBytes int64 `json:"received_control_bytes"`
-	} `json:"totals"`
-	Warnings []struct {
-		Code string `json:"code"`
-	} `json:"warnings"`
-}
-
-func (n *node) getStatus(ctx context.Context) (status nodeStatus, err error) {
+func (n *node) getStatus(ctx context.Context) (status rules.Status, err error) {
 	result := n.runCommand(ctx, "status", "--json")
 	if result.err != nil {
 		return status, result.err
@@ -216,46 +193,14 @@ func (n *node) runWhilePaused(action func() error) error {
 
 // recordListing records the files and pieces that the node has.
 func (n *node) recordListing(ctx context.Context) error {
-	listing := listingEvent{StartIndex: n.trial.history.getLastIndex(), Node: n.name, Role: n.role, QuotaBytes: n.quotaBytes, RunsRelease: n.runsRelease.Load()}
+	listing := rules.ListingEvent{StartIndex: n.trial.history.GetLastIndex(), Node: n.name, Role: n.role, QuotaBytes: n.quotaBytes, RunsRelease: n.runsRelease.Load()}
 	status, statusErr := n.getStatus(ctx)
 	result := n.runCommand(ctx, "files", "--json")
-	lines, decodeErr := decodeLines[fileLine](result.stdout)
+	lines, decodeErr := decodeLines[rules.FileLine](result.stdout)
 	if err := errors.Join(statusErr, result.err, decodeErr, n.emptyInbox(), n.trial.uplink.collectFiles()); err != nil {
 		return err
 	}
-	for _, line := range lines {
-		listing.ListedCounts.addLine(line)
-		if line.State != stateDelivered || !n.listedDelivered[line.ID] {
-			listing.Lines = append(listing.Lines, line)
-		}
-		n.listedDelivered[line.ID] = line.State == stateDelivered
-	}
-	if status.PieceCount > listing.ListedCounts.PieceCount && n.role != roleStation && !listing.RunsRelease {
-		// The status also counts the parts of growing files, which are listed only on request.
-		parts, _ := decodeLines[fileLine](n.runCommand(ctx, "files", "--json", "--state", statePartial).stdout) // A failure violates ruleStatus.
-		for _, line := range parts {
-			listing.ListedCounts.addLine(line)
-		}
-	}
-	listing.UsedBytes, listing.StatusCounts = status.UsedBytes, status.fileCounts
-	for _, warning := range status.Warnings {
-		listing.WarningCodes = append(listing.WarningCodes, warning.Code)
-	}
-	n.trial.history.recordEvent(listing)
+	listing.SetAnswers(status, lines, n.listedDelivered)
+	n.trial.history.RecordEvent(listing)
 	return nil
-}
-
-func (c *fileCounts) addLine(line fileLine) {
-	c.PieceCount += len(line.PieceIndexes)
-	switch line.State {
-	case stateAccepted:
-		c.PendingFiles++
-		c.UnprotectedFiles++
-	case stateProtected, statePartial:
-		c.PendingFiles++
-	case stateDelivered:
-		c.DeliveredFiles++
-	case stateExpired:
-		c.ExpiredFiles++
-	}
 }

@@ -10,20 +10,23 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
+// errStalled ends the phases of a trial. The verdict then names each rule that is still unmet.
 var errStalled = errors.New("the fleet stopped making progress")
 
 // drainFleet makes contacts without faults until nothing is outstanding, or returns [errStalled].
 // It restarts no station, relay or base, and the stations never meet the base.
 func (t *trial) drainFleet(ctx context.Context) error {
-	c := t.history.checker
 	fewestCount, progressRound, progressTime := math.MaxInt, 0, time.Now()
 	for round := 0; ; round++ {
 		if err := t.recordFleet(ctx); err != nil {
 			return err
 		}
-		outstandingCount := c.countOutstanding()
+		outstandingCount := len(t.history.ListOutstanding())
 		if outstandingCount < fewestCount {
 			fewestCount, progressRound, progressTime = outstandingCount, round, time.Now()
 		}
@@ -34,11 +37,11 @@ func (t *trial) drainFleet(ctx context.Context) error {
 			return errStalled
 		}
 		// As docs/runbook.md asks, the operator confirms only after the relays have returned their acks.
-		if t.restoresBase() && round-progressRound == 2 && slices.Contains(c.getNode(t.base.name).listing.WarningCodes, "history_lost") {
-			t.history.recordEvent(confirmationEvent{})
+		if t.restoresBase() && round-progressRound == 2 && t.history.HasWarning(t.base.name, "history_lost") {
+			t.history.RecordEvent(rules.ConfirmationEvent{})
 			t.abortOnError(t.base.runCommand(ctx, "confirm").err)
 		}
-		for _, station := range t.listNodes(roleStation) {
+		for _, station := range t.listNodes(rules.RoleStation) {
 			t.abortOnError(station.resendDamagedFiles(ctx))
 		}
 		t.advanceClocks(roundClockStep)
@@ -59,53 +62,52 @@ func (t *trial) recordFleet(ctx context.Context) (err error) {
 }
 
 // resendDamagedFiles does what docs/station.md asks of an operator: it sends the files again that
-// the station reports by name as damaged beyond repair. Nothing else may be recording events.
+// the station reports by name as damaged beyond repair.
 func (n *node) resendDamagedFiles(ctx context.Context) error {
-	c := n.trial.history.checker
-	for text, line := range c.getNode(n.name).lines {
-		id := c.getID(text)
-		if line.State != stateSourceLost || id.file == nil || id.isStoreLost || id.file.isWatchedNow() || n.resentIDs[text] {
+	for _, text := range n.trial.history.ListIDs(n.name, rules.StateSourceLost) {
+		file := n.trial.history.FindDamagedFile(text)
+		if file == nil || n.resentIDs[text] {
 			continue
 		}
-		if id.file != id.file.path.getNewest() && c.hasStationLostStore(id.file) {
+		if file.IsSuperseded {
 			// A restored station would accept the old content as the newest version.
-			n.trial.history.recordEvent(expiryEvent{IDs: []string{text}})
+			n.trial.history.RecordEvent(rules.ExpiryEvent{IDs: []string{text}})
 			n.runCommand(ctx, "expire", text) // It fails if the ack has arrived.
 			continue
 		}
-		ids, err := n.sendBatch(ctx, sendOptions{}, n.trial.getPath("sources", n.label, "operator"), []creationEvent{id.file.creationEvent})
+		ids, err := n.sendBatch(ctx, rules.SendOptions{}, n.trial.getPath("sources", n.label, "operator"), []rules.CreationEvent{file.CreationEvent})
 		if err != nil {
 			return err
 		}
-		n.resentIDs[text] = ids[id.file.Path] != ""
-		c.counts["damaged sources sent again"]++
+		n.resentIDs[text] = ids[file.Path] != ""
+		n.trial.history.IncrementCount("damaged sources sent again")
 	}
 	return nil
 }
 
 // recordWait runs "wait --until delivered" at a station and records the result in e.
-func (n *node) recordWait(ctx context.Context, e waitEvent) error {
+func (n *node) recordWait(ctx context.Context, e rules.WaitEvent) error {
 	timeout := 200 * time.Millisecond
 	if e.IsFinal {
 		timeout = stalledTimeout
 	}
-	e.StartIndex, e.Station = n.trial.history.getLastIndex(), n.name
+	e.StartIndex, e.Station = n.trial.history.GetLastIndex(), n.name
 	e.ExitCode = n.runCommand(ctx, "wait", "--until", "delivered", "--timeout", timeout.String()).exitCode
 	status, err := n.getStatus(ctx)
 	e.IsIsolated = e.IsIsolated && status.Totals.ReceivedControlBytes == 0
 	if err := errors.Join(err, n.trial.uplink.collectFiles()); err != nil {
 		return err
 	}
-	n.trial.history.recordEvent(e)
+	n.trial.history.RecordEvent(e)
 	return nil
 }
 
 // requestResend asks the base for a file again. The command fails if the base is down or has not delivered the path.
-func (t *trial) requestResend(ctx context.Context, file creationEvent) {
-	t.history.recordEvent(resendEvent{fileKey: file.fileKey})
+func (t *trial) requestResend(ctx context.Context, file rules.CreationEvent) {
+	t.history.RecordEvent(rules.ResendEvent{FileKey: file.FileKey})
 	result := t.base.runCommand(ctx, "request", "resend", "--json", "--station", file.Station, file.Path)
-	if lines, _ := decodeLines[fileLine](result.stdout); slices.ContainsFunc(lines, func(line fileLine) bool { return line.getKey() == file.fileKey }) {
-		t.history.recordEvent(resendEvent{file.fileKey, true})
+	if lines, _ := decodeLines[rules.FileLine](result.stdout); slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == file.FileKey }) {
+		t.history.RecordEvent(rules.ResendEvent{FileKey: file.FileKey, IsConfirmed: true})
 	}
 }
 
@@ -113,10 +115,10 @@ func (t *trial) requestResend(ctx context.Context, file creationEvent) {
 func (t *trial) requestFilesAgain(ctx context.Context) error {
 	const countPerStation = 4
 	random := t.newRandom("requests")
-	var files []creationEvent
+	var files []rules.CreationEvent
 	for _, i := range t.instruments {
 		for number := range countPerStation {
-			file := t.recordCreation(drawContent(random, i.newFile(removeNever, "request", number)))
+			file := t.recordCreation(drawContent(random, i.newFile(rules.RemoveNever, "request", number)))
 			t.abortOnError(writeSource(i.station.getWatchRoot(), file))
 			files = append(files, file)
 		}
@@ -134,12 +136,12 @@ func (t *trial) requestFilesAgain(ctx context.Context) error {
 func (t *trial) loadRelays(ctx context.Context, station *node, clientName string) error {
 	const filesPerTolerance = 8
 	random := t.newRandom(clientName)
-	for tolerance := range len(t.listNodes(roleRelay)) {
-		var batch []creationEvent
+	for tolerance := range len(t.listNodes(rules.RoleRelay)) {
+		var batch []rules.CreationEvent
 		for number := range filesPerTolerance {
 			batch = append(batch, t.recordCreation(drawContent(random, station.newFile(clientName, clientName, tolerance*filesPerTolerance+number))))
 		}
-		if _, err := station.sendBatch(ctx, sendOptions{1 + random.IntN(2), tolerance}, t.getPath("sources", station.label, clientName), batch); err != nil {
+		if _, err := station.sendBatch(ctx, rules.SendOptions{Priority: 1 + random.IntN(2), LossTolerance: tolerance}, t.getPath("sources", station.label, clientName), batch); err != nil {
 			return err
 		}
 	}
@@ -148,22 +150,22 @@ func (t *trial) loadRelays(ctx context.Context, station *node, clientName string
 
 // visitWithAudits takes one relay at a time to peer, and audits the fleet after each contact.
 func (t *trial) visitWithAudits(ctx context.Context, random *rand.Rand, peer *node) error {
-	relays := t.listNodes(roleRelay)
-	for _, relay := range selectSome(random, relays, len(relays)) {
+	relays := t.listNodes(rules.RoleRelay)
+	for _, relay := range workload.SelectSome(random, relays, len(relays)) {
 		if !relay.visitWithoutFault(ctx, peer) {
 			return fmt.Errorf("the contact of %s with %s did not become done", relay.label, peer.label)
 		}
 		if err := t.recordFleet(ctx); err != nil {
 			return err
 		}
-		t.history.recordEvent(auditEvent{})
+		t.history.RecordEvent(rules.AuditEvent{})
 	}
 	return nil
 }
 
 // deliverRedundantCopies makes later relays arrive at the base with files that it has delivered.
 func (t *trial) deliverRedundantCopies(ctx context.Context) error {
-	if err := t.loadRelays(ctx, t.listNodes(roleStation)[0], "copies"); err != nil {
+	if err := t.loadRelays(ctx, t.listNodes(rules.RoleStation)[0], "copies"); err != nil {
 		return err
 	}
 	return errors.Join(t.visitWithAudits(ctx, t.newRandom("arrivals"), t.base), t.drainFleet(ctx))
@@ -174,17 +176,17 @@ func (t *trial) restoreBaseAfterDelivery(ctx context.Context) error {
 	if !t.restoresBase() {
 		return nil
 	}
-	if err := t.loadRelays(ctx, t.listNodes(roleStation)[0], "backup"); err != nil {
+	if err := t.loadRelays(ctx, t.listNodes(rules.RoleStation)[0], "backup"); err != nil {
 		return err
 	}
-	base, relays := t.base, t.listNodes(roleRelay)
-	fault := faultEvent{Kind: faultRestore, SnapshotIndex: t.history.getLastIndex()}
-	snapshotErr := base.runWhilePaused(func() error { return base.takeSnapshot(faultRestore) })
+	base, relays := t.base, t.listNodes(rules.RoleRelay)
+	fault := rules.FaultEvent{Kind: rules.FaultRestore, SnapshotIndex: t.history.GetLastIndex()}
+	snapshotErr := base.runWhilePaused(func() error { return base.takeSnapshot(rules.FaultRestore) })
 	relays[0].visitWithoutFault(ctx, base)
 	base.stopDaemon(syscall.SIGKILL)
 	collectErr := t.uplink.collectFiles()
 	base.recordFault(fault)
-	if err := errors.Join(snapshotErr, collectErr, base.restoreSnapshot(faultRestore), base.startDaemon(ctx)); err != nil {
+	if err := errors.Join(snapshotErr, collectErr, base.restoreSnapshot(rules.FaultRestore), base.startDaemon(ctx)); err != nil {
 		return err
 	}
 	for _, relay := range relays[1:] {
@@ -195,12 +197,12 @@ func (t *trial) restoreBaseAfterDelivery(ctx context.Context) error {
 
 // loseStationAndHolders wipes a station and up to three relays that have just collected its files.
 func (t *trial) loseStationAndHolders(ctx context.Context) error {
-	random, station, relays := t.newRandom("losses"), t.listNodes(roleStation)[0], t.listNodes(roleRelay)
+	random, station, relays := t.newRandom("losses"), t.listNodes(rules.RoleStation)[0], t.listNodes(rules.RoleRelay)
 	if err := t.loadRelays(ctx, station, "survey"); err != nil {
 		return err
 	}
-	for _, n := range append(selectSome(random, relays, 1+random.IntN(len(relays)-1)), station) {
-		if err := n.injectFault(ctx, random, faultWipe); err != nil {
+	for _, n := range append(workload.SelectSome(random, relays, 1+random.IntN(len(relays)-1)), station) {
+		if err := n.injectFault(ctx, random, rules.FaultWipe); err != nil {
 			return err
 		}
 	}
@@ -210,44 +212,39 @@ func (t *trial) loseStationAndHolders(ctx context.Context) error {
 // settleLostFiles expires the files that the stations lost for good, as docs/runbook.md asks, after
 // which "wait" must succeed. Everything else has been delivered without that step.
 func (t *trial) settleLostFiles(ctx context.Context) error {
-	for _, station := range t.listNodes(roleStation) {
-		var ids []string
-		for id, line := range t.history.checker.getNode(station.name).lines {
-			if line.State == stateSourceLost {
-				ids = append(ids, id)
-			}
-		}
-		if len(ids) > 0 {
-			t.history.recordEvent(expiryEvent{ids, true})
+	for _, station := range t.listNodes(rules.RoleStation) {
+		if ids := t.history.ListIDs(station.name, rules.StateSourceLost); len(ids) > 0 {
+			t.history.RecordEvent(rules.ExpiryEvent{IDs: ids, AreLost: true})
 			t.abortOnError(station.runCommand(ctx, append([]string{"expire"}, ids...)...).err)
 		}
 		t.abortOnError(station.recordListing(ctx))
 	}
+	t.history.RecordEvent(rules.CleanupEvent{})
 	err := t.drainFleet(ctx)
-	for _, station := range t.listNodes(roleStation) {
-		err = errors.Join(err, station.recordWait(ctx, waitEvent{IsFinal: true}))
+	for _, station := range t.listNodes(rules.RoleStation) {
+		err = errors.Join(err, station.recordWait(ctx, rules.WaitEvent{IsFinal: true}))
 	}
 	return err
 }
 
 // verifyArchive damages a file in versions/ without changing its size or time, and compares "courier verify" with the disk.
 func (t *trial) verifyArchive(ctx context.Context) error {
-	listing := t.base.runCommand(ctx, "files", "--json", "--state", stateDelivered)
-	lines, err := decodeLines[fileLine](listing.stdout)
-	e := verificationEvent{Results: map[string]string{}, ExpectedResults: map[string]string{}}
+	listing := t.base.runCommand(ctx, "files", "--json", "--state", rules.StateDelivered)
+	lines, err := decodeLines[rules.FileLine](listing.stdout)
+	e := rules.VerificationEvent{Results: map[string]string{}, ExpectedResults: map[string]string{}}
 	hasDamage := false
 	for _, line := range lines {
 		if _, statErr := os.Stat(line.Destination); statErr != nil || e.ExpectedResults[line.Destination] != "" {
 			continue
 		}
-		if t.history.checker.paths[newPathKey(line.Station, line.Path)].hasForgottenDelivery {
-			e.ExpectedResults[line.Destination] = resultUnknown
+		if t.history.HasUnrecordedOccupant(line.Station, line.Path) {
+			e.ExpectedResults[line.Destination] = rules.ResultUnknown
 			continue
 		}
-		e.ExpectedResults[line.Destination] = resultIntact
+		e.ExpectedResults[line.Destination] = rules.ResultIntact
 		if !hasDamage && line.SizeBytes > 0 {
 			err = errors.Join(err, flipByte(t.newRandom("verify"), line.Destination), os.Chtimes(line.Destination, line.ModifiedAt, line.ModifiedAt))
-			e.ExpectedResults[line.Destination], hasDamage = resultChanged, true
+			e.ExpectedResults[line.Destination], hasDamage = rules.ResultChanged, true
 		}
 	}
 	result := t.base.runCommand(ctx, "verify", "--json", "--ignore-missing")
@@ -256,6 +253,6 @@ func (t *trial) verifyArchive(ctx context.Context) error {
 		e.Results[verification.Destination] = verification.Result
 	}
 	e.ExitCode = result.exitCode
-	t.history.recordEvent(e)
+	t.history.RecordEvent(e)
 	return errors.Join(listing.err, err, decodeErr)
 }

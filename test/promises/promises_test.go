@@ -4,11 +4,11 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 
 	"courier/internal/cli/clitest"
+	"courier/test/promises/rules"
 )
 
 var (
@@ -24,10 +24,10 @@ func TestMain(m *testing.M) { clitest.Main(m) }
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	binary := clitest.GetBinary(t)
 	var totalsMutex sync.Mutex
-	totals := counts{}
+	totals := rules.Counts{}
 	t.Cleanup(func() {
 		t.Logf("totals of %d trials:\n%s", *trialCount, totals)
-		unappliedRules := slices.DeleteFunc(slices.Clone(allRules), func(r rule) bool { return totals[formatRuleCount(r)] > 0 })
+		unappliedRules := totals.ListUnappliedRules()
 		if len(unappliedRules) > 0 && !t.Failed() {
 			t.Errorf("the rules %q never applied", unappliedRules)
 		}
@@ -38,27 +38,25 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 			figures := runTrial(t, binary, seed)
 			totalsMutex.Lock()
 			defer totalsMutex.Unlock()
-			for name, count := range figures {
-				totals[name] += count
-			}
+			totals.AddCounts(figures)
 		})
 	}
 }
 
 // runTrial returns the figures of one trial. If it fails, it keeps the trial's directory.
-func runTrial(t *testing.T, binary string, seed uint64) counts {
+func runTrial(t *testing.T, binary string, seed uint64) rules.Counts {
 	directory, err := os.MkdirTemp("", fmt.Sprintf("courier-promises-%d-", seed))
 	if err != nil {
 		t.Fatal(err)
 	}
 	result, err := (&trial{binary: binary, releaseBinary: *releaseBinary, directory: directory, seed: seed}).runPhases(t.Context(), *fileCount, *roundCount)
-	figures := result.counts
+	figures := result.Counts
 	if err != nil {
 		t.Error(err)
-	} else if figures[countDelivered] == 0 || figures[countLinkFaults] == 0 {
+	} else if figures[rules.CountDelivered] == 0 || figures[rules.CountLinkFaults] == 0 {
 		t.Errorf("the trial delivered no file or injected no link fault:\n%s", figures)
 	}
-	reportViolations(t, result.violations)
+	reportViolations(t, result.Violations)
 	if t.Failed() {
 		t.Logf("history.jsonl, the logs and the stores are in %s\nreproduce with: go test ./test/promises -run UnderFaults -timeout 0 -seed %d -trials 1 -files %d -rounds %d -release-binary=%s",
 			directory, seed, *fileCount, *roundCount, *releaseBinary)
@@ -68,12 +66,12 @@ func runTrial(t *testing.T, binary string, seed uint64) counts {
 	return figures
 }
 
-func reportViolations(t *testing.T, violations []violation) {
+func reportViolations(t *testing.T, violations []rules.Violation) {
 	const maxPrintedCount = 5 // of each rule
-	printedCounts := map[rule]int{}
+	printedCounts := map[rules.Rule]int{}
 	for _, found := range violations {
-		if printedCounts[found.rule]++; printedCounts[found.rule] <= maxPrintedCount {
-			t.Errorf("%s: %s", found.rule, found.message)
+		if printedCounts[found.Rule]++; printedCounts[found.Rule] <= maxPrintedCount {
+			t.Error(found)
 		}
 	}
 }

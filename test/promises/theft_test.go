@@ -9,14 +9,17 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
 // searchPlainText records each file in a relay's directory that reveals a path or content.
 func (n *node) searchPlainText() error {
 	return walkFiles(n.directory, func(path string) error {
 		content, err := os.ReadFile(path)
-		if bytes.Contains(content, []byte(plainTextMarker)) || strings.Contains(path[len(n.directory):], plainTextMarker) {
-			n.trial.history.recordEvent(disclosureEvent{path})
+		if bytes.Contains(content, []byte(workload.PlainTextMarker)) || strings.Contains(path[len(n.directory):], workload.PlainTextMarker) {
+			n.trial.history.RecordEvent(rules.DisclosureEvent{Path: path})
 		}
 		return err
 	})
@@ -26,7 +29,7 @@ func (n *node) searchPlainText() error {
 // with it, and the operator revokes it while it still makes contacts.
 func (n *node) stealMachine(ctx context.Context) error {
 	t := n.trial
-	stolen, err := t.newNode("stolen-"+n.name, roleRelay, n.quotaBytes)
+	stolen, err := t.newNode("stolen-"+n.name, rules.RoleRelay, n.quotaBytes)
 	if err != nil {
 		return err
 	}
@@ -39,14 +42,14 @@ func (n *node) stealMachine(ctx context.Context) error {
 		return err
 	}
 	result := stolen.runCommand(ctx, "files", "--json")
-	lines, err := decodeLines[fileLine](result.stdout)
+	lines, err := decodeLines[rules.FileLine](result.stdout)
 	stolen.recordIntrusion(ctx, "send", filepath.Join(stolen.directory, "courier.toml"))
 	if len(lines) > 0 {
 		stolen.recordIntrusion(ctx, "expire", lines[0].ID)
 		stolen.recordIntrusion(ctx, "expire", lines[0].ID, "--fleet", t.getPath("other-fleet"))
 	}
 	stolen.revokeAt(ctx, t.base) // The base may be down or lose its store, so checkRevocations repeats this.
-	for _, peer := range t.listNodes(roleStation, roleBase) {
+	for _, peer := range t.listNodes(rules.RoleStation, rules.RoleBase) {
 		stolen.visitPeer(ctx, peer, linkFault{}, shortContactTimeout)
 	}
 	return errors.Join(result.err, err)
@@ -58,7 +61,7 @@ func (n *node) revokeAt(ctx context.Context, host *node) commandResult {
 
 func (n *node) recordIntrusion(ctx context.Context, arguments ...string) {
 	if result := n.runCommand(ctx, arguments...); ctx.Err() == nil {
-		n.trial.history.recordEvent(intrusionEvent{fmt.Sprintf("courier %q at %s", arguments, n.label), result.exitCode})
+		n.trial.history.RecordEvent(rules.IntrusionEvent{Description: fmt.Sprintf("courier %q at %s", arguments, n.label), ExitCode: result.exitCode})
 	}
 }
 

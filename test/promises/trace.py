@@ -33,7 +33,7 @@ def main() -> None:
             if summary != last_listings.get(source, []):
                 print(event["event"], event["at"][11:23], source, summary)
             last_listings[source] = summary
-        elif is_selected(body) or ids & set(body.get("IDs", [])) or body.get("Node") in (arguments.station, "base") or kind == "confirmationEvent":
+        elif is_selected(body) or ids & set(body.get("IDs", [])) or body.get("Node") in (arguments.station, "base") or kind == "ConfirmationEvent":
             fields = {key: value[:8] if "SHA" in key else value for key, value in body.items() if key not in ("Station", "Path", "Role")}
             print(event["event"], event["at"][11:23], kind, str(fields)[:240])
 

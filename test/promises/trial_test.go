@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"courier/internal/evaluation/emulator/control"
+	"courier/test/promises/rules"
 )
 
 const (
@@ -29,7 +30,6 @@ const (
 	stalledTimeout    = 75 * time.Second
 
 	smallQuotaBytes = 8 << 20
-	largeQuotaBytes = 1 << 30
 )
 
 // trial is one seeded run of one fleet.
@@ -40,7 +40,7 @@ type trial struct {
 	seed              uint64
 	abort             context.CancelCauseFunc
 
-	history     *history
+	history     *rules.History
 	uplink      *uplink
 	nodes       []*node
 	base        *node
@@ -54,7 +54,7 @@ type trial struct {
 	stolen      []*node
 }
 
-// restoresBase reports whether the faults include [faultRestore]. In the other trials no operator
+// restoresBase reports whether the faults include [rules.FaultRestore]. In the other trials no operator
 // ever runs "courier confirm".
 func (t *trial) restoresBase() bool { return t.seed/2%2 == 1 }
 
@@ -99,15 +99,15 @@ func (t *trial) abortOnError(err error) {
 
 // runPhases runs the whole trial and ends its processes. An error means that a command or a daemon failed
 // where the documentation allows no failure.
-func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (verdict, error) {
+func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (rules.Verdict, error) {
 	ctx, t.abort = context.WithCancelCause(ctx)
 	defer t.abort(nil)
 	log, err := os.Create(t.getPath("history.jsonl"))
 	if err != nil {
-		return verdict{}, err
+		return rules.Verdict{}, err
 	}
 	defer log.Close()
-	t.history = &history{checker: newChecker(), log: log}
+	t.history = rules.NewHistory(log)
 	defer func() {
 		for _, n := range slices.Concat(t.nodes, t.stolen) {
 			n.stopDaemon(syscall.SIGKILL)
@@ -115,7 +115,7 @@ func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (verdi
 		}
 	}()
 	if err := t.createFleet(ctx); err != nil {
-		return verdict{}, errors.Join(context.Cause(ctx), err)
+		return rules.Verdict{}, errors.Join(context.Cause(ctx), err)
 	}
 	t.runLoadWithFaults(ctx, fileCount, roundCount)
 	for _, runPhase := range []func(context.Context) error{
@@ -127,9 +127,9 @@ func (t *trial) runPhases(ctx context.Context, fileCount, roundCount int) (verdi
 		}
 	}
 	if err := context.Cause(ctx); err != nil && !errors.Is(err, errStalled) {
-		return t.history.checker.verdict, err
+		return t.history.GetPartialVerdict(), err
 	}
-	return t.history.checker.computeVerdict(), context.Cause(ctx)
+	return t.history.ComputeVerdict(), nil
 }
 
 func (t *trial) newNode(label, role string, quotaBytes int64) (n *node, err error) {
@@ -154,18 +154,18 @@ func (t *trial) createFleet(ctx context.Context) error {
 		label, role string
 		quotaBytes  int64
 	}{
-		{roleBase, roleBase, []int64{largeQuotaBytes, 2 * smallQuotaBytes}[t.seed%2]},
-		{"station-1", roleStation, largeQuotaBytes}, {"station-2", roleStation, smallQuotaBytes},
-		{"relay-1", roleRelay, largeQuotaBytes}, {"relay-2", roleRelay, largeQuotaBytes},
-		{"relay-3", roleRelay, smallQuotaBytes}, {"relay-4", roleRelay, smallQuotaBytes / 4},
-		{"disk-1", roleDisk, largeQuotaBytes},
+		{rules.RoleBase, rules.RoleBase, []int64{rules.LargeQuotaBytes, 2 * smallQuotaBytes}[t.seed%2]},
+		{"station-1", rules.RoleStation, rules.LargeQuotaBytes}, {"station-2", rules.RoleStation, smallQuotaBytes},
+		{"relay-1", rules.RoleRelay, rules.LargeQuotaBytes}, {"relay-2", rules.RoleRelay, rules.LargeQuotaBytes},
+		{"relay-3", rules.RoleRelay, smallQuotaBytes}, {"relay-4", rules.RoleRelay, smallQuotaBytes / 4},
+		{"disk-1", rules.RoleDisk, rules.LargeQuotaBytes},
 	} {
 		n, err := t.newNode(position.label, position.role, position.quotaBytes)
 		if err != nil {
 			return err
 		}
 		t.nodes = append(t.nodes, n)
-		if n.role == roleStation {
+		if n.role == rules.RoleStation {
 			t.instruments = append(t.instruments, &instrument{station: n})
 			for _, directory := range watchedDirectories {
 				t.abortOnError(os.MkdirAll(filepath.Join(n.getWatchRoot(), directory), 0o700))
@@ -210,8 +210,8 @@ func (t *trial) runLoadWithFaults(ctx context.Context, fileCount, roundCount int
 		work.Go(func() { t.abortOnError(n.injectFaults(ctx, roundCount)) })
 	}
 	work.Go(func() { t.abortOnError(t.pushFiles(ctx)) })
-	peers := slices.Concat(t.listNodes(roleBase, roleStation, roleRelay), t.listNodes(roleBase, roleStation))
-	for _, relay := range t.listNodes(roleRelay) {
+	peers := slices.Concat(t.listNodes(rules.RoleBase, rules.RoleStation, rules.RoleRelay), t.listNodes(rules.RoleBase, rules.RoleStation))
+	for _, relay := range t.listNodes(rules.RoleRelay) {
 		background.Go(func() { relay.visitRandomPeers(backgroundContext, peers, 700*time.Millisecond) })
 	}
 	background.Go(func() {

@@ -3,13 +3,16 @@ package promises
 import (
 	"context"
 	"slices"
+
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
 // planUpgrades puts every daemon on the released binary, and chooses the order of their upgrades: the
 // base, and then the others at random. A disk is opened by the binary of whichever host it is plugged into.
 func (t *trial) planUpgrades() {
-	others := t.listNodes(roleStation, roleRelay)
-	t.upgradeOrder = append(t.listNodes(roleBase), selectSome(t.newRandom("upgrades"), others, len(others))...)
+	others := t.listNodes(rules.RoleStation, rules.RoleRelay)
+	t.upgradeOrder = append(t.listNodes(rules.RoleBase), workload.SelectSome(t.newRandom("upgrades"), others, len(others))...)
 	for _, n := range t.upgradeOrder {
 		n.runsRelease.Store(true)
 	}
@@ -24,13 +27,13 @@ func (n *node) getBinary() string {
 
 // listUpgradeFaults returns the faults that precede the node's others: its upgrade, and a crash
 // for each upgrade of another node and for the time before the first.
-func (n *node) listUpgradeFaults() []faultKind {
+func (n *node) listUpgradeFaults() []rules.FaultKind {
 	order := n.trial.upgradeOrder
 	if !slices.Contains(order, n) {
 		return nil
 	}
-	kinds := slices.Repeat([]faultKind{faultCrash}, 1+len(order))
-	kinds[1+slices.Index(order, n)] = faultUpgrade
+	kinds := slices.Repeat([]rules.FaultKind{rules.FaultCrash}, 1+len(order))
+	kinds[1+slices.Index(order, n)] = rules.FaultUpgrade
 	return kinds
 }
 

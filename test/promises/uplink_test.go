@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -11,12 +10,14 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+
+	"courier/test/promises/rules"
 )
 
 // uplink moves most files out of the output tree, as a program that forwards them would. It only reads
 // versions/ and the paths that end in 0, 1 or 2, so that the base also has to replace files.
 type uplink struct {
-	history                            *history
+	history                            *rules.History
 	outputDirectory, versionsDirectory string
 	growingDirectory, hookLogPath      string
 	takenPath                          string // where a file is read after it has left the output tree
@@ -59,8 +60,7 @@ func (u *uplink) recordPrefix(path string) error {
 	content, err := os.ReadFile(path)
 	if err == nil {
 		u.seenFiles[path] = info
-		station, relativePath, _ := strings.Cut(strings.TrimPrefix(path, u.growingDirectory+"/"), "/")
-		u.history.recordEvent(prefixEvent{fileKey{station, relativePath, 0, len(content), computeSHA256(content)}})
+		u.history.RecordEvent(rules.PrefixEvent{FileKey: rules.NewFileKey(strings.TrimPrefix(path, u.growingDirectory+"/"), info.ModTime(), content)})
 	}
 	return err
 }
@@ -87,15 +87,14 @@ func (u *uplink) recordAppearance(currentPath, foundPath, root string) (fs.FileI
 	if err := errors.Join(readErr, statErr); err != nil {
 		return nil, err
 	}
-	station, path, _ := strings.Cut(strings.TrimPrefix(foundPath, root+"/"), "/")
-	key := fileKey{station, path, info.ModTime().UnixNano(), len(content), computeSHA256(content)}
-	u.history.recordEvent(appearanceEvent{key, root == u.versionsDirectory, info.Sys().(*syscall.Stat_t).Ino})
+	key := rules.NewFileKey(strings.TrimPrefix(foundPath, root+"/"), info.ModTime(), content)
+	u.history.RecordEvent(rules.AppearanceEvent{FileKey: key, InVersions: root == u.versionsDirectory, Inode: info.Sys().(*syscall.Stat_t).Ino})
 	return info, nil
 }
 
-// formatHookSetting returns a delivery hook that appends the fields of a [hookEvent] to the hook log.
+// formatHookSetting returns a delivery hook that appends the fields of a [rules.HookEvent] to the hook log.
 func (u *uplink) formatHookSetting() string {
-	const script = `echo "$COURIER_STATION|$COURIER_PATH|$COURIER_SHA256|$(sha256sum <"$COURIER_DESTINATION")" >>"$0"`
+	const script = `echo "$COURIER_STATION|$COURIER_PATH|$COURIER_FILE_ID|$COURIER_IS_CURRENT|$COURIER_IS_FINISHED|$COURIER_SHA256|$(sha256sum <"$COURIER_DESTINATION")" >>"$0"`
 	return fmt.Sprintf("delivery_hook = ['sh', '-c', %q, %q]\n", script, u.hookLogPath)
 }
 
@@ -105,7 +104,10 @@ func (u *uplink) recordHookRuns() {
 	for line := range strings.Lines(string(log[u.hookLogOffset:])) {
 		if strings.HasSuffix(line, "\n") {
 			fields := strings.Split(strings.TrimRight(line, " -\n"), "|")
-			u.history.recordEvent(hookEvent{fields[0], fields[1], fields[2], fields[3]})
+			u.history.RecordEvent(rules.HookEvent{
+				Station: fields[0], Path: fields[1], ID: fields[2], IsCurrent: fields[3] == "true", IsFinished: fields[4] == "true",
+				StatedSHA256: fields[5], ActualSHA256: fields[6],
+			})
 			u.hookLogOffset += len(line)
 		}
 	}
@@ -121,8 +123,6 @@ func removeEmptyDirectories(directory string) {
 		}
 	}
 }
-
-func computeSHA256(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
 // walkFiles calls visit for everything under root but directories, and skips what vanishes meanwhile.
 func walkFiles(root string, visit func(path string) error) error {

@@ -8,11 +8,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
 // takeRecent removes and returns one of the last sources of a list that is not empty.
 func takeRecent(random *rand.Rand, sources *[]source) source {
-	index := len(*sources) - drawLogUniform(random, len(*sources))
+	index := len(*sources) - workload.DrawLogUniform(random, len(*sources))
 	taken := (*sources)[index]
 	*sources = slices.Delete(*sources, index, index+1)
 	return taken
@@ -24,7 +27,7 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 	t, random := n.trial, n.trial.newRandom(n.label, clientName)
 	var accepted, batch []source
 	for createdCount := 0; createdCount < fileCount; {
-		newCount := min(drawLogUniform(random, 1+2*fileCount/n.faultCount), fileCount-createdCount)
+		newCount := min(workload.DrawLogUniform(random, 1+2*fileCount/n.faultCount), fileCount-createdCount)
 		if err := t.paceClient(ctx, random, createdCount, newCount, fileCount); err != nil {
 			return err
 		}
@@ -42,17 +45,17 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 				replaced := takeRecent(random, &accepted)
 				next = source{replaced.drawNextVersion(random), replaced.current}
 			case draw == 3:
-				next.current = copyContent(next.current, selectOne(random, accepted).current)
+				next.current = copyContent(next.current, workload.SelectOne(random, accepted).current)
 			}
 			next.current = t.recordCreation(next.current)
 			batch = append(batch, next)
 			createdCount++
 		}
-		var files []creationEvent
+		var files []rules.CreationEvent
 		for _, offered := range batch {
 			files = append(files, offered.current)
 		}
-		options := sendOptions{Priority: selectOne(random, []int{0, 1, 1, 2}), LossTolerance: random.IntN(4)}
+		options := rules.SendOptions{Priority: workload.SelectOne(random, []int{0, 1, 1, 2}), LossTolerance: random.IntN(4)}
 		if n.runsRelease.Load() { // the release ignores the loss tolerance of a repeat
 			options.LossTolerance = defaultLossTolerance
 		}
@@ -60,13 +63,13 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 		if err != nil {
 			return err
 		}
-		switch id, draw := ids[selectOne(random, files).Path], random.IntN(8); {
+		switch id, draw := ids[workload.SelectOne(random, files).Path], random.IntN(8); {
 		case id != "" && draw < 2:
-			t.history.recordEvent(expiryEvent{IDs: []string{id}})
+			t.history.RecordEvent(rules.ExpiryEvent{IDs: []string{id}})
 			n.runCommand(ctx, "expire", id) // It fails if the station is down or has the ack.
 		case len(accepted) > 0 && draw == 2:
 			// This fails unless the base knows that the file is pending. It must only change the order of delivery.
-			t.base.runCommand(ctx, "request", "expedite", "--station", n.label, selectOne(random, accepted).current.Path)
+			t.base.runCommand(ctx, "request", "expedite", "--station", n.label, workload.SelectOne(random, accepted).current.Path)
 		}
 		batch = slices.DeleteFunc(batch, func(offered source) bool {
 			isAccepted := ids[offered.current.Path] != ""
@@ -81,8 +84,8 @@ func (n *node) sendFiles(ctx context.Context, clientName string, fileCount int) 
 }
 
 // sendBatch runs one "courier send", deletes the sources, and returns the IDs by path.
-func (n *node) sendBatch(ctx context.Context, options sendOptions, root string, files []creationEvent) (map[string]string, error) {
-	arguments := []string{"send", "--json", "--root", root, "--priority", priorities[options.Priority], "--loss-tolerance", fmt.Sprint(options.LossTolerance)}
+func (n *node) sendBatch(ctx context.Context, options rules.SendOptions, root string, files []rules.CreationEvent) (map[string]string, error) {
+	arguments := []string{"send", "--json", "--root", root, "--priority", rules.Priorities[options.Priority], "--loss-tolerance", fmt.Sprint(options.LossTolerance)}
 	for _, file := range files {
 		if err := writeSource(root, file); err != nil {
 			return nil, err
@@ -92,10 +95,10 @@ func (n *node) sendBatch(ctx context.Context, options sendOptions, root string, 
 	if err := waitUntil(ctx, func() bool { return n.address.Load() != nil }); err != nil {
 		return nil, err
 	}
-	startIndex := n.trial.history.getLastIndex()
+	startIndex := n.trial.history.GetLastIndex()
 	result := n.runCommand(ctx, arguments...)
-	lines, err := decodeLines[fileLine](result.stdout)
-	n.trial.history.recordEvent(sendEvent{startIndex, options, files, lines, result.exitCode})
+	lines, err := decodeLines[rules.FileLine](result.stdout)
+	n.trial.history.RecordEvent(rules.SendEvent{StartIndex: startIndex, SendOptions: options, Files: files, Lines: lines, ExitCode: result.exitCode})
 	ids := map[string]string{}
 	for _, line := range lines {
 		ids[line.Path] = line.ID

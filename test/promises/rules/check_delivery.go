@@ -1,13 +1,16 @@
-package promises
+package rules
 
 import "slices"
 
 // delivery is one copy of a file that the base wrote. The base links a superseded version into
 // versions/ before it replaces it, so the uplink can see one delivery in both directories.
 type delivery struct {
-	appearanceEvent
+	AppearanceEvent
 	index        int
 	isSeenInBoth bool
+	// permittedCount is how many deliveries the file could have by then. isExempt lifts that limit.
+	permittedCount int
+	isExempt       bool
 }
 
 // resendRequest is the latest "request resend" of a file.
@@ -16,38 +19,51 @@ type resendRequest struct {
 	isConfirmed                 bool
 }
 
-func (e appearanceEvent) applyTo(c *checker) {
-	key := e.fileKey
+func (e AppearanceEvent) applyTo(c *checker) {
+	if e.isAbandoned() {
+		c.addAbandonedFile(e.FileKey)
+		return
+	}
+	key := e.FileKey
 	if path := c.paths[newPathKey(e.Station, e.Path)]; path != nil && e.InVersions {
 		key.Path = path.getNewest().Path
 	}
 	file := c.findFile(key)
-	if !c.checkRule(ruleIntact, file != nil, "%s is not a file that was offered", e.fileKey) {
+	if !c.checkRule(ruleIntact, file != nil, "%s is not a file that was offered", e.FileKey) {
 		return
 	}
 	if file.appearanceIndex == 0 {
 		file.appearanceIndex = c.index
 		file.path.appeared = append(file.path.appeared, file)
 	}
-	c.checkDeliveryCount(file, e)
+	c.addDelivery(file, e)
 	if !e.InVersions {
 		c.checkOrder(file)
 	}
 }
 
-func (c *checker) checkDeliveryCount(file *fileState, e appearanceEvent) {
+func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 	for index, earlier := range file.deliveries {
-		canBeSuperseded := file.path.hasSeveralStates() || file.repeatCount > 0
-		if canBeSuperseded && earlier.Inode == e.Inode && earlier.InVersions != e.InVersions && !earlier.isSeenInBoth {
+		canMove := file.path.hasSeveralStates() || file.repeatCount > 0 || c.getNode(RoleBase).restoreIndex != 0
+		if canMove && earlier.Inode == e.Inode && earlier.InVersions != e.InVersions && !earlier.isSeenInBoth {
 			file.deliveries[index].isSeenInBoth = true
 			return
 		}
 	}
-	file.deliveries = append(file.deliveries, delivery{appearanceEvent: e, index: c.index})
 	// An ack names an ID. If the base has lost the file's hash, nothing tells it that a second ID has the same content.
-	isUnrecognizable := file.isForgotten && (c.hasStationLostStore(file) || file.wasRaised)
-	c.checkRuleUnless(isUnrecognizable, ruleOnce, len(file.deliveries) <= len(file.ranks)+file.repeatCount,
-		"%s appeared at event %d, and now %d times; its IDs are %v", file, file.appearanceIndex, len(file.deliveries), file.ids)
+	isUnrecognizable := file.isForgotten && (c.hasStationLostStore(file) || file.wasRaised || file.countExpiries() > 0)
+	file.deliveries = append(file.deliveries, delivery{
+		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, isExempt: isUnrecognizable,
+	})
+}
+
+// checkDeliveryCount runs at the end, because only a later listing may show that a delivery was unfinished.
+func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
+	for earlierCount, d := range file.deliveries {
+		isPermitted := earlierCount < d.permittedCount || earlierCount == d.permittedCount && file.wasUnfinished
+		v.checkRuleUnless(d.isExempt, ruleOnce, isPermitted,
+			"event %d: %s appeared at event %d, and now %d times; its IDs are %v", d.index, file, file.appearanceIndex, earlierCount+1, file.ids)
+	}
 }
 
 // checkOrder makes file the occupant of its path.
@@ -61,31 +77,31 @@ func (c *checker) checkOrder(file *fileState) {
 }
 
 // isOrderUnknowable reports whether faults may have erased the evidence that later versions are
-// newer than file: two of the station's stores together with its clock, or the base's record of one of them.
+// newer than file: two of the station's stores together with its clock.
 func (c *checker) isOrderUnknowable(file *fileState) bool {
 	station := c.getNode(file.Station)
-	return c.hasStationLostStore(file) && station.lossCount > 1 && station.wasClockSetBack || file.path.hasForgottenDelivery
+	return c.hasStationLostStore(file) && station.lossCount > 1 && station.wasClockSetBack
 }
 
 // forgetDeliveries marks the files that appeared after the event at snapshotIndex.
 func (c *checker) forgetDeliveries(snapshotIndex int) {
 	for _, file := range c.files {
 		if slices.ContainsFunc(file.deliveries, func(d delivery) bool { return d.index > snapshotIndex }) {
-			file.isForgotten, file.path.hasForgottenDelivery = true, true
-			c.counts["deliveries that a restored base forgot"]++
+			file.isForgotten, file.isUnrecorded = true, true
+			c.Counts["deliveries that a restored base forgot"]++
 		}
 	}
 }
 
 // A confirmation permits one more delivery of each forgotten file whose ack has not returned.
-func (confirmationEvent) applyTo(c *checker) {
-	c.counts["confirmations"]++
+func (ConfirmationEvent) applyTo(c *checker) {
+	c.Counts["confirmations"]++
 	isPermitted := map[*fileState]bool{}
-	for text := range c.getNode(roleBase).lines {
+	for text := range c.getNode(RoleBase).lines {
 		if file := c.getID(text).file; file != nil && file.isForgotten && !isPermitted[file] {
 			isPermitted[file] = true
 			file.repeatCount++
-			c.counts["repeats permitted by a confirmation"]++
+			c.Counts["repeats permitted by a confirmation"]++
 		}
 	}
 }
@@ -93,7 +109,7 @@ func (confirmationEvent) applyTo(c *checker) {
 // areReconcilable reports whether two files differ only in their modification times, which a station
 // that has lost its store ignores when it compares its watched files with the base's.
 func (c *checker) areReconcilable(a, b *fileState) bool {
-	return a.path == b.path && a.SHA256 == b.SHA256 && a.RemoveWhen == removeNever && c.getNode(a.Station).lossIndex != 0
+	return a.path == b.path && a.SHA256 == b.SHA256 && a.RemoveWhen == RemoveNever && c.getNode(a.Station).lossIndex != 0
 }
 
 // creditEquivalentDelivery counts an acked file as delivered if its bytes have appeared as another
@@ -103,27 +119,28 @@ func (c *checker) creditEquivalentDelivery(file *fileState) {
 		if file.appearanceIndex != 0 {
 			return
 		}
-		isExtension := slices.Max(other.ranks) >= file.ranks[0] && c.canBeReference(other) && other.startsWith(file.fileKey)
+		isExtension := slices.Max(other.ranks) >= file.ranks[0] && c.canBeReference(other) && other.startsWith(file.FileKey)
 		if isExtension || c.areReconcilable(file, other) {
 			file.appearanceIndex = other.appearanceIndex
-			c.counts["files delivered within another version"]++
+			c.Counts["files delivered within another version"]++
 		}
 	}
 }
 
 // checkAck judges a line in the state delivered.
-func (c *checker) checkAck(e listingEvent, line fileLine) {
+func (c *checker) checkAck(e ListingEvent, line FileLine) {
 	id := c.getID(line.ID)
 	// A node that has lost its history knows only the ID.
 	if line.SHA256 != "" && c.bindID(line) == nil {
 		return
 	}
 	id.isAcked = true
-	if e.Role == roleBase {
+	if e.Role == RoleBase {
 		id.baseAckIndex = c.index
 	}
-	if listed := c.findFile(line.getKey()); listed != nil {
+	if listed := c.findFile(line.GetKey()); listed != nil {
 		c.creditEquivalentDelivery(listed)
+		listed.isUnrecorded = listed.isUnrecorded && e.Role != RoleBase
 	}
 	if id.file != nil {
 		c.creditEquivalentDelivery(id.file)
@@ -131,13 +148,7 @@ func (c *checker) checkAck(e listingEvent, line fileLine) {
 	}
 }
 
-func (e prefixEvent) applyTo(c *checker) {
-	path := c.paths[newPathKey(e.Station, e.Path)]
-	isPrefix := path != nil && slices.ContainsFunc(path.versions, func(whole *fileState) bool { return whole.startsWith(e.fileKey) })
-	c.checkRule(rulePrefix, isPrefix, "growing/ has %s, with which no version starts", e.fileKey)
-}
-
-func (e hookEvent) applyTo(c *checker) {
+func (e HookEvent) applyTo(c *checker) {
 	path := c.paths[newPathKey(e.Station, e.Path)]
 	if path == nil || e.ActualSHA256 != "" {
 		c.checkRule(ruleHookHash, path != nil && e.ActualSHA256 == e.StatedSHA256, "the hook ran with %+v", e)
@@ -145,14 +156,17 @@ func (e hookEvent) applyTo(c *checker) {
 	if path == nil {
 		return
 	}
+	if isPartID(e.ID) {
+		c.checkRule(ruleAckedBytes, !e.IsCurrent && !e.IsFinished, "the hook ran for an abandoned file with %+v", e)
+	}
 	path.announcedHashes = append(path.announcedHashes, e.StatedSHA256)
 	if e.Path == path.getNewest().Path { // a file in versions/ has another COURIER_PATH
 		path.hookSHA256 = e.StatedSHA256
 	}
 }
 
-func (e resendEvent) applyTo(c *checker) {
-	file := c.files[e.fileKey]
+func (e ResendEvent) applyTo(c *checker) {
+	file := c.files[e.FileKey]
 	if e.IsConfirmed {
 		file.resend.isConfirmed = true
 		return

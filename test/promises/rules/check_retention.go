@@ -1,4 +1,4 @@
-package promises
+package rules
 
 import "slices"
 
@@ -24,24 +24,25 @@ func (c *checker) holdSource(station *nodeState, id *idState) {
 }
 
 // checkSources compares a station's listing with the sources that it must have.
-func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[string]fileLine) {
+func (c *checker) checkSources(e ListingEvent, station *nodeState, lines map[string]FileLine) {
 	for _, id := range station.held {
 		switch line := lines[id.id]; {
 		case id.heldIndex > e.StartIndex:
-		case line.State == stateSourceLost && line.Path == id.file.Path && station.exceedsParity:
+		case line.State == StateSourceLost && line.Path == id.file.Path && station.exceedsParity:
 		case station.hasLostNames && slices.Contains(e.WarningCodes, "spool_unreadable") && line.Path == "":
 			id.isStoreLost = true
 			delete(station.held, id.id)
 		default:
 			c.checkRule(ruleSource, line.isPending() || id.isSettledBefore(c.index), "%s no longer has the source of %s, and lists it as %q", e.Node, id, line.State)
 			if !line.isPending() {
+				c.checkRule(ruleOutcome, line.State != StateExpired || id.expiryIndex != 0, "%s lists %s as expired, which nobody asked for", e.Node, id)
 				delete(station.held, id.id)
 			}
 		}
 	}
 	station.hasLostNames = false // only the first listing after that fault
 	for _, line := range lines {
-		if !line.isPending() && (line.State != stateSourceLost || line.SHA256 == "" || !station.exceedsParity) {
+		if !line.isPending() && (line.State != StateSourceLost || line.SHA256 == "" || !station.exceedsParity) {
 			continue
 		}
 		if id := c.bindID(line); id != nil && line.isPending() {
@@ -54,23 +55,23 @@ func (c *checker) checkSources(e listingEvent, station *nodeState, lines map[str
 }
 
 // checkPieces compares the listing of a relay or the base with its previous one.
-func (c *checker) checkPieces(e listingEvent, node *nodeState, lines map[string]fileLine) {
-	// A base that runs out of space may drop the pieces of an incomplete file.
-	mayEvict := e.Role == roleBase && e.QuotaBytes < largeQuotaBytes
+func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]FileLine) {
+	// A base that runs out of space may drop the pieces of a file that it cannot deliver yet.
+	mayEvict := e.Role == RoleBase && (e.QuotaBytes < LargeQuotaBytes || node.hadFullDisk)
 	ackedPieceCount, ackedBytes := 0, 0
 	for _, previous := range node.lines {
 		id := c.getID(previous.ID)
-		if id.baseAckIndex > c.getNode(roleBase).lossIndex && id.baseAckIndex <= node.doneIndex {
+		if id.baseAckIndex > c.getNode(RoleBase).lossIndex && id.baseAckIndex <= node.doneIndex {
 			c.checkRule(ruleDone, len(lines[id.id].PieceIndexes) == 0, "%s still has pieces of %s after a done contact with the base", e.Node, id)
 			ackedPieceCount += len(previous.PieceIndexes)
 			ackedBytes += previous.SizeBytes / max(previous.RequiredPieces, 1) * len(previous.PieceIndexes)
 		}
-		if mayEvict && len(previous.PieceIndexes) < previous.RequiredPieces {
+		if mayEvict && (len(previous.PieceIndexes) < previous.RequiredPieces || previous.ReasonCode != "at_base") {
 			continue
 		}
 		for _, index := range previous.PieceIndexes {
 			if slices.Contains(lines[id.id].PieceIndexes, index) || id.isSettledBefore(c.index) {
-				c.counts[formatRuleCount(rulePiece)]++
+				c.Counts[formatRuleCount(rulePiece)]++
 			} else {
 				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex})
 			}
@@ -87,7 +88,7 @@ func (c *checker) checkPieces(e listingEvent, node *nodeState, lines map[string]
 // file. Either its station and the base both lost its record, or the station gave up reconciling it.
 func (c *checker) isSettledWithoutName(id *idState) bool {
 	for _, node := range c.nodes {
-		if line, isListed := node.lines[id.id]; isListed && line.State != stateExpired {
+		if line, isListed := node.lines[id.id]; isListed && line.State != StateExpired {
 			return false
 		}
 	}
@@ -95,7 +96,7 @@ func (c *checker) isSettledWithoutName(id *idState) bool {
 }
 
 // checkWithdrawals reports the pieces that were dropped before their file was settled.
-func (c *checker) checkWithdrawals(v *verdict) {
+func (c *checker) checkWithdrawals(v *Verdict) {
 	for name, node := range c.nodes {
 		isExcused, emptiedIndex := map[pieceID]bool{}, 0
 		for _, w := range node.withdrawals {
@@ -112,10 +113,10 @@ func (c *checker) checkWithdrawals(v *verdict) {
 }
 
 // A source that is removed on acceptance becomes an accepted file, so its loss violates [ruleDelivery].
-func (e removalEvent) applyTo(c *checker) {
-	file := c.files[e.fileKey]
-	c.counts["sources removed when "+file.RemoveWhen]++
-	isAllowed := file.RemoveWhen == removeAccepted || file.RemoveWhen == removeDelivered && file.appearanceIndex != 0
+func (e RemovalEvent) applyTo(c *checker) {
+	file := c.files[e.FileKey]
+	c.Counts["sources removed when "+file.RemoveWhen]++
+	isAllowed := file.RemoveWhen == RemoveAccepted || file.RemoveWhen == RemoveDelivered && file.appearanceIndex != 0
 	c.checkRule(ruleRemoval, isAllowed && !e.IsOpen, "the station removed the watched source %s (open: %t)", file, e.IsOpen)
 	file.isAccepted, file.wasRemoved, file.path.isRemoved = true, true, true
 }

@@ -1,4 +1,4 @@
-package promises
+package rules
 
 import (
 	"maps"
@@ -18,11 +18,11 @@ func (p *survivingPieces) isDeliverable() bool {
 }
 
 // isUnresolvedReference reports whether a line of the base has k pieces that wait for earlier content.
-func (c *checker) isUnresolvedReference(line fileLine) bool {
+func (c *checker) isUnresolvedReference(line FileLine) bool {
 	if len(line.PieceIndexes) < max(line.RequiredPieces, 1) || line.ReasonCode != "awaits_content" && line.ReasonCode != "source_lost" {
 		return false
 	}
-	file := c.findFile(line.getKey())
+	file := c.findFile(line.GetKey())
 	return file != nil && c.canBeReference(file)
 }
 
@@ -50,15 +50,7 @@ func (c *checker) collectPieces() map[string]*survivingPieces {
 	return pieces
 }
 
-// countOutstanding returns how many things the fleet has yet to do, according to the latest listings.
-// Each becomes a violation if contacts continue without faults and it remains.
-func (c *checker) countOutstanding() int {
-	v := verdict{counts: counts{}}
-	c.checkProgress(&v)
-	return len(v.violations)
-}
-
-func (c *checker) checkProgress(v *verdict) {
+func (c *checker) checkProgress(v *Verdict) {
 	pieces := c.collectPieces()
 	for _, file := range c.files {
 		if file.isAccepted || file.appearanceIndex != 0 || file.isWatchedNow() {
@@ -66,34 +58,36 @@ func (c *checker) checkProgress(v *verdict) {
 		}
 	}
 	c.checkPaths(v)
+	c.checkAckedBytes(v)
 	c.checkPushArrivals(v)
 	c.checkRelease(v, pieces)
+	c.checkEmptiness(v)
 	c.checkStatusCounts(v)
 }
 
-func (c *checker) checkOutcome(v *verdict, file *fileState, pieces map[string]*survivingPieces) {
+func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*survivingPieces) {
 	outcome, appliedRule := c.classifyFile(file, pieces), ruleDelivery
 	if slices.ContainsFunc(file.ids, func(id *idState) bool { return id.lostUndelivered && c.isWithinTolerance(id) }) {
 		appliedRule = ruleSurvival
 	}
-	v.counts[countAccepted]++
+	v.Counts[countAccepted]++
 	if v.checkRule(appliedRule, outcome != "", "%s was not delivered; its IDs are %v", file, file.ids) {
-		v.counts[outcome]++
+		v.Counts[outcome]++
 	}
 	if file.appearanceIndex != 0 {
-		v.checkRuleUnless(file.isForgotten, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
+		v.checkRuleUnless(file.isUnrecorded, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
 	}
 	// A request needs an unchanged source, and either end can lose it with its store.
 	if request := file.resend; request != nil && request.isConfirmed && file.isWatchedNow() && len(file.ranks) == 1 {
-		isExempt := c.getNode(roleBase).lossIndex > request.index || c.hasStationLostStore(file)
+		isExempt := c.getNode(RoleBase).lossIndex > request.index || c.hasStationLostStore(file)
 		v.checkRuleUnless(isExempt, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
 }
 
-// classifyFile returns countDelivered, countExpired, countExcused, or "" for a file that is still due.
+// classifyFile returns CountDelivered, countExpired, countExcused, or "" for a file that is still due.
 func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPieces) (outcome string) {
 	if file.appearanceIndex != 0 {
-		return countDelivered
+		return CountDelivered
 	}
 	for _, id := range file.ids {
 		switch {
@@ -124,7 +118,7 @@ func (c *checker) isWithinTolerance(id *idState) bool {
 }
 
 // checkPaths compares the last occupant of each path with its newest acked version and with the hook's last run.
-func (c *checker) checkPaths(v *verdict) {
+func (c *checker) checkPaths(v *Verdict) {
 	expectedRanks := map[*pathState]rank{}
 	for _, id := range c.ids {
 		if id.isAcked && id.file != nil {
@@ -136,11 +130,14 @@ func (c *checker) checkPaths(v *verdict) {
 			expectedRanks[path] = slices.Max(newest.ranks)
 		}
 		if path.occupant != nil {
-			v.checkRuleUnless(path.hasForgottenDelivery, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
+			v.checkRuleUnless(path.occupant.isUnrecorded, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
 				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)
 		}
 	}
 	for path, expectedRank := range expectedRanks {
+		if c.getNode(RoleBase).restoreIndex != 0 && c.getNode(path.getNewest().Station).isAbandoned {
+			continue // Only the station can tell a restored base which version is the newest.
+		}
 		occupant := path.occupant
 		isMet := occupant != nil && (slices.Max(occupant.ranks) >= expectedRank || c.areReconcilable(occupant, path.versions[expectedRank.getVersion()]))
 		if path.hasSeveralStates() || !isMet {
@@ -151,16 +148,16 @@ func (c *checker) checkPaths(v *verdict) {
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.
-func (c *checker) checkRelease(v *verdict, pieces map[string]*survivingPieces) {
+func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 	for text, id := range c.ids {
-		var stationLine fileLine
+		var stationLine FileLine
 		for _, node := range c.nodes {
-			if line, isListed := node.lines[text]; isListed && node.listing.Role == roleStation {
+			if line, isListed := node.lines[text]; isListed && node.listing.Role == RoleStation {
 				stationLine = line
 			}
 		}
 		surviving := pieces[text]
-		hasObsoletePieces := surviving != nil && (id.isAcked || stationLine.State == stateExpired)
+		hasObsoletePieces := surviving != nil && (id.isAcked || stationLine.State == StateExpired)
 		v.checkRule(ruleRelease, !stationLine.isPending() && !surviving.isDeliverable() && !hasObsoletePieces,
 			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)
 	}
@@ -171,16 +168,30 @@ func (c *checker) checkRelease(v *verdict, pieces map[string]*survivingPieces) {
 	}
 }
 
+// checkEmptiness requires that no part outlasts the files. Only a station can give up its own.
+func (c *checker) checkEmptiness(v *Verdict) {
+	if !c.isCleanedUp || c.hasAbandonedStation {
+		return
+	}
+	for name, node := range c.nodes {
+		if stated := node.listing.StatusCounts; node.lines != nil {
+			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
+		}
+	}
+}
+
 // computeVerdict judges a history that has ended.
-func (c *checker) computeVerdict() verdict {
-	v := verdict{maps.Clone(c.counts), slices.Clone(c.violations)}
+func (c *checker) computeVerdict() Verdict {
+	v := Verdict{maps.Clone(c.Counts), slices.Clone(c.Violations)}
 	c.checkWithdrawals(&v)
 	c.checkProgress(&v)
+	c.checkExposures(&v)
 	for _, file := range c.files {
+		c.checkDeliveryCount(&v, file)
 		if file.RemoveWhen == "" && file.lowestOptions == nil {
 			v.checkRule(ruleRefusal, !file.isAccepted && file.appearanceIndex == 0, "%s was stored although every send refused it", file)
 		}
 	}
-	v.counts["violations"] = len(v.violations)
+	v.Counts["violations"] = len(v.Violations)
 	return v
 }

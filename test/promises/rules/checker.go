@@ -1,4 +1,4 @@
-package promises
+package rules
 
 import (
 	"cmp"
@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"courier/test/promises/workload"
 )
 
 // rank orders the states of a path: by version, and within a version by the length of the prefix.
@@ -27,8 +29,6 @@ type pathState struct {
 	hookSHA256      string   // stated in the latest run of the hook with this COURIER_PATH
 	announcedHashes []string // stated in any run for a version of the path
 	isRemoved       bool     // the station has deleted the newest version's source
-	// hasForgottenDelivery reports that a file of the path has isForgotten set.
-	hasForgottenDelivery bool
 }
 
 func (p *pathState) getNewest() *fileState { return p.versions[len(p.versions)-1] }
@@ -38,15 +38,15 @@ func (p *pathState) hasSeveralStates() bool {
 	return len(p.versions) > 1 || p.versions[0].IsWrittenInPlace
 }
 
-// fileState is what the history says about a [fileKey].
+// fileState is what the history says about a [FileKey].
 type fileState struct {
-	creationEvent // the first with this key
+	CreationEvent // the first with this key
 	creationIndex int
 	path          *pathState
 	ranks         []rank // the states of the path that have this key, ascending
 	ids           []*idState
 	// lowestOptions are those of all sends that did not refuse the file, or nil if there was none.
-	lowestOptions *sendOptions
+	lowestOptions *SendOptions
 	// wasRaised reports that a send had higher options than an earlier one, which may create a new ID.
 	wasRaised  bool
 	isAccepted bool
@@ -59,14 +59,27 @@ type fileState struct {
 	resend      *resendRequest
 	// isForgotten reports that the base was restored from a copy that may lack a delivery of the file.
 	isForgotten bool
+	// isUnrecorded reports that the base has not listed the file as delivered since it forgot it.
+	isUnrecorded bool
+	// wasUnfinished reports that a node has listed the file as an unfinished version.
+	wasUnfinished bool
+}
+
+func (f *fileState) countExpiries() (count int) {
+	for _, id := range f.ids {
+		if id.expiryIndex != 0 {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *fileState) isRemovable() bool {
-	return f.RemoveWhen == removeAccepted || f.RemoveWhen == removeDelivered
+	return f.RemoveWhen == RemoveAccepted || f.RemoveWhen == RemoveDelivered
 }
 
-func (f *fileState) startsWith(prefix fileKey) bool {
-	return prefix.SizeBytes <= f.SizeBytes && computeSHA256(generateContent(f.ContentSeed, prefix.SizeBytes)) == prefix.SHA256
+func (f *fileState) startsWith(prefix FileKey) bool {
+	return prefix.SizeBytes <= f.SizeBytes && workload.ComputeSHA256(f.getPrefix(prefix.SizeBytes)) == prefix.SHA256
 }
 
 // isWatchedNow reports whether the file is the current content of a watched path.
@@ -88,7 +101,7 @@ type idState struct {
 	baseAckIndex        int // the listing in which the base first called it delivered
 	expiryIndex         int
 	wasLostBeforeExpiry bool
-	protectedBy         []holder // the holders when the station last called the file protected
+	protectedBy         []Holder // the holders when the station last called the file protected
 	// lostUndelivered reports that the station lost its store before the file had appeared.
 	lostUndelivered bool
 	// lacksBasis reports that the base had enough pieces, but not the earlier content that they refer to.
@@ -105,13 +118,17 @@ func (id *idState) isSettledBefore(index int) bool {
 
 // nodeState is what the history says about a node.
 type nodeState struct {
-	listing listingEvent        // the latest
-	lines   map[string]fileLine // its lines that are not delivered, by ID
+	listing ListingEvent        // the latest
+	lines   map[string]FileLine // its lines that are not delivered, by ID
 	held    map[string]*idState // the sources that a station must have
 	// lossIndex is the latest of the lossCount faults that took all or part of the store.
 	lossIndex, lossCount int
 	// damageIndex is the latest fault that could take pieces.
 	damageIndex int
+	// restoreIndex is the latest [FaultRestore]. stagingDamageIndex is that or the latest [FaultCorrupt].
+	restoreIndex, stagingDamageIndex int
+	isAbandoned                      bool
+	hadFullDisk                      bool
 	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
 	// excuses the loss of one piece.
 	emptiedIndex    int
@@ -127,29 +144,34 @@ type nodeState struct {
 
 // checker judges a history, one event at a time.
 type checker struct {
-	verdict
+	Verdict
 	index       int
-	files       map[fileKey]*fileState
+	files       map[FileKey]*fileState
 	paths       map[pathKey]*pathState
 	ids         map[string]*idState
 	nodes       map[string]*nodeState
 	offerCounts map[string]int        // by SHA-256
 	pushes      map[string]*pushState // by SHA-256
+	// prefixes were in growing/, and are not known to be kept yet. abandoned are in versions/.
+	prefixes, abandoned []*growthState
+	exposures           []exposure
+	hasAbandonedStation bool
+	isCleanedUp         bool
 }
 
 func newChecker() *checker {
 	return &checker{
-		verdict: verdict{counts: counts{}}, offerCounts: map[string]int{}, pushes: map[string]*pushState{},
-		files: map[fileKey]*fileState{}, paths: map[pathKey]*pathState{}, ids: map[string]*idState{}, nodes: map[string]*nodeState{},
+		Verdict: Verdict{Counts: Counts{}}, offerCounts: map[string]int{}, pushes: map[string]*pushState{},
+		files: map[FileKey]*fileState{}, paths: map[pathKey]*pathState{}, ids: map[string]*idState{}, nodes: map[string]*nodeState{},
 	}
 }
 
-func (c *checker) applyEvent(e event) {
+func (c *checker) applyEvent(e Event) {
 	c.index++
-	earlierCount := len(c.violations)
+	earlierCount := len(c.Violations)
 	e.applyTo(c)
-	for index := earlierCount; index < len(c.violations); index++ {
-		c.violations[index].message = fmt.Sprintf("event %d: %s", c.index, c.violations[index].message)
+	for index := earlierCount; index < len(c.Violations); index++ {
+		c.Violations[index].Message = fmt.Sprintf("event %d: %s", c.index, c.Violations[index].Message)
 	}
 }
 
@@ -172,24 +194,26 @@ func (c *checker) hasStationLostStore(file *fileState) bool {
 	return c.getNode(file.Station).lossIndex > file.creationIndex
 }
 
-func (e creationEvent) applyTo(c *checker) {
+func (e CreationEvent) applyTo(c *checker) {
 	key := newPathKey(e.Station, e.Path)
 	if c.paths[key] == nil {
 		c.paths[key] = &pathState{}
 	}
 	path := c.paths[key]
-	if c.files[e.fileKey] == nil {
-		c.files[e.fileKey] = &fileState{creationEvent: e, creationIndex: c.index, path: path}
+	if c.files[e.FileKey] == nil {
+		c.files[e.FileKey] = &fileState{CreationEvent: e, creationIndex: c.index, path: path}
 	}
-	file := c.files[e.fileKey]
+	file := c.files[e.FileKey]
 	file.ranks = append(file.ranks, newRank(e.Version, wholeFile))
 	path.versions = append(path.versions, file)
 	path.isRemoved = false
 	c.offerCounts[e.SHA256]++
 }
 
+func (e DeletionEvent) applyTo(c *checker) { c.files[e.FileKey].path.isRemoved = true }
+
 // findFile returns the state of key, or nil if the path never had that content and modification time.
-func (c *checker) findFile(key fileKey) *fileState {
+func (c *checker) findFile(key FileKey) *fileState {
 	path := c.paths[newPathKey(key.Station, key.Path)]
 	if path == nil {
 		return c.findRecoveredFile(key)
@@ -202,8 +226,8 @@ func (c *checker) findFile(key fileKey) *fileState {
 			continue
 		}
 		if c.files[key] == nil {
-			c.files[key] = &fileState{creationEvent: whole.creationEvent, creationIndex: whole.creationIndex, path: path}
-			c.files[key].fileKey = key
+			c.files[key] = &fileState{CreationEvent: whole.CreationEvent, creationIndex: whole.creationIndex, path: path}
+			c.files[key].FileKey = key
 		}
 		c.files[key].ranks = append(c.files[key].ranks, newRank(whole.Version, key.SizeBytes))
 		slices.Sort(c.files[key].ranks)
@@ -213,20 +237,20 @@ func (c *checker) findFile(key fileKey) *fileState {
 
 // findRecoveredFile recognizes a source that the station had renamed for its removal, and could not
 // rename back because a newer file had taken the path. It returns nil for any other key.
-func (c *checker) findRecoveredFile(key fileKey) *fileState {
+func (c *checker) findRecoveredFile(key FileKey) *fileState {
 	originalKey := key
 	originalKey.Path, _, _ = strings.Cut(key.Path, ".recovered-")
 	original := c.files[originalKey]
 	if original == nil || !original.isRemovable() {
 		return nil
 	}
-	creationEvent{fileKey: key, ContentSeed: original.ContentSeed, RemoveWhen: original.RemoveWhen}.applyTo(c)
+	CreationEvent{FileKey: key, ContentSeed: original.ContentSeed, Content: original.Content, RemoveWhen: original.RemoveWhen}.applyTo(c)
 	recovered := c.files[key]
 	recovered.creationIndex, recovered.path.isRemoved = original.creationIndex, true // no instrument observes its source
 	return recovered
 }
 
-func (e expiryEvent) applyTo(c *checker) {
+func (e ExpiryEvent) applyTo(c *checker) {
 	for _, text := range e.IDs {
 		if id := c.getID(text); id.expiryIndex == 0 {
 			id.expiryIndex, id.wasLostBeforeExpiry = c.index, e.AreLost
@@ -234,22 +258,33 @@ func (e expiryEvent) applyTo(c *checker) {
 	}
 }
 
-func (e listingEvent) applyTo(c *checker) {
-	node, lines := c.getNode(e.Node), map[string]fileLine{}
+func (CleanupEvent) applyTo(c *checker) { c.isCleanedUp = true }
+
+func (e ListingEvent) applyTo(c *checker) {
+	node, lines := c.getNode(e.Node), map[string]FileLine{}
 	for _, line := range e.Lines {
-		if e.Role != roleStation && e.Role != roleBase {
+		if e.Role != RoleStation && e.Role != RoleBase {
 			c.checkRule(ruleSecrecy, line.Path+line.SHA256 == "", "%s knows the path %q or the hash %q of %s", e.Node, line.Path, line.SHA256, line.ID)
 		}
-		if line.State == stateDelivered {
+		if line.Unfinished {
+			if file := c.findFile(line.GetKey()); file != nil {
+				file.wasUnfinished = true
+			}
+		}
+		if line.State == StateDelivered {
 			c.checkAck(e, line)
 		} else if line.ID != "" {
 			lines[line.ID] = line
 			id := c.getID(line.ID)
-			id.lacksBasis = id.lacksBasis || e.Role == roleBase && c.isUnresolvedReference(line)
+			id.lacksBasis = id.lacksBasis || e.Role == RoleBase && c.isUnresolvedReference(line)
 		}
 	}
+	if !e.RunsRelease {
+		c.checkRows(e)
+	}
+	c.Counts[formatRuleCount(ruleService)]++
 	c.checkRule(ruleQuota, e.UsedBytes <= e.QuotaBytes, "%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
-	if e.Role == roleStation {
+	if e.Role == RoleStation {
 		c.checkSources(e, node, lines)
 	} else {
 		c.checkPieces(e, node, lines)
@@ -258,58 +293,12 @@ func (e listingEvent) applyTo(c *checker) {
 	node.inbox.enrollmentIndex = cmp.Or(node.inbox.enrollmentIndex, c.index)
 }
 
-func (e faultEvent) applyTo(c *checker) {
-	c.counts[formatFaultCount(e.Role, e.Kind)]++
-	if e.Role == roleLink {
-		c.counts[countLinkFaults]++
-		return
-	}
-	c.counts[countNodeFaults]++
-	node := c.getNode(e.Node)
-	switch e.Kind {
-	case faultCorrupt:
-		node.damageIndex = c.index
-		node.flippedBytes += e.FlippedBytes
-		node.exceedsParity = node.exceedsParity || e.ExceedsParity
-	case faultIndexDamage:
-		node.hasLostNames = node.exceedsParity
-	case faultClockSkew:
-		node.wasClockSetBack = node.wasClockSetBack || e.ClockStep < 0
-	case faultRestore:
-		c.forgetDeliveries(e.SnapshotIndex)
-		c.loseStore(e, node)
-	case faultDestroy, faultTheft, faultWipe, faultRollback:
-		c.loseStore(e, node)
-	default: // No other fault excuses anything.
-	}
+func (e IntrusionEvent) applyTo(c *checker) {
+	c.checkRule(ruleIntrusion, e.ExitCode == ExitFailure, "%s: exit code %d, expected %d", e.Description, e.ExitCode, ExitFailure)
 }
 
-func (c *checker) loseStore(e faultEvent, node *nodeState) {
-	node.lossIndex, node.damageIndex = c.index, c.index
-	node.lossCount++
-	node.lines, node.doneIndex = nil, 0
-	if e.Kind == faultTheft || e.Kind == faultDestroy {
-		node.inbox = newInboxState()
-	}
-	if e.Kind == faultTheft {
-		node.damageIndex = math.MaxInt // what the thief collects before the revocation is lost too
-	}
-	// A rollback may restore damage, and the base stages pieces outside its store.
-	if e.Kind != faultRollback && e.Role != roleBase {
-		node.emptiedIndex, node.flippedBytes, node.exceedsParity = c.index, 0, false
-	}
-	for _, id := range node.held {
-		if id.heldIndex > e.SnapshotIndex {
-			id.isStoreLost, id.lostUndelivered = true, id.file.appearanceIndex == 0
-			delete(node.held, id.id)
-		}
-	}
-}
-
-func (e intrusionEvent) applyTo(c *checker) {
-	c.checkRule(ruleIntrusion, e.ExitCode == exitFailure, "%s: exit code %d, expected %d", e.Description, e.ExitCode, exitFailure)
-}
-
-func (e disclosureEvent) applyTo(c *checker) {
+func (e DisclosureEvent) applyTo(c *checker) {
 	c.checkRule(ruleSecrecy, false, "%s contains a path or content in plain text", e.Path)
 }
+
+func (e FailureEvent) applyTo(c *checker) { c.checkRule(ruleService, false, "%s", e.Description) }

@@ -1,4 +1,4 @@
-package promises
+package rules
 
 import (
 	"maps"
@@ -6,8 +6,8 @@ import (
 )
 
 // checkStatedProtection checks that the holders in a station's own line justify the state protected.
-func (c *checker) checkStatedProtection(id *idState, line fileLine) {
-	if line.State != stateProtected {
+func (c *checker) checkStatedProtection(id *idState, line FileLine) {
+	if line.State != StateProtected {
 		return
 	}
 	id.protectedBy = line.Holders
@@ -34,17 +34,19 @@ func survivesLosses(kept []int, holders [][]int, lossCount, requiredCount int) b
 }
 
 // An audit compares each claim of protection with the pieces that the relays themselves list.
-func (auditEvent) applyTo(c *checker) {
-	c.checkStatusCounts(&c.verdict)
+func (AuditEvent) applyTo(c *checker) {
+	c.checkStatusCounts(&c.Verdict)
 	for _, station := range c.nodes {
 		for text, id := range station.held {
 			line := station.lines[text]
-			if line.State != stateProtected || id.isSettledBefore(c.index) {
+			// A holder that has lost its pieces counts until the station hears of that.
+			isDamaged := func(relay Holder) bool { return c.getNode(relay.Name).damageIndex > id.file.creationIndex }
+			if line.State != StateProtected || id.isSettledBefore(c.index) || slices.ContainsFunc(line.Holders, isDamaged) {
 				continue
 			}
 			var holders [][]int
 			for name, node := range c.nodes {
-				if indexes := node.lines[text].PieceIndexes; len(indexes) > 0 && name != roleBase {
+				if indexes := node.lines[text].PieceIndexes; len(indexes) > 0 && name != RoleBase {
 					holders = append(holders, indexes)
 				}
 			}
@@ -54,16 +56,55 @@ func (auditEvent) applyTo(c *checker) {
 	}
 }
 
-func (c *checker) checkStatusCounts(v *verdict) {
+// An exposure is what a station last said before it lost its store.
+type exposure struct {
+	listing ListingEvent
+	pending []*idState
+}
+
+func (c *checker) recordExposure(station *nodeState) {
+	var pending []*idState
+	for text, id := range station.held {
+		if station.lines[text].isPending() && id.heldIndex <= station.listing.StartIndex {
+			pending = append(pending, id)
+		}
+	}
+	if len(pending) > 0 && !station.listing.RunsRelease {
+		c.exposures = append(c.exposures, exposure{station.listing, pending})
+	}
+}
+
+// checkExposures compares exposed_files with the files that were lost although no other node lost data.
+func (c *checker) checkExposures(v *Verdict) {
+	damageIndex := 0
+	for _, node := range c.nodes {
+		if node.listing.Role != RoleStation {
+			damageIndex = max(damageIndex, node.damageIndex)
+		}
+	}
+	for _, e := range c.exposures {
+		lost := slices.DeleteFunc(slices.Clone(e.pending), func(id *idState) bool {
+			isExpired := id.expiryIndex != 0 && !id.wasLostBeforeExpiry
+			return id.file.appearanceIndex != 0 || isExpired || damageIndex > id.file.path.versions[0].creationIndex
+		})
+		v.checkRule(ruleExposure, len(lost) <= e.listing.ExposedFiles, "%s counted %d exposed files, and then lost %v", e.listing.Node, e.listing.ExposedFiles, lost)
+	}
+}
+
+func (c *checker) checkStatusCounts(v *Verdict) {
 	for name, node := range c.nodes {
 		if node.lines == nil {
 			continue // the machine has left the fleet
 		}
 		stated, listed := node.listing.StatusCounts, node.listing.ListedCounts
+		// The status also counts the pieces of parts, which no listing shows. checkEmptiness judges those.
+		if !c.isCleanedUp || c.hasAbandonedStation {
+			listed.PieceCount = max(listed.PieceCount, stated.PieceCount)
+		}
 		switch node.listing.Role {
-		case roleStation:
+		case RoleStation:
 			listed.PieceCount = stated.PieceCount // a station stores files, not pieces
-		case roleBase: // it also lists files that it knows only from the catalogue
+		case RoleBase: // it also lists files that it knows only from the catalogue
 			listed.PendingFiles, listed.UnprotectedFiles, listed.ExpiredFiles = stated.PendingFiles, stated.UnprotectedFiles, stated.ExpiredFiles
 		default: // a relay lists no settled files and does not judge protection
 			listed.DeliveredFiles, listed.UnprotectedFiles, listed.ExpiredFiles = stated.DeliveredFiles, stated.UnprotectedFiles, stated.ExpiredFiles
@@ -72,7 +113,7 @@ func (c *checker) checkStatusCounts(v *verdict) {
 	}
 }
 
-func (e waitEvent) applyTo(c *checker) {
+func (e WaitEvent) applyTo(c *checker) {
 	station := c.getNode(e.Station)
 	var unsettled []string
 	for text, id := range station.held {
@@ -84,7 +125,7 @@ func (e waitEvent) applyTo(c *checker) {
 		}
 	}
 	for text, line := range station.lines {
-		if id := c.getID(text); line.State == stateSourceLost && id.file != nil && !id.isSettledBefore(c.index) {
+		if id := c.getID(text); line.State == StateSourceLost && id.file != nil && !id.isSettledBefore(c.index) {
 			unsettled = append(unsettled, text)
 		}
 	}
@@ -95,27 +136,27 @@ func (e waitEvent) applyTo(c *checker) {
 	}
 }
 
-func (e contactDoneEvent) applyTo(c *checker) { c.getNode(e.Relay).doneIndex = e.StartIndex }
+func (e ContactDoneEvent) applyTo(c *checker) { c.getNode(e.Relay).doneIndex = e.StartIndex }
 
 // The results of "verify --json".
 const (
-	resultIntact  = "intact"
-	resultChanged = "changed"
-	// resultUnknown is expected where a restored base may record an older version than the disk has.
-	resultUnknown = "unknown"
+	ResultIntact  = "intact"
+	ResultChanged = "changed"
+	// ResultUnknown is expected where a restored base may record an older version than the disk has.
+	ResultUnknown = "unknown"
 )
 
-func (e verificationEvent) applyTo(c *checker) {
+func (e VerificationEvent) applyTo(c *checker) {
 	for destination, expected := range e.ExpectedResults {
-		c.checkRuleUnless(expected == resultUnknown && e.Results[destination] != "", ruleVerify, e.Results[destination] == expected,
+		c.checkRuleUnless(expected == ResultUnknown && e.Results[destination] != "", ruleVerify, e.Results[destination] == expected,
 			"verify calls %s %q, expected %q", destination, e.Results[destination], expected)
 	}
 	for destination, result := range e.Results {
 		if e.ExpectedResults[destination] == "" {
-			c.checkRule(ruleVerify, result != resultIntact, "verify calls %s intact, but it does not exist", destination)
+			c.checkRule(ruleVerify, result != ResultIntact, "verify calls %s intact, but it does not exist", destination)
 		}
 	}
-	if slices.Contains(slices.Collect(maps.Values(e.ExpectedResults)), resultChanged) {
-		c.checkRule(ruleVerify, e.ExitCode == exitFailure, "verify exited with %d although a file has changed", e.ExitCode)
+	if slices.Contains(slices.Collect(maps.Values(e.ExpectedResults)), ResultChanged) {
+		c.checkRule(ruleVerify, e.ExitCode == ExitFailure, "verify exited with %d although a file has changed", e.ExitCode)
 	}
 }

@@ -1,0 +1,116 @@
+package rules
+
+import (
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// firstPartSequence is the lowest sequence number of an ID that names no version.
+const firstPartSequence = 1 << 30
+
+// isPartID reports whether text starts with the ID of a part.
+func isPartID(text string) bool {
+	fields := strings.Split(text, "-")
+	if len(fields) < 3 {
+		return false
+	}
+	sequence, err := strconv.ParseUint(fields[2], 10, 32)
+	return err == nil && sequence >= firstPartSequence
+}
+
+// growthState is content that the base had of a file that was still growing.
+type growthState struct {
+	FileKey
+	wholes []*fileState // the versions that start with the content
+	index  int          // of the event that showed it
+}
+
+// findGrowthState returns nil unless a version of the path starts with the content of key.
+func (c *checker) findGrowthState(key FileKey) *growthState {
+	path := c.paths[newPathKey(key.Station, key.Path)]
+	if path == nil {
+		return nil
+	}
+	wholes := slices.DeleteFunc(slices.Clone(path.versions), func(whole *fileState) bool { return !whole.startsWith(key) })
+	if len(wholes) == 0 {
+		return nil
+	}
+	return &growthState{key, wholes, c.index}
+}
+
+// isKeptBy reports whether the first sizeBytes of file contain the state, or resulted from it by appends and edits.
+func (s *growthState) isKeptBy(file *fileState, sizeBytes int) bool {
+	return sizeBytes >= s.SizeBytes && slices.ContainsFunc(s.wholes, func(whole *fileState) bool {
+		return file.Station == whole.Station && file.ContentSeed == whole.ContentSeed && (file.creationIndex >= whole.creationIndex || file.startsWith(s.FileKey))
+	})
+}
+
+func (e PrefixEvent) applyTo(c *checker) {
+	state := c.findGrowthState(e.FileKey)
+	if c.checkRule(rulePrefix, state != nil, "growing/ has %s, with which no version starts", e.FileKey) && e.SizeBytes > 0 {
+		c.prefixes = append(c.prefixes, state)
+	}
+}
+
+// isAbandoned reports whether the base has filed away a growing file for which no version came.
+func (e AppearanceEvent) isAbandoned() bool { return e.InVersions && isPartID(filepath.Base(e.Path)) }
+
+func (c *checker) addAbandonedFile(key FileKey) {
+	state := c.findGrowthState(key)
+	if c.checkRule(ruleIntact, state != nil, "versions/ has %s, with which no version starts", key) {
+		c.abandoned = append(c.abandoned, state)
+	}
+}
+
+// checkAckedBytes requires that whatever was in growing/ ends in a version or an abandoned file.
+func (c *checker) checkAckedBytes(v *Verdict) {
+	base := c.getNode(RoleBase)
+	for _, state := range c.prefixes {
+		v.checkRuleUnless(base.stagingDamageIndex > state.index, ruleAckedBytes, c.isKept(state),
+			"growing/ had %s at event %d, and no file in the output or versions/ has those bytes", state.FileKey, state.index)
+	}
+	for _, state := range c.abandoned {
+		v.checkRuleUnless(base.restoreIndex > state.index, ruleAckedBytes, slices.Contains(state.wholes[0].path.announcedHashes, state.SHA256),
+			"the hook never ran for the abandoned file %s", state.FileKey)
+	}
+}
+
+func (c *checker) isKept(state *growthState) bool {
+	for _, file := range c.files {
+		if file.appearanceIndex != 0 && state.isKeptBy(file, file.SizeBytes) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.abandoned, func(other *growthState) bool {
+		return slices.ContainsFunc(other.wholes, func(whole *fileState) bool { return state.isKeptBy(whole, other.SizeBytes) })
+	})
+}
+
+// checkRows requires a listing to have each ID once, each pending version once, and no part.
+func (c *checker) checkRows(e ListingEvent) {
+	type version struct {
+		file         *fileState
+		isUnfinished bool
+	}
+	isListed, rowCounts := map[string]bool{}, map[version]int{}
+	for _, line := range e.Lines {
+		if line.ID == "" {
+			continue
+		}
+		isAbandoned := e.Role == RoleBase && line.State == StateDelivered && line.Unfinished
+		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned), "%s lists a part, or an ID twice: %+v", e.Node, line)
+		isListed[line.ID] = true
+		if file := c.files[line.GetKey()]; file != nil && line.isPending() && !file.wasRaised && !c.hasStationLostStore(file) {
+			key := version{file, line.Unfinished}
+			rowCounts[key]++
+			c.checkRule(ruleRows, rowCounts[key] <= len(file.ranks)+file.repeatCount+file.countExpiries(), "%s lists %s as pending %d times", e.Node, file, rowCounts[key])
+		}
+	}
+}
+
+// AwaitOnlyAbandonment reports whether all that is outstanding is for the base to file growing files away.
+func AwaitOnlyAbandonment(outstanding []Violation) bool {
+	return !slices.ContainsFunc(outstanding, func(v Violation) bool { return v.Rule != ruleAckedBytes })
+}

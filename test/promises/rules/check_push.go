@@ -1,0 +1,71 @@
+package rules
+
+// pushState is what the history says about a push.
+type pushState struct {
+	PushEvent
+	startIndex int
+}
+
+func (p *pushState) isAddressedTo(role string) bool {
+	return role == p.Role || role == RoleDisk && p.Role == RoleRelay
+}
+
+// inboxState is what one machine has received. It survives the loss of the machine's store.
+type inboxState struct {
+	enrollmentIndex int // the machine's first listing, or 0 before it
+	receiptIndexes  map[*pushState]int
+	latest          *pushState // last seen at LatestPushName, at the event latestIndex
+	latestIndex     int
+	setting         int64
+}
+
+func newInboxState() inboxState { return inboxState{receiptIndexes: map[*pushState]int{}} }
+
+func (e PushEvent) applyTo(c *checker) {
+	if e.IsConfirmed {
+		c.pushes[e.SHA256].IsConfirmed = true
+	} else {
+		c.pushes[e.SHA256] = &pushState{e, c.index}
+	}
+}
+
+// A restore of the node directory also takes back the inbox, so the node may then apply a push again.
+func (e InboxEvent) applyTo(c *checker) {
+	push, node := c.pushes[e.SHA256], c.getNode(e.Node)
+	inbox := &node.inbox
+	switch {
+	case push == nil || !push.isAddressedTo(e.Role) || e.Name != push.Name && e.Name != LatestPushName:
+		c.checkRule(rulePushOnce, false, "%+v was not pushed", e)
+	case e.Name == LatestPushName:
+		c.checkRule(rulePushOnce, inbox.latestIndex <= node.restoreIndex || inbox.latest.startIndex < push.startIndex,
+			"%s applied %s after %+v", e.Node, push.Name, inbox.latest)
+		inbox.latest, inbox.latestIndex = push, c.index
+	default:
+		c.checkRule(rulePushOnce, inbox.receiptIndexes[push] <= node.restoreIndex, "%s applied %s twice", e.Node, push.Name)
+		inbox.receiptIndexes[push] = c.index
+	}
+}
+
+func (e SettingEvent) applyTo(c *checker) { c.getNode(e.Node).inbox.setting = e.Setting }
+
+func (c *checker) checkPushArrivals(v *Verdict) {
+	for _, push := range c.pushes {
+		mayBeLost := c.getNode(RoleBase).damageIndex > push.startIndex
+		for name, node := range c.nodes {
+			inbox := node.inbox
+			wasEnrolled := inbox.enrollmentIndex != 0 && inbox.enrollmentIndex < push.startIndex
+			switch {
+			case !push.IsConfirmed || !wasEnrolled || !push.isAddressedTo(node.listing.Role):
+			case push.Setting != 0:
+				v.checkRuleUnless(mayBeLost, rulePushNewest, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
+			default:
+				isReceived := inbox.receiptIndexes[push] != 0
+				v.checkRuleUnless(mayBeLost, rulePushArrives, isReceived, "%s did not receive %s", name, push.Name)
+				if isReceived && inbox.latest != nil {
+					v.checkRuleUnless(mayBeLost && node.restoreIndex != 0, rulePushNewest, inbox.latest.startIndex >= push.startIndex,
+						"%s ends with %s, although it has applied %s", name, inbox.latest.Name, push.Name)
+				}
+			}
+		}
+	}
+}

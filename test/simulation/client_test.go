@@ -1,0 +1,141 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"courier/internal/api"
+	"courier/test/promises/rules"
+	"courier/test/promises/workload"
+)
+
+const inputDirectory = "/input/"
+
+// clients is what the users of a fleet remember.
+type clients struct {
+	pathCount    int
+	versions     []rules.CreationEvent // of all paths
+	sentSources  []*source
+	resentIDs    []string
+	pushSequence uint32
+}
+
+// sendEndpoint decodes each file into the type that the rules read.
+var sendEndpoint = api.Endpoint[api.SendRequest, sendResult]{Name: "send"}
+
+type sendResult struct {
+	Index int
+	File  *rules.FileLine
+	Error *api.Error
+}
+
+// sendRandomFiles sends new paths, new versions and repeats.
+func (m *machine) sendRandomFiles() {
+	t := m.trial
+	earlier := slices.DeleteFunc(slices.Clone(t.sentSources), func(s *source) bool { return s.station != m.Name })
+	var files []rules.CreationEvent
+	for range workload.DrawLogUniform(t.random, 4) {
+		var s *source
+		if len(earlier) == 0 || t.drawChance(3) {
+			s = m.newSource("sent", "")
+			t.sentSources = append(t.sentSources, s)
+		} else {
+			index := workload.DrawLogUniform(t.random, len(earlier)) - 1
+			s = earlier[index]
+			earlier = slices.Delete(earlier, index, index+1)
+		}
+		if len(s.versions) == 0 || !t.drawChance(5) {
+			t.addVersion(s, t.drawContent(s))
+		}
+		files = append(files, s.getNewest())
+	}
+	options := rules.SendOptions{Priority: 1, LossTolerance: 1}
+	if t.drawChance(3) {
+		options = rules.SendOptions{Priority: t.random.IntN(len(rules.Priorities)), LossTolerance: t.random.IntN(3)}
+	}
+	m.sendFiles(options, files...)
+}
+
+// sendFiles does what "courier send" does, deletes the sources, and reports whether all were accepted.
+func (m *machine) sendFiles(options rules.SendOptions, files ...rules.CreationEvent) bool {
+	t, client := m.trial, m.getClient()
+	request := api.SendRequest{SendOptions: api.SendOptions{Priority: rules.Priorities[options.Priority], LossTolerance: &options.LossTolerance}}
+	for _, file := range files {
+		m.writeFile(inputDirectory+file.Path, file.Content, time.Unix(0, file.ModTimeNanos))
+		request.Sources = append(request.Sources, api.Source{SourcePath: api.Path(inputDirectory + file.Path), Path: api.Path(file.Path)})
+	}
+	event := rules.SendEvent{StartIndex: t.history.GetLastIndex(), SendOptions: options, Files: files}
+	err := sendEndpoint.Stream(context.Background(), client, request, func(result sendResult) error {
+		switch {
+		case result.File != nil:
+			event.Lines = append(event.Lines, *result.File)
+		case result.Error != nil && errors.Is(result.Error, api.ErrQuotaExceeded):
+			event.Lines = append(event.Lines, rules.FileLine{Path: files[result.Index].Path, State: rules.StateRefused})
+			event.ExitCode = rules.ExitQuotaFull
+		case result.Error != nil:
+			t.trace.addEvent("sending %s failed: %v", files[result.Index].Path, result.Error)
+			event.ExitCode = rules.ExitFailure
+		}
+		return nil
+	})
+	if !m.requireAnswer(err) {
+		event.ExitCode = rules.ExitFailure
+	}
+	t.recordEvent(event)
+	t.removeTree(m.disk, inputDirectory)
+	return event.ExitCode == 0
+}
+
+// makeRequest expires, expedites or asks again for a file of the station. Any of them can fail, for
+// example because the node does not know the file yet.
+func (m *machine) makeRequest() {
+	t := m.trial
+	if t.drawChance(3) {
+		m.recordListing()
+		if ids := t.history.ListIDs(m.Name, rules.StateAccepted, rules.StateProtected); len(ids) > 0 {
+			_ = m.expireFiles(rules.ExpiryEvent{IDs: workload.SelectSome(t.random, ids, 1)})
+		}
+		return
+	}
+	if len(m.watchedFiles) > 0 && t.drawChance(2) {
+		t.requestResend(workload.SelectOne(t.random, m.watchedFiles).source)
+	} else if len(t.versions) > 0 {
+		t.requestFile(api.FileRequest{Action: api.RequestExpedite, IsStanding: t.drawChance(3)}, workload.SelectOne(t.random, t.versions).FileKey)
+	}
+}
+
+var requestEndpoint = api.Endpoint[api.FileRequest, []rules.FileLine](api.RequestEndpoint)
+
+func (t *trial) requestFile(request api.FileRequest, file rules.FileKey) []rules.FileLine {
+	request.FileQuery = api.FileQuery{Station: file.Station, Pattern: api.Path(file.Path)}
+	lines, err := requestEndpoint.Call(context.Background(), t.base.getClient(), request)
+	t.trace.addEvent("request %s of %s (standing: %t): %d files, error %v", request.Action, file.Path, request.IsStanding, len(lines), err)
+	return lines
+}
+
+// requestResend asks for the newest version of s that the base knows.
+func (t *trial) requestResend(s *source) {
+	lines := t.requestFile(api.FileRequest{Action: api.RequestResend}, s.getNewest().FileKey)
+	isRecorded := map[rules.FileKey]bool{}
+	for _, version := range s.versions {
+		isRequested := slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == version.FileKey })
+		if !isRecorded[version.FileKey] && (isRequested || len(lines) == 0 && t.base.mayHaveFailed()) {
+			isRecorded[version.FileKey] = true
+			t.recordEvent(rules.ResendEvent{FileKey: version.FileKey})
+			if isRequested {
+				t.recordEvent(rules.ResendEvent{FileKey: version.FileKey, IsConfirmed: true})
+			}
+		}
+	}
+}
+
+// mayHaveFailed reports whether a request can have taken effect although it returned an error.
+func (m *machine) mayHaveFailed() bool { return m.process.isKilled.Load() || !m.fullUntil.IsZero() }
+
+func (m *machine) expireFiles(event rules.ExpiryEvent) error {
+	m.trial.recordEvent(event)
+	_, err := m.getClient().ExpireFiles(context.Background(), event.IDs)
+	return err
+}

@@ -1,0 +1,76 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A feature is a kind of workload, fault or fleet. Each trial has a random half of them, because a
+// frequent fault hides the states that a fleet reaches only without it.
+type feature string
+
+// The fleet.
+const (
+	featureTwoStations  feature = "two-stations"
+	featureSmallStation feature = "small-station"
+	featureSmallRelay   feature = "small-relay"
+	featureSmallBase    feature = "small-base"
+	featureUplink       feature = "uplink"
+	featureMovingHook   feature = "moving-hook"
+)
+
+// The workload.
+const (
+	featureLargeFiles feature = "large-files"
+	featureCopy       feature = "copy"
+	featureRevert     feature = "revert"
+	featureWatch      feature = "watch"
+	featureGrowth     feature = "growth"
+	featureRewrite    feature = "rewrite" // growing files are also edited, truncated, rotated and deleted
+	featureRemoveWhen feature = "remove-when"
+	featureRequest    feature = "request"
+	featurePush       feature = "push"
+)
+
+// The faults.
+const (
+	featureLinkFault    feature = "link-fault"
+	featureCrash        feature = "crash"
+	featureFullDisk     feature = "full-disk"
+	featureBitRot       feature = "bit-rot"
+	featureWrongClock   feature = "wrong-clock"
+	featureBlackout     feature = "blackout"
+	featureRelayLoss    feature = "relay-loss"
+	featureStationLoss  feature = "station-loss"
+	featureStationDeath feature = "station-death"
+	featureBaseRestore  feature = "base-restore"
+)
+
+var allFeatures = []feature{
+	featureTwoStations, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
+	featureLargeFiles, featureCopy, featureRevert, featureWatch, featureGrowth, featureRewrite, featureRemoveWhen, featureRequest, featurePush,
+	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout,
+	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
+}
+
+// drawFeatures returns the features that seed and the flags select.
+func drawFeatures(t *testing.T, seed uint64) []feature {
+	random, required, omitted := rand.New(rand.NewPCG(seed, 1)), parseFeatures(t, *enabled), parseFeatures(t, *disabled)
+	return slices.DeleteFunc(slices.Clone(allFeatures), func(f feature) bool {
+		return random.IntN(2) == 0 && !slices.Contains(required, f) || slices.Contains(omitted, f)
+	})
+}
+
+func parseFeatures(t *testing.T, list string) (features []feature) {
+	for name := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		if !slices.Contains(allFeatures, feature(name)) {
+			t.Fatalf("unknown feature %q: expected one of %v", name, allFeatures)
+		}
+		features = append(features, feature(name))
+	}
+	return features
+}
+
+func (t *trial) hasFeature(f feature) bool { return slices.Contains(t.features, f) }

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"courier/internal/api"
+	"courier/test/promises/rules"
+)
+
+const (
+	// retryInterval exceeds the documented interval of every retry.
+	retryInterval = 70 * time.Second
+	// After quickRoundCount rounds, days pass between two rounds, so that every timeout of the product ends.
+	quickRoundCount = 10
+	maxRoundCount   = 22
+	slowRoundDelay  = 4 * day
+)
+
+// settleFleet makes contacts without faults until nothing is outstanding. Only then does it expire
+// what the stations have lost for good, after which nothing may be left on any node.
+func (t *trial) settleFleet() {
+	for _, relay := range t.relays {
+		relay.searchPlainText()
+	}
+	if !t.drainFleet() {
+		return
+	}
+	t.recordEvent(rules.CleanupEvent{})
+	if !t.drainFleet((*machine).expireLostFiles) {
+		return
+	}
+	for _, station := range t.stations {
+		station.recordWait(rules.WaitEvent{IsFinal: true})
+	}
+}
+
+// drainFleet reports whether the fleet has finished its work. It restarts no node, and the stations never
+// meet the base. Besides the runbook, the operator applies stationTasks to each station in each round.
+func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
+	for round := 0; ; round++ {
+		t.recordFleet()
+		outstanding := t.history.ListOutstanding()
+		if len(outstanding) == 0 || round == maxRoundCount {
+			return len(outstanding) == 0
+		}
+		t.trace.addEvent("round %d: %d outstanding", round, len(outstanding))
+		t.followRunbook(round, stationTasks)
+		// The base files a growing file away only after days.
+		if round >= quickRoundCount || round >= 2 && rules.AwaitOnlyAbandonment(outstanding) {
+			t.history.IncrementCount("rounds that took days")
+			t.skipTime(slowRoundDelay)
+			time.Sleep(retryInterval)
+		}
+		for _, peers := range [][]*machine{t.stations, {t.base}} {
+			t.passTime(time.Duration(1+2*min(round, quickRoundCount)) * time.Second)
+			for _, peer := range peers {
+				for _, relay := range t.relays {
+					t.runContact(relay, peer)
+				}
+			}
+		}
+	}
+}
+
+// followRunbook does what docs/runbook.md asks of an operator who sees a warning.
+func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
+	// The operator confirms only after the relays have returned their acks.
+	if round >= 3 && t.history.HasWarning(t.base.Name, "history_lost") {
+		t.recordEvent(rules.ConfirmationEvent{})
+		_, err := api.ConfirmEndpoint.Call(context.Background(), t.base.getClient(), api.Confirmation{})
+		t.requireSuccess(err)
+	}
+	hasStrandedPieces := slices.ContainsFunc(t.listMachines(), func(m *machine) bool { return t.history.HasWarning(m.Name, "pieces_stranded") })
+	for _, station := range t.stations {
+		station.resendDamagedFiles()
+		if hasStrandedPieces && round >= quickRoundCount {
+			station.expireLostFiles()
+		}
+		for _, runTask := range stationTasks {
+			runTask(station)
+		}
+	}
+}
+
+// resendDamagedFiles sends the files again that the station reports by name as damaged beyond repair.
+func (m *machine) resendDamagedFiles() {
+	t := m.trial
+	for _, id := range t.history.ListIDs(m.Name, rules.StateSourceLost) {
+		switch file := t.history.FindDamagedFile(id); {
+		case file == nil || slices.Contains(t.resentIDs, id):
+		case file.IsSuperseded:
+			_ = m.expireFiles(rules.ExpiryEvent{IDs: []string{id}}) // It fails if the ack has arrived.
+		case m.sendFiles(rules.SendOptions{Priority: 1}, file.CreationEvent):
+			t.resentIDs = append(t.resentIDs, id)
+		}
+	}
+}
+
+func (m *machine) expireLostFiles() {
+	if ids := m.trial.history.ListIDs(m.Name, rules.StateSourceLost); len(ids) > 0 {
+		m.trial.trace.addEvent("expiry of lost files: error %v", m.expireFiles(rules.ExpiryEvent{IDs: ids, AreLost: true}))
+	}
+}
