@@ -1,12 +1,40 @@
 package api
 
-import "courier/internal/fleet"
+import (
+	"cmp"
+	"slices"
+	"time"
 
-// Day counts the files that were accepted on one day. A file that was never accepted belongs to the
-// day of its modification.
+	"courier/internal/fleet"
+)
+
+const (
+	// ClosingTime is how long after midnight a recorder may still write the file of the day that has ended.
+	ClosingTime = time.Hour
+	// MaxSpanDays limits a list of consecutive dates, which a wrong clock could make span decades.
+	MaxSpanDays = 366
+)
+
+// DayState says whether all data of a day is delivered.
+type DayState string
+
+// The states of a [Day].
+const (
+	// DayComplete: every station has reported since the day ended, and none of its data is undelivered.
+	DayComplete DayState = "complete"
+	// DayIncomplete: a file with data of the day is undelivered or unfinished.
+	DayIncomplete DayState = "incomplete"
+	// DayUnknown: nothing is known to be missing, but a station may have more.
+	DayUnknown DayState = "unknown"
+)
+
+// Day describes one UTC date. A file counts on each of its [File.ListDates].
 type Day struct {
-	// Date is in UTC, such as "2027-01-05". It is empty for the files whose times are unknown.
-	Date           string `json:"date"`
+	// Date is such as "2027-01-05". It is empty for the files whose times are unknown.
+	Date  string   `json:"date"`
+	State DayState `json:"state"`
+	// Reason explains State in one line of English.
+	Reason         string `json:"reason"`
 	DeliveredFiles int    `json:"delivered_files"`
 	DeliveredBytes int64  `json:"delivered_bytes"`
 	// PendingFiles counts the files that are expected to arrive without an operator.
@@ -31,5 +59,39 @@ func (d *Day) AddFile(file File) {
 	}
 }
 
-// DaysEndpoint counts the files that match a query by day, in ascending order of date.
+// ListDates returns the dates on which f counts, in ascending order. A delivered file counts on the date
+// of its acceptance. Any other also counts on the dates of which it is known to hold undelivered data: from
+// GrowingSince to its last modification, including a day that ended less than [ClosingTime] before either.
+func (f File) ListDates() []string {
+	dates := []string{FormatDate(cmp.Or(f.AcceptedAt, f.ModifiedAt))}
+	if f.State == fleet.FileDelivered || f.ModifiedAt.IsZero() {
+		return dates
+	}
+	start := f.ModifiedAt
+	if !f.GrowingSince.IsZero() && f.GrowingSince.Before(start) {
+		start = f.GrowingSince
+	}
+	dates = append(dates, ListDatesBetween(start.Add(-ClosingTime), f.ModifiedAt)...)
+	slices.Sort(dates)
+	return slices.Compact(dates)
+}
+
+// FormatDate returns the [Day.Date] of instant.
+func FormatDate(instant time.Time) string {
+	if instant.IsZero() {
+		return ""
+	}
+	return instant.UTC().Format(time.DateOnly)
+}
+
+// ListDatesBetween returns the dates from that of end back to that of start, at most [MaxSpanDays].
+func ListDatesBetween(start, end time.Time) (dates []string) {
+	const day = 24 * time.Hour
+	for start = start.Truncate(day); !end.Before(start) && len(dates) < MaxSpanDays; end = end.Add(-day) {
+		dates = append(dates, FormatDate(end))
+	}
+	return dates
+}
+
+// DaysEndpoint describes the files that match a query by day, in ascending order of date.
 var DaysEndpoint = Endpoint[FileQuery, []Day]{Name: "days"}

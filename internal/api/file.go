@@ -40,6 +40,11 @@ type File struct {
 	ModifiedAt  time.Time `json:"modified_at,omitzero"`
 	AcceptedAt  time.Time `json:"accepted_at,omitzero"`
 	DeliveredAt time.Time `json:"delivered_at,omitzero"`
+	// GrowingSince is the earliest time at which an undelivered file is known to have had undelivered data,
+	// if it was growing then.
+	GrowingSince time.Time `json:"growing_since,omitzero"`
+	// Readable is set at the base on the newest undelivered row of a growing file.
+	Readable *Readable `json:"readable,omitempty"`
 	// Arrival is the base's estimate for a pending file, or nil if it has none.
 	Arrival *Arrival `json:"arrival,omitempty"`
 	// IsExpedited reports that a request makes every node rank the pending file as urgent.
@@ -63,6 +68,14 @@ type File struct {
 // CountUsefulPieces returns DistinctPieces, or RequiredPieces if that is less.
 func (f File) CountUsefulPieces() int { return min(f.DistinctPieces, f.RequiredPieces) }
 
+// Readable describes the start of a growing file, which can be read at the base before its delivery.
+type Readable struct {
+	SizeBytes int64 `json:"size_bytes"`
+	Location  Path  `json:"location"`
+	// AsOf is when the station read those bytes.
+	AsOf time.Time `json:"as_of"`
+}
+
 // Arrival is the median time of a delivery, and an interval that holds it with a probability of 80%.
 type Arrival struct {
 	EarliestAt time.Time `json:"earliest_at"`
@@ -84,13 +97,25 @@ type Holder struct {
 	ReportedAt time.Time   `json:"reported_at,omitzero"`
 }
 
+// PatternMode says how strictly [FileQuery.Pattern] is read. The zero value also accepts STATION/PATH.
+type PatternMode string
+
+// The other values of [PatternMode].
+const (
+	// PatternPathOnly is for commands that delete data, where "north/*" must not select a whole station.
+	PatternPathOnly PatternMode = "path"
+	// PatternSearch also finds the pattern anywhere in a path.
+	PatternSearch PatternMode = "search"
+)
+
 // FileQuery selects files. A zero field matches every file.
 type FileQuery struct {
-	// Pattern is a file ID, a path, a directory or a glob.
-	Pattern    Path            `json:"pattern,omitempty"`
-	Station    string          `json:"station,omitempty"`
-	State      fleet.FileState `json:"state,omitempty"`
-	ReasonCode Reason          `json:"reason_code,omitempty"`
+	// Pattern is a file ID, a path, a directory or a glob. At the base it can also be a destination.
+	Pattern     Path            `json:"pattern,omitempty"`
+	PatternMode PatternMode     `json:"pattern_mode,omitempty"`
+	Station     string          `json:"station,omitempty"`
+	State       fleet.FileState `json:"state,omitempty"`
+	ReasonCode  Reason          `json:"reason_code,omitempty"`
 	// IsStalled selects the files that have [File.StalledSince].
 	IsStalled bool `json:"stalled,omitempty"`
 	// OmitsHistory leaves out the files that the node has recorded as delivered or expired.
@@ -104,11 +129,11 @@ type FileQuery struct {
 	Until time.Time `json:"until,omitzero"`
 }
 
-// MatchesState reports whether file has the State, the ReasonCode and the stall that q selects. A query
-// that sets none of them omits the parts of growing files.
+// MatchesState reports whether file has the State, the ReasonCode and the stall that q selects. Only a
+// query for [fleet.FilePartial] matches a part.
 func (q FileQuery) MatchesState(file *File) bool {
-	if q.State == "" && q.ReasonCode == "" && !q.IsStalled {
-		return file.State != fleet.FilePartial
+	if file.State == fleet.FilePartial && q.State != fleet.FilePartial {
+		return false
 	}
 	return (q.State == "" || q.State == file.State) && (q.ReasonCode == "" || q.ReasonCode == file.ReasonCode) &&
 		(!q.IsStalled || !file.StalledSince.IsZero())

@@ -10,7 +10,9 @@ const (
 	MemberActive MemberState = "active"
 	// MemberOverdue: the node has been silent for much longer than is usual for it.
 	MemberOverdue MemberState = "overdue"
-	MemberRevoked MemberState = "revoked"
+	// MemberNeverSeen: the node is enrolled, and no contact of it is known.
+	MemberNeverSeen MemberState = "never-seen"
+	MemberRevoked   MemberState = "revoked"
 )
 
 // Member is what gossip has told this node about another node.

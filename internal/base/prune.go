@@ -9,7 +9,8 @@ import (
 )
 
 func (s *Service) pruneVersions(ctx context.Context, query api.PruneQuery, emit func(api.PrunedVersion) error) error {
-	filter, err := role.ParseFileQuery(query.FileQuery)
+	query.PatternMode = api.PatternPathOnly
+	filter, err := role.ParseFileQuery(s.resolveDestination(query.FileQuery))
 	if err != nil {
 		return err
 	}

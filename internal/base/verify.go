@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, emit func(api.Checksum) error) error {
-	filter, err := role.ParseFileQuery(query.FileQuery)
+	filter, err := role.ParseFileQuery(s.resolveDestination(query.FileQuery))
 	if err != nil {
 		return err
 	}
@@ -27,7 +27,7 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 }
 
 func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
-	filter, err := role.ParseFileQuery(query)
+	filter, err := role.ParseFileQuery(s.resolveDestination(query))
 	if err != nil {
 		return err
 	}

@@ -111,7 +111,7 @@ func selectUndeliveredFiles(ctx context.Context, client *api.Client, arguments [
 			continue
 		}
 		previousCount := len(matches)
-		err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(argument)}, func(file api.File) error {
+		err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(argument), PatternMode: api.PatternPathOnly}, func(file api.File) error {
 			if file.ID != "" && file.State != fleet.FileDelivered && file.State != fleet.FileExpired {
 				ids, matches = append(ids, file.ID), append(matches, file)
 			}

@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -20,6 +19,8 @@ import (
 // tableBlockRows bounds the rows that are buffered to align their columns.
 const tableBlockRows = 1000
 
+const minuteLayout = "2006-01-02T15:04"
+
 func newFilesCommand() *cobra.Command {
 	var (
 		query           api.FileQuery
@@ -28,11 +29,13 @@ func newFilesCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "files [flags] [PATTERN]",
 		Short: "List files with their state, holders and expected arrival",
-		Long: `List the files that the node knows. PATTERN is a file ID, a path, a directory or a
-glob (*, ?, **); without a slash it matches a name at any depth. PIECES is the number
-of distinct pieces known to have left the station, out of those that rebuild the file.
-An undelivered file has the reason why it waits, and at the base an expected arrival
-with an 80% interval. A relay knows no paths. Times are UTC.
+		Long: `List the files that the node knows. PATTERN is a file ID, a path, STATION/PATH, a
+destination, a directory or a glob (*, ?, **); without a slash it matches a name at any
+depth. If nothing matches, it is searched for anywhere in a path; with --json, only a
+glob is. PIECES is the number of distinct pieces known to have left the station, out of
+those that rebuild the file. An undelivered file has the reason why it waits. The base
+adds an expected arrival with an 80% interval, and how much of a growing file can
+already be read. A relay knows no paths. Times are UTC.
 
 Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 		Example: `  courier files -d base '*.2027.005'
@@ -41,15 +44,27 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			query.Pattern = getPatternArgument(arguments)
+			allowsSearch := query.Pattern != "" && (!isJSON || strings.ContainsAny(string(query.Pattern), "*?"))
 			if isByDay {
+				if allowsSearch && !hasMatch(command.Context(), client, query.Pattern) {
+					query.PatternMode = api.PatternSearch
+					announceSearch(command, query.Pattern)
+				}
 				return printDays(command, client, query, isJSON)
+			}
+			listFiles := func(visit func(api.File) error) error { return client.ListFiles(command.Context(), query, visit) }
+			if allowsSearch {
+				listFiles = func(visit func(api.File) error) error { return listOrSearch(command, client, query, visit) }
 			}
 			output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
 			if isJSON {
-				err := client.ListFiles(command.Context(), query, func(file api.File) error { return printJSON(output, file) })
-				return errors.Join(err, output.Flush())
+				return errors.Join(listFiles(func(file api.File) error { return printJSON(output, file) }), output.Flush())
 			}
-			summary, err := printFileTable(command.Context(), client, query, output)
+			status, err := client.GetStatus(command.Context())
+			if err != nil {
+				return err
+			}
+			summary, err := printFileTable(listFiles, status.Time, output)
 			if err := errors.Join(err, output.Flush()); err != nil {
 				return err
 			}
@@ -61,26 +76,22 @@ Exit codes: 0 listed, 1 failure, 2 invalid usage.`,
 	addFileQueryFlags(command, &query)
 	command.Flags().StringVar((*string)(&query.ReasonCode), "reason", "", "only files that wait for this `REASON`, a code that 'courier status' prints")
 	command.Flags().BoolVar(&query.IsStalled, "stalled", false, "only files without progress despite contacts; needs the base")
-	command.Flags().BoolVar(&isByDay, "by-day", false, "count the files of each day instead of listing them")
+	command.Flags().BoolVar(&isByDay, "by-day", false, "say whether each day is complete, instead of listing the files")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file or day")
 	return command
 }
 
-// printFileTable prints the files that match query and returns their totals by state.
-func printFileTable(ctx context.Context, client *api.Client, query api.FileQuery, output io.Writer) (summary string, err error) {
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return "", err
-	}
+// printFileTable prints the files that listFiles visits, and returns their totals by state.
+func printFileTable(listFiles func(visit func(api.File) error) error, now time.Time, output io.Writer) (summary string, err error) {
 	table, rowCount, totalBytes, countByState := newTableWriter(output), 0, int64(0), map[fleet.FileState]int{}
-	err = client.ListFiles(ctx, query, func(file api.File) error {
+	err = listFiles(func(file api.File) error {
 		if rowCount == 0 {
 			fmt.Fprintln(table, "ID\tSTATE\tSIZE\tACCEPTED\tPIECES\tSTATION\tPATH")
 		}
 		rowCount++
 		totalBytes += file.SizeBytes
 		countByState[file.State]++
-		fmt.Fprintln(table, formatFileRow(file, status.Time))
+		fmt.Fprintln(table, formatFileRow(file, now))
 		if rowCount%tableBlockRows == 0 {
 			return table.Flush()
 		}
@@ -98,7 +109,7 @@ func printFileTable(ctx context.Context, client *api.Client, query api.FileQuery
 func formatFileRow(file api.File, now time.Time) string {
 	accepted, pieces := "-", "-"
 	if !file.AcceptedAt.IsZero() {
-		accepted = file.AcceptedAt.UTC().Format("2006-01-02T15:04")
+		accepted = file.AcceptedAt.UTC().Format(minuteLayout)
 	}
 	if file.RequiredPieces > 0 {
 		pieces = fmt.Sprintf("%d/%d", file.CountUsefulPieces(), file.RequiredPieces)
@@ -117,6 +128,10 @@ func formatFileRow(file api.File, now time.Time) string {
 	}
 	if file.Arrival != nil {
 		details = append(details, file.Arrival.FormatWait(now))
+	}
+	if readable := file.Readable; readable != nil {
+		details = append(details, fmt.Sprintf("%s readable in %s as of %s",
+			display.FormatBytes(readable.SizeBytes), readable.Location.Quote(), readable.AsOf.UTC().Format(minuteLayout)))
 	}
 	if file.IsExpedited {
 		details = append(details, "expedited")
@@ -154,10 +169,11 @@ func printDays(command *cobra.Command, client *api.Client, query api.FileQuery, 
 		return nil
 	}
 	table := newTableWriter(command.OutOrStdout())
-	fmt.Fprintln(table, "DAY\tDELIVERED\tPENDING\tPROBLEMS")
+	fmt.Fprintln(table, "DAY\tDELIVERED\tPENDING\tPROBLEMS\tSTATE")
 	for _, day := range days {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\n", cmp.Or(day.Date, "unknown"),
-			formatFileTotal(day.DeliveredFiles, day.DeliveredBytes), formatFileTotal(day.PendingFiles, day.PendingBytes), day.ProblemFiles)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s (%s)\n", cmp.Or(day.Date, "unknown"),
+			formatFileTotal(day.DeliveredFiles, day.DeliveredBytes), formatFileTotal(day.PendingFiles, day.PendingBytes), day.ProblemFiles,
+			day.State, day.Reason)
 	}
 	return table.Flush()
 }

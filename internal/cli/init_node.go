@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -41,8 +42,9 @@ func newInitNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "node NODE_DIRECTORY --fleet FLEET_DIRECTORY --name NAME --role ROLE",
 		Short: "Enroll a base, a station or relays",
-		Long: `Create a node's key, courier.toml and empty store in NODE_DIRECTORY. This works offline
-and changes no other node. Move the directory to its machine; never run two copies.
+		Long: `Create a node's key, courier.toml and empty store in NODE_DIRECTORY. This works offline.
+Move the directory to its machine; never run two copies. If the base is on this machine,
+'courier status --fleet' lists the new node at once, as "never-seen".
 
 With --count, enroll NAME-01, NAME-02, ... in subdirectories of NODE_DIRECTORY.
 
@@ -95,11 +97,22 @@ func (o *initNodeOptions) enrollNodes(command *cobra.Command, directory string) 
 			return err
 		}
 	}
+	var directories []string
+	if directory := os.Getenv(nodeDirectoryVariable); directory != "" {
+		directories = append(directories, directory)
+	}
 	for _, planned := range nodes {
+		directories = append(directories, planned.directory)
 		if err := createNode(authority, planned); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "enrolled %s %s in %s\n", planned.enrollment.Role, planned.enrollment.Name, planned.directory)
+	}
+	if o.enrollment.Role == fleet.RoleBase {
+		err = authority.RecordBaseDirectory(directory)
+	}
+	if err := errors.Join(err, authority.WriteRosters(directories)); err != nil {
+		command.PrintErrf("the base may not list a new node before its first contact: %v\n", err)
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"courier/internal/identity"
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
+	"courier/internal/role"
 )
 
 // fleetSnapshot is the ledger's immutable records about every node, for use outside the node's mutex.
@@ -30,21 +31,17 @@ func (m *Monitor) takeFleetSnapshot() fleetSnapshot {
 	snapshot := fleetSnapshot{self: m.Node.Identity.ID, nodes: map[fleet.NodeID]nodeRecords{}}
 	m.Node.WithState(func(s *node.State) {
 		now := s.Now()
-		for _, fact := range s.Ledger.Facts() {
-			enrollment, ok := fact.Body.(*custody.Certificate)
-			if !ok {
-				continue
+		for _, certificate := range role.ListCertificates(m.Node, s) {
+			id := certificate.ID
+			state := diagnosis.GetMemberState(s.Scheduler, id, now)
+			profile, lastSeen := s.Ledger.GetProfile(id), s.Scheduler.GetLastSeenTime(id)
+			if m.Node.Keyring.IsRevoked(id) {
+				state = api.MemberRevoked
+			} else if state == api.MemberActive && profile == nil && lastSeen == 0 {
+				state = api.MemberNeverSeen
 			}
-			id := enrollment.Node
-			if certificate, found := m.Node.Keyring.GetCertificate(id); found {
-				state := diagnosis.GetMemberState(s.Scheduler, id, now)
-				if m.Node.Keyring.IsRevoked(id) {
-					state = api.MemberRevoked
-				}
-				snapshot.nodes[id] = nodeRecords{
-					certificate: certificate, profile: *cmp.Or(s.Ledger.GetProfile(id), &custody.Profile{}),
-					health: s.Ledger.GetHealth(id), state: state, lastSeen: s.Scheduler.GetLastSeenTime(id),
-				}
+			snapshot.nodes[id] = nodeRecords{
+				certificate: certificate, profile: *cmp.Or(profile, &custody.Profile{}), health: s.Ledger.GetHealth(id), state: state, lastSeen: lastSeen,
 			}
 		}
 	})

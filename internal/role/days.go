@@ -12,66 +12,160 @@ import (
 	"courier/internal/storage/history"
 )
 
-// ListDays implements [api.DaysEndpoint].
-func ListDays(ctx context.Context, service Service, query api.FileQuery) ([]api.Day, error) {
-	days := dayTable{}
-	if query != (api.FileQuery{Station: query.Station}) {
-		err := service.ListFiles(ctx, query, days.addFile)
-		return days.listSorted(), err
-	}
-	// Without a filter the history's totals replace a scan. They are read last, so that a file which is
-	// delivered meanwhile still counts as pending instead of vanishing.
-	if err := service.ListFiles(ctx, api.FileQuery{Station: query.Station, OmitsHistory: true}, days.addFile); err != nil {
+// ListDays implements [api.DaysEndpoint]. The counts cover the files that match query. The states cover
+// all files of its pattern and station, because hiding a pending file must not make its day complete.
+func ListDays(ctx context.Context, service Service, query api.FileQuery) (days []api.Day, err error) {
+	// The reports are read first and the history last. A file that is announced or delivered meanwhile
+	// can then neither vanish nor make its day look complete too early.
+	reports := readStationReports(service, query.Station)
+	table, missing := dayTable{byDate: map[string]*api.Day{}, start: reports.now}, missingData{}
+	scope := api.FileQuery{Pattern: query.Pattern, PatternMode: query.PatternMode, Station: query.Station}
+	err = listUndelivered(ctx, service, scope, func(file api.File) {
+		missing.addUndelivered(file)
+		if query.MatchesState(&file) {
+			table.addFile(file)
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
-	var datesWithExpiries []time.Time
+	unfinished, err := service.ListUnfinished(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	missing.addUnfinished(unfinished)
+	isFiltered := query != api.FileQuery{Station: query.Station}
+	if isFiltered {
+		err = table.addDelivered(ctx, service, query)
+	} else {
+		err = table.addDayTotals(ctx, service, query.Station)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	table.extendStart(query.Since)
+	table.extendStart(reports.oldest.coveredUntil)
+	for _, date := range table.listDates(reports.now) {
+		day := *table.ensureDay(date)
+		isEmpty := day == api.Day{Date: date}
+		if reason := missing.describeDate(date); reason != "" {
+			day.State, day.Reason = api.DayIncomplete, reason
+		} else {
+			day.State, day.Reason = reports.judgeDate(date, isEmpty)
+		}
+		if overlapsPeriod(date, query) && (!isEmpty || !isFiltered || day.State != api.DayComplete) {
+			days = append(days, day)
+		}
+	}
+	return days, nil
+}
+
+// listUndelivered visits the files of scope that are neither delivered nor ignored. It reads only the days
+// of the history that have expiries.
+func listUndelivered(ctx context.Context, service Service, scope api.FileQuery, visit func(api.File)) error {
+	pending := scope
+	pending.OmitsHistory = true
+	queries := []api.FileQuery{pending}
+	for _, start := range listDaysWithExpiries(service) {
+		expired := scope
+		expired.State, expired.Since, expired.Until = fleet.FileExpired, start, start.AddDate(0, 0, 1)
+		queries = append(queries, expired)
+	}
+	for _, query := range queries {
+		err := service.ListFiles(ctx, query, func(file api.File) error {
+			if file.State != fleet.FileDelivered && file.State != fleet.FileIgnored {
+				visit(file)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listDaysWithExpiries returns the starts of those days. Only a station has any.
+func listDaysWithExpiries(service Service) (starts []time.Time) {
 	for _, total := range service.ListDayTotals() {
-		if query.Station != "" && total.Station != fleet.ComputeNodeID(query.Station) {
-			continue
-		}
-		date := time.Unix(0, 0).UTC().AddDate(0, 0, total.Day)
 		if total.Outcome == history.Expired {
-			datesWithExpiries = append(datesWithExpiries, date)
+			starts = append(starts, total.GetStart())
+		}
+	}
+	return starts
+}
+
+func overlapsPeriod(date string, query api.FileQuery) bool {
+	isBeforeEnd := query.Until.IsZero() || date <= api.FormatDate(query.Until.Add(-time.Nanosecond))
+	return date == "" || date >= api.FormatDate(query.Since) && isBeforeEnd
+}
+
+// dayTable counts files by [api.Day.Date].
+type dayTable struct {
+	byDate map[string]*api.Day
+	// start is when the list of days begins.
+	start time.Time
+}
+
+func (t *dayTable) ensureDay(date string) *api.Day {
+	if t.byDate[date] == nil {
+		t.byDate[date] = &api.Day{Date: date}
+	}
+	return t.byDate[date]
+}
+
+func (t *dayTable) extendStart(instant time.Time) {
+	if !instant.IsZero() && instant.Before(t.start) {
+		t.start = instant
+	}
+}
+
+func (t *dayTable) addFile(file api.File) {
+	t.extendStart(cmp.Or(file.AcceptedAt, file.GrowingSince, file.ModifiedAt))
+	for _, date := range file.ListDates() {
+		t.ensureDay(date).AddFile(file)
+	}
+}
+
+func (t *dayTable) addDelivered(ctx context.Context, service Service, query api.FileQuery) error {
+	query.SkipsVersionLookup = true
+	return service.ListFiles(ctx, query, func(file api.File) error {
+		if file.State == fleet.FileDelivered {
+			t.addFile(file)
+		}
+		return nil
+	})
+}
+
+// addDayTotals is addDelivered for a query without a filter, for which the history's totals replace a scan.
+func (t *dayTable) addDayTotals(ctx context.Context, service Service, stationName string) error {
+	daysWithExpiries := listDaysWithExpiries(service)
+	for _, total := range service.ListDayTotals() {
+		if stationName != "" && total.Station != fleet.ComputeNodeID(stationName) || slices.Contains(daysWithExpiries, total.GetStart()) {
 			continue
 		}
-		day := days.ensureDay(date)
+		t.extendStart(total.GetStart())
+		day := t.ensureDay(api.FormatDate(total.GetStart()))
 		day.DeliveredFiles += total.FileCount
 		day.DeliveredBytes += total.SizeBytes
 	}
 	// A delivery can overtake an expiry, which only the file list shows.
-	for _, date := range datesWithExpiries {
-		delete(days, date.Format(time.DateOnly))
-		if err := service.ListFiles(ctx, api.FileQuery{Station: query.Station, Since: date, Until: date.AddDate(0, 0, 1)}, days.addFile); err != nil {
-			return nil, err
+	for _, start := range daysWithExpiries {
+		if err := t.addDelivered(ctx, service, api.FileQuery{Station: stationName, Since: start, Until: start.AddDate(0, 0, 1)}); err != nil {
+			return err
 		}
 	}
-	return days.listSorted(), nil
+	// A restored base knows deliveries that its history lacks.
+	return t.addDelivered(ctx, service, api.FileQuery{Station: stationName, State: fleet.FileDelivered, OmitsHistory: true})
 }
 
-// dayTable is indexed by [api.Day.Date].
-type dayTable map[string]*api.Day
-
-func (t dayTable) ensureDay(instant time.Time) *api.Day {
-	date := ""
-	if !instant.IsZero() {
-		date = instant.UTC().Format(time.DateOnly)
-	}
-	if t[date] == nil {
-		t[date] = &api.Day{Date: date}
-	}
-	return t[date]
-}
-
-func (t dayTable) addFile(file api.File) error {
-	t.ensureDay(cmp.Or(file.AcceptedAt, file.ModifiedAt)).AddFile(file)
-	return nil
-}
-
-func (t dayTable) listSorted() (days []api.Day) {
-	for _, date := range slices.Sorted(maps.Keys(t)) {
-		if day := *t[date]; day != (api.Day{Date: date}) {
-			days = append(days, day)
-		}
-	}
-	return days
+// listDates returns every date from t.start to now, and the others that have files, in ascending order. Of
+// earlier dates it keeps only the last, so that the modification times of an old archive add no rows.
+func (t *dayTable) listDates(now time.Time) []string {
+	firstDate := api.FormatDate(t.start.AddDate(0, 0, -1))
+	dates := slices.AppendSeq(api.ListDatesBetween(t.start, now), maps.Keys(t.byDate))
+	dates = slices.DeleteFunc(dates, func(date string) bool { return date != "" && date < firstDate })
+	slices.Sort(dates)
+	return slices.Compact(dates)
 }

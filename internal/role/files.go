@@ -66,11 +66,21 @@ func (c *Core) needsHistory(query api.FileQuery) bool {
 // ListDayTotals implements [Service] for a role without a history.
 func (c *Core) ListDayTotals() []history.DayTotal { return nil }
 
+// ListUnfinished implements [Service] for the roles that deliver nothing.
+func (c *Core) ListUnfinished(context.Context, api.FileQuery) ([]api.File, error) { return nil, nil }
+
 // ParseFileQuery converts the fields of query that [api.FileQuery.MatchesState] does not test.
 func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
-	pattern, err := history.ParsePattern(string(query.Pattern))
+	parsePattern := history.ParsePattern
+	if query.PatternMode == api.PatternSearch {
+		parsePattern = history.ParseSearch
+	}
+	pattern, err := parsePattern(string(query.Pattern))
 	if err != nil {
 		return history.Filter{}, api.MarkError(err, api.ErrInvalidRequest)
+	}
+	if query.PatternMode == api.PatternPathOnly {
+		pattern = pattern.RestrictToPaths()
 	}
 	filter := history.Filter{
 		Pattern: pattern, Since: query.Since, Until: query.Until, IsNewestFirst: query.IsNewestFirst, SkipsVersionLookup: query.SkipsVersionLookup,

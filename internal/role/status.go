@@ -12,6 +12,7 @@ const minShortContactCount = 2
 // independent of the number of files.
 func GetStoreStatus(service Service) api.Status {
 	c := service.GetCore()
+	c.mergeRoster()
 	usage := c.Node.Store.GetUsage()
 	status := api.Status{
 		Name: c.Identity.Name, Role: c.Identity.Role.String(), Kind: c.Identity.Kind,

@@ -16,7 +16,6 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/fleet"
-	"courier/internal/format/manifest"
 )
 
 const (
@@ -57,8 +56,11 @@ func (h *handler) renderSearch(request *http.Request, output io.Writer, status a
 
 func (p *searchPage) parseParameters() (err error) {
 	p.Query = api.FileQuery{
-		Pattern: convertToPattern(p.Parameters.Get("q")), Station: p.Parameters.Get("station"), State: fleet.FileState(p.Parameters.Get("state")),
+		Pattern: api.Path(strings.TrimSpace(p.Parameters.Get("q"))), Station: p.Parameters.Get("station"), State: fleet.FileState(p.Parameters.Get("state")),
 		ReasonCode: api.Reason(p.Parameters.Get("reason")), IsStalled: p.Parameters.Has("stalled"),
+	}
+	if p.Query.Pattern != "" {
+		p.Query.PatternMode = api.PatternSearch
 	}
 	if state := p.Query.State; state != "" && !slices.Contains(api.ListedStates, state) {
 		return fmt.Errorf("state %q is not one of %v", state, api.ListedStates)
@@ -77,25 +79,10 @@ func (p *searchPage) parseParameters() (err error) {
 	return nil
 }
 
-// convertToPattern returns a file ID, or a glob with * or ?, unchanged. Other text becomes a glob that
-// finds it anywhere in a path.
-func convertToPattern(text string) api.Path {
-	text = strings.TrimSpace(text)
-	if _, err := manifest.ParseFileID(text); err == nil || text == "" || strings.ContainsAny(text, "*?") {
-		return api.Path(text)
-	}
-	text = strings.Trim(strings.TrimPrefix(text, "./"), "/")
-	glob := "*" + strings.NewReplacer(`\`, `\\`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`).Replace(text) + "*"
-	if strings.Contains(text, "/") {
-		glob = "**/" + glob
-	}
-	return api.Path(glob)
-}
-
 func (p *searchPage) loadFiles(ctx context.Context, source Source) error {
 	query, skipCount := p.Query, (p.Number-1)*filesPerPage
 	query.IsNewestFirst = true
-	err := source.ListFiles(ctx, query, func(file api.File) error {
+	err := listFilesOfDay(ctx, source, query, func(file api.File) error {
 		switch {
 		case skipCount > 0:
 			skipCount--
@@ -111,6 +98,31 @@ func (p *searchPage) loadFiles(ctx context.Context, source Source) error {
 		return nil
 	}
 	return err
+}
+
+// listFilesOfDay visits the files that the list by day counts on the day that starts at query.Since, or
+// without a day all that match query.
+func listFilesOfDay(ctx context.Context, source Source, query api.FileQuery, visit func(api.File) error) error {
+	if query.Since.IsZero() {
+		return source.ListFiles(ctx, query, visit)
+	}
+	date, undelivered := api.FormatDate(query.Since), query
+	undelivered.Since, undelivered.Until, undelivered.OmitsHistory = time.Time{}, time.Time{}, true
+	err := source.ListFiles(ctx, undelivered, func(file api.File) error {
+		if api.FormatDate(file.AcceptedAt) == date || !slices.Contains(file.ListDates(), date) {
+			return nil
+		}
+		return visit(file)
+	})
+	if err != nil {
+		return err
+	}
+	return source.ListFiles(ctx, query, func(file api.File) error {
+		if file.AcceptedAt.IsZero() {
+			return nil
+		}
+		return visit(file)
+	})
 }
 
 func (p *searchPage) loadDays(ctx context.Context, source Source) error {
@@ -129,4 +141,6 @@ func (p *searchPage) FormatPageURL(offset int) string {
 }
 
 // ListStates returns the choices of the state filter.
-func (*searchPage) ListStates() []fleet.FileState { return api.ListedStates }
+func (*searchPage) ListStates() []fleet.FileState {
+	return slices.DeleteFunc(slices.Clone(api.ListedStates), func(state fleet.FileState) bool { return state == fleet.FilePartial })
+}

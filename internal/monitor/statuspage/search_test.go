@@ -9,22 +9,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
-	"courier/internal/format/manifest"
-	"courier/internal/storage/history"
 )
-
-func TestSearchTextFindsPaths(t *testing.T) {
-	const path = "site/camera [2]/frame-0412.jpg"
-	for text, expected := range map[string]bool{
-		"0412": true, " frame-04 ": true, "camera [2]": true, "[2]/fra": true, "/site/": true, "./" + path: true, "*.jpg": true,
-		"0413": false, "camera 2": false, "site/frame": false, "*.jp": false,
-	} {
-		pattern, err := history.ParsePattern(string(convertToPattern(text)))
-		if filter := (history.Filter{Pattern: pattern}); err != nil || filter.Matches(manifest.FileID{}, 0, path) != expected {
-			t.Errorf("search for %q: found = %t with the error %v, expected %t", text, !expected, err, expected)
-		}
-	}
-}
 
 // endlessSource lists files until the page stops it.
 type endlessSource struct{ Source }

@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/bmatcuk/doublestar/v4"
-
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
@@ -191,22 +189,6 @@ func TestDayTotalsAndReverseOrderSpanTablesAndRestarts(t *testing.T) {
 			t.Errorf("the scan omits %d entries", remainingCount)
 		}
 		h, _ = openHistory(t, memory, "/log")
-	}
-}
-
-func TestEveryMatchOfAGlobContainsItsLiterals(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	generateText := func(tokens ...string) (text string) {
-		for range 1 + random.IntN(5) {
-			text += tokens[random.IntN(len(tokens))]
-		}
-		return text
-	}
-	for range 100_000 {
-		glob, path := generateText("a", "b", "/", "*", "**", "?", "[ab]", "{a,b/}", "{,a}", `\*`, `\a`, "]", ","), generateText("a", "b", "/", "*", "]", ",")
-		if pattern := (Pattern{literals: findLiterals(glob)}); doublestar.MatchUnvalidated(glob, path) && !pattern.containsLiterals([]byte(path)) {
-			t.Fatalf("%q matches %q, which lacks one of the literals %q", glob, path, pattern.literals)
-		}
 	}
 }
 

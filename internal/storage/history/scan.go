@@ -83,12 +83,12 @@ func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]stor
 	err := x.log.ScanRange(s.start, s.end, func(offset int64, record []byte) error {
 		d := wire.NewDecoder(record)
 		id, acceptedAt, path := manifest.ReadFileID(d), fleet.Time(d.ReadVarint()), d.ReadBytes()
-		if !filter.Pattern.containsLiterals(path) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {
+		if !filter.Pattern.mayMatch(id.Station, path) || !filter.matchesHeader(id, acceptedAt) || !filter.Pattern.matchesFile(id, string(path)) {
 			return nil
 		}
 		entry, err := DecodeEntry(record)
-		if err == nil {
-			matches = append(matches, storedEntry{&entry, offset})
+		if err == nil && (entry.IsUnfinished || !filter.selectsUnfinished) {
+			matches = append(matches, storedEntry{new(entry), offset})
 		}
 		return err
 	})

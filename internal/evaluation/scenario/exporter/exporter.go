@@ -74,7 +74,9 @@ func (c *converter) convertTime(t time.Time) float64 {
 func (c *converter) addNodes() {
 	base := api.Member{Name: c.Status.Name, Role: c.Status.Role, Kind: c.Status.Kind, QuotaBytes: c.Status.QuotaBytes}
 	for _, member := range append([]api.Member{base}, c.Status.Fleet...) {
-		c.ensureNode(api.ContactEnd{Name: member.Name, Role: member.Role, Kind: member.Kind}, member.QuotaBytes)
+		if member.State != api.MemberNeverSeen {
+			c.ensureNode(api.ContactEnd{Name: member.Name, Role: member.Role, Kind: member.Kind}, member.QuotaBytes)
+		}
 	}
 }
 

@@ -1,0 +1,23 @@
+package base
+
+import (
+	"context"
+
+	"courier/internal/api"
+	"courier/internal/role"
+)
+
+// ListUnfinished implements [role.Service].
+func (s *Service) ListUnfinished(ctx context.Context, query api.FileQuery) (files []api.File, err error) {
+	filter, err := role.ParseFileQuery(s.resolveDestination(query))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.store.History().ListUnfinished(ctx)
+	for _, entry := range entries {
+		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
+			files = append(files, s.describeDelivery(entry))
+		}
+	}
+	return files, err
+}

@@ -1,0 +1,67 @@
+package role
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"courier/internal/api"
+	"courier/internal/fleet"
+	"courier/internal/format/display"
+)
+
+// missingData has the files that make a day incomplete, by date and by cause.
+type missingData map[string]map[string]*fileGroup
+
+type fileGroup struct {
+	fileCount   int
+	exampleName string
+}
+
+func (m missingData) addUndelivered(file api.File) {
+	cause := string(file.State)
+	switch file.State {
+	case fleet.FileAccepted, fleet.FileProtected, fleet.FileReconciling:
+		cause = "not delivered yet"
+	case fleet.FileChanging:
+		cause = "still being written"
+	default:
+	}
+	m.addFile(file, file.ListDates(), cause)
+}
+
+// addUnfinished adds the results of [Service.ListUnfinished], except on dates that are already incomplete.
+func (m missingData) addUnfinished(files []api.File) {
+	incomplete := maps.Clone(m)
+	for _, file := range files {
+		dates := api.ListDatesBetween(file.ModifiedAt.Add(-api.ClosingTime), file.ModifiedAt)
+		m.addFile(file, slices.DeleteFunc(dates, func(date string) bool { return incomplete[date] != nil }), "delivered only unfinished")
+	}
+}
+
+func (m missingData) addFile(file api.File, dates []string, cause string) {
+	for _, date := range dates {
+		if m[date] == nil {
+			m[date] = map[string]*fileGroup{}
+		}
+		if m[date][cause] == nil {
+			m[date][cause] = &fileGroup{exampleName: cmp.Or(file.Path.Quote(), file.ID, "a watched directory")}
+		}
+		m[date][cause].fileCount++
+	}
+}
+
+// describeDate returns why date is incomplete, or "" if nothing is known to be missing.
+func (m missingData) describeDate(date string) string {
+	var clauses []string
+	for _, cause := range slices.Sorted(maps.Keys(m[date])) {
+		group, separator := m[date][cause], ":"
+		if group.fileCount > 1 {
+			separator = ", such as"
+		}
+		clauses = append(clauses, fmt.Sprintf("%s %s%s %s", display.FormatCount(group.fileCount, "file"), cause, separator, group.exampleName))
+	}
+	return strings.Join(clauses, "; ")
+}

@@ -1,0 +1,95 @@
+package history
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+)
+
+// checkMatch returns whether pattern matches path at the station "north", and checks the prefilter.
+func checkMatch(t *testing.T, pattern Pattern, path string) bool {
+	t.Helper()
+	id := manifest.FileID{Station: fleet.ComputeNodeID("north")}
+	isMatch := pattern.matchesFile(id, path)
+	if isMatch && !pattern.mayMatch(id.Station, []byte(path)) {
+		t.Fatalf("the prefilter of %q rejects the matching path %q", pattern.matchers[0].text, path)
+	}
+	return isMatch
+}
+
+func TestPatternsAndSearchesFindPaths(t *testing.T) {
+	const photo, dayFile = "site/camera [2]/frame-0412.jpg", "sds/2027/HHZ.D/XX.S1..HHZ.D.2027.002"
+	const never, bySearch, byPattern, byPath = 0, 1, 2, 3
+	for path, expectedByText := range map[string]map[string]int{
+		photo: {
+			"0412": bySearch, "frame-04": bySearch, "camera [2]": byPath, "[2]/fra": bySearch, "/site/": byPath, "./" + photo: byPath, "*.jpg": byPath,
+			"0413": never, "camera 2": never, "site/frame": never, "*.jp": never, "/frame-0412.jpg": bySearch,
+			"north/" + photo: byPattern, "north/site": byPattern, "south/" + photo: never, "north/frame": never, "north": never,
+			"base/delivered/north/" + photo: bySearch, `"north/site/camera [2]"`: bySearch,
+		},
+		dayFile: {
+			"HHZ*002": bySearch, "HHZ*003": never, "*HHZ*002": byPath, "sds*S1*002": bySearch, "2027.00[12]": bySearch, "{BHZ,HHZ}.D.2027": bySearch,
+			"north/sds/**/*.002": byPattern, "north/*.002": bySearch, "2027/**/XX*": bySearch,
+		},
+		"Zu\u0308rich/a": {"Z\u00fcrich": byPath, "Zu\u0308rich": byPath, "Z?rich/*": byPath, "\u00fcri": bySearch, "Zurich": never},
+		"Z\u00fcrich/a":  {"Zu\u0308rich": byPath, "north/Zu\u0308*": byPattern},
+		"caf\xe9/a":      {`"caf\xe9/a"`: bySearch, "caf\xe9": byPath, "caf\xe8": never},
+	} {
+		for text, expected := range expectedByText {
+			pattern, patternErr := ParsePattern(text)
+			search, searchErr := ParseSearch(text)
+			requireSuccess(t, patternErr, searchErr)
+			for level, parsed := range map[int]Pattern{bySearch: search, byPattern: pattern, byPath: pattern.RestrictToPaths()} {
+				if isMatch := checkMatch(t, parsed, path); isMatch != (level <= expected) {
+					t.Errorf("%q at strictness %d matches %q = %t, expected %t", text, level, path, isMatch, !isMatch)
+				}
+			}
+		}
+	}
+}
+
+func TestPrefilterRejectsPathsWithoutLiteralText(t *testing.T) {
+	const path = "sds/2027/XX/S042/H00.D/XX.S042..H00.D.2027.005"
+	for _, text := range []string{"*[xyz]", "*[0-9][a-z]*", "*.[0-9][0-9][6-9]", "*{a,b}?", "[a-z][0-9]"} {
+		pattern, err := ParseSearch(text)
+		if err != nil || pattern.mayMatch(1, []byte(path)) {
+			t.Errorf("the prefilter of %q passes %q (error %v)", text, path, err)
+		}
+	}
+}
+
+func checkPrefilter(t *testing.T, text, path string) {
+	pattern, _ := ParseSearch(text) // An invalid text has no matchers.
+	for _, matcher := range pattern.matchers {
+		checkMatch(t, Pattern{matchers: []pathMatcher{matcher}}, path)
+	}
+}
+
+func TestPrefilterPassesEveryMatch(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	generateText := func(tokens ...string) (text string) {
+		for range 1 + random.IntN(5) {
+			text += tokens[random.IntN(len(tokens))]
+		}
+		return text
+	}
+	for range 5000 {
+		pattern, err := ParseSearch(generateText("a", "b", "/", "*", "**", "?", "[ab]", "[^a]", "{a,b/}", "{,a}", `\*`, `\a`, "]", ",", "é"))
+		requireSuccess(t, err)
+		for _, matcher := range pattern.matchers {
+			for range 20 {
+				checkMatch(t, Pattern{matchers: []pathMatcher{matcher}}, generateText("a", "b", "/", "*", "]", ",", "é", "e\u0301", "\xa9"))
+			}
+		}
+	}
+}
+
+func FuzzPrefilter(f *testing.F) {
+	f.Add("**/{a,b}*.[0-9]?", "x/b.1é")
+	f.Add(strings.Repeat("?", 70), strings.Repeat("a", 70))
+	f.Add(strings.Repeat("{a,b}", 6), "bbbbbb")
+	f.Fuzz(checkPrefilter)
+}
