@@ -18,6 +18,10 @@ type File struct {
 	IsSourceLost bool
 	// HasReference reports that the pieces alone do not rebuild the file.
 	HasReference bool
+	// IsBasisAssured reports that the other bytes are in Previous, or that the base has said it keeps them.
+	IsBasisAssured bool
+	// Previous is the unsettled file or increment that the base needs first. Only the station knows it.
+	Previous *File
 	// IsSealed reports that the node cannot open the manifest, so HasReference is unknown.
 	IsSealed bool
 	// IsBlocked reports that the base has enough pieces and cannot deliver.
@@ -49,9 +53,10 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 			available = available.Union(holder.Indexes)
 		}
 	}
+	lacksBytes := file.HasReference && !file.IsBasisAssured
 	result := Result{
-		IsProtected: !file.IsSealed && !file.HasReference && s.IsProtected(file.Header),
-		IsExposed:   available.Len() < int(file.K), Holders: holders,
+		IsProtected: !file.IsSealed && !lacksBytes && s.IsProtected(file.Header),
+		IsExposed:   lacksBytes || available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
 	}
 	missingAtBase := base.CountMissing(file.K, piece.IndexSet{})
@@ -78,6 +83,11 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonStationOverdue
 	default:
 		result.Reason = api.ReasonAtStation
+	}
+	if file.Previous != nil && !result.IsExposed {
+		previous := DiagnoseFile(s, *file.Previous, baseFreeBytes)
+		result.IsProtected = result.IsProtected && previous.IsProtected
+		result.IsExposed = previous.IsExposed
 	}
 	return result
 }
