@@ -46,8 +46,8 @@ func Parse(path string, content []byte, checks ...func(*Config) error) (Config, 
 	if err != nil {
 		return Config{}, err
 	}
-	settings, err := decodeDocument(path, document)
-	if err != nil {
+	settings := Default()
+	if err := decodeDocument(path, document, &settings); err != nil {
 		return Config{}, err
 	}
 	for _, check := range slices.Insert(checks, 0, (*Config).Validate) {
@@ -66,16 +66,15 @@ func convertToUTF8(path string, content []byte) ([]byte, error) {
 	return document, nil
 }
 
-// decodeDocument decodes document over [Default], without validating the values.
-func decodeDocument(path string, document []byte) (Config, error) {
-	settings := Default()
-	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(&settings); err != nil {
-		return Config{}, locateError(path, document, err)
+// decodeDocument decodes document over the struct that target points to, without validating the values.
+func decodeDocument(path string, document []byte, target any) error {
+	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(target); err != nil {
+		return locateError(path, document, err)
 	}
 	if line, err := CheckKeySpelling(document); err != nil {
-		return Config{}, fmt.Errorf("%s:%d: %w", path, line, err)
+		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
-	return settings, nil
+	return nil
 }
 
 // locateError prefixes a decoding or validation error with its path, line and key.
@@ -124,8 +123,8 @@ func ExplainDecodeError(err *toml.DecodeError, document []byte) (line int, expla
 // explainUnknownKey recognizes a top-level key that was appended after a table, and so joined it.
 func explainUnknownKey(key toml.Key) string {
 	name := key[len(key)-1]
-	for field := range reflect.TypeFor[Config]().Fields() {
-		if field.Tag.Get("toml") == name {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[patchValues]()) {
+		if len(key) > 1 && strings.EqualFold(field.Tag.Get("toml"), name) {
 			return fmt.Sprintf("key %q must come before the first table, such as [[watch]]", name)
 		}
 	}

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 
 	"courier/internal/fleet"
 )
@@ -36,26 +34,12 @@ func (c *Config) CheckPaths(nodeDirectory string, role fleet.Role) error {
 	if err := checkDirectory(nodeDirectory, c.OutputDirectory); err != nil && role == fleet.RoleBase {
 		return newKeyError("output_directory", "%v: mount its disk, or create it with 'courier init store'", err)
 	}
-	return cmp.Or(checkProgram("contact_hook", c.ContactHook, nodeDirectory), checkProgram("delivery_hook", c.DeliveryHook, nodeDirectory),
-		checkProgram("inbox_hook", c.InboxHook, nodeDirectory))
+	return cmp.Or(checkHook("contact_hook", c.ContactHook, nodeDirectory), checkHook("delivery_hook", c.DeliveryHook, nodeDirectory),
+		checkHook("inbox_hook", c.InboxHook, nodeDirectory))
 }
 
 func checkDirectory(nodeDirectory, path string) error {
 	// The trailing "/." fails unless the path is a directory that this user can enter.
 	_, err := os.Stat(ResolvePath(nodeDirectory, path) + "/.")
 	return err
-}
-
-func checkProgram(key string, arguments []string, nodeDirectory string) error {
-	if len(arguments) == 0 {
-		return nil
-	}
-	program := arguments[0]
-	if strings.Contains(program, "/") {
-		program = ResolvePath(nodeDirectory, program)
-	}
-	if _, err := exec.LookPath(program); err != nil {
-		return newKeyError(key, "%v", err)
-	}
-	return nil
 }
