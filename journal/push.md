@@ -1,5 +1,8 @@
 # Pushes are files that the fleet key signs
 
+[push-trials.md](push-trials.md) supersedes the upgrade hook, and [push-after-restore.md](push-after-restore.md) the order by
+sequence numbers alone.
+
 ## Problem
 Nothing reached a node that nobody could visit. A push goes to many recipients, against the direction of the scheduler,
 and must not delay data or be open to a stolen relay.

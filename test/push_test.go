@@ -1,13 +1,10 @@
 package test
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -70,7 +67,7 @@ func TestPushReachesOnlyItsRecipientAndExactlyOnce(t *testing.T) {
 	source := filepath.Join(t.TempDir(), "firmware")
 	clitest.WriteRandomFile(t, filepath.Join(source, "v2", "image é.bin"), 700_000)
 	clitest.WriteRandomFile(t, filepath.Join(source, "empty"), 0)
-	p.runPush("push", "--to", "Volcano", source)
+	push := p.runPush("push", "--to", "Volcano", source)
 	p.truck.Visit(p.base)
 	p.truck.Kill()
 	p.truck.Start().Visit(p.station)
@@ -99,12 +96,17 @@ func TestPushReachesOnlyItsRecipientAndExactlyOnce(t *testing.T) {
 	if applied, pending := p.getAppliedAtBase(p.station), p.truck.GetStatus().Pushes; applied.FilesSequence != 1 || len(pending) > 0 {
 		t.Errorf("the base shows %+v and the truck has %v, expected push 1 to be applied and settled", applied, pending)
 	}
-	for _, node := range []*clitest.Node{p.base, p.truck} {
-		clitest.WaitUntil(t, node.Name+" has deleted the pieces", func() bool {
-			packs, err := os.ReadDir(filepath.Join(node.Directory, "store", "push", "packs"))
-			return err == nil && len(packs) == 0
-		})
-	}
+	p.waitForDeletedPieces(p.truck)
+	p.base.MustRun("expire", "--fleet", p.Directory, push.ID) // The base retains it for a replay.
+	p.waitForDeletedPieces(p.base)
+}
+
+func (p pushFleet) waitForDeletedPieces(node *clitest.Node) {
+	p.Helper()
+	clitest.WaitUntil(p.T, node.Name+" has deleted the pieces", func() bool {
+		packs, err := os.ReadDir(filepath.Join(node.Directory, "store", "push", "packs"))
+		return err == nil && len(packs) == 0
+	})
 }
 
 func TestExpiredPushIsNotDelivered(t *testing.T) {
@@ -141,15 +143,6 @@ func TestPushedSettingsAreKeptOnlyIfTheyWork(t *testing.T) {
 	}
 }
 
-func TestNodeThatCannotStartReturnsToItsPreviousSettings(t *testing.T) {
-	p := startPushFleet(t)
-	p.runPush("config", "push", "--to", "base", p.writeSource("patch.toml", "work_directory = '/dev/null/work'"))
-	p.waitForOutcome(p.base, "push 1 failed (the node could not start")
-	if settings, err := config.Load(p.base.Directory); err != nil || settings.WorkDirectory != "" {
-		t.Errorf("courier.toml has %+v (error %v), expected it to be unchanged", settings, err)
-	}
-}
-
 func TestInvalidPushesAreRefused(t *testing.T) {
 	p := startPushFleet(t)
 	file, otherFleet := p.writeSource("file", "qouta = '1TB'"), clitest.NewFleet(t)
@@ -172,30 +165,6 @@ func TestInvalidPushesAreRefused(t *testing.T) {
 	if pending := p.base.GetStatus().Pushes; len(pending) > 0 {
 		t.Errorf("the base has the pushes %v, expected none", pending)
 	}
-}
-
-func TestUpgradeHookInstallsOnlyAWorkingBinary(t *testing.T) {
-	script, err := filepath.Abs("../packaging/upgrade-hook.sh")
-	requireSuccess(t, err)
-	installed, name := filepath.Join(t.TempDir(), "courier"), "courier-linux-"+runtime.GOARCH
-	p := startPushFleet(t, script, filepath.Dir(installed))
-	p.runPush("push", "--to", "all", p.writeSource(name, "#!/bin/sh\nexit 1\n"))
-	p.runRoundTrip()
-	clitest.WaitUntil(t, "the hook has failed", func() bool {
-		return slices.ContainsFunc(p.station.GetStatus().Warnings, func(w api.Warning) bool { return w.Code == "inbox_hook_failed" })
-	})
-	if _, err := os.Stat(installed); err == nil {
-		t.Fatal("the hook installed a binary that fails its check")
-	}
-
-	working := fmt.Sprintf("#!/bin/sh\nexec '%s' \"$@\"\n", clitest.GetBinary(t))
-	p.runPush("push", "--to", "all", p.writeSource(name, working))
-	p.truck.Visit(p.base)
-	p.truck.Connect(p.station)
-	clitest.WaitUntil(t, "the station has installed the binary and stopped", func() bool {
-		content, _ := os.ReadFile(installed)
-		return bytes.Equal(content, []byte(working)) && p.station.Run("status").ExitCode != 0
-	})
 }
 
 // checkFleetUpgrade runs the runbook's section with a hook that only records the binary.

@@ -17,11 +17,12 @@ var (
 
 // PushPlan is what the base knows that a new push depends on.
 type PushPlan struct {
-	LastSequence uint32   `json:"last_sequence"`
-	RevokedNodes []string `json:"revoked_nodes,omitempty"`
+	LastSequence  uint32   `json:"last_sequence"`
+	LastTimestamp int64    `json:"last_timestamp"`
+	RevokedNodes  []string `json:"revoked_nodes,omitempty"`
 }
 
-// Push is files or settings that some recipient has not acked yet.
+// Push is files or settings that the base sends to other nodes.
 type Push struct {
 	ID        string    `json:"id"`
 	Sequence  uint32    `json:"sequence"`
@@ -29,13 +30,36 @@ type Push struct {
 	CreatedAt time.Time `json:"created_at"`
 	// AwaitedNodes are the recipients whose ack has not reached this node.
 	AwaitedNodes []string `json:"awaited_nodes"`
+	// Results has an entry for each recipient. It is set only in [Status.PushHistory].
+	Results []PushResult `json:"results,omitempty"`
+}
+
+// PushState is what has become of a push at one recipient.
+type PushState string
+
+// The states.
+const (
+	PushPending     PushState = "pending"
+	PushReceived    PushState = "received" // the node has acked it, and the result has not arrived
+	PushOnTrial     PushState = "trial"
+	PushHookPending PushState = "hook-pending"
+	PushApplied     PushState = "applied"
+	PushFailed      PushState = "failed"
+	PushAbandoned   PushState = "abandoned" // the node lacks it, and the base no longer sends it
+)
+
+// PushResult is the result of a push at one node.
+type PushResult struct {
+	Node    string    `json:"node"`
+	State   PushState `json:"state"`
+	Failure string    `json:"failure,omitempty"`
 }
 
 // PushOutcome has the sequence numbers of the newest pushes that a node has processed.
 type PushOutcome struct {
 	FilesSequence  uint32 `json:"files_sequence,omitempty"`
 	ConfigSequence uint32 `json:"config_sequence,omitempty"`
-	// TrialSequence is a push of settings that the node is still trying.
+	// TrialSequence is a push of settings or of a binary that the node is still trying.
 	TrialSequence  uint32 `json:"trial_sequence,omitempty"`
 	FailedSequence uint32 `json:"failed_sequence,omitempty"`
 	Failure        string `json:"failure,omitempty"`
@@ -51,7 +75,7 @@ func (o PushOutcome) Describe() string {
 	}
 	addPart("files %d", o.FilesSequence)
 	addPart("config %d", o.ConfigSequence)
-	addPart("trying config %d", o.TrialSequence)
+	addPart("trying push %d", o.TrialSequence)
 	if o.FailedSequence > 0 {
 		parts = append(parts, fmt.Sprintf("push %d failed (%s)", o.FailedSequence, o.Failure))
 	}

@@ -50,6 +50,8 @@ type Status struct {
 	// Applied is what this node has done with its pushes, and Pushes are those of the fleet that are pending.
 	Applied PushOutcome `json:"applied,omitzero"`
 	Pushes  []Push      `json:"pushes,omitempty"`
+	// PushHistory has the base's newest pushes and its older failed ones, with their results.
+	PushHistory []Push `json:"push_history,omitempty"`
 	// RetainedBytes is the content that a station keeps in case the base lacks it. It lowers QuotaBytes.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	// Instruments has the watched directories of this station, or at the base those of all stations.

@@ -31,7 +31,7 @@ const pushHelp = `
 or "all", which is every node but the base. It can be repeated. The fleet key signs the
 push in this command, and only the recipients can read it. A node applies its pushes once
 each, in order. 'courier status' lists the pending pushes, 'courier status --fleet' shows
-what each node has applied, and 'courier expire --fleet' gives a push up.
+the result of each at each node, and 'courier expire --fleet' gives a push up.
 
 Exit codes: 0 the base has durably stored the push, 1 failure, 2 invalid usage.`
 
@@ -73,8 +73,8 @@ func newConfigPushCommand() *cobra.Command {
 		Use:   "push [flags] --to NODE|KIND|all FILE",
 		Short: "Change the settings of other nodes from the base",
 		Long: `Change settings without a visit. FILE, or standard input for "-", has the format of
-courier.toml and lists only the keys to change. Its [[watch]] tables, if any, replace all of
-the node's.
+courier.toml and lists only the keys to change. A [[watch]] table adds or replaces the watch
+of its directory, and unwatch = ["DIRECTORY"] ends one.
 
 A node checks the settings, restarts with them, and then saves them in its courier.toml. It
 returns to its previous settings if it cannot start, or if new network settings bring no
@@ -84,11 +84,11 @@ contact.
   courier config push -d base --fleet fleet --to volcano watches.toml`,
 		Args: cobra.ExactArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
-			patch, err := readConfigPatch(command.InOrStdin(), arguments[0])
+			patch, kind, err := readConfigPatch(command.InOrStdin(), arguments[0])
 			if err != nil {
 				return fmt.Errorf("nothing was pushed: %w", err)
 			}
-			return createPush(command, client, bundle.KindConfig, func(archive *bundle.Writer) error {
+			return createPush(command, client, kind, func(archive *bundle.Writer) error {
 				return archive.AddFile(bundle.Entry{Path: config.FileName, SizeBytes: int64(len(patch))}, bytes.NewReader(patch))
 			})
 		}),
@@ -139,24 +139,31 @@ func addPushSource(archive *bundle.Writer, source api.Source, sizeBytes int64) e
 }
 
 // readConfigPatch reads and checks the settings in the file at path, or in input if path is "-".
-func readConfigPatch(input io.Reader, path string) ([]byte, error) {
+func readConfigPatch(input io.Reader, path string) ([]byte, bundle.Kind, error) {
 	if path == "-" {
 		path = "standard input"
 	} else {
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		defer file.Close()
 		input = file
 	}
-	patch, err := io.ReadAll(io.LimitReader(input, config.MaxPatchBytes+1))
+	content, err := io.ReadAll(io.LimitReader(input, config.MaxPatchBytes+1))
 	if err != nil {
-		return nil, err
+		return nil, "", err
+	}
+	patch, err := config.ParsePatch(path, content)
+	if err != nil {
+		return nil, "", err
 	}
 	defaults := config.Default()
-	_, err = defaults.ApplyPatch(path, patch)
-	return patch, err
+	_, err = defaults.ApplyPatch(path, content)
+	if patch.EditsWatches() {
+		return content, bundle.KindWatches, err
+	}
+	return content, bundle.KindConfig, err
 }
 
 // createPush seals the archive that fill writes, hands it to the base, and prints the push.
@@ -179,7 +186,11 @@ func createPush(command *cobra.Command, client *api.Client, kind bundle.Kind, fi
 	if err != nil {
 		return fmt.Errorf("reserve a sequence number in the fleet directory: %w", err)
 	}
-	draft := bundle.Draft{Kind: kind, Sequence: sequence, Time: fleet.ConvertTime(time.Now()), Payload: payload, Recipients: recipients}
+	timestamp, err := authority.ReservePushTimestamp(max(time.Now().UnixMilli(), plan.LastTimestamp+1))
+	if err != nil {
+		return fmt.Errorf("reserve a timestamp in the fleet directory: %w", err)
+	}
+	draft := bundle.Draft{Kind: kind, Sequence: sequence, Timestamp: timestamp, Time: fleet.ConvertTime(time.Now()), Payload: payload, Recipients: recipients}
 	push, err := bundle.Seal(draft, authority, func(sealed bundle.Piece) error {
 		_, err := api.PushPieceEndpoint.Call(ctx, client, sealed)
 		return err
@@ -217,13 +228,44 @@ func writePayload(fill func(*bundle.Writer) error) (*os.File, *io.SectionReader,
 	return file, io.NewSectionReader(file, 0, sizeBytes), nil
 }
 
-func formatPush(push api.Push) string {
+func formatNodeNames(names []string) string {
 	const maxListedNames = 5
-	awaited := strings.Join(push.AwaitedNodes, ", ")
-	if len(push.AwaitedNodes) > maxListedNames || len(push.AwaitedNodes) == 0 {
-		awaited = display.FormatCount(len(push.AwaitedNodes), "node")
+	if len(names) > maxListedNames || len(names) == 0 {
+		return display.FormatCount(len(names), "node")
 	}
-	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, display.FormatBytes(push.SizeBytes), awaited)
+	return strings.Join(names, ", ")
+}
+
+func formatPush(push api.Push) string {
+	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, display.FormatBytes(push.SizeBytes), formatNodeNames(push.AwaitedNodes))
+}
+
+// printPushHistory prints the recipients of each push, grouped by their results.
+func printPushHistory(output io.Writer, history []api.Push) error {
+	if len(history) == 0 {
+		return nil
+	}
+	table := newTableWriter(output)
+	fmt.Fprintln(table, "\nPUSH\tCREATED\tRESULT\tNODES")
+	for _, push := range history {
+		nodesByResult := map[api.PushResult][]string{}
+		var results []api.PushResult
+		for _, result := range push.Results {
+			key := api.PushResult{State: result.State, Failure: result.Failure}
+			if nodesByResult[key] == nil {
+				results = append(results, key)
+			}
+			nodesByResult[key] = append(nodesByResult[key], result.Node)
+		}
+		for _, result := range results {
+			nodes := formatNodeNames(nodesByResult[result])
+			if result.Failure != "" {
+				nodes += ": " + display.EscapeControl(result.Failure)
+			}
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", push.Sequence, push.CreatedAt.Format(time.DateOnly), result.State, nodes)
+		}
+	}
+	return table.Flush()
 }
 
 func isPushID(argument string) bool {
@@ -244,7 +286,7 @@ func expirePushes(command *cobra.Command, client *api.Client, arguments []string
 	var ids []manifest.FileID
 	for _, argument := range arguments {
 		id, _ := manifest.ParseFileID(argument)
-		if !slices.ContainsFunc(status.Pushes, func(push api.Push) bool { return push.ID == id.String() }) {
+		if !slices.ContainsFunc(slices.Concat(status.Pushes, status.PushHistory), func(push api.Push) bool { return push.ID == id.String() }) {
 			return nil, fmt.Errorf("nothing was expired: %q is not a pending push", argument)
 		}
 		ids = append(ids, id)

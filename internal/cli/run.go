@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
@@ -15,7 +16,9 @@ import (
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/daemon"
+	"courier/internal/daemon/version"
 	"courier/internal/evaluation/emulator/control"
+	"courier/internal/push/launcher"
 	"courier/internal/storage/vfs"
 )
 
@@ -31,8 +34,9 @@ type runFlags struct {
 
 func newRunCommand() *cobra.Command {
 	var (
-		flags       runFlags
-		controlPath string
+		flags                 runFlags
+		controlPath           string
+		isDryRun, hasSelfTest bool
 	)
 	command := &cobra.Command{
 		Use:   "run",
@@ -52,15 +56,26 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 				logger.Store(newLogger(command.ErrOrStderr(), *settings))
 				return logger.Load(), flags.overrideConfig(command, settings)
 			}
-			var err error
-			if options.Directory, options.Config, err = loadConfig(command); err != nil {
+			directory, err := getNodeDirectory(command)
+			if err != nil {
 				return err
 			}
-			if err := checkRunningUser(options.Directory); err != nil {
+			if err := checkRunningUser(directory); err != nil {
+				return err
+			}
+			if !isDryRun {
+				if options.Launcher, err = launcher.Start(directory, version.String(), command.ErrOrStderr()); err != nil {
+					return err
+				}
+			}
+			if options.Directory, options.Config, err = loadConfig(command); err != nil {
 				return err
 			}
 			if options.Logger, err = options.ApplyFlags(&options.Config); err != nil {
 				return usageError{err}
+			}
+			if isDryRun {
+				return addStartHint(runDryRun(command, options, hasSelfTest))
 			}
 			surviveHangups(logger)
 			if controlPath != "" {
@@ -79,8 +94,25 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 	command.Flags().Var(&flags.quota, "quota", "disk space for undelivered data, such as 2TB")
 	command.Flags().StringVar(&flags.policy, "policy", "", "scheduling policy `NAME`")
 	command.Flags().StringVar(&controlPath, control.FlagName, "", "run under the emulator that wrote this control `FILE`")
-	cobra.CheckErr(command.Flags().MarkHidden(control.FlagName))
+	command.Flags().BoolVar(&isDryRun, launcher.DryRunFlag, false, "open the store without changing it, and exit")
+	command.Flags().BoolVar(&hasSelfTest, launcher.SelfTestFlag, false, "in a dry run, also deliver a file through a temporary fleet")
+	for _, name := range []string{control.FlagName, launcher.DryRunFlag, launcher.SelfTestFlag} {
+		cobra.CheckErr(command.Flags().MarkHidden(name))
+	}
 	return command
+}
+
+func runDryRun(command *cobra.Command, options daemon.Options, hasSelfTest bool) error {
+	if err := daemon.DryRun(options); err != nil {
+		return err
+	}
+	if hasSelfTest {
+		if err := daemon.RunSelfTest(command.Context()); err != nil {
+			return fmt.Errorf("self-test: %w", err)
+		}
+	}
+	_, err := io.WriteString(command.OutOrStdout(), launcher.DryRunOutput)
+	return err
 }
 
 func (f *runFlags) overrideConfig(command *cobra.Command, settings *config.Config) error {

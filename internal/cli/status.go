@@ -142,7 +142,7 @@ func printFleet(output io.Writer, status api.Status) error {
 			disk, cmp.Or(member.Version, "-"), strings.Join(notes, ", "),
 		}, "\t"))
 	}
-	return table.Flush()
+	return cmp.Or(table.Flush(), printPushHistory(output, status.PushHistory))
 }
 
 func formatDiskUse(usedBytes, quotaBytes int64) string {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
+	"courier/internal/storage/vfs"
 )
 
 func TestCheckRefusesAHookThatCannotStart(t *testing.T) {
@@ -38,7 +39,7 @@ func TestCheckRefusesAHookThatCannotStart(t *testing.T) {
 	} {
 		settings := Default()
 		settings.InboxHook = strings.Fields(command)
-		err := settings.CheckPaths(directory, fleet.RoleRelay)
+		err := settings.CheckPaths(vfs.OS, directory, fleet.RoleRelay)
 		if (err == nil) != (expectedError == "") || err != nil && !strings.Contains(err.Error(), expectedError) {
 			t.Errorf("CheckPaths with the hook %q = %v, expected %q", command, err, expectedError)
 		}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"courier/internal/fleet"
+	"courier/internal/storage/vfs"
 )
 
 // Load reads and validates the configuration file in nodeDirectory. A missing
@@ -26,7 +27,7 @@ func Load(nodeDirectory string) (Config, error) { return loadFile(nodeDirectory)
 // Check is [Load], and also requires the settings to suit role, and the programs and directories
 // that they name to exist.
 func Check(nodeDirectory string, role fleet.Role) error {
-	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.CheckPaths(nodeDirectory, role) })
+	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.CheckPaths(vfs.OS, nodeDirectory, role) })
 	return err
 }
 

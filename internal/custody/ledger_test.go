@@ -258,6 +258,8 @@ func FuzzDecodeRecord(f *testing.F) {
 		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},
 		&Exceptions{1, []byte("sealed")},
 		&PushReport{files, files, PushOutcome{1, 2, 3, 4, "failure"}},
+		&PushResults{[]PushResult{{State: PushFailed, Failure: "failure"}}, 5},
+		&PushReplay{[]*Push{{manifest.Header{K: 1, BlockBytes: 16}, []PushRecipient{{2, []byte("key")}}}}, 6},
 		&Request{1, files, files},
 		&StandingPatterns{Recipient: 1, SourceDigest: []byte("digest")},
 		&PatternMatches{1, files},

@@ -14,8 +14,7 @@ import (
 const MaxPushFailureBytes = 256
 
 // Push announces files or settings that travel from the base to other nodes. Its payload is the k
-// data pieces of one file, whose ID has [fleet.Authority] in the place of a station. The sequence
-// of that ID orders all pushes of a fleet.
+// data pieces of one file, whose ID has [fleet.Authority] in the place of a station.
 type Push struct {
 	manifest.Header
 	Recipients []PushRecipient
@@ -92,7 +91,7 @@ type PushReport struct {
 type PushOutcome struct {
 	// FilesSequence and ConfigSequence are the newest pushes of each kind that are in effect.
 	FilesSequence, ConfigSequence uint32
-	// TrialSequence is a push of settings that the node is still trying.
+	// TrialSequence is a push of settings or of a binary that the node is still trying.
 	TrialSequence uint32
 	// FailedSequence is the newest push that the node processed, if that failed. Every relay can
 	// read Failure, so it has no path and no value of a setting.
@@ -126,8 +125,12 @@ func readPushReport(d *wire.Decoder) Body {
 	for _, sequence := range []*uint32{&r.FilesSequence, &r.ConfigSequence, &r.TrialSequence, &r.FailedSequence} {
 		*sequence = uint32(d.ReadBounded(math.MaxUint32))
 	}
-	r.Failure = string(d.ReadFixed(d.ReadBoundedCount(MaxPushFailureBytes)))
+	r.Failure = readPushFailure(d)
 	return r
+}
+
+func readPushFailure(d *wire.Decoder) string {
+	return string(d.ReadFixed(d.ReadBoundedCount(MaxPushFailureBytes)))
 }
 
 // GetPushReport returns a node's report, which is empty if it has none.
@@ -143,7 +146,22 @@ func (l *Ledger) ListPendingPushes() (pushes []*Push) {
 	for _, record := range l.listFacts(KindPush) {
 		pushes = append(pushes, record.Body.(*Push))
 	}
-	slices.SortFunc(pushes, func(a, b *Push) int { return cmp.Or(cmp.Compare(a.ID.Sequence, b.ID.Sequence), a.ID.Compare(b.ID)) })
+	slices.SortFunc(pushes, func(a, b *Push) int { return ComparePushIDs(a.ID, b.ID) })
+	return pushes
+}
+
+// ComparePushIDs orders pushes by their sequence numbers, which a restored base can repeat.
+func ComparePushIDs(a, b manifest.FileID) int {
+	return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), a.Compare(b))
+}
+
+// GetExpiredPushes returns the settled pushes that an operator has given up.
+func (l *Ledger) GetExpiredPushes() (pushes IDSet) {
+	for _, record := range l.listFacts(KindPushSettlement) {
+		if record.Author == fleet.Authority {
+			pushes = pushes.Union(record.Body.(*PushSettlement).Pushes)
+		}
+	}
 	return pushes
 }
 

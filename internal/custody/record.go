@@ -48,6 +48,8 @@ const (
 	KindResendQueries    Kind = 28
 	KindStandingPatterns Kind = 30
 	KindPatternMatches   Kind = 31
+	KindPushResults      Kind = 40
+	KindPushReplay       Kind = 41
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -75,6 +77,8 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindResendQueries:    readResendQueries,
 	KindStandingPatterns: readStandingPatterns,
 	KindPatternMatches:   readPatternMatches,
+	KindPushResults:      readPushResults,
+	KindPushReplay:       readPushReplay,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

@@ -34,6 +34,8 @@ type Options struct {
 	ApplyFlags func(*config.Config) (*slog.Logger, error)
 	// Control, unless nil, is called instead of serving the local API. If it fails, the node stops.
 	Control func(context.Context, api.Node) error
+	// Launcher, unless nil, lets the node replace this process with a pushed binary.
+	Launcher push.Launcher
 	// Host is nil except in a simulation.
 	Host Host
 }
@@ -46,17 +48,19 @@ type daemon struct {
 	node      *node.Node
 	transport Network
 	contacts  contactSet
-	// unflushedDisk names the store's disk if fsync does not reach it.
+	// unflushedDisk names a disk of the node that fsync does not reach.
 	unflushedDisk string
 	pushes        *push.Service
-	// isTrial is set if Config has pushed settings that are not in courier.toml yet.
+	// isTrial is set if Config or the running binary is on trial.
 	isTrial    bool
 	hasStarted bool
+	// resumeWatchdog is the result of suspendWatchdog.
+	resumeWatchdog func()
 	monitoring
 }
 
-// Run serves the node until ctx ends, and then returns nil. It restarts the node whenever pushed settings
-// take effect or are given up.
+// Run serves the node until ctx ends, and then returns nil. It restarts the node whenever the trial of
+// pushed settings or of a pushed binary begins or fails.
 func Run(ctx context.Context, options Options) error {
 	self, err := options.loadIdentity()
 	if err != nil {
@@ -69,21 +73,20 @@ func Run(ctx context.Context, options Options) error {
 	defer lock.Close()
 	pushState := push.LoadState(options.FS, options.Directory)
 	if options.ApplyFlags == nil {
-		d := &daemon{Options: options, identity: self}
-		return errors.Join(d.serve(ctx, pushState), pushState.AcceptTrial())
+		d := &daemon{Options: options, identity: self, resumeWatchdog: func() {}}
+		return errors.Join(d.serve(ctx, pushState), pushState.AcceptSettings())
 	}
 
+	pushState.SetLauncher(options.Launcher)
 	for {
-		d := &daemon{Options: options, identity: self}
-		err := d.serveWithPushedSettings(ctx, pushState)
+		d := &daemon{Options: options, identity: self, resumeWatchdog: suspendWatchdog()}
+		err := d.serveWithTrial(ctx, pushState)
+		d.resumeWatchdog()
 		if !errors.Is(err, push.ErrRestart) {
 			return err
 		}
 		d.Logger.Info("node restarts", "reason", err)
 		if options.Config, err = options.loadConfig(); err != nil {
-			return err
-		}
-		if options.Logger, err = options.ApplyFlags(&options.Config); err != nil {
 			return err
 		}
 	}
@@ -98,18 +101,18 @@ func (o *Options) loadConfig() (config.Config, error) {
 	return config.Parse(path, content)
 }
 
-// serveWithPushedSettings is serve with the settings that are on trial, if there are any.
-func (d *daemon) serveWithPushedSettings(ctx context.Context, pushState *push.StateFile) (err error) {
-	var settings config.Config
-	if settings, d.isTrial = pushState.BeginStart(); !d.isTrial {
-		return d.serve(ctx, pushState)
+// serveWithTrial is serve with the settings or the binary on trial, if there is one.
+func (d *daemon) serveWithTrial(ctx context.Context, pushState *push.StateFile) (err error) {
+	if d.isTrial, err = pushState.BeginStart(ctx, &d.Config); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	if d.Logger, err = d.ApplyFlags(&settings); err == nil {
-		d.Config = settings
+	if d.Logger, err = d.ApplyFlags(&d.Config); err == nil {
 		err = d.serve(ctx, pushState)
 	}
-	if err != nil && !d.hasStarted && pushState.ReportFailedStart() == nil {
-		return fmt.Errorf("%w: the pushed settings failed: %w", push.ErrRestart, err)
+	if err != nil && d.isTrial && !d.hasStarted && pushState.ReportFailedStart() == nil {
+		return fmt.Errorf("%w: the trial failed: %w", push.ErrRestart, err)
 	}
 	return err
 }
@@ -125,7 +128,7 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 		return err
 	}
 	d.node = d.GetCore().Node
-	d.unflushedDisk = findUnflushedDisk(role.LocateStore(d.Directory, d.identity.Role))
+	d.unflushedDisk = findUnflushedDisk(append(d.listStoreDirectories(), d.Directory)...)
 	defer func() { err = errors.Join(err, d.node.Close()) }()
 	d.pushes = push.Open(d.GetCore(), pushState)
 	defer func() { err = errors.Join(err, d.pushes.Close()) }()
@@ -142,6 +145,7 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 // runServices runs the daemon's services until ctx ends or one of them fails.
 func (d *daemon) runServices(ctx context.Context) error {
 	d.node.FlushStart()
+	d.resumeWatchdog()
 	server := api.NewServer(d)
 	d.RegisterEndpoints(server)
 	api.DaysEndpoint.Handle(server, d.ListDays)
@@ -155,10 +159,12 @@ func (d *daemon) runServices(ctx context.Context) error {
 	if d.ApplyFlags != nil {
 		group.Go(func() error { return d.pushes.RunTrial(ctx, d.isTrial, d.contacts.list) })
 	}
-	if d.Host == nil {
+	if d.Host == nil && d.ApplyFlags != nil {
 		for _, path := range d.listStoreDirectories() {
 			group.Go(func() error { return detectRemount(ctx, path) })
 		}
+	}
+	if d.Host == nil {
 		group.Go(func() error { manageMemory(ctx); return nil })
 	}
 	group.Go(func() error { d.transport.Run(ctx); return nil })

@@ -4,19 +4,63 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// findUnflushedDisk returns the name of a disk under directory to which fsync sends no flush, or "".
-func findUnflushedDisk(directory string) string {
-	var info unix.Stat_t
-	if unix.Stat(directory, &info) != nil {
-		return ""
+// findUnflushedDisk returns the name of a disk under one of directories to which fsync sends no flush, or "".
+func findUnflushedDisk(directories ...string) string {
+	mounts, _ := procfs.GetMounts() // Only Linux has them, like sysfs.
+	for _, directory := range directories {
+		for _, device := range listBlockDevices("/sys", mounts, directory) {
+			if name := findUnflushedDevice(device); name != "" {
+				return name
+			}
+		}
 	}
-	device := uint64(info.Dev) //nolint:unconvert // Its type depends on the system.
-	return findUnflushedDevice(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(device), unix.Minor(device)))
+	return ""
+}
+
+// listBlockDevices returns the directories in sysfs of the devices that may hold directory. Some need not exist.
+func listBlockDevices(sysfs string, mounts []*procfs.MountInfo, directory string) []string {
+	locateDevice := func(device uint64) string {
+		return fmt.Sprintf("%s/dev/block/%d:%d", sysfs, unix.Major(device), unix.Minor(device))
+	}
+	var info, source unix.Stat_t
+	if unix.Stat(directory, &info) != nil {
+		return nil
+	}
+	devices := []string{locateDevice(uint64(info.Dev))} //nolint:unconvert // Its type depends on the system.
+	// Btrfs gives its files an anonymous device, and can span other devices beside the source of its mount.
+	if unix.Stat(findMountSource(mounts, directory), &source) != nil {
+		return devices
+	}
+	sourceDevice, err := filepath.EvalSymlinks(locateDevice(uint64(source.Rdev))) //nolint:unconvert // Likewise.
+	if err != nil {
+		return devices
+	}
+	members, _ := filepath.Glob(sysfs + "/fs/btrfs/*/devices/*")
+	isUnrelated := func(member string) bool {
+		return !slices.Contains(members, filepath.Join(filepath.Dir(member), filepath.Base(sourceDevice)))
+	}
+	return slices.Concat(devices, []string{sourceDevice}, slices.DeleteFunc(slices.Clone(members), isUnrelated))
+}
+
+// findMountSource returns the source of the last of the deepest mounts that contain directory.
+func findMountSource(mounts []*procfs.MountInfo, directory string) (source string) {
+	directory, _ = filepath.Abs(directory)
+	directory, _ = filepath.EvalSymlinks(directory)
+	escaped := strings.NewReplacer(" ", `\040`, "\t", `\011`, "\n", `\012`, `\`, `\134`).Replace(directory) + "/"
+	var longestPrefix string
+	for _, mount := range mounts {
+		if prefix := strings.TrimSuffix(mount.MountPoint, "/") + "/"; strings.HasPrefix(escaped, prefix) && len(prefix) >= len(longestPrefix) {
+			longestPrefix, source = prefix, mount.Source
+		}
+	}
+	return source
 }
 
 // findUnflushedDevice examines a block device's directory in sysfs. Linux sends no flush to a disk

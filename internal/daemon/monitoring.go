@@ -34,7 +34,8 @@ type listenResult struct {
 func (d *daemon) prepareMonitoring() {
 	d.monitor = monitor.New(monitor.Options{
 		Node: d.node, Files: d.Service, Clock: d.Clock, GetStoreStatus: d.getStoreStatus, ListContacts: d.contacts.list,
-		ContactHook: hook.Command{Arguments: d.Config.ContactHook, Directory: d.Directory, Timeout: contactHookTimeout},
+		ContactHook:      hook.Command{Arguments: d.Config.ContactHook, Directory: d.Directory, Timeout: contactHookTimeout},
+		ContactHookGuard: hook.OpenRestartGuard(d.FS, d.Directory, "contact_hook"),
 	})
 	if d.Config.StatusListen != "" {
 		d.bindStatusPage()

@@ -43,6 +43,23 @@ func (d *daemon) notifySystemd(ctx context.Context) {
 	}
 }
 
+// suspendWatchdog satisfies the watchdog until resume is called. A node that restarts inside its process
+// cannot answer while it opens its store, and systemd has no separate timeout for that.
+func suspendWatchdog() (resume func()) {
+	timeout, _ := systemd.SdWatchdogEnabled(false) // notifySystemd logs the error.
+	ctx, resume := context.WithCancel(context.Background())
+	go func() {
+		for ticks := time.Tick(timeout / 4); timeout > 0 && ctx.Err() == nil; {
+			_, _ = systemd.SdNotify(false, systemd.SdNotifyWatchdog)
+			select {
+			case <-ctx.Done():
+			case <-ticks:
+			}
+		}
+	}()
+	return resume
+}
+
 func (d *daemon) sendSystemdState(state string) {
 	if _, err := systemd.SdNotify(false, state); err != nil {
 		d.Logger.Warn("systemd notification failed", "error", err)

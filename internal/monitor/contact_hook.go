@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"courier/internal/api"
@@ -17,14 +18,27 @@ const (
 // a time. At shutdown it reports "no-contact", so that a lamp does not keep showing "done".
 func (m *Monitor) runContactHook(ctx context.Context) {
 	var reported, failed api.DepartureState
+	hasRun := false
+	runHook := func(departure api.Departure) error {
+		report := func() error {
+			hasRun = true
+			return m.reportDeparture(ctx, departure, failed == departure.State)
+		}
+		if hasRun { // A later call may stop the node on purpose, and cannot cause a restart loop.
+			return report()
+		}
+		return m.ContactHookGuard.Run(ctx, fmt.Sprint(departure.State, m.ContactHook.Arguments), report)
+	}
 	for ctx.Err() == nil {
 		delay := hookPollInterval
 		status := m.getLocalStatus()
 		m.addRemainingWork(&status)
 		if departure := describeDeparture(status, 0); departure.State != reported {
-			if err := m.reportDeparture(ctx, departure, failed == departure.State); err == nil {
+			if err := runHook(departure); err == nil {
+				m.hookWarning.Store(nil)
 				reported, failed = departure.State, ""
 			} else {
+				m.hookWarning.Store(new(api.NewWarning("contact_hook_failed", "contact_hook: %v", err)))
 				if failed != departure.State && ctx.Err() == nil {
 					m.Node.Logger.Warn("contact hook failed", "state", departure.State, "error", err)
 				}
@@ -49,15 +63,9 @@ func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure, 
 	if !isRetry {
 		command.Logger = m.Node.Logger
 	}
-	err := command.Run(ctx, map[string]string{
+	return command.Run(ctx, map[string]string{
 		"COURIER_CONTACT_STATE":   string(departure.State),
 		"COURIER_CONTACT_REASON":  string(departure.ReasonCode),
 		"COURIER_CONTACT_MESSAGE": departure.Message,
 	})
-	if err == nil {
-		m.hookWarning.Store(nil)
-	} else {
-		m.hookWarning.Store(new(api.NewWarning("contact_hook_failed", "contact_hook: %v", err)))
-	}
-	return err
 }

@@ -31,7 +31,8 @@ type Options struct {
 	// ListContacts returns the open contacts and the traffic of all contacts so far.
 	ListContacts func() ([]api.Contact, api.Traffic)
 	// ContactHook runs when the departure state changes, unless it has no arguments.
-	ContactHook hook.Command
+	ContactHook      hook.Command
+	ContactHookGuard *hook.RestartGuard
 }
 
 // Monitor observes one node. It is safe for concurrent use.

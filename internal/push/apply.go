@@ -3,6 +3,7 @@ package push
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"courier/internal/custody"
@@ -37,7 +38,7 @@ func (s *Service) applyCompletePushes() {
 	if !time.Now().Before(s.deferredUntil) {
 		s.deferred, s.deferredErr = custody.IDSet{}, nil
 	}
-	err := errors.Join(s.state.loadErr, s.finishInstall())
+	err := errors.Join(s.state.loadErr, s.finishInstall(), s.pinFailure())
 	for push := s.findNextPush(); push != nil && err == nil; push = s.findNextPush() {
 		err = s.applyPush(push)
 		if refused, isRefused := errors.AsType[refusal](err); isRefused {
@@ -69,16 +70,26 @@ func (s *Service) deferPush(push *custody.Push, cause error) error {
 // refusePush durably records that the node will never apply push.
 func (s *Service) refusePush(push *custody.Push, refused refusal) error {
 	s.core.Logger.Error("push refused", "push", push.ID.String(), "error", refused)
-	var newestSequence uint32
+	err := s.state.update(func(state *savedState) {
+		state.markProcessed(push.ID)
+		state.markFailed(origin{Push: push.ID.String(), Sequence: push.ID.Sequence}, refused.reason)
+	})
+	return errors.Join(err, s.pinFailure())
+}
+
+// pinFailure records which pushes are queued behind a new failure, so that they do not end its warning.
+func (s *Service) pinFailure() error {
+	saved := s.state.get()
+	if saved.Failure == "" || saved.NewestSequenceAtFailure != 0 {
+		return nil
+	}
+	newestSequence := saved.FailedSequence
 	s.core.Node.WithState(func(state *node.State) {
-		for _, pending := range state.Ledger.ListPendingPushes() {
+		for _, pending := range s.listPending(state.Ledger) {
 			newestSequence = max(newestSequence, pending.ID.Sequence)
 		}
 	})
-	return s.state.update(func(state *savedState) {
-		state.markProcessed(push.ID, refused.reason)
-		state.NewestSequenceAtFailure = newestSequence
-	})
+	return s.state.update(func(state *savedState) { state.NewestSequenceAtFailure = newestSequence })
 }
 
 // findNextPush returns the oldest unprocessed push for this node that is complete or too large, unless an
@@ -89,13 +100,13 @@ func (s *Service) findNextPush() (next *custody.Push) {
 		return nil
 	}
 	s.core.Node.WithState(func(state *node.State) {
-		for _, push := range state.Ledger.ListPendingPushes() {
+		for _, push := range s.listPending(state.Ledger) {
 			switch {
 			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID) || s.deferred.Contains(push.ID):
 			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
 				next = push
 				return
-			case blocksLaterPushes(state, push):
+			case s.blocksLaterPushes(state, push):
 				return
 			}
 		}
@@ -105,19 +116,13 @@ func (s *Service) findNextPush() (next *custody.Push) {
 
 // blocksLaterPushes reports whether a recipient still expects an incomplete push. Otherwise the push
 // stays pending, and is applied out of order if a relay completes it.
-func blocksLaterPushes(state *node.State, push *custody.Push) bool {
-	return !isMissingAtBase(state.Ledger, push) && state.Now()-push.AcceptedAt < orderTimeoutSeconds
-}
-
-// isMissingAtBase reports whether the base has lost pieces of push. It stores all of them before it
-// announces a push.
-func isMissingAtBase(ledger *custody.Ledger, push *custody.Push) bool {
-	for id, profile := range ledger.Profiles() {
-		if profile.Role == fleet.RoleBase && ledger.GetPushReport(id).Missing.Contains(push.ID) {
-			return true
-		}
+func (s *Service) blocksLaterPushes(state *node.State, push *custody.Push) bool {
+	base, startedAt := s.findBase(state.Ledger), push.AcceptedAt
+	if replay := state.Ledger.GetPushReplay(base); slices.Contains(replay.Pushes, push) {
+		startedAt = replay.StartedAt
 	}
-	return false
+	// The base stores all pieces before it announces a push, so it has lost any that it misses.
+	return !state.Ledger.GetPushReport(base).Missing.Contains(push.ID) && state.Now()-startedAt < orderTimeoutSeconds
 }
 
 func (s *Service) applyPush(push *custody.Push) error {
@@ -138,7 +143,7 @@ func (s *Service) applyPush(push *custody.Push) error {
 	switch kind := opened.GetKind(); kind {
 	case bundle.KindFiles:
 		err = s.installFiles(push.ID, opened)
-	case bundle.KindConfig:
+	case bundle.KindConfig, bundle.KindWatches:
 		err = s.stageConfig(push.ID, opened)
 	default:
 		err = refusal{"it needs a newer version of courier", fmt.Errorf("unknown kind %q", kind)}

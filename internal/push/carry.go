@@ -22,6 +22,7 @@ type heldObserver struct {
 func (o heldObserver) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 	o.service.core.Node.WithState(func(state *node.State) {
 		o.service.held[header.ID] = o.service.held[header.ID].Union(indexes)
+		o.service.isHistoryCurrent = false
 		state.NotifyChange()
 	})
 }
@@ -29,6 +30,7 @@ func (o heldObserver) AddPieces(header manifest.Header, indexes piece.IndexSet) 
 func (o heldObserver) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	o.service.core.Node.WithState(func(state *node.State) {
 		o.service.held[id] = o.service.held[id].Subtract(indexes)
+		o.service.isHistoryCurrent = false
 		state.NotifyChange()
 	})
 }
@@ -48,11 +50,61 @@ func (s *Service) needsPieces(push *custody.Push) bool {
 	return !s.isComplete(push) && push.SizeBytes <= s.maxPushBytes && (isAwaited || s.core.Identity.Role != fleet.RoleStation)
 }
 
+// findBase returns the ID of the base, or 0 if the node has not heard of it.
+func (s *Service) findBase(ledger *custody.Ledger) fleet.NodeID {
+	if s.base == 0 {
+		for id, profile := range ledger.Profiles() {
+			if profile.Role == fleet.RoleBase {
+				s.base = id
+			}
+		}
+	}
+	return s.base
+}
+
+// listPending returns the pushes that are not settled or that the base replays, oldest first.
+func (s *Service) listPending(ledger *custody.Ledger) []*custody.Push {
+	pending := ledger.ListPendingPushes()
+	for _, replayed := range ledger.GetPushReplay(s.findBase(ledger)).Pushes {
+		index, isListed := slices.BinarySearchFunc(pending, replayed, func(a, b *custody.Push) int { return custody.ComparePushIDs(a.ID, b.ID) })
+		if !isListed && !ledger.GetExpiredPushes().Contains(replayed.ID) {
+			pending = slices.Insert(pending, index, replayed)
+		}
+	}
+	return pending
+}
+
 // PublishReport implements [contact.Pushes].
 func (s *Service) PublishReport(state *node.State) {
-	saved, pending := s.state.get(), state.Ledger.ListPendingPushes()
+	saved := s.state.get()
+	s.publishResults(state.Ledger, saved)
+	s.publishAcks(state.Ledger, saved)
+	if s.core.Identity.Role == fleet.RoleBase && !s.isHistoryCurrent {
+		pending := state.Ledger.ListPendingPushes()
+		s.extendHistory(pending)
+		s.settleAcked(state.Ledger, pending)
+		s.updateReplay(state)
+		s.isHistoryCurrent = true
+	}
+}
+
+// publishResults publishes the node's results once the fleet has had a push. Empty results tell the base that
+// a restored node has lost all of its pushes.
+func (s *Service) publishResults(ledger *custody.Ledger, saved *savedState) {
+	if s.resultsSource != saved {
+		s.resultsSource, s.results = saved, saved.listResults(len(s.core.Config.InboxHook) > 0)
+	}
+	previous, isPublished := ledger.GetHint(s.core.Identity.ID, custody.KindPushResults, custody.Chunk{}).(*custody.PushResults)
+	switch {
+	case isPublished && previous.NewestTimestamp == s.results.NewestTimestamp && slices.Equal(previous.Results, s.results.Results):
+	case isPublished || len(saved.Processed) > 0 || len(ledger.ListPendingPushes()) > 0 || !ledger.GetSettledPushes().IsEmpty():
+		ledger.Publish(s.results)
+	}
+}
+
+func (s *Service) publishAcks(ledger *custody.Ledger, saved *savedState) {
 	var missing, acked []manifest.FileID
-	for _, push := range pending {
+	for _, push := range s.listPending(ledger) {
 		if s.needsPieces(push) {
 			missing = append(missing, push.ID)
 		}
@@ -61,12 +113,9 @@ func (s *Service) PublishReport(state *node.State) {
 		}
 	}
 	report := custody.PushReport{Missing: custody.NewIDSet(missing...), Acked: custody.NewIDSet(acked...), PushOutcome: saved.getOutcome()}
-	previous := state.Ledger.GetPushReport(s.core.Identity.ID)
+	previous := ledger.GetPushReport(s.core.Identity.ID)
 	if report.PushOutcome != previous.PushOutcome || !report.Missing.Equal(previous.Missing) || !report.Acked.Equal(previous.Acked) {
-		state.Ledger.Publish(&report)
-	}
-	if s.core.Identity.Role == fleet.RoleBase {
-		s.settleAcked(state.Ledger, pending)
+		ledger.Publish(&report)
 	}
 }
 
@@ -80,19 +129,24 @@ func (s *Service) settleAcked(ledger *custody.Ledger, pending []*custody.Push) {
 	}
 }
 
-// listUnacked returns the recipients of push that have neither acked it nor been revoked.
+// listUnacked returns the recipients of push that are active and have not acked it.
 func (s *Service) listUnacked(ledger *custody.Ledger, push *custody.Push) (nodes []fleet.NodeID) {
 	for _, recipient := range push.Recipients {
-		if !ledger.GetPushReport(recipient.Node).Acked.Contains(push.ID) && !s.core.Node.Keyring.IsRevoked(recipient.Node) {
+		if !ledger.GetPushReport(recipient.Node).Acked.Contains(push.ID) && s.isActive(ledger, recipient.Node) {
 			nodes = append(nodes, recipient.Node)
 		}
 	}
 	return nodes
 }
 
+// isActive reports whether pushes wait for a node. A relay that is marked lost and returns gets a replay.
+func (s *Service) isActive(ledger *custody.Ledger, id fleet.NodeID) bool {
+	return !s.core.Node.Keyring.IsRevoked(id) && ledger.GetMark(id).State != custody.RelayLost
+}
+
 // ListOffers implements [contact.Pushes]. A peer that runs a release without pushes asks for none.
 func (s *Service) ListOffers(state *node.State, peer fleet.NodeID) (offers []scheduler.Transfer) {
-	for _, push := range state.Ledger.ListPendingPushes() {
+	for _, push := range s.listPending(state.Ledger) {
 		if indexes := s.held[push.ID]; !indexes.IsEmpty() && state.Ledger.GetPushReport(peer).Missing.Contains(push.ID) {
 			offers = append(offers, scheduler.Transfer{Header: push.Header, Indexes: indexes, Count: 1})
 		}
@@ -105,7 +159,7 @@ func (s *Service) ListOffers(state *node.State, peer fleet.NodeID) (offers []sch
 func (s *Service) Admit(state *node.State, offer scheduler.Offer, resumable []piece.Range) []piece.Range {
 	isNeeded := func(push *custody.Push) bool { return push.Header == offer.Header && s.needsPieces(push) }
 	candidates := offer.Indexes.Intersect(piece.NewIndexRange(0, int(offer.Header.K))).Subtract(s.held[offer.Header.ID])
-	if candidates.IsEmpty() || offer.Count == 0 || !slices.ContainsFunc(state.Ledger.ListPendingPushes(), isNeeded) {
+	if candidates.IsEmpty() || offer.Count == 0 || !slices.ContainsFunc(s.listPending(state.Ledger), isNeeded) {
 		return nil
 	}
 	for _, r := range resumable {

@@ -37,8 +37,15 @@ func (s *Service) preparePush(_ context.Context, certificates [][]byte) (plan ap
 		for id := range state.Ledger.GetSettledPushes().All() {
 			plan.LastSequence = max(plan.LastSequence, id.Sequence)
 		}
-		for _, push := range state.Ledger.ListPendingPushes() {
-			plan.LastSequence = max(plan.LastSequence, push.ID.Sequence)
+		s.PublishReport(state)
+		for _, sent := range s.history {
+			plan.LastSequence = max(plan.LastSequence, sent.push.ID.Sequence)
+			plan.LastTimestamp = max(plan.LastTimestamp, sent.push.AcceptedAt.UTC().UnixMilli())
+		}
+		for id := range state.Ledger.Profiles() {
+			if results := state.Ledger.GetPushResults(id); results != nil {
+				plan.LastTimestamp = max(plan.LastTimestamp, results.NewestTimestamp)
+			}
 		}
 	})
 	return plan, nil

@@ -23,58 +23,96 @@ func (s *Service) runHooks(ctx context.Context) {
 	if len(s.core.Config.InboxHook) == 0 {
 		return
 	}
+	guard := hook.OpenRestartGuard(s.core.FS, s.core.Directory, "inbox_hook")
 	backoff := concurrency.Backoff{Min: 2 * maintenanceInterval, Max: maxHookRetryDelay}
-	for ctx.Err() == nil {
-		var err error
-		for _, pending := range s.state.get().PendingHooks {
-			err = cmp.Or(err, s.runHooksOfPush(ctx, pending))
+	var retryAt time.Time
+	var processedCount int
+	for isRunning := true; isRunning; isRunning = sleep(ctx, maintenanceInterval) {
+		saved := s.state.get()
+		if time.Now().Before(retryAt) && len(saved.Processed) == processedCount { // A new push ends the backoff.
+			continue
 		}
-		delay := maintenanceInterval
+		processedCount = len(saved.Processed)
+		var err error
+		for _, pending := range saved.PendingHooks {
+			for _, path := range pending.Paths {
+				err = cmp.Or(err, s.announceFile(ctx, guard, pending.origin, string(path)))
+			}
+		}
 		if err == nil {
 			backoff.Reset()
+			retryAt = time.Time{}
 		} else {
-			delay = backoff.NextDelay()
+			retryAt = time.Now().Add(backoff.NextDelay())
 		}
 		if ctx.Err() == nil {
 			s.reportResult(codeHookFailed, err)
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
 	}
 }
 
-func (s *Service) runHooksOfPush(ctx context.Context, pending arrival) (err error) {
-	var failedPaths [][]byte
-	for _, path := range pending.Paths {
-		if s.state.get().isSuperseded(string(path), pending.Sequence) {
-			continue
+// announceFile runs the hook for one pending file and records its success. If the hook has created a
+// binary, the trial of that binary begins. No hook runs during such a trial.
+func (s *Service) announceFile(ctx context.Context, guard *hook.RestartGuard, source origin, path string) error {
+	saved := s.state.get()
+	if ctx.Err() != nil || saved.Trial != nil && saved.Trial.IsBinary {
+		return nil
+	}
+	if !saved.isSuperseded(path, source) {
+		if err := guard.Run(ctx, source.Push+path, func() error { return s.runHook(ctx, source, path) }); err != nil {
+			return fmt.Errorf("inbox hook for %q: %w", path, err)
 		}
-		if hookErr := s.runHook(ctx, pending, string(path)); hookErr != nil {
-			failedPaths, err = append(failedPaths, path), fmt.Errorf("inbox hook for %q: %w", path, hookErr)
+		if s.state.launcher != nil && s.state.hasBinary(newBinaryName) {
+			return s.stageBinary(ctx, source, path)
 		}
 	}
-	if err != nil && len(failedPaths) == len(pending.Paths) {
-		return err
-	}
-	return cmp.Or(s.state.update(func(state *savedState) {
-		index := slices.IndexFunc(state.PendingHooks, func(other arrival) bool { return other.Push == pending.Push })
-		state.PendingHooks[index].Paths = failedPaths
-		if len(failedPaths) == 0 {
-			state.PendingHooks = slices.Delete(state.PendingHooks, index, index+1)
-		}
-	}), err)
+	return s.state.update(func(state *savedState) { state.removePendingHook(source, path) })
 }
 
-func (s *Service) runHook(ctx context.Context, pending arrival, path string) error {
+func (s *Service) runHook(ctx context.Context, source origin, path string) error {
 	destination, err := filepath.Abs(s.getPath(InboxDirectoryName, path))
 	if err != nil {
 		return err
 	}
-	command := hook.Command{Arguments: s.core.Config.InboxHook, Directory: s.core.Directory, Timeout: hookTimeout, Logger: s.core.Logger}
-	return command.Run(ctx, map[string]string{
-		"COURIER_PUSH_ID": pending.Push, "COURIER_PUSH_SEQUENCE": strconv.FormatUint(uint64(pending.Sequence), 10),
+	variables := map[string]string{
+		"COURIER_PUSH_ID": source.Push, "COURIER_PUSH_SEQUENCE": strconv.FormatUint(uint64(source.Sequence), 10),
 		"COURIER_PATH": path, "COURIER_DESTINATION": destination,
+	}
+	if s.state.launcher != nil {
+		if variables["COURIER_NEW_BINARY"], err = s.state.prepareNewBinary(); err != nil {
+			return err
+		}
+	}
+	command := hook.Command{Arguments: s.core.Config.InboxHook, Directory: s.core.Directory, Timeout: hookTimeout, Substitute: s.core.HookSubstitute, Logger: s.core.Logger}
+	return command.Run(ctx, variables)
+}
+
+// stageBinary records the binary that the hook for path has created for the next start. It first waits for
+// the end of any trial of settings.
+func (s *Service) stageBinary(ctx context.Context, source origin, path string) error {
+	for s.applyMutex.Lock(); s.state.get().Trial != nil; s.applyMutex.Lock() {
+		s.applyMutex.Unlock()
+		if !sleep(ctx, maintenanceInterval) {
+			return nil
+		}
+	}
+	defer s.applyMutex.Unlock()
+	if err := s.state.syncNewBinary(); err != nil {
+		return err
+	}
+	staged := &trial{origin: source, IsBinary: true}
+	s.requireContact(staged)
+	return s.state.update(func(state *savedState) {
+		state.removePendingHook(source, path)
+		state.Trial = staged
 	})
+}
+
+func (s *savedState) removePendingHook(source origin, path string) {
+	index := slices.IndexFunc(s.PendingHooks, func(pending arrival) bool { return pending.Push == source.Push })
+	pending := &s.PendingHooks[index]
+	pending.Paths = slices.DeleteFunc(slices.Clone(pending.Paths), func(other []byte) bool { return string(other) == path })
+	if len(pending.Paths) == 0 {
+		s.PendingHooks = slices.Delete(s.PendingHooks, index, index+1)
+	}
 }

@@ -36,10 +36,10 @@ func (s *Service) installFiles(id manifest.FileID, opened *bundle.Opened) error 
 	if err := s.clearStaging(); err != nil {
 		return err
 	}
-	install := &arrival{Push: id.String(), Sequence: id.Sequence}
+	install := &arrival{origin: getOrigin(id, opened)}
 	var unpackedBytes int64
 	err := opened.ReadFiles(s.ReadPieces, func(entry bundle.Entry, content io.Reader) error {
-		if s.state.get().isSuperseded(entry.Path, id.Sequence) {
+		if s.state.get().isSuperseded(entry.Path, install.origin) {
 			return nil
 		}
 		if entry.SizeBytes > s.maxPushBytes-unpackedBytes {
@@ -52,11 +52,15 @@ func (s *Service) installFiles(id manifest.FileID, opened *bundle.Opened) error 
 	if err != nil {
 		return errors.Join(fmt.Errorf("unpack push %s: %w", id, err), s.clearStaging())
 	}
+	if len(install.Paths) == 0 {
+		return refusal{"newer pushes have replaced all of its files", fmt.Errorf("its timestamp is %d", install.Timestamp)}
+	}
 	err = s.state.update(func(state *savedState) {
-		state.markProcessed(id, "")
+		state.markProcessed(id)
 		state.Install = install
 		for _, path := range install.Paths {
-			state.SequenceByPath[encodePath(string(path))] = id.Sequence
+			state.SequenceByPath[encodePath(string(path))] = install.Sequence
+			state.TimestampByPath[encodePath(string(path))] = install.Timestamp
 		}
 	})
 	if err != nil {
@@ -112,7 +116,9 @@ func (s *Service) finishInstall() error {
 	}
 	s.core.Logger.Info("push arrived", "push", install.Push, "file_count", len(install.Paths))
 	return s.state.update(func(state *savedState) {
-		state.Install, state.FilesSequence = nil, max(state.FilesSequence, install.Sequence)
+		state.Install = nil
+		state.FilesSequence = max(state.FilesSequence, install.Sequence)
+		state.FilesTimestamp = max(state.FilesTimestamp, install.Timestamp)
 		if len(s.core.Config.InboxHook) > 0 {
 			state.PendingHooks = append(state.PendingHooks, *install)
 		}

@@ -3,11 +3,16 @@
 // A push is one file that the fleet key has signed. The base and every relay keep its pieces until it is
 // settled, and offer them to each peer that asks. A recipient processes its pushes in the order of their
 // sequence numbers, records that in its [StateFile], and acks them in its [custody.PushReport]. The base
-// settles a push once all recipients have acked it.
+// settles a push once all recipients have acked it. It retains the newest settled pushes, and replays those
+// that a recipient's [custody.PushResults] lack, as after a restore.
+//
+// Settings and binaries take effect on trial: see [StateFile.BeginStart] and [Service.RunTrial].
 package push
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"path/filepath"
 	"sync"
@@ -37,6 +42,8 @@ type Service struct {
 	pieceStore
 	// maxPushBytes keeps a push from taking a small disk away from data.
 	maxPushBytes int64
+	// maxRetainedBytes limits the settled pushes that the base keeps.
+	maxRetainedBytes int64
 
 	// applyMutex serializes the processing of complete pushes, and guards the fields up to deferredUntil.
 	applyMutex sync.Mutex
@@ -50,6 +57,19 @@ type Service struct {
 	held map[manifest.FileID]piece.IndexSet
 	// errorsByCode has the latest error of each activity, under its warning code.
 	errorsByCode map[string]error
+	// results is the result of resultsSource.listResults.
+	results       *custody.PushResults
+	resultsSource *savedState
+	base          fleet.NodeID // the result of findBase
+
+	// Only the base has a history. isHistoryCurrent is cleared by each change on which it, a settlement or
+	// the replay depends.
+	history          []*sentPush // replaced, never modified
+	isHistoryCurrent bool
+	// retained are the settled pushes whose pieces the base keeps.
+	retained custody.IDSet
+	// unreplayable are the other settled pushes that a recipient lacks, each with only those recipients.
+	unreplayable []*custody.Push
 }
 
 var _ contact.Pushes = (*Service)(nil)
@@ -61,25 +81,43 @@ func Open(core *role.Core, state *StateFile) *Service {
 	s.pieceStore = pieceStore{core: core, directory: filepath.Join(core.Directory, role.StoreDirectoryName, "push"), observer: heldObserver{service: s}}
 	s.reportResult(codeStoreFailed, s.openIfPresent())
 	s.maxPushBytes = storeQuotaBytes
-	if core.Identity.Role == fleet.RoleBase {
-		s.removeUnannounced()
-	} else if space, err := core.FS.GetSpace(filepath.Dir(s.directory)); err == nil {
+	s.maxRetainedBytes = maxRetainedBytes
+	if space, err := core.FS.GetSpace(filepath.Dir(s.directory)); err == nil && core.Identity.Role == fleet.RoleBase {
+		s.maxRetainedBytes = min(maxRetainedBytes, space.TotalBytes/retainedShareDivisor)
+	} else if err == nil {
 		s.maxPushBytes = space.TotalBytes / diskShareDivisor
 	}
+	if core.Identity.Role == fleet.RoleBase {
+		s.loadHistory()
+		s.removeUnannounced()
+	}
 	return s
+}
+
+func (s *Service) loadHistory() {
+	s.core.Node.WithState(func(state *node.State) {
+		s.base, s.history = s.core.Identity.ID, s.state.get().History
+		state.Ledger.Watch(func(removed, added *custody.Record) {
+			switch cmp.Or(added, removed).Body.Kind() {
+			case custody.KindPush, custody.KindPushSettlement, custody.KindPushReport, custody.KindPushResults, custody.KindPushReplay,
+				custody.KindCertificate, custody.KindRevocation, custody.KindMark:
+				s.isHistoryCurrent = false
+			}
+		})
+	})
 }
 
 // removeUnannounced deletes the pieces of a `courier push` that was interrupted before its record.
 func (s *Service) removeUnannounced() {
 	var unannounced custody.IDSet
 	s.core.Node.WithState(func(state *node.State) {
-		unannounced = s.listHeld()
+		unannounced = s.listHeld().Subtract(state.Ledger.GetSettledPushes())
 		for _, push := range state.Ledger.ListPendingPushes() {
 			unannounced = unannounced.Subtract(custody.NewIDSet(push.ID))
 		}
 	})
 	if !unannounced.IsEmpty() {
-		s.reportResult(codeStoreFailed, s.removePushes(unannounced))
+		s.reportResult(codeStoreFailed, s.removePushes(unannounced, s.forgetPushes))
 	}
 }
 
@@ -99,18 +137,32 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
+// maintainStore deletes the settled pushes that are neither retained nor replayed, and verifies the others.
 func (s *Service) maintainStore(ctx context.Context) {
-	var settled, held custody.IDSet
-	s.core.Node.WithState(func(state *node.State) { settled, held = state.Ledger.GetSettledPushes(), s.listHeld() })
-	if err := s.maintain(ctx, settled, held); err != nil {
-		s.reportResult(codeStoreFailed, err)
-		return
-	}
+	var unneeded, held custody.IDSet
+	var pending []*custody.Push
 	s.core.Node.WithState(func(state *node.State) {
-		maps.DeleteFunc(s.held, func(id manifest.FileID, _ piece.IndexSet) bool { return settled.Contains(id) && held.Contains(id) })
-		if len(state.Ledger.ListPendingPushes()) == 0 {
-			delete(s.errorsByCode, codeStoreFailed)
-		}
+		s.PublishReport(state)
+		held, pending = s.listHeld(), s.listPending(state.Ledger)
+		unneeded = state.Ledger.GetSettledPushes().Subtract(s.retained)
+	})
+	for _, push := range pending {
+		unneeded = unneeded.Subtract(custody.NewIDSet(push.ID))
+	}
+	err := s.saveHistory()
+	if held.Subtract(unneeded).Len() < held.Len() || s.hasPrefix(unneeded) {
+		err = errors.Join(err, s.removePushes(unneeded, s.forgetPushes))
+	} else {
+		err = errors.Join(err, s.verifyPieces(ctx))
+	}
+	if err != nil || len(pending) == 0 {
+		s.reportResult(codeStoreFailed, err)
+	}
+}
+
+func (s *Service) forgetPushes(pushes custody.IDSet) {
+	s.core.Node.WithState(func(*node.State) {
+		maps.DeleteFunc(s.held, func(id manifest.FileID, _ piece.IndexSet) bool { return pushes.Contains(id) })
 	})
 }
 

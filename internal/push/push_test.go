@@ -137,7 +137,7 @@ func TestDelayedPushRollsNothingBack(t *testing.T) {
 	authority, self, s := startRecipient(t)
 	requireSuccess(t,
 		s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 3, "shared", "new", "became a file", "new")),
-		s.receivePush(sealPush(t, authority, self, bundle.KindConfig, 4, config.FileName, "quota = '4GB'")), s.state.AcceptTrial(),
+		s.receivePush(sealPush(t, authority, self, bundle.KindConfig, 4, config.FileName, "quota = '4GB'")), s.state.AcceptSettings(),
 		s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 1, "shared", "old", "only old", "old", "became a file/x", "old")),
 		s.receivePush(sealPush(t, authority, self, bundle.KindConfig, 2, config.FileName, "quota = '2GB'")),
 		s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 5, "other", "newest")),
@@ -246,7 +246,8 @@ func TestNetworkSettingsAreKeptOnlyAfterAContact(t *testing.T) {
 				}
 				for s.state.get().Trial != nil && time.Since(start) < 2*minContactTimeout { // awake for a minute an hour
 					s = openService(t, self, s.core.FS.(*vfs.Memory).Crash(nil))
-					settings, isTrial := s.state.BeginStart()
+					var settings config.Config
+					isTrial, _ := s.state.BeginStart(t.Context(), &settings)
 					if !isTrial || settings.Listen != ":1" {
 						t.Fatalf("after %s the node starts with %q, expected the pushed address", time.Since(start), settings.Listen)
 					}
@@ -256,7 +257,7 @@ func TestNetworkSettingsAreKeptOnlyAfterAContact(t *testing.T) {
 					time.Sleep(59 * time.Minute)
 				}
 				saved, _, err := s.state.patchConfig([]byte("quota = 1"))
-				if _, isTrial := s.state.BeginStart(); isTrial || saved.Listen != test.expectedListen {
+				if isTrial, _ := s.state.BeginStart(t.Context(), new(config.Config)); isTrial || saved.Listen != test.expectedListen {
 					t.Errorf("courier.toml has %q (error %v, on trial: %t), expected %q", saved.Listen, err, isTrial, test.expectedListen)
 				}
 			})
@@ -268,7 +269,7 @@ func TestSettingsThatCrashTheNodeAreGivenUp(t *testing.T) {
 	authority, self, s := startRecipient(t)
 	requireSuccess(t, s.receivePush(sealPush(t, authority, self, bundle.KindConfig, 1, config.FileName, "quota = '1GB'")))
 	for startCount := range maxTrialStarts + 2 {
-		if _, isTrial := LoadState(s.core.FS, testDirectory).BeginStart(); isTrial != (startCount < maxTrialStarts) {
+		if isTrial, _ := LoadState(s.core.FS, testDirectory).BeginStart(t.Context(), new(config.Config)); isTrial != (startCount < maxTrialStarts) {
 			t.Errorf("start %d is a trial: %t, expected %d trials", startCount, isTrial, maxTrialStarts)
 		}
 	}

@@ -19,7 +19,7 @@ func TestSizeLimitCountsUnpackedBytes(t *testing.T) {
 	_, err := s.core.Node.MergeRecords(large.record)
 	requireSuccess(t, err,
 		s.receivePush(sealPush(t, authority, self, bundle.KindConfig, 2, config.FileName, "quota = '4GB'")),
-		s.receivePush(large), s.state.AcceptTrial())
+		s.receivePush(large), s.state.AcceptSettings())
 	if outcome := s.state.get().getOutcome(); outcome.FailedSequence != 1 || outcome.ConfigSequence != 2 || s.readInbox("a") != "" {
 		t.Errorf("the outcome is %+v, expected the refusal of push 1 and the settings of push 2", outcome)
 	}
@@ -59,7 +59,7 @@ func TestPushWithoutSpaceBlocksNoOther(t *testing.T) {
 				}
 				disk.SetCapacity(test.laterCapacityBytes)
 				time.Sleep(test.delay)
-				requireSuccess(t, s.state.AcceptTrial(), s.Commit())
+				requireSuccess(t, s.state.AcceptSettings(), s.Commit())
 				requireSuccess(t, s.errorsByCode[codeApplyFailed])
 				if sizeBytes, shared := len(s.readInbox("large")), s.readInbox("shared"); sizeBytes != test.expectedSizeBytes || shared != "new" {
 					t.Errorf("the inbox has %d bytes and %q, expected %d and \"new\"", sizeBytes, shared, test.expectedSizeBytes)

@@ -15,6 +15,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/push/bundle"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
@@ -28,27 +29,56 @@ var stateFormat = recordlog.Format{Name: "push-state", Version: 1}
 type savedState struct {
 	// Processed has the ID of every push that the node has applied or refused.
 	Processed []string `json:"processed,omitempty"`
-	// SequenceByPath has the newest push that has written each path of the inbox, in the form of encodePath.
-	SequenceByPath map[string]uint32 `json:"sequence_by_path,omitempty"`
-	FilesSequence  uint32            `json:"files_sequence,omitempty"`
-	ConfigSequence uint32            `json:"config_sequence,omitempty"`
-	FailedSequence uint32            `json:"failed_sequence,omitempty"`
-	Failure        string            `json:"failure,omitempty"`
-	// NewestSequenceAtFailure is the newest push that was pending at the last refusal. Only a later one
-	// clears Failure, so that the pushes that were queued behind a refused one do not hide it from the base.
+	// FailureByPush has the reason for each of them that the node has refused or rolled back.
+	FailureByPush map[string]string `json:"failure_by_push,omitempty"`
+	// SequenceByPath and TimestampByPath have the newest push that has written each path of the inbox, in
+	// the form of encodePath.
+	SequenceByPath  map[string]uint32 `json:"sequence_by_path,omitempty"`
+	TimestampByPath map[string]int64  `json:"timestamp_by_path,omitempty"`
+	FilesSequence   uint32            `json:"files_sequence,omitempty"`
+	FilesTimestamp  int64             `json:"files_timestamp,omitempty"`
+	ConfigSequence  uint32            `json:"config_sequence,omitempty"`
+	ConfigTimestamp int64             `json:"config_timestamp,omitempty"`
+	// FailedSequence and Failure are the latest failure, for as long as the node warns of it.
+	FailedSequence uint32 `json:"failed_sequence,omitempty"`
+	Failure        string `json:"failure,omitempty"`
+	// NewestSequenceAtFailure is the newest push that was pending at that failure, or 0 until
+	// [Service.pinFailure] has run. Only a later push clears Failure.
 	NewestSequenceAtFailure uint32 `json:"newest_sequence_at_failure,omitempty"`
 
 	// Install lists the files that are staged, and not all in the inbox yet.
 	Install *arrival `json:"install,omitempty"`
 	// PendingHooks lists the files for which the inbox hook has not succeeded yet.
-	PendingHooks []arrival    `json:"pending_hooks,omitempty"`
-	Trial        *configTrial `json:"trial,omitempty"`
+	PendingHooks []arrival `json:"pending_hooks,omitempty"`
+	Trial        *trial    `json:"trial,omitempty"`
+
+	// History has the base's newest pushes, in the order of [custody.ComparePushIDs].
+	History []*sentPush `json:"history,omitempty"`
+}
+
+// origin identifies the push that has brought files, settings or a binary.
+type origin struct {
+	Push     string `json:"push"`
+	Sequence uint32 `json:"sequence"`
+	// Timestamp is [bundle.Draft.Timestamp]. It is 0 if release 0.2.0 has processed the push.
+	Timestamp int64 `json:"timestamp,omitempty"`
+}
+
+func getOrigin(id manifest.FileID, opened *bundle.Opened) origin {
+	return origin{id.String(), id.Sequence, opened.GetTimestamp()}
+}
+
+// isOlderThan reports whether the push with timestamp and sequence takes precedence over o.
+func (o origin) isOlderThan(timestamp int64, sequence uint32) bool {
+	if o.Timestamp == 0 || timestamp == 0 || o.Timestamp == timestamp {
+		return o.Sequence < sequence
+	}
+	return o.Timestamp < timestamp
 }
 
 // arrival is the files of one push.
 type arrival struct {
-	Push     string `json:"push"`
-	Sequence uint32 `json:"sequence"`
+	origin
 	// Paths need not be UTF-8.
 	Paths [][]byte `json:"paths"`
 }
@@ -60,35 +90,81 @@ func (s *savedState) hasProcessed(id manifest.FileID) bool {
 // encodePath returns path as ASCII, which JSON keeps unchanged, with a final slash.
 func encodePath(path string) string { return (&url.URL{Path: path + "/"}).EscapedPath() }
 
-// isSuperseded reports whether a push after sequence has written path, a path below it, or a file in
+// isSuperseded reports whether a push after source has written path, a path below it, or a file in
 // the place of one of its directories.
-func (s *savedState) isSuperseded(path string, sequence uint32) bool {
-	if sequence >= s.FilesSequence {
+func (s *savedState) isSuperseded(path string, source origin) bool {
+	if source.Sequence >= s.FilesSequence && source.Timestamp >= s.FilesTimestamp {
 		return false
 	}
 	path = encodePath(path)
 	for other, otherSequence := range s.SequenceByPath {
-		if otherSequence > sequence && (strings.HasPrefix(path, other) || strings.HasPrefix(other, path)) {
+		if source.isOlderThan(s.TimestampByPath[other], otherSequence) && (strings.HasPrefix(path, other) || strings.HasPrefix(other, path)) {
 			return true
 		}
 	}
 	return false
 }
 
-// markProcessed records a push. failure is empty unless the node refuses it.
-func (s *savedState) markProcessed(id manifest.FileID, failure string) {
+// markProcessed records a push. It ends the warning about an earlier failure, unless the push was queued
+// behind that one.
+func (s *savedState) markProcessed(id manifest.FileID) {
 	s.Processed = append(s.Processed, id.String())
-	if failure != "" {
-		s.FailedSequence, s.Failure = id.Sequence, failure
-	} else if id.Sequence > s.NewestSequenceAtFailure {
+	if id.Sequence > s.NewestSequenceAtFailure {
 		s.FailedSequence, s.Failure = 0, ""
+	}
+}
+
+// markFailed records that the node has refused a processed push, or has rolled it back.
+func (s *savedState) markFailed(source origin, failure string) {
+	failure = failure[:min(len(failure), custody.MaxPushFailureBytes)]
+	s.FailureByPush[source.Push] = failure
+	s.FailedSequence, s.Failure = source.Sequence, failure
+	s.NewestSequenceAtFailure = 0
+}
+
+// addPushIDs completes a state of release 0.2.0, which has only the sequence numbers of a failure and a trial.
+func (s *savedState) addPushIDs() {
+	for _, push := range slices.Backward(s.Processed) {
+		id, _ := manifest.ParseFileID(push)
+		if s.Trial != nil && s.Trial.Push == "" && s.Trial.Sequence == id.Sequence {
+			s.Trial.Push = push
+		}
+		if s.FailureByPush == nil && s.FailedSequence == id.Sequence {
+			s.FailureByPush = map[string]string{push: s.Failure}
+		}
+	}
+}
+
+// listResults returns the results of the newest processed pushes. hasHook tells whether the node has an inbox hook.
+func (s *savedState) listResults(hasHook bool) *custody.PushResults {
+	var results []custody.PushResult
+	for _, push := range s.Processed {
+		result := custody.PushResult{Failure: s.FailureByPush[push]}
+		result.Push, _ = manifest.ParseFileID(push)
+		isPending := func(files arrival) bool { return files.Push == push && len(files.Paths) > 0 }
+		switch {
+		case s.Install != nil && s.Install.Push == push:
+			continue
+		case result.Failure != "":
+			result.State = custody.PushFailed
+		case s.Trial != nil && s.Trial.Push == push:
+			result.State = custody.PushOnTrial
+		case hasHook && slices.ContainsFunc(s.PendingHooks, isPending):
+			result.State = custody.PushHookPending
+		}
+		results = append(results, result)
+	}
+	slices.SortFunc(results, func(a, b custody.PushResult) int { return custody.ComparePushIDs(a.Push, b.Push) })
+	return &custody.PushResults{
+		Results:         results[max(len(results)-custody.MaxPushResultCount, 0):],
+		NewestTimestamp: max(s.FilesTimestamp, s.ConfigTimestamp),
 	}
 }
 
 func (s *savedState) getOutcome() custody.PushOutcome {
 	outcome := custody.PushOutcome{
 		FilesSequence: s.FilesSequence, ConfigSequence: s.ConfigSequence,
-		FailedSequence: s.FailedSequence, Failure: s.Failure[:min(len(s.Failure), custody.MaxPushFailureBytes)],
+		FailedSequence: s.FailedSequence, Failure: s.Failure,
 	}
 	if s.Trial != nil {
 		outcome.TrialSequence = s.Trial.Sequence
@@ -103,6 +179,11 @@ type StateFile struct {
 	directory  string
 	// loadErr is set if the file cannot be read. The node then applies no push, because any could be a replay.
 	loadErr error
+
+	launcher Launcher // nil if the node cannot run a pushed binary
+	// runsTrialBinary is set if this process runs the binary on trial. Only the caller of BeginStart and then
+	// RunTrial access it.
+	runsTrialBinary bool
 
 	updateMutex sync.Mutex
 	current     atomic.Pointer[savedState]
@@ -124,8 +205,17 @@ func LoadState(fileSystem vfs.FS, directory string) *StateFile {
 			f.loadErr = fmt.Errorf("%s has no readable state: %w", f.getPath(), errors.Join(recordlog.ErrDamaged, err))
 		}
 	}
+	state.addPushIDs()
 	f.current.Store(state)
 	return f
+}
+
+// CheckFormat returns an error if another version of courier has written the state in a format of its own.
+func (f *StateFile) CheckFormat() error {
+	if errors.Is(f.loadErr, recordlog.ErrFormat) {
+		return f.loadErr
+	}
+	return nil
 }
 
 func (f *StateFile) getPath() string { return filepath.Join(f.directory, StateFileName) }
@@ -143,6 +233,8 @@ func (f *StateFile) update(change func(*savedState)) error {
 	state := *f.get()
 	state.Processed, state.PendingHooks = slices.Clone(state.Processed), slices.Clone(state.PendingHooks)
 	state.SequenceByPath = maps.Collect(maps.All(state.SequenceByPath))
+	state.TimestampByPath = maps.Collect(maps.All(state.TimestampByPath))
+	state.FailureByPush = maps.Collect(maps.All(state.FailureByPush))
 	change(&state)
 	record, err := json.Marshal(state)
 	if err != nil {

@@ -3,8 +3,10 @@ package push
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"courier/internal/api"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/node"
 )
@@ -16,6 +18,14 @@ const (
 	codeConfigUnsaved = "push_config_unsaved"
 	codeHookFailed    = "inbox_hook_failed"
 )
+
+// recentPushCount is the number of the newest pushes whose results the status always has.
+const recentPushCount = 10
+
+var apiStates = [...]api.PushState{
+	custody.PushApplied: api.PushApplied, custody.PushOnTrial: api.PushOnTrial,
+	custody.PushHookPending: api.PushHookPending, custody.PushFailed: api.PushFailed,
+}
 
 // reportResult records the latest result of an activity, and logs the start of a series of failures.
 func (s *Service) reportResult(code string, err error) {
@@ -35,6 +45,9 @@ func (s *Service) AddStatus(status *api.Status) {
 	if status.Applied.Failure != "" {
 		status.AddWarning("push_failed", "push %d failed: %s", status.Applied.FailedSequence, status.Applied.Failure)
 	}
+	if strings.HasSuffix(status.Applied.Failure, binaryFailureSuffix) {
+		status.AddWarning(codeHookFailed, "the binary that the inbox hook took from push %d does not work", status.Applied.FailedSequence)
+	}
 	s.core.Node.WithState(func(state *node.State) {
 		for _, code := range slices.Sorted(maps.Keys(s.errorsByCode)) {
 			if err := s.errorsByCode[code]; err != nil {
@@ -47,21 +60,78 @@ func (s *Service) AddStatus(status *api.Status) {
 					push.ID.Sequence, push.ID)
 			}
 		}
+		if len(s.unreplayable) > 0 {
+			push := s.unreplayable[0]
+			status.AddWarning("push_lost", "%s lacks push %d, which the base no longer has; push it again and run 'courier expire' with %s",
+				s.core.GetNodeName(push.Recipients[0].Node), push.ID.Sequence, push.ID)
+		}
 	})
 }
 
-// AddFleetStatus adds the pending pushes, and what each member of status.Fleet has applied.
+// AddFleetStatus adds the pending pushes, the base's history, and what each member of status.Fleet has applied.
 func (s *Service) AddFleetStatus(status *api.Status) {
 	s.core.Node.WithState(func(state *node.State) {
 		for i, member := range status.Fleet {
 			status.Fleet[i].Applied = api.PushOutcome(state.Ledger.GetPushReport(fleet.ComputeNodeID(member.Name)).PushOutcome)
 		}
-		for _, push := range state.Ledger.ListPendingPushes() {
-			pending := api.Push{ID: push.ID.String(), Sequence: push.ID.Sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC()}
+		for _, push := range s.listPending(state.Ledger) {
+			pending := describePush(push)
 			for _, recipient := range s.listUnacked(state.Ledger, push) {
 				pending.AwaitedNodes = append(pending.AwaitedNodes, s.core.GetNodeName(recipient))
 			}
 			status.Pushes = append(status.Pushes, pending)
 		}
+		status.PushHistory = s.describeHistory(state.Ledger)
 	})
+}
+
+func describePush(push *custody.Push) api.Push {
+	return api.Push{ID: push.ID.String(), Sequence: push.ID.Sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC()}
+}
+
+// describeHistory returns the newest pushes of s.history with their results, and the older ones that have
+// failed or are lost.
+func (s *Service) describeHistory(ledger *custody.Ledger) (history []api.Push) {
+	pending := s.listPending(ledger)
+	for position, sent := range s.history {
+		isSent := func(push *custody.Push) bool { return push.ID == sent.push.ID }
+		var awaited []fleet.NodeID
+		if index := slices.IndexFunc(pending, isSent); index >= 0 {
+			awaited = s.listUnacked(ledger, pending[index])
+		}
+		described := describePush(sent.push)
+		hasFailed := slices.ContainsFunc(s.unreplayable, isSent)
+		for index, recipient := range sent.push.Recipients {
+			result := api.PushResult{Node: s.core.GetNodeName(recipient.Node), State: api.PushPending}
+			if slices.Contains(awaited, recipient.Node) {
+				described.AwaitedNodes = append(described.AwaitedNodes, result.Node)
+			} else {
+				result.State, result.Failure = s.getResult(ledger, sent, index)
+			}
+			described.Results = append(described.Results, result)
+			hasFailed = hasFailed || result.State == api.PushFailed
+		}
+		if hasFailed || position >= len(s.history)-recentPushCount {
+			history = append(history, described)
+		}
+	}
+	return history
+}
+
+// getResult returns the result of sent at its recipient index, which the push does not await.
+func (s *Service) getResult(ledger *custody.Ledger, sent *sentPush, index int) (_ api.PushState, failure string) {
+	id, recipient := sent.push.ID, sent.push.Recipients[index].Node
+	results, report := ledger.GetPushResults(recipient), ledger.GetPushReport(recipient)
+	if results != nil {
+		if result, isFound := results.FindResult(id); isFound {
+			return apiStates[result.State], result.Failure
+		}
+	}
+	switch {
+	case report.FailedSequence == id.Sequence:
+		return api.PushFailed, report.Failure
+	case results != nil && results.LacksPush(id), !s.isActive(ledger, recipient), ledger.GetExpiredPushes().Contains(id):
+		return api.PushAbandoned, ""
+	}
+	return api.PushReceived, ""
 }

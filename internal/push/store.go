@@ -15,8 +15,8 @@ import (
 	"courier/internal/role"
 )
 
-// storeQuotaBytes limits the pieces of all pending pushes.
-const storeQuotaBytes = 4 * bundle.MaxPayloadBytes
+// storeQuotaBytes limits the pieces of all pending and retained pushes.
+const storeQuotaBytes = 4*bundle.MaxPayloadBytes + maxRetainedBytes
 
 // pieceStore keeps the pieces of pushes in a relay store of their own, which is created with the first
 // of them. It is safe for concurrent use.
@@ -107,20 +107,24 @@ func (p *pieceStore) commitPieces() error {
 	return p.withStore(func(store *relaystore.Store) error { return store.Commit() })
 }
 
-func (p *pieceStore) removePushes(pushes custody.IDSet) error {
-	return p.withStore(func(store *relaystore.Store) error { return store.RemoveSettled(pushes.Contains) })
+// removePushes deletes the pieces and the prefixes of pushes. It calls forget while the store refuses them.
+func (p *pieceStore) removePushes(pushes custody.IDSet, forget func(custody.IDSet)) error {
+	return p.withStore(func(store *relaystore.Store) error {
+		err := store.RemoveSettled(pushes.Contains)
+		forget(pushes)
+		// The second call ends that refusal, because the base may replay them.
+		return errors.Join(err, store.RemoveSettled(custody.IDSet{}.Contains))
+	})
 }
 
-// maintain deletes the pieces and the prefixes of settled pushes, and verifies the others. held are the
-// pushes with a complete piece.
-func (p *pieceStore) maintain(ctx context.Context, settled, held custody.IDSet) error {
-	return p.withStore(func(store *relaystore.Store) error {
-		isSettled := func(prefix piece.Prefix) bool { return settled.Contains(prefix.File) }
-		if held.Subtract(settled).Len() < held.Len() || slices.ContainsFunc(store.ListPrefixes(), isSettled) {
-			return store.RemoveSettled(settled.Contains)
-		}
-		return store.Maintain(ctx, true)
-	})
+// hasPrefix reports whether the store has a cut piece of one of pushes.
+func (p *pieceStore) hasPrefix(pushes custody.IDSet) bool {
+	store := p.store.Load()
+	return store != nil && slices.ContainsFunc(store.ListPrefixes(), func(prefix piece.Prefix) bool { return pushes.Contains(prefix.File) })
+}
+
+func (p *pieceStore) verifyPieces(ctx context.Context) error {
+	return p.withStore(func(store *relaystore.Store) error { return store.Maintain(ctx, true) })
 }
 
 func (p *pieceStore) closeStore() error { return p.withStore((*relaystore.Store).Close) }

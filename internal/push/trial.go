@@ -3,9 +3,6 @@ package push
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,220 +10,231 @@ import (
 	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/format/manifest"
 	"courier/internal/node"
-	"courier/internal/push/bundle"
-	"courier/internal/storage/vfs"
 )
 
 const (
-	// maxTrialStarts is how often a node may die before it serves with pushed settings.
+	// maxTrialStarts is how often in succession a node may die during a trial before it is stable.
 	maxTrialStarts = 3
-	// A node restarts with pushed settings once no contact has been transferring for restartIdleDelay, and after
+	// A node is stable once it has kept running for this long after its start, or after the contact that its
+	// trial requires.
+	settingsStableTime = 2 * time.Second
+	binaryStableTime   = 30 * time.Second
+	// A node restarts for a trial once no contact has been transferring for restartIdleDelay, and after
 	// maxRestartDelay in any case.
 	restartIdleDelay = 3 * time.Second
 	maxRestartDelay  = 30 * time.Minute
-	// minContactTimeout is the least time within which new network settings must bring a contact.
+	// The limits of the time for which a trial waits for a contact.
 	minContactTimeout = 24 * time.Hour
+	maxContactTimeout = 30 * minContactTimeout
 	// trialSaveInterval is how much of that time a power loss can make a node without a clock repeat.
 	trialSaveInterval  = 5 * time.Minute
 	trialCheckInterval = 250 * time.Millisecond
 )
 
-// ErrRestart asks the caller of a node to start it again, because its settings have changed.
-var ErrRestart = errors.New("the settings have changed")
+// The values of trial.Failure, which [trial.describeFailure] completes.
+const (
+	failureNoStart   = "the node could not start"
+	failureUnstable  = "the node kept stopping"
+	failureNoContact = "the node had no contact"
+	failureDryRun    = "the node failed the dry run"
+)
 
-// configTrial is a push of settings that is not in courier.toml yet. That file keeps the last good
-// settings until the new ones have proved to work, so returning to them needs no write.
-type configTrial struct {
-	Sequence uint32 `json:"sequence"`
-	Patch    []byte `json:"patch"`
-	// StartCount counts the starts since the node last served with these settings.
+// ErrRestart asks the caller of a node to start it again, because a trial begins or has failed.
+var ErrRestart = errors.New("the settings or the binary have changed")
+
+// trial is pushed settings or a pushed binary that the node has not accepted yet. courier.toml and the
+// accepted binary stay unchanged until it does.
+type trial struct {
+	origin
+	// Patch has the settings, unless IsBinary is set.
+	Patch    []byte `json:"patch,omitempty"`
+	IsBinary bool   `json:"is_binary,omitempty"`
+	// StartCount counts the starts since the node was last stable.
 	StartCount int `json:"start_count,omitempty"`
-	// RemainingTime is how much longer the node waits for a contact. It is 0 if the settings need none.
+	// RemainingTime is how much longer the node waits for a contact. It is 0 if the settings need none, or
+	// if the binary has passed.
 	RemainingTime time.Duration `json:"remaining_ns,omitempty"`
-	// Deadline ends that wait at a node that is mostly switched off but has a clock.
+	// Deadline, unless 0, ends that wait at a node that is mostly switched off but has a clock.
 	Deadline fleet.Time `json:"deadline,omitempty"`
+	// Failure is set by a binary that has failed its own trial.
+	Failure string `json:"failure,omitempty"`
 }
 
-func (f *StateFile) getConfigPath() string { return filepath.Join(f.directory, config.FileName) }
-
-// patchConfig returns the settings in courier.toml, and those with patch applied.
-func (f *StateFile) patchConfig(patch []byte) (current, patched config.Config, err error) {
-	content, err := vfs.ReadFile(f.fileSystem, f.getConfigPath())
-	if err != nil {
-		return current, patched, err
+// getFailure returns why the node must not start with t again, or "".
+func (t *trial) getFailure() string {
+	if t.Failure == "" && t.StartCount >= maxTrialStarts {
+		return failureUnstable
 	}
-	if current, err = config.Parse(f.getConfigPath(), content); err != nil {
-		return current, patched, err
-	}
-	if patched, err = current.ApplyPatch("pushed settings", patch); err != nil {
-		return current, patched, newConfigRefusal(err)
-	}
-	return current, patched, nil
+	return t.Failure
 }
 
-func newConfigRefusal(err error) refusal {
-	if invalid, ok := errors.AsType[*config.KeyError](err); ok {
-		return refusal{fmt.Sprintf("the setting %s does not work on this node", invalid.Key), err}
+func (t *trial) describeFailure(failure string) string {
+	if t.IsBinary {
+		return failure + binaryFailureSuffix
 	}
-	return refusal{"this version of courier does not understand the settings", err}
+	return failure + " with the settings, and returned to its previous ones"
 }
 
-// stageConfig checks pushed settings, and records them for the next start.
-func (s *Service) stageConfig(id manifest.FileID, opened *bundle.Opened) error {
-	trial := &configTrial{Sequence: id.Sequence}
-	err := opened.ReadFiles(s.ReadPieces, func(_ bundle.Entry, content io.Reader) (err error) {
-		trial.Patch, err = io.ReadAll(io.LimitReader(content, config.MaxPatchBytes+1))
-		return err
-	})
-	if err != nil {
-		return err
+func (t *trial) getStableTime() time.Duration {
+	if t.IsBinary {
+		return binaryStableTime
 	}
-	if appliedSequence := s.state.get().ConfigSequence; appliedSequence > id.Sequence {
-		return refusal{"newer settings are in effect", fmt.Errorf("push %d is applied", appliedSequence)}
-	}
-	current, patched, err := s.state.patchConfig(trial.Patch)
-	if err != nil {
-		return err
-	}
-	if err := patched.CheckPaths(s.core.Directory, s.core.Identity.Role); err != nil {
-		return newConfigRefusal(err)
-	}
-	if !patched.HasSameNetwork(current) {
-		s.core.Node.WithState(func(state *node.State) {
-			trial.RemainingTime = computeContactTimeout(state.Scheduler.Visits())
-			trial.Deadline = state.Now() + fleet.Time(trial.RemainingTime/time.Second)
-		})
-	}
-	return s.state.update(func(state *savedState) {
-		state.markProcessed(id, "")
-		state.Trial = trial
+	return settingsStableTime
+}
+
+// requireContact makes t fail unless the node has a contact during it.
+func (s *Service) requireContact(t *trial) {
+	s.core.Node.WithState(func(state *node.State) {
+		const minSeconds, maxSeconds = fleet.Time(minContactTimeout / time.Second), fleet.Time(maxContactTimeout / time.Second)
+		timeoutSeconds := custody.ComputeSilenceTimeout(state.Scheduler.Visits(), minSeconds, maxSeconds)
+		t.RemainingTime, t.Deadline = time.Duration(timeoutSeconds)*time.Second, state.Now()+timeoutSeconds
 	})
 }
 
-// computeContactTimeout returns twice the longest gap between visits, within one day and 30 days.
-func computeContactTimeout(visits []custody.Visit) time.Duration {
-	const maxGapSeconds = 15 * 24 * 3600
-	timeout := minContactTimeout
-	for i := 1; i < len(visits); i++ {
-		timeout = max(timeout, 2*time.Duration(min(max(visits[i].Start-visits[i-1].End(), 0), maxGapSeconds))*time.Second)
+// BeginStart is called before a node starts, and reports whether that start is a trial. It rolls a failed
+// trial back. It replaces settings with those on trial, and the process with the binary that the node needs.
+func (f *StateFile) BeginStart(ctx context.Context, settings *config.Config) (isTrial bool, err error) {
+	current := f.get().Trial
+	if current == nil || current.IsBinary {
+		return f.selectBinary(ctx)
 	}
-	return timeout
+	// After a failed save the node serves with courier.toml, and RunTrial restarts it later.
+	_, patched, err := f.patchConfig(current.Patch)
+	switch {
+	case err != nil:
+		_ = f.rollBackTrial(failureNoStart)
+	case current.getFailure() != "":
+		_ = f.rollBackTrial(current.getFailure())
+	case f.countStart() == nil:
+		*settings = patched
+		return true, nil
+	}
+	return false, nil
 }
 
-// BeginStart is called before a node starts. If pushed settings are on trial, it returns them.
-func (f *StateFile) BeginStart() (settings config.Config, isTrial bool) {
-	trial := f.get().Trial
-	if trial == nil {
-		return settings, false
+func (f *StateFile) countStart() error { return f.updateTrial(func(t *trial) { t.StartCount++ }) }
+
+// ReportFailedStart fails the trial with which the node cannot start.
+func (f *StateFile) ReportFailedStart() error { return f.failTrial(failureNoStart) }
+
+// failTrial rolls settings back. For a binary it leaves that to the previous one, in [StateFile.selectBinary].
+func (f *StateFile) failTrial(failure string) error {
+	if !f.get().Trial.IsBinary {
+		return f.rollBackTrial(failure)
 	}
-	_, settings, err := f.patchConfig(trial.Patch)
-	if err != nil || trial.StartCount >= maxTrialStarts {
-		_ = f.ReportFailedStart() // After an error, RunTrial restarts the node, which tries again.
-		return settings, false
-	}
-	return settings, f.updateTrial(func(trial *configTrial) { trial.StartCount++ }) == nil
+	return f.updateTrial(func(t *trial) { t.Failure = failure })
 }
 
-// ReportFailedStart ends the trial of settings with which the node cannot start.
-func (f *StateFile) ReportFailedStart() error {
-	return f.abandonTrial("the node could not start with the settings")
-}
-
-func (f *StateFile) abandonTrial(reason string) error {
+func (f *StateFile) rollBackTrial(failure string) error {
 	return f.update(func(state *savedState) {
-		state.FailedSequence, state.Failure = state.Trial.Sequence, reason+", and returned to its previous ones"
+		state.markFailed(state.Trial.origin, state.Trial.describeFailure(failure))
 		state.Trial = nil
 	})
 }
 
-func (f *StateFile) updateTrial(change func(*configTrial)) error {
+func (f *StateFile) updateTrial(change func(*trial)) error {
 	return f.update(func(state *savedState) {
-		trial := *state.Trial
-		change(&trial)
-		state.Trial = &trial
+		state.Trial = new(*state.Trial)
+		change(state.Trial)
 	})
 }
 
-// AcceptTrial writes the settings that are on trial, if any, to courier.toml.
-func (f *StateFile) AcceptTrial() error {
-	trial := f.get().Trial
-	if trial == nil {
+// AcceptSettings writes the settings that are on trial, if any, to courier.toml.
+func (f *StateFile) AcceptSettings() error {
+	current := f.get().Trial
+	if current == nil || current.IsBinary {
 		return nil
 	}
-	_, settings, err := f.patchConfig(trial.Patch)
-	if err != nil {
+	if err := f.saveConfig(current.Patch); err != nil {
 		return err
 	}
-	document, err := config.Format(settings)
-	if err != nil {
-		return err
-	}
-	if err := vfs.WriteFileAtomic(f.fileSystem, f.getConfigPath(), []byte(document), 0o644); err != nil {
-		return err
-	}
-	return f.update(func(state *savedState) { state.ConfigSequence, state.Trial = trial.Sequence, nil })
+	return f.update(func(state *savedState) {
+		state.ConfigSequence, state.ConfigTimestamp = current.Sequence, current.Timestamp
+		state.Trial = nil
+	})
 }
 
 // ContactLister returns a node's open contacts, and the traffic of all contacts since it started.
 type ContactLister func() ([]api.Contact, api.Traffic)
 
-// RunTrial supervises pushed settings at a node that has started. isTrial is the result of
-// [StateFile.BeginStart]. It returns [ErrRestart] when the node needs other settings, or nil when ctx ends.
+// RunTrial supervises the trials of a node that has started. isTrial is the result of
+// [StateFile.BeginStart]. It returns [ErrRestart] when a trial begins or fails, or nil when ctx ends.
 func (s *Service) RunTrial(ctx context.Context, isTrial bool, listContacts ContactLister) error {
-	savedUptime, stagedAt, busyAt := s.core.Clock.Uptime(), time.Now(), time.Now()
-	if !isTrial && s.state.get().Trial != nil { // BeginStart could not save, and would fail again at once
-		select {
-		case <-ctx.Done():
-		case <-time.After(maxRestartDelay):
+	if isTrial {
+		if err := s.judgeTrial(ctx, listContacts); err != nil {
+			return err
 		}
+	} else if s.state.get().Trial != nil { // BeginStart could not save, and would fail again at once
+		sleep(ctx, maxRestartDelay)
 	}
-	for ticks := time.Tick(trialCheckInterval); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticks:
-		}
-		contacts, totals := listContacts()
-		if slices.ContainsFunc(contacts, func(c api.Contact) bool { return !c.Done }) {
+	stagedAt, busyAt := time.Now(), time.Now()
+	for sleep(ctx, trialCheckInterval) {
+		if s.state.get().Trial == nil {
+			stagedAt, busyAt = time.Now(), time.Now()
+		} else if contacts, _ := listContacts(); slices.ContainsFunc(contacts, func(c api.Contact) bool { return !c.Done }) {
 			busyAt = time.Now()
 		}
-		switch trial := s.state.get().Trial; {
-		case trial == nil:
-			stagedAt, busyAt = time.Now(), time.Now()
-		case !isTrial:
-			if time.Since(busyAt) >= restartIdleDelay || time.Since(stagedAt) >= maxRestartDelay {
-				return ErrRestart
-			}
-		case trial.RemainingTime == 0 || totals.ReceivedControlBytes > 0:
-			err := s.state.AcceptTrial()
-			s.reportResult(codeConfigUnsaved, err)
-			s.core.Node.WithState(s.PublishReport)
-			isTrial = err != nil
-		case s.chargeTrial(trial, &savedUptime):
+		if time.Since(busyAt) >= restartIdleDelay || time.Since(stagedAt) >= maxRestartDelay {
 			return ErrRestart
 		}
 	}
+	return nil
 }
 
-// chargeTrial counts the time since savedUptime against a trial that awaits a contact, and reports
-// whether it has abandoned the trial.
-func (s *Service) chargeTrial(trial *configTrial, savedUptime *time.Duration) (isAbandoned bool) {
+// judgeTrial returns [ErrRestart] if the running trial fails, and nil once it is accepted or ctx ends.
+func (s *Service) judgeTrial(ctx context.Context, listContacts ContactLister) error {
+	savedUptime, startedAt := s.core.Clock.Uptime(), time.Now()
+	lackedContactAt := startedAt
+	for sleep(ctx, trialCheckInterval) {
+		current := s.state.get().Trial
+		switch _, totals := listContacts(); {
+		case current.RemainingTime > 0 && totals.ReceivedControlBytes == 0:
+			lackedContactAt = time.Now()
+			hasFailed, err := s.chargeTrial(current, &savedUptime, time.Since(startedAt) >= current.getStableTime())
+			s.reportResult(codeConfigUnsaved, err)
+			if hasFailed && err == nil {
+				return ErrRestart
+			}
+		case time.Since(lackedContactAt) >= current.getStableTime():
+			accept := s.state.AcceptSettings
+			if current.IsBinary {
+				accept = s.state.acceptBinary
+			}
+			err := accept()
+			s.reportResult(codeConfigUnsaved, err)
+			if err == nil {
+				s.core.Node.WithState(s.PublishReport)
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
+// chargeTrial counts the time since savedUptime against a trial that awaits a contact.
+func (s *Service) chargeTrial(current *trial, savedUptime *time.Duration, isStable bool) (hasFailed bool, err error) {
 	var now fleet.Time
 	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
-	var err error
 	switch elapsed := s.core.Clock.Uptime() - *savedUptime; {
-	case elapsed >= trial.RemainingTime || now >= trial.Deadline:
-		err = s.state.abandonTrial("the network settings brought no contact")
-		isAbandoned = err == nil
-	case elapsed >= trialSaveInterval || trial.StartCount > 0:
+	case elapsed >= current.RemainingTime || current.Deadline != 0 && now >= current.Deadline:
+		return true, s.state.failTrial(failureNoContact)
+	case elapsed >= trialSaveInterval || isStable && current.StartCount > 0:
 		*savedUptime += elapsed
-		err = s.state.updateTrial(func(trial *configTrial) {
-			trial.RemainingTime -= elapsed
-			trial.StartCount = 0
+		return false, s.state.updateTrial(func(t *trial) {
+			t.RemainingTime -= elapsed
+			t.StartCount = 0
 		})
 	}
-	s.reportResult(codeConfigUnsaved, err)
-	return isAbandoned
+	return false, nil
+}
+
+// sleep waits for delay, and reports false if ctx ends first.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -28,6 +29,9 @@ type Kind string
 const (
 	KindFiles  Kind = "files"  // files for the inbox
 	KindConfig Kind = "config" // one TOML document of settings
+	// KindWatches is KindConfig for a document that edits individual watches. Release 0.2.0 refuses this
+	// kind, which keeps it from replacing all of its watches with those.
+	KindWatches Kind = "watches"
 )
 
 // ErrInvalid is wrapped by the error of a push that can never be opened.
@@ -45,9 +49,12 @@ type Piece struct {
 
 // Draft is a push before it is sealed.
 type Draft struct {
-	Kind       Kind
-	Sequence   uint32
-	Time       fleet.Time
+	Kind     Kind
+	Sequence uint32
+	Time     fleet.Time
+	// Timestamp decides which of two pushes is newer, also if a restored base has repeated a sequence
+	// number. It is the Unix time in milliseconds, raised above the timestamp of every known push.
+	Timestamp  int64
 	Payload    *io.SectionReader
 	Recipients []*identity.Certificate
 }
@@ -78,7 +85,7 @@ func Seal(draft Draft, fleetKey manifest.Signer, emit func(Piece) error) (*custo
 	if _, err := io.Copy(digest, io.NewSectionReader(draft.Payload, 0, sizeBytes)); err != nil {
 		return nil, err
 	}
-	secret := manifest.Secret{Path: string(draft.Kind), ModTime: draft.Time.UTC(), SHA256: [sha256.Size]byte(digest.Sum(nil))}
+	secret := manifest.Secret{Path: string(draft.Kind), ModTime: time.UnixMilli(draft.Timestamp), SHA256: [sha256.Size]byte(digest.Sum(nil))}
 	rand.Read(secret.Key[:])
 	m, err := manifest.Seal(push.Header, secret, pushKey.PublicKey(), fleetKey)
 	if err != nil {
@@ -157,6 +164,9 @@ func openSecret(m *manifest.Manifest, sealedKey []byte, self *identity.Identity)
 
 // GetKind returns what the push holds.
 func (o *Opened) GetKind() Kind { return Kind(o.secret.Path) }
+
+// GetTimestamp returns [Draft.Timestamp].
+func (o *Opened) GetTimestamp() int64 { return o.secret.ModTime.UnixMilli() }
 
 // PieceReader is the ReadPieces method of a [piece.Source].
 type PieceReader func(id manifest.FileID, ranges []piece.Range, open func(piece.Range) piece.Writer) error

@@ -1,0 +1,140 @@
+package push
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/node"
+	"courier/internal/push/bundle"
+)
+
+// The base keeps the pieces of its newest settled pushes, up to maxRetainedBytes and one
+// retainedShareDivisor-th of its disk.
+const (
+	maxRetainedBytes     = bundle.MaxPayloadBytes
+	retainedShareDivisor = 32
+)
+
+// sentPush is an entry of the base's history, from which it shows results and replays settled pushes. It is
+// immutable.
+type sentPush struct {
+	push *custody.Push
+	// generations has the generation of each recipient's key, or 0 if the base did not know it.
+	generations []uint64
+}
+
+type encodedSentPush struct {
+	Record      []byte   `json:"record"`
+	Generations []uint64 `json:"generations"`
+}
+
+func (p *sentPush) MarshalJSON() ([]byte, error) {
+	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations})
+}
+
+func (p *sentPush) UnmarshalJSON(data []byte) error {
+	var encoded encodedSentPush
+	if err := json.Unmarshal(data, &encoded); err != nil {
+		return err
+	}
+	record, err := custody.DecodeRecord(encoded.Record)
+	if err != nil {
+		return err
+	}
+	push, isPush := record.Body.(*custody.Push)
+	if !isPush || len(push.Recipients) != len(encoded.Generations) {
+		return fmt.Errorf("record of kind %d is not a push with %d recipients", record.Body.Kind(), len(encoded.Generations))
+	}
+	*p = sentPush{push, encoded.Generations}
+	return nil
+}
+
+// extendHistory adds the pending pushes to s.history. It requires the node's mutex, like the other methods
+// in this file except saveHistory.
+func (s *Service) extendHistory(pending []*custody.Push) {
+	history := slices.Clone(s.history)
+	for _, push := range pending {
+		index, isListed := slices.BinarySearchFunc(history, push.ID, func(sent *sentPush, id manifest.FileID) int {
+			return custody.ComparePushIDs(sent.push.ID, id)
+		})
+		if !isListed {
+			sent := &sentPush{push: push}
+			for _, recipient := range push.Recipients {
+				sent.generations = append(sent.generations, s.getKeyGeneration(recipient.Node))
+			}
+			history = slices.Insert(history, index, sent)
+		}
+	}
+	s.history = history[max(len(history)-custody.MaxPushResultCount, 0):]
+}
+
+func (s *Service) getKeyGeneration(id fleet.NodeID) uint64 {
+	if certificate, isKnown := s.core.Node.Keyring.GetCertificate(id); isKnown {
+		return certificate.Generation
+	}
+	return 0
+}
+
+// isReplaced reports whether recipient index of sent now has a key that cannot open the push.
+func (s *Service) isReplaced(sent *sentPush, index int) bool {
+	generation := s.getKeyGeneration(sent.push.Recipients[index].Node)
+	return generation > cmp.Or(sent.generations[index], generation)
+}
+
+// listLacking returns the active recipients of sent that have not processed it and can open it.
+func (s *Service) listLacking(ledger *custody.Ledger, sent *sentPush) (recipients []custody.PushRecipient) {
+	for index, recipient := range sent.push.Recipients {
+		results := ledger.GetPushResults(recipient.Node)
+		if results != nil && results.LacksPush(sent.push.ID) && s.isActive(ledger, recipient.Node) && !s.isReplaced(sent, index) {
+			recipients = append(recipients, recipient)
+		}
+	}
+	return recipients
+}
+
+// updateReplay selects the settled pushes that the base retains, and replays those that a recipient lacks.
+// It retains no push that is older than one that it has dropped, so a replay ends with the newest content.
+func (s *Service) updateReplay(state *node.State) {
+	acked := state.Ledger.GetSettledPushes().Subtract(state.Ledger.GetExpiredPushes())
+	remainingBytes := s.maxRetainedBytes
+	var retained []manifest.FileID
+	var replayed []*custody.Push
+	s.unreplayable = nil
+	for _, sent := range slices.Backward(s.history) {
+		if !acked.Contains(sent.push.ID) {
+			continue
+		}
+		remainingBytes -= sent.push.SizeBytes
+		if remainingBytes >= 0 {
+			retained = append(retained, sent.push.ID)
+		}
+		switch lacked := (&custody.Push{Header: sent.push.Header, Recipients: s.listLacking(state.Ledger, sent)}); {
+		case len(lacked.Recipients) == 0:
+		case remainingBytes >= 0 && s.isComplete(lacked):
+			replayed = append(replayed, lacked)
+		default:
+			s.unreplayable = append(s.unreplayable, lacked)
+		}
+	}
+	s.retained = custody.NewIDSet(retained...)
+	previous := state.Ledger.GetPushReplay(s.core.Identity.ID).Pushes
+	if !slices.EqualFunc(replayed, previous, func(a, b *custody.Push) bool { return reflect.DeepEqual(a, b) }) {
+		state.Ledger.Publish(&custody.PushReplay{Pushes: replayed, StartedAt: state.Now()})
+	}
+}
+
+// saveHistory makes s.history durable. It takes the node's mutex.
+func (s *Service) saveHistory() error {
+	var history []*sentPush
+	s.core.Node.WithState(func(*node.State) { history = s.history })
+	if s.state.loadErr != nil || slices.Equal(history, s.state.get().History) {
+		return nil
+	}
+	return s.state.update(func(state *savedState) { state.History = history })
+}

@@ -1,0 +1,85 @@
+package push
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"courier/internal/config"
+	"courier/internal/format/manifest"
+	"courier/internal/push/bundle"
+	"courier/internal/storage/vfs"
+)
+
+const patchName = "pushed settings"
+
+func (f *StateFile) getConfigPath() string { return filepath.Join(f.directory, config.FileName) }
+
+// patchConfig returns the settings in courier.toml, and those with patch applied.
+func (f *StateFile) patchConfig(patch []byte) (current, patched config.Config, err error) {
+	content, err := vfs.ReadFile(f.fileSystem, f.getConfigPath())
+	if err != nil {
+		return current, patched, err
+	}
+	if current, err = config.Parse(f.getConfigPath(), content); err != nil {
+		return current, patched, err
+	}
+	if patched, err = current.ApplyPatch(patchName, patch); err != nil {
+		return current, patched, newConfigRefusal(err)
+	}
+	return current, patched, nil
+}
+
+// saveConfig applies patch to courier.toml.
+func (f *StateFile) saveConfig(patch []byte) error {
+	_, settings, err := f.patchConfig(patch)
+	if err != nil {
+		return err
+	}
+	document, err := config.Format(settings)
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomic(f.fileSystem, f.getConfigPath(), []byte(document), 0o644)
+}
+
+func newConfigRefusal(err error) refusal {
+	if invalid, ok := errors.AsType[*config.KeyError](err); ok {
+		return refusal{fmt.Sprintf("the setting %s does not work on this node", invalid.Key), err}
+	}
+	return refusal{"this version of courier does not understand the settings", err}
+}
+
+// stageConfig checks pushed settings, and records them for the next start.
+func (s *Service) stageConfig(id manifest.FileID, opened *bundle.Opened) error {
+	staged := &trial{origin: getOrigin(id, opened)}
+	err := opened.ReadFiles(s.ReadPieces, func(_ bundle.Entry, content io.Reader) (err error) {
+		staged.Patch, err = io.ReadAll(io.LimitReader(content, config.MaxPatchBytes+1))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if saved := s.state.get(); staged.isOlderThan(saved.ConfigTimestamp, saved.ConfigSequence) {
+		return refusal{"newer settings are in effect", fmt.Errorf("push %d is applied", saved.ConfigSequence)}
+	}
+	current, patched, err := s.state.patchConfig(staged.Patch)
+	if err != nil {
+		return err
+	}
+	patch, err := config.ParsePatch(patchName, staged.Patch)
+	if err == nil {
+		err = errors.Join(patch.CheckUnwatch(current), patched.CheckPaths(s.core.FS, s.core.Directory, s.core.Identity.Role))
+	}
+	if err != nil {
+		return newConfigRefusal(err)
+	}
+	if !patched.HasSameNetwork(current) {
+		s.requireContact(staged)
+	}
+	return s.state.update(func(state *savedState) {
+		state.markProcessed(id)
+		state.Trial = staged
+	})
+}
