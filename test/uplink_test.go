@@ -12,13 +12,56 @@ import (
 	"courier/internal/config"
 )
 
-func TestRcloneHookMovesEveryVersionAndEndsWithTheNewest(t *testing.T) {
+// findRcloneHook returns the absolute path of the hook, or skips the test.
+func findRcloneHook(t *testing.T) string {
 	if _, err := exec.LookPath("rclone"); err != nil {
 		t.Skip("rclone is not installed")
 	}
-	x, remote := newBaseTest(t), filepath.Join(t.TempDir(), "remote")
 	script, err := filepath.Abs("../packaging/uplink/rclone-hook.sh")
-	x.requireSuccess(err, os.WriteFile(remote, nil, 0o644)) // uploads fail while the remote is a file
+	requireSuccess(t, err)
+	return script
+}
+
+func TestRcloneHookKeepsEveryVersion(t *testing.T) {
+	script := findRcloneHook(t)
+	type upload struct{ id, path string } // id is also the content
+	for name, uploads := range map[string][]upload{
+		"a hook runs three times":             {{"1", "a"}, {"2", "a"}, {"2", "a"}, {"2", "a"}},
+		"a hook runs again after a later one": {{"1", "a"}, {"2", "a"}, {"3", "a"}, {"2", "a"}},
+		"a file becomes a directory":          {{"1", "a/run [1]"}, {"2", "a/run [1]/b/sample"}},
+		"a directory becomes a file":          {{"1", "run/b/sample"}, {"2", "run/run"}, {"3", "run"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			remote, source := t.TempDir(), filepath.Join(t.TempDir(), "delivered")
+			missingIDs := map[string]bool{}
+			for _, next := range uploads {
+				requireSuccess(t, os.WriteFile(source, []byte(next.id), 0o644))
+				command := exec.Command(script, "move", remote)
+				command.Env = append(os.Environ(), "RCLONE_CONFIG="+os.DevNull, "COURIER_DESTINATION="+source, "COURIER_IS_CURRENT=true",
+					"COURIER_STATION=north", "COURIER_PATH="+next.path, "COURIER_FILE_ID="+next.id)
+				output, err := command.CombinedOutput()
+				if content, _ := os.ReadFile(filepath.Join(remote, "files", "north", next.path)); err != nil || string(content) != next.id {
+					t.Fatalf("after %+v, the remote file has %q, and the hook gave %v:\n%s", next, content, err, output)
+				}
+				missingIDs[next.id] = true
+			}
+			for path := range clitest.SummarizeTree(t, remote) {
+				content, err := os.ReadFile(filepath.Join(remote, path))
+				requireSuccess(t, err)
+				delete(missingIDs, string(content))
+			}
+			if len(missingIDs) > 0 {
+				t.Errorf("the remote lacks the versions %v, expected all", missingIDs)
+			}
+		})
+	}
+}
+
+func TestRcloneHookMovesEveryVersionAndEndsWithTheNewest(t *testing.T) {
+	script := findRcloneHook(t)
+	x, remote := newBaseTest(t), filepath.Join(t.TempDir(), "remote")
+	x.requireSuccess(os.WriteFile(remote, nil, 0o644)) // uploads fail while the remote is a file
 	x.base.Configure(func(c *config.Config) {
 		c.DeliveryHook = []string{"env", "RCLONE_CONFIG=" + os.DevNull, script, "move", remote}
 	})

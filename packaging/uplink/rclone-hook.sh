@@ -1,9 +1,12 @@
 #!/bin/sh
-# A delivery hook that uploads each delivered file with rclone. docs/base.md shows its configuration.
+# A delivery hook that uploads each delivered file with rclone 1.57 or later. docs/base.md shows its configuration.
 #
 # Usage: rclone-hook.sh copy|move REMOTE
 #   The newest version of a file goes to REMOTE/files/STATION/PATH, and every other version to
 #   REMOTE/versions/. "move" also deletes the base's copy after the upload.
+#
+# The hook never overwrites or deletes a remote file, so it can be interrupted and repeated at any point.
+# A repeat can leave one more copy in REMOTE/versions/.
 set -eu
 case "$#:${1-}" in
 2:copy | 2:move) ;;
@@ -15,14 +18,41 @@ case $2 in
 esac
 
 # After a crash the hook can run again for a file that it has already moved.
-[ -e "$COURIER_DESTINATION" ] || exit 0
+[ -f "$COURIER_DESTINATION" ] || exit 0
 
-directory=versions/late
-[ "$COURIER_IS_CURRENT" = false ] || directory=files
+root=${prefix}versions/late/$COURIER_STATION
+[ "$COURIER_IS_CURRENT" = false ] || root=${prefix}files/$COURIER_STATION
 
-# --ignore-times uploads a new version that has the size and the modification time of the previous one.
-rclone copyto --ignore-times --backup-dir "${prefix}versions/replaced-by-$COURIER_FILE_ID" \
-    -- "$COURIER_DESTINATION" "$prefix$directory/$COURIER_STATION/$COURIER_PATH"
+# rclone replaces a file in the backup directory without a backup, so each run has its own directory.
+run_id=$(od -An -N4 -tx4 /dev/urandom)
+backup_directory=${prefix}versions/replaced-by-$COURIER_FILE_ID-$(printf %s "$run_id" | tr -d ' \n')
+
+upload_file() {
+    # --ignore-times uploads a new version that has the size and the modification time of the previous one.
+    rclone copyto --ignore-times --backup-dir "$backup_directory" -- "$COURIER_DESTINATION" "$root/$COURIER_PATH"
+}
+
+# Moves a remote file at a parent of COURIER_PATH, or a remote directory at COURIER_PATH, to the backup directory.
+# It fails if there is neither.
+move_conflicting_entry() {
+    entry=$root remaining_path=$COURIER_PATH/
+    while [ -n "$remaining_path" ]; do
+        name=${remaining_path%%/*}
+        entry=$entry/$name remaining_path=${remaining_path#*/}
+        description=$(rclone lsjson --stat -- "$entry") || return
+        case $description in
+        *'"IsDir": true'* | *'"IsDir":true'*) [ -z "$remaining_path" ] || continue ;;
+        *) [ -n "$remaining_path" ] || break ;;
+        esac
+        rclone moveto -- "$entry" "$backup_directory/$name" || return
+        # A remote that cannot rename a directory keeps it without its files.
+        [ -n "$remaining_path" ] || rclone rmdirs --retries 1 -- "$entry" 2>/dev/null
+        return 0
+    done
+    return 1
+}
+
+upload_file || { move_conflicting_entry && upload_file; } || exit
 
 # The base does not replace the file while its hook runs, so this cannot delete a newer version.
 [ "$1" = copy ] || rm -f -- "$COURIER_DESTINATION"
