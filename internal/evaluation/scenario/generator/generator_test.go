@@ -160,6 +160,37 @@ func TestParseDescriptionNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestParseDescriptionRefusesConflicts(t *testing.T) {
+	formatGroup := func(keys string) string {
+		return "groups = [{ kind = 'drone', count = 1, route = ['station', 'base'], " + keys + " }]\n"
+	}
+	const daylight = "vehicles.drone.operating_hours = [9, 16]"
+	for _, test := range []struct{ text, expectedError string }{
+		{formatGroup("departure_hours = [10, 6]") + daylight, "departure_hours has 6"},
+		{formatGroup("departure_hours = [16]") + daylight, "departure_hours has 16"},
+		{formatGroup("disk_bytes = -1"), "group 1: disk_bytes"},
+		{formatGroup("change_day = 3"), "new_route and change_day"},
+		{formatGroup("new_route = ['station', 'camp']"), "new_route and change_day"},
+		{formatGroup("new_route = ['station', 'camp'], change_day = 28"), "change_day starts on day 28"},
+		{formatGroup("new_route = ['station', 'camp'], change_day = 3, shared = true") + "station_count = 2", "shared needs"},
+		{formatGroup("circuit = true") + "depots = [{ site = 'camp' }]", `depots.site is "camp", which no route visits`},
+		{"groups = [{ kind = 'drone', count = 1, route = ['station', 'camp'] }]", "no routes connect"},
+		{"depots = [{ site = 'camp', disk_bytes = -1 }]", "depots.disk_bytes"},
+		{"station_bytes = -1", "station_bytes"},
+		{"relay_bytes = 0", "relay_bytes"},
+		{"base_bytes = '9EB'", "base_bytes"},
+		{"min_file_bytes = -1", "min_file_bytes"},
+		{"dropout_day = 40", "dropout_day starts on day 40"},
+		{"blackout_days = [30, 35]", "blackout_days starts on day 30"},
+		{"blackout_days = [5, 5]", "blackout_days is [5 5]"},
+		{"weather = [{ mean_clear_days = 3, mean_storm_days = 1 }]", "weather.kinds is empty"},
+	} {
+		if _, err := ParseDescription(test.text); err == nil || !strings.Contains(err.Error(), test.expectedError) {
+			t.Errorf("ParseDescription(%q) returned %v, expected %q", test.text, err, test.expectedError)
+		}
+	}
+}
+
 func FuzzParseDescription(f *testing.F) {
 	for _, name := range ListPresets() {
 		text, err := ReadPreset(name)

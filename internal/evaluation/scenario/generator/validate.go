@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"courier/internal/config"
@@ -17,6 +18,8 @@ const (
 	maxFileCount = 20_000_000
 	maxRelayDays = 1_000_000
 )
+
+const maxSize = config.Size(scenario.MaxBytes)
 
 // validator collects the errors of a description.
 type validator struct{ errors []error }
@@ -53,6 +56,10 @@ func (d *Description) validate() error {
 	requireWithin(v, "day_files", d.DayFileCount, 0, maxFileCount/max(d.OfferedDays*d.StationCount, 1))
 	requireWithin(v, "day_file_bytes", d.DayFileBytes, 0, config.Size(scenario.MaxBytes/maxFileCount))
 	requireWithin(v, "compression_ratio", cmp.Or(d.CompressionRatio, 1), 1, 1e6)
+	requireWithin(v, "min_file_bytes", d.MinFileBytes, 0, maxSize)
+	requireWithin(v, "station_bytes", d.StationBytes, 1, maxSize)
+	requireWithin(v, "relay_bytes", d.RelayBytes, 1, maxSize)
+	requireWithin(v, "base_bytes", d.BaseBytes, 1, maxSize)
 	meanBytes := d.BytesPerDay / config.Size(max(d.FilesPerDay, 1))
 	v.require(d.MinFileBytes <= meanBytes && meanBytes <= d.MaxFileBytes,
 		"bytes_per_day / files_per_day is %v, outside min_file_bytes %v to max_file_bytes %v", meanBytes, d.MinFileBytes, d.MaxFileBytes)
@@ -60,9 +67,11 @@ func (d *Description) validate() error {
 	requireWithin(v, "weekly_loss", d.WeeklyLoss, 0, 1)
 	requireWithin(v, "replacement_days", d.ReplacementDays, 0, maxDays)
 	requireWithin(v, "return_silence_days", d.ReturnSilenceDays, 0, maxDays)
-	requireWithin(v, "dropout_day", d.DropoutDay, 0, maxDays)
+	v.checkStartDay(d, "dropout_day", d.DropoutDay)
 	if len(d.BlackoutDays) > 0 {
 		v.requireInterval("blackout_days", d.BlackoutDays, 0, maxDays)
+		v.require(d.BlackoutDays[0] != d.BlackoutDays[len(d.BlackoutDays)-1], "blackout_days is %v, which ends when it starts", d.BlackoutDays)
+		v.checkStartDay(d, "blackout_days", d.BlackoutDays[0])
 	}
 	for _, site := range slices.Sorted(maps.Keys(d.SiteKilometres)) {
 		requireWithin(v, "site_km."+site, d.SiteKilometres[site], -1e5, 1e5)
@@ -76,19 +85,58 @@ func (d *Description) validate() error {
 		relayDays += float64(group.Count) * float64(d.StationCount) * float64(d.OfferedDays+d.DrainDays+maxWarmUpDays)
 	}
 	requireWithin(v, "the number of relays times days", relayDays, 1, maxRelayDays)
+	v.require(slices.Contains(d.listReachableSites(), baseSite), "groups: no routes connect the sites %q and %q", stationSite, baseSite)
 	hasNode := map[string]bool{stationSite: true, baseSite: true}
 	for _, depot := range d.Depots {
 		requireKeys(v, "depots.site", []string{depot.Site}, d.SiteKilometres)
 		v.require(scenario.IsValidName(depot.Site), "depots.site is %q, expected only a-z, 0-9 and -", depot.Site)
 		v.require(!hasNode[depot.Site], "depots.site is %q, which already has a station, the base or a depot", depot.Site)
 		hasNode[depot.Site] = true
+		v.require(slices.Contains(slices.Concat(d.listRoutes()...), depot.Site), "depots.site is %q, which no route visits", depot.Site)
+		requireWithin(v, "depots.disk_bytes", depot.DiskBytes, 0, maxSize)
 	}
 	for _, weather := range d.Weather {
+		v.require(len(weather.Kinds) > 0, "weather.kinds is empty, expected a kind of vehicle")
 		requireKeys(v, "weather.kinds", weather.Kinds, d.Vehicles)
 		requireWithin(v, "weather.mean_clear_days", weather.MeanClearDays, 0.1, maxDays)
 		requireWithin(v, "weather.mean_storm_days", weather.MeanStormDays, 0.01, maxDays)
 	}
 	return errors.Join(v.errors...)
+}
+
+// listRoutes returns the sites that each group visits at any time.
+func (d *Description) listRoutes() (routes [][]string) {
+	for _, group := range d.Groups {
+		routes = append(routes, slices.Concat(group.Route, group.NewRoute))
+	}
+	return routes
+}
+
+// listReachableSites returns the sites that a sequence of routes connects to the station, with repeats.
+func (d *Description) listReachableSites() []string {
+	sites, routes := []string{stationSite}, d.listRoutes()
+	for siteIndex := 0; siteIndex < len(sites); siteIndex++ {
+		for routeIndex, route := range routes {
+			if slices.Contains(route, sites[siteIndex]) {
+				sites = append(sites, route...)
+				routes[routeIndex] = nil
+			}
+		}
+	}
+	return sites
+}
+
+func (v *validator) checkStartDay(d *Description, key string, day float64) {
+	dayCount := d.OfferedDays + d.DrainDays
+	v.require(day == 0 || day > 0 && day < float64(dayCount), "%s starts on day %v, outside the %d days of offered_days and drain_days", key, day, dayCount)
+}
+
+// checkDepartureHour excludes the end of the operating hours, because every departure is slightly late.
+func (v *validator) checkDepartureHour(key string, hour float64, kind string, operatingHours []float64) {
+	requireWithin(v, key, hour, 0, 24)
+	hourOfDay := math.Mod(hour, 24)
+	v.require(len(operatingHours) != 2 || operatingHours[0] <= hourOfDay && hourOfDay < operatingHours[1],
+		"%s has %v, expected an hour from the start and before the end of vehicles.%s.operating_hours %v", key, hour, kind, operatingHours)
 }
 
 func (v *validator) checkVehicle(kind string, vehicle Vehicle) {
@@ -107,16 +155,18 @@ func (v *validator) checkGroup(d *Description, prefix string, group Group) {
 	requireKeys(v, prefix+"kind", []string{group.Kind}, d.Vehicles)
 	requireWithin(v, prefix+"count", group.Count, 1, maxRelayDays)
 	requireWithin(v, prefix+"convoy_size", group.ConvoySize, 0, group.Count)
-	requireWithin(v, prefix+"change_day", group.ChangeDay, 0, maxDays)
+	requireWithin(v, prefix+"disk_bytes", group.DiskBytes, 0, maxSize)
+	v.checkStartDay(d, prefix+"change_day", group.ChangeDay)
+	v.require((group.ChangeDay != 0) == (len(group.NewRoute) > 0), "%snew_route and change_day need each other", prefix)
 	requireWithin(v, prefix+"return_days", group.ReturnDays, 0, maxDays)
 	v.require(group.ReturnDays == 0 || group.IsCircuit, "%sreturn_days needs circuit = true", prefix)
 	for _, hour := range group.DepartureHours {
-		requireWithin(v, prefix+"departure_hours", hour, 0, 24)
+		v.checkDepartureHour(prefix+"departure_hours", hour, group.Kind, d.Vehicles[group.Kind].OperatingHours)
 	}
 	requireKeys(v, prefix+"route", slices.Concat(group.Route, group.NewRoute), d.SiteKilometres)
 	v.require(len(group.Route) >= 2 && len(group.NewRoute) != 1, "%sa route needs at least 2 sites", prefix)
 	hasCommonSite := slices.ContainsFunc(group.NewRoute, func(site string) bool { return slices.Contains(group.Route, site) })
 	v.require(len(group.NewRoute) == 0 || hasCommonSite, "%snew_route has no site in common with route", prefix)
-	v.require(!group.IsShared || d.StationCount > 1 && slices.Contains(group.Route, baseSite),
-		"%sshared needs a station_count above 1 and a route to the base", prefix)
+	visitsBase := slices.Contains(group.Route, baseSite) && (len(group.NewRoute) == 0 || slices.Contains(group.NewRoute, baseSite))
+	v.require(!group.IsShared || d.StationCount > 1 && visitsBase, "%sshared needs a station_count above 1 and a route to the base", prefix)
 }
