@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"path"
 	"slices"
 	"time"
@@ -150,7 +149,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 		return s.scanLink(relativePath)
 	case !info.IsDir():
 		s.markSkipped(relativePath, fleet.FileIgnored, "not a regular file")
-	case slices.ContainsFunc(s.options.ExcludedDirectories, func(excluded fs.FileInfo) bool { return os.SameFile(excluded, info) }):
+	case slices.ContainsFunc(s.options.ExcludedDirectories, func(excluded fs.FileInfo) bool { return vfs.IsSameFile(excluded, info) }):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
 		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT})

@@ -22,6 +22,8 @@ type Lease interface {
 
 type osLease struct{ *os.File }
 
+func (l osLease) Stat() (fs.FileInfo, error) { return statFile(l.File) }
+
 func (osFS) AcquireLease(path string) (Lease, error) {
 	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
 	if errors.Is(err, syscall.EWOULDBLOCK) { // a file server holds a write lease for its client

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"math"
 	"os"
 	"time"
 
@@ -24,24 +23,13 @@ func (osFS) OpenFile(path string, flag int, mode fs.FileMode) (File, error) {
 	return &osFile{File: file, accessMode: flag & unix.O_ACCMODE}, nil
 }
 
-func (osFS) Rename(oldPath, newPath string) error       { return os.Rename(oldPath, newPath) }
-func (osFS) Remove(path string) error                   { return os.Remove(path) }
-func (osFS) Mkdir(path string, mode fs.FileMode) error  { return os.Mkdir(path, mode) }
-func (osFS) ReadDir(path string) ([]fs.DirEntry, error) { return os.ReadDir(path) }
-func (osFS) Stat(path string) (fs.FileInfo, error)      { return os.Stat(path) }
-func (osFS) Lstat(path string) (fs.FileInfo, error)     { return os.Lstat(path) }
-func (osFS) Chmod(path string, mode fs.FileMode) error  { return os.Chmod(path, mode) }
+func (osFS) Rename(oldPath, newPath string) error      { return os.Rename(oldPath, newPath) }
+func (osFS) Remove(path string) error                  { return os.Remove(path) }
+func (osFS) Mkdir(path string, mode fs.FileMode) error { return os.Mkdir(path, mode) }
+func (osFS) Chmod(path string, mode fs.FileMode) error { return os.Chmod(path, mode) }
 
 func (osFS) Chtimes(path string, modTime time.Time) error {
-	// os.Chtimes converts through UnixNano, which overflows outside the years 1678 to 2262.
-	timespec, err := unix.TimeToTimespec(modTime)
-	if errors.Is(err, unix.ERANGE) { // 32-bit seconds
-		timespec, err = unix.TimeToTimespec(time.Unix(min(max(modTime.Unix(), math.MinInt32), math.MaxInt32), 0))
-	}
-	if err == nil {
-		err = retryInterrupted(func() error { return unix.UtimesNano(path, []unix.Timespec{timespec, timespec}) })
-	}
-	return wrapPathError(OpChtimes, path, err)
+	return wrapPathError(OpChtimes, path, retryInterrupted(func() error { return setTimes(path, modTime) }))
 }
 
 func (osFS) RenameNoReplace(oldPath, newPath string) error {

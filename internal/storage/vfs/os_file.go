@@ -86,6 +86,8 @@ func (f *osFile) Close() error {
 	return f.File.Close()
 }
 
+func (f *osFile) Stat() (os.FileInfo, error) { return statFile(f.File) }
+
 func (f *osFile) Size() (int64, error) { return getSize(f) }
 
 func getSize(file File) (int64, error) {

@@ -265,14 +265,27 @@ func BenchmarkBulkWriter(b *testing.B) {
 	}
 }
 
-func TestChtimesClampsATimeOutOfRange(t *testing.T) {
+// Run this test also with GOARCH=386.
+func TestModificationTimeAfter2038IsPreserved(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
-	createFile(t, OS, path, nil)
-	requireSuccess(t, OS.Chtimes(path, time.Date(2107, 1, 1, 0, 0, 0, 0, time.UTC)))
-	info, err := OS.Stat(path)
-	requireSuccess(t, err)
-	if year := info.ModTime().UTC().Year(); year < 2038 || year > 2107 {
-		t.Errorf("modification time = %s, expected a year from 2038 to 2107", info.ModTime())
+	file := createFile(t, OS, path, nil)
+	for _, year := range []int{1969, 2037, 2040, 2107} {
+		expected := time.Date(year, 1, 1, 0, 0, 0, 123_456_789, time.UTC)
+		requireSuccess(t, OS.Chtimes(path, expected))
+		entries, err := OS.ReadDir(filepath.Dir(path))
+		requireSuccess(t, err)
+		for name, readInfo := range map[string]func() (fs.FileInfo, error){
+			"Stat":      func() (fs.FileInfo, error) { return OS.Stat(path) },
+			"Lstat":     func() (fs.FileInfo, error) { return OS.Lstat(path) },
+			"File.Stat": file.Stat,
+			"ReadDir":   entries[0].Info,
+		} {
+			info, err := readInfo()
+			requireSuccess(t, err)
+			if stamp := GetStamp(info); !stamp.ModTime.Equal(expected) || stamp.Inode == 0 || time.Since(stamp.ChangeTime).Abs() > time.Hour {
+				t.Errorf("%s gave %+v, expected the modification time %s, an inode and a recent change time", name, stamp, expected)
+			}
+		}
 	}
 }
 
