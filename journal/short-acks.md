@@ -1,4 +1,4 @@
-# Acks in 340 bytes
+# Acks in one satellite message
 
 ## Problem
 
@@ -35,3 +35,19 @@ An ordinary ack spreads from the station to every relay, including released ones
 
 Recent arrivals are left out. Each visit takes about 15 bytes from the ack, and their gain was not measured. Nor was the preference for recent runs,
 because a simulated station does not restart: without it, a station that restarts nightly would have its message filled by old, complete epochs.
+
+## The limit was that of the wrong direction
+
+340 bytes is what an Iridium 9602 or 9603 can send. It receives 270, a LoRa frame has 255, and a Meshtastic payload 233. The first message has
+about 182 bytes and each run of the station adds 7, so a trial on the bench passed, and the message outgrew the modem weeks later.
+
+The default is now 233 bytes, and `--max-bytes` raises it. The signatures and headers take about 180 bytes, so the room for IDs falls steeply:
+
+| limit | ranges of one run that fit |
+| --- | --- |
+| 233 | 21 |
+| 270 | 39 |
+| 340 | 74 |
+
+The latencies above were measured with 340 bytes and not again with 233. Without the profile, 233 bytes would hold about as many IDs as 340 do now.
+That was not built, because a station of 0.2.0 refuses such a message, and the base is upgraded first.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -8,6 +9,25 @@ import (
 	"courier/internal/cli/clitest"
 	"courier/internal/fleet"
 )
+
+func TestShortAckFitsTheModem(t *testing.T) {
+	x := newRestoreTest(t)
+	for run := range 12 { // each run adds a range of IDs
+		x.sendText(fmt.Sprint("event-", run), "1")
+		x.station.Stop()
+		x.station.Start()
+	}
+	x.station.Visit(x.base)
+	export := func(flags ...string) clitest.Result {
+		return x.base.Run(append([]string{"ack", "export", "station"}, flags...)...)
+	}
+	if defaultBytes, iridiumBytes := len(export().Stdout), len(export("--max-bytes", "270").Stdout); defaultBytes == 0 || defaultBytes > 233 || iridiumBytes <= 233 || iridiumBytes > 270 {
+		t.Errorf("the message has %d bytes by default and %d with --max-bytes 270, expected 1 to 233 and 234 to 270", defaultBytes, iridiumBytes)
+	}
+	if result := export("--max-bytes", "100"); result.ExitCode != 1 || result.Stdout != "" || !strings.Contains(result.Stderr, "no room") {
+		t.Errorf("--max-bytes 100 gave %+v, expected an error and no message", result)
+	}
+}
 
 func TestShortAckReachesAStationWithoutARelay(t *testing.T) {
 	x := newRestoreTest(t)

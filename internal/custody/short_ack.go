@@ -13,15 +13,18 @@ import (
 )
 
 const (
-	// MaxShortAckBytes is the size of one message on a satellite or LoRa channel.
+	// DefaultShortAckBytes is the payload of a Meshtastic packet. A LoRa frame has 255 bytes, and an
+	// Iridium 9602 or 9603 receives 270.
+	DefaultShortAckBytes = 233
+	// MaxShortAckBytes is the size of the longest message that a station imports.
 	MaxShortAckBytes = 340
 	shortAckVersion  = 1
 )
 
-// ExportShortAck returns a message of at most [MaxShortAckBytes] from the base to station. It has two
-// ordinary records: an ack of as many delivered files as fit, and a profile that says no more than
-// the base's time and disk use. The ledger must have the base's profile.
-func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time) []byte {
+// ExportShortAck returns a message of at most maxBytes and [MaxShortAckBytes] from the base to station. It has
+// two ordinary records: an ack of as many delivered files as fit, and a profile that says no more than the base's
+// time and disk use. It fails if maxBytes leaves no room for a file. The ledger must have the base's profile.
+func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time, maxBytes int) ([]byte, error) {
 	profile := *l.self.profile
 	profile.Time = now
 	l.Publish(&Profile{Role: profile.Role, Time: now, Usage: profile.Usage})
@@ -29,8 +32,12 @@ func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time) []byte {
 	l.Publish(&profile) // Relays still get the visits.
 
 	emptyAckBytes := len(NewFact(l.self.id, &Ack{}, nil).Encoded)
-	files := l.selectDelivered(station, MaxShortAckBytes-len(message)-emptyAckBytes)
-	return append(message, NewFact(l.self.id, &Ack{files}, l.signer).Encoded...)
+	files := l.selectDelivered(station, min(maxBytes, MaxShortAckBytes)-len(message)-emptyAckBytes)
+	message = append(message, NewFact(l.self.id, &Ack{files}, l.signer).Encoded...)
+	if len(message) > maxBytes || files.IsEmpty() && !l.delivered.SelectStation(station).IsEmpty() {
+		return nil, fmt.Errorf("a short ack of %d bytes has no room for a file ID, because the rest takes %d bytes", maxBytes, len(message))
+	}
+	return message, nil
 }
 
 // selectDelivered returns the ranges of station's delivered files that [AppendIDSet] encodes in maxBytes.
