@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,6 +22,7 @@ import (
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 	"courier/internal/push/bundle"
+	"courier/internal/storage/vfs"
 )
 
 // maxPushFileCount keeps a recipient's record of its inbox small.
@@ -126,7 +128,7 @@ func checkPushSources(list *sourceList) error {
 }
 
 func addPushSource(archive *bundle.Writer, source api.Source, sizeBytes int64) error {
-	file, err := os.Open(string(source.SourcePath))
+	file, err := vfs.OS.OpenFile(string(source.SourcePath), os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
@@ -135,7 +137,8 @@ func addPushSource(archive *bundle.Writer, source api.Source, sizeBytes int64) e
 	if err != nil {
 		return err
 	}
-	return archive.AddFile(bundle.Entry{Path: string(source.Path), SizeBytes: sizeBytes, ModTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}, file)
+	entry := bundle.Entry{Path: string(source.Path), SizeBytes: sizeBytes, ModTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}
+	return archive.AddFile(entry, io.NewSectionReader(file, 0, math.MaxInt64))
 }
 
 // readConfigPatch reads and checks the settings in the file at path, or in input if path is "-".
