@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -66,7 +67,9 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	file := s.DescribeEntry(entry, fleet.FileDelivered)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
 	file.Destination, file.Duplicate = api.Path(s.store.LocateFile(entry)), entry.Outcome == history.Duplicate
-	if entry.IsSuperseded {
+	if !entry.ID.IsFile() {
+		file.Reason = "in versions/: the source was still being written, and no version with these bytes followed"
+	} else if entry.IsSuperseded {
 		file.Reason = "superseded by a newer version"
 	} else if entry.IsUnfinished && file.Reason == "" {
 		file.Reason = "unfinished: the source was still being written"
@@ -83,7 +86,7 @@ func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes
 		file = s.DescribeEntry(&staged.Entry, fleet.FileAccepted)
 		role.AddOwnPieces(&file, staged.Indexes)
 	} else if undelivered.HasID() {
-		file.ID, file.AcceptedAt, file.Priority = undelivered.ID.String(), undelivered.AcceptedAt.UTC(), undelivered.Priority.String()
+		file.ID, file.AcceptedAt, file.Priority = cmp.Or(undelivered.Replaces, undelivered.ID).String(), undelivered.AcceptedAt.UTC(), undelivered.Priority.String()
 	}
 	file.Reason = undelivered.Reason
 	if undelivered.isPending() {

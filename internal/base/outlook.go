@@ -92,6 +92,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 		start := time.Now()
 		s.updateOutlook(ctx)
 		s.refreshStandingPatterns()
+		s.maintainChains()
 		pause := time.After(observationPauseFactor * time.Since(start))
 		if time.Since(savedAt) >= progressSaveInterval {
 			saveProgress()

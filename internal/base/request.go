@@ -74,6 +74,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 			failures[entry.ID] = "unavailable: " + entry.Reason
 		}
 	}
+	replacements := s.listReplacements()
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
 	err := s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
 		if file.ID == "" { // never accepted
@@ -82,6 +83,9 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		id, err := manifest.ParseFileID(file.ID)
 		if err != nil {
 			return err
+		}
+		if replacement, isReplaced := replacements[id]; isReplaced && file.State != fleet.FileDelivered {
+			id = replacement
 		}
 		action := request.Action
 		if selectsOpenRequests && expedited.Contains(id) {
@@ -129,16 +133,4 @@ func (s *Service) isNewestVersion(id manifest.FileID) (bool, error) {
 	}
 	latest, err := s.store.History().GetLatest(entry.PathKey())
 	return err == nil && (latest == nil || latest.Version <= entry.Version), err
-}
-
-// requestRefills makes bases the only ones in the requests to the stations. It leaves the operator's requests.
-func requestRefills(ledger *custody.Ledger, bases custody.IDSet) {
-	for _, station := range bases.Union(ledger.ResendRequested()).ListStations() {
-		record := ledger.GetRequest(station)
-		resend := record.Resend.SelectFiles().Union(bases.SelectStation(station))
-		if !resend.Equal(record.Resend) {
-			record.Resend = resend
-			ledger.Publish(&record)
-		}
-	}
 }

@@ -3,7 +3,6 @@ package base
 import (
 	"courier/internal/api"
 	"courier/internal/format/display"
-	"courier/internal/node"
 )
 
 // AddStatus implements [role.Service].
@@ -11,9 +10,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	summary := s.store.GetSummary()
 	status.DeliveredBytes = summary.DeliveredBytes
 	status.SavedBytes = summary.SavedBytes
-	s.Node.WithState(func(state *node.State) {
-		status.ExpiredFiles = int(state.Ledger.Settled().Subtract(state.Ledger.Delivered()).SelectFiles().Len())
-	})
+	status.ExpiredFiles = s.countExpiredFiles()
 	s.addDiskWarning(status)
 	s.addInstruments(status)
 	s.addRestoreStatus(status, summary)
@@ -23,6 +20,10 @@ func (s *Service) AddStatus(status *api.Status) {
 	if summary.MismatchedFiles > 0 {
 		status.AddWarning("hash_mismatch",
 			"extra pieces are needed for %s whose SHA-256 did not match", display.FormatCount(summary.MismatchedFiles, "file"))
+	}
+	if paths := summary.DamagedGrowingFiles; len(paths) > 0 {
+		status.AddWarning("growing_file_damaged", "the disk has damaged the only copy of %s; salvage and remove %s",
+			display.FormatCount(len(paths), "growing file"), paths[0])
 	}
 	if summary.ConflictFiles > 0 {
 		status.AddWarning("path_conflict",

@@ -16,13 +16,16 @@ import (
 	"courier/internal/storage/history"
 )
 
-// undeliveredFile is a file that is staged or in a station's catalogue, and not in the history.
+// undeliveredFile is a file that is staged or in a station's catalogue, and not in the history. A pending
+// replacement takes the place of its version, and has the ID under which it travels.
 type undeliveredFile struct {
 	*catalogue.Entry
 	state fleet.FileState
 	// staged is nil unless the base has blocks of the file.
 	staged *store.PendingFile
 }
+
+func (f undeliveredFile) isVersion() bool { return cmp.Or(f.Replaces, f.ID).IsFile() }
 
 func (f undeliveredFile) isPending() bool {
 	return f.state == fleet.FileAccepted || f.state == fleet.FileSourceLost
@@ -45,14 +48,17 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 	stagedEntries := map[manifest.FileID]*catalogue.Entry{}
 	for _, staged := range s.store.ListPending(filter) {
 		entry := &catalogue.Entry{
-			ID: staged.ID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
+			ID: staged.ManifestID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
 			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: fleet.FileAccepted,
 			HasReference: staged.HasReference,
+		}
+		if staged.ID != staged.ManifestID {
+			entry.Replaces = staged.ID
 		}
 		if staged.Err != nil {
 			entry.Reason = staged.Err.Error()
 		}
-		stagedEntries[staged.ID] = entry
+		stagedEntries[entry.ID] = entry
 		files = append(files, undeliveredFile{entry, fleet.FileAccepted, &staged})
 	}
 
@@ -69,16 +75,26 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 			continue
 		}
 		state, isListed := entry.State, slices.Contains(api.ListedStates, entry.State)
-		if !isListed || !entry.ID.IsFile() && settled.Contains(entry.ID) || s.store.History().Contains(entry.ID) {
+		if !isListed || !entry.ID.IsFile() && settled.Contains(entry.ID) || s.store.History().Contains(cmp.Or(entry.Replaces, entry.ID)) {
 			continue
 		}
 		if acked.Contains(entry.ID) {
 			state, entry.Reason = fleet.FileDelivered, unrecordedReason
-		} else if settled.Contains(entry.ID) {
+		} else if settled.Contains(entry.ID) && !settled.Contains(manifest.MarkUnusable(entry.ID)) { // The mark announces a replacement.
 			state = fleet.FileExpired
 		}
 		files = append(files, undeliveredFile{Entry: entry, state: state})
 	}
+	replacements := map[manifest.FileID]manifest.FileID{}
+	for _, file := range files {
+		if file.Replaces != (manifest.FileID{}) {
+			replacements[file.Replaces] = file.ID
+		}
+	}
+	files = slices.DeleteFunc(files, func(file undeliveredFile) bool {
+		replacement, isReplaced := replacements[cmp.Or(file.Replaces, file.ID)]
+		return isReplaced && replacement != file.ID
+	})
 	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 	})
@@ -89,7 +105,9 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
 	baseFreeBytes, latest := s.GetBaseFreeBytes(), s.outlook.Load()
 	role.ScanInBatches(s.Node, s.collectUndelivered(history.Filter{}), func(state *node.State, undelivered undeliveredFile) {
-		if undelivered.isPending() && !state.Ledger.Settled().Contains(undelivered.ID) {
+		id, settled := undelivered.ID, state.Ledger.Settled()
+		isSettled := state.Ledger.Delivered().Contains(id) || settled.Contains(id) && !settled.Contains(manifest.MarkUnusable(id))
+		if undelivered.isPending() && undelivered.isVersion() && !isSettled {
 			file := undelivered.convertToPending()
 			_, file.IsStalled = latest.findStall(file.ID)
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))

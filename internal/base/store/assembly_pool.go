@@ -67,6 +67,7 @@ func (s *Store) startAssemblyIfReady(file *stagedFile) {
 	if file.state != statePostponed { // a failure stays visible while it is retried
 		file.err = nil
 	}
+	file.needsRetry = false
 	s.setState(file, stateAssembling)
 	pool := s.selectPool(file)
 	pool.queue = append(pool.queue, file)
@@ -106,6 +107,23 @@ func (s *Store) takeQueued(pool *assemblyPool) *stagedFile {
 	return file
 }
 
+// runAssembly assembles a file or applies an increment, and leaves it in its next state.
+func (s *Store) runAssembly(file *stagedFile) {
+	var err error
+	switch {
+	case file.isAbandoned():
+		err = s.chains.assembleAbandonedFile(file)
+	case !file.isIncrement():
+		err = s.chains.assembleVersion(file)
+	default:
+		if err = s.chains.assembleDelta(file, (*deltaAssembly).applyIncrement); err == nil {
+			s.dependencies.acknowledgeIncrement(file)
+			return
+		}
+	}
+	s.finishAssembly(file, err)
+}
+
 func (s *Store) finishAssembly(file *stagedFile, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -113,12 +131,17 @@ func (s *Store) finishAssembly(file *stagedFile, err error) {
 	case file.state == stateRemoved || s.lifetime.Err() != nil:
 	case err == nil:
 		s.setState(file, stateVerified)
+	case errors.Is(err, errUnusable):
+		s.dependencies.holdUnusable(file)
+	case errors.Is(err, errNotAbandoned):
+		s.setState(file, stateRemoved) // The next start removes what an earlier attempt has staged.
 	case errors.Is(err, errTooFewBlocks):
 		s.stopDelivery(file, stateReceiving, nil)
 	case errors.Is(err, errHashMismatch):
 		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID)
 		s.stopDelivery(file, stateMismatched, err)
 	default:
+		s.dependencies.setUnusable(file, errors.Is(err, errUnreadableBasis))
 		s.postponeDelivery(file, fmt.Errorf("assemble: %w", err))
 	}
 }

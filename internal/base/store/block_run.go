@@ -102,6 +102,7 @@ func (s *Store) closePieces(run *blockRun) {
 	defer s.mutex.Unlock()
 	for _, p := range run.endedPieces {
 		p.writerCount--
+		s.incomingBytes -= run.file.PlainPieceBytes()
 	}
 	s.markUncommitted(run.file)
 	s.startAssemblyIfReady(run.file)

@@ -15,7 +15,7 @@ func (s *Store) Commit(awaitedFiles ...manifest.FileID) error {
 	s.runs.waitForStarted()
 	commitErr := s.commitChanges()
 	hasUncommitted, deliveryErr := s.waitForDeliveries(awaitedFiles)
-	s.requestRefills()
+	s.dependencies.reportUnusable()
 	if hasUncommitted {
 		commitErr = cmp.Or(commitErr, s.commitChanges())
 	}
@@ -42,7 +42,7 @@ func (s *Store) waitForDeliveries(ids []manifest.FileID) (hasUncommitted bool, e
 		}
 		hasUncommitted = hasUncommitted || s.uncommitted[id] != nil
 	}
-	s.waitForWoken()
+	s.dependencies.waitForWoken()
 	return hasUncommitted, err
 }
 
@@ -92,7 +92,7 @@ func (s *Store) commitFiles(isSelected func(*stagedFile) bool) error {
 	for _, file := range files {
 		switch {
 		case !file.state.hasBlocks():
-		case file.state.acceptsWrites() && file.state != stateHeld && file.isEmpty() && !s.intents[file.ID]:
+		case file.state.acceptsWrites() && file.state != stateHeld && !file.isAbandoned() && file.isEmpty() && !s.intents[file.ID]:
 			// Removed under mutex, because a new piece would create payloads with the same names.
 			s.setState(file, stateRemoved)
 			err = cmp.Or(err, file.removePayloads())

@@ -179,8 +179,8 @@ func (s *Store) appendIntent(d *delivery) error {
 	if err := s.journalBlocks(d.file, dataPieces, blockWritten); err != nil {
 		return err
 	}
-	s.intents[d.entry.ID] = true
-	return appendIntentRecord(s.journal.Append, d.entry)
+	s.intents[d.file.ID] = true
+	return appendIntentRecord(s.journal.Append, d)
 }
 
 // markRenamed records that a file must never be delivered again. It requires mutex.
@@ -189,7 +189,7 @@ func (s *Store) markRenamed(d *delivery) {
 	d.file.err = nil
 	s.setState(d.file, stateRenamed)
 	d.file.getDeliverable().mayExist = !d.needsRename()
-	delete(s.intents, d.entry.ID)
+	delete(s.intents, d.file.ID)
 	if d.entry.Outcome == history.Unconfirmed {
 		s.markUnconfirmed(d.entry.ID)
 	}
@@ -222,12 +222,10 @@ func (s *Store) logDeliveries() error {
 		file.err = err
 		if err == nil {
 			s.setState(file, stateDelivered)
-			s.wakeDependents(file.ID)
+			s.dependencies.acknowledgeIfReplaced(file.ID, file.delivery.entry.ID)
+			s.dependencies.wakeDependents(file)
 			s.workers.Go(func() { s.removeDelivered(file) })
 		}
-	}
-	if err == nil {
-		s.wakeInquiries(files)
 	}
 	s.stateChanged.Broadcast()
 	return err
@@ -235,7 +233,7 @@ func (s *Store) logDeliveries() error {
 
 // removeDelivered runs beside the deliverer, because removing gigabytes of parity can take seconds.
 func (s *Store) removeDelivered(file *stagedFile) {
-	if file.ID.IsFile() {
+	if file.delivery != nil {
 		s.retirePrefixes(file.delivery)
 	}
 	if err := file.removePayloads(); err != nil {
@@ -260,7 +258,7 @@ func (s *Store) writeHistory(files []*stagedFile) (ids []manifest.FileID, err er
 		if err := s.history.Append(file.delivery.entry); err != nil {
 			return nil, err
 		}
-		ids = append(ids, file.ID)
+		ids = append(ids, file.delivery.entry.ID)
 	}
 	return ids, s.history.Sync()
 }

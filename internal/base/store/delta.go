@@ -1,225 +1,228 @@
 package store
 
 import (
-	"context"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
-	"os"
+	"io/fs"
 	"slices"
-	"strings"
 
+	"courier/internal/base/store/basis"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
-// This file builds content from a [manifest.Delta]. dependency.go decides when.
+// A deltaAssembly is one attempt to build the content of a staged file from its chain. dependency.go decides when.
+type deltaAssembly struct {
+	store *Store
+	file  *stagedFile
+	delta *manifest.Delta // zero for a file that has none
+	entry history.Entry   // with the size of the whole content
+	chain *chain          // locked
+}
 
-// assembleDelta is assembleFile for a file or part that has a delta.
-func (s *Store) assembleDelta(file *stagedFile) error {
-	if !file.ID.IsFile() {
-		if err := s.assembleFile(file); err != nil {
-			return err
-		}
-		return s.applyPart(file)
+// assembleVersion is assembleFile for any version.
+func (t *chainTable) assembleVersion(file *stagedFile) (err error) {
+	isReferenced := t.store.options.IsReferenced
+	if file.secret.Delta != nil {
+		err = t.assembleDelta(file, (*deltaAssembly).assembleVersion)
+	} else if err = t.store.assembleFile(file); err == nil && isReferenced != nil && isReferenced(file.getPathKey()) {
+		err = t.assembleDelta(file, func(a *deltaAssembly) error {
+			a.keepContent(false)
+			return nil
+		})
 	}
-	if isDelivered, err := s.answerInquiry(file); isDelivered || err != nil {
+	if err == nil && !file.isDuplicate {
+		t.recordVersion(file)
+	}
+	return err
+}
+
+// assembleDelta calls assemble with the chain of file locked.
+func (t *chainTable) assembleDelta(file *stagedFile, assemble func(*deltaAssembly) error) error {
+	entry, err := t.store.describeFile(file)
+	if err != nil {
 		return err
 	}
-	b := s.lockBasis(file)
-	defer b.mutex.Unlock()
-	err := s.useKnownBytes(b, file, func(known io.ReaderAt, isBasis bool) error {
-		if isBasis && s.mustAssembleInPlace(file) {
-			if err := s.moveBasisToStaging(b, file); err != nil {
-				return err
-			}
-			return s.assembleInPlace(file, known)
-		}
-		file.known = known
-		if err := s.assembleFile(file); err != nil {
+	entry.SizeBytes = file.getChainBytes()
+	c := t.lockChain(file.getBasisID())
+	defer t.unlockChain(c)
+	return assemble(&deltaAssembly{t.store, file, cmp.Or(file.secret.Delta, &manifest.Delta{}), entry, c})
+}
+
+// getChainBytes returns the size of the basis once f is applied to it.
+func (f *stagedFile) getChainBytes() int64 {
+	sizeBytes := f.secret.GetContentBytes(f.Header)
+	if f.isIncrement() {
+		sizeBytes += f.secret.Delta.CountReferencedBytes()
+	}
+	return sizeBytes
+}
+
+// assembleVersion is assembleFile for a version that has a delta.
+func (a *deltaAssembly) assembleVersion() error {
+	if isDelivered, err := a.answerInquiry(); isDelivered || err != nil {
+		return err
+	}
+	if err := a.chain.basis.Load(); err != nil && a.delta.HasReference() {
+		return wrapIfUnreadable(err)
+	}
+	if state := a.chain.basis.GetState(); state.IsShared && state.VersionID == a.entry.ID {
+		if err := a.deliverBasis(); !errors.Is(err, errReadBack) {
 			return err
 		}
-		if file.getContentBytes() == file.secret.Delta.KnownBytes && (isBasis || !file.secret.IsUnfinished) {
-			return nil
-		}
-		if err := s.keepContent(b, file, isBasis); err != nil {
-			s.options.Logger.Warn("cannot keep a copy of a growing file; it may travel again", "path", file.secret.Path, "error", err)
-		}
-		return nil
+	}
+	if !a.delta.HasReference() {
+		return a.spliceVersion(nil, false)
+	}
+	err := a.tryCopies(func(path string) error {
+		return a.store.readRegularFile(path, func(known basis.Reader) error {
+			if checksum, err := new(manifest.ReferenceHasher).ComputeChecksum(a.delta, known); err != nil || checksum != a.delta.Checksum {
+				return cmp.Or(err, errUnusable)
+			}
+			return a.spliceVersion(known, path == a.chain.basis.Path)
+		})
 	})
-	if errors.Is(err, errLacksBasis) {
-		return s.resumeInPlace(file)
+	if errors.Is(err, errUnusable) {
+		return cmp.Or(a.makeRoomForReplacement(), err)
 	}
 	return err
 }
 
 // answerInquiry reports whether the newest delivery of an inquiry's path had its content, wherever that is now.
-func (s *Store) answerInquiry(file *stagedFile) (isDelivered bool, err error) {
-	if file.secret.Delta.Kind != manifest.DeltaInquiry {
+func (a *deltaAssembly) answerInquiry() (isDelivered bool, err error) {
+	if a.delta.Kind != manifest.DeltaInquiry {
 		return false, nil
 	}
-	latest, err := s.history.GetLatest(history.PathKey{Station: file.ID.Station, Path: file.secret.Path})
-	file.isDuplicate = latest != nil && latest.SHA256 == file.secret.SHA256 && !latest.IsUnfinished && !s.displaced.Load().Contains(latest.ID)
-	return file.isDuplicate, err
+	latest, err := a.store.history.GetLatest(a.entry.PathKey())
+	if latest != nil && latest.SHA256 == a.entry.SHA256 && !latest.IsUnfinished {
+		isDelivered, err = a.store.hasKeptPath(latest)
+	}
+	a.file.isDuplicate = isDelivered
+	return isDelivered, err
 }
 
-// keepContent extends the basis by a verified version, which an uplink may remove before the next delta arrives.
-func (s *Store) keepContent(b *basis, file *stagedFile, hasKnownBytes bool) error {
-	missing := manifest.Extent{End: file.getContentBytes()}
-	if hasKnownBytes {
-		missing.Start = file.secret.Delta.KnownBytes
-	}
-	if missing.End-missing.Start > s.GetUsage().FreeBytes()/2 {
-		return nil
-	}
-	content, err := s.fs.OpenFile(file.content.path, os.O_RDONLY, 0) // the payload would reset a read-only mode
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	return s.writeBasis(b, file, func(copy vfs.File, _ int64) error {
-		return manifest.CopyExtent(io.NewOffsetWriter(copy, missing.Start), cancellableReader{s.lifetime, content}, missing)
-	})
-}
-
-// applyPart writes the verified literals of a part to its basis.
-func (s *Store) applyPart(part *stagedFile) error {
-	b, delta := s.lockBasis(part), part.secret.Delta
-	defer b.mutex.Unlock()
-	err := s.useKnownBytes(b, part, func(known io.ReaderAt, isBasis bool) error {
-		return s.writeBasis(b, part, func(copy vfs.File, sizeBytes int64) error {
-			if !isBasis {
-				b.hasher = manifest.ReferenceHasher{}
-				if err := manifest.CopyExtent(io.NewOffsetWriter(copy, 0), known, manifest.Extent{End: delta.KnownBytes}); err != nil {
-					return err
-				}
-			}
-			return part.getDeliverable().read(func(literals vfs.File) error {
-				return writeLiterals(copy, sizeBytes, part, cancellableReader{s.lifetime, s.newLiteralReader(part, literals)})
-			})
-		})
-	})
-	if err == nil && delta.Kind == manifest.DeltaIncrement {
-		s.linkGrowingFile(b)
-	}
-	if info, statErr := s.fs.Stat(s.layout.basisPath(b.id)); err == nil && statErr == nil {
-		b.stamp = vfs.GetStamp(info)
-	}
-	return err
-}
-
-// locateTail returns the extent of a part's literals that follows the patches.
-func (f *stagedFile) locateTail() manifest.Extent {
-	return manifest.Extent{Start: f.secret.Delta.KnownBytes - f.secret.Delta.CountReferencedBytes(), End: f.getContentBytes()}
-}
-
-// writeLiterals writes the tail before the header that describes it. It leaves a later part's header in place.
-func writeLiterals(copy vfs.File, copyBytes int64, part *stagedFile, literals io.ReaderAt) error {
-	delta, tail := part.secret.Delta, part.locateTail()
-	err := manifest.CopyExtent(io.NewOffsetWriter(copy, delta.KnownBytes), literals, tail)
-	if err != nil || delta.KnownBytes+tail.End-tail.Start < copyBytes {
-		return err
-	}
-	var literal manifest.Extent
-	for _, patch := range delta.ListPatches() {
-		literal = manifest.Extent{Start: literal.End, End: literal.End + patch.End - patch.Start}
-		if err := manifest.CopyExtent(io.NewOffsetWriter(copy, patch.Start), literals, literal); err != nil {
+// tryCopies calls use for each file that may have the known bytes, until one does. Different contents can have
+// the same CRC-32C, so a wrong SHA-256 also leads to the next. It returns errUnusable if none is left.
+func (a *deltaAssembly) tryCopies(use func(path string) error) error {
+	var tried []string
+	var readErr error
+	for paths := []string{a.chain.basis.Path}; len(paths) > 0; {
+		switch err := use(paths[0]); {
+		case vfs.IsUnreadable(err):
+			readErr = err
+		case !errors.Is(err, errUnusable) && !errors.Is(err, errReadBack) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.ErrUnexpectedEOF):
 			return err
 		}
-	}
-	return nil
-}
-
-// useKnownBytes calls use with a file that has the bytes that a delta refers to. If there is none, it returns
-// errLacksBasis. b is locked.
-func (s *Store) useKnownBytes(b *basis, file *stagedFile, use func(known io.ReaderAt, isBasis bool) error) error {
-	if !file.secret.Delta.HasReference() {
-		return use(strings.NewReader(""), false)
-	}
-	if info, err := s.fs.Stat(s.layout.basisPath(b.id)); err != nil || vfs.GetStamp(info) != b.stamp || file.ID.IsFile() {
-		b.hasher = manifest.ReferenceHasher{}
-	}
-	known := s.openIfMatching(s.layout.basisPath(b.id), file.secret.Delta, &b.hasher)
-	isBasis := known != nil
-	if !isBasis {
-		b.hasher = manifest.ReferenceHasher{}
-		known = s.openOtherCopy(file)
-	}
-	if known == nil {
-		return errors.Join(errLacksBasis, s.freeBasisForRefill(b, file))
-	}
-	defer known.Close()
-	return use(cancellableReader{s.lifetime, known}, isBasis)
-}
-
-// openOtherCopy searches the delivered files and the other bases of the path. It searches again if a
-// delivery has moved one of them meanwhile.
-func (s *Store) openOtherCopy(file *stagedFile) vfs.File {
-	var tried []string
-	for {
-		paths := slices.DeleteFunc(s.listOtherCopies(file), func(path string) bool { return slices.Contains(tried, path) })
-		if len(paths) == 0 {
-			return nil
-		}
-		if known := s.openIfMatching(paths[0], file.secret.Delta, &manifest.ReferenceHasher{}); known != nil {
-			return known
-		}
 		tried = append(tried, paths[0])
+		// A delivery may have moved a copy meanwhile.
+		paths = slices.DeleteFunc(a.listOtherCopies(), func(path string) bool { return slices.Contains(tried, path) })
 	}
+	return cmp.Or(a.store.layout.checkMounted(a.store.fs), wrapIfUnreadable(readErr), errUnusable)
 }
 
-// listOtherCopies ignores errors of the history, which at worst cause a refill.
-func (s *Store) listOtherCopies(file *stagedFile) (paths []string) {
-	key := history.PathKey{Station: file.ID.Station, Path: file.secret.Path}
+// listOtherCopies ignores errors of the history, which at worst make the file travel whole.
+func (a *deltaAssembly) listOtherCopies() (paths []string) {
+	s := a.store
+	if a.delta.Previous.Station == a.file.ID.Station {
+		paths = append(paths, s.chains.directory.GetFile(a.delta.Previous).Path)
+	}
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
-	latest, _ := s.history.GetLatest(key)
+	latest, _ := s.history.GetLatest(a.entry.PathKey())
 	var entries []*history.Entry
-	if previous, _ := s.history.GetEntry(file.secret.Delta.Previous); previous != nil && previous.ID.Station == file.ID.Station {
+	if previous := a.getPreviousEntry(); previous != nil {
 		entries, _ = s.history.ListCopies(previous.ContentKey())
 		occupant, _ := s.history.GetLatest(previous.PathKey())
 		entries = append(entries, occupant)
 	}
 	for _, entry := range append(entries, latest) {
-		if entry != nil && entry.Outcome != history.Duplicate {
+		if entry != nil && s.HasFile(entry) {
 			paths = append(paths, s.LocateFile(entry))
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for id, other := range s.deltas.bases {
-		if id != file.getBasisID() && other.entry.PathKey() == key {
-			paths = append(paths, s.layout.basisPath(id))
-		}
+	for _, other := range s.chains.listByPath(a.entry.PathKey()) {
+		paths = append(paths, other.basis.Path)
 	}
 	return paths
 }
 
-// openIfMatching returns the file at path if it is readable and has the bytes that delta refers to.
-func (s *Store) openIfMatching(path string, delta *manifest.Delta, hasher *manifest.ReferenceHasher) vfs.File {
-	if info, err := s.fs.Lstat(path); err != nil || !info.Mode().IsRegular() || info.Size() < delta.KnownBytes {
+// getPreviousEntry returns nil unless the history has [manifest.Delta.Previous].
+func (a *deltaAssembly) getPreviousEntry() *history.Entry {
+	if a.delta.Previous.Station != a.file.ID.Station {
 		return nil
 	}
-	file, err := s.fs.OpenFile(path, os.O_RDONLY, 0)
+	previous, _ := a.store.history.GetEntry(a.delta.Previous)
+	return previous
+}
+
+// spliceVersion assembles the version from its literals and known, which isBasis or another copy.
+func (a *deltaAssembly) spliceVersion(known io.ReaderAt, isBasis bool) error {
+	a.file.known = known
+	if isBasis && a.mustAssembleInPlace() {
+		return a.assembleInPlace()
+	}
+	if err := a.store.assembleFile(a.file); err != nil {
+		return err
+	}
+	// Release 0.2.0 names a basis also for a mere copy of another file, and never refers to it.
+	if a.delta.IsChained || isBasis || a.entry.IsUnfinished || a.entry.SizeBytes > a.delta.KnownBytes {
+		a.keepContent(isBasis)
+	}
+	return nil
+}
+
+// keepContent makes a verified version the basis, because an uplink may remove it before the next delta arrives.
+func (a *deltaAssembly) keepContent(hasKnownBytes bool) {
+	changed := &manifest.Delta{}
+	if hasKnownBytes {
+		changed = a.delta
+	}
+	err := a.chain.basis.Load()
+	addedBytes := a.entry.SizeBytes - a.chain.basis.GetState().Entry.SizeBytes
+	if err == nil && !a.isApplied() && a.store.chains.reclaimSpace(addedBytes, a.chain.id) >= addedBytes {
+		err = a.store.readRegularFile(a.file.getDeliverable().path, func(content basis.Reader) error {
+			return a.applyChange(a.describeState(a.entry), changed, content)
+		})
+	}
 	if err != nil {
-		return nil
+		a.store.options.Logger.Warn("cannot keep a basis; its file may travel again", "path", a.entry.Path, "error", err)
 	}
-	if checksum, err := hasher.ComputeChecksum(delta, cancellableReader{s.lifetime, file}); err != nil || checksum != delta.Checksum {
-		file.Close()
-		return nil
-	}
-	return file
 }
 
-// cancellableReader fails once its context has ended.
-type cancellableReader struct {
-	ctx    context.Context
-	reader io.ReaderAt
+// isApplied reports whether the basis has the content of the file or of a later delta. A chain never shrinks.
+func (a *deltaAssembly) isApplied() bool {
+	newest := a.chain.basis.GetState().Entry
+	return newest.ID != (manifest.FileID{}) && newest.SizeBytes >= a.entry.SizeBytes &&
+		(newest.SizeBytes > a.entry.SizeBytes || newest.ID == a.entry.ID ||
+			a.delta.IsChained && newest.ID != a.delta.Previous && a.store.chains.isNewer(&newest, &a.entry))
 }
 
-func (r cancellableReader) ReadAt(data []byte, offset int64) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
+// describeState returns the state of the basis once it has the content of a version.
+func (a *deltaAssembly) describeState(version history.Entry) basis.State {
+	old := a.chain.basis.GetState()
+	next := basis.State{Entry: version, VersionID: version.ID, PrefixID: old.PrefixID}
+	if a.store.chains.hasUndeliveredBytes(old) {
+		next.IncrementID = old.IncrementID
+	} else if a.store.history.Contains(old.IncrementID) {
+		next.PrefixID = old.IncrementID
 	}
-	return r.reader.ReadAt(data, offset)
+	return next
+}
+
+func (a *deltaAssembly) applyChange(next basis.State, changed *manifest.Delta, content io.ReaderAt) error {
+	return a.chain.basis.Apply(basis.Change{
+		Next: next, Patches: changed.ListPatches(), KnownBytes: changed.KnownBytes, Content: content,
+		BeforeRewrite: func() { a.store.chains.hideChain(a.chain) },
+	})
+}
+
+// wrapIfUnreadable lets the station replace a delta while the base keeps trying to read its known bytes.
+func wrapIfUnreadable(err error) error {
+	if vfs.IsUnreadable(err) {
+		return fmt.Errorf("%w: %w", errUnreadableBasis, err)
+	}
+	return err
 }

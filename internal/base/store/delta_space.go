@@ -2,93 +2,138 @@ package store
 
 import (
 	"errors"
-	"io"
 
+	"courier/internal/base/store/basis"
 	"courier/internal/format/manifest"
-	"courier/internal/storage/vfs"
 )
 
-// This file lets a delta arrive on a disk that has room for its content only once.
+// This file keeps basis files from blocking a delivery on a small disk.
 
-// mustAssembleInPlace reports whether the disk has room for the bytes that file adds to its basis, but not
-// for a second copy of the others.
-func (s *Store) mustAssembleInPlace(file *stagedFile) bool {
-	availableBytes, _ := s.getAvailableSpace()
-	if s.space.canPunchHoles { // the expansion can consume the payload
-		availableBytes += file.SizeBytes
+// reclaimSpace removes spare basis files other than keptID until requiredBytes are available. It returns the
+// available bytes.
+func (t *chainTable) reclaimSpace(requiredBytes int64, keptID manifest.FileID) (availableBytes int64) {
+	isShort := func() bool {
+		availableBytes, _ = t.store.getAvailableSpace()
+		return availableBytes < requiredBytes
 	}
-	missingBytes := file.getContentBytes() - availableBytes
-	return missingBytes > 0 && missingBytes <= file.secret.Delta.KnownBytes
+	if isShort() {
+		_ = t.removeSpareFiles(func(c *chain) bool { return c.id != keptID && isShort() }) // The next write reports the lack of space.
+		availableBytes, _ = t.store.getAvailableSpace()
+	}
+	return availableBytes
 }
 
-// moveBasisToStaging makes the file of b, which is locked, the staged content of file.
-func (s *Store) moveBasisToStaging(b *basis, file *stagedFile) error {
-	s.resetBasis(b)
-	if err := file.content.truncateFile(0); err != nil { // It creates the payload, and leaves it closed.
-		return err
+// makeRoomForPieces turns spare basis files, which GetUsage reports as free, into space for the pieces that are
+// being written. The basis keptID goes last.
+func (t *chainTable) makeRoomForPieces(keptID manifest.FileID) {
+	if _, spareBytes := t.getByteCounts(); spareBytes == 0 {
+		return
 	}
-	if err := s.fs.Rename(s.layout.basisPath(b.id), file.content.path); err != nil {
-		return err
-	}
-	return errors.Join(s.fs.SyncDirectory(s.layout.basisDirectory()), s.fs.SyncDirectory(s.layout.stagingDirectory()))
-}
-
-// assembleInPlace is assembleFile for a file whose staged content, which known reads, has the referenced bytes.
-func (s *Store) assembleInPlace(file *stagedFile, known io.ReaderAt) error {
-	file.known, file.isInPlace = known, true
-	defer func() { file.isInPlace = false }()
-	return s.assembleFile(file)
-}
-
-// countBytesInPlace returns the length of the prefix of f.content that the assembly reads as its basis.
-func (f *stagedFile) countBytesInPlace() int64 {
-	if !f.isInPlace {
-		return 0
-	}
-	return f.secret.Delta.KnownBytes
-}
-
-// resumeInPlace continues an interrupted assembleInPlace. If there is none, it frees the staged content
-// for a refill and returns errLacksBasis.
-func (s *Store) resumeInPlace(file *stagedFile) error {
-	if info, err := s.fs.Stat(file.content.path); err != nil || info.Size() == 0 {
-		return errLacksBasis
-	}
-	known := s.openIfMatching(file.content.path, file.secret.Delta, &manifest.ReferenceHasher{})
-	if known == nil {
-		return errors.Join(errLacksBasis, file.content.truncateFile(0))
-	}
-	defer known.Close()
-	return s.assembleInPlace(file, cancellableReader{s.lifetime, known})
-}
-
-// freeBasisForRefill removes the file of b, which is locked and lacks bytes that file refers to, if the
-// refill would not fit beside it.
-func (s *Store) freeBasisForRefill(b *basis, file *stagedFile) error {
-	path, knownBytes := s.layout.basisPath(b.id), file.secret.Delta.KnownBytes
-	// A station does not check a refill against every part, so one that fails a part's checksum may suit a version.
-	if info, err := s.fs.Stat(path); err == nil && (file.ID.IsFile() || info.Size() < knownBytes) && knownBytes > s.GetUsage().FreeBytes() {
-		s.resetBasis(b)
-		return s.fs.Remove(path)
-	}
-	return nil
-}
-
-// resetBasis precedes the removal of the file of b, which is locked.
-func (s *Store) resetBasis(b *basis) {
-	s.deltas.treeMutex.Lock()
-	s.unlinkGrowingFile(b)
-	s.deltas.treeMutex.Unlock()
-	b.hasher = manifest.ReferenceHasher{}
+	s := t.store
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	b.sizeBytes = 0
+	incomingBytes, parityBytes := s.incomingBytes, s.parityBytes
+	s.mutex.Unlock()
+	if t.reclaimSpace(s.space.countRequiredBytes(incomingBytes+parityBytes)-parityBytes, keptID) <= incomingBytes {
+		t.reclaimSpace(incomingBytes+1, manifest.FileID{})
+	}
 }
 
-// newLiteralReader returns a reader of a part's literals. It frees their tail if the disk cannot hold that twice.
-func (s *Store) newLiteralReader(part *stagedFile, literals vfs.File) io.ReaderAt {
-	if availableBytes, _ := s.getAvailableSpace(); s.space.canPunchHoles && part.getContentBytes() > availableBytes {
-		return newConsumingReader(literals, part.locateTail().Start)
+// canKeepIncrement reports whether the base may promise to keep the bytes of increment. Pinned basis files take at
+// most half of the space that the base could use, unless the rest of a staged version fits too: that version then
+// frees the basis. It requires Store.mutex.
+func (x *dependencyIndex) canKeepIncrement(increment *stagedFile) bool {
+	s := x.store
+	pinnedBytes, spareBytes := s.chains.getByteCounts()
+	availableBytes, _ := s.getAvailableSpace()
+	availableBytes += spareBytes + x.heldBytes
+	addIncrement := func(file *stagedFile) {
+		addedBytes := file.getChainBytes()
+		if view := s.chains.getView(file.getBasisID()); view.isPinned {
+			addedBytes = max(addedBytes-view.entry.SizeBytes, 0)
+		}
+		pinnedBytes += addedBytes
+		availableBytes -= addedBytes
+		if file.state != stateHeld {
+			availableBytes += file.SizeBytes
+		}
 	}
-	return literals
+	addIncrement(increment)
+	for _, file := range s.filesByState[stateAssembling] {
+		if file.isIncrement() {
+			addIncrement(file)
+		}
+	}
+	if pinnedBytes <= availableBytes {
+		return true
+	}
+	for _, version := range x.byBasis[increment.getBasisID()] {
+		missingBytes := version.getChainBytes()
+		if !version.wasReported || !version.secret.Delta.IsChained { // Otherwise the station may replace it.
+			missingBytes = max(missingBytes-increment.getChainBytes(), version.SizeBytes)
+		}
+		if !version.isIncrement() && s.space.countRequiredBytes(missingBytes)-version.countStagedBytes() <= availableBytes {
+			return true
+		}
+	}
+	return false
+}
+
+// mustAssembleInPlace reports whether the disk has room for the literals of the version, but not for a second
+// copy of the known bytes.
+func (a *deltaAssembly) mustAssembleInPlace() bool {
+	state, requiredBytes := a.chain.basis.GetState(), a.entry.SizeBytes
+	if a.store.space.canPunchHoles { // the expansion can consume the payload
+		requiredBytes -= a.file.SizeBytes
+	}
+	missingBytes := requiredBytes - a.store.chains.reclaimSpace(requiredBytes, a.chain.id)
+	return missingBytes > 0 && missingBytes <= a.delta.CountReferencedBytes() && !state.IsShared && (!a.isApplied() || state.Entry.ID == a.entry.ID)
+}
+
+// assembleInPlace applies the version to its basis like an increment, and delivers the basis.
+func (a *deltaAssembly) assembleInPlace() error {
+	a.file.hasOnlyLiterals = true
+	err := a.store.assembleFile(a.file)
+	if err == nil {
+		err = a.applyLiterals(a.describeState(a.entry), a.delta)
+	}
+	a.file.hasOnlyLiterals = false
+	if err != nil {
+		return err
+	}
+	return a.deliverBasis()
+}
+
+// deliverBasis is assembleFile for a version whose basis has its content. It removes a damaged basis.
+func (a *deltaAssembly) deliverBasis() error {
+	if err := shareBasis(a.chain, a.file); err != nil {
+		return err
+	}
+	err := a.store.finishDeliverable(a.file)
+	if !errors.Is(err, errReadBack) {
+		return err
+	}
+	if _, verifyErr := a.chain.basis.Verify(a.store.lifetime); !errors.Is(verifyErr, basis.ErrDamaged) {
+		return errors.Join(errUnreadableBasis, verifyErr)
+	}
+	if err := a.chain.basis.Remove(); err != nil {
+		return err
+	}
+	return errReadBack
+}
+
+// makeRoomForReplacement gives up the basis of an unusable version if the whole version would not fit beside it.
+// An intact one is abandoned, so that an uplink can take it.
+func (a *deltaAssembly) makeRoomForReplacement() error {
+	s := a.store
+	availableBytes, _ := s.getAvailableSpace()
+	_, spareBytes := s.chains.getByteCounts()
+	if !a.chain.isPinned || s.space.countRequiredBytes(a.entry.SizeBytes) <= availableBytes+spareBytes+a.file.SizeBytes {
+		return nil
+	}
+	_, err := a.chain.basis.Verify(s.lifetime)
+	if errors.Is(err, basis.ErrDamaged) {
+		return a.chain.basis.Remove()
+	}
+	s.chains.changeView(a.chain, func(view *chainView) { view.isBlocking = true })
+	return wrapIfUnreadable(err)
 }

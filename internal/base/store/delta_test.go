@@ -103,9 +103,10 @@ func TestGrownFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
 			x.sendPieces(chain[2], 0)
 		},
 		"refill of a damaged basis": func(x *fixture) {
-			x.sendPieces(chain[0], 0)
-			x.sendPieces(chain[1], 0)
-			x.flipBit(memoryLayout.basisPath(manifest.FileID{Station: refill.ID.Station, Sequence: manifest.FirstBasisSequence}), 5)
+			x.fs.(sparseFS).addCapacity(capacityBytes) // so that the base acks the increments
+			x.sendFiles(chain[0], chain[1])
+			x.fs.(sparseFS).addCapacity(-capacityBytes)
+			x.flipBit(growingFileName, 5)
 			x.sendPieces(chain[2], 0)
 			x.sendPieces(refill, 0)
 		},
@@ -122,7 +123,7 @@ func TestGrownFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
 
 func TestPatchesAreAppliedInPlaceOnARealDisk(t *testing.T) {
 	const patchStart, patchBytes, literalBytes = 100, 5000, 600_000
-	x := newFixture(t, lowSpaceFS{vfs.OS, literalBytes - 1}, t.TempDir())
+	x := newFixture(t, lowSpaceFS{vfs.OS, 1_220_000}, t.TempDir()) // too little for a second copy of an increment
 	chain, _ := newChain([3]int{literalBytes, literalBytes, literalBytes})
 	content := bytes.Clone(chain[0].content)
 	for _, f := range chain[1:] {
@@ -136,8 +137,10 @@ func TestPatchesAreAppliedInPlaceOnARealDisk(t *testing.T) {
 		}
 		f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
 	}
-	for _, f := range chain {
-		x.sendPieces(f, 0)
-	}
+	x.sendFiles(chain[0], chain[1])
+	x.fs = lowSpaceFS{vfs.OS, literalBytes - 1}
+	x.restartStore()
+	requireSuccess(t, x.store.RemoveSettled(func(id manifest.FileID) bool { return !id.IsFile() }))
+	x.sendFiles(chain[2])
 	x.expectTree(map[string]*sourceFile{chain[2].outputName(): {Secret: chain[2].Secret, content: content}})
 }

@@ -5,239 +5,291 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"time"
+	"sync"
 
 	"courier/internal/custody"
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 )
 
-const (
-	// dependencyTimeout is the age from which a delta stops waiting for its predecessor, which may be lost.
-	dependencyTimeout = 7 * 24 * time.Hour
-	// maxRequestedBases keeps the request to a station within one record.
-	maxRequestedBases = 10_000
-)
+// maxReportedDeltas of each priority keep the request to a station within one record.
+const maxReportedDeltas = 5_000
+
+// A dependencyError is a reason for a hold that ends without an operator.
+type dependencyError string
+
+func (e dependencyError) Error() string { return string(e) }
 
 var (
-	errAwaitsPrevious = errors.New("it refers to earlier content that is still on its way")
-	errLacksBasis     = errors.New("it refers to content that the base does not have; the station has been asked for that")
+	errAwaitsPrevious error = dependencyError("it refers to earlier content that is still on its way")
+	errUnusable       error = dependencyError("it refers to content that the base does not have")
+	errNoBasisSpace   error = dependencyError("the disk has no room to keep more of the growing files")
+	errOtherCopy      error = dependencyError("another copy of this version is being delivered")
+
+	errUnreadableBasis = errors.New("the content that it refers to is unreadable")
 )
 
 // deltaProgress is the state of a staged file that has a delta.
 type deltaProgress struct {
+	abandonedBasis manifest.FileID // constant; zero unless the content comes from that basis instead of pieces
+
 	// Guarded by Store.mutex.
-	waitingSince fleet.Time
-	lacksBasis   bool
-	needsRefill  bool // lacksBasis has been set at some time
+	lacksContent bool // an assembly has found no copy of the known bytes, and none has arrived since
+	needsRetry   bool // one may have arrived during the assembly
+	wasReported  bool
 
 	// Set by the assembly.
-	known       io.ReaderAt // has the referenced bytes; valid only during the assembly
-	isInPlace   bool        // known reads the staged content
-	isDuplicate bool        // an inquiry that is answered, and has no staged content
+	known           io.ReaderAt // has the referenced bytes; valid only during the assembly
+	hasOnlyLiterals bool        // the staged content omits the referenced bytes
+	isDuplicate     bool        // an inquiry that is answered, and has no staged content
 }
 
-// checkDependency is the part of checkHold that concerns deltas. It requires mutex.
-func (s *Store) checkDependency(file *stagedFile) error {
-	delta := file.secret.Delta
+// getFileID returns the ID under which f is delivered.
+func (f *stagedFile) getFileID() manifest.FileID { return f.secret.GetFileID(f.Header) }
+
+func (f *stagedFile) getPathKey() history.PathKey {
+	return history.PathKey{Station: f.ID.Station, Path: f.secret.Path}
+}
+
+// A fileIndex groups staged files by a key.
+type fileIndex[Key comparable] map[Key]fileSet
+
+func (index fileIndex[Key]) setListed(key Key, file *stagedFile, isListed bool) {
+	if index[key] == nil {
+		index[key] = fileSet{}
+	}
+	index[key][file.ID] = file
+	if !isListed {
+		delete(index[key], file.ID)
+	}
+	if len(index[key]) == 0 {
+		delete(index, key)
+	}
+}
+
+// dependencyIndex decides when a staged delta is assembled, and which ones the stations must replace. No wait has a
+// timeout. Its fields are guarded by Store.mutex, which its methods require unless they say otherwise.
+type dependencyIndex struct {
+	store       *Store
+	reportMutex sync.Mutex // orders the calls of Options.ReportUnusable; taken before Store.mutex
+
+	byBasis, byPrevious, byReplaced fileIndex[manifest.FileID]
+	byPath                          fileIndex[history.PathKey]
+	// woken has the small files that a delivery has released, until they stop.
+	woken fileSet
+	// unusable has the deltas that may never be usable, so that their pieces could fill the relays.
+	unusable        fileSet
+	isReportCurrent bool
+	ackedIncrements custody.IDSet
+	heldBytes       int64 // the staged bytes of the files in stateHeld
+}
+
+func newDependencyIndex(s *Store) *dependencyIndex {
+	return &dependencyIndex{
+		store: s, byBasis: fileIndex[manifest.FileID]{}, byPrevious: fileIndex[manifest.FileID]{}, byReplaced: fileIndex[manifest.FileID]{},
+		byPath: fileIndex[history.PathKey]{}, woken: fileSet{}, unusable: fileSet{},
+	}
+}
+
+// setStaged is called when file is added, and when it is removed.
+func (x *dependencyIndex) setStaged(file *stagedFile, isStaged bool) {
+	if file.getFileID() != file.ID {
+		x.byReplaced.setListed(file.getFileID(), file, isStaged)
+	}
+	if delta := file.secret.Delta; delta != nil {
+		x.byBasis.setListed(file.getBasisID(), file, isStaged)
+		x.byPrevious.setListed(delta.Previous, file, isStaged)
+		x.byPath.setListed(file.getPathKey(), file, isStaged)
+		x.setUnusable(file, false)
+	}
+}
+
+func (x *dependencyIndex) setUnusable(file *stagedFile, isUnusable bool) {
+	if isUnusable == (x.unusable[file.ID] != nil) {
+		return
+	}
+	x.isReportCurrent = false
+	if isUnusable {
+		x.unusable[file.ID] = file
+	} else {
+		delete(x.unusable, file.ID)
+	}
+}
+
+// checkHold is the part of Store.checkHold that concerns deltas.
+func (x *dependencyIndex) checkHold(file *stagedFile) error {
+	switch delta := file.secret.Delta; {
+	case x.hasOtherCopy(file):
+		return errOtherCopy
+	case file.lacksContent:
+		return errUnusable
+	case delta.HasReference() && x.isPreviousExpected(file):
+		return errAwaitsPrevious
+	case file.isIncrement() && !x.canKeepIncrement(file):
+		x.setUnusable(file, true)
+		return errNoBasisSpace
+	}
+	if file.state == stateHeld {
+		x.setUnusable(file, false)
+	}
+	return nil
+}
+
+// hasOtherCopy reports whether the version of file is delivered, or being delivered, from another staged file.
+func (x *dependencyIndex) hasOtherCopy(file *stagedFile) bool {
+	id := file.getFileID()
+	isRunning := func(other *stagedFile) bool { return other != nil && other != file && !other.state.acceptsWrites() }
+	return isRunning(x.store.files[id]) || slices.ContainsFunc(x.byReplaced[id].listSorted(), isRunning) || id.IsFile() && x.store.delivered.Contains(id)
+}
+
+// acknowledgeIfReplaced acks the replacement id, and returns true, if its version fileID has an ack.
+func (x *dependencyIndex) acknowledgeIfReplaced(id, fileID manifest.FileID) bool {
+	isNeedless := id != fileID && x.isAcked(fileID)
+	if isNeedless {
+		x.store.options.Observer.MarkDelivered(custody.NewIDSet(id))
+	}
+	return isNeedless
+}
+
+func (x *dependencyIndex) isAcked(id manifest.FileID) bool {
+	return x.store.delivered.Contains(id) || x.ackedIncrements.Contains(id) || x.store.options.Guard.ListDelivered().Contains(id)
+}
+
+// isPreviousExpected reports whether the predecessor of file may still arrive without an operator. A station
+// replaces an expired predecessor, except in release 0.2.0.
+func (x *dependencyIndex) isPreviousExpected(file *stagedFile) bool {
+	s, id := x.store, file.secret.Delta.Previous
 	switch {
-	case !delta.HasReference():
-		return nil
-	case file.lacksBasis:
-		return errLacksBasis
-	case !s.isExpected(delta.Previous):
-		return nil
-	case file.waitingSince == 0:
-		file.waitingSince = s.options.Now()
-	case s.isOverdue(file):
-		return nil
-	}
-	if s.deltas.waiting[delta.Previous] == nil {
-		s.deltas.waiting[delta.Previous] = fileSet{}
-	}
-	s.deltas.waiting[delta.Previous][file.ID] = file
-	return errAwaitsPrevious
-}
-
-// isOverdue reports whether a file has waited long enough for a predecessor that is not complete. The age
-// of the file bounds the wait across restarts. It requires mutex.
-func (s *Store) isOverdue(file *stagedFile) bool {
-	now, previous := s.options.Now().UTC(), s.files[file.secret.Delta.Previous]
-	return (previous == nil || previous.state < stateHeld) &&
-		now.Sub(file.waitingSince.UTC()).Abs() >= time.Hour && now.Sub(file.AcceptedAt.UTC()).Abs() >= dependencyTimeout
-}
-
-// isExpected reports whether id may still be delivered without an operator. It requires mutex.
-func (s *Store) isExpected(id manifest.FileID) bool {
-	if id == (manifest.FileID{}) || s.isSettled(id) || s.delivered.Contains(id) || s.deltas.appliedParts.Contains(id) {
+	case id == (manifest.FileID{}) || x.isAcked(id):
 		return false
-	}
-	return !s.options.Guard.ListDelivered().Contains(id) && (!id.IsFile() || !s.options.Guard.IsHeld(id))
-}
-
-// wakeDependents starts the files that have waited for the delivery of id. It requires mutex.
-func (s *Store) wakeDependents(id manifest.FileID) {
-	dependents := s.deltas.waiting[id]
-	delete(s.deltas.waiting, id)
-	for _, file := range dependents {
-		s.wakeFile(file)
+	case !file.secret.Delta.IsChained && s.isSettled(id):
+		return false
+	default:
+		return !id.IsFile() || !s.options.Guard.IsHeld(id)
 	}
 }
 
-// wakeInquiries starts the held inquiries that one of delivered may answer. The store that sent them may be
-// lost, and then no refill comes. It requires mutex.
-func (s *Store) wakeInquiries(delivered []*stagedFile) {
-	isPathDelivered := map[string]bool{}
-	for _, file := range delivered {
-		isPathDelivered[file.secret.Path] = true
+// holdUnusable ends an assembly that has returned errUnusable.
+func (x *dependencyIndex) holdUnusable(file *stagedFile) {
+	file.lacksContent = true
+	x.setUnusable(file, true)
+	x.store.stopDelivery(file, stateHeld, errUnusable)
+	if file.needsRetry {
+		x.wakeFile(file)
 	}
-	for _, file := range s.filesByState[stateHeld] {
-		if file.lacksBasis && file.secret.Delta.Kind == manifest.DeltaInquiry && isPathDelivered[file.secret.Path] {
-			s.deltas.isRequestCurrent = false
-			s.wakeFile(file)
+}
+
+// wakeDependents retries the deltas to which the content of file, which was delivered or applied, may be known.
+func (x *dependencyIndex) wakeDependents(file *stagedFile) {
+	dependents := fileSet{}
+	maps.Copy(dependents, x.byPrevious[file.getFileID()])
+	if delta := file.secret.Delta; delta == nil || delta.Kind != manifest.DeltaIncrement {
+		for _, related := range []fileSet{x.byBasis[file.getBasisID()], x.byPath[file.getPathKey()]} {
+			maps.Copy(dependents, related)
 		}
 	}
+	for _, dependent := range dependents.listSorted() {
+		x.wakeFile(dependent)
+	}
 }
 
-func (s *Store) wakeFile(file *stagedFile) {
+func (x *dependencyIndex) wakeFile(file *stagedFile) {
+	file.needsRetry = file.state == stateAssembling
 	if file.state != stateHeld {
 		return
 	}
-	file.lacksBasis = false
-	s.startAssemblyIfReady(file)
-	if s.selectPool(file) == s.smallPool {
-		s.deltas.woken[file.ID] = file
+	file.lacksContent = false
+	x.store.startAssemblyIfReady(file)
+	if x.store.selectPool(file) == x.store.smallPool {
+		x.woken[file.ID] = file
 	}
 }
 
-// waitForWoken lets a contact carry the acks of the small files that its own have released. It requires mutex.
-func (s *Store) waitForWoken() {
+// waitForWoken lets a contact carry the acks of the small files that its own have released.
+func (x *dependencyIndex) waitForWoken() {
 	for {
-		maps.DeleteFunc(s.deltas.woken, func(_ manifest.FileID, file *stagedFile) bool { return !s.isDeliveryRunning(file) })
-		if len(s.deltas.woken) == 0 {
+		maps.DeleteFunc(x.woken, func(_ manifest.FileID, file *stagedFile) bool { return !x.store.isDeliveryRunning(file) })
+		if len(x.woken) == 0 {
 			return
 		}
-		s.stateChanged.Wait()
+		x.store.stateChanged.Wait()
 	}
 }
 
-// runAssembly assembles a file or applies a part, and leaves it in its next state.
-func (s *Store) runAssembly(file *stagedFile) {
-	if file.secret.Delta == nil {
-		s.finishAssembly(file, s.assembleFile(file))
-		return
-	}
-	switch err := s.assembleDelta(file); {
-	case errors.Is(err, errLacksBasis) && s.lifetime.Err() == nil:
-		s.holdForRefill(file)
-	case err == nil && !file.ID.IsFile():
-		s.acknowledgePart(file)
-	default:
-		s.finishAssembly(file, err)
-	}
-}
+// The remaining methods take Store.mutex themselves.
 
-// holdForRefill leaves the request to the next Commit or Maintain.
-func (s *Store) holdForRefill(file *stagedFile) {
+// acknowledgeIncrement follows applyIncrement. It withdraws the request for a refill before it acks the refill, or
+// the station would repeat it.
+func (x *dependencyIndex) acknowledgeIncrement(increment *stagedFile) {
+	s, ids := x.store, custody.NewIDSet(increment.ID)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if b := s.deltas.bases[file.getBasisID()]; b != nil && b.expiresAt == 0 && file.secret.Delta.Kind == manifest.DeltaInquiry {
-		delete(s.deltas.bases, b.id) // a whole archive may be waiting
-	}
-	if file.state == stateAssembling {
-		file.lacksBasis, file.needsRefill = true, true
-		s.deltas.isRequestCurrent = false
-		s.stopDelivery(file, stateHeld, errLacksBasis)
-	}
-}
-
-// acknowledgePart withdraws the request for a refill before it acks the refill, or the station would repeat it.
-func (s *Store) acknowledgePart(part *stagedFile) {
-	s.mutex.Lock()
-	s.deltas.appliedParts = s.deltas.appliedParts.Union(custody.NewIDSet(part.ID))
-	s.wakeDependents(part.ID)
-	isRefill := part.secret.Delta.Kind == manifest.DeltaRefill
-	if isRefill {
-		s.deltas.isRequestCurrent = false
-		for _, file := range s.filesByState[stateHeld] {
-			if file.lacksBasis && file.getBasisID() == part.getBasisID() {
-				s.wakeFile(file)
-			}
-		}
-	}
-	isStaged := part.state == stateAssembling
+	x.ackedIncrements = x.ackedIncrements.Union(ids)
+	isStaged := increment.state == stateAssembling
 	if isStaged {
-		part.err = nil
-		s.setState(part, stateDelivered)
+		increment.err = nil
+		s.setState(increment, stateDelivered)
 	}
+	x.wakeDependents(increment)
 	s.mutex.Unlock()
-	if isRefill {
-		s.requestRefills()
+	if increment.secret.Delta.Kind == manifest.DeltaRefill {
+		x.reportUnusable()
 	}
 	if isStaged {
-		s.options.Observer.MarkDelivered(custody.NewIDSet(part.ID))
-		s.removeDelivered(part)
+		s.options.Observer.MarkDelivered(ids)
+		s.removeDelivered(increment)
 	}
 }
 
-// requestRefills passes the missing bases to [Options.RequestRefills] if they may have changed.
-func (s *Store) requestRefills() {
-	s.deltas.requestMutex.Lock()
-	defer s.deltas.requestMutex.Unlock()
-	var idsByPriority [manifest.PriorityBulk + 1][]manifest.FileID
-	s.mutex.Lock()
-	isCurrent := s.deltas.isRequestCurrent
-	s.deltas.isRequestCurrent = true
-	for _, file := range s.filesByState[stateHeld] {
-		if isCurrent {
-			break
-		}
-		if file.lacksBasis {
-			idsByPriority[file.Priority] = append(idsByPriority[file.Priority], file.getBasisID())
-		}
+// retryIncrements starts the increments for which the disk now has room.
+func (x *dependencyIndex) retryIncrements() {
+	x.store.mutex.Lock()
+	defer x.store.mutex.Unlock()
+	waiting := maps.Clone(x.unusable)
+	maps.DeleteFunc(waiting, func(_ manifest.FileID, file *stagedFile) bool { return !errors.Is(file.err, errNoBasisSpace) })
+	for _, file := range waiting.listSorted() {
+		x.wakeFile(file)
 	}
-	s.mutex.Unlock()
-	if isCurrent || s.options.RequestRefills == nil {
-		return
-	}
-	var requested []manifest.FileID
-	for _, ids := range idsByPriority {
-		slices.SortFunc(ids, manifest.FileID.Compare)
-		requested = append(requested, ids[:min(len(ids), maxRequestedBases)]...)
-	}
-	s.options.RequestRefills(custody.NewIDSet(requested...))
 }
 
-// countGuardedFiles returns the number of files that the [Guard] holds back. It requires mutex.
-func (s *Store) countGuardedFiles() (count int) {
-	for _, file := range s.filesByState[stateHeld] {
-		if errors.Is(file.err, errHeld) {
-			count++
-		}
-	}
-	return count
+func (x *dependencyIndex) hasStagedDelta(basisID manifest.FileID) bool {
+	x.store.mutex.Lock()
+	defer x.store.mutex.Unlock()
+	return len(x.byBasis[basisID]) > 0
 }
 
-// maintainDeltas ends overdue waits, and removes the copies that are no longer needed.
-func (s *Store) maintainDeltas() error {
-	s.mutex.Lock()
-	for previous, files := range s.deltas.waiting {
-		for id, file := range files {
-			if file.state != stateHeld || s.isOverdue(file) {
-				delete(files, id)
-				s.wakeFile(file)
-			}
+func (x *dependencyIndex) hasUnusableDelta(basisID manifest.FileID) bool {
+	x.store.mutex.Lock()
+	defer x.store.mutex.Unlock()
+	return slices.ContainsFunc(x.byBasis[basisID].listSorted(), func(file *stagedFile) bool { return file.lacksContent })
+}
+
+// reportUnusable calls [Options.ReportUnusable] if the report has changed.
+func (x *dependencyIndex) reportUnusable() {
+	x.reportMutex.Lock()
+	defer x.reportMutex.Unlock()
+	if ids, isChanged := x.collectReport(); isChanged && x.store.options.ReportUnusable != nil {
+		x.store.options.ReportUnusable(custody.NewIDSet(ids...))
+	}
+}
+
+func (x *dependencyIndex) collectReport() (ids []manifest.FileID, isChanged bool) {
+	x.store.mutex.Lock()
+	defer x.store.mutex.Unlock()
+	if x.isReportCurrent {
+		return nil, false
+	}
+	x.isReportCurrent = true
+	var countsByPriority [manifest.PriorityBulk + 1]int
+	for _, file := range x.unusable.listSorted() {
+		countsByPriority[file.Priority]++
+		if countsByPriority[file.Priority] > maxReportedDeltas {
+			continue
 		}
-		if len(files) == 0 {
-			delete(s.deltas.waiting, previous)
+		file.wasReported = true
+		ids = append(ids, manifest.MarkUnusable(file.ID))
+		if needsRefill := file.lacksContent || errors.Is(file.err, errUnreadableBasis); needsRefill && !file.secret.Delta.IsChained {
+			ids = append(ids, file.getBasisID())
 		}
 	}
-	s.mutex.Unlock()
-	s.requestRefills()
-	s.removeRedundantVersions()
-	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
-	if err != nil {
-		return nil // GetSummary reports it
-	}
-	return s.evictBases(space.FreeBytes)
+	return ids, true
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -24,7 +25,13 @@ func (f *stagedFile) getDeliverable() *payload {
 	return &f.data
 }
 
-func (f *stagedFile) getContentBytes() int64 { return f.secret.GetContentBytes(f.Header) }
+// getContentBytes returns the size of the deliverable.
+func (f *stagedFile) getContentBytes() int64 {
+	if f.hasOnlyLiterals {
+		return f.secret.Encoding.ContentBytes
+	}
+	return f.secret.GetContentBytes(f.Header)
+}
 
 // expandFile is finishFile for an encoded file.
 func (s *Store) expandFile(file *stagedFile) error {
@@ -41,16 +48,13 @@ func (s *Store) expandFile(file *stagedFile) error {
 	if err == nil || s.lifetime.Err() != nil {
 		return err
 	}
-	if errors.Is(err, errReadBack) { // the known bytes may be wrong despite their checksum
-		file.isInPlace = false
-	}
 	// The name stays, because recovery would take an earlier intent without it for a delivery.
-	return errors.Join(err, file.content.truncateFile(file.countBytesInPlace()))
+	return errors.Join(err, file.content.truncateFile(0))
 }
 
 // writeContent decodes file.data. If that is not the file's payload, the error wraps [errReadBack].
 func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
-	if err := content.Truncate(file.countBytesInPlace()); err != nil {
+	if err := content.Truncate(0); err != nil {
 		return err
 	}
 	e := &expansion{store: s, file: file, content: content}
@@ -66,7 +70,7 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 			}
 			e.data = newConsumingReader(data, 0)
 		}
-		if !file.secret.Delta.IsSpliced() {
+		if !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
 			return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)
 		}
 		splicer := manifest.NewSplicer(e, file.known, file.secret.Delta)
@@ -118,6 +122,11 @@ func (s *Store) readBackContent(file *stagedFile, content vfs.File) error {
 		return err
 	}
 	digest := sha256.New()
+	if file.hasOnlyLiterals {
+		splicer := manifest.NewSplicer(digest, file.known, file.secret.Delta)
+		err := cmp.Or(manifest.CopyExtent(splicer, content, manifest.Extent{End: file.getContentBytes()}), splicer.Flush())
+		return judgeReadBack(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
+	}
 	err := s.selectPool(file).hashRange(s.lifetime, content, 0, file.getContentBytes(), func(data []byte, _ int64) { digest.Write(data) })
 	return judgeReadBack(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
 }

@@ -19,9 +19,12 @@ func (e *expansion) reserveSpace() error {
 	s.space.reserveMutex.Lock()
 	defer s.space.reserveMutex.Unlock()
 	availableBytes, _ := s.getAvailableSpace()
-	requiredBytes := e.file.getContentBytes() - e.file.countBytesInPlace()
+	requiredBytes := e.file.getContentBytes()
 	if e.isConsuming = requiredBytes > availableBytes && s.space.canPunchHoles; e.isConsuming {
 		requiredBytes -= e.file.SizeBytes
+	}
+	if requiredBytes > availableBytes {
+		availableBytes = s.chains.reclaimSpace(requiredBytes, e.file.getBasisID())
 	}
 
 	s.mutex.Lock()

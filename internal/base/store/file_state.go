@@ -58,6 +58,7 @@ func (s *Store) addFile(header manifest.Header, secret manifest.Secret) *stagedF
 		file.content = s.newPayload(header.ID, dataSuffix)
 	}
 	s.files[file.ID] = file
+	s.dependencies.setStaged(file, true)
 	s.filesByState[file.state][file.ID] = file
 	return file
 }
@@ -70,11 +71,17 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	}
 	if isHeld := state == stateHeld; isHeld != (file.state == stateHeld) {
 		s.options.Observer.SetHeld(file.ID, isHeld)
+		if isHeld {
+			s.dependencies.heldBytes += file.countStagedBytes()
+		} else {
+			s.dependencies.heldBytes -= file.countStagedBytes()
+		}
 	}
 	delete(s.filesByState[file.state], file.ID)
 	file.state = state
 	if state == stateRemoved {
 		delete(s.files, file.ID)
+		s.dependencies.setStaged(file, false)
 	} else {
 		s.filesByState[state][file.ID] = file
 	}

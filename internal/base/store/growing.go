@@ -2,12 +2,8 @@ package store
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"os"
 	"path/filepath"
-	"slices"
 
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -15,168 +11,117 @@ import (
 
 // The growing tree has a hard link to the basis of each path whose newest bytes are in no delivered version.
 
+const growingDirectoryName = "growing"
+
 func (l Layout) growingPath(entry *history.Entry) treePath {
 	return treePath{l.joinWorkPath(), filepath.Join(growingDirectoryName, entry.StationName, entry.Path)}
 }
 
-const growingDirectoryName = "growing"
+// GrowingFile describes the readable start of a file whose newest bytes are in no delivered version.
+type GrowingFile struct {
+	// Entry.SizeBytes are readable. The source had them at Entry.AcceptedAt, and they arrived at Entry.SettledAt.
+	history.Entry
+	// Location is the path of those bytes at the base.
+	Location string
+}
 
-// isIncrementNewer orders an increment against a version or an increment of the same path.
-func (s *Store) isIncrementNewer(increment, other *history.Entry) bool {
-	x, y := increment.ID, other.ID
+// ListGrowing returns one value for each growing path that matches filter, the least recently changed first.
+func (s *Store) ListGrowing(filter history.Filter) (files []GrowingFile) {
+	for _, c := range s.chains.listChains(func(view *chainView) bool { return view.location != "" }) {
+		if view := s.chains.getView(c.id); view.location != "" && filter.Matches(view.entry.ID, view.entry.AcceptedAt, view.entry.Path) {
+			files = append(files, GrowingFile{view.entry, view.location})
+		}
+	}
+	return files
+}
+
+// isNewer orders two versions or increments of one path.
+func (t *chainTable) isNewer(a, b *history.Entry) bool {
+	x, y := a.ID, b.ID
 	switch {
 	case x.Epoch != y.Epoch:
-		return cmp.Or(s.options.CompareRuns(x.Station, x.Epoch, y.Epoch), cmp.Compare(increment.Version, other.Version)) > 0
-	case y.IsFile():
-		return increment.Version > other.Version
+		return cmp.Or(t.store.options.CompareRuns(x.Station, x.Epoch, y.Epoch), cmp.Compare(a.Version, b.Version)) > 0
+	case x.IsFile() == y.IsFile():
+		return x.Sequence > y.Sequence
+	case y.IsFile(): // The base may have raised b.Version.
+		return a.Version > b.Version || a.AcceptedAt > b.AcceptedAt
 	default:
-		return x.Sequence >= y.Sequence
+		return !t.isNewer(b, a)
 	}
 }
 
-func (s *Store) getBasisEntry(b *basis) *history.Entry {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return new(b.entry)
-}
-
-// isNewestBasis reports whether no other basis has a better claim to the path of entry. It requires treeMutex.
-func (s *Store) isNewestBasis(entry *history.Entry) bool {
-	owner := s.deltas.linked[entry.PathKey()]
-	return !entry.ID.IsFile() && manifest.ValidatePath(entry.Path) == nil && (owner == nil || s.isIncrementNewer(entry, s.getBasisEntry(owner)))
-}
-
-// adoptGrowingFile notes at a start that b may have a link.
-func (s *Store) adoptGrowingFile(b *basis) {
-	if s.isNewestBasis(&b.entry) {
-		s.deltas.linked[b.entry.PathKey()] = b
-	}
-}
-
-// linkGrowingFile shows b, which an increment has just extended, unless its path has something newer.
-func (s *Store) linkGrowingFile(b *basis) {
-	s.deltas.treeMutex.Lock()
-	defer s.deltas.treeMutex.Unlock()
-	entry := s.getBasisEntry(b)
-	location := s.layout.growingPath(entry)
-	if _, err := s.fs.Lstat(location.String()); err == nil && b.isLinked.Load() || !s.isNewestBasis(entry) {
-		return
-	}
-	if latest, _ := s.history.GetLatest(entry.PathKey()); latest != nil && !s.isIncrementNewer(entry, latest) {
-		return
-	}
-	err := walkDirectories(location.parent(), directorySet{}, s.createDirectory)
-	if err == nil {
-		err = vfs.RemoveIfExists(s.fs, location.String())
-	}
-	if err == nil {
-		err = s.fs.Confine(location.root).Link(s.layout.basisPath(b.id), location.String())
-	}
-	if err != nil && s.deltas.linked[entry.PathKey()] != b {
-		s.options.Logger.Warn("cannot show the prefix of a growing file", "path", entry.Path, "error", err)
-	}
-	s.deltas.linked[entry.PathKey()] = b
-	b.isLinked.Store(err == nil)
-}
-
-// unlinkGrowingFile removes the link of b, if it has one. It requires treeMutex.
-func (s *Store) unlinkGrowingFile(b *basis) {
-	entry := s.getBasisEntry(b)
-	if s.deltas.linked[entry.PathKey()] != b {
-		return
-	}
-	delete(s.deltas.linked, entry.PathKey())
-	b.isLinked.Store(false)
-	s.removeGrowingPath(entry)
-}
-
-// removeGrowingPath also removes the directories that become empty. It requires treeMutex.
-func (s *Store) removeGrowingPath(entry *history.Entry) {
-	location := s.layout.growingPath(entry)
-	err := walkDirectories(location.parent(), directorySet{}, s.checkDirectory)
-	for ; err == nil && location.relative != growingDirectoryName; location = location.parent() {
-		err = s.fs.Remove(location.String())
-	}
-}
-
-// retirePrefixes removes what a delivery has made redundant: the path's growing file, and a superseded
-// version whose bytes start the new one.
-func (s *Store) retirePrefixes(d *delivery) {
-	s.deltas.treeMutex.Lock()
-	if owner := s.deltas.linked[d.entry.PathKey()]; owner == nil && manifest.ValidatePath(d.entry.Path) == nil {
-		s.removeGrowingPath(&d.entry) // in case its basis was lost
-	} else if owner != nil && !s.isIncrementNewer(s.getBasisEntry(owner), &d.entry) {
-		s.unlinkGrowingFile(owner)
-	}
-	if b := s.finishBasis(d); b != nil { // the file may have been renamed
-		s.unlinkGrowingFile(b)
-	}
-	s.deltas.treeMutex.Unlock()
-
-	if old := d.superseded; d.mayDropSuperseded() && old.SHA256 != d.entry.SHA256 && s.startsWith(&d.entry, old) {
-		s.mutex.Lock()
-		s.deltas.redundant = append(s.deltas.redundant, old)
-		s.mutex.Unlock()
-		s.removeRedundantVersions()
-	}
-}
-
-func (d *delivery) mayDropSuperseded() bool {
-	return d.superseded != nil && (d.file.secret.Delta != nil || d.superseded.IsUnfinished)
-}
-
-// dropRepeatedVersions removes the superseded versions that files repeat. It reads nothing, so it can precede their ack.
-func (s *Store) dropRepeatedVersions(files []*stagedFile) {
-	s.mutex.Lock()
-	for _, file := range files {
-		if d := file.delivery; d.mayDropSuperseded() && d.superseded.SHA256 == d.entry.SHA256 {
-			s.deltas.redundant = append(s.deltas.redundant, d.superseded)
+// findNewestChain returns nil if the path has no chain.
+func (t *chainTable) findNewestChain(key history.PathKey) (newest *chain, newestView chainView) {
+	for _, c := range t.listByPath(key) {
+		if view := t.getView(c.id); newest == nil || t.isNewer(&view.entry, &newestView.entry) {
+			newest, newestView = c, view
 		}
 	}
-	s.mutex.Unlock()
-	s.removeRedundantVersions()
+	return newest, newestView
 }
 
-// finishBasis shortens the life of the basis that a finished version ends, and returns it.
-func (s *Store) finishBasis(d *delivery) *basis {
-	if d.file.secret.Delta == nil || d.entry.IsUnfinished {
-		return nil
+// updateLink makes the growing tree show the newest bytes of the path of entry, unless those were delivered.
+func (t *chainTable) updateLink(entry *history.Entry) {
+	if entry.StationName == "" || manifest.ValidatePath(entry.Path) != nil {
+		return
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	b := s.deltas.bases[d.file.getBasisID()]
-	if b == nil || b.sizeBytes != d.entry.SizeBytes {
-		return nil
+	t.treeMutex.Lock()
+	defer t.treeMutex.Unlock()
+	newest, view := t.findNewestChain(entry.PathKey())
+	if view.isPinned {
+		if latest, _ := t.store.history.GetLatest(entry.PathKey()); latest != nil && !t.isNewer(&view.entry, latest) {
+			newest = nil
+		}
 	}
-	b.expiresAt = fleet.ConvertTime(s.options.Now().UTC().Add(finishedBasisLifetime))
-	return b
+	link, location := t.store.layout.growingPath(entry), ""
+	switch {
+	case newest == nil || !view.isPinned:
+		t.removeLink(link)
+	case view.isHidden:
+		_ = t.store.fs.Remove(link.String()) // It may not exist.
+		location = view.location
+	default:
+		location = t.createLink(newest.basis.Path, link)
+	}
+	for _, c := range t.listByPath(entry.PathKey()) {
+		t.changeView(c, func(view *chainView) {
+			view.isSuperseded = c != newest
+			view.location = ""
+			if c == newest {
+				view.location = location
+			}
+		})
+	}
 }
 
-// startsWith reports whether the file at the path of entry starts with the content of old.
-func (s *Store) startsWith(entry, old *history.Entry) bool {
-	file, err := s.fs.OpenFile(s.layout.outputPath(entry).String(), os.O_RDONLY, 0)
+// hideChain removes the link of c, which is locked, until unlockChain.
+func (t *chainTable) hideChain(c *chain) {
+	t.changeView(c, func(view *chainView) { view.isHidden = true })
+	t.updateLink(&c.entry)
+}
+
+// createLink returns link, or basisPath if the file system refuses the link.
+func (t *chainTable) createLink(basisPath string, link treePath) (location string) {
+	s := t.store
+	target, err := s.fs.Lstat(basisPath)
+	if occupant, linkErr := s.fs.Lstat(link.String()); err == nil && linkErr == nil && vfs.GetStamp(occupant).Inode == vfs.GetStamp(target).Inode {
+		return link.String()
+	}
+	err = walkDirectories(link.parent(), directorySet{}, s.createDirectory)
+	if err == nil {
+		err = cmp.Or(vfs.RemoveIfExists(s.fs, link.String()), s.fs.Confine(link.root).Link(basisPath, link.String()))
+	}
 	if err != nil {
-		return false
+		s.options.Logger.Debug("cannot link a growing file", "path", link.String(), "error", err)
+		return basisPath
 	}
-	defer file.Close()
-	digest := sha256.New()
-	err = manifest.CopyExtent(digest, cancellableReader{s.lifetime, file}, manifest.Extent{End: old.SizeBytes})
-	return err == nil && [sha256.Size]byte(digest.Sum(nil)) == old.SHA256
+	return link.String()
 }
 
-// removeRedundantVersions removes those for which the hook has run.
-func (s *Store) removeRedundantVersions() {
-	var removed []*history.Entry
-	s.mutex.Lock()
-	s.deltas.redundant = slices.DeleteFunc(s.deltas.redundant, func(entry *history.Entry) bool {
-		isNotified := s.options.Notify == nil || s.notified.Contains(entry.ID)
-		if isNotified {
-			removed = append(removed, entry)
-		}
-		return isNotified
-	})
-	s.mutex.Unlock()
-	if err := s.removeVersions(removed, func(*history.Entry) error { return nil }); err != nil {
-		s.options.Logger.Warn("a prefix of a newer version stays in the versions directory", "error", err)
+// removeLink also removes the directories that become empty.
+func (t *chainTable) removeLink(link treePath) {
+	err := walkDirectories(link.parent(), directorySet{}, t.store.checkDirectory)
+	for ; err == nil && link.relative != growingDirectoryName; link = link.parent() {
+		err = vfs.RemoveIfExists(t.store.fs, link.String())
 	}
 }

@@ -33,10 +33,10 @@ type Guard interface {
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
 func (s *Store) checkHold(file *stagedFile) error {
-	if file.ID.IsFile() && s.options.Guard.IsHeld(file.ID) { // applying a part twice is harmless
+	if id := file.getFileID(); id.IsFile() && s.options.Guard.IsHeld(id) { // applying an increment twice is harmless
 		return errHeld
 	}
-	return s.checkDependency(file)
+	return s.dependencies.checkHold(file)
 }
 
 // ListHistoryDirectories returns the directories that each have a replica of the history.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -18,6 +19,8 @@ const (
 	recordFile   = 1 // header and secret; resets the file's blocks
 	recordBlocks = 2 // checksums of consecutive durable blocks of one piece
 	recordIntent = 3 // the history entry of a file that is about to be renamed
+	// recordReplacementIntent is the ID of a replacement, followed by the history entry of its version.
+	recordReplacementIntent = 4
 )
 
 const maxBlocksPerRecord = 1 << 16
@@ -34,8 +37,12 @@ func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error
 	return err
 }
 
-func appendIntentRecord(appendRecord recordlog.AppendFunc, entry history.Entry) error {
-	_, err := appendRecord(history.AppendEntry([]byte{recordIntent}, entry))
+func appendIntentRecord(appendRecord recordlog.AppendFunc, d *delivery) error {
+	record := []byte{recordIntent}
+	if d.file.ID != d.entry.ID {
+		record = manifest.AppendFileID([]byte{recordReplacementIntent}, d.file.ID)
+	}
+	_, err := appendRecord(history.AppendEntry(record, d.entry))
 	return err
 }
 
@@ -87,10 +94,14 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.
 		s.addFile(header, secret).isJournaled = true
 	case recordBlocks:
 		s.replayBlocks(d)
-	case recordIntent:
+	case recordIntent, recordReplacementIntent:
+		var replacementID manifest.FileID
+		if kind == recordReplacementIntent {
+			replacementID = manifest.ReadFileID(d)
+		}
 		entry, err := history.DecodeEntry(d.ReadRest())
 		if err == nil && !s.history.Contains(entry.ID) {
-			intents[entry.ID] = entry
+			intents[cmp.Or(replacementID, entry.ID)] = entry
 		}
 		return err
 	default:
@@ -141,7 +152,7 @@ func (s *Store) appendLiveRecords(appendRecord recordlog.AppendFunc) error {
 		var err error
 		switch {
 		case file.state == stateRenamed:
-			err = appendIntentRecord(appendRecord, file.delivery.entry)
+			err = appendIntentRecord(appendRecord, file.delivery)
 		case file.state.hasBlocks():
 			err = errors.Join(appendFileRecord(appendRecord, file), appendBlockRecords(appendRecord, file.ID, file.pieces, blockDurable))
 		}

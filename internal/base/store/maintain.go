@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"courier/internal/format/manifest"
 	"courier/internal/storage/buffer"
 )
 
@@ -35,7 +36,11 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s.codec.Maintain()
-	err := errors.Join(s.history.Maintain(), s.reviewUnconfirmed(), s.maintainDeltas())
+	s.dependencies.retryIncrements()
+	s.dependencies.reportUnusable()
+	s.removeRedundantVersions()
+	s.chains.makeRoomForPieces(manifest.FileID{})
+	err := errors.Join(s.history.Maintain(), s.reviewUnconfirmed())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction
@@ -55,6 +60,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	if !isIdle {
 		return err
 	}
+	s.chains.startAbandonedFiles()
 	return errors.Join(err, s.commitChanges(), s.scrubBlocks(ctx))
 }
 

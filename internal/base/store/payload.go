@@ -125,6 +125,13 @@ func (p *payload) truncateFile(sizeBytes int64) error {
 	return errors.Join(p.write(func(file vfs.File) error { return file.Truncate(sizeBytes) }), p.sync())
 }
 
+// markExisting precedes the creation of the file by a rename.
+func (p *payload) markExisting() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.mayExist = true
+}
+
 // close makes every later read and write fail.
 func (p *payload) close() {
 	p.mutex.Lock()

@@ -16,6 +16,9 @@ var maxUncommittedFiles = min(2*vfs.GetDescriptorShare(16), 1024)
 func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
 	offer := &offerWriter{store: s}
 	secret, err := m.Open(s.options.Key)
+	if fileID := secret.GetFileID(m.Header); fileID != m.ID && (fileID.Station != m.ID.Station || !fileID.IsFile() || m.ID.IsFile()) {
+		err = fmt.Errorf("receive file %s: %w: it cannot replace %s", m.ID, piece.ErrCorrupt, fileID)
+	}
 	if err == nil {
 		offer.cipher, err = piece.NewCipher(m.Cipher, secret.Key)
 	}
@@ -23,7 +26,11 @@ func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
 		if err != nil {
 			return nil, err
 		}
-		return s.createWriter(m, secret, offer, r)
+		writer, err := s.createWriter(m, secret, offer, r)
+		if staged, isStaged := writer.(*pieceWriter); isStaged {
+			s.chains.makeRoomForPieces(staged.file.getBasisID())
+		}
+		return writer, err
 	}
 }
 
@@ -37,7 +44,8 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.files[m.ID]
-	if file != nil && !file.state.hasBlocks() || s.history.Contains(m.ID) || s.isSettled(m.ID) {
+	if file != nil && (!file.state.hasBlocks() || file.isAbandoned()) || s.history.Contains(m.ID) || s.isSettled(m.ID) ||
+		s.dependencies.acknowledgeIfReplaced(m.ID, secret.GetFileID(m.Header)) {
 		return piece.DiscardWriter{}, nil
 	}
 	if file == nil {
@@ -51,6 +59,7 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	}
 	p := file.getOrAddPiece(r.Index)
 	p.writerCount++
+	s.incomingBytes += file.PlainPieceBytes()
 	return &pieceWriter{offerWriter: offer, file: file, piece: p, nextStripe: r.FirstStripe}, nil
 }
 

@@ -25,10 +25,10 @@ func (s *Store) recoverState() error {
 	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
 		return err
 	}
-	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadBases()); err != nil {
+	if err := errors.Join(s.openHistory(), s.loadLocations()); err != nil {
 		return err
 	}
-	if err := s.loadUnconfirmed(); err != nil {
+	if err := errors.Join(s.chains.loadChains(), s.loadUnconfirmed()); err != nil {
 		return err
 	}
 	intents := map[manifest.FileID]history.Entry{}

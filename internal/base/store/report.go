@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
 )
@@ -24,6 +25,8 @@ type Summary struct {
 	HeldFiles int
 	// UnconfirmedFiles counts the delivered files of which the base cannot tell whether they are the newest versions.
 	UnconfirmedFiles int
+	// DamagedGrowingFiles are the paths of the abandoned growing files that failed their checksums.
+	DamagedGrowingFiles []string
 	// NotifyErr is the latest unresolved error of [Options.Notify], or nil, and UnnotifiedFiles
 	// counts the deliveries that were pending after the latest attempt.
 	NotifyErr       error
@@ -38,12 +41,17 @@ func (s *Store) GetSummary() Summary {
 		SavedBytes:     total.SavedBytes,
 		DeliveryErr:    s.layout.checkMounted(s.fs),
 	}
+	summary.DamagedGrowingFiles = s.chains.listDamagedPaths()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.findDeliveryError())
 	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
-	summary.HeldFiles = s.countGuardedFiles()
+	for _, file := range s.filesByState[stateHeld] {
+		if errors.Is(file.err, errHeld) {
+			summary.HeldFiles++
+		}
+	}
 	summary.UnconfirmedFiles = int(s.unconfirmed.files.Len())
 	return summary
 }
@@ -64,6 +72,8 @@ func (s *Store) findDeliveryError() error {
 type PendingFile struct {
 	// Entry has only the fields that come from the manifest.
 	history.Entry
+	// ManifestID differs from Entry.ID for a replacement.
+	ManifestID       manifest.FileID
 	K, LossTolerance uint8
 	Indexes          piece.IndexSet
 	HasReference     bool
@@ -77,11 +87,11 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 	defer s.mutex.Unlock()
 	var pending []PendingFile
 	for id, file := range s.files {
-		if !file.state.hasBlocks() || !filter.Matches(id, file.AcceptedAt, file.secret.Path) {
+		if !file.state.hasBlocks() || file.isAbandoned() || !filter.Matches(file.getFileID(), file.AcceptedAt, file.secret.Path) {
 			continue
 		}
-		described := PendingFile{history.NewEntry(file.Header, file.secret), file.K, file.LossTolerance, file.reported, file.secret.Delta.HasReference(), file.err}
-		if errors.Is(file.err, errAwaitsPrevious) || errors.Is(file.err, errLacksBasis) { // no operator is needed
+		described := PendingFile{history.NewEntry(file.Header, file.secret), id, file.K, file.LossTolerance, file.reported, file.secret.Delta.HasReference(), file.err}
+		if errors.As(file.err, new(dependencyError)) {
 			described.Err = nil
 		}
 		pending = append(pending, described)

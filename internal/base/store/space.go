@@ -68,10 +68,12 @@ func (s *Store) checkInodes(id manifest.FileID) error {
 	return nil
 }
 
-// GetUsage implements [piece.Store]. The reported free space leaves room for decoding, so admitted
-// pieces can always complete their files. Without holes, that is one byte for each byte of parity.
+// GetUsage implements [piece.Store]. The reported free space includes the spare basis files. It leaves room for
+// decoding, so admitted pieces can always complete their files. Without holes, that is one byte for each byte of parity.
 func (s *Store) GetUsage() piece.Usage {
 	availableBytes, availableInodes := s.getAvailableSpace()
+	_, spareBytes := s.chains.getByteCounts()
+	availableBytes += spareBytes
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	usedBytes := s.dataBytes + s.parityBytes
@@ -83,6 +85,14 @@ func (s *Store) GetUsage() piece.Usage {
 		freeBytes = max(freeBytes, availableBytes-decodeReserveBytes)
 	}
 	return piece.Usage{UsedBytes: usedBytes, QuotaBytes: min(s.options.QuotaBytes, usedBytes+freeBytes)}
+}
+
+// countRequiredBytes returns the available space with which GetUsage reports payloadBytes as free.
+func (d *diskSpace) countRequiredBytes(payloadBytes int64) int64 {
+	if d.canPunchHoles {
+		return payloadBytes + min(payloadBytes, decodeReserveBytes)
+	}
+	return 2 * payloadBytes
 }
 
 // mustDecodeInPlace leaves a margin for the pieces that arrive during the decoding.
@@ -195,6 +205,9 @@ func (s *Store) evictFile(file *stagedFile, forFile manifest.FileID) error {
 		file.pieces = nil
 		file.reported = piece.IndexSet{}
 		file.isJournaled = false
+		if errors.Is(file.err, errAwaitsPrevious) { // Its pieces may keep the predecessor off the relays.
+			s.dependencies.setUnusable(file, true)
+		}
 	} else {
 		s.setState(file, stateRemoved)
 	}

@@ -98,6 +98,9 @@ func (f *stagedFile) findCompletePieces(minState blockState) piece.IndexSet {
 
 // isDecodable reports whether every stripe has k blocks. It requires Store.mutex.
 func (f *stagedFile) isDecodable() bool {
+	if f.isAbandoned() {
+		return true
+	}
 	for stripe := f.StripeCount() - 1; stripe >= 0; stripe-- {
 		blockCount := 0
 		for _, p := range f.pieces {
@@ -169,6 +172,9 @@ func (s *Store) setBlock(file *stagedFile, p *stagedPiece, stripe int, b block) 
 	_, _, changeBytes := file.locateBlock(p, stripe)
 	if !wasMissing {
 		changeBytes = -changeBytes
+	}
+	if file.state == stateHeld {
+		s.dependencies.heldBytes += int64(changeBytes)
 	}
 	if p.index < file.K {
 		s.dataBytes += int64(changeBytes)

@@ -68,8 +68,11 @@ type Options struct {
 	Guard       Guard
 	Observer    Observer
 	Logger      *slog.Logger
-	// RequestRefills, if not nil, receives all the bases that complete files lack, whenever those change.
-	RequestRefills func(bases custody.IDSet)
+	// ReportUnusable, if not nil, receives [manifest.MarkUnusable] of all deltas that the stations should replace,
+	// and the basis IDs that release 0.2.0 should refill, whenever those change.
+	ReportUnusable func(custody.IDSet)
+	// IsReferenced, if not nil, reports whether a pending delta may refer to a version of a path.
+	IsReferenced func(history.PathKey) bool
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
 	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.
 	Notify func(context.Context, Notification) error
@@ -84,6 +87,7 @@ type Store struct {
 	history *history.History
 	journal *recordlog.Log
 	codec   *compression.Codec
+	chains  *chainTable
 
 	lifetime             context.Context // ends at Close
 	endLifetime          context.CancelFunc
@@ -123,8 +127,10 @@ type Store struct {
 	pin             *pin          // nil unless the hook is running
 	dataBytes       int64
 	parityBytes     int64
-	deltas          deltaState
-	notified        custody.IDSet // a copy of the notifier's
+	dependencies    *dependencyIndex
+	redundant       []*history.Entry // files that a newer one contains, until their hook has run
+	incomingBytes   int64            // of the pieces that have a writer
+	notified        custody.IDSet    // a copy of the notifier's
 	conflictCount   int
 	unnotifiedCount int
 	notifyErr       error
@@ -156,6 +162,8 @@ func Open(options Options) (*Store, error) {
 		isSettled:        func(manifest.FileID) bool { return false },
 	}
 	s.stateChanged.L = &s.mutex
+	s.chains = newChainTable(s)
+	s.dependencies = newDependencyIndex(s)
 	for state := range s.filesByState {
 		s.filesByState[state] = fileSet{}
 	}
@@ -185,7 +193,7 @@ func (s *Store) removeSettledFiles() error {
 	var settled []*stagedFile
 	s.mutex.Lock()
 	for id, file := range s.files {
-		if file.state.hasBlocks() && s.isSettled(id) && !s.intents[id] {
+		if file.state.hasBlocks() && !file.isAbandoned() && !s.intents[id] && (s.isSettled(id) || s.dependencies.acknowledgeIfReplaced(id, file.getFileID())) {
 			s.setState(file, stateRemoved)
 			settled = append(settled, file)
 		}

@@ -21,7 +21,12 @@ type Reader struct {
 	Logger  *slog.Logger
 
 	mutex  sync.Mutex
-	opened map[*custody.Record][]Entry
+	opened map[*custody.Record]openedRecord
+}
+
+type openedRecord struct {
+	entries []Entry
+	deltas  []*Entry // those that have a reference or replace a version
 }
 
 // ListEntries returns the files that match filter, in the order of acceptance, from the result of
@@ -31,14 +36,10 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	lostIDs := map[manifest.FileID]bool{}
-	opened := make(map[*custody.Record][]Entry, len(records))
+	opened := make(map[*custody.Record]openedRecord, len(records))
 	for _, record := range records {
-		entries, isOpen := r.opened[record]
-		if !isOpen {
-			entries = r.openRecord(record)
-		}
-		opened[record] = entries
-		for _, entry := range entries {
+		opened[record] = r.openRecord(record)
+		for _, entry := range opened[record].entries {
 			if entry.State == fleet.FileSourceLost {
 				lostIDs[entry.ID] = true
 			}
@@ -47,8 +48,8 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 	r.opened = opened
 
 	var matches []Entry
-	for _, entries := range opened {
-		for _, entry := range entries {
+	for _, record := range opened {
+		for _, entry := range record.entries {
 			if entry.State == fleet.FileSourceLost || !entry.matchesFilter(filter) {
 				continue
 			}
@@ -65,8 +66,26 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 	return slices.CompactFunc(matches, func(a, b Entry) bool { return a.ID == b.ID && a.HasID() && b.HasID() })
 }
 
-// openRecord skips a record that cannot be opened, so that one station cannot hide the others.
-func (r *Reader) openRecord(record *custody.Record) []Entry {
+// ListDeltas returns the selected entries that have a reference or replace a version. Its cost does not depend on
+// the number of other entries.
+func (r *Reader) ListDeltas(records []*custody.Record, isSelected func(*Entry) bool) (deltas []Entry) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, record := range records {
+		for _, entry := range r.openRecord(record).deltas {
+			if isSelected(entry) {
+				deltas = append(deltas, *entry)
+			}
+		}
+	}
+	return deltas
+}
+
+// openRecord skips a record that cannot be opened, so that one station cannot hide the others. It requires r.mutex.
+func (r *Reader) openRecord(record *custody.Record) openedRecord {
+	if opened, isOpen := r.opened[record]; isOpen {
+		return opened
+	}
 	var sealed []byte
 	switch body := record.Body.(type) {
 	case *custody.Catalogue:
@@ -78,7 +97,17 @@ func (r *Reader) openRecord(record *custody.Record) []Entry {
 	if err != nil {
 		r.Logger.Warn("cannot open a catalogue record", "station", record.Author, "error", err)
 	}
-	return entries
+	opened := openedRecord{entries: entries}
+	for index, entry := range entries {
+		if entry.HasReference || entry.Replaces != (manifest.FileID{}) {
+			opened.deltas = append(opened.deltas, &entries[index])
+		}
+	}
+	if r.opened == nil {
+		r.opened = map[*custody.Record]openedRecord{}
+	}
+	r.opened[record] = opened
+	return opened
 }
 
 // matchesFilter lets an entry that stands for an open period match every later time too.
@@ -86,5 +115,5 @@ func (e *Entry) matchesFilter(filter history.Filter) bool {
 	if isUnreadable := e.State == fleet.FileFailed && e.ModTime == 0; isUnreadable || e.State == fleet.FileChanging {
 		filter.Since = time.Time{}
 	}
-	return filter.Matches(e.ID, e.AcceptedAt, e.Path)
+	return filter.Matches(cmp.Or(e.Replaces, e.ID), e.AcceptedAt, e.Path)
 }

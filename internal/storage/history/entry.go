@@ -73,7 +73,7 @@ func NewEntry(header manifest.Header, secret manifest.Secret) Entry {
 		travelledBytes += secret.Delta.PartBytes
 	}
 	return Entry{
-		ID: header.ID, SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
+		ID: secret.GetFileID(header), SizeBytes: secret.GetContentBytes(header), AcceptedAt: header.AcceptedAt, Priority: header.Priority,
 		Path: secret.Path, ModTime: secret.ModTime, SHA256: secret.SHA256, Version: secret.Version, ResendOf: secret.ResendOf,
 		SavedBytes: max(secret.GetContentBytes(header)-travelledBytes, 0), IsUnfinished: secret.IsUnfinished,
 	}

@@ -1,0 +1,148 @@
+package base
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/node"
+	"courier/internal/storage/history"
+)
+
+// basisRetention exceeds the time for which a station refers to a delta. It is measured on the station's clock
+// by its reports, so a blackout does not shorten it.
+const basisRetention = manifest.BasisLease + 24*time.Hour
+
+// deltaReport is the part of the requests to the stations that names no file.
+type deltaReport struct {
+	mutex    sync.Mutex
+	unusable custody.IDSet // from the store
+	orphaned custody.IDSet // from findOrphanedIncrements
+}
+
+// publishChange sets field, which belongs to r, and leaves the operator's requests as they are.
+func (r *deltaReport) publishChange(self *node.Node, field *custody.IDSet, ids custody.IDSet) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*field = ids
+	reported := r.unusable.Union(r.orphaned)
+	self.WithState(func(state *node.State) {
+		for _, station := range reported.Union(state.Ledger.ResendRequested()).ListStations() {
+			record := state.Ledger.GetRequest(station)
+			resend := record.Resend.SelectFiles().Union(reported.SelectStation(station))
+			if !resend.Equal(record.Resend) {
+				record.Resend = resend
+				state.Ledger.Publish(&record)
+			}
+		}
+	})
+}
+
+// listPendingDeltas returns the selected catalogue entries that are unsettled, and have a reference or replace a version.
+func (s *Service) listPendingDeltas(self *node.Node, isSelected func(*catalogue.Entry) bool) []catalogue.Entry {
+	var records []*custody.Record
+	var settled custody.IDSet
+	self.WithState(func(state *node.State) {
+		records, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Settled()
+	})
+	return s.catalogue.ListDeltas(records, func(entry *catalogue.Entry) bool { return isSelected(entry) && !settled.Contains(entry.ID) })
+}
+
+// listReplacements returns the ID of the pending replacement of each version that has one.
+func (s *Service) listReplacements() map[manifest.FileID]manifest.FileID {
+	replacements := map[manifest.FileID]manifest.FileID{}
+	for _, entry := range s.listPendingDeltas(s.Node, func(entry *catalogue.Entry) bool { return entry.Replaces != manifest.FileID{} }) {
+		replacements[entry.Replaces] = entry.ID
+	}
+	return replacements
+}
+
+// countExpiredFiles omits the versions that a station has expired only to replace them.
+func (s *Service) countExpiredFiles() int {
+	var expired custody.IDSet
+	s.Node.WithState(func(state *node.State) { expired = state.Ledger.Settled().Subtract(state.Ledger.Delivered()) })
+	files := expired.SelectFiles()
+	count := int(files.Len())
+	if !slices.ContainsFunc(slices.Collect(files.All()), func(id manifest.FileID) bool { return expired.Contains(manifest.MarkUnusable(id)) }) {
+		return count
+	}
+	for _, file := range s.collectUndelivered(history.Filter{}) {
+		if file.isPending() && files.Contains(cmp.Or(file.Replaces, file.ID)) {
+			count--
+		}
+	}
+	return count
+}
+
+func getPathKey(entry *catalogue.Entry) history.PathKey {
+	return history.PathKey{Station: entry.ID.Station, Path: entry.Path}
+}
+
+// maintainChains acts on the reports that a contact has brought from the stations.
+func (s *Service) maintainChains() {
+	undelivered := slices.DeleteFunc(s.collectUndelivered(history.Filter{}), func(file undeliveredFile) bool { return !file.isPending() })
+	s.deltaReport.publishChange(s.Node, &s.deltaReport.orphaned, s.findOrphanedIncrements(undelivered))
+
+	// A chain can change its path, so any delta that was accepted within the lease of a basis may refer to it.
+	referenceTimes, reportTimes := map[fleet.NodeID][]fleet.Time{}, map[fleet.NodeID]fleet.Time{}
+	isReferenced := map[history.PathKey]bool{}
+	for _, file := range undelivered {
+		if file.HasReference {
+			referenceTimes[file.ID.Station] = append(referenceTimes[file.ID.Station], file.AcceptedAt)
+			isReferenced[getPathKey(file.Entry)] = true
+		}
+	}
+	s.Node.WithState(func(state *node.State) {
+		for id, profile := range state.Ledger.Profiles() {
+			reportTimes[id] = profile.Time
+		}
+	})
+	err := s.store.ReleaseBasisFiles(func(entry *history.Entry) bool {
+		times, end := referenceTimes[entry.ID.Station], fleet.ConvertTime(entry.AcceptedAt.UTC().Add(basisRetention))
+		next, _ := slices.BinarySearch(times, entry.AcceptedAt)
+		return reportTimes[entry.ID.Station] <= end || isReferenced[entry.PathKey()] || next < len(times) && times[next] <= end
+	})
+	if err != nil {
+		s.Logger.Warn("cannot remove an unused basis", "error", err)
+	}
+}
+
+// findOrphanedIncrements returns [manifest.MarkUnusable] of the increments whose path has a delivered version of a
+// later run, unless a pending version of an earlier run may need them. The store that sent them may be lost, and
+// then only an expiry by its successor frees the relays.
+func (s *Service) findOrphanedIncrements(pending []undeliveredFile) custody.IDSet {
+	referringRuns := map[manifest.FileID]bool{}
+	for _, file := range pending {
+		if file.HasReference && file.isVersion() {
+			referringRuns[manifest.FileID{Station: file.ID.Station, Epoch: file.ID.Epoch}] = true
+		}
+	}
+	var marks []manifest.FileID
+	for _, file := range pending {
+		if file.isVersion() {
+			continue
+		}
+		latest, _ := s.store.History().GetLatest(getPathKey(file.Entry)) // After an error the increment stays.
+		if latest == nil || latest.ID.Epoch == file.ID.Epoch {
+			continue
+		}
+		s.Node.WithState(func(state *node.State) {
+			order := state.Ledger.CompareRuns(file.ID.Station, latest.ID.Epoch, file.ID.Epoch)
+			isOrphaned := order > 0 || order == 0 && latest.AcceptedAt > file.AcceptedAt
+			for run := range referringRuns {
+				if run.Station == file.ID.Station && run.Epoch != latest.ID.Epoch && state.Ledger.CompareRuns(run.Station, run.Epoch, latest.ID.Epoch) <= 0 {
+					isOrphaned = false
+				}
+			}
+			if isOrphaned {
+				marks = append(marks, manifest.MarkUnusable(file.ID))
+			}
+		})
+	}
+	return custody.NewIDSet(marks...)
+}

@@ -1,0 +1,381 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+	"courier/internal/storage/vfs/vfstest"
+)
+
+const (
+	day             = 24 * time.Hour
+	growingFileName = "/growing/north/day"
+)
+
+// A sourceChain produces the deltas of the path "day" as a station does.
+type sourceChain struct {
+	sequence  uint32 // of the next delta; the first also names the basis
+	isChained bool
+	basisID   manifest.FileID
+	previous  manifest.FileID
+	known     []byte // what the station's checksums cover
+	content   []byte
+}
+
+func newSourceChain(firstSequence uint32) *sourceChain {
+	return &sourceChain{sequence: firstSequence, isChained: true, basisID: manifest.FileID{Station: 7, Epoch: 9, Sequence: manifest.FirstBasisSequence + firstSequence}}
+}
+
+func (c *sourceChain) addIncrement(tailBytes int, patches ...manifest.Extent) *sourceFile {
+	return c.addDelta(manifest.DeltaIncrement, tailBytes, patches)
+}
+
+func (c *sourceChain) addVersion(tailBytes int, patches ...manifest.Extent) *sourceFile {
+	return c.addDelta(manifest.DeltaVersion, tailBytes, patches)
+}
+
+// addDelta returns a delta with random literals. Its field content has the whole content.
+func (c *sourceChain) addDelta(kind manifest.DeltaKind, tailBytes int, patches []manifest.Extent) *sourceFile {
+	delta := &manifest.Delta{
+		Kind: kind, IsChained: c.isChained, Basis: c.basisID, Previous: c.previous, KnownBytes: int64(len(c.content)), Patches: manifest.EncodePatches(patches),
+	}
+	delta.Checksum = requireValue(new(manifest.ReferenceHasher).ComputeChecksum(delta, bytes.NewReader(c.known)))
+	f := newSource(c.sequence, "day", len(c.content)-int(delta.CountReferencedBytes())+tailBytes, func(f *sourceFile) { f.K, f.Delta = 1, delta })
+	var content bytes.Buffer
+	splicer := manifest.NewSplicer(&content, bytes.NewReader(c.content), delta)
+	requireValue(splicer.Write(f.payload))
+	requireValue(0, splicer.Flush())
+	f.content = content.Bytes()
+	if kind == manifest.DeltaIncrement {
+		f.ID.Sequence += manifest.FirstPartSequence
+	} else {
+		f.SHA256 = sha256.Sum256(f.content)
+		f.Encoding = manifest.Encoding{ContentBytes: f.SizeBytes, Checksum: manifest.UpdateChecksum(0, f.payload)}
+	}
+	c.known = slices.Concat(c.known, f.content[len(c.known):])
+	if c.isChained {
+		c.known = f.content
+	}
+	c.sequence++
+	c.previous, c.content = f.ID, f.content
+	return f.withEdit(func(*sourceFile) {})
+}
+
+// withEdit returns a copy of f that is sealed again after edit.
+func (f *sourceFile) withEdit(edit func(*sourceFile)) *sourceFile {
+	edited := *f
+	edit(&edited)
+	edited.manifest = requireValue(manifest.Seal(edited.Header, edited.Secret, baseKey.PublicKey(), zeroSigner{}))
+	return &edited
+}
+
+// newReplacement returns the part that carries the version f whole.
+func (f *sourceFile) newReplacement() *sourceFile {
+	return f.withEdit(func(r *sourceFile) {
+		r.Replaces = f.ID
+		r.ID.Sequence += manifest.FirstPartSequence
+		r.payload, r.SizeBytes = f.content, int64(len(f.content))
+		r.Encoding = manifest.Encoding{ContentBytes: r.SizeBytes, Checksum: manifest.UpdateChecksum(0, r.payload)}
+		r.Delta = &manifest.Delta{Kind: manifest.DeltaVersion, IsChained: true, Basis: f.Delta.Basis}
+	})
+}
+
+// A chainFixture has a clock, and keeps the newest report of unusable deltas.
+type chainFixture struct {
+	*fixture
+	elapsed  atomic.Int64
+	unusable atomic.Pointer[custody.IDSet]
+}
+
+func newChainFixture(t *testing.T, disk vfs.FS, edits ...func(*Options)) *chainFixture {
+	x := &chainFixture{fixture: newFixture(t, disk, "/")}
+	x.restartStore(edits...)
+	return x
+}
+
+func (x *chainFixture) restartStore(edits ...func(*Options)) {
+	x.fixture.restartStore(append(edits, func(options *Options) {
+		options.Now = func() fleet.Time { return fleet.ConvertTime(time.Unix(1_800_000_000, x.elapsed.Load())) }
+		options.ReportUnusable = func(ids custody.IDSet) { x.unusable.Store(&ids) }
+	})...)
+}
+
+func (x *chainFixture) advanceClock(duration time.Duration) {
+	x.elapsed.Add(int64(duration))
+	x.runMaintenance()
+}
+
+func (x *chainFixture) expectGrowing(expected []byte) {
+	x.t.Helper()
+	if content, _ := vfs.ReadFile(x.fs, growingFileName); !bytes.Equal(content, expected) {
+		x.t.Errorf("the %d bytes of the growing file differ from the expected %d", len(content), len(expected))
+	}
+}
+
+func (x *chainFixture) expectReport(ids ...manifest.FileID) {
+	x.t.Helper()
+	x.runMaintenance()
+	if reported := x.unusable.Load(); !reported.Equal(custody.NewIDSet(ids...)) {
+		x.t.Errorf("reported IDs are %v, expected %v", slices.Collect(reported.All()), ids)
+	}
+}
+
+func (x *chainFixture) releaseBasisFiles() {
+	requireSuccess(x.t, x.store.ReleaseBasisFiles(func(*history.Entry) bool { return false }))
+}
+
+func TestAbandonedGrowingFileBecomesAnUnfinishedVersionAndStaysUsable(t *testing.T) {
+	notifications := make(chan Notification, 2)
+	x := newChainFixture(t, vfs.NewMemory(), func(options *Options) {
+		options.Notify = func(_ context.Context, n Notification) error {
+			err := options.FS.Rename(n.Destination, "/uploaded")
+			notifications <- n
+			return err
+		}
+	})
+	expectUpload := func(f *sourceFile, isFinished bool) {
+		t.Helper()
+		n := <-notifications
+		if n.IsCurrent != isFinished || n.IsUnfinished == isFinished || n.SHA256 != sha256.Sum256(f.content) ||
+			!bytes.Equal(requireValue(vfs.ReadFile(x.fs, "/uploaded")), f.content) {
+			t.Errorf("the hook got %v, expected the content of %s, finished and current: %t", n.ListVariables(), f.ID, isFinished)
+		}
+	}
+	source := newSourceChain(0)
+	first, last, version := source.addIncrement(100), source.addIncrement(200), source.addVersion(50)
+	x.sendFiles(first, last)
+	x.advanceClock(6 * day)
+	x.releaseBasisFiles()
+	if files := x.store.ListGrowing(history.Filter{}); len(files) != 1 || files[0].SizeBytes != 300 || files[0].Location != growingFileName {
+		t.Fatalf("ListGrowing() = %+v, expected 300 bytes at %s", files, growingFileName)
+	}
+	x.advanceClock(2 * day)
+	expectUpload(last, false)
+	x.expectGrowing(nil)
+	x.advanceClock(30 * day)
+	x.sendFiles(version)
+	expectUpload(version, true)
+	x.releaseBasisFiles()
+	if files := requireValue(readTree(x.fs, "/basis")); len(files) > 0 {
+		t.Errorf("basis files are %v, expected none", slices.Collect(maps.Keys(files)))
+	}
+}
+
+func TestSupersededGrowingFileIsKeptUnlessItsSuccessorContainsIt(t *testing.T) {
+	increment := newSourceChain(0).addIncrement(100)
+	extend := func(f *sourceFile) { copy(f.content, increment.content) }
+	for name, test := range map[string]struct {
+		successor *sourceFile
+		isKept    bool
+	}{
+		"truncated and growing again": {newSourceChain(1).addIncrement(30), true},
+		"replaced":                    {newSource(1, "day", 200), true},
+		"extended and sent whole":     {newSource(1, "day", 200, extend), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, expected := newChainFixture(t, vfs.NewMemory()), map[string]*sourceFile{}
+			x.sendFiles(increment)
+			x.sendFiles(test.successor)
+			requireSuccess(t, vfs.RemoveIfExists(x.fs, "/"+test.successor.outputName()))
+			x.restartStore()
+			x.releaseBasisFiles()
+			x.runMaintenance()
+			if test.isKept {
+				expected[increment.versionName("day")] = increment
+			}
+			x.expectTree(expected)
+		})
+	}
+}
+
+func TestVersionRemovesTheAbandonedFileThatItExtends(t *testing.T) {
+	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+	x.sendFiles(source.addIncrement(100))
+	x.advanceClock(8 * day)
+	x.sendFiles(source.addIncrement(100))
+	x.expectGrowing(source.content)
+	version := source.addVersion(10)
+	x.sendFiles(version)
+	x.expectTree(map[string]*sourceFile{version.outputName(): version})
+}
+
+func TestDamagedGrowingFileIsNeitherDeliveredNorDeleted(t *testing.T) {
+	x := newChainFixture(t, vfs.NewMemory())
+	source := newSourceChain(0)
+	x.sendFiles(source.addIncrement(100), source.addIncrement(100))
+	x.flipBit(growingFileName, 5)
+	x.advanceClock(8 * day)
+	x.restartStore()
+	x.expectTree(nil)
+	if paths := x.store.GetSummary().DamagedGrowingFiles; len(paths) != 1 || len(requireValue(vfs.ReadFile(x.fs, paths[0]))) != 200 {
+		t.Errorf("damaged files are %q, expected one of 200 bytes", paths)
+	}
+}
+
+func TestVersionWaitsForItsIncrementWithoutATimeout(t *testing.T) {
+	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+	increment, version := source.addIncrement(100), source.addVersion(10)
+	x.sendFiles(version)
+	x.advanceClock(40 * day)
+	x.expectReport()
+	x.sendFiles(increment)
+	x.expectTree(map[string]*sourceFile{version.outputName(): version})
+}
+
+func TestBasisAboveAQuarterOfTheQuotaIsKept(t *testing.T) {
+	x, source := newChainFixture(t, vfs.NewMemory(), func(options *Options) { options.QuotaBytes = 1000 }), newSourceChain(0)
+	for range 3 {
+		x.sendFiles(source.addIncrement(400))
+		x.expectReport()
+		x.sendFiles(source.addVersion(10))
+		x.expectReport()
+		requireSuccess(t, x.fs.Remove("/delivered/north/day"))
+	}
+}
+
+func TestGrowingFileHasThePatchesOfEarlierVersions(t *testing.T) {
+	for _, isChained := range []bool{true, false} {
+		x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+		source.isChained = isChained
+		x.sendFiles(source.addVersion(300), source.addVersion(0, manifest.Extent{Start: 100, End: 109}))
+		x.sendFiles(source.addIncrement(50), source.addIncrement(50))
+		x.expectGrowing(source.content)
+	}
+}
+
+func TestCopyWithTheRightChecksumAndAnotherHashIsUnusable(t *testing.T) {
+	appendChecksum := func(f *sourceFile) {
+		f.content = binary.LittleEndian.AppendUint32(f.content, manifest.UpdateChecksum(0, f.content))
+	}
+	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(2)
+	original, overwritten := newSource(0, "original", 100, appendChecksum), newSource(1, "day", 100, appendChecksum)
+	source.isChained, source.previous = false, original.ID
+	source.known, source.content = original.content, original.content
+	reference := source.addVersion(0)
+	x.sendFiles(original, overwritten)
+	requireSuccess(t, x.fs.Remove("/"+original.outputName()))
+	x.sendFiles(reference)
+	x.expectReport(manifest.MarkUnusable(reference.ID), source.basisID)
+	x.sendFiles(newSource(manifest.FirstPartSequence, "day", 0, copyContentOf(original), func(f *sourceFile) {
+		f.Delta = &manifest.Delta{Kind: manifest.DeltaRefill, Basis: source.basisID}
+	}))
+	x.expectReport()
+	x.advanceClock(8 * day)
+	x.expectTree(map[string]*sourceFile{reference.outputName(): reference, overwritten.versionName("day"): overwritten})
+}
+
+func TestReplacementIsDeliveredAsItsVersionAndContinuesTheChain(t *testing.T) {
+	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+	source.addIncrement(100) // It is lost.
+	version, next := source.addVersion(10), source.addIncrement(10)
+	replacement := version.newReplacement()
+	x.sendFiles(version, next)
+	requireSuccess(t, x.store.EvictFiles(piece.Eviction{Files: []manifest.FileID{version.ID}}))
+	x.expectReport(manifest.MarkUnusable(version.ID))
+	requireSuccess(t, x.store.RemoveSettled(custody.NewIDSet(version.ID).Contains))
+	x.expectReport()
+	x.sendFiles(replacement)
+	x.expectAcks(version, replacement, next)
+	x.expectTree(map[string]*sourceFile{version.outputName(): version})
+	x.expectGrowing(next.content)
+}
+
+func TestVersionAndItsReplacementAreDeliveredOnce(t *testing.T) {
+	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+	increment, version := source.addIncrement(100), source.addVersion(10)
+	replacement := version.newReplacement()
+	x.sendFiles(increment)
+	x.sendFiles(version, replacement)
+	requireSuccess(t, x.store.RemoveSettled(custody.NewIDSet(version.ID).Contains))
+	x.expectAcks(increment, version, replacement)
+	x.expectTree(map[string]*sourceFile{version.outputName(): version})
+	x.expectEmptyStaging()
+}
+
+func TestIncrementIsNotAckedWithoutRoomToKeepIt(t *testing.T) {
+	disk := newSparseFS(250_000)
+	x, increment := newChainFixture(t, disk), newSourceChain(0).addIncrement(150_000)
+	x.sendFiles(increment)
+	x.expectAcks()
+	x.expectReport(manifest.MarkUnusable(increment.ID))
+	disk.addCapacity(200_000)
+	x.runMaintenance()
+	x.expectAcks(increment)
+	x.expectReport()
+}
+
+// runFaultTrials sends files one by one, with a fault at each operation, and calls check with the store that
+// has started after the fault and with the earlier acks.
+func runFaultTrials(t *testing.T, files []*sourceFile, check func(store *Store, acked map[manifest.FileID]bool) error) {
+	vfstest.Run(t, func() vfstest.Trial {
+		var acked map[manifest.FileID]bool
+		return vfstest.Trial{
+			Prepare: func(disk vfs.FS) error { return Initialize(disk, memoryLayout, true) },
+			Run: func(disk vfs.FS) error {
+				store, observed, err := openStore(disk, memoryLayout)
+				if err != nil {
+					return err
+				}
+				for _, f := range files {
+					err = errors.Join(err, writePieces(store, f, 0), commitAll(store))
+				}
+				acked = observed.delivered
+				return errors.Join(err, store.Close())
+			},
+			Check: func(disk vfs.FS) error {
+				store, _, err := openStore(disk, memoryLayout, func(options *Options) {
+					options.Now = func() fleet.Time { return 1_900_000_000 }
+				})
+				if err != nil {
+					return err
+				}
+				return errors.Join(commitAll(store), check(store, acked), store.Close())
+			},
+		}
+	})
+}
+
+func TestAbandonedFileHasOneStateOfItsSourceAfterEveryDiskFault(t *testing.T) {
+	t.Parallel()
+	source := newSourceChain(0)
+	files := []*sourceFile{source.addIncrement(100), source.addIncrement(50, manifest.Extent{End: 10}, manifest.Extent{Start: 50, End: 60})}
+	runFaultTrials(t, files, func(store *Store, acked map[manifest.FileID]bool) error {
+		err := errors.Join(store.Maintain(t.Context(), true), commitAll(store))
+		versions := slices.Collect(maps.Values(requireValue(readTree(store.fs, "/versions"))))
+		hasContent := func(f *sourceFile) bool { return len(versions) == 1 && bytes.Equal(versions[0], f.content) }
+		if !hasContent(files[1]) && (acked[files[1].ID] || !hasContent(files[0])) && len(acked)+len(versions) > 0 {
+			return fmt.Errorf("versions are %x after the acks %v, expected one state with all acked bytes: %w", versions, acked, err)
+		}
+		return err
+	})
+}
+
+func TestReplacementIsDeliveredOnceAfterEveryDiskFault(t *testing.T) {
+	t.Parallel()
+	version := newSourceChain(0).addVersion(100)
+	replacement := version.newReplacement().withEdit(func(f *sourceFile) { f.Delta, f.Encoding = nil, manifest.Encoding{} })
+	runFaultTrials(t, []*sourceFile{replacement}, func(store *Store, _ map[manifest.FileID]bool) error {
+		_ = store.fs.Rename("/"+version.outputName(), "/delivered/uploaded") // It may not exist.
+		err := errors.Join(writePieces(store, replacement, 0), commitAll(store))
+		files := slices.Collect(maps.Values(requireValue(readTree(store.fs, "/delivered", "/versions"))))
+		if len(files) != 1 || !bytes.Equal(files[0], version.content) || !store.history.CollectIDs().Equal(custody.NewIDSet(version.ID)) {
+			return fmt.Errorf("%d files, expected one that is recorded as %s: %w", len(files), version.ID, err)
+		}
+		return err
+	})
+}
