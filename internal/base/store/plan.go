@@ -79,7 +79,11 @@ func (p *planner) claimDestination(entry *history.Entry) bool {
 func (p *planner) planStagedFile(d *delivery) error {
 	if !d.file.isDuplicate {
 		d.sourcePath = d.file.getDeliverable().path
-		return p.planDelivery(d, d.file.secret.Again)
+		in, err := p.readHistory(&d.entry, d.file.secret.Again)
+		if err != nil {
+			return err
+		}
+		return p.planDelivery(d, in)
 	}
 	// An answered inquiry has no content to place.
 	latest, err := p.store.history.GetLatest(d.entry.PathKey())
@@ -90,12 +94,8 @@ func (p *planner) planStagedFile(d *delivery) error {
 	return err
 }
 
-// planDelivery sets the decision of d, and what must leave the output tree for it.
-func (p *planner) planDelivery(d *delivery, isRequested bool) error {
-	in, err := p.readHistory(&d.entry, isRequested)
-	if err != nil {
-		return err
-	}
+// planDelivery sets the decision of d, and what must leave the output tree for it. in comes from readHistory.
+func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 	var found obstacles
 	if d.conflictCount >= maxNameConflicts {
 		in.Occupant = placement.Unusable
@@ -137,6 +137,11 @@ func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in pl
 	}
 	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
 		return in, err
+	}
+	for _, other := range in.Copies {
+		if other.Outcome == history.Unconfirmed && s.hasUnconfirmedLink(other) {
+			in.UnconfirmedCopy = other
+		}
 	}
 	if in.Latest, err = s.history.GetLatest(candidate.PathKey()); in.Latest == nil {
 		return in, err

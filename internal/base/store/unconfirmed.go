@@ -112,6 +112,11 @@ func (s *Store) linkUnconfirmed(entry *history.Entry, sourcePath string, directo
 	})
 }
 
+func (s *Store) hasUnconfirmedLink(entry *history.Entry) bool {
+	isIntact, _ := s.hasContent(s.layout.unconfirmedPath(entry.ID), entry, false) // An unreadable link is of no use either.
+	return isIntact
+}
+
 // reviewUnconfirmed decides again about the next unconfirmed files, if the base has learned anything since
 // their last review. After an error, a later call tries again.
 func (s *Store) reviewUnconfirmed() error {
@@ -157,31 +162,50 @@ func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firs
 	if err := cmp.Or(s.layout.checkMounted(s.fs), s.logDeliveries()); err != nil {
 		return resolved, err
 	}
-	var requested custody.IDSet
+	var requested, withdrawn custody.IDSet
 	p := s.newPlanner()
 	for _, id := range slices.Backward(ids) { // An older version of the same run then needs no rename.
-		var isResolved bool
-		entry, err := s.history.GetEntry(id)
-		if err == nil {
-			isResolved, err = p.reviewEntry(entry)
-		}
-		if isResolved && err == nil {
-			err = s.history.Sync() // The link must outlast a revision that is not durable.
-		}
-		if isResolved && err == nil {
-			err = vfs.RemoveIfExists(s.fs, s.layout.unconfirmedPath(id))
-		}
+		versionIDs, isResolved, err := p.reviewFile(id)
 		switch {
 		case err != nil:
 			firstErr = cmp.Or(firstErr, err)
 		case isResolved:
 			resolved = resolved.Union(custody.NewIDSet(id))
-		case entry.Outcome == history.Unconfirmed && !p.getCompleteness(id.Station).IsAnswerAwaited:
-			requested = requested.Union(custody.NewIDSet(id))
+			withdrawn = withdrawn.Union(versionIDs)
+		case !p.getCompleteness(id.Station).IsAnswerAwaited:
+			requested = requested.Union(versionIDs)
 		}
 	}
-	s.options.Guard.ChangeResendRequests(requested, resolved)
+	s.options.Guard.ChangeResendRequests(requested, withdrawn)
 	return resolved, firstErr
+}
+
+// reviewFile is reviewEntry, and then removes the file's link. versionIDs are the IDs of the version, unless
+// it has had its path from the start.
+func (p *planner) reviewFile(id manifest.FileID) (versionIDs custody.IDSet, isResolved bool, err error) {
+	s := p.store
+	entry, err := s.history.GetEntry(id)
+	if err != nil {
+		return versionIDs, false, err
+	}
+	if entry != nil && (entry.Outcome == history.Unconfirmed || entry.IsRevision) {
+		copies, err := s.history.ListCopies(entry.ContentKey())
+		if err != nil {
+			return versionIDs, false, err
+		}
+		for _, other := range copies {
+			if other.ID == id || other.Outcome == history.Duplicate && other.GetPosition() == other.ID { // A resend must cause no other.
+				versionIDs = versionIDs.Union(custody.NewIDSet(other.ID))
+			}
+		}
+	}
+	if isResolved, err = p.reviewEntry(entry); !isResolved || err != nil {
+		return versionIDs, false, err
+	}
+	if err := s.history.Sync(); err != nil { // The link must outlast a revision that is not durable.
+		return versionIDs, false, err
+	}
+	return versionIDs, true, vfs.RemoveIfExists(s.fs, s.layout.unconfirmedPath(id))
 }
 
 // reviewEntry reports whether a file is no longer unconfirmed. entry is nil if its delivery was interrupted.
@@ -206,17 +230,15 @@ func (p *planner) reviewEntry(entry *history.Entry) (isResolved bool, err error)
 // after the record, so a link beside a revised entry proves that the rename is still due.
 func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) {
 	s := p.store
-	if in, err := p.readHistory(entry, true); err != nil || placement.Decide(in) == placement.KeepAsUnconfirmed {
+	in, err := p.readHistoryForReview(entry)
+	if err != nil || placement.Decide(in) == placement.KeepAsUnconfirmed {
 		return false, err
 	}
 	d := &delivery{entry: *entry, sourcePath: s.layout.unconfirmedPath(entry.ID)}
 	d.entry.IsRevision = true
 	clear(p.directories) // The previous revision has changed the tree.
-	if err := p.planDelivery(d, true); err != nil {
+	if err := p.planDelivery(d, in); err != nil {
 		return false, err
-	}
-	if d.decision == placement.DropDuplicate { // It has a file.
-		d.setDecision(placement.KeepAsLate)
 	}
 	if d.decision == placement.TakePath {
 		if err := s.prepareRevision(d); isNameConflict(err) || errors.Is(err, ErrChanged) {
@@ -230,6 +252,30 @@ func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) 
 		return true, err
 	}
 	return true, s.publishRevision(d)
+}
+
+// readHistoryForReview returns an input in which entry is no duplicate, since it has a file.
+func (p *planner) readHistoryForReview(entry *history.Entry) (placement.Input, error) {
+	newest, err := p.findNewestDuplicate(entry)
+	if err != nil {
+		return placement.Input{}, err
+	}
+	in, err := p.readHistory(newest, true)
+	in.Copies = nil
+	in.UnconfirmedCopy = nil
+	return in, err
+}
+
+// findNewestDuplicate returns the newest version that the file of entry stands for, which may be entry.
+func (p *planner) findNewestDuplicate(entry *history.Entry) (*history.Entry, error) {
+	newest := entry
+	copies, err := p.listCopies(entry, entry.ID)
+	for _, other := range copies {
+		if other.Outcome == history.Duplicate && p.store.isNewer(other, newest) {
+			newest = other
+		}
+	}
+	return newest, err
 }
 
 // prepareRevision returns [ErrChanged] if neither link of the file has its content.

@@ -117,9 +117,25 @@ func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {
 	resend := newSource(4, "a", 0, copyContentOf(inFlight), func(f *sourceFile) { f.Again, f.ResendOf = true, inFlight.ID })
 	x.sendFiles(resend)
 	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
-	x.expectTree(map[string]*sourceFile{inFlight.versionName("a"): inFlight, resend.outputName(): resend, later.outputName(): later})
+	x.expectTree(map[string]*sourceFile{inFlight.outputName(): inFlight, later.outputName(): later})
 	if requested := *guard.requested.Load(); !requested.IsEmpty() || x.store.GetSummary().UnconfirmedFiles > 0 {
 		t.Errorf("requested resends are %v and the summary is %+v, expected nothing unconfirmed", requested, x.store.GetSummary())
+	}
+}
+
+func TestUnconfirmedVersionIsWrittenOnceAndOrderedByItsNewestID(t *testing.T) {
+	original := newSource(1, "a", 10)
+	versions := []*sourceFile{original, newSource(2, "a", 20), newSource(3, "a", 0, copyContentOf(original))}
+	for _, order := range ordersOfThree {
+		x := newMemoryFixture(t)
+		x.restartStore(setTakeover(true))
+		for _, i := range order {
+			x.sendFiles(versions[i])
+		}
+		x.restartStore(setTakeover(false))
+		x.runMaintenance()
+		x.expectTree(map[string]*sourceFile{original.outputName(): original, versions[1].versionName("a"): versions[1]})
+		requireSuccess(t, verifyDeliveries(t, x.store))
 	}
 }
 

@@ -45,6 +45,8 @@ type Input struct {
 	Competitors []*history.Entry
 	// Copies are the recorded files with the candidate's path, modification time and hash.
 	Copies []*history.Entry
+	// UnconfirmedCopy is one of Copies that is unconfirmed and whose content the base still has, or nil.
+	UnconfirmedCopy *history.Entry
 
 	// WasRestored reports that a file which the history does not describe may be a delivery.
 	WasRestored                       bool
@@ -85,7 +87,7 @@ func Decide(in Input) Decision {
 	switch {
 	case !in.Candidate.ID.IsFile(): // the increments of an abandoned growing file
 		return KeepAsLate
-	case in.isRepeatedResend() || in.repeatsLatest() && in.isLatestCurrent():
+	case in.isRepeatedResend() || in.repeatsUnconfirmed() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate
 	case in.isSuperseded():
 		return in.dropIfDelivered(KeepAsLate)
@@ -109,10 +111,19 @@ func (in Input) isRepeatedResend() bool {
 		slices.ContainsFunc(in.Copies, func(other *history.Entry) bool { return other.ResendOf == in.Candidate.ResendOf })
 }
 
-// repeatsLatest is false for a finished candidate after an unfinished version, which an uplink may have skipped.
 func (in Input) repeatsLatest() bool {
-	return !in.IsRequested && in.Latest != nil && in.Latest.ContentKey() == in.Candidate.ContentKey() &&
-		(in.Candidate.IsUnfinished || !in.Latest.IsUnfinished)
+	return !in.IsRequested && isSameVersion(in.Candidate, in.Latest)
+}
+
+// repeatsUnconfirmed reports whether in.UnconfirmedCopy can take the path in place of the candidate.
+func (in Input) repeatsUnconfirmed() bool {
+	return isSameVersion(in.Candidate, in.UnconfirmedCopy) && (!in.IsRequested || in.Candidate.GetPosition() != in.Candidate.ID)
+}
+
+// isSameVersion reports whether candidate is the same version as recorded, which may be nil. It is false for a
+// finished candidate after an unfinished version, which an uplink may have skipped.
+func isSameVersion(candidate, recorded *history.Entry) bool {
+	return recorded != nil && recorded.ContentKey() == candidate.ContentKey() && (candidate.IsUnfinished || !recorded.IsUnfinished)
 }
 
 // isLatestCurrent reports whether no delivery has taken the path from in.Latest.

@@ -86,6 +86,13 @@ func TestEveryDecision(t *testing.T) {
 		"lower B of an unordered run":   {editInput(newInput(newEntry(4, 'B')), func(in *Input) { in.Latest.ID.Epoch = 3 }), open, openRequested},
 		"equal B of an unordered run":   {editInput(newInput(newEntry(5, 'B')), func(in *Input) { in.Latest.ID.Epoch = 3 }), late, late},
 		"resend of a file before B":     {editInput(newInput(newEntry(4, 'B')), func(in *Input) { in.Candidate.ResendOf = newID(3) }), late, late},
+		"B, unconfirmed A, A": {editInput(newInput(newEntry(3, 'B'), newEntry(4, 'A')), func(in *Input) {
+			in.UnconfirmedCopy = in.Copies[0]
+		}), duplicate, openRequested},
+		"B, unconfirmed A, its resend": {editInput(newInput(newEntry(3, 'B'), newEntry(4, 'A')), func(in *Input) {
+			in.UnconfirmedCopy = in.Copies[0]
+			in.Candidate.ResendOf = newID(4)
+		}), duplicate, duplicate},
 		"second resend": {editInput(newInput(newEntry(4, 'A')), func(in *Input) {
 			in.Candidate.ResendOf = newID(3)
 			in.Latest.ResendOf = newID(3)
