@@ -21,7 +21,7 @@ var reasonsByOutcome = map[history.Outcome]string{
 
 // ListFiles implements [role.Service].
 func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
-	return s.QueryFiles(ctx, query, s.listFiles, emit)
+	return s.QueryFiles(ctx, s.resolveDestination(query), s.listFiles, emit)
 }
 
 // ListDayTotals implements [role.Service].
@@ -30,13 +30,16 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.store.History().
 // listFiles lists the delivered files and those that are staged or in a station's catalogue. A file
 // that is delivered meanwhile occurs once.
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
-	undelivered, baseFreeBytes := s.collectUndelivered(filter), s.GetBaseFreeBytes()
+	undelivered, growing := s.mergeGrowingFiles(s.collectUndelivered(filter), filter)
+	baseFreeBytes := s.GetBaseFreeBytes()
 	if filter.IsNewestFirst {
 		slices.Reverse(undelivered)
 	}
 	listUndelivered := func() error {
 		for _, file := range undelivered {
-			if err := emit(s.describeUndelivered(file, baseFreeBytes)); err != nil {
+			described := s.describeUndelivered(file, baseFreeBytes)
+			growing.addGrowth(&described, file.Entry)
+			if err := emit(described); err != nil {
 				return err
 			}
 		}
@@ -80,7 +83,10 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes int64) api.File {
 	file := api.File{
 		Path: api.Path(undelivered.Path), SizeBytes: undelivered.SizeBytes, State: undelivered.state,
-		Station: s.GetNodeName(undelivered.ID.Station), ModifiedAt: undelivered.ModTime.UTC(),
+		Station: s.GetNodeName(undelivered.ID.Station),
+	}
+	if undelivered.ModTime != 0 { // An unreadable directory has none.
+		file.ModifiedAt = undelivered.ModTime.UTC()
 	}
 	if staged := undelivered.staged; staged != nil {
 		file = s.DescribeEntry(&staged.Entry, fleet.FileAccepted)

@@ -19,6 +19,7 @@ import (
 func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, error) {
 	s.requestMutex.Lock()
 	defer s.requestMutex.Unlock()
+	request.FileQuery = s.resolveDestination(request.FileQuery)
 	files, ids, err := s.selectRequestedFiles(ctx, request)
 	if err != nil {
 		return nil, err

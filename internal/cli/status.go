@@ -70,7 +70,9 @@ func printStatus(output io.Writer, status api.Status) error {
 	}
 	printRow("Disk", "%s", disk)
 	pending := formatFileTotal(status.PendingFiles, status.PendingBytes)
-	if status.PieceCount > 0 {
+	if status.PieceCount > 0 && status.PendingFiles == 0 {
+		pending = display.FormatCount(status.PieceCount, "piece") + " of growing files"
+	} else if status.PieceCount > 0 {
 		pending = display.FormatCount(status.PieceCount, "piece") + " of " + pending
 	}
 	if !status.OldestPendingAt.IsZero() {

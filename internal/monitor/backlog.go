@@ -113,15 +113,9 @@ func (m *Monitor) addBacklog(status *api.Status, report *backlogReport) {
 			status.ExposedFiles += watch.UnacceptedFiles
 			status.ExposedBytes += watch.UnacceptedBytes
 		}
-	case fleet.RoleBase:
+	default:
 		status.PendingFiles, status.PendingBytes = report.Pending.FileCount, report.Pending.SizeBytes
 		role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) { status.PieceCount += file.Indexes.Len() })
-	default:
-		role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) {
-			status.PendingFiles++
-			status.PendingBytes += file.SizeBytes
-			status.PieceCount += file.Indexes.Len()
-		})
 	}
 }
 
@@ -140,7 +134,9 @@ func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
 		settledOffsets := settled.SelectChunk(holdings.Chunk)
 		for _, file := range holdings.Files {
 			if !settledOffsets.Contains(file.Offset) {
-				load.fileCount++
+				if holdings.Chunk.FileID(file.Offset).IsFile() {
+					load.fileCount++
+				}
 				load.sizeBytes += int64(file.Outline.SizeBytes()) * int64(file.Indexes.Len()) / int64(max(file.Outline.K, 1))
 			}
 		}

@@ -216,3 +216,39 @@ func TestDayIsUnknownIfAReportOvertakesTheCatalogue(t *testing.T) {
 	f.requireSuccess(err)
 	f.expectDays(f.base, api.FileQuery{}, "0 pending, unknown: the catalogue still lacks 1 pending file of north", openDay)
 }
+
+func TestGrowingFileHasOneRowWithItsReadableBytes(t *testing.T) {
+	f := newRecorderFleet(t, config.Watch{})
+	const location = "/node/growing/north/sds/HHZ.001"
+	for _, sizeBytes := range []int64{400_000, 800_000} { // The station's report of the size is refreshed less often.
+		f.scanRepeatedly(4, "HHZ.001")
+		roletest.WaitUntil(t, "the base has all bytes so far", func() bool {
+			disconnect := f.truck.Connect(f.station)
+			_, err := f.station.Service.(*station.Service).ScanWatches(t.Context(), api.Empty{})
+			f.requireSuccess(err)
+			disconnect()
+			if status := f.truck.Monitor.GetStatus(); status.PendingFiles != 0 || len(status.Waiting) != 0 {
+				t.Fatalf("the relay counts increments as %d pending files, waiting for %+v", status.PendingFiles, status.Waiting)
+			}
+			f.truck.Visit(f.base)
+			info, err := f.base.Disk.Stat(location)
+			return err == nil && info.Size() == sizeBytes
+		})
+		file := f.base.GetFile(location)
+		expected := api.Readable{SizeBytes: sizeBytes, Location: location, AsOf: f.Clock.Now().UTC()}
+		if file.State != fleet.FileChanging || file.SizeBytes != sizeBytes || file.Readable == nil || *file.Readable != expected {
+			t.Errorf("the file is %s with %d bytes and %+v readable, expected %+v", file.State, file.SizeBytes, file.Readable, expected)
+		}
+	}
+
+	f.Clock.Advance(2 * time.Hour)
+	f.scanRepeatedly(2, "")
+	f.messenger.Visit(f.station, f.base)
+	if file := f.base.GetFile("HHZ.001"); file.State != fleet.FileAccepted || file.Readable == nil {
+		t.Errorf("the closed file is %s with %+v readable, expected an accepted file with readable bytes", file.State, file.Readable)
+	}
+	f.truck.Visit(f.station, f.base)
+	if file := f.base.GetFile("HHZ.001"); file.State != fleet.FileDelivered || file.Readable != nil {
+		t.Errorf("the file is %s with %+v readable, expected only a delivery", file.State, file.Readable)
+	}
+}

@@ -42,8 +42,9 @@ func ScanInventory(self *node.Node, visit func(*node.State, *scheduler.File)) {
 func (c *Core) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
 	baseFreeBytes := c.GetBaseFreeBytes()
 	ScanInventory(c.Node, func(state *node.State, stored *scheduler.File) {
-		file := diagnosis.File{Header: stored.Header}
-		visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
+		if file := (diagnosis.File{Header: stored.Header}); file.ID.IsFile() {
+			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
+		}
 	})
 }
 

@@ -85,6 +85,7 @@ func ParseSearch(text string) (Pattern, error) {
 		return p, err
 	}
 	text = strings.Trim(strings.TrimPrefix(text, "./"), "/")
+	p = Pattern{}
 	p.addMatcher(0, scopeSubstring, text)
 	for {
 		stationName, rest, hasSlash := strings.Cut(text, "/")
@@ -178,8 +179,8 @@ func (m *pathMatcher) mayMatch(path []byte) bool {
 func (m *pathMatcher) lacksPrefilters() bool { return m.glob != "" && m.prefilters == nil }
 
 func (m *pathMatcher) matchesPath(path string) bool {
-	if m.scope >= scopePrefix {
-		return strings.HasPrefix(path, m.text) || m.scope == scopeSubstring && strings.Contains(path, m.text) || m.matchesGlob(maskSlashes(path))
+	if m.scope == scopePrefix && strings.HasPrefix(path, m.text) || m.scope == scopeSubstring && strings.Contains(path, m.text) {
+		return true
 	}
 	for {
 		slash := strings.LastIndexByte(path, '/')
@@ -198,5 +199,8 @@ func (m *pathMatcher) matchesPath(path string) bool {
 }
 
 func (m *pathMatcher) matchesGlob(name string) bool {
+	if m.scope >= scopePrefix {
+		name = maskSlashes(name)
+	}
 	return m.glob != "" && doublestar.MatchUnvalidated(m.glob, name)
 }
