@@ -98,12 +98,22 @@ func BenchmarkHistory(b *testing.B) {
 		}
 		b.ReportMetric(residentKiB/1024, "rss-MiB")
 	})
+	b.Run("page-days-after-start", func(b *testing.B) {
+		for b.Loop() {
+			b.StopTimer()
+			base.Kill()
+			base.Start()
+			b.StartTimer()
+			fetchPage(b, base, "files")
+		}
+	})
 	for _, page := range []struct{ name, parameters, expectedText string }{
 		{"days", "", "10,000 files"},
 		{"first-day", "day=2027-01-01", ".2027.001"},
 		{"rare-text", "q=S042..H00.D.2027.005", "H00.D/XX.S042..H00.D.2027.005"},
 		{"common-text", "q=XX", `rel="next"`},
 		{"no-match", "q=absent", "No file matches"},
+		{"three-alternatives", "q=*.{jpg,png,tif}", "No file matches"},
 		{"glob-without-text", "q=*[xyz]", "No file matches"},
 	} {
 		b.Run("page-"+page.name, func(b *testing.B) {

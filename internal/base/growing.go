@@ -70,7 +70,7 @@ func (s *Service) mergeGrowingFiles(files []undeliveredFile, filter history.Filt
 // dropOutdatedReport clears path.changing and returns true if a version has all the data that it describes.
 func (s *Service) dropOutdatedReport(path *growth) bool {
 	isCoveredBy := func(modTime fleet.Time, sizeBytes int64) bool {
-		return modTime >= path.changing.ModTime && sizeBytes >= path.changing.SizeBytes
+		return modTime > path.changing.ModTime || modTime == path.changing.ModTime && sizeBytes >= path.changing.SizeBytes
 	}
 	// After a read error the report stays, and the scan of the history returns the error.
 	latest, _ := s.store.History().GetLatest(getPathKey(path.changing))

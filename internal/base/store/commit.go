@@ -52,7 +52,7 @@ func (s *Store) isDeliveryRunning(file *stagedFile) bool {
 	case stateAssembling, stateVerified, stateDelivered:
 		return true
 	case stateDeferred:
-		return !s.pin.isOverdue
+		return !s.pin.hasTimedOut
 	case stateRenamed:
 		return file.err == nil
 	default:

@@ -14,8 +14,8 @@ const maxPinWait = 10 * time.Second
 
 // A pin keeps the deliverer from moving or replacing the file that the hook is reading.
 type pin struct {
-	entry     *history.Entry
-	isOverdue bool // guarded by Store.mutex
+	entry       *history.Entry
+	hasTimedOut bool // guarded by Store.mutex
 }
 
 // blocksDelivery accepts a nil pin.
@@ -38,7 +38,7 @@ func (s *Store) usePinned(id manifest.FileID, use func(*history.Entry) error) er
 	timer := time.AfterFunc(maxPinWait, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		p.isOverdue = true
+		p.hasTimedOut = true
 		s.stateChanged.Broadcast()
 	})
 	defer timer.Stop()

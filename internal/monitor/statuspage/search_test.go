@@ -1,14 +1,18 @@
 package statuspage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"regexp"
+	"slices"
 	"testing"
+	"time"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 )
 
 // endlessSource lists files until the page stops it.
@@ -39,5 +43,37 @@ func TestSearchPageParameters(t *testing.T) {
 		if !regexp.MustCompile(expected).Match(response.Body.Bytes()) {
 			t.Errorf("the page for %s does not match %s: %.300s", parameters, expected, response.Body)
 		}
+	}
+}
+
+// fixedSource lists files, and applies only the period of a query.
+type fixedSource struct {
+	endlessSource
+	files []api.File
+}
+
+func (s fixedSource) ListFiles(_ context.Context, query api.FileQuery, visit func(api.File) error) (err error) {
+	for _, file := range s.files {
+		if instant := cmp.Or(file.AcceptedAt, file.ModifiedAt); query.Since.IsZero() || !instant.Before(query.Since) && instant.Before(query.Until) {
+			err = cmp.Or(err, visit(file))
+		}
+	}
+	return err
+}
+
+func TestPageOfADayListsEachFileThatCountsOnItOnce(t *testing.T) {
+	midnight := time.Date(2027, 1, 6, 0, 0, 0, 0, time.UTC)
+	noon := midnight.Add(-12 * time.Hour)
+	source := fixedSource{files: []api.File{
+		{Path: "delivered.dat", State: fleet.FileDelivered, AcceptedAt: noon, ModifiedAt: noon},
+		{Path: "growing.dat", State: fleet.FileChanging, ModifiedAt: noon},
+		{Path: "closed.dat", State: fleet.FileAccepted, AcceptedAt: midnight.Add(time.Minute), ModifiedAt: midnight},
+		{Path: "later.dat", State: fleet.FileAccepted, AcceptedAt: midnight.Add(9 * time.Hour), ModifiedAt: midnight.Add(9 * time.Hour)},
+	}}
+	response := httptest.NewRecorder()
+	NewHandler(source, "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/files?day=2027-01-05", nil))
+	paths := regexp.MustCompile(`\w+\.dat`).FindAllString(response.Body.String(), -1)
+	if expected := []string{"growing.dat", "closed.dat", "delivered.dat"}; !slices.Equal(paths, expected) {
+		t.Errorf("the page lists %q, expected %q", paths, expected)
 	}
 }
