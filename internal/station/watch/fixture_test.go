@@ -78,7 +78,7 @@ func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stati
 		return stationstore.Result{}, err
 	}
 	file := stationstore.File{State: fleet.FileAccepted, Entry: history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}}
-	file.AcceptedAt = fleet.ConvertTime(f.Now())
+	file.AcceptedAt, file.IsUnfinished = fleet.ConvertTime(f.Now()), request.IsUnfinished
 	f.latest[request.Path], f.requests[request.Path] = &file, request
 	f.acceptedSizes = append(f.acceptedSizes, len(content))
 	return stationstore.Result{File: file}, nil
@@ -155,7 +155,7 @@ func (f *fixture) hangOperation(hungOp vfs.Op) (resume func()) {
 
 func requireLeases(t *testing.T) {
 	f := newFixture(t, "")
-	if f.probeWriter(f.writeFile("a", "")) != writerAbsent {
+	if f.probeWriter(f.writeFile("a", "")) != nil {
 		t.Skip("the temporary directory has no leases")
 	}
 }

@@ -87,14 +87,15 @@ func (w *Watcher) storeIncrements(ctx context.Context) {
 	}
 }
 
-// listGrowingFiles omits a new file within its first minute or settle time, which is probably just being copied.
+// listGrowingFiles omits a new or overwritten file within its first minute or settle time, in which it is
+// probably just being copied.
 func (w *Watcher) listGrowingFiles() (relativePaths []string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	lateSince := w.getTime() - min(w.options.GetSettleTime(), time.Minute)
 	for _, tracked := range w.files {
-		isGrowing := tracked.isGrowing && tracked.waitingSince <= lateSince || tracked.appendCount > 0
-		if tracked.state == fleet.FileChanging && isGrowing && !tracked.isOverwritten {
+		isGrowing := tracked.isGrowing && max(tracked.waitingSince, tracked.overwrittenAt) <= lateSince
+		if tracked.state == fleet.FileChanging && (isGrowing || tracked.appendCount > 0 && !tracked.isOverwritten) {
 			relativePaths = append(relativePaths, tracked.relativePath)
 		}
 	}

@@ -54,11 +54,17 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
 		s.due = append(s.due, tracked)
 	} else if !isRemovable && !tracked.needsTracking() {
-		delete(s.files, relativePath)
-		verified.isFinal = o.latest.IsSettled() && !isInGracePeriod
+		s.forgetFile(tracked)
+		verified.isFinal = s.isFinal(o.latest) && !isInGracePeriod
 		s.verified[o.fingerprint] = verified
 	}
 	return nil
+}
+
+// isFinal reports whether no later state of version can require work. An ack overrides an expiry, and then
+// permits a removal or calls for a finished version.
+func (w *Watcher) isFinal(version *stationstore.File) bool {
+	return version.State == fleet.FileDelivered || version.State == fleet.FileExpired && !w.removesFiles() && !version.IsUnfinished
 }
 
 // claimFile marks a file as busy, so that no worker changes it. It returns nil if the file is busy already
@@ -102,8 +108,9 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 		tracked.appendCount, tracked.isOverwritten = 0, false
 	}
 
-	// A file that changes at every scan is saved when it starts to wait and when it pauses.
-	isStillChanging := before.isWaiting && before.fingerprint != o.fingerprint && before.isOverwritten == tracked.isOverwritten
+	// A file that changes at every scan is saved when it starts to wait, when it pauses, and when its
+	// snapshot is deferred, which the next run must not repeat.
+	isStillChanging := before.isWaiting && before.fingerprint != o.fingerprint && before.isOverwritten == tracked.isOverwritten && !tracked.isSnapshotDeferred
 	tracked.isSaved = tracked.isSaved && tracked.timers == before
 	if !tracked.isSaved && !isStillChanging && (wasTracked || tracked.needsTracking()) {
 		s.saveTimers(tracked)
@@ -114,18 +121,20 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Duration) {
 	switch {
 	case o.change == changeOverwritten && tracked.isWaiting:
-		s.overwritten[tracked.inode] = tracked.relativePath
+		s.overwritten = append(s.overwritten, *tracked)
 		tracked.isOverwritten = true
-	case o.change == changeAppended && tracked.sizeBytes > 0 && (tracked.sample.writer != writerPresent || !tracked.isWaiting):
+	case o.change == changeAppended && tracked.sizeBytes > 0 && (tracked.sample.isClosed || !tracked.isWaiting):
 		tracked.isOverwritten = false // unless the last scan saw a part of a frame
 	}
 	if o.change != changeUnknown {
 		tracked.isGrowing = o.change == changeAppended
 	}
-	// A restart defers no snapshot, because a run may be shorter than the settle time.
-	deadline := tracked.waitingSince + s.options.GetMaxDelay()
-	followsScanGap := tracked.changedAt >= s.startedAt && s.isStable(tracked, now)
-	tracked.isSnapshotDeferred = tracked.isWaiting && followsScanGap && tracked.changedAt < deadline && deadline <= now
+	if o.change == changeOverwritten {
+		tracked.overwrittenAt = now
+	}
+	// The second change after max_delay is not deferred, because every run may be shorter than the settle time.
+	followsScanGap := tracked.changedAt < s.startedAt || s.isStable(tracked, now)
+	tracked.isSnapshotDeferred = tracked.isWaiting && followsScanGap && tracked.changedAt < tracked.waitingSince+s.options.GetMaxDelay()
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
 	if o.isAccepted {
 		return

@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -22,9 +24,11 @@ const (
 	// keeps a name that has no room for asidePrefix.
 	asideDirectoryPrefix = ".courier-removing-"
 	maxNameBytes         = 255
-	// openGracePeriod lets an open call that has resolved the old name reach the lease.
+	// openGracePeriod lets an open call that has resolved the old name finish before the lease.
 	openGracePeriod = 50 * time.Millisecond
 )
+
+var errNoProof = errors.New("cannot prove that no process is writing it")
 
 func (w *Watcher) removesFiles() bool {
 	return w.options.RemoveWhen == config.RemoveWhenAccepted || w.options.RemoveWhen == config.RemoveWhenDelivered
@@ -37,25 +41,11 @@ func (w *Watcher) isRemovable(version *stationstore.File) bool {
 	return w.removesFiles() && version.State == fleet.FileDelivered
 }
 
-// removeSource deletes a file whose content was accepted when it had the stamp of verified.
+// removeSource deletes a file, provided that it has the content and the modification time of version.
 //
 // No system call unlinks a name only if it has a given inode. So the file is renamed to a name that no
-// other program uses, and is checked there. A lease excludes writers from the first check to the unlink.
-func (w *Watcher) removeSource(relativePath string, verified fs.FileInfo) error {
-	sourcePath := w.getSourcePath(relativePath)
-	held, err := w.source.AcquireLease(sourcePath)
-	if err != nil {
-		return fmt.Errorf("cannot prove that no process is writing it: %w", err)
-	}
-	defer held.Close()
-	leased, err := held.Stat()
-	if err != nil {
-		return err
-	}
-	if vfs.GetStamp(leased) != vfs.GetStamp(verified) {
-		return stationstore.ErrChanged
-	}
-
+// other program uses, and is checked there. There its lease can fail no program's open either.
+func (w *Watcher) removeSource(ctx context.Context, relativePath string, version *stationstore.File) error {
 	aside, asideFile := chooseAsidePaths(relativePath)
 	if _, isTaken := w.removals.LoadOrStore(aside, true); isTaken {
 		return stationstore.ErrChanged
@@ -68,15 +58,38 @@ func (w *Watcher) removeSource(relativePath string, verified fs.FileInfo) error 
 		// If the directory still has the file, the next scan restores it.
 		defer func() { _ = w.source.Remove(w.getSourcePath(aside)) }()
 	}
-	if err := w.source.RenameNoReplace(sourcePath, w.getSourcePath(asideFile)); err != nil {
+	if err := w.source.RenameNoReplace(w.getSourcePath(relativePath), w.getSourcePath(asideFile)); err != nil {
 		return err
 	}
 	time.Sleep(openGracePeriod)
-	renamed, err := w.source.Lstat(w.getSourcePath(asideFile))
-	if err != nil || !vfs.IsSameFile(renamed, leased) || !held.IsIntact() {
-		return errors.Join(stationstore.ErrChanged, w.restoreSource(asideFile, relativePath))
+	held, err := w.leaseVerified(ctx, w.getSourcePath(asideFile), version)
+	if err != nil {
+		return errors.Join(err, w.restoreSource(asideFile, relativePath))
 	}
+	defer held.Close()
 	return w.source.Remove(w.getSourcePath(asideFile))
+}
+
+// leaseVerified returns a lease under which the file at sourcePath was found equal to version.
+func (w *Watcher) leaseVerified(ctx context.Context, sourcePath string, version *stationstore.File) (_ vfs.Lease, err error) {
+	held, err := w.source.AcquireLease(sourcePath)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoProof, err)
+	}
+	defer func() {
+		if err != nil {
+			held.Close()
+		}
+	}()
+	info, err := held.Stat()
+	if err != nil {
+		return nil, err
+	}
+	isEqual, err := stationstore.MatchPrefix(ctx, w.source, stationstore.Request{SourcePath: sourcePath, Expected: info}, version)
+	if err != nil || !isEqual || !version.MatchesAttributes(info) || !held.IsIntact() {
+		return nil, cmp.Or(err, stationstore.ErrChanged)
+	}
+	return held, nil
 }
 
 // chooseAsidePaths returns the directory entry that the removal of relativePath creates, and the file's

@@ -4,12 +4,16 @@ import (
 	"crypto/sha256"
 	"errors"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"courier/internal/fleet"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -83,19 +87,13 @@ func TestFileThatTakesTheNameDuringARemovalIsSent(t *testing.T) {
 	}
 }
 
-func TestFileThatIsForgedDuringTheLastHashIsSent(t *testing.T) {
+func TestFileThatIsForgedJustBeforeItsRemovalIsSent(t *testing.T) {
 	for _, isRenamed := range []bool{false, true} {
 		f := newRemovalFixture(t)
 		path := f.writeFile("a", "old")
 		f.advanceMinutes(1)
-		readCount := 0
-		f.source.FS = vfs.Inject(vfs.OS, func(op vfs.Op, _ string) error {
-			if op == vfs.OpRead {
-				readCount++
-				if readCount == 2 { // the test for the end of the file, after the last stat
-					f.forgeFile(path, "new", isRenamed)
-				}
-			}
+		f.interceptAside(vfs.OpRename, func() error { // after the last access under the file's own name
+			f.forgeFile(path, "new", isRenamed)
 			return nil
 		})
 		f.advanceMinutes(6)
@@ -145,7 +143,8 @@ func TestUnfinishedRemovalKeepsALongName(t *testing.T) {
 			})
 			info, err := os.Stat(f.getSourcePath(name))
 			requireNoError(t, err)
-			if f.removeSource(name, info) == nil {
+			version := history.Entry{SizeBytes: info.Size(), ModTime: info.ModTime(), SHA256: sha256.Sum256([]byte("content"))}
+			if f.removeSource(t.Context(), name, &stationstore.File{Entry: version}) == nil {
 				t.Fatalf("removeSource succeeded, expected the error of %v", op)
 			}
 			f.restartWatcher(0)
@@ -156,5 +155,98 @@ func TestUnfinishedRemovalKeepsALongName(t *testing.T) {
 			f.advanceMinutes(6)
 			f.requireOnlyAccepted("content")
 		}
+	}
+}
+
+func TestAckAfterAnExpiryRemovesTheSource(t *testing.T) {
+	f := newRemovalFixture(t)
+	f.writeFile("a", "1")
+	f.advanceMinutes(1)
+	for _, state := range []fleet.FileState{fleet.FileExpired, fleet.FileDelivered} {
+		f.latest["a"].State = state
+		f.advanceMinutes(2)
+	}
+	f.requireOnlyAccepted("1")
+}
+
+// leaseRecorder calls onLease while each lease is held.
+type leaseRecorder struct {
+	vfs.FS
+	onLease func(path string)
+}
+
+func (r leaseRecorder) AcquireLease(path string) (vfs.Lease, error) {
+	lease, err := r.FS.AcquireLease(path)
+	if err == nil {
+		r.onLease(path)
+	}
+	return lease, err
+}
+
+func TestFileThatKeepsChangingIsNeverLeased(t *testing.T) {
+	requireLeases(t)
+	f := newFixture(t, "")
+	f.source.FS = leaseRecorder{vfs.OS, func(path string) { t.Errorf("leased %s, which fails an open with O_NONBLOCK", path) }}
+	for frame := range 5 {
+		f.writeFile("status", generateContent(byte(frame), 100-frame))
+		f.uptime += time.Second
+		f.advanceMinutes(0)
+	}
+	f.requireAccepted(98, 97, 96)
+
+	upload, err := os.OpenFile(f.getSourcePath("status"), os.O_WRONLY|os.O_TRUNC, 0)
+	requireNoError(t, err)
+	defer upload.Close()
+	f.advanceMinutes(0)
+	f.requireAccepted(98, 97, 96)
+}
+
+func TestRemovalDoesNotFailANonblockingWriter(t *testing.T) {
+	f := newRemovalFixture(t)
+	path := f.writeFile("a", "old")
+	f.interceptAside(vfs.OpRename, func() error {
+		file, err := os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0)
+		if err != nil {
+			t.Errorf("open just before the removal: %v", err)
+			return nil
+		}
+		defer file.Close()
+		f.forgeFile(path, "new", false)
+		return nil
+	})
+	f.advanceMinutes(8)
+	f.requireOnlyAccepted("new")
+}
+
+func TestMappedFileOnOverlayIsKept(t *testing.T) {
+	directory := os.Getenv("COURIER_TEST_OVERLAY")
+	if directory == "" { // runs the test again in namespaces that need no privileges
+		const script = `mkdir lower upper work merged && mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged &&
+			echo mounted && COURIER_TEST_OVERLAY=$PWD/merged "$0" -test.run "^$1\$"`
+		executable, err := os.Executable()
+		requireNoError(t, err)
+		command := exec.Command("unshare", "--map-root-user", "--pid", "--fork", "--mount-proc", "sh", "-c", script, executable, t.Name())
+		command.Dir = t.TempDir()
+		output, err := command.CombinedOutput()
+		if !strings.HasPrefix(string(output), "mounted") {
+			t.Skipf("cannot mount overlayfs: %v: %s", err, output)
+		} else if err != nil {
+			t.Errorf("%v: %s", err, output)
+		}
+		return
+	}
+	f := newFixture(t, "remove_when = 'accepted'")
+	f.options.Directory = directory
+	file, err := os.OpenFile(f.writeFile("a", "---"), os.O_RDWR, 0)
+	requireNoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	requireNoError(t, errors.Join(err, file.Close()))
+	copy(mapping, "old")
+	f.advanceMinutes(3)
+	copy(mapping, "new")
+	requireNoError(t, syscall.Munmap(mapping))
+	f.advanceMinutes(4)
+	if f.latest["a"].SHA256 != sha256.Sum256([]byte("new")) {
+		t.Error("the second write was not accepted")
 	}
 }

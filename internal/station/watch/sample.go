@@ -21,7 +21,8 @@ const (
 type sample struct {
 	checksums [sampleCount]uint32 // of the middle of each quarter; 0 if it has only zeros
 	isValid   bool
-	writer    writerState
+	// isClosed reports that the writer of an overwritten file has closed it since the previous sample.
+	isClosed bool
 }
 
 // change is how a file differs from its previous observation.
@@ -43,10 +44,20 @@ func (w *Watcher) sampleFile(previous *trackedFile, stamp vfs.Stamp) (sample, ch
 	defer file.Close()
 	kind := classifyChange(file, previous, stamp)
 	current := sample{checksums: computeChecksums(file, stamp.SizeBytes), isValid: true}
-	if kind != changeAppended || previous.isOverwritten { // a lease can delay a writer that reopens its file
-		current.writer = w.probeWriter(sourcePath)
+	if kind == changeOverwritten || previous.isOverwritten {
+		current.isClosed = w.closes.WasClosed(sourcePath)
 	}
 	return current, kind
+}
+
+// startsWithSample reports whether a file seems to start with the content that original had at its last sample.
+func (w *Watcher) startsWithSample(relativePath string, original *trackedFile) bool {
+	file, err := w.source.OpenFile(w.getSourcePath(relativePath), os.O_RDONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return computeChecksums(file, original.sizeBytes) == original.sample.checksums
 }
 
 func classifyChange(file vfs.File, previous *trackedFile, stamp vfs.Stamp) change {

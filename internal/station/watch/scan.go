@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -33,14 +34,14 @@ type scan struct {
 	restoredAt  time.Time
 	due         []*trackedFile
 	sampleCount int
-	// overwritten has the relative path of each content that was replaced before its acceptance, by inode.
-	overwritten  map[uint64]string
+	// overwritten has the last state of each content that was replaced before its acceptance.
+	overwritten  []trackedFile
 	isIncomplete bool
 }
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
 func (w *Watcher) scanTree(ctx context.Context) {
-	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt(), overwritten: map[uint64]string{}}
+	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt()}
 	w.mutex.Lock()
 	w.scanNumber++
 	w.mutex.Unlock()
@@ -48,6 +49,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
+	s.overwritten = slices.DeleteFunc(s.overwritten, s.hasCopy)
 	defer w.syncState()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -178,11 +180,34 @@ func (w *Watcher) markSkipped(relativePath string, state fleet.FileState, reason
 	tracked.state, tracked.reason = state, reason
 }
 
+// hasCopy reports whether a log was copied to another watched file before it was truncated.
+func (s *scan) hasCopy(log trackedFile) bool {
+	if !log.isGrowing {
+		return false
+	}
+	var candidates []string
+	s.mutex.Lock()
+	for relativePath, tracked := range s.files {
+		if tracked.changedAt >= log.changedAt && tracked.sizeBytes >= log.sizeBytes && relativePath != log.relativePath {
+			candidates = append(candidates, relativePath)
+		}
+	}
+	s.mutex.Unlock()
+	// The name of a copy usually extends that of the log, so the search starts there.
+	slices.Sort(candidates)
+	start, _ := slices.BinarySearch(candidates, log.relativePath)
+	candidates = slices.Concat(candidates[start:], candidates[:start])[:min(len(candidates), maxSamplesPerScan)]
+	return slices.ContainsFunc(candidates, func(relativePath string) bool { return s.startsWithSample(relativePath, &log) })
+}
+
 // countMissedFiles counts the contents that are gone and were never accepted: those that were
 // overwritten, unless they only have another name now, and those that were deleted while the station
 // had no space. The caller holds w.mutex.
 func (s *scan) countMissedFiles() {
-	missed := s.overwritten
+	missed := map[uint64]string{} // relative paths by inode
+	for _, content := range s.overwritten {
+		missed[content.inode] = content.relativePath
+	}
 	for _, tracked := range s.files {
 		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && !tracked.isArchived && !s.isIncomplete {
 			missed[tracked.inode] = tracked.relativePath
@@ -210,6 +235,10 @@ func (s *scan) forgetUnseenFiles() {
 			s.forgetFile(tracked)
 		}
 	}
+	s.closes.Retain(func(sourcePath string) bool {
+		relativePath, _ := filepath.Rel(s.options.Directory, sourcePath) // both are absolute
+		return s.files[relativePath] != nil
+	})
 	if len(s.files) < s.peakFileCount/4 { // a map does not shrink
 		s.files, s.peakFileCount = maps.Collect(maps.All(s.files)), len(s.files)
 	}

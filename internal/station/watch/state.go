@@ -101,7 +101,7 @@ func (w *Watcher) applyRecord(record []byte) error {
 		w.verified[key] = verification{digest: d.ReadUint64()}
 	case recordTimers:
 		tracked := w.trackPath(d.ReadString())
-		tracked.isSaved = true
+		tracked.isSaved, tracked.isSnapshotDeferred = true, true
 		tracked.timers = timers{
 			fingerprint: fingerprint(d.ReadUint64()), changedAt: readDuration(), waitingSince: readDuration(),
 			isWaiting: d.ReadBool(), appendCount: d.ReadUint8(), isOverwritten: d.ReadBool(), isUnfinished: d.ReadBool(),
@@ -250,6 +250,7 @@ func (w *Watcher) closeState() {
 	w.workers.Wait()
 	w.syncState()
 	w.closeLog()
+	w.closes.Close()
 }
 
 func (w *Watcher) closeLog() {

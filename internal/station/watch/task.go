@@ -21,6 +21,8 @@ const (
 	maxWorkerCount        = 64
 	maxArchiveWorkerCount = 4
 	failureRetryDelay     = time.Minute
+	// maxCopyPause limits the pause that the duration of a spoiled copy causes.
+	maxCopyPause = time.Hour
 	// maxTornCount is the number of spoiled copies from which a file is reported as failed.
 	maxTornCount = 3
 	// maxReasonCount limits the refused files that keep the text of their own error.
@@ -121,7 +123,11 @@ func (t *task) runAction(ctx context.Context) error {
 		return stationstore.ErrChanged
 	}
 	request.Expected = info
-	t.isUnfinished = request.IsGrowing || t.probeWriter(request.SourcePath) == writerPresent
+	var writerErr error
+	if isClosedFrame := t.file.sample.isClosed && !t.isStable(&t.file, t.startedAt); !request.IsGrowing && !isClosedFrame {
+		writerErr = t.probeWriter(request.SourcePath)
+	}
+	t.isUnfinished = request.IsGrowing || errors.Is(writerErr, vfs.ErrHasWriter)
 	if t.isUnfinished && !t.file.isWaiting && t.startedAt-t.file.waitingSince < t.options.GetMaxDelay() {
 		return nil
 	}
@@ -129,6 +135,9 @@ func (t *task) runAction(ctx context.Context) error {
 	latest, err := t.options.Station.GetLatest(request.Path)
 	if err != nil {
 		return err
+	}
+	if t.file.action == actionRemove && !t.isUnfinished && latest != nil && !latest.IsUnfinished && latest.MatchesAttributes(info) && t.isRemovable(latest) {
+		return t.removeFile(ctx, latest, writerErr)
 	}
 	if latest != nil && (t.file.isLikelyAccepted || info.Size() > latest.SizeBytes) {
 		if t.isAppend, err = stationstore.MatchPrefix(ctx, t.source, request, latest); err != nil {
@@ -139,10 +148,7 @@ func (t *task) runAction(ctx context.Context) error {
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
 	isSame = isSame && (!t.file.isWaiting || !request.IsOutdated(latest.GetPosition()))
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
-	switch {
-	case isSame && t.file.action == actionRemove && !t.isUnfinished && t.isRemovable(latest):
-		return t.removeFile(info, latest)
-	case isSame:
+	if isSame {
 		t.version = latest
 		return nil
 	}
@@ -154,8 +160,13 @@ func (t *task) runAction(ctx context.Context) error {
 	return err
 }
 
-func (t *task) removeFile(verified fs.FileInfo, latest *stationstore.File) error {
-	switch err := t.removeSource(t.file.relativePath, verified); {
+// removeFile takes the result of probeWriter. Where no lease is possible, it does not even rename the file.
+func (t *task) removeFile(ctx context.Context, latest *stationstore.File, writerErr error) error {
+	err := fmt.Errorf("%w: %w", errNoProof, writerErr)
+	if writerErr == nil {
+		err = t.removeSource(ctx, t.file.relativePath, latest)
+	}
+	switch {
 	case errors.Is(err, vfs.ErrHasWriter):
 		t.isUnfinished = true
 	case err != nil:
@@ -201,11 +212,13 @@ func (t *task) recordFailure(tracked *trackedFile, err error) {
 	case errors.Is(err, errVanished): // the next scan forgets it
 	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot:
 		tracked.tornCount = min(t.file.tornCount+1, maxSettleDoublings)
-		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, scanPauseFactor*(t.getTime()-t.startedAt))
+		pause := min(scanPauseFactor*(t.getTime()-t.startedAt), maxCopyPause)
+		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, pause)
 		if tracked.tornCount >= maxTornCount {
 			tracked.state, tracked.reason = fleet.FileFailed, err.Error()
 		}
 	case errors.Is(err, stationstore.ErrChanged):
+		delete(t.verified, t.file.fingerprint) // a removal may have found other content under the same stamp
 		tracked.state, tracked.reason = fleet.FileChanging, ""
 	case errors.Is(err, piece.ErrQuotaExceeded):
 		tracked.state, tracked.reason = fleet.FileRefused, piece.ErrQuotaExceeded.Error()

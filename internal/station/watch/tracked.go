@@ -70,8 +70,10 @@ type trackedFile struct {
 	// latestAcceptedAt is the time of the path's newest version, or 0.
 	latestAcceptedAt fleet.Time
 	retryAt          time.Duration
-	sample           sample
-	lastScan         uint32
+	// overwrittenAt is when the file was last overwritten, or 0.
+	overwrittenAt time.Duration
+	sample        sample
+	lastScan      uint32
 	// tornCount counts the consecutive copies after max_delay that an overwrite has spoiled.
 	tornCount uint8
 	priority  manifest.Priority
@@ -80,8 +82,8 @@ type trackedFile struct {
 	isLikelyAccepted bool
 	// isGrowing reports that the last change that could be classified was an append.
 	isGrowing bool
-	// isSnapshotDeferred reports that max_delay elapsed during a gap between scans in which the file may have
-	// been finished. A snapshot could then deliver the final content twice, so it waits for one more change.
+	// isSnapshotDeferred reports that the last change fell into a gap between scans, so the file may have been
+	// finished long ago. A snapshot would then deliver the final content twice, so the next scan decides.
 	isSnapshotDeferred bool
 	// isArchived reports that the file predates the station's store, so an earlier store may have sent it.
 	isArchived bool
@@ -110,19 +112,22 @@ func (w *Watcher) isStable(tracked *trackedFile, now time.Duration) bool {
 
 // isFrameComplete reports whether a file that is overwritten within its settle time is between two writes.
 func (tracked *trackedFile) isFrameComplete(now time.Duration) bool {
-	return tracked.isOverwritten && (tracked.sample.writer == writerAbsent || now > tracked.changedAt)
+	return tracked.isOverwritten && (tracked.sample.isClosed || now > tracked.changedAt)
 }
 
 // chooseAction returns what is due for a file. The caller holds w.mutex.
 func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.Duration) action {
 	isStable := w.isStable(tracked, now)
+	exceedsMaxDelay := tracked.isWaiting && now-tracked.waitingSince >= w.options.GetMaxDelay()
 	switch {
 	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable):
 		return actionNone
 	case tracked.isWaiting && (isStable || tracked.isFrameComplete(now)):
 		return actionAccept
-	case tracked.isWaiting && !tracked.isSnapshotDeferred && now-tracked.waitingSince >= w.options.GetMaxDelay():
+	case exceedsMaxDelay && !tracked.isSnapshotDeferred:
 		return actionSnapshot
+	case exceedsMaxDelay && now-tracked.changedAt >= w.getScanInterval():
+		return actionAccept
 	case tracked.isWaiting || !isStable:
 		return actionNone
 	case tracked.isUnfinished:

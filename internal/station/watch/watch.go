@@ -35,6 +35,8 @@ const (
 	maxScanInterval = 10 * time.Second
 	// scanPauseFactor keeps the scans of a large tree to 5% of the time.
 	scanPauseFactor = 19
+	// maxPauseIntervals limits the pause between two scans, in scan intervals.
+	maxPauseIntervals = 30
 )
 
 // Station is the part of [stationstore.Station] that a watcher uses.
@@ -73,7 +75,8 @@ type Watcher struct {
 	ignoreRules []rule
 	source      *TimeoutFS // for every access to the watched directory
 	workers     sync.WaitGroup
-	scanMutex   sync.Mutex // held during a scan; taken before mutex
+	scanMutex   sync.Mutex       // held during a scan; taken before mutex
+	closes      vfs.CloseMonitor // of the overwritten files; guarded by scanMutex
 	increments  incrementRequests
 	// removals has the relative paths of the directory entries that removals in progress have created.
 	removals sync.Map
@@ -102,7 +105,7 @@ func New(options Options) (*Watcher, error) {
 		return nil, err
 	}
 	w := &Watcher{
-		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS),
+		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS), closes: options.FS.MonitorCloses(),
 		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
 		queue:        workQueue{maxWorkerCount: maxWorkerCount},
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
@@ -120,15 +123,19 @@ func (w *Watcher) Run(ctx context.Context) {
 	defer group.Wait()
 	group.Go(func() { w.runIncrements(ctx) })
 	context.AfterFunc(ctx, w.source.StopWaiting)
+	var previousDuration time.Duration
 	for {
 		w.scanMutex.Lock()
 		start, timeoutCount := time.Now(), w.source.timeoutCount.Load()
 		w.scanTree(ctx)
 		w.scanMutex.Unlock()
-		pause := w.getScanInterval()
-		if w.source.timeoutCount.Load() == timeoutCount { // a timeout says nothing about the size of the tree
-			pause = max(pause, scanPauseFactor*time.Since(start))
+		duration := time.Since(start)
+		if w.source.timeoutCount.Load() != timeoutCount { // a timeout says nothing about the size of the tree
+			duration = 0
 		}
+		// Nor does one slow scan: the process may have been paused, or have waited for a disk.
+		pause := min(max(scanPauseFactor*min(duration, previousDuration), w.getScanInterval()), maxPauseIntervals*w.getScanInterval())
+		previousDuration = duration
 		select {
 		case <-ctx.Done():
 			return

@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"courier/internal/fleet"
@@ -493,4 +495,112 @@ func BenchmarkScanOfDeliveredFiles(b *testing.B) {
 		f.scanTree(b.Context())
 	}
 	b.ReportMetric(float64(measureCPU()-start)/float64(b.N*fileCount), "cpu-ns/file")
+}
+
+func TestFileFinishedDuringAnOutageIsAcceptedOnce(t *testing.T) {
+	for name, wallClockSteps := range map[string][]time.Duration{
+		"one start":               {48 * time.Hour},
+		"a power cut after it":    {48 * time.Hour, 0},
+		"just short of max_delay": {9 * time.Minute},
+	} {
+		f := newFixture(t, "settle_time = '2m'\nmax_delay = '10m'")
+		f.writeFile("log", "x")
+		f.advanceMinutes(0)
+		f.writeFile("log", "xx")
+		for _, step := range wallClockSteps {
+			f.restartWatcher(step)
+			f.advanceMinutes(0)
+		}
+		f.advanceMinutes(5)
+		if len(f.acceptedSizes) != 1 || f.latest["log"].IsUnfinished {
+			t.Errorf("%s: accepted sizes = %v, expected one finished version", name, f.acceptedSizes)
+		}
+	}
+}
+
+func TestFileThatChangesBetweenAllRunsIsAccepted(t *testing.T) {
+	f := newFixture(t, "settle_time = '2m'\nmax_delay = '10m'")
+	for index := range 3 {
+		f.writeFile("log", strings.Repeat("x", index+1))
+		f.advanceMinutes(0)
+		f.restartWatcher(time.Hour)
+	}
+	f.requireAccepted(3)
+}
+
+func TestAckAfterAnExpiryIsFollowedByTheFinishedVersion(t *testing.T) {
+	f := newFixture(t, "")
+	f.writeFile("a", "1")
+	f.advanceMinutes(1)
+	f.latest["a"].State, f.latest["a"].IsUnfinished = fleet.FileExpired, true
+	f.advanceMinutes(2)
+	f.requireAccepted(1)
+	f.latest["a"].State = fleet.FileDelivered
+	f.advanceMinutes(2)
+	f.requireAccepted(1, 1)
+}
+
+func TestSlowScanDoesNotPostponeTheNext(t *testing.T) {
+	for name, test := range map[string]struct {
+		slowScanCount int
+		maxPause      time.Duration
+	}{
+		"one slow scan":      {1, 10 * time.Second},
+		"every scan is slow": {100, 5 * time.Minute},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const delay = 25 * time.Second
+			f := newFixture(t, "")
+			scanEnds := make(chan time.Time, 1000)
+			f.source.FS = vfs.Inject(vfs.OS, func(op vfs.Op, _ string) error {
+				if op == vfs.OpReadDir {
+					if len(scanEnds) < test.slowScanCount {
+						time.Sleep(delay)
+					}
+					scanEnds <- time.Now()
+				}
+				return nil
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), 3*delay+2*test.maxPause+time.Second)
+			defer cancel()
+			f.Run(ctx)
+			if len(scanEnds) < 3 {
+				t.Errorf("%s: %d scans, expected 3 with pauses of at most %s", name, len(scanEnds), test.maxPause)
+			}
+			time.Sleep(delay) // an abandoned call returns
+		})
+	}
+}
+
+func TestOpenLogHasIncrementsAfterARewrite(t *testing.T) {
+	for name, test := range map[string]struct {
+		rewriteLog          func(f *fixture, content string)
+		expectedMissedCount int
+	}{
+		"copied and truncated": {func(f *fixture, content string) { f.writeFile("log.1", content); f.writeFile("log", "") }, 0},
+		"truncated":            {func(f *fixture, _ string) { f.writeFile("other", generateContent(9, 90_000)); f.writeFile("log", "") }, 1},
+		"sorted in place":      {func(f *fixture, content string) { f.writeFile("log", content[5000:]+content[:5000]) }, 1},
+	} {
+		f := newFixture(t, "settle_time = '3m'")
+		log, err := os.OpenFile(f.writeFile("log", ""), os.O_WRONLY|os.O_APPEND, 0)
+		requireNoError(t, err)
+		appendRecords := func() (records string) {
+			for minute := range 3 {
+				record := generateContent(byte(minute), 10_000)
+				_, err := log.WriteString(record)
+				requireNoError(t, err)
+				records += record
+				f.uptime += time.Minute
+				f.advanceMinutes(0)
+			}
+			return records
+		}
+		test.rewriteLog(f, appendRecords())
+		appendRecords()
+		f.storeIncrements(t.Context())
+		if missedCount := f.GetSummary().MissedCount; !slices.Equal(f.incrementPaths, []string{"log"}) || missedCount != test.expectedMissedCount {
+			t.Errorf("%s: increments of %q and %d missed files, expected log and %d", name, f.incrementPaths, missedCount, test.expectedMissedCount)
+		}
+		requireNoError(t, log.Close())
+	}
 }

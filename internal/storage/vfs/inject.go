@@ -154,6 +154,8 @@ func (i *injectedFS) AcquireLease(path string) (Lease, error) {
 	return runQuery(i.hook, OpOpen, path, func() (Lease, error) { return i.inner.AcquireLease(path) })
 }
 
+func (i *injectedFS) MonitorCloses() CloseMonitor { return i.inner.MonitorCloses() }
+
 type injectedFile struct {
 	inner File
 	path  string

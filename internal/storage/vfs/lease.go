@@ -12,7 +12,7 @@ import (
 var ErrHasWriter = errors.New("a process has the file open for writing")
 
 // A Lease is the kernel's proof that no process has a file open for writing. A process that then opens
-// the file for writing breaks the lease, and waits until it is closed.
+// the file for writing breaks the lease, and waits until it is closed. With O_NONBLOCK its open fails instead.
 type Lease interface {
 	io.Closer
 	Stat() (fs.FileInfo, error)

@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -34,13 +35,17 @@ func setReadLease(file *os.File) error {
 	if !slices.Contains(localFileSystems, uint32(stat.Type)) {
 		return fmt.Errorf("other machines may write to a file system of type %#x", uint32(stat.Type))
 	}
+	var mappingErr error
+	if stat.Type == unix.OVERLAYFS_SUPER_MAGIC {
+		mappingErr = checkUnmapped(file) // before the lease, which must be brief
+	}
 	switch _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK); {
 	case errors.Is(err, unix.EAGAIN):
 		return ErrHasWriter
 	case errors.Is(err, unix.EACCES):
 		return fmt.Errorf("user ID %d neither owns the file nor has CAP_LEASE", os.Getuid())
 	default:
-		return os.NewSyscallError("fcntl F_SETLEASE", err)
+		return cmp.Or(os.NewSyscallError("fcntl F_SETLEASE", err), mappingErr)
 	}
 }
 

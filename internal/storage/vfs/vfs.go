@@ -51,6 +51,8 @@ type FS interface {
 	// AcquireLease returns a lease on the file at path. The error wraps [ErrHasWriter], or says why
 	// there is no proof.
 	AcquireLease(path string) (Lease, error)
+	// MonitorCloses returns a monitor that has no file yet.
+	MonitorCloses() CloseMonitor
 	// Confine returns the operations that change a tree to which other programs can write.
 	Confine(root string) Tree
 }

@@ -297,3 +297,6 @@ func (*FS) AcquireLease(string) (vfs.Lease, error) { return nil, errors.ErrUnsup
 
 // Confine implements [vfs.FS].
 func (o *FS) Confine(string) vfs.Tree { return o }
+
+// MonitorCloses implements [vfs.FS]. The monitor knows of no close.
+func (*FS) MonitorCloses() vfs.CloseMonitor { return vfs.NewMemory().MonitorCloses() }
