@@ -8,6 +8,8 @@ import (
 // AddStatus implements [role.Service].
 func (s *Service) AddStatus(status *api.Status) {
 	summary := s.store.GetSummary()
+	recorded := s.store.History().CollectIDs()
+	status.DeliveredFiles += int(recorded.Len() - recorded.SelectFiles().Len()) // abandoned growing files
 	status.DeliveredBytes = summary.DeliveredBytes
 	status.SavedBytes = summary.SavedBytes
 	status.ExpiredFiles = s.countExpiredFiles()

@@ -17,12 +17,8 @@ import (
 // and the base delivers a copy, under the ID of its last increment, to the versions directory. Later deltas
 // can use the basis in both cases, so abandoning one too early loses nothing.
 
-const (
-	// abandonTimeout is the time without a delta after which a growing file is abandoned.
-	abandonTimeout = 7 * 24 * time.Hour
-	// maxAssemblyTime separates the last write to a basis from the delivery of the version that caused it.
-	maxAssemblyTime = time.Minute
-)
+// abandonTimeout is the time without a delta after which a growing file is abandoned.
+const abandonTimeout = 7 * 24 * time.Hour
 
 var errNotAbandoned = errors.New("the basis needs no delivery")
 
@@ -123,6 +119,7 @@ func (t *chainTable) assembleAbandonedFile(file *stagedFile) error {
 		if err := t.stageBasis(c, file); err != nil {
 			return err
 		}
+		s.options.Logger.Info("growing file abandoned, delivering it to the versions directory", "path", file.secret.Path, "size_bytes", file.SizeBytes)
 		return s.finishDeliverable(file)
 	})
 }
@@ -130,7 +127,7 @@ func (t *chainTable) assembleAbandonedFile(file *stagedFile) error {
 // isKeptElsewhere reports whether the newest version of the path, or its growing file, contains the basis of c.
 func (t *chainTable) isKeptElsewhere(c *chain, file *stagedFile) bool {
 	if newest, view := t.findNewestChain(file.getPathKey()); newest != c && view.isPinned && t.isPrefix(c, newest.basis.Path) {
-		return view.entry.SizeBytes >= file.SizeBytes
+		return true
 	}
 	latest, _ := t.store.history.GetLatest(file.getPathKey()) // After an error the bytes are delivered.
 	return latest != nil && (latest.SHA256 == file.secret.SHA256 || t.isPrefix(c, t.store.LocateFile(latest)))

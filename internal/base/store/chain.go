@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"courier/internal/base/store/basis"
 	"courier/internal/format/manifest"
@@ -90,6 +91,7 @@ func (t *chainTable) loadChains() error {
 // adoptBasis removes the remains of an empty basis. Release 0.2.0 did not record which version was built from a
 // basis, but extended the basis to that version's size and removed its link.
 func (t *chainTable) adoptBasis(c *chain) error {
+	const maxAssemblyTime = time.Minute // from the last write to a basis until the delivery of its version
 	s, state := t.store, c.basis.GetState()
 	if state.Entry.SizeBytes == 0 {
 		return c.basis.Remove()

@@ -18,6 +18,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
+	"courier/internal/storage/statefile"
 	"courier/internal/storage/vfs"
 	"courier/internal/storage/vfs/vfstest"
 )
@@ -378,4 +379,38 @@ func TestReplacementIsDeliveredOnceAfterEveryDiskFault(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestGrowingFileWithADamagedStateIsDeliveredUnderItsBasisID(t *testing.T) {
+	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+	increment := source.addIncrement(100)
+	x.sendFiles(increment)
+	x.flipBit(fmt.Sprintf("/basis/%s.entry", source.basisID), 30)
+	x.restartStore()
+	x.releaseBasisFiles()
+	x.advanceClock(1000 * day)
+	x.expectTree(map[string]*sourceFile{fmt.Sprintf("versions/north/%[1]s-%[1]s", source.basisID): increment})
+}
+
+func TestBasisOfRelease020IsPinnedUnlessItsVersionWasDelivered(t *testing.T) {
+	for _, isDelivered := range []bool{false, true} {
+		x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+		increment := source.addIncrement(100_000)
+		expected := map[string]*sourceFile{increment.versionName("day"): increment}
+		if isDelivered {
+			edited := source.addVersion(0, manifest.Extent{End: 10})
+			version := newSource(1, "day", 0, copyContentOf(edited))
+			x.sendFiles(version)
+			expected = map[string]*sourceFile{version.outputName(): version}
+		}
+		entry := history.NewEntry(increment.Header, increment.Secret)
+		entry.StationName = "north"
+		x.writeFile("basis/"+source.basisID.String(), increment.content)
+		x.writeFile("basis/"+source.basisID.String()+".entry", statefile.Format("courier basis 1").Encode(history.AppendEntry(nil, entry)))
+		requireSuccess(t, x.fs.Chtimes("/basis/"+source.basisID.String(), x.store.options.Now().UTC()))
+		x.restartStore()
+		x.releaseBasisFiles()
+		x.advanceClock(1000 * day)
+		x.expectTree(expected)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 // A fileState says what a staged file waits for, and which goroutine may access its payloads.
@@ -110,10 +111,10 @@ func (s *Store) releaseBlocks(file *stagedFile) {
 // stopDelivery returns a file to a state that accepts writes, where the next commit reports its
 // pieces. reason is nil for stateReceiving. It requires mutex.
 func (s *Store) stopDelivery(file *stagedFile, state fileState, reason error) {
-	// Decoding in place frees parity pieces, whose replacements the base needs only now.
-	if freed := file.reported.Subtract(file.findCompletePieces(blockWritten)); !freed.IsEmpty() {
-		file.reported = file.reported.Subtract(freed)
-		s.options.Observer.RemovePieces(file.ID, freed)
+	// Decoding in place frees parity pieces, which are not damaged. The commit reports the remaining pieces.
+	if !file.reported.Subtract(file.findCompletePieces(blockWritten)).IsEmpty() {
+		file.reported = piece.IndexSet{}
+		s.options.Observer.EvictFile(file.ID)
 	}
 	file.err = reason
 	s.setState(file, state)

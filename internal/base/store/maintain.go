@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"courier/internal/format/manifest"
 	"courier/internal/storage/buffer"
 )
 
@@ -39,7 +38,6 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	s.dependencies.retryIncrements()
 	s.dependencies.reportUnusable()
 	s.removeRedundantVersions()
-	s.chains.makeRoomForPieces(manifest.FileID{})
 	err := errors.Join(s.history.Maintain(), s.reviewUnconfirmed())
 
 	s.mutex.Lock()

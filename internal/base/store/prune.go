@@ -49,7 +49,7 @@ func (s *Store) PruneVersions(ctx context.Context, filter history.Filter, isDryR
 }
 
 func (s *Store) isPrunable(entry *history.Entry) (bool, error) {
-	if !entry.IsSuperseded && entry.Outcome != history.Late {
+	if !entry.IsSuperseded && entry.Outcome != history.Late || !entry.ID.IsFile() { // No version has the bytes of an abandoned file.
 		return false, nil
 	}
 	// A late file may have no successor of its own path, or one whose order is unknown.
