@@ -64,7 +64,8 @@ func TestProtectedFileSurvivesLossOfStationAndAnyTwoHolders(t *testing.T) {
 		for first := range second {
 			t.Run(fmt.Sprintf("without relays %d and %d", first, second), func(t *testing.T) {
 				base := startCopy(t, testFleet.Base)
-				base.MustRun("confirm") // A copy holds back the files that the original may have delivered.
+				// A copy cannot tell what the original has delivered, and the station will never answer.
+				base.MustRun("confirm", "--accept-versions")
 				for index, holder := range holders {
 					if index != first && index != second {
 						startCopy(t, holder).Visit(base)

@@ -115,14 +115,9 @@ func (l *Ledger) PublishClearance(takeover TakeoverID, files IDSet) {
 	l.Merge(NewFact(l.self.id, &Clearance{takeover, l.self.incarnation.Epoch, files}, l.signer))
 }
 
-// ListClearingStations returns the stations that have answered takeover, possibly with repetitions.
-func (l *Ledger) ListClearingStations(takeover TakeoverID) (stations []fleet.NodeID) {
-	for _, record := range l.listFacts(KindClearance) {
-		if record.Body.(*Clearance).Takeover == takeover {
-			stations = append(stations, record.Author)
-		}
-	}
-	return stations
+// HasClearance reports whether any station has answered takeover.
+func (l *Ledger) HasClearance(takeover TakeoverID) bool {
+	return slices.ContainsFunc(l.listFacts(KindClearance), func(record *Record) bool { return record.Body.(*Clearance).Takeover == takeover })
 }
 
 // IsCleared reports whether the station of id has cleared it for takeover.

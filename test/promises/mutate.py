@@ -53,7 +53,7 @@ MUTATIONS = {
     "repeated-send": Mutation(
         "station/store", "s.compareWithLatest(a); isDuplicate ||", "s.compareWithLatest(a); isDuplicate && false ||", "P1 a repeated send"),
     "duplicate-check": Mutation("base/store", "latest.ContentKey() == entry.ContentKey() &&", "false &&", "P2 a file is delivered once"),
-    "restored-base": Mutation("base/store", "s.options.Guard.IsHeld(file.ID)", "false", "P2 a file is delivered once"),
+    "restored-base": Mutation("base/store", "s.options.Restore.IsHeld(file.ID)", "false", "P2 a file is delivered once"),
     "early-ack": Mutation(
         "base/store", "s.reportDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.reportDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),

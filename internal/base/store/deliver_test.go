@@ -228,7 +228,7 @@ func TestLossOfLogAndIndexWaitsForConfirmation(t *testing.T) {
 	x.expectTree(nil)
 	x.expectAcks()
 
-	requireSuccess(t, x.fs.Remove(x.store.options.Guard.(markerGuard).path))
+	requireSuccess(t, x.fs.Remove(x.store.options.Restore.(markerRestoreState).path))
 	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
 	requireSuccess(t, commitAll(x.store))
 	x.expectTree(map[string]*sourceFile{f.outputName(): f})

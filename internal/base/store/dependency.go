@@ -152,7 +152,7 @@ func (x *dependencyIndex) acknowledgeIfReplaced(id, fileID manifest.FileID) bool
 }
 
 func (x *dependencyIndex) isAcked(id manifest.FileID) bool {
-	return x.store.delivered.Contains(id) || x.ackedIncrements.Contains(id) || x.store.options.Guard.ListDelivered().Contains(id)
+	return x.store.delivered.Contains(id) || x.ackedIncrements.Contains(id) || x.store.options.Restore.ListDelivered().Contains(id)
 }
 
 // isPreviousExpected reports whether the predecessor of file may still arrive without an operator. A station
@@ -165,7 +165,7 @@ func (x *dependencyIndex) isPreviousExpected(file *stagedFile) bool {
 	case !file.secret.Delta.IsChained && s.isSettled(id):
 		return false
 	default:
-		return !id.IsFile() || !s.options.Guard.IsHeld(id)
+		return !id.IsFile() || !s.options.Restore.IsHeld(id)
 	}
 }
 

@@ -169,7 +169,7 @@ func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Stor
 		delivered: map[manifest.FileID]bool{}, isHeld: map[manifest.FileID]bool{},
 	}
 	options := Options{
-		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed, Guard: markerGuard{fileSystem, layout.IndexDirectory + "/held"},
+		FS: fileSystem, Layout: layout, QuotaBytes: 1 << 40, Key: baseKey, Observer: observed, Restore: markerRestoreState{fileSystem, layout.IndexDirectory + "/held"},
 		GetStationName: func(fleet.NodeID) (string, bool) { return "north", true },
 		CompareRuns:    func(fleet.NodeID, fleet.Epoch, fleet.Epoch) int { return 0 },
 		Now:            func() fleet.Time { return 1_800_000_000 },
@@ -368,19 +368,19 @@ func (f *sourceFile) versionName(name string) string {
 	return fmt.Sprintf("versions/north/%s-%s", f.ID, name)
 }
 
-// markerGuard holds every file while the file at path exists.
-type markerGuard struct {
+// markerRestoreState holds every file while the file at path exists.
+type markerRestoreState struct {
 	fileSystem vfs.FS
 	path       string
 }
 
-func (g markerGuard) IsHeld(manifest.FileID) bool {
-	_, err := g.fileSystem.Stat(g.path)
+func (m markerRestoreState) IsHeld(manifest.FileID) bool {
+	_, err := m.fileSystem.Stat(m.path)
 	return err == nil
 }
 
-func (g markerGuard) ReportHistoryLoss() error {
-	return vfs.WriteFileAtomic(g.fileSystem, g.path, nil, 0o600)
+func (m markerRestoreState) ReportHistoryLoss() error {
+	return vfs.WriteFileAtomic(m.fileSystem, m.path, nil, 0o600)
 }
-func (markerGuard) WasRestored() bool            { return false }
-func (markerGuard) ListDelivered() custody.IDSet { return custody.IDSet{} }
+func (markerRestoreState) WasRestored() bool            { return false }
+func (markerRestoreState) ListDelivered() custody.IDSet { return custody.IDSet{} }

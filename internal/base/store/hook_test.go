@@ -98,10 +98,6 @@ func TestPendingHooksSurviveTheLossOfEitherDirectory(t *testing.T) {
 	}
 }
 
-type restoredGuard struct{ Guard }
-
-func (restoredGuard) WasRestored() bool { return true }
-
 func TestHookOfARestoredBaseNeverGetsAnotherContent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, older, edited := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "b", 10)
@@ -116,7 +112,7 @@ func TestHookOfARestoredBaseNeverGetsAnotherContent(t *testing.T) {
 			x.writeFile(path, backup)
 		}
 		var destinations []string
-		x.restartStore(func(options *Options) { options.Guard = restoredGuard{options.Guard} }, setHook(func(n Notification) error {
+		x.restartStore(setTakeover(false), setHook(func(n Notification) error {
 			destinations = append(destinations, n.Destination)
 			return nil
 		}))

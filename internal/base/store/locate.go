@@ -31,7 +31,7 @@ func (s *Store) findDelivered(entry *history.Entry) (location treePath, isIntact
 	expected := s.getCurrentPath(entry)
 	isIntact = true
 	for _, location := range []treePath{expected, s.layout.versionPath(entry)} {
-		switch hasContent, err := s.hasContent(location.String(), entry, s.options.Guard.WasRestored()); {
+		switch hasContent, err := s.hasContent(location.String(), entry, s.options.Restore.WasRestored()); {
 		case errors.Is(err, fs.ErrNotExist) || isNameConflict(err):
 		case err != nil || hasContent:
 			return location, hasContent, err

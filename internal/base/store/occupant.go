@@ -98,7 +98,7 @@ func (s *Store) findObstacles(found *obstacles, candidate *history.Entry, statio
 	var isRecorded bool
 	entry, err := s.history.GetLatest(history.PathKey{Station: candidate.ID.Station, Path: stationPath})
 	if entry != nil {
-		isRecorded, err = s.hasContent(location, entry, s.options.Guard.WasRestored())
+		isRecorded, err = s.hasContent(location, entry, s.options.Restore.WasRestored())
 	}
 	if isRecorded {
 		found.files = append(found.files, entry)

@@ -132,7 +132,7 @@ func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in placement.Input, err error) {
 	s := p.store
 	in = placement.Input{
-		Order: s.options.CompareRuns, Candidate: candidate, IsRequested: isRequested, WasRestored: s.options.Guard.WasRestored(),
+		Order: s.options.CompareRuns, Candidate: candidate, IsRequested: isRequested, WasRestored: s.options.Restore.WasRestored(),
 		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
 	}
 	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
@@ -181,8 +181,8 @@ func (p *planner) getCompleteness(station fleet.NodeID) *placement.Completeness 
 		s := p.store
 		c := &placement.Completeness{Order: s.options.CompareRuns, Accepted: *s.unconfirmed.accepted.Load()}
 		// In this order, each value includes the acks that arrived before the previous one was read.
-		c.Answer, c.IsAnswerAwaited = s.options.Guard.GetTakeoverAnswer(station)
-		c.Settled = s.options.Guard.ListSettled()
+		c.Answer, c.IsAnswerAwaited = s.options.Restore.GetTakeoverAnswer(station)
+		c.Settled = s.options.Restore.ListSettled()
 		c.Unrecorded = s.ListUnrecorded().SelectStation(station)
 		p.completeness[station] = c
 	}

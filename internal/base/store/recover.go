@@ -78,7 +78,7 @@ func (s *Store) openHistory() error {
 	if err != nil {
 		return err
 	}
-	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: s.options.Guard.ReportHistoryLoss, Logger: s.options.Logger})
+	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: s.options.Restore.ReportHistoryLoss, Logger: s.options.Logger})
 	return err
 }
 

@@ -21,7 +21,7 @@ type Summary struct {
 	MismatchedFiles int
 	// DeliveryErr is a reason why the base currently cannot deliver, or nil.
 	DeliveryErr error
-	// HeldFiles counts the complete files that the [Guard] holds back.
+	// HeldFiles counts the complete files that the [RestoreState] holds back.
 	HeldFiles int
 	// UnconfirmedFiles counts the delivered files of which the base cannot tell whether they are the newest versions.
 	UnconfirmedFiles int

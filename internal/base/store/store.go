@@ -65,7 +65,7 @@ type Options struct {
 	// CompareRuns is [custody.Ledger.CompareRuns].
 	CompareRuns func(station fleet.NodeID, a, b fleet.Epoch) int
 	Now         func() fleet.Time
-	Guard       Guard
+	Restore     RestoreState
 	Observer    Observer
 	Logger      *slog.Logger
 	// ReportUnusable, if not nil, receives [manifest.MarkUnusable] of all deltas that the stations should replace,

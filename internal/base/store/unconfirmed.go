@@ -176,7 +176,7 @@ func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firs
 			requested = requested.Union(versionIDs)
 		}
 	}
-	s.options.Guard.ChangeResendRequests(requested, withdrawn)
+	s.options.Restore.ChangeResendRequests(requested, withdrawn)
 	return resolved, firstErr
 }
 

@@ -17,39 +17,41 @@ import (
 	"courier/internal/storage/vfs/vfstest"
 )
 
-func (markerGuard) ListSettled() custody.IDSet              { return custody.IDSet{} }
-func (markerGuard) ChangeResendRequests(_, _ custody.IDSet) {}
-func (markerGuard) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
+func (markerRestoreState) ListSettled() custody.IDSet              { return custody.IDSet{} }
+func (markerRestoreState) ChangeResendRequests(_, _ custody.IDSet) {}
+func (markerRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
 	return custody.TakeoverAnswer{}, false
 }
 
-// takeoverGuard is that of a restored and confirmed base whose station publishes no version list.
-type takeoverGuard struct {
-	markerGuard
+// confirmedRestoreState is that of a restored and confirmed base whose station publishes no version list.
+type confirmedRestoreState struct {
+	markerRestoreState
 	isAnswerAwaited bool
 	acked           custody.IDSet
 	requested       atomic.Pointer[custody.IDSet]
 }
 
-func (g *takeoverGuard) install(options *Options) {
-	g.markerGuard = options.Guard.(markerGuard)
-	options.Guard = g
-	g.requested.Store(&custody.IDSet{})
+func (r *confirmedRestoreState) install(options *Options) {
+	r.markerRestoreState = options.Restore.(markerRestoreState)
+	options.Restore = r
+	r.requested.Store(&custody.IDSet{})
 }
 
-func (*takeoverGuard) WasRestored() bool              { return true }
-func (g *takeoverGuard) ListDelivered() custody.IDSet { return g.acked }
-func (g *takeoverGuard) ListSettled() custody.IDSet   { return g.acked.Union(*g.requested.Load()) }
-func (g *takeoverGuard) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
-	return custody.TakeoverAnswer{}, g.isAnswerAwaited
+func (*confirmedRestoreState) WasRestored() bool              { return true }
+func (r *confirmedRestoreState) ListDelivered() custody.IDSet { return r.acked }
+func (r *confirmedRestoreState) ListSettled() custody.IDSet {
+	return r.acked.Union(*r.requested.Load())
+}
+func (r *confirmedRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
+	return custody.TakeoverAnswer{}, r.isAnswerAwaited
 }
 
-func (g *takeoverGuard) ChangeResendRequests(added, withdrawn custody.IDSet) {
-	g.requested.Store(new(g.requested.Load().Union(added).Subtract(withdrawn)))
+func (r *confirmedRestoreState) ChangeResendRequests(added, withdrawn custody.IDSet) {
+	r.requested.Store(new(r.requested.Load().Union(added).Subtract(withdrawn)))
 }
 
 func setTakeover(isAnswerAwaited bool) func(*Options) {
-	return (&takeoverGuard{isAnswerAwaited: isAnswerAwaited}).install
+	return (&confirmedRestoreState{isAnswerAwaited: isAnswerAwaited}).install
 }
 
 func TestMovingHookGetsAnUnconfirmedVersionAgainWhenItIsCurrent(t *testing.T) {
@@ -104,13 +106,13 @@ func TestHookThatWasPendingInABackupIsNotCurrentUntilConfirmed(t *testing.T) {
 
 func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {
 	x, inFlight, unrecorded := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "b", 10)
-	guard := &takeoverGuard{acked: custody.NewIDSet(unrecorded.ID)}
-	x.restartStore(guard.install)
+	state := &confirmedRestoreState{acked: custody.NewIDSet(unrecorded.ID)}
+	x.restartStore(state.install)
 	later := newSource(3, "c", 10)
 	x.sendFiles(inFlight, later)
 	x.runMaintenance()
 	x.expectTree(map[string]*sourceFile{inFlight.versionName("a"): inFlight, later.outputName(): later})
-	if requested := *guard.requested.Load(); !requested.Equal(custody.NewIDSet(inFlight.ID)) {
+	if requested := *state.requested.Load(); !requested.Equal(custody.NewIDSet(inFlight.ID)) {
 		t.Errorf("requested resends are %v, expected file %s", requested, inFlight.ID)
 	}
 
@@ -118,7 +120,7 @@ func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {
 	x.sendFiles(resend)
 	requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
 	x.expectTree(map[string]*sourceFile{inFlight.outputName(): inFlight, later.outputName(): later})
-	if requested := *guard.requested.Load(); !requested.IsEmpty() || x.store.GetSummary().UnconfirmedFiles > 0 {
+	if requested := *state.requested.Load(); !requested.IsEmpty() || x.store.GetSummary().UnconfirmedFiles > 0 {
 		t.Errorf("requested resends are %v and the summary is %+v, expected nothing unconfirmed", requested, x.store.GetSummary())
 	}
 }

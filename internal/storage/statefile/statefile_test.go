@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"courier/internal/format/wire"
 	"courier/internal/storage/vfs"
 )
 
@@ -76,7 +75,7 @@ func TestReusedInodeIsACopyWithoutBirthTimes(t *testing.T) {
 		"an earlier file":         {identities[0], false},
 		"a file of release 0.2.0": {fileIdentity{inode: 12}, true},
 	} {
-		if isOriginal := identities[1].matchesEncoding(wire.NewDecoder(test.written.encode())); isOriginal != test.isOriginal {
+		if isOriginal := identities[1].matchesEncoding(test.written.encode()); isOriginal != test.isOriginal {
 			t.Errorf("%s is the original: %t, expected %t", name, isOriginal, test.isOriginal)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 
 var errHeld = errors.New(`another base may have delivered it; waiting for its ack or for "courier confirm"`)
 
-// Guard knows what other bases have done, or may have done, that the history lacks. It never calls the store.
-type Guard interface {
+// RestoreState knows what other bases have done, or may have done, that the history lacks. It never calls the store.
+type RestoreState interface {
 	// IsHeld reports whether a file must not be delivered. [Store.RemoveSettled] asks again.
 	IsHeld(manifest.FileID) bool
 	// ReportHistoryLoss makes IsHeld durably allow for deliveries that the history has lost.
@@ -33,7 +33,7 @@ type Guard interface {
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
 func (s *Store) checkHold(file *stagedFile) error {
-	if id := file.getFileID(); id.IsFile() && s.options.Guard.IsHeld(id) { // applying an increment twice is harmless
+	if id := file.getFileID(); id.IsFile() && s.options.Restore.IsHeld(id) { // applying an increment twice is harmless
 		return errHeld
 	}
 	return s.dependencies.checkHold(file)
@@ -44,7 +44,7 @@ func (l Layout) ListHistoryDirectories() []string {
 	return []string{l.IndexDirectory, l.logDirectory()}
 }
 
-// migrateSuspension hands the guard a loss of the history that the first release recorded in marker files.
+// migrateSuspension reports a loss of the history that the first release recorded in marker files.
 func (s *Store) migrateSuspension() error {
 	for _, directory := range s.layout.ListHistoryDirectories() {
 		marker := filepath.Join(directory, "unconfirmed")
@@ -53,7 +53,7 @@ func (s *Store) migrateSuspension() error {
 		} else if !exists {
 			continue
 		}
-		if err := s.options.Guard.ReportHistoryLoss(); err != nil {
+		if err := s.options.Restore.ReportHistoryLoss(); err != nil {
 			return err
 		}
 		if err := errors.Join(vfs.RemoveIfExists(s.fs, marker), s.fs.SyncDirectory(directory)); err != nil {
@@ -65,7 +65,7 @@ func (s *Store) migrateSuspension() error {
 
 // ListUnrecorded returns the files that have an ack and no entry in the history.
 func (s *Store) ListUnrecorded() custody.IDSet {
-	acked := s.options.Guard.ListDelivered().SelectFiles()
+	acked := s.options.Restore.ListDelivered().SelectFiles()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return acked.Subtract(s.delivered)

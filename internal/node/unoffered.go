@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"courier/internal/custody"
@@ -100,55 +99,4 @@ func (n *Node) saveUnoffered() {
 	if unofferedFormat.WriteOriginal(file.fileSystem, file.path, body) != nil {
 		n.WithState(func(s *State) { s.unoffered.isChanged = true })
 	}
-}
-
-// answerTakeover clears every unoffered file for the latest takeover. The caller holds the mutex.
-func (n *Node) answerTakeover() {
-	ledger, unoffered := n.state.Ledger, &n.state.unoffered
-	latest := ledger.GetTakeover()
-	if latest == nil || latest.ID() == unoffered.answered {
-		return
-	}
-	unoffered.answered = latest.ID()
-	// Any earlier answer covers this run, which declares itself later before it offers a file.
-	isCleared := slices.Contains(ledger.ListClearingStations(latest.ID()), n.Identity.ID)
-	for first := range unoffered.getFiles().Ranges() {
-		isCleared = isCleared && (first.Epoch == n.Epoch || ledger.IsCleared(latest.ID(), first))
-	}
-	if !isCleared {
-		n.declareRun()
-		ledger.PublishClearance(latest.ID(), unoffered.getFiles())
-	}
-}
-
-// VersionLister is implemented by the store of a station.
-type VersionLister interface {
-	// ListVersions returns a list whose Takeover is not set.
-	ListVersions() (*custody.VersionList, error)
-}
-
-// publishVersionList completes a station's answer to the latest takeover. It reads the whole history, so it
-// makes one attempt in a run. The caller must not hold the mutex.
-func (n *Node) publishVersionList() {
-	lister, isStation := n.Store.(VersionLister)
-	if !isStation {
-		return
-	}
-	var takeover custody.TakeoverID
-	var isDue bool
-	n.WithState(func(s *State) {
-		takeover = s.unoffered.answered
-		isDue = takeover != s.unoffered.listed && len(s.Ledger.GetTakeoverAnswer(n.Identity.ID).VersionLists) == 0
-		s.unoffered.listed = takeover
-	})
-	if !isDue {
-		return
-	}
-	list, err := lister.ListVersions()
-	if err != nil {
-		n.Logger.Warn("cannot list the versions for the restored base, which may ask for files again", "error", err)
-		return
-	}
-	list.Takeover = takeover
-	n.WithState(func(s *State) { s.Ledger.PublishVersionList(list) })
 }

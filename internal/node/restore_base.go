@@ -10,7 +10,7 @@ import (
 	"courier/internal/node/lineage"
 )
 
-// This file is the base's half of the rule in docs/design.md. clearance.go is the station's.
+// This file is what the base does after its restore. restore_station.go has the station's answer.
 
 // DeliveryScope says which files the base may deliver.
 type DeliveryScope uint8
@@ -19,7 +19,7 @@ type DeliveryScope uint8
 const (
 	// DeliverAll: the store is the original, or an operator has confirmed it.
 	DeliverAll DeliveryScope = iota
-	// DeliverCleared: the store may be behind, so a file needs its station's [custody.Clearance].
+	// DeliverCleared: the store was restored, so a file needs its station's [custody.Clearance].
 	DeliverCleared
 	// DeliverNothing: another machine has taken over from this one.
 	DeliverNothing
@@ -106,7 +106,7 @@ func (n *Node) resumeTakeover() {
 	}
 	n.defendTakeover()
 	latest := ledger.GetTakeover()
-	n.state.expectsOtherRuns = latest != nil && len(ledger.ListClearingStations(latest.ID())) == 0
+	n.state.expectsOtherRuns = latest != nil && !ledger.HasClearance(latest.ID())
 }
 
 // defendTakeover replaces the latest takeover if its author has not heard of this store's. That author
@@ -145,20 +145,14 @@ func (n *Node) checkOwnRecord(record *custody.Record) {
 // IsTakeoverAnswered reports whether every known station, and at least one, has answered the latest takeover.
 func (n *Node) IsTakeoverAnswered() (isAnswered bool) {
 	n.WithState(func(s *State) {
-		var clearing []fleet.NodeID
-		if latest := s.Ledger.GetTakeover(); latest != nil {
-			clearing = s.Ledger.ListClearingStations(latest.ID())
-		}
-		isAnswered = len(clearing) > 0
+		latest := s.Ledger.GetTakeover()
+		isAnswered = latest != nil && s.Ledger.HasClearance(latest.ID())
 		for id, profile := range s.Ledger.Profiles() {
-			isAnswered = isAnswered && (profile.Role != fleet.RoleStation || slices.Contains(clearing, id))
+			isAnswered = isAnswered && (profile.Role != fleet.RoleStation || s.Ledger.GetTakeoverAnswer(id).HasClearance)
 		}
 	})
 	return isAnswered
 }
-
-// WasRestored reports whether the store has ever been found to be a copy or a replacement.
-func (n *Node) WasRestored() bool { return !n.Lineage.GetRestoredAt().IsZero() }
 
 // ListDelivered returns the files that have an ack.
 func (n *Node) ListDelivered() (files custody.IDSet) {
