@@ -3,6 +3,7 @@ package test
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -91,4 +92,18 @@ func TestNodeServesDespiteAHookThatStopsIt(t *testing.T) {
 	clitest.WaitUntil(t, "the station reports the hook", func() bool {
 		return slices.Contains(api.ListWarningCodes(p.station.GetStatus().Warnings), "inbox_hook_failed")
 	})
+}
+
+func TestInstalledBinaryServesIfTheAcceptedOneKeepsFailing(t *testing.T) {
+	t.Parallel()
+	base := clitest.NewFleet(t).Base.Start()
+	directory := filepath.Join(base.Directory, "bin", base.GetStatus().Version)
+	base.Stop()
+	requireSuccess(t, os.MkdirAll(directory, 0o700))
+	// A child writes the file, because a concurrent fork of this process would make its execution fail with ETXTBSY.
+	requireSuccess(t, exec.Command("sh", "-c", `printf '#!/bin/sh\nexit 7\n' >"$0" && chmod +x "$0"`, filepath.Join(directory, "courier")).Run())
+	for range 10 {
+		requireExit(t, base.Run("run", "--listen", clitest.NewListenAddress(), "--no-discovery"), 7, "")
+	}
+	base.Start()
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -63,10 +64,12 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 			if err := checkRunningUser(directory); err != nil {
 				return err
 			}
+			var binaries *launcher.Launcher
 			if !isDryRun {
-				if options.Launcher, err = launcher.Start(directory, version.String(), command.ErrOrStderr()); err != nil {
+				if binaries, err = launcher.Start(directory, version.String(), command.ErrOrStderr()); err != nil {
 					return err
 				}
+				options.Launcher = binaries
 			}
 			if options.Directory, options.Config, err = loadConfig(command); err != nil {
 				return err
@@ -83,7 +86,7 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 					return err
 				}
 			}
-			return addStartHint(daemon.Run(command.Context(), options))
+			return addStartHint(binaries.Serve(command.Context(), func(ctx context.Context) error { return daemon.Run(ctx, options) }))
 		},
 	}
 	addNodeDirectoryFlag(command)

@@ -103,6 +103,9 @@ func (o *Options) loadConfig() (config.Config, error) {
 
 // serveWithTrial is serve with the settings or the binary on trial, if there is one.
 func (d *daemon) serveWithTrial(ctx context.Context, pushState *push.StateFile) (err error) {
+	if pushState.HasTrial() {
+		d.startWatchdog()
+	}
 	if d.isTrial, err = pushState.BeginStart(ctx, &d.Config); errors.Is(err, context.Canceled) {
 		return nil
 	} else if err != nil {
@@ -111,7 +114,11 @@ func (d *daemon) serveWithTrial(ctx context.Context, pushState *push.StateFile) 
 	if d.Logger, err = d.ApplyFlags(&d.Config); err == nil {
 		err = d.serve(ctx, pushState)
 	}
-	if err != nil && d.isTrial && !d.hasStarted && pushState.ReportFailedStart() == nil {
+	switch {
+	case err == nil || d.hasStarted:
+	case !d.isTrial:
+		pushState.RetryTrialBinary(ctx)
+	case pushState.ReportFailedStart() == nil:
 		return fmt.Errorf("%w: the trial failed: %w", push.ErrRestart, err)
 	}
 	return err
@@ -139,6 +146,7 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 	}
 	defer d.transport.Close()
 	d.hasStarted = true
+	d.pushes.FinishStart(d.isTrial)
 	return d.runServices(ctx)
 }
 

@@ -12,6 +12,9 @@ import (
 	"courier/internal/push"
 )
 
+// maxOpenTime limits suspendWatchdog.
+const maxOpenTime = 2 * time.Hour
+
 // notifySystemd implements Type=notify and WatchdogSec. Both notifications follow a successful
 // request to the node's own API, so a node that is deadlocked gets restarted.
 func (d *daemon) notifySystemd(ctx context.Context) {
@@ -43,11 +46,15 @@ func (d *daemon) notifySystemd(ctx context.Context) {
 	}
 }
 
-// suspendWatchdog satisfies the watchdog until resume is called. A node that restarts inside its process
-// cannot answer while it opens its store, and systemd has no separate timeout for that.
+// startWatchdog reports readiness early, because systemd waits for that without a timeout. A start with
+// pushed settings or a pushed binary that hangs is thus killed, and counts against the trial.
+func (d *daemon) startWatchdog() { d.sendSystemdState(systemd.SdNotifyReady) }
+
+// suspendWatchdog satisfies the watchdog until resume is called, or for maxOpenTime. A node that restarts
+// inside its process cannot answer while it opens its store, and systemd has no separate timeout for that.
 func suspendWatchdog() (resume func()) {
 	timeout, _ := systemd.SdWatchdogEnabled(false) // notifySystemd logs the error.
-	ctx, resume := context.WithCancel(context.Background())
+	ctx, resume := context.WithTimeout(context.Background(), maxOpenTime)
 	go func() {
 		for ticks := time.Tick(timeout / 4); timeout > 0 && ctx.Err() == nil; {
 			_, _ = systemd.SdNotify(false, systemd.SdNotifyWatchdog)

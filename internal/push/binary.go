@@ -23,6 +23,8 @@ const (
 	// of the running one.
 	minDryRunTimeout    = time.Minute
 	dryRunTimeoutFactor = 10
+	// trialRetryDelay slows the alternation of two binaries of which neither can start.
+	trialRetryDelay = 5 * time.Second
 
 	binaryFailureSuffix = " with the new binary, and returned to its previous one"
 )
@@ -97,34 +99,38 @@ func (f *StateFile) selectBinary(ctx context.Context) (isTrial bool, err error) 
 			return false, err
 		}
 		return false, f.launcher.Execute("")
+	case f.CheckFormat() != nil:
+		f.RetryTrialBinary(ctx)
+	case current != nil && current.getFailure() == "" && f.countStart() == nil:
+		if failure := f.executeTrialBinary(ctx); ctx.Err() == nil {
+			_ = f.failTrial(failure) // After an error, RunTrial restarts the node later.
+		}
 	}
+	return false, ctx.Err()
+}
 
-	var failure string
-	if current != nil {
-		if failure = current.getFailure(); failure == "" && f.countStart() == nil {
-			failure = f.executeTrialBinary(ctx)
-		}
+// RetryTrialBinary is called if the node cannot start outside a trial. If a binary has passed its dry run, it
+// may have converted the store to a format that only it can read, so its trial starts again. Otherwise
+// RetryTrialBinary returns.
+func (f *StateFile) RetryTrialBinary(ctx context.Context) {
+	if f.launcher == nil || f.runsTrialBinary || !f.hasBinary(trialBinaryName) || !sleep(ctx, trialRetryDelay) {
+		return
 	}
-	// The trial binary may have converted the store to a format that only it can read.
-	needsTrialBinary := f.hasBinary(trialBinaryName) && f.launcher.DryRun(ctx, "") != nil
-	if ctx.Err() != nil {
-		return false, ctx.Err()
+	if current := f.get().Trial; current != nil && current.IsBinary {
+		// After an error, the binary on trial executes this one again.
+		_ = f.updateTrial(func(t *trial) { *t = trial{origin: t.origin, IsBinary: true, RemainingTime: minContactTimeout} })
 	}
-	// After a failed save or removal, the next start repeats these steps.
-	if needsTrialBinary {
-		if failure != "" {
-			_ = f.updateTrial(func(t *trial) { *t = trial{origin: t.origin, IsBinary: true, RemainingTime: minContactTimeout} })
-		}
-		_ = f.launcher.Execute(f.getBinaryPath(trialBinaryName)) // If it fails, only the running binary is left.
+	_ = f.launcher.Execute(f.getBinaryPath(trialBinaryName)) // The launcher logs the error.
+}
+
+// rollBackBinary ends a failed trial of a binary. The running binary must have opened the store.
+func (f *StateFile) rollBackBinary() error {
+	current := f.get().Trial
+	if f.launcher == nil || current == nil || !current.IsBinary || current.getFailure() == "" {
+		return nil
 	}
-	if failure != "" {
-		_ = f.rollBackTrial(failure)
-	}
-	if f.get().Trial == nil {
-		_ = vfs.RemoveIfExists(f.fileSystem, f.getBinaryPath(newBinaryName))
-		_ = vfs.RemoveIfExists(f.fileSystem, f.getBinaryPath(trialBinaryName))
-	}
-	return false, nil
+	return errors.Join(vfs.RemoveIfExists(f.fileSystem, f.getBinaryPath(newBinaryName)),
+		vfs.RemoveIfExists(f.fileSystem, f.getBinaryPath(trialBinaryName)), f.rollBackTrial(current.getFailure()))
 }
 
 // executeTrialBinary replaces the process with the binary on trial, once that has passed its dry run. If

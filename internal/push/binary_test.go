@@ -39,7 +39,7 @@ func (m *machine) DryRun(ctx context.Context, path string) error {
 	case binary == "hangs":
 		<-ctx.Done()
 		return ctx.Err()
-	case binary == "invalid" || path == "" && m.isStoreConverted:
+	case binary == "invalid":
 		return errors.New("dry run failed")
 	}
 	return nil
@@ -78,6 +78,11 @@ func (m *machine) beginStart() (s *Service, isTrial bool, err error) {
 	s = openService(m.T, m.self, m.disk)
 	s.state.SetLauncher(m)
 	isTrial, err = s.state.BeginStart(m.Context(), new(config.Config))
+	if m.isStoreConverted && !strings.Contains(m.binary, "converts") {
+		s.state.RetryTrialBinary(m.Context())
+		return s, false, errors.New("the store has an unknown format")
+	}
+	s.FinishStart(isTrial)
 	return s, isTrial, err
 }
 

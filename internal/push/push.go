@@ -44,6 +44,8 @@ type Service struct {
 	maxPushBytes int64
 	// maxRetainedBytes limits the settled pushes that the base keeps.
 	maxRetainedBytes int64
+	// hasSkippedTrial is set if the node has started without a trial that was due.
+	hasSkippedTrial bool
 
 	// applyMutex serializes the processing of complete pushes, and guards the fields up to deferredUntil.
 	applyMutex sync.Mutex

@@ -113,12 +113,15 @@ func (f *StateFile) BeginStart(ctx context.Context, settings *config.Config) (is
 	return false, nil
 }
 
+// HasTrial reports whether pushed settings or a pushed binary await their result.
+func (f *StateFile) HasTrial() bool { return f.get().Trial != nil }
+
 func (f *StateFile) countStart() error { return f.updateTrial(func(t *trial) { t.StartCount++ }) }
 
 // ReportFailedStart fails the trial with which the node cannot start.
 func (f *StateFile) ReportFailedStart() error { return f.failTrial(failureNoStart) }
 
-// failTrial rolls settings back. For a binary it leaves that to the previous one, in [StateFile.selectBinary].
+// failTrial rolls settings back. For a binary it leaves that to the previous one, in [StateFile.rollBackBinary].
 func (f *StateFile) failTrial(failure string) error {
 	if !f.get().Trial.IsBinary {
 		return f.rollBackTrial(failure)
@@ -155,6 +158,15 @@ func (f *StateFile) AcceptSettings() error {
 	})
 }
 
+// FinishStart is called once the node has opened its store, and before it applies any push. isTrial is the
+// result of [StateFile.BeginStart].
+func (s *Service) FinishStart(isTrial bool) {
+	if !isTrial {
+		s.reportResult(codeConfigUnsaved, s.state.rollBackBinary())
+		s.hasSkippedTrial = s.state.HasTrial()
+	}
+}
+
 // ContactLister returns a node's open contacts, and the traffic of all contacts since it started.
 type ContactLister func() ([]api.Contact, api.Traffic)
 
@@ -165,7 +177,7 @@ func (s *Service) RunTrial(ctx context.Context, isTrial bool, listContacts Conta
 		if err := s.judgeTrial(ctx, listContacts); err != nil {
 			return err
 		}
-	} else if s.state.get().Trial != nil { // BeginStart could not save, and would fail again at once
+	} else if s.hasSkippedTrial { // The state could not be saved, so a restart would fail again at once.
 		sleep(ctx, maxRestartDelay)
 	}
 	stagedAt, busyAt := time.Now(), time.Now()

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"courier/internal/push"
 )
@@ -30,6 +31,12 @@ const (
 	// DryRunOutput is the output of a dry run that succeeds. Any program can exit with 0.
 	DryRunOutput = "courier dry run passed\n"
 
+	// The accepted binary is skipped once after maxUnstableStarts runs that were shorter than stableUptime. The
+	// installed one then serves for fallbackTime, in which the node can receive a correction.
+	maxUnstableStarts = 10
+	stableUptime      = 30 * time.Second
+	fallbackTime      = time.Hour
+
 	installedPathVariable = "COURIER_INSTALLED_BINARY"
 	pushedPathVariable    = "COURIER_PUSHED_BINARY"
 )
@@ -40,6 +47,7 @@ type Launcher struct {
 	installedPath string
 	pushedPath    string
 	log           io.Writer
+	isFallback    bool
 }
 
 // Start returns the launcher of this process, or replaces the installed binary with the accepted one. Each
@@ -48,6 +56,7 @@ func Start(nodeDirectory, version string, log io.Writer) (*Launcher, error) {
 	l := &Launcher{installedPath: os.Getenv(installedPathVariable), pushedPath: os.Getenv(pushedPathVariable), log: log}
 	if l.pushedPath != "" {
 		l.directory = filepath.Dir(l.pushedPath)
+		time.AfterFunc(stableUptime, func() { _ = os.Remove(l.getStartsPath()) })
 		return l, errors.Join(os.Unsetenv(installedPathVariable), os.Unsetenv(pushedPathVariable))
 	}
 	var err error
@@ -59,9 +68,39 @@ func Start(nodeDirectory, version string, log io.Writer) (*Launcher, error) {
 	}
 	acceptedPath := filepath.Join(l.directory, push.AcceptedBinaryName)
 	if _, err := os.Lstat(acceptedPath); err == nil {
-		_ = l.Execute(acceptedPath) // It fails on another processor, where the installed binary must serve.
+		l.isFallback = true
+		if l.logError("skip", acceptedPath, l.countStart()) == nil {
+			_ = l.Execute(acceptedPath) // It fails on another processor.
+		}
 	}
 	return l, nil
+}
+
+func (l *Launcher) getStartsPath() string { return filepath.Join(l.directory, "starts") }
+
+// countStart counts a start of the accepted binary, with one byte of a file. It returns an error, and starts
+// again at 0, if that binary has not become stable in maxUnstableStarts.
+func (l *Launcher) countStart() error {
+	starts, _ := os.ReadFile(l.getStartsPath())
+	if len(starts) >= maxUnstableStarts && os.Remove(l.getStartsPath()) == nil {
+		return fmt.Errorf("it has stopped early %d times in succession", len(starts))
+	}
+	_ = os.WriteFile(l.getStartsPath(), append(starts, '.'), 0o600) // A full disk must not select another binary.
+	return nil
+}
+
+// Serve calls serve. If this binary only stands in for an accepted one that has failed, Serve ends that
+// call after fallbackTime and tries the accepted binary again.
+func (l *Launcher) Serve(ctx context.Context, serve func(context.Context) error) error {
+	if !l.isFallback {
+		return serve(ctx)
+	}
+	fallbackContext, cancel := context.WithTimeout(ctx, fallbackTime)
+	defer cancel()
+	if err := serve(fallbackContext); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return l.Execute("")
 }
 
 // GetDirectory implements [push.Launcher].
