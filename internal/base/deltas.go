@@ -32,14 +32,7 @@ func (r *deltaReport) publishChange(self *node.Node, field *custody.IDSet, ids c
 	*field = ids
 	reported := r.unusable.Union(r.orphaned)
 	self.WithState(func(state *node.State) {
-		for _, station := range reported.Union(state.Ledger.ResendRequested()).ListStations() {
-			record := state.Ledger.GetRequest(station)
-			resend := record.Resend.SelectFiles().Union(reported.SelectStation(station))
-			if !resend.Equal(record.Resend) {
-				record.Resend = resend
-				state.Ledger.Publish(&record)
-			}
-		}
+		state.Ledger.ChangeRequests(func(all *custody.Request) { all.Resend = all.Resend.SelectFiles().Union(reported) })
 	})
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -24,12 +23,8 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 	if err != nil {
 		return nil, err
 	}
-	patterns, err := s.changeStandingPatterns(request)
-	if err != nil {
-		return nil, err
-	}
-	queries, err := s.changeResendQueries(request)
-	files = slices.Concat(files, patterns, queries)
+	selectors, err := s.changeSelectors(request)
+	files = append(files, selectors...)
 	if err != nil || request.Action == api.RequestList {
 		return files, err
 	}
@@ -38,18 +33,16 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 		return nil, err
 	}
 	s.Node.WithState(func(state *node.State) {
-		for _, station := range ids.ListStations() {
-			record, selected := state.Ledger.GetRequest(station), ids.SelectStation(station)
-			record.Expedite = record.Expedite.Subtract(state.Ledger.Settled()).Subtract(selected)
-			record.Resend = record.Resend.Subtract(fulfilled).Subtract(selected)
+		state.Ledger.ChangeRequests(func(all *custody.Request) {
+			all.Expedite = all.Expedite.Subtract(state.Ledger.Settled()).Subtract(ids)
+			all.Resend = all.Resend.Subtract(fulfilled).Subtract(ids)
 			switch request.Action {
 			case api.RequestExpedite:
-				record.Expedite = record.Expedite.Union(selected)
+				all.Expedite = all.Expedite.Union(ids)
 			case api.RequestResend:
-				record.Resend = record.Resend.Union(selected)
+				all.Resend = all.Resend.Union(ids)
 			}
-			state.Ledger.Publish(&record)
-		}
+		})
 	})
 	covered, err := s.applyStandingPatterns()
 	if count := ids.Len() - ids.Subtract(covered).Len(); count > 0 && request.Action == api.RequestCancel {

@@ -230,12 +230,7 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	if a.hints[key] = added; added == nil {
 		delete(a.hints, key)
 	}
-	if key.kind == KindRequest {
-		l.indexRequest(removed, added)
-	}
-	if key.kind == KindPatternMatches {
-		l.indexPatternMatches(removed, added)
-	}
+	l.requests.replaceRecord(key.kind, removed, added)
 	if key.kind == KindProfile {
 		a.profile, _ = l.GetHint(a.id, KindProfile, Chunk{}).(*Profile)
 	}

@@ -31,14 +31,12 @@ type Ledger struct {
 	// restoredEpochs is the argument of DeclareRun.
 	restoredEpochs []fleet.Epoch
 
-	authors        []*author // ascending by ID
-	authorByID     map[fleet.NodeID]*author
-	holders        map[Chunk][]*Record
-	inherited      map[hintKey]*Record // the hints of earlier runs that this run has published again
-	requested      Request             // the union over all stations
-	patternMatches IDSet               // the union over all stations
-	expedited      IDSet               // requested.Expedite and patternMatches
-	usage          hintUsage           // of the other nodes' hints
+	authors    []*author // ascending by ID
+	authorByID map[fleet.NodeID]*author
+	holders    map[Chunk][]*Record
+	inherited  map[hintKey]*Record // the hints of earlier runs that this run has published again
+	requests   requestIndex
+	usage      hintUsage // of the other nodes' hints
 
 	counter   uint64
 	revision  uint64

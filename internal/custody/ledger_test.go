@@ -260,7 +260,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		&PushReport{files, files, PushOutcome{1, 2, 3, 4, "failure"}},
 		&PushResults{[]PushResult{{State: PushFailed, Failure: "failure"}}, 5},
 		&PushReplay{[]*Push{{manifest.Header{K: 1, BlockBytes: 16}, []PushRecipient{{2, []byte("key")}}}}, 6},
-		&Request{1, files, files},
+		&Request{Station: 1, Expedite: files, Resend: files},
 		&StandingPatterns{Recipient: 1, SourceDigest: []byte("digest")},
 		&PatternMatches{1, files},
 		&Stranded{SizeBytes: 9, ExceedsBase: true},

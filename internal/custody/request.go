@@ -5,8 +5,34 @@ import (
 	"courier/internal/format/wire"
 )
 
-// Request is everything that the base's operator currently asks of one station.
+// The base selects files by ID in a [Request], or by sealed selectors in [StandingPatterns] and
+// [ResendQueries]. Relays cannot open a selector, so a station tells them its [PatternMatches].
+
+// baseRequest is embedded in each hint by which the base selects files.
+type baseRequest struct{}
+
+// IsAuthorized implements [Body].
+func (baseRequest) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
+
+// isObsolete is false even for an empty request, which withdraws the previous one.
+func (baseRequest) isObsolete(IDSet) bool { return false }
+
+// findBaseRequest returns the base's hint of type T for recipient, or the zero value.
+func findBaseRequest[T any, P interface {
+	*T
+	Hint
+}](l *Ledger, recipient fleet.NodeID) (request T) {
+	for _, a := range l.authors {
+		if hint, exists := l.GetHint(a.id, P(nil).Kind(), Chunk{Station: recipient}).(P); exists {
+			return *hint
+		}
+	}
+	return request
+}
+
+// Request is the files that the base currently selects by ID at one station.
 type Request struct {
+	baseRequest
 	Station fleet.NodeID
 	// Expedite lists undelivered files that every node ranks as urgent.
 	Expedite IDSet
@@ -18,47 +44,106 @@ type Request struct {
 // Kind implements [Body].
 func (*Request) Kind() Kind { return KindRequest }
 
-// IsAuthorized implements [Body].
-func (*Request) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
-
 // Subject implements [Hint].
 func (r *Request) Subject() Chunk { return Chunk{Station: r.Station} }
-
-// isObsolete is false even for an empty request, which withdraws the previous one.
-func (*Request) isObsolete(IDSet) bool { return false }
 
 func (r *Request) appendTo(b []byte) []byte {
 	return AppendIDSet(AppendIDSet(wire.AppendUint32(b, r.Station), r.Expedite), r.Resend)
 }
 
 func readRequest(d *wire.Decoder) Body {
-	return &Request{fleet.NodeID(d.ReadUint32()), ReadIDSet(d), ReadIDSet(d)}
+	return &Request{Station: readNodeID(d), Expedite: ReadIDSet(d), Resend: ReadIDSet(d)}
+}
+
+func (r *Request) selectStation(station fleet.NodeID) Request {
+	return Request{Station: station, Expedite: r.Expedite.SelectStation(station), Resend: r.Resend.SelectStation(station)}
+}
+
+// PatternMatches lists a station's pending files that match a standing pattern. It lets relays
+// expedite them before the base has heard of them.
+type PatternMatches struct {
+	Station fleet.NodeID
+	Files   IDSet
+}
+
+// Kind implements [Body].
+func (*PatternMatches) Kind() Kind { return KindPatternMatches }
+
+// IsAuthorized implements [Body].
+func (m *PatternMatches) IsAuthorized(author fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation && author == m.Station && m.Files.SelectStation(author).Len() == m.Files.Len()
+}
+
+// Subject implements [Hint].
+func (m *PatternMatches) Subject() Chunk { return Chunk{Station: m.Station} }
+
+// isObsolete is false even for an empty list, which withdraws the previous one.
+func (*PatternMatches) isObsolete(IDSet) bool { return false }
+
+func (m *PatternMatches) appendTo(b []byte) []byte {
+	return AppendIDSet(wire.AppendUint32(b, m.Station), m.Files)
+}
+
+func readPatternMatches(d *wire.Decoder) Body { return &PatternMatches{readNodeID(d), ReadIDSet(d)} }
+
+// requestIndex has the files that are selected by ID, as unions over all stations.
+type requestIndex struct {
+	byBase, byStations Request
+	expedited          IDSet // by either
+}
+
+// replaceRecord replaces removed with added, either of which may be nil. It ignores the kinds that list no IDs.
+func (i *requestIndex) replaceRecord(kind Kind, removed, added *Record) {
+	union := &i.byBase
+	if kind == KindPatternMatches {
+		union = &i.byStations
+	} else if kind != KindRequest {
+		return
+	}
+	previous, next := convertToRequest(removed), convertToRequest(added)
+	union.Expedite = union.Expedite.Subtract(previous.Expedite).Union(next.Expedite)
+	union.Resend = union.Resend.Subtract(previous.Resend).Union(next.Resend)
+	i.expedited = i.byBase.Expedite.Union(i.byStations.Expedite)
+}
+
+func convertToRequest(record *Record) Request {
+	if record == nil {
+		return Request{}
+	}
+	if matches, isMatches := record.Body.(*PatternMatches); isMatches {
+		return Request{Expedite: matches.Files}
+	}
+	return *record.Body.(*Request)
+}
+
+// ChangeRequests calls change with the union of the base's requests, and publishes the request to each
+// station whose files it has changed.
+func (l *Ledger) ChangeRequests(change func(all *Request)) {
+	previous, all := l.requests.byBase, l.requests.byBase
+	change(&all)
+	for _, station := range previous.Expedite.Union(previous.Resend).Union(all.Expedite).Union(all.Resend).ListStations() {
+		request, published := all.selectStation(station), previous.selectStation(station)
+		if !request.Expedite.Equal(published.Expedite) || !request.Resend.Equal(published.Resend) {
+			l.Publish(&request)
+		}
+	}
 }
 
 // GetRequest returns the base's request to station, which is empty if there is none.
 func (l *Ledger) GetRequest(station fleet.NodeID) Request {
-	return Request{station, l.requested.Expedite.SelectStation(station), l.requested.Resend.SelectStation(station)}
+	return l.requests.byBase.selectStation(station)
+}
+
+// GetPatternMatches returns the files in the [PatternMatches] of station.
+func (l *Ledger) GetPatternMatches(station fleet.NodeID) IDSet {
+	return l.requests.byStations.Expedite.SelectStation(station)
 }
 
 // ExpediteRequested returns the files of all stations that the base has asked to expedite by ID.
-func (l *Ledger) ExpediteRequested() IDSet { return l.requested.Expedite }
+func (l *Ledger) ExpediteRequested() IDSet { return l.requests.byBase.Expedite }
 
 // Expedited returns those files and the ones that match a standing pattern.
-func (l *Ledger) Expedited() IDSet { return l.expedited }
+func (l *Ledger) Expedited() IDSet { return l.requests.expedited }
 
 // ResendRequested returns the files of all stations that the base has asked to send again.
-func (l *Ledger) ResendRequested() IDSet { return l.requested.Resend }
-
-// indexRequest replaces removed with added, either of which may be nil, in l.requested.
-func (l *Ledger) indexRequest(removed, added *Record) {
-	all := &l.requested
-	if removed != nil {
-		request := removed.Body.(*Request)
-		all.Expedite, all.Resend = all.Expedite.Subtract(request.Expedite), all.Resend.Subtract(request.Resend)
-	}
-	if added != nil {
-		request := added.Body.(*Request)
-		all.Expedite, all.Resend = all.Expedite.Union(request.Expedite), all.Resend.Union(request.Resend)
-	}
-	l.expedited = all.Expedite.Union(l.patternMatches)
-}
+func (l *Ledger) ResendRequested() IDSet { return l.requests.byBase.Resend }
