@@ -96,6 +96,9 @@ func (s *Service) maintainChains() {
 		}
 	})
 	err := s.store.ReleaseBasisFiles(func(entry *history.Entry) bool {
+		if entry.IsSuperseded && entry.ID.IsFile() && !entry.IsUnfinished { // No new delta continues it.
+			return isReferenced[entry.PathKey()]
+		}
 		times, end := referenceTimes[entry.ID.Station], fleet.ConvertTime(entry.AcceptedAt.UTC().Add(basisRetention))
 		next, _ := slices.BinarySearch(times, entry.AcceptedAt)
 		return reportTimes[entry.ID.Station] <= end || isReferenced[entry.PathKey()] || next < len(times) && times[next] <= end

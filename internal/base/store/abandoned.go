@@ -26,6 +26,9 @@ var errNotAbandoned = errors.New("the basis needs no delivery")
 // content. An uplink may remove the file before that could be compared again.
 func (t *chainTable) recordVersion(file *stagedFile) {
 	for _, c := range t.listByPath(file.getPathKey()) {
+		if !t.getView(c.id).isPinned {
+			continue
+		}
 		_ = t.useChain(c.id, func(c *chain) error { // After an error the basis stays pinned.
 			state := c.basis.GetState()
 			if !t.hasUndeliveredBytes(state) || state.IsShared || state.VersionID == file.getFileID() || !t.isPrefix(c, file.getDeliverable().path) {
@@ -51,6 +54,9 @@ func (t *chainTable) isPrefix(c *chain, path string) (isPrefix bool) {
 // noteDelivery updates the chains of the path of entry, and returns their abandoned files that entry may contain.
 func (t *chainTable) noteDelivery(entry *history.Entry) (prefixes []*history.Entry) {
 	for _, c := range t.listByPath(entry.PathKey()) {
+		if view := t.getView(c.id); !view.isPinned && view.entry.ID != entry.ID {
+			continue
+		}
 		c = t.lockChain(c.id)
 		state := c.basis.GetState()
 		t.unlockChain(c)

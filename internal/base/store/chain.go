@@ -254,5 +254,9 @@ func (t *chainTable) removeSpareFiles(isUnneeded func(*chain) bool) (err error) 
 // ReleaseBasisFiles removes the basis files whose bytes were all delivered, unless isNeeded reports that a
 // delta may still refer to the content of an entry.
 func (s *Store) ReleaseBasisFiles(isNeeded func(*history.Entry) bool) error {
-	return s.chains.removeSpareFiles(func(c *chain) bool { return !isNeeded(&c.entry) && !s.dependencies.hasStagedDelta(c.id) })
+	return s.chains.removeSpareFiles(func(c *chain) bool {
+		view := s.chains.getView(c.id)
+		view.entry.IsSuperseded = view.isSuperseded
+		return !isNeeded(&view.entry) && !s.dependencies.hasStagedDelta(c.id)
+	})
 }

@@ -414,3 +414,45 @@ func TestBasisOfRelease020IsPinnedUnlessItsVersionWasDelivered(t *testing.T) {
 		x.expectTree(expected)
 	}
 }
+
+func TestDeltaThatDoesNotDescendFromAckedBytesLeavesThemAsAVersion(t *testing.T) {
+	for name, addDelta := range map[string]func(source, fork *sourceChain) *sourceFile{
+		"source rewritten":  func(source, _ *sourceChain) *sourceFile { return source.addIncrement(10, manifest.Extent{End: 200}) },
+		"shorter increment": func(_, fork *sourceChain) *sourceFile { return fork.addIncrement(50) },
+		"longer version":    func(_, fork *sourceChain) *sourceFile { return fork.addVersion(150) },
+		"replacement":       func(_, fork *sourceChain) *sourceFile { return fork.addVersion(150).newReplacement() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
+			version := source.addVersion(100)
+			fork := *source // as a station that is restored to this point
+			fork.sequence = 10
+			increment := source.addIncrement(100)
+			x.sendFiles(version, increment)
+			delta := addDelta(source, &fork)
+			x.sendFiles(delta)
+			x.runMaintenance()
+			if delta.Delta.IsSpliced() {
+				version = delta
+			} else {
+				x.expectGrowing(delta.content)
+			}
+			x.expectTree(map[string]*sourceFile{version.outputName(): version, increment.versionName("day"): increment})
+		})
+	}
+}
+
+func TestVersionWhoseIncrementIsLostIsBuiltFromANewerDelivery(t *testing.T) {
+	source := newSourceChain(0)
+	source.addIncrement(100)
+	version := source.addVersion(10, manifest.Extent{End: 5})
+	unrelated, extended := newSource(2, "day", 200), newSource(3, "day", 200, func(f *sourceFile) { copy(f.content[5:], version.content[5:]) })
+	for _, files := range [][]*sourceFile{{version, unrelated, extended}, {unrelated, extended, version}} {
+		x := newChainFixture(t, vfs.NewMemory())
+		for _, f := range files {
+			x.sendFiles(f)
+			x.expectReport()
+		}
+		x.expectAcks(files...)
+	}
+}

@@ -194,10 +194,16 @@ func (a *deltaAssembly) keepContent(hasKnownBytes bool) {
 
 // isApplied reports whether the basis has the content of the file or of a later delta. A chain never shrinks.
 func (a *deltaAssembly) isApplied() bool {
-	newest := a.chain.basis.GetState().Entry
-	return newest.ID != (manifest.FileID{}) && newest.SizeBytes >= a.entry.SizeBytes &&
-		(newest.SizeBytes > a.entry.SizeBytes || newest.ID == a.entry.ID ||
-			a.delta.IsChained && newest.ID != a.delta.Previous && a.store.chains.isNewer(&newest, &a.entry))
+	switch newest := a.chain.basis.GetState().Entry; {
+	case newest.ID == (manifest.FileID{}) || newest.SizeBytes < a.entry.SizeBytes:
+		return false
+	case newest.ID == a.entry.ID:
+		return true
+	case a.delta.IsChained:
+		return newest.ID != a.delta.Previous && a.store.chains.isNewer(&newest, &a.entry)
+	default:
+		return newest.SizeBytes > a.entry.SizeBytes
+	}
 }
 
 // describeState returns the state of the basis once it has the content of a version.
@@ -213,9 +219,32 @@ func (a *deltaAssembly) describeState(version history.Entry) basis.State {
 }
 
 func (a *deltaAssembly) applyChange(next basis.State, changed *manifest.Delta, content io.ReaderAt) error {
+	if err := a.preserveAckedBytes(); err != nil {
+		return err
+	}
 	return a.chain.basis.Apply(basis.Change{
 		Next: next, Patches: changed.ListPatches(), KnownBytes: changed.KnownBytes, Content: content,
 		BeforeRewrite: func() { a.store.chains.hideChain(a.chain) },
+	})
+}
+
+// preserveAckedBytes copies a pinned basis to a chain of its own, which will be abandoned, unless the file is
+// built from it or contains it. A restored station can continue a chain from an earlier delta.
+func (a *deltaAssembly) preserveAckedBytes() error {
+	chains, state := a.store.chains, a.chain.basis.GetState()
+	isSuccessor := (!a.delta.IsChained || state.Entry.ID == a.delta.Previous) && 4*a.delta.CountReferencedBytes() >= a.delta.KnownBytes
+	if isSuccessor || state.Entry.ID == a.entry.ID || !chains.hasUndeliveredBytes(state) || state.IncrementID == a.chain.id ||
+		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().path) {
+		return nil
+	}
+	if _, err := a.chain.basis.Verify(a.store.lifetime); errors.Is(err, basis.ErrDamaged) {
+		return nil
+	}
+	return chains.useChain(state.IncrementID, func(fork *chain) error {
+		chains.reclaimSpace(state.Entry.SizeBytes, a.chain.id)
+		return a.store.readRegularFile(a.chain.basis.Path, func(content basis.Reader) error {
+			return fork.basis.Apply(basis.Change{Next: state, Content: content, BeforeRewrite: func() {}})
+		})
 	})
 }
 

@@ -36,6 +36,7 @@ type deltaProgress struct {
 	// Guarded by Store.mutex.
 	lacksContent bool // an assembly has found no copy of the known bytes, and none has arrived since
 	needsRetry   bool // one may have arrived during the assembly
+	isOvertaken  bool // a newer version of the path, which may have the known bytes, has not been tried
 	wasReported  bool
 
 	// Set by the assembly.
@@ -118,12 +119,17 @@ func (x *dependencyIndex) setUnusable(file *stagedFile, isUnusable bool) {
 
 // checkHold is the part of Store.checkHold that concerns deltas.
 func (x *dependencyIndex) checkHold(file *stagedFile) error {
-	switch delta := file.secret.Delta; {
+	delta := file.secret.Delta
+	if file.state == stateReceiving && delta.IsSpliced() && x.isPreviousExpected(file) {
+		latest, _ := x.store.history.GetLatest(file.getPathKey()) // After an error the file waits.
+		file.isOvertaken = latest != nil && latest.Version > file.secret.Version
+	}
+	switch {
 	case x.hasOtherCopy(file):
 		return errOtherCopy
 	case file.lacksContent:
 		return errUnusable
-	case delta.HasReference() && x.isPreviousExpected(file):
+	case delta.HasReference() && !file.isOvertaken && x.isPreviousExpected(file):
 		return errAwaitsPrevious
 	case file.isIncrement() && !x.canKeepIncrement(file):
 		x.setUnusable(file, true)
@@ -171,9 +177,14 @@ func (x *dependencyIndex) isPreviousExpected(file *stagedFile) bool {
 
 // holdUnusable ends an assembly that has returned errUnusable.
 func (x *dependencyIndex) holdUnusable(file *stagedFile) {
-	file.lacksContent = true
-	x.setUnusable(file, true)
-	x.store.stopDelivery(file, stateHeld, errUnusable)
+	file.isOvertaken = file.isOvertaken && file.needsRetry
+	file.lacksContent = !x.isPreviousExpected(file)
+	x.setUnusable(file, file.lacksContent)
+	reason := errAwaitsPrevious
+	if file.lacksContent {
+		reason = errUnusable
+	}
+	x.store.stopDelivery(file, stateHeld, reason)
 	if file.needsRetry {
 		x.wakeFile(file)
 	}
@@ -189,6 +200,7 @@ func (x *dependencyIndex) wakeDependents(file *stagedFile) {
 		}
 	}
 	for _, dependent := range dependents.listSorted() {
+		dependent.isOvertaken = dependent.isOvertaken || !dependent.isIncrement() && file.secret.Version > dependent.secret.Version
 		x.wakeFile(dependent)
 	}
 }
