@@ -76,7 +76,10 @@ func BenchmarkGrowingFiles(b *testing.B) {
 			time.Sleep(30 * time.Second)
 		}
 		relay.Connect(station)
-		clitest.WaitUntil(b, "every increment is stored", func() bool { return station.GetStatus().RetainedBytes == int64(fileCount*(round+1)*incrementBytes) })
+		relay.Wait(api.ConditionContactDone) // brings the acks of the last round
+		clitest.WaitUntil(b, "every increment is stored", func() bool {
+			return station.GetStatus().UsedBytes > 0 && len(station.ListFiles("--state", "partial")) == fileCount
+		})
 		relay.Wait(api.ConditionContactDone)
 		relay.Disconnect(station)
 		relay.Visit(base)

@@ -83,11 +83,13 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Waiting", "%s: %s [%s]", formatFileTotal(total.FileCount, total.SizeBytes), total.GetMessage(), total.Reason)
 	}
 	if status.UnprotectedFiles > 0 {
-		printRow("Unprotected", "%s, of which %s would be lost with this disk",
-			formatFileTotal(status.UnprotectedFiles, status.UnprotectedBytes), formatFileTotal(status.ExposedFiles, status.ExposedBytes))
+		printRow("Unprotected", "%s", formatFileTotal(status.UnprotectedFiles, status.UnprotectedBytes))
+	}
+	if status.ExposedFiles > 0 {
+		printRow("Exposed", "%s, accepted or only watched, would be lost with this disk", formatFileTotal(status.ExposedFiles, status.ExposedBytes))
 	}
 	if status.RetainedBytes > 0 {
-		printRow("Retained", "%s of growing files and known content", display.FormatBytes(status.RetainedBytes))
+		printRow("Retained", "%s that pending versions refer to", display.FormatBytes(status.RetainedBytes))
 	}
 	for _, watch := range status.Watches {
 		printRow("Watching", "%s: %d changing, %d refused, %d failed, %d ignored",

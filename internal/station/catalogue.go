@@ -99,6 +99,9 @@ func (s *Service) publishNextRange() bool {
 		if file.IsInquiry {
 			entry.Reason = inquiryReason
 		}
+		if file.PayloadID != file.ID {
+			entry.ID, entry.Replaces = file.PayloadID, file.ID
+		}
 		entries = append(entries, entry)
 	}
 	if len(entries) > 0 {

@@ -12,7 +12,6 @@ import (
 	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/role/roletest"
-	"courier/internal/station"
 	"courier/internal/storage/vfs"
 )
 
@@ -31,8 +30,8 @@ func TestGrowingFileTravelsOnceInAnyOrder(t *testing.T) {
 			t.Errorf("%s counts increments as files, or warns: %+v", status.Name, status)
 		}
 	}
-	if retainedBytes := r.station.Monitor.GetStatus().RetainedBytes; retainedBytes != 200_000 {
-		t.Errorf("%d bytes retained after the increments' acks, expected all 200000", retainedBytes)
+	if retainedBytes := r.station.Monitor.GetStatus().RetainedBytes; retainedBytes != 0 {
+		t.Errorf("%d bytes retained after the increments' acks, expected none", retainedBytes)
 	}
 
 	r.growFile("day", 50_000)
@@ -41,7 +40,8 @@ func TestGrowingFileTravelsOnceInAnyOrder(t *testing.T) {
 	r.expectFinished("day")
 	r.expectPayloadBytes(250_000)
 	roletest.WaitUntil(t, "the station retains nothing", func() bool { return r.station.Monitor.GetStatus().RetainedBytes == 0 })
-	r.clock.Advance(3 * 24 * time.Hour)
+	r.clock.Advance(4 * 24 * time.Hour)
+	r.relays[0].Visit(r.station, r.base) // The base ages a basis by the station's news.
 	r.expectEmptyAtBase("/node/basis")
 }
 
@@ -50,19 +50,19 @@ func TestGrowingFileSurvivesADisturbance(t *testing.T) {
 		disturb       func(*route)
 		expectedBytes int64
 	}{
-		"header rewritten":  {func(r *route) { r.writeRandom("day", 300, 20) }, 300_000 + 2*512},
+		"header rewritten":  {func(r *route) { r.writeRandom("day", 300, 20) }, 300_000 + 512},
 		"truncated":         {func(r *route) { r.station.RemoveTree(watchedDirectory + "day"); r.growFile("day", 100_000) }, 400_000},
 		"both ends restart": {func(r *route) { r.station.Restart(); r.base.Restart() }, 300_000},
 		"increment expired": {func(r *route) {
 			_, err := r.station.ExpireFiles(r.t.Context(), []string{r.station.QueryFiles(api.FileQuery{State: fleet.FilePartial})[0].ID})
 			r.requireNoError(err)
 		}, 300_000 + 200_000},
-		"base loses its copy": {func(r *route) { r.base.RemoveTree("/node/basis") }, 300_000 + 200_000},
+		"base loses its copy": {func(r *route) { r.base.RemoveTree("/node/basis") }, 300_000 + 300_000},
 		"both lose their copies": {func(r *route) {
 			r.base.RemoveTree("/node/basis")
-			r.station.RemoveTree("/node/store/station/basis")
+			r.station.RemoveTree("/node/store/station/tips")
 			r.deliverAll()
-		}, 200_000 + 100_000 + 300_000},
+		}, 200_000 + 300_000},
 		"station's store replaced": {func(r *route) { r.station.ReplaceStationStore() }, 200_000 + 300_000},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -74,6 +74,7 @@ func TestGrowingFileSurvivesADisturbance(t *testing.T) {
 			test.disturb(r)
 			r.growFile("day", 100_000)
 			r.deliverAll()
+			r.deliverAll() // carries a chain that starts again
 			r.expectAtBase(growingDirectory+"day", r.readSource("day"))
 			r.settleFiles()
 			r.deliverAll()
@@ -93,7 +94,7 @@ func TestVersionPatchesScatteredChanges(t *testing.T) {
 	r.settleFiles()
 	r.deliverAll()
 	r.expectFinished("day")
-	r.expectPayloadBytes(1_024_000 + 64*512 + 36*10_240)
+	r.expectPayloadBytes(1_024_000 + 536_064) // 100 blocks, and the 38 shortest gaps between them
 }
 
 func TestUnfinishedVersionsAreMarkedAndLeaveNoPrefixes(t *testing.T) {
@@ -121,54 +122,20 @@ func TestUnfinishedVersionsAreMarkedAndLeaveNoPrefixes(t *testing.T) {
 	}
 }
 
-func TestKnownContentTravelsOnlyIfTheBaseLacksIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		changeOutput  func(*route)
-		expectedBytes int64
-	}{
-		"kept":    {func(*route) {}, 100_000},
-		"removed": {func(r *route) { r.base.RemoveTree(deliveredDirectory) }, 200_000},
-		"damaged": {func(r *route) {
-			r.requireNoError(vfs.WriteFileAtomic(r.base.Disk, deliveredDirectory+"clip", make([]byte, 100_000), 0o600))
-		}, 200_000},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := newRoute(t)
-			r.writeRandom("clip", 0, 100_000)
-			content := r.readSource("clip")
-			for range 2 { // the second time only the modification time changes
-				r.writeSource("clip", 0, content)
-				r.settleFiles()
-				r.deliverAll()
-			}
-			r.expectEmptyAtBase("/node/versions/station")
-			test.changeOutput(r)
-			r.writeSource("copy", 0, content)
-			r.settleFiles()
-			r.station.RestartWith(func(*config.Config) { r.station.RemoveTree(watchedDirectory + "copy") })
-			r.deliverAll()
-			r.expectAtBase(deliveredDirectory+"copy", content)
-			r.expectPayloadBytes(test.expectedBytes)
-		})
-	}
-}
-
-func TestReferenceIsNeverProtected(t *testing.T) {
+func TestRenamedGrowingFileTravelsOnce(t *testing.T) {
 	r := newRoute(t)
-	options := api.SendOptions{Priority: "normal", LossTolerance: new(0)}
-	r.relays[0].Visit(r.base)
-	r.station.Send("original", 100_000, options)
-	_, err := r.station.AcceptFile(t.Context(), api.Source{SourcePath: "/input", Path: "copy"}, options, nil)
-	r.requireNoError(err)
-	r.visitStation(r.relays[0])
-	if original, copied := r.station.GetFile("original"), r.station.GetFile("copy"); original.State != fleet.FileProtected || copied.State != fleet.FileAccepted {
-		t.Errorf("the original is %s and the copy %s, expected protected and accepted", original.State, copied.State)
-	}
-	if carried := r.relays[0].GetFile(r.station.GetFile("copy").ID); carried.State != fleet.FileAccepted {
-		t.Errorf("the relay lists the copy as %s, expected accepted", carried.State)
-	}
+	r.growFile("log", 200_000)
 	r.deliverAll()
-	r.expectPayloadBytes(100_000)
+	r.requireNoError(r.station.Disk.Rename(watchedDirectory+"log", watchedDirectory+"log.1"))
+	r.growFile("log", 50_000)
+	r.deliverAll()
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("log")
+	r.expectFinished("log.1")
+	if totalBytes := r.sumPayloadBytes(); totalBytes > 300_000 {
+		t.Errorf("payloads = %v, expected the 200000 bytes of the renamed file once", r.payloadBytes)
+	}
 }
 
 func TestReplacedStationSendsOnlyWhatTheBaseNeverHad(t *testing.T) {
@@ -197,13 +164,13 @@ func TestAbandonedInquiryIsNotAttributedToAnOperator(t *testing.T) {
 	r := newRoute(t)
 	r.base.RestartWith(func(settings *config.Config) { settings.Quota = 450_000 })
 	r.writeRandom("purged", 0, 50_000)
-	r.writeRandom("oversize", 0, 900_000) // It stays pending, so the base keeps the catalogue record of both.
 	r.clock.Advance(2 * time.Second)
 	r.station.ReplaceStationStore()
 	r.settleFiles()
+	r.station.Send("oversize", 900_000, api.SendOptions{Priority: "normal"}) // It stays pending, so the base keeps the catalogue record of both.
 	r.station.RemoveTree(watchedDirectory + "purged")
 	roletest.WaitUntil(t, "the base lists the purged file as expired", func() bool {
-		r.station.Service.(*station.Service).ServeRefills(t.Context())
+		r.getStationService().ReviewDeltas(t.Context())
 		r.relays[0].Visit(r.station, r.base)
 		return len(r.base.QueryFiles(api.FileQuery{State: fleet.FileExpired})) == 1
 	})
@@ -271,7 +238,7 @@ func TestRandomHistoryEndsWithTheSourcesAtTheBase(t *testing.T) {
 	}
 }
 
-func TestWaitingIncrementsLeaveTheBaseRoomForTheirRefill(t *testing.T) {
+func TestWaitingIncrementsLeaveTheBaseRoomForANewChain(t *testing.T) {
 	r := newRoute(t)
 	r.base.RestartWith(func(settings *config.Config) { settings.Quota = 450_000 })
 	r.growFile("day", 100_000)
@@ -282,6 +249,7 @@ func TestWaitingIncrementsLeaveTheBaseRoomForTheirRefill(t *testing.T) {
 		r.visitStation(r.relays[0])
 	}
 	r.deliverAll()
+	r.deliverAll() // carries the chain that starts again
 	r.expectAtBase(growingDirectory+"day", r.readSource("day"))
 }
 

@@ -2,6 +2,7 @@ package station
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -17,7 +18,7 @@ import (
 func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, error) {
 	var ids []manifest.FileID
 	var expired []api.File
-	unknownIDs := custody.NewIDSet(s.listUnknownFiles()...)
+	unknownIDs := custody.NewIDSet(s.listUnknownIDs()...)
 	for _, text := range texts {
 		id, err := manifest.ParseFileID(text)
 		if err != nil {
@@ -32,15 +33,25 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 		case file == nil:
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
 		case !file.IsSettled():
-			ids, expired = append(ids, id), append(expired, s.DescribeEntry(&file.Entry, fleet.FileExpired))
+			ids, expired = append(ids, s.store.GiveUp(id)...), append(expired, s.DescribeEntry(&file.Entry, fleet.FileExpired))
 		case file.State == fleet.FileExpired:
 			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
 		}
 	}
-	s.Node.WithState(func(state *node.State) { state.Ledger.Expire(custody.NewIDSet(ids...)) })
-	err := s.Node.Flush()
+	err := s.publishExpiry(ids)
 	s.publishExceptions(ctx) // so that the next relay carries the names with the expiry
 	return expired, err
+}
+
+// publishExpiry makes an expiry durable and frees its files.
+func (s *Service) publishExpiry(ids []manifest.FileID) error {
+	var settled custody.IDSet
+	s.Node.WithState(func(state *node.State) {
+		state.Ledger.Expire(custody.NewIDSet(ids...))
+		settled = state.Ledger.Settled()
+	})
+	// A version that awaits its replacement has an expiry already, so Flush sees no change.
+	return errors.Join(s.Node.Flush(), s.store.RemoveSettled(settled.Contains))
 }
 
 // overtakenExpiries sums the files that the history has as expired, and that were delivered nevertheless.
@@ -58,7 +69,7 @@ func (s *Service) addOvertakenExpiries(status *api.Status) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	var counted []manifest.FileID
-	for id := range files.SelectStation(s.Identity.ID).Subtract(o.counted).All() {
+	for id := range files.SelectStation(s.Identity.ID).SelectFiles().Subtract(o.counted).All() {
 		file, err := s.store.GetFile(id)
 		if err != nil || file != nil && !file.IsSettled() {
 			continue

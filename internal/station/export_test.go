@@ -2,6 +2,6 @@ package station
 
 import "context"
 
-func (s *Service) ServeRefills(ctx context.Context) { s.serveRefills(ctx) }
+func (s *Service) ReviewDeltas(ctx context.Context) { s.reviewDeltas(ctx) }
 
 func (s *Service) FlushIncrements(ctx context.Context) { s.watchers[0].FlushIncrements(ctx) }

@@ -14,7 +14,22 @@ import (
 
 // ListFiles implements [role.Service].
 func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(api.File) error) error {
+	if query.State == fleet.FilePartial {
+		return s.QueryFiles(ctx, query, s.listParts, emit)
+	}
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
+}
+
+// listParts lists the IDs under which increments and replacements travel, which a revocation must name.
+func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, emit func(api.File) error) error {
+	for _, part := range s.store.ListParts(filter) {
+		described := s.describeFile(part)
+		described.ID, described.State = part.PayloadID.String(), fleet.FilePartial
+		if err := emit(described); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListDayTotals implements [role.Service].
@@ -55,8 +70,12 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 	for _, watcher := range s.watchers {
 		for _, file := range watcher.ListFiles() {
 			if err == nil && filter.Matches(manifest.FileID{Station: s.Identity.ID}, fleet.ConvertTime(file.ModTime), file.Path) {
-				err = emit(api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: file.ModTime.UTC(),
-					State: file.State, Reason: file.Reason, Station: s.Identity.Name})
+				described := api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: file.ModTime.UTC(),
+					State: file.State, Reason: file.Reason, Station: s.Identity.Name}
+				if file.State == fleet.FileChanging {
+					described.GrowingSince = file.UnacceptedSince.UTC()
+				}
+				err = emit(described)
 			}
 		}
 	}
@@ -70,7 +89,7 @@ func (s *Service) describeFile(file *store.File) api.File {
 		described.State = fleet.FileReconciling
 	}
 	if !file.IsSettled() {
-		s.AddDiagnosis(&described, convertToPending(file), s.GetBaseFreeBytes())
+		s.AddDiagnosis(&described, convertToPending(s.getPayload(file)), s.GetBaseFreeBytes())
 	}
 	return described
 }

@@ -1,7 +1,9 @@
 package station
 
 import (
-	"courier/internal/custody"
+	"maps"
+	"slices"
+
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/diagnosis"
@@ -11,28 +13,55 @@ import (
 	"courier/internal/station/store"
 )
 
-// ScanPendingFiles implements [role.Service]. It adds the files whose source is lost, which the
-// scheduler's inventory lacks.
+// ScanPendingFiles implements [role.Service]. The scheduler's inventory knows no dependencies, and lacks
+// the files that are lost or await a replacement.
 func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
-	baseFreeBytes, referring := s.GetBaseFreeBytes(), custody.NewIDSet(s.store.ListReferringFiles()...)
+	baseFreeBytes, payloads := s.GetBaseFreeBytes(), s.store.ListDeltaPayloads()
+	for _, lost := range s.store.ListLost() {
+		if payloads[lost.ID] == nil {
+			payloads[lost.ID] = s.getPayload(lost)
+		}
+	}
 	role.ScanInventory(s.Node, func(state *node.State, stored *scheduler.File) {
-		if stored.ID.IsFile() {
-			file := diagnosis.File{Header: stored.Header, HasReference: referring.Contains(stored.ID)}
+		if stored.ID.IsFile() && payloads[stored.ID] == nil {
+			file := diagnosis.File{Header: stored.Header}
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
 		}
 	})
-	role.ScanInBatches(s.Node, s.store.ListLost(), func(state *node.State, lost *store.File) {
-		file := convertToPending(lost)
-		visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
+	role.ScanInBatches(s.Node, slices.Collect(maps.Values(payloads)), func(state *node.State, payload *store.Payload) {
+		if payload.FileID.IsFile() {
+			file := convertToPending(payload)
+			result := diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes)
+			file.ID, file.SizeBytes = payload.FileID, countNeededBytes(payload)
+			visit(file, result)
+		}
 	})
 }
 
-func convertToPending(file *store.File) diagnosis.File {
-	return diagnosis.File{
-		Header: manifest.Header{
-			ID: file.ID, SizeBytes: file.GetPayloadBytes(), AcceptedAt: file.AcceptedAt, Priority: file.Priority, K: file.K, LossTolerance: file.LossTolerance,
-		},
-		HasReference: file.HasReference,
-		IsSourceLost: file.State == fleet.FileSourceLost,
+// countNeededBytes returns the bytes that the base lacks of a version, except those of earlier versions.
+func countNeededBytes(version *store.Payload) int64 {
+	sizeBytes := version.SizeBytes
+	for p := version.Previous; p != nil && !p.FileID.IsFile(); p = p.Previous {
+		sizeBytes += p.SizeBytes
 	}
+	return max(sizeBytes, version.UnassuredBytes)
+}
+
+// getPayload also accepts a file that has just been settled.
+func (s *Service) getPayload(file *store.File) *store.Payload {
+	if payload := s.store.GetPayload(file.ID); payload != nil {
+		return payload
+	}
+	header := manifest.Header{
+		ID: file.PayloadID, SizeBytes: file.GetPayloadBytes(), AcceptedAt: file.AcceptedAt, Priority: file.Priority, K: file.K, LossTolerance: file.LossTolerance,
+	}
+	return &store.Payload{Header: header, FileID: file.ID, IsLost: file.State == fleet.FileSourceLost}
+}
+
+func convertToPending(p *store.Payload) diagnosis.File {
+	file := diagnosis.File{Header: p.Header, IsSourceLost: p.IsLost, HasReference: p.HasReference, IsBasisAssured: p.UnassuredBytes == 0}
+	if p.Previous != nil {
+		file.Previous = new(convertToPending(p.Previous))
+	}
+	return file
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,7 +79,7 @@ func (r *route) writeRandom(name string, offset, sizeBytes int) {
 func (r *route) scanAfter(duration time.Duration) {
 	for _, step := range []time.Duration{0, duration} {
 		r.clock.Advance(step)
-		_, err := r.station.Service.(*station.Service).ScanWatches(r.t.Context(), api.Empty{})
+		_, err := r.getStationService().ScanWatches(r.t.Context(), api.Empty{})
 		r.requireNoError(err)
 	}
 }
@@ -96,7 +97,7 @@ func (r *route) settleFiles() { r.scanAfter(2 * time.Hour) }
 func (r *route) visitStation(relay *roletest.Node) {
 	// The second contact takes the increments that a loaded machine has stored too late for the first.
 	disconnect := relay.Connect(r.station)
-	r.station.Service.(*station.Service).FlushIncrements(r.t.Context())
+	r.getStationService().FlushIncrements(r.t.Context())
 	disconnect()
 	relay.Visit(r.station)
 	r.station.GetCore().Node.WithState(func(state *node.State) {
@@ -113,7 +114,7 @@ func (r *route) deliverAll() {
 		r.visitStation(r.relays[0])
 		r.relays[0].Visit(r.base, r.station)
 		r.relays[1].Visit(r.base)
-		r.station.Service.(*station.Service).ServeRefills(r.t.Context())
+		r.getStationService().ReviewDeltas(r.t.Context())
 		r.clock.Advance(time.Second)
 		status := r.station.Monitor.GetStatus()
 		return status.PendingFiles == 0 && status.UsedBytes == 0
@@ -142,13 +143,69 @@ func (r *route) expectEmptyAtBase(directory string) {
 	})
 }
 
+// expectPayloadBytes allows for the padding of one version that adds no bytes.
 func (r *route) expectPayloadBytes(expectedBytes int64) {
 	r.t.Helper()
-	var totalBytes int64
+	if totalBytes := r.sumPayloadBytes(); totalBytes < expectedBytes || totalBytes > expectedBytes+512 {
+		r.t.Errorf("payloads = %v with %d bytes, expected %d", r.payloadBytes, totalBytes, expectedBytes)
+	}
+}
+
+func (r *route) sumPayloadBytes() (totalBytes int64) {
 	for _, sizeBytes := range r.payloadBytes {
 		totalBytes += sizeBytes
 	}
-	if totalBytes != expectedBytes {
-		r.t.Errorf("payloads = %v with %d bytes, expected %d", r.payloadBytes, totalBytes, expectedBytes)
+	return totalBytes
+}
+
+// expectDeliveredRows checks that both ends list the same IDs, all as delivered.
+func (r *route) expectDeliveredRows(expectedCount int) {
+	r.t.Helper()
+	isListed := map[string]bool{}
+	for _, n := range []*roletest.Node{r.station, r.base} {
+		files, status := n.QueryFiles(api.FileQuery{}), n.Monitor.GetStatus()
+		files = slices.DeleteFunc(files, func(file api.File) bool { return file.Unfinished }) // growing files that the base has kept
+		for _, file := range files {
+			isListed[file.ID] = true
+		}
+		if len(files) != expectedCount || len(isListed) != expectedCount || status.DeliveredFiles != expectedCount || status.ExpiredFiles+status.PendingFiles > 0 {
+			r.t.Errorf("%s has %d rows of %d IDs, and %d delivered, %d pending and %d expired files; expected %d delivered files",
+				status.Name, len(files), len(isListed), status.DeliveredFiles, status.PendingFiles, status.ExpiredFiles, expectedCount)
+		}
 	}
+}
+
+func (r *route) getStationService() *station.Service { return r.station.Service.(*station.Service) }
+
+func (r *route) setQuota(n *roletest.Node, quotaBytes config.Size) {
+	n.RestartWith(func(settings *config.Config) { settings.Quota = quotaBytes })
+}
+
+func (r *route) removeBaseCopies() {
+	r.base.RestartWith(func(*config.Config) {
+		for _, directory := range []string{deliveredDirectory, growingDirectory, "/node/basis", "/node/versions/station"} {
+			r.base.RemoveTree(directory)
+		}
+	})
+}
+
+func (r *route) expireFile(file api.File) {
+	_, err := r.station.ExpireFiles(r.t.Context(), []string{file.ID})
+	r.requireNoError(err)
+}
+
+func (r *route) findLargestStoredFile() (path string) {
+	const storeDirectory = "/node/store/station/"
+	var largestBytes int64
+	directories, err := r.station.Disk.ReadDir(storeDirectory)
+	r.requireNoError(err)
+	for _, directory := range directories {
+		entries, _ := r.station.Disk.ReadDir(storeDirectory + directory.Name()) // A file has no entries.
+		for _, entry := range entries {
+			if info, err := entry.Info(); err == nil && info.Size() > largestBytes {
+				path, largestBytes = storeDirectory+directory.Name()+"/"+entry.Name(), info.Size()
+			}
+		}
+	}
+	return path
 }

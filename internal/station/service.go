@@ -32,14 +32,13 @@ type Service struct {
 	refusals  refusalTable
 	gaps      gapCache
 	overtaken overtakenExpiries
+	review    deltaReview
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
 	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
 	resendRetries map[manifest.FileID]resendRetry
 	// queryMatches has the files of each open query, by its sealed selector. Only resolveQueries uses it.
 	queryMatches map[string]custody.IDSet
-	// orphanSearchAt belongs to listOrphanedParts.
-	orphanSearchAt time.Time
 	// unknownFileCount is the length of the last result of listUnknownFiles.
 	unknownFileCount atomic.Int64
 }
@@ -81,6 +80,10 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isDelivered = state.Ledger.Delivered().Contains(id) })
 			return isDelivered
 		},
+		IsReplaced: func(id manifest.FileID) (isReplaced bool) {
+			self.WithState(func(state *node.State) { isReplaced = state.Ledger.Settled().Contains(manifest.MarkUnusable(id)) })
+			return isReplaced
+		},
 		IsRestored:    self.WasRestored(),
 		QuotaBytes:    int64(s.Config.Quota),
 		ReserveBytes:  int64(s.Config.MinFreeSpace),
@@ -103,9 +106,9 @@ func (s *Service) Run(ctx context.Context) {
 	for _, watcher := range s.watchers {
 		group.Go(func() { watcher.Run(ctx) })
 	}
-	group.Go(func() { s.matchStandingPatterns(ctx) })
+	group.Go(func() { s.publishExpeditedFiles(ctx) })
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
-	group.Go(func() { repeatEverySecond(ctx, func() { s.serveRefills(ctx) }) })
+	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.resendRequestedFiles(ctx) }) })
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)

@@ -3,39 +3,46 @@ package station
 import (
 	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
+	"courier/internal/station/store"
 	"courier/internal/storage/history"
 )
 
 // matchPauseFactor keeps the matching of a large backlog to 2% of one core.
 const matchPauseFactor = 50
 
-// matchStandingPatterns publishes the pending files that match the base's standing patterns, whenever
-// the files or the patterns have changed, until ctx ends.
-func (s *Service) matchStandingPatterns(ctx context.Context) {
+// publishExpeditedFiles publishes the payloads that relays cannot know to be expedited, whenever the files
+// or the base's requests have changed, until ctx ends.
+func (s *Service) publishExpeditedFiles(ctx context.Context) {
 	var matchedDigest []byte
-	var matchedFileCount int
+	var matchedRequest custody.IDSet
+	var matchedRevision uint64
 	var nextMatchAt time.Time
 	repeatEverySecond(ctx, func() {
 		var standing custody.StandingPatterns
-		s.Node.WithState(func(state *node.State) { standing = state.Ledger.GetStandingPatterns(s.Identity.ID) })
-		statistics, start := s.store.GetStatistics(), time.Now()
-		fileCount := statistics.Pending.FileCount + statistics.Delivered.FileCount + statistics.Expired.FileCount
-		if fileCount == matchedFileCount && bytes.Equal(standing.SourceDigest, matchedDigest) || start.Before(nextMatchAt) {
+		var requested custody.IDSet
+		s.Node.WithState(func(state *node.State) {
+			standing, requested = state.Ledger.GetStandingPatterns(s.Identity.ID), state.Ledger.GetRequest(s.Identity.ID).Expedite
+		})
+		revision, start := s.store.GetRevision(), time.Now()
+		isUnchanged := revision == matchedRevision && bytes.Equal(standing.SourceDigest, matchedDigest) && requested.Equal(matchedRequest)
+		if isUnchanged || start.Before(nextMatchAt) {
 			return
 		}
-		s.publishMatches(standing.Patterns)
-		matchedDigest, matchedFileCount = standing.SourceDigest, fileCount
+		s.publishMatches(standing.Patterns, requested)
+		matchedDigest, matchedRequest, matchedRevision = standing.SourceDigest, requested, revision
 		nextMatchAt = start.Add(min(matchPauseFactor*time.Since(start), time.Minute))
 	})
 }
 
-func (s *Service) publishMatches(patterns []custody.StandingPattern) {
+// publishMatches lists every payload that a requested file or a match of patterns needs.
+func (s *Service) publishMatches(patterns []custody.StandingPattern, requested custody.IDSet) {
 	var ids []manifest.FileID
 	for _, pattern := range patterns {
 		filter, err := s.openFilter(pattern.Sealed)
@@ -43,8 +50,16 @@ func (s *Service) publishMatches(patterns []custody.StandingPattern) {
 			s.Logger.Debug("cannot open a standing pattern", "error", err)
 			continue
 		}
-		for _, file := range s.store.ListPending(filter) {
+		for _, file := range slices.Concat(s.store.ListPending(filter), s.store.ListParts(filter)) {
 			ids = append(ids, file.ID)
+		}
+	}
+	if selected := custody.NewIDSet(ids...).Union(requested); !selected.IsEmpty() {
+		isListed := map[*store.Payload]bool{}
+		for id, payload := range s.store.ListDeltaPayloads() {
+			for p := payload; p != nil && !isListed[p] && selected.Contains(id); p = p.Previous {
+				ids, isListed[p] = append(ids, p.ID), true
+			}
 		}
 	}
 	matches := custody.NewIDSet(ids...)

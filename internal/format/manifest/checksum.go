@@ -15,9 +15,9 @@ func UpdateChecksum(checksum uint32, data []byte) uint32 {
 	return crc32.Update(checksum, castagnoliTable, data)
 }
 
-// joinChecksums returns the CRC-32C of two consecutive strings from theirs. A CRC is a remainder of a
+// JoinChecksums returns the CRC-32C of two consecutive strings from theirs. A CRC is a remainder of a
 // polynomial, so the first is multiplied by x for each bit of the second string.
-func joinChecksums(first, second uint32, secondBytes int64) uint32 {
+func JoinChecksums(first, second uint32, secondBytes int64) uint32 {
 	const xToTheEighth = 1 << (31 - 8)
 	for power := uint32(xToTheEighth); secondBytes > 0; secondBytes /= 2 {
 		if secondBytes%2 == 1 {

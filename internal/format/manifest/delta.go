@@ -125,6 +125,14 @@ func (d *Delta) listReferences() (references []Extent) {
 	return append(references, Extent{offset, d.KnownBytes})
 }
 
+// ListLiterals returns the extents of the content that the payload has, in its order. d may be nil.
+func (d *Delta) ListLiterals(contentBytes int64) []Extent {
+	if d == nil {
+		return []Extent{{0, contentBytes}}
+	}
+	return append(d.ListPatches(), Extent{d.KnownBytes, contentBytes})
+}
+
 // CountReferencedBytes returns the size of the content without the literals.
 func (d *Delta) CountReferencedBytes() (sizeBytes int64) {
 	for _, reference := range d.listReferences() {

@@ -124,7 +124,7 @@ func (c *HashCheck) Matches() bool {
 	if c.secret.IsEncoded() {
 		var checksum uint32
 		for i, segment := range c.segments {
-			checksum = joinChecksums(checksum, segment.(hash.Hash32).Sum32(), min(c.segmentBytes, c.sizeBytes-int64(i)*c.segmentBytes))
+			checksum = JoinChecksums(checksum, segment.(hash.Hash32).Sum32(), min(c.segmentBytes, c.sizeBytes-int64(i)*c.segmentBytes))
 		}
 		return checksum == c.secret.Encoding.Checksum
 	}

@@ -65,28 +65,29 @@ type acceptance struct {
 	*input
 	latest        File    // the previous version of the path, or the zero value
 	lost          *source // a lost copy with the input's size and modification time, or nil
+	pathTip       *tip    // set by continueChain; nil if the path has none
 	reservedBytes int64
 	encoded       compression.Result // set by encodeInput
 	releaseSpace  func()             // requires Station.mutex
 
-	isIncrement bool
-	mayBeKnown  bool  // enables checkKnownContent
-	known       *File // set by checkKnownContent
+	// checkContent, if not nil, replaces [input.finishReading]. It receives the hash of the input.
+	checkContent func(digest [sha256.Size]byte) error
+	replaced     *source         // set if the input is a replacement
+	prefixID     manifest.FileID // set if the input is a prefix
+	// replacementBytes is the disk space that must stay free for a replacement of the input's version.
+	replacementBytes int64
 	// If delta is not nil, the input is its literals, and contentDigest is the hash of the whole file.
 	delta         *manifest.Delta
 	contentDigest [sha256.Size]byte
 }
 
 // Accept copies a file into the spool and returns once the copy and its manifest are durable. If
-// the newest or a lost version of request.Path has the same modification time and content, Accept
+// the newest version of request.Path has the same modification time and content, Accept
 // returns that version instead, after restoring its copy if that was lost. The error wraps
 // [piece.ErrQuotaExceeded], [ErrChanged], [ErrTooLarge] or [manifest.ErrInvalidPath] where one
 // applies. Concurrent calls share commits, and their memory is bounded.
 func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 	result, err := s.acceptFile(ctx, request)
-	if errors.Is(err, piece.ErrQuotaExceeded) && s.removeIdleBases(true) > 0 {
-		result, err = s.acceptFile(ctx, request)
-	}
 	if vfs.IsNoSpace(err) {
 		s.cache.evictBytes(s.cache.sizeBytes.Load())
 		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
@@ -139,11 +140,32 @@ func (s *Station) acceptInput(in *input) (Result, error) {
 	if isDuplicate, err := s.compareWithLatest(a); isDuplicate || err != nil {
 		return Result{File: a.latest, IsDuplicate: true}, err
 	}
+	if a.lost != nil {
+		src, err := s.restoreVersion(a)
+		switch {
+		case errors.Is(err, errContentDiffers):
+		case err != nil:
+			return Result{}, err
+		case src.secret.Version >= a.latest.Version:
+			return Result{File: src.describeFile(), IsDuplicate: src.getFileID() == a.lost.getFileID()}, nil
+		}
+		// An older version has its copy again, and the input must still take the path.
+		a.readBytes = 0
+		a = &acceptance{input: in, latest: a.latest}
+	}
 	src, err := s.storeVersion(a)
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{File: src.describeFile(), IsDuplicate: a.lost != nil && src.ID == a.lost.ID}, nil
+	return Result{File: src.describeFile()}, nil
+}
+
+// restoreVersion stores the input in the place of a.lost. The payload of a delta cannot be reproduced.
+func (s *Station) restoreVersion(a *acceptance) (*source, error) {
+	if a.lost.secret.Delta != nil {
+		return s.storeReplacement(a.input, a.lost)
+	}
+	return s.storeFile(a)
 }
 
 // lockPath serializes the acceptances of one path, so that versions are ordered and concurrent
@@ -205,15 +227,14 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 }
 
 // findLostCopy returns a lost version of the input's path that has the input's attributes, or nil.
-// Under a new ID, an older version would supersede the newer ones at the base.
 func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if a.latest.State == fleet.FileSourceLost && a.latest.MatchesAttributes(a.info) {
-		return s.sources.Get(a.latest.ID)
+		return s.findSource(a.latest.ID)
 	}
 	for _, src := range s.lostSources {
-		if src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.info) &&
+		if src.isListed() && src.secret.Path == a.Path && src.describeState().MatchesAttributes(a.info) &&
 			(lost == nil || src.secret.Version > lost.secret.Version) {
 			lost = src
 		}
@@ -260,15 +281,15 @@ func (s *Station) chooseHeader(a *acceptance, payloadBytes int64) manifest.Heade
 // createSource gives a completely read input its ID and manifest.
 func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source, error) {
 	digest, checkpoints := hasher.Sum()
+	checkContent := a.checkContent
+	if checkContent == nil {
+		checkContent = func([sha256.Size]byte) error { return a.finishReading() }
+	}
+	if err := checkContent(digest); err != nil {
+		return nil, err
+	}
 	if a.delta.IsSpliced() {
 		digest = a.contentDigest
-	} else if a.delta == nil {
-		if err := a.finishReading(); err != nil {
-			return nil, err
-		}
-		if err := s.checkKnownContent(a, digest); err != nil {
-			return nil, err
-		}
 	}
 	header, secret := s.identifyFile(a, digest)
 	if !secret.IsEncoded() {
@@ -290,20 +311,27 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	}
 	now := s.options.Now()
 	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
-	secret.Encoding, secret.Delta, secret.IsUnfinished = a.encoded.Encoding, a.delta, a.IsUnfinished
-	if hasLostContent && a.lost.ID != a.latest.ID { // another release compressed it differently
-		secret.Version = a.lost.secret.Version
-	}
-	rand.Read(secret.Key[:])
+	secret.IsUnfinished = a.IsUnfinished
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
-	header.ID = manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: s.issueSequence(a.delta)}
-	header.AcceptedAt = fleet.ConvertTime(now)
+	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)
+	if a.replaced != nil {
+		secret, header.AcceptedAt = a.replaced.secret, a.replaced.AcceptedAt
+		secret.Replaces = a.replaced.getFileID()
+	}
+	secret.Encoding, secret.Delta = a.encoded.Encoding, a.delta
+	rand.Read(secret.Key[:])
 	return header, secret
 }
 
-func (s *Station) issueSequence(delta *manifest.Delta) uint32 {
-	if delta == nil || delta.IsSpliced() {
-		return s.fileCount.Add(1) - 1
+func (s *Station) issueID(a *acceptance) manifest.FileID {
+	id := manifest.FileID{Station: s.options.Self, Epoch: s.epoch}
+	switch {
+	case a.prefixID != manifest.FileID{}:
+		return a.prefixID
+	case a.replaced == nil && (a.delta == nil || a.delta.IsSpliced()):
+		id.Sequence = s.fileCount.Add(1) - 1
+	default:
+		id.Sequence = manifest.FirstPartSequence + s.partCount.Add(1) - 1
 	}
-	return manifest.FirstPartSequence + s.partCount.Add(1) - 1
+	return id
 }

@@ -43,7 +43,7 @@ type batch struct {
 }
 
 func (a *acceptance) newPayload(src *source, data []byte) payload {
-	p := payload{source: src, data: data, releaseSpace: a.releaseSpace}
+	p := payload{source: src, data: data, replaced: a.replaced, releaseSpace: a.releaseSpace}
 	if a.lost != nil && a.lost.ID == src.ID {
 		p.replaced = a.lost
 	}
@@ -157,12 +157,13 @@ func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []
 		if s.sources.Len() >= maxCachedManifests {
 			p.source.cachedManifest = nil
 		}
-		if p.replaced != nil && s.sources.Get(p.source.ID) != p.replaced { // settled during the commit
+		old := p.replaced
+		if old != nil && (s.sources.Get(old.ID) != old || old.ID != p.source.ID && !old.isUnsettled()) { // settled during the commit
 			file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return src == p.source })
 		}
 	}
 	s.indexNewSpool(file)
 	s.addSpool(file)
-	s.newestSources.addSources(file.sources)
+	s.newestSources.addSources(slices.DeleteFunc(slices.Clone(file.sources), func(src *source) bool { return !src.isListed() }))
 	return nil
 }

@@ -1,184 +1,270 @@
 package store
 
 import (
-	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"time"
+	"math/rand/v2"
+	"slices"
 
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
 )
 
-// This file decides whether an input is stored whole or as a [manifest.Delta]. snapshot.go stores a delta.
-// journal/growing-files.md has the alternatives.
+// This file decides whether an input is stored whole or as a [manifest.Delta], and stores a delta.
+// journal/deltas-as-an-optimization.md has the alternatives.
 
 const (
-	// minDeltaBytes is the smallest content that is worth the risk of a round trip for a refill.
+	// minDeltaBytes is the smallest payload that a version saves by a delta, which risks a round trip.
 	minDeltaBytes = 32 << 10
-	// A version refers to a basis only if that has at least 1/minKnownDivisor of its bytes.
-	minKnownDivisor = 32
-	// Bases take at most a third of the quota, so that there is room to refill any of them.
-	basisShareDivisor = 3
-	// maxConcurrentSnapshots bounds the memory of the versions' patches.
-	maxConcurrentSnapshots = 8
-	// refillMemory is how long after a refill the station assumes that an uplink removes delivered files.
-	refillMemory = 30 * 24 * time.Hour
+	// maxLayerCount limits the layers of a version.
+	maxLayerCount = 256
+	// maxPaddingBytes limits the bytes that a version repeats if nothing has changed.
+	maxPaddingBytes = 512
 )
 
 var (
-	errNoDelta      = errors.New("the input cannot be stored as a delta")
-	errKnownContent = errors.New("another file has the input's content")
+	errNoDelta   = errors.New("the input cannot be stored as a delta")
+	errUnrelated = fmt.Errorf("%w: it has other content", errNoDelta)
 )
-
-// storeVersion stores the input as a new version, without the bytes that the base will have anyway.
-func (s *Station) storeVersion(a *acceptance) (*source, error) {
-	wasLost := a.lost != nil
-	if wasLost && a.lost.secret.Delta != nil { // its payload cannot be reproduced
-		a.lost = nil
-	}
-	if a.info.Size() >= minDeltaBytes && !a.Again && !wasLost {
-		if src, err := s.storeRelatedVersion(a); !isDeltaRefused(err) {
-			return src, err
-		}
-		a.mayBeKnown = a.Priority != manifest.PriorityUrgent
-	}
-	src, err := s.storeFile(a)
-	if errors.Is(err, errKnownContent) {
-		if src, err := s.storeSnapshot(a, s.createBasis(a), a.known); !isDeltaRefused(err) {
-			return src, err
-		}
-		a.mayBeKnown = false
-		src, err = s.storeFile(a)
-	}
-	if err == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.retireBasis(a.Path)
-	}
-	return src, err
-}
 
 func isDeltaRefused(err error) bool {
 	return errors.Is(err, errNoDelta) || errors.Is(err, piece.ErrQuotaExceeded)
 }
 
-// storeRelatedVersion tries the deltas that can be recognized without the input's hash.
-func (s *Station) storeRelatedVersion(a *acceptance) (*source, error) {
-	if b := s.claimBasis(a); b != nil {
-		if src, err := s.storeSnapshot(a, b, nil); !errors.Is(err, errNoDelta) {
+// storeVersion stores the input as a new version, without the bytes that the base will have anyway.
+func (s *Station) storeVersion(a *acceptance) (*source, error) {
+	isSmall := a.info.Size() < minDeltaBytes
+	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.info.Size()
+	if !a.Again && (!isSmall || s.hasTooManyParts()) {
+		src, err := s.continueChain(a, manifest.DeltaVersion)
+		if !isDeltaRefused(err) {
+			return src, err
+		}
+		mayBeEdited = mayBeEdited && !errors.Is(err, errUnrelated)
+	}
+	switch {
+	case isSmall || a.Again:
+		return s.storeFile(a)
+	case a.IsArchived && !a.IsUnfinished:
+		return s.storeInquiry(a)
+	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.info.Size()):
+		return s.storeDelta(a, manifest.DeltaVersion, &tip{})
+	default:
+		return s.storeFile(a)
+	}
+}
+
+// continueChain stores the input as the successor of the first tip that it resembles.
+func (s *Station) continueChain(a *acceptance, kind manifest.DeltaKind) (*source, error) {
+	name := getTipName(a.Path)
+	a.pathTip = s.readTip(name)
+	if renamed := s.growing.findTipName(vfs.GetStamp(a.info).Inode); renamed != "" && renamed != name {
+		src, err := s.continueTip(a, kind, s.readTip(renamed))
+		if err == nil {
+			_ = s.options.FS.Remove(s.getTipPath(renamed)) // see writeTip
+			s.growing.setFile(renamed, growingFile{})
+		}
+		if !errors.Is(err, errNoDelta) {
 			return src, err
 		}
 	}
-	if a.IsArchived && !a.IsUnfinished {
-		return s.storeInquiry(a)
+	if a.pathTip != nil && a.pathTip.version >= a.latest.Version {
+		return s.continueTip(a, kind, a.pathTip)
 	}
-	prefix, err := s.findPrefix(a)
+	return s.continueTip(a, kind, s.findUnsentTip(a))
+}
+
+// findUnsentTip returns the latest version, without its hashes, if none of it has left the station. The base
+// then learns of its successor before it delivers it, and keeps its content.
+func (s *Station) findUnsentTip(a *acceptance) *tip {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	src := s.findSource(a.latest.ID)
+	if src == nil || src.ID.Epoch != s.epoch || src.wasSent || src.isInquiry() {
+		return nil
+	}
+	t := &tip{id: a.latest.ID, version: a.latest.Version, blockHashes: blockHashes{sizeBytes: a.latest.SizeBytes}}
+	for layer := range s.iterateLayers(src) {
+		t.chainBytes += layer.SizeBytes
+	}
+	if src.secret.Delta != nil {
+		t.basis = src.secret.Delta.Basis
+	}
+	return t
+}
+
+// continueTip accepts a nil tip.
+func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tip) (*source, error) {
+	if t == nil || t.sizeBytes == 0 || t.sizeBytes > a.info.Size() {
+		return nil, errNoDelta
+	}
+	if kind == manifest.DeltaVersion && t.chainBytes < minDeltaBytes && !s.hasTooManyParts() || !s.claimTip(a, t.id) {
+		return nil, errNoDelta
+	}
+	defer s.releaseTip(t.id)
+	return s.storeDelta(a, kind, t)
+}
+
+// claimTip reports whether the input may refer to id, and if so keeps the layers of id until releaseTip.
+// Every pending layer must arrive as soon and as surely as the input.
+func (s *Station) claimTip(a *acceptance, id manifest.FileID) bool {
+	isDelivered := s.options.IsDelivered(id)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	src := s.findSource(id)
+	if !isDelivered && !src.isUnsettled() || s.deltas.claimedTips[id] || s.deltas.successors[id] != nil {
+		return false
+	}
+	for length := 1; src.isUnsettled(); src, length = s.findPrevious(src), length+1 {
+		if length == maxLayerCount || src.getLoss() != nil || src.LossTolerance < a.LossTolerance ||
+			slices.Index(prioritiesByRank, src.Priority) > slices.Index(prioritiesByRank, a.Priority) {
+			return false
+		}
+	}
+	s.deltas.claimedTips[id] = true
+	return true
+}
+
+func (s *Station) releaseTip(id manifest.FileID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.deltas.claimedTips, id)
+	s.deltas.revision++
+	if prefix := s.sources.Get(getPrefixID(id)); prefix != nil && s.deltas.successors[id] == nil {
+		s.removeSource(prefix)
+	}
+}
+
+// storeDelta stores the input as the successor of previous, or starts a chain if previous has no ID.
+func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *tip) (*source, error) {
+	var prefixBytes int64
+	if kind == manifest.DeltaVersion {
+		prefixBytes = s.choosePrefixBytes(previous)
+	}
+	if !s.mayFit(a, prefixBytes+a.info.Size()-previous.sizeBytes) {
+		return nil, piece.ErrQuotaExceeded
+	}
+	delta := &manifest.Delta{Kind: kind, IsChained: true, Basis: previous.basis, Previous: previous.id}
+	hashes, digest, err := s.compareInput(a, previous, delta)
 	if err != nil {
 		return nil, err
 	}
-	if prefix == nil && !a.IsUnfinished { // an unfinished version starts a basis for the next
+	if kind == manifest.DeltaVersion && s.hasTooManyParts() && s.supersedeIncrements(previous.id) {
 		return nil, errNoDelta
 	}
-	return s.storeSnapshot(a, s.createBasis(a), prefix)
-}
-
-// findPrefix returns the previous version if the input starts with it and the base probably keeps it.
-func (s *Station) findPrefix(a *acceptance) (*File, error) {
-	s.mutex.Lock()
-	isTakenByUplink := s.options.Now().Sub(s.bases.refilledAt).Abs() < refillMemory
-	s.mutex.Unlock()
-	sizeBytes := a.latest.SizeBytes
-	if sizeBytes < max(minDeltaBytes, a.info.Size()/minKnownDivisor) || sizeBytes >= a.info.Size() ||
-		isTakenByUplink || a.Priority == manifest.PriorityUrgent || !s.isReliable(a, &a.latest) {
-		return nil, nil
+	if delta.Basis == (manifest.FileID{}) {
+		delta.Basis = s.issueBasisID()
 	}
-	digest, err := a.hashPrefix(sizeBytes)
-	if err != nil || digest != a.latest.SHA256 {
-		return nil, err
+	if kind == manifest.DeltaVersion {
+		delta.PartBytes = previous.incrementBytes
 	}
-	return &a.latest, nil
-}
-
-// isReliable reports whether the input may refer to the content of file.
-func (s *Station) isReliable(a *acceptance, file *File) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	src := s.sources.Get(file.ID)
-	return file.State == fleet.FileDelivered || src != nil && !file.IsInquiry && a.mayRelyOn(src)
-}
-
-// checkKnownContent returns errKnownContent, and sets a.known, if the input need not travel.
-func (s *Station) checkKnownContent(a *acceptance, digest [sha256.Size]byte) error {
-	if !a.mayBeKnown {
-		return nil
-	}
-	s.mutex.Lock()
-	pending := s.bases.pendingContent[[8]byte(digest[:])].describeState()
-	s.mutex.Unlock()
-	delivered, _ := s.history.FindDelivered(digest) // after an error the file travels whole
-	// The previous version comes first, because the base then delivers the versions of a path in order.
-	for _, file := range []*File{&a.latest, s.describeSettled(delivered), pending} {
-		if file != nil && file.SHA256 == digest && s.isReliable(a, file) {
-			a.known = file
-			return errKnownContent
+	if prefixBytes > 0 {
+		prefix := a.deriveAcceptance(manifest.Extent{End: prefixBytes})
+		prefix.prefixID = getPrefixID(previous.id)
+		if _, err := s.storeFile(prefix); err != nil {
+			return nil, err
 		}
 	}
-	return nil
+	literals := a.deriveAcceptance(delta.ListLiterals(a.info.Size())...)
+	literals.delta, literals.contentDigest = delta, digest
+	literals.latest.Version = max(a.latest.Version+1, previous.version) - 1 // versions do not decrease along a chain
+	if kind == manifest.DeltaVersion && delta.HasReference() {
+		literals.replacementBytes = min(previous.chainBytes+literals.info.Size(), a.info.Size())
+	}
+	src, err := s.storeFile(literals)
+	if err != nil {
+		return nil, err
+	}
+
+	next := &tip{
+		blockHashes: hashes, id: src.ID, basis: delta.Basis, version: src.secret.Version, storedAt: s.options.Now(),
+		modTime: src.secret.ModTime, chainBytes: previous.chainBytes + src.SizeBytes,
+	}
+	if kind == manifest.DeltaIncrement {
+		next.incrementBytes, next.restartCount = previous.incrementBytes+src.SizeBytes, previous.restartCount
+	}
+	if kind == manifest.DeltaIncrement || a.IsUnfinished {
+		next.inode = vfs.GetStamp(a.info).Inode
+	}
+	s.saveTip(a, next)
+	return src, nil
+}
+
+// compareInput reads the input, and describes in delta how it differs from previous. It computes the
+// SHA-256 only for a version.
+func (s *Station) compareInput(a *acceptance, previous *tip, delta *manifest.Delta) (_ blockHashes, digest [sha256.Size]byte, err error) {
+	if previous.sizeBytes > 0 && previous.hashes == nil {
+		if previous.blockHashes, err = s.hashStoredContent(a.ctx, previous.id); err != nil {
+			return blockHashes{}, digest, errors.Join(errNoDelta, err)
+		}
+	}
+	c := newComparison(previous.blockHashes)
+	if delta.Kind == manifest.DeltaVersion {
+		digest, err = a.hashPrefix(a.info.Size(), c)
+	} else {
+		err = a.copyRange(c, 0, a.info.Size())
+	}
+	if err != nil {
+		return blockHashes{}, digest, err
+	}
+	c.finishBlock()
+	c.describeChanges(delta)
+	switch referencedBytes := delta.CountReferencedBytes(); {
+	case !previous.isContinuedBy(vfs.GetStamp(a.info).Inode, referencedBytes):
+		err = errUnrelated
+	case referencedBytes == a.info.Size(): // An empty payload would tell a relay that the content is unchanged.
+		delta.KnownBytes = max(delta.KnownBytes-1-rand.Int64N(maxPaddingBytes), 1)
+		delta.Checksum = 0
+		err = a.copyRange((*manifest.ChecksumWriter)(&delta.Checksum), 0, delta.KnownBytes)
+	}
+	return c.current, digest, err
+}
+
+func (s *Station) hasTooManyParts() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.totals.partCount >= maxPartCount
+}
+
+// supersedeIncrements gives up the increments that end with newest, and reports whether there were any.
+func (s *Station) supersedeIncrements(newest manifest.FileID) (isSuperseded bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := s.listIncrements(newest)
+	for _, id := range ids {
+		s.setStatus(s.sources.Get(id), statusObsolete)
+	}
+	return len(ids) > 0
+}
+
+func (s *Station) issueBasisID() manifest.FileID {
+	return manifest.FileID{Station: s.options.Self, Epoch: s.epoch, Sequence: manifest.FirstBasisSequence + s.basisCount.Add(1)}
 }
 
 // storeInquiry describes the input without copying it, because an archive may be larger than the store.
 func (s *Station) storeInquiry(a *acceptance) (*source, error) {
 	var checksum manifest.ChecksumWriter
 	digest, err := a.hashPrefix(a.info.Size(), &checksum)
-	if err == nil {
-		err = a.finishReading()
-	}
 	if err != nil {
 		return nil, err
 	}
-	s.mutex.Lock()
-	delta := &manifest.Delta{Kind: manifest.DeltaInquiry, Basis: s.issueBasisID(), KnownBytes: a.info.Size(), Checksum: uint32(checksum)}
-	s.mutex.Unlock()
+	inquiry := a.deriveAcceptance()
+	inquiry.delta = &manifest.Delta{Kind: manifest.DeltaInquiry, Basis: s.issueBasisID(), KnownBytes: a.info.Size(), Checksum: uint32(checksum)}
+	inquiry.contentDigest = digest
 	if a.latest.SHA256 == digest {
-		delta.Previous = a.latest.ID
+		inquiry.delta.Previous = a.latest.ID
 	}
-	return s.storeLiterals(a, delta, digest, literals{File: a.file})
+	return s.storeFile(inquiry)
 }
 
-// AcceptIncrement stores what a growing file has gained since its last increment or version as a part,
-// which lets the base show a prefix of the file. It accepts no version. It does nothing if the file has not
-// grown, has been changed beyond its header, or if the station is half full.
-func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
-	request.IsGrowing = true
-	err := s.useInput(ctx, request, func(in *input) error { return s.storeIncrement(&acceptance{input: in, isIncrement: true}) })
-	if err != nil && !isDeltaRefused(err) && !errors.Is(err, ErrChanged) {
-		return fmt.Errorf("store an increment of %q: %w", request.Path, err)
+// deriveAcceptance returns an acceptance whose input is some extents of the input of a.
+func (a *acceptance) deriveAcceptance(extents ...manifest.Extent) *acceptance {
+	var content segmentReader
+	for _, extent := range extents {
+		content.appendSegment(a.file, extent)
 	}
-	return nil
-}
-
-func (s *Station) storeIncrement(a *acceptance) error {
-	latest, err := s.GetLatest(a.Path)
-	if usage := s.GetUsage(); err != nil || usage.UsedBytes > usage.QuotaBytes/2 || latest != nil && latest.MatchesAttributes(a.info) {
-		return err
-	}
-	if latest != nil {
-		a.latest = *latest
-	}
-	if b := s.claimBasis(a); b != nil {
-		// A file that diverges after every increment would otherwise be sent whole each time.
-		isReplaced := a.info.Size() < b.sizeBytes || b.inode != vfs.GetStamp(a.info).Inode && b.length != 1
-		if _, err := s.storeSnapshot(a, b, nil); !errors.Is(err, errDiverged) || !isReplaced {
-			return err
-		}
-	}
-	prefix, err := s.findPrefix(a)
-	if err == nil {
-		_, err = s.storeSnapshot(a, s.createBasis(a), prefix)
-	}
-	return err
+	in := newDerivedInput(a.ctx, a.Request, &content, content.sizeBytes, a.info.ModTime())
+	return &acceptance{input: in, latest: a.latest, checkContent: func([sha256.Size]byte) error { return a.finishReading() }}
 }

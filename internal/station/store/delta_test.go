@@ -1,61 +1,247 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 	"courier/internal/storage/vfs/vfstest"
 )
 
-func TestAcceptedReferenceCanBeRefilledAfterEveryDiskFault(t *testing.T) {
+// reviewDeltas does the service's work once, with the versions in unusable as the base's report.
+func (n *testNode) reviewDeltas(s *Station, unusable ...manifest.FileID) error {
+	isReported := map[manifest.FileID]bool{}
+	for _, id := range unusable {
+		isReported[id] = true
+	}
+	news := News{n.hasAck, func(id manifest.FileID) bool { return isReported[id] }, func(manifest.FileID) bool { return false }}
+	for _, id := range s.ReviewDeltas(context.Background(), news).Expired {
+		n.expiries.Store(id, true)
+	}
+	return s.RemoveSettled(n.isSettled)
+}
+
+// checkReplacement reports the version id as unusable, and checks that it then travels whole.
+func (n *testNode) checkReplacement(s *Station, id manifest.FileID, expected []byte) error {
+	if err := n.reviewDeltas(s, id); err != nil {
+		return err
+	}
+	file, err := s.GetFile(id)
+	if err != nil || file == nil || file.State != fleet.FileAccepted || file.HasReference {
+		return errors.Join(err, fmt.Errorf("GetFile(%s) = %+v, expected an accepted file without a reference", id, file))
+	}
+	return checkRebuild(s, file.PayloadID, 0, expected)
+}
+
+func (f *fixture) acceptIncrement(path string, content []byte) {
+	f.t.Helper()
+	requireNoError(f.t, writeSource(f.memory, path, content))
+	requireNoError(f.t, f.AcceptIncrement(f.t.Context(), newRequest(path)))
+}
+
+func (f *fixture) acknowledgeParts() {
+	for _, part := range f.ListParts(history.Filter{}) {
+		if part.PayloadID.Sequence >= manifest.FirstBasisSequence {
+			f.t.Errorf("the prefix %s travels", part.PayloadID)
+		}
+		f.node.acks.Store(part.PayloadID, true)
+		f.node.acks.Store(part.ID, true)
+	}
+	requireNoError(f.t, f.RemoveSettled(f.node.isSettled))
+}
+
+func TestAcceptedDeltaCanBeReplacedAfterEveryDiskFault(t *testing.T) {
 	t.Parallel()
-	content := generateContent("a", minDeltaBytes)
-	var refillCount atomic.Int64
+	content := generateContent("a", minDeltaBytes+1000)
+	var checkCount atomic.Int64
 	vfstest.Run(t, func() vfstest.Trial {
 		self := &testNode{}
-		var accepted manifest.FileID
+		var accepted Result
 		useStation := func(fileSystem vfs.FS, use func(*Station) error) error {
 			s, err := Open(self.newOptions(fileSystem))
 			if err != nil {
 				return err
 			}
-			return errors.Join(use(s), s.Close())
+			return errors.Join(s.RemoveSettled(self.isSettled), use(s), s.Close())
 		}
 		return vfstest.Trial{
 			Prepare: func(fileSystem vfs.FS) error {
-				return errors.Join(prepareDirectories(fileSystem), writeSource(fileSystem, "a", content), writeSource(fileSystem, "copy", content),
+				return errors.Join(prepareDirectories(fileSystem), writeSource(fileSystem, "a", content[:minDeltaBytes]),
 					useStation(fileSystem, func(s *Station) error {
-						_, err := s.Accept(context.Background(), newRequest("a"))
-						return err
-					}))
+						err := s.AcceptIncrement(context.Background(), newRequest("a"))
+						self.acks.Store(s.ListParts(history.Filter{})[0].ID, true)
+						return errors.Join(err, s.RemoveSettled(self.isSettled))
+					}), writeSource(fileSystem, "a", content))
 			},
 			Run: func(fileSystem vfs.FS) error {
-				return useStation(fileSystem, func(s *Station) error {
-					result, err := s.Accept(context.Background(), newRequest("copy"))
-					accepted = result.ID
-					return err
+				return useStation(fileSystem, func(s *Station) (err error) {
+					accepted, err = s.Accept(context.Background(), newRequest("a"))
+					return errors.Join(err, self.reviewDeltas(s, accepted.ID))
 				})
 			},
 			Check: func(fileSystem vfs.FS) error {
-				if accepted == (manifest.FileID{}) {
+				if !accepted.HasReference {
 					return nil
 				}
-				return errors.Join(fileSystem.Remove(newRequest("copy").SourcePath), useStation(fileSystem, func(s *Station) error {
-					src, err := s.getSource(accepted)
-					if err != nil || src.secret.Delta == nil { // a copy whose basis cannot be created is stored whole
-						return err
-					}
-					refillCount.Add(1)
-					return s.RefillBasis(context.Background(), src.secret.Delta.Basis)
-				}))
+				checkCount.Add(1)
+				return errors.Join(fileSystem.Remove(newRequest("a").SourcePath),
+					useStation(fileSystem, func(s *Station) error { return self.checkReplacement(s, accepted.ID, content) }))
 			},
 		}
 	})
-	if refillCount.Load() == 0 {
-		t.Error("the copy was never stored as a reference")
+	if checkCount.Load() == 0 {
+		t.Error("the version was never stored as a delta")
 	}
+}
+
+func TestEveryPendingVersionOfARandomHistoryCanBeReplaced(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, random := newFixture(t), rand.New(rand.NewPCG(seed, 0))
+			content := generateHalfZeros("start", 100_000+int(seed/7)*1_100_000)
+			var pending []Result
+			contents := map[manifest.FileID][]byte{}
+			for step := range 25 {
+				content = slices.Concat(content, generateHalfZeros(fmt.Sprint(step), 2*random.IntN(5000)))
+				for range 1 + random.IntN(2)*random.IntN(20) {
+					content[random.IntN(len(content))]++
+				}
+				if random.IntN(2) == 0 {
+					f.acceptIncrement("a", content)
+				} else {
+					pending = append(pending, f.acceptContent("a", content))
+					contents[pending[len(pending)-1].ID] = content
+				}
+				switch action := random.IntN(6); {
+				case action == 0:
+					f.restartStation()
+					requireNoError(t, f.RemoveSettled(f.node.isSettled))
+				case action == 1:
+					f.acknowledgeParts()
+				case action == 2 && len(pending) > 0:
+					f.acknowledgeFiles(pending[0])
+					pending = pending[1:]
+				}
+			}
+			requireNoError(t, f.memory.Remove(newRequest("a").SourcePath))
+			for _, index := range random.Perm(len(pending)) {
+				requireNoError(t, f.node.checkReplacement(f.Station, pending[index].ID, contents[pending[index].ID]))
+			}
+			f.acknowledgeFiles(pending...)
+			f.acknowledgeParts()
+			f.requireEmptyStore()
+		})
+	}
+}
+
+func TestFullDiskHasRoomForAReplacement(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 500_000)
+	f.memory.SetCapacity(3_000_000)
+	f.acceptIncrement("a", content[:499_000])
+	version := f.acceptContent("a", content)
+	requireNoError(t, writeSource(f.memory, "a", generateContent("filler", 30_000)))
+	var err error
+	for request := newRequest("a"); err == nil; {
+		request.Path += "a"
+		_, err = f.Accept(t.Context(), request)
+	}
+	if !errors.Is(err, piece.ErrQuotaExceeded) || !version.HasReference {
+		t.Fatalf("Accept = %v after the version %+v, expected a full disk after a delta", err, version)
+	}
+	requireNoError(t, f.node.checkReplacement(f.Station, version.ID, content))
+}
+
+func TestVersionWithALostLayerIsNamedAndRestoredBySend(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 100_000)
+	f.acceptIncrement("a", content[:90_000])
+	version := f.acceptContent("a", content)
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, f.memory.Remove(paths[0]))
+	f.restartStation()
+	if lost := f.ListLost(); len(lost) != 1 || lost[0].ID != version.ID {
+		t.Fatalf("ListLost() = %+v, expected only %s", lost, version.ID)
+	}
+	if restored := f.acceptRequest(newRequest("a")); restored.ID != version.ID {
+		t.Errorf("restored ID = %s, expected %s", restored.ID, version.ID)
+	}
+	requireNoError(t, f.node.checkReplacement(f.Station, version.ID, content))
+	f.acknowledgeParts()
+	f.requireEmptyStore()
+}
+
+func TestVersionSupersedesItsIncrementsAtThePartLimit(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 100_000)
+	for _, sizeBytes := range []int{1000, 100_000} {
+		path := fmt.Sprint(sizeBytes)
+		f.acceptIncrement(path, content[:sizeBytes-10])
+		f.totals.partCount += maxPartCount
+		version := f.acceptContent(path, content[:sizeBytes])
+		f.totals.partCount -= maxPartCount
+		requireNoError(t, f.node.reviewDeltas(f.Station))
+		if parts := f.ListParts(history.Filter{}); len(parts) > 0 || f.GetStatistics().RetainedBytes > 0 {
+			t.Errorf("parts %+v and %d retained bytes remain, expected none", parts, f.GetStatistics().RetainedBytes)
+		}
+		requireNoError(t, checkRebuild(f.Station, version.ID, 0, content[:sizeBytes]))
+	}
+}
+
+func FuzzComparison(f *testing.F) {
+	f.Add(make([]byte, 2000), append(make([]byte, 1000), bytes.Repeat([]byte{1}, 1500)...))
+	f.Fuzz(func(t *testing.T, old, current []byte) {
+		old = old[:min(len(old), len(current))]
+		c := newComparison(blockHashes{})
+		for _, content := range [][]byte{old, current} {
+			c = newComparison(c.current)
+			_, _ = c.Write(content)
+			c.finishBlock()
+		}
+		var delta manifest.Delta
+		c.describeChanges(&delta)
+		rebuilt := slices.Concat(old, make([]byte, len(current)-len(old)))
+		for _, literal := range delta.ListLiterals(int64(len(current))) {
+			copy(rebuilt[literal.Start:], current[literal.Start:literal.End])
+		}
+		checksum, err := new(manifest.ReferenceHasher).ComputeChecksum(&delta, bytes.NewReader(old))
+		if err != nil || checksum != delta.Checksum || !bytes.Equal(rebuilt, current) {
+			t.Errorf("%+v does not turn %x into %x: checksum %x, error %v", delta, old, current, checksum, err)
+		}
+	})
+}
+
+func FuzzDecodeTip(f *testing.F) {
+	f.Add(appendTip(nil, &tip{blockHashes: blockHashes{600, []uint64{1, 2}}, storedAt: testTime}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := decodeTip(encoded); err == nil && !bytes.Equal(appendTip(nil, decoded), encoded) {
+			t.Errorf("%x decodes to %+v, which encodes differently", encoded, decoded)
+		}
+	})
+}
+
+// BenchmarkReplaceInquiries measures a station with a new disk whose base has none of its archive.
+func BenchmarkReplaceInquiries(b *testing.B) {
+	self, memory := &testNode{}, vfs.NewMemory()
+	requireNoError(b, errors.Join(prepareDirectories(memory), writeSource(memory, "a", make([]byte, minDeltaBytes))))
+	s, err := Open(self.newOptions(memory))
+	requireNoError(b, err)
+	var ids []manifest.FileID
+	for index := range b.N {
+		result, err := s.Accept(b.Context(), Request{SourcePath: newRequest("a").SourcePath, Path: fmt.Sprint(index), IsArchived: true})
+		requireNoError(b, err)
+		ids = append(ids, result.ID)
+	}
+	b.ResetTimer()
+	for s.totals.replacementCount < b.N {
+		requireNoError(b, self.reviewDeltas(s, ids...))
+	}
+	requireNoError(b, s.Close())
 }

@@ -45,7 +45,7 @@ func (s *Station) chooseReservation(a *acceptance) (sizeBytes int64, err error) 
 	}
 	s.mutex.Lock()
 	otherBytes := s.reservedBytes + s.countClaimedBytes(a.input)
-	availableBytes := s.countAvailableBytes(a.Priority, s.usedBytes+otherBytes)
+	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes)
 	w := s.waiters.byPriority[a.Priority]
 	s.mutex.Unlock()
 	switch sizeBytes = a.info.Size(); {

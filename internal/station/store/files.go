@@ -24,6 +24,8 @@ type File struct {
 	Reason string
 	// K is the number of pieces that rebuild the file, or 0 once it is settled.
 	K, LossTolerance uint8
+	// PayloadID is the ID under which an unsettled file travels. It differs from ID for a replacement.
+	PayloadID manifest.FileID
 	// HasReference reports an unsettled file whose payload alone does not suffice.
 	HasReference bool
 	// IsInquiry reports an unsettled file that is not accepted: the station has only asked whether the
@@ -68,21 +70,21 @@ func (s *Station) openHistory() (err error) {
 func (src *source) describeFile() File {
 	entry := history.NewEntry(src.Header, src.secret)
 	entry.Origin = src.origin.Value()
-	delta := src.secret.Delta
+	entry.ID = src.getFileID()
 	return File{
 		Entry: entry, State: fleet.FileAccepted, K: src.K, LossTolerance: src.LossTolerance,
-		HasReference: delta.HasReference(), IsInquiry: delta != nil && delta.Kind == manifest.DeltaInquiry,
+		PayloadID: src.ID, HasReference: src.secret.Delta.HasReference(), IsInquiry: src.isInquiry(),
 	}
 }
 
-// describeState is describeFile with the loss. The caller holds Station.mutex.
+// describeState is describeFile with the loss, or nil unless src is unsettled. The caller holds Station.mutex.
 func (src *source) describeState() *File {
-	if src == nil {
+	if !src.isUnsettled() {
 		return nil
 	}
 	file := src.describeFile()
-	if src.loss != nil {
-		file.State, file.Reason = fleet.FileSourceLost, src.loss.reason
+	if lost := src.getLoss(); lost != nil {
+		file.State, file.Reason = fleet.FileSourceLost, lost.reason
 	}
 	return &file
 }
@@ -100,7 +102,7 @@ func (s *Station) describeSettled(entry *history.Entry) *File {
 // GetFile returns the file of id, or nil.
 func (s *Station) GetFile(id manifest.FileID) (*File, error) {
 	s.mutex.Lock()
-	pending := s.sources.Get(id).describeState()
+	pending := s.findSource(id).describeState()
 	s.mutex.Unlock()
 	if pending != nil {
 		return pending, nil
@@ -126,10 +128,19 @@ func (s *Station) GetLatest(path string) (*File, error) {
 
 // ListPending returns the files that are not settled and match filter, in the order of acceptance.
 func (s *Station) ListPending(filter history.Filter) []*File {
+	return s.listSources(filter, (*source).isListed)
+}
+
+// ListParts is [Station.ListPending] for the increments and replacements.
+func (s *Station) ListParts(filter history.Filter) []*File {
+	return s.listSources(filter, func(src *source) bool { return src.isUnsettled() && !src.ID.IsFile() })
+}
+
+func (s *Station) listSources(filter history.Filter, isSelected func(*source) bool) []*File {
 	var files []*File
 	s.mutex.Lock()
 	for _, src := range s.sources.All {
-		if filter.Matches(src.ID, src.AcceptedAt, src.secret.Path) {
+		if isSelected(src) && filter.Matches(src.getFileID(), src.AcceptedAt, src.secret.Path) {
 			files = append(files, src.describeState())
 		}
 	}
@@ -143,7 +154,9 @@ func (s *Station) ListLost() []*File {
 	var files []*File
 	s.mutex.Lock()
 	for _, src := range s.lostSources {
-		files = append(files, src.describeState())
+		if src.isListed() {
+			files = append(files, src.describeState())
+		}
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(files, func(a, b *File) int { return a.ID.Compare(b.ID) })
@@ -167,7 +180,7 @@ func (s *Station) ListRange(first manifest.FileID, count int) []*File {
 	defer s.mutex.Unlock()
 	var files []*File
 	for id := first; int(id.Sequence-first.Sequence) < count; id.Sequence++ {
-		if src := s.sources.Get(id); src != nil {
+		if src := s.sources.Get(id); src.isUnsettled() {
 			files = append(files, src.describeState())
 		}
 	}
@@ -182,7 +195,7 @@ func (s *Station) SelectUnknown(ids iter.Seq[manifest.FileID]) []manifest.FileID
 			continue
 		}
 		s.mutex.Lock()
-		isPending := s.sources.Get(id) != nil
+		isPending := s.findSource(id) != nil
 		s.mutex.Unlock()
 		if !isPending && !s.history.Contains(id) {
 			unknown = append(unknown, id)

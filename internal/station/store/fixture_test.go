@@ -50,8 +50,8 @@ func (k stationKey) VerifyFile(_ manifest.FileID, message, signature []byte) err
 
 // testNode stands in for the node: it observes a station and knows the acks.
 type testNode struct {
-	piece.Observer // A station calls only the methods below.
-	sources, acks  sync.Map
+	piece.Observer          // A station calls only the methods below.
+	sources, acks, expiries sync.Map
 }
 
 func (n *testNode) AddSource(header manifest.Header) { n.sources.Store(header.ID, true) }
@@ -67,11 +67,17 @@ func (n *testNode) hasAck(id manifest.FileID) bool {
 	return exists
 }
 
+func (n *testNode) isSettled(id manifest.FileID) bool {
+	_, isExpired := n.expiries.Load(id)
+	return isExpired || n.hasAck(id)
+}
+
 func (n *testNode) newOptions(fileSystem vfs.FS) Options {
 	return Options{
 		FS: fileSystem, Directory: storeDirectory, Logger: slog.New(slog.DiscardHandler),
 		Now:  func() time.Time { return testTime },
 		Self: 7, Signer: testKey, BaseKey: testBaseKey.PublicKey(), Observer: n, IsDelivered: n.hasAck,
+		IsReplaced: func(id manifest.FileID) bool { return n.isSettled(manifest.MarkUnusable(id)) },
 		QuotaBytes: 1e12, ReserveBytes: 1, MaxFileBytes: 64e9, MinPieceBytes: manifest.DefaultMinPieceBytes,
 	}
 }

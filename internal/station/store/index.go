@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 
+	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/station/spool"
 	"courier/internal/storage/recordlog"
@@ -58,8 +59,16 @@ func (s *Station) loadSpools(names []string) error {
 	return nil
 }
 
-// fillInventory registers the unsettled sources of files, which are in the order of their names.
+// fillInventory registers the unsettled sources and the layers of files, which are in the order of their names.
 func (s *Station) fillInventory(files []*spoolFile) {
+	hasSuccessor := map[manifest.FileID]bool{}
+	for _, file := range files {
+		for _, src := range file.sources {
+			if src.hasPrevious() {
+				hasSuccessor[src.secret.Delta.Previous] = true
+			}
+		}
+	}
 	var sources []*source
 	for _, file := range files {
 		numberText, _, _ := strings.Cut(file.name, "-")
@@ -67,9 +76,17 @@ func (s *Station) fillInventory(files []*spoolFile) {
 			s.spoolNumber.Store(number)
 		}
 		indexedCount := len(file.sources)
-		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool { return s.history.Contains(src.ID) })
+		for _, src := range file.sources {
+			if s.history.Contains(src.getFileID()) {
+				src.status = statusRetained
+			} else if src.isVersion() {
+				sources = append(sources, src)
+			}
+		}
+		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool {
+			return src.status == statusRetained && src.isVersion() && !src.hasPrevious() && !hasSuccessor[src.getFileID()]
+		})
 		s.obsoleteIndexFiles += indexedCount - len(file.sources)
-		sources = append(sources, file.sources...)
 	}
 	// In a large backlog each path costs a cache miss, so another core indexes them meanwhile.
 	indexed := make(chan newestSources)
@@ -83,6 +100,7 @@ func (s *Station) fillInventory(files []*spoolFile) {
 		s.addSpool(file)
 	}
 	s.newestSources = <-indexed
+	s.collectLayers()
 }
 
 // listSpoolNames returns the sorted names of the complete spool files. It removes incomplete ones

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
@@ -46,6 +47,30 @@ func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input,
 	}
 	return &input{Request: request, ctx: ctx, file: file, info: info}, nil
 }
+
+// newDerivedInput returns an input that reads content instead of a source. Its acceptance must set checkContent.
+func newDerivedInput(ctx context.Context, request Request, content io.ReaderAt, sizeBytes int64, modTime time.Time) *input {
+	request.Progress = nil
+	return &input{Request: request, ctx: ctx, file: derivedFile{content: content}, info: derivedInfo{sizeBytes: sizeBytes, modTime: modTime}}
+}
+
+type derivedFile struct {
+	vfs.File // nil
+	content  io.ReaderAt
+}
+
+func (f derivedFile) ReadAt(data []byte, offset int64) (int, error) {
+	return f.content.ReadAt(data, offset)
+}
+
+type derivedInfo struct {
+	fs.FileInfo // nil
+	sizeBytes   int64
+	modTime     time.Time
+}
+
+func (i derivedInfo) Size() int64        { return i.sizeBytes }
+func (i derivedInfo) ModTime() time.Time { return i.modTime }
 
 // Read fills data, which must not extend past the size in in.info.
 func (in *input) Read(data []byte) (int, error) {

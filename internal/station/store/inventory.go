@@ -18,19 +18,44 @@ import (
 type loss struct {
 	reason      string
 	isPermanent bool // false if reading may succeed later
-	// isUnsalvageable is set if the payload has failed its hash, or if it is the basis that is lost.
+	// isUnsalvageable is set if the payload has failed its hash.
 	isUnsalvageable bool
 }
 
 // newestSources has the source of each path that has the highest version.
 type newestSources map[string]*source
 
-// addSources lets a later copy of the same version replace an earlier one.
+// addSources lets a later copy of the same version replace an earlier one, unless only that is a replacement.
 func (n newestSources) addSources(sources []*source) {
 	for _, src := range sources {
-		if newest := n[src.secret.Path]; src.ID.IsFile() && (newest == nil || newest.secret.Version <= src.secret.Version) {
+		newest := n[src.secret.Path]
+		if newest == nil || newest.secret.Version <= src.secret.Version && newest.secret.Replaces != src.ID {
 			n[src.secret.Path] = src
 		}
+	}
+}
+
+// inventoryTotals sums the sources.
+type inventoryTotals struct {
+	fileCount, partCount, replacementCount  int
+	pendingBytes, retainedBytes, savedBytes int64
+}
+
+// countSource adds src if sign is 1, and subtracts it if sign is -1.
+func (t *inventoryTotals) countSource(src *source, sign int) {
+	if !src.isUnsettled() {
+		t.retainedBytes += int64(sign) * src.SizeBytes
+		return
+	}
+	t.pendingBytes += int64(sign) * src.SizeBytes
+	if !src.isVersion() {
+		t.partCount += sign
+		return
+	}
+	t.fileCount += sign
+	t.savedBytes += int64(sign) * src.describeFile().SavedBytes
+	if src.isReplacement() {
+		t.replacementCount += sign
 	}
 }
 
@@ -43,40 +68,74 @@ func (s *Station) addSpool(file *spoolFile) {
 	}
 	s.spools[file.name] = file
 	for _, src := range file.sources {
-		previous := s.sources.Get(src.ID)
-		if previous != nil {
-			s.removeSource(previous)
-		} else {
-			s.intake.addFile(src.AcceptedAt, src.SizeBytes)
-		}
-		s.sources.Set(src.ID, src)
-		s.bases.addSource(src)
-		s.usedBytes += src.SizeBytes
-		s.pendingSavedBytes += src.describeFile().SavedBytes
-		wasReadable := previous != nil && previous.loss == nil
-		switch {
-		case src.loss != nil:
-			s.lostSources[src.ID] = src
-			if wasReadable {
-				s.options.Observer.RemoveSource(src.ID)
-			}
-		case !wasReadable:
-			s.options.Observer.AddSource(src.Header)
-			s.cache.addFile(src.Header)
-		}
+		s.addSource(src)
 	}
 }
 
-// removeSource reverses addSpool for one source. The caller holds s.mutex.
+func (s *Station) addSource(src *source) {
+	previous := s.sources.Get(src.ID)
+	switch carrier := s.findSource(src.getFileID()); {
+	case previous != nil:
+		src.sourceState = previous.sourceState
+		s.removeSource(previous)
+	case src.status == statusRetained || src.isPrefix():
+		src.status = statusRetained
+	case carrier == nil:
+		s.intake.addFile(src.AcceptedAt, src.SizeBytes)
+	case !src.isReplacement():
+		src.status = statusObsolete
+	case carrier.status == statusPending:
+		s.setStatus(carrier, statusObsolete)
+	default:
+		s.setStatus(carrier, statusRetained)
+	}
+	s.sources.Set(src.ID, src)
+	s.deltas.addSource(src)
+	s.totals.countSource(src, 1)
+	s.indexLoss(src)
+	switch wasOffered := previous != nil && previous.isOffered(); {
+	case wasOffered && !src.isOffered():
+		s.options.Observer.RemoveSource(src.ID)
+	case !wasOffered && src.isOffered():
+		s.options.Observer.AddSource(src.Header)
+		s.cache.addFile(src.Header)
+	}
+}
+
+// setStatus gives src a status other than statusPending. The caller holds s.mutex.
+func (s *Station) setStatus(src *source, status sourceStatus) {
+	if src.isOffered() && status == statusObsolete { // the observer knows which sources are settled
+		s.options.Observer.RemoveSource(src.ID)
+	}
+	s.totals.countSource(src, -1)
+	src.status = status
+	s.totals.countSource(src, 1)
+	s.deltas.sources[src.ID] = src
+	s.deltas.revision++
+	if !src.isListed() && s.newestSources[src.secret.Path] == src {
+		delete(s.newestSources, src.secret.Path)
+	}
+}
+
+// indexLoss follows a change of one of the losses of src. The caller holds s.mutex.
+func (s *Station) indexLoss(src *source) {
+	s.deltas.revision++
+	if src.getLoss() == nil {
+		delete(s.lostSources, src.ID)
+	} else {
+		s.lostSources[src.ID] = src
+	}
+}
+
+// removeSource reverses addSource. The caller holds s.mutex.
 func (s *Station) removeSource(src *source) {
 	s.sources.Delete(src.ID)
-	s.bases.removeSource(src)
+	s.deltas.removeSource(src)
 	delete(s.lostSources, src.ID)
 	if s.newestSources[src.secret.Path] == src {
 		delete(s.newestSources, src.secret.Path)
 	}
-	s.usedBytes -= src.SizeBytes
-	s.pendingSavedBytes -= src.describeFile().SavedBytes
+	s.totals.countSource(src, -1)
 	s.obsoleteIndexFiles++
 	file := src.spool
 	file.sources = slices.DeleteFunc(file.sources, func(other *source) bool { return other == src })
@@ -119,57 +178,61 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 // RemoveSettled implements [piece.Store]. After a crash, the files of the last call may be pending
 // again until the next.
 func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
+	s.settlingMutex.Lock()
+	defer s.settlingMutex.Unlock()
 	var settled []*source
 	s.mutex.Lock()
 	for id, src := range s.sources.All {
-		if isSettled(id) {
+		if src.status != statusRetained && isSettled(id) {
 			settled = append(settled, src)
 		}
 	}
 	s.mutex.Unlock()
 	slices.SortFunc(settled, func(a, b *source) int { return a.ID.Compare(b.ID) })
 
-	// A file enters the history before it leaves the inventory, so a retried send always finds it.
 	var settledIDs []manifest.FileID
 	for _, src := range settled {
-		settledIDs = append(settledIDs, src.ID)
-		entry, isRecorded := s.describeForHistory(src)
-		if !isRecorded {
-			continue
-		}
-		entry.SettledAt, entry.Outcome = fleet.ConvertTime(s.options.Now()), history.Expired
-		if s.options.IsDelivered(src.ID) {
-			entry.Outcome = history.Delivered
-		}
-		if err := s.history.Append(entry); err != nil {
+		if err := s.settleSource(src); err != nil {
 			return fmt.Errorf("record settled file %s: %w", src.ID, err)
 		}
+		settledIDs = append(settledIDs, src.ID)
 	}
-	s.mutex.Lock()
-	for _, id := range settledIDs {
-		if src := s.sources.Get(id); src != nil {
-			s.removeSource(src)
-		}
-	}
-	s.mutex.Unlock()
 	s.cache.removeFiles(settledIDs)
-	s.removeIdleBases(false)
+	s.collectLayers()
 	return s.removeObsoleteSpools()
 }
 
-// describeForHistory omits a part, and an inquiry that has failed: its file must be offered again.
-func (s *Station) describeForHistory(src *source) (entry history.Entry, isRecorded bool) {
-	file := src.describeFile()
-	if src.secret.Delta == nil {
-		return file.Entry, true
+// settleSource processes the ack or the expiry of src.
+func (s *Station) settleSource(src *source) error {
+	entry := src.describeFile().Entry
+	entry.SettledAt, entry.Outcome = fleet.ConvertTime(s.options.Now()), history.Expired
+	if s.options.IsDelivered(src.ID) || s.options.IsDelivered(entry.ID) {
+		entry.Outcome = history.Delivered
 	}
-	isDelivered := s.options.IsDelivered(src.ID)
+	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.IsReplaced(src.ID)
+	s.mutex.Lock()
+	isWithdrawn := isMarked && !src.isGivenUp
+	// The file of an inquiry that has failed must be offered again.
+	isAbandoned := src.isInquiry() && src.getLoss() != nil && entry.Outcome == history.Expired
+	isRecorded := src.isListed() && !isWithdrawn && !isAbandoned
+	s.mutex.Unlock()
+
+	// A file enters the history before it leaves the inventory, so a retried send always finds it.
+	if isRecorded {
+		if err := s.history.Append(entry); err != nil {
+			return err
+		}
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if b := s.bases.byID[src.secret.Delta.Basis]; b != nil && b.isRefilled {
-		file.SavedBytes = 0
+	switch current := s.sources.Get(src.ID); {
+	case current == nil:
+	case !current.isListed() || !isWithdrawn || isAbandoned:
+		s.setStatus(current, statusRetained)
+	case current.status != statusWithdrawn:
+		s.setStatus(current, statusWithdrawn)
 	}
-	return file.Entry, src.ID.IsFile() && (!file.IsInquiry || src.loss == nil || isDelivered)
+	return nil
 }
 
 // removeObsoleteSpools deletes the spool files that have no source left, and retries earlier failures.
@@ -219,7 +282,7 @@ func (s *Station) handleReadError(src *source, err error) error {
 	defer s.mutex.Unlock()
 	if s.sources.Get(src.ID) == src && src.loss == nil {
 		src.loss = &loss{reason: err.Error(), isPermanent: isDamaged}
-		s.lostSources[src.ID] = src
+		s.indexLoss(src)
 		if isDamaged {
 			s.appendIndexRecord(src.spool)
 			s.salvageRequests.Notify()

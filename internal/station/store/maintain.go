@@ -30,7 +30,8 @@ const (
 
 // maintenance is the progress of background work between calls of Maintain.
 type maintenance struct {
-	callCount int
+	callCount     int
+	tipsCheckedAt time.Time
 
 	prefillGroup  *parityGroup
 	prefillStripe int
@@ -51,13 +52,17 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	}
 	s.saveChains()
 	s.codec.Maintain()
-	s.removeIdleBases(false)
+	s.collectLayers()
+	if now := s.options.Now(); now.Sub(s.maintenance.tipsCheckedAt).Abs() >= time.Hour {
+		s.maintenance.tipsCheckedAt = now
+		s.removeExpiredTips()
+	}
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {
 		s.stopPrefill()
 	}
-	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex())
+	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex(), s.removeLegacyBasisFiles())
 	if !isIdle {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {
@@ -73,14 +78,16 @@ func (s *Station) retryLostSources() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for id, src := range s.lostSources {
-		if src.loss.isPermanent {
+		if src.loss == nil || src.loss.isPermanent {
 			continue
 		}
 		if _, err := s.options.FS.Stat(s.getSpoolPath(src.spool.name)); err == nil {
 			src.loss = nil
-			delete(s.lostSources, id)
-			s.options.Observer.AddSource(src.Header)
-			s.cache.addFile(src.Header)
+			s.indexLoss(src)
+			if src.isOffered() {
+				s.options.Observer.AddSource(src.Header)
+				s.cache.addFile(src.Header)
+			}
 			s.maintenance.scrubQueue = append(s.maintenance.scrubQueue, id)
 		}
 	}

@@ -17,15 +17,17 @@ const (
 	// The default of Options.ReserveBytes is 5% of the file system, up to 1 GB.
 	defaultReserveDivisor  = 20
 	maxDefaultReserveBytes = 1e9
+	// replacementSlackBytes covers the directories and index records that no reservation counts.
+	replacementSlackBytes = 256 << 10
 )
 
-// GetUsage implements [piece.Store]. The used bytes are the payloads of the pending files. The bases
+// GetUsage implements [piece.Store]. The used bytes are the payloads of the pending files. Retained layers
 // are not waiting for a relay, so they lower the quota instead.
 func (s *Station) GetUsage() piece.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	quotaBytes := min(s.options.QuotaBytes-s.bases.sizeBytes, s.usedBytes+max(s.spareDiskBytes.Load()+s.cache.sizeBytes.Load(), 0))
-	return piece.Usage{UsedBytes: s.usedBytes, QuotaBytes: quotaBytes}
+	quotaBytes := min(s.options.QuotaBytes-s.totals.retainedBytes, s.totals.pendingBytes+max(s.spareDiskBytes.Load()+s.cache.sizeBytes.Load()-s.deltas.replacementBytes, 0))
+	return piece.Usage{UsedBytes: s.totals.pendingBytes, QuotaBytes: quotaBytes}
 }
 
 // countAvailableBytes returns the size of the largest file of a priority that the quota admits beside
@@ -37,7 +39,7 @@ func (s *Station) countAvailableBytes(priority manifest.Priority, usedBytes int6
 	} else if priority != manifest.PriorityUrgent {
 		limitBytes -= manifest.ComputeUrgentReserve(limitBytes)
 	}
-	return limitBytes - usedBytes - s.bases.sizeBytes
+	return limitBytes - usedBytes - s.totals.retainedBytes
 }
 
 // measureSpareDisk returns the free space of the file system above the reserve, which is negative
@@ -51,6 +53,7 @@ func (s *Station) measureSpareDisk() (int64, error) {
 	if reserveBytes == 0 {
 		reserveBytes = min(space.TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes)
 	}
+	s.diskReserveBytes.Store(reserveBytes)
 	s.spareDiskBytes.Store(space.FreeBytes - reserveBytes)
 	return space.FreeBytes - reserveBytes, nil
 }
@@ -62,19 +65,27 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	defer s.mutex.Unlock()
 	claimedBytes := s.countClaimedBytes(a.input)
 	otherBytes := s.reservedBytes + claimedBytes
+	otherDiskBytes, isCounted := otherBytes, a.lost != nil
+	if a.replaced != nil && !a.replaced.isInquiry() {
+		// Other programs may have taken the space that was kept for it, so it may borrow from their reserve.
+		otherDiskBytes, isCounted = s.reservedBytes-s.diskReserveBytes.Load(), s.mayExceedQuota()
+	} else if keptBytes := max(s.deltas.replacementBytes, a.replacementBytes); keptBytes > 0 {
+		otherDiskBytes += keptBytes + replacementSlackBytes
+	}
 	// release is called with s.mutex held, so that a commit turns reserved into used bytes atomically.
 	s.reservedBytes += sizeBytes
 	release = sync.OnceFunc(func() { s.reservedBytes -= sizeBytes })
-	if availableBytes := s.countAvailableBytes(a.Priority, s.usedBytes+otherBytes); sizeBytes > availableBytes && a.lost == nil {
+	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes); sizeBytes > availableBytes && !isCounted {
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
 		s.mutex.Unlock()
-		err = s.checkDiskSpace(sizeBytes, otherBytes)
+		err = s.checkDiskSpace(sizeBytes, otherDiskBytes)
 		s.mutex.Lock()
 	}
 	s.updateWaiter(a.input, sizeBytes, errors.Is(err, piece.ErrQuotaExceeded))
 	if err == nil {
+		s.deltas.replacementBytes = max(s.deltas.replacementBytes, a.replacementBytes)
 		return release, nil
 	}
 	release()
@@ -82,6 +93,25 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		err = fmt.Errorf("%w; %s are kept for watched files that were refused earlier", err, display.FormatBytes(claimedBytes))
 	}
 	return nil, err
+}
+
+// mayExceedQuota reports whether a replacement may do so. It usually frees as much as it takes, but not if later
+// versions share its layers. The caller holds s.mutex.
+func (s *Station) mayExceedQuota() bool {
+	return s.totals.pendingBytes+s.totals.retainedBytes+s.reservedBytes <= s.options.QuotaBytes || s.totals.replacementCount == 0 && s.reservedBytes == 0
+}
+
+// mayFit estimates whether sizeBytes of the input find room, so that a full station does not read a file at every scan.
+func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
+	s.mutex.Lock()
+	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+s.reservedBytes+s.countClaimedBytes(a.input))
+	availableBytes = min(availableBytes, s.spareDiskBytes.Load()+s.cache.sizeBytes.Load()-s.deltas.replacementBytes)
+	s.mutex.Unlock()
+	if sizeBytes < availableBytes {
+		return true
+	}
+	payloadBytes, err := s.codec.EstimatePayloadBytes(a.file, sizeBytes)
+	return err == nil && payloadBytes < availableBytes
 }
 
 // checkDiskSpace makes room on the disk for sizeBytes beside otherBytes, at the parity cache's expense.

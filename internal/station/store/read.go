@@ -129,6 +129,9 @@ func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func
 		return err
 	}
 	defer reader.content.Close()
+	s.mutex.Lock()
+	reader.wasSent = true
+	s.mutex.Unlock()
 	cipher, err := piece.NewCipher(reader.Cipher, reader.secret.Key)
 	if err != nil {
 		return err

@@ -216,7 +216,7 @@ func TestUnreadableIndexIsRebuilt(t *testing.T) {
 	f.requireState(result.ID, fleet.FileAccepted)
 }
 
-func TestRestoredOlderVersionKeepsItsIDAndStaysOlder(t *testing.T) {
+func TestRevertToALostVersionRestoresItAndTakesThePath(t *testing.T) {
 	f := newFixture(t)
 	content := generateContent("older", spool.PageBytes)
 	older := f.acceptContent("day", content)
@@ -229,12 +229,11 @@ func TestRestoredOlderVersionKeepsItsIDAndStaysOlder(t *testing.T) {
 	f.restartStation()
 	f.requireState(older.ID, fleet.FileSourceLost)
 
-	if restored := f.acceptRequest(newRequest(older.Path)); restored.ID != older.ID || !restored.IsDuplicate {
-		t.Errorf("restored ID = %s, duplicate: %t, expected %s again", restored.ID, restored.IsDuplicate, older.ID)
+	reverted := f.acceptRequest(newRequest(older.Path))
+	if latest, err := f.GetLatest(older.Path); err != nil || latest.ID != reverted.ID || reverted.Version <= newer.Version {
+		t.Errorf("GetLatest = %+v, %v, expected the new version %+v", latest, err, reverted)
 	}
-	if latest, err := f.GetLatest(older.Path); err != nil || latest.ID != newer.ID {
-		t.Errorf("GetLatest = %+v, %v, expected %s", latest, err, newer.ID)
-	}
+	requireNoError(t, checkRebuild(f.Station, reverted.ID, 0, content))
 	requireNoError(t, checkRebuild(f.Station, older.ID, 0, content))
 }
 

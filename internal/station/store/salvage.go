@@ -86,7 +86,7 @@ func (s *Station) listSalvageCandidates() (sources []*source) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, src := range s.lostSources {
-		if src.loss.isPermanent && !src.loss.isUnsalvageable {
+		if src.loss != nil && src.loss.isPermanent && !src.loss.isUnsalvageable && src.status != statusObsolete {
 			sources = append(sources, src)
 		}
 	}

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"path/filepath"
+	"time"
 	"unique"
 
 	"courier/internal/format/manifest"
@@ -17,7 +19,21 @@ const (
 	maxCachedManifests = 1 << 15
 )
 
-// source is the stored copy of an accepted file. Storing the file again creates another source.
+// sourceStatus says why the spool keeps a source.
+type sourceStatus uint8
+
+const (
+	// statusPending: it travels.
+	statusPending sourceStatus = iota
+	// statusWithdrawn: the station has expired the version's delta, and has yet to store its replacement.
+	statusWithdrawn
+	// statusObsolete: another source has taken over, and the station has yet to expire this one.
+	statusObsolete
+	// statusRetained: it is settled or a prefix, and stays while it is a layer of an unsettled version.
+	statusRetained
+)
+
+// source is the stored payload of a version, an increment or a prefix. Storing the file again creates another source.
 type source struct {
 	manifest.Header
 	secret manifest.Secret
@@ -30,7 +46,46 @@ type source struct {
 	cachedManifest *manifest.Manifest
 
 	loss *loss // nil while the source is readable; guarded by Station.mutex
+	sourceState
 }
+
+// sourceState passes to the next copy of a source. It is guarded by Station.mutex, and is derived again after a restart.
+type sourceState struct {
+	status    sourceStatus
+	wasSent   bool
+	isGivenUp bool
+	// layerLoss is the loss of another layer, and replacementLoss the failure of the last replacement.
+	layerLoss, replacementLoss *loss
+	retryAt                    time.Time // of the replacement
+}
+
+func (src *source) getFileID() manifest.FileID { return src.secret.GetFileID(src.Header) }
+func (src *source) isVersion() bool            { return src.getFileID().IsFile() }
+func (src *source) isReplacement() bool        { return src.getFileID() != src.ID }
+func (src *source) isPrefix() bool             { return !src.isVersion() && src.secret.Delta == nil }
+
+func (src *source) isInquiry() bool {
+	return src.secret.Delta != nil && src.secret.Delta.Kind == manifest.DeltaInquiry
+}
+
+func (src *source) hasPrevious() bool {
+	return src.secret.Delta.HasReference() && src.secret.Delta.Previous != manifest.FileID{}
+}
+
+// getContentBytes returns the size of the content once the source is applied.
+func (src *source) getContentBytes() int64 {
+	sizeBytes := src.secret.GetContentBytes(src.Header)
+	if delta := src.secret.Delta; delta.HasReference() && !delta.IsSpliced() {
+		sizeBytes += delta.CountReferencedBytes()
+	}
+	return sizeBytes
+}
+
+// The next methods require Station.mutex. isUnsettled accepts a nil source.
+func (src *source) isUnsettled() bool { return src != nil && src.status <= statusWithdrawn }
+func (src *source) isListed() bool    { return src.isUnsettled() && src.isVersion() }
+func (src *source) isOffered() bool   { return src.status == statusPending && src.loss == nil }
+func (src *source) getLoss() *loss    { return cmp.Or(src.loss, src.layerLoss, src.replacementLoss) }
 
 // newSource returns a source that is not yet in a spool file.
 func newSource(m *manifest.Manifest, secret manifest.Secret, origin string) *source {

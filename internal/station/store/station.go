@@ -58,6 +58,8 @@ type Options struct {
 	Observer piece.Observer
 	// IsDelivered reports whether a file has an ack. A settled file without one is expired.
 	IsDelivered func(manifest.FileID) bool
+	// IsReplaced reports a version whose expiry only makes way for a replacement; see [Review.Expired].
+	IsReplaced func(manifest.FileID) bool
 
 	// QuotaBytes limits the total size of the pending files.
 	QuotaBytes int64
@@ -79,12 +81,14 @@ type Station struct {
 	codec             *compression.Codec
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	partCount         atomic.Uint32
+	basisCount        atomic.Uint32
+	growing           growingTable
 	spoolNumber       atomic.Int64 // of the newest spool file
 	spareDiskBytes    atomic.Int64 // the last result of measureSpareDisk
+	diskReserveBytes  atomic.Int64 // the reserve that measureSpareDisk has applied
 	lockedPaths       sync.Map     // from a path to a channel that is closed when it is unlocked
 	smallFileMemory   *semaphore.Weighted
 	streams           *semaphore.Weighted
-	snapshotSlots     *semaphore.Weighted
 	urgentStreams     *semaphore.Weighted
 	descriptors       *semaphore.Weighted
 	urgentDescriptors *semaphore.Weighted
@@ -101,6 +105,7 @@ type Station struct {
 	// Background work.
 	maintenanceMutex  sync.Mutex
 	maintenance       maintenance
+	settlingMutex     sync.Mutex
 	removalMutex      sync.Mutex
 	idleCallCount     atomic.Int64
 	repairedPageCount atomic.Int64
@@ -117,14 +122,14 @@ type Station struct {
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
 	obsoleteSpools     []string              // names of the files to delete
 	unindexedSpools    map[string]bool       // names of the files that have no durable index record
-	usedBytes          int64
-	pendingSavedBytes  int64
+	totals             inventoryTotals
 	reservedBytes      int64 // by acceptances in progress
 	obsoleteIndexFiles int
 	isIndexDamaged     bool
 	intake             intakeMeter
 	waiters            waiterTable
-	bases              basisTable
+	deltas             deltaTable
+	legacyBasisPaths   map[manifest.FileID]string
 }
 
 var _ piece.Source = (*Station)(nil)
@@ -165,7 +170,6 @@ func Open(options Options) (*Station, error) {
 		codec:             compression.NewCodec(),
 		smallFileMemory:   semaphore.NewWeighted(smallFileMemoryBytes),
 		streams:           semaphore.NewWeighted(maxStreamCount),
-		snapshotSlots:     semaphore.NewWeighted(maxConcurrentSnapshots),
 		urgentStreams:     semaphore.NewWeighted(maxUrgentStreamCount),
 		descriptors:       newDescriptorShare(descriptorDivisor),
 		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
@@ -182,6 +186,8 @@ func Open(options Options) (*Station, error) {
 		shrunkSpools:    map[string]*spoolFile{},
 		unindexedSpools: map[string]bool{},
 		intake:          intakeMeter{},
+		deltas:          newDeltaTable(),
+		growing:         growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
 	}
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
@@ -202,7 +208,7 @@ func (s *Station) loadStore() error {
 	if _, err := s.measureSpareDisk(); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadBases(), s.openHistory()); err != nil {
+	if err := errors.Join(s.loadLegacyBasisPaths(), s.openHistory()); err != nil {
 		return err
 	}
 	return s.loadSpools(names)

@@ -25,7 +25,7 @@ type Statistics struct {
 	RepairedPageCount int64
 	// UnreadableSpools are the paths of spool files of which not even the file list could be read.
 	UnreadableSpools []string
-	// RetainedBytes is the size of the bases.
+	// RetainedBytes is the size of the layers that no longer travel.
 	RetainedBytes int64
 	// AvailableBytes is the free quota without the urgent share.
 	AvailableBytes int64
@@ -45,11 +45,15 @@ func (s *Station) GetStatistics() Statistics {
 	now := s.options.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	statistics.Pending = history.Total{FileCount: s.sources.Len() - s.bases.partCount, SizeBytes: s.usedBytes, SavedBytes: s.pendingSavedBytes}
+	statistics.Pending = history.Total{FileCount: s.totals.fileCount, SizeBytes: s.totals.pendingBytes, SavedBytes: s.totals.savedBytes}
 	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics.AvailableBytes = usage.FreeBytes()
-	statistics.RetainedBytes = s.bases.sizeBytes
-	statistics.LostFileCount = len(s.lostSources)
+	statistics.RetainedBytes = s.totals.retainedBytes
+	for _, src := range s.lostSources {
+		if src.isListed() {
+			statistics.LostFileCount++
+		}
+	}
 	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
 	return statistics
 }

@@ -67,11 +67,11 @@ func (s *Station) canEventuallyFit(sizeBytes int64, priority manifest.Priority) 
 	if now := s.options.Now(); now.Sub(table.measuredAt).Abs() >= time.Minute {
 		table.stalledBytes, table.measuredAt = 0, now
 		for _, src := range s.sources.All {
-			if src.loss != nil || now.Sub(src.AcceptedAt.UTC()).Abs() > stalledAge {
+			if src.isUnsettled() && (src.getLoss() != nil || now.Sub(src.AcceptedAt.UTC()).Abs() > stalledAge) {
 				table.stalledBytes += src.SizeBytes
 			}
 		}
 	}
-	diskBytes := s.spareDiskBytes.Load() + s.cache.sizeBytes.Load() + s.usedBytes - table.stalledBytes
+	diskBytes := s.spareDiskBytes.Load() + s.cache.sizeBytes.Load() + s.totals.pendingBytes - table.stalledBytes
 	return sizeBytes <= s.countAvailableBytes(priority, table.stalledBytes) && spool.EstimateFileBytes(sizeBytes) <= diskBytes
 }

@@ -1,0 +1,64 @@
+package station
+
+import (
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/scheduler"
+	"courier/internal/station/store"
+)
+
+const (
+	// Several stations may share a relay, so the waiting deltas of one block it from this fraction of its space.
+	blockingShareDivisor = 16
+	// A relay needs this fraction more space than a payload has, for padding and manifests.
+	payloadOverheadDivisor = 16
+)
+
+// listBlockingDeltas returns the deltas that wait at the base for an earlier payload, and fill a relay that
+// has no room for that payload. A relay keeps them until they are settled, so the wait might never end.
+func listBlockingDeltas(s *scheduler.Scheduler, payloads map[manifest.FileID]*store.Payload) (ids []manifest.FileID) {
+	isAtBase := func(p *store.Payload) bool { return s.GetBaseHolding(p.ID).CountMissing(p.K, piece.IndexSet{}) <= 0 }
+	awaited, waitingBytes := map[*store.Payload]*store.Payload{}, map[fleet.NodeID]int64{}
+	for _, delta := range payloads {
+		if delta.Previous == nil || !isAtBase(delta) {
+			continue
+		}
+		for p := delta.Previous; p != nil; p = p.Previous {
+			if largest := awaited[delta]; (largest == nil || p.SizeBytes > largest.SizeBytes) && !isOnLastHop(s, p) {
+				awaited[delta] = p
+			}
+		}
+		for _, holder := range s.ListPublishedHolders(delta.ID) {
+			waitingBytes[holder.ID] += int64(holder.Indexes.Len())*delta.PieceBytes() + manifest.MaxEncodedBytes
+		}
+	}
+	for delta, p := range awaited {
+		isBlocked := func(holder scheduler.Holder) bool {
+			profile := s.Ledger().GetProfile(holder.ID)
+			if profile == nil || s.IsMissing(holder.ID) {
+				return false
+			}
+			quotaBytes := profile.Usage.QuotaBytes
+			neededBytes := p.SizeBytes + p.SizeBytes/payloadOverheadDivisor + manifest.MaxEncodedBytes + manifest.ComputeUrgentReserve(quotaBytes)
+			return s.EstimateFreeBytes(holder.ID) < neededBytes && waitingBytes[holder.ID] >= (quotaBytes-neededBytes)/blockingShareDivisor
+		}
+		if slices.ContainsFunc(s.ListPublishedHolders(delta.ID), isBlocked) {
+			ids = append(ids, delta.ID)
+		}
+	}
+	return ids
+}
+
+// isOnLastHop reports whether p needs no more space on any relay.
+func isOnLastHop(s *scheduler.Scheduler, p *store.Payload) bool {
+	var carried piece.IndexSet
+	for holder := range s.Holders(p.ID) {
+		if s.CanProtect(holder.ID) && s.GetHopCount(holder.ID) == 1 {
+			carried = carried.Union(holder.Indexes)
+		}
+	}
+	return s.GetBaseHolding(p.ID).CountMissing(p.K, carried) <= 0 || s.Ledger().Delivered().Contains(p.FileID)
+}

@@ -1,0 +1,136 @@
+package station
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/node"
+	"courier/internal/station/store"
+)
+
+const (
+	// incrementTimeout limits how long a contact waits for the first increments. The rest follow during it.
+	incrementTimeout = 500 * time.Millisecond
+	// reviewPauseFactor keeps the reviews of many deltas to 2% of one core.
+	reviewPauseFactor = 50
+	maxReviewInterval = 10 * time.Second
+	// unknownPartLifetime is the time after a restore in which the parts of the earlier store can still arrive.
+	unknownPartLifetime = 30 * 24 * time.Hour
+)
+
+func (s *Service) isConnected() (isConnected bool) {
+	s.Node.WithState(func(state *node.State) {
+		isConnected = slices.ContainsFunc(state.Scheduler.Visits(), func(visit custody.Visit) bool { return state.Scheduler.IsConnected(visit.Peer) })
+	})
+	return isConnected
+}
+
+// prepareIncrements lets a contact start with what the growing files have gained.
+func (s *Service) prepareIncrements(ctx context.Context) {
+	s.store.NoteContactStart()
+	ctx, cancel := context.WithTimeout(ctx, incrementTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for _, watcher := range s.watchers {
+		group.Go(func() { watcher.FlushIncrements(ctx) })
+	}
+	group.Wait()
+}
+
+// deltaReview is the state of reviewDeltas between its calls.
+type deltaReview struct {
+	mutex       sync.Mutex
+	revisions   revisions
+	hasWorkLeft bool
+	// orphanSearchAt belongs to listOrphanedParts.
+	orphanSearchAt time.Time
+}
+
+// revisions changes whenever the store or the ledger does.
+type revisions struct{ store, ledger uint64 }
+
+func (s *Service) getRevisions() (current revisions) {
+	s.Node.WithState(func(state *node.State) { current.ledger = state.Ledger.Revision() })
+	current.store = s.store.GetRevision()
+	return current
+}
+
+// runDeltaReviews calls reviewDeltas until ctx ends.
+func (s *Service) runDeltaReviews(ctx context.Context) {
+	var nextReviewAt time.Time
+	repeatEverySecond(ctx, func() {
+		if start := time.Now(); !start.Before(nextReviewAt) {
+			s.reviewDeltas(ctx)
+			nextReviewAt = start.Add(min(reviewPauseFactor*time.Since(start), maxReviewInterval))
+		}
+	})
+}
+
+// reviewDeltas has the store replace the unusable deltas, and then expires them, which frees them on relays.
+func (s *Service) reviewDeltas(ctx context.Context) {
+	s.review.mutex.Lock()
+	defer s.review.mutex.Unlock()
+	expired, current := s.listOrphanedParts(), s.getRevisions()
+	if current != s.review.revisions || s.review.hasWorkLeft {
+		payloads := s.store.ListDeltaPayloads()
+		var news store.News
+		var reported []manifest.FileID
+		s.Node.WithState(func(state *node.State) {
+			state.Scheduler.SetTime(state.Now())
+			reported = listReportedDeltas(state.Ledger, s.Identity.ID)
+			unusable := custody.NewIDSet(slices.Concat(reported, listBlockingDeltas(state.Scheduler, payloads))...)
+			news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
+		})
+		review := s.store.ReviewDeltas(ctx, news)
+		lostParts := s.store.SelectUnknown(slices.Values(slices.DeleteFunc(reported, manifest.FileID.IsFile)))
+		if len(lostParts) > 0 && len(s.listUnknownFiles()) > 0 { // A version of the lost store may need them.
+			lostParts = nil
+		}
+		expired = slices.Concat(expired, review.Expired, lostParts)
+		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
+	}
+	if len(expired) == 0 {
+		return
+	}
+	s.publishCatalogue(ctx) // so that the base learns of a replacement no later than of the expiry
+	if err := s.publishExpiry(expired); err != nil {
+		s.Logger.Warn("cannot save the expiry of unusable deltas", "error", err)
+	}
+}
+
+// listReportedDeltas returns the unsettled deltas that the base has reported as unusable.
+func listReportedDeltas(ledger *custody.Ledger, station fleet.NodeID) (ids []manifest.FileID) {
+	for mark := range ledger.GetRequest(station).Resend.All() {
+		if id, isMark := manifest.ParseUnusable(mark); isMark && !ledger.Settled().Contains(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func listFleetExpiries(ledger *custody.Ledger) (files custody.IDSet) {
+	for _, record := range ledger.Facts() {
+		if expiry, isExpiry := record.Body.(*custody.Expiry); isExpiry && record.Author == fleet.Authority {
+			files = files.Union(expiry.Files)
+		}
+	}
+	return files
+}
+
+// listOrphanedParts returns the parts of an earlier store that are long overdue, unless one of its files may need them.
+func (s *Service) listOrphanedParts() []manifest.FileID {
+	restoredAt, now := s.Node.Lineage.GetRestoredAt(), s.Clock.Now()
+	if restoredAt.IsZero() || now.Sub(restoredAt) < unknownPartLifetime || now.Sub(s.review.orphanSearchAt).Abs() < time.Hour {
+		return nil
+	}
+	s.review.orphanSearchAt = now
+	if ids := s.listUnknownIDs(); !slices.ContainsFunc(ids, manifest.FileID.IsFile) {
+		return ids
+	}
+	return nil
+}

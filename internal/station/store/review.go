@@ -1,0 +1,169 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+)
+
+const (
+	// maxConcurrentReplacements lets small replacements share commits.
+	maxConcurrentReplacements = 16
+	// maxReplacementsPerReview keeps a whole archive from delaying the expiries.
+	maxReplacementsPerReview = 4096
+)
+
+// News is what the fleet has told the station about its files.
+type News struct {
+	IsDelivered func(manifest.FileID) bool
+	// IsUnusable reports a delta that the base cannot apply, or that blocks the bytes which it waits for.
+	IsUnusable func(manifest.FileID) bool
+	// IsGivenUp reports a file that an operator has expired with the fleet key.
+	IsGivenUp func(manifest.FileID) bool
+}
+
+// Review is the result of [Station.ReviewDeltas].
+type Review struct {
+	// Expired has the IDs that the station must now expire. A version that is expired only so that it can
+	// travel whole comes with its [manifest.MarkUnusable], and stays pending.
+	Expired []manifest.FileID
+	// HasWorkLeft reports a version that still awaits its replacement.
+	HasWorkLeft bool
+}
+
+// ReviewDeltas replaces the versions whose deltas are unusable, and lists what should no longer travel.
+// Calls must not overlap.
+func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
+	unusable, expired := s.classifyDeltas(news)
+	if len(unusable) == 0 {
+		return Review{Expired: expired}
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReplacements)
+	for _, version := range s.selectReplaceable(unusable) {
+		group.Go(func() error {
+			if err := s.replaceVersion(ctx, version); !errors.Is(err, piece.ErrQuotaExceeded) {
+				return err
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("cannot send content that the base lacks", "error", err)
+	}
+
+	unusable, expired = s.classifyDeltas(news)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, version := range unusable {
+		switch {
+		case version.isInquiry() && version.replacementLoss != nil:
+			expired = append(expired, version.ID)
+		case version.status == statusPending && !version.isInquiry() && version.getLoss() == nil:
+			// Its layers have every byte, and freeing the relays lets the replacements before it make room.
+			expired = append(expired, version.ID, manifest.MarkUnusable(version.ID))
+		}
+	}
+	return Review{expired, len(unusable) > 0}
+}
+
+// classifyDeltas returns the versions that need a replacement, and the IDs to expire in any case.
+func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manifest.FileID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	results := map[*source]bool{}
+	var isUnusable func(*source) bool
+	isUnusable = func(src *source) bool {
+		result, isKnown := results[src]
+		if isKnown {
+			return result
+		}
+		result = src.status == statusWithdrawn || news.IsUnusable(src.ID) || !src.isVersion() && src.loss != nil && !s.precedesVersion(src)
+		if !result && src.hasPrevious() && !src.isInquiry() && !news.IsDelivered(src.secret.Delta.Previous) {
+			previous := s.findPrevious(src)
+			result = !previous.isUnsettled() || !previous.isVersion() && isUnusable(previous)
+		}
+		results[src] = result
+		return result
+	}
+
+	for _, src := range s.deltas.sources {
+		if src.isVersion() && src.status != statusPending && src.hasPrevious() {
+			expired = append(expired, s.listIncrements(src.secret.Delta.Previous)...)
+		}
+		switch {
+		case src.status == statusRetained || news.IsDelivered(src.ID):
+		case src.status == statusObsolete && src.ID.IsFile():
+			expired = append(expired, src.ID, manifest.MarkUnusable(src.ID))
+		case src.status == statusObsolete || news.IsDelivered(src.getFileID()):
+			expired = append(expired, src.ID)
+		case src.isGivenUp || news.IsGivenUp(src.getFileID()):
+			src.isGivenUp = true
+			expired = append(expired, src.ID)
+		case !isUnusable(src):
+		case !src.isVersion():
+			expired = append(expired, src.ID)
+		case src.secret.Delta.HasReference() || src.status == statusWithdrawn:
+			unusable = append(unusable, src)
+		}
+	}
+	return unusable, expired
+}
+
+// precedesVersion reports whether an unsettled version needs the increment src. The caller holds s.mutex.
+func (s *Station) precedesVersion(src *source) bool {
+	for src != nil && !src.isVersion() {
+		src = s.deltas.successors[src.ID]
+	}
+	return src.isUnsettled()
+}
+
+// selectReplaceable returns the versions to attempt now, the most urgent and oldest first. Of those that
+// may not fit it selects one, so that waiting for space reads little.
+func (s *Station) selectReplaceable(versions []*source) (selected []*source) {
+	slices.SortFunc(versions, func(a, b *source) int {
+		return cmp.Or(slices.Index(prioritiesByRank, a.Priority)-slices.Index(prioritiesByRank, b.Priority),
+			cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
+	})
+	now, availableBytes, hasOversize := s.options.Now(), s.GetStatistics().AvailableBytes, false
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, version := range versions {
+		delay := version.retryAt.Sub(now)
+		isOversize := version.getContentBytes() > availableBytes && (version.isInquiry() || !s.mayExceedQuota())
+		if (delay <= 0 || delay > lostContentRetryDelay) && (!isOversize || !hasOversize) && len(selected) < maxReplacementsPerReview {
+			selected = append(selected, version)
+			hasOversize = hasOversize || isOversize
+			availableBytes -= version.getContentBytes()
+		}
+	}
+	return selected
+}
+
+// GiveUp prepares an operator's expiry of the file id. It returns the IDs under which the file's own bytes travel.
+func (s *Station) GiveUp(id manifest.FileID) []manifest.FileID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ids := []manifest.FileID{id}
+	if src := s.findSource(id); src != nil {
+		src.isGivenUp = true
+		ids = append(ids, src.ID)
+		if src.isVersion() && src.hasPrevious() {
+			ids = append(ids, s.listIncrements(src.secret.Delta.Previous)...)
+		}
+	}
+	return ids
+}
+
+// GetRevision returns a number that changes whenever a source is added, settled or lost.
+func (s *Station) GetRevision() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.deltas.revision
+}

@@ -1,0 +1,125 @@
+package store
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+	"courier/internal/storage/statefile"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	tipDirectoryName                  = "tips"
+	tipFormat        statefile.Format = "courier tip 1"
+)
+
+// A tip describes the newest content of a chain, which the next delta is computed against. Its file is a
+// cache: without it, the next version or increment travels whole.
+type tip struct {
+	blockHashes
+	id, basis         manifest.FileID
+	version           uint64
+	storedAt, modTime time.Time
+	// inode is that of a source that is still being written, or else zero.
+	inode uint64
+	// chainBytes is the payload of the chain, and incrementBytes that of its increments since the last version.
+	chainBytes, incrementBytes int64
+	// restartCount counts the chains that have failed since the path's last version.
+	restartCount int
+}
+
+// isContinuedBy reports whether a source that has equalBytes of the content of t is an edit of that. Patches
+// overwrite the base's only copy of an increment, so another file that has taken the path must start a new chain.
+func (t *tip) isContinuedBy(inode uint64, equalBytes int64) bool {
+	if !t.id.IsFile() && inode != t.inode {
+		return t.sizeBytes-equalBytes <= min(pageBytes, t.sizeBytes/8)
+	}
+	return 4*equalBytes >= t.sizeBytes
+}
+
+func appendTip(b []byte, t *tip) []byte {
+	b = manifest.AppendFileID(manifest.AppendFileID(b, t.id), t.basis)
+	b = wire.AppendUvarint(wire.AppendTime(wire.AppendTime(wire.AppendUvarint(b, t.version), t.storedAt), t.modTime), t.inode)
+	b = wire.AppendUvarint(wire.AppendSize(wire.AppendSize(b, t.chainBytes), t.incrementBytes), t.restartCount)
+	return wire.AppendList(wire.AppendSize(b, t.sizeBytes), t.hashes, wire.AppendUint64)
+}
+
+func decodeTip(body []byte) (*tip, error) {
+	d := wire.NewDecoder(body)
+	t := &tip{
+		id: manifest.ReadFileID(d), basis: manifest.ReadFileID(d), version: d.ReadUvarint(), storedAt: d.ReadTime(), modTime: d.ReadTime(),
+		inode: d.ReadUvarint(), chainBytes: d.ReadSize(), incrementBytes: d.ReadSize(), restartCount: d.ReadInt(),
+		blockHashes: blockHashes{d.ReadSize(), wire.ReadList(d, (*wire.Decoder).ReadUint64)},
+	}
+	return t, d.Finish()
+}
+
+// getTipName returns the name of the file that has the tip of path.
+func getTipName(path string) string {
+	digest := sha256.Sum256([]byte(path))
+	return hex.EncodeToString(digest[:8])
+}
+
+func (s *Station) getTipPath(name string) string {
+	return filepath.Join(s.options.Directory, tipDirectoryName, name)
+}
+
+// readTip returns nil if the file is missing or damaged, or if the base may have dropped the content.
+func (s *Station) readTip(name string) *tip {
+	body, err := tipFormat.Read(s.options.FS, s.getTipPath(name))
+	if err != nil {
+		return nil
+	}
+	t, err := decodeTip(body)
+	if err != nil || s.options.Now().Sub(t.storedAt).Abs() >= manifest.BasisLease {
+		return nil
+	}
+	return t
+}
+
+// saveTip makes t the tip of a's path. The tip of another source that had the path stays under a name of
+// its own, because that source may have been renamed.
+func (s *Station) saveTip(a *acceptance, t *tip) {
+	name := getTipName(a.Path)
+	var err error
+	if old := a.pathTip; old != nil && old.inode != 0 && old.basis != t.basis && old.inode != vfs.GetStamp(a.info).Inode {
+		err = s.options.FS.Rename(s.getTipPath(name), s.getTipPath(old.basis.String()))
+		s.growing.setFile(old.basis.String(), growingFile{inode: old.inode})
+	}
+	s.growing.setFile(name, growingFile{t.inode, t.sizeBytes})
+	if err := errors.Join(err, s.writeTip(s.getTipPath(name), t)); err != nil {
+		s.options.Logger.Warn("the next version of a file may travel whole", "path", a.Path, "error", err)
+	}
+}
+
+// writeTip does not fsync. After a power loss the checksum rejects a torn file, and claimTip or the base
+// rejects an old one.
+func (s *Station) writeTip(path string, t *tip) error {
+	file, err := s.options.FS.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if errors.Is(err, fs.ErrNotExist) && vfs.MkdirAllSynced(s.options.FS, s.getTipPath(""), 0o700) == nil {
+		file, err = s.options.FS.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(tipFormat.Encode(appendTip(nil, t)), 0)
+	return errors.Join(err, file.Close(), s.options.FS.Chtimes(path, t.storedAt))
+}
+
+// removeExpiredTips ignores errors, because the next call tries again.
+func (s *Station) removeExpiredTips() {
+	entries, _ := s.options.FS.ReadDir(s.getTipPath(""))
+	for _, entry := range entries {
+		info, err := entry.Info()
+		if err == nil && s.options.Now().Sub(info.ModTime()).Abs() >= manifest.BasisLease && s.options.FS.Remove(s.getTipPath(entry.Name())) == nil {
+			s.growing.setFile(entry.Name(), growingFile{})
+		}
+	}
+}
