@@ -15,11 +15,12 @@ const inputDirectory = "/input/"
 
 // clients is what the users of a fleet remember.
 type clients struct {
-	pathCount    int
-	versions     []rules.CreationEvent // of all paths
-	sentSources  []*source
-	resentIDs    []string
-	pushSequence uint32
+	pathCount     int
+	versions      []rules.CreationEvent // of all paths
+	sentSources   []*source
+	resentIDs     []string
+	pushSequence  uint32
+	pushTimestamp int64
 }
 
 // sendEndpoint decodes each file into the type that the rules read.
@@ -118,10 +119,12 @@ func (t *trial) requestFile(request api.FileRequest, file rules.FileKey) []rules
 // requestResend asks for the newest version of s that the base knows.
 func (t *trial) requestResend(s *source) {
 	lines := t.requestFile(api.FileRequest{Action: api.RequestResend}, s.getNewest().FileKey)
+	// A restored base cannot say which version it has asked for.
+	isUnknown := len(lines) == 0 && t.base.mayHaveFailed() || len(lines) > 0 && lines[0].SHA256 == ""
 	isRecorded := map[rules.FileKey]bool{}
 	for _, version := range s.versions {
 		isRequested := slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == version.FileKey })
-		if !isRecorded[version.FileKey] && (isRequested || len(lines) == 0 && t.base.mayHaveFailed()) {
+		if !isRecorded[version.FileKey] && (isRequested || isUnknown) {
 			isRecorded[version.FileKey] = true
 			t.recordEvent(rules.ResendEvent{FileKey: version.FileKey})
 			if isRequested {

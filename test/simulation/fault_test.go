@@ -41,6 +41,22 @@ func (m *machine) scheduleCrash() {
 	}
 }
 
+func (m *machine) cancelCrash() {
+	m.mutationsUntilRecoveryKill = 0
+	if m.process != nil {
+		m.process.mutationsUntilKill.Store(0)
+	}
+}
+
+// sharedDisk keeps its size when a fault lowers its capacity, as if another program had filled it.
+type sharedDisk struct{ vfs.FS }
+
+func (d sharedDisk) GetSpace(path string) (vfs.Space, error) {
+	space, err := d.FS.GetSpace(path)
+	space.TotalBytes = diskCapacityBytes
+	return space, err
+}
+
 // fillDisk leaves no space, or too little for most files, for some seconds.
 func (m *machine) fillDisk() {
 	t := m.trial
@@ -87,10 +103,13 @@ func (m *machine) corruptPayload() {
 	}
 }
 
-// damageIndex deletes each of the store's indexes, or flips a byte in it.
+// damageIndex deletes each of the store's indexes, or flips a byte in it. It follows a clean stop, because
+// damage to a commit that a crash has interrupted is a limit of P4.
 func (m *machine) damageIndex() {
+	m.cancelCrash()
 	m.recordListing()
-	m.killProcess()
+	m.stopProcess()
+	m.trial.requireSuccess(m.disk.SyncFileSystem("/"))
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultIndexDamage})
 	for _, path := range m.listStoredFiles("index.log") {
 		if m.trial.drawChance(3) {
@@ -199,10 +218,7 @@ func (t *trial) endFaults() {
 	for _, m := range t.listMachines() {
 		m.freeDisk()
 		m.finishGrowingFiles()
-		m.mutationsUntilRecoveryKill = 0
-		if m.process != nil {
-			m.process.mutationsUntilKill.Store(0)
-		}
+		m.cancelCrash()
 	}
 	t.openContacts.Wait()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,10 @@ func (m *machine) tryRecordListing() bool {
 	status, statusErr := statusEndpoint.Call(context.Background(), client, api.Empty{})
 	lines, err := listFiles(client, api.FileQuery{})
 	if !m.requireAnswer(errors.Join(statusErr, err)) {
+		return false
+	}
+	if slices.Contains(status.Warnings, rules.Warning{Code: "index_rebuilding"}) { // and so lists only some pieces
+		time.Sleep(time.Second)
 		return false
 	}
 	listing.SetAnswers(status, lines, m.listedDelivered)

@@ -24,6 +24,9 @@ func (t *trial) settleFleet() {
 	for _, relay := range t.relays {
 		relay.searchPlainText()
 	}
+	for range 2 { // An emptied station learns what it has lost only from the base's records.
+		t.runContactRound(time.Second)
+	}
 	if !t.drainFleet() {
 		return
 	}
@@ -40,9 +43,9 @@ func (t *trial) settleFleet() {
 // meet the base. Besides the runbook, the operator applies stationTasks to each station in each round.
 func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 	for round := 0; ; round++ {
-		t.recordFleet()
+		hasAnswered := t.recordFleet()
 		outstanding := t.history.ListOutstanding()
-		if len(outstanding) == 0 || round == maxRoundCount {
+		if len(outstanding) == 0 && hasAnswered || round == maxRoundCount {
 			return len(outstanding) == 0
 		}
 		t.trace.addEvent("round %d: %d outstanding", round, len(outstanding))
@@ -53,12 +56,17 @@ func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 			t.skipTime(slowRoundDelay)
 			time.Sleep(retryInterval)
 		}
-		for _, peers := range [][]*machine{t.stations, {t.base}} {
-			t.passTime(time.Duration(1+2*min(round, quickRoundCount)) * time.Second)
-			for _, peer := range peers {
-				for _, relay := range t.relays {
-					t.runContact(relay, peer)
-				}
+		t.runContactRound(time.Duration(1+2*min(round, quickRoundCount)) * time.Second)
+	}
+}
+
+// runContactRound takes every relay to every station and then to the base. Each way takes travelTime.
+func (t *trial) runContactRound(travelTime time.Duration) {
+	for _, peers := range [][]*machine{t.stations, {t.base}} {
+		t.passTime(travelTime)
+		for _, peer := range peers {
+			for _, relay := range t.relays {
+				t.runContact(relay, peer)
 			}
 		}
 	}
@@ -67,7 +75,7 @@ func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 // followRunbook does what docs/runbook.md asks of an operator who sees a warning.
 func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 	// The operator confirms only after the relays have returned their acks.
-	if round >= 3 && t.history.HasWarning(t.base.Name, "history_lost") {
+	if round >= 1 && t.history.HasWarning(t.base.Name, "history_lost") {
 		t.recordEvent(rules.ConfirmationEvent{})
 		_, err := api.ConfirmEndpoint.Call(context.Background(), t.base.getClient(), api.Confirmation{})
 		t.requireSuccess(err)

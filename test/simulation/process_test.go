@@ -42,7 +42,7 @@ func (m *machine) startProcess() *process {
 	m.mutationsUntilRecoveryKill = 0
 	logger := slog.New(slog.NewTextHandler(m.trial.trace, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", m.Name)
 	options := daemon.Options{
-		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(m.disk, p.interceptOperation), Clock: m, Logger: logger, Host: p,
+		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(sharedDisk{m.disk}, p.interceptOperation), Clock: m, Logger: logger, Host: p,
 		ApplyFlags: func(*config.Config) (*slog.Logger, error) { return logger, nil },
 	}
 	go func() {

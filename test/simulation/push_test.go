@@ -58,9 +58,12 @@ func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*mach
 	for _, m := range recipients {
 		draft.Recipients, certificates = append(draft.Recipients, &m.Certificate), append(certificates, m.DER)
 	}
-	if _, err := api.PreparePushEndpoint.Call(ctx, client, certificates); err != nil {
+	plan, err := api.PreparePushEndpoint.Call(ctx, client, certificates)
+	if err != nil {
 		return err
 	}
+	t.pushTimestamp = max(t.base.Now().UnixMilli(), plan.LastTimestamp+1, t.pushTimestamp+1)
+	draft.Timestamp = t.pushTimestamp
 	announcement, err := bundle.Seal(draft, t.keys.authority, func(piece bundle.Piece) error {
 		_, err := api.PushPieceEndpoint.Call(ctx, client, piece)
 		return err

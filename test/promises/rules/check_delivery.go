@@ -129,6 +129,9 @@ func (c *checker) creditEquivalentDelivery(file *fileState) {
 
 // checkAck judges a line in the state delivered.
 func (c *checker) checkAck(e ListingEvent, line FileLine) {
+	if isPartID(line.ID) {
+		return // an abandoned file, which checkAckedBytes judges
+	}
 	id := c.getID(line.ID)
 	// A node that has lost its history knows only the ID.
 	if line.SHA256 != "" && c.bindID(line) == nil {

@@ -68,7 +68,9 @@ func (c *checker) addAbandonedFile(key FileKey) {
 func (c *checker) checkAckedBytes(v *Verdict) {
 	base := c.getNode(RoleBase)
 	for _, state := range c.prefixes {
-		v.checkRuleUnless(base.stagingDamageIndex > state.index, ruleAckedBytes, c.isKept(state),
+		// Later versions may start with the content too, for example after a truncation behind it.
+		isKept := c.isKept(state) || c.isKept(c.findGrowthState(state.FileKey))
+		v.checkRuleUnless(base.stagingDamageIndex > state.index, ruleAckedBytes, isKept,
 			"growing/ had %s at event %d, and no file in the output or versions/ has those bytes", state.FileKey, state.index)
 	}
 	for _, state := range c.abandoned {

@@ -79,7 +79,8 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 	}
 	// A request needs an unchanged source, and either end can lose it with its store.
 	if request := file.resend; request != nil && request.isConfirmed && file.isWatchedNow() && len(file.ranks) == 1 {
-		isExempt := c.getNode(RoleBase).lossIndex > request.index || c.hasStationLostStore(file)
+		isExpired := slices.ContainsFunc(file.ids, func(id *idState) bool { return id.expiryIndex > request.index })
+		isExempt := isExpired || c.getNode(RoleBase).lossIndex > request.index || c.hasStationLostStore(file)
 		v.checkRuleUnless(isExempt, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
 }
@@ -135,16 +136,20 @@ func (c *checker) checkPaths(v *Verdict) {
 		}
 	}
 	for path, expectedRank := range expectedRanks {
-		if c.getNode(RoleBase).restoreIndex != 0 && c.getNode(path.getNewest().Station).isAbandoned {
-			continue // Only the station can tell a restored base which version is the newest.
-		}
 		occupant := path.occupant
 		isMet := occupant != nil && (slices.Max(occupant.ranks) >= expectedRank || c.areReconcilable(occupant, path.versions[expectedRank.getVersion()]))
 		if path.hasSeveralStates() || !isMet {
-			v.checkRuleUnless(occupant != nil && c.isOrderUnknowable(occupant), ruleNewest, isMet,
+			v.checkRuleUnless(occupant != nil && c.isOrderUnknowable(occupant) || c.isUnconfirmable(path.versions[expectedRank.getVersion()]), ruleNewest, isMet,
 				"%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
 		}
 	}
+}
+
+// isUnconfirmable reports whether a restored base awaits a confirmation that file is the newest version,
+// which its station cannot give because it has lost both its record and the source.
+func (c *checker) isUnconfirmable(file *fileState) bool {
+	base := c.getNode(RoleBase)
+	return base.restoreIndex != 0 && slices.Contains(base.listing.WarningCodes, "version_unconfirmed") && c.hasStationLostStore(file) && !file.isWatchedNow()
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.

@@ -127,7 +127,6 @@ type nodeState struct {
 	damageIndex int
 	// restoreIndex is the latest [FaultRestore]. stagingDamageIndex is that or the latest [FaultCorrupt].
 	restoreIndex, stagingDamageIndex int
-	isAbandoned                      bool
 	hadFullDisk                      bool
 	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
 	// excuses the loss of one piece.

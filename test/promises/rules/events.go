@@ -182,9 +182,12 @@ type Status struct {
 	Totals struct {
 		ReceivedControlBytes int64 `json:"received_control_bytes"`
 	} `json:"totals"`
-	Warnings []struct {
-		Code string `json:"code"`
-	} `json:"warnings"`
+	Warnings []Warning `json:"warnings"`
+}
+
+// Warning is one warning of a [Status].
+type Warning struct {
+	Code string `json:"code"`
 }
 
 // ListingEvent follows a "courier status" and a "courier files", and every appearance that preceded

@@ -79,7 +79,7 @@ func (e FaultEvent) applyTo(c *checker) {
 		}
 		c.loseStore(e, node)
 	case FaultAbandon:
-		node.isAbandoned, c.hasAbandonedStation = true, true
+		c.hasAbandonedStation = true
 		for key, path := range c.paths {
 			path.isRemoved = path.isRemoved || key.station == e.Node
 		}

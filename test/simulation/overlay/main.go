@@ -16,49 +16,84 @@ import (
 	"strings"
 )
 
-// An edit replaces text that occurs exactly once in a source file.
+// An edit replaces every occurrence of a text in a source file.
 type edit struct{ original, replacement string }
 
 func insertAfter(original, addition string) edit { return edit{original, original + addition} }
 
 const seededGenerator = `
-var bubbleRandState uint64
+var bubbleSeed, bubbleRandState uint64
 
 //go:linkname seedBubbleRand
 func seedBubbleRand(seed uint64) {
-	bubbleRandState = seed
+	bubbleSeed, bubbleRandState = seed<<1|1, seed
 	getg().m.p.ptr().schedtick = 1
 }
 
 //go:nosplit
-func bubbleRand() uint64 {
-	bubbleRandState += 0xa0761d6478bd642f
-	hi, lo := math.Mul64(bubbleRandState, bubbleRandState^0xe7037ed1a0b428db)
+func mixBits(value uint64) uint64 {
+	hi, lo := math.Mul64(value, value^0xe7037ed1a0b428db)
 	return hi ^ lo
+}
+
+//go:nosplit
+//go:linkname bubbleRand
+func bubbleRand() uint64 {
+	if getg().bubble == nil {
+		return rand()
+	}
+	bubbleRandState += 0xa0761d6478bd642f
+	return mixBits(bubbleRandState)
 }
 `
 
-// editsByFile has the changes to package runtime.
+// Addresses differ between runs, so all pointers and interfaces get one hash. Otherwise a context would
+// cancel its children in another order each time. Such a map can then have at most 896 entries.
+const keyHasher = `
+func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
+	if kind := typ.Key.Kind(); kind == abi.Pointer || kind == abi.Interface {
+		return seed
+	}
+	return typ.Hasher(key, seed)
+}
+`
+
+var useKeyHasher = edit{"typ.Hasher(", "hashKey(typ, "}
+
+// editsByFile has the changes to the standard library.
 var editsByFile = map[string][]edit{
-	// Hash keys, map seeds, map iteration and math/rand/v2.
-	"rand.go": {
+	// Hash keys, map seeds and map iteration depend only on the seed and the fake time. They consume no
+	// state, because how many maps a library creates depends on what it has cached in earlier trials.
+	"runtime/rand.go": {
 		{"\tglobalRand.state.Init(*seed)\n", "\t*seed = [32]byte{1}\n\tglobalRand.state.Init(*seed)\n"},
-		insertAfter("func rand() uint64 {\n", "\tif getg().bubble != nil {\n\t\treturn bubbleRand()\n\t}\n"),
+		insertAfter("func rand() uint64 {\n",
+			"\tif bubble := getg().bubble; bubble != nil {\n\t\treturn mixBits(bubbleSeed + uint64(bubble.now))\n\t}\n"),
 		insertAfter("var readRandomFailed bool\n", seededGenerator),
 	},
-	// The choice among ready select cases, and among timers that expire together.
-	"select.go": {{"cheaprandn(uint32(norder + 1))", "randn(uint32(norder + 1))"}},
-	"time.go":   {{"t.rand = cheaprand()", "t.rand = uint32(rand())"}},
-	"proc.go": {
+	"internal/runtime/maps/map.go":            {useKeyHasher, {"\ntype Map struct {", keyHasher + "\ntype Map struct {"}},
+	"internal/runtime/maps/table.go":          {useKeyHasher},
+	"internal/runtime/maps/runtime.go":        {useKeyHasher},
+	"internal/runtime/maps/runtime_fast32.go": {useKeyHasher},
+	"internal/runtime/maps/runtime_fast64.go": {useKeyHasher},
+	// The global generator, and the choice among ready select cases.
+	"math/rand/v2/rand.go": {{"linkname runtime_rand runtime.rand", "linkname runtime_rand runtime.bubbleRand"}},
+	"runtime/select.go":    {{"cheaprandn(uint32(norder + 1))", "bubbleRand() % uint64(norder+1)"}},
+	// The order of timers that expire together. It is drawn when a timer is set, because a select adds
+	// its timers to the heap in the order of their addresses.
+	"runtime/time.go": {
+		{"t.rand = cheaprand()", ""},
+		insertAfter("\tt.period = period\n", "\tif t.isFake {\n\t\tt.rand = uint32(bubbleRand())\n\t}\n"),
+	},
+	"runtime/proc.go": {
 		// No preemption by real time.
-		insertAfter("func retake(now int64) uint32 {\n", "\tif bubbleRandState != 0 {\n\t\treturn 0\n\t}\n"),
+		insertAfter("func retake(now int64) uint32 {\n", "\tif bubbleSeed != 0 {\n\t\treturn 0\n\t}\n"),
 		// A goroutine of the runtime, such as the scavenger, must not displace the bubble's next one.
 		{"if !haveSysmon && next {", "if (!haveSysmon || gp.bubble == nil) && next {"},
 	},
 	// Fake time advances while a goroutine waits for a mutex, and mutex starvation ignores real time.
-	"runtime2.go": {insertAfter("\twaitReasonSleep:                 true,\n",
+	"runtime/runtime2.go": {insertAfter("\twaitReasonSleep:                 true,\n",
 		"\twaitReasonSyncMutexLock: true,\n\twaitReasonSyncRWMutexRLock: true,\n\twaitReasonSyncRWMutexLock: true,\n")},
-	"sema.go": {insertAfter("func internal_sync_nanotime() int64 {\n",
+	"runtime/sema.go": {insertAfter("func internal_sync_nanotime() int64 {\n",
 		"\tif bubble := getg().bubble; bubble != nil {\n\t\treturn bubble.now\n\t}\n")},
 }
 
@@ -78,8 +113,8 @@ func writeOverlay(outputDirectory string) error {
 	}
 	replacements := map[string]string{}
 	for name, edits := range editsByFile {
-		sourcePath := filepath.Join(strings.TrimSpace(string(root)), "src", "runtime", name)
-		replacements[sourcePath] = filepath.Join(outputDirectory, name)
+		sourcePath := filepath.Join(strings.TrimSpace(string(root)), "src", name)
+		replacements[sourcePath] = filepath.Join(outputDirectory, strings.ReplaceAll(name, "/", "_"))
 		if err := writeEditedCopy(sourcePath, replacements[sourcePath], edits); err != nil {
 			return err
 		}
@@ -98,10 +133,10 @@ func writeEditedCopy(sourcePath, targetPath string, edits []edit) error {
 	}
 	source := string(content)
 	for _, e := range edits {
-		if count := strings.Count(source, e.original); count != 1 {
-			return fmt.Errorf("%s has %q %d times, expected once", sourcePath, e.original, count)
+		if !strings.Contains(source, e.original) {
+			return fmt.Errorf("%s does not have %q", sourcePath, e.original)
 		}
-		source = strings.Replace(source, e.original, e.replacement, 1)
+		source = strings.ReplaceAll(source, e.original, e.replacement)
 	}
 	return os.WriteFile(targetPath, []byte(source), 0o644)
 }
