@@ -64,7 +64,7 @@ func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeByte
 		now := state.Now()
 		state.Scheduler.SetTime(now)
 		result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
-		if !pending.ID.IsFile() {
+		if !pending.ID.IsFile() && pending.ID.String() == file.ID { // A replacement is listed under the ID of its version.
 			file.State = fleet.FilePartial
 		} else if result.IsProtected && file.State == fleet.FileAccepted {
 			file.State = fleet.FileProtected

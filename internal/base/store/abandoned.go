@@ -71,13 +71,14 @@ func (t *chainTable) noteDelivery(entry *history.Entry) (prefixes []*history.Ent
 	return prefixes
 }
 
-// startAbandonedFiles starts the delivery of the abandoned basis files.
-func (t *chainTable) startAbandonedFiles() {
+// startAbandonedFiles starts the delivery of the abandoned basis files. A superseded one waits until isIdle,
+// because the same contact may bring its version under a new name.
+func (t *chainTable) startAbandonedFiles(isIdle bool) {
 	s, now := t.store, t.store.options.Now().UTC()
 	isDue := func(view *chainView) bool {
 		return view.isBlocking || now.Sub(view.entry.SettledAt.UTC()).Abs() >= abandonTimeout
 	}
-	for _, c := range t.listChains(func(view *chainView) bool { return view.isPinned && (view.isSuperseded || isDue(view)) }) {
+	for _, c := range t.listChains(func(view *chainView) bool { return view.isPinned && (view.isSuperseded && isIdle || isDue(view)) }) {
 		view := t.getView(c.id)
 		if !view.isPinned || !isDue(&view) && s.dependencies.hasStagedDelta(c.id) {
 			continue

@@ -55,10 +55,10 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	if m.isRetryDue(hasFailures) {
 		s.retryFailures()
 	}
+	s.chains.startAbandonedFiles(isIdle)
 	if !isIdle {
 		return err
 	}
-	s.chains.startAbandonedFiles()
 	return errors.Join(err, s.commitChanges(), s.scrubBlocks(ctx))
 }
 
