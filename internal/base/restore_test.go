@@ -227,6 +227,22 @@ func TestUnconfirmedVersionTakesItsPathLater(t *testing.T) {
 	}
 }
 
+func TestNewFileTakesItsPathAlthoughNoNodeKnowsTheOrderOfALostRun(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		x.sendText("old", "1")
+		x.fast.Visit(x.station, x.base)
+		x.base.RestartWith(func(*config.Config) { x.base.RemoveTree("/node/store/gossip") })
+		x.slow.Visit(x.base) // It gets the ack without the run order.
+		restore()
+		x.station.ReplaceStationStore()
+		x.slow.Visit(x.base)
+		x.sendText("new", "2")
+		x.slow.Visit(x.station, x.base)
+		x.expectOutput("new", "2")
+	})
+}
+
 func TestRestoredBaseRecordsADeliveryThatItFindsAtThePath(t *testing.T) {
 	runRestoreTest(t, func(x restoreFleet) {
 		restore := x.backUpNode(x.base)

@@ -74,7 +74,9 @@ func (l *Ledger) PublishVersionList(list *VersionList) { l.Merge(NewFact(l.self.
 type TakeoverAnswer struct {
 	HasClearance bool
 	// Cleared is the union of the clearances' Files.
-	Cleared      IDSet
+	Cleared IDSet
+	// FirstNewIDs has, for each clearance, the ID that follows every offered file of the answering run.
+	FirstNewIDs  []manifest.FileID
 	VersionLists []*VersionList
 }
 
@@ -88,6 +90,11 @@ func (l *Ledger) GetTakeoverAnswer(station fleet.NodeID) (answer TakeoverAnswer)
 		if clearance := record.Body.(*Clearance); record.Author == station && clearance.Takeover == latest.ID() {
 			answer.HasClearance = true
 			answer.Cleared = answer.Cleared.Union(clearance.Files)
+			for first, last := range clearance.Files.SelectFiles().Ranges() {
+				if last.Epoch == clearance.Epoch && last.Sequence == manifest.FirstPartSequence-1 {
+					answer.FirstNewIDs = append(answer.FirstNewIDs, first)
+				}
+			}
 		}
 	}
 	for _, record := range l.listFacts(KindVersionList) {

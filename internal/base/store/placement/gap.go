@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"slices"
+
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -50,8 +52,11 @@ func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) 
 			isPossible = isPossible || later != ignoredID && !c.Settled.Contains(later) && !c.Answer.Cleared.Contains(later)
 		}
 	}
+	// A file from after the answer also follows the runs whose order every node has lost.
+	isNew := slices.ContainsFunc(c.Answer.FirstNewIDs, func(first manifest.FileID) bool { return id == first || c.Order.compareIDs(id, first) > 0 })
 	for _, last := range suspects.Ranges() {
-		isPossible = isPossible || c.Order.compareIDs(id, last) <= 0
+		order := c.Order.compareIDs(id, last)
+		isPossible = isPossible || order < 0 || order == 0 && !isNew
 	}
 	if isPossible && !c.Accepted.Contains(entry.ID) {
 		return PossibleGap

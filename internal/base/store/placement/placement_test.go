@@ -129,6 +129,10 @@ func TestFindGap(t *testing.T) {
 	file, resend, ofLaterRun := newEntry(5, 'A'), newEntry(10, 'A'), newEntry(0, 'A')
 	resend.ResendOf = file.ID
 	ofLaterRun.ID.Epoch = 2
+	ofUnorderedRun := custody.NewIDSet(manifest.FileID{Station: 7, Epoch: 3})
+	newAnswer := func(firstSequence uint32) custody.TakeoverAnswer {
+		return custody.TakeoverAnswer{FirstNewIDs: []manifest.FileID{newID(firstSequence)}}
+	}
 	for name, test := range map[string]struct {
 		entry        *history.Entry
 		completeness Completeness
@@ -139,7 +143,10 @@ func TestFindGap(t *testing.T) {
 		"earlier unrecorded file":             {file, Completeness{Unrecorded: newIDSet(4)}, NoGap},
 		"later unrecorded file":               {file, Completeness{Unrecorded: newIDSet(7)}, PossibleGap},
 		"unrecorded file of an earlier run":   {ofLaterRun, Completeness{Unrecorded: newIDSet(7)}, NoGap},
-		"unrecorded file of an unordered run": {file, Completeness{Unrecorded: custody.NewIDSet(manifest.FileID{Station: 7, Epoch: 3})}, PossibleGap},
+		"unrecorded file of an unordered run": {file, Completeness{Unrecorded: ofUnorderedRun}, PossibleGap},
+		"accepted after the answer":           {file, Completeness{Unrecorded: ofUnorderedRun, Answer: newAnswer(5)}, NoGap},
+		"accepted in a run after the answer":  {ofLaterRun, Completeness{Unrecorded: ofUnorderedRun, Answer: newAnswer(5)}, NoGap},
+		"accepted before the answer":          {file, Completeness{Unrecorded: ofUnorderedRun, Answer: newAnswer(6)}, PossibleGap},
 		"accepted by the operator":            {file, Completeness{Unrecorded: newIDSet(7), Accepted: newIDSet(5)}, NoGap},
 		"listed as another path":              {file, Completeness{Unrecorded: newIDSet(7), Answer: cleared}, NoGap},
 		"listed as a later version":           {file, Completeness{Unrecorded: newIDSet(8), Answer: answer, Accepted: newIDSet(5)}, KnownGap},
