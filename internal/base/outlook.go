@@ -20,6 +20,8 @@ const (
 	observationInterval = time.Minute
 	// observationPauseFactor keeps the observation of a large backlog to 5% of one core.
 	observationPauseFactor = 20
+	// maxObservationPause limits the effect of an observation during which the process was paused.
+	maxObservationPause = 5 * time.Minute
 	// progressSaveInterval bounds the observations that a power loss discards.
 	progressSaveInterval = 10 * time.Minute
 
@@ -95,7 +97,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 		s.updateOutlook(ctx)
 		s.refreshStandingPatterns()
 		s.maintainChains()
-		pause := time.After(observationPauseFactor * time.Since(start))
+		pause := time.After(min(observationPauseFactor*time.Since(start), maxObservationPause))
 		if time.Since(savedAt) >= progressSaveInterval {
 			saveProgress()
 		}

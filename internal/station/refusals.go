@@ -2,10 +2,14 @@ package station
 
 import (
 	"cmp"
+	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"courier/internal/api"
@@ -19,7 +23,11 @@ import (
 )
 
 const (
-	refusalFormat statefile.Format = "courier refusals 1"
+	refusalFormat statefile.Format = "courier refusals 2"
+	// refusalFormat1 has no source paths.
+	refusalFormat1 statefile.Format = "courier refusals 1"
+	// sourceCheckInterval limits the accesses to the sources of refusals.
+	sourceCheckInterval = 10 * time.Millisecond
 	// maxRefusalCount limits the table to the oldest refusals.
 	maxRefusalCount = 10_000
 	// refusalLifetime is how long a refusal is reported if its path is not sent again.
@@ -31,6 +39,9 @@ type refusal struct {
 	path               string
 	sizeBytes          int64
 	modTime, refusedAt fleet.Time
+	sourcePath         string // empty in refusalFormat1
+	// isSourceMissing hides the refusal. It is kept, because the source's disk may only be unmounted.
+	isSourceMissing bool
 }
 
 // refusalTable has the first refusal of each path that has not been accepted since. Watchers track their own.
@@ -38,6 +49,8 @@ type refusalTable struct {
 	mutex     sync.Mutex
 	byPath    map[string]refusal
 	isChanged bool
+	// hasMissingSource saves a search of a full table for each further refusal.
+	hasMissingSource bool
 }
 
 func (s *Service) addRefusal(source api.Source) {
@@ -45,9 +58,41 @@ func (s *Service) addRefusal(source api.Source) {
 	table, path := &s.refusals, string(source.Path)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if _, exists := table.byPath[path]; err == nil && !exists && len(table.byPath) < maxRefusalCount {
-		table.byPath[path] = refusal{path, info.Size(), fleet.ConvertTime(info.ModTime()), fleet.ConvertTime(s.Clock.Now())}
+	if len(table.byPath) >= maxRefusalCount && table.hasMissingSource {
+		maps.DeleteFunc(table.byPath, func(_ string, r refusal) bool { return r.isSourceMissing })
+		table.hasMissingSource = false
+	}
+	earlier, exists := table.byPath[path]
+	isRepeat := earlier.sourcePath == string(source.SourcePath) && !earlier.isSourceMissing
+	if err == nil && !isRepeat && (exists || len(table.byPath) < maxRefusalCount) {
+		table.byPath[path] = refusal{
+			path: path, sourcePath: string(source.SourcePath), sizeBytes: info.Size(),
+			modTime: fleet.ConvertTime(info.ModTime()), refusedAt: fleet.ConvertTime(s.Clock.Now()),
+		}
 		table.isChanged = true
+	}
+}
+
+// checkRefusedSources updates isSourceMissing of each refusal, until ctx ends.
+func (s *Service) checkRefusedSources(ctx context.Context) {
+	table := &s.refusals
+	table.mutex.Lock()
+	refusals := slices.Collect(maps.Values(table.byPath))
+	table.mutex.Unlock()
+	for _, r := range slices.DeleteFunc(refusals, func(r refusal) bool { return r.sourcePath == "" }) {
+		_, err := s.sourceFS.Stat(r.sourcePath)
+		table.mutex.Lock()
+		if table.byPath[r.path] == r {
+			r.isSourceMissing = errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
+			table.byPath[r.path] = r
+			table.hasMissingSource = table.hasMissingSource || r.isSourceMissing
+		}
+		table.mutex.Unlock()
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(sourceCheckInterval):
+		}
 	}
 }
 
@@ -60,15 +105,16 @@ func (t *refusalTable) removePath(path string) {
 	}
 }
 
-// listRefusals returns the refusals by modification time, after dropping those above refusalLifetime.
+// listRefusals returns the refusals whose sources exist by modification time, after dropping those above refusalLifetime.
 func (s *Service) listRefusals() []refusal {
 	table, now := &s.refusals, s.Clock.Now()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	maps.DeleteFunc(table.byPath, func(_ string, r refusal) bool { return now.Sub(r.refusedAt.UTC()) > refusalLifetime })
-	return slices.SortedFunc(maps.Values(table.byPath), func(a, b refusal) int {
+	refusals := slices.SortedFunc(maps.Values(table.byPath), func(a, b refusal) int {
 		return cmp.Or(cmp.Compare(a.modTime, b.modTime), cmp.Compare(a.path, b.path))
 	})
+	return slices.DeleteFunc(refusals, func(r refusal) bool { return r.isSourceMissing })
 }
 
 func (s *Service) getRefusalPath() string {
@@ -84,7 +130,8 @@ func (s *Service) saveRefusals() {
 		return
 	}
 	body := wire.AppendList(nil, slices.Collect(maps.Values(table.byPath)), func(b []byte, r refusal) []byte {
-		return wire.AppendVarint(wire.AppendVarint(wire.AppendSize(wire.AppendBytes(b, r.path), r.sizeBytes), r.modTime), r.refusedAt)
+		b = wire.AppendVarint(wire.AppendVarint(wire.AppendSize(wire.AppendBytes(b, r.path), r.sizeBytes), r.modTime), r.refusedAt)
+		return wire.AppendBytes(b, r.sourcePath)
 	})
 	table.isChanged = refusalFormat.Write(s.FS, s.getRefusalPath(), body) != nil
 }
@@ -92,10 +139,18 @@ func (s *Service) saveRefusals() {
 // loadRefusals leaves the table empty if its file is missing or damaged.
 func (s *Service) loadRefusals() {
 	s.refusals.byPath = map[string]refusal{}
-	body, _ := refusalFormat.Read(s.FS, s.getRefusalPath())
+	body, err := refusalFormat.Read(s.FS, s.getRefusalPath())
+	hasSourcePaths := err == nil
+	if !hasSourcePaths {
+		body, _ = refusalFormat1.Read(s.FS, s.getRefusalPath())
+	}
 	d := wire.NewDecoder(body)
 	for range d.ReadBoundedCount(maxRefusalCount) {
-		if r := (refusal{d.ReadString(), d.ReadSize(), fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint())}); d.Err() == nil {
+		r := refusal{path: d.ReadString(), sizeBytes: d.ReadSize(), modTime: fleet.Time(d.ReadVarint()), refusedAt: fleet.Time(d.ReadVarint())}
+		if hasSourcePaths {
+			r.sourcePath = d.ReadString()
+		}
+		if d.Err() == nil {
 			s.refusals.byPath[r.path] = r
 		}
 	}

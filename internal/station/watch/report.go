@@ -2,6 +2,7 @@ package watch
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 // missedWarningTime is how long a missed file is reported. It exceeds the time that news takes to reach the base.
 const missedWarningTime = 7 * 24 * time.Hour
+
+// maxScanTime is the duration of a scan from which the counts of files are reported as outdated.
+const maxScanTime = 10 * time.Minute
 
 // File is a path in the watched directory that is not accepted in its present form.
 type File struct {
@@ -74,10 +78,18 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 			files = append(files, w.describeFile(tracked))
 		}
 	}
-	if w.directoryErr != nil {
-		files = append(files, File{Path: w.options.GetPrefix(), State: fleet.FileFailed, Reason: w.directoryErr.Error()})
+	if err := w.getScanError(); err != nil {
+		files = append(files, File{Path: w.options.GetPrefix(), State: fleet.FileFailed, Reason: err.Error()})
 	}
 	return files
+}
+
+// getScanError returns why files may have gone unnoticed. The caller holds w.mutex.
+func (w *Watcher) getScanError() error {
+	if !w.scanStartedAt.IsZero() && time.Since(w.scanStartedAt) > maxScanTime {
+		return fmt.Errorf("the scan of %s has not ended in %s", w.options.Directory, maxScanTime)
+	}
+	return w.directoryErr
 }
 
 // Summary describes a watched directory.
@@ -97,7 +109,7 @@ type Summary struct {
 	MissedCount int
 	// MissedPath names the last of them, unless that was over a week ago.
 	MissedPath string
-	// Err is why the last scan could not read the directory itself.
+	// Err is why the last scan could not read the directory itself, or that the present one does not end.
 	Err error
 }
 
@@ -107,7 +119,7 @@ func (w *Watcher) GetSummary() Summary {
 	defer w.mutex.Unlock()
 	summary := Summary{
 		Directory: w.options.Directory, Prefix: w.options.GetPrefix(), FileCounts: map[fleet.FileState]int{},
-		NewDataAt: w.convertTime(w.totals.newDataAt), MissedCount: w.totals.missedCount, Err: w.directoryErr,
+		NewDataAt: w.convertTime(w.totals.newDataAt), MissedCount: w.totals.missedCount, Err: w.getScanError(),
 	}
 	summary.IsIdle = w.options.GetMaxIdleTime() > 0 && w.getTime()-w.totals.newDataAt > w.options.GetMaxIdleTime()
 	if w.getTime()-w.totals.missedAt < missedWarningTime {

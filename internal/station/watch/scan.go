@@ -44,7 +44,13 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt()}
 	w.mutex.Lock()
 	w.scanNumber++
+	w.scanStartedAt = time.Now()
 	w.mutex.Unlock()
+	defer func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.scanStartedAt = time.Time{}
+	}()
 	err := s.scanRoot()
 	if ctx.Err() != nil {
 		return

@@ -84,8 +84,9 @@ type Watcher struct {
 	// mutex guards the remaining fields. It is never held during an access to the watched directory.
 	mutex sync.Mutex
 	state
-	scanNumber   uint32
-	directoryErr error
+	scanNumber    uint32
+	directoryErr  error
+	scanStartedAt time.Time // zero between scans
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
 	// Each queue has its own workers, so that less important files cannot occupy them all.

@@ -561,15 +561,37 @@ func TestSlowScanDoesNotPostponeTheNext(t *testing.T) {
 				}
 				return nil
 			})
-			ctx, cancel := context.WithTimeout(t.Context(), 3*delay+2*test.maxPause+time.Second)
+			ctx, cancel := context.WithTimeout(t.Context(), 4*delay+3*test.maxPause+time.Second)
 			defer cancel()
 			f.Run(ctx)
-			if len(scanEnds) < 3 {
-				t.Errorf("%s: %d scans, expected 3 with pauses of at most %s", name, len(scanEnds), test.maxPause)
+			if len(scanEnds) < 4 {
+				t.Errorf("%s: %d scans, expected 4 with pauses of at most %s", name, len(scanEnds), test.maxPause)
 			}
 			time.Sleep(delay) // an abandoned call returns
 		})
 	}
+}
+
+func TestScanThatWaitsForTheDiskIsReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, "")
+		f.writeFile("a", "1")
+		f.options.FS = vfs.Inject(vfs.OS, func(op vfs.Op, path string) error {
+			if op == vfs.OpSync && path == f.getStatePath() && f.scanNumber == 2 {
+				time.Sleep(time.Hour)
+			}
+			return nil
+		})
+		f.advanceMinutes(0)
+		f.writeFile("b", "1")
+		go f.advanceMinutes(0)
+		for _, isErrorExpected := range []bool{true, false} {
+			time.Sleep(40 * time.Minute)
+			if err := f.GetSummary().Err; (err != nil) != isErrorExpected {
+				t.Errorf("summary error = %v, expected an error: %t", err, isErrorExpected)
+			}
+		}
+	})
 }
 
 func TestOpenLogHasIncrementsAfterARewrite(t *testing.T) {
