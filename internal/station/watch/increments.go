@@ -94,8 +94,8 @@ func (w *Watcher) listGrowingFiles() (relativePaths []string) {
 	defer w.mutex.Unlock()
 	lateSince := w.getTime() - min(w.options.GetSettleTime(), time.Minute)
 	for _, tracked := range w.files {
-		isGrowing := tracked.isGrowing && max(tracked.waitingSince, tracked.overwrittenAt) <= lateSince
-		if tracked.state == fleet.FileChanging && (isGrowing || tracked.appendCount > 0 && !tracked.isOverwritten) {
+		isGrowing := tracked.isGrowing() && max(tracked.waitingSince, tracked.overwrittenAt) <= lateSince
+		if tracked.state == fleet.FileChanging && (isGrowing || tracked.appendCount > 0 && !tracked.isFrame()) {
 			relativePaths = append(relativePaths, tracked.relativePath)
 		}
 	}

@@ -94,23 +94,25 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 	if o.fingerprint != tracked.fingerprint {
 		s.recordChange(tracked, o, now)
 	}
-	if !o.isAccepted && !tracked.isWaiting {
-		tracked.waitingSince = now
+	switch {
+	case !o.isAccepted && !tracked.isWaiting():
+		tracked.phase, tracked.waitingSince = phaseWaiting, now
+	case o.isAccepted && o.latest.IsUnfinished && o.latest.State != fleet.FileExpired:
+		tracked.phase = phaseUnfinished
+	case o.isAccepted && tracked.isWaiting():
+		tracked.phase = phaseFinished
 	}
-	tracked.isWaiting = !o.isAccepted
-	tracked.isUnfinished = tracked.isUnfinished || o.isAccepted && o.latest.IsUnfinished && o.latest.State != fleet.FileExpired
-	if tracked.isWaiting && tracked.state == "" {
+	if tracked.isWaiting() && tracked.state == "" {
 		tracked.state, tracked.reason = fleet.FileChanging, ""
-	} else if before.isWaiting && !tracked.isWaiting {
+	} else if before.isWaiting() && !tracked.isWaiting() {
 		tracked.state, tracked.reason = "", ""
 	}
 	if now-tracked.changedAt >= s.options.GetMaxDelay() {
-		tracked.appendCount, tracked.isOverwritten = 0, false
+		tracked.appendCount, tracked.pattern = 0, patternUnknown
 	}
 
-	// A file that changes at every scan is saved when it starts to wait, when it pauses, and when its
-	// snapshot is deferred, which the next run must not repeat.
-	isStillChanging := before.isWaiting && before.fingerprint != o.fingerprint && before.isOverwritten == tracked.isOverwritten && !tracked.isSnapshotDeferred
+	// A file that changes at every scan is saved when it starts to wait, when it pauses, and after a gap.
+	isStillChanging := before.isWaiting() && before.fingerprint != o.fingerprint && before.isFrame() == tracked.isFrame() && tracked.phase != phaseWaitingAfterGap
 	tracked.isSaved = tracked.isSaved && tracked.timers == before
 	if !tracked.isSaved && !isStillChanging && (wasTracked || tracked.needsTracking()) {
 		s.saveTimers(tracked)
@@ -119,22 +121,20 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 
 // recordChange starts the settle time of a new fingerprint. The caller holds w.mutex.
 func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Duration) {
-	switch {
-	case o.change == changeOverwritten && tracked.isWaiting:
-		s.overwritten = append(s.overwritten, *tracked)
-		tracked.isOverwritten = true
-	case o.change == changeAppended && tracked.sizeBytes > 0 && (tracked.sample.isClosed || !tracked.isWaiting):
-		tracked.isOverwritten = false // unless the last scan saw a part of a frame
-	}
-	if o.change != changeUnknown {
-		tracked.isGrowing = o.change == changeAppended
-	}
 	if o.change == changeOverwritten {
 		tracked.overwrittenAt = now
+		if tracked.isWaiting() {
+			s.overwritten = append(s.overwritten, *tracked)
+		}
 	}
-	// The second change after max_delay is not deferred, because every run may be shorter than the settle time.
-	followsScanGap := tracked.changedAt < s.startedAt || s.isStable(tracked, now)
-	tracked.isSnapshotDeferred = tracked.isWaiting && followsScanGap && tracked.changedAt < tracked.waitingSince+s.options.GetMaxDelay()
+	tracked.pattern = tracked.computeNextPattern(o.change)
+	// A gap counts only once after max_delay, because every run may be shorter than two scans.
+	followsGap := (tracked.changedAt < s.startedAt || s.isStable(tracked, now)) && tracked.changedAt < tracked.waitingSince+s.options.GetMaxDelay()
+	if tracked.isWaiting() && followsGap {
+		tracked.phase = phaseWaitingAfterGap
+	} else if tracked.isWaiting() {
+		tracked.phase = phaseWaiting
+	}
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
 	if o.isAccepted {
 		return
@@ -150,20 +150,25 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 // updateAttributes requires w.mutex.
 func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.stamp.ModTime, o.stamp.Inode
-	tracked.isLikelyAccepted = o.latest != nil && o.latest.State != fleet.FileSourceLost && o.latest.MatchesAttributes(o.info)
+	isLikelyAccepted := o.latest != nil && o.latest.State != fleet.FileSourceLost && o.latest.MatchesAttributes(o.info)
 	tracked.unacceptedBytes = tracked.sizeBytes
 	if o.latest != nil {
 		tracked.latestAcceptedAt = o.latest.AcceptedAt
-		if tracked.isLikelyAccepted || tracked.sizeBytes > o.latest.SizeBytes && !tracked.isOverwritten {
+		if isLikelyAccepted || tracked.sizeBytes > o.latest.SizeBytes && !tracked.isFrame() {
 			tracked.unacceptedBytes -= o.latest.SizeBytes
 		}
 	}
 	// With remove_when, what is left was probably never sent.
 	// The change time keeps the new files of a camera without a clock from counting as old.
-	tracked.isArchived = !s.removesFiles() && o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
+	isArchived := !s.removesFiles() && o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
 		(o.latest == nil || o.latest.IsSettled() && o.latest.AcceptedAt.UTC().Before(s.restoredAt))
 	tracked.priority, _ = applyRules(s.rules, tracked.relativePath)
-	if tracked.isArchived {
-		tracked.priority = manifest.PriorityBulk
+	switch {
+	case isArchived:
+		tracked.novelty, tracked.priority = noveltyArchived, manifest.PriorityBulk
+	case isLikelyAccepted:
+		tracked.novelty = noveltyLikelyAccepted
+	default:
+		tracked.novelty = noveltyNew
 	}
 }

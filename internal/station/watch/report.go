@@ -63,7 +63,7 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 	lateSince := w.getTime() - 2*w.options.GetSettleTime()
 	for _, tracked := range w.files {
 		isGrowing := tracked.latestAcceptedAt != 0 || tracked.waitingSince < min(lateSince, tracked.changedAt)
-		if tracked.state == fleet.FileRefused || tracked.state == fleet.FileFailed || tracked.state == fleet.FileChanging && isGrowing && !tracked.isLikelyAccepted {
+		if tracked.state == fleet.FileRefused || tracked.state == fleet.FileFailed || tracked.state == fleet.FileChanging && isGrowing && tracked.novelty == noveltyNew {
 			selected = append(selected, tracked)
 		}
 	}
@@ -129,7 +129,7 @@ func (w *Watcher) GetSummary() Summary {
 		if tracked.state != "" {
 			summary.FileCounts[tracked.state]++
 		}
-		if tracked.isWaiting && tracked.unacceptedBytes > 0 {
+		if tracked.isWaiting() && tracked.unacceptedBytes > 0 {
 			summary.UnacceptedCount++
 			summary.UnacceptedBytes += tracked.unacceptedBytes
 		}

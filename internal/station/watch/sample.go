@@ -44,7 +44,7 @@ func (w *Watcher) sampleFile(previous *trackedFile, stamp vfs.Stamp) (sample, ch
 	defer file.Close()
 	kind := classifyChange(file, previous, stamp)
 	current := sample{checksums: computeChecksums(file, stamp.SizeBytes), isValid: true}
-	if kind == changeOverwritten || previous.isOverwritten {
+	if kind == changeOverwritten || previous.isFrame() {
 		current.isClosed = w.closes.WasClosed(sourcePath)
 	}
 	return current, kind

@@ -188,7 +188,7 @@ func (w *Watcher) markSkipped(relativePath string, state fleet.FileState, reason
 
 // hasCopy reports whether a log was copied to another watched file before it was truncated.
 func (s *scan) hasCopy(log trackedFile) bool {
-	if !log.isGrowing {
+	if !log.isGrowing() {
 		return false
 	}
 	var candidates []string
@@ -215,7 +215,7 @@ func (s *scan) countMissedFiles() {
 		missed[content.inode] = content.relativePath
 	}
 	for _, tracked := range s.files {
-		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && !tracked.isArchived && !s.isIncomplete {
+		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && tracked.novelty != noveltyArchived && !s.isIncomplete {
 			missed[tracked.inode] = tracked.relativePath
 		}
 	}
@@ -236,7 +236,7 @@ func (s *scan) countMissedFiles() {
 func (s *scan) forgetUnseenFiles() {
 	s.peakFileCount = max(s.peakFileCount, len(s.files))
 	for _, tracked := range s.files {
-		isOutOfReach := s.directoryErr != nil && tracked.isWaiting
+		isOutOfReach := s.directoryErr != nil && tracked.isWaiting()
 		if tracked.lastScan != s.scanNumber && !tracked.isBusy && !isOutOfReach {
 			s.forgetFile(tracked)
 		}

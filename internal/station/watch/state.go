@@ -101,11 +101,7 @@ func (w *Watcher) applyRecord(record []byte) error {
 		w.verified[key] = verification{digest: d.ReadUint64()}
 	case recordTimers:
 		tracked := w.trackPath(d.ReadString())
-		tracked.isSaved, tracked.isSnapshotDeferred = true, true
-		tracked.timers = timers{
-			fingerprint: fingerprint(d.ReadUint64()), changedAt: readDuration(), waitingSince: readDuration(),
-			isWaiting: d.ReadBool(), appendCount: d.ReadUint8(), isOverwritten: d.ReadBool(), isUnfinished: d.ReadBool(),
-		}
+		tracked.timers, tracked.isSaved = readTimers(d), true
 		if !tracked.needsTracking() {
 			delete(w.files, tracked.relativePath)
 		}
@@ -131,8 +127,24 @@ func encodeVerification(key fingerprint, v verification) []byte {
 func encodeTimers(tracked *trackedFile) []byte {
 	b := wire.AppendUint64(wire.AppendBytes([]byte{recordTimers}, tracked.relativePath), tracked.fingerprint)
 	b = wire.AppendVarint(wire.AppendVarint(b, tracked.changedAt), tracked.waitingSince)
-	b = append(wire.AppendBool(b, tracked.isWaiting), tracked.appendCount)
-	return wire.AppendBool(wire.AppendBool(b, tracked.isOverwritten), tracked.isUnfinished)
+	b = append(wire.AppendBool(b, tracked.isWaiting()), tracked.appendCount)
+	return wire.AppendBool(wire.AppendBool(b, tracked.isFrame()), tracked.phase == phaseUnfinished)
+}
+
+// readTimers reads what encodeTimers has written after the path.
+func readTimers(d *wire.Decoder) timers {
+	t := timers{fingerprint: fingerprint(d.ReadUint64()), changedAt: time.Duration(d.ReadVarint()), waitingSince: time.Duration(d.ReadVarint())}
+	if isWaiting := d.ReadBool(); isWaiting {
+		t.phase = phaseWaitingAfterGap
+	}
+	t.appendCount = d.ReadUint8()
+	if isFrame := d.ReadBool(); isFrame {
+		t.pattern = patternFrame
+	}
+	if isUnfinished := d.ReadBool(); isUnfinished && !t.isWaiting() {
+		t.phase = phaseUnfinished
+	}
+	return t
 }
 
 func encodeVolume(relativePath string, v volume) []byte {

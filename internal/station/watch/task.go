@@ -56,7 +56,7 @@ func (w *Watcher) startTasks(ctx context.Context, due []*trackedFile) {
 
 func (w *Watcher) chooseQueue(tracked *trackedFile) *workQueue {
 	switch {
-	case tracked.isArchived || tracked.isWaiting && tracked.isLikelyAccepted && !tracked.isOverwritten:
+	case tracked.novelty == noveltyArchived || tracked.isWaiting() && tracked.novelty == noveltyLikelyAccepted && !tracked.isFrame():
 		return &w.archiveQueue
 	case tracked.priority == manifest.PriorityUrgent:
 		return &w.urgentQueue
@@ -112,7 +112,7 @@ func (w *Watcher) newRequest(relativePath string) stationstore.Request {
 func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
-	request.IsArchived, request.IsOutdated = t.file.isArchived, t.options.IsOutdated
+	request.IsArchived, request.IsOutdated = t.file.novelty == noveltyArchived, t.options.IsOutdated
 	info, err := t.source.Lstat(request.SourcePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errVanished
@@ -128,7 +128,7 @@ func (t *task) runAction(ctx context.Context) error {
 		writerErr = t.probeWriter(request.SourcePath)
 	}
 	t.isUnfinished = request.IsGrowing || errors.Is(writerErr, vfs.ErrHasWriter)
-	if t.isUnfinished && !t.file.isWaiting && t.startedAt-t.file.waitingSince < t.options.GetMaxDelay() {
+	if t.isUnfinished && !t.file.isWaiting() && t.startedAt-t.file.waitingSince < t.options.GetMaxDelay() {
 		return nil
 	}
 	request.IsUnfinished = t.isUnfinished
@@ -139,14 +139,14 @@ func (t *task) runAction(ctx context.Context) error {
 	if t.file.action == actionRemove && !t.isUnfinished && latest != nil && !latest.IsUnfinished && latest.MatchesAttributes(info) && t.isRemovable(latest) {
 		return t.removeFile(ctx, latest, writerErr)
 	}
-	if latest != nil && (t.file.isLikelyAccepted || info.Size() > latest.SizeBytes) {
+	if latest != nil && (latest.State != fleet.FileSourceLost && latest.MatchesAttributes(info) || info.Size() > latest.SizeBytes) {
 		if t.isAppend, err = stationstore.MatchPrefix(ctx, t.source, request, latest); err != nil {
 			return err
 		}
 	}
 	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
-	isSame = isSame && (!t.file.isWaiting || !request.IsOutdated(latest.GetPosition()))
+	isSame = isSame && (!t.file.isWaiting() || !request.IsOutdated(latest.GetPosition()))
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
 	if isSame {
 		t.version = latest
@@ -181,10 +181,13 @@ func (t *task) removeFile(ctx context.Context, latest *stationstore.File, writer
 func (t *task) recordSuccess(tracked *trackedFile) {
 	before := tracked.timers
 	tracked.state, tracked.reason = "", ""
-	tracked.isUnfinished = t.isUnfinished
+	tracked.phase = phaseFinished
+	if t.isUnfinished {
+		tracked.phase = phaseUnfinished
+	}
 	if t.version != nil {
 		t.saveVerification(t.file.fingerprint, verification{digest: shortenDigest(t.version.SHA256), isVolatile: tracked.isFAT})
-		tracked.isWaiting, tracked.waitingSince, tracked.tornCount = false, t.startedAt, 0
+		tracked.waitingSince, tracked.tornCount = t.startedAt, 0
 	}
 	if t.isNew {
 		t.totals.newDataAt = max(t.totals.newDataAt, tracked.changedAt)

@@ -40,21 +40,62 @@ type verification struct {
 	isVolatile bool
 }
 
+// phase is how far a file's present content is from needing nothing more. A scan that finds other content
+// starts a waiting phase, and a successful task ends it.
+type phase uint8
+
+const (
+	// phaseFinished is a file that had no writer when it was accepted.
+	phaseFinished phase = iota
+	// phaseUnfinished is a file that was accepted while it was being written. It is compared again once its
+	// writer has gone, because writes through a memory mapping need not change the stamp.
+	phaseUnfinished
+	// phaseWaiting is a file that is not accepted, and whose last change has a known time.
+	phaseWaiting
+	// phaseWaitingAfterGap is a file that is not accepted, and last changed before or during a gap between
+	// scans. It may have been finished long ago, so a snapshot could deliver its final content twice.
+	phaseWaitingAfterGap
+)
+
+// pattern is how a file is being written.
+type pattern uint8
+
+const (
+	patternUnknown pattern = iota
+	// patternLog is a file that is appended to.
+	patternLog
+	// patternFrame is a file whose content was replaced before it was stable. Later contents do not wait.
+	patternFrame
+	// patternGrowingFrame is a frame that has been appended to: a slow upload, or an open log after its rotation.
+	patternGrowingFrame
+)
+
+// novelty is how likely it is that the base lacks a waiting file's content.
+type novelty uint8
+
+const (
+	noveltyNew novelty = iota
+	// noveltyLikelyAccepted is a file with the size and the modification time of its newest version.
+	noveltyLikelyAccepted
+	// noveltyArchived is a file that predates the station's store, so an earlier store may have sent it.
+	noveltyArchived
+)
+
 // timers is the part of a trackedFile that survives a restart. Its times are of [Watcher.getTime].
 type timers struct {
 	fingerprint  fingerprint
 	changedAt    time.Duration // when the fingerprint was first seen
 	waitingSince time.Duration // when the file first differed from its accepted version
-	isWaiting    bool
+	phase        phase
+	pattern      pattern
 	// appendCount counts the consecutive versions that only extended the previous one. Each doubles
 	// the settle time, which thus outgrows the pauses of a writer that flushes periodically.
 	appendCount uint8
-	// isOverwritten reports that a content was replaced before it was stable. Later ones do not wait.
-	isOverwritten bool
-	// isUnfinished reports that the file was not finished when it was accepted. It is compared again
-	// once it is, because writes through a memory mapping need not change the stamp.
-	isUnfinished bool
 }
+
+func (t *timers) isWaiting() bool { return t.phase == phaseWaiting || t.phase == phaseWaitingAfterGap }
+func (t *timers) isFrame() bool   { return t.pattern == patternFrame || t.pattern == patternGrowingFrame }
+func (t *timers) isGrowing() bool { return t.pattern == patternLog || t.pattern == patternGrowingFrame }
 
 // trackedFile is a path that may still need work. It is guarded by Watcher.mutex.
 type trackedFile struct {
@@ -70,26 +111,33 @@ type trackedFile struct {
 	// latestAcceptedAt is the time of the path's newest version, or 0.
 	latestAcceptedAt fleet.Time
 	retryAt          time.Duration
-	// overwrittenAt is when the file was last overwritten, or 0.
-	overwrittenAt time.Duration
-	sample        sample
-	lastScan      uint32
+	overwrittenAt    time.Duration
+	sample           sample
+	lastScan         uint32
 	// tornCount counts the consecutive copies after max_delay that an overwrite has spoiled.
 	tornCount uint8
 	priority  manifest.Priority
+	novelty   novelty
 	action    action
-	// isLikelyAccepted reports that the newest version has the file's size and modification time.
-	isLikelyAccepted bool
-	// isGrowing reports that the last change that could be classified was an append.
-	isGrowing bool
-	// isSnapshotDeferred reports that the last change fell into a gap between scans, so the file may have been
-	// finished long ago. A snapshot would then deliver the final content twice, so the next scan decides.
-	isSnapshotDeferred bool
-	// isArchived reports that the file predates the station's store, so an earlier store may have sent it.
-	isArchived bool
-	isFAT      bool
-	isSaved    bool // the state file has the present timers
-	isBusy     bool // a worker or the scan is accessing the file
+	isFAT     bool
+	isSaved   bool // the state file has the present timers
+	isBusy    bool // a worker or the scan is accessing the file
+}
+
+// computeNextPattern returns the file's pattern after a change that follows tracked.sample.
+func (tracked *trackedFile) computeNextPattern(kind change) pattern {
+	switch {
+	case kind == changeUnknown:
+		return tracked.pattern
+	case kind == changeOverwritten && (tracked.isWaiting() || tracked.isFrame()):
+		return patternFrame
+	case kind == changeOverwritten:
+		return patternUnknown
+	case tracked.isFrame() && (tracked.sizeBytes == 0 || tracked.isWaiting() && !tracked.sample.isClosed):
+		return patternGrowingFrame
+	default:
+		return patternLog
+	}
 }
 
 // action is the work that is due for a file.
@@ -112,25 +160,25 @@ func (w *Watcher) isStable(tracked *trackedFile, now time.Duration) bool {
 
 // isFrameComplete reports whether a file that is overwritten within its settle time is between two writes.
 func (tracked *trackedFile) isFrameComplete(now time.Duration) bool {
-	return tracked.isOverwritten && (tracked.sample.isClosed || now > tracked.changedAt)
+	return tracked.isFrame() && (tracked.sample.isClosed || now > tracked.changedAt)
 }
 
 // chooseAction returns what is due for a file. The caller holds w.mutex.
 func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.Duration) action {
 	isStable := w.isStable(tracked, now)
-	exceedsMaxDelay := tracked.isWaiting && now-tracked.waitingSince >= w.options.GetMaxDelay()
+	exceedsMaxDelay := tracked.isWaiting() && now-tracked.waitingSince >= w.options.GetMaxDelay()
 	switch {
 	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable):
 		return actionNone
-	case tracked.isWaiting && (isStable || tracked.isFrameComplete(now)):
+	case tracked.isWaiting() && (isStable || tracked.isFrameComplete(now)):
 		return actionAccept
-	case exceedsMaxDelay && !tracked.isSnapshotDeferred:
+	case exceedsMaxDelay && tracked.phase == phaseWaiting:
 		return actionSnapshot
-	case exceedsMaxDelay && now-tracked.changedAt >= w.getScanInterval():
+	case exceedsMaxDelay && now-tracked.changedAt >= w.getScanInterval(): // the scan after a gap found no further change
 		return actionAccept
-	case tracked.isWaiting || !isStable:
+	case tracked.isWaiting() || !isStable:
 		return actionNone
-	case tracked.isUnfinished:
+	case tracked.phase == phaseUnfinished:
 		return actionAccept
 	case isRemovable:
 		return actionRemove
@@ -141,5 +189,5 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 
 // needsTracking reports whether an accepted file has more state than its verification.
 func (tracked *trackedFile) needsTracking() bool {
-	return tracked.isWaiting || tracked.isUnfinished || tracked.isOverwritten || tracked.appendCount > 0
+	return tracked.phase != phaseFinished || tracked.isFrame() || tracked.appendCount > 0
 }
