@@ -43,4 +43,4 @@ falls between two commits rather than inside one.
 - A large file that changes in ever different places during each of four copies has no instant that a reader can prove.
   The watcher retries, and lists it as `failed`.
 - A block that changes and changes back between its two reads goes unnoticed.
-- `courier send` still trusts the stamp, because a second read would halve its speed.
+- `courier send` still trusts the stamp, because it would otherwise read every file twice.
