@@ -108,6 +108,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	group.Go(func() { s.publishExpeditedFiles(ctx) })
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
+	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.resendRequestedFiles(ctx) }) })
 	repeatEverySecond(ctx, func() {
