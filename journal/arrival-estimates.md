@@ -50,3 +50,21 @@ afterwards, new files inherited the latencies of those that had waited 14 days. 
 The queue after an outage is a regime that the earlier data does not describe, and saying nothing for the
 first days is the honest answer. My first version also took a slow fleet's first delivery for the end of an
 outage; the unit tests caught it. `docs/measurements.md` has the final figures, on new seeds.
+
+## One truck on a timetable
+The only truck calls every 12 h and has just left, and a file that it announced but did not carry was "expected in 1.7 h (80%:
+20 min to 3 h)". Recent files had all been accepted shortly before the truck came, so their latencies were short. Age alone does
+not know that nothing arrives between visits.
+
+The model now fits a second curve, to the gaps between the base's visits, and raises each quantile to that of the next visit.
+Only relays that were present at a delivery of the station count, so a parked relay or another station's truck does not shorten
+the gaps. I rejected gaps between deliveries without trying them: with one file a day and a truck every hour they are 24 times too long.
+
+| seeds from 401 | latency only: inside, early, late, width | with the next visit |
+| --- | --- | --- |
+| `timetable`, 20 seeds | 80%, 4%, 16%, 10 h | 81%, 11%, 8%, 6 h |
+| `three`, 20 seeds | 80%, 12%, 8%, 37 h | 79%, 13%, 8%, 37 h |
+| ten large presets, 2 seeds | 75 to 82% inside | the same within 1 point |
+
+The coverage test could not have found this fault: the old intervals held 80% on a timetable too, by being wide and starting
+at an impossible time. `chain` did not finish within 15 minutes on a busy VM with either model.
