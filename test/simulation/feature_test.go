@@ -28,7 +28,8 @@ const (
 	featureRevert     feature = "revert"
 	featureWatch      feature = "watch"
 	featureGrowth     feature = "growth"
-	featureRewrite    feature = "rewrite" // growing files are also edited, truncated, rotated and deleted
+	featureDayFiles   feature = "day-files" // a growing file has no version for a day
+	featureRewrite    feature = "rewrite"   // growing files are also edited, truncated, rotated and deleted
 	featureRemoveWhen feature = "remove-when"
 	featureRequest    feature = "request"
 	featurePush       feature = "push"
@@ -50,7 +51,8 @@ const (
 
 var allFeatures = []feature{
 	featureTwoStations, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
-	featureLargeFiles, featureCopy, featureRevert, featureWatch, featureGrowth, featureRewrite, featureRemoveWhen, featureRequest, featurePush,
+	featureLargeFiles, featureCopy, featureRevert, featureWatch, featureGrowth, featureDayFiles, featureRewrite,
+	featureRemoveWhen, featureRequest, featurePush,
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
 }

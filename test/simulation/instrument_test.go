@@ -18,14 +18,14 @@ const (
 	watchRoot            = "/watched/"
 	watchedLossTolerance = 1
 	settleTime           = 8 * time.Second
-	maxDelay             = time.Minute
 	appendInterval       = 2 * time.Second
 )
 
 // instrument is what writes to the watched directories of a station.
 type instrument struct {
-	watchedFiles []*watchedFile
-	appendedAt   time.Time
+	watchedFiles   []*watchedFile
+	maxAppendBytes int
+	appendedAt     time.Time
 }
 
 type watchedFile struct {
@@ -46,6 +46,11 @@ func (t *trial) listRemoveSettings() []string {
 
 // createWatches creates one directory for each value of remove_when, and returns their settings.
 func (m *machine) createWatches() (document string) {
+	m.maxAppendBytes = m.trial.getMaxFileBytes() / 24
+	maxDelay := 40 * time.Second
+	if m.trial.hasFeature(featureDayFiles) {
+		maxDelay = day
+	}
 	for _, name := range m.trial.listRemoveSettings() {
 		m.trial.requireSuccess(vfs.MkdirAllSynced(m.disk, watchRoot+name, 0o700))
 		document += fmt.Sprintf("[[watch]]\ndirectory = %q\nsettle_time = %q\nmax_delay = %q\nremove_when = %q\n", watchRoot+name, settleTime, maxDelay, name)
@@ -130,7 +135,7 @@ func (m *machine) appendToGrowingFiles() {
 	m.appendedAt = time.Now()
 	for _, file := range m.watchedFiles {
 		if newest := file.getNewest(); file.isGrowing && newest.SizeBytes < t.getMaxFileBytes() {
-			tail := workload.GenerateContent(t.random.Uint64(), 1+t.random.IntN(min(t.getMaxFileBytes()-newest.SizeBytes, t.getMaxFileBytes()/24)))
+			tail := workload.GenerateContent(t.random.Uint64(), 1+t.random.IntN(min(t.getMaxFileBytes()-newest.SizeBytes, m.maxAppendBytes)))
 			m.overwriteFile(file, newest.ContentSeed, slices.Concat(newest.Content, tail))
 		}
 	}

@@ -90,6 +90,16 @@ func (c *checker) isKept(state *growthState) bool {
 	})
 }
 
+// A relay that arrives must be able to take each file up to its last hour, so some parts are necessary.
+func (e ParkingEvent) applyTo(c *checker) {
+	const initialCount, countPerHour = 24, 2
+	listing := c.getNode(e.Relay).listing
+	partCount := listing.StatusCounts.PieceCount - listing.ListedCounts.PieceCount
+	limit := e.GrowingFileCount * (initialCount + int(countPerHour*e.Duration.Hours()))
+	c.checkRule(rulePartCount, partCount >= e.GrowingFileCount && partCount <= limit,
+		"%d growing files made %d parts in %s, expected one each and at most %d", e.GrowingFileCount, partCount, e.Duration, limit)
+}
+
 // checkRows requires a listing to have each ID once, each pending version once, and no part.
 func (c *checker) checkRows(e ListingEvent) {
 	type version struct {

@@ -182,6 +182,9 @@ func (c *checker) checkEmptiness(v *Verdict) {
 		if stated := node.listing.StatusCounts; node.lines != nil {
 			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
 		}
+		for text, line := range node.lines {
+			v.checkRule(ruleRelease, line.State != StateSourceLost, "%s still lists %s as source-lost", name, text)
+		}
 	}
 }
 

@@ -235,6 +235,14 @@ type AppearanceEvent struct {
 // PrefixEvent is the content of a file in growing/.
 type PrefixEvent struct{ FileKey }
 
+// ParkingEvent follows the listing of a relay that was empty, and then stayed at a station that got no ack.
+// Each part of that station has one piece.
+type ParkingEvent struct {
+	Relay            string
+	GrowingFileCount int
+	Duration         time.Duration
+}
+
 // HookEvent is a run of the delivery hook.
 type HookEvent struct {
 	Station, Path, StatedSHA256 string

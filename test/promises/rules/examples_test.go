@@ -212,6 +212,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"no hook for a file that is known only by its ID":  {[]Event{accepted, newAppearance(first, false, 1), restored}, nil},
 		"no hook for a forgotten file that is recorded":    {[]Event{accepted, newAppearance(first, false, 1), restored, acked}, []Rule{ruleHookRuns, ruleHookRuns}},
 
+		"a part every 45 s":  {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
 		"daemon exits":       {[]Event{FailureEvent{"exit"}}, []Rule{ruleService}},
 		"relay knows a path": {[]Event{ListingEvent{Role: RoleRelay, Lines: []FileLine{{ID: "1", Path: "a"}}}}, []Rule{ruleSecrecy}},
 		"intrusion succeeds": {[]Event{IntrusionEvent{"connect", 0}}, []Rule{ruleIntrusion}},

@@ -32,7 +32,7 @@ type History struct {
 func NewHistory(log io.Writer) *History { return &History{checker: newChecker(), log: log} }
 
 var eventTypes = []Event{
-	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, HookEvent{},
+	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, ParkingEvent{}, HookEvent{},
 	RemovalEvent{}, ExpiryEvent{}, CleanupEvent{}, ResendEvent{}, ConfirmationEvent{}, WaitEvent{}, ContactDoneEvent{},
 	VerificationEvent{}, PushEvent{}, InboxEvent{}, SettingEvent{}, FaultEvent{}, IntrusionEvent{}, DisclosureEvent{}, FailureEvent{},
 }

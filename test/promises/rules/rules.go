@@ -41,6 +41,7 @@ const (
 	rulePushNewest  Rule = "the newest push ends up applied"
 	ruleRows        Rule = "files lists each version once, and no part"
 	ruleService     Rule = "a node serves, and its contacts end"
+	rulePartCount   Rule = "growing files make few parts without acks"
 	ruleWait        Rule = "wait --until delivered is true"
 	ruleDone        Rule = "a done contact has brought the acks"
 	ruleStatus      Rule = "status agrees with files"
@@ -52,11 +53,14 @@ var allRules = []Rule{
 	ruleIdentity, ruleRepeat, ruleRefusal, ruleQuota, ruleIntact, rulePrefix, ruleOnce, ruleAck, ruleHookHash, ruleDelivery, ruleSurvival,
 	ruleProtection, ruleRelease, ruleHookRuns, ruleResend, ruleSource, rulePiece, ruleRemoval, ruleOrder, ruleNewest,
 	ruleSecrecy, ruleIntrusion, rulePushOnce, rulePushArrives, ruleWait, ruleDone, ruleStatus, ruleVerify,
-	ruleOutcome, ruleExposure, ruleAckedBytes, rulePushNewest, ruleRows, ruleService,
+	ruleOutcome, ruleExposure, ruleAckedBytes, rulePushNewest, ruleRows, ruleService, rulePartCount,
 }
 
-// CommandLineRules apply only to a trial with the real binary.
-var CommandLineRules = []Rule{ruleIntrusion, ruleVerify}
+// These rules apply only to a trial with the real binary, or only to one with hours of simulated time.
+var (
+	CommandLineRules = []Rule{ruleIntrusion, ruleVerify}
+	LongTrialRules   = []Rule{rulePartCount}
+)
 
 // Counts holds the figures of one or more trials, by name.
 type Counts map[string]int

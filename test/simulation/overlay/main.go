@@ -47,11 +47,11 @@ func bubbleRand() uint64 {
 }
 `
 
-// Addresses differ between runs, so all pointers and interfaces get one hash. Otherwise a context would
+// Addresses differ between runs, so pointers, interfaces and channels all get one hash. Otherwise a context would
 // cancel its children in another order each time. Such a map can then have at most 896 entries.
 const keyHasher = `
 func hashKey(typ *abi.MapType, key unsafe.Pointer, seed uintptr) uintptr {
-	if kind := typ.Key.Kind(); kind == abi.Pointer || kind == abi.Interface {
+	if kind := typ.Key.Kind(); kind == abi.Pointer || kind == abi.Interface || kind == abi.Chan {
 		return seed
 	}
 	return typ.Hasher(key, seed)
