@@ -42,5 +42,6 @@ falls between two commits rather than inside one.
 
 - A large file that changes in ever different places during each of four copies has no instant that a reader can prove.
   The watcher retries, and lists it as `failed`.
+- A database that never pauses can be captured inside a commit. The source had those bytes, but they need its journal.
 - A block that changes and changes back between its two reads goes unnoticed.
 - `courier send` still trusts the stamp, because it would otherwise read every file twice.

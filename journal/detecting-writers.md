@@ -44,6 +44,7 @@ of them had been renamed into place and was never open. The chain was:
 Any real outage longer than `max_delay` did the same. The earlier fix for gaps between scans had excluded restarts, since a run
 can be shorter than the settle time. Waiting for the file to settle or change indeed failed `TestWaitingTimeSurvivesPowerCuts`.
 Now the next scan decides: a file that has changed again gets its snapshot, and any other is accepted once, like a settled file.
+The price is that a logger which closes its file between writes can get one finished version then, as it does after any long pause.
 
 The pause follows the shorter of the last two scans, and lasts at most 30 scan intervals.
 

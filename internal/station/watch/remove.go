@@ -82,11 +82,11 @@ func (w *Watcher) leaseVerified(ctx context.Context, sourcePath string, version 
 		}
 	}()
 	info, err := held.Stat()
-	if err != nil {
-		return nil, err
+	if err != nil || !version.MatchesAttributes(info) {
+		return nil, cmp.Or(err, stationstore.ErrChanged)
 	}
 	isEqual, err := stationstore.MatchPrefix(ctx, w.source, stationstore.Request{SourcePath: sourcePath, Expected: info}, version)
-	if err != nil || !isEqual || !version.MatchesAttributes(info) || !held.IsIntact() {
+	if err != nil || !isEqual || !held.IsIntact() {
 		return nil, cmp.Or(err, stationstore.ErrChanged)
 	}
 	return held, nil

@@ -188,7 +188,7 @@ func (w *Watcher) markSkipped(relativePath string, state fleet.FileState, reason
 
 // hasCopy reports whether a log was copied to another watched file before it was truncated.
 func (s *scan) hasCopy(log trackedFile) bool {
-	if !log.isGrowing() {
+	if !log.isGrowing() || log.sample.checksums == [sampleCount]uint32{} { // zeros match any preallocated file
 		return false
 	}
 	var candidates []string
