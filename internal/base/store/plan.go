@@ -18,10 +18,14 @@ type planner struct {
 	hasContent     map[history.ContentKey]bool
 	directories    directorySet // found to be directories, not symbolic links
 	completeness   map[fleet.NodeID]*placement.Completeness
+	hashedBytes    int64 // by the revisions of unconfirmed files
 }
 
 func (s *Store) newPlanner() *planner {
-	return &planner{s, map[history.PathKey]*history.Entry{}, map[history.ContentKey]bool{}, directorySet{}, map[fleet.NodeID]*placement.Completeness{}}
+	return &planner{
+		store: s, newestVersions: map[history.PathKey]*history.Entry{}, hasContent: map[history.ContentKey]bool{},
+		directories: directorySet{}, completeness: map[fleet.NodeID]*placement.Completeness{},
+	}
 }
 
 func (s *Store) isNewer(a, b *history.Entry) bool {
@@ -180,9 +184,10 @@ func (p *planner) getCompleteness(station fleet.NodeID) *placement.Completeness 
 	if p.completeness[station] == nil {
 		s := p.store
 		c := &placement.Completeness{Order: s.options.CompareRuns, Accepted: *s.unconfirmed.accepted.Load()}
-		// In this order, each value includes the acks that arrived before the previous one was read.
+		// In this order, Unrecorded covers every ack that the other values depend on.
 		c.Answer, c.IsAnswerAwaited = s.options.Restore.GetTakeoverAnswer(station)
 		c.Settled = s.options.Restore.ListSettled()
+		c.Acked = s.options.Restore.ListDelivered()
 		c.Unrecorded = s.ListUnrecorded().SelectStation(station)
 		p.completeness[station] = c
 	}

@@ -24,11 +24,12 @@ import (
 
 const (
 	acceptedFileName = "accepted"
-	// maxReviewsPerCall bounds the time for which reviews keep deliveries waiting.
-	maxReviewsPerCall = 256
+	// maxReviewsPerCall and maxHashedBytesPerCall bound the time for which reviews keep deliveries waiting.
+	maxReviewsPerCall     = 256
+	maxHashedBytesPerCall = 256 << 20
 )
 
-var errPinned = errors.New("the delivery hook is reading a file that must move")
+var errReviewDeferred = errors.New("the review is left to a later call")
 
 type unconfirmedState struct {
 	accepted durableIDSet // [placement.Completeness.Accepted]
@@ -113,7 +114,7 @@ func (s *Store) linkUnconfirmed(entry *history.Entry, sourcePath string, directo
 }
 
 func (s *Store) hasUnconfirmedLink(entry *history.Entry) bool {
-	isIntact, _ := s.hasContent(s.layout.unconfirmedPath(entry.ID), entry, false) // An unreadable link is of no use either.
+	isIntact, _ := s.hasContent(s.layout.unconfirmedPath(entry.ID), entry, true) // An unreadable link is of no use either.
 	return isIntact
 }
 
@@ -132,7 +133,7 @@ func (s *Store) reviewUnconfirmed() error {
 	s.unconfirmed.needsReview = s.unconfirmed.needsReview || err != nil
 	s.mutex.Unlock()
 	s.deliveryEvents.Notify()
-	if errors.Is(err, errPinned) {
+	if errors.Is(err, errReviewDeferred) {
 		return nil
 	}
 	return err
@@ -234,6 +235,9 @@ func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) 
 	if err != nil || placement.Decide(in) == placement.KeepAsUnconfirmed {
 		return false, err
 	}
+	if p.hashedBytes >= maxHashedBytesPerCall {
+		return false, errReviewDeferred
+	}
 	d := &delivery{entry: *entry, sourcePath: s.layout.unconfirmedPath(entry.ID)}
 	d.entry.IsRevision = true
 	clear(p.directories) // The previous revision has changed the tree.
@@ -247,6 +251,7 @@ func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) 
 		} else if err != nil {
 			return false, err
 		}
+		p.hashedBytes += entry.SizeBytes
 	}
 	if err := s.history.Append(d.entry); err != nil || d.decision != placement.TakePath {
 		return true, err
@@ -281,13 +286,13 @@ func (p *planner) findNewestDuplicate(entry *history.Entry) (*history.Entry, err
 // prepareRevision returns [ErrChanged] if neither link of the file has its content.
 func (s *Store) prepareRevision(d *delivery) error {
 	if s.isPinned(d) {
-		return errPinned
+		return errReviewDeferred
 	}
 	directories := directorySet{}
-	isIntact, err := s.hasContent(d.sourcePath, &d.entry, false)
+	isIntact, err := s.hasContent(d.sourcePath, &d.entry, true)
 	if errors.Is(err, fs.ErrNotExist) { // A restore has kept only the versions directory.
 		if err = s.linkUnconfirmed(&d.entry, s.layout.versionPath(&d.entry).String(), directories); err == nil {
-			isIntact, err = s.hasContent(d.sourcePath, &d.entry, false)
+			isIntact, err = s.hasContent(d.sourcePath, &d.entry, true)
 		}
 	}
 	switch {
@@ -325,7 +330,7 @@ func (s *Store) publishRevision(d *delivery) error {
 func (s *Store) resumeRevision(entry *history.Entry) error {
 	d, directories := &delivery{entry: *entry, sourcePath: s.layout.unconfirmedPath(entry.ID)}, directorySet{}
 	if s.isPinned(d) {
-		return errPinned
+		return errReviewDeferred
 	}
 	if info, err := s.fs.Lstat(s.layout.outputPath(entry).String()); err == nil && info.Mode().IsRegular() {
 		d.superseded = describeUnknownOccupant(entry, entry.Path)

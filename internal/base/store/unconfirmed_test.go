@@ -141,6 +141,19 @@ func TestUnconfirmedVersionIsWrittenOnceAndOrderedByItsNewestID(t *testing.T) {
 	}
 }
 
+func TestVersionThatWasDamagedWhileUnconfirmedDoesNotTakeThePath(t *testing.T) {
+	x, f := newMemoryFixture(t), newSource(1, "a", 10)
+	x.restartStore(setTakeover(true))
+	x.sendFiles(f)
+	x.flipBit("/"+f.versionName("a"), 0)
+	requireSuccess(t, x.fs.Chtimes("/"+f.versionName("a"), f.ModTime))
+	x.restartStore(setTakeover(false))
+	x.runMaintenance()
+	if err := verifyDeliveries(t, x.store); !errors.Is(err, ErrChanged) || requireValue(existsAny(x.fs, "/"+f.outputName())) {
+		t.Errorf("the verification returned %v, expected ErrChanged and no file at the path", err)
+	}
+}
+
 func TestFaultsDuringConfirmationGiveThePathExactlyOnce(t *testing.T) {
 	t.Parallel()
 	setK1 := func(f *sourceFile) { f.K = 1 }

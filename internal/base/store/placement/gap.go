@@ -22,8 +22,8 @@ const (
 // Without unrecorded files and without a takeover, it finds no gap.
 type Completeness struct {
 	Order Order
-	// Settled are the files with an ack or an expiry. Unrecorded are those with an ack and no entry.
-	Settled, Unrecorded custody.IDSet
+	// Settled are the files with an ack or an expiry. Unrecorded are those of Acked without an entry.
+	Settled, Acked, Unrecorded custody.IDSet
 	// Answer is the station's answer to the base's takeover.
 	Answer custody.TakeoverAnswer
 	// IsAnswerAwaited reports that there is none yet, so that Unrecorded may lack any file.
@@ -48,8 +48,8 @@ func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) 
 			if c.Unrecorded.Contains(later) {
 				return KnownGap
 			}
-			// Its ack may still be on a relay.
-			isPossible = isPossible || later != ignoredID && !c.Settled.Contains(later) && !c.Answer.Cleared.Contains(later)
+			// Its ack may still be on a relay, even if it has expired.
+			isPossible = isPossible || later != ignoredID && !c.Acked.Contains(later) && !c.Answer.Cleared.Contains(later)
 		}
 	}
 	// A file from after the answer also follows the runs whose order every node has lost.
