@@ -7,4 +7,4 @@ package node
 func (n *Node) WasRestored() bool { return !n.Lineage.GetRestoredAt().IsZero() }
 
 // IsCatchingUp returns [lineage.State.IsCatchingUp].
-func (n *Node) IsCatchingUp() bool { return n.Lineage.GetState().IsBehind }
+func (n *Node) IsCatchingUp() bool { return n.Lineage.GetState().IsCatchingUp }

@@ -36,7 +36,7 @@ func (n *Node) computeScope() DeliveryScope {
 	switch {
 	case latest != nil && slices.Contains(latest.Replaced, own.Token):
 		return DeliverNothing
-	case own.IsBehind:
+	case own.IsCatchingUp:
 		return DeliverCleared
 	}
 	return DeliverAll
@@ -70,7 +70,7 @@ func (n *Node) ConfirmBase() (wasRestricted bool, err error) {
 			s.Ledger.PublishTakeover(n.renewToken())
 		}
 		wasRestricted = scope != DeliverAll
-		n.Lineage.Update(func(own *lineage.State) { own.IsBehind = false })
+		n.Lineage.Update(func(own *lineage.State) { own.IsCatchingUp = false })
 		s.needsRemoval = true
 	})
 	return wasRestricted, n.Flush()
@@ -101,7 +101,7 @@ func (n *Node) resumeTakeover() {
 	if len(own.Epochs) == 1 {
 		n.Lineage.Update(func(own *lineage.State) { own.KnownGeneration = ledger.GetGeneration() - 1 })
 	}
-	if own.IsBehind && own.Token == 0 {
+	if own.IsCatchingUp && own.Token == 0 {
 		n.beginTakeover("the store is a copy")
 	}
 	n.defendTakeover()

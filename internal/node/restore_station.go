@@ -27,7 +27,7 @@ func (n *Node) MarkCaughtUp() {
 }
 
 func (n *Node) markCaughtUp() {
-	n.Lineage.Update(func(own *lineage.State) { own.IsBehind = false })
+	n.Lineage.Update(func(own *lineage.State) { own.IsCatchingUp = false })
 	n.state.NotifyChange()
 	n.RequestFlush()
 }
@@ -36,7 +36,7 @@ func (n *Node) markCaughtUp() {
 // case its only peer never disconnects. The caller holds the mutex.
 func (n *Node) checkRoundTrip() {
 	own := n.Lineage.GetState()
-	if !own.IsBehind {
+	if !own.IsCatchingUp {
 		return
 	}
 	for first := range n.state.Ledger.Delivered().SelectStation(n.Identity.ID).SelectFiles().Ranges() {

@@ -19,6 +19,11 @@ type offerReporter struct {
 
 func (r offerReporter) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	r.node.MarkOffered(id)
+	if !id.IsFile() {
+		if version, _ := r.GetFile(id); version != nil { // The base delivers a replacement under the ID of its version.
+			r.node.MarkOffered(version.ID)
+		}
+	}
 	return r.Station.GetManifest(id)
 }
 
@@ -44,9 +49,9 @@ func (s *Service) listGaps() []manifest.FileID {
 	return s.gaps.ids
 }
 
-// isOutdated reports whether the store has lost anything that happened after it accepted id, which may
+// precedesRestore reports whether the store has lost anything that happened after it accepted id, which may
 // include an expiry of id or a later version of its path. A gap reveals a restored disk image.
-func (s *Service) isOutdated(id manifest.FileID) (isOutdated bool) {
+func (s *Service) precedesRestore(id manifest.FileID) (precedesRestore bool) {
 	if id.Epoch == s.Node.Epoch {
 		return false
 	}
@@ -55,15 +60,15 @@ func (s *Service) isOutdated(id manifest.FileID) (isOutdated bool) {
 	}
 	gaps := s.listGaps()
 	s.Node.WithState(func(state *node.State) {
-		isOutdated = slices.ContainsFunc(gaps, func(gap manifest.FileID) bool {
+		precedesRestore = slices.ContainsFunc(gaps, func(gap manifest.FileID) bool {
 			return gap.Epoch == id.Epoch && gap.Sequence > id.Sequence || state.Ledger.CompareRuns(id.Station, gap.Epoch, id.Epoch) > 0
 		})
 	})
-	return isOutdated
+	return precedesRestore
 }
 
 func (s *Service) addRestoreStatus(status *api.Status) {
-	if s.Node.Lineage.GetState().IsBehind {
+	if s.Node.IsCatchingUp() {
 		status.AddWarning("store_behind", "the store was restored or replaced, and no relay has told it yet which files it has lost")
 	}
 }

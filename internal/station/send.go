@@ -29,7 +29,7 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	}
 	result, err := s.store.Accept(ctx, store.Request{
 		SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
-		LossTolerance: uint8(lossTolerance), Again: options.Again, IsOutdated: s.isOutdated, Progress: reportProgress,
+		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore, Progress: reportProgress,
 	})
 	if errors.Is(err, piece.ErrQuotaExceeded) {
 		s.addRefusal(source)

@@ -51,7 +51,7 @@ func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
 		return err
 	}
 	if !isNewNode {
-		if err := errors.Join(vfs.MkdirAllSynced(fileSystem, directory, 0o700), lineage.CreateBehind(fileSystem, directory)); err != nil {
+		if err := errors.Join(vfs.MkdirAllSynced(fileSystem, directory, 0o700), lineage.CreateRestored(fileSystem, directory)); err != nil {
 			return err
 		}
 	}

@@ -32,8 +32,8 @@ type State struct {
 	Epochs []fleet.Epoch
 	// RestoredAt is when the store was last found to be a copy or a replacement. It is zero if it never was.
 	RestoredAt time.Time
-	// IsBehind is set from then until a station has caught up, or the base is confirmed.
-	IsBehind bool
+	// IsCatchingUp is set from then until a station has caught up, or the base is confirmed.
+	IsCatchingUp bool
 
 	// The remaining fields are zero at a station.
 
@@ -51,7 +51,7 @@ type State struct {
 // MarkRestored records that the store was found at now to lack what other runs have done.
 func (s *State) MarkRestored(now time.Time) {
 	s.RestoredAt = now
-	s.IsBehind = true
+	s.IsCatchingUp = true
 	s.Token = 0
 }
 
@@ -73,9 +73,9 @@ type Lineage struct {
 	revision uint64
 }
 
-// CreateBehind writes the lineage of an empty store that replaces a lost one.
-func CreateBehind(fileSystem vfs.FS, directory string) error {
-	return (&Lineage{fileSystem: fileSystem, directories: []string{directory}, state: State{IsBehind: true}, revision: 1}).Save()
+// CreateRestored writes the lineage of an empty store that replaces a lost one.
+func CreateRestored(fileSystem vfs.FS, directory string) error {
+	return (&Lineage{fileSystem: fileSystem, directories: []string{directory}, state: State{IsCatchingUp: true}, revision: 1}).Save()
 }
 
 // Open reads the newest original replica. If replicas exist and none is an original, the store is
@@ -97,7 +97,7 @@ func Open(fileSystem vfs.FS, directories []string, now time.Time) (*Lineage, err
 		}
 	}
 	l.savedRevision = l.revision
-	if isCopy := hasReplica && l.revision == 0; isCopy || l.state.IsBehind && l.state.RestoredAt.IsZero() {
+	if isCopy := hasReplica && l.revision == 0; isCopy || l.state.IsCatchingUp && l.state.RestoredAt.IsZero() {
 		l.Update(func(s *State) { s.MarkRestored(now) })
 	}
 	return l, nil
@@ -139,7 +139,7 @@ func (l *Lineage) BorrowEpoch() fleet.Epoch {
 }
 
 // Save makes any change durable in at least one replica. It writes nothing while a directory is
-// missing: the replica on an unmounted disk may prove that the store is not behind.
+// missing: the replica on an unmounted disk may prove that the store was not restored.
 func (l *Lineage) Save() error {
 	l.saveMutex.Lock()
 	defer l.saveMutex.Unlock()
@@ -170,7 +170,7 @@ func (l *Lineage) Save() error {
 
 func encodeState(s State, revision uint64) []byte {
 	b := wire.AppendList(wire.AppendUvarint(nil, revision), s.Epochs, wire.AppendUvarint)
-	b = wire.AppendBool(wire.AppendTime(b, s.RestoredAt), s.IsBehind)
+	b = wire.AppendBool(wire.AppendTime(b, s.RestoredAt), s.IsCatchingUp)
 	b = wire.AppendSize(wire.AppendUvarint(wire.AppendUint64(b, s.Token), s.KnownGeneration), s.DismissedCount)
 	if s.NeedsAnswers {
 		b = wire.AppendBool(b, true)
@@ -183,7 +183,7 @@ func decodeState(body []byte) (s State, revision uint64, err error) {
 	revision = d.ReadUvarint()
 	s = State{
 		Epochs:     wire.ReadBoundedList(d, maxEpochCount, func(d *wire.Decoder) fleet.Epoch { return fleet.Epoch(d.ReadUvarint()) }),
-		RestoredAt: d.ReadTime(), IsBehind: d.ReadBool(),
+		RestoredAt: d.ReadTime(), IsCatchingUp: d.ReadBool(),
 		Token: d.ReadUint64(), KnownGeneration: d.ReadUvarint(), DismissedCount: d.ReadSize(),
 	}
 	s.NeedsAnswers = d.Len() > 0

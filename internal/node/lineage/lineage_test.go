@@ -19,7 +19,7 @@ func openLineage(t *testing.T, fileSystem vfs.FS, directories ...string) *Lineag
 	return l
 }
 
-func TestStoreIsBehindOnlyIfEveryReplicaIsACopy(t *testing.T) {
+func TestStoreIsRestoredOnlyIfEveryReplicaIsACopy(t *testing.T) {
 	first, second, copied := t.TempDir(), t.TempDir(), t.TempDir()
 	if _, err := openLineage(t, vfs.OS, first, second).BeginRun(); err != nil {
 		t.Fatal(err)
@@ -28,10 +28,10 @@ func TestStoreIsBehindOnlyIfEveryReplicaIsACopy(t *testing.T) {
 		t.Fatal(err)
 	}
 	unmounted := openLineage(t, vfs.OS, copied, filepath.Join(second, "missing"))
-	if _, err := unmounted.BeginRun(); err == nil || !unmounted.GetState().IsBehind {
-		t.Errorf("a copy alone: error %v, state %+v, expected it to be behind and not saved", err, unmounted.GetState())
+	if _, err := unmounted.BeginRun(); err == nil || !unmounted.GetState().IsCatchingUp {
+		t.Errorf("a copy alone: error %v, state %+v, expected it to be restored and not saved", err, unmounted.GetState())
 	}
-	if state := openLineage(t, vfs.OS, copied, second).GetState(); state.IsBehind || !state.RestoredAt.IsZero() || len(state.Epochs) != 1 {
+	if state := openLineage(t, vfs.OS, copied, second).GetState(); state.IsCatchingUp || !state.RestoredAt.IsZero() || len(state.Epochs) != 1 {
 		t.Errorf("a copy and an original: state %+v, expected the original's", state)
 	}
 }
@@ -58,7 +58,7 @@ func TestRunOnAFullDiskIsRecognizedLater(t *testing.T) {
 }
 
 func FuzzDecodeState(f *testing.F) {
-	f.Add(encodeState(State{Token: 7, IsBehind: true}, 3))
+	f.Add(encodeState(State{Token: 7, IsCatchingUp: true}, 3))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if state, revision, err := decodeState(body); err == nil && string(encodeState(state, revision)) != string(body) {
 			t.Errorf("%x encodes back to %x", body, encodeState(state, revision))

@@ -46,9 +46,9 @@ type Request struct {
 	// IsArchived reports that an earlier store may have sent the file, and that it will stay where it is.
 	// The result may then be an inquiry; see [File.IsInquiry].
 	IsArchived bool
-	// IsOutdated, if not nil, reports a version that the file must not be taken for, because the fleet
+	// PrecedesRestore, if not nil, reports a version that the file must not be taken for, because the fleet
 	// may know of its expiry or of a later version.
-	IsOutdated func(manifest.FileID) bool
+	PrecedesRestore func(manifest.FileID) bool
 	// Progress, if not nil, receives the number of bytes read so far.
 	Progress func(readBytes int64)
 }
@@ -203,7 +203,7 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 		a.lost = s.findLostCopy(a)
 		return false, nil
 	}
-	if latest.IsInquiry || latest.IsUnfinished && !a.IsUnfinished || a.IsOutdated != nil && a.IsOutdated(latest.GetPosition()) {
+	if latest.IsInquiry || latest.IsUnfinished && !a.IsUnfinished || a.PrecedesRestore != nil && a.PrecedesRestore(latest.GetPosition()) {
 		return false, nil
 	}
 

@@ -46,8 +46,8 @@ func newFixture(t testing.TB, keys string) *fixture {
 	f := &fixture{t: t, uptime: time.Hour, latest: map[string]*stationstore.File{}, requests: map[string]stationstore.Request{}}
 	f.Watcher, err = New(Options{Watch: settings.Watches[0], DefaultLossTolerance: 2,
 		StateDirectory: t.TempDir(), GetRestoredAt: func() time.Time { return f.restoredAt },
-		IsOutdated:  func(manifest.FileID) bool { return !f.restoredAt.IsZero() },
-		IsConnected: func() bool { return true }, Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
+		PrecedesRestore: func(manifest.FileID) bool { return !f.restoredAt.IsZero() },
+		IsConnected:     func() bool { return true }, Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
 	t.Cleanup(func() { f.closeLog() })
 	return f

@@ -112,7 +112,7 @@ func (w *Watcher) newRequest(relativePath string) stationstore.Request {
 func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
-	request.IsArchived, request.IsOutdated = t.file.novelty == noveltyArchived, t.options.IsOutdated
+	request.IsArchived, request.PrecedesRestore = t.file.novelty == noveltyArchived, t.options.PrecedesRestore
 	info, err := t.source.Lstat(request.SourcePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errVanished
@@ -146,7 +146,7 @@ func (t *task) runAction(ctx context.Context) error {
 	}
 	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
-	isSame = isSame && (!t.file.isWaiting() || !request.IsOutdated(latest.GetPosition()))
+	isSame = isSame && (!t.file.isWaiting() || !request.PrecedesRestore(latest.GetPosition()))
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
 	if isSame {
 		t.version = latest

@@ -57,8 +57,8 @@ type Options struct {
 	StateDirectory string
 	// GetRestoredAt returns when the station's store was found restored or replaced, or zero.
 	GetRestoredAt func() time.Time
-	// IsOutdated is [stationstore.Request.IsOutdated].
-	IsOutdated func(manifest.FileID) bool
+	// PrecedesRestore is [stationstore.Request.PrecedesRestore].
+	PrecedesRestore func(manifest.FileID) bool
 	// IsConnected reports whether a peer could take an increment now.
 	IsConnected func() bool
 
