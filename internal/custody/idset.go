@@ -142,7 +142,7 @@ func (s IDSet) SelectStation(station fleet.NodeID) IDSet {
 	return IDSet{s.ranges[start:end]}
 }
 
-// SelectFiles returns s without the IDs of parts and bases.
+// SelectFiles returns s with only the IDs of versions.
 func (s IDSet) SelectFiles() IDSet {
 	var ranges []idRange
 	for _, r := range s.ranges {

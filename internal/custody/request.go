@@ -37,7 +37,7 @@ type Request struct {
 	// Expedite lists undelivered files that every node ranks as urgent.
 	Expedite IDSet
 	// Resend lists settled files that the station accepts again from their sources, each for as
-	// long as it is the newest version of its path. It also lists the bases that the base lacks.
+	// long as it is the newest version of its path. It also lists the deltas that the base cannot use.
 	Resend IDSet
 }
 

@@ -7,13 +7,13 @@ import (
 	"courier/internal/format/wire"
 )
 
-// The sequence numbers of an epoch are divided among files, parts and bases.
+// The sequence numbers of an epoch are divided among files, parts and chains.
 const (
-	// FirstPartSequence starts the IDs of parts. A part travels like a file, but it only extends a basis
-	// at the base. It is never delivered, and enters no history.
+	// FirstPartSequence starts the IDs of parts. A part is an increment or a replacement. It travels like
+	// a file, but its ID names no version.
 	FirstPartSequence = 1 << 30
-	// FirstBasisSequence starts the IDs of bases. A basis is an append-only copy of content, which a
-	// station and the base each keep so that later files can refer to it.
+	// FirstBasisSequence starts the IDs of chains of deltas. A chain's basis is the base's copy of its
+	// newest content.
 	FirstBasisSequence = FirstPartSequence + 1<<29
 
 	// MaxPatchCount limits the patches of a [Delta].
@@ -54,7 +54,7 @@ const (
 	DeltaInquiry
 	// DeltaIncrement is a part that has what a growing file has gained.
 	DeltaIncrement
-	// DeltaRefill is a part that has the start of a basis, which the base has reported missing.
+	// DeltaRefill is a part of release 0.2.0 that has the start of a basis, which the base has reported missing.
 	DeltaRefill
 )
 

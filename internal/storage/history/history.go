@@ -7,7 +7,6 @@ package history
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"log/slog"
 	"slices"
 	"sync"
@@ -132,11 +131,6 @@ func (h *History) GetLatest(key PathKey) (*Entry, error) {
 // ListCopies returns the entries with key that are not [Expired], in no particular order.
 func (h *History) ListCopies(key ContentKey) ([]*Entry, error) {
 	return h.findEntries(key.computeKey(), func(entry *Entry) bool { return entry.ContentKey() == key })
-}
-
-// FindDelivered returns the last [Delivered] entry that has a SHA-256, whatever its station and path, or nil.
-func (h *History) FindDelivered(digest [sha256.Size]byte) (*Entry, error) {
-	return h.findEntry(newKey(byDigest, digest[:]), func(entry *Entry) bool { return entry.SHA256 == digest })
 }
 
 // CollectIDs returns the IDs of all entries. It does no I/O.

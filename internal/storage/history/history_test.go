@@ -44,15 +44,11 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 	memory, random := vfs.NewMemory(), rand.New(rand.NewPCG(1, 2))
 	h, _ := openHistory(t, memory, "/log")
 	var entries []Entry
-	lastDelivered := map[[32]byte]manifest.FileID{}
 	latest, copyCounts := map[PathKey]Entry{}, map[ContentKey]int{}
 	for _, sequence := range random.Perm(2*segmentRows + 5) {
 		entry := newEntry(sequence, fmt.Sprint(random.IntN(2000)))
 		entry.ID.Station, entry.SHA256[0], entry.Outcome = fleet.NodeID(1+random.IntN(2)), byte(random.IntN(4)), Outcome(random.IntN(5))
 		requireSuccess(t, h.Append(entry), h.Maintain(), h.Append(entry))
-		if entry.Outcome == Delivered {
-			lastDelivered[entry.SHA256] = entry.ID
-		}
 		entries = append(entries, entry)
 		if entry.Outcome <= Expired && entry.Version > latest[entry.PathKey()].Version {
 			latest[entry.PathKey()] = entry
@@ -70,11 +66,10 @@ func TestLookupsAgreeWithAModel(t *testing.T) {
 			byID, idErr := h.GetEntry(entry.ID)
 			byPath, pathErr := h.GetLatest(entry.PathKey())
 			byContent, contentErr := h.ListCopies(entry.ContentKey())
-			byDigest, digestErr := h.FindDelivered(entry.SHA256)
-			requireSuccess(t, idErr, pathErr, contentErr, digestErr)
+			requireSuccess(t, idErr, pathErr, contentErr)
 			expectedLatest, hasLatest := latest[entry.PathKey()]
 			if *entry != expected || *byID != expected || hasLatest != (byPath != nil) || hasLatest && *byPath != expectedLatest ||
-				copyCounts[entry.ContentKey()] != len(byContent) || byDigest.ID != lastDelivered[entry.SHA256] {
+				copyCounts[entry.ContentKey()] != len(byContent) {
 				t.Fatalf("%s: scanned %v, by ID %v, by path %v, by content %v; expected %v, latest %v", phase, entry, byID, byPath, byContent, expected, expectedLatest)
 			}
 			return nil

@@ -25,7 +25,6 @@ const (
 	byID keyKind = iota
 	byPath
 	byContent
-	byDigest
 )
 
 func newKey(kind keyKind, value []byte) key {
@@ -47,15 +46,12 @@ func (k ContentKey) computeKey() key {
 
 // listKeys returns the keys under which an entry can be found.
 func (e *Entry) listKeys() []key {
-	keys := append(make([]key, 0, 4), computeIDKey(e.ID))
+	keys := append(make([]key, 0, 3), computeIDKey(e.ID))
 	if e.Outcome.isVersion() {
 		keys = append(keys, e.PathKey().computeKey())
 	}
 	if e.Outcome != Expired {
 		keys = append(keys, e.ContentKey().computeKey())
-	}
-	if e.Outcome == Delivered {
-		keys = append(keys, newKey(byDigest, e.SHA256[:]))
 	}
 	return keys
 }
@@ -69,21 +65,16 @@ type storedEntry struct {
 func (k key) getKind() keyKind { return keyKind(k >> hashBits) }
 
 // keepsOnlyLatest reports whether the lookup of k returns one of many entries, so that the index can forget the others.
-func (k key) keepsOnlyLatest() bool { return k.getKind() == byPath || k.getKind() == byDigest }
+func (k key) keepsOnlyLatest() bool { return k.getKind() == byPath }
 
 // selectLatest returns, of entries that have k and are in the order of the log, the first with the highest
-// version of each path, or the last with each digest. There are several only if their hashes collide.
+// version of each path. There are several only if their hashes collide.
 func (k key) selectLatest(entries []storedEntry) (latest []storedEntry) {
 	for _, entry := range entries {
-		i := slices.IndexFunc(latest, func(other storedEntry) bool {
-			if k.getKind() == byDigest {
-				return other.SHA256 == entry.SHA256
-			}
-			return other.PathKey() == entry.PathKey()
-		})
+		i := slices.IndexFunc(latest, func(other storedEntry) bool { return other.PathKey() == entry.PathKey() })
 		if i < 0 {
 			latest = append(latest, entry)
-		} else if k.getKind() == byDigest || entry.Version > latest[i].Version {
+		} else if entry.Version > latest[i].Version {
 			latest[i] = entry
 		}
 	}
