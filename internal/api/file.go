@@ -40,6 +40,8 @@ type File struct {
 	ModifiedAt  time.Time `json:"modified_at,omitzero"`
 	AcceptedAt  time.Time `json:"accepted_at,omitzero"`
 	DeliveredAt time.Time `json:"delivered_at,omitzero"`
+	// ReplacementID is the ID under which relays carry a pending file whose delta was unusable.
+	ReplacementID string `json:"replacement_id,omitempty"`
 	// GrowingSince is the earliest time at which an undelivered file is known to have had undelivered data,
 	// if it was growing then.
 	GrowingSince time.Time `json:"growing_since,omitzero"`

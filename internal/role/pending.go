@@ -64,7 +64,10 @@ func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeByte
 		now := state.Now()
 		state.Scheduler.SetTime(now)
 		result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
-		if !pending.ID.IsFile() && pending.ID.String() == file.ID { // A replacement is listed under the ID of its version.
+		if !pending.ID.IsFile() && pending.ID.String() != file.ID {
+			file.ReplacementID = pending.ID.String()
+		}
+		if !pending.ID.IsFile() && file.ReplacementID == "" {
 			file.State = fleet.FilePartial
 		} else if result.IsProtected && file.State == fleet.FileAccepted {
 			file.State = fleet.FileProtected

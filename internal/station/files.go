@@ -25,6 +25,7 @@ func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, em
 	for _, part := range s.store.ListParts(filter) {
 		described := s.describeFile(part)
 		described.ID, described.State = part.PayloadID.String(), fleet.FilePartial
+		described.ReplacementID = ""
 		if err := emit(described); err != nil {
 			return err
 		}
