@@ -1,9 +1,13 @@
 package test
 
 import (
+	"bytes"
+	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,4 +106,58 @@ func TestRcloneHookMovesEveryVersionAndEndsWithTheNewest(t *testing.T) {
 	if !hasContent[late.SHA256] || !hasContent[replaced.SHA256] {
 		t.Errorf("the remote's versions have the hashes %v, expected %s and %s", hasContent, late.SHA256, replaced.SHA256)
 	}
+}
+
+func TestRcloneHookCarriesAGrowingFileUntilItIsFinished(t *testing.T) {
+	t.Parallel()
+	script, watched, remote := findRcloneHook(t), t.TempDir(), filepath.Join(t.TempDir(), "remote")
+	requireSuccess(t, os.WriteFile(remote, nil, 0o644)) // uploads fail while the remote is a file
+	fleet := clitest.NewFleet(t)
+	base := fleet.Base.Configure(func(c *config.Config) {
+		c.DeliveryHook = []string{"env", "RCLONE_CONFIG=" + os.DevNull, script, "move", remote}
+		c.GrowingUploadInterval.Duration = time.Second
+	}).Start()
+	station := fleet.AddNode("north", "station").Configure(func(c *config.Config) {
+		c.Watches = []config.Watch{{Directory: watched, Prefix: "sds", SettleTime: &config.Duration{Duration: 3 * time.Second}}}
+	}).Start()
+	const name = "-day [1] $(id).log"
+	source, err := os.Create(filepath.Join(watched, name))
+	requireSuccess(t, err)
+	ctx, stopWriter := context.WithCancel(t.Context())
+	defer stopWriter()
+	go func() {
+		defer source.Close()
+		for line := 0; ctx.Err() == nil; line++ {
+			fmt.Fprintln(source, line, strings.Repeat("sample ", 100))
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	clitest.WaitUntil(t, "the base warns of the failed upload", func() bool {
+		station.Visit(base)
+		return strings.Contains(base.MustRun("status"), "failed for the growing file")
+	})
+	requireSuccess(t, os.Remove(remote))
+
+	growingCopy := filepath.Join(remote, "growing/north/sds", name)
+	var uploaded []byte
+	for range 2 {
+		previousBytes := len(uploaded)
+		clitest.WaitUntil(t, "the remote has more of the growing file", func() bool {
+			station.Visit(base)
+			uploaded, _ = os.ReadFile(growingCopy)
+			return len(uploaded) > previousBytes
+		})
+		if content, err := os.ReadFile(source.Name()); err != nil || !bytes.HasPrefix(content, uploaded) {
+			t.Fatalf("the remote's %d bytes are not the start of the source (error %v)", len(uploaded), err)
+		}
+	}
+
+	stopWriter()
+	clitest.WaitUntil(t, "the finished file has replaced the growing one", func() bool {
+		station.Visit(base)
+		_, finishedErr := os.Stat(filepath.Join(remote, "files/north/sds", name))
+		_, err := os.Stat(growingCopy)
+		return finishedErr == nil && os.IsNotExist(err)
+	})
+	clitest.CompareTrees(t, filepath.Join(remote, "files/north/sds"), watched)
 }

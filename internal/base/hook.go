@@ -3,37 +3,86 @@ package base
 import (
 	"context"
 	"errors"
+	"strconv"
+	"sync"
 	"time"
 
 	"courier/internal/base/store"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/hook"
+	"courier/internal/storage/history"
 )
 
 // minUploadBytesPerSecond bounds the timeout of a hook that hangs, by the size of its file.
 const minUploadBytesPerSecond = 4000
 
-// A deliveryHook doubles a file's timeout whenever it expires, so that the upload of a large file is not
-// killed for ever. Calls must not overlap.
+// timeoutKey has the ID of a delivered file, or the path of a growing one.
+type timeoutKey struct {
+	id   manifest.FileID
+	path history.PathKey
+}
+
+// A deliveryHook runs the operator's program for one file at a time. It doubles a file's timeout whenever
+// that expires, so that the upload of a large file is not killed for ever.
 type deliveryHook struct {
-	command  hook.Command
-	timeouts map[manifest.FileID]time.Duration
+	command hook.Command
+
+	mutex    sync.Mutex // held while the program runs
+	timeouts map[timeoutKey]time.Duration
+	// announcedGrowth has the newest increment that the program has got of each path since its last delivery.
+	announcedGrowth map[history.PathKey]manifest.FileID
 }
 
 func newDeliveryHook(command hook.Command) *deliveryHook {
-	return &deliveryHook{command, map[manifest.FileID]time.Duration{}}
+	return &deliveryHook{command: command, timeouts: map[timeoutKey]time.Duration{}, announcedGrowth: map[history.PathKey]manifest.FileID{}}
 }
 
 func (h *deliveryHook) announceFile(ctx context.Context, file store.Notification) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	_, wasAnnounced := h.announcedGrowth[file.PathKey()]
+	replacesGrowing, variables := wasAnnounced && file.IsCurrent, file.ListVariables()
+	variables["COURIER_IS_GROWING"] = "false"
+	variables["COURIER_REPLACES_GROWING"] = strconv.FormatBool(replacesGrowing)
+	err := h.runProgram(ctx, timeoutKey{id: file.ID}, file.SizeBytes, variables)
+	if err == nil && replacesGrowing {
+		delete(h.announcedGrowth, file.PathKey()) // If the path has newer bytes, the program gets them again.
+	}
+	return err
+}
+
+// announceGrowth runs the program for file, unless that has succeeded before or isGrowing returns false.
+// No delivery is announced between that call and the end of the program.
+func (h *deliveryHook) announceGrowth(ctx context.Context, file store.GrowingFile, isGrowing func() bool) error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.announcedGrowth[file.PathKey()] == file.ID || !isGrowing() {
+		return nil
+	}
+	file.IsUnfinished = true
+	variables := store.Notification{Entry: &file.Entry, Destination: file.Location}.ListVariables()
+	variables["COURIER_IS_GROWING"] = "true"
+	variables["COURIER_REPLACES_GROWING"] = "false"
+	variables["COURIER_SHA256"] = ""
+	h.announcedGrowth[file.PathKey()] = manifest.FileID{} // Even a run that fails may leave a copy.
+	if err := h.runProgram(ctx, timeoutKey{path: file.PathKey()}, file.SizeBytes, variables); err != nil && isGrowing() {
+		return err
+	}
+	h.announcedGrowth[file.PathKey()] = file.ID
+	return nil
+}
+
+// runProgram requires h.mutex.
+func (h *deliveryHook) runProgram(ctx context.Context, key timeoutKey, sizeBytes int64, variables map[string]string) error {
 	command := h.command
-	command.Timeout = max(command.Timeout, h.timeouts[file.ID])
-	err := command.Run(ctx, file.ListVariables())
+	command.Timeout = max(command.Timeout, h.timeouts[key])
+	err := command.Run(ctx, variables)
 	switch {
 	case err == nil:
-		delete(h.timeouts, file.ID)
+		delete(h.timeouts, key)
 	case errors.Is(err, hook.ErrTimeout):
-		maxTimeout := h.command.Timeout + time.Duration(file.SizeBytes/minUploadBytesPerSecond)*time.Second
-		h.timeouts[file.ID] = min(2*command.Timeout, maxTimeout)
+		maxTimeout := h.command.Timeout + time.Duration(sizeBytes/minUploadBytesPerSecond)*time.Second
+		h.timeouts[key] = min(2*command.Timeout, maxTimeout)
 	}
 	return err
 }

@@ -22,8 +22,8 @@ func TestHookTimeoutGrowsOnlyForALargeFile(t *testing.T) {
 		if sizeBytes > minUploadBytesPerSecond && err != nil {
 			t.Errorf("the hook for %d bytes still fails after 10 attempts: %v", sizeBytes, err)
 		}
-		if h.timeouts[file.ID] > timeout {
-			t.Errorf("the timeout for %d bytes is %s, expected at most %s", sizeBytes, h.timeouts[file.ID], timeout)
+		if h.timeouts[timeoutKey{id: file.ID}] > timeout {
+			t.Errorf("the timeout for %d bytes is %s, expected at most %s", sizeBytes, h.timeouts[timeoutKey{id: file.ID}], timeout)
 		}
 	}
 }

@@ -34,5 +34,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	if summary.NotifyErr != nil {
 		status.AddWarning("delivery_hook_failed",
 			"the delivery hook is pending for %s: %v", display.FormatCount(summary.UnnotifiedFiles, "file"), summary.NotifyErr)
+	} else if err := s.growingUploadErr.Load(); err != nil && *err != nil {
+		status.AddWarning("delivery_hook_failed", "the delivery hook failed for the growing file %v", *err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strconv"
+	"time"
 )
 
 // FileMode is a set of permissions written as an octal string, such as "0640". It is a struct so
@@ -33,6 +34,8 @@ func (c *Config) validateDelivery() error {
 		return newKeyError("delivery_hook", "the program is empty")
 	case c.DeliveryHookTimeout.Duration <= 0:
 		return newKeyError("delivery_hook_timeout", "%s is not positive", c.DeliveryHookTimeout)
+	case c.GrowingUploadInterval.Duration != 0 && c.GrowingUploadInterval.Duration < time.Second:
+		return newKeyError("growing_upload_interval", "%s is neither 0s nor at least 1s", c.GrowingUploadInterval)
 	}
 	return nil
 }

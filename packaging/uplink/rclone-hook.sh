@@ -4,8 +4,9 @@
 # Usage: rclone-hook.sh copy|move REMOTE
 #   The newest version of a file goes to REMOTE/files/STATION/PATH, and every other version to
 #   REMOTE/versions/. "move" also deletes the base's copy after the upload.
+#   With growing_upload_interval, REMOTE/growing/STATION/PATH has a file that is still being written.
 #
-# The hook never overwrites or deletes a remote file, so it can be interrupted and repeated at any point.
+# Outside growing/, the hook never overwrites or deletes a remote file, so it can be interrupted and repeated at any point.
 # A repeat can leave one more copy in REMOTE/versions/.
 set -eu
 case "$#:${1-}" in
@@ -19,6 +20,12 @@ esac
 
 # After a crash the hook can run again for a file that it has already moved.
 [ -f "$COURIER_DESTINATION" ] || exit 0
+
+growing_copy=${prefix}growing/$COURIER_STATION/${COURIER_SOURCE_PATH-}
+if [ "${COURIER_IS_GROWING-}" = true ]; then
+    # The base may append to the file during the upload, which then ends at the initial size.
+    exec rclone copyto --ignore-times --local-no-check-updated -- "$COURIER_DESTINATION" "$growing_copy"
+fi
 
 root=${prefix}versions/late/$COURIER_STATION
 [ "$COURIER_IS_CURRENT" = false ] || root=${prefix}files/$COURIER_STATION
@@ -53,6 +60,9 @@ move_conflicting_entry() {
 }
 
 upload_file || { move_conflicting_entry && upload_file; } || exit
+
+# A copy that cannot be deleted is only outdated, which is no reason to upload the file again.
+[ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" || true
 
 # The base does not replace the file while its hook runs, so this cannot delete a newer version.
 [ "$1" = copy ] || rm -f -- "$COURIER_DESTINATION"
