@@ -170,6 +170,64 @@ func TestExpiryFreesEveryByteOfAGrownFile(t *testing.T) {
 	}
 }
 
+func TestExpiryFreesASmallGrownFile(t *testing.T) {
+	r := newRoute(t)
+	r.growFile("day", 2000)
+	r.visitStation(r.relays[0])
+	r.settleFiles()
+	r.expireFile(r.station.GetFile("day"))
+	if usedBytes := r.station.Monitor.GetStatus().UsedBytes; usedBytes > 0 {
+		t.Errorf("%d bytes are used, expected none", usedBytes)
+	}
+}
+
+func TestReplacedVersionStaysPendingUntilAnOperatorExpiresIt(t *testing.T) {
+	for name, expireFile := range map[string]func(*route, api.File){
+		"at the station": (*route).expireFile,
+		"with the fleet key": func(r *route, file api.File) {
+			id, err := manifest.ParseFileID(file.ID)
+			r.requireNoError(err)
+			r.station.GetCore().Node.WithState(func(state *node.State) {
+				state.Ledger.Merge(custody.NewFact(fleet.Authority, &custody.Expiry{Files: custody.NewIDSet(id)}, nil))
+			})
+			r.getStationService().ReviewDeltas(r.t.Context())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoute(t)
+			r.growFile("day", 200_000)
+			r.deliverAll()
+			r.removeBaseCopies()
+			r.settleFiles()
+			accepted := r.station.GetFile("day")
+			roletest.WaitUntil(t, "the version has a replacement", func() bool {
+				r.relays[0].Visit(r.base, r.station)
+				r.getStationService().ReviewDeltas(t.Context())
+				return r.station.GetFile("day").ReplacementID != ""
+			})
+			r.station.Restart()
+			if file := r.station.GetFile("day"); file.ID != accepted.ID || file.State != fleet.FileAccepted {
+				t.Errorf("the station lists %s as %s, expected %s as accepted", file.ID, file.State, accepted.ID)
+			}
+			expireFile(r, accepted)
+			if status := r.station.Monitor.GetStatus(); status.UsedBytes+status.RetainedBytes > 0 || r.station.GetFile("day").State != fleet.FileExpired {
+				t.Errorf("status = %+v, expected an expired file and no bytes", status)
+			}
+		})
+	}
+}
+
+func TestBasisAboveAQuarterOfTheQuotaAtTheBaseTravelsOnce(t *testing.T) {
+	r := newRoute(t)
+	r.setQuota(r.base, 600_000)
+	for _, sizeBytes := range []int{200_000, 10_000, 10_000} {
+		r.growFile("day", sizeBytes)
+		r.deliverAll()
+		r.requireNoError(r.base.GetCore().Node.Store.Maintain(t.Context(), true))
+	}
+	r.expectPayloadBytes(220_000)
+}
+
 func TestVersionOutlivesTheExpiryOfItsPredecessor(t *testing.T) {
 	r := newRoute(t)
 	first := r.acceptGrownFile()

@@ -17,6 +17,7 @@ import (
 
 const (
 	// minDeltaBytes is the smallest payload that a version saves by a delta, which risks a round trip.
+	// It does not apply after a pending increment, whose bytes would travel twice.
 	minDeltaBytes = 32 << 10
 	// maxLayerCount limits the layers of a version.
 	maxLayerCount = 256
@@ -37,7 +38,7 @@ func isDeltaRefused(err error) bool {
 func (s *Station) storeVersion(a *acceptance) (*source, error) {
 	isSmall := a.info.Size() < minDeltaBytes
 	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.info.Size()
-	if !a.Again && (!isSmall || s.hasTooManyParts()) {
+	if !a.Again && (!isSmall || s.countIncrements() > 0) {
 		src, err := s.continueChain(a, manifest.DeltaVersion)
 		if !isDeltaRefused(err) {
 			return src, err
@@ -100,7 +101,10 @@ func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tip) (*
 	if t == nil || t.sizeBytes == 0 || t.sizeBytes > a.info.Size() {
 		return nil, errNoDelta
 	}
-	if kind == manifest.DeltaVersion && t.chainBytes < minDeltaBytes && !s.hasTooManyParts() || !s.claimTip(a, t.id) {
+	s.mutex.Lock()
+	isWorthwhile := kind == manifest.DeltaIncrement || t.chainBytes >= minDeltaBytes || len(s.listIncrements(t.id)) > 0
+	s.mutex.Unlock()
+	if !isWorthwhile || !s.claimTip(a, t.id) {
 		return nil, errNoDelta
 	}
 	defer s.releaseTip(t.id)
@@ -151,7 +155,7 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 	if err != nil {
 		return nil, err
 	}
-	if kind == manifest.DeltaVersion && s.hasTooManyParts() && s.supersedeIncrements(previous.id) {
+	if kind == manifest.DeltaVersion && s.countIncrements() >= maxIncrementTotal && s.supersedeIncrements(previous.id) {
 		return nil, errNoDelta
 	}
 	if delta.Basis == (manifest.FileID{}) {
@@ -222,10 +226,10 @@ func (s *Station) compareInput(a *acceptance, previous *tip, delta *manifest.Del
 	return c.current, digest, err
 }
 
-func (s *Station) hasTooManyParts() bool {
+func (s *Station) countIncrements() int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.totals.partCount >= maxPartCount
+	return s.totals.incrementCount
 }
 
 // supersedeIncrements gives up the increments that end with newest, and reports whether there were any.

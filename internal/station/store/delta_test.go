@@ -179,14 +179,44 @@ func TestVersionWithALostLayerIsNamedAndRestoredBySend(t *testing.T) {
 	f.requireEmptyStore()
 }
 
+func TestLostIncrementStartsANewChain(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 3000)
+	f.acceptIncrement("a", content[:1000])
+	f.acceptIncrement("a", content[:2000])
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, f.memory.Remove(paths[0]))
+	f.restartStation()
+	requireNoError(t, f.node.reviewDeltas(f.Station))
+	f.acceptIncrement("a", content)
+	if parts := f.ListParts(history.Filter{}); len(parts) != 1 || parts[0].HasReference || len(f.ListLost()) > 0 {
+		t.Errorf("parts = %+v and lost files = %+v, expected one whole increment", parts, f.ListLost())
+	}
+}
+
+func TestRetainedBytesStayBoundedWhileAcksLagBehindEdits(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 100_000)
+	previous := f.acceptContent("a", content)
+	for step := range 20 {
+		copy(content, generateContent(fmt.Sprint(step), 30_000))
+		next := f.acceptContent("a", content)
+		f.acknowledgeFiles(previous)
+		previous = next
+		if retainedBytes := f.GetStatistics().RetainedBytes; retainedBytes > 200_000 || !next.HasReference {
+			t.Fatalf("step %d: %d bytes are retained for %+v, expected a delta and at most twice the file", step, retainedBytes, next)
+		}
+	}
+	requireNoError(t, f.memory.Remove(newRequest("a").SourcePath))
+	requireNoError(t, f.node.checkReplacement(f.Station, previous.ID, content))
+}
+
 func TestVersionSupersedesItsIncrementsAtThePartLimit(t *testing.T) {
 	f, content := newFixture(t), generateContent("a", 100_000)
 	for _, sizeBytes := range []int{1000, 100_000} {
 		path := fmt.Sprint(sizeBytes)
 		f.acceptIncrement(path, content[:sizeBytes-10])
-		f.totals.partCount += maxPartCount
+		f.totals.incrementCount += maxIncrementTotal
 		version := f.acceptContent(path, content[:sizeBytes])
-		f.totals.partCount -= maxPartCount
+		f.totals.incrementCount -= maxIncrementTotal
 		requireNoError(t, f.node.reviewDeltas(f.Station))
 		if parts := f.ListParts(history.Filter{}); len(parts) > 0 || f.GetStatistics().RetainedBytes > 0 {
 			t.Errorf("parts %+v and %d retained bytes remain, expected none", parts, f.GetStatistics().RetainedBytes)

@@ -17,13 +17,13 @@ import (
 const (
 	// A file gets an increment at every request until this many are pending since its last version,
 	maxPromptIncrements = 8
-	// then at the start of every contact up to this many, unless the station has maxPromptPartCount,
+	// then at the start of every contact up to this many, unless the station has maxPromptTotal,
 	maxContactIncrements = 64
-	maxPromptPartCount   = 8 << 10
+	maxPromptTotal       = 8 << 10
 	// and then at this interval.
 	slowIncrementInterval = 50 * time.Minute
-	// From maxPartCount on, a version travels whole and its increments are expired.
-	maxPartCount = 40 << 10
+	// From maxIncrementTotal on, a version travels whole and its increments are expired.
+	maxIncrementTotal = 40 << 10
 
 	// compareBytesPerSecond limits the reading that the increments of a long contact cause.
 	compareBytesPerSecond = 64 << 20
@@ -95,7 +95,7 @@ func (s *Station) isIncrementDue(path string, info fs.FileInfo) bool {
 		return true
 	}
 	s.mutex.Lock()
-	pendingCount, partCount := len(s.listIncrements(t.id)), s.totals.partCount
+	pendingCount, totalCount := len(s.listIncrements(t.id)), s.totals.incrementCount
 	isTipPending := s.findSource(t.id).isUnsettled()
 	s.mutex.Unlock()
 	if t.sizeBytes == info.Size() && t.modTime.Equal(info.ModTime()) && (isTipPending || t.id.IsFile() || s.options.IsDelivered(t.id)) {
@@ -106,7 +106,7 @@ func (s *Station) isIncrementDue(path string, info fs.FileInfo) bool {
 	switch age := s.options.Now().Sub(t.storedAt).Abs(); {
 	case age >= slowIncrementInterval:
 		return true
-	case partCount >= maxPromptPartCount:
+	case totalCount >= maxPromptTotal:
 		return false
 	case !t.storedAt.After(s.growing.contactStartedAt):
 		return pendingCount < maxContactIncrements

@@ -37,8 +37,8 @@ func (n newestSources) addSources(sources []*source) {
 
 // inventoryTotals sums the sources.
 type inventoryTotals struct {
-	fileCount, partCount, replacementCount  int
-	pendingBytes, retainedBytes, savedBytes int64
+	fileCount, incrementCount, replacementCount int
+	pendingBytes, retainedBytes, savedBytes     int64
 }
 
 // countSource adds src if sign is 1, and subtracts it if sign is -1.
@@ -49,7 +49,7 @@ func (t *inventoryTotals) countSource(src *source, sign int) {
 	}
 	t.pendingBytes += int64(sign) * src.SizeBytes
 	if !src.isVersion() {
-		t.partCount += sign
+		t.incrementCount += sign
 		return
 	}
 	t.fileCount += sign
