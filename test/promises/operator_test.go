@@ -65,17 +65,18 @@ func (t *trial) recordFleet(ctx context.Context) (err error) {
 // the station reports by name as damaged beyond repair.
 func (n *node) resendDamagedFiles(ctx context.Context) error {
 	for _, text := range n.trial.history.ListIDs(n.name, rules.StateSourceLost) {
-		file := n.trial.history.FindDamagedFile(text)
-		if file == nil || n.resentIDs[text] {
+		if n.resentIDs[text] {
 			continue
 		}
-		if file.IsSuperseded {
-			// A restored station would accept the old content as the newest version.
+		file, mustExpire := n.trial.history.PrepareRepair(text)
+		if file == nil {
+			continue
+		} else if mustExpire {
 			n.trial.history.RecordEvent(rules.ExpiryEvent{IDs: []string{text}})
 			n.runCommand(ctx, "expire", text) // It fails if the ack has arrived.
 			continue
 		}
-		ids, err := n.sendBatch(ctx, rules.SendOptions{}, n.trial.getPath("sources", n.label, "operator"), []rules.CreationEvent{file.CreationEvent})
+		ids, err := n.sendBatch(ctx, rules.SendOptions{}, n.trial.getPath("sources", n.label, "operator"), []rules.CreationEvent{*file})
 		if err != nil {
 			return err
 		}

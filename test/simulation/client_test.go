@@ -135,7 +135,7 @@ func (t *trial) requestResend(s *source) {
 }
 
 // mayHaveFailed reports whether a request can have taken effect although it returned an error.
-func (m *machine) mayHaveFailed() bool { return m.process.isKilled.Load() || !m.fullUntil.IsZero() }
+func (m *machine) mayHaveFailed() bool { return m.process.isKilled.Load() || m.isFull }
 
 func (m *machine) expireFiles(event rules.ExpiryEvent) error {
 	m.trial.recordEvent(event)

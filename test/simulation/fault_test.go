@@ -21,7 +21,8 @@ type faultState struct {
 	// hasDamagedBackup reports that the backup may have a flipped byte.
 	hasDamagedBackup           bool
 	damagedPaths               []string
-	fullUntil                  time.Time // zero unless the disk is full
+	fullUntil                  time.Time
+	isFull                     bool
 	mutationsUntilRecoveryKill int64
 }
 
@@ -65,13 +66,13 @@ func (m *machine) fillDisk() {
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultDiskFull})
 	freeBytes := t.random.IntN(2) * t.random.IntN(t.getMaxFileBytes())
 	m.disk.SetCapacity(space.TotalBytes - space.FreeBytes + int64(freeBytes))
-	m.fullUntil = time.Now().Add(t.drawDuration(30 * time.Second))
+	m.isFull, m.fullUntil = true, time.Now().Add(t.drawDuration(30*time.Second))
 }
 
 func (m *machine) freeDisk() {
 	m.trial.trace.addEvent("the disk of %s has space", m.Name)
 	m.disk.SetCapacity(diskCapacityBytes)
-	m.fullUntil = time.Time{}
+	m.isFull = false
 }
 
 // listStoredFiles returns the files in the store and the staging directory that are not empty and match a pattern.
@@ -127,6 +128,12 @@ func (m *machine) skewClock() {
 	random := m.trial.random
 	offset := time.Duration(workload.DrawLogUniform(random, maxSeconds)*workload.SelectOne(random, []int{-1, 1})) * time.Second
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultClockSkew, ClockStep: offset - time.Duration(m.clockOffset.Swap(int64(offset)))})
+}
+
+// failHook lets deliveries queue for the hook, as while the remote of an uplink is down.
+func (t *trial) failHook() {
+	t.base.recordFault(rules.FaultEvent{Kind: rules.FaultHookFailure})
+	t.hookFailsUntil.Store(new(time.Now().Add(t.drawDuration(time.Minute))))
 }
 
 // injectBlackout lets up to five weeks pass without a contact, with all nodes either running or off.
@@ -208,6 +215,7 @@ func (m *machine) loseState(kind rules.FaultKind) {
 
 // endFaults repairs every machine, except that a station may be destroyed for good.
 func (t *trial) endFaults() {
+	t.hookFailsUntil.Store(nil)
 	if t.hasFeature(featureStationDeath) && t.drawChance(2) {
 		station := t.stations[0]
 		station.recordListing()

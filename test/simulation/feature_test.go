@@ -42,6 +42,7 @@ const (
 	featureFullDisk     feature = "full-disk"
 	featureBitRot       feature = "bit-rot"
 	featureWrongClock   feature = "wrong-clock"
+	featureHookFailure  feature = "hook-failure"
 	featureBlackout     feature = "blackout"
 	featureRelayLoss    feature = "relay-loss"
 	featureStationLoss  feature = "station-loss"
@@ -53,7 +54,7 @@ var allFeatures = []feature{
 	featureTwoStations, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
 	featureLargeFiles, featureCopy, featureRevert, featureWatch, featureGrowth, featureDayFiles, featureRewrite,
 	featureRemoveWhen, featureRequest, featurePush,
-	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout,
+	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
 }
 

@@ -119,7 +119,7 @@ func (t *trial) waitUntilDone(processes [2]*process, minDuration time.Duration) 
 func (p *process) findContact(peer *process) *api.Contact {
 	contacts, err := api.NewInProcessClient(p.machine.Name, p).GetContacts(context.Background())
 	index := slices.IndexFunc(contacts, func(c api.Contact) bool { return c.Peer == peer.machine.Name })
-	if !p.machine.requireAnswer(err) || index < 0 {
+	if err != nil || index < 0 {
 		return nil
 	}
 	return &contacts[index]

@@ -96,11 +96,14 @@ func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 func (m *machine) resendDamagedFiles() {
 	t := m.trial
 	for _, id := range t.history.ListIDs(m.Name, rules.StateSourceLost) {
-		switch file := t.history.FindDamagedFile(id); {
-		case file == nil || slices.Contains(t.resentIDs, id):
-		case file.IsSuperseded:
+		if slices.Contains(t.resentIDs, id) {
+			continue
+		}
+		switch file, mustExpire := t.history.PrepareRepair(id); {
+		case file == nil:
+		case mustExpire:
 			_ = m.expireFiles(rules.ExpiryEvent{IDs: []string{id}}) // It fails if the ack has arrived.
-		case m.sendFiles(rules.SendOptions{Priority: 1}, file.CreationEvent):
+		case m.sendFiles(rules.SendOptions{Priority: 1}, *file):
 			t.resentIDs = append(t.resentIDs, id)
 		}
 	}

@@ -101,6 +101,9 @@ func (p *process) RunHook(_ context.Context, _ []string, variables map[string]st
 	if addLatency(50 * time.Millisecond); p.isKilled.Load() {
 		return syscall.ESRCH
 	}
+	if end := p.machine.trial.hookFailsUntil.Load(); end != nil && time.Now().Before(*end) {
+		return syscall.EHOSTDOWN
+	}
 	p.machine.trial.archive.runDeliveryHook(variables)
 	return nil
 }

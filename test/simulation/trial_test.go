@@ -33,9 +33,10 @@ type trial struct {
 	history  *rules.History
 	archive  *archive
 	// skippedTime is how far all nodes' clocks have jumped ahead of the bubble's.
-	skippedTime  atomic.Int64
-	openContacts sync.WaitGroup
-	openLinks    sync.Map // by the names of both nodes
+	skippedTime    atomic.Int64
+	hookFailsUntil atomic.Pointer[time.Time]
+	openContacts   sync.WaitGroup
+	openLinks      sync.Map // by the names of both nodes
 
 	random           *rand.Rand
 	base             *machine
@@ -124,6 +125,7 @@ func (t *trial) listSteps() []step {
 		{4, featureBitRot, onOneOf(all, (*machine).corruptPayload)},
 		{1, featureBitRot, onOneOf(all, (*machine).damageIndex)},
 		{3, featureWrongClock, onOneOf(all, (*machine).skewClock)},
+		{2, featureHookFailure, t.failHook},
 		{2, featureBlackout, t.injectBlackout},
 		{3, featureRelayLoss, onOneOf(t.relays, (*machine).loseRandomState)},
 		{2, featureStationLoss, onOneOf(t.stations, (*machine).loseRandomState)},
@@ -163,7 +165,7 @@ func (t *trial) passTime(duration time.Duration) {
 	time.Sleep(duration)
 	t.archive.observeGrowingFiles()
 	for _, m := range t.listMachines() {
-		if !m.fullUntil.IsZero() && time.Now().After(m.fullUntil) {
+		if m.isFull && time.Now().After(m.fullUntil) {
 			m.freeDisk()
 		}
 		m.appendToGrowingFiles()

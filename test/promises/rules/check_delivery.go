@@ -50,11 +50,17 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 			return
 		}
 	}
-	// An ack names an ID. If the base has lost the file's hash, nothing tells it that a second ID has the same content.
-	isUnrecognizable := file.isForgotten && (c.hasStationLostStore(file) || file.wasRaised || file.countExpiries() > 0)
+	// An ack names an ID. If the base has lost the file's hash, nothing tells it that a second ID has the same
+	// content. If the station has lost its store too, nothing tells it that no other version came in between.
+	isUnrecognizable := file.isForgotten && (file.wasRaised || file.countExpiries() > 0) || c.haveBothLostHistory(file)
 	file.deliveries = append(file.deliveries, delivery{
 		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, isExempt: isUnrecognizable,
 	})
+}
+
+// haveBothLostHistory reports whether the base was restored, and the station cannot say what followed file.
+func (c *checker) haveBothLostHistory(file *fileState) bool {
+	return c.getNode(RoleBase).restoreIndex != 0 && c.hasStationLostStore(file)
 }
 
 // checkDeliveryCount runs at the end, because only a later listing may show that a delivery was unfinished.
@@ -77,17 +83,23 @@ func (c *checker) checkOrder(file *fileState) {
 }
 
 // isOrderUnknowable reports whether faults may have erased the evidence that later versions are
-// newer than file: two of the station's stores together with its clock.
+// newer than file: two of the station's stores together with its clock, or every record of the newer one.
 func (c *checker) isOrderUnknowable(file *fileState) bool {
 	station := c.getNode(file.Station)
-	return c.hasStationLostStore(file) && station.lossCount > 1 && station.wasClockSetBack
+	return c.hasStationLostStore(file) && station.lossCount > 1 && station.wasClockSetBack || slices.ContainsFunc(file.path.appeared, c.isErased)
+}
+
+// isErased reports whether an operator has confirmed a base that will never hear of a delivered file
+// again, because its station has lost it too and no ack has returned.
+func (c *checker) isErased(file *fileState) bool {
+	return file.isAckLost && c.hasStationLostStore(file) && c.confirmationIndex > c.getNode(RoleBase).restoreIndex
 }
 
 // forgetDeliveries marks the files that appeared after the event at snapshotIndex.
 func (c *checker) forgetDeliveries(snapshotIndex int) {
 	for _, file := range c.files {
 		if slices.ContainsFunc(file.deliveries, func(d delivery) bool { return d.index > snapshotIndex }) {
-			file.isForgotten, file.isUnrecorded = true, true
+			file.isForgotten, file.isUnrecorded, file.isAckLost = true, true, true
 			c.Counts["deliveries that a restored base forgot"]++
 		}
 	}
@@ -96,6 +108,7 @@ func (c *checker) forgetDeliveries(snapshotIndex int) {
 // A confirmation permits one more delivery of each forgotten file whose ack has not returned.
 func (ConfirmationEvent) applyTo(c *checker) {
 	c.Counts["confirmations"]++
+	c.confirmationIndex = c.index
 	isPermitted := map[*fileState]bool{}
 	for text := range c.getNode(RoleBase).lines {
 		if file := c.getID(text).file; file != nil && file.isForgotten && !isPermitted[file] {
@@ -146,6 +159,7 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 		listed.isUnrecorded = listed.isUnrecorded && e.Role != RoleBase
 	}
 	if id.file != nil {
+		id.file.isAckLost = id.file.isAckLost && e.Role != RoleBase
 		c.creditEquivalentDelivery(id.file)
 		c.checkRule(ruleAck, id.file.appearanceIndex != 0, "%s lists %s as delivered, but %s has not appeared", e.Node, id, id.file)
 	}

@@ -100,7 +100,7 @@ func (e ParkingEvent) applyTo(c *checker) {
 		"%d growing files made %d parts in %s, expected one each and at most %d", e.GrowingFileCount, partCount, e.Duration, limit)
 }
 
-// checkRows requires a listing to have each ID once, each pending version once, and no part.
+// checkRows requires a listing to have each ID once and no part, and counts the rows of each pending version.
 func (c *checker) checkRows(e ListingEvent) {
 	type version struct {
 		file         *fileState
@@ -114,11 +114,17 @@ func (c *checker) checkRows(e ListingEvent) {
 		isAbandoned := e.Role == RoleBase && line.State == StateDelivered && line.Unfinished
 		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned), "%s lists a part, or an ID twice: %+v", e.Node, line)
 		isListed[line.ID] = true
-		if file := c.files[line.GetKey()]; file != nil && line.isPending() && !file.wasRaised && !c.hasStationLostStore(file) {
-			key := version{file, line.Unfinished}
-			rowCounts[key]++
-			c.checkRule(ruleRows, rowCounts[key] <= len(file.ranks)+file.repeatCount+file.countExpiries(), "%s lists %s as pending %d times", e.Node, file, rowCounts[key])
+		if file := c.files[line.GetKey()]; file != nil && line.isPending() {
+			rowCounts[version{file, line.Unfinished}]++
+			file.maxRowCount = max(file.maxRowCount, rowCounts[version{file, line.Unfinished}])
 		}
+	}
+}
+
+// checkRowCount runs at the end, because a listing can show the ID of a send that has not returned yet.
+func (c *checker) checkRowCount(v *Verdict, file *fileState) {
+	if file.maxRowCount > 0 && !file.wasRaised && !c.hasStationLostStore(file) {
+		v.checkRule(ruleRows, file.maxRowCount <= len(file.ranks)+file.repeatCount+file.countExpiries(), "%s was listed as pending %d times", file, file.maxRowCount)
 	}
 }
 

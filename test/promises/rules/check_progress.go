@@ -131,7 +131,9 @@ func (c *checker) checkPaths(v *Verdict) {
 			expectedRanks[path] = slices.Max(newest.ranks)
 		}
 		if path.occupant != nil {
-			v.checkRuleUnless(path.occupant.isUnrecorded, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
+			// A hook that was due in a backup calls its file current only if the station can confirm that.
+			isUnconfirmable := c.haveBothLostHistory(path.occupant) && path.occupant.appearanceIndex < c.getNode(RoleBase).restoreIndex
+			v.checkRuleUnless(path.occupant.isUnrecorded || isUnconfirmable, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
 				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)
 		}
 	}
@@ -148,8 +150,7 @@ func (c *checker) checkPaths(v *Verdict) {
 // isUnconfirmable reports whether a restored base awaits a confirmation that file is the newest version,
 // which its station cannot give because it has lost both its record and the source.
 func (c *checker) isUnconfirmable(file *fileState) bool {
-	base := c.getNode(RoleBase)
-	return base.restoreIndex != 0 && slices.Contains(base.listing.WarningCodes, "version_unconfirmed") && c.hasStationLostStore(file) && !file.isWatchedNow()
+	return c.haveBothLostHistory(file) && slices.Contains(c.getNode(RoleBase).listing.WarningCodes, "version_unconfirmed") && !file.isWatchedNow()
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.
@@ -162,7 +163,7 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 			}
 		}
 		surviving := pieces[text]
-		hasObsoletePieces := surviving != nil && (id.isAcked || stationLine.State == StateExpired)
+		hasObsoletePieces := surviving != nil && (id.isAcked && (id.file == nil || !id.file.isAckLost) || stationLine.State == StateExpired)
 		v.checkRule(ruleRelease, !stationLine.isPending() && !surviving.isDeliverable() && !hasObsoletePieces,
 			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)
 	}
@@ -175,15 +176,15 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 
 // checkEmptiness requires that no part outlasts the files. Only a station can give up its own.
 func (c *checker) checkEmptiness(v *Verdict) {
-	if !c.isCleanedUp || c.hasAbandonedStation {
+	if !c.isCleanedUp {
 		return
 	}
 	for name, node := range c.nodes {
-		if stated := node.listing.StatusCounts; node.lines != nil {
+		if stated := node.listing.StatusCounts; node.lines != nil && !c.hasAbandonedStation {
 			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
 		}
 		for text, line := range node.lines {
-			v.checkRule(ruleRelease, line.State != StateSourceLost, "%s still lists %s as source-lost", name, text)
+			v.checkRule(ruleRelease, line.State != StateSourceLost || node.listing.Role != RoleStation, "%s still lists %s as source-lost", name, text)
 		}
 	}
 }
@@ -196,6 +197,7 @@ func (c *checker) computeVerdict() Verdict {
 	c.checkExposures(&v)
 	for _, file := range c.files {
 		c.checkDeliveryCount(&v, file)
+		c.checkRowCount(&v, file)
 		if file.RemoveWhen == "" && file.lowestOptions == nil {
 			v.checkRule(ruleRefusal, !file.isAccepted && file.appearanceIndex == 0, "%s was stored although every send refused it", file)
 		}

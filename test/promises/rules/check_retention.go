@@ -95,6 +95,16 @@ func (c *checker) isSettledWithoutName(id *idState) bool {
 	return id.file == nil && !id.wasLostBeforeExpiry
 }
 
+// canBeReplaced reports whether file, which may be nil, can travel as a delta or an inquiry. The station
+// frees the pieces of those with a signed record if it has to send the file whole.
+func (c *checker) canBeReplaced(file *fileState) bool {
+	const minDeltaBytes = 32 << 10
+	if file == nil || file.RemoveWhen == "" && file.SizeBytes < minDeltaBytes {
+		return false
+	}
+	return file.IsWrittenInPlace || slices.Max(file.ranks).getVersion() > 0 || c.offerCounts[file.SHA256] > 1 || file.RemoveWhen == RemoveNever && c.hasStationLostStore(file)
+}
+
 // checkWithdrawals reports the pieces that were dropped before their file was settled.
 func (c *checker) checkWithdrawals(v *Verdict) {
 	for name, node := range c.nodes {
@@ -104,6 +114,10 @@ func (c *checker) checkWithdrawals(v *Verdict) {
 				isExcused, emptiedIndex = map[pieceID]bool{}, w.emptiedIndex
 			}
 			isSettled, isSettledWithoutName := w.piece.id.isSettledBefore(w.eventIndex), c.isSettledWithoutName(w.piece.id)
+			if !isSettled && c.canBeReplaced(w.piece.id.file) {
+				v.Counts["pieces freed for a replacement"]++
+				continue
+			}
 			if !isSettled && !isSettledWithoutName && len(isExcused) < w.flippedBytes {
 				isExcused[w.piece] = true
 			}

@@ -61,8 +61,11 @@ type fileState struct {
 	isForgotten bool
 	// isUnrecorded reports that the base has not listed the file as delivered since it forgot it.
 	isUnrecorded bool
+	// isAckLost reports that the base has not listed any of the IDs as delivered since then.
+	isAckLost bool
 	// wasUnfinished reports that a node has listed the file as an unfinished version.
 	wasUnfinished bool
+	maxRowCount   int
 }
 
 func (f *fileState) countExpiries() (count int) {
@@ -155,6 +158,7 @@ type checker struct {
 	prefixes, abandoned []*growthState
 	exposures           []exposure
 	hasAbandonedStation bool
+	confirmationIndex   int
 	isCleanedUp         bool
 }
 

@@ -56,13 +56,14 @@ const LatestPushName = "latest"
 
 // The states that docs/cli.md defines.
 const (
-	StateAccepted   = "accepted"
-	StateProtected  = "protected"
-	StateDelivered  = "delivered"
-	StateExpired    = "expired"
-	StateSourceLost = "source-lost"
-	StatePartial    = "partial"
-	StateRefused    = "refused"
+	StateAccepted    = "accepted"
+	StateProtected   = "protected"
+	StateDelivered   = "delivered"
+	StateExpired     = "expired"
+	StateSourceLost  = "source-lost"
+	StatePartial     = "partial"
+	StateReconciling = "reconciling"
+	StateRefused     = "refused"
 )
 
 // The values of remove_when, which are also the names of the watched directories.
@@ -161,7 +162,7 @@ type FileCounts struct {
 func (c *FileCounts) addLine(line FileLine) {
 	c.PieceCount += len(line.PieceIndexes)
 	switch line.State {
-	case StateAccepted:
+	case StateAccepted, StateReconciling:
 		c.PendingFiles++
 		c.UnprotectedFiles++
 	case StateProtected, StatePartial:

@@ -30,6 +30,7 @@ const (
 	FaultClockSkew     FaultKind = "clock_skew"
 	FaultDiskFull      FaultKind = "disk_full"
 	FaultTerminate     FaultKind = "terminate"
+	FaultHookFailure   FaultKind = "hook_failure"
 	FaultUpgrade       FaultKind = "upgrade"
 	FaultUnplug        FaultKind = "unplug"
 )

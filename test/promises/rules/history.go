@@ -63,6 +63,10 @@ func ReadHistory(log io.Reader) (*History, error) {
 func (h *History) RecordEvent(e Event) int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	return h.appendEvent(e)
+}
+
+func (h *History) appendEvent(e Event) int {
 	h.checker.applyEvent(e)
 	if h.log != nil { // It only serves diagnosis, so a failed write does not change the verdict.
 		_ = json.NewEncoder(h.log).Encode(map[string]any{"at": time.Now(), "event": h.checker.index, reflect.TypeOf(e).Name(): e})
@@ -123,22 +127,26 @@ func (h *History) ListIDs(node string, states ...string) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(lines)), func(id string) bool { return !slices.Contains(states, lines[id].State) })
 }
 
-// A DamagedFile is source-lost because of flipped bytes, and no watcher restores it.
-type DamagedFile struct {
-	CreationEvent
-	// IsSuperseded reports that the station would now accept the content as the newest version, which it is not.
-	IsSuperseded bool
-}
-
-// FindDamagedFile returns the file of an ID that is source-lost, or nil if an operator need not send it again.
-func (h *History) FindDamagedFile(text string) *DamagedFile {
+// PrepareRepair returns the file of an ID that is source-lost because of flipped bytes, or nil if an
+// operator need not send it again. Sending an older version reverts its path, which is recorded here.
+// An older version of a watched path must be expired instead.
+func (h *History) PrepareRepair(text string) (file *CreationEvent, mustExpire bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	id := h.checker.getID(text)
 	if id.file == nil || id.isStoreLost || id.file.isWatchedNow() {
-		return nil
+		return nil, false
 	}
-	return &DamagedFile{id.file.CreationEvent, id.file != id.file.path.getNewest() && h.checker.hasStationLostStore(id.file)}
+	repaired, path := id.file.CreationEvent, id.file.path
+	repaired.Version = len(path.versions) - 1
+	if id.file != path.getNewest() {
+		if repaired.RemoveWhen != "" {
+			return &repaired, true
+		}
+		repaired.Version++
+		h.appendEvent(repaired)
+	}
+	return &repaired, false
 }
 
 // HasUnrecordedOccupant reports whether a restored base knows the file at a path only by its ID.
