@@ -178,12 +178,6 @@ func (n *Node) GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverA
 // ChangeResendRequests adds files to and withdraws files from those that the base asks to send again.
 func (n *Node) ChangeResendRequests(added, withdrawn custody.IDSet) {
 	n.WithState(func(s *State) {
-		for _, station := range added.Union(withdrawn).ListStations() {
-			request := s.Ledger.GetRequest(station)
-			if resend := request.Resend.Union(added.SelectStation(station)).Subtract(withdrawn); !resend.Equal(request.Resend) {
-				request.Resend = resend
-				s.Ledger.Publish(&request)
-			}
-		}
+		s.Ledger.ChangeRequests(func(all *custody.Request) { all.Resend = all.Resend.Union(added).Subtract(withdrawn) })
 	})
 }
