@@ -86,6 +86,17 @@ Changes that are not listed follow a new signature, or replace compressible inpu
 | `TestDeepQueueCrossesShortContacts`, `TestProtectedFileSurvivesLossOfStationAndAnyTwoHolders` | As strict. The first counts the same files from the listing, and the second confirms its copied base. |
 | `TestIdleNodesWriteNothing` | It retried until 3 s were quiet. Its replacement observes 65 s once, and allows only the parity that a start computes ahead. |
 
+### Restoring the weaker ones
+
+Both tests of oversize files have their limits of 1 and 4 rounds again, for a station that knows its relays' routes. They keep 3 and 5 for a
+new fleet. One round there requires the fault of 0.1.0: the first two relays would have to take 9 pieces before the station knows of a third.
+If no third exists, only 5 other pieces then ever fit. `TestOversizeFileLeavesTheOnlyRelaysUsable` runs those same first contacts and
+requires a file of 6 pieces to arrive. No such argument was made for the fifth round of the other test.
+
+`TestRelayLeavesRoomForWhatPeerLoadsAtStation` has its three cases again, as the transcripts `small_disk*.txt`. The original still fails one case,
+in which the fleet has one file and the present policy forwards it. In the case that the carrier has left the route, the backup is sent after 4, 20, 40
+or 100 trips on the new route, but not after 2 or 10. The transcript uses 20. The cause of the result for 10 was not traced.
+
 ## Runs
 
 These ran on a 32-core VM at a load average of about 100, with 2,000 files a trial. Seeds 200 to 205, 400 to 404 and 600 to 604 start on

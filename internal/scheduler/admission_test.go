@@ -31,20 +31,6 @@ func (f *testFleet) requireDelivery(roundCount int, runRound func(), headers ...
 	f.t.Errorf("%d files are undelivered after %d rounds, expected 0", len(headers), roundCount)
 }
 
-func TestFilesLargerThanEveryRelayDoNotBlockEachOther(t *testing.T) {
-	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
-		relays := []*testNode{f.addSmallRelay(8), f.addSmallRelay(8), f.addSmallRelay(8)}
-		f.requireDelivery(5, func() {
-			for _, relay := range relays {
-				f.runContact(f.station, relay, unlimited)
-			}
-			for _, relay := range relays {
-				f.runContact(relay, f.base, unlimited)
-			}
-		}, f.acceptFile(16, manifest.PriorityNormal), f.acceptFile(16, manifest.PriorityNormal))
-	})
-}
-
 func TestCopiesDoNotBlockFileLargerThanEveryRelay(t *testing.T) {
 	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
 		feeders, carriers := []*testNode{f.addSmallRelay(10), f.addSmallRelay(10)}, []*testNode{f.addSmallRelay(10), f.addSmallRelay(10)}

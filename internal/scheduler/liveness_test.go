@@ -89,17 +89,6 @@ func TestFullFleetKeepsDelivering(t *testing.T) {
 	}
 }
 
-func TestFileLargerThanOneRelayIsDelivered(t *testing.T) {
-	runWithEachPolicy(t, func(_ *testing.T, f *testFleet) {
-		relays := []*testNode{f.addSmallRelay(8), f.addSmallRelay(8), f.addSmallRelay(8)}
-		f.requireDelivery(3, func() { // two rounds show the station that the relays reach the base
-			for _, relay := range relays {
-				f.runTrip(relay)
-			}
-		}, f.acceptFile(16, manifest.PriorityNormal))
-	})
-}
-
 func TestOpenContactFollowsChanges(t *testing.T) {
 	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
 		relay := f.addRelay()
