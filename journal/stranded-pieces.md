@@ -66,10 +66,10 @@ holds pieces without a route and was assigned more than its quota. Both seeds ar
 
 `-fleets 200 -first-seed 7000` left 1 of 1,200 fleets stuck before this fix, which does not apply to it. In seed 7186 (three stages) a middle relay
 of 20 MiB holds an older file of 12 pieces and 5 of a newer file's 11. The only carrier that is large enough for the older file
-holds 5 pieces of the newer one. Why the carrier admitted those is not traced.
+holds 5 pieces of the newer one. Why the carrier admitted those is traced in [deadlock-recovery.md](deadlock-recovery.md).
 
 ## Two stations
-`TestAdditionalRelayResolvesTwoStationDeadlock` builds the deadlock of [the design page](../docs/design.md#admission). With 2, 4 or 7
+`TestAdditionalRelayResolvesTwoStationDeadlock` builds the deadlock of [two relays](../docs/scheduler.md#nearly-full-disks). With 2, 4 or 7
 of 8 pieces on the carrier, both files are stuck. An additional feeder or carrier of 10 MiB delivers both, and a carrier of 6 MiB neither.
 With 2 or 4 pieces and no additional relay, only eviction would help. Splitting a file whose claim is blocked might resolve the
 other cases. It was not built, because claims are also blocked in ordinary fleets whose relays are full of small files.

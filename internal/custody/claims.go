@@ -12,7 +12,7 @@ import (
 // MaxClaimCount limits each list in [Claims].
 const MaxClaimCount = 1024
 
-// Claims tells relays how much space to leave for a station's pending files. docs/design.md
+// Claims tells relays how much space to leave for a station's pending files. docs/scheduler.md
 // explains the rule that uses it.
 type Claims struct {
 	// Time is the station's clock when it published the hint.

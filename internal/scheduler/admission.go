@@ -119,17 +119,17 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 	finalCount := countCarriablePieces(int(header.K), pieceBytes, quotaBytes)
 	switch split := s.getActiveSplit(header.ID, c.now); {
 	case split != nil && admitted.Subtract(split.GetAssignedIndexes(s.config.Self)).IsEmpty():
-		if !held.IsEmpty() {
-			finalCount = 0 // nothing may precede the split, so each further piece helps
+		// The first piece needs room for more than the assignment, which grows after a loss, unless no room will come.
+		if !held.IsEmpty() || c.now-split.Time >= deadlockTimeoutSeconds || s.isRecoverySplit(*split, c.now) {
+			finalCount = min(finalCount, held.Union(split.GetAssignedIndexes(s.config.Self)).Len())
 		}
 	case finalCount < int(header.K) && (s.getCurrentClaims(header.ID.Station, c.now) != nil || held.Len()+admitted.Len() > finalCount):
 		return false // only a station that publishes no claims splits a file without assignments
 	}
 	// A prefix counts even if it is never resumed, because the store then drops it for another piece.
 	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - prefixBytes
-	if c.peer.ID != header.ID.Station || !isShuttle(s.profile.Visits, c.peer.ID) {
-		requiredBytes += s.getClaimedBytes(header, s.config.Self, quotaBytes, c.now, s.countHeldBytes)
-	}
+	isShuttleVisit := c.peer.ID == header.ID.Station && isShuttle(s.profile.Visits, c.peer.ID)
+	requiredBytes += s.getClaimedBytes(header, s.config.Self, quotaBytes, isShuttleVisit, c.now, s.countHeldBytes)
 	return requiredBytes <= s.getFreeBytes()
 }
 

@@ -10,6 +10,9 @@ import (
 	"courier/internal/format/manifest"
 )
 
+// splitClaimTime is the position of a split that is under way, which precedes every file.
+const splitClaimTime = math.MinInt64
+
 // handleClaims plans again what the previous claims of a station have held back.
 func (s *Scheduler) handleClaims() {
 	s.invalidateStranded()
@@ -87,7 +90,7 @@ func (s *Scheduler) getSplitClaim(split custody.Split, relay fleet.NodeID, quota
 	claim := relayClaim{Claim: split.Claim, heldBytes: pieceBytes * int64(s.getHolding(relay, split.ID).Indexes.Len())}
 	claim.SizeBytes = pieceBytes * int64(countCarriablePieces(int(split.K), pieceBytes, quotaBytes))
 	if split.State != custody.SplitRequested {
-		claim.Time = math.MinInt64 // it precedes every file
+		claim.Time = splitClaimTime
 	}
 	return claim
 }
@@ -98,14 +101,19 @@ func (s *Scheduler) getHolding(node fleet.NodeID, id manifest.FileID) custody.Ho
 }
 
 // getClaimedBytes returns the space that a relay must leave free when it takes pieces of the file with
-// header: enough for the rest of any one older file. countStoredBytes returns what the relay has of a file.
+// header: enough for the rest of any one older file. A shuttle at the file's station leaves room only for a
+// split that is under way. countStoredBytes returns what the relay has of a file.
 func (s *Scheduler) getClaimedBytes(
-	header manifest.Header, relay fleet.NodeID, quotaBytes int64, now fleet.Time, countStoredBytes func(manifest.FileID) int64,
+	header manifest.Header, relay fleet.NodeID, quotaBytes int64, isShuttleVisit bool, now fleet.Time,
+	countStoredBytes func(manifest.FileID) int64,
 ) (claimedBytes int64) {
 	if s.getActiveSplit(header.ID, now) != nil {
 		return 0
 	}
 	position := custody.Claim{ID: header.ID, Time: header.AcceptedAt}
+	if isShuttleVisit {
+		position.Time = splitClaimTime + 1
+	}
 	for _, claim := range s.listRelayClaims(relay, now) {
 		if claim.Compare(position) >= 0 || s.mustYield(relay, header, claim.ID, now) {
 			break
@@ -121,12 +129,15 @@ func (s *Scheduler) getClaimedBytes(
 // so if the newer file has taken the claimed space on some holder, as happens when the claim arrives
 // late, and may need relay to leave it. The two files would otherwise wait for each other.
 func (s *Scheduler) mustYield(relay fleet.NodeID, newer manifest.Header, older manifest.FileID, now fleet.Time) bool {
-	isBlockedClaim := func(claim relayClaim) bool { return claim.isBlocked && claim.ID == older }
 	for holder := range s.publishedHolders(newer.ID) {
 		mayNeedRelay := holder.Indexes.Len() < int(newer.K) || s.isCloser(relay, holder.ID) || s.GetHopCount(relay) == 1
-		if mayNeedRelay && slices.ContainsFunc(s.listRelayClaims(holder.ID, now), isBlockedClaim) {
+		if mayNeedRelay && s.isClaimBlocked(holder.ID, older, now) {
 			return true
 		}
 	}
 	return false
+}
+
+func (s *Scheduler) isClaimBlocked(relay fleet.NodeID, id manifest.FileID, now fleet.Time) bool {
+	return slices.ContainsFunc(s.listRelayClaims(relay, now), func(claim relayClaim) bool { return claim.isBlocked && claim.ID == id })
 }

@@ -58,6 +58,8 @@ func (f *File) getClaim() custody.Claim {
 	return custody.Claim{ID: f.ID, Time: f.AcceptedAt, SizeBytes: int64(f.K) * f.estimatePieceBytes()}
 }
 
+func compareClaims(a, b *File) int { return a.getClaim().Compare(b.getClaim()) }
+
 // publishClaims brings a station's claims up to date. A claim that outlasts its file for a moment
 // only delays other files, so removals are processed in batches.
 func (s *Scheduler) publishClaims(now fleet.Time) {
@@ -65,7 +67,7 @@ func (s *Scheduler) publishClaims(now fleet.Time) {
 		return
 	}
 	w, routes := &s.claims, s.getRoutes(now)
-	if routes != w.routes && (w.hasExcludedFiles || s.inventory.maxFileBytes > routes.minQuotaBytes) {
+	if routes != w.routes && (w.hasExcludedFiles || routes.isLarge(s.inventory.maxFileBytes)) {
 		s.scan.changeCount++
 	}
 	w.routes = routes

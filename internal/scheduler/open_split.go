@@ -30,7 +30,7 @@ func (s *Scheduler) planOpenSplit(previous custody.Split, candidates []*File, no
 	index := slices.IndexFunc(candidates, func(f *File) bool {
 		return f.getClaim().SizeBytes <= s.getRoutes(now).baseQuotaBytes && s.expectsNewRelays(f) && !s.isDispatched(f, newRelays, now)
 	})
-	if index < 0 {
+	if index < 0 || previous.State != custody.SplitActive && s.hasCompetingSplit(now) {
 		return split, false
 	}
 	f := candidates[index]
@@ -45,6 +45,14 @@ func (s *Scheduler) planOpenSplit(previous custody.Split, candidates []*File, no
 		split.Assignments = append(split.Assignments, custody.Assignment{Relay: relay, Indexes: indexes})
 	}
 	return split, true
+}
+
+// hasCompetingSplit reports whether a station that shares relays with this one has an active split.
+func (s *Scheduler) hasCompetingSplit(now fleet.Time) bool {
+	return slices.ContainsFunc(s.getRoutes(now).stations, func(station fleet.NodeID) bool {
+		claims := s.getCurrentClaims(station, now)
+		return station != s.config.Self && claims != nil && claims.Split.State == custody.SplitActive && s.sharesRelayWith(station)
+	})
 }
 
 // findOnlyVisit returns the visit of relay to this station, or nil unless it has recorded exactly one.

@@ -28,10 +28,9 @@ func (c *Contact) getPeerQuota() int64 {
 // GetUsableBytes returns how much of a relay's free space f may use. The rest is left for older files.
 func (c *Contact) GetUsableBytes(f *File) int64 {
 	s := c.scheduler
-	if profile := s.ledger.GetProfile(c.peer.ID); s.config.Role == fleet.RoleStation && profile != nil && isShuttle(profile.Visits, s.config.Self) {
-		return c.space.freeBytes
-	}
-	return c.space.freeBytes - s.getClaimedBytes(f.Header, c.peer.ID, c.getPeerQuota(), c.now, c.countPeerBytes)
+	profile := s.ledger.GetProfile(c.peer.ID)
+	isShuttleVisit := s.config.Role == fleet.RoleStation && profile != nil && isShuttle(profile.Visits, s.config.Self)
+	return c.space.freeBytes - s.getClaimedBytes(f.Header, c.peer.ID, c.getPeerQuota(), isShuttleVisit, c.now, c.countPeerBytes)
 }
 
 // countPeerBytes returns at least the space of the peer's pieces of a file, including those offered.

@@ -236,15 +236,24 @@ func TestFleetsFromLongerSearchesProgress(t *testing.T) {
 		seed       uint64
 		policyName string
 	}{
-		"both feeders are replaced during a split": {fleetShape{1, 3, false}, 1017, scatterPolicyName},
-		"a whole file loses its route":             {fleetShape{1, 2, true}, 1063, scatterPolicyName},
-		"an index finds a shorter route":           {fleetShape{3, 1, false}, 2024, "utility"},
-		"a split file loses its source":            {fleetShape{1, 2, true}, 2052, "first"},
-		"a whole file cannot leave its feeder":     {fleetShape{1, 2, true}, 3023, "utility"},
-		"a lost file cannot leave its feeder":      {fleetShape{1, 2, true}, 3053, "utility"},
-		"a started file requests a split":          {fleetShape{1, 2, true}, 2071, scatterPolicyName},
-		"assignments exceed the usable quota":      {fleetShape{1, 2, true}, 4006, scatterPolicyName},
-		"a relay holds pieces that have no route":  {fleetShape{1, 3, false}, 7155, "first"},
+		"both feeders are replaced during a split":     {fleetShape{1, 3, false}, 1017, scatterPolicyName},
+		"a whole file loses its route":                 {fleetShape{1, 2, true}, 1063, scatterPolicyName},
+		"an index finds a shorter route":               {fleetShape{3, 1, false}, 2024, "utility"},
+		"a split file loses its source":                {fleetShape{1, 2, true}, 2052, "first"},
+		"a whole file cannot leave its feeder":         {fleetShape{1, 2, true}, 3023, "utility"},
+		"a lost file cannot leave its feeder":          {fleetShape{1, 2, true}, 3053, "utility"},
+		"a started file requests a split":              {fleetShape{1, 2, true}, 2071, scatterPolicyName},
+		"assignments exceed the usable quota":          {fleetShape{1, 2, true}, 4006, scatterPolicyName},
+		"a relay holds pieces that have no route":      {fleetShape{1, 3, false}, 7155, "first"},
+		"a newer file occupies the only large carrier": {fleetShape{1, 3, false}, 7186, scatterPolicyName},
+		"a shuttle starts files during a split":        {fleetShape{1, 1, false}, 10171, scatterPolicyName},
+		"a full shuttle is not deadlocked":             {fleetShape{1, 1, false}, 10213, scatterPolicyName},
+		"a suspended split needs the reserves":         {fleetShape{2, 2, false}, 10334, "utility"},
+		"an open split meets an active one":            {fleetShape{3, 1, false}, 10925, "utility"},
+		"two replacements first meet each other":       {fleetShape{1, 1, false}, 21920, "utility"},
+		"only the assigned pieces fit a feeder":        {fleetShape{2, 2, false}, 22424, "utility"},
+		"an assignment grows after a loss":             {fleetShape{2, 2, false}, 30651, "first"},
+		"a split piece takes a started file's space":   {fleetShape{3, 1, false}, 31732, scatterPolicyName},
 	} {
 		t.Run(name, func(t *testing.T) { requireProgress(t, test.shape, test.seed, test.policyName) })
 	}

@@ -114,6 +114,10 @@ func (g *routeGraph) addLink(relay, peer fleet.NodeID) {
 	}
 }
 
+func (g *routeGraph) connectsDirectly(relay, station, base fleet.NodeID) bool {
+	return slices.Contains(g.neighbors[relay], station) && slices.Contains(g.neighbors[relay], base)
+}
+
 // computeMaxWholeBytes is a widest-path search from the base, in which only relays forward.
 func (g *routeGraph) computeMaxWholeBytes(base fleet.NodeID) {
 	g.maxWholeBytes = map[fleet.NodeID]int64{base: math.MaxInt64}

@@ -72,22 +72,23 @@ func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fl
 			return split
 		}
 	}
-	for _, f := range candidates {
+	for _, f := range append(s.listDeadlockedFiles(now), candidates...) {
 		assignments, isComplete := s.assignIndexes(f, nil, 0, now)
 		if !isComplete {
 			continue
 		}
-		request := custody.Claim{ID: f.ID, Time: now, SizeBytes: f.estimatePieceBytes()}
+		claim := custody.Claim{ID: f.ID, Time: now, SizeBytes: f.estimatePieceBytes()}
+		request := custody.Split{State: custody.SplitRequested, Claim: claim, K: f.K, Assignments: assignments}
 		if split.State == custody.SplitRequested && split.ID == f.ID {
 			request.Time = min(split.Time, now)
 		}
 		// A relay that has not reported since the request may be lost.
 		confirmed, isComplete := s.assignIndexes(f, nil, request.Time, now)
-		if isComplete && s.isFirstRequest(request, now) && (s.areRoutesDirect(confirmed) || !s.hasOlderClaim(request, now)) {
-			assignments, _ = s.assignIndexes(f, confirmed, 0, now)
-			return custody.Split{State: custody.SplitActive, Claim: request, K: f.K, Assignments: assignments}
+		if isComplete && s.isFirstRequest(request, now) && (s.hasWholeClaim(f, now) || s.areRoutesDirect(confirmed) || !s.hasOlderClaim(request.Claim, now)) {
+			request.State = custody.SplitActive
+			request.Assignments, _ = s.assignIndexes(f, confirmed, 0, now)
 		}
-		return custody.Split{State: custody.SplitRequested, Claim: request, K: f.K, Assignments: assignments}
+		return request
 	}
 	return custody.Split{}
 }
@@ -95,7 +96,7 @@ func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fl
 // orderCandidates sorts files by age. Those that left whole and have lost their route since come first,
 // because any other split may need their space.
 func (s *Scheduler) orderCandidates(files []*File, now fleet.Time) []*File {
-	slices.SortFunc(files, func(a, b *File) int { return a.getClaim().Compare(b.getClaim()) })
+	slices.SortFunc(files, compareClaims)
 	var started, others []*File
 	for _, f := range files {
 		if s.exceedsReserve(f, now) {
@@ -119,8 +120,8 @@ func (s *Scheduler) exceedsReserve(f *File, now fleet.Time) bool {
 }
 
 // isFirstRequest is Lamport's mutual exclusion among the stations that share a relay: each of the
-// others has reported since request, and has neither an older request nor a split under way.
-func (s *Scheduler) isFirstRequest(request custody.Claim, now fleet.Time) bool {
+// others has reported since request, and has neither a preceding request nor a split under way.
+func (s *Scheduler) isFirstRequest(request custody.Split, now fleet.Time) bool {
 	for _, station := range s.getRoutes(now).stations {
 		profile := s.ledger.GetProfile(station)
 		if station == s.config.Self || now-profile.Time > getSilenceLimit(profile) || !s.sharesRelayWith(station) {
@@ -129,8 +130,7 @@ func (s *Scheduler) isFirstRequest(request custody.Claim, now fleet.Time) bool {
 		if profile.Time <= request.Time {
 			return false
 		}
-		claims := s.ledger.GetClaims(station)
-		if claims != nil && claims.Split.State != custody.SplitNone && (claims.Split.State != custody.SplitRequested || claims.Split.Compare(request) < 0) {
+		if claims := s.ledger.GetClaims(station); claims != nil && s.precedesRequest(claims.Split, request, now) {
 			return false
 		}
 	}
@@ -141,20 +141,24 @@ func (s *Scheduler) isFirstRequest(request custody.Claim, now fleet.Time) bool {
 // gets rid of its other files without help.
 func (s *Scheduler) areRoutesDirect(assignments []custody.Assignment) bool {
 	return !slices.ContainsFunc(assignments, func(assignment custody.Assignment) bool {
-		neighbors := s.routes.getGraph().neighbors[assignment.Relay]
-		return !slices.Contains(neighbors, s.config.Self) || !slices.Contains(neighbors, s.baseID)
+		return !s.routes.getGraph().connectsDirectly(assignment.Relay, s.config.Self, s.baseID)
 	})
 }
 
 // hasOlderClaim reports whether any station has a file that can travel whole and precedes request.
 func (s *Scheduler) hasOlderClaim(request custody.Claim, now fleet.Time) bool {
+	return slices.ContainsFunc(s.listFleetClaims(now), func(claim custody.Claim) bool { return claim.Compare(request) < 0 })
+}
+
+// listFleetClaims returns the claims of all stations for files that can travel whole.
+func (s *Scheduler) listFleetClaims(now fleet.Time) []custody.Claim {
 	claims := s.claims.listClaims()
 	for _, station := range s.getRoutes(now).stations {
 		if other := s.getCurrentClaims(station, now); other != nil && station != s.config.Self {
 			claims = append(claims, other.Files...)
 		}
 	}
-	return slices.ContainsFunc(claims, func(claim custody.Claim) bool { return claim.Compare(request) < 0 })
+	return claims
 }
 
 // sharesRelayWith reports whether a chain of relays connects this station to another one.
@@ -176,7 +180,15 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 	indexesByRelay := map[fleet.NodeID]piece.IndexSet{}
 	var used piece.IndexSet
 	isGone := func(relay fleet.NodeID) bool { return graph.quotaBytes[relay] == 0 }
-	getQuotaBytes := func(relay fleet.NodeID) int64 { return graph.quotaBytes[relay] + s.countStrandedBytes(relay, f) }
+	isRecovery := s.hasWholeClaim(f, now)
+	// Without the reserves, the pieces that these splits have placed would stay for good.
+	usesReserve := isRecovery || s.claims.split.ID == f.ID && s.claims.split.State == custody.SplitSuspended
+	getQuotaBytes := func(relay fleet.NodeID) int64 {
+		if isRecovery { // no other file will free its space first
+			return s.ledger.GetProfile(relay).Usage.FreeBytes() + s.countPublishedBytes(relay, f)
+		}
+		return graph.quotaBytes[relay] + s.countStrandedBytes(relay, f)
+	}
 	heldByRelay := map[fleet.NodeID]piece.IndexSet{}
 	for holder := range s.Holders(f.ID) {
 		if !isGone(holder.ID) {
@@ -189,8 +201,8 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 	for _, assignment := range previous {
 		if isGone(assignment.Relay) {
 			broken = broken.Union(assignment.Indexes)
-		} else if s.ledger.GetStranded(assignment.Relay).SizeBytes > 0 {
-			// Pieces that were stranded after the assignment may occupy its space.
+		} else if isRecovery || s.ledger.GetStranded(assignment.Relay).SizeBytes > 0 {
+			// Pieces that arrived or were stranded after the assignment may occupy its space.
 			held := heldByRelay[assignment.Relay]
 			pending := assignment.Indexes.Subtract(held)
 			freeCount := max(getQuotaBytes(assignment.Relay)/f.estimatePieceBytes()-int64(held.Len()), 0)
@@ -204,13 +216,16 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 		}
 	}
 
-	routed := base.Indexes
+	routed, maxRelayCount := base.Indexes, 0
 	routeIndex := func(index uint8) bool {
 		isAssigned := func(relay fleet.NodeID) bool {
 			return indexesByRelay[relay].Contains(index) && s.getLastReportTime(relay, now) >= minReportTime
 		}
 		hasRoom := func(relay fleet.NodeID) bool {
 			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), getQuotaBytes(relay))
+			if usesReserve {
+				carriableCount = int(min(int64(f.K), getQuotaBytes(relay)/f.estimatePieceBytes()))
+			}
 			return indexesByRelay[relay].Len() < carriableCount && s.getLastReportTime(relay, now) >= minReportTime
 		}
 		isHolder := func(relay fleet.NodeID) bool { return heldByRelay[relay].Contains(index) && isAssigned(relay) }
@@ -218,6 +233,12 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 		if path == nil {
 			path = graph.findPath(s.config.Self, s.baseID, isAssigned, hasRoom)
 		}
+		// A redundant index gets no longer route than the others. Such a route often passes two new relays
+		// whose own links are not known yet, and would fill both with the same pieces.
+		if !used.Contains(index) && base.CountMissing(f.K, routed) <= 0 && len(path) > maxRelayCount {
+			return false
+		}
+		maxRelayCount = max(maxRelayCount, len(path))
 		// A shorter route makes an assignment redundant. Only a connected relay is known not to have used it yet.
 		for _, c := range s.contacts {
 			if !heldByRelay[c.peer.ID].Contains(index) {

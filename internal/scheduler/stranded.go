@@ -87,5 +87,10 @@ func (s *Scheduler) countStrandedBytes(relay fleet.NodeID, f *File) int64 {
 	if !s.ledger.GetStranded(relay).Files.Contains(f.ID) {
 		return 0
 	}
+	return s.countPublishedBytes(relay, f)
+}
+
+// countPublishedBytes returns the space of the pieces of f in the holdings of relay.
+func (s *Scheduler) countPublishedBytes(relay fleet.NodeID, f *File) int64 {
 	return int64(s.getHolding(relay, f.ID).Indexes.Len()) * f.estimatePieceBytes()
 }
