@@ -64,6 +64,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newCompareCommand(),
 		newScorecardCommand(),
 	)
+	hideResearchOptions(root)
 	return root
 }
 

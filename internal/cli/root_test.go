@@ -51,3 +51,15 @@ func TestExecuteExitCodesAndMessages(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyHelpAllShowsResearchOptions(t *testing.T) {
+	for command, option := range map[string]string{"": "scorecard", "simulate --death-oracle": "--death-oracle", "run": "--policy"} {
+		for flag, isExpected := range map[string]bool{"--help": false, "--help-all": true} {
+			var output strings.Builder
+			exitCode := Execute(t.Context(), append(strings.Fields(command), flag), &output, &output)
+			if isShown := strings.Contains(output.String(), option); exitCode != 0 || isShown != isExpected {
+				t.Errorf("courier %s %s: exit code %d, shows %s = %t; expected 0 and %t", command, flag, exitCode, option, isShown, isExpected)
+			}
+		}
+	}
+}

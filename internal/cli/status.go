@@ -118,10 +118,21 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.StatusURL != "" {
 		printRow("Status page", "%s", status.StatusURL)
 	}
-	for _, warning := range status.Warnings {
-		printRow(strings.ToUpper(string(warning.Severity)), "%s [%s]", warning.Message, warning.Code)
+	for _, group := range status.GroupWarnings() {
+		printWarningGroup(table, group)
 	}
 	return table.Flush()
+}
+
+func printWarningGroup(table io.Writer, group api.WarningGroup) {
+	prefix := strings.ToUpper(string(group.Severity)) + ":\t"
+	if group.Remedy != "" {
+		fmt.Fprintln(table, prefix+group.Remedy)
+		prefix = "\t- "
+	}
+	for _, warning := range group.Warnings {
+		fmt.Fprintf(table, "%s%s [%s]\n", prefix, display.EscapeControl(warning.Message), warning.Code)
+	}
 }
 
 func printFleet(output io.Writer, status api.Status) error {
