@@ -33,3 +33,6 @@ old report, so results can be older than the acks. The base would then replay a 
 that lack a sequence number of the report.
 
 A replay also makes it safe to stop waiting for a relay that is marked lost: if it returns, it catches up.
+
+The first version saved the base's history a second after a push. In 2 of 800 simulated histories the base crashed or had a full disk in
+that second, settled the push, and could not replay it. It now settles only a push that the saved history has.

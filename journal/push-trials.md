@@ -18,6 +18,8 @@ An exit code proves nothing, as the empty file showed, so a dry run must also pr
 times the dry run of the running binary. The duration of the last real start was the first idea, but that start may be months
 old and have had an empty store.
 
+A trial allowed three early stops at first. In 1 of 800 simulated histories, three unrelated crashes rolled good settings back, so it allows six.
+
 ## Keeping the store readable
 A rollback is useless if the new binary has converted the store.
 

@@ -43,16 +43,16 @@ func TestUpgradeKeepsOnlyABinaryThatWorks(t *testing.T) {
 
 	pushBinary(wrapBinary("printf F >>" + startLog + "; exit 2"))
 	waitForStarts("F")
-	for range 2 {
+	for range 5 {
 		requireExit(t, p.station.Run("run", "--listen", clitest.NewListenAddress(), "--no-discovery"), 2, "")
 	}
 	p.waitForOutcome(p.station.Start(), "files 3, push 3 failed (the node kept stopping")
 
 	pushBinary(wrapBinary("printf W >>" + startLog))
-	waitForStarts("FFFW")
+	waitForStarts("FFFFFFW")
 	p.station.Kill()
 	p.waitForOutcome(p.station.Start(), "files 4, trying push 4")
-	waitForStarts("FFFWW")
+	waitForStarts("FFFFFFWW")
 	p.runRoundTrip()
 	var states []api.PushState
 	for _, push := range p.base.GetStatus().PushHistory[:3] {

@@ -119,10 +119,11 @@ func (s *Service) publishAcks(ledger *custody.Ledger, saved *savedState) {
 	}
 }
 
-// settleAcked publishes the settlement of the pushes that no recipient is waiting for.
+// settleAcked publishes the settlement of the pushes that no recipient is waiting for. A settlement
+// removes the record, which a replay then takes from the history.
 func (s *Service) settleAcked(ledger *custody.Ledger, pending []*custody.Push) {
 	for _, push := range pending {
-		if len(s.listUnacked(ledger, push)) == 0 {
+		if len(s.listUnacked(ledger, push)) == 0 && s.isHistorySaved(push) {
 			settlement := &custody.PushSettlement{Pushes: ledger.GetSettledPushes().Union(custody.NewIDSet(push.ID))}
 			ledger.Merge(custody.NewFact(s.core.Identity.ID, settlement, s.core.Identity))
 		}

@@ -129,12 +129,21 @@ func (s *Service) updateReplay(state *node.State) {
 	}
 }
 
+// isHistorySaved reports whether the base would still know push after a crash, if it knows it now.
+func (s *Service) isHistorySaved(push *custody.Push) bool {
+	isPush := func(sent *sentPush) bool { return sent.push.ID == push.ID }
+	return s.state.loadErr != nil || slices.ContainsFunc(s.state.get().History, isPush) || !slices.ContainsFunc(s.history, isPush)
+}
+
 // saveHistory makes s.history durable. It takes the node's mutex.
 func (s *Service) saveHistory() error {
+	s.historyMutex.Lock()
+	defer s.historyMutex.Unlock()
 	var history []*sentPush
 	s.core.Node.WithState(func(*node.State) { history = s.history })
 	if s.state.loadErr != nil || slices.Equal(history, s.state.get().History) {
 		return nil
 	}
+	defer s.core.Node.WithState(func(*node.State) { s.isHistoryCurrent = false })
 	return s.state.update(func(state *savedState) { state.History = history })
 }

@@ -55,6 +55,8 @@ type Service struct {
 	deferredErr   error
 	deferredUntil time.Time
 
+	historyMutex sync.Mutex // serializes saveHistory
+
 	// The node's mutex guards the remaining fields.
 	held map[manifest.FileID]piece.IndexSet
 	// errorsByCode has the latest error of each activity, under its warning code.
@@ -166,6 +168,13 @@ func (s *Service) forgetPushes(pushes custody.IDSet) {
 	s.core.Node.WithState(func(*node.State) {
 		maps.DeleteFunc(s.held, func(id manifest.FileID, _ piece.IndexSet) bool { return pushes.Contains(id) })
 	})
+}
+
+// GetManifest implements [contact.Pushes]. It precedes every offer, so it saves the history, which lets the
+// contact that brings the last ack leave with the settlement.
+func (s *Service) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
+	_ = s.saveHistory() // maintainStore repeats it, and reports the error.
+	return s.pieceStore.GetManifest(id)
 }
 
 // Commit implements [contact.Pushes]. A push that the pieces complete is applied before it returns,

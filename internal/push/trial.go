@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxTrialStarts is how often in succession a node may die during a trial before it is stable.
-	maxTrialStarts = 3
+	maxTrialStarts = 6
 	// A node is stable once it has kept running for this long after its start, or after the contact that its
 	// trial requires.
 	settingsStableTime = 2 * time.Second
