@@ -2,7 +2,6 @@ package station
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -195,19 +194,4 @@ func (s *Service) listLostEntries() []catalogue.Entry {
 		entries[i] = catalogue.Entry{ID: id, State: fleet.FileSourceLost}
 	}
 	return entries
-}
-
-// listUnknownFiles returns the unsettled files of this station that gossip mentions and its store
-// lacks, because the store was emptied or restored from a backup.
-func (s *Service) listUnknownFiles() []manifest.FileID {
-	ids := slices.DeleteFunc(s.listUnknownIDs(), func(id manifest.FileID) bool { return !id.IsFile() })
-	s.unknownFileCount.Store(int64(len(ids)))
-	return ids
-}
-
-// listUnknownIDs is listUnknownFiles with the parts.
-func (s *Service) listUnknownIDs() []manifest.FileID {
-	var mentioned iter.Seq[manifest.FileID]
-	s.Node.WithState(func(state *node.State) { mentioned = state.Ledger.IterateMentionedFiles(s.Identity.ID) })
-	return s.store.SelectUnknown(mentioned)
 }

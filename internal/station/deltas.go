@@ -49,6 +49,9 @@ type deltaReview struct {
 	hasWorkLeft bool
 	// orphanSearchAt belongs to listOrphanedParts.
 	orphanSearchAt time.Time
+	// givenUp belongs to giveUpUnknownFiles.
+	givenUp      custody.IDSet
+	givenUpMutex sync.Mutex
 }
 
 // revisions changes whenever the store or the ledger does.
@@ -87,11 +90,7 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 			news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
 		})
 		review := s.store.ReviewDeltas(ctx, news)
-		lostParts := s.store.SelectUnknown(slices.Values(slices.DeleteFunc(reported, manifest.FileID.IsFile)))
-		if len(lostParts) > 0 && len(s.listUnknownFiles()) > 0 { // A version of the lost store may need them.
-			lostParts = nil
-		}
-		expired = slices.Concat(expired, review.Expired, lostParts)
+		expired = slices.Concat(expired, review.Expired, s.selectOrphanedParts(reported))
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}
 	if len(expired) == 0 {
@@ -129,8 +128,20 @@ func (s *Service) listOrphanedParts() []manifest.FileID {
 		return nil
 	}
 	s.review.orphanSearchAt = now
-	if ids := s.listUnknownIDs(); !slices.ContainsFunc(ids, manifest.FileID.IsFile) {
-		return ids
+	if _, parts := s.listUnknownIDs(); len(s.listUnknownFiles()) == 0 {
+		return parts
 	}
 	return nil
+}
+
+// selectOrphanedParts returns the reported parts of an earlier store, unless one of its versions may need them.
+func (s *Service) selectOrphanedParts(reported []manifest.FileID) []manifest.FileID {
+	parts := s.store.SelectUnknown(slices.Values(slices.DeleteFunc(reported, manifest.FileID.IsFile)))
+	if len(parts) == 0 {
+		return nil
+	}
+	if versions, _ := s.listUnknownIDs(); len(versions) > 0 {
+		return nil
+	}
+	return parts
 }

@@ -217,6 +217,35 @@ func TestReplacedVersionStaysPendingUntilAnOperatorExpiresIt(t *testing.T) {
 	}
 }
 
+func TestReplacementOfALostStoreIsListedAndCanBeExpired(t *testing.T) {
+	r := newRoute(t)
+	r.growFile("day", 200_000)
+	r.deliverAll()
+	r.removeBaseCopies()
+	r.setQuota(r.relays[0], 100_000)
+	r.settleFiles()
+	roletest.WaitUntil(t, "the base knows of the replacement", func() bool {
+		r.getStationService().ReviewDeltas(t.Context())
+		r.relays[0].Visit(r.station, r.base)
+		return r.base.GetFile(r.station.GetFile("day").ID).ReplacementID != ""
+	})
+	accepted := r.station.GetFile("day")
+	r.station.RemoveTree(watchedDirectory + "day")
+	r.station.ReplaceStationStore()
+	for _, n := range []*roletest.Node{r.station, r.base} {
+		roletest.WaitUntil(t, "the version is source-lost", func() bool {
+			r.relays[0].Visit(r.station, r.base)
+			lost := n.QueryFiles(api.FileQuery{State: fleet.FileSourceLost})
+			return len(lost) == 1 && lost[0].ID == accepted.ID
+		})
+	}
+	r.expireFile(accepted)
+	r.relays[0].Visit(r.station, r.base)
+	if status, files := r.base.Monitor.GetStatus(), r.station.QueryFiles(api.FileQuery{}); status.PendingFiles > 0 || len(files) > 0 {
+		t.Errorf("the base has %d pending files and the station lists %+v, expected none", status.PendingFiles, files)
+	}
+}
+
 func TestBasisAboveAQuarterOfTheQuotaAtTheBaseTravelsOnce(t *testing.T) {
 	r := newRoute(t)
 	r.setQuota(r.base, 600_000)

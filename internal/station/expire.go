@@ -18,7 +18,7 @@ import (
 func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, error) {
 	var ids []manifest.FileID
 	var expired []api.File
-	unknownIDs := custody.NewIDSet(s.listUnknownIDs()...)
+	unknownIDs := custody.NewIDSet(s.listUnknownFiles()...)
 	for _, text := range texts {
 		id, err := manifest.ParseFileID(text)
 		if err != nil {
@@ -38,7 +38,7 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
 		}
 	}
-	err := s.publishExpiry(ids)
+	err := s.publishExpiry(append(ids, s.giveUpUnknownFiles(ids)...))
 	s.publishExceptions(ctx) // so that the next relay carries the names with the expiry
 	return expired, err
 }

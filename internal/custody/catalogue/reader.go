@@ -53,7 +53,7 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 			if entry.State == fleet.FileSourceLost || !entry.matchesFilter(filter) {
 				continue
 			}
-			if entry.State == fleet.FileAccepted && lostIDs[entry.ID] {
+			if entry.State == fleet.FileAccepted && lostIDs[cmp.Or(entry.Replaces, entry.ID)] {
 				entry.State = fleet.FileSourceLost
 			}
 			matches = append(matches, entry)
