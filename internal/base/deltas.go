@@ -2,6 +2,7 @@ package base
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -83,11 +84,13 @@ func (s *Service) maintainChains() {
 
 	// A chain can change its path, so any delta that was accepted within the lease of a basis may refer to it.
 	referenceTimes, reportTimes := map[fleet.NodeID][]fleet.Time{}, map[fleet.NodeID]fleet.Time{}
-	isReferenced := map[history.PathKey]bool{}
+	isReferenced, isResent := map[history.PathKey]bool{}, map[history.PathKey]bool{}
 	for _, file := range undelivered {
 		if file.HasReference {
 			referenceTimes[file.ID.Station] = append(referenceTimes[file.ID.Station], file.AcceptedAt)
 			isReferenced[getPathKey(file.Entry)] = true
+		} else if !file.ID.IsFile() {
+			isResent[getPathKey(file.Entry)] = true
 		}
 	}
 	s.Node.WithState(func(state *node.State) {
@@ -103,6 +106,7 @@ func (s *Service) maintainChains() {
 		next, _ := slices.BinarySearch(times, entry.AcceptedAt)
 		return reportTimes[entry.ID.Station] <= end || isReferenced[entry.PathKey()] || next < len(times) && times[next] <= end
 	})
+	err = errors.Join(err, s.store.RemoveDamagedBasisFiles(func(key history.PathKey) bool { return isResent[key] }))
 	if err != nil {
 		s.Logger.Warn("cannot remove an unused basis", "error", err)
 	}

@@ -112,7 +112,7 @@ func (t *chainTable) assembleAbandonedFile(file *stagedFile) error {
 		}
 		digest, err := c.basis.Verify(s.lifetime)
 		if errors.Is(err, basis.ErrDamaged) {
-			return t.setAside(c)
+			return cmp.Or(t.setAside(c), errNotAbandoned)
 		} else if err != nil {
 			return err
 		}
@@ -176,7 +176,7 @@ func (t *chainTable) setAside(c *chain) error {
 		defer t.mutex.Unlock()
 		t.damagedPaths = append(t.damagedPaths, path)
 	}
-	return cmp.Or(err, errNotAbandoned)
+	return err
 }
 
 // listDamagedPaths returns the files of setAside that the operator has not removed.

@@ -35,9 +35,9 @@ type chainView struct {
 	isHidden bool // the content is being rewritten, or is shared with a delivery
 	// isSuperseded reports that the path has a newer chain or version.
 	isSuperseded bool
-	// isBlocking reports that the basis takes the space that the replacement of an unusable version needs.
-	isBlocking bool
-	location   string // where a reader finds the content, if the chain is the growing file of its path
+	// isBlocking or isDamaged reports that the basis takes the space that the replacement of an unusable version needs.
+	isBlocking, isDamaged bool
+	location              string // where a reader finds the content, if the chain is the growing file of its path
 }
 
 // chainTable owns the basis files and the growing tree.
@@ -172,6 +172,7 @@ func (t *chainTable) updateView(c *chain, isLoaded bool) {
 	if len(t.byPath[key]) == 0 {
 		delete(t.byPath, key)
 	}
+	c.isDamaged = c.isDamaged && c.entry.ID == state.Entry.ID
 	c.entry = state.Entry
 	c.entry.ID.Station = c.id.Station
 	c.incrementID = state.IncrementID

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 
 	"courier/internal/base/store/basis"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 )
 
 // This file keeps basis files from blocking a delivery on a small disk.
@@ -103,7 +105,7 @@ func (a *deltaAssembly) assembleInPlace() error {
 	return a.deliverBasis()
 }
 
-// deliverBasis is assembleFile for a version whose basis has its content. It removes a damaged basis.
+// deliverBasis is assembleFile for a version whose basis has its content.
 func (a *deltaAssembly) deliverBasis() error {
 	if err := shareBasis(a.chain, a.file); err != nil {
 		return err
@@ -115,14 +117,11 @@ func (a *deltaAssembly) deliverBasis() error {
 	if _, verifyErr := a.chain.basis.Verify(a.store.lifetime); !errors.Is(verifyErr, basis.ErrDamaged) {
 		return errors.Join(errUnreadableBasis, verifyErr)
 	}
-	if err := a.chain.basis.Remove(); err != nil {
-		return err
-	}
-	return errReadBack
+	return cmp.Or(a.store.chains.setAside(a.chain), errReadBack)
 }
 
 // makeRoomForReplacement gives up the basis of an unusable version if the whole version would not fit beside it.
-// An intact one is abandoned, so that an uplink can take it.
+// An intact one is abandoned, so that an uplink can take it. A damaged one waits for [Store.RemoveDamagedBasisFiles].
 func (a *deltaAssembly) makeRoomForReplacement() error {
 	s := a.store
 	availableBytes, _ := s.getAvailableSpace()
@@ -132,8 +131,23 @@ func (a *deltaAssembly) makeRoomForReplacement() error {
 	}
 	_, err := a.chain.basis.Verify(s.lifetime)
 	if errors.Is(err, basis.ErrDamaged) {
-		return a.chain.basis.Remove()
+		s.chains.changeView(a.chain, func(view *chainView) { view.isDamaged = true })
+		return nil
 	}
 	s.chains.changeView(a.chain, func(view *chainView) { view.isBlocking = true })
 	return wrapIfUnreadable(err)
+}
+
+// RemoveDamagedBasisFiles removes each damaged basis that takes the space of its own replacement, once isResent
+// reports that the station is sending its bytes again.
+func (s *Store) RemoveDamagedBasisFiles(isResent func(history.PathKey) bool) (err error) {
+	for _, c := range s.chains.listChains(func(view *chainView) bool { return view.isDamaged }) {
+		err = errors.Join(err, s.chains.useChain(c.id, func(c *chain) error {
+			if !s.chains.getView(c.id).isDamaged || !isResent(c.entry.PathKey()) {
+				return nil
+			}
+			return c.basis.Remove()
+		}))
+	}
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 	"courier/internal/storage/vfs/vfstest"
 )
@@ -108,6 +109,9 @@ func TestGrownFileNeedsLittleMoreSpaceThanItsContent(t *testing.T) {
 			x.fs.(sparseFS).addCapacity(-capacityBytes)
 			x.flipBit(growingFileName, 5)
 			x.sendPieces(chain[2], 0)
+			requireSuccess(t, x.store.RemoveDamagedBasisFiles(func(history.PathKey) bool { return false }))
+			requireValue(x.fs.Stat(growingFileName))
+			requireSuccess(t, x.store.RemoveDamagedBasisFiles(func(history.PathKey) bool { return true }))
 			x.sendPieces(refill, 0)
 		},
 	} {

@@ -235,12 +235,17 @@ func (x *dependencyIndex) waitForWoken() {
 func (x *dependencyIndex) acknowledgeIncrement(increment *stagedFile) {
 	s, ids := x.store, custody.NewIDSet(increment.ID)
 	s.mutex.Lock()
-	x.ackedIncrements = x.ackedIncrements.Union(ids)
 	isStaged := increment.state == stateAssembling
 	if isStaged {
 		increment.err = nil
 		s.setState(increment, stateDelivered)
 	}
+	s.mutex.Unlock()
+	if isStaged {
+		_ = increment.removePayloads() // Its successor may need the space. removeDelivered reports an error.
+	}
+	s.mutex.Lock()
+	x.ackedIncrements = x.ackedIncrements.Union(ids)
 	x.wakeDependents(increment)
 	s.mutex.Unlock()
 	if increment.secret.Delta.Kind == manifest.DeltaRefill {

@@ -39,9 +39,11 @@ func (s *Store) ListGrowing(filter history.Filter) (files []GrowingFile) {
 func (t *chainTable) isNewer(a, b *history.Entry) bool {
 	x, y := a.ID, b.ID
 	switch {
+	case x.IsFile() && y.IsFile():
+		return t.store.isNewer(a, b)
 	case x.Epoch != y.Epoch:
 		return cmp.Or(t.store.options.CompareRuns(x.Station, x.Epoch, y.Epoch), cmp.Compare(a.Version, b.Version)) > 0
-	case x.IsFile() == y.IsFile():
+	case !x.IsFile() && !y.IsFile():
 		return x.Sequence > y.Sequence
 	case y.IsFile(): // The base may have raised b.Version.
 		return a.Version > b.Version || a.AcceptedAt > b.AcceptedAt
