@@ -27,7 +27,7 @@ stage_shared_files() {
 	mkdir -p "$documentation" "$units" "$package_root/DEBIAN"
 	cp -r README.md CHANGELOG.md docs packaging/prometheus/alerts.yml "$documentation"
 	cp LICENSE "$documentation/copyright"
-	cp packaging/courier.service "$units"
+	cp packaging/courier.service packaging/courier-remount@.service "$units"
 	# The instance name of the template is the node directory, as escaped by systemd-escape --path.
 	sed 's|/var/lib/courier/node|%f|' packaging/courier.service >"$units/courier@.service"
 	install -D -m 0644 packaging/modules-load.conf "$package_root/usr/lib/modules-load.d/courier.conf"
@@ -35,7 +35,8 @@ stage_shared_files() {
 	install -D -m 0644 packaging/sysctl.conf "$package_root/usr/lib/sysctl.d/00-courier.conf"
 	install -D packaging/uplink/rclone-hook.sh "$package_root/usr/share/courier/rclone-hook.sh"
 	install -D packaging/upgrade-hook.sh "$package_root/usr/share/courier/upgrade-hook.sh"
-	install -D packaging/mount-node-disk "$package_root/usr/lib/courier/mount-node-disk"
+	install -D -t "$package_root/usr/lib/courier" packaging/mount-node-disk packaging/remount-disk
+	install -D -m 0600 packaging/fallback.nmconnection "$package_root/usr/lib/NetworkManager/system-connections/courier-fallback.nmconnection"
 	install -D -m 0644 packaging/NetworkManager.conf "$package_root/usr/lib/NetworkManager/conf.d/00-courier.conf"
 	install -D -m 0644 packaging/udev.rules "$package_root/lib/udev/rules.d/90-courier.rules"
 	install packaging/debian/postinst packaging/debian/prerm "$package_root/DEBIAN"
