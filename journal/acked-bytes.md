@@ -70,4 +70,6 @@ version fits too. The chain that was extended last can then always finish.
 - "A damaged basis is worthless." A review pointed out that one flipped bit then deletes the only copy of a day. It is now kept
   for the operator, or removed once the station announces its replacement and the disk has no room for both.
 - The first version delivered abandoned files only while no contact was transferring, so a base on a busy link never did.
-- A version started before its increment's payload was removed, and so measured the free space too early. A test failed once.
+- A test on a small disk failed in 13 of 100 runs. I guessed that a version measured the free space before its increment's payload
+  was removed, and changed that to no effect. The cause was that a commit did not wait for a version whose large increment was
+  still being applied, so a contact could have ended without its ack.

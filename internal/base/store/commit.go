@@ -34,7 +34,7 @@ func (s *Store) waitForDeliveries(ids []manifest.FileID) (hasUncommitted bool, e
 		if file == nil {
 			continue
 		}
-		for s.isDeliveryRunning(file) {
+		for s.isDeliveryRunning(s.dependencies.findAwaitedFile(file)) {
 			s.stateChanged.Wait()
 		}
 		if file.state == statePostponed || file.state == stateRenamed {

@@ -217,6 +217,17 @@ func (x *dependencyIndex) wakeFile(file *stagedFile) {
 	}
 }
 
+// findAwaitedFile returns the earliest staged predecessor for which file waits, or else file.
+func (x *dependencyIndex) findAwaitedFile(file *stagedFile) *stagedFile {
+	for range len(x.store.files) { // The bound ends a cycle.
+		if !errors.Is(file.err, errAwaitsPrevious) || x.store.files[file.secret.Delta.Previous] == nil {
+			break
+		}
+		file = x.store.files[file.secret.Delta.Previous]
+	}
+	return file
+}
+
 // waitForWoken lets a contact carry the acks of the small files that its own have released.
 func (x *dependencyIndex) waitForWoken() {
 	for {
