@@ -73,3 +73,6 @@ version fits too. The chain that was extended last can then always finish.
 - A test on a small disk failed in 13 of 100 runs. I guessed that a version measured the free space before its increment's payload
   was removed, and changed that to no effect. The cause was that a commit did not wait for a version whose large increment was
   still being applied, so a contact could have ended without its ack.
+- "Removing a basis needs no fsync." The simulation found, in 1 of 3,000 histories, a power loss that kept the content and dropped
+  the state. That content was a link to a delivered file, and the next increment appended to it. The fault tests had missed it,
+  because none sent a delta after an in-place delivery.

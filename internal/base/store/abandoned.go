@@ -75,14 +75,16 @@ func (t *chainTable) noteDelivery(entry *history.Entry) (prefixes []*history.Ent
 // because the same contact may bring its version under a new name.
 func (t *chainTable) startAbandonedFiles(isIdle bool) {
 	s, now := t.store, t.store.options.Now().UTC()
+	availableBytes, _ := s.getAvailableSpace()
 	isDue := func(view *chainView) bool {
 		return view.isBlocking || now.Sub(view.entry.SettledAt.UTC()).Abs() >= abandonTimeout
 	}
 	for _, c := range t.listChains(func(view *chainView) bool { return view.isPinned && (view.isSuperseded && isIdle || isDue(view)) }) {
 		view := t.getView(c.id)
-		if !view.isPinned || !isDue(&view) && s.dependencies.hasStagedDelta(c.id) {
+		if !view.isPinned || !isDue(&view) && s.dependencies.hasStagedDelta(c.id) || !view.isBlocking && view.entry.SizeBytes > availableBytes {
 			continue
 		}
+		availableBytes -= view.entry.SizeBytes
 		s.mutex.Lock()
 		if repeated := s.files[view.incrementID]; repeated != nil && !repeated.isAbandoned() && s.isEvictable(repeated) {
 			s.setState(repeated, stateReceiving)
@@ -140,10 +142,10 @@ func (t *chainTable) isKeptElsewhere(c *chain, file *stagedFile) bool {
 	return latest != nil && (latest.SHA256 == file.secret.SHA256 || t.isPrefix(c, t.store.LocateFile(latest)))
 }
 
-// stageBasis copies the basis of c to the deliverable of file, or shares it if the disk has no room for that.
+// stageBasis copies the basis of c to the deliverable of file, or shares it if it blocks a replacement.
 func (t *chainTable) stageBasis(c *chain, file *stagedFile) error {
 	s := t.store
-	if c.basis.GetState().IsShared || t.getView(c.id).isBlocking || t.reclaimSpace(2*file.SizeBytes, c.id) < 2*file.SizeBytes {
+	if c.basis.GetState().IsShared || t.getView(c.id).isBlocking {
 		return shareBasis(c, file)
 	}
 	return s.readRegularFile(c.basis.Path, func(content basis.Reader) error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -455,4 +456,38 @@ func TestVersionWhoseIncrementIsLostIsBuiltFromANewerDelivery(t *testing.T) {
 		}
 		x.expectAcks(files...)
 	}
+}
+
+func TestBasisThatWasDeliveredInPlaceIsNotExtendedAfterAPowerLoss(t *testing.T) {
+	source := newSourceChain(0)
+	source.isChained = false
+	increment, version, next := source.addIncrement(100), source.addVersion(100), source.addIncrement(10)
+	for seed := range uint64(40) {
+		memory := vfs.NewMemory()
+		x := newChainFixture(t, memory)
+		x.sendFiles(increment)
+		x.fs = lowSpaceFS{memory, 150}
+		x.restartStore()
+		requireSuccess(t, x.store.RemoveSettled(custody.NewIDSet(increment.ID).Contains))
+		x.sendFiles(version)
+		x.closeStore()
+		x.fs = memory.Crash(rand.New(rand.NewPCG(seed, 0)))
+		x.restartStore()
+		x.sendFiles(next)
+		x.expectTree(map[string]*sourceFile{version.outputName(): version})
+	}
+}
+
+func TestAbandonedFileWaitsForRoomBesideItsBasis(t *testing.T) {
+	disk, source := newSparseFS(1_000_000), newSourceChain(0)
+	x, increment, version := newChainFixture(t, disk), source.addIncrement(200_000), source.addVersion(10)
+	x.sendFiles(increment)
+	disk.addCapacity(-700_000)
+	x.advanceClock(8 * day)
+	x.expectGrowing(increment.content)
+	disk.addCapacity(700_000)
+	x.runMaintenance()
+	requireSuccess(t, x.fs.Remove("/"+increment.versionName("day")))
+	x.sendFiles(version)
+	x.expectTree(map[string]*sourceFile{version.outputName(): version})
 }

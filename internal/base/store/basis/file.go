@@ -144,6 +144,11 @@ func (f *File) Share(path string, versionID manifest.FileID) error {
 
 // Remove deletes the basis. It works on a full disk.
 func (f *File) Remove() error {
+	if _, err := f.fs.Stat(f.Path + stateSuffix); !errors.Is(err, fs.ErrNotExist) { // A shared content must not outlast its state.
+		if err := cmp.Or(vfs.RemoveIfExists(f.fs, f.Path), f.fs.SyncDirectory(filepath.Dir(f.Path))); err != nil {
+			return f.finishChange(err)
+		}
+	}
 	for _, path := range []string{
 		f.Path, f.Path + vfs.TemporarySuffix, f.Path + redoSuffix, f.Path + redoSuffix + vfs.TemporarySuffix,
 		f.Path + stateSuffix, f.Path + stateSuffix + vfs.TemporarySuffix,
