@@ -23,13 +23,15 @@ ROOT = Path(__file__).resolve().parents[2]
 class Mutation:
     """Replaces `original`, which must occur in exactly one file of internal/`package`.
 
-    `detector` must then fail. It is PACKAGE.TestName, or a pattern for the rules of the promise check.
+    `detector` must then fail. It is PACKAGE.TestName, or a pattern for the rules. The real processes must violate one
+    of those, or the simulation if `features` lists what its trials need.
     """
 
     package: str
     original: str
     replacement: str
     detector: str
+    features: str = ""
 
     def get_unit_test(self) -> tuple[str, str] | None:
         match = re.fullmatch(r"([\w/]+)\.(Test\w+)", self.detector)
@@ -52,8 +54,9 @@ MUTATIONS = {
         "station/store", "fleet.GenerateEpoch()", "fleet.Epoch(1)", "station/store.TestOldAckCoversNoFileOfARestoredStation"),
     "repeated-send": Mutation(
         "station/store", "s.compareWithLatest(a); isDuplicate ||", "s.compareWithLatest(a); isDuplicate && false ||", "P1 a repeated send"),
-    "duplicate-check": Mutation("base/store", "latest.ContentKey() == entry.ContentKey() &&", "false &&", "P2 a file is delivered once"),
-    "restored-base": Mutation("base/store", "s.options.Restore.IsHeld(file.ID)", "false", "P2 a file is delivered once"),
+    "duplicate-check": Mutation(
+        "base/store/placement", "recorded.ContentKey() == candidate.ContentKey() &&", "false &&", "P2 a file is delivered once"),
+    "restored-base": Mutation("base/store", "id.IsFile() && s.options.Restore.IsHeld(id)", "false", "P2 a file is delivered once"),
     "early-ack": Mutation(
         "base/store", "s.reportDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.reportDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
@@ -65,7 +68,7 @@ MUTATIONS = {
         "scheduler", "return search.survivesLosses(", "return len(holders) > 0 || search.survivesLosses(", "P3 a protected file survives"),
     "ignored-request": Mutation("station", "s.resendResults.Load(id); isAttempted", "s.resendResults.Load(id); true || isAttempted", "P3 a requested file"),
     "removal-of-open-file": Mutation(
-        "station/watch", "unix.FcntlInt(", "func(uintptr, int, int) (int, error) { return unix.F_RDLCK, nil }(", "P4 remove_when"),
+        "storage/vfs/lease_linux.go", "unix.FcntlInt(", "func(uintptr, int, int) (int, error) { return unix.F_RDLCK, nil }(", "P4 remove_when"),
     "removal-before-delivery": Mutation(
         "station/watch", "w.options.RemoveWhen == config.RemoveWhenAccepted && !version", "w.removesFiles() && !version", "P4 remove_when"),
     "size-and-time-as-identity": Mutation(
@@ -75,31 +78,80 @@ MUTATIONS = {
     "run-order": Mutation(
         "base/store", "cmp.Compare(a.Version, b.Version)) > 0", "cmp.Compare(a.Version, b.Version)) < 0", "P5 "),
     "reverted-version": Mutation(
-        "base/store", "if entry.Outcome == history.Delivered {\n\t\tif latest",
-        "if copies, _ := s.history.ListCopies(entry.ContentKey()); len(copies) == 0 && entry.Outcome == history.Delivered {\n\t\tif latest",
-        "P5 the newest"),
+        "base/store/placement", "\tdefault:\n\t\treturn TakePath", "\tdefault:\n\t\treturn in.dropIfDelivered(TakePath)", "P5 the newest"),
     "growing-path": Mutation(
         "base/store", "filepath.Join(growingDirectoryName, entry.StationName, entry.Path)",
         'filepath.Join(growingDirectoryName, entry.StationName, entry.Path[:len(entry.Path)-1]+"0")', "P2 growing/"),
     "push-state-in-store": Mutation("push", 'StateFileName = "push.state"', 'StateFileName = "store/push.state"', "a push is applied"),
-    "skipped-push": Mutation("push", "s.state.get().isSuperseded(entry.Path, id.Sequence)", "id.Sequence%2 == 0", "a push reaches"),
+    "skipped-push": Mutation("push", "s.state.get().isSuperseded(entry.Path, install.origin)", "len(entry.Path)%2 == 1", "a push reaches"),
     "wait-while-behind": Mutation("station", "!isMet || s.Node.Lineage.GetState().IsBehind", "!isMet", "wait --until delivered"),
     "relay-ignores-acks": Mutation("node", "if needsRemoval {", 'if needsRemoval && n.Identity.Role.String() != "relay" {', "a done contact"),
     "status-count": Mutation(
         "station", "status.ExpiredFiles = statistics.Expired.FileCount", "status.DeliveredFiles += statistics.Expired.FileCount", "status agrees"),
     "verify-without-hash": Mutation("base/store", "if err == nil && digest != entry.SHA256 {", "if false {", "verify agrees"),
+
+    # Only the simulation loses power.
+    "simulated-spool-fsync": Mutation("station/spool", "err = w.file.Sync()", "err = nil", "P4 the station|P3 an accepted", "crash"),
+    "simulated-spool-name-fsync": Mutation(
+        "station/spool", "w.fileSystem.SyncDirectory(", "func(string) error { return nil }(", "P4 the station|P3 an accepted", "crash"),
+    "simulated-piece-fsync": Mutation(
+        "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "P4 a node keeps its pieces", "crash"),
+    "simulated-delivery-fsync": Mutation("base/store", "return file.Sync()", "_ = file; return nil", "P2 ", "crash"),
+    "simulated-basis-fsync": Mutation("base/store/basis/apply.go", "content.Sync()", "error(nil)", "P4 the base keeps|P2 growing/", "crash,growth"),
+    "simulated-log-fsync": Mutation("storage/recordlog", "err = l.file.Sync()", "err = nil", "P[234] ", "crash,moving-hook"),
+
+    # Each of these reverts the fix of a loss or a stall of deltas.
+    "abandoned-bytes-dropped": Mutation(
+        "base/store", "!state.IsShared && t.isKeptElsewhere(c, file)", "!state.IsShared", "P4 the base keeps", "growth,station-death"),
+    "abandoned-file-takes-path": Mutation(
+        "base/store/placement", "case !in.Candidate.ID.IsFile():", "case false:", "P4 the base keeps|P5 ", "growth,rewrite"),
+    "unusable-delta-unreported": Mutation(
+        "base/store", "ids = append(ids, manifest.MarkUnusable(file.ID))", "", "P3 an accepted", "growth,large-files,base-restore,moving-hook"),
+    "replaced-delta-stays-on-relays": Mutation(
+        "station", "slices.Concat(expired, review.Expired, lostParts)", "slices.Concat(expired, lostParts)", "P3 ac",
+        "growth,large-files,base-restore,moving-hook,small-relay"),
+    "late-increment-wakes-nothing": Mutation(
+        "base/store", "maps.Copy(dependents, x.byPrevious[file.getFileID()])", "", "P3 ", "growth,link-fault"),
+    "held-files-not-evicted": Mutation(
+        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "P3 |P1 a node keeps",
+        "growth,large-files,small-base,link-fault"),
+    "increments-not-protected": Mutation(
+        "station/pending.go", "\tif p.Previous != nil {", "\tif file.HasReference = false; false {", "P3 a protected file|P3 a file lost",
+        "growth,large-files,station-death,relay-loss,link-fault"),
+    "correction-missed": Mutation(
+        "station/store", "|| c.digest.Sum64() != c.old.hashes[", "|| c.blockStart < headBytes && c.digest.Sum64() != c.old.hashes[",
+        "P2 growing/|P3 |P4 the base keeps", "growth,rewrite,large-files,station-death"),
+
+    # And these the fixes for restored nodes.
+    "restored-base-drops-revert": Mutation(
+        "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "P5 the newest", "base-restore,revert"),
+    "restored-base-ignores-known-gap": Mutation(
+        "base/store/placement", "in.GapAfterCandidate == KnownGap ||", "", "P5 no older", "base-restore,link-fault"),
+    "restored-base-ignores-possible-gap": Mutation(
+        "base/store/placement", "case in.GapAfterCandidate == PossibleGap:", "case false:", "P5 no older", "base-restore,link-fault,relay-loss"),
+    "lost-id-keeps-its-position": Mutation(
+        "station/store", "a.lost = s.findLostCopy(a)\n\t\treturn false, nil", "a.lost = s.findLostCopy(a)\n\t\treturn a.lost != nil, nil",
+        "P1 an ID|P3 an accepted|P5 the newest", "bit-rot,revert"),
+    "push-not-replayed": Mutation("push", "replayed = append(replayed, lacked)", "", "the newest push", "push,station-loss,relay-loss"),
 }
+# The simulation tries this many seeds for a mutant, in batches.
+SEED_COUNT, BATCH_SEED_COUNT = 1000, 25
 
 
 def write_overlay(mutation: Mutation, directory: Path) -> Path:
     """Writes the mutated file and an overlay for `go build -overlay` to directory, and returns the overlay."""
-    sources = [path for path in (ROOT / "internal" / mutation.package).glob("*.go") if not path.name.endswith("_test.go")]
+    location = ROOT / "internal" / mutation.package
+    sources = [location] if location.is_file() else [path for path in location.glob("*.go") if not path.name.endswith("_test.go")]
     matches = [path for path in sources if mutation.original in path.read_text()]
     if len(matches) != 1:
         raise SystemExit(f"{mutation.original!r} occurs in {len(matches)} files of {mutation.package}, expected one")
     mutated_path, overlay_path = directory / matches[0].name, directory / "overlay.json"
     mutated_path.write_text(matches[0].read_text().replace(mutation.original, mutation.replacement))
-    overlay_path.write_text(json.dumps({"Replace": {str(matches[0]): str(mutated_path)}}))
+    replacements = {str(matches[0]): str(mutated_path)}
+    if mutation.features:
+        run_go("run", "./test/simulation/overlay", directory)
+        replacements |= json.loads(overlay_path.read_text())["Replace"]
+    overlay_path.write_text(json.dumps({"Replace": replacements}))
     return overlay_path
 
 
@@ -108,12 +160,14 @@ def run_go(*arguments: str | Path) -> None:
 
 
 def build_mutant(name: str, binary_directory: Path) -> None:
-    """Builds the unit test's binary, or else courier, with the mutation."""
+    """Builds the unit test's binary, the simulation or courier, with the mutation."""
     mutation = MUTATIONS[name]
     with tempfile.TemporaryDirectory() as directory:
         flags = [f"-overlay={write_overlay(mutation, Path(directory))}", "-ldflags=-s -w", "-o", binary_directory / name]
         if unit_test := mutation.get_unit_test():
             run_go("test", "-c", "-vet=off", *flags, f"./internal/{unit_test[0]}")
+        elif mutation.features:
+            run_go("test", "-c", "-vet=off", "-tags=seeded", *flags, "./test/simulation")
         else:
             run_go("build", *flags, "./cmd/courier")
 
@@ -121,17 +175,24 @@ def build_mutant(name: str, binary_directory: Path) -> None:
 def run_mutant(name: str, binary_directory: Path) -> bool:
     """Prints the detector's first message, and returns whether there was one."""
     mutation = MUTATIONS[name]
+    binary, pattern = binary_directory / name, rf"\.go:\d+: ((?:seed \d+: )?(?:{mutation.detector}).*)"
     if unit_test := mutation.get_unit_test():
-        command, pattern = [binary_directory / name, f"-test.run=^{unit_test[1]}$"], r"--- FAIL: .*\n\s+\w+\.go:\d+: (.*)"
+        commands, pattern = [[binary, f"-test.run=^{unit_test[1]}$"]], r"--- FAIL: .*\n\s+\w+\.go:\d+: (.*)"
+    elif mutation.features:
+        flags = ["-test.run=KeepsPromises", "-trace-failures=false", f"-trials={BATCH_SEED_COUNT}", f"-enable={mutation.features}"]
+        commands = [[binary, *flags, f"-seed={seed}"] for seed in range(0, SEED_COUNT, BATCH_SEED_COUNT)]
     else:
-        command, pattern = [binary_directory / "promises.test", "-test.run=UnderFaults"], rf"\.go:\d+: ((?:{mutation.detector}).*)"
-    with tempfile.TemporaryDirectory() as directory:  # A failed trial keeps its files there.
-        environment = dict(os.environ, TMPDIR=directory, COURIER_TEST_BINARY=str(binary_directory / name))
-        result = subprocess.run(command, env=environment, capture_output=True, text=True, errors="replace", check=False)
-    (binary_directory / f"{name}.txt").write_text(result.stdout + result.stderr)
-    failure = re.search(pattern, result.stdout)
-    print(f"{name}:", failure[1][:200] if failure else f"NOT DETECTED (exit code {result.returncode})", flush=True)
-    return bool(failure)
+        commands = [[binary_directory / "promises.test", "-test.run=UnderFaults"]]
+    for command in commands:
+        with tempfile.TemporaryDirectory() as directory:  # A failed trial keeps its files there.
+            environment = dict(os.environ, TMPDIR=directory, COURIER_TEST_BINARY=str(binary))
+            result = subprocess.run(command, env=environment, capture_output=True, text=True, errors="replace", check=False)
+        (binary_directory / f"{name}.txt").write_text(result.stdout + result.stderr)
+        if failure := re.search(pattern, result.stdout):
+            print(f"{name}: {failure[1][:200]}", flush=True)
+            return True
+    print(f"{name}: NOT DETECTED (exit code {result.returncode})", flush=True)
+    return False
 
 
 def main() -> int:

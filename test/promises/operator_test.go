@@ -45,6 +45,9 @@ func (t *trial) drainFleet(ctx context.Context) error {
 			t.abortOnError(station.resendDamagedFiles(ctx))
 		}
 		t.advanceClocks(roundClockStep)
+		if round-progressRound > 3 { // Abandoned growing files and the parts of a lost store wait for weeks.
+			t.advanceClocks(idleClockStep)
+		}
 		t.runContactRound(ctx)
 	}
 }

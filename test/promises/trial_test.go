@@ -23,6 +23,7 @@ const (
 	// roundClockStep how far before each later round of contacts.
 	clockStep      = 20 * time.Second
 	roundClockStep = 6 * time.Hour
+	idleClockStep  = 4 * 24 * time.Hour
 
 	// The fleet has stalled when it makes no progress for this many rounds and this long. The
 	// timeout exceeds the documented retry interval of one minute.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"testing/synctest"
 	"time"
 
 	"courier/internal/api"
@@ -63,7 +64,8 @@ func (t *trial) recordFleet() bool {
 // auditFleet compares the claims of all nodes while nothing moves.
 func (t *trial) auditFleet() {
 	t.openContacts.Wait()
-	if t.recordFleet() {
+	synctest.Wait()
+	if start := time.Now(); t.recordFleet() && time.Since(start) == 0 {
 		t.recordEvent(rules.AuditEvent{})
 	}
 }

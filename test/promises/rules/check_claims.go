@@ -104,6 +104,12 @@ func (c *checker) checkStatusCounts(v *Verdict) {
 		switch node.listing.Role {
 		case RoleStation:
 			listed.PieceCount = stated.PieceCount // a station stores files, not pieces
+			for _, line := range node.lines {
+				if line.State == StateSourceLost && line.SHA256 != "" { // a damaged file still counts
+					listed.PendingFiles = max(listed.PendingFiles, min(listed.PendingFiles+1, stated.PendingFiles))
+					listed.UnprotectedFiles = max(listed.UnprotectedFiles, min(listed.UnprotectedFiles+1, stated.UnprotectedFiles))
+				}
+			}
 		case RoleBase: // it also lists files that it knows only from the catalogue
 			listed.PendingFiles, listed.UnprotectedFiles, listed.ExpiredFiles = stated.PendingFiles, stated.UnprotectedFiles, stated.ExpiredFiles
 		default: // a relay lists no settled files and does not judge protection

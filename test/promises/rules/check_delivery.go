@@ -1,6 +1,9 @@
 package rules
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // delivery is one copy of a file that the base wrote. The base links a superseded version into
 // versions/ before it replaces it, so the uplink can see one delivery in both directories.
@@ -156,7 +159,9 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 	}
 	if listed := c.findFile(line.GetKey()); listed != nil {
 		c.creditEquivalentDelivery(listed)
-		listed.isUnrecorded = listed.isUnrecorded && e.Role != RoleBase
+		if e.Role == RoleBase && (len(listed.ids) <= 1 || !strings.Contains(line.Destination, line.ID)) { // not another ID in versions/
+			listed.isUnrecorded = false
+		}
 	}
 	if id.file != nil {
 		id.file.isAckLost = id.file.isAckLost && e.Role != RoleBase

@@ -148,9 +148,11 @@ func (c *checker) checkPaths(v *Verdict) {
 }
 
 // isUnconfirmable reports whether a restored base awaits a confirmation that file is the newest version,
-// which its station cannot give because it has lost both its record and the source.
+// which its station cannot give: it has lost both its record and the source, or has expired a later version.
 func (c *checker) isUnconfirmable(file *fileState) bool {
-	return c.haveBothLostHistory(file) && slices.Contains(c.getNode(RoleBase).listing.WarningCodes, "version_unconfirmed") && !file.isWatchedNow()
+	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version:], func(later *fileState) bool { return later.countExpiries() > 0 })
+	return slices.Contains(c.getNode(RoleBase).listing.WarningCodes, "version_unconfirmed") && c.getNode(RoleBase).restoreIndex != 0 &&
+		(hasExpiredSuccessor || c.hasStationLostStore(file) && !file.isWatchedNow())
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.
@@ -168,10 +170,14 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)
 	}
 	for _, path := range c.paths {
-		if file := path.getNewest(); file.appearanceIndex != 0 && file.isRemovable() {
+		if file := path.getNewest(); file.appearanceIndex != 0 && file.isRemovable() && !c.isListedAsExpired(file) {
 			v.checkRule(ruleRelease, path.isRemoved, "the source of %s was not removed", file)
 		}
 	}
+}
+
+func (c *checker) isListedAsExpired(file *fileState) bool {
+	return slices.ContainsFunc(file.ids, func(id *idState) bool { return c.getNode(file.Station).lines[id.id].State == StateExpired })
 }
 
 // checkEmptiness requires that no part outlasts the files. Only a station can give up its own.
