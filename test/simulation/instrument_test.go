@@ -158,7 +158,10 @@ func (m *machine) rewriteFile() {
 	}
 	switch offset := t.random.IntN(2) * t.random.IntN(newest.SizeBytes); t.random.IntN(6) {
 	case 0:
-		m.overwriteFile(file, t.random.Uint64(), newest.Content[:offset])
+		if offset == 0 { // Otherwise the file looks edited if it has grown again before the next scan.
+			newest.ContentSeed = t.random.Uint64()
+		}
+		m.overwriteFile(file, newest.ContentSeed, newest.Content[:offset])
 	case 1:
 		m.rotateFile(file)
 	case 2:

@@ -38,7 +38,7 @@ func (m *machine) tryRecordListing() bool {
 	if !m.requireAnswer(errors.Join(statusErr, err)) {
 		return false
 	}
-	if slices.Contains(status.Warnings, rules.Warning{Code: "index_rebuilding"}) { // and so lists only some pieces
+	if m.getRole() == rules.RoleRelay && lacksIndex(status) {
 		time.Sleep(time.Second)
 		return false
 	}
@@ -48,6 +48,12 @@ func (m *machine) tryRecordListing() bool {
 	m.recordPushes()
 	m.recordRemovals()
 	return true
+}
+
+// lacksIndex reports whether a relay lists only some pieces, because it rebuilds its index or has no space to.
+func lacksIndex(status rules.Status) bool {
+	return slices.Contains(status.Warnings, rules.Warning{Code: "index_rebuilding"}) ||
+		slices.Contains(status.Warnings, rules.Warning{Code: "store_error"}) && status.PieceCount == 0 && status.UsedBytes > 0
 }
 
 var statusEndpoint = api.Endpoint[api.Empty, rules.Status]{Name: "status"}

@@ -33,7 +33,8 @@ func survivesLosses(kept []int, holders [][]int, lossCount, requiredCount int) b
 		survivesLosses(slices.Concat(kept, holders[0]), holders[1:], lossCount, requiredCount)
 }
 
-// An audit compares each claim of protection with the pieces that the relays themselves list.
+// An audit compares each claim of protection with the pieces that the relays themselves list, which
+// excludes those of a replacement.
 func (AuditEvent) applyTo(c *checker) {
 	c.checkStatusCounts(&c.Verdict)
 	for _, station := range c.nodes {
@@ -41,7 +42,7 @@ func (AuditEvent) applyTo(c *checker) {
 			line := station.lines[text]
 			// A holder that has lost its pieces counts until the station hears of that.
 			isDamaged := func(relay Holder) bool { return c.getNode(relay.Name).damageIndex > id.file.creationIndex }
-			if line.State != StateProtected || id.isSettledBefore(c.index) || slices.ContainsFunc(line.Holders, isDamaged) {
+			if line.State != StateProtected || line.ReplacementID != "" || id.isSettledBefore(c.index) || slices.ContainsFunc(line.Holders, isDamaged) {
 				continue
 			}
 			var holders [][]int

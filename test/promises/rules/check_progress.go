@@ -186,7 +186,7 @@ func (c *checker) checkEmptiness(v *Verdict) {
 		return
 	}
 	for name, node := range c.nodes {
-		if stated := node.listing.StatusCounts; node.lines != nil && !c.hasAbandonedStation {
+		if stated := node.listing.StatusCounts; node.lines != nil && (!c.hasAbandonedStation || node.listing.Role == RoleStation) {
 			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
 		}
 		for text, line := range node.lines {

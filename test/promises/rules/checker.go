@@ -286,7 +286,7 @@ func (e ListingEvent) applyTo(c *checker) {
 		c.checkRows(e)
 	}
 	c.Counts[formatRuleCount(ruleService)]++
-	c.checkRule(ruleQuota, e.UsedBytes <= e.QuotaBytes, "%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
+	c.checkRule(ruleQuota, e.UsedBytes <= e.QuotaBytes+e.getReplacementBytes(), "%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
 	if e.Role == RoleStation {
 		c.checkSources(e, node, lines)
 	} else {
@@ -294,6 +294,17 @@ func (e ListingEvent) applyTo(c *checker) {
 	}
 	node.listing, node.lines = e, lines
 	node.inbox.enrollmentIndex = cmp.Or(node.inbox.enrollmentIndex, c.index)
+}
+
+// getReplacementBytes returns the size of the largest version that a station has stored again. A full station
+// could not do that within its quota, and so would never deliver it.
+func (e ListingEvent) getReplacementBytes() (sizeBytes int64) {
+	for _, line := range e.Lines {
+		if e.Role == RoleStation && line.ReplacementID != "" {
+			sizeBytes = max(sizeBytes, int64(line.SizeBytes))
+		}
+	}
+	return sizeBytes
 }
 
 func (e IntrusionEvent) applyTo(c *checker) {
