@@ -14,6 +14,7 @@ type feature string
 // The fleet.
 const (
 	featureTwoStations  feature = "two-stations"
+	featureRoster       feature = "roster" // the base knows the other nodes before any contact
 	featureSmallStation feature = "small-station"
 	featureSmallRelay   feature = "small-relay"
 	featureSmallBase    feature = "small-base"
@@ -51,7 +52,7 @@ const (
 )
 
 var allFeatures = []feature{
-	featureTwoStations, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
+	featureTwoStations, featureRoster, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
 	featureLargeFiles, featureCopy, featureRevert, featureWatch, featureGrowth, featureDayFiles, featureRewrite,
 	featureRemoveWhen, featureRequest, featurePush,
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"courier/internal/identity"
 	"courier/test/promises/rules"
 	"courier/test/promises/workload"
 )
@@ -83,6 +85,13 @@ func (t *trial) createFleet() {
 	}
 	for _, self := range t.keys.relays[:1+t.random.IntN(len(t.keys.relays))] {
 		t.relays = append(t.relays, t.createMachine(self))
+	}
+	if t.hasFeature(featureRoster) {
+		var roster []byte
+		for _, m := range t.listMachines() {
+			roster = append(roster, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: m.DER})...)
+		}
+		t.base.writeFile(nodeDirectory+"/"+identity.RosterFileName, roster, time.Now())
 	}
 	for _, m := range t.listMachines() {
 		m.recordListing()

@@ -85,7 +85,7 @@ type FileLine struct {
 	SizeBytes      int       `json:"size_bytes,omitempty"`
 	SHA256         string    `json:"sha256,omitempty"`
 	State          string    `json:"state"`
-	ReplacementID string `json:"replacement_id,omitempty"`
+	ReplacementID  string    `json:"replacement_id,omitempty"`
 	Unfinished     bool      `json:"unfinished,omitempty"`
 	Reason         string    `json:"reason,omitempty"`
 	ReasonCode     string    `json:"reason_code,omitempty"`
