@@ -126,7 +126,7 @@ MUTATIONS = {
     "restored-base-drops-revert": Mutation(
         "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "P5 the newest", "base-restore,revert"),
     "restored-base-ignores-known-gap": Mutation(
-        "base/store/placement", "in.GapAfterCandidate == KnownGap ||", "", "P5 no older", "base-restore,link-fault"),
+        "base/store/placement", "in.GapAfterCandidate == KnownGap", "false", "P5 no older", "base-restore,link-fault"),
     "restored-base-ignores-possible-gap": Mutation(
         "base/store/placement", "case in.GapAfterCandidate == PossibleGap:", "case false:", "P5 no older", "base-restore,link-fault,relay-loss"),
     "lost-id-keeps-its-position": Mutation(
