@@ -14,7 +14,6 @@ type feature string
 // The fleet.
 const (
 	featureTwoStations  feature = "two-stations"
-	featureRoster       feature = "roster" // the base knows the other nodes before any contact
 	featureSmallStation feature = "small-station"
 	featureSmallRelay   feature = "small-relay"
 	featureSmallBase    feature = "small-base"
@@ -52,7 +51,7 @@ const (
 )
 
 var allFeatures = []feature{
-	featureTwoStations, featureRoster, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
+	featureTwoStations, featureSmallStation, featureSmallRelay, featureSmallBase, featureUplink, featureMovingHook,
 	featureLargeFiles, featureCopy, featureRevert, featureWatch, featureGrowth, featureDayFiles, featureRewrite,
 	featureRemoveWhen, featureRequest, featurePush,
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,

@@ -86,17 +86,20 @@ func (t *trial) createFleet() {
 	for _, self := range t.keys.relays[:1+t.random.IntN(len(t.keys.relays))] {
 		t.relays = append(t.relays, t.createMachine(self))
 	}
-	if t.hasFeature(featureRoster) {
-		var roster []byte
-		for _, m := range t.listMachines() {
-			roster = append(roster, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: m.DER})...)
-		}
-		t.base.writeFile(nodeDirectory+"/"+identity.RosterFileName, roster, time.Now())
-	}
+	t.writeRoster()
 	for _, m := range t.listMachines() {
 		m.recordListing()
 		m.takeBackup()
 	}
+}
+
+// writeRoster gives the base every certificate, as "courier init node" does.
+func (t *trial) writeRoster() {
+	var roster []byte
+	for _, m := range t.listMachines() {
+		roster = append(roster, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: m.DER})...)
+	}
+	t.base.writeFile(nodeDirectory+"/"+identity.RosterFileName, roster, time.Now())
 }
 
 func (t *trial) listMachines() []*machine {

@@ -42,7 +42,7 @@ func (AuditEvent) applyTo(c *checker) {
 			line := station.lines[text]
 			// A holder that has lost its pieces counts until the station hears of that.
 			isDamaged := func(relay Holder) bool { return c.getNode(relay.Name).damageIndex > id.file.creationIndex }
-			if line.State != StateProtected || line.ReplacementID != "" || id.isSettledBefore(c.index) || slices.ContainsFunc(line.Holders, isDamaged) {
+			if line.State != StateProtected || id.isSettledBefore(c.index) {
 				continue
 			}
 			var holders [][]int
@@ -51,7 +51,8 @@ func (AuditEvent) applyTo(c *checker) {
 					holders = append(holders, indexes)
 				}
 			}
-			c.checkRule(ruleProtection, survivesLosses(nil, holders, id.lossTolerance, line.RequiredPieces),
+			isExempt := line.ReplacementID != "" || slices.ContainsFunc(line.Holders, isDamaged)
+			c.checkRuleUnless(isExempt, ruleProtection, survivesLosses(nil, holders, id.lossTolerance, line.RequiredPieces),
 				"%s is protected with k = %d and the loss tolerance %d, but the relays have the indexes %v", id, line.RequiredPieces, id.lossTolerance, holders)
 		}
 	}

@@ -63,7 +63,7 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 
 // haveBothLostHistory reports whether the base was restored, and the station cannot say what followed file.
 func (c *checker) haveBothLostHistory(file *fileState) bool {
-	return c.getNode(RoleBase).restoreIndex != 0 && c.hasStationLostStore(file)
+	return c.getNode(RoleBase).restoreIndex > file.creationIndex && c.hasStationLostStore(file)
 }
 
 // checkDeliveryCount runs at the end, because only a later listing may show that a delivery was unfinished.

@@ -70,7 +70,7 @@ func (c *checker) checkAckedBytes(v *Verdict) {
 	for _, state := range c.prefixes {
 		// Later versions may start with the content too, for example after a truncation behind it.
 		isKept := c.isKept(state) || c.isKept(c.findGrowthState(state.FileKey))
-		v.checkRuleUnless(base.stagingDamageIndex > state.index, ruleAckedBytes, isKept,
+		v.checkRule(ruleAckedBytes, isKept,
 			"growing/ had %s at event %d, and no file in the output or versions/ has those bytes", state.FileKey, state.index)
 	}
 	for _, state := range c.abandoned {

@@ -187,7 +187,13 @@ func (c *checker) checkEmptiness(v *Verdict) {
 	}
 	for name, node := range c.nodes {
 		if stated := node.listing.StatusCounts; node.lines != nil && (!c.hasAbandonedStation || node.listing.Role == RoleStation) {
-			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
+			lostCount := 0 // The base's row is the only trace of a lost file of which the station's new store has not heard.
+			for text, line := range node.lines {
+				if name == RoleBase && line.isPending() && c.getID(text).isStoreLost {
+					lostCount++
+				}
+			}
+			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles <= lostCount, "every file is settled, but the status of %s has %+v", name, stated)
 		}
 		for text, line := range node.lines {
 			v.checkRule(ruleRelease, line.State != StateSourceLost || node.listing.Role != RoleStation, "%s still lists %s as source-lost", name, text)

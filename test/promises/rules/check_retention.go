@@ -95,11 +95,12 @@ func (c *checker) isSettledWithoutName(id *idState) bool {
 	return id.file == nil && !id.wasLostBeforeExpiry
 }
 
-// canBeReplaced reports whether file, which may be nil, can travel as a delta or an inquiry. The station
+// canBeReplaced reports whether id can travel as a delta or an inquiry. The station
 // frees the pieces of those with a signed record if it has to send the file whole.
-func (c *checker) canBeReplaced(file *fileState) bool {
-	const minDeltaBytes = 32 << 10
-	if file == nil || file.RemoveWhen == "" && file.SizeBytes < minDeltaBytes {
+func (c *checker) canBeReplaced(id *idState) bool {
+	const minDeltaBytes, maxRepeatedBytes = 32 << 10, 1 << 10
+	file := id.file
+	if file == nil || file.RemoveWhen == "" && file.SizeBytes < minDeltaBytes || id.payloadBytes >= max(file.SizeBytes, maxRepeatedBytes) {
 		return false
 	}
 	return file.IsWrittenInPlace || slices.Max(file.ranks).getVersion() > 0 || c.offerCounts[file.SHA256] > 1 || file.RemoveWhen == RemoveNever && c.hasStationLostStore(file)
@@ -113,15 +114,12 @@ func (c *checker) checkWithdrawals(v *Verdict) {
 			if w.emptiedIndex != emptiedIndex {
 				isExcused, emptiedIndex = map[pieceID]bool{}, w.emptiedIndex
 			}
-			isSettled, isSettledWithoutName := w.piece.id.isSettledBefore(w.eventIndex), c.isSettledWithoutName(w.piece.id)
-			if !isSettled && c.canBeReplaced(w.piece.id.file) {
-				v.Counts["pieces freed for a replacement"]++
-				continue
-			}
-			if !isSettled && !isSettledWithoutName && len(isExcused) < w.flippedBytes {
+			isSettled := w.piece.id.isSettledBefore(w.eventIndex)
+			isFreed := c.isSettledWithoutName(w.piece.id) || c.canBeReplaced(w.piece.id)
+			if !isSettled && !isFreed && len(isExcused) < w.flippedBytes {
 				isExcused[w.piece] = true
 			}
-			v.checkRuleUnless(isExcused[w.piece] || isSettledWithoutName, rulePiece, isSettled, "event %d: %s dropped piece %d of %s", w.eventIndex, name, w.piece.index, w.piece.id)
+			v.checkRuleUnless(isExcused[w.piece] || isFreed, rulePiece, isSettled, "event %d: %s dropped piece %d of %s", w.eventIndex, name, w.piece.index, w.piece.id)
 		}
 	}
 }

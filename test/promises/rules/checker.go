@@ -97,6 +97,8 @@ type idState struct {
 	rank rank       // the lowest that the ID can stand for
 	// lossTolerance is the lowest that the ID can have.
 	lossTolerance int
+	// payloadBytes is the size that relays list, or 0.
+	payloadBytes int
 	// heldIndex is the event since which the station must have the source, or 0.
 	heldIndex           int
 	isStoreLost         bool // an injected fault may have taken the source
@@ -128,9 +130,9 @@ type nodeState struct {
 	lossIndex, lossCount int
 	// damageIndex is the latest fault that could take pieces.
 	damageIndex int
-	// restoreIndex is the latest [FaultRestore]. stagingDamageIndex is that or the latest [FaultCorrupt].
-	restoreIndex, stagingDamageIndex int
-	hadFullDisk                      bool
+	// restoreIndex is the latest [FaultRestore].
+	restoreIndex int
+	hadFullDisk  bool
 	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
 	// excuses the loss of one piece.
 	emptiedIndex    int
@@ -267,6 +269,7 @@ func (e ListingEvent) applyTo(c *checker) {
 	node, lines := c.getNode(e.Node), map[string]FileLine{}
 	for _, line := range e.Lines {
 		if e.Role != RoleStation && e.Role != RoleBase {
+			c.getID(line.ID).payloadBytes = line.SizeBytes
 			c.checkRule(ruleSecrecy, line.Path+line.SHA256 == "", "%s knows the path %q or the hash %q of %s", e.Node, line.Path, line.SHA256, line.ID)
 		}
 		if line.Unfinished {

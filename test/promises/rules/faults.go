@@ -66,7 +66,7 @@ func (e FaultEvent) applyTo(c *checker) {
 	node := c.getNode(e.Node)
 	switch e.Kind {
 	case FaultCorrupt:
-		node.damageIndex, node.stagingDamageIndex = c.index, c.index
+		node.damageIndex = c.index
 		node.flippedBytes += e.FlippedBytes
 		node.exceedsParity = node.exceedsParity || e.ExceedsParity
 	case FaultIndexDamage:
@@ -74,7 +74,7 @@ func (e FaultEvent) applyTo(c *checker) {
 	case FaultClockSkew:
 		node.wasClockSetBack = node.wasClockSetBack || e.ClockStep < 0
 	case FaultRestore:
-		node.restoreIndex, node.stagingDamageIndex = c.index, c.index
+		node.restoreIndex = c.index
 		if e.Node == RoleBase {
 			c.forgetDeliveries(e.SnapshotIndex)
 		}
