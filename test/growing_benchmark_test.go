@@ -96,7 +96,7 @@ func BenchmarkGrowingFiles(b *testing.B) {
 	var compressedBytes float64
 	codec := compression.NewCodec()
 	for index := range fileCount {
-		result, err := codec.Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content[index*4096:][:fileBytes]), fileBytes)
+		result, err := codec.Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content[index*4096:][:fileBytes]), fileBytes, nil)
 		if err != nil {
 			b.Fatal(err)
 		}

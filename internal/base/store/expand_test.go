@@ -20,7 +20,7 @@ import (
 
 func compressContent(content []byte) ([]byte, manifest.Encoding) {
 	var payload bytes.Buffer
-	result := requireValue(compression.NewCodec().Encode(context.Background(), &payload, io.Discard, bytes.NewReader(content), int64(len(content))))
+	result := requireValue(compression.NewCodec().Encode(context.Background(), &payload, io.Discard, bytes.NewReader(content), int64(len(content)), nil))
 	return payload.Bytes(), result.Encoding
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 
+	"courier/internal/format/compression/jpeg"
 	"courier/internal/format/compression/series"
 	"courier/internal/format/wire"
 )
@@ -21,6 +22,7 @@ const (
 	methodArray   = 2 // the parts of an array of numbers
 	methodSteim   = 3 // the parts of miniSEED records
 	methodHuffman = 4 // one section, in Huffman blocks
+	methodJPEG    = 5 // the parts of JPEG scans, and a body for the other bytes
 )
 
 const (
@@ -48,6 +50,9 @@ type chunkCoder struct {
 	records                        []steimRecord
 	huffman                        huff0.Scratch
 	sample, section, body, content []byte
+
+	recoder                     *jpeg.Recoder
+	layout, literalBody, joined []byte
 }
 
 func newChunkCoder() (*chunkCoder, error) {
@@ -57,20 +62,24 @@ func newChunkCoder() (*chunkCoder, error) {
 
 // compressChunk returns a body that it has decoded to content, or nil if content should be stored. The
 // result is valid until the next call. An error means a defect of the encoder or of the computer.
-func (c *chunkCoder) compressChunk(content []byte) (body []byte, err error) {
+func (c *chunkCoder) compressChunk(content []byte, scans ...jpeg.Scan) (body []byte, err error) {
 	defer func() {
 		if cause := recover(); cause != nil { // one odd file must not stop an unattended station at every start
 			body, err = nil, fmt.Errorf("panic: %v", cause)
 		}
 	}()
-	c.body = c.encodeChunk(c.body, content)
-	if len(c.body) == 0 || len(content)-len(c.body) <= len(content)/minSavingDivisor+maxTableEntryBytes {
+	c.body = c.encodeChunk(c.body, content, scans...)
+	if len(c.body) == 0 || !isWorthCompressing(len(content), len(c.body)) {
 		return nil, nil
 	}
 	if err := c.checkRoundTrip(c.body, content); err != nil {
 		return nil, fmt.Errorf("method %d: %w", c.body[0], err)
 	}
 	return c.body, nil
+}
+
+func isWorthCompressing(contentBytes, bodyBytes int) bool {
+	return contentBytes-bodyBytes > contentBytes/minSavingDivisor+maxTableEntryBytes
 }
 
 func (c *chunkCoder) checkRoundTrip(body, content []byte) error {
@@ -83,7 +92,13 @@ func (c *chunkCoder) checkRoundTrip(body, content []byte) error {
 
 // encodeChunk encodes content by the method that does best on a sample, into the memory of scratch.
 // An empty result means that no method is worth trying.
-func (c *chunkCoder) encodeChunk(scratch, content []byte) []byte {
+func (c *chunkCoder) encodeChunk(scratch, content []byte, scans ...jpeg.Scan) []byte {
+	switch {
+	case len(content) == 0:
+		return scratch[:0]
+	case len(scans) > 0:
+		return c.recodeChunk(scratch, content, scans)
+	}
 	b, sample := scratch[:0], c.takeSample(content)
 	if hasRecordHeader(content) {
 		if c.records = findSteimRecords(c.records[:0], content); countFrameBytes(c.records) > len(content)/4 {
@@ -240,6 +255,8 @@ func (c *chunkCoder) decodeChunk(body []byte, contentBytes int) (content []byte,
 		if err = c.readParts(d); err == nil {
 			content, err = c.content, c.parts.joinSteim(c.content)
 		}
+	case methodJPEG:
+		content, err = c.readRecoded(d, contentBytes)
 	default:
 		err = fmt.Errorf("unknown method %d", method)
 	}

@@ -91,7 +91,7 @@ func newTestCoder(t testing.TB) *chunkCoder {
 
 // checkAnyEncoding also checks an encoding that saves too little to be used, and lets a panic fail the test.
 func checkAnyEncoding(coder *chunkCoder, content []byte) error {
-	if body := coder.encodeChunk(nil, content); len(body) > 0 {
+	if body := coder.encodeChunk(nil, content, findScans(content)...); len(body) > 0 {
 		return coder.checkRoundTrip(body, content)
 	}
 	return nil
@@ -160,23 +160,29 @@ func TestEverySteimPackingSurvives(t *testing.T) {
 	}
 }
 
+// loadPinnedBody returns the SHA-256 of a content, its u32 size and its body. Only -pin uses content.
+func loadPinnedBody(t *testing.T, name string, content []byte) []byte {
+	path := filepath.Join("testdata", name+".chunk")
+	pinned, err := os.ReadFile(path)
+	if err != nil && *pinFlag {
+		digest := sha256.Sum256(content)
+		pinned = append(binary.BigEndian.AppendUint32(digest[:], uint32(len(content))), newTestCoder(t).encodeChunk(nil, content, findScans(content)...)...)
+		err = os.WriteFile(path, pinned, 0o644)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pinned
+}
+
 // The bodies in testdata stand for those on relays and in spools. Add to them, and never change one.
 func TestPinnedBodiesStillDecode(t *testing.T) {
 	coder := newTestCoder(t)
 	for name, e := range generateExamples(9000) {
-		path := filepath.Join("testdata", name+".chunk")
-		pinned, err := os.ReadFile(path)
-		if err != nil && *pinFlag {
-			digest := sha256.Sum256(e.content)
-			pinned = append(binary.BigEndian.AppendUint32(digest[:], uint32(len(e.content))), coder.encodeChunk(nil, e.content)...)
-			err = os.WriteFile(path, pinned, 0o644)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		pinned := loadPinnedBody(t, name, e.content)
 		content, err := coder.decodeChunk(pinned[sha256.Size+4:], int(binary.BigEndian.Uint32(pinned[sha256.Size:])))
 		if err != nil || sha256.Sum256(content) != [sha256.Size]byte(pinned) {
-			t.Errorf("%s does not decode to its hash; error %v", path, err)
+			t.Errorf("%s does not decode to its hash; error %v", name, err)
 		}
 	}
 }
@@ -184,6 +190,9 @@ func TestPinnedBodiesStillDecode(t *testing.T) {
 func FuzzChunkRoundTrip(f *testing.F) {
 	for _, e := range generateExamples(600) {
 		f.Add(e.content)
+	}
+	for _, content := range generateImages(150) {
+		f.Add(content)
 	}
 	coder := newTestCoder(f)
 	f.Fuzz(func(t *testing.T, content []byte) {
@@ -201,6 +210,8 @@ func FuzzDecodeChunk(f *testing.F) {
 	for _, e := range generateExamples(600) {
 		f.Add(coder.encodeChunk(nil, e.content), uint16(len(e.content)))
 	}
+	photos := generateImages(150)["jpeg-multi-picture"]
+	f.Add(coder.encodeChunk(nil, photos, findScans(photos)...), uint16(len(photos)))
 	f.Add(coder.appendHuffman([]byte{methodHuffman}, append([]byte{100, 0}, bytes.Repeat([]byte("aaab"), 25)...)), uint16(100))
 	f.Fuzz(func(t *testing.T, body []byte, contentBytes uint16) {
 		if content, err := coder.decodeChunk(body, int(contentBytes)); err == nil && len(content) != int(contentBytes) {

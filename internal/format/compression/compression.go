@@ -5,6 +5,7 @@
 //	section  zstd, after a byte shuffle and delta filter if that helps      section.go, filter.go
 //	array    integers or floats, by linear prediction                       array.go, package series
 //	steim    the Steim frames of miniSEED records, by the same prediction   steim.go, miniseed.go
+//	jpeg     the scans of JPEG images, by a model of their coefficients     recode.go, package jpeg
 //	stored   the bytes as they are
 //
 // The choice rests on the bytes alone, never on a file's name. If every chunk is stored, the payload is
@@ -18,6 +19,7 @@ import (
 	"fmt"
 	"io"
 
+	"courier/internal/format/compression/jpeg"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/storage/buffer"
@@ -45,36 +47,46 @@ type Result struct {
 
 // Encode reads exactly contentBytes from content, writes them to digest, and writes their encoding to
 // payload. It decodes every compressed chunk and compares the result before it writes that chunk. Equal
-// content has an equal payload, for one build on one kind of processor.
-func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64) (Result, error) {
+// content has an equal payload, for one build on one kind of processor, if policy allows the first
+// [manifest.Encoding.RecodedChunkCount] chunks and no others.
+func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64, policy RecodingPolicy) (Result, error) {
 	e := encoder{payload: payload}
+	var finder jpeg.Finder
 	readContent := func(c *chunk) error {
 		c.content = buffer.Acquire(c.contentBytes)
-		_, err := io.ReadFull(content, c.content)
-		return err
+		if _, err := io.ReadFull(content, c.content); err != nil || policy == nil {
+			return err
+		}
+		if scans := finder.FindScans(c.content); len(scans) == 0 || policy(c.index) {
+			c.scans = scans
+		} else {
+			policy = nil
+		}
+		return nil
 	}
 	err := codec.runPipeline(ctx, contentBytes, readContent, codec.compressContent, writeContentTo(digest), e.writeChunk)
 	if err != nil || len(e.table) == 0 {
 		return e.result, err
 	}
 	err = e.writePayload(e.table)
-	e.result.Encoding = manifest.Encoding{ContentBytes: contentBytes, TableBytes: uint32(len(e.table)), Checksum: e.checksum}
+	e.result.Encoding = manifest.Encoding{ContentBytes: contentBytes, TableBytes: uint32(len(e.table)), Checksum: e.checksum, RecodedChunkCount: e.recodedCount}
 	return e.result, err
 }
 
 // An encoder writes the bodies of chunks in order, and lists the compressed ones in a table.
 type encoder struct {
-	payload     io.Writer
-	result      Result
-	checksum    uint32
-	table       []byte
-	storedCount int64 // since the last entry of table
+	payload      io.Writer
+	result       Result
+	checksum     uint32
+	table        []byte
+	storedCount  int64 // since the last entry of table
+	recodedCount int64 // the chunks up to the last recoded one
 }
 
 func (codec *Codec) compressContent(c *chunk) error {
 	return codec.useCoder(func(coder *chunkCoder) error {
 		var body []byte
-		if body, c.roundTripErr = coder.compressChunk(c.content); body != nil {
+		if body, c.roundTripErr = coder.compressChunk(c.content, c.scans...); body != nil {
 			c.body = append(buffer.Acquire(c.contentBytes)[:0], body...)
 		}
 		return nil
@@ -89,6 +101,9 @@ func (e *encoder) writeChunk(c *chunk) error {
 	}
 	e.table = wire.AppendUvarint(wire.AppendUvarint(e.table, e.storedCount), c.contentBytes-len(c.body))
 	e.storedCount = 0
+	if isRecoded(c.body) {
+		e.recodedCount = c.index + 1
+	}
 	return e.writePayload(c.body)
 }
 

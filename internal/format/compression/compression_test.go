@@ -17,7 +17,7 @@ var testCodec = NewCodec()
 
 func encodeContent(t testing.TB, content []byte) ([]byte, manifest.Encoding) {
 	var payload, hashed bytes.Buffer
-	result, err := testCodec.Encode(t.Context(), &payload, &hashed, bytes.NewReader(content), int64(len(content)))
+	result, err := testCodec.Encode(t.Context(), &payload, &hashed, bytes.NewReader(content), int64(len(content)), allowRecoding)
 	if err != nil || result.RoundTripErr != nil || result.PayloadBytes != int64(payload.Len()) || !bytes.Equal(hashed.Bytes(), content) {
 		t.Fatalf("Encode of %d bytes = %+v, %v, after writing %d and hashing %d", len(content), result, err, payload.Len(), hashed.Len())
 	}
@@ -77,7 +77,7 @@ func TestEncodeStopsAtTheFirstError(t *testing.T) {
 		"write":   {t.Context(), failingWriter{failure}, noise},
 		"context": {cancelled, io.Discard, noise},
 	} {
-		if _, err := testCodec.Encode(test.ctx, test.payload, io.Discard, test.content, endlessBytes); !errors.Is(err, failure) || len(testCodec.chunkSlots) > 0 {
+		if _, err := testCodec.Encode(test.ctx, test.payload, io.Discard, test.content, endlessBytes, nil); !errors.Is(err, failure) || len(testCodec.chunkSlots) > 0 {
 			t.Errorf("%s: error %v with %d chunks in use, expected %v and none", name, err, len(testCodec.chunkSlots), failure)
 		}
 	}

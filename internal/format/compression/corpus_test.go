@@ -12,18 +12,24 @@ import (
 )
 
 // readCorpus returns the contents of the real files beside the repository by kind, and all of them as "all".
+// The kind "cameras" has the JPEG files of the corpus and some more.
 func readCorpus(t testing.TB) map[string][][]byte {
 	paths, _ := filepath.Glob("../../../../shared/data/corpus/*/*") // the pattern is valid
 	if len(paths) == 0 {
 		t.Skip("../shared/data/corpus is missing")
 	}
 	corpus := map[string][][]byte{}
-	for _, path := range paths {
+	cameraPaths, _ := filepath.Glob("../../../../shared/data/camera/*.jpg")
+	for _, path := range append(paths, cameraPaths...) {
 		content, err := os.ReadFile(path)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if kind := filepath.Base(filepath.Dir(path)); kind != "licences" {
+		kind := filepath.Base(filepath.Dir(path))
+		if kind == "jpeg" || kind == "camera" {
+			corpus["cameras"] = append(corpus["cameras"], content)
+		}
+		if kind != "licences" && kind != "camera" {
 			corpus[kind] = append(corpus[kind], content)
 			corpus["all"] = append(corpus["all"], content)
 		}
@@ -33,7 +39,7 @@ func readCorpus(t testing.TB) map[string][][]byte {
 
 func TestCorpusKeepsItsRatios(t *testing.T) {
 	corpus := readCorpus(t)
-	for kind, minRatio := range map[string]float64{"all": 1.75, "mseed": 1.58} {
+	for kind, minRatio := range map[string]float64{"all": 1.85, "mseed": 1.58, "cameras": 1.29} {
 		var contentBytes, payloadBytes float64
 		for _, content := range corpus[kind] {
 			payload, _ := encodeContent(t, content)
@@ -78,7 +84,7 @@ func runByKind(b *testing.B, prepare func(content []byte) (step func() error)) {
 func BenchmarkEncode(b *testing.B) {
 	runByKind(b, func(content []byte) func() error {
 		return func() error {
-			_, err := testCodec.Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)))
+			_, err := testCodec.Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)), allowRecoding)
 			return err
 		}
 	})

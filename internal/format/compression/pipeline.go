@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"courier/internal/format/compression/jpeg"
 	"courier/internal/storage/buffer"
 )
 
@@ -14,7 +15,8 @@ type chunk struct {
 	index        int64
 	contentBytes int
 	content      []byte
-	body         []byte // nil if the chunk is stored
+	body         []byte      // nil if the chunk is stored
+	scans        []jpeg.Scan // those to recode
 	roundTripErr error
 }
 

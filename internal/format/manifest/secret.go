@@ -48,6 +48,8 @@ type Encoding struct {
 	TableBytes uint32
 	// Checksum is the CRC-32C of the payload.
 	Checksum uint32
+	// RecodedChunkCount is the number of chunks up to the last one with recoded JPEG scans.
+	RecodedChunkCount int64
 }
 
 // IsZero reports whether the payload is the content itself.
@@ -113,6 +115,11 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.Replaces != FileID{} },
 		appendTo:  func(b []byte, s *Secret) []byte { return AppendFileID(b, s.Replaces) },
 		readFrom:  func(d *wire.Decoder, s *Secret) { s.Replaces = ReadFileID(d) },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.Encoding.RecodedChunkCount != 0 },
+		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendSize(b, s.Encoding.RecodedChunkCount) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.Encoding.RecodedChunkCount = d.ReadSize() },
 	},
 }
 

@@ -21,7 +21,7 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	if a.lost != nil && a.lost.secret.Encoding.IsZero() { // its pieces on relays are of the plain bytes
 		a.encoded.PayloadBytes, err = io.CopyN(io.MultiWriter(destination, hasher), a, a.info.Size())
 	} else {
-		a.encoded, err = s.codec.Encode(a.ctx, destination, hasher, a, a.info.Size())
+		a.encoded, err = s.codec.Encode(a.ctx, destination, hasher, a, a.info.Size(), nil)
 	}
 	if err != nil {
 		return nil, err

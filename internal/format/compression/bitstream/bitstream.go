@@ -44,3 +44,35 @@ func ReadBits(data []byte, bitOffset, bitCount uint) uint64 {
 	}
 	return word << (bitOffset % 8) >> 1 >> (^bitCount & 63)
 }
+
+// Appender is a writer for values of up to 32 bits whose total size is not known in advance.
+type Appender struct {
+	data         []byte
+	pending      uint64 // ends with the pendingCount bits that are not yet in data
+	pendingCount uint
+}
+
+// Reset discards the bits and keeps the memory.
+func (a *Appender) Reset() { *a = Appender{data: a.data[:0]} }
+
+// AppendBits appends value, which must be less than 2^bitCount.
+func (a *Appender) AppendBits(value uint32, bitCount uint) {
+	a.pending = a.pending<<(bitCount&63) | uint64(value)
+	a.pendingCount += bitCount
+	if a.pendingCount >= 32 {
+		a.pendingCount -= 32
+		a.data = binary.BigEndian.AppendUint32(a.data, uint32(a.pending>>(a.pendingCount&63)))
+	}
+}
+
+// CountBits returns the number of bits that have been appended.
+func (a *Appender) CountBits() uint { return 8*uint(len(a.data)) + a.pendingCount }
+
+// TakeBytes returns the bits, padded with zeros, and resets a. The result is valid until the next append.
+func (a *Appender) TakeBytes() []byte {
+	sizeBytes := (a.CountBits() + 7) / 8
+	a.AppendBits(0, 32)
+	data := a.data[:sizeBytes]
+	a.Reset()
+	return data
+}
