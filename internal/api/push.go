@@ -2,9 +2,11 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
+	"courier/internal/format/manifest"
 	"courier/internal/push/bundle"
 )
 
@@ -13,7 +15,25 @@ var (
 	// PreparePushEndpoint takes the certificates of the intended recipients.
 	PreparePushEndpoint = Endpoint[[][]byte, PushPlan]{Name: "push"}
 	PushPieceEndpoint   = Endpoint[bundle.Piece, Empty]{Name: "push-piece"}
+	// HoldPushEndpoint takes the place of [PublishEndpoint] for a second stage.
+	HoldPushEndpoint = Endpoint[SecondStage, Empty]{Name: "push-hold"}
 )
+
+// The operations that open what nodes have sealed to the base. No page may show their results.
+var (
+	// SettingsEndpoint takes node names, and returns a TOML document for each node that has reported one.
+	SettingsEndpoint = Endpoint[[]string, map[string]string]{Name: "settings"}
+	// LogEndpoint takes a node's name, and returns its newest log that has arrived.
+	LogEndpoint = Endpoint[string, []byte]{Name: "log"}
+)
+
+// SecondStage has two records that the fleet key has signed. The base publishes Announcement once the only
+// recipient of FirstStage has applied it, and Expiry if it will not.
+type SecondStage struct {
+	FirstStage   manifest.FileID `json:"first_stage"`
+	Announcement []byte          `json:"announcement"`
+	Expiry       []byte          `json:"expiry"`
+}
 
 // PushPlan is what the base knows that a new push depends on.
 type PushPlan struct {
@@ -30,6 +50,8 @@ type Push struct {
 	CreatedAt time.Time `json:"created_at"`
 	// AwaitedNodes are the recipients whose ack has not reached this node.
 	AwaitedNodes []string `json:"awaited_nodes"`
+	// FirstStageSequence is the push that must be applied before the base sends this one.
+	FirstStageSequence uint32 `json:"first_stage_sequence,omitempty"`
 	// Results has an entry for each recipient. It is set only in [Status.PushHistory].
 	Results []PushResult `json:"results,omitempty"`
 }
@@ -39,6 +61,7 @@ type PushState string
 
 // The states.
 const (
+	PushHeld        PushState = "held" // it is a second stage
 	PushPending     PushState = "pending"
 	PushReceived    PushState = "received" // the node has acked it, and the result has not arrived
 	PushOnTrial     PushState = "trial"
@@ -53,6 +76,27 @@ type PushResult struct {
 	Node    string    `json:"node"`
 	State   PushState `json:"state"`
 	Failure string    `json:"failure,omitempty"`
+}
+
+// PushResultGroup is the recipients of a push that have one result.
+type PushResultGroup struct {
+	State   PushState
+	Failure string
+	Nodes   []string
+}
+
+// GroupResults returns p.Results by their state and failure.
+func (p Push) GroupResults() (groups []PushResultGroup) {
+	for _, result := range p.Results {
+		index := slices.IndexFunc(groups, func(group PushResultGroup) bool {
+			return group.State == result.State && group.Failure == result.Failure
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, PushResultGroup{State: result.State, Failure: result.Failure})
+		}
+		groups[index].Nodes = append(groups[index].Nodes, result.Node)
+	}
+	return groups
 }
 
 // PushOutcome has the sequence numbers of the newest pushes that a node has processed.

@@ -37,7 +37,7 @@ Exit codes: 0 valid, 1 invalid or unreadable, 2 invalid usage.`,
 		},
 	}
 	addNodeDirectoryFlag(check)
-	command := &cobra.Command{Use: "config", Short: "Check a node's configuration, or change it from the base"}
-	command.AddCommand(check, newConfigPushCommand())
+	command := &cobra.Command{Use: "config", Short: "Check a node's configuration, or show and change it from the base"}
+	command.AddCommand(check, newConfigShowCommand(), newConfigPushCommand())
 	return command
 }

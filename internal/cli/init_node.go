@@ -13,6 +13,7 @@ import (
 	"courier/internal/daemon"
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/push/desired"
 	"courier/internal/storage/vfs"
 )
 
@@ -45,6 +46,8 @@ func newInitNodeCommand() *cobra.Command {
 		Long: `Create a node's key, courier.toml and empty store in NODE_DIRECTORY. This works offline.
 Move the directory to its machine; never run two copies. If the base is on this machine,
 'courier status --fleet' lists the new node at once, as "never-seen".
+
+The node gets the settings and programs that were pushed to its name, kind or role.
 
 With --count, enroll NAME-01, NAME-02, ... in subdirectories of NODE_DIRECTORY.
 
@@ -103,7 +106,7 @@ func (o *initNodeOptions) enrollNodes(command *cobra.Command, directory string) 
 	}
 	for _, planned := range nodes {
 		directories = append(directories, planned.directory)
-		if err := createNode(authority, planned); err != nil {
+		if err := createNode(authority, getDesiredStore(command), planned); err != nil {
 			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "enrolled %s %s in %s\n", planned.enrollment.Role, planned.enrollment.Name, planned.directory)
@@ -171,7 +174,7 @@ func (o *initNodeOptions) resolveSettings(command *cobra.Command, planned *plann
 }
 
 // createNode enrolls last, so that the command can simply be repeated after a disk error.
-func createNode(authority *identity.Fleet, planned *plannedNode) error {
+func createNode(authority *identity.Fleet, pushes desired.Store, planned *plannedNode) error {
 	if err := vfs.MkdirAllSynced(vfs.OS, planned.directory, 0o755); err != nil {
 		return err
 	}
@@ -182,6 +185,9 @@ func createNode(authority *identity.Fleet, planned *plannedNode) error {
 		if err := config.Write(planned.directory, planned.settings); err != nil {
 			return err
 		}
+	}
+	if err := copyDesiredPushes(pushes, authority, planned); err != nil {
+		return err
 	}
 	_, err := authority.Enroll(planned.directory, planned.enrollment)
 	return err

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -28,6 +27,9 @@ import (
 // maxPushFileCount keeps a recipient's record of its inbox small.
 const maxPushFileCount = 1000
 
+// binaryNamePrefix starts the name of each binary that packaging/upgrade-hook.sh selects from.
+const binaryNamePrefix = "courier-linux-"
+
 const pushHelp = `
 --to names a node, a kind of relay such as "truck", a role ("station", "relay", "base"),
 or "all", which is every node but the base. It can be repeated. The fleet key signs the
@@ -38,12 +40,15 @@ the result of each at each node, and 'courier expire --fleet' gives a push up.
 Exit codes: 0 the base has durably stored the push, 1 failure, 2 invalid usage.`
 
 func newPushCommand() *cobra.Command {
-	var root string
+	var root, firstName string
 	command := &cobra.Command{
 		Use:   "push [flags] --to NODE|KIND|all PATH...",
 		Short: "Send files from the base to other nodes",
 		Long: `Send files to NODE_DIRECTORY/inbox/ on other nodes, where inbox_hook runs for each. As in
 'courier send', directories are included and paths are relative to --root.
+
+An upgrade, which has files named courier-linux-*, goes to one relay first, and to the other
+recipients only if that relay keeps it. --first "" sends it to all at once.
 ` + pushHelp,
 		Example: `  courier push -d base --fleet fleet --to volcano calibration.csv
   courier push -d base --fleet fleet --to truck --to station dist/courier-linux-arm64`,
@@ -57,20 +62,17 @@ func newPushCommand() *cobra.Command {
 			if err := checkPushSources(list); err != nil {
 				return fmt.Errorf("nothing was pushed: %w", err)
 			}
-			return createPush(command, client, bundle.KindFiles, func(archive *bundle.Writer) (err error) {
-				for i := 0; i < len(list.sources) && err == nil; i++ {
-					err = addPushSource(archive, list.sources[i], list.sizes[i])
-				}
-				return err
-			})
+			return pushSources(command, client, list, firstName)
 		}),
 	}
 	addPushFlags(command)
+	command.Flags().StringVar(&firstName, "first", "", "the `NODE` that must apply the push before the others get it (default for an upgrade: a relay)")
 	command.Flags().StringVar(&root, "root", "", "the `DIRECTORY` to which paths are relative (default: the parent of each PATH)")
 	return command
 }
 
 func newConfigPushCommand() *cobra.Command {
+	var isDryRun bool
 	command := &cobra.Command{
 		Use:   "push [flags] --to NODE|KIND|all FILE",
 		Short: "Change the settings of other nodes from the base",
@@ -90,12 +92,23 @@ contact.
 			if err != nil {
 				return fmt.Errorf("nothing was pushed: %w", err)
 			}
-			return createPush(command, client, kind, func(archive *bundle.Writer) error {
+			plan, err := planPush(command, client, getSelectors(command))
+			if err != nil {
+				return err
+			}
+			if isDryRun {
+				return plan.printDifferences(command.OutOrStdout(), patch)
+			}
+			if err := plan.printDifferences(command.ErrOrStderr(), patch); err != nil {
+				return err
+			}
+			return plan.sendContent(pushContent{kind: kind, isDesiredState: true, fill: func(archive *bundle.Writer) error {
 				return archive.AddFile(bundle.Entry{Path: config.FileName, SizeBytes: int64(len(patch))}, bytes.NewReader(patch))
-			})
+			}})
 		}),
 	}
 	addPushFlags(command)
+	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only print the difference from the reported settings")
 	return command
 }
 
@@ -104,6 +117,42 @@ func addPushFlags(command *cobra.Command) {
 	addFleetDirectoryFlag(command)
 	command.Flags().StringSlice("to", nil, "the recipients: a `NODE`, a kind, a role or all (repeatable)")
 	command.Flags().Bool("json", false, "print one JSON object")
+}
+
+func getSelectors(command *cobra.Command) []string {
+	selectors, _ := command.Flags().GetStringSlice("to")
+	return selectors
+}
+
+func pushSources(command *cobra.Command, client *api.Client, list *sourceList, firstName string) error {
+	plan, err := planPush(command, client, getSelectors(command))
+	if err != nil {
+		return err
+	}
+	content := pushContent{kind: bundle.KindFiles, fill: func(archive *bundle.Writer) (err error) {
+		for i := 0; i < len(list.sources) && err == nil; i++ {
+			err = addPushSource(archive, list.sources[i], list.sizes[i])
+		}
+		return err
+	}}
+	var isUpgrade bool
+	for _, source := range list.sources {
+		content.paths = append(content.paths, string(source.Path))
+		info, err := os.Stat(string(source.SourcePath))
+		isUpgrade = isUpgrade || strings.HasPrefix(filepath.Base(string(source.Path)), binaryNamePrefix)
+		content.isDesiredState = content.isDesiredState || isUpgrade || err == nil && info.Mode()&0o100 != 0
+	}
+	if isUpgrade && !command.Flags().Changed("first") {
+		if firstName, err = plan.selectFirstRelay(); err != nil {
+			return err
+		}
+	}
+	if index := plan.findRecipient(firstName); index >= 0 && len(plan.recipients) > 1 {
+		content.first = plan.recipients[index]
+	} else if index < 0 && firstName != "" {
+		return newUsageError("--first %q is not one of the recipients", firstName)
+	}
+	return plan.sendContent(content)
 }
 
 func checkPushSources(list *sourceList) error {
@@ -169,68 +218,6 @@ func readConfigPatch(input io.Reader, path string) ([]byte, bundle.Kind, error) 
 	return content, bundle.KindConfig, err
 }
 
-// createPush seals the archive that fill writes, hands it to the base, and prints the push.
-func createPush(command *cobra.Command, client *api.Client, kind bundle.Kind, fill func(*bundle.Writer) error) error {
-	ctx := command.Context()
-	authority, err := openFleet(command)
-	if err != nil {
-		return err
-	}
-	recipients, plan, err := selectRecipients(command, client, authority)
-	if err != nil {
-		return err
-	}
-	file, payload, err := writePayload(fill)
-	if err != nil {
-		return fmt.Errorf("nothing was pushed: %w", err)
-	}
-	defer file.Close()
-	sequence, err := authority.ReservePushSequence(plan.LastSequence)
-	if err != nil {
-		return fmt.Errorf("reserve a sequence number in the fleet directory: %w", err)
-	}
-	timestamp, err := authority.ReservePushTimestamp(max(time.Now().UnixMilli(), plan.LastTimestamp+1))
-	if err != nil {
-		return fmt.Errorf("reserve a timestamp in the fleet directory: %w", err)
-	}
-	draft := bundle.Draft{Kind: kind, Sequence: sequence, Timestamp: timestamp, Time: fleet.ConvertTime(time.Now()), Payload: payload, Recipients: recipients}
-	push, err := bundle.Seal(draft, authority, func(sealed bundle.Piece) error {
-		_, err := api.PushPieceEndpoint.Call(ctx, client, sealed)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("nothing was pushed: %w", err)
-	}
-	if err := publishFact(ctx, client, authority, push); err != nil {
-		return err
-	}
-
-	created := api.Push{ID: push.ID.String(), Sequence: sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC()}
-	for _, recipient := range recipients {
-		created.AwaitedNodes = append(created.AwaitedNodes, recipient.Name)
-	}
-	if isJSON, _ := command.Flags().GetBool("json"); isJSON {
-		return printJSON(command.OutOrStdout(), created)
-	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), formatPush(created))
-	return err
-}
-
-// writePayload builds an archive in a temporary file without a name, which the caller closes.
-func writePayload(fill func(*bundle.Writer) error) (*os.File, *io.SectionReader, error) {
-	file, err := os.CreateTemp("", "courier-push-")
-	if err != nil {
-		return nil, nil, err
-	}
-	archive := bundle.NewWriter(file)
-	err = cmp.Or(os.Remove(file.Name()), fill(archive), archive.Close())
-	sizeBytes, seekErr := file.Seek(0, io.SeekCurrent)
-	if err := cmp.Or(err, seekErr); err != nil {
-		return nil, nil, errors.Join(err, file.Close())
-	}
-	return file, io.NewSectionReader(file, 0, sizeBytes), nil
-}
-
 func formatNodeNames(names []string) string {
 	const maxListedNames = 5
 	if len(names) > maxListedNames || len(names) == 0 {
@@ -240,7 +227,11 @@ func formatNodeNames(names []string) string {
 }
 
 func formatPush(push api.Push) string {
-	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, display.FormatBytes(push.SizeBytes), formatNodeNames(push.AwaitedNodes))
+	awaited := formatNodeNames(push.AwaitedNodes)
+	if push.FirstStageSequence > 0 {
+		awaited = fmt.Sprintf("the success of push %d, and then %s", push.FirstStageSequence, awaited)
+	}
+	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, display.FormatBytes(push.SizeBytes), awaited)
 }
 
 // printPushHistory prints the recipients of each push, grouped by their results.
@@ -251,17 +242,8 @@ func printPushHistory(output io.Writer, history []api.Push) error {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "\nPUSH\tCREATED\tRESULT\tNODES")
 	for _, push := range history {
-		nodesByResult := map[api.PushResult][]string{}
-		var results []api.PushResult
-		for _, result := range push.Results {
-			key := api.PushResult{State: result.State, Failure: result.Failure}
-			if nodesByResult[key] == nil {
-				results = append(results, key)
-			}
-			nodesByResult[key] = append(nodesByResult[key], result.Node)
-		}
-		for _, result := range results {
-			nodes := formatNodeNames(nodesByResult[result])
+		for _, result := range push.GroupResults() {
+			nodes := formatNodeNames(result.Nodes)
 			if result.Failure != "" {
 				nodes += ": " + display.EscapeControl(result.Failure)
 			}
@@ -289,11 +271,16 @@ func expirePushes(command *cobra.Command, client *api.Client, arguments []string
 	var ids []manifest.FileID
 	for _, argument := range arguments {
 		id, _ := manifest.ParseFileID(argument)
-		if !slices.ContainsFunc(slices.Concat(status.Pushes, status.PushHistory), func(push api.Push) bool { return push.ID == id.String() }) {
+		if !slices.ContainsFunc(slices.Concat(status.Pushes, status.PushHistory), func(push api.Push) bool { return push.ID == id.String() }) && !getDesiredStore(command).HasPush(id) {
 			return nil, fmt.Errorf("nothing was expired: %q is not a pending push", argument)
 		}
 		ids = append(ids, id)
 		expired = append(expired, api.File{ID: id.String(), State: fleet.FileExpired})
+	}
+	for _, id := range ids {
+		if err := getDesiredStore(command).RemovePush(id); err != nil {
+			return nil, err
+		}
 	}
 	return expired, publishFact(command.Context(), client, authority, &custody.PushSettlement{Pushes: custody.NewIDSet(ids...)})
 }

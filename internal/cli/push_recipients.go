@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -11,24 +12,29 @@ import (
 	"courier/internal/api"
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/push/desired"
 )
 
-// selectRecipients returns the newest certificates of the nodes that --to selects, without those that
-// the base knows to be revoked.
-func selectRecipients(command *cobra.Command, client *api.Client, authority *identity.Fleet) (recipients []*identity.Certificate, plan api.PushPlan, err error) {
-	selectors, _ := command.Flags().GetStringSlice("to")
+// planPush finds the newest certificates of the nodes that selectors name, without those that the base
+// knows to be revoked.
+func planPush(command *cobra.Command, client *api.Client, selectors []string) (*pushPlan, error) {
+	authority, err := openFleet(command)
+	if err != nil {
+		return nil, err
+	}
 	if len(selectors) == 0 {
-		return nil, plan, newUsageError("no recipient: pass --to NODE, --to KIND or --to all")
+		return nil, newUsageError("no recipient: pass --to NODE, --to KIND or --to all")
 	}
 	enrolled, err := listEnrolled(authority)
 	if err != nil {
-		return nil, plan, err
+		return nil, err
 	}
+	var recipients []*identity.Certificate
 	var certificates [][]byte
 	for _, selector := range selectors {
 		matches := matchNodes(enrolled, strings.TrimSpace(selector))
 		if len(matches) == 0 {
-			return nil, plan, fmt.Errorf("nothing was pushed: no enrolled node has the name, kind or role %q", selector)
+			return nil, fmt.Errorf("nothing was pushed: no enrolled node has the name, kind or role %q", selector)
 		}
 		for _, match := range matches {
 			if !slices.Contains(recipients, match) {
@@ -37,17 +43,75 @@ func selectRecipients(command *cobra.Command, client *api.Client, authority *ide
 			}
 		}
 	}
-	if plan, err = api.PreparePushEndpoint.Call(command.Context(), client, certificates); err != nil {
-		return nil, plan, err
+	plan, err := api.PreparePushEndpoint.Call(command.Context(), client, certificates)
+	if err != nil {
+		return nil, err
 	}
 	for _, name := range plan.RevokedNodes {
 		fmt.Fprintf(command.ErrOrStderr(), "%s is revoked, and is not a recipient\n", name)
 	}
 	recipients = slices.DeleteFunc(recipients, func(c *identity.Certificate) bool { return slices.Contains(plan.RevokedNodes, c.Name) })
 	if len(recipients) == 0 {
-		return nil, plan, errors.New("nothing was pushed: every selected node is revoked")
+		return nil, errors.New("nothing was pushed: every selected node is revoked")
 	}
-	return recipients, plan, nil
+	return &pushPlan{plan, command, client, authority, selectors, recipients}, nil
+}
+
+// findRecipient returns the index of the named node in p.recipients, or -1.
+func (p *pushPlan) findRecipient(name string) int {
+	return slices.IndexFunc(p.recipients, func(c *identity.Certificate) bool { return strings.EqualFold(c.Name, name) })
+}
+
+// selectFirstRelay returns the active relay among the recipients that has had the latest contact, or "". It
+// considers only relays that have reported their settings, because disks and older releases try no binary.
+func (p *pushPlan) selectFirstRelay() (string, error) {
+	status, err := p.client.GetStatus(p.command.Context())
+	if err != nil {
+		return "", err
+	}
+	slices.SortStableFunc(status.Fleet, func(a, b api.Member) int { return b.LastSeenAt.Compare(a.LastSeenAt) })
+	var names []string
+	for _, member := range status.Fleet {
+		if member.Role == fleet.RoleRelay.String() && member.State == api.MemberActive && p.findRecipient(member.Name) >= 0 {
+			names = append(names, member.Name)
+		}
+	}
+	documents, err := api.SettingsEndpoint.Call(p.command.Context(), p.client, names)
+	for _, name := range names {
+		if _, isKnown := documents[name]; isKnown {
+			return name, nil
+		}
+	}
+	if err == nil && len(p.recipients) > 1 {
+		p.command.PrintErrln("no relay among the recipients can try the upgrade first, so all get it at once")
+	}
+	return "", err
+}
+
+// copyDesiredPushes gives a new node the stored pushes whose selectors match it.
+func copyDesiredPushes(source desired.Store, authority *identity.Fleet, planned *plannedNode) error {
+	pushes, err := source.ListPushes()
+	if err != nil || len(pushes) == 0 {
+		return err
+	}
+	enrolled, err := listEnrolled(authority)
+	if err != nil {
+		return err
+	}
+	self := &identity.Certificate{Name: planned.enrollment.Name, Role: planned.enrollment.Role, Kind: planned.enrollment.Kind}
+	enrolled = slices.Insert(enrolled, 0, self)
+	selectsNode := func(selector string) bool {
+		return slices.Contains(matchNodes(enrolled, strings.TrimSpace(selector)), self)
+	}
+	target := desired.Store{FS: source.FS, Directory: planned.directory}
+	for _, push := range pushes {
+		if slices.ContainsFunc(push.Selectors, selectsNode) {
+			if err := source.ReadPayload(push.ID, func(payload io.Reader) error { return target.AddPush(push, payload) }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func listEnrolled(authority *identity.Fleet) (enrolled []*identity.Certificate, err error) {

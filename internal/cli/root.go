@@ -50,6 +50,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 	)
 	addCommandGroup(root, "Manage the fleet:",
 		newPushCommand(),
+		newLogCommand(),
 		newRelayCommand(),
 		newRevokeCommand(),
 		newDiskCommand(),

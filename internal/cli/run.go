@@ -20,6 +20,7 @@ import (
 	"courier/internal/daemon/version"
 	"courier/internal/evaluation/emulator/control"
 	"courier/internal/push/launcher"
+	"courier/internal/push/recentlog"
 	"courier/internal/storage/vfs"
 )
 
@@ -51,10 +52,11 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
   courier run -d truck-1 --no-discovery --peer 10.0.0.2:7420 --peer 10.1.0.2:7420`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			logOutput := command.ErrOrStderr()
 			logger := new(atomic.Pointer[slog.Logger])
 			options := daemon.Options{FS: vfs.OS, Clock: clock.System}
 			options.ApplyFlags = func(settings *config.Config) (*slog.Logger, error) {
-				logger.Store(newLogger(command.ErrOrStderr(), *settings))
+				logger.Store(newLogger(logOutput, *settings))
 				return logger.Load(), flags.overrideConfig(command, settings)
 			}
 			directory, err := getNodeDirectory(command)
@@ -66,7 +68,8 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
 			}
 			var binaries *launcher.Launcher
 			if !isDryRun {
-				if binaries, err = launcher.Start(directory, version.String(), command.ErrOrStderr()); err != nil {
+				logOutput = io.MultiWriter(&recentlog.Writer{FS: vfs.OS, NodeDirectory: directory}, logOutput)
+				if binaries, err = launcher.Start(directory, version.String(), logOutput); err != nil {
 					return err
 				}
 				options.Launcher = binaries

@@ -259,6 +259,8 @@ func FuzzDecodeRecord(f *testing.F) {
 		&Exceptions{1, []byte("sealed")},
 		&PushReport{files, files, PushOutcome{1, 2, 3, 4, "failure"}},
 		&PushResults{[]PushResult{{State: PushFailed, Failure: "failure"}}, 5},
+		&Readback{KindSettings, []byte("sealed")},
+		&Readback{KindLog, []byte("sealed")},
 		&PushReplay{[]*Push{{manifest.Header{K: 1, BlockBytes: 16}, []PushRecipient{{2, []byte("key")}}}}, 6},
 		&Request{Station: 1, Expedite: files, Resend: files},
 		&StandingPatterns{Recipient: 1, SourceDigest: []byte("digest")},

@@ -50,6 +50,8 @@ const (
 	KindPatternMatches   Kind = 31
 	KindPushResults      Kind = 40
 	KindPushReplay       Kind = 41
+	KindSettings         Kind = 42
+	KindLog              Kind = 43
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -79,6 +81,8 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindPatternMatches:   readPatternMatches,
 	KindPushResults:      readPushResults,
 	KindPushReplay:       readPushReplay,
+	KindSettings:         newReadbackReader(KindSettings),
+	KindLog:              newReadbackReader(KindLog),
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

@@ -139,6 +139,11 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 	defer func() { err = errors.Join(err, d.node.Close()) }()
 	d.pushes = push.Open(d.GetCore(), pushState)
 	defer func() { err = errors.Join(err, d.pushes.Close()) }()
+	if d.ApplyFlags != nil {
+		if err := d.pushes.PublishSettings(); err != nil {
+			return err
+		}
+	}
 
 	d.transport, err = d.listenForPeers()
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
@@ -39,10 +40,17 @@ func (s *Service) applyCompletePushes() {
 		s.deferred, s.deferredErr = custody.IDSet{}, nil
 	}
 	err := errors.Join(s.state.loadErr, s.finishInstall(), s.pinFailure())
+	if err == nil && s.deferredErr == nil {
+		// After an error, later pushes overtake these too.
+		if s.deferredErr = s.applyInitialPushes(); s.deferredErr != nil {
+			s.deferredUntil = time.Now().Add(retryInterval)
+			err = s.finishInstall()
+		}
+	}
 	for push := s.findNextPush(); push != nil && err == nil; push = s.findNextPush() {
 		err = s.applyPush(push)
 		if refused, isRefused := errors.AsType[refusal](err); isRefused {
-			err = s.refusePush(push, refused)
+			err = s.refusePush(push.ID, refused)
 		} else if vfs.IsNoSpace(err) && !s.state.get().hasProcessed(push.ID) {
 			err = s.deferPush(push, err)
 		}
@@ -59,7 +67,7 @@ func (s *Service) deferPush(push *custody.Push, cause error) error {
 	var now fleet.Time
 	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
 	if now-push.AcceptedAt >= orderTimeoutSeconds {
-		return s.refusePush(push, refusal{"this node's disk has too little free space", cause})
+		return s.refusePush(push.ID, refusal{"this node's disk has too little free space", cause})
 	}
 	s.deferred = s.deferred.Union(custody.NewIDSet(push.ID))
 	s.deferredErr = cause
@@ -67,12 +75,12 @@ func (s *Service) deferPush(push *custody.Push, cause error) error {
 	return nil
 }
 
-// refusePush durably records that the node will never apply push.
-func (s *Service) refusePush(push *custody.Push, refused refusal) error {
-	s.core.Logger.Error("push refused", "push", push.ID.String(), "error", refused)
+// refusePush durably records that the node will never apply a push.
+func (s *Service) refusePush(id manifest.FileID, refused refusal) error {
+	s.core.Logger.Error("push refused", "push", id.String(), "error", refused)
 	err := s.state.update(func(state *savedState) {
-		state.markProcessed(push.ID)
-		state.markFailed(origin{Push: push.ID.String(), Sequence: push.ID.Sequence}, refused.reason)
+		state.markProcessed(id)
+		state.markFailed(origin{Push: id.String(), Sequence: id.Sequence}, refused.reason)
 	})
 	return errors.Join(err, s.pinFailure())
 }
@@ -140,13 +148,31 @@ func (s *Service) applyPush(push *custody.Push) error {
 	if err != nil {
 		return refusal{"it was sealed to an earlier key of this node", err}
 	}
-	switch kind := opened.GetKind(); kind {
+	return s.applyContent(content{push.ID, opened.GetKind(), opened.GetTimestamp(), func(visit bundle.FileVisitor) error {
+		return opened.ReadFiles(s.ReadPieces, visit)
+	}})
+}
+
+// content is a push that the node can read.
+type content struct {
+	id        manifest.FileID
+	kind      bundle.Kind
+	timestamp int64
+	readFiles func(bundle.FileVisitor) error
+}
+
+func (c content) getOrigin() origin { return origin{c.id.String(), c.id.Sequence, c.timestamp} }
+
+func (s *Service) applyContent(push content) (err error) {
+	switch push.kind {
 	case bundle.KindFiles:
-		err = s.installFiles(push.ID, opened)
+		err = s.installFiles(push)
 	case bundle.KindConfig, bundle.KindWatches:
-		err = s.stageConfig(push.ID, opened)
+		err = s.stageConfig(push)
+	case bundle.KindLog:
+		err = s.replyWithLog(push.id)
 	default:
-		err = refusal{"it needs a newer version of courier", fmt.Errorf("unknown kind %q", kind)}
+		err = refusal{"it needs a newer version of courier", fmt.Errorf("unknown kind %q", push.kind)}
 	}
 	if errors.Is(err, bundle.ErrInvalid) {
 		return refusal{"its content is invalid", err}

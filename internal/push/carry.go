@@ -78,6 +78,7 @@ func (s *Service) listPending(ledger *custody.Ledger) []*custody.Push {
 func (s *Service) PublishReport(state *node.State) {
 	saved := s.state.get()
 	s.publishResults(state.Ledger, saved)
+	s.publishLog(state.Ledger, saved.LogReply)
 	s.publishAcks(state.Ledger, saved)
 	if s.core.Identity.Role == fleet.RoleBase && !s.isHistoryCurrent {
 		pending := state.Ledger.ListPendingPushes()

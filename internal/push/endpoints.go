@@ -12,10 +12,13 @@ import (
 	"courier/internal/push/bundle"
 )
 
-// RegisterEndpoints registers the operations through which `courier push` hands a push to the base.
+// RegisterEndpoints registers the base's operations that take a push and that read a node back.
 func (s *Service) RegisterEndpoints(server *api.Server) {
 	if s.core.Identity.Role == fleet.RoleBase {
 		api.PreparePushEndpoint.Handle(server, s.preparePush)
+		api.HoldPushEndpoint.Handle(server, s.holdPush)
+		api.SettingsEndpoint.Handle(server, s.getSettings)
+		api.LogEndpoint.Handle(server, s.getLog)
 		api.PushPieceEndpoint.Handle(server, func(_ context.Context, uploaded bundle.Piece) (api.Empty, error) {
 			return api.Empty{}, s.AddPiece(uploaded)
 		})

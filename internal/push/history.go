@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -27,15 +28,18 @@ type sentPush struct {
 	push *custody.Push
 	// generations has the generation of each recipient's key, or 0 if the base did not know it.
 	generations []uint64
+	// stage is set while the base holds the push back.
+	stage *api.SecondStage
 }
 
 type encodedSentPush struct {
-	Record      []byte   `json:"record"`
-	Generations []uint64 `json:"generations"`
+	Record      []byte           `json:"record"`
+	Generations []uint64         `json:"generations"`
+	Stage       *api.SecondStage `json:"stage,omitempty"`
 }
 
 func (p *sentPush) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations})
+	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage})
 }
 
 func (p *sentPush) UnmarshalJSON(data []byte) error {
@@ -51,7 +55,7 @@ func (p *sentPush) UnmarshalJSON(data []byte) error {
 	if !isPush || len(push.Recipients) != len(encoded.Generations) {
 		return fmt.Errorf("record of kind %d is not a push with %d recipients", record.Body.Kind(), len(encoded.Generations))
 	}
-	*p = sentPush{push, encoded.Generations}
+	*p = sentPush{push, encoded.Generations, encoded.Stage}
 	return nil
 }
 
@@ -137,8 +141,8 @@ func (s *Service) isHistorySaved(push *custody.Push) bool {
 
 // saveHistory makes s.history durable. It takes the node's mutex.
 func (s *Service) saveHistory() error {
-	s.historyMutex.Lock()
-	defer s.historyMutex.Unlock()
+	s.saveMutex.Lock()
+	defer s.saveMutex.Unlock()
 	var history []*sentPush
 	s.core.Node.WithState(func(*node.State) { history = s.history })
 	if s.state.loadErr != nil || slices.Equal(history, s.state.get().History) {

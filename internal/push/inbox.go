@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 
-	"courier/internal/format/manifest"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
 )
@@ -32,13 +31,13 @@ func (s *Service) getStagingPath(index int) string {
 
 // installFiles puts the files of a push into the inbox exactly once: it stages and verifies all of
 // them, records that, and only then renames them. A file that a newer push has written is skipped.
-func (s *Service) installFiles(id manifest.FileID, opened *bundle.Opened) error {
+func (s *Service) installFiles(push content) error {
 	if err := s.clearStaging(); err != nil {
 		return err
 	}
-	install := &arrival{origin: getOrigin(id, opened)}
+	install := &arrival{origin: push.getOrigin()}
 	var unpackedBytes int64
-	err := opened.ReadFiles(s.ReadPieces, func(entry bundle.Entry, content io.Reader) error {
+	err := push.readFiles(func(entry bundle.Entry, content io.Reader) error {
 		if s.state.get().isSuperseded(entry.Path, install.origin) {
 			return nil
 		}
@@ -50,13 +49,13 @@ func (s *Service) installFiles(id manifest.FileID, opened *bundle.Opened) error 
 		return s.stageFile(s.getStagingPath(len(install.Paths)-1), entry, content)
 	})
 	if err != nil {
-		return errors.Join(fmt.Errorf("unpack push %s: %w", id, err), s.clearStaging())
+		return errors.Join(fmt.Errorf("unpack push %s: %w", push.id, err), s.clearStaging())
 	}
 	if len(install.Paths) == 0 {
 		return refusal{"newer pushes have replaced all of its files", fmt.Errorf("its timestamp is %d", install.Timestamp)}
 	}
 	err = s.state.update(func(state *savedState) {
-		state.markProcessed(id)
+		state.markProcessed(push.id)
 		state.Install = install
 		for _, path := range install.Paths {
 			state.SequenceByPath[encodePath(string(path))] = install.Sequence

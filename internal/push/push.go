@@ -24,6 +24,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
+	"courier/internal/push/desired"
 	"courier/internal/role"
 )
 
@@ -50,12 +51,15 @@ type Service struct {
 	// applyMutex serializes the processing of complete pushes, and guards the fields up to deferredUntil.
 	applyMutex sync.Mutex
 	retryAt    time.Time
+	// initial has the pushes from the enrollment that are still to be processed.
+	initial          []desired.Push
+	hasListedInitial bool
 	// deferred has the pushes that lacked disk space. Until deferredUntil, later pushes overtake them.
 	deferred      custody.IDSet
 	deferredErr   error
 	deferredUntil time.Time
 
-	historyMutex sync.Mutex // serializes saveHistory
+	saveMutex sync.Mutex // serializes saveHistory and saveLogs
 
 	// The node's mutex guards the remaining fields.
 	held map[manifest.FileID]piece.IndexSet
@@ -74,6 +78,8 @@ type Service struct {
 	retained custody.IDSet
 	// unreplayable are the other settled pushes that a recipient lacks, each with only those recipients.
 	unreplayable []*custody.Push
+	// unsavedLogs has the newest log of each node, until saveLogs has stored it.
+	unsavedLogs map[fleet.NodeID]*custody.Record
 }
 
 var _ contact.Pushes = (*Service)(nil)
@@ -101,11 +107,16 @@ func Open(core *role.Core, state *StateFile) *Service {
 func (s *Service) loadHistory() {
 	s.core.Node.WithState(func(state *node.State) {
 		s.base, s.history = s.core.Identity.ID, s.state.get().History
+		s.unsavedLogs = map[fleet.NodeID]*custody.Record{}
 		state.Ledger.Watch(func(removed, added *custody.Record) {
 			switch cmp.Or(added, removed).Body.Kind() {
 			case custody.KindPush, custody.KindPushSettlement, custody.KindPushReport, custody.KindPushResults, custody.KindPushReplay,
 				custody.KindCertificate, custody.KindRevocation, custody.KindMark:
 				s.isHistoryCurrent = false
+			case custody.KindLog:
+				if added != nil && len(added.Body.(*custody.Readback).Sealed) > 0 {
+					s.unsavedLogs[added.Author] = added
+				}
 			}
 		})
 	})
@@ -118,6 +129,9 @@ func (s *Service) removeUnannounced() {
 		unannounced = s.listHeld().Subtract(state.Ledger.GetSettledPushes())
 		for _, push := range state.Ledger.ListPendingPushes() {
 			unannounced = unannounced.Subtract(custody.NewIDSet(push.ID))
+		}
+		for _, sent := range s.history {
+			unannounced = unannounced.Subtract(custody.NewIDSet(sent.push.ID))
 		}
 	})
 	if !unannounced.IsEmpty() {
@@ -153,7 +167,7 @@ func (s *Service) maintainStore(ctx context.Context) {
 	for _, push := range pending {
 		unneeded = unneeded.Subtract(custody.NewIDSet(push.ID))
 	}
-	err := s.saveHistory()
+	err := errors.Join(s.releaseStages(), s.saveHistory(), s.saveLogs())
 	if held.Subtract(unneeded).Len() < held.Len() || s.hasPrefix(unneeded) {
 		err = errors.Join(err, s.removePushes(unneeded, s.forgetPushes))
 	} else {

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 
 	"courier/internal/config"
-	"courier/internal/format/manifest"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
 )
@@ -52,9 +51,9 @@ func newConfigRefusal(err error) refusal {
 }
 
 // stageConfig checks pushed settings, and records them for the next start.
-func (s *Service) stageConfig(id manifest.FileID, opened *bundle.Opened) error {
-	staged := &trial{origin: getOrigin(id, opened)}
-	err := opened.ReadFiles(s.ReadPieces, func(_ bundle.Entry, content io.Reader) (err error) {
+func (s *Service) stageConfig(push content) error {
+	staged := &trial{origin: push.getOrigin()}
+	err := push.readFiles(func(_ bundle.Entry, content io.Reader) (err error) {
 		staged.Patch, err = io.ReadAll(io.LimitReader(content, config.MaxPatchBytes+1))
 		return err
 	})
@@ -79,7 +78,7 @@ func (s *Service) stageConfig(id manifest.FileID, opened *bundle.Opened) error {
 		s.requireContact(staged)
 	}
 	return s.state.update(func(state *savedState) {
-		state.markProcessed(id)
+		state.markProcessed(push.id)
 		state.Trial = staged
 	})
 }

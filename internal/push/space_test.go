@@ -1,11 +1,13 @@
 package push
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"courier/internal/api"
 	"courier/internal/config"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
@@ -70,4 +72,21 @@ func TestPushWithoutSpaceBlocksNoOther(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTrialBeginsSoonAfterAFullDiskHasSpaceAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, self, s := startRecipient(t)
+		requireSuccess(t, s.receivePush(sealPush(t, authority, self, bundle.KindConfig, 1, config.FileName, "quota = '4GB'")))
+		disk := s.core.FS.(*vfs.Memory)
+		disk.SetCapacity(0)
+		isTrial, _ := s.state.BeginStart(t.Context(), new(config.Config))
+		s.FinishStart(isTrial)
+		start := time.Now()
+		time.AfterFunc(time.Minute, func() { disk.SetCapacity(1 << 30) })
+		err := s.RunTrial(t.Context(), isTrial, func() ([]api.Contact, api.Traffic) { return nil, api.Traffic{} })
+		if delay := time.Since(start); !errors.Is(err, ErrRestart) || delay < time.Minute || delay > 2*time.Minute {
+			t.Errorf("RunTrial = %v after %s, expected a restart in the second minute", err, delay)
+		}
+	})
 }

@@ -15,7 +15,6 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
-	"courier/internal/push/bundle"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
@@ -52,6 +51,8 @@ type savedState struct {
 	PendingHooks []arrival `json:"pending_hooks,omitempty"`
 	Trial        *trial    `json:"trial,omitempty"`
 
+	LogReply *logReply `json:"log_reply,omitempty"`
+
 	// History has the base's newest pushes, in the order of [custody.ComparePushIDs].
 	History []*sentPush `json:"history,omitempty"`
 }
@@ -62,10 +63,6 @@ type origin struct {
 	Sequence uint32 `json:"sequence"`
 	// Timestamp is [bundle.Draft.Timestamp]. It is 0 if release 0.2.0 has processed the push.
 	Timestamp int64 `json:"timestamp,omitempty"`
-}
-
-func getOrigin(id manifest.FileID, opened *bundle.Opened) origin {
-	return origin{id.String(), id.Sequence, opened.GetTimestamp()}
 }
 
 // isOlderThan reports whether the push with timestamp and sequence takes precedence over o.

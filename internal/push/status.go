@@ -105,6 +105,8 @@ func (s *Service) describeHistory(ledger *custody.Ledger) (history []api.Push) {
 			result := api.PushResult{Node: s.core.GetNodeName(recipient.Node), State: api.PushPending}
 			if slices.Contains(awaited, recipient.Node) {
 				described.AwaitedNodes = append(described.AwaitedNodes, result.Node)
+			} else if sent.stage != nil && !ledger.GetExpiredPushes().Contains(sent.push.ID) {
+				result.State, described.FirstStageSequence = api.PushHeld, sent.stage.FirstStage.Sequence
 			} else {
 				result.State, result.Failure = s.getResult(ledger, sent, index)
 			}

@@ -29,6 +29,7 @@ const (
 	maxContactTimeout = 30 * minContactTimeout
 	// trialSaveInterval is how much of that time a power loss can make a node without a clock repeat.
 	trialSaveInterval  = 5 * time.Minute
+	stateRetryInterval = 10 * time.Second
 	trialCheckInterval = 250 * time.Millisecond
 )
 
@@ -177,8 +178,10 @@ func (s *Service) RunTrial(ctx context.Context, isTrial bool, listContacts Conta
 		if err := s.judgeTrial(ctx, listContacts); err != nil {
 			return err
 		}
-	} else if s.hasSkippedTrial { // The state could not be saved, so a restart would fail again at once.
-		sleep(ctx, maxRestartDelay)
+	}
+	// A trial is skipped if the state cannot be saved. A restart is useless until it can.
+	for isUnwritable := s.hasSkippedTrial; isUnwritable && sleep(ctx, stateRetryInterval); {
+		isUnwritable = s.state.update(func(*savedState) {}) != nil
 	}
 	stagedAt, busyAt := time.Now(), time.Now()
 	for sleep(ctx, trialCheckInterval) {

@@ -89,28 +89,38 @@ var compressors = sync.Pool{New: func() any {
 
 // sealEntries encodes as many entries of station as fit in one record.
 func sealEntries(station fleet.NodeID, entries []Entry, baseKey hpke.PublicKey) ([]byte, error) {
+	return SealText(domain, station, encodeEntries(entries), baseKey)
+}
+
+// SealText compresses what author tells the base, and seals it under domain.
+func SealText(domain string, author fleet.NodeID, plaintext []byte, baseKey hpke.PublicKey) ([]byte, error) {
 	var compressed bytes.Buffer
 	compressor := compressors.Get().(*flate.Writer)
 	defer compressors.Put(compressor)
 	compressor.Reset(&compressed)
-	_, err := compressor.Write(encodeEntries(entries))
+	_, err := compressor.Write(plaintext)
 	if err := errors.Join(err, compressor.Close()); err != nil {
 		return nil, err
 	}
-	return hpke.Seal(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), station), compressed.Bytes())
+	return hpke.Seal(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), author), compressed.Bytes())
 }
 
 // openEntries reverses sealEntries.
 func openEntries(station fleet.NodeID, sealed []byte, baseKey hpke.PrivateKey) ([]Entry, error) {
-	compressed, err := hpke.Open(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), station), sealed)
-	if err != nil {
-		return nil, err
-	}
-	plaintext, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxPlaintextBytes+1))
+	plaintext, err := OpenText(domain, station, sealed, baseKey)
 	if err != nil {
 		return nil, err
 	}
 	return decodeEntries(station, plaintext)
+}
+
+// OpenText reverses [SealText].
+func OpenText(domain string, author fleet.NodeID, sealed []byte, baseKey hpke.PrivateKey) ([]byte, error) {
+	compressed, err := hpke.Open(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), author), sealed)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(compressed)), maxPlaintextBytes+1))
 }
 
 // encodeEntries writes IDs and times as differences, which repeat and so compress well.

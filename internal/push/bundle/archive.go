@@ -52,22 +52,26 @@ func (w *Writer) AddFile(entry Entry, content io.Reader) error {
 // Close completes the payload.
 func (w *Writer) Close() error { return errors.Join(w.archive.Close(), w.compressor.Close()) }
 
+// FileVisitor receives one file of a push.
+type FileVisitor func(Entry, io.Reader) error
+
 // ReadFiles calls visit for each file of the push. The contents are verified only once it has
 // returned nil.
-func (o *Opened) ReadFiles(readPieces PieceReader, visit func(Entry, io.Reader) error) error {
+func (o *Opened) ReadFiles(readPieces PieceReader, visit FileVisitor) error {
 	payload, output := io.Pipe()
 	var decrypting sync.WaitGroup
 	defer decrypting.Wait()
 	defer payload.Close()
 	decrypting.Go(func() { output.CloseWithError(o.copyPayload(output, readPieces)) })
-	if err := readArchive(payload, visit); err != nil {
+	if err := ReadArchive(payload, visit); err != nil {
 		return err
 	}
 	_, err := io.Copy(io.Discard, payload) // The result of the hash check follows the last byte.
 	return err
 }
 
-func readArchive(payload io.Reader, visit func(Entry, io.Reader) error) error {
+// ReadArchive calls visit for each file of a payload, and then verifies its checksum.
+func ReadArchive(payload io.Reader, visit FileVisitor) error {
 	decompressor, err := gzip.NewReader(payload)
 	if err != nil {
 		return err
@@ -75,7 +79,8 @@ func readArchive(payload io.Reader, visit func(Entry, io.Reader) error) error {
 	for archive := tar.NewReader(decompressor); ; {
 		header, err := archive.Next()
 		if errors.Is(err, io.EOF) {
-			return nil
+			_, err := io.Copy(io.Discard, decompressor)
+			return err
 		} else if err != nil {
 			return err
 		}

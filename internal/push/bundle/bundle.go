@@ -32,6 +32,7 @@ const (
 	// KindWatches is KindConfig for a document that edits individual watches. Release 0.2.0 refuses this
 	// kind, which keeps it from replacing all of its watches with those.
 	KindWatches Kind = "watches"
+	KindLog     Kind = "log" // no file; it requests the recent log
 )
 
 // ErrInvalid is wrapped by the error of a push that can never be opened.

@@ -130,7 +130,7 @@ func (l *Launcher) DryRun(ctx context.Context, path string) (err error) {
 	}
 	command := exec.CommandContext(ctx, path, arguments...)
 	command.Env = append(os.Environ(), "NOTIFY_SOCKET=")
-	command.Stderr = l.log
+	command.Stderr, command.WaitDelay = l.log, time.Second
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 	output, err := command.Output()

@@ -1,0 +1,79 @@
+package push
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"courier/internal/api"
+	"courier/internal/custody"
+	"courier/internal/node"
+)
+
+// holdPush durably adds the second stage of a push to the base's history, without announcing it.
+func (s *Service) holdPush(_ context.Context, stage api.SecondStage) (api.Empty, error) {
+	record, err := custody.DecodeRecord(stage.Announcement)
+	if err != nil {
+		return api.Empty{}, api.MarkError(err, api.ErrInvalidRequest)
+	}
+	push, isPush := record.Body.(*custody.Push)
+	if !isPush {
+		return api.Empty{}, api.MarkError(errors.New("the announcement is not a push"), api.ErrInvalidRequest)
+	}
+	s.core.Node.WithState(func(state *node.State) {
+		s.PublishReport(state)
+		s.extendHistory([]*custody.Push{push})
+		s.setStage(push, &stage)
+	})
+	return api.Empty{}, errors.Join(s.state.loadErr, s.saveHistory())
+}
+
+// setStage sets the field of push's entry in s.history. It requires the node's mutex, like decideStage.
+func (s *Service) setStage(push *custody.Push, stage *api.SecondStage) {
+	s.history, s.isHistoryCurrent = slices.Clone(s.history), false
+	for index, sent := range s.history {
+		if sent.push.ID == push.ID {
+			s.history[index] = &sentPush{sent.push, sent.generations, stage}
+		}
+	}
+}
+
+// decideStage returns the record that releases stage or gives it up, or nil while its first stage has no result.
+func (s *Service) decideStage(ledger *custody.Ledger, stage *api.SecondStage) []byte {
+	index := slices.IndexFunc(s.history, func(sent *sentPush) bool { return sent.push.ID == stage.FirstStage })
+	if index < 0 || ledger.GetExpiredPushes().Contains(stage.FirstStage) {
+		return stage.Expiry
+	}
+	first := s.history[index]
+	switch state, _ := s.getResult(ledger, first, 0); {
+	case state == api.PushApplied:
+		return stage.Announcement
+	case state == api.PushFailed, !s.isActive(ledger, first.push.Recipients[0].Node), s.isReplaced(first, 0):
+		return stage.Expiry
+	}
+	return nil
+}
+
+// releaseStages publishes the announcement or the expiry of each held push whose first stage has a result.
+func (s *Service) releaseStages() error {
+	var history []*sentPush
+	s.core.Node.WithState(func(*node.State) { history = s.history })
+	for _, sent := range history {
+		var encoded []byte
+		if sent.stage != nil {
+			s.core.Node.WithState(func(state *node.State) { encoded = s.decideStage(state.Ledger, sent.stage) })
+		}
+		if encoded == nil {
+			continue
+		}
+		record, err := custody.DecodeRecord(encoded)
+		if err == nil {
+			_, err = s.core.Node.MergeRecords(record)
+		}
+		if err := errors.Join(err, s.core.Node.Flush()); err != nil {
+			return err
+		}
+		s.core.Node.WithState(func(*node.State) { s.setStage(sent.push, nil) })
+	}
+	return nil
+}
