@@ -31,6 +31,7 @@ type archive struct {
 	// awaitsSync is set while a name may exist that is not durable, and hasSynced if the base's latest
 	// mutation was an fsync.
 	awaitsSync, hasSynced bool
+	growingUploads        growingUploads
 }
 
 func newArchive(t *trial) *archive { return &archive{trial: t, seen: map[string]vfs.Stamp{}} }
@@ -77,6 +78,7 @@ func (a *archive) observeGrowingFiles() {
 	isIdle := func(_ string, stamp vfs.Stamp) bool {
 		return base.process != nil && !base.mayHaveFailed() && min(base.Uptime(), time.Since(stamp.ChangeTime)) > time.Second/2
 	}
+	a.checkGrowingUploads()
 	a.visitNewFiles(growingDirectory, isIdle, func(key rules.FileKey, _ uint64) { a.trial.recordEvent(rules.PrefixEvent{FileKey: key}) })
 }
 
@@ -119,6 +121,10 @@ func (a *archive) runDeliveryHook(variables map[string]string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.recordDeliveries()
+	if variables["COURIER_IS_GROWING"] == "true" {
+		a.uploadGrowingFile(variables)
+		return
+	}
 	event := rules.HookEvent{
 		Station: variables["COURIER_STATION"], Path: variables["COURIER_PATH"], StatedSHA256: variables["COURIER_SHA256"], ID: variables["COURIER_FILE_ID"],
 		IsCurrent: variables["COURIER_IS_CURRENT"] == "true", IsFinished: variables["COURIER_IS_FINISHED"] == "true",

@@ -19,6 +19,7 @@ const (
 	featureSmallBase    feature = "small-base"
 	featureUplink       feature = "uplink"
 	featureMovingHook   feature = "moving-hook"
+	featureGrowingHook  feature = "growing-hook" // the delivery hook also gets growing files
 )
 
 // The workload.
@@ -56,6 +57,7 @@ var allFeatures = []feature{
 	featureRemoveWhen, featureRequest, featurePush,
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
+	featureGrowingHook,
 }
 
 // drawFeatures returns the features that seed and the flags select.
