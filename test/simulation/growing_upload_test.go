@@ -43,6 +43,9 @@ func (a *archive) checkGrowingUploads() {
 	if base.process == nil || base.process != uploads.process || base.mayHaveFailed() {
 		uploads.process, uploads.healthySince = base.process, time.Now()
 	}
+	if end := a.trial.hookFailsUntil.Load(); end != nil && end.After(uploads.healthySince) {
+		uploads.healthySince = *end
+	}
 	if !a.trial.hasFeature(featureGrowingHook) || time.Since(uploads.healthySince) < maxGrowingUploadDelay {
 		return
 	}
