@@ -179,8 +179,8 @@ def run_mutant(name: str, binary_directory: Path) -> bool:
     if unit_test := mutation.get_unit_test():
         commands, pattern = [[binary, f"-test.run=^{unit_test[1]}$"]], r"--- FAIL: .*\n\s+\w+\.go:\d+: (.*)"
     elif mutation.features:
-        flags = ["-test.run=KeepsPromises", "-trace-failures=false", f"-trials={BATCH_SEED_COUNT}", f"-enable={mutation.features}"]
-        commands = [[binary, *flags, f"-seed={seed}"] for seed in range(0, SEED_COUNT, BATCH_SEED_COUNT)]
+        flags = ["-test.run=KeepsPromises", "-test.timeout=2m", "-trace-failures=false", f"-enable={mutation.features}"]
+        commands = [[binary, *flags, f"-seed={seed}", f"-trials={BATCH_SEED_COUNT}"] for seed in range(0, SEED_COUNT, BATCH_SEED_COUNT)]
     else:
         commands = [[binary_directory / "promises.test", "-test.run=UnderFaults"]]
     for command in commands:
