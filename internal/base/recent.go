@@ -55,6 +55,7 @@ func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File
 // cover. A disk that is at most half full is exempt, because an uplink evidently empties it.
 func (s *Service) addDiskWarning(status *api.Status) {
 	space, err := s.FS.GetSpace(buildLayout(s.Directory, s.Config).OutputDirectory)
+	space.FreeBytes += s.store.GetSpareBytes()
 	writtenBytes := s.outlook.Load().recent.writtenBytes
 	if err == nil && space.FreeBytes < min(writtenBytes, space.TotalBytes/2) {
 		status.AddWarning("disk_low", "the output disk has %s free, and the deliveries of the last %s took %s",

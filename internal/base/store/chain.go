@@ -252,6 +252,12 @@ func (t *chainTable) removeSpareFiles(isUnneeded func(*chain) bool) (err error) 
 	return err
 }
 
+// GetSpareBytes returns the size of the basis files that the base removes when a file needs their space.
+func (s *Store) GetSpareBytes() int64 {
+	_, spareBytes := s.chains.getByteCounts()
+	return spareBytes
+}
+
 // ReleaseBasisFiles removes the basis files whose bytes were all delivered, unless isNeeded reports that a
 // delta may still refer to the content of an entry.
 func (s *Store) ReleaseBasisFiles(isNeeded func(*history.Entry) bool) error {

@@ -491,3 +491,14 @@ func TestAbandonedFileWaitsForRoomBesideItsBasis(t *testing.T) {
 	x.sendFiles(version)
 	x.expectTree(map[string]*sourceFile{version.outputName(): version})
 }
+
+func TestSpareBasisYieldsItsSpaceToAFile(t *testing.T) {
+	x, version, large := newChainFixture(t, newSparseFS(1_000_000)), newSourceChain(0).addVersion(300_000), newSource(1, "large", 800_000)
+	x.sendFiles(version)
+	requireSuccess(t, x.fs.Remove("/"+version.outputName()))
+	if spareBytes := x.store.GetSpareBytes(); spareBytes != 300_000 {
+		t.Errorf("GetSpareBytes() = %d, expected 300000", spareBytes)
+	}
+	x.sendFiles(large)
+	x.expectTree(map[string]*sourceFile{large.outputName(): large})
+}
