@@ -40,6 +40,10 @@ type File struct {
 	ModifiedAt  time.Time `json:"modified_at,omitzero"`
 	AcceptedAt  time.Time `json:"accepted_at,omitzero"`
 	DeliveredAt time.Time `json:"delivered_at,omitzero"`
+	// ArchivedAt is a time by which the base's delivery hook had succeeded for the file.
+	ArchivedAt time.Time `json:"archived_at,omitzero"`
+	// AwaitsArchive reports a delivered file for which that is still to come.
+	AwaitsArchive bool `json:"awaits_archive,omitempty"`
 	// ReplacementID is the ID under which relays carry a pending file whose delta was unusable.
 	ReplacementID string `json:"replacement_id,omitempty"`
 	// GrowingSince is the earliest time at which an undelivered file is known to have had undelivered data,

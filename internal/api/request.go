@@ -20,6 +20,8 @@ type FileRequest struct {
 	Action RequestAction `json:"action"`
 	// IsStanding makes [RequestExpedite] also apply to future matches, until it is cancelled.
 	IsStanding bool `json:"standing,omitempty"`
+	// IsUnarchived limits [RequestResend] to the versions that are not archived and that the base lacks.
+	IsUnarchived bool `json:"unarchived,omitempty"`
 	FileQuery
 }
 

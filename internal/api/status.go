@@ -52,6 +52,8 @@ type Status struct {
 	Pushes  []Push      `json:"pushes,omitempty"`
 	// PushHistory has the base's newest pushes and its older failed ones, with their results.
 	PushHistory []Push `json:"push_history,omitempty"`
+	// UnarchivedFiles counts the delivered files that the base's delivery hook has yet to archive.
+	UnarchivedFiles int `json:"unarchived_files,omitempty"`
 	// RetainedBytes is the content that a station keeps in case the base lacks it. It lowers QuotaBytes.
 	RetainedBytes int64 `json:"retained_bytes,omitempty"`
 	// Instruments has the watched directories of this station, or at the base those of all stations.

@@ -23,8 +23,11 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 	if err != nil {
 		return nil, err
 	}
-	selectors, err := s.changeSelectors(request)
-	files = append(files, selectors...)
+	if !request.IsUnarchived { // A query would also select archived files.
+		var selectors []api.RequestedFile
+		selectors, err = s.changeSelectors(request)
+		files = append(files, selectors...)
+	}
 	if err != nil || request.Action == api.RequestList {
 		return files, err
 	}
@@ -68,7 +71,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 			failures[entry.ID] = "unavailable: " + entry.Reason
 		}
 	}
-	replacements := s.listReplacements()
+	replacements, unarchived := s.listReplacements(), s.Node.ListUnarchived()
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
 	err := s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
 		if file.ID == "" { // never accepted
@@ -89,8 +92,15 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		}
 		isSettled := file.State == fleet.FileDelivered || file.State == fleet.FileExpired
 		canApply := action == api.RequestExpedite && !isSettled
-		if action == api.RequestResend && isSettled {
+		switch {
+		case action != api.RequestResend || !isSettled:
+		case request.IsUnarchived && unarchived.Contains(id):
+			var hasFile bool
+			hasFile, err = s.store.HasIntactFile(id)
+			canApply = !hasFile
+		case !request.IsUnarchived:
 			canApply, err = s.isNewestVersion(id)
+			canApply = canApply || selectsOpenRequests && unarchived.Contains(id)
 		}
 		if canApply {
 			if request.Action == api.RequestCancel {
@@ -107,7 +117,10 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 // findFulfilledResends returns the requested files whose path has since received a newer version.
 func (s *Service) findFulfilledResends() (custody.IDSet, error) {
 	var requested custody.IDSet
-	s.Node.WithState(func(state *node.State) { requested = state.Ledger.ResendRequested().SelectFiles() })
+	s.Node.WithState(func(state *node.State) {
+		// The request for an unarchived file ends when its resend is archived.
+		requested = state.Ledger.ResendRequested().SelectFiles().Subtract(state.Ledger.ListUnarchived())
+	})
 	var fulfilled []manifest.FileID
 	for id := range requested.All() {
 		if isNewest, err := s.isNewestVersion(id); err != nil {

@@ -39,6 +39,7 @@ func (s *Service) countUnrecorded() int {
 }
 
 func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
+	status.UnarchivedFiles = int(s.Node.ListUnarchived().Len())
 	switch scope := s.Node.GetDeliveryScope(); {
 	case scope == node.DeliverNothing:
 		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: see 'courier confirm --help'")

@@ -243,6 +243,18 @@ func TestNewFileTakesItsPathAlthoughNoNodeKnowsTheOrderOfALostRun(t *testing.T) 
 	})
 }
 
+func TestRunThatCrashedBeforeItsDeclarationIsOrdered(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.backUpNode(x.base)()
+		x.fast.Visit(x.base, x.station)
+		x.station.RestartWith(func(*config.Config) { x.copyTree(x.station.Disk, "/node/store/gossip", "/gossip") })
+		x.sendText("event", "1")
+		x.station.RestartWith(func(*config.Config) { x.copyTree(x.station.Disk, "/gossip", "/node/store/gossip") })
+		x.fast.Visit(x.station, x.base)
+		x.expectOutput("event", "1")
+	})
+}
+
 func TestRestoredBaseRecordsADeliveryThatItFindsAtThePath(t *testing.T) {
 	runRestoreTest(t, func(x restoreFleet) {
 		restore := x.backUpNode(x.base)

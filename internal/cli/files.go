@@ -120,6 +120,9 @@ func formatFileRow(file api.File, now time.Time) string {
 	}, "\t")
 
 	var details []string
+	if file.AwaitsArchive {
+		details = append(details, "not yet archived")
+	}
 	if file.Reason != "" {
 		details = append(details, display.EscapeControl(file.Reason))
 	}

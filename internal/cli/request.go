@@ -46,7 +46,7 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 		Args:    cobra.MaximumNArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Pattern = getPatternArgument(arguments)
-			if request.FileQuery == (api.FileQuery{}) && action != api.RequestList {
+			if request.FileQuery == (api.FileQuery{}) && action != api.RequestList && !request.IsUnarchived {
 				return newUsageError("select files with a PATTERN, --station, --since or --until; '*' selects all")
 			}
 			client, err := newClient(command)
@@ -59,6 +59,8 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 				return err
 			case len(files) == 0 && action == api.RequestExpedite:
 				return fmt.Errorf("the selection matches no %s; --standing also covers the files that the base has not heard of", subject)
+			case len(files) == 0 && request.IsUnarchived:
+				command.PrintErrln("the base lacks no unarchived file that it has heard of")
 			case len(files) == 0 && action != api.RequestList:
 				return fmt.Errorf("the selection matches no %s", subject)
 			case len(files) == 0 && !isJSON:
@@ -71,6 +73,9 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 	addFileFilterFlags(command, &request.FileQuery)
 	if action == api.RequestExpedite {
 		command.Flags().BoolVar(&request.IsStanding, "standing", false, "also expedite future matches, until the selection is cancelled")
+	}
+	if action == api.RequestResend {
+		command.Flags().BoolVar(&request.IsUnarchived, "unarchived", false, "select every version that the base lacks and its delivery hook has not archived")
 	}
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per file")
 	return command

@@ -46,6 +46,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newChecksumsCommand(),
 		newLegsCommand(),
 		newConfirmCommand(),
+		newBackupCommand(),
 		newAckCommand(),
 	)
 	addCommandGroup(root, "Manage the fleet:",

@@ -102,6 +102,9 @@ func printStatus(output io.Writer, status api.Status) error {
 		printRow("Refused", "%s, the oldest from %s", display.FormatCount(status.RefusedFiles, "file"), display.FormatAge(status.Time, status.OldestRefusedAt))
 	}
 	printRow("Delivered", "%s", formatFileTotal(status.DeliveredFiles, status.DeliveredBytes))
+	if status.UnarchivedFiles > 0 {
+		printRow("To archive", "%s", display.FormatCount(status.UnarchivedFiles, "delivered file"))
+	}
 	if status.SavedBytes > 0 {
 		printRow("Saved", "%s that need not travel", display.FormatBytes(status.SavedBytes))
 	}

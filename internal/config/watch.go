@@ -46,6 +46,7 @@ const (
 	RemoveNever         = "never"
 	RemoveWhenAccepted  = "accepted"
 	RemoveWhenDelivered = "delivered"
+	RemoveWhenArchived  = "archived"
 )
 
 // GetPrefix returns the prefix, by default the directory's name, as with "courier send".
@@ -104,10 +105,10 @@ func (w *Watch) validateSettings(key string) error {
 		return newKeyError(key+".prefix", "%q is not a relative path without \"..\"", w.GetPrefix())
 	case w.GetMaxDelay() < w.GetSettleTime():
 		return newKeyError(key+".max_delay", "%s is shorter than settle_time=%s", w.GetMaxDelay(), w.GetSettleTime())
-	case removeWhen != RemoveNever && removeWhen != RemoveWhenAccepted && removeWhen != RemoveWhenDelivered:
-		return newKeyError(key+".remove_when", "unknown value %q: expected never, accepted or delivered", removeWhen)
+	case removeWhen != RemoveNever && removeWhen != RemoveWhenAccepted && removeWhen != RemoveWhenDelivered && removeWhen != RemoveWhenArchived:
+		return newKeyError(key+".remove_when", "unknown value %q: expected never, accepted, delivered or archived", removeWhen)
 	case w.RemoveAfter != nil && removeWhen == RemoveNever:
-		return newKeyError(key+".remove_after", "it only delays a removal: also set remove_when to accepted or delivered")
+		return newKeyError(key+".remove_after", "it only delays a removal: also set remove_when to accepted, delivered or archived")
 	}
 	for _, pattern := range w.Ignore {
 		if err := w.validatePattern(key+".ignore", pattern); err != nil {

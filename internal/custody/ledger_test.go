@@ -251,6 +251,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	seeds.DeclareRun(5)
 	seeds.PublishTakeover(7)
 	seeds.PublishClearance(TakeoverID{Token: 7}, NewEpochSet(1, 5))
+	seeds.PublishArchival(Archival{HasHook: true, Archived: files})
 	seeds.PublishVersionList(&VersionList{Known: files, Covered: files, Successors: []Successor{{}}})
 	seeds.Publish(&ResendQueries{Station: 1, Queries: []ResendQuery{{SealedToBase: []byte("sealed")}}})
 	for _, hint := range []Hint{

@@ -35,6 +35,7 @@ const (
 	KindTakeover       Kind = 9
 	KindClearance      Kind = 10
 	KindVersionList    Kind = 11
+	KindArchival       Kind = 12
 
 	KindProfile          Kind = 16
 	KindHoldings         Kind = 17
@@ -66,6 +67,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindTakeover:       readTakeover,
 	KindClearance:      readClearance,
 	KindVersionList:    readVersionList,
+	KindArchival:       readArchival,
 
 	KindProfile:          readProfile,
 	KindHoldings:         readHoldings,

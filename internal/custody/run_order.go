@@ -76,15 +76,31 @@ func (l *Ledger) DeclareRun(epoch fleet.Epoch, restoredEpochs ...fleet.Epoch) {
 	if l.ownRuns != nil {
 		return
 	}
-	var longest []Run // Extending a fact replaces it, so restarts add no fact.
+	l.ownRuns = l.extendLongestOrder(epoch)
+	l.restoredEpochs = restoredEpochs
+	l.publishRunOrder()
+}
+
+// extendLongestOrder returns runs whose fact replaces that of the longest order, so restarts add no fact.
+func (l *Ledger) extendLongestOrder(epoch fleet.Epoch) []Run {
+	var longest []Run
 	for _, order := range l.listRunOrders(l.self.id) {
 		if len(order.Runs) > len(longest) {
 			longest = order.Runs
 		}
 	}
-	l.ownRuns = append(slices.Clip(longest), Run{epoch, true})
-	l.restoredEpochs = restoredEpochs
-	l.publishRunOrder()
+	return append(slices.Clip(longest), Run{epoch, true})
+}
+
+// DeclareEarlierRun precedes [Ledger.DeclareRun]. It declares the first of epochs, this store's last runs in their
+// order, unless one of them is declared. A run that crashes just after its first acceptance is not.
+func (l *Ledger) DeclareEarlierRun(epochs []fleet.Epoch) {
+	for _, order := range l.listRunOrders(l.self.id) {
+		if slices.ContainsFunc(order.Runs, func(run Run) bool { return slices.Contains(epochs, run.Epoch) }) {
+			return
+		}
+	}
+	l.Merge(NewFact(l.self.id, &RunOrder{l.extendLongestOrder(epochs[0])}, l.signer))
 }
 
 // publishRunOrder inserts the runs that l.ownRuns lacks before those that are known to be later, and publishes the result.

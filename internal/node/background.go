@@ -82,7 +82,8 @@ func (n *Node) countFact(_, added *custody.Record) {
 	}
 	n.state.factCount++
 	switch added.Body.(type) {
-	case *custody.Ack, *custody.Expiry, *custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits the last three.
+	case *custody.Ack, *custody.Expiry, *custody.Archival,
+		*custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits these.
 		n.state.needsRemoval = true
 	}
 	n.RequestFlush()
@@ -122,6 +123,9 @@ func (n *Node) Flush() error {
 		needsRemoval, s.needsRemoval = s.needsRemoval, false
 	})
 	err := errors.Join(n.Lineage.Save(), n.archive.Save(batch))
+	if n.Identity.Role != fleet.RoleRelay {
+		err = errors.Join(err, n.archiveTimes.addStatement(n.GetArchival()))
+	}
 	if needsRemoval {
 		err = errors.Join(err, n.Store.RemoveSettled(settled.Contains))
 	}

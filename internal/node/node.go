@@ -57,6 +57,7 @@ type Node struct {
 	ReadAheadSlots concurrency.Semaphore
 
 	unofferedFile unofferedFile
+	archiveTimes  archiveTimes
 
 	mutex sync.Mutex
 	state State
@@ -109,6 +110,7 @@ func Open(options Options) (*Node, error) {
 		Epoch:          epoch,
 		Lineage:        runs,
 		unofferedFile:  unofferedFile{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "unoffered")},
+		archiveTimes:   archiveTimes{fileSystem: options.FS, path: filepath.Join(options.StoreDirectory, "archive-times")},
 		ReadAheadSlots: concurrency.NewSemaphore(readAheadSlotCount),
 		flushRequests:  concurrency.NewSignal(),
 		state: State{
@@ -134,8 +136,11 @@ func Open(options Options) (*Node, error) {
 	if self.Role == fleet.RoleBase {
 		n.WithState(func(*State) { n.resumeTakeover() })
 	}
-	if n.Store, err = options.OpenStore(n); err != nil {
-		return nil, errors.Join(err, n.archive.Close())
+	if err = n.archiveTimes.openLog(); err == nil {
+		n.Store, err = options.OpenStore(n)
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.archive.Close(), n.archiveTimes.closeLog())
 	}
 	if self.Role == fleet.RoleStation {
 		n.loadUnoffered()
@@ -148,7 +153,7 @@ func Open(options Options) (*Node, error) {
 func (n *Node) Close() error {
 	n.saveUnoffered()
 	n.Lineage.Update(func(*lineage.State) {}) // A backup that was taken during this run stops being the original.
-	if err := errors.Join(n.Flush(), n.archive.Close(), n.Store.Close()); err != nil {
+	if err := errors.Join(n.Flush(), n.archive.Close(), n.archiveTimes.closeLog(), n.Store.Close()); err != nil {
 		return fmt.Errorf("close node %s: %w", n.Identity.Name, err)
 	}
 	return nil

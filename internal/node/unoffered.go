@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/storage/statefile"
@@ -50,9 +51,17 @@ func (n *Node) loadUnoffered() {
 	}
 	n.WithState(func(s *State) {
 		var ids []manifest.FileID
+		hasPendingFile := map[fleet.Epoch]bool{}
 		for pending := range s.Scheduler.Files() {
+			hasPendingFile[pending.ID.Epoch] = true
 			if saved.Contains(pending.ID) {
 				ids = append(ids, pending.ID)
+			}
+		}
+		epochs := n.Lineage.GetState().Epochs
+		for index, epoch := range epochs {
+			if hasPendingFile[epoch] && epoch != n.Epoch {
+				s.Ledger.DeclareEarlierRun(epochs[index:])
 			}
 		}
 		s.unoffered.files = custody.NewIDSet(ids...).Union(custody.NewEpochSet(n.Identity.ID, n.Epoch))

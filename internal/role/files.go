@@ -100,6 +100,11 @@ func (c *Core) DescribeEntry(entry *history.Entry, state fleet.FileState) api.Fi
 	}
 	if state == fleet.FileDelivered {
 		file.DeliveredAt = entry.SettledAt.UTC()
+		archival := c.Node.GetArchival()
+		file.AwaitsArchive = archival.IsAwaited(entry.ID)
+		if archivedAt := c.Node.GetArchivedAt(archival, entry.ID); archivedAt != 0 {
+			file.ArchivedAt = archivedAt.UTC()
+		}
 	}
 	return file
 }

@@ -41,6 +41,8 @@ type Service struct {
 	queryMatches map[string]custody.IDSet
 	// unknownFileCount is the length of the last result of listUnknownFiles.
 	unknownFileCount atomic.Int64
+	// exemptReportEnd is the uptime until which a watched file counts as one that will never be archived.
+	exemptReportEnd atomic.Int64
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.
@@ -84,11 +86,12 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isReplaced = state.Ledger.Settled().Contains(manifest.MarkUnusable(id)) })
 			return isReplaced
 		},
-		IsRestored:    self.WasRestored(),
-		QuotaBytes:    int64(s.Config.Quota),
-		ReserveBytes:  int64(s.Config.MinFreeSpace),
-		MaxFileBytes:  int64(s.Config.MaxFileBytes),
-		MinPieceBytes: int64(s.Config.MinPieceBytes),
+		SelectUnarchived: func() func(manifest.FileID) bool { return self.ListUnarchived().Contains },
+		IsRestored:       self.WasRestored(),
+		QuotaBytes:       int64(s.Config.Quota),
+		ReserveBytes:     int64(s.Config.MinFreeSpace),
+		MaxFileBytes:     int64(s.Config.MaxFileBytes),
+		MinPieceBytes:    int64(s.Config.MinPieceBytes),
 	})
 	return offerReporter{s.store, self}, err
 }

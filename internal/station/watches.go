@@ -30,7 +30,7 @@ func (s *Service) createWatchers() error {
 		watcher, err := watch.New(watch.Options{
 			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
 			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: s.Node.Lineage.GetRestoredAt,
-			PrecedesRestore: s.precedesRestore, IsConnected: s.isConnected,
+			PrecedesRestore: s.precedesRestore, IsConnected: s.isConnected, GetArchivedAt: s.getArchivedAt,
 			Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
 		})
 		if err != nil {

@@ -39,7 +39,7 @@ func (f *watchedFile) getLocation() string { return watchRoot + f.path }
 
 func (t *trial) listRemoveSettings() []string {
 	if t.hasFeature(featureRemoveWhen) {
-		return []string{rules.RemoveNever, rules.RemoveAccepted, rules.RemoveDelivered}
+		return []string{rules.RemoveNever, rules.RemoveAccepted, rules.RemoveDelivered, rules.RemoveArchived}
 	}
 	return []string{rules.RemoveNever}
 }

@@ -43,6 +43,13 @@ func (l Layout) logDirectory() string      { return l.joinWorkPath("delivery-log
 func (l Layout) deliveryLogPath() string   { return filepath.Join(l.logDirectory(), "deliveries.log") }
 func (l Layout) journalPath() string       { return filepath.Join(l.stagingDirectory(), "journal.log") }
 
+// ListContentDirectories returns the directories that have the bytes of files, as opposed to records about them.
+func (l Layout) ListContentDirectories() []string {
+	return []string{
+		l.OutputDirectory, l.stagingDirectory(), l.versionsDirectory(), l.unconfirmedDirectory(), l.basisDirectory(), l.joinWorkPath(growingDirectoryName),
+	}
+}
+
 func (l Layout) stagedPath(id manifest.FileID, suffix string) string {
 	return filepath.Join(l.stagingDirectory(), id.String()+suffix)
 }

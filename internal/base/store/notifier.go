@@ -72,6 +72,7 @@ type notifier struct {
 	// that ends, and are announced again if they are then current.
 	provisional      custody.IDSet
 	savedProvisional durableIDSet
+	archival         archivalProgress
 }
 
 // resetLostHookProgress announces every delivery again if the delivery log is lost and the index
@@ -89,6 +90,9 @@ func (s *Store) resetLostHookProgress() error {
 // If every replica of the progress is damaged, they start with the first.
 func (s *Store) startNotifier() error {
 	file := s.newIDSetFile(notifiedFileName)
+	if s.options.Notify == nil {
+		s.reportArchival(custody.Archival{})
+	}
 	notified, exists, err := file.loadIDs()
 	switch {
 	case err != nil || s.options.Notify == nil && !exists:
@@ -109,6 +113,9 @@ func (s *Store) startNotifier() error {
 		return err
 	}
 	n.provisional = *n.savedProvisional.Load()
+	if err := n.archival.openSets(s, notified, exists); err != nil {
+		return err
+	}
 	s.workers.Go(func() { n.run(s.lifetime) })
 	return nil
 }
@@ -116,6 +123,9 @@ func (s *Store) startNotifier() error {
 func (n *notifier) saveProgress() error {
 	if n.isSaved {
 		return nil
+	}
+	if err := n.archival.saveSets(); err != nil { // first, because the hook does not run again for a notified file
+		return err
 	}
 	err := n.file.saveIDs(n.notified)
 	if !n.provisional.Equal(*n.savedProvisional.Load()) {
@@ -195,7 +205,7 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 	s := n.store
 	err = s.usePinned(id, func(entry *history.Entry) error {
 		if !s.HasFile(entry) {
-			return nil
+			return n.archival.recordResult(entry, false)
 		}
 		location, isIntact, err := s.findDelivered(entry)
 		if err != nil {
@@ -210,7 +220,11 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		if err != nil || !isCurrent && n.provisional.Contains(id) {
 			return err
 		}
-		return s.options.Notify(ctx, Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent})
+		_, missingErr := s.fs.Lstat(location.String())
+		if err := s.options.Notify(ctx, Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent}); err != nil {
+			return err
+		}
+		return n.archival.recordResult(entry, missingErr == nil)
 	})
 	return isUnconfirmed, err
 }

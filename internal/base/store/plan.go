@@ -87,6 +87,7 @@ func (p *planner) planStagedFile(d *delivery) error {
 		if err != nil {
 			return err
 		}
+		in.IsOldResend = d.entry.GetPosition() != d.entry.ID && !d.file.secret.Again
 		return p.planDelivery(d, in)
 	}
 	// An answered inquiry has no content to place.

@@ -73,6 +73,8 @@ type Options struct {
 	ReportUnusable func(custody.IDSet)
 	// IsReferenced, if not nil, reports whether a pending delta may refer to a version of a path.
 	IsReferenced func(history.PathKey) bool
+	// ReportArchival, if not nil, receives the results of Notify at the start and whenever they may have changed.
+	ReportArchival func(custody.Archival)
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
 	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.
 	Notify func(context.Context, Notification) error

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -72,7 +73,9 @@ type acceptance struct {
 
 	// checkContent, if not nil, replaces [input.finishReading]. It receives the hash of the input.
 	checkContent func(digest [sha256.Size]byte) error
-	replaced     *source         // set if the input is a replacement
+	replaced     *source // set if the input is a replacement
+	version      uint64  // if not zero, replaces the next number of the path
+	isKeptCopy   bool
 	prefixID     manifest.FileID // set if the input is a prefix
 	// replacementBytes is the disk space that must stay free for a replacement of the input's version.
 	replacementBytes int64
@@ -312,6 +315,7 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	now := s.options.Now()
 	secret := manifest.Secret{Path: a.Path, Version: s.chooseVersion(a, now), ModTime: a.info.ModTime(), SHA256: digest, Again: a.Again, ResendOf: a.ResendOf}
 	secret.IsUnfinished = a.IsUnfinished
+	secret.Version = cmp.Or(a.version, secret.Version)
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)
 	if a.replaced != nil {

@@ -70,6 +70,7 @@ func (s *Station) fillInventory(files []*spoolFile) {
 		}
 	}
 	var sources []*source
+	isUnarchived := s.selectUnarchived()
 	for _, file := range files {
 		numberText, _, _ := strings.Cut(file.name, "-")
 		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
@@ -84,7 +85,7 @@ func (s *Station) fillInventory(files []*spoolFile) {
 			}
 		}
 		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool {
-			return src.status == statusRetained && src.isVersion() && !src.hasPrevious() && !hasSuccessor[src.getFileID()]
+			return src.status == statusRetained && src.isVersion() && !src.hasPrevious() && !hasSuccessor[src.getFileID()] && !isUnarchived(src.getFileID())
 		})
 		s.obsoleteIndexFiles += indexedCount - len(file.sources)
 	}

@@ -182,6 +182,9 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	defer s.settlingMutex.Unlock()
 	var settled []*source
 	s.mutex.Lock()
+	if len(s.copies.versions)+len(s.copies.dropped) > 0 { // Some may have been archived.
+		s.deltas.revision++
+	}
 	for id, src := range s.sources.All {
 		if src.status != statusRetained && isSettled(id) {
 			settled = append(settled, src)

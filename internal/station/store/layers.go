@@ -180,6 +180,7 @@ func (s *Station) collectLayers() {
 			isNeeded[src] = true
 		}
 	}
+	s.markKeptCopies(isNeeded)
 	for _, src := range s.deltas.sources {
 		if src.status == statusRetained && !isNeeded[src] {
 			s.removeSource(src)

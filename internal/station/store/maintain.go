@@ -57,6 +57,9 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.maintenance.tipsCheckedAt = now
 		s.removeExpiredTips()
 	}
+	if s.getCopyBytes() > 0 && s.resendCount.Load() == 0 {
+		s.enforceCopyLimits(0)
+	}
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {

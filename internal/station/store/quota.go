@@ -26,7 +26,7 @@ const (
 func (s *Station) GetUsage() piece.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	quotaBytes := min(s.options.QuotaBytes-s.totals.retainedBytes, s.totals.pendingBytes+max(s.spareDiskBytes.Load()+s.cache.sizeBytes.Load()-s.deltas.replacementBytes, 0))
+	quotaBytes := min(s.options.QuotaBytes-s.countRetainedBytes(), s.totals.pendingBytes+max(s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0))
 	return piece.Usage{UsedBytes: s.totals.pendingBytes, QuotaBytes: quotaBytes}
 }
 
@@ -39,7 +39,7 @@ func (s *Station) countAvailableBytes(priority manifest.Priority, usedBytes int6
 	} else if priority != manifest.PriorityUrgent {
 		limitBytes -= manifest.ComputeUrgentReserve(limitBytes)
 	}
-	return limitBytes - usedBytes - s.totals.retainedBytes
+	return limitBytes - usedBytes - s.countRetainedBytes()
 }
 
 // measureSpareDisk returns the free space of the file system above the reserve, which is negative
@@ -69,6 +69,8 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	if a.replaced != nil && !a.replaced.isInquiry() {
 		// Other programs may have taken the space that was kept for it, so it may borrow from their reserve.
 		otherDiskBytes, isCounted = s.reservedBytes-s.diskReserveBytes.Load(), s.mayExceedQuota()
+	} else if a.isKeptCopy {
+		otherDiskBytes = s.reservedBytes - s.diskReserveBytes.Load()
 	} else if keptBytes := max(s.deltas.replacementBytes, a.replacementBytes); keptBytes > 0 {
 		otherDiskBytes += keptBytes + replacementSlackBytes
 	}
@@ -98,14 +100,14 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 // mayExceedQuota reports whether a replacement may do so. It usually frees as much as it takes, but not if later
 // versions share its layers. The caller holds s.mutex.
 func (s *Station) mayExceedQuota() bool {
-	return s.totals.pendingBytes+s.totals.retainedBytes+s.reservedBytes <= s.options.QuotaBytes || s.totals.replacementCount == 0 && s.reservedBytes == 0
+	return s.totals.pendingBytes+s.countRetainedBytes()+s.reservedBytes <= s.options.QuotaBytes || s.totals.replacementCount == 0 && s.reservedBytes == 0
 }
 
 // mayFit estimates whether sizeBytes of the input find room, so that a full station does not read a file at every scan.
 func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
 	s.mutex.Lock()
 	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+s.reservedBytes+s.countClaimedBytes(a.input))
-	availableBytes = min(availableBytes, s.spareDiskBytes.Load()+s.cache.sizeBytes.Load()-s.deltas.replacementBytes)
+	availableBytes = min(availableBytes, s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes)
 	s.mutex.Unlock()
 	if sizeBytes < availableBytes {
 		return true
@@ -114,13 +116,19 @@ func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
 	return err == nil && payloadBytes < availableBytes
 }
 
-// checkDiskSpace makes room on the disk for sizeBytes beside otherBytes, at the parity cache's expense.
+// checkDiskSpace makes room on the disk for sizeBytes beside otherBytes, at the expense of the parity cache
+// and then of the kept copies.
 func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64) error {
 	spareBytes, err := s.measureSpareDisk()
 	if err != nil {
 		return err
 	}
-	missingBytes := spool.EstimateFileBytes(otherBytes+sizeBytes) - spareBytes
+	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
+	if copyBytes := s.getCopyBytes(); copyBytes > 0 && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+spool.EstimateFileBytes(copyBytes) {
+		s.enforceCopyLimits(requiredBytes)
+		spareBytes = s.spareDiskBytes.Load()
+	}
+	missingBytes := requiredBytes - spareBytes
 	if missingBytes > s.cache.sizeBytes.Load() {
 		return fmt.Errorf("disk %w: %s required, %s free above min_free_space in %s", piece.ErrQuotaExceeded,
 			display.FormatBytes(spool.EstimateFileBytes(sizeBytes)), display.FormatBytes(spareBytes-otherBytes), s.options.Directory)
@@ -134,6 +142,6 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64) error {
 // the urgent share, so that a full station, which needs its contacts most, still computes rows in groups.
 func (s *Station) measureCacheRoom() int64 {
 	quotaBytes, cacheBytes := s.options.QuotaBytes, s.cache.sizeBytes.Load()
-	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes)/2, manifest.ComputeUrgentReserve(quotaBytes))
+	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes-s.getCopyBytes())/2, manifest.ComputeUrgentReserve(quotaBytes))
 	return min(limitBytes, (s.spareDiskBytes.Load()+cacheBytes)/2) - cacheBytes
 }

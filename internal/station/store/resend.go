@@ -34,7 +34,8 @@ func (f *File) GetSourcePath() string {
 // Resend accepts a settled file again from its source, under a new ID that the base delivers
 // although it has seen the content. It fails unless the source is unchanged, so a request can never
 // obtain anything that was not sent before. It returns nil without an error if the path has a
-// newer version, which makes a repeated call harmless.
+// newer version, which makes a repeated call harmless. An unarchived file comes from its kept copy, even
+// if it is not the newest version.
 func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8) (*File, error) {
 	file, err := s.GetFile(id)
 	if err != nil {
@@ -46,13 +47,20 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if !file.IsSettled() {
 		return nil, ErrPending
 	}
-	if latest, err := s.GetLatest(file.Path); err != nil || latest != nil && latest.ID != id {
+	latest, err := s.GetLatest(file.Path)
+	isSuperseded, isUnarchived := latest != nil && latest.ID != id, s.selectUnarchived()(id)
+	if err != nil || isSuperseded && !isUnarchived {
 		return nil, err
 	}
 	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
 	}
 	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true, ResendOf: id}
+	if isUnarchived {
+		if resent, err := s.resendKeptCopy(ctx, request, file); !isContentLost(err) || isSuperseded {
+			return resent, err
+		}
+	}
 	request.FS = s.options.SourceFS
 	if request.Expected, err = request.FS.Stat(request.SourcePath); err != nil {
 		return nil, err

@@ -60,6 +60,8 @@ type Options struct {
 	IsDelivered func(manifest.FileID) bool
 	// IsReplaced reports a version whose expiry only makes way for a replacement; see [Review.Expired].
 	IsReplaced func(manifest.FileID) bool
+	// SelectUnarchived, if not nil, returns a test for the delivered files that the base has yet to archive.
+	SelectUnarchived func() func(manifest.FileID) bool
 
 	// QuotaBytes limits the total size of the pending files.
 	QuotaBytes int64
@@ -107,6 +109,7 @@ type Station struct {
 	maintenance       maintenance
 	settlingMutex     sync.Mutex
 	removalMutex      sync.Mutex
+	resendCount       atomic.Int32 // of kept copies, in progress
 	idleCallCount     atomic.Int64
 	repairedPageCount atomic.Int64
 	salvageRequests   concurrency.Signal
@@ -129,6 +132,7 @@ type Station struct {
 	intake             intakeMeter
 	waiters            waiterTable
 	deltas             deltaTable
+	copies             copyTable
 	legacyBasisPaths   map[manifest.FileID]string
 }
 
@@ -187,6 +191,7 @@ func Open(options Options) (*Station, error) {
 		unindexedSpools: map[string]bool{},
 		intake:          intakeMeter{},
 		deltas:          newDeltaTable(),
+		copies:          copyTable{dropped: map[manifest.FileID]bool{}, resent: map[manifest.FileID]bool{}},
 		growing:         growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
 	}
 	if err := s.loadStore(); err != nil {

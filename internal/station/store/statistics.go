@@ -27,6 +27,8 @@ type Statistics struct {
 	UnreadableSpools []string
 	// RetainedBytes is the size of the layers that no longer travel.
 	RetainedBytes int64
+	// DroppedCopyCount counts the unarchived files whose kept copies this run has dropped.
+	DroppedCopyCount int
 	// AvailableBytes is the free quota without the urgent share.
 	AvailableBytes int64
 	// IntakeBytesPerDay is the mean rate of acceptance over the last 7 days.
@@ -48,7 +50,8 @@ func (s *Station) GetStatistics() Statistics {
 	statistics.Pending = history.Total{FileCount: s.totals.fileCount, SizeBytes: s.totals.pendingBytes, SavedBytes: s.totals.savedBytes}
 	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics.AvailableBytes = usage.FreeBytes()
-	statistics.RetainedBytes = s.totals.retainedBytes
+	statistics.RetainedBytes = s.countRetainedBytes()
+	statistics.DroppedCopyCount = len(s.copies.dropped)
 	for _, src := range s.lostSources {
 		if src.isListed() {
 			statistics.LostFileCount++

@@ -12,8 +12,11 @@ func (w *Watcher) isInGracePeriod(version *stationstore.File) bool {
 		return false
 	}
 	start := version.AcceptedAt
-	if w.options.RemoveWhen == config.RemoveWhenDelivered {
+	switch w.options.RemoveWhen {
+	case config.RemoveWhenDelivered:
 		start = version.SettledAt
+	case config.RemoveWhenArchived:
+		start = max(version.SettledAt, w.options.GetArchivedAt(version.ID))
 	}
 	return w.options.Clock.Now().Sub(start.UTC()) < w.options.RemoveAfter.Duration
 }

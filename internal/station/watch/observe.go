@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"time"
 
+	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
@@ -64,7 +65,8 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 // isFinal reports whether no later state of version can require work. An ack overrides an expiry, and then
 // permits a removal or calls for a finished version.
 func (w *Watcher) isFinal(version *stationstore.File) bool {
-	return version.State == fleet.FileDelivered || version.State == fleet.FileExpired && !w.removesFiles() && !version.IsUnfinished
+	return version.State == fleet.FileDelivered && w.options.RemoveWhen != config.RemoveWhenArchived ||
+		version.State == fleet.FileExpired && !w.removesFiles() && !version.IsUnfinished
 }
 
 // claimFile marks a file as busy, so that no worker changes it. It returns nil if the file is busy already

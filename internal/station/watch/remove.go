@@ -31,14 +31,18 @@ const (
 var errNoProof = errors.New("cannot prove that no process is writing it")
 
 func (w *Watcher) removesFiles() bool {
-	return w.options.RemoveWhen == config.RemoveWhenAccepted || w.options.RemoveWhen == config.RemoveWhenDelivered
+	return cmp.Or(w.options.RemoveWhen, config.RemoveNever) != config.RemoveNever
 }
 
 func (w *Watcher) isRemovable(version *stationstore.File) bool {
 	if version.State == fleet.FileAccepted {
 		return w.options.RemoveWhen == config.RemoveWhenAccepted && !version.IsInquiry
 	}
-	return w.removesFiles() && version.State == fleet.FileDelivered
+	return w.removesFiles() && version.State == fleet.FileDelivered && !w.awaitsArchive(version)
+}
+
+func (w *Watcher) awaitsArchive(version *stationstore.File) bool {
+	return w.options.RemoveWhen == config.RemoveWhenArchived && w.options.GetArchivedAt(version.ID) == 0
 }
 
 // removeSource deletes a file, provided that it has the content and the modification time of version.

@@ -24,6 +24,7 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
 	"courier/internal/storage/concurrency"
@@ -59,6 +60,8 @@ type Options struct {
 	GetRestoredAt func() time.Time
 	// PrecedesRestore is [stationstore.Request.PrecedesRestore].
 	PrecedesRestore func(manifest.FileID) bool
+	// GetArchivedAt returns a time by which the base had archived a delivered file, or 0.
+	GetArchivedAt func(manifest.FileID) fleet.Time
 	// IsConnected reports whether a peer could take an increment now.
 	IsConnected func() bool
 

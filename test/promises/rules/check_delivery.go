@@ -182,6 +182,8 @@ func (e HookEvent) applyTo(c *checker) {
 		c.checkRule(ruleAckedBytes, !e.IsCurrent && !e.IsFinished, "the hook ran for an abandoned file with %+v", e)
 	}
 	path.announcedHashes = append(path.announcedHashes, e.StatedSHA256)
+	path.uploadedHashes = append(path.uploadedHashes, e.ActualSHA256)
+	path.wasMissingAtHook = path.wasMissingAtHook || e.ActualSHA256 == ""
 	if e.Path == path.getNewest().Path { // a file in versions/ has another COURIER_PATH
 		path.hookSHA256 = e.StatedSHA256
 	}

@@ -128,7 +128,8 @@ func (c *checker) checkWithdrawals(v *Verdict) {
 func (e RemovalEvent) applyTo(c *checker) {
 	file := c.files[e.FileKey]
 	c.Counts["sources removed when "+file.RemoveWhen]++
-	isAllowed := file.RemoveWhen == RemoveAccepted || file.RemoveWhen == RemoveDelivered && file.appearanceIndex != 0
+	isAllowed := file.RemoveWhen == RemoveAccepted || file.RemoveWhen == RemoveDelivered && file.appearanceIndex != 0 ||
+		file.RemoveWhen == RemoveArchived && slices.Contains(file.path.uploadedHashes, file.SHA256)
 	c.checkRule(ruleRemoval, isAllowed && !e.IsOpen, "the station removed the watched source %s (open: %t)", file, e.IsOpen)
 	file.isAccepted, file.wasRemoved, file.path.isRemoved = true, true, true
 }

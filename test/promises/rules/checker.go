@@ -28,7 +28,11 @@ type pathState struct {
 	occupantRank    rank
 	hookSHA256      string   // stated in the latest run of the hook with this COURIER_PATH
 	announcedHashes []string // stated in any run for a version of the path
-	isRemoved       bool     // the station has deleted the newest version's source
+
+	// uploadedHashes are those that the hook has read, and wasMissingAtHook reports a run that found no file.
+	uploadedHashes   []string
+	wasMissingAtHook bool
+	isRemoved        bool // the station has deleted the newest version's source
 }
 
 func (p *pathState) getNewest() *fileState { return p.versions[len(p.versions)-1] }
@@ -59,6 +63,8 @@ type fileState struct {
 	resend      *resendRequest
 	// isForgotten reports that the base was restored from a copy that may lack a delivery of the file.
 	isForgotten bool
+	// mayMissArchival reports that a restore of the base may have lost the result of the file's hook.
+	mayMissArchival bool
 	// isUnrecorded reports that the base has not listed the file as delivered since it forgot it.
 	isUnrecorded bool
 	// isAckLost reports that the base has not listed any of the IDs as delivered since then.
@@ -78,7 +84,7 @@ func (f *fileState) countExpiries() (count int) {
 }
 
 func (f *fileState) isRemovable() bool {
-	return f.RemoveWhen == RemoveAccepted || f.RemoveWhen == RemoveDelivered
+	return f.RemoveWhen == RemoveAccepted || f.RemoveWhen == RemoveDelivered || f.RemoveWhen == RemoveArchived && !f.mayMissArchival && !f.path.wasMissingAtHook
 }
 
 func (f *fileState) startsWith(prefix FileKey) bool {

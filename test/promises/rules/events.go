@@ -71,6 +71,7 @@ const (
 	RemoveNever     = "never"
 	RemoveAccepted  = "accepted"
 	RemoveDelivered = "delivered"
+	RemoveArchived  = "archived"
 )
 
 // Priorities is in ascending order.

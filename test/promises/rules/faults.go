@@ -63,6 +63,11 @@ func (e FaultEvent) applyTo(c *checker) {
 		return
 	}
 	c.Counts[CountNodeFaults]++
+	if e.Role == RoleBase && e.Kind == FaultRestore {
+		for _, file := range c.files {
+			file.mayMissArchival = true
+		}
+	}
 	node := c.getNode(e.Node)
 	switch e.Kind {
 	case FaultCorrupt:

@@ -35,6 +35,8 @@ type Input struct {
 	Candidate *history.Entry
 	// IsRequested reports that the candidate must be written even if its content was delivered before.
 	IsRequested bool
+	// IsOldResend reports a resend of which the station knows that it is not the newest version.
+	IsOldResend bool
 
 	// Latest is the recorded version that last took the path, or nil.
 	Latest *history.Entry
@@ -86,6 +88,8 @@ func (d Decision) GetOutcome() history.Outcome {
 func Decide(in Input) Decision {
 	switch {
 	case !in.Candidate.ID.IsFile(): // the increments of an abandoned growing file
+		return KeepAsLate
+	case in.IsOldResend: // As a duplicate it would count as a new version.
 		return KeepAsLate
 	case in.isRepeatedResend() || in.repeatsUnconfirmed() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate

@@ -93,6 +93,7 @@ func TestEveryDecision(t *testing.T) {
 			in.UnconfirmedCopy = in.Copies[0]
 			in.Candidate.ResendOf = newID(4)
 		}), duplicate, duplicate},
+		"resend of an old version": {editInput(newInput(), func(in *Input) { in.IsOldResend = true }), late, late},
 		"second resend": {editInput(newInput(newEntry(4, 'A')), func(in *Input) {
 			in.Candidate.ResendOf = newID(3)
 			in.Latest.ResendOf = newID(3)

@@ -1,0 +1,104 @@
+package base
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"courier/internal/config"
+	"courier/internal/storage/vfs"
+)
+
+// WriteBackup durably copies the base's node directory to destination, which must not exist, without the
+// delivered and the staged files. The base may be running: it only appends to its logs, and replaces its
+// other files atomically, so each copied file is in a state that a power loss could have left.
+func WriteBackup(fileSystem vfs.FS, directory string, settings config.Config, destination string) (sizeBytes int64, err error) {
+	destination = filepath.Clean(destination)
+	if _, err := fileSystem.Lstat(destination); err == nil {
+		return 0, fmt.Errorf("destination %s: %w", destination, fs.ErrExist)
+	}
+	partial := destination + ".partial"
+	if err := fileSystem.Mkdir(partial, 0o700); err != nil {
+		return 0, err
+	}
+	b := backup{fileSystem: fileSystem}
+	for _, path := range append(buildLayout(directory, settings).ListContentDirectories(), partial) {
+		if info, err := fileSystem.Stat(path); err == nil {
+			b.excluded = append(b.excluded, info)
+		}
+	}
+	if err := b.copyChildren(directory, partial); err != nil {
+		return 0, fmt.Errorf("copy %s to %s: %w", directory, partial, err)
+	}
+	if err := fileSystem.RenameNoReplace(partial, destination); err != nil {
+		return 0, err
+	}
+	return b.sizeBytes, fileSystem.SyncDirectory(filepath.Dir(destination))
+}
+
+type backup struct {
+	fileSystem vfs.FS
+	excluded   []fs.FileInfo // also the directories that were entered, so that a cycle of links ends
+	sizeBytes  int64
+}
+
+// copyChildren follows symbolic links, because the store may be on another disk.
+func (b *backup) copyChildren(source, destination string) error {
+	children, err := b.fileSystem.ReadDir(source)
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		if name := child.Name(); !isRebuilt(name) {
+			err = b.copyPath(filepath.Join(source, name), filepath.Join(destination, name))
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // The base may have removed the file meanwhile.
+			return err
+		}
+	}
+	return b.fileSystem.SyncDirectory(destination)
+}
+
+// isRebuilt reports a temporary file, or a table of the history, which might not match the copy of its log.
+func isRebuilt(name string) bool {
+	return strings.HasSuffix(name, vfs.TemporarySuffix) || strings.HasPrefix(name, "index.log.table")
+}
+
+func (b *backup) copyPath(source, destination string) error {
+	info, err := b.fileSystem.Stat(source)
+	switch {
+	case err != nil:
+		return err
+	case info.Mode().IsRegular():
+		return b.copyFile(source, destination, info.Mode().Perm())
+	case !info.IsDir() || slices.ContainsFunc(b.excluded, func(other fs.FileInfo) bool { return vfs.IsSameFile(info, other) }):
+		return nil
+	}
+	b.excluded = append(b.excluded, info)
+	if err := b.fileSystem.Mkdir(destination, info.Mode().Perm()|0o700); err != nil {
+		return err
+	}
+	return b.copyChildren(source, destination)
+}
+
+func (b *backup) copyFile(source, destination string, mode fs.FileMode) error {
+	original, err := b.fileSystem.OpenFile(source, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	sizeBytes, err := original.Size()
+	if err != nil {
+		return err
+	}
+	b.sizeBytes += sizeBytes
+	return vfs.FillFileAtomic(b.fileSystem, destination, mode, func(copied vfs.File) error {
+		_, err := io.Copy(io.NewOffsetWriter(copied, 0), io.NewSectionReader(original, 0, sizeBytes))
+		return err
+	})
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"errors"
+
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// A file is archived once the hook has succeeded for it or for a file with the same content, while the
+// base had that file. A hook also succeeds for a missing file, which it takes for one that it has moved.
+
+const (
+	archivedFileName = "archived"
+	exemptFileName   = "archive-exempt"
+)
+
+// archivalProgress has the sets of [custody.Archival]. It belongs to the notifier.
+type archivalProgress struct {
+	store                      *Store
+	archived, exempt           custody.IDSet
+	savedArchived, savedExempt durableIDSet
+}
+
+// openSets exempts the files for which the hook will not run again, unless the base has recorded its results.
+func (a *archivalProgress) openSets(s *Store, notified custody.IDSet, hadHook bool) error {
+	a.store = s
+	exemptFile := s.newIDSetFile(exemptFileName)
+	hasResults, err := existsAny(s.fs, exemptFile.paths...)
+	if err := errors.Join(err, a.savedArchived.openFile(s.newIDSetFile(archivedFileName)), a.savedExempt.openFile(exemptFile)); err != nil {
+		return err
+	}
+	a.archived = *a.savedArchived.Load()
+	a.exempt = *a.savedExempt.Load()
+	if !hasResults || !hadHook {
+		a.exempt = a.exempt.Union(notified.Subtract(a.archived))
+		err = exemptFile.repairReplicas(a.exempt)
+	}
+	a.reportSets()
+	return err
+}
+
+func (a *archivalProgress) saveSets() (err error) {
+	a.reportSets()
+	if !a.archived.Equal(*a.savedArchived.Load()) {
+		err = a.savedArchived.addIDs(a.archived)
+	}
+	if !a.exempt.Equal(*a.savedExempt.Load()) {
+		err = errors.Join(err, a.savedExempt.addIDs(a.exempt))
+	}
+	return err
+}
+
+func (a *archivalProgress) reportSets() {
+	a.store.reportArchival(custody.Archival{HasHook: true, Archived: a.archived, Exempt: a.exempt})
+}
+
+func (s *Store) reportArchival(statement custody.Archival) {
+	if s.options.ReportArchival != nil {
+		statement.Time = s.options.Now()
+		s.options.ReportArchival(statement)
+	}
+}
+
+// recordResult archives entry if isUploaded, together with its duplicates and the files that those repeat.
+// A duplicate gets the result of the file that has its content.
+func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) error {
+	copies, err := a.store.history.ListCopies(entry.ContentKey())
+	var ids, repeatedIDs []manifest.FileID
+	isArchived, isExempt := isUploaded, false
+	for _, other := range copies {
+		isArchived = isArchived || a.archived.Contains(other.ID) && entry.Outcome == history.Duplicate
+		isExempt = isExempt || a.exempt.Contains(other.ID)
+		if other.ID == entry.ID || other.Outcome == history.Duplicate {
+			ids = append(ids, other.ID)
+			if other.GetPosition() != other.ID {
+				repeatedIDs = append(repeatedIDs, other.ResendOf)
+			}
+		}
+	}
+	if isArchived {
+		a.archived = a.archived.Union(custody.NewIDSet(append(ids, repeatedIDs...)...))
+		a.store.options.Restore.ChangeResendRequests(custody.IDSet{}, custody.NewIDSet(repeatedIDs...))
+	} else if isExempt && entry.Outcome == history.Duplicate {
+		a.exempt = a.exempt.Union(custody.NewIDSet(entry.ID))
+	}
+	return err
+}
+
+// HasIntactFile reports whether the base has the content of the delivered file id, as far as its attributes show.
+func (s *Store) HasIntactFile(id manifest.FileID) (bool, error) {
+	entry, err := s.history.GetEntry(id)
+	if entry == nil {
+		return false, err
+	}
+	copies, err := s.history.ListCopies(entry.ContentKey())
+	for _, other := range copies {
+		if isIntact, _ := s.hasContent(s.LocateFile(other), other, false); isIntact { // An unreadable file is of no use.
+			return true, nil
+		}
+	}
+	return false, errors.Join(err, s.layout.checkMounted(s.fs))
+}

@@ -1,0 +1,86 @@
+package custody
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+)
+
+// Archival is the base's statement of the delivered files that have a second copy.
+type Archival struct {
+	// Sequence orders the values of HasHook and Time.
+	Sequence uint64
+	// HasHook reports that the base has a delivery hook, and will therefore archive further files.
+	HasHook bool
+	Time    fleet.Time
+	// Archived are the files for which the hook has succeeded. Exempt are those that were delivered before
+	// the base recorded that.
+	Archived, Exempt IDSet
+}
+
+// Kind implements [Body].
+func (*Archival) Kind() Kind { return KindArchival }
+
+// IsAuthorized implements [Body].
+func (*Archival) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
+
+func (a *Archival) implies(other Body) bool {
+	archival, ok := other.(*Archival)
+	return ok && a.Sequence > archival.Sequence && a.containsFiles(archival)
+}
+
+func (a *Archival) containsFiles(other *Archival) bool {
+	return other.Archived.Subtract(a.Archived).IsEmpty() && other.Exempt.Subtract(a.Exempt).IsEmpty()
+}
+
+func (a *Archival) appendTo(b []byte) []byte {
+	b = wire.AppendVarint(wire.AppendBool(wire.AppendUvarint(b, a.Sequence), a.HasHook), a.Time)
+	return AppendIDSet(AppendIDSet(b, a.Archived), a.Exempt)
+}
+
+func readArchival(d *wire.Decoder) Body {
+	return &Archival{d.ReadUvarint(), d.ReadBool(), fleet.Time(d.ReadVarint()), ReadIDSet(d), ReadIDSet(d)}
+}
+
+// IsAwaited reports whether the hook has yet to archive the delivered file id.
+func (a Archival) IsAwaited(id manifest.FileID) bool {
+	return a.HasHook && !a.Archived.Contains(id) && !a.Exempt.Contains(id)
+}
+
+// GetArchival returns the latest statement, with the files of all. A restored base can have made several.
+func (l *Ledger) GetArchival() (merged Archival) {
+	var archived, exempt IDSet
+	for index, record := range l.listFacts(KindArchival) {
+		archival := record.Body.(*Archival)
+		if archival.Sequence > merged.Sequence || archival.Sequence == merged.Sequence && archival.HasHook {
+			merged = *archival
+		}
+		if index == 0 { // saves a copy
+			archived, exempt = archival.Archived, archival.Exempt
+		} else {
+			archived, exempt = archived.Union(archival.Archived), exempt.Union(archival.Exempt)
+		}
+	}
+	merged.Archived, merged.Exempt = archived, exempt
+	return merged
+}
+
+// PublishArchival adds statement, whose Sequence it ignores, to the known ones unless it says nothing new.
+func (l *Ledger) PublishArchival(statement Archival) {
+	known := l.GetArchival()
+	if known.HasHook != statement.HasHook || !known.containsFiles(&statement) {
+		statement.Sequence = known.Sequence + 1
+		statement.Archived = statement.Archived.Union(known.Archived)
+		statement.Exempt = statement.Exempt.Union(known.Exempt)
+		l.Merge(NewFact(l.self.id, &statement, l.signer))
+	}
+}
+
+// ListUnarchived returns the delivered files that the hook has yet to archive.
+func (l *Ledger) ListUnarchived() IDSet {
+	archival := l.GetArchival()
+	if !archival.HasHook {
+		return IDSet{}
+	}
+	return l.delivered.SelectFiles().Subtract(archival.Archived).Subtract(archival.Exempt)
+}

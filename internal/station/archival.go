@@ -1,0 +1,40 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/format/display"
+	"courier/internal/format/manifest"
+	"courier/internal/station/store"
+)
+
+// exemptReportDuration exceeds the longest pause between two scans of a watched directory.
+const exemptReportDuration = 10 * time.Minute
+
+// getArchivedAt implements [watch.Options.GetArchivedAt].
+func (s *Service) getArchivedAt(id manifest.FileID) fleet.Time {
+	archival := s.Node.GetArchival()
+	archivedAt := s.Node.GetArchivedAt(archival, id)
+	if archivedAt == 0 && archival.Exempt.Contains(id) {
+		s.exemptReportEnd.Store(int64(s.Clock.Uptime() + exemptReportDuration))
+	}
+	return archivedAt
+}
+
+func (s *Service) addArchivalStatus(status *api.Status, statistics store.Statistics) {
+	status.UnarchivedFiles = int(s.Node.ListUnarchived().SelectStation(s.Identity.ID).Len())
+	awaitsArchive := slices.ContainsFunc(s.Config.Watches, func(watch config.Watch) bool { return watch.RemoveWhen == config.RemoveWhenArchived })
+	switch {
+	case statistics.DroppedCopyCount > 0:
+		status.AddWarning("not_archived", "to make room, the station has dropped its copy of %s that the base has not archived; check the base's delivery_hook",
+			display.FormatCount(statistics.DroppedCopyCount, "file"))
+	case awaitsArchive && statistics.Delivered.FileCount > 0 && !s.Node.GetArchival().HasHook:
+		status.AddWarning("not_archived", `remove_when="archived" removes nothing: the base has no delivery_hook, or it or every relay predates release 0.3.0`)
+	case int64(s.Clock.Uptime()) < s.exemptReportEnd.Load():
+		status.AddWarning("not_archived", `remove_when="archived" keeps files that were delivered before the base archived any; remove or resend them`)
+	}
+}

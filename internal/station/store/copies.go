@@ -1,0 +1,171 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"maps"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// A kept copy is a delivered version that stays in the spool, with its layers, until the base has archived it.
+// Its space counts as free: the oldest copies are dropped before a file would be refused.
+
+// minDropDivisor makes each drop free 1% of the copies, so that a full station does not sort them for every file.
+const minDropDivisor = 100
+
+// copyTable is guarded by Station.mutex. collectLayers maintains it.
+type copyTable struct {
+	versions []*source
+	// sizeBytes is the size of the layers that only kept copies need.
+	sizeBytes int64
+	// dropped has the unarchived files whose copies this run has dropped.
+	dropped map[manifest.FileID]bool
+	// resent has those whose resends have taken the place of their copies.
+	resent map[manifest.FileID]bool
+}
+
+// countRetainedBytes returns the size of the settled layers that pending versions need. The caller holds s.mutex.
+func (s *Station) countRetainedBytes() int64 { return s.totals.retainedBytes - s.copies.sizeBytes }
+
+// countReclaimableBytes returns the disk space that gives way to a new file. The caller holds s.mutex.
+func (s *Station) countReclaimableBytes() int64 { return s.cache.sizeBytes.Load() + s.copies.sizeBytes }
+
+func (s *Station) getCopyBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.copies.sizeBytes
+}
+
+func (s *Station) selectUnarchived() func(manifest.FileID) bool {
+	if s.options.SelectUnarchived == nil {
+		return func(manifest.FileID) bool { return false }
+	}
+	return s.options.SelectUnarchived()
+}
+
+// markKeptCopies adds their layers to isNeeded. The caller holds s.mutex.
+func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
+	c, isUnarchived := &s.copies, s.selectUnarchived()
+	c.versions = nil
+	c.sizeBytes = 0
+	for _, ids := range []map[manifest.FileID]bool{c.dropped, c.resent} {
+		maps.DeleteFunc(ids, func(id manifest.FileID, _ bool) bool { return !isUnarchived(id) })
+	}
+	for _, src := range s.deltas.sources {
+		id := src.getFileID()
+		if src.status != statusRetained || src.loss != nil || src.isInquiry() || !isUnarchived(id) || c.dropped[id] || c.resent[id] || s.findSource(id) != src {
+			continue
+		}
+		c.versions = append(c.versions, src)
+		for layer := range s.iterateLayers(src) {
+			if !isNeeded[layer] && layer.status == statusRetained {
+				c.sizeBytes += layer.SizeBytes
+			}
+			isNeeded[layer] = true
+		}
+	}
+}
+
+// dropCopies drops the oldest kept copies until they have missingBytes, and reports whether it dropped any.
+// That can free less, because copies share layers and spool files.
+func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
+	if missingBytes <= 0 {
+		return false
+	}
+	s.mutex.Lock()
+	c := &s.copies
+	missingBytes = max(missingBytes, c.sizeBytes/minDropDivisor)
+	slices.SortFunc(c.versions, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
+	droppedCount := 0
+	for ; droppedCount < len(c.versions) && missingBytes > 0; droppedCount++ {
+		c.dropped[c.versions[droppedCount].getFileID()] = true
+		missingBytes -= new(c.versions[droppedCount].describeFile()).GetPayloadBytes()
+		s.deltas.revision++
+	}
+	s.mutex.Unlock()
+	if droppedCount == 0 {
+		return false
+	}
+	s.options.Logger.Warn("dropped copies of delivered files that are not archived, to make room", "file_count", droppedCount)
+	s.collectLayers()
+	_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
+	return true
+}
+
+// enforceCopyLimits drops the kept copies that exceed the quota, or leave less than requiredBytes of the disk.
+func (s *Station) enforceCopyLimits(requiredBytes int64) {
+	for {
+		s.mutex.Lock()
+		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.options.QuotaBytes
+		s.mutex.Unlock()
+		if s.resendCount.Load() > 0 { // A resend frees what it takes, and the oldest copy is often the one that it reads.
+			excessBytes = 0
+		}
+		if spareBytes, err := s.measureSpareDisk(); err == nil {
+			excessBytes = max(excessBytes, requiredBytes-spareBytes-s.cache.sizeBytes.Load())
+		}
+		if !s.dropCopies(excessBytes) {
+			return
+		}
+	}
+}
+
+// resendKeptCopy stores the kept copy of file under a new ID. The resend of a version that is not the newest
+// keeps its number and lacks [manifest.Secret.Again], so that the base puts it in the versions directory.
+func (s *Station) resendKeptCopy(ctx context.Context, request Request, file *File) (*File, error) {
+	unlockPath, err := s.lockPath(ctx, file.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer unlockPath()
+	latest, err := s.GetLatest(file.Path)
+	if err != nil {
+		return nil, err
+	}
+	a := &acceptance{latest: *file, isKeptCopy: true}
+	request.IsUnfinished = file.IsUnfinished
+	if latest != nil && latest.ID != file.ID {
+		if wasResent, err := s.wasResent(file); wasResent || err != nil {
+			return nil, err
+		}
+		request.Again = false
+		a.version = file.Version
+	}
+	content, err := s.openContent(file.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer content.closeFiles()
+	a.input = newDerivedInput(ctx, request, content, content.sizeBytes, file.ModTime)
+	a.checkContent = func(digest [sha256.Size]byte) error {
+		if digest != file.SHA256 {
+			return errContentDiffers
+		}
+		return nil
+	}
+	s.resendCount.Add(1)
+	defer s.resendCount.Add(-1)
+	src, err := s.storeFile(a)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	s.copies.resent[file.ID] = true
+	s.deltas.revision++
+	s.mutex.Unlock()
+	s.collectLayers()
+	_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
+	return new(src.describeFile()), nil
+}
+
+func (s *Station) wasResent(file *File) (bool, error) {
+	if len(s.listSources(history.Filter{}, func(src *source) bool { return src.secret.ResendOf == file.ID })) > 0 {
+		return true, nil
+	}
+	copies, err := s.history.ListCopies(file.ContentKey())
+	return slices.ContainsFunc(copies, func(other *history.Entry) bool { return other.ResendOf == file.ID }), err
+}
