@@ -14,7 +14,7 @@ file could not replace a directory of forgotten deliveries, or the reverse. A re
 
 ## Decision
 
-`placement.Decide` has no I/O. Its table test has 22 histories, each with 56 combinations of request, completeness and occupant.
+`placement.Decide` has no I/O. Its table test has 23 histories, each with 56 combinations of request, completeness and occupant.
 Completeness is one value for each file, its *gap*: an earlier base has, may have, or has not delivered a later version of its path.
 
 An ack has no path, so only the station can close a gap. These options were compared by the cases that they get right. Only the
@@ -51,6 +51,8 @@ The first version was run on 800 seeds with restores of the base, and without gr
 | --- | --- |
 | 21 seeds delivered a file twice. Most wrote two IDs of one version to `versions/`. I had done that on purpose, so that A, B, A would keep its order. | The second ID is a duplicate, and the file is ordered by its newest ID. 4 seeds remained. |
 | In one seed, an ack outlived every copy of its run's order. No new file could be proved newer, so all stayed unconfirmed for good. | A file from after the clearance follows every unordered run. |
+| Later runs: a station crashed between its first acceptance and the save of its run's order, with the same result for that file. | The next start declares that run. |
+| Later runs: a forgotten version had the hash of the latest recorded one, whose name in `versions/` was taken. The path became unavailable. | Such an occupant counts as unknown. |
 
 ## Not solved
 

@@ -61,7 +61,7 @@ func (p *planner) findOccupiedPath(entry *history.Entry) (occupiedPath string, i
 // identifyFile classifies the regular file at the path of in.Candidate.
 func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.Occupant, error) {
 	location := s.layout.outputPath(in.Candidate).String()
-	if in.Latest != nil {
+	if in.Latest != nil && (!in.WasRestored || !s.hasOtherVersionFile(in.Latest, info)) {
 		needsHash := in.GapAfterLatest != placement.NoGap || in.WasRestored && in.Latest.SHA256 == in.Candidate.SHA256
 		if isLatest, err := s.hasContent(location, in.Latest, needsHash); isLatest || err != nil {
 			return placement.LatestFile, err
@@ -73,6 +73,13 @@ func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.O
 		}
 	}
 	return placement.UnknownFile, nil
+}
+
+// hasOtherVersionFile reports whether an unrecorded delivery has moved the file of latest to the versions
+// directory, so that occupant is another version even if it has the same hash.
+func (s *Store) hasOtherVersionFile(latest *history.Entry, occupant fs.FileInfo) bool {
+	version, err := s.fs.Lstat(s.layout.versionPath(latest).String())
+	return err == nil && !version.ModTime().Equal(occupant.ModTime())
 }
 
 // findObstacles adds the file or the tree at stationPath to found. It returns [fs.ErrExist] for a

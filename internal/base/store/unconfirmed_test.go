@@ -154,6 +154,16 @@ func TestVersionThatWasDamagedWhileUnconfirmedDoesNotTakeThePath(t *testing.T) {
 	}
 }
 
+func TestUnrecordedVersionWithTheHashOfTheLatestIsReplaced(t *testing.T) {
+	x, recorded, newest := newMemoryFixture(t), newSource(1, "a", 10), newSource(3, "a", 30)
+	x.sendFiles(recorded)
+	x.writeFile(recorded.versionName("a"), recorded.content)
+	requireSuccess(t, x.fs.Chtimes("/"+recorded.versionName("a"), recorded.ModTime), x.fs.Chtimes("/"+recorded.outputName(), newest.ModTime))
+	x.restartStore(setTakeover(false))
+	x.sendFiles(newest)
+	x.expectTree(map[string]*sourceFile{recorded.versionName("a"): recorded, newest.versionName("a.replaced"): recorded, newest.outputName(): newest})
+}
+
 func TestFaultsDuringConfirmationGiveThePathExactlyOnce(t *testing.T) {
 	t.Parallel()
 	setK1 := func(f *sourceFile) { f.K = 1 }
