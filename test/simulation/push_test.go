@@ -13,14 +13,19 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/push/bundle"
+	"courier/internal/push/recentlog"
 	"courier/internal/storage/vfs"
 	"courier/test/promises/rules"
 	"courier/test/promises/workload"
 )
 
-// makePush pushes two files, or a higher max_file_bytes, to all stations or all relays.
+// makePush pushes two files, or a higher max_file_bytes, to all stations or all relays. A request
+// for their logs may precede it.
 func (t *trial) makePush() {
 	recipients := workload.SelectOne(t.random, [][]*machine{t.stations, t.relays})
+	if t.drawChance(4) {
+		t.requestLogs(recipients)
+	}
 	t.pushSequence++
 	event := rules.PushEvent{Name: fmt.Sprint("push-", t.pushSequence), Role: recipients[0].getRole()}
 	kind, names := bundle.KindFiles, []string{event.Name, rules.LatestPushName}
@@ -39,7 +44,7 @@ func (t *trial) makePush() {
 
 	event.SHA256 = workload.ComputeSHA256(content)
 	t.recordEvent(event)
-	if err := t.publishPush(kind, payload.Bytes(), recipients); err != nil {
+	if err := t.publishStages(kind, payload.Bytes(), recipients); err != nil {
 		t.trace.addEvent("%s failed: %v", event.Name, err)
 		return
 	}
@@ -47,8 +52,35 @@ func (t *trial) makePush() {
 	t.recordEvent(event)
 }
 
-// publishPush makes the requests of "courier push".
-func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*machine) error {
+// requestLogs asks recipients for their logs. That of a station has a path, which no relay may learn.
+func (t *trial) requestLogs(recipients []*machine) {
+	for _, m := range t.stations {
+		fmt.Fprintln(&recentlog.Writer{FS: m.disk, NodeDirectory: nodeDirectory}, workload.PlainTextMarker)
+	}
+	var payload bytes.Buffer
+	t.requireSuccess(bundle.NewWriter(&payload).Close())
+	t.pushSequence++
+	if _, err := t.publishPush(bundle.KindLog, payload.Bytes(), recipients, nil); err != nil {
+		t.trace.addEvent("the request for logs failed: %v", err)
+	}
+}
+
+// publishStages sends half of the pushes to several relays in two stages.
+func (t *trial) publishStages(kind bundle.Kind, payload []byte, recipients []*machine) (err error) {
+	var firstStage *custody.Push
+	if recipients[0].Role == fleet.RoleRelay && len(recipients) > 1 && t.drawChance(2) {
+		if firstStage, err = t.publishPush(kind, payload, recipients[:1], nil); err != nil {
+			return err
+		}
+		recipients = recipients[1:]
+		t.pushSequence++
+	}
+	_, err = t.publishPush(kind, payload, recipients, firstStage)
+	return err
+}
+
+// publishPush makes the requests of "courier push" for one stage.
+func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*machine, firstStage *custody.Push) (*custody.Push, error) {
 	ctx, client := context.Background(), t.base.getClient()
 	draft := bundle.Draft{
 		Kind: kind, Sequence: t.pushSequence, Time: fleet.ConvertTime(t.base.Now()),
@@ -60,7 +92,7 @@ func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*mach
 	}
 	plan, err := api.PreparePushEndpoint.Call(ctx, client, certificates)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	t.pushTimestamp = max(t.base.Now().UnixMilli(), plan.LastTimestamp+1, t.pushTimestamp+1)
 	draft.Timestamp = t.pushTimestamp
@@ -68,10 +100,19 @@ func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*mach
 		_, err := api.PushPieceEndpoint.Call(ctx, client, piece)
 		return err
 	})
-	if err == nil {
-		_, err = api.PublishEndpoint.Call(ctx, client, custody.NewFact(fleet.Authority, announcement, t.keys.authority).Encoded)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	signFact := func(fact custody.Fact) []byte {
+		return custody.NewFact(fleet.Authority, fact, t.keys.authority).Encoded
+	}
+	if firstStage == nil {
+		_, err = api.PublishEndpoint.Call(ctx, client, signFact(announcement))
+	} else {
+		expiry := &custody.PushSettlement{Pushes: custody.NewIDSet(announcement.ID)}
+		_, err = api.HoldPushEndpoint.Call(ctx, client, api.SecondStage{FirstStage: firstStage.ID, Announcement: signFact(announcement), Expiry: signFact(expiry)})
+	}
+	return announcement, err
 }
 
 // recordPushes records the node's pushed setting, and takes the files that are durably in its inbox.
