@@ -34,15 +34,13 @@ type procedure struct {
 func TestRunbook(t *testing.T) {
 	t.Parallel()
 	checks := map[string]func(*procedure){
-		"Stolen relay":           checkStolenRelay,
-		"Replaced disk":          checkReplacedDisk,
-		"Full quota":             checkFullQuota,
-		"Restored backup":        checkRestoredBackup,
-		"Replaced base computer": checkReplacedBase,
-		"Lost node key":          checkLostNodeKey,
-		"Lost fleet directory":   checkLostFleetDirectory,
-		"Fleet upgrade":          checkFleetUpgrade,
-		"Long blackout":          checkLongBlackout,
+		"Stolen relay":         checkStolenRelay,
+		"Backup":               checkBackup,
+		"Recover a node":       checkRecovery,
+		"Full quota":           checkFullQuota,
+		"Lost fleet directory": checkLostFleetDirectory,
+		"Fleet upgrade":        checkFleetUpgrade,
+		"Long blackout":        checkLongBlackout,
 	}
 	headings := findSubmatches(`(?m)^## (.+)$`, readText(t, runbookPath))
 	if slices.Sort(headings); !slices.Equal(headings, slices.Sorted(maps.Keys(checks))) {
@@ -51,16 +49,21 @@ func TestRunbook(t *testing.T) {
 	for heading, check := range checks {
 		t.Run(heading, func(t *testing.T) {
 			t.Parallel()
-			fleet := clitest.NewFleet(t)
-			p := &procedure{
-				T: t, fleet: fleet, sourceDirectory: t.TempDir(), remainingBlocks: listShellBlocks(t, runbookPath, heading),
-				station: fleet.AddNode("volcano", "station").Start(), relay: fleet.AddNode("truck-07", "relay").Start(), base: fleet.Base.Start(),
-				variables: map[string]string{"FLEET": fleet.Directory, "DISK": t.TempDir()},
-			}
+			p := startProcedure(t)
+			p.remainingBlocks = listShellBlocks(t, runbookPath, heading)
 			if check(p); len(p.remainingBlocks) > 0 {
 				t.Errorf("the check did not run %q", p.remainingBlocks)
 			}
 		})
+	}
+}
+
+func startProcedure(t *testing.T) *procedure {
+	fleet := clitest.NewFleet(t)
+	return &procedure{
+		T: t, fleet: fleet, sourceDirectory: t.TempDir(),
+		station: fleet.AddNode("volcano", "station").Start(), relay: fleet.AddNode("truck-07", "relay").Start(), base: fleet.Base.Start(),
+		variables: map[string]string{"FLEET": fleet.Directory, "DISK": t.TempDir()},
 	}
 }
 
@@ -143,39 +146,6 @@ func checkStolenRelay(p *procedure) {
 	}
 }
 
-func checkReplacedDisk(p *procedure) {
-	stopLines, initLines, _ := strings.Cut(p.takeBlock(), stopCommand)
-	replaceDisk := func(node *clitest.Node) {
-		p.runBlock(node, stopLines+stopCommand)
-		p.removeAll(node, "store", "delivered", "staging", "versions")
-		p.runBlock(node, initLines)
-	}
-	p.sendFile("on the relay", 600_000)
-	p.relay.Visit(p.station)
-	replaceDisk(p.relay)
-	p.requireDelivery()
-
-	drone := p.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
-	p.sendFile("on the station", 3_000_000)
-	drone.Visit(p.station)
-	replaceDisk(p.station)
-	p.station.Send("--root", p.sourceDirectory, p.sourceDirectory)
-	makeRoundTrip(drone, p.station, p.base)
-	p.runBlock(p.station, p.takeBlock())
-	p.requireDelivery()
-	if drone.Visit(p.station); drone.GetStatus().UsedBytes+p.base.GetStatus().UsedBytes != 0 {
-		p.Error("the drone or the base keeps pieces of the lost file")
-	}
-
-	replaceDisk(p.base)
-	p.runBlock(p.base, p.takeBlock())
-	clitest.WaitUntil(p, "no request is open", func() bool {
-		makeRoundTrip(p.relay, p.station, p.base)
-		return p.base.MustRun("request", "list") == ""
-	})
-	p.requireDelivery()
-}
-
 func checkFullQuota(p *procedure) {
 	restartWithRefusedFile := func(name string) {
 		p.station.Stop()
@@ -203,67 +173,41 @@ func checkFullQuota(p *procedure) {
 	requireAcceptance("tuesday")
 }
 
-func checkRestoredBackup(p *procedure) {
-	backupBlock, restoreBlock := p.takeBlock(), p.takeBlock()
+func checkBackup(p *procedure) {
+	p.sendFile("before the backup", 1000)
+	p.requireDelivery()
+	p.runBlock(p.base, p.takeBlock())
+	p.restoreBackup(p.base)
+	p.runRecover(p.base, 0, "created the store", "--approve", "new-store")
+	p.base.Start()
+	p.finishBaseRecovery()
+	p.requireDelivery()
+}
+
+func checkRecovery(p *procedure) {
+	restoreBlock, startBlock, finishBlock := p.takeBlock(), p.takeBlock(), p.takeBlock()
 	nodes := []*clitest.Node{p.station, p.relay, p.base}
 	p.sendFile("before the backup", 600_000)
 	p.relay.Visit(p.station)
 	for _, node := range nodes {
-		p.runBlock(node, backupBlock)
+		p.takeBackup(node)
 	}
 	p.sendFile("after the backup", 1000)
 	p.requireDelivery()
 	for _, node := range nodes {
 		p.removeAll(p.base, "delivered/volcano") // as an uplink does
 		p.sourceDirectory = p.TempDir()
-		p.runBlock(node, restoreBlock)
+		p.requireMatch(p.runBlock(node, restoreBlock+"\n"+strings.Replace(startBlock, stopCommand, "", 1)), "the store opens")
 		p.sendFile("after the restore of "+node.Name, 1000)
 		if node == p.base {
-			p.confirmHistory()
+			p.resumeDelivery()
 		}
 		p.requireDelivery()
+		if node == p.base {
+			finishBlock = strings.TrimSpace(finishBlock) + " --ignore-missing"
+		}
+		p.requireMatch(p.runBlock(node, finishBlock), "(?m)^done ")
 	}
-}
-
-// confirmHistory returns the acks to a base whose history is incomplete, and runs the next block there.
-func (p *procedure) confirmHistory() {
-	makeRoundTrip(p.relay, p.station, p.base)
-	p.requireMatch(p.runBlock(p.base, p.takeBlock()), "delivery resumed")
-	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
-}
-
-func checkReplacedBase(p *procedure) {
-	replaceBlock := p.takeBlock()
-	replaceComputer := func(lostDirectories ...string) (output string) {
-		p.base.Kill()
-		backup := p.base.Directory + ".backup"
-		requireSuccess(p.T, os.MkdirAll(backup, 0o700))
-		requireSuccess(p.T, os.Rename(filepath.Join(p.base.Directory, config.FileName), filepath.Join(backup, config.FileName)))
-		p.removeAll(p.base, append(lostDirectories, "store", "identity.pem", api.AccessFileName)...)
-		return p.runBlock(p.base, replaceBlock)
-	}
-	p.sendFile("first", 600_000)
-	p.relay.Visit(p.station)
-	p.station.Visit(p.base) // The relay keeps its pieces and has no ack.
-	replaceComputer()
-	p.relay.Visit(p.base)
-	p.sendFile("with the output disk", 1000)
-	p.requireDelivery()
-
-	p.requireMatch(replaceComputer("delivered", "staging", "versions", "delivery-log"), "nothing is delivered")
-	p.sourceDirectory = p.TempDir()
-	p.sendFile("without the output disk", 1000)
-	p.confirmHistory()
-	p.requireDelivery()
-}
-
-func checkLostNodeKey(p *procedure) {
-	p.sendFile("carried", 600_000)
-	p.relay.Visit(p.station)
-	p.sendFile("only in the spool", 600_000)
-	p.runBlock(p.station, p.takeBlock())
-	p.sendFile("signed by the new key", 1000)
-	p.requireDelivery()
 }
 
 func checkLostFleetDirectory(p *procedure) {

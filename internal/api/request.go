@@ -22,6 +22,8 @@ type FileRequest struct {
 	IsStanding bool `json:"standing,omitempty"`
 	// IsUnarchived limits [RequestResend] to the versions that are not archived and that the base lacks.
 	IsUnarchived bool `json:"unarchived,omitempty"`
+	// IDs, unless empty, limits the selection to these files.
+	IDs []string `json:"ids,omitempty"`
 	FileQuery
 }
 

@@ -27,7 +27,7 @@ func WriteBackup(fileSystem vfs.FS, directory string, settings config.Config, de
 		return 0, err
 	}
 	b := backup{fileSystem: fileSystem}
-	for _, path := range append(buildLayout(directory, settings).ListContentDirectories(), partial) {
+	for _, path := range append(BuildLayout(directory, settings).ListContentDirectories(), partial) {
 		if info, err := fileSystem.Stat(path); err == nil {
 			b.excluded = append(b.excluded, info)
 		}

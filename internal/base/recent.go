@@ -54,7 +54,7 @@ func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File
 // addDiskWarning gives notice before the deliveries fill the output disk, which the quota does not
 // cover. A disk that is at most half full is exempt, because an uplink evidently empties it.
 func (s *Service) addDiskWarning(status *api.Status) {
-	space, err := s.FS.GetSpace(buildLayout(s.Directory, s.Config).OutputDirectory)
+	space, err := s.FS.GetSpace(BuildLayout(s.Directory, s.Config).OutputDirectory)
 	space.FreeBytes += s.store.GetSpareBytes()
 	writtenBytes := s.outlook.Load().recent.writtenBytes
 	if err == nil && space.FreeBytes < min(writtenBytes, space.TotalBytes/2) {

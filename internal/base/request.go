@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -23,7 +24,7 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 	if err != nil {
 		return nil, err
 	}
-	if !request.IsUnarchived { // A query would also select archived files.
+	if !request.IsUnarchived && len(request.IDs) == 0 { // A query would also select other files.
 		var selectors []api.RequestedFile
 		selectors, err = s.changeSelectors(request)
 		files = append(files, selectors...)
@@ -73,7 +74,11 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 	}
 	replacements, unarchived := s.listReplacements(), s.Node.ListUnarchived()
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
+	selectedIDs := slices.Sorted(slices.Values(request.IDs))
 	err := s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
+		if _, isSelected := slices.BinarySearch(selectedIDs, file.ID); len(selectedIDs) > 0 && !isSelected {
+			return nil
+		}
 		if file.ID == "" { // never accepted
 			return nil
 		}

@@ -42,22 +42,22 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 	status.UnarchivedFiles = int(s.Node.ListUnarchived().Len())
 	switch scope := s.Node.GetDeliveryScope(); {
 	case scope == node.DeliverNothing:
-		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: see 'courier confirm --help'")
+		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: run 'courier recover'")
 	case scope == node.DeliverCleared && !s.Node.IsTakeoverAnswered():
 		status.AddFault("history_lost",
-			"this base was restored, replaced or copied; nothing is delivered from a station until it has heard of that: see 'courier confirm --help'")
+			"this base was restored, replaced or copied; nothing is delivered from a station until it has heard of that: run 'courier recover'")
 	case scope == node.DeliverCleared && summary.HeldFiles > 0:
-		status.AddFault("history_lost", "holding back %s that an earlier base may have delivered: see 'courier confirm --help'",
+		status.AddFault("history_lost", "holding back %s that an earlier base may have delivered: run 'courier recover'",
 			display.FormatCount(summary.HeldFiles, "file"))
 	}
 	if summary.UnconfirmedFiles > 0 {
 		status.AddWarning("version_unconfirmed",
-			"waiting for a station to confirm that no newer version of %s was delivered before the restore: see 'courier confirm --help'",
+			"waiting for a station to confirm that no newer version of %s was delivered before the restore: run 'courier recover'",
 			display.FormatCount(summary.UnconfirmedFiles, "file"))
 	}
 	if count := s.countUnrecorded(); count > 0 {
 		status.AddWarning("history_incomplete",
-			"the history lacks %s; fetch those that are gone with 'courier request resend', then run 'courier confirm --accept-history'",
+			"the history lacks %s: run 'courier recover'",
 			display.FormatCount(count, "delivered file"))
 	}
 }
@@ -71,7 +71,10 @@ func (s *Service) listUnrecorded(filter history.Filter, isListed func(manifest.F
 		if !filter.Matches(id, 0, "") || isListed(id) {
 			continue
 		}
-		if err := emit(api.File{ID: id.String(), State: fleet.FileDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}); err != nil {
+		file := api.File{ID: id.String(), State: fleet.FileDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}
+		described := s.DescribeEntry(&history.Entry{ID: id}, fleet.FileDelivered)
+		file.ArchivedAt, file.AwaitsArchive = described.ArchivedAt, described.AwaitsArchive
+		if err := emit(file); err != nil {
 			return err
 		}
 	}

@@ -31,6 +31,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		newRunCommand(),
 		newConnectCommand(),
 		newConfigCommand(),
+		newRecoverCommand(),
 	)
 	addCommandGroup(root, "Send and track files:",
 		newSendCommand(),

@@ -50,6 +50,11 @@ func (l Layout) ListContentDirectories() []string {
 	}
 }
 
+// ListAckedDirectories returns the directories that have acked bytes, and last the one with the delivery log.
+func (l Layout) ListAckedDirectories() []string {
+	return []string{l.OutputDirectory, l.versionsDirectory(), l.unconfirmedDirectory(), l.basisDirectory(), l.logDirectory()}
+}
+
 func (l Layout) stagedPath(id manifest.FileID, suffix string) string {
 	return filepath.Join(l.stagingDirectory(), id.String()+suffix)
 }

@@ -1,0 +1,106 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"courier/internal/base"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/identity"
+	"courier/internal/node/lineage"
+	"courier/internal/role"
+	"courier/internal/storage/vfs"
+)
+
+// prepareRestoredStore does what a backup needs before its first start.
+func (r *recovery) prepareRestoredStore(nodeRole fleet.Role, settings config.Config) error {
+	var lineageDirectories []string
+	switch nodeRole {
+	case fleet.RoleBase:
+		lineageDirectories = base.BuildLayout(r.Directory, settings).ListHistoryDirectories()
+	case fleet.RoleStation:
+		lineageDirectories = []string{role.LocateStore(r.Directory, nodeRole)}
+	}
+	for _, directory := range lineageDirectories {
+		if r.IsDiskImage && pathExists(directory) {
+			if err := lineage.CreateRestored(vfs.OS, directory); err != nil {
+				return err
+			}
+		}
+	}
+	runs, err := lineage.Open(vfs.OS, lineageDirectories, time.Now())
+	if err != nil && r.SalvageDirectory == "" {
+		return nil // recoverStore gets the same error, and has a step for it.
+	} else if err != nil {
+		return err
+	}
+	if runs.GetState().IsCatchingUp {
+		r.printLine("found", "the store is a backup, a copy or a replacement; the fleet tells it what it lacks")
+	}
+	switch {
+	case r.SalvageDirectory == "":
+		return nil
+	case nodeRole != fleet.RoleBase:
+		return fmt.Errorf("--salvage applies to the base, and %q is a %s", r.Directory, nodeRole)
+	}
+	return r.salvageDirectories(settings, len(runs.GetState().Epochs) > 0)
+}
+
+// salvageDirectories replaces the backup's delivered files and delivery log with those in r.SalvageDirectory.
+// hasRun states that the store in r.Directory may have deliveries which that log lacks.
+func (r *recovery) salvageDirectories(settings config.Config, hasRun bool) error {
+	if _, err := os.ReadDir(r.SalvageDirectory); err != nil {
+		return fmt.Errorf("--salvage: %w", err)
+	}
+	self, err := identity.Load(r.Directory)
+	if err != nil {
+		return err
+	}
+	if other, err := identity.Load(r.SalvageDirectory); err == nil && other.GetFleetFingerprint() != self.GetFleetFingerprint() {
+		return fmt.Errorf("--salvage %q belongs to fleet %s, expected %s", r.SalvageDirectory, other.GetFleetFingerprint(), self.GetFleetFingerprint())
+	}
+	type move struct{ source, destination string }
+	var moves []move
+	destinations := base.BuildLayout(r.Directory, settings).ListAckedDirectories()
+	for index, source := range base.BuildLayout(r.SalvageDirectory, settings).ListAckedDirectories() {
+		if source != destinations[index] && pathExists(source) {
+			moves = append(moves, move{source, destinations[index]})
+			r.printLine("found", "%s has survived", source)
+		}
+	}
+	switch {
+	case len(moves) == 0:
+		r.printLine("found", "%s has nothing to salvage", r.SalvageDirectory)
+		return nil
+	case hasRun:
+		return fmt.Errorf("--salvage requires a backup that has not run since it was restored; if %q is such a disk image, add --disk-image", r.Directory)
+	case !r.proposeStep(StepSalvage, "move those directories here, and keep the backup's under other names. "+
+		"They must be from the base that ran last, or files can be delivered twice."):
+		return ErrUnfinished
+	}
+	for _, move := range moves {
+		if err := r.replaceDirectory(move.source, move.destination); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replaceDirectory keeps an existing destination under another name. It restores that name if source
+// cannot be renamed, as when it is on another file system.
+func (r *recovery) replaceDirectory(source, destination string) error {
+	if !pathExists(destination) {
+		return r.movePath(source, destination)
+	}
+	replacedPath := destination + "." + formatReplacedName()
+	if err := r.movePath(destination, replacedPath); err != nil {
+		return err
+	}
+	if err := r.movePath(source, destination); err != nil {
+		return errors.Join(err, r.movePath(replacedPath, destination))
+	}
+	return nil
+}

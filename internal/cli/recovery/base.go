@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"context"
+
+	"courier/internal/api"
+)
+
+// resumeRisk applies to every call of [api.ConfirmEndpoint].
+const resumeRisk = "A file whose ack has not returned can then be delivered twice, so first stop any other base for good " +
+	"and let the relays that visited last call again."
+
+// recoverBase resumes delivery, and asks the stations for the delivered files that the base lacks.
+func (r *recovery) recoverBase(ctx context.Context) error {
+	if r.hasWarning("history_lost") && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. %s", resumeRisk) {
+		if err := r.confirmBase(ctx, api.Confirmation{}, "resumed delivery"); err != nil {
+			return err
+		}
+	}
+	if err := r.requestAbsentFiles(ctx); err != nil {
+		return err
+	}
+	// The remaining steps imply StepResume, and end the reports that a resend relies on.
+	if r.isUnfinished {
+		return nil
+	}
+	if r.hasWarning("version_unconfirmed") && r.proposeStep(StepAcceptVersions, "give the unconfirmed files their paths, even over a newer version, "+
+		"and hold no file back. It is needed only if their station will never answer. %s", resumeRisk) {
+		if err := r.confirmBase(ctx, api.Confirmation{AcceptsVersions: true}, "accepted the unconfirmed versions"); err != nil {
+			return err
+		}
+	}
+	if r.hasWarning("history_incomplete") && r.proposeStep(StepAcceptHistory,
+		"stop reporting the deliveries that the history lacks, and hold no file back. %s", resumeRisk) {
+		return r.confirmBase(ctx, api.Confirmation{AcceptsHistory: true}, "accepted the incomplete history")
+	}
+	return nil
+}
+
+func (r *recovery) confirmBase(ctx context.Context, confirmation api.Confirmation, result string) error {
+	if _, err := api.ConfirmEndpoint.Call(ctx, r.client, confirmation); err != nil {
+		return err
+	}
+	r.printLine("did", "%s", result)
+	return r.refreshStatus(ctx)
+}

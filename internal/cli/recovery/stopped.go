@@ -1,0 +1,175 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/clock"
+	"courier/internal/config"
+	"courier/internal/daemon"
+	"courier/internal/fleet"
+	"courier/internal/identity"
+	"courier/internal/role"
+	"courier/internal/storage/vfs"
+)
+
+// replacedPrefix starts the name, or the extension, under which a step keeps what it replaces.
+const replacedPrefix = "replaced-"
+
+// lossesByRole says what is lost with the store of a node.
+var lossesByRole = map[fleet.Role]string{
+	fleet.RoleRelay:   "no file, because a relay holds only copies, which the station replaces",
+	fleet.RoleStation: "the undelivered files that had not left the station, unless their sources still exist",
+	fleet.RoleBase:    "the delivered files on that disk that no uplink had taken, unless their station still has them",
+}
+
+// recoverStoppedNode makes the node ready to start.
+func (r *recovery) recoverStoppedNode() error {
+	// A node that is still opening its store holds the lock and serves no request.
+	lock, err := daemon.LockExistingNode(vfs.OS, r.Directory)
+	if err != nil {
+		return fmt.Errorf("lock node directory %q, whose node may be starting: %w", r.Directory, err)
+	}
+	defer lock.Close()
+	self, err := r.recoverIdentity()
+	if err != nil {
+		return err
+	}
+	r.printLine("node", "%s (%s) is stopped", self.Name, self.Role)
+	settings, err := config.Load(r.Directory)
+	if err != nil {
+		return err
+	}
+	if err := r.prepareRestoredStore(self.Role, settings); err != nil {
+		return err
+	}
+	if err := r.recoverStore(self.Role, settings); err != nil {
+		return err
+	}
+	r.printLine("next", "the store opens; give the node's user its directories, start the node and repeat this command")
+	return nil
+}
+
+func (r *recovery) recoverIdentity() (*identity.Identity, error) {
+	self, err := identity.Load(r.Directory)
+	if err == nil || errors.Is(err, fs.ErrPermission) {
+		return self, err
+	}
+	r.printLine("found", "the node has no usable key: %v", err)
+	if err := r.replaceKey(r.Name); err != nil {
+		return nil, err
+	}
+	return identity.Load(r.Directory)
+}
+
+// replaceKey enrolls the node again, with the role and the kind that the fleet directory has for name.
+func (r *recovery) replaceKey(name string) error {
+	if r.Authority == nil || name == "" {
+		r.deferWork("for a new key, repeat this command with --fleet FLEET_DIRECTORY --name NAME")
+		return ErrUnfinished
+	}
+	certificates, err := r.Authority.ListCertificates(name)
+	if err != nil {
+		return err
+	}
+	newest := certificates[len(certificates)-1]
+	for otherRole := range lossesByRole {
+		if otherRole != newest.Role && pathExists(role.LocateStore(r.Directory, otherRole)) {
+			return fmt.Errorf("%q has the store of a %s, but --name %s is a %s", r.Directory, otherRole, name, newest.Role)
+		}
+	}
+	if !pathExists(role.LocateStore(r.Directory, newest.Role)) {
+		r.printLine("found", "the store is missing too, so the node gets an empty one")
+		r.printLine("lost", "%s", lossesByRole[newest.Role])
+	}
+	if !pathExists(filepath.Join(r.Directory, config.FileName)) {
+		r.printLine("found", "%s is missing, so the node gets the default settings unless you restore it first", config.FileName)
+	}
+	if !r.proposeStep(StepNewKey, "issue a new key to %s (%s). The fleet then refuses the old key for good, so the old computer must stay off. "+
+		"If the key was stolen, run 'courier revoke' first.", name, newest.Role) {
+		return ErrUnfinished
+	}
+	path := filepath.Join(r.Directory, identity.FileName)
+	if _, err := identity.Load(r.Directory); err != nil && pathExists(path) {
+		if err := r.movePath(path, path+"."+formatReplacedName()); err != nil {
+			return err
+		}
+	}
+	return r.EnrollNode(identity.Enrollment{Name: name, Role: newest.Role, Kind: newest.Kind, Replace: true})
+}
+
+// recoverStore creates a store if the present one does not open. A store repairs lesser damage when it opens.
+func (r *recovery) recoverStore(nodeRole fleet.Role, settings config.Config) error {
+	options := daemon.Options{Directory: r.Directory, Config: settings, FS: vfs.OS, Clock: clock.System, Logger: slog.New(slog.DiscardHandler)}
+	err := daemon.DryRun(options)
+	switch {
+	case err == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, api.ErrWrongRole):
+		return err
+	case errors.Is(err, fs.ErrNotExist):
+		r.printLine("found", "a disk is new, emptied or not mounted: %v", err)
+		r.printLine("lost", "%s", lossesByRole[nodeRole])
+		if !r.proposeStep(StepNewStore, "create the missing directories, empty. If their disk is only unmounted, mount it instead.") {
+			return ErrUnfinished
+		}
+	default:
+		r.printLine("found", "the store does not open: %v", err)
+		if !r.proposeStep(StepReplaceStore, "move the store to a subdirectory and create an empty one, which loses %s. "+
+			"If the cause is a setting, a full disk or an older release, correct that instead.", lossesByRole[nodeRole]) {
+			return ErrUnfinished
+		}
+		if err := r.moveStoreToSubdirectory(); err != nil {
+			return err
+		}
+	}
+	if err := daemon.InitializeStore(vfs.OS, r.Directory, nodeRole, settings, false); err != nil {
+		return err
+	}
+	r.printLine("did", "created the store")
+	return daemon.DryRun(options)
+}
+
+// moveStoreToSubdirectory does not rename the store's directory, which may be a mount point.
+func (r *recovery) moveStoreToSubdirectory() error {
+	directory := filepath.Join(r.Directory, daemon.StoreDirectoryName)
+	children, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	destination := filepath.Join(directory, formatReplacedName())
+	if err := vfs.MkdirAllSynced(vfs.OS, destination, 0o700); err != nil {
+		return err
+	}
+	for _, child := range children {
+		if name := child.Name(); name != "lost+found" && !strings.HasPrefix(name, replacedPrefix) {
+			if err := r.movePath(filepath.Join(directory, name), filepath.Join(destination, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// movePath durably renames source to destination, which must not exist.
+func (r *recovery) movePath(source, destination string) error {
+	if err := vfs.OS.RenameNoReplace(source, destination); err != nil {
+		return err
+	}
+	r.printLine("did", "moved %s to %s", source, destination)
+	return errors.Join(vfs.OS.SyncDirectory(filepath.Dir(destination)), vfs.OS.SyncDirectory(filepath.Dir(source)))
+}
+
+func formatReplacedName() string {
+	return replacedPrefix + time.Now().UTC().Format("20060102T150405.000")
+}
+
+func pathExists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
+}
