@@ -19,7 +19,7 @@ func newBackupCommand() *cobra.Command {
 		Long: `Copy the base's node directory to the new directory DESTINATION, without the delivered and
 the staged files. The base may be running. The copy has the base's key, so keep it private.
 
-To restore it, copy it to the node directory, run "courier init store", and start the base.
+To restore it, copy it to the node directory and run "courier recover".
 
 Exit codes: 0 the backup is on disk, 1 failure, 2 invalid usage.`,
 		Example: "  courier backup -d base /mnt/usb/base-2027-01-05",
