@@ -8,6 +8,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/config"
+	"courier/internal/storage/vfs"
 )
 
 func TestRecover(t *testing.T) {
@@ -86,7 +87,9 @@ func checkHealthyNodes(p *procedure) {
 		flags := []string{"--approve", allSteps, "--fleet", p.fleet.Directory, "--name", node.Name}
 		p.runRecover(node, 0, `^node .*\n((note|found|lost +no file).*\n)*done .*\n$`, flags...)
 		node.Kill()
+		p.runBlock(node, `echo intact > "$BACKUP" && ln -s "$BACKUP" "$NODE/dry-run`+vfs.TemporarySuffix+`"`)
 		p.runRecover(node, 0, `^node .* is stopped\nnext +the store opens.*\n$`, flags...)
+		p.runBlock(node, `grep -q intact "$BACKUP"`)
 		node.Start()
 	}
 	p.runRecover(p.base, 2, "expected one of", "--approve", "all")

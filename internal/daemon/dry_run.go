@@ -20,7 +20,11 @@ func DryRun(options Options) error {
 		return err
 	}
 	scratchPath := filepath.Join(options.Directory, "dry-run"+vfs.TemporarySuffix)
-	scratch, err := options.FS.OpenFile(scratchPath, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	// O_EXCL follows no symbolic link, which matters when root inspects the directory of the node's user.
+	if err := vfs.RemoveIfExists(options.FS, scratchPath); err != nil {
+		return err
+	}
+	scratch, err := options.FS.OpenFile(scratchPath, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
