@@ -83,13 +83,20 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 		payloads := s.store.ListDeltaPayloads()
 		var news store.News
 		var reported []manifest.FileID
+		var support recodingSupport
 		s.Node.WithState(func(state *node.State) {
 			state.Scheduler.SetTime(state.Now())
+			support = getRecodingSupport(state)
 			reported = listReportedDeltas(state.Ledger, s.Identity.ID)
 			unusable := custody.NewIDSet(slices.Concat(reported, listBlockingDeltas(state.Scheduler, payloads))...)
 			news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
 		})
 		review := s.store.ReviewDeltas(ctx, news)
+		if support == recodingUnsupported {
+			reissue := s.store.ReissueRecoded(ctx)
+			review.Expired = append(review.Expired, reissue.Expired...)
+			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft
+		}
 		expired = slices.Concat(expired, review.Expired, s.selectOrphanedParts(reported))
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}

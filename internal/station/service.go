@@ -86,12 +86,14 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isReplaced = state.Ledger.Settled().Contains(manifest.MarkUnusable(id)) })
 			return isReplaced
 		},
-		SelectUnarchived: func() func(manifest.FileID) bool { return self.ListUnarchived().Contains },
-		IsRestored:       self.WasRestored(),
-		QuotaBytes:       int64(s.Config.Quota),
-		ReserveBytes:     int64(s.Config.MinFreeSpace),
-		MaxFileBytes:     int64(s.Config.MaxFileBytes),
-		MinPieceBytes:    int64(s.Config.MinPieceBytes),
+		SelectUnarchived:      func() func(manifest.FileID) bool { return self.ListUnarchived().Contains },
+		GetRecodingConditions: s.getRecodingConditions,
+
+		IsRestored:    self.WasRestored(),
+		QuotaBytes:    int64(s.Config.Quota),
+		ReserveBytes:  int64(s.Config.MinFreeSpace),
+		MaxFileBytes:  int64(s.Config.MaxFileBytes),
+		MinPieceBytes: int64(s.Config.MinPieceBytes),
 	})
 	return offerReporter{s.store, self}, err
 }

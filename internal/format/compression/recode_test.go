@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"courier/internal/format/compression/jpeg"
+	"courier/internal/format/compression/jpeg/jpegtest"
 )
 
 var samplings422 = []byte{0x21, 0x11, 0x11}
@@ -29,11 +30,11 @@ func generateImages(blockCount int) map[string][]byte {
 		}
 		return c.writeImage(random, 25, 1+blockCount/25/blocksPerMCU)
 	}
-	photo := generatePhoto(random, 200, blockCount/3)
+	photo := jpegtest.GeneratePhoto(random, 200, blockCount/3)
 	tablesStart, tablesEnd := bytes.Index(photo, []byte{0xff, 0xc4}), bytes.Index(photo, []byte{0xff, 0xda})
-	thumbnail := encodeSegment(0xe1, append([]byte("Exif\x00\x00"), generatePhoto(random, 160, 64)...)...)
+	thumbnail := encodeSegment(0xe1, append([]byte("Exif\x00\x00"), jpegtest.GeneratePhoto(random, 160, 64)...)...)
 	return map[string][]byte{
-		"jpeg-420":            generatePhoto(random, 400, 240), // large enough for counts to decay
+		"jpeg-420":            jpegtest.GeneratePhoto(random, 400, 240), // large enough for counts to decay
 		"jpeg-truncated":      photo[:len(photo)*9/10],
 		"jpeg-motion":         slices.Concat([]byte("RIFF"), photo[:tablesStart], photo[tablesEnd:]),
 		"jpeg-multi-picture":  slices.Concat(photo, make([]byte, 99), writeImage(camera{samplings: samplings422}), generateText(random, 999)),

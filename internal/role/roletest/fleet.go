@@ -21,6 +21,7 @@ import (
 	"courier/internal/config"
 	"courier/internal/contact"
 	"courier/internal/custody"
+	"courier/internal/daemon/version"
 	"courier/internal/fleet"
 	"courier/internal/identity/identitytest"
 	"courier/internal/monitor"
@@ -72,6 +73,7 @@ type Node struct {
 	role.Service
 	Disk    *vfs.Memory
 	Monitor *monitor.Monitor
+	Version string // of the software, as the node reports it
 	test    testing.TB
 	options role.Options
 	stop    func()
@@ -81,7 +83,7 @@ type Node struct {
 
 // StartNode enrolls and starts a node with the default settings and this quota.
 func (f *Fleet) StartNode(name string, nodeRole fleet.Role, quotaBytes int64) *Node {
-	n := &Node{Disk: vfs.NewMemory(), test: f.test}
+	n := &Node{Disk: vfs.NewMemory(), Version: version.Release, test: f.test}
 	settings := config.Default()
 	settings.Quota, settings.MinFreeSpace = config.Size(quotaBytes), 0
 	n.options = role.Options{
@@ -135,7 +137,7 @@ func (n *Node) startService() {
 
 func (n *Node) getStoreStatus() api.Status {
 	status := role.GetStoreStatus(n.Service)
-	status.Version, status.Contacts = "test", slices.Clone(n.contacts)
+	status.Version, status.Contacts = n.Version, slices.Clone(n.contacts)
 	return status
 }
 

@@ -74,6 +74,7 @@ type acceptance struct {
 	// checkContent, if not nil, replaces [input.finishReading]. It receives the hash of the input.
 	checkContent func(digest [sha256.Size]byte) error
 	replaced     *source // set if the input is a replacement
+	isReissue    bool    // the replacement is a file of its own; see [Station.ReissueRecoded]
 	version      uint64  // if not zero, replaces the next number of the path
 	isKeptCopy   bool
 	prefixID     manifest.FileID // set if the input is a prefix
@@ -83,6 +84,8 @@ type acceptance struct {
 	delta         *manifest.Delta
 	contentDigest [sha256.Size]byte
 }
+
+func (a *acceptance) isReplacement() bool { return a.replaced != nil && !a.isReissue }
 
 // Accept copies a file into the spool and returns once the copy and its manifest are durable. If
 // the newest version of request.Path has the same modification time and content, Accept
@@ -318,7 +321,7 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	secret.Version = cmp.Or(a.version, secret.Version)
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)
-	if a.replaced != nil {
+	if a.isReplacement() {
 		secret, header.AcceptedAt = a.replaced.secret, a.replaced.AcceptedAt
 		secret.Replaces = a.replaced.getFileID()
 	}
@@ -332,7 +335,7 @@ func (s *Station) issueID(a *acceptance) manifest.FileID {
 	switch {
 	case a.prefixID != manifest.FileID{}:
 		return a.prefixID
-	case a.replaced == nil && (a.delta == nil || a.delta.IsSpliced()):
+	case !a.isReplacement() && (a.delta == nil || a.delta.IsSpliced()):
 		id.Sequence = s.fileCount.Add(1) - 1
 	default:
 		id.Sequence = manifest.FirstPartSequence + s.partCount.Add(1) - 1

@@ -21,7 +21,9 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	if a.lost != nil && a.lost.secret.Encoding.IsZero() { // its pieces on relays are of the plain bytes
 		a.encoded.PayloadBytes, err = io.CopyN(io.MultiWriter(destination, hasher), a, a.info.Size())
 	} else {
-		a.encoded, err = s.codec.Encode(a.ctx, destination, hasher, a, a.info.Size(), nil)
+		decision := recodingDecision{station: s, acceptance: a}
+		a.encoded, err = s.codec.Encode(a.ctx, destination, hasher, a, a.info.Size(), decision.mayRecode)
+		decision.setActive(false)
 	}
 	if err != nil {
 		return nil, err
@@ -51,6 +53,8 @@ func (s *Station) chooseReservation(a *acceptance) (sizeBytes int64, err error) 
 	switch sizeBytes = a.info.Size(); {
 	case a.lost != nil:
 		return a.lost.SizeBytes, nil
+	case a.isReissue: // it may exceed the quota, which an extension may not
+		return sizeBytes, nil
 	case sizeBytes <= availableBytes && spool.EstimateFileBytes(otherBytes+sizeBytes) <= spareBytes:
 		return sizeBytes, nil
 	case w != nil && w.path == a.Path && w.modTime.Equal(a.info.ModTime()): // an earlier attempt knows best

@@ -87,11 +87,13 @@ func (s *Station) storeReplacement(in *input, old *source) (*source, error) {
 	if delta := old.secret.Delta; delta != nil && delta.IsChained {
 		a.delta = &manifest.Delta{Kind: manifest.DeltaVersion, IsChained: true, Basis: delta.Basis}
 	}
-	a.checkContent = func(digest [sha256.Size]byte) error {
-		if digest != old.secret.SHA256 {
-			return errContentDiffers
-		}
-		return nil
-	}
+	a.checkContent = old.checkDigest
 	return s.storeFile(a)
+}
+
+func (src *source) checkDigest(digest [sha256.Size]byte) error {
+	if digest != src.secret.SHA256 {
+		return errContentDiffers
+	}
+	return nil
 }

@@ -60,6 +60,8 @@ type Options struct {
 	IsDelivered func(manifest.FileID) bool
 	// IsReplaced reports a version whose expiry only makes way for a replacement; see [Review.Expired].
 	IsReplaced func(manifest.FileID) bool
+	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.
+	GetRecodingConditions func() RecodingConditions
 	// SelectUnarchived, if not nil, returns a test for the delivered files that the base has yet to archive.
 	SelectUnarchived func() func(manifest.FileID) bool
 
@@ -81,6 +83,7 @@ type Station struct {
 
 	// Acceptance.
 	codec             *compression.Codec
+	recoding          recodingMeter
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	partCount         atomic.Uint32
 	basisCount        atomic.Uint32

@@ -1,0 +1,71 @@
+package station_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"courier/internal/api"
+	"courier/internal/fleet"
+	"courier/internal/format/compression/jpeg/jpegtest"
+)
+
+// takePhoto has the station accept a new JPEG file, and reports whether it has recoded that.
+func (r *route) takePhoto(name string) (isRecoded bool) {
+	photo := jpegtest.GeneratePhoto(rand.New(r.random), 320, 240)
+	savedBytes := r.station.Monitor.GetStatus().SavedBytes
+	r.station.RemoveTree(watchedDirectory + name)
+	r.writeSource(name, 0, photo)
+	r.settleFiles()
+	return r.station.Monitor.GetStatus().SavedBytes-savedBytes > int64(len(photo)/8)
+}
+
+func (r *route) installAtBase(version string) {
+	r.base.Version = version
+	r.base.Restart()
+}
+
+func TestStationRecodesOnlyForABaseThatIsKnownToDecode(t *testing.T) {
+	r := newRoute(t)
+	if r.takePhoto("first.jpg") {
+		t.Error("a photo is recoded before any news from the base")
+	}
+	for index, step := range []struct {
+		version   string
+		isRecoded bool
+	}{{"0.2.0+f3a2700", false}, {"0.3.0", true}, {"0.1.0", false}, {"0.10.1+1234567", true}, {"unknown", false}, {"1.0.0", true}} {
+		r.installAtBase(step.version)
+		r.relays[0].Visit(r.base, r.station)
+		r.station.Restart()
+		name := fmt.Sprint(index, ".jpg")
+		if isRecoded := r.takePhoto(name); isRecoded != step.isRecoded {
+			t.Errorf("base %s: recoded = %t, expected %t", step.version, isRecoded, step.isRecoded)
+		}
+		r.deliverAll()
+		r.expectFinished(name)
+	}
+}
+
+func TestPendingPhotosAreSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
+	r := newRoute(t)
+	r.relays[0].Visit(r.base, r.station)
+	for _, name := range []string{"a.jpg", "b.jpg", "b.jpg", "b.jpg"} {
+		if !r.takePhoto(name) {
+			t.Fatalf("%s is not recoded", name)
+		}
+	}
+	r.relays[0].Visit(r.station)
+	r.installAtBase("0.2.0")
+	r.relays[1].Visit(r.base, r.station)
+	r.getStationService().ReviewDeltas(t.Context())
+	if expired := r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(expired) != 4 {
+		t.Fatalf("expired files = %+v, expected the 4 recoded ones", expired)
+	}
+	r.deliverAll()
+	r.settleFiles()
+	r.expectFinished("a.jpg")
+	r.expectFinished("b.jpg")
+	if status := r.station.Monitor.GetStatus(); status.DeliveredFiles != 4 || status.PendingFiles != 0 {
+		t.Errorf("%d files are delivered and %d pending, expected 4 and 0", status.DeliveredFiles, status.PendingFiles)
+	}
+}

@@ -1,0 +1,99 @@
+package store
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"courier/internal/format/compression/jpeg/jpegtest"
+	"courier/internal/format/manifest"
+)
+
+var testPhoto = jpegtest.GeneratePhoto(rand.New(rand.NewPCG(1, 2)), 160, 120)
+
+func newRecodingFixture(t *testing.T, conditions *RecodingConditions) *fixture {
+	f := newFixture(t)
+	f.options.Now = time.Now
+	f.options.GetRecodingConditions = func() RecodingConditions { return *conditions }
+	return f
+}
+
+func (f *fixture) isRecoded(id manifest.FileID) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.sources.Get(id).secret.Encoding.RecodedChunkCount > 0
+}
+
+func TestRecodingFallsBackAndResumes(t *testing.T) {
+	for name, test := range map[string]struct {
+		contactAge, busyTime, idleTime time.Duration // a contactAge of 0 means no contact
+		priority                       manifest.Priority
+		expected                       bool
+	}{
+		"burst":                   {busyTime: time.Minute, expected: true},
+		"overload":                {busyTime: 3 * time.Minute},
+		"after an overload":       {busyTime: time.Hour, idleTime: 3 * time.Minute, expected: true},
+		"one photo, new relay":    {contactAge: time.Second, expected: true},
+		"burst, new relay":        {contactAge: 10 * time.Second, busyTime: 10 * time.Second},
+		"burst, parked relay":     {contactAge: time.Hour, busyTime: time.Minute, expected: true},
+		"overload, parked relay":  {contactAge: time.Hour, busyTime: 3 * time.Minute},
+		"urgent":                  {priority: manifest.PriorityUrgent, expected: true},
+		"urgent during a contact": {contactAge: time.Hour, priority: manifest.PriorityUrgent},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true, IsConnected: test.contactAge > 0})
+			f.NoteContactStart()
+			time.Sleep(test.contactAge - test.busyTime)
+			f.recoding.updateDelay(1)
+			time.Sleep(test.busyTime)
+			f.recoding.updateDelay(-1)
+			time.Sleep(test.idleTime)
+			request := newRequest("a")
+			request.Priority = test.priority
+			requireNoError(t, writeSource(f.memory, "a", testPhoto))
+			result := f.acceptRequest(request)
+			if f.isRecoded(result.ID) != test.expected || f.recoding.activeCount != 0 {
+				t.Errorf("%s: recoded = %t with %d files left active, expected %t and 0", name, f.isRecoded(result.ID), f.recoding.activeCount, test.expected)
+			}
+			requireNoError(t, checkRebuild(f.Station, result.ID, 1, testPhoto))
+		})
+	}
+}
+
+func TestLostPhotoKeepsItsIDUnderOtherConditions(t *testing.T) {
+	for _, wasRecoded := range []bool{false, true} {
+		t.Run(fmt.Sprint("recoded: ", wasRecoded), func(t *testing.T) {
+			f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: wasRecoded})
+			lost := f.acceptContent("a", testPhoto)
+			paths, _ := f.listPayloadFiles(spoolSuffix)
+			requireNoError(t, f.memory.Remove(paths[0]))
+			f.restartStation()
+			f.options.GetRecodingConditions = func() RecodingConditions { return RecodingConditions{IsBaseCapable: !wasRecoded} }
+			if restored := f.acceptRequest(newRequest("a")); restored.ID != lost.ID || f.isRecoded(lost.ID) != wasRecoded {
+				t.Errorf("the ID went from %s to %s, recoded = %t", lost.ID, restored.ID, f.isRecoded(restored.ID))
+			}
+			requireNoError(t, checkRebuild(f.Station, lost.ID, 1, testPhoto))
+		})
+	}
+}
+
+func TestReissueStoresOneCopyDespiteARestartAndAFullQuota(t *testing.T) {
+	f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true})
+	original := f.acceptContent("a", testPhoto)
+	f.options.QuotaBytes = int64(len(testPhoto))
+	for range 2 {
+		if review := f.ReissueRecoded(t.Context()); !slices.Equal(review.Expired, []manifest.FileID{original.ID}) || review.HasWorkLeft {
+			t.Fatalf("review = %+v, expected only the expiry of %s", review, original.ID)
+		}
+		f.restartStation()
+	}
+	latest, err := f.GetLatest("a")
+	requireNoError(t, err)
+	if fileCount := f.GetStatistics().Pending.FileCount; fileCount != 2 || latest.ResendOf != original.ID || !latest.ID.IsFile() || f.isRecoded(latest.ID) {
+		t.Fatalf("%d files are pending, the latest is %+v; expected the original and a resend without recoding", fileCount, latest)
+	}
+	requireNoError(t, checkRebuild(f.Station, latest.ID, 1, testPhoto))
+}
