@@ -55,6 +55,9 @@ func TestCorpusKeepsItsRatios(t *testing.T) {
 // runByKind runs the steps that prepare returns for the files of each kind. With -cpu 1, s/GB is CPU time.
 func runByKind(b *testing.B, prepare func(content []byte) (step func() error)) {
 	corpus := readCorpus(b)
+	if nef, err := os.ReadFile("../../../../shared/data/camera/iss042e297200.NEF.part"); err == nil {
+		corpus["nef"] = [][]byte{nef}
+	}
 	corpus["random"] = [][]byte{generateNoise(rand.New(rand.NewPCG(1, 2)), 16*ChunkBytes)}
 	for _, kind := range slices.Sorted(maps.Keys(corpus)) {
 		b.Run(kind, func(b *testing.B) {

@@ -3,6 +3,7 @@ package compression
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"math"
 	"math/bits"
@@ -144,4 +145,56 @@ func (c camera) encodeSymbols(symbols []scanSymbol) (tables, data []byte) {
 	}
 	writeBits(int(^c.paddingMask), -pendingCount&7)
 	return tables, data
+}
+
+// generateMosaic returns the differences of a Bayer mosaic whose columns differ in brightness.
+func generateMosaic(random *rand.Rand, width, height, lag int) (symbols []scanSymbol) {
+	columns, row := generateNoise(random, width), make([]int, width)
+	for y := range height {
+		for x := range row {
+			previous := row[x]
+			if x >= lag {
+				previous = row[x-lag]
+			}
+			row[x] = 300 + 200*((x+y)%2) + int(columns[x]) + random.IntN(16)
+			symbols = append(symbols, newScanSymbol(x%2, 0, row[x]-previous))
+		}
+	}
+	return symbols
+}
+
+// writeLosslessImage returns a lossless JPEG with an even componentCount, as in CR2 and DNG.
+func writeLosslessImage(random *rand.Rand, componentCount, height int) []byte {
+	const width = 200
+	frame, scan := []byte{14, 0, byte(height), 0, byte(width / componentCount), byte(componentCount)}, []byte{byte(componentCount)}
+	for index := range byte(componentCount) {
+		frame, scan = append(frame, index, 0x11, 0), append(scan, index, index%2<<4)
+	}
+	tables, data := camera{}.encodeSymbols(generateMosaic(random, width, height, componentCount))
+	return slices.Concat([]byte{0xff, 0xd8}, tables, encodeSegment(0xc3, frame...), encodeSegment(0xda, append(scan, 1, 0, 0)...), data, []byte{0xff, 0xd9})
+}
+
+// writeNEF returns a big-endian TIFF file with a losslessly compressed strip of 12-bit samples.
+func writeNEF(random *rand.Rand, width, height int) []byte {
+	var strip []byte
+	pending, pendingCount := 0, 0
+	for _, s := range generateMosaic(random, width, height, 2) {
+		code := []int{0b11110, 0b11100, 0b1100, 0b100, 0b010, 0b00, 0b011, 0b101, 0b1101, 0b11101, 0b111110}[s.symbol]
+		codeBits := []int{5, 5, 4, 3, 3, 2, 3, 3, 4, 5, 6}[s.symbol]
+		pending = (pending<<codeBits|code)<<s.symbol | s.value
+		for pendingCount += codeBits + s.symbol; pendingCount >= 8; pendingCount -= 8 {
+			strip = append(strip, byte(pending>>(pendingCount-8)))
+		}
+	}
+	appendDirectory := func(b []byte, entries ...[2]int) []byte {
+		b = append(b, 0, byte(len(entries)))
+		for _, entry := range entries {
+			b = append(binary.BigEndian.AppendUint16(b, uint16(entry[0])), 0, 4, 0, 0, 0, 1)
+			b = binary.BigEndian.AppendUint32(b, uint32(entry[1]))
+		}
+		return append(b, 0, 0, 0, 0)
+	}
+	file := appendDirectory([]byte("MM\x00*\x00\x00\x00\x08"), [2]int{330, 26})
+	file = appendDirectory(file, [2]int{256, width}, [2]int{258, 12}, [2]int{259, 34713}, [2]int{273, 92}, [2]int{279, len(strip)})
+	return append(file, strip...)
 }

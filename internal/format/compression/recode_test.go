@@ -46,6 +46,9 @@ func generateImages(blockCount int) map[string][]byte {
 		"jpeg-422-thumbnail":  writeImage(camera{samplings: samplings422, metadata: thumbnail}),
 		"jpeg-ycck":           writeImage(camera{samplings: []byte{0x22, 0x11, 0x12, 0x21}}),
 		"jpeg-extended":       writeImage(camera{samplings: samplings422, frameMarker: 0xc1, hasWideTable: true, amplitude: 200}),
+		"lossless-jpeg-2":     writeLosslessImage(random, 2, blockCount/10),
+		"lossless-jpeg-4":     writeLosslessImage(random, 4, blockCount/10),
+		"nef":                 writeNEF(random, 1100, 4+blockCount/50),
 	}
 }
 
@@ -145,6 +148,13 @@ func TestRecodedChunkCountReproducesThePayload(t *testing.T) {
 		if err != nil || !bytes.Equal(decoded.Bytes(), content) {
 			t.Errorf("the payload with %d recoded chunks decodes to other bytes, error %v", refusedIndex, err)
 		}
+	}
+}
+
+func TestNEFIsRecodedInEveryChunk(t *testing.T) {
+	content := writeNEF(rand.New(rand.NewPCG(1, 2)), 2000, 500)
+	if payload, encoding := encodeContent(t, content); encoding.RecodedChunkCount != 2 || len(payload) > len(content)*2/3 {
+		t.Errorf("%d bytes become %d with the encoding %+v, expected at most two thirds and 2 recoded chunks", len(content), len(payload), encoding)
 	}
 }
 

@@ -26,6 +26,8 @@ type Scan struct {
 // while other goroutines recode them. The zero value is ready for the first chunk.
 type Finder struct {
 	chunkCount  int
+	offset      int64 // of the next chunk
+	strip       strip
 	hasSeenScan bool
 	// What the previous chunk ended in. There are several headers if one embeds a thumbnail.
 	openScan    *header
@@ -33,7 +35,20 @@ type Finder struct {
 }
 
 // FindScans returns the scans of the file's next chunk, in order.
-func (f *Finder) FindScans(chunk []byte) (scans []Scan) {
+func (f *Finder) FindScans(chunk []byte) []Scan {
+	if f.offset == 0 {
+		f.strip = findStrip(chunk)
+	}
+	start, end := max(f.strip.start-f.offset, 0), min(f.strip.end-f.offset, int64(len(chunk)))
+	f.offset += int64(len(chunk))
+	if end-start < minScanBytes {
+		return f.findMarkedScans(chunk)
+	}
+	return append(f.findMarkedScans(chunk[:start]), Scan{f.strip.header, int(start), int(end)})
+}
+
+// findMarkedScans returns the scans that follow a JPEG header.
+func (f *Finder) findMarkedScans(chunk []byte) (scans []Scan) {
 	isSearched := f.hasSeenScan || len(f.openHeaders) > 0 || f.chunkCount%searchInterval == 0
 	f.chunkCount++
 	if !isSearched {

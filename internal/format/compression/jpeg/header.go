@@ -17,7 +17,9 @@ const (
 	markerPrefix = 0xff
 	markerSOF0   = 0xc0 // baseline frame
 	markerSOF1   = 0xc1 // extended sequential frame
+	markerSOF3   = 0xc3 // lossless frame
 	markerDHT    = 0xc4 // Huffman tables
+	markerJPG    = 0xc8 // reserved for extensions; in a layout, it announces a scan without stuffed zeros
 	markerRST0   = 0xd0 // the first of eight restart markers
 	markerSOI    = 0xd8 // start of image
 	markerSOS    = 0xda // start of scan
@@ -29,6 +31,7 @@ const (
 const (
 	maxHeaderBytes    = 4 << 10
 	maxComponentCount = 4
+	leftPredictor     = 1 // of a lossless scan
 	maxBlocksPerMCU   = 10
 	// maxBlocksPerRow limits the model's memory to 6 MiB. It allows 32,768 pixels with any usual subsampling.
 	maxBlocksPerRow = 1 << 14
@@ -69,13 +72,23 @@ type component struct {
 	dcTable, acTable *huffmanTable
 }
 
-// A header describes a sequential Huffman scan that has all components of its frame.
+// A header describes a sequential or lossless Huffman scan that has all components of its frame.
 type header struct {
 	segments        []byte // the input of parseHeader
 	components      []component
 	blockComponents []int // the index in components of each block of an MCU
 	mcusPerRow      int
-	restartInterval int // in MCUs, or 0
+	restartInterval int  // in MCUs, or 0
+	isLossless      bool // a block is one sample
+	isUnstuffed     bool // the scan has neither stuffed zeros nor markers
+}
+
+// getMinMCUBits counts one bit for each code that a block must have.
+func (h *header) getMinMCUBits() int {
+	if h.isLossless {
+		return len(h.blockComponents)
+	}
+	return 2 * len(h.blockComponents)
 }
 
 // definitions holds the tables that the segments of a header have defined, by their IDs.
@@ -99,8 +112,11 @@ func parseHeader(segments []byte) (*header, error) {
 			defined.readQuantizers(body)
 		case markerDHT:
 			defined.readHuffmanTables(body)
-		case markerSOF0, markerSOF1:
+		case markerSOF0, markerSOF1, markerSOF3:
 			defined.frame = body.ReadRest()
+			h.isLossless = marker == markerSOF3
+		case markerJPG:
+			h.isUnstuffed = true
 		case markerDRI:
 			h.restartInterval = readUint16(body)
 		case markerSOS:
@@ -159,14 +175,24 @@ func (h *header) readComponents(scan *wire.Decoder, defined *definitions) error 
 		if componentCount == 1 { // its sampling factors have no effect
 			c.width, c.height = 1, 1
 		}
-		if c.dcTable == nil || c.acTable == nil || c.quantizers[0] == 0 || c.width*c.height == 0 {
-			return fmt.Errorf("component %d lacks a table or a sampling factor", index)
+		isComplete := c.acTable != nil && c.quantizers[0] != 0 && c.width*c.height != 0
+		if h.isLossless {
+			isComplete = c.width*c.height == 1
+		}
+		if c.dcTable == nil || !isComplete {
+			return fmt.Errorf("component %d lacks a table or has unsupported sampling factors", index)
 		}
 		h.components = append(h.components, c)
 		for range c.width * c.height {
 			h.blockComponents = append(h.blockComponents, index)
 		}
 		mcuWidthPixels = max(mcuWidthPixels, 8*c.width)
+	}
+	if h.isLossless {
+		mcuWidthPixels = 1
+		if predictor := scan.ReadUint8(); predictor != leftPredictor {
+			return fmt.Errorf("predictor %d is not supported", predictor)
+		}
 	}
 	h.mcusPerRow = (widthPixels + mcuWidthPixels - 1) / mcuWidthPixels
 	if blockCount := len(h.blockComponents); h.mcusPerRow < 2 || blockCount > maxBlocksPerMCU || h.mcusPerRow*blockCount > maxBlocksPerRow {

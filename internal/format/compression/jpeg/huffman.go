@@ -77,7 +77,8 @@ func decodeValue(window uint64, bitCount uint) int16 {
 	return int16(window>>1>>(^bitCount&63)) - int16(^(int64(window)>>63)&(1<<(bitCount&63)-1))
 }
 
-// A block holds the quantized DCT coefficients of 8 by 8 samples.
+// A block holds the quantized DCT coefficients of 8 by 8 samples. In a lossless scan, its first value is
+// the difference of one sample.
 type block struct {
 	values [64]int16 // by position
 	mask   uint64    // has the bit of each position whose AC coefficient is not zero
@@ -86,7 +87,13 @@ type block struct {
 // readMCU fails for invalid codes, and for valid ones that writeMCU would write in another way.
 func (r *scanReader) readMCU(blocks []block, h *header) bool {
 	for i, index := range h.blockComponents {
-		if !r.readBlock(&blocks[i], &h.components[index], &r.previousDC[index]) {
+		var isValid bool
+		if h.isLossless {
+			blocks[i].values[0], isValid = r.readDifference(h.components[index].dcTable)
+		} else {
+			isValid = r.readBlock(&blocks[i], &h.components[index], &r.previousDC[index])
+		}
+		if !isValid {
 			return false
 		}
 	}
@@ -142,7 +149,11 @@ func (r *scanReader) readBlock(b *block, c *component, previousDC *int16) bool {
 
 func (w *scanWriter) writeMCU(blocks []block, h *header) {
 	for i, index := range h.blockComponents {
-		w.writeBlock(&blocks[i], &h.components[index], &w.previousDC[index])
+		if h.isLossless {
+			w.AppendBits(h.components[index].dcTable.encodeValue(0, int32(blocks[i].values[0])))
+		} else {
+			w.writeBlock(&blocks[i], &h.components[index], &w.previousDC[index])
+		}
 	}
 }
 

@@ -3,7 +3,8 @@
 // A [Finder] locates scans anywhere in a file, so thumbnails, archives and Motion JPEG need no parser of their
 // own. A [Recoder] then works on one chunk, without any other. It turns each run of valid MCUs (minimum coded
 // units: the blocks of all components that cover one area) into coefficients, and range-codes those with a
-// model. All other bytes are literals, which the caller compresses.
+// model. All other bytes are literals, which the caller compresses. The lossless scans of raw files take the
+// same path, with a model of their own in mosaic.go.
 //
 // The model is part of the format. It uses only integers of fixed width, so all processors agree on it.
 // docs/formats/compression.md describes the format, and journal/jpeg-recoding.md the alternatives.
@@ -23,7 +24,6 @@ const (
 	// A run starts where probeMCUCount MCUs are valid. The search ends after maxProbeCount offsets.
 	probeMCUCount = 96
 	maxProbeCount = 1 << 10
-	minBlockBits  = 2
 )
 
 // Parts is a recoded chunk.
@@ -95,9 +95,8 @@ func (r *Recoder) JoinChunk(scratch []byte, parts Parts, contentBytes int) ([]by
 		}
 		sharedBytes := int(layout.ReadBounded(uint64(len(h.segments))))
 		w.content = append(w.content, h.segments[len(h.segments)-sharedBytes:]...)
-		minMCUBits := minBlockBits * len(h.blockComponents)
-		mcuCount := int(layout.ReadBounded(uint64(remainingBits / minMCUBits)))
-		remainingBits -= mcuCount * minMCUBits
+		mcuCount := int(layout.ReadBounded(uint64(remainingBits / h.getMinMCUBits())))
+		remainingBits -= mcuCount * h.getMinMCUBits()
 		r.decodeRun(h, mcuCount, contentBytes)
 	}
 	if err := layout.Finish(); err != nil {
@@ -110,7 +109,7 @@ func (r *Recoder) JoinChunk(scratch []byte, parts Parts, contentBytes int) ([]by
 // returns the range of those bytes.
 func (r *Recoder) encodeRun(scan []byte, h *header) (start, end, mcuCount int) {
 	reader, blocks := &r.reader, r.blocks[:len(h.blockComponents)]
-	reader.loadScan(scan)
+	reader.loadScan(scan, h.isUnstuffed)
 	r.seekRun(h)
 	start = reader.convertOffset(reader.bitOffset/8, 0)
 	headBits := reader.bitOffset % 8
@@ -139,6 +138,7 @@ func (r *Recoder) encodeRun(scan []byte, h *header) (start, end, mcuCount int) {
 // decodeRun reverses encodeRun. It stops early once the chunk exceeds contentBytes.
 func (r *Recoder) decodeRun(h *header, mcuCount, contentBytes int) {
 	w, blocks := &r.writer, r.blocks[:len(h.blockComponents)]
+	w.isUnstuffed = h.isUnstuffed
 	w.nextRestart = uint8(r.model.codeBits(0, 3))
 	headBits := uint(r.model.codeBits(0, 3))
 	w.AppendBits(r.model.codeBits(0, headBits), headBits)

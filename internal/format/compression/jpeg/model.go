@@ -44,6 +44,7 @@ type componentModel struct {
 // previous MCU and above is mcusPerRow earlier. So it need not know at which column, row or DC value a run starts.
 type model struct {
 	rangeCoder
+	mosaic     mosaicModel // replaces the fields after header in a lossless scan
 	header     *header
 	components [maxComponentCount]componentModel
 	// summaries is a ring buffer for one row and one MCU, in which the current MCU starts at ringIndex.
@@ -56,6 +57,10 @@ type model struct {
 
 func (m *model) startRun(h *header) {
 	m.header, m.ringIndex, m.mcuCount = h, 0, 0
+	if h.isLossless {
+		m.mosaic.startRun(h.mcusPerRow*len(h.components), len(h.components))
+		return
+	}
 	summaryCount := (h.mcusPerRow + 1) * len(h.blockComponents)
 	m.summaries = slices.Grow(m.summaries[:0], summaryCount)[:summaryCount]
 	clear(m.summaries)
@@ -109,6 +114,12 @@ func (m *model) locateNeighbours(c *component, firstBlock int) {
 }
 
 func (m *model) codeMCU(blocks []block) {
+	if m.header.isLossless {
+		for i := range blocks {
+			blocks[i].values[0] = m.mosaic.codeDifference(&m.rangeCoder, blocks[i].values[0])
+		}
+		return
+	}
 	for i, componentIndex := range m.header.blockComponents {
 		b := blockCoder{rangeCoder: &m.rangeCoder, componentModel: &m.components[componentIndex], block: &blocks[i], own: &m.summaries[m.ringIndex+i]}
 		for neighbour, offset := range &m.neighbourOffsets[i] {

@@ -42,12 +42,13 @@ type scanReader struct {
 	firstRestart  uint8  // the number of the first marker, from 0 to 7
 	intervalIndex int
 	bitOffset     uint
+	isUnstuffed   bool
 	previousDC    [maxComponentCount]int16
 }
 
-func (r *scanReader) loadScan(scan []byte) {
-	*r = scanReader{data: r.data[:0], intervalEnds: r.intervalEnds[:0]}
-	splitScan(scan, func(run []byte, marker byte) {
+func (r *scanReader) loadScan(scan []byte, isUnstuffed bool) {
+	*r = scanReader{data: r.data[:0], intervalEnds: r.intervalEnds[:0], isUnstuffed: isUnstuffed}
+	appendRun := func(run []byte, marker byte) {
 		r.data = append(r.data, run...)
 		if marker == 0 {
 			return
@@ -56,7 +57,12 @@ func (r *scanReader) loadScan(scan []byte) {
 			r.firstRestart = marker & 7
 		}
 		r.intervalEnds = append(r.intervalEnds, 8*uint(len(r.data)))
-	})
+	}
+	if isUnstuffed {
+		appendRun(scan, 0)
+	} else {
+		splitScan(scan, appendRun)
+	}
 	r.intervalEnds = append(r.intervalEnds, 8*uint(len(r.data)))
 	r.data = append(r.data, make([]byte, scanPaddingBytes)...)
 }
@@ -85,6 +91,9 @@ func (r *scanReader) getPadding(bitOffset uint) (padding uint32, bitCount uint) 
 
 // convertOffset returns the offset in the scan of data[offset], which lies in the given interval or at its end.
 func (r *scanReader) convertOffset(offset uint, intervalIndex int) int {
+	if r.isUnstuffed {
+		return int(offset)
+	}
 	return int(offset) + bytes.Count(r.data[:offset], []byte{markerPrefix}) + 2*intervalIndex
 }
 
@@ -92,6 +101,7 @@ func (r *scanReader) convertOffset(offset uint, intervalIndex int) int {
 type scanWriter struct {
 	bitstream.Appender // the current interval
 	content            []byte
+	isUnstuffed        bool
 	nextRestart        uint8
 	previousDC         [maxComponentCount]int16
 }
@@ -101,11 +111,15 @@ func (w *scanWriter) countPaddingBits() uint { return -w.CountBits() % 8 }
 // finishInterval pads the interval, and moves it to w.content.
 func (w *scanWriter) finishInterval(padding uint32) {
 	w.AppendBits(padding, w.countPaddingBits())
+	clear(w.previousDC[:])
+	if w.isUnstuffed {
+		w.content = append(w.content, w.TakeBytes()...)
+		return
+	}
 	for run := range bytes.SplitSeq(w.TakeBytes(), []byte{markerPrefix}) {
 		w.content = append(append(w.content, run...), markerPrefix, 0)
 	}
 	w.content = w.content[:len(w.content)-2]
-	clear(w.previousDC[:])
 }
 
 func (w *scanWriter) writeRestart(padding uint32) {
