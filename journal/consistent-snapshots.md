@@ -44,4 +44,10 @@ falls between two commits rather than inside one.
   The watcher retries, and lists it as `failed`.
 - A database that never pauses can be captured inside a commit. The source had those bytes, but they need its journal.
 - A block that changes and changes back between its two reads goes unnoticed.
-- `courier send` still trusts the stamp, because it would otherwise read every file twice.
+
+## `send`
+
+`send` at first kept trusting the stamp, to avoid reading every file twice, and a test showed that it tore a mapped file. It now takes a lease
+for a moment after it has read the stamp. Without a writer, a later mapping changes the stamp at its first write, so one read suffices.
+With a writer, or where no lease is possible, it reads the file twice, and still refuses it if the stamp changes. Only a known writer
+causes the 16 ms wait. The second read on macOS and network shares was not timed.

@@ -138,7 +138,7 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 	if in.IsGrowing || in.IsUnfinished {
 		return in.useFrozen(use)
 	}
-	return use(in)
+	return in.useUnchanged(use)
 }
 
 func (s *Station) acceptInput(in *input) (Result, error) {

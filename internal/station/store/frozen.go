@@ -46,6 +46,27 @@ type frozenFile struct {
 	info     fs.FileInfo
 }
 
+// useUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
+// stamp as it is, so the input is also frozen unless it has no writer.
+func (in *input) useUnchanged(use func(*input) error) error {
+	if in.Expected != nil { // the caller has looked for a writer since it read that stamp
+		return use(in)
+	}
+	lease, err := in.FS.AcquireLease(in.SourcePath)
+	if err == nil {
+		lease.Close()
+		return use(in)
+	}
+	in.skipsQuietTime = !errors.Is(err, vfs.ErrHasWriter)
+	return in.useFrozen(func(frozen *input) error {
+		if err := in.checkUnchanged(); err != nil {
+			return err
+		}
+		frozen.unfrozen = in
+		return use(frozen)
+	})
+}
+
 // useFrozen calls use with the input as it was at one instant. If a block is overwritten before use has read
 // it, useFrozen repeats the call with a later instant.
 func (in *input) useFrozen(use func(*input) error) (err error) {
@@ -54,7 +75,7 @@ func (in *input) useFrozen(use func(*input) error) (err error) {
 		if err := frozen.hashBlocks(in.ctx); err != nil {
 			return err
 		}
-		if err := frozen.captureInstant(); err != nil {
+		if err := frozen.captureInstant(in.skipsQuietTime); err != nil {
 			return err
 		}
 		err = use(&input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info})
@@ -108,7 +129,7 @@ func (f *frozenFile) selectVolatileBlocks(previousHashes []uint64) {
 
 // captureInstant sets f.info, f.tail and the values of f.volatile. The instant is that of the read that finds
 // the end of the file.
-func (f *frozenFile) captureInstant() error {
+func (f *frozenFile) captureInstant(skipsQuietTime bool) error {
 	runs := f.allocateRuns()
 	for attempt := range maxCaptureCount {
 		for _, run := range runs {
@@ -119,7 +140,9 @@ func (f *frozenFile) captureInstant() error {
 		if err := f.readTail(); err != nil {
 			return err
 		}
-		time.Sleep((maxQuietTime >> attempt).Truncate(time.Millisecond))
+		if !skipsQuietTime {
+			time.Sleep((maxQuietTime >> attempt).Truncate(time.Millisecond))
+		}
 		if isEqual, err := f.matchCapture(runs); isEqual || err != nil {
 			return err
 		}

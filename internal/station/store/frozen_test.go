@@ -98,6 +98,44 @@ func TestChangingFileIsAcceptedAsItWasAtOneTime(t *testing.T) {
 	}
 }
 
+func TestSentFileIsNeverAMixtureOfTwoContents(t *testing.T) {
+	for name, test := range map[string]struct {
+		wrapFS      func(vfs.FS) vfs.FS
+		expectedErr error
+	}{
+		"mapped":                 {func(inner vfs.FS) vfs.FS { return constantStampFS{inner} }, nil},
+		"mapped, without leases": {func(inner vfs.FS) vfs.FS { return noLeaseFS{constantStampFS{inner}} }, nil},
+		"written":                {func(inner vfs.FS) vfs.FS { return inner }, ErrChanged},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const pageCount = 1200
+			f, request := newFixture(t), newRequest("a")
+			file, err := f.memory.OpenFile(request.SourcePath, os.O_RDWR|os.O_CREATE, 0o600)
+			requireNoError(t, err)
+			w := &sourceWriter{file: file}
+			for pageIndex := range pageCount {
+				w.writePage(pageIndex)
+			}
+			request.FS = test.wrapFS(f.memory)
+			request.Progress = func(int64) {
+				if w.commitCount == 0 {
+					w.commitCount++
+					w.writePage(0)
+					w.writePage(pageCount - 100)
+				}
+			}
+			result, err := f.Accept(t.Context(), request)
+			if hasContent := result.SHA256 == sha256.Sum256(w.content); !errors.Is(err, test.expectedErr) || err == nil && !hasContent {
+				t.Errorf("Accept() = %v with hasContent = %t, expected %v and no mixture", err, hasContent, test.expectedErr)
+			}
+		})
+	}
+}
+
+type noLeaseFS struct{ vfs.FS }
+
+func (noLeaseFS) AcquireLease(string) (vfs.Lease, error) { return nil, errors.ErrUnsupported }
+
 // constantStampFS opens files whose Stat does not reflect later writes.
 type constantStampFS struct{ vfs.FS }
 

@@ -22,12 +22,17 @@ type input struct {
 	file      vfs.File
 	info      fs.FileInfo // from before the first read
 	readBytes int64
+	// unfrozen, if not nil, is the input of which file is a [frozenFile], and its stamp must not change.
+	unfrozen *input
+	// skipsQuietTime omits the wait of maxQuietTime for a file that has no known writer.
+	skipsQuietTime bool
 }
 
 func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input, error) {
 	if request.FS != nil {
 		fileSystem = request.FS
 	}
+	request.FS = fileSystem
 	// Opening a FIFO would block, so the type is checked first.
 	if info, err := fileSystem.Stat(request.SourcePath); err != nil {
 		return nil, err
@@ -116,6 +121,9 @@ func (in *input) hashPrefix(sizeBytes int64, others ...io.Writer) ([sha256.Size]
 }
 
 func (in *input) checkUnchanged() error {
+	if in.unfrozen != nil {
+		return in.unfrozen.checkUnchanged()
+	}
 	info, err := in.file.Stat()
 	if err != nil {
 		return err
