@@ -111,6 +111,7 @@ func (s *Service) Run(ctx context.Context) {
 	for _, watcher := range s.watchers {
 		group.Go(func() { watcher.Run(ctx) })
 	}
+	group.Go(func() { s.recoverUnwatched(ctx) })
 	group.Go(func() { s.publishExpeditedFiles(ctx) })
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })

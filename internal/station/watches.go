@@ -48,3 +48,7 @@ func (s *Service) ScanWatches(ctx context.Context, _ api.Empty) (api.Empty, erro
 	}
 	return api.Empty{}, ctx.Err()
 }
+
+func (s *Service) recoverUnwatched(ctx context.Context) {
+	watch.RecoverUnwatched(ctx, s.watchers, s.sourceFS, role.LocateStore(s.Directory, fleet.RoleStation), s.Logger)
+}
