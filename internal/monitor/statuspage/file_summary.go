@@ -16,9 +16,11 @@ const (
 	// maxChartedLatency bounds the history that is scanned: a file that was delivered within the
 	// charts' window is omitted if it was accepted more than this before the window.
 	maxChartedLatency = 45 * 24 * time.Hour
-	// A scan of more than maxUncachedFiles is reused for cacheFactor times as long as it took.
+	// A scan of more than maxUncachedFiles is reused for cacheFactor times as long as it took, up to
+	// maxCacheTime, because the process may have been paused during the scan.
 	maxUncachedFiles = 2000
 	cacheFactor      = 30
+	maxCacheTime     = 2 * time.Minute
 )
 
 // fileSpan is the time that a file spent in transit, in Unix seconds. deliveredAt is 0 while it is pending.
@@ -86,7 +88,7 @@ func (c *fileSummaryCache) getSummary(ctx context.Context, source Source, status
 		return nil
 	})
 	if fileCount > maxUncachedFiles && ctx.Err() == nil {
-		c.summary, c.expiresAt = summary, time.Now().Add(cacheFactor*time.Since(startedAt))
+		c.summary, c.expiresAt = summary, time.Now().Add(min(cacheFactor*time.Since(startedAt), maxCacheTime))
 	}
 	return summary
 }
