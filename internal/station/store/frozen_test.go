@@ -174,3 +174,16 @@ func TestLargeFileThatIsRewrittenDuringEveryReadIsNotAccepted(t *testing.T) {
 		t.Errorf("Accept() = %v, expected %v", err, ErrChanged)
 	}
 }
+
+func TestFileWithoutAWriterIsReadOnce(t *testing.T) {
+	memory, request := vfs.NewMemory(), Request{SourcePath: "/a"}
+	requireNoError(t, vfs.WriteFileAtomic(memory, request.SourcePath, []byte("content"), 0o600))
+	in, err := openInput(t.Context(), memory, request)
+	requireNoError(t, err)
+	requireNoError(t, in.useUnchanged(func(used *input) error {
+		if used != in {
+			t.Errorf("the input is a %T, expected the source itself", used.file)
+		}
+		return nil
+	}))
+}
