@@ -76,9 +76,12 @@ rebuilding a version, and extending protection, priority and expiry to its layer
 - A review found that a small file which replaced another continued its chain, and so overwrote the base's only copy of acked bytes.
 - Long trials found that a replacement which is lost with the station's store stayed pending at the base. The version was already
   expired, so the new store did not list it.
+- Dropping every reference to a delivered file brought back an old fault: 20 clips whose times moved by an hour travelled again. That
+  one case still refers to the delivered file, and counts as exposed.
+- A lost delta that was sent again took the loss tolerance of the second `send`. The simulation found it.
 
 ## What remains
 
-- A version is expired as soon as its replacement is stored. If the base had only evicted it, it goes from `protected` back to
-  exposed until the replacement has left.
+- If the station or a relay is short of room, a version is expired as soon as its replacement is stored. If the base had only
+  evicted it, it goes from `protected` back to exposed until the replacement has left.
 - The parts of a lost store that nothing else ends are still expired 30 days after the restore.

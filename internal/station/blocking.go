@@ -42,7 +42,7 @@ func listBlockingDeltas(s *scheduler.Scheduler, payloads map[manifest.FileID]*st
 				return false
 			}
 			quotaBytes := profile.Usage.QuotaBytes
-			neededBytes := p.SizeBytes + p.SizeBytes/payloadOverheadDivisor + manifest.MaxEncodedBytes + manifest.ComputeUrgentReserve(quotaBytes)
+			neededBytes := estimateNeededBytes(p.Header, quotaBytes)
 			return s.EstimateFreeBytes(holder.ID) < neededBytes && waitingBytes[holder.ID] >= (quotaBytes-neededBytes)/blockingShareDivisor
 		}
 		if slices.ContainsFunc(s.ListPublishedHolders(delta.ID), isBlocked) {
@@ -50,6 +50,21 @@ func listBlockingDeltas(s *scheduler.Scheduler, payloads map[manifest.FileID]*st
 		}
 	}
 	return ids
+}
+
+// estimateNeededBytes returns the free space with which a relay of quotaBytes admits a payload.
+func estimateNeededBytes(payload manifest.Header, quotaBytes int64) int64 {
+	return payload.SizeBytes + payload.SizeBytes/payloadOverheadDivisor + manifest.MaxEncodedBytes + manifest.ComputeUrgentReserve(quotaBytes)
+}
+
+// isSpreading implements [store.News.IsSpreading].
+func isSpreading(s *scheduler.Scheduler, replacement manifest.Header) bool {
+	for id, profile := range s.Ledger().Profiles() {
+		if profile.Role == fleet.RoleRelay && !s.IsMissing(id) && s.EstimateFreeBytes(id) < estimateNeededBytes(replacement, profile.Usage.QuotaBytes) {
+			return false
+		}
+	}
+	return !s.IsProtected(replacement)
 }
 
 // isOnLastHop reports whether p needs no more space on any relay.

@@ -91,6 +91,10 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 			unusable := custody.NewIDSet(slices.Concat(reported, listBlockingDeltas(state.Scheduler, payloads))...)
 			news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
 		})
+		news.IsSpreading = func(replacement manifest.Header) (result bool) {
+			s.Node.WithState(func(state *node.State) { result = isSpreading(state.Scheduler, replacement) })
+			return result
+		}
 		review := s.store.ReviewDeltas(ctx, news)
 		if support == recodingUnsupported {
 			reissue := s.store.ReissueRecoded(ctx)

@@ -307,6 +307,36 @@ func TestEqualFilesNeedNeitherTheStationNorEachOther(t *testing.T) {
 	}
 }
 
+func TestNewTimeAloneTravelsWholeOnlyIfTheBaseLacksTheFile(t *testing.T) {
+	for isMoved, maxBytes := range map[bool]int64{false: 102_000, true: 202_000} {
+		t.Run(fmt.Sprint("moved by the uplink: ", isMoved), func(t *testing.T) {
+			r := newRoute(t)
+			r.writeRandom("clip", 0, 100_000)
+			r.settleFiles()
+			r.deliverAll()
+			content := r.readSource("clip")
+			for range 2 {
+				r.writeSource("clip", 0, content)
+				r.settleFiles()
+			}
+			r.station.RestartWith(func(*config.Config) { r.station.RemoveTree(watchedDirectory + "clip") })
+			if isMoved {
+				r.base.RemoveTree(deliveredDirectory)
+			}
+			r.visitStation(r.relays[0])
+			if count := r.station.Monitor.GetStatus().ExposedFiles; count != 2 {
+				t.Errorf("%d files are exposed, expected 2", count)
+			}
+			r.deliverAll()
+			r.expectAtBase(deliveredDirectory+"clip", content)
+			r.expectDeliveredRows(3)
+			if r.sumPayloadBytes() > maxBytes {
+				t.Errorf("payloads = %v, expected at most %d bytes", r.payloadBytes, maxBytes)
+			}
+		})
+	}
+}
+
 func TestNoEmptyPayloadRevealsEqualContent(t *testing.T) {
 	r := newRoute(t)
 	r.writeRandom("clip", 0, 100_000)

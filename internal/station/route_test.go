@@ -164,7 +164,7 @@ func (r *route) expectDeliveredRows(expectedCount int) {
 	isListed := map[string]bool{}
 	for _, n := range []*roletest.Node{r.station, r.base} {
 		files, status := n.QueryFiles(api.FileQuery{}), n.Monitor.GetStatus()
-		files = slices.DeleteFunc(files, func(file api.File) bool { return file.Unfinished }) // growing files that the base has kept
+		files = slices.DeleteFunc(files, func(file api.File) bool { return file.Unfinished || file.ID == "" }) // growing and refused files
 		for _, file := range files {
 			isListed[file.ID] = true
 		}

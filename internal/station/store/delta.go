@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -40,6 +41,9 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.info.Size()
 	if !a.Again && (!isSmall || s.countIncrements() > 0) {
 		src, err := s.continueChain(a, manifest.DeltaVersion)
+		if errors.Is(err, errNoDelta) && !errors.Is(err, errUnrelated) && !isSmall {
+			src, err = s.storeRepeat(a)
+		}
 		if !isDeltaRefused(err) {
 			return src, err
 		}
@@ -83,7 +87,7 @@ func (s *Station) findUnsentTip(a *acceptance) *tip {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	src := s.findSource(a.latest.ID)
-	if src == nil || src.ID.Epoch != s.epoch || src.wasSent || src.isInquiry() {
+	if src == nil || src.ID.Epoch != s.epoch || src.wasSent || src.secret.Delta != nil && !src.secret.Delta.IsChained {
 		return nil
 	}
 	t := &tip{id: a.latest.ID, version: a.latest.Version, blockHashes: blockHashes{sizeBytes: a.latest.SizeBytes}}
@@ -165,9 +169,7 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 		delta.PartBytes = previous.incrementBytes
 	}
 	if prefixBytes > 0 {
-		prefix := a.deriveAcceptance(manifest.Extent{End: prefixBytes})
-		prefix.prefixID = getPrefixID(previous.id)
-		if _, err := s.storeFile(prefix); err != nil {
+		if _, err := s.storePrefix(a, previous.id, prefixBytes); err != nil {
 			return nil, err
 		}
 	}
@@ -218,12 +220,46 @@ func (s *Station) compareInput(a *acceptance, previous *tip, delta *manifest.Del
 	switch referencedBytes := delta.CountReferencedBytes(); {
 	case !previous.isContinuedBy(vfs.GetStamp(a.info).Inode, referencedBytes):
 		err = errUnrelated
-	case referencedBytes == a.info.Size(): // An empty payload would tell a relay that the content is unchanged.
-		delta.KnownBytes = max(delta.KnownBytes-1-rand.Int64N(maxPaddingBytes), 1)
-		delta.Checksum = 0
-		err = a.copyRange((*manifest.ChecksumWriter)(&delta.Checksum), 0, delta.KnownBytes)
+	case referencedBytes == a.info.Size():
+		err = a.describeUnchanged(delta)
 	}
 	return c.current, digest, err
+}
+
+// describeUnchanged leaves a few bytes to the payload, because an empty one would tell a relay that nothing has changed.
+func (a *acceptance) describeUnchanged(delta *manifest.Delta) error {
+	delta.KnownBytes, delta.Checksum = max(a.info.Size()-1-rand.Int64N(maxPaddingBytes), 1), 0
+	return a.copyRange((*manifest.ChecksumWriter)(&delta.Checksum), 0, delta.KnownBytes)
+}
+
+// storeRepeat stores an input of which only the time has changed, as happens to a whole FAT card with summer time.
+// It relies on the delivered file, which the base has not said it keeps, so the version counts as exposed.
+func (s *Station) storeRepeat(a *acceptance) (*source, error) {
+	isEligible := a.latest.SizeBytes == a.info.Size() && !a.IsUnfinished && !a.IsArchived && !a.latest.IsInquiry && a.Priority != manifest.PriorityUrgent
+	if !isEligible || !s.mayFit(a, a.info.Size()) || !s.claimTip(a, a.latest.ID) {
+		return nil, errNoDelta
+	}
+	defer s.releaseTip(a.latest.ID)
+	if isEqual, err := a.matchPrefix(&a.latest); err != nil || !isEqual {
+		return nil, cmp.Or(err, errNoDelta)
+	}
+	prefix, err := s.storePrefix(a, a.latest.ID, a.info.Size())
+	if err != nil || prefix.SizeBytes < minDeltaBytes {
+		return nil, cmp.Or(err, errNoDelta)
+	}
+	delta := &manifest.Delta{Kind: manifest.DeltaVersion, Basis: s.issueBasisID(), Previous: a.latest.ID}
+	if err := a.describeUnchanged(delta); err != nil {
+		return nil, err
+	}
+	literals := a.deriveAcceptance(delta.ListLiterals(a.info.Size())...)
+	literals.delta, literals.contentDigest, literals.replacementBytes = delta, a.latest.SHA256, prefix.SizeBytes
+	return s.storeFile(literals)
+}
+
+func (s *Station) storePrefix(a *acceptance, previous manifest.FileID, sizeBytes int64) (*source, error) {
+	prefix := a.deriveAcceptance(manifest.Extent{End: sizeBytes})
+	prefix.prefixID = getPrefixID(previous)
+	return s.storeFile(prefix)
 }
 
 func (s *Station) countIncrements() int {

@@ -24,7 +24,8 @@ func (n *testNode) reviewDeltas(s *Station, unusable ...manifest.FileID) error {
 	for _, id := range unusable {
 		isReported[id] = true
 	}
-	news := News{n.hasAck, func(id manifest.FileID) bool { return isReported[id] }, func(manifest.FileID) bool { return false }}
+	news := News{n.hasAck, func(id manifest.FileID) bool { return isReported[id] },
+		func(manifest.FileID) bool { return false }, func(manifest.Header) bool { return n.isSpreading }}
 	for _, id := range s.ReviewDeltas(context.Background(), news).Expired {
 		n.expiries.Store(id, true)
 	}
@@ -165,18 +166,39 @@ func TestVersionWithALostLayerIsNamedAndRestoredBySend(t *testing.T) {
 	f, content := newFixture(t), generateContent("a", 100_000)
 	f.acceptIncrement("a", content[:90_000])
 	version := f.acceptContent("a", content)
+	request := newRequest("a")
+	request.Priority = manifest.PriorityBulk
 	paths, _ := f.listPayloadFiles(spoolSuffix)
 	requireNoError(t, f.memory.Remove(paths[0]))
 	f.restartStation()
+	f.runIdleMaintenance(retryIntervalCalls) // Neither a retry nor a salvage may revive it.
+	if candidates := f.listSalvageCandidates(); len(candidates) > 0 {
+		t.Errorf("%d sources await a salvage, expected none", len(candidates))
+	}
 	if lost := f.ListLost(); len(lost) != 1 || lost[0].ID != version.ID {
 		t.Fatalf("ListLost() = %+v, expected only %s", lost, version.ID)
 	}
-	if restored := f.acceptRequest(newRequest("a")); restored.ID != version.ID {
-		t.Errorf("restored ID = %s, expected %s", restored.ID, version.ID)
+	if restored := f.acceptRequest(request); restored.ID != version.ID || restored.Priority != version.Priority {
+		t.Errorf("restored %s as %s, expected %s as %s", restored.ID, restored.Priority, version.ID, version.Priority)
 	}
 	requireNoError(t, f.node.checkReplacement(f.Station, version.ID, content))
 	f.acknowledgeParts()
 	f.requireEmptyStore()
+}
+
+func TestDeltaStaysOnRelaysWhileItsReplacementSpreads(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 100_000)
+	f.acceptIncrement("a", content[:90_000])
+	increment := f.ListParts(history.Filter{})[0]
+	version := f.acceptContent("a", content)
+	for _, f.node.isSpreading = range []bool{true, false} {
+		requireNoError(t, f.node.checkReplacement(f.Station, version.ID, content))
+		for _, id := range []manifest.FileID{increment.ID, version.ID} {
+			if f.node.isSettled(id) == f.node.isSpreading {
+				t.Errorf("%s is expired: %t, and the replacement is spreading: %[2]t; expected only one", id, f.node.isSpreading)
+			}
+		}
+	}
 }
 
 func TestLostIncrementStartsANewChain(t *testing.T) {

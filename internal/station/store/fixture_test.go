@@ -52,6 +52,7 @@ func (k stationKey) VerifyFile(_ manifest.FileID, message, signature []byte) err
 type testNode struct {
 	piece.Observer          // A station calls only the methods below.
 	sources, acks, expiries sync.Map
+	isSpreading             bool
 }
 
 func (n *testNode) AddSource(header manifest.Header) { n.sources.Store(header.ID, true) }

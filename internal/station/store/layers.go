@@ -88,7 +88,7 @@ func (s *Station) iterateLayers(newest *source) iter.Seq2[*source, int64] {
 			return src.secret.Delta.KnownBytes
 		}
 		for src := newest; src != nil; src = s.findPrevious(src) {
-			if !yield(src, countMissingBytes(src)) || countMissingBytes(src) == 0 || !src.secret.Delta.IsChained {
+			if !yield(src, countMissingBytes(src)) || countMissingBytes(src) == 0 {
 				return
 			}
 			if prefix := s.sources.Get(getPrefixID(src.secret.Delta.Previous)); prefix != nil && src.isVersion() {
@@ -96,6 +96,9 @@ func (s *Station) iterateLayers(newest *source) iter.Seq2[*source, int64] {
 				if !yield(prefix, countMissingBytes(src)) || countMissingBytes(src) == 0 {
 					return
 				}
+			}
+			if !src.secret.Delta.IsChained {
+				return
 			}
 		}
 	}

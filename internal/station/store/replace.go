@@ -83,7 +83,8 @@ func (s *Station) replaceFromSource(ctx context.Context, request Request, old *s
 
 // storeReplacement stores in as the whole content of the version that old carries.
 func (s *Station) storeReplacement(in *input, old *source) (*source, error) {
-	a := &acceptance{input: in, replaced: old, contentDigest: old.secret.SHA256}
+	a := &acceptance{input: new(*in), replaced: old, contentDigest: old.secret.SHA256}
+	a.Priority, a.LossTolerance = old.Priority, old.LossTolerance
 	if delta := old.secret.Delta; delta != nil && delta.IsChained {
 		a.delta = &manifest.Delta{Kind: manifest.DeltaVersion, IsChained: true, Basis: delta.Basis}
 	}

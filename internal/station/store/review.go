@@ -26,6 +26,8 @@ type News struct {
 	IsUnusable func(manifest.FileID) bool
 	// IsGivenUp reports a file that an operator has expired with the fleet key.
 	IsGivenUp func(manifest.FileID) bool
+	// IsSpreading reports a replacement that is not protected yet, and for which every relay has room.
+	IsSpreading func(manifest.Header) bool
 }
 
 // Review is the result of [Station.ReviewDeltas].
@@ -94,6 +96,9 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 	}
 
 	for _, src := range s.deltas.sources {
+		if s.isStillProtecting(src, news) {
+			continue
+		}
 		if src.isVersion() && src.status != statusPending && src.hasPrevious() {
 			expired = append(expired, s.listIncrements(src.secret.Delta.Previous)...)
 		}
@@ -114,6 +119,16 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 		}
 	}
 	return unusable, expired
+}
+
+// isStillProtecting reports a replaced version whose pieces should stay on relays. Its predecessor may still arrive,
+// and they are all that would outlive the station. The caller holds s.mutex.
+func (s *Station) isStillProtecting(src *source, news News) bool {
+	replacement := s.deltas.replacements[src.ID]
+	if src.status != statusObsolete || !replacement.isUnsettled() || replacement.isGivenUp || !s.findPrevious(src).isUnsettled() {
+		return false
+	}
+	return s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes && news.IsSpreading(replacement.Header)
 }
 
 // precedesVersion reports whether an unsettled version needs the increment src. The caller holds s.mutex.
