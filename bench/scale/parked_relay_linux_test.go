@@ -19,7 +19,7 @@ import (
 var blackoutDays = flag.Int("blackout-days", 30, "length of the blackout in BenchmarkParkedRelay")
 
 // BenchmarkParkedRelay measures memory while 300 day files grow, a relay stays in range of the station, and no
-// ack arrives. An hour takes about 2 s. Afterwards an uplink must have moved every byte away from the base.
+// ack arrives. An hour takes about 1.5 s. Afterwards an uplink must have moved every byte away from the base.
 func BenchmarkParkedRelay(b *testing.B) {
 	const fileCount, bytesPerHour = 300, 2048
 	requireNoError := func(err error) {
@@ -55,7 +55,7 @@ func BenchmarkParkedRelay(b *testing.B) {
 		page.SetTime(time.Duration(hour) * time.Hour)
 		_, err := api.ScanEndpoint.Call(b.Context(), station.Client, api.Empty{})
 		requireNoError(err)
-		time.Sleep(1500 * time.Millisecond) // The station checks once a second whether increments are due.
+		time.Sleep(1100 * time.Millisecond) // The station checks once a second whether increments are due.
 		parked.Wait(api.ConditionContactDone)
 		if hour == 11 { // the last trip before the blackout
 			for _, stop := range []*clitest.Node{station, base, station} {
