@@ -21,6 +21,9 @@ know the condition. Instead `push` signs a push for one relay, a push for the re
 two and publishes one of them. It can therefore release a signed upgrade early or never, but cannot make one. A replacement relay waits
 for the same decision. If the first relay is lost, the upgrade is abandoned, because the base cannot seal it to another relay alone.
 
+A review found that a first relay without an inbox hook reported the files as applied, which released an untried binary. The first
+stage therefore has its own kind, which fails without a trial.
+
 ## Logs
 The user `courier` cannot read the system journal, and a buffer in memory loses exactly the run that failed. The node therefore appends
 to two small files. A log travels only on request and is withdrawn afterwards, because every restart sends a node's hints again.

@@ -59,30 +59,45 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 			return slices.Equal(history[len(history)-1].Results, []api.PushResult{{Node: "volcano", State: expected}})
 		})
 	}
-	// This hook accepts a good binary without the 30 s of a trial.
+	p.truck.Visit(p.base)
+	p.runPush("push", "--to", "truck-1,volcano", p.writeSource("courier-linux-arm64", "the truck has no hook to try it"))
+	waitForSecondStage(api.PushAbandoned)
+
+	// With --first, this hook accepts a good binary without the 30 s of a trial.
 	const hook = `inbox_hook = ['sh', '-c', 'grep -q good "$COURIER_DESTINATION" || touch "$COURIER_NEW_BINARY"']`
 	p.runPush("config", "push", "--to", "truck", p.writeSource("patch.toml", hook))
 	p.truck.Visit(p.base)
-	p.waitForOutcome(p.truck, "config 1")
+	p.waitForOutcome(p.truck, "files 1, config 3")
 
-	p.runPush("push", "--to", "all", p.writeSource("courier-linux-arm64", "good"))
+	p.runPush("push", "--to", "all", "--first", "truck-1", p.writeSource("courier-linux-arm64", "good"))
 	p.base.Kill()
 	p.base.Start()
 	waitForSecondStage(api.PushPending)
 	p.runPush("push", "--to", "all", p.writeSource("courier-linux-arm64", "faulty"))
 	later, drone := p.AddNode("truck-2", "relay", "--kind", "truck").Start(), p.AddNode("drone-1", "relay", "--kind", "drone").Start()
 	p.truck.Visit(p.base)
-	p.waitForOutcome(p.truck, "files 4, config 1, push 4 failed")
+	p.waitForOutcome(p.truck, "files 6, config 3, push 6 failed")
 	waitForSecondStage(api.PushAbandoned)
 
-	p.waitForOutcome(later, "config 1")
+	p.waitForOutcome(later, "config 3")
 	later.Visit(p.base)
-	p.waitForOutcome(later, "files 3, config 1")
+	p.waitForOutcome(later, "files 5, config 3")
 	p.runRoundTrip()
 	if station, relay := readBinary(p.station), readBinary(later); station != "good" || relay != "good" {
 		t.Errorf("the station has the binary %q and the later relay %q, expected the good one", station, relay)
 	}
 	if settings, err := config.Load(drone.Directory); err != nil || len(settings.InboxHook) > 0 {
 		t.Errorf("the drone has the hook %q (error %v), expected only trucks to get it", settings.InboxHook, err)
+	}
+}
+
+func TestReplacementWithItsOwnSettingsGetsNoEarlierOnes(t *testing.T) {
+	p := startPushFleet(t)
+	p.runPush("config", "push", "--to", "volcano", p.writeSource("patch.toml", "quota = '5GB'"))
+	for directory, expected := range map[string]bool{t.TempDir(): true, filepath.Dir(p.writeSource(config.FileName, "quota = '9GB'")): false} {
+		clitest.MustRun(t, "init", "node", directory, "--fleet", p.Directory, "--name", "volcano", "--role", "station", "--replace")
+		if _, err := os.Stat(filepath.Join(directory, "desired")); (err == nil) != expected {
+			t.Errorf("Stat of the stored pushes = %v, expected them to exist: %t", err, expected)
+		}
 	}
 }

@@ -31,9 +31,10 @@ type initNodeOptions struct {
 
 // plannedNode is a node that has passed every check and is not yet created.
 type plannedNode struct {
-	directory  string
-	enrollment identity.Enrollment
-	settings   config.Config
+	directory     string
+	enrollment    identity.Enrollment
+	settings      config.Config
+	hasConfigFile bool
 	// keepsConfigFile is set if the directory has a courier.toml that no flag changes.
 	keepsConfigFile bool
 }
@@ -154,7 +155,8 @@ func (o *initNodeOptions) listNodes(command *cobra.Command, directory string) (n
 // resolveSettings applies the flags to the node's existing courier.toml, or else to the defaults.
 func (o *initNodeOptions) resolveSettings(command *cobra.Command, planned *plannedNode) error {
 	settings, err := config.Load(planned.directory)
-	planned.keepsConfigFile = err == nil
+	planned.hasConfigFile = err == nil
+	planned.keepsConfigFile = planned.hasConfigFile
 	if errors.Is(err, fs.ErrNotExist) {
 		settings = config.Default()
 	} else if err != nil {
@@ -181,13 +183,13 @@ func createNode(authority *identity.Fleet, pushes desired.Store, planned *planne
 	if err := daemon.InitializeStore(vfs.OS, planned.directory, planned.enrollment.Role, planned.settings, !planned.enrollment.Replace); err != nil {
 		return err
 	}
+	if err := copyDesiredPushes(pushes, authority, planned); err != nil {
+		return err
+	}
 	if !planned.keepsConfigFile {
 		if err := config.Write(planned.directory, planned.settings); err != nil {
 			return err
 		}
-	}
-	if err := copyDesiredPushes(pushes, authority, planned); err != nil {
-		return err
 	}
 	_, err := authority.Enroll(planned.directory, planned.enrollment)
 	return err

@@ -143,6 +143,7 @@ func pushSources(command *cobra.Command, client *api.Client, list *sourceList, f
 		content.isDesiredState = content.isDesiredState || isUpgrade || err == nil && info.Mode()&0o100 != 0
 	}
 	if isUpgrade && !command.Flags().Changed("first") {
+		content.firstKind = bundle.KindUpgrade
 		if firstName, err = plan.selectFirstRelay(); err != nil {
 			return err
 		}

@@ -39,6 +39,8 @@ type pushContent struct {
 	isDesiredState bool
 	// first, unless nil, is the recipient that must apply it before the others get it.
 	first *identity.Certificate
+	// firstKind, unless empty, replaces kind for first.
+	firstKind bundle.Kind
 }
 
 func getDesiredStore(command *cobra.Command) desired.Store {
@@ -53,12 +55,13 @@ func (p *pushPlan) sendContent(content pushContent) error {
 	}
 	defer file.Close()
 	var firstStage *custody.Push
-	draft := bundle.Draft{Kind: content.kind, Payload: payload, Recipients: []*identity.Certificate{content.first}}
+	draft := bundle.Draft{Kind: cmp.Or(content.firstKind, content.kind), Payload: payload, Recipients: []*identity.Certificate{content.first}}
 	if content.first != nil {
 		if firstStage, err = p.sendStage(&draft, nil); err != nil {
 			return err
 		}
 	}
+	draft.Kind = content.kind
 	draft.Recipients = slices.DeleteFunc(slices.Clone(p.recipients), func(c *identity.Certificate) bool { return c == content.first })
 	push, err := p.sendStage(&draft, firstStage)
 	if err != nil || !content.isDesiredState {

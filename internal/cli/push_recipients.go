@@ -12,6 +12,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/push/bundle"
 	"courier/internal/push/desired"
 )
 
@@ -88,7 +89,8 @@ func (p *pushPlan) selectFirstRelay() (string, error) {
 	return "", err
 }
 
-// copyDesiredPushes gives a new node the stored pushes whose selectors match it.
+// copyDesiredPushes gives a new node the stored pushes whose selectors match it. An existing courier.toml
+// may be newer than any pushed settings, so it takes their place.
 func copyDesiredPushes(source desired.Store, authority *identity.Fleet, planned *plannedNode) error {
 	pushes, err := source.ListPushes()
 	if err != nil || len(pushes) == 0 {
@@ -105,7 +107,7 @@ func copyDesiredPushes(source desired.Store, authority *identity.Fleet, planned 
 	}
 	target := desired.Store{FS: source.FS, Directory: planned.directory}
 	for _, push := range pushes {
-		if slices.ContainsFunc(push.Selectors, selectsNode) {
+		if slices.ContainsFunc(push.Selectors, selectsNode) && (push.Kind == bundle.KindFiles || !planned.hasConfigFile) {
 			if err := source.ReadPayload(push.ID, func(payload io.Reader) error { return target.AddPush(push, payload) }); err != nil {
 				return err
 			}

@@ -165,7 +165,7 @@ func (c content) getOrigin() origin { return origin{c.id.String(), c.id.Sequence
 
 func (s *Service) applyContent(push content) (err error) {
 	switch push.kind {
-	case bundle.KindFiles:
+	case bundle.KindFiles, bundle.KindUpgrade:
 		err = s.installFiles(push)
 	case bundle.KindConfig, bundle.KindWatches:
 		err = s.stageConfig(push)

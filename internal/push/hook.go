@@ -16,6 +16,8 @@ import (
 const (
 	hookTimeout       = 10 * time.Minute
 	maxHookRetryDelay = time.Hour
+
+	reasonNoBinary = "no inbox hook took a binary from it, so the node could not try it"
 )
 
 // runHooks runs the inbox hook for each arrived file, until it succeeds or a newer push replaces the file.
@@ -103,8 +105,8 @@ func (s *Service) stageBinary(ctx context.Context, source origin, path string) e
 	staged := &trial{origin: source, IsBinary: true}
 	s.requireContact(staged)
 	return s.state.update(func(state *savedState) {
-		state.removePendingHook(source, path)
 		state.Trial = staged
+		state.removePendingHook(source, path)
 	})
 }
 
@@ -112,7 +114,11 @@ func (s *savedState) removePendingHook(source origin, path string) {
 	index := slices.IndexFunc(s.PendingHooks, func(pending arrival) bool { return pending.Push == source.Push })
 	pending := &s.PendingHooks[index]
 	pending.Paths = slices.DeleteFunc(slices.Clone(pending.Paths), func(other []byte) bool { return string(other) == path })
+	pending.NeedsBinary = pending.NeedsBinary && (s.Trial == nil || s.Trial.origin != source)
 	if len(pending.Paths) == 0 {
+		if pending.NeedsBinary {
+			s.markFailed(source, reasonNoBinary)
+		}
 		s.PendingHooks = slices.Delete(s.PendingHooks, index, index+1)
 	}
 }

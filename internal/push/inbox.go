@@ -35,7 +35,7 @@ func (s *Service) installFiles(push content) error {
 	if err := s.clearStaging(); err != nil {
 		return err
 	}
-	install := &arrival{origin: push.getOrigin()}
+	install := &arrival{origin: push.getOrigin(), NeedsBinary: push.kind == bundle.KindUpgrade}
 	var unpackedBytes int64
 	err := push.readFiles(func(entry bundle.Entry, content io.Reader) error {
 		if s.state.get().isSuperseded(entry.Path, install.origin) {
@@ -120,6 +120,8 @@ func (s *Service) finishInstall() error {
 		state.FilesTimestamp = max(state.FilesTimestamp, install.Timestamp)
 		if len(s.core.Config.InboxHook) > 0 {
 			state.PendingHooks = append(state.PendingHooks, *install)
+		} else if install.NeedsBinary {
+			state.markFailed(install.origin, reasonNoBinary)
 		}
 	})
 }

@@ -78,6 +78,8 @@ type arrival struct {
 	origin
 	// Paths need not be UTF-8.
 	Paths [][]byte `json:"paths"`
+	// NeedsBinary is set until the hook has taken a binary from a push that must bring one.
+	NeedsBinary bool `json:"needs_binary,omitempty"`
 }
 
 func (s *savedState) hasProcessed(id manifest.FileID) bool {

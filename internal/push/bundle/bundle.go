@@ -32,6 +32,8 @@ const (
 	// KindWatches is KindConfig for a document that edits individual watches. Release 0.2.0 refuses this
 	// kind, which keeps it from replacing all of its watches with those.
 	KindWatches Kind = "watches"
+	// KindUpgrade is KindFiles for a first stage, which fails unless the node tries one of its files as a binary.
+	KindUpgrade Kind = "upgrade"
 	KindLog     Kind = "log" // no file; it requests the recent log
 )
 
