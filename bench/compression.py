@@ -32,11 +32,12 @@ class Link:
         self.port = self.listener.getsockname()[1]
         self.bytes_per_second = bytes_per_second
         self.byte_counts = [0, 0]
+        self.ends: tuple[socket.socket, ...] = ()
         threading.Thread(target=self.accept_connection, args=(target_port,), daemon=True).start()
 
     def accept_connection(self, target_port):
         with self.listener:
-            ends = self.listener.accept()[0], socket.create_connection((HOST, target_port))
+            ends = self.ends = self.listener.accept()[0], socket.create_connection((HOST, target_port))
         for direction in (0, 1):
             ends[direction].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             threading.Thread(target=self.forward_bytes, args=(ends, direction), daemon=True).start()
@@ -50,6 +51,11 @@ class Link:
                 time.sleep(max(0, due_time - time.monotonic()))
                 ends[1 - direction].sendall(data)
             ends[1 - direction].shutdown(socket.SHUT_WR)
+
+    def cut_connection(self) -> None:
+        for end in self.ends:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)
 
 
 def run_command(*arguments):
@@ -91,14 +97,20 @@ def measure_courier(courier, source, bytes_per_second):
             ports[role] = find_free_port()
             daemons.enter_context(run_daemon(courier, "run", "-d", root / role, "--listen", f"{HOST}:{ports[role]}"))
             run_command(courier, "wait", "-d", root / role, "--until", "ready")
-        start_time = time.monotonic()
-        run_command(courier, "send", "-d", root / "station", source)
-        accepted_time, link_bytes = time.monotonic(), 0
-        for sender, receiver in (("station", "relay"), ("relay", "base")):
+
+        def run_contact(sender: str, receiver: str) -> Link:
             link = Link(ports[receiver], bytes_per_second)
             run_command(courier, "connect", "-d", root / sender, f"{HOST}:{link.port}")
             run_command(courier, "wait", "-d", root / receiver, "--until", "contact-done", "--timeout", "1h")
-            link_bytes += sum(link.byte_counts)
+            return link
+
+        # A station recodes camera files only once it has heard which release the base runs.
+        run_contact("base", "relay").cut_connection()
+        run_contact("relay", "station").cut_connection()
+        start_time = time.monotonic()
+        run_command(courier, "send", "-d", root / "station", source)
+        accepted_time = time.monotonic()
+        link_bytes = sum(run_contact("station", "relay").byte_counts) + sum(run_contact("relay", "base").byte_counts)
         hop_seconds = (time.monotonic() - accepted_time) / 2
         check_copy(source, root / "base/delivered/station" / source.name)
         return link_bytes / 2, hop_seconds, accepted_time - start_time
