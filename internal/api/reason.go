@@ -44,7 +44,7 @@ var ReasonMessages = map[Reason]string{
 	ReasonChanging:       "still being written",
 	ReasonFailed:         "the station could not accept it",
 	ReasonStationFull:    "the station has no space",
-	ReasonExpired:        "expired by an operator",
+	ReasonExpired:        "expired by an operator, or sent again under another ID",
 	ReasonAtStation:      "waiting at the station for a relay",
 	ReasonInTransit:      "on relays, waiting for a contact with the base",
 	ReasonAtBase:         "the base has enough pieces and is verifying them",

@@ -97,7 +97,7 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 		}
 		review := s.store.ReviewDeltas(ctx, news)
 		if support == recodingUnsupported {
-			reissue := s.store.ReissueRecoded(ctx)
+			reissue := s.store.ReissueRecoded(ctx, news)
 			review.Expired = append(review.Expired, reissue.Expired...)
 			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft
 		}

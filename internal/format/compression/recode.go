@@ -8,7 +8,7 @@ import (
 )
 
 // A RecodingPolicy decides whether the JPEG scans in a chunk are recoded, which saves a quarter of their
-// bytes and takes twenty times as long as other methods. It is called in order, for the chunks that have
+// bytes and takes ten times as long as other methods. It is called in order, for the chunks that have
 // scans, until it returns false. A nil policy allows none.
 type RecodingPolicy func(chunkIndex int64) bool
 

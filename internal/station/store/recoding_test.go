@@ -84,8 +84,14 @@ func TestReissueStoresOneCopyDespiteARestartAndAFullQuota(t *testing.T) {
 	f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true})
 	original := f.acceptContent("a", testPhoto)
 	f.options.QuotaBytes = int64(len(testPhoto))
+	selectNone, selectAll := func(manifest.FileID) bool { return false }, func(manifest.FileID) bool { return true }
+	for _, news := range []News{{IsDelivered: selectAll, IsGivenUp: selectNone}, {IsDelivered: selectNone, IsGivenUp: selectAll}} {
+		if review := f.ReissueRecoded(t.Context(), news); len(review.Expired) > 0 || f.GetStatistics().Pending.FileCount != 1 {
+			t.Fatalf("review = %+v, expected no copy of a settled file", review)
+		}
+	}
 	for range 2 {
-		if review := f.ReissueRecoded(t.Context()); !slices.Equal(review.Expired, []manifest.FileID{original.ID}) || review.HasWorkLeft {
+		if review := f.ReissueRecoded(t.Context(), News{IsDelivered: selectNone, IsGivenUp: selectNone}); !slices.Equal(review.Expired, []manifest.FileID{original.ID}) || review.HasWorkLeft {
 			t.Fatalf("review = %+v, expected only the expiry of %s", review, original.ID)
 		}
 		f.restartStation()

@@ -13,8 +13,8 @@ const maxReissueBytes = 64 << 20
 // ReissueRecoded accepts some of the pending files with recoded JPEG scans again without recoding, for a base
 // that has been rolled back. Such a base cannot open a replacement either, so each copy is a resend with a new
 // ID. The result lists the originals. Calls must not overlap with each other or with [Station.ReviewDeltas].
-func (s *Station) ReissueRecoded(ctx context.Context) Review {
-	recoded, _ := s.classifyRecoded()
+func (s *Station) ReissueRecoded(ctx context.Context, news News) Review {
+	recoded, _ := s.classifyRecoded(news)
 	var reissuedBytes int64
 	for _, old := range s.selectReplaceable(recoded) {
 		if reissuedBytes >= maxReissueBytes || ctx.Err() != nil {
@@ -28,12 +28,12 @@ func (s *Station) ReissueRecoded(ctx context.Context) Review {
 			s.mutex.Unlock()
 		}
 	}
-	recoded, expired := s.classifyRecoded()
+	recoded, expired := s.classifyRecoded(news)
 	return Review{Expired: expired, HasWorkLeft: len(recoded) > 0}
 }
 
 // classifyRecoded returns the recoded versions that still need a copy, and the IDs of the other recoded sources.
-func (s *Station) classifyRecoded() (versions []*source, expired []manifest.FileID) {
+func (s *Station) classifyRecoded(news News) (versions []*source, expired []manifest.FileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var recoded []*source
@@ -41,10 +41,10 @@ func (s *Station) classifyRecoded() (versions []*source, expired []manifest.File
 	for _, src := range s.sources.All {
 		switch {
 		case !src.isOffered():
-		case src.secret.Encoding.RecodedChunkCount > 0:
-			recoded = append(recoded, src)
-		default:
+		case src.secret.Encoding.RecodedChunkCount == 0:
 			hasCopy[src.secret.ResendOf] = true
+		case !news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isGivenUp:
+			recoded = append(recoded, src)
 		}
 	}
 	for _, src := range recoded {
