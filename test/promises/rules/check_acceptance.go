@@ -62,9 +62,12 @@ func (c *checker) checkAcceptance(e SendEvent, offer CreationEvent, line FileLin
 		isOther := func(other *idState) bool { return other != id && other.rank == id.rank && other.expiryIndex == 0 }
 		c.checkRule(ruleRepeat, !slices.ContainsFunc(file.ids, isOther), "sending %s again created a second ID, %s", file, id)
 	}
-	if line.State == StateDelivered {
+	switch {
+	case line.State == StateDelivered:
 		id.isAcked = true
-	} else {
+	case station.lines[id.id].State == StateSourceLost: // A repair takes the options of its own send.
+		id.lossTolerance = min(id.lossTolerance, e.LossTolerance)
+	default:
 		id.lossTolerance = max(id.lossTolerance, e.LossTolerance)
 	}
 	if station.lossIndex <= e.StartIndex {
