@@ -108,7 +108,7 @@ MUTATIONS = {
     "unusable-delta-unreported": Mutation(
         "base/store", "ids = append(ids, manifest.MarkUnusable(file.ID))", "", "P3 an accepted", "growth,large-files,base-restore,moving-hook"),
     "replaced-delta-stays-on-relays": Mutation(
-        "station", "slices.Concat(expired, review.Expired, lostParts)", "slices.Concat(expired, lostParts)", "P3 ac",
+        "station", "slices.Concat(expired, review.Expired,", "slices.Concat(expired,", "P3 ac",
         "growth,large-files,base-restore,moving-hook,small-relay"),
     "late-increment-wakes-nothing": Mutation(
         "base/store", "maps.Copy(dependents, x.byPrevious[file.getFileID()])", "", "P3 ", "growth,link-fault"),

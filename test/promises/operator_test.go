@@ -110,7 +110,11 @@ func (n *node) recordWait(ctx context.Context, e rules.WaitEvent) error {
 func (t *trial) requestResend(ctx context.Context, file rules.CreationEvent) {
 	t.history.RecordEvent(rules.ResendEvent{FileKey: file.FileKey})
 	result := t.base.runCommand(ctx, "request", "resend", "--json", "--station", file.Station, file.Path)
-	if lines, _ := decodeLines[rules.FileLine](result.stdout); slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == file.FileKey }) {
+	lines, _ := decodeLines[rules.FileLine](result.stdout)
+	if len(lines) != 1 || lines[0].GetKey() != file.FileKey {
+		t.history.RecordEvent(rules.EarlierResendEvent{FileKey: file.FileKey})
+	}
+	if slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == file.FileKey }) {
 		t.history.RecordEvent(rules.ResendEvent{FileKey: file.FileKey, IsConfirmed: true})
 	}
 }

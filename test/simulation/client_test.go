@@ -120,7 +120,7 @@ func (t *trial) requestFile(request api.FileRequest, file rules.FileKey) []rules
 func (t *trial) requestResend(s *source) {
 	lines := t.requestFile(api.FileRequest{Action: api.RequestResend}, s.getNewest().FileKey)
 	// A restored base cannot say which version it has asked for.
-	isUnknown := len(lines) == 0 && t.base.mayHaveFailed() || len(lines) > 0 && lines[0].SHA256 == ""
+	isUnknown := len(lines) == 0 && t.base.mayHaveFailed() || slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.SHA256 == "" })
 	isRecorded := map[rules.FileKey]bool{}
 	for _, version := range s.versions {
 		isRequested := slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == version.FileKey })

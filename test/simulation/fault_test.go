@@ -20,6 +20,7 @@ type faultState struct {
 	backupIndex int // the last event before the backup
 	// hasDamagedBackup reports that the backup may have a flipped byte.
 	hasDamagedBackup           bool
+	hadIndexDamage             bool
 	damagedPaths               []string
 	fullUntil                  time.Time
 	isFull                     bool
@@ -112,6 +113,7 @@ func (m *machine) damageIndex() {
 	m.stopProcess()
 	m.trial.requireSuccess(m.disk.SyncFileSystem("/"))
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultIndexDamage})
+	m.hadIndexDamage = true
 	for _, path := range m.listStoredFiles("index.log") {
 		if m.trial.drawChance(3) {
 			m.trial.requireSuccess(m.disk.Remove(path))

@@ -38,7 +38,7 @@ func (m *machine) tryRecordListing() bool {
 	if !m.requireAnswer(errors.Join(statusErr, err)) {
 		return false
 	}
-	if m.getRole() == rules.RoleRelay && lacksIndex(status) {
+	if m.getRole() == rules.RoleRelay && m.hadIndexDamage && lacksIndex(status) {
 		time.Sleep(time.Second)
 		return false
 	}
@@ -53,7 +53,7 @@ func (m *machine) tryRecordListing() bool {
 // lacksIndex reports whether a relay lists only some pieces, because it rebuilds its index or has no space to.
 func lacksIndex(status rules.Status) bool {
 	return slices.Contains(status.Warnings, rules.Warning{Code: "index_rebuilding"}) ||
-		slices.Contains(status.Warnings, rules.Warning{Code: "store_error"}) && status.PieceCount == 0 && status.UsedBytes > 0
+		slices.Contains(status.Warnings, rules.Warning{Code: "store_error"})
 }
 
 var statusEndpoint = api.Endpoint[api.Empty, rules.Status]{Name: "status"}

@@ -198,3 +198,11 @@ func (e ResendEvent) applyTo(c *checker) {
 	file.repeatCount++
 	file.resend = &resendRequest{index: c.index, earlierDeliveryCount: len(file.deliveries)}
 }
+
+func (e EarlierResendEvent) applyTo(c *checker) {
+	for _, file := range c.files[e.FileKey].path.appeared {
+		if file.FileKey != e.FileKey {
+			file.repeatCount++
+		}
+	}
+}

@@ -74,8 +74,8 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 	if v.checkRule(appliedRule, outcome != "", "%s was not delivered; its IDs are %v", file, file.ids) {
 		v.Counts[outcome]++
 	}
-	if file.appearanceIndex != 0 {
-		v.checkRuleUnless(file.isUnrecorded, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
+	if file.appearanceIndex != 0 && (len(file.deliveries) > 0 || file.countExpiries() == 0) {
+		v.checkRuleUnless(file.isUnrecorded || file.wasReplacedUnnoticed(), ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
 	}
 	// A request needs an unchanged source, and either end can lose it with its store.
 	if request := file.resend; request != nil && request.isConfirmed && file.isWatchedNow() && len(file.ranks) == 1 {
@@ -83,6 +83,15 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 		isExempt := isExpired || c.getNode(RoleBase).lossIndex > request.index || c.hasStationLostStore(file)
 		v.checkRuleUnless(isExempt, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
+}
+
+// wasReplacedUnnoticed reports whether a delivery that the base forgot has taken the place of the only
+// copy of the file. The base runs no hook for a file that has changed since its delivery.
+func (f *fileState) wasReplacedUnnoticed() bool {
+	return !slices.ContainsFunc(f.deliveries, func(d delivery) bool { return d.InVersions }) &&
+		slices.ContainsFunc(f.path.appeared, func(later *fileState) bool {
+			return later != f && later.isForgotten && later.appearanceIndex >= f.appearanceIndex
+		})
 }
 
 // classifyFile returns CountDelivered, countExpired, countExcused, or "" for a file that is still due.

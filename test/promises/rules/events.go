@@ -277,6 +277,9 @@ type ResendEvent struct {
 	IsConfirmed bool
 }
 
+// EarlierResendEvent follows a "courier request resend" that may have selected an earlier version of the path.
+type EarlierResendEvent struct{ FileKey }
+
 // ConfirmationEvent precedes a "courier confirm".
 type ConfirmationEvent struct{}
 

@@ -33,7 +33,7 @@ func NewHistory(log io.Writer) *History { return &History{checker: newChecker(),
 
 var eventTypes = []Event{
 	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, ParkingEvent{}, HookEvent{},
-	RemovalEvent{}, ExpiryEvent{}, CleanupEvent{}, ResendEvent{}, ConfirmationEvent{}, WaitEvent{}, ContactDoneEvent{},
+	RemovalEvent{}, ExpiryEvent{}, CleanupEvent{}, ResendEvent{}, EarlierResendEvent{}, ConfirmationEvent{}, WaitEvent{}, ContactDoneEvent{},
 	VerificationEvent{}, PushEvent{}, InboxEvent{}, SettingEvent{}, FaultEvent{}, IntrusionEvent{}, DisclosureEvent{}, FailureEvent{},
 }
 
