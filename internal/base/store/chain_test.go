@@ -216,6 +216,16 @@ func TestVersionRemovesTheAbandonedFileThatItExtends(t *testing.T) {
 	x.expectTree(map[string]*sourceFile{version.outputName(): version})
 }
 
+func TestGrowingNameStaysRemovedAfterAPowerLoss(t *testing.T) {
+	disk := vfs.NewMemory()
+	x, source := newChainFixture(t, disk), newSourceChain(0)
+	x.sendFiles(source.addIncrement(100))
+	requireSuccess(t, disk.SyncFileSystem("/"))
+	x.sendFiles(source.addVersion(50))
+	x.releaseBasisFiles()
+	newChainFixture(t, disk.Crash(nil)).expectGrowing(nil)
+}
+
 func TestDamagedGrowingFileIsNeitherDeliveredNorDeleted(t *testing.T) {
 	x := newChainFixture(t, vfs.NewMemory())
 	source := newSourceChain(0)

@@ -120,9 +120,14 @@ func (t *chainTable) createLink(basisPath string, link treePath) (location strin
 	return link.String()
 }
 
-// removeLink also removes the directories that become empty.
+// removeLink also removes the directories that become empty. The removal of the link is durable, because
+// nothing would remove a link that outlasts its basis.
 func (t *chainTable) removeLink(link treePath) {
 	err := walkDirectories(link.parent(), directorySet{}, t.store.checkDirectory)
+	if err == nil && t.store.fs.Remove(link.String()) == nil {
+		link = link.parent()
+		err = t.store.fs.SyncDirectory(link.String())
+	}
 	for ; err == nil && link.relative != growingDirectoryName; link = link.parent() {
 		err = vfs.RemoveIfExists(t.store.fs, link.String())
 	}
