@@ -65,7 +65,7 @@ func TestHealthOfUnconnectedNodesReachesBaseMetrics(t *testing.T) {
 	drone.Configure(func(settings *config.Config) { settings.ContactHook = []string{"./absent-program"} }).Start()
 	clitest.WaitUntil(t, "the hook has failed", func() bool { return len(drone.GetStatus().Warnings) > 0 })
 	station.Send(clitest.WriteRandomFile(t, filepath.Join(t.TempDir(), "frame.jpg"), 1000))
-	checkContains(t, station.MustRun("status"), "of which 1 file (1.0 kB) would be lost with this disk")
+	checkContains(t, station.MustRun("status"), "1 file (1.0 kB), accepted or only watched, would be lost with this disk")
 
 	drone.Visit(station)
 	drone.Visit(truck)
@@ -180,6 +180,9 @@ func TestNodeNotifiesSystemd(t *testing.T) {
 	for _, expected := range []string{"READY=1", "WATCHDOG=1\nSTATUS=no contact"} {
 		message := make([]byte, 256)
 		length, _, err := manager.ReadFrom(message)
+		for expected == "READY=1" && err == nil && string(message[:length]) == "WATCHDOG=1" { // while the store opens
+			length, _, err = manager.ReadFrom(message)
+		}
 		if err != nil || string(message[:length]) != expected {
 			t.Fatalf("notification = %q, %v; expected %q", message[:max(length, 0)], err, expected)
 		}

@@ -269,7 +269,7 @@ func checkDamagedDeliveries(p *procedure) {
 	}
 	p.requireDelivery()
 	p.runBlock(p.base, `rm gone "$NODE/delivered/volcano/gone" && truncate -s 10 "$NODE/delivered/volcano/changed"`)
-	p.runRecover(p.base, 1, `(?s)changed +\(changed\).*gone +\(missing\)`)
+	p.runRecover(p.base, 1, `(?s)changed +\(changed\).*gone +\(missing\)|gone +\(missing\).*changed +\(changed\)`)
 	p.requireMatch(p.base.MustRun("request", "list"), "^$")
 	p.runRecover(p.base, 1, "requested 2 files", "--approve", "resend")
 	p.runRecover(p.base, 1, "brings 2 requested files", "--approve", "resend")

@@ -35,11 +35,11 @@ func (m *machine) GetPushedPath() string { return m.pushedPath }
 
 func (m *machine) DryRun(ctx context.Context, path string) error {
 	content, _ := vfs.ReadFile(m.disk, path)
-	switch binary := string(content); {
-	case binary == "hangs":
+	switch string(content) {
+	case "hangs":
 		<-ctx.Done()
 		return ctx.Err()
-	case binary == "invalid":
+	case "invalid":
 		return errors.New("dry run failed")
 	}
 	return nil
@@ -90,7 +90,7 @@ func (m *machine) beginStart() (s *Service, isTrial bool, err error) {
 func (m *machine) runNode() error {
 	_ = m.loadBinary("")
 	s, isTrial, err := m.beginStart()
-	defer s.Close()
+	defer func() { _ = s.Close() }() // s is open even after an error.
 	m.isStoreConverted = m.isStoreConverted || strings.Contains(m.binary, "converts")
 	if err != nil || strings.Contains(m.binary, "crashes at once") {
 		return err

@@ -15,10 +15,9 @@ import (
 )
 
 // removalDirectoriesFormat lists the directories in which a removal may have been interrupted, separated by NUL.
-const (
-	removalDirectoriesFormat statefile.Format = "courier removal directories 1"
-	removalDirectoriesName                    = "removal-directories"
-)
+const removalDirectoriesFormat statefile.Format = "courier removal directories 1"
+
+const removalDirectoriesName = "removal-directories"
 
 // RecoverUnwatched reverses the interrupted removals in the directories that an earlier run watched and
 // watchers do not. It tries a directory at every start until it has read all of it.
