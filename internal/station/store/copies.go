@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"maps"
 	"slices"
 
@@ -114,8 +113,7 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 	}
 }
 
-// resendKeptCopy stores the kept copy of file under a new ID. The resend of a version that is not the newest
-// keeps its number and lacks [manifest.Secret.Again], so that the base puts it in the versions directory.
+// resendKeptCopy stores the kept copy of file under a new ID.
 func (s *Station) resendKeptCopy(ctx context.Context, request Request, file *File) (*File, error) {
 	unlockPath, err := s.lockPath(ctx, file.Path)
 	if err != nil {
@@ -126,30 +124,15 @@ func (s *Station) resendKeptCopy(ctx context.Context, request Request, file *Fil
 	if err != nil {
 		return nil, err
 	}
-	a := &acceptance{latest: *file, isKeptCopy: true}
-	request.IsUnfinished = file.IsUnfinished
-	if latest != nil && latest.ID != file.ID {
+	isLatest := latest == nil || latest.ID == file.ID
+	if !isLatest {
 		if wasResent, err := s.wasResent(file); wasResent || err != nil {
 			return nil, err
 		}
-		request.Again = false
-		a.version = file.Version
-	}
-	content, err := s.openContent(file.ID)
-	if err != nil {
-		return nil, err
-	}
-	defer content.closeFiles()
-	a.input = newDerivedInput(ctx, request, content, content.sizeBytes, file.ModTime)
-	a.checkContent = func(digest [sha256.Size]byte) error {
-		if digest != file.SHA256 {
-			return errContentDiffers
-		}
-		return nil
 	}
 	s.resendCount.Add(1)
 	defer s.resendCount.Add(-1)
-	src, err := s.storeFile(a)
+	src, err := s.storeResend(ctx, &acceptance{isKeptCopy: true}, request, file, isLatest)
 	if err != nil {
 		return nil, err
 	}

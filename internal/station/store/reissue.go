@@ -71,21 +71,29 @@ func (s *Station) reissueVersion(ctx context.Context, old *source) error {
 	if err != nil {
 		return err
 	}
-	content, err := s.openContent(old.ID)
-	if err != nil {
-		return err
-	}
-	defer content.closeFiles()
 	request := Request{
 		SourcePath: file.GetSourcePath(), Path: file.Path, Priority: old.Priority, LossTolerance: old.LossTolerance,
-		Again: true, ResendOf: old.getPosition(), IsUnfinished: file.IsUnfinished,
+		Again: true, ResendOf: old.getPosition(),
 	}
-	a := &acceptance{latest: file, replaced: old, isReissue: true, checkContent: old.checkDigest}
-	if latest != nil && latest.ID != file.ID { // the copy must not take the path
+	_, err = s.storeResend(ctx, &acceptance{replaced: old, isReissue: true}, request, &file, latest == nil || latest.ID == file.ID)
+	return err
+}
+
+// storeResend completes a, and stores the spool's content of file under a new ID. Unless isLatest, the resend keeps
+// its version number and lacks [manifest.Secret.Again], so that the base puts it in the versions directory.
+func (s *Station) storeResend(ctx context.Context, a *acceptance, request Request, file *File, isLatest bool) (*source, error) {
+	a.latest = *file
+	request.IsUnfinished = file.IsUnfinished
+	if !isLatest {
 		request.Again = false
 		a.version = file.Version
 	}
+	content, err := s.openContent(file.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer content.closeFiles()
 	a.input = newDerivedInput(ctx, request, content, content.sizeBytes, file.ModTime)
-	_, err = s.storeFile(a)
-	return err
+	a.checkContent = expectDigest(file.SHA256)
+	return s.storeFile(a)
 }

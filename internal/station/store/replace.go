@@ -88,13 +88,16 @@ func (s *Station) storeReplacement(in *input, old *source) (*source, error) {
 	if delta := old.secret.Delta; delta != nil && delta.IsChained {
 		a.delta = &manifest.Delta{Kind: manifest.DeltaVersion, IsChained: true, Basis: delta.Basis}
 	}
-	a.checkContent = old.checkDigest
+	a.checkContent = expectDigest(old.secret.SHA256)
 	return s.storeFile(a)
 }
 
-func (src *source) checkDigest(digest [sha256.Size]byte) error {
-	if digest != src.secret.SHA256 {
-		return errContentDiffers
+// expectDigest returns a value for acceptance.checkContent.
+func expectDigest(expected [sha256.Size]byte) func([sha256.Size]byte) error {
+	return func(digest [sha256.Size]byte) error {
+		if digest != expected {
+			return errContentDiffers
+		}
+		return nil
 	}
-	return nil
 }

@@ -9,7 +9,7 @@ type (
 
 var initialWeights = weights{10000, 6000, 5000, 20000, 6000, 3000, 8000}
 
-// predictMagnitude returns the expected magnitude in 1/32.
+// predictMagnitude returns the expected magnitude in 1/32. The sum may wrap, which costs only bytes.
 func (w *weights) predictMagnitude(f *features) int32 {
 	return int32(uint32(f[0]*w[0]+f[1]*w[1]+f[2]*w[2]+f[3]*w[3]+f[4]*w[4]+f[5]*w[5]+f[6]*w[6]) >> 16)
 }
