@@ -111,16 +111,16 @@ MUTATIONS = {
         "station", "slices.Concat(expired, review.Expired,", "slices.Concat(expired,", "P3 ac",
         "growth,large-files,base-restore,moving-hook,small-relay"),
     "late-increment-wakes-nothing": Mutation(
-        "base/store", "maps.Copy(dependents, x.byPrevious[file.getFileID()])", "", "P3 ", "growth,link-fault"),
+        "base/store", "maps.Copy(dependents, x.byPrevious[file.getFileID()])", "", "P3 an accepted", "growth,link-fault"),
     "held-files-not-evicted": Mutation(
-        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "P3 |P1 a node keeps",
+        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "P3 an accepted|P1 a node keeps",
         "growth,large-files,small-base,link-fault"),
     "increments-not-protected": Mutation(
         "station/pending.go", "\tif p.Previous != nil {", "\tif file.HasReference = false; false {", "P3 a protected file|P3 a file lost",
         "growth,large-files,station-death,relay-loss,link-fault"),
     "correction-missed": Mutation(
         "station/store", "|| c.digest.Sum64() != c.old.hashes[", "|| c.blockStart < headBytes && c.digest.Sum64() != c.old.hashes[",
-        "P2 growing/|P3 |P4 the base keeps", "growth,rewrite,large-files,station-death"),
+        "P2 growing/|P3 an accepted", "growth,rewrite,large-files,station-death"),
 
     # And these the fixes for restored nodes.
     "restored-base-drops-revert": Mutation(

@@ -62,12 +62,9 @@ func (c *checker) checkAcceptance(e SendEvent, offer CreationEvent, line FileLin
 		isOther := func(other *idState) bool { return other != id && other.rank == id.rank && other.expiryIndex == 0 }
 		c.checkRule(ruleRepeat, !slices.ContainsFunc(file.ids, isOther), "sending %s again created a second ID, %s", file, id)
 	}
-	switch {
-	case line.State == StateDelivered:
+	if line.State == StateDelivered {
 		id.isAcked = true
-	case station.lines[id.id].State == StateSourceLost: // A repair takes the options of its own send.
-		id.lossTolerance = min(id.lossTolerance, e.LossTolerance)
-	default:
+	} else {
 		id.lossTolerance = max(id.lossTolerance, e.LossTolerance)
 	}
 	if station.lossIndex <= e.StartIndex {
