@@ -22,6 +22,9 @@ type VersionList struct {
 	Covered IDSet
 	// Successors ascend by File.
 	Successors []Successor
+	// SinceRestore are the covered files that were accepted after the store was last restored or replaced.
+	// They follow every file that is not among Known.
+	SinceRestore IDSet
 }
 
 // Successor states that Next is the version of a path that follows File.
@@ -42,15 +45,16 @@ func (v *VersionList) implies(other Body) bool {
 
 func (v *VersionList) appendTo(b []byte) []byte {
 	b = AppendIDSet(AppendIDSet(appendTakeoverID(b, v.Takeover), v.Known), v.Covered)
-	return wire.AppendList(b, v.Successors, func(b []byte, s Successor) []byte {
+	b = wire.AppendList(b, v.Successors, func(b []byte, s Successor) []byte {
 		return manifest.AppendFileID(manifest.AppendFileID(b, s.File), s.Next)
 	})
+	return AppendIDSet(b, v.SinceRestore)
 }
 
 func readVersionList(d *wire.Decoder) Body {
 	return &VersionList{readTakeoverID(d), ReadIDSet(d), ReadIDSet(d), wire.ReadBoundedList(d, MaxSuccessorCount, func(d *wire.Decoder) Successor {
 		return Successor{manifest.ReadFileID(d), manifest.ReadFileID(d)}
-	})}
+	}), ReadIDSet(d)}
 }
 
 // IterateLaterVersions iterates over the versions that follow id, oldest first.

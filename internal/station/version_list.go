@@ -59,5 +59,9 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 		}
 	}
 	slices.SortFunc(successors, func(a, b custody.Successor) int { return a.File.Compare(b.File) })
-	return &custody.VersionList{Known: custody.NewIDSet(known...), Covered: custody.NewIDSet(covered...), Successors: successors}, nil
+	list := &custody.VersionList{Known: custody.NewIDSet(known...), Covered: custody.NewIDSet(covered...), Successors: successors}
+	if own := r.node.Lineage.GetState(); !own.RestoredAt.IsZero() {
+		list.SinceRestore = custody.NewIDSet(slices.DeleteFunc(covered, func(id manifest.FileID) bool { return !own.HasRun(id.Epoch) })...)
+	}
+	return list, nil
 }

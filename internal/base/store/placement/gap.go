@@ -52,8 +52,9 @@ func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) 
 			isPossible = isPossible || later != ignoredID && !c.Acked.Contains(later) && !c.Answer.Cleared.Contains(later)
 		}
 	}
-	// A file from after the answer also follows the runs whose order every node has lost.
+	// A file from after the answer, or after the station's own restore, also follows the runs whose order every node has lost.
 	isNew := slices.ContainsFunc(c.Answer.FirstNewIDs, func(first manifest.FileID) bool { return id == first || c.Order.compareIDs(id, first) > 0 })
+	isNew = isNew || slices.ContainsFunc(c.Answer.VersionLists, func(list *custody.VersionList) bool { return list.SinceRestore.Contains(id) })
 	for _, last := range suspects.Ranges() {
 		order := c.Order.compareIDs(id, last)
 		isPossible = isPossible || order < 0 || order == 0 && !isNew

@@ -139,7 +139,10 @@ func TestFindGap(t *testing.T) {
 		completeness Completeness
 		expected     Gap
 	}{
-		"complete history":                    {file, Completeness{}, NoGap},
+		"complete history": {file, Completeness{}, NoGap},
+		"accepted after its station lost a run of unknown order": {file, Completeness{
+			Unrecorded: ofUnorderedRun, Answer: custody.TakeoverAnswer{VersionLists: []*custody.VersionList{{SinceRestore: newIDSet(5)}}},
+		}, NoGap},
 		"no answer yet":                       {file, Completeness{IsAnswerAwaited: true}, PossibleGap},
 		"earlier unrecorded file":             {file, Completeness{Unrecorded: newIDSet(4)}, NoGap},
 		"later unrecorded file":               {file, Completeness{Unrecorded: newIDSet(7)}, PossibleGap},
