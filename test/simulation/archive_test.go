@@ -3,7 +3,6 @@ package simulation
 import (
 	"io/fs"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,9 +26,8 @@ const (
 type archive struct {
 	trial *trial
 
-	mutex       sync.Mutex
-	seen        map[string]vfs.Stamp // what each path had when it last appeared
-	takenHashes []string             // of the files that the uplink has uploaded and removed
+	mutex sync.Mutex
+	seen  map[string]vfs.Stamp // what each path had when it last appeared
 	// awaitsSync is set while a name may exist that is not durable, and hasSynced if the base's latest
 	// mutation was an fsync.
 	awaitsSync, hasSynced bool
@@ -114,9 +112,6 @@ func (a *archive) moveFiles() {
 func (a *archive) removeFile(path string) {
 	disk := a.trial.base.disk
 	a.trial.trace.addEvent("the uplink takes %s", path)
-	if content, err := vfs.ReadFile(disk, path); err == nil {
-		a.takenHashes = append(a.takenHashes, workload.ComputeSHA256(content))
-	}
 	if disk.Remove(path) == nil && disk.SyncDirectory(filepath.Dir(path)) == nil && strings.HasPrefix(path, outputDirectory) {
 		_ = disk.Remove(filepath.Dir(path)) // It fails unless the directory is empty.
 	}
@@ -138,8 +133,6 @@ func (a *archive) runDeliveryHook(variables map[string]string) {
 	content, err := vfs.ReadFile(a.trial.base.disk, destination)
 	if err == nil {
 		event.ActualSHA256 = workload.ComputeSHA256(content)
-	} else if slices.Contains(a.takenHashes, event.StatedSHA256) {
-		event.ActualSHA256 = event.StatedSHA256
 	}
 	a.trial.recordEvent(event)
 	if err == nil && a.trial.hasFeature(featureMovingHook) {
