@@ -35,6 +35,7 @@ last report, and only at a station that has a file above an eighth of the smalle
 | 22424 | A feeder had room for its 10 assigned pieces, and demanded room for all 14. | After 14 days it needs room only for its assignment. |
 | 30651 | The first form of that fix applied at once. The assignment then grew after a loss, and did not fit. | The 14 days. |
 | 31732 | Further pieces of a split needed no room for the rest, and took that of a file which was started later. | They need room for the whole assignment. |
+| 30284 | The base lacked 5 pieces, and a feeder with room for 10 demanded room for its assignment of 14. | After 14 days it needs room only for what the base lacks. This fix came after the searches below. |
 
 Each row below is 3,000 seeds of six shapes, which were new to the version that ran them. The fixes were not measured one at a time.
 
@@ -48,6 +49,8 @@ Seeds 10000 to 12999 had 9 stuck fleets in 0.2.0, and were used for development.
 
 ## What remains
 
-Five of the fleets that were found still stop. In 11099, 22147 and 41588 (two stations, two stages), two relays have started different files, and
-the free space completes neither. Only eviction or another relay ends that state. In 30284 of that shape the carriers have room for the missing pieces,
-and in 22117 (lost sources) two files wait beside stranded pieces. Those two are not traced.
+Four of the fleets that were found still stop. In 11099, 22147 and 41588 (two stations, two stages), two relays have started different files, and
+the free space completes neither. Only eviction or another relay ends that state.
+
+In 22117 (lost sources), stranded pieces leave the carriers room for 4 more, and each pending file lacks 7 or more. The search expects a delivery because it
+overlooks that both carriers hold the same 3 pieces. `TestFilesBesideStrandedPiecesArriveOnceThoseAreExpired` pins that fleet.

@@ -123,6 +123,10 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 		if !held.IsEmpty() || c.now-split.Time >= deadlockTimeoutSeconds || s.isRecoverySplit(*split, c.now) {
 			finalCount = min(finalCount, held.Union(split.GetAssignedIndexes(s.config.Self)).Len())
 		}
+		if c.now-split.Time >= deadlockTimeoutSeconds {
+			covered, requiredCount := s.getCoverage(header, s.inventory.find(header.ID), c.now)
+			finalCount = min(finalCount, held.Len()+requiredCount-covered.Union(held).Len())
+		}
 	case finalCount < int(header.K) && (s.getCurrentClaims(header.ID.Station, c.now) != nil || held.Len()+admitted.Len() > finalCount):
 		return false // only a station that publishes no claims splits a file without assignments
 	}

@@ -200,14 +200,19 @@ type fleetShape struct {
 	losesSources             bool
 }
 
-func requireProgress(t *testing.T, shape fleetShape, seed uint64, policyName string) {
-	t.Helper()
+func newFaultedFleet(t *testing.T, shape fleetShape, seed uint64, policyName string) *randomFleet {
 	r := newRandomFleet(newTestFleet(t, policyName), seed, shape.stationCount, shape.stageCount)
 	r.losesSources = shape.losesSources
 	for range 2 * (shape.stageCount + 1) { // every node hears of every other
 		r.runRound()
 	}
 	r.runFaults()
+	return r
+}
+
+func requireProgress(t *testing.T, shape fleetShape, seed uint64, policyName string) {
+	t.Helper()
+	r := newFaultedFleet(t, shape, seed, policyName)
 	if stuck := r.listStuckFiles(); len(stuck) > 0 {
 		t.Errorf("seed %d, policy %s: %d of %d files are stuck%s", seed, policyName, len(stuck), len(r.headers), r.describeState())
 	}
@@ -254,7 +259,30 @@ func TestFleetsFromLongerSearchesProgress(t *testing.T) {
 		"only the assigned pieces fit a feeder":        {fleetShape{2, 2, false}, 22424, "utility"},
 		"an assignment grows after a loss":             {fleetShape{2, 2, false}, 30651, "first"},
 		"a split piece takes a started file's space":   {fleetShape{3, 1, false}, 31732, scatterPolicyName},
+		"only the missing pieces fit a feeder":         {fleetShape{2, 2, false}, 30284, "utility"},
 	} {
 		t.Run(name, func(t *testing.T) { requireProgress(t, test.shape, test.seed, test.policyName) })
 	}
+}
+
+// Beside the stranded pieces, the carriers of this fleet have room for 4 pieces, and each pending file lacks 7 or more.
+func TestFilesBesideStrandedPiecesArriveOnceThoseAreExpired(t *testing.T) {
+	r := newFaultedFleet(t, fleetShape{1, 2, true}, 22117, scatterPolicyName)
+	stuck := r.listStuckFiles()
+	if len(stuck) == 0 {
+		t.Fatal("no file waits, expected some that do not fit beside the stranded pieces")
+	}
+	for _, relay := range slices.Concat(r.stages...) {
+		r.station.Ledger().Expire(r.station.Ledger().GetStranded(relay.getID()).Files.Subtract(collectIDs(r.headers)))
+	}
+	if stuck = r.listStuckFiles(); len(stuck) > 0 {
+		t.Errorf("%d files are stuck after the expiry, expected 0%s", len(stuck), r.describeState())
+	}
+}
+
+func collectIDs(headers []manifest.Header) (ids custody.IDSet) {
+	for _, header := range headers {
+		ids = ids.Union(custody.NewIDSet(header.ID))
+	}
+	return ids
 }
