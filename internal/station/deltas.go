@@ -132,7 +132,7 @@ func listFleetExpiries(ledger *custody.Ledger) (files custody.IDSet) {
 	return files
 }
 
-// listOrphanedParts returns the parts of an earlier store that are long overdue, unless one of its files may need them.
+// listOrphanedParts returns the parts of an earlier store that have long failed to arrive, unless one of its files may need them.
 func (s *Service) listOrphanedParts() []manifest.FileID {
 	restoredAt, now := s.Node.Lineage.GetRestoredAt(), s.Clock.Now()
 	if restoredAt.IsZero() || now.Sub(restoredAt) < unknownPartLifetime || now.Sub(s.review.orphanSearchAt).Abs() < time.Hour {

@@ -44,9 +44,9 @@ type Request struct {
 	IsGrowing bool
 	// IsUnfinished is [manifest.Secret.IsUnfinished].
 	IsUnfinished bool
-	// IsArchived reports that an earlier store may have sent the file, and that it will stay where it is.
+	// PredatesStore reports that an earlier store may have sent the file, and that it will stay where it is.
 	// The result may then be an inquiry; see [File.IsInquiry].
-	IsArchived bool
+	PredatesStore bool
 	// PrecedesRestore, if not nil, reports a version that the file must not be taken for, because the fleet
 	// may know of its expiry or of a later version.
 	PrecedesRestore func(manifest.FileID) bool

@@ -52,7 +52,7 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 	switch {
 	case isSmall || a.Again:
 		return s.storeFile(a)
-	case a.IsArchived && !a.IsUnfinished:
+	case a.PredatesStore && !a.IsUnfinished:
 		return s.storeInquiry(a)
 	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.info.Size()):
 		return s.storeDelta(a, manifest.DeltaVersion, &tip{})
@@ -235,7 +235,7 @@ func (a *acceptance) describeUnchanged(delta *manifest.Delta) error {
 // storeRepeat stores an input of which only the time has changed, as happens to a whole FAT card with summer time.
 // It relies on the delivered file, which the base has not said it keeps, so the version counts as exposed.
 func (s *Station) storeRepeat(a *acceptance) (*source, error) {
-	isEligible := a.latest.SizeBytes == a.info.Size() && !a.IsUnfinished && !a.IsArchived && !a.latest.IsInquiry && a.Priority != manifest.PriorityUrgent
+	isEligible := a.latest.SizeBytes == a.info.Size() && !a.IsUnfinished && !a.PredatesStore && !a.latest.IsInquiry && a.Priority != manifest.PriorityUrgent
 	if !isEligible || !s.mayFit(a, a.info.Size()) || !s.claimTip(a, a.latest.ID) {
 		return nil, errNoDelta
 	}

@@ -287,7 +287,7 @@ func BenchmarkReplaceInquiries(b *testing.B) {
 	requireNoError(b, err)
 	var ids []manifest.FileID
 	for index := range b.N {
-		result, err := s.Accept(b.Context(), Request{SourcePath: newRequest("a").SourcePath, Path: fmt.Sprint(index), IsArchived: true})
+		result, err := s.Accept(b.Context(), Request{SourcePath: newRequest("a").SourcePath, Path: fmt.Sprint(index), PredatesStore: true})
 		requireNoError(b, err)
 		ids = append(ids, result.ID)
 	}

@@ -162,12 +162,12 @@ func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	}
 	// With remove_when, what is left was probably never sent.
 	// The change time keeps the new files of a camera without a clock from counting as old.
-	isArchived := !s.removesFiles() && o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
+	predatesStore := !s.removesFiles() && o.stamp.ModTime.Before(s.restoredAt) && o.stamp.ChangeTime.Before(s.restoredAt.Add(archiveCopyTime)) &&
 		(o.latest == nil || o.latest.IsSettled() && o.latest.AcceptedAt.UTC().Before(s.restoredAt))
 	tracked.priority, _ = applyRules(s.rules, tracked.relativePath)
 	switch {
-	case isArchived:
-		tracked.novelty, tracked.priority = noveltyArchived, manifest.PriorityBulk
+	case predatesStore:
+		tracked.novelty, tracked.priority = noveltyPredatesStore, manifest.PriorityBulk
 	case isLikelyAccepted:
 		tracked.novelty = noveltyLikelyAccepted
 	default:

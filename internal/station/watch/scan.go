@@ -215,7 +215,7 @@ func (s *scan) countMissedFiles() {
 		missed[content.inode] = content.relativePath
 	}
 	for _, tracked := range s.files {
-		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && tracked.novelty != noveltyArchived && !s.isIncomplete {
+		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && tracked.novelty != noveltyPredatesStore && !s.isIncomplete {
 			missed[tracked.inode] = tracked.relativePath
 		}
 	}

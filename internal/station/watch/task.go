@@ -56,7 +56,7 @@ func (w *Watcher) startTasks(ctx context.Context, due []*trackedFile) {
 
 func (w *Watcher) chooseQueue(tracked *trackedFile) *workQueue {
 	switch {
-	case tracked.novelty == noveltyArchived || tracked.isWaiting() && tracked.novelty == noveltyLikelyAccepted && !tracked.isFrame():
+	case tracked.novelty == noveltyPredatesStore || tracked.isWaiting() && tracked.novelty == noveltyLikelyAccepted && !tracked.isFrame():
 		return &w.archiveQueue
 	case tracked.priority == manifest.PriorityUrgent:
 		return &w.urgentQueue
@@ -112,7 +112,7 @@ func (w *Watcher) newRequest(relativePath string) stationstore.Request {
 func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
-	request.IsArchived, request.PrecedesRestore = t.file.novelty == noveltyArchived, t.options.PrecedesRestore
+	request.PredatesStore, request.PrecedesRestore = t.file.novelty == noveltyPredatesStore, t.options.PrecedesRestore
 	info, err := t.source.Lstat(request.SourcePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errVanished

@@ -77,8 +77,8 @@ const (
 	noveltyNew novelty = iota
 	// noveltyLikelyAccepted is a file with the size and the modification time of its newest version.
 	noveltyLikelyAccepted
-	// noveltyArchived is a file that predates the station's store, so an earlier store may have sent it.
-	noveltyArchived
+	// noveltyPredatesStore is a file that predates the station's store, so an earlier store may have sent it.
+	noveltyPredatesStore
 )
 
 // timers is the part of a trackedFile that survives a restart. Its times are of [Watcher.getTime].
