@@ -56,7 +56,7 @@ The table has the CPU seconds per GB of `BenchmarkStation/*/accept`, in alternat
 
 | Files | Stamp only | With the lease | Read twice |
 | --- | --- | --- | --- |
-| 40 MB | 2.01, 1.80, 1.87 | 1.82, 1.80 | 2.32, 2.41 |
-| 10 kB | 41.9, 39.5, 39.1 | 43.8, 40.5 | 46.1, 48.1 |
+| 40 MB | 2.01, 1.80, 1.87 | 1.82, 1.80, 1.72 | 2.32, 2.41, 2.70 |
+| 10 kB | 41.9, 39.5, 39.1 | 43.8, 40.5, 35.8 | 46.1, 48.1, 54.2 |
 
 On overlayfs each lease also reads every process's mappings, which was not timed.
