@@ -35,7 +35,7 @@ last report, and only at a station that has a file above an eighth of the smalle
 | 22424 | A feeder had room for its 10 assigned pieces, and demanded room for all 14. | After 14 days it needs room only for its assignment. |
 | 30651 | The first form of that fix applied at once. The assignment then grew after a loss, and did not fit. | The 14 days. |
 | 31732 | Further pieces of a split needed no room for the rest, and took that of a file which was started later. | They need room for the whole assignment. |
-| 30284 | The base lacked 5 pieces, and a feeder with room for 10 demanded room for its assignment of 14. | After 14 days it needs room only for what the base lacks. This fix came after the searches below. |
+| 30284 | The base lacked 5 pieces, and a feeder with room for 10 demanded room for its assignment of 14. | After 14 days it needs room only for what the base lacks. This came last, and a repeat of the search from 40000 found the same one fleet. |
 
 Each row below is 3,000 seeds of six shapes, which were new to the version that ran them. The fixes were not measured one at a time.
 
