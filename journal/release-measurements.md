@@ -1,7 +1,7 @@
-# Targets and measurements of release 0.1.0
+# Measurements of earlier releases
 
-These are the full tables behind the first release: each target, the comparison with [the baseline commit](baseline.md),
-and the commit of each run. [The manual](../docs/measurements.md) keeps only the figures that a user needs.
+These are the full tables behind release 0.1.0: each target, the comparison with [the baseline commit](baseline.md),
+and the commit of each run. [Release 0.2.0](#release-020) follows at the end. [The manual](../docs/measurements.md) has the current figures.
 
 ## Performance of the data path
 
@@ -386,3 +386,154 @@ go test ./internal/relay/store -run '^$' -benchtime 1x -bench 'Restart/^640000x1
 | `Churn/^4KiB` | the same with pieces of 4 to 64 KiB; one run | 1.04; 89% |
 | `Maintenance` | idle scrub | 0 bytes written, 0.20 to 0.25% of a core |
 | `Maintenance` | rebuild from 2 GiB of packs | 2.4 to 2.6 s |
+
+## Release 0.2.0
+
+These figures were in the manual of release 0.2.0 (commit f3a2700), and "current" means that release. The machine is the same kind of
+32-core VM, and a figure is the median (range) of three trials unless it says otherwise.
+
+### Routing
+
+Latency is the simulated `byte_p99` of the default policy on equal, uncompressed bytes. "Bound" is `protocol-bound`. No seed
+in this section was used to develop the scheduler.
+
+#### Random fleets
+
+These fleets are seeds 1001 to 1100 of `random_fleet.py`, the script from which the `random` family derives. The
+[scorecard](../docs/evaluation.md#the-scorecard) omits those whose bound exceeds 72 hours. Only the first 40 seeds have tuned baselines.
+Figures are geometric means, with the 90th percentile in parentheses.
+
+```sh
+courier scorecard fleets/* --references cgr,classic --cache results
+```
+
+| Measure | 92 fleets | The first 38 | The same 38 with the scheduler of 0.1.0 |
+| --- | --- | --- | --- |
+| against the bound | 1.40 (2.08) | 1.45 (2.20) | 1.88 (3.68) |
+| against the best of six baselines, tuned for each fleet | | 0.74 (0.99) | 0.96 (1.44) |
+| fleets over 1.05 times that baseline | | 1 | 13 |
+| against `cgr`, which knows the true contact plan | | 1.24 | 1.61 |
+| link bytes per delivered byte | 6.7 | 6.8 | 8.3 |
+| fleets with a growing backlog | 1 | 0 | 4 |
+| hours: `byte_p99`, `byte_p99.9`, urgent `byte_p99` | 45, 56, 23 | 46, 57, 22 | 59, 75, 21 |
+
+Every file was delivered. The learned-timetable and RAPID baselines are stronger than those six, and were not run on these fleets.
+On 15 fleets of the wider family (`random-wide --seeds 1001-1016 --merge-below 1GB`), latency is 1.43 (2.26) times the bound, with
+7.0 link bytes per byte.
+
+#### Presets
+
+On the presets, for which the scheduler of 0.1.0 was tuned, today's is 10% slower and uses 8% fewer link bytes. The table has
+medians of seeds 101 to 103, as release 0.1.0 generates them (`courier simulate PRESET --merge-below 1GB`).
+
+| Preset | Bound in hours | Hours | Hours with 0.1.0 | Link bytes per byte | With 0.1.0 |
+| --- | --- | --- | --- | --- | --- |
+| `govan` | 17 | 31 | 27 | 5.7 | 7.0 |
+| `dropout` | 18 | 33 | 29 | 5.5 | 6.6 |
+| `acklag` | 30 | 70 | 58 | 9.2 | 9.2 |
+| `funnel` | 44 | 63 | 57 | 10.4 | 12.2 |
+| `weather` | 26 | 46 | 42 | 5.3 | 5.8 |
+| `route-change` | 21 | 38 | 36 | 6.7 | 7.3 |
+| `chain` | 91 | 152 | 152 | 15.1 | 15.4 |
+| `small-disk` | 30 | 208 | 145 | 6.4 | 5.1 |
+| `three` | 50 | 50 | 50 | 3.0 | 3.0 |
+| `convoy` | 30 | 46 | 45 | 6.2 | 7.7 |
+| `daylight` | 30 | 49 | 47 | 6.5 | 6.9 |
+| `shared` | 17 | 32 | 28 | 6.1 | 7.4 |
+
+#### Loss tolerance, priorities and coding
+
+Each row is `courier scorecard --references none --merge-below 1GB` with one more option, on `govan` seeds 101 and 102. A
+difference of 5% between rows is within the noise of two seeds.
+
+| Option | Hours | Bytes protected before delivery | Of those that took over a day |
+| --- | --- | --- | --- |
+| `--loss-tolerance 0` | 31.1 | 99.7% | 100% |
+| `--loss-tolerance 2`, the default | 29.9 | 69% | 94% |
+| `--loss-tolerance 5` | 31.9 | 13% | 42% |
+| `--min-piece-size 1TB`, so k = 1 | 31.6 | 69% | 98% |
+| `--bulk-share 0.25` | 37.2: normal 27.5, bulk 43.4 | 64% | 72% |
+
+Coding does not measurably shorten the latency. On four loaded random fleets with late acks, k = 1 takes 59.2 hours and k = 16
+takes 58.5, at equal link bytes. Coding lets a file travel on relays that are too small for it, and makes a loss tolerance cheaper.
+In the transcript `protection.txt`, nine carriers reach f = 5 with 3.75 times the file, where whole copies need 6.
+
+### Pipeline
+
+The benchmark accepts incompressible files, moves them to a relay and then to the base over loopback, and verifies the output.
+Fsync, hashing and encryption are on. rsync 3.5.0 uses fsync but neither encryption nor SHA-256, and NNCP 8.8.2 encrypts.
+"Parity only" makes the base decode every byte.
+
+```sh
+sudo apt-get install nncp rsync time iproute2 procps
+SEED=173 COURIER=$PWD/courier bench/pipeline/run.sh mixed 2000   # also: small 2000, large 2000, tiny 20
+```
+
+On `mixed`, 2 GB of log-normal sizes with `SEED=811`, courier is 1.9 to 2.0 times as fast as rsync in the same trial. Most of
+the difference from 0.1.0 is in the last hop, where the base now reads each file back from its disk.
+
+| | Courier | Release 0.1.0 | rsync |
+| --- | --- | --- | --- |
+| wall seconds | 6.1 (5.7–6.3) | 5.4 (5.2–5.6) | 12.1 (10.7–12.2) |
+| CPU seconds | 16.9 | 13.7 | 11.9 |
+
+Other sizes were timed with the read-back, but before compression and the current scheduler. One file of 2 GB took 7.6 s against
+rsync's 16.7, 2 GB of small files took 8.5 s, and `mixed` with parity only took 8.2 s.
+
+While the base decodes a file of 4 GB and reads it back, the slowest ack of a small file took 0.13 to 0.22 s in five trials, and
+0.96 s in one with a slow disk (`go test ./internal/base/store -run '^$' -bench AckBeside`).
+
+### Whole fleets
+
+These are single emulations with real processes on a busy VM. Every file was delivered and verified. All rows but the last scale
+the file sizes down (the first four with `--scale 0.001`), so they test the number of files and the simulator's accuracy. A new
+fleet knows no routes, so the first days are slower than a season.
+
+```sh
+bench/scale/full_count.sh ./courier govan /dev/shm/a results/a --offered-days 7 --scale 0.001
+bench/scale/full_count.sh ./courier tenfold-shared /dev/shm/b results/b --offered-days 4 --scale 0.0005
+bench/scale/make_full_day.py govan day && courier emulate day --output-directory run --cooldown 30s
+```
+
+| Fleet | Files | Peak RSS in MiB: station, relay, base | `byte_p99` in hours: emulated, simulated |
+| --- | --- | --- | --- |
+| `govan` seed 101, 7 days | 70,000 | 149, 94, 123 | 35.0, 34.5 |
+| the same, 3 days | 30,000 | 145, 95, 99 | 38.5, 33.5 |
+| random fleet 2: a circuit with two depots, 7 days | 7,013 | 130, 73, 85 | 28.0, 25.1 |
+| random fleet 71: the same with acks after 4.4 days | 6,941 | 137, 76, 94 | 57.1, 57.9 |
+
+### Faults
+
+These runs of the [promise check](../docs/testing.md#the-promise-check) used a busy 32-core VM and `-files 2000`. The second starts on
+release 0.1.0 and upgrades one node at a time under load. In each trial, each station loses its store at least three times.
+
+| | `-seed 500 -trials 12` | `-seed 600 -trials 5 -release-binary` |
+| --- | --- | --- |
+| Faults on nodes; on links | 1,295; 1,112 | 826; 515 |
+| Files accepted | 23,677 | 9,995 |
+| Delivered; expired | 20,063; 300 | 8,380; 186 |
+| Lost with their station's store, and not `protected` against that | 3,314 | 1,429 |
+| Broken promises | 0 | 0 |
+
+Seed 503 reported one violation, which was an error in the check. Its saved history passes the corrected check.
+
+A later run (`-seed 800 -trials 14`) had 2,644 faults and 27,945 accepted files, of which 3,943 were lost with their station's store.
+No other file was lost or corrupt, but two trials failed. In one, two watched files arrived twice, and that trigger is fixed. In the
+other, a restored base exceeded its quota by 1.4% with held files, which is not fixed. One default trial has also failed once, because
+the hook never ran for a file after a restore of the base. Of seven trials of the current build (`-seed 813`), one
+stopped making progress and left a path without its newest version, and one did not finish in 170 s. These causes are not traced.
+
+On a 32-core VM with ext4, whose power cut drops every unsynced write but tears no 4 KiB block, 11 cuts under
+`bench/power_loss.py` lost none of 17,620 accepted files. Physical disks and SD cards have not been tested.
+
+### Backlog and history
+
+A relay with 640,000 pieces of 40,000 files peaked at 90 MiB, started in 0.37 s and sent its first block after 0.15 s.
+
+With a year of history, 3.65 million files, the base restarts in 0.06 to 0.16 s with 81 to 92 MiB
+(`go test ./test -run '^$' -bench History -benchtime 3x`, single trials beside other benchmarks). The first start after an upgrade
+from 0.1.0, or after a repair, rebuilds the index in 13 s per year of history
+(`go test ./internal/storage/history -run '^$' -bench Rebuild -benchtime 3650000x`).
+
+A watched file adds at most 80 bytes of heap once it is accepted and 400 while it waits (`watch.TestMemoryPerFileIsBounded`).
+With 200,000 watched files, 190,200 of them refused, a station peaked at 199 MiB in one trial on a 2-core VM.
