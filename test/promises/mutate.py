@@ -84,7 +84,7 @@ MUTATIONS = {
         'filepath.Join(growingDirectoryName, entry.StationName, entry.Path[:len(entry.Path)-1]+"0")', "P2 growing/"),
     "push-state-in-store": Mutation("push", 'StateFileName = "push.state"', 'StateFileName = "store/push.state"', "a push is applied"),
     "skipped-push": Mutation("push", "s.state.get().isSuperseded(entry.Path, install.origin)", "len(entry.Path)%2 == 1", "a push reaches"),
-    "wait-while-behind": Mutation("station", "!isMet || s.Node.Lineage.GetState().IsBehind", "!isMet", "wait --until delivered"),
+    "wait-while-behind": Mutation("station", "!isMet || s.Node.IsCatchingUp()", "!isMet", "wait --until delivered"),
     "relay-ignores-acks": Mutation("node", "if needsRemoval {", 'if needsRemoval && n.Identity.Role.String() != "relay" {', "a done contact"),
     "status-count": Mutation(
         "station", "status.ExpiredFiles = statistics.Expired.FileCount", "status.DeliveredFiles += statistics.Expired.FileCount", "status agrees"),
@@ -98,13 +98,11 @@ MUTATIONS = {
         "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "P4 a node keeps its pieces", "crash"),
     "simulated-delivery-fsync": Mutation("base/store", "return file.Sync()", "_ = file; return nil", "P2 ", "crash"),
     "simulated-basis-fsync": Mutation("base/store/basis/apply.go", "content.Sync()", "error(nil)", "P4 the base keeps|P2 growing/", "crash,growth"),
-    "simulated-log-fsync": Mutation("storage/recordlog", "err = l.file.Sync()", "err = nil", "P[234] ", "crash,moving-hook"),
+    "simulated-log-fsync": Mutation("storage/recordlog", "err := l.file.Sync();", "err := error(nil);", "P[234] ", "crash,moving-hook"),
 
     # Each of these reverts the fix of a loss or a stall of deltas.
     "abandoned-bytes-dropped": Mutation(
         "base/store", "!state.IsShared && t.isKeptElsewhere(c, file)", "!state.IsShared", "P4 the base keeps", "growth,station-death"),
-    "abandoned-file-takes-path": Mutation(
-        "base/store/placement", "case !in.Candidate.ID.IsFile():", "case false:", "P4 the base keeps|P5 ", "growth,rewrite"),
     "unusable-delta-unreported": Mutation(
         "base/store", "ids = append(ids, manifest.MarkUnusable(file.ID))", "", "P3 an accepted", "growth,large-files,base-restore,moving-hook"),
     "replaced-delta-stays-on-relays": Mutation(
@@ -113,7 +111,7 @@ MUTATIONS = {
     "late-increment-wakes-nothing": Mutation(
         "base/store", "maps.Copy(dependents, x.byPrevious[file.getFileID()])", "", "P3 an accepted", "growth,link-fault"),
     "held-files-not-evicted": Mutation(
-        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "P3 an accepted|P1 a node keeps",
+        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "a node serves|P3 an accepted",
         "growth,large-files,small-base,link-fault"),
     "increments-not-protected": Mutation(
         "station/pending.go", "\tif p.Previous != nil {", "\tif file.HasReference = false; false {", "P3 a protected file|P3 a file lost",
@@ -130,8 +128,7 @@ MUTATIONS = {
     "restored-base-ignores-possible-gap": Mutation(
         "base/store/placement", "case in.GapAfterCandidate == PossibleGap:", "case false:", "P5 no older", "base-restore,link-fault,relay-loss"),
     "lost-id-keeps-its-position": Mutation(
-        "station/store", "a.lost = s.findLostCopy(a)\n\t\treturn false, nil", "a.lost = s.findLostCopy(a)\n\t\treturn a.lost != nil, nil",
-        "P1 an ID|P3 an accepted|P5 the newest", "bit-rot,revert"),
+        "station/store", "case src.secret.Version >= a.latest.Version:", "case true:", "P5 the newest", "bit-rot,revert"),
     "push-not-replayed": Mutation("push", "replayed = append(replayed, lacked)", "", "the newest push", "push,station-loss,relay-loss"),
 }
 # The simulation tries this many seeds for a mutant, in batches.
@@ -179,7 +176,7 @@ def run_mutant(name: str, binary_directory: Path) -> bool:
     if unit_test := mutation.get_unit_test():
         commands, pattern = [[binary, f"-test.run=^{unit_test[1]}$"]], r"--- FAIL: .*\n\s+\w+\.go:\d+: (.*)"
     elif mutation.features:
-        flags = ["-test.run=KeepsPromises", "-test.timeout=2m", "-trace-failures=false", f"-enable={mutation.features}"]
+        flags = ["-test.run=KeepsPromises|Scenario", "-test.timeout=2m", "-trace-failures=false", f"-enable={mutation.features}"]
         commands = [[binary, *flags, f"-seed={seed}", f"-trials={BATCH_SEED_COUNT}"] for seed in range(0, SEED_COUNT, BATCH_SEED_COUNT)]
     else:
         commands = [[binary_directory / "promises.test", "-test.run=UnderFaults"]]

@@ -103,7 +103,8 @@ func (c *checker) canBeReplaced(id *idState) bool {
 	if file == nil || file.RemoveWhen == "" && file.SizeBytes < minDeltaBytes || id.payloadBytes >= max(file.SizeBytes, maxRepeatedBytes) {
 		return false
 	}
-	return file.IsWrittenInPlace || slices.Max(file.ranks).getVersion() > 0 || c.offerCounts[file.SHA256] > 1 || file.RemoveWhen == RemoveNever && c.hasStationLostStore(file)
+	return file.IsWrittenInPlace || slices.Max(file.ranks).getVersion() > 0 || c.offerCounts[file.SHA256] > 1 ||
+		file.RemoveWhen == RemoveNever && c.getNode(file.Station).lossIndex != 0
 }
 
 // checkWithdrawals reports the pieces that were dropped before their file was settled.
