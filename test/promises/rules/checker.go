@@ -288,7 +288,7 @@ func (e ListingEvent) applyTo(c *checker) {
 		} else if line.ID != "" {
 			lines[line.ID] = line
 			id := c.getID(line.ID)
-			id.lacksBasis = id.lacksBasis || e.Role == RoleBase && c.isUnresolvedReference(line)
+			id.lacksBasis = id.lacksBasis || e.Role == RoleBase && (c.isUnresolvedReference(line) || line.ReplacementID != "")
 		}
 	}
 	if !e.RunsRelease {
