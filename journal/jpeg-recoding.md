@@ -27,7 +27,9 @@ must decode by themselves, for bounded memory and for the random access that del
 ## Results
 
 Eight files from drone, phone, Raspberry Pi and trail cameras, 11.2 MB in all, shrink 1.306 times (1.255 to 1.397), which is
-1.293 through the binary.
+1.293 through the binary. In three runs on an idle 32-core EPYC VM, decoding took 102 to 104 CPU s/GB, and encoding with its check 189
+to 201, which leaves about 90 for encoding alone. On a busy VM the two took 149 and 129. The pipeline of 2 GB of random files took 6.24 s
+(6.20 to 6.33) with the search for scans, and 6.58 s (6.14 to 6.59) without it.
 
 To see which variants work, I converted one phone picture (1.397) with `jpegtran`, and encoded a drone picture at half its size with `cjpeg`:
 
