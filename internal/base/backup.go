@@ -1,6 +1,7 @@
 package base
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,9 @@ import (
 	"courier/internal/storage/vfs"
 )
 
+// backupLockName marks the directory of an unfinished backup, and is locked while that runs.
+const backupLockName = "backup-lock" + vfs.TemporarySuffix
+
 // WriteBackup durably copies the base's node directory to destination, which must not exist, without the
 // delivered and the staged files. The base may be running: it only appends to its logs, and replaces its
 // other files atomically, so each copied file is in a state that a power loss could have left.
@@ -23,28 +27,62 @@ func WriteBackup(fileSystem vfs.FS, directory string, settings config.Config, de
 		return 0, fmt.Errorf("destination %s: %w", destination, fs.ErrExist)
 	}
 	partial := destination + ".partial"
-	if err := fileSystem.Mkdir(partial, 0o700); err != nil {
+	b := backup{fileSystem: fileSystem, lockPath: filepath.Join(partial, backupLockName)}
+	lock, err := b.lockDirectory(partial)
+	if err != nil {
 		return 0, err
 	}
-	b := backup{fileSystem: fileSystem}
+	defer lock.Close()
+	if err := b.removeChildren(partial); err != nil {
+		return 0, err
+	}
 	for _, path := range append(BuildLayout(directory, settings).ListContentDirectories(), partial) {
 		if info, err := fileSystem.Stat(path); err == nil {
 			b.excluded = append(b.excluded, info)
 		}
 	}
 	if err := b.copyChildren(directory, partial); err != nil {
-		return 0, fmt.Errorf("copy %s to %s: %w", directory, partial, err)
+		return 0, fmt.Errorf("copy %s to %s: %w", directory, partial, errors.Join(err, b.removeChildren(partial)))
 	}
 	if err := fileSystem.RenameNoReplace(partial, destination); err != nil {
 		return 0, err
 	}
-	return b.sizeBytes, fileSystem.SyncDirectory(filepath.Dir(destination))
+	return b.sizeBytes, errors.Join(fileSystem.SyncDirectory(filepath.Dir(destination)), fileSystem.Remove(filepath.Join(destination, backupLockName)))
 }
 
 type backup struct {
 	fileSystem vfs.FS
+	lockPath   string
 	excluded   []fs.FileInfo // also the directories that were entered, so that a cycle of links ends
 	sizeBytes  int64
+}
+
+// lockDirectory creates partial, or reuses it if it is empty or a failed backup has left it.
+func (b *backup) lockDirectory(partial string) (io.Closer, error) {
+	if _, err := b.fileSystem.Lstat(b.lockPath); err != nil {
+		if info, err := b.fileSystem.Lstat(partial); err == nil && info.IsDir() {
+			_ = b.fileSystem.Remove(partial) // Mkdir reports a directory that is not empty.
+		}
+		if err := b.fileSystem.Mkdir(partial, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	return b.fileSystem.Lock(b.lockPath)
+}
+
+// removeChildren removes everything below directory except b.lockPath. It follows no symbolic link.
+func (b *backup) removeChildren(directory string) error {
+	children, err := b.fileSystem.ReadDir(directory)
+	for _, child := range children {
+		path := filepath.Join(directory, child.Name())
+		if child.IsDir() {
+			err = cmp.Or(err, b.removeChildren(path))
+		}
+		if path != b.lockPath {
+			err = cmp.Or(err, b.fileSystem.Remove(path))
+		}
+	}
+	return err
 }
 
 // copyChildren follows symbolic links, because the store may be on another disk.

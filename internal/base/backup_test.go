@@ -1,0 +1,45 @@
+package base_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/fstest"
+
+	"courier/internal/base"
+	"courier/internal/config"
+	"courier/internal/storage/vfs"
+)
+
+func TestBackupReplacesOnlyThePartialCopyOfAFailedBackup(t *testing.T) {
+	root := t.TempDir()
+	if err := os.CopyFS(root, fstest.MapFS{"node/a/removed": {}, "node/z": {}, "other.partial/notes": {}}); err != nil {
+		t.Fatal(err)
+	}
+	writeBackup := func(fileSystem vfs.FS, name string) error {
+		_, err := base.WriteBackup(fileSystem, filepath.Join(root, "node"), config.Config{OutputDirectory: "delivered"}, filepath.Join(root, name))
+		return err
+	}
+	var diskErr, concurrentErr error
+	failingFS := vfs.Inject(vfs.OS, func(_ vfs.Op, path string) error {
+		if path == filepath.Join(root, "node/z") {
+			diskErr, concurrentErr = syscall.EIO, writeBackup(vfs.OS, "backup")
+		}
+		return diskErr // also fails the cleanup, as a crash would
+	})
+	if err := writeBackup(failingFS, "backup"); !errors.Is(err, syscall.EIO) || !errors.Is(concurrentErr, vfs.ErrLocked) {
+		t.Fatalf("the backup returned %v and a concurrent one %v, expected EIO and ErrLocked", err, concurrentErr)
+	}
+	if err := errors.Join(os.RemoveAll(filepath.Join(root, "node/a")), writeBackup(vfs.OS, "backup")); err != nil {
+		t.Fatalf("the retry failed: %v", err)
+	}
+	if children, err := os.ReadDir(filepath.Join(root, "backup")); len(children) != 1 || children[0].Name() != "z" {
+		t.Errorf("the backup has %v (error %v), expected only z", children, err)
+	}
+	err := writeBackup(vfs.OS, "other")
+	if _, statErr := os.Stat(filepath.Join(root, "other.partial/notes")); err == nil || statErr != nil {
+		t.Errorf("the backup returned %v and Stat %v, expected an error and an unchanged other.partial", err, statErr)
+	}
+}
