@@ -15,6 +15,9 @@ by the cases that they get right, and only the chosen ones were built.
 
 - **A hook that exits 0 has not always uploaded.** The packaged one succeeds for a missing file, because a crash can follow its own
   move. A base that is restored without its output would thus have archived its whole backlog. A run counts only if the file existed.
+- **Once a fleet has had a hook, its absence frees nothing.** At first, one start without a hook freed every kept copy, and a replaced
+  base with default settings lost the backlog that way. Exempting only the files delivered without a hook would still free a copy through
+  its resend. Ledgers therefore keep the last statement with a hook, and the base keeps the hook's progress.
 - **Kept copies count as free space.** They reuse the spool's retained layers. The oldest go first, at least 1% at a time.
 - **A resend takes the place of its copy.** Otherwise a station that is full of copies would drop them to resend them.
 - **Superseded versions return too.** Their resends lack the flag `Again`, and the base puts those in `versions/` without any other

@@ -135,3 +135,50 @@ func TestSourceAndCopyStayUntilTheFileIsArchived(t *testing.T) {
 		t.Errorf("without a hook, archived_at is %v and the station has the warnings %v, expected %v and not_archived", file.ArchivedAt, x.station.GetStatus().Warnings, archivedAt)
 	}
 }
+
+func TestBaseWithoutHookFreesNoKeptCopy(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprint("replaced=", isReplaced), func(t *testing.T) {
+			p := startProcedure(t)
+			restartWithHook := func(arguments ...string) {
+				p.base.Stop()
+				p.base.Configure(func(settings *config.Config) { settings.DeliveryHook = arguments }).Start()
+			}
+			restartWithHook("false")
+			p.sendFile("backlog", 1000)
+			makeRoundTrip(p.relay, p.station, p.base)
+			source, upload := filepath.Join(p.sourceDirectory, "backlog"), filepath.Join(t.TempDir(), "upload")
+			expected, err := os.ReadFile(source)
+			requireSuccess(t, err)
+			requireSuccess(t, os.Remove(source))
+			if isReplaced {
+				p.replaceBaseComputer("delivered", "staging", "versions", "delivery-log", "courier.toml")
+				p.relay.Visit(p.base)
+			}
+			restartWithHook()
+			makeRoundTrip(p.relay, p.station, p.base)
+			if status := p.station.GetStatus(); status.UnarchivedFiles != 1 || !hasWarningCode(p.station, "not_archived") {
+				t.Fatalf("the station has %d unarchived files and the warnings %v, expected 1 and not_archived", status.UnarchivedFiles, status.Warnings)
+			}
+			p.station.Stop()
+			p.station.Start()
+			if isReplaced {
+				clitest.WaitUntil(t, "the base without a hook has the resend", func() bool {
+					p.base.Run("recover", "--approve", "resume,resend") // It exits with 1 until the resend is archived.
+					makeRoundTrip(p.relay, p.station, p.base)
+					return p.station.GetStatus().UnarchivedFiles == 2
+				})
+				p.runRecover(p.base, 1, "delivery_hook is not set")
+			}
+			restartWithHook("sh", "-c", `cp "$COURIER_DESTINATION" "$0"`, upload)
+			clitest.WaitUntil(t, "the backlog is archived", func() bool {
+				makeRoundTrip(p.relay, p.station, p.base)
+				return p.station.GetStatus().UnarchivedFiles == 0
+			})
+			p.finishBaseRecovery()
+			if content, err := os.ReadFile(upload); !slices.Equal(content, expected) {
+				t.Errorf("the upload has %d bytes (error %v), expected the %d of the source", len(content), err, len(expected))
+			}
+		})
+	}
+}

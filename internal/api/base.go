@@ -53,6 +53,6 @@ var (
 // BaseEndpointNames lists the endpoints that a station and a relay refuse with [ErrWrongRole].
 var BaseEndpointNames = []string{
 	ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name,
-	HoldPushEndpoint.Name, SettingsEndpoint.Name, LogEndpoint.Name,
+	HoldPushEndpoint.Name, SettingsEndpoint.Name, LogEndpoint.Name, FilteredRequestEndpoint.Name,
 	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name, ExportAckEndpoint.Name,
 }

@@ -1,5 +1,7 @@
 package api
 
+import "context"
+
 // RequestAction is what the base asks a station to do with a file.
 type RequestAction string
 
@@ -37,3 +39,15 @@ type RequestedFile struct {
 
 // RequestEndpoint durably changes the base's requests, and returns the files concerned.
 var RequestEndpoint = Endpoint[FileRequest, []RequestedFile]{Name: "request"}
+
+// FilteredRequestEndpoint is [RequestEndpoint] under a name that release 0.2.0 refuses. That release ignores
+// IsUnarchived and IDs, and would apply the action to every file that matches the query.
+var FilteredRequestEndpoint = Endpoint[FileRequest, []RequestedFile]{Name: "filtered-request"}
+
+// ChangeRequests sends request to an endpoint that either applies all its filters or fails.
+func (c *Client) ChangeRequests(ctx context.Context, request FileRequest) ([]RequestedFile, error) {
+	if request.IsUnarchived || len(request.IDs) > 0 {
+		return FilteredRequestEndpoint.Call(ctx, c, request)
+	}
+	return RequestEndpoint.Call(ctx, c, request)
+}

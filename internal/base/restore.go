@@ -40,6 +40,10 @@ func (s *Service) countUnrecorded() int {
 
 func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 	status.UnarchivedFiles = int(s.Node.ListUnarchived().Len())
+	if status.UnarchivedFiles > 0 && len(s.Config.DeliveryHook) == 0 {
+		status.AddWarning("not_archived", "delivery_hook is not set, and an earlier one has not archived %s: set it again",
+			display.FormatCount(status.UnarchivedFiles, "file"))
+	}
 	switch scope := s.Node.GetDeliveryScope(); {
 	case scope == node.DeliverNothing:
 		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: run 'courier recover'")

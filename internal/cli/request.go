@@ -53,7 +53,7 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 			if err != nil {
 				return err
 			}
-			files, err := api.RequestEndpoint.Call(command.Context(), client, request)
+			files, err := client.ChangeRequests(command.Context(), request)
 			switch {
 			case err != nil:
 				return err

@@ -12,7 +12,10 @@ type Archival struct {
 	Sequence uint64
 	// HasHook reports that the base has a delivery hook, and will therefore archive further files.
 	HasHook bool
-	Time    fleet.Time
+	// IsRequired reports that any statement has had HasHook: the removal of a hook leaves files unarchived.
+	// It is not encoded; [Ledger.GetArchival] derives it.
+	IsRequired bool
+	Time       fleet.Time
 	// Archived are the files for which the hook has succeeded. Exempt are those that were delivered before
 	// the base recorded that.
 	Archived, Exempt IDSet
@@ -24,9 +27,10 @@ func (*Archival) Kind() Kind { return KindArchival }
 // IsAuthorized implements [Body].
 func (*Archival) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
 
+// implies never lets a statement without HasHook replace one with it, so that every ledger derives IsRequired.
 func (a *Archival) implies(other Body) bool {
 	archival, ok := other.(*Archival)
-	return ok && a.Sequence > archival.Sequence && a.containsFiles(archival)
+	return ok && a.Sequence > archival.Sequence && (a.HasHook || !archival.HasHook) && a.containsFiles(archival)
 }
 
 func (a *Archival) containsFiles(other *Archival) bool {
@@ -39,19 +43,21 @@ func (a *Archival) appendTo(b []byte) []byte {
 }
 
 func readArchival(d *wire.Decoder) Body {
-	return &Archival{d.ReadUvarint(), d.ReadBool(), fleet.Time(d.ReadVarint()), ReadIDSet(d), ReadIDSet(d)}
+	return &Archival{Sequence: d.ReadUvarint(), HasHook: d.ReadBool(), Time: fleet.Time(d.ReadVarint()), Archived: ReadIDSet(d), Exempt: ReadIDSet(d)}
 }
 
 // IsAwaited reports whether the hook has yet to archive the delivered file id.
 func (a Archival) IsAwaited(id manifest.FileID) bool {
-	return a.HasHook && !a.Archived.Contains(id) && !a.Exempt.Contains(id)
+	return a.IsRequired && !a.Archived.Contains(id) && !a.Exempt.Contains(id)
 }
 
 // GetArchival returns the latest statement, with the files of all. A restored base can have made several.
 func (l *Ledger) GetArchival() (merged Archival) {
 	var archived, exempt IDSet
+	isRequired := false
 	for index, record := range l.listFacts(KindArchival) {
 		archival := record.Body.(*Archival)
+		isRequired = isRequired || archival.HasHook
 		if archival.Sequence > merged.Sequence || archival.Sequence == merged.Sequence && archival.HasHook {
 			merged = *archival
 		}
@@ -61,7 +67,7 @@ func (l *Ledger) GetArchival() (merged Archival) {
 			archived, exempt = archived.Union(archival.Archived), exempt.Union(archival.Exempt)
 		}
 	}
-	merged.Archived, merged.Exempt = archived, exempt
+	merged.Archived, merged.Exempt, merged.IsRequired = archived, exempt, isRequired
 	return merged
 }
 
@@ -79,7 +85,7 @@ func (l *Ledger) PublishArchival(statement Archival) {
 // ListUnarchived returns the delivered files that the hook has yet to archive.
 func (l *Ledger) ListUnarchived() IDSet {
 	archival := l.GetArchival()
-	if !archival.HasHook {
+	if !archival.IsRequired {
 		return IDSet{}
 	}
 	return l.delivered.SelectFiles().Subtract(archival.Archived).Subtract(archival.Exempt)

@@ -32,6 +32,9 @@ func (s *Service) addArchivalStatus(status *api.Status, statistics store.Statist
 	case statistics.DroppedCopyCount > 0:
 		status.AddWarning("not_archived", "to make room, the station has dropped its copy of %s that the base has not archived; check the base's delivery_hook",
 			display.FormatCount(statistics.DroppedCopyCount, "file"))
+	case status.UnarchivedFiles > 0 && !s.Node.GetArchival().HasHook:
+		status.AddWarning("not_archived", "the base no longer has a delivery_hook, and has yet to archive %s; configure the hook again",
+			display.FormatCount(status.UnarchivedFiles, "file"))
 	case awaitsArchive && statistics.Delivered.FileCount > 0 && !s.Node.GetArchival().HasHook:
 		status.AddWarning("not_archived", `remove_when="archived" removes nothing: the base has no delivery_hook, or it or every relay predates release 0.3.0`)
 	case int64(s.Clock.Uptime()) < s.exemptReportEnd.Load():

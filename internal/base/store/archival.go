@@ -24,7 +24,7 @@ type archivalProgress struct {
 }
 
 // openSets exempts the files for which the hook will not run again, unless the base has recorded its results.
-func (a *archivalProgress) openSets(s *Store, notified custody.IDSet, hadHook bool) error {
+func (a *archivalProgress) openSets(s *Store, notified custody.IDSet) error {
 	a.store = s
 	exemptFile := s.newIDSetFile(exemptFileName)
 	hasResults, err := existsAny(s.fs, exemptFile.paths...)
@@ -33,7 +33,7 @@ func (a *archivalProgress) openSets(s *Store, notified custody.IDSet, hadHook bo
 	}
 	a.archived = *a.savedArchived.Load()
 	a.exempt = *a.savedExempt.Load()
-	if !hasResults || !hadHook {
+	if !hasResults {
 		a.exempt = a.exempt.Union(notified.Subtract(a.archived))
 		err = exemptFile.repairReplicas(a.exempt)
 	}

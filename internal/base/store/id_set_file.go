@@ -61,13 +61,6 @@ func (f idSetFile) repairReplicas(ids custody.IDSet) error {
 	return nil
 }
 
-func (f idSetFile) removeReplicas() (err error) {
-	for _, path := range f.paths {
-		err = errors.Join(err, vfs.RemoveIfExists(f.fs, path))
-	}
-	return err
-}
-
 // A durableIDSet is the content of an idSetFile. It is safe for concurrent use.
 type durableIDSet struct {
 	atomic.Pointer[custody.IDSet]

@@ -86,20 +86,19 @@ func (s *Store) resetLostHookProgress() error {
 	return idSetFile{s.fs, file.paths[:1]}.saveIDs(custody.IDSet{})
 }
 
-// startNotifier resumes notifications. If the previous run had none, they start with the next delivery.
-// If every replica of the progress is damaged, they start with the first.
+// startNotifier resumes notifications. If the base has never had a hook, they start with the next delivery.
+// If every replica of the progress is damaged or lost, they start with the first.
 func (s *Store) startNotifier() error {
 	file := s.newIDSetFile(notifiedFileName)
 	if s.options.Notify == nil {
 		s.reportArchival(custody.Archival{})
+		return nil
 	}
 	notified, exists, err := file.loadIDs()
 	switch {
-	case err != nil || s.options.Notify == nil && !exists:
+	case err != nil:
 		return err
-	case s.options.Notify == nil:
-		return file.removeReplicas()
-	case exists:
+	case exists || s.options.IsArchivalRequired:
 		err = file.repairReplicas(notified)
 	default:
 		notified = s.delivered
@@ -113,7 +112,7 @@ func (s *Store) startNotifier() error {
 		return err
 	}
 	n.provisional = *n.savedProvisional.Load()
-	if err := n.archival.openSets(s, notified, exists); err != nil {
+	if err := n.archival.openSets(s, notified); err != nil {
 		return err
 	}
 	s.workers.Go(func() { n.run(s.lifetime) })

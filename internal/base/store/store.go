@@ -75,6 +75,8 @@ type Options struct {
 	IsReferenced func(history.PathKey) bool
 	// ReportArchival, if not nil, receives the results of Notify at the start and whenever they may have changed.
 	ReportArchival func(custody.Archival)
+	// IsArchivalRequired is [custody.Archival.IsRequired], which a replaced base learns from the fleet.
+	IsArchivalRequired bool
 	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
 	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.
 	Notify func(context.Context, Notification) error

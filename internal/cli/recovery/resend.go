@@ -2,11 +2,9 @@ package recovery
 
 import (
 	"context"
-	"fmt"
 	"slices"
 
 	"courier/internal/api"
-	"courier/internal/daemon/version"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 )
@@ -24,7 +22,7 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 	if err != nil || len(absent) == 0 {
 		return err
 	}
-	requests, err := api.RequestEndpoint.Call(ctx, r.client, api.FileRequest{Action: api.RequestList})
+	requests, err := r.client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestList})
 	if err != nil {
 		return err
 	}
@@ -60,13 +58,10 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 }
 
 func (r *recovery) requestResend(ctx context.Context, ids []string) error {
-	if r.status.Version != version.String() { // An older base ignores FileRequest.IDs, and would select every file.
-		return fmt.Errorf("the base runs version %s, expected this command's %s", r.status.Version, version.String())
-	}
 	isRequested := map[string]bool{}
 	// IsUnarchived adds the superseded versions of which a station keeps a copy.
 	for _, isUnarchived := range []bool{true, false} {
-		files, err := api.RequestEndpoint.Call(ctx, r.client, api.FileRequest{Action: api.RequestResend, IsUnarchived: isUnarchived, IDs: ids})
+		files, err := r.client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestResend, IsUnarchived: isUnarchived, IDs: ids})
 		if err != nil {
 			return err
 		}
