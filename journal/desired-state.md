@@ -15,6 +15,9 @@ The copies keep their IDs and take the same path as other pushes, including the 
 because an ordinary file may be a command that was meant once. Of repeated pushes of the same files the last three stay: the newest
 can be a faulty upgrade, and the offline fleet directory does not learn that.
 
+An existing `courier.toml` may be newer than any push, so enrollment copies no settings beside it. It also deletes those that an earlier
+enrollment has stored, but only if the file differs from a new one: otherwise a retry of `init node` would lose them.
+
 ## Stages
 A condition inside one push was the first idea. Relays do not receive the results of unrelated relays, and release 0.2.0 would not
 know the condition. Instead `push` signs a push for one relay, a push for the rest, and the expiry of the second. The base holds the last
@@ -22,7 +25,9 @@ two and publishes one of them. It can therefore release a signed upgrade early o
 for the same decision. If the first relay is lost, the upgrade is abandoned, because the base cannot seal it to another relay alone.
 
 A review found that a first relay without an inbox hook reported the files as applied, which released an untried binary. The first
-stage therefore has its own kind, which fails without a trial.
+stage therefore has its own kind, which fails without a trial. That fix missed three paths: `--first NODE` used the ordinary kind, a
+relay whose hook was removed after the files had arrived reported them as applied, and without a suitable relay `push` only warned and
+sent the upgrade to all. It now refuses that.
 
 ## Logs
 The user `courier` cannot read the system journal, and a buffer in memory loses exactly the run that failed. The node therefore appends

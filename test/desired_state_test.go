@@ -10,6 +10,8 @@ import (
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/config"
+	"courier/internal/push/desired"
+	"courier/internal/storage/vfs"
 )
 
 func TestOnlyTheBaseReadsSettingsAndLogs(t *testing.T) {
@@ -48,10 +50,6 @@ func TestOnlyTheBaseReadsSettingsAndLogs(t *testing.T) {
 
 func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 	p := startPushFleet(t)
-	readBinary := func(node *clitest.Node) string {
-		content, _ := os.ReadFile(filepath.Join(node.Directory, "inbox", "courier-linux-arm64"))
-		return string(content)
-	}
 	waitForSecondStage := func(expected api.PushState) {
 		clitest.WaitUntil(t, "the second stage is "+string(expected), func() bool {
 			p.truck.Visit(p.base)
@@ -63,13 +61,14 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 	p.runPush("push", "--to", "truck-1,volcano", p.writeSource("courier-linux-arm64", "the truck has no hook to try it"))
 	waitForSecondStage(api.PushAbandoned)
 
-	// With --first, this hook accepts a good binary without the 30 s of a trial.
 	const hook = `inbox_hook = ['sh', '-c', 'grep -q good "$COURIER_DESTINATION" || touch "$COURIER_NEW_BINARY"']`
 	p.runPush("config", "push", "--to", "truck", p.writeSource("patch.toml", hook))
 	p.truck.Visit(p.base)
 	p.waitForOutcome(p.truck, "files 1, config 3")
 
-	p.runPush("push", "--to", "all", "--first", "truck-1", p.writeSource("courier-linux-arm64", "good"))
+	program := p.writeSource("program", "good") // It is not an upgrade, so its first stage needs no trial of 30 s.
+	requireSuccess(t, os.Chmod(program, 0o700))
+	p.runPush("push", "--to", "all", "--first", "truck-1", program)
 	p.base.Kill()
 	p.base.Start()
 	waitForSecondStage(api.PushPending)
@@ -83,11 +82,48 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 	later.Visit(p.base)
 	p.waitForOutcome(later, "files 5, config 3")
 	p.runRoundTrip()
-	if station, relay := readBinary(p.station), readBinary(later); station != "good" || relay != "good" {
-		t.Errorf("the station has the binary %q and the later relay %q, expected the good one", station, relay)
+	for _, node := range []*clitest.Node{p.station, later} {
+		if entries, err := os.ReadDir(filepath.Join(node.Directory, "inbox")); len(entries) != 1 || entries[0].Name() != "program" {
+			t.Errorf("the inbox of %s has %v (error %v), expected only the program", node.Name, entries, err)
+		}
 	}
 	if settings, err := config.Load(drone.Directory); err != nil || len(settings.InboxHook) > 0 {
 		t.Errorf("the drone has the hook %q (error %v), expected only trucks to get it", settings.InboxHook, err)
+	}
+}
+
+func TestUpgradeAwaitsATrialAtTheNodeThatFirstNames(t *testing.T) {
+	p := startPushFleet(t)
+	p.runPush("push", "--to", "all", "--first", "truck-1", p.writeSource("courier-linux-arm64", "invalid"))
+	const expected = "volcano: awaits push 1 at truck-1, which has not reported a result"
+	if output := p.base.Run("status", "--fleet").Stdout; !strings.Contains(output, expected) {
+		t.Errorf("status --fleet prints %q, expected %q", output, expected)
+	}
+	var state api.PushState
+	clitest.WaitUntil(t, "the base has decided the second stage", func() bool {
+		p.truck.Visit(p.base)
+		state = p.base.GetStatus().PushHistory[1].Results[0].State
+		return state != api.PushHeld
+	})
+	if state != api.PushAbandoned {
+		t.Errorf("the second stage is %s, expected %s because truck-1 has no inbox_hook", state, api.PushAbandoned)
+	}
+}
+
+func TestNewKeyKeepsLocalSettings(t *testing.T) {
+	p := startPushFleet(t)
+	p.runPush("config", "push", "--to", "truck", p.writeSource("patch.toml", "loss_tolerance = 5"))
+	// truck-2 has not started, so it still stores the push from its first enrollment.
+	for _, node := range []*clitest.Node{p.truck, p.AddNode("truck-2", "relay", "--kind", "truck")} {
+		if node == p.truck {
+			node.Stop()
+		}
+		node.Configure(func(settings *config.Config) { settings.LossTolerance = 3 })
+		requireSuccess(t, os.Remove(filepath.Join(node.Directory, "identity.pem")))
+		node.MustRun("recover", "--fleet", p.Directory, "--name", node.Name, "--approve", "new-key")
+		if pushes, err := (desired.Store{FS: vfs.OS, Directory: node.Directory}).ListPushes(); err != nil || len(pushes) > 0 {
+			t.Errorf("%s would apply %+v (error %v), expected no push", node.Name, pushes, err)
+		}
 	}
 }
 
@@ -95,9 +131,11 @@ func TestReplacementWithItsOwnSettingsGetsNoEarlierOnes(t *testing.T) {
 	p := startPushFleet(t)
 	p.runPush("config", "push", "--to", "volcano", p.writeSource("patch.toml", "quota = '5GB'"))
 	for directory, expected := range map[string]bool{t.TempDir(): true, filepath.Dir(p.writeSource(config.FileName, "quota = '9GB'")): false} {
-		clitest.MustRun(t, "init", "node", directory, "--fleet", p.Directory, "--name", "volcano", "--role", "station", "--replace")
-		if _, err := os.Stat(filepath.Join(directory, "desired")); (err == nil) != expected {
-			t.Errorf("Stat of the stored pushes = %v, expected them to exist: %t", err, expected)
+		for range 2 { // A retry finds the courier.toml of the first attempt.
+			clitest.MustRun(t, "init", "node", directory, "--fleet", p.Directory, "--name", "volcano", "--role", "station", "--replace")
+		}
+		if pushes, err := (desired.Store{FS: vfs.OS, Directory: directory}).ListPushes(); err != nil || (len(pushes) > 0) != expected {
+			t.Errorf("ListPushes = %+v, %v, expected a push: %t", pushes, err, expected)
 		}
 	}
 }

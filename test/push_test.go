@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
@@ -167,21 +169,37 @@ func TestInvalidPushesAreRefused(t *testing.T) {
 	}
 }
 
-// checkFleetUpgrade runs the runbook's section with a hook that only records the binary.
+// checkFleetUpgrade runs the runbook's section with a hook that records the binary, and starts a trial only at the relay.
 func checkFleetUpgrade(p *procedure) {
 	p.variables["HOOK"] = filepath.Join(p.sourceDirectory, "hook")
-	requireSuccess(p.T, os.WriteFile(p.variables["HOOK"], []byte("#!/bin/sh\ncp \"$COURIER_DESTINATION\" upgraded\n"), 0o700))
-	p.writeSource("dist/courier-linux-arm64", 100_000)
+	hook := "#!/bin/sh\ncp \"$COURIER_DESTINATION\" upgraded\n[ ! -e is-relay ] || install upgraded \"$COURIER_NEW_BINARY\"\n"
+	binaryPath := p.writeSource("dist/courier-linux-arm64", 0)
+	requireSuccess(p.T, os.WriteFile(p.variables["HOOK"], []byte(hook), 0o700))
+	requireSuccess(p.T, os.WriteFile(filepath.Join(p.relay.Directory, "is-relay"), nil, 0o600))
+	requireSuccess(p.T, os.WriteFile(binaryPath, []byte("#!/bin/sh\nexec '"+clitest.GetBinary(p.T)+"' \"$@\"\n"), 0o600))
+	// The relay has not reported to the base yet.
+	requireExit(p.T, p.base.Run("push", "--fleet", p.fleet.Directory, "--to", "all", binaryPath), 1, "--first NODE")
+	p.relay.Visit(p.base)
 	p.runBlock(p.base, p.takeBlock())
-	for _, visit := range [][2]*clitest.Node{{p.base, p.relay}, {p.station, p.station}} {
-		p.relay.Visit(visit[0])
-		clitest.WaitUntil(p, visit[1].Name+" has run the hook", func() bool {
-			_, err := os.Stat(filepath.Join(visit[1].Directory, "upgraded"))
-			return err == nil
-		})
-	}
+
+	var holdReason string
+	clitest.WaitUntil(p, "the base has decided the second stage", func() bool {
+		p.relay.Run("connect", p.base.Address) // It fails while the relay restarts.
+		time.Sleep(time.Second)
+		p.relay.Run("disconnect", p.base.Address)
+		result := p.base.GetStatus().PushHistory[2].Results[0]
+		holdReason = cmp.Or(result.HoldReason, holdReason)
+		return result.State != api.PushHeld
+	})
+	p.requireMatch(holdReason, "awaits push 2 at truck-07, which has not reported a contact with the new binary")
+	p.relay.Visit(p.base)
+	p.relay.Visit(p.station)
+	clitest.WaitUntil(p, "the station has run the hook", func() bool {
+		_, err := os.Stat(filepath.Join(p.station.Directory, "upgraded"))
+		return err == nil
+	})
 	p.station.Address = p.station.GetStatus().ListenAddress
 	p.relay.Visit(p.station)
 	p.relay.Visit(p.base)
-	p.requireMatch(p.runBlock(p.base, p.takeBlock()), `volcano.*files 2, config 1.*\ntruck-07.*files 2, config 1`)
+	p.requireMatch(p.runBlock(p.base, p.takeBlock()), `volcano.*files 3, config 1.*\ntruck-07.*files 2, config 1`)
 }

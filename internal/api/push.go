@@ -76,23 +76,26 @@ type PushResult struct {
 	Node    string    `json:"node"`
 	State   PushState `json:"state"`
 	Failure string    `json:"failure,omitempty"`
+	// HoldReason says what a push in the state [PushHeld] awaits.
+	HoldReason string `json:"hold_reason,omitempty"`
 }
 
 // PushResultGroup is the recipients of a push that have one result.
 type PushResultGroup struct {
-	State   PushState
-	Failure string
-	Nodes   []string
+	State      PushState
+	Failure    string
+	HoldReason string
+	Nodes      []string
 }
 
 // GroupResults returns p.Results by their state and failure.
 func (p Push) GroupResults() (groups []PushResultGroup) {
 	for _, result := range p.Results {
 		index := slices.IndexFunc(groups, func(group PushResultGroup) bool {
-			return group.State == result.State && group.Failure == result.Failure
+			return group.State == result.State && group.Failure == result.Failure && group.HoldReason == result.HoldReason
 		})
 		if index < 0 {
-			index, groups = len(groups), append(groups, PushResultGroup{State: result.State, Failure: result.Failure})
+			index, groups = len(groups), append(groups, PushResultGroup{State: result.State, Failure: result.Failure, HoldReason: result.HoldReason})
 		}
 		groups[index].Nodes = append(groups[index].Nodes, result.Node)
 	}

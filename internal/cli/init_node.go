@@ -35,6 +35,8 @@ type plannedNode struct {
 	enrollment    identity.Enrollment
 	settings      config.Config
 	hasConfigFile bool
+	// hasEditedSettings is set if settings differ from those of an enrollment in an empty directory.
+	hasEditedSettings bool
 	// keepsConfigFile is set if the directory has a courier.toml that no flag changes.
 	keepsConfigFile bool
 }
@@ -162,17 +164,20 @@ func (o *initNodeOptions) resolveSettings(command *cobra.Command, planned *plann
 	} else if err != nil {
 		return err
 	}
+	unedited := config.Default()
 	if command.Flags().Changed("quota") {
-		settings.Quota, planned.keepsConfigFile = o.quota, false
+		settings.Quota, unedited.Quota, planned.keepsConfigFile = o.quota, o.quota, false
 	}
 	if command.Flags().Changed("output-directory") {
-		settings.OutputDirectory, planned.keepsConfigFile = o.outputDirectory, false
+		settings.OutputDirectory, unedited.OutputDirectory, planned.keepsConfigFile = o.outputDirectory, o.outputDirectory, false
 	}
 	if err := settings.Validate(); err != nil {
 		return usageError{err}
 	}
-	planned.settings = settings
-	return nil
+	document, err := config.Format(settings)
+	uneditedDocument, uneditedErr := config.Format(unedited)
+	planned.settings, planned.hasEditedSettings = settings, document != uneditedDocument
+	return errors.Join(err, uneditedErr)
 }
 
 // createNode enrolls last, so that the command can simply be repeated after a disk error.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,8 @@ func newPushCommand() *cobra.Command {
 'courier send', directories are included and paths are relative to --root.
 
 An upgrade, which has files named courier-linux-*, goes to one relay first, and to the other
-recipients only if that relay keeps it. --first "" sends it to all at once.
+recipients only once that relay has had a contact while it ran the new binary. --first ""
+sends it to all at once.
 ` + pushHelp,
 		Example: `  courier push -d base --fleet fleet --to volcano calibration.csv
   courier push -d base --fleet fleet --to truck --to station dist/courier-linux-arm64`,
@@ -142,8 +144,10 @@ func pushSources(command *cobra.Command, client *api.Client, list *sourceList, f
 		isUpgrade = isUpgrade || strings.HasPrefix(filepath.Base(string(source.Path)), binaryNamePrefix)
 		content.isDesiredState = content.isDesiredState || isUpgrade || err == nil && info.Mode()&0o100 != 0
 	}
-	if isUpgrade && !command.Flags().Changed("first") {
+	if isUpgrade {
 		content.firstKind = bundle.KindUpgrade
+	}
+	if isUpgrade && len(plan.recipients) > 1 && !command.Flags().Changed("first") {
 		if firstName, err = plan.selectFirstRelay(); err != nil {
 			return err
 		}
@@ -245,8 +249,8 @@ func printPushHistory(output io.Writer, history []api.Push) error {
 	for _, push := range history {
 		for _, result := range push.GroupResults() {
 			nodes := formatNodeNames(result.Nodes)
-			if result.Failure != "" {
-				nodes += ": " + display.EscapeControl(result.Failure)
+			if reason := cmp.Or(result.Failure, result.HoldReason); reason != "" {
+				nodes += ": " + display.EscapeControl(reason)
 			}
 			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", push.Sequence, push.CreatedAt.Format(time.DateOnly), result.State, nodes)
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -63,7 +64,7 @@ func (p *pushPlan) findRecipient(name string) int {
 	return slices.IndexFunc(p.recipients, func(c *identity.Certificate) bool { return strings.EqualFold(c.Name, name) })
 }
 
-// selectFirstRelay returns the active relay among the recipients that has had the latest contact, or "". It
+// selectFirstRelay returns the active relay among the recipients that has had the latest contact. It
 // considers only relays that have reported their settings, because disks and older releases try no binary.
 func (p *pushPlan) selectFirstRelay() (string, error) {
 	status, err := p.client.GetStatus(p.command.Context())
@@ -83,10 +84,8 @@ func (p *pushPlan) selectFirstRelay() (string, error) {
 			return name, nil
 		}
 	}
-	if err == nil && len(p.recipients) > 1 {
-		p.command.PrintErrln("no relay among the recipients can try the upgrade first, so all get it at once")
-	}
-	return "", err
+	return "", cmp.Or(err, addHint(errors.New("nothing was pushed: no recipient is an active relay that is known to support the trial of a binary"),
+		`pass --first NODE to select the node for the trial, or --first "" to upgrade all recipients at once`))
 }
 
 // copyDesiredPushes gives a new node the stored pushes whose selectors match it. An existing courier.toml
@@ -107,10 +106,15 @@ func copyDesiredPushes(source desired.Store, authority *identity.Fleet, planned 
 	}
 	target := desired.Store{FS: source.FS, Directory: planned.directory}
 	for _, push := range pushes {
-		if slices.ContainsFunc(push.Selectors, selectsNode) && (push.Kind == bundle.KindFiles || !planned.hasConfigFile) {
-			if err := source.ReadPayload(push.ID, func(payload io.Reader) error { return target.AddPush(push, payload) }); err != nil {
-				return err
-			}
+		switch isSettings := push.Kind != bundle.KindFiles; {
+		case isSettings && planned.hasEditedSettings:
+			err = target.RemovePush(push.ID) // An earlier enrollment may have stored it.
+		case isSettings && planned.hasConfigFile:
+		case slices.ContainsFunc(push.Selectors, selectsNode):
+			err = source.ReadPayload(push.ID, func(payload io.Reader) error { return target.AddPush(push, payload) })
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -11,6 +11,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/identity"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
@@ -151,6 +152,30 @@ func TestNodeReturnsToTheLastGoodBinary(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestFirstStageIsAppliedOnlyAfterAContactWithItsBinary(t *testing.T) {
+	for binary, expected := range map[string]custody.PushState{
+		"works": custody.PushApplied, "has no contact": custody.PushOnTrial, "invalid": custody.PushFailed,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			authority, self, s := startRecipient(t)
+			m := &machine{T: t, self: self, disk: s.core.FS}
+			requireSuccess(t, m.pushBinary(sealPush(t, authority, self, bundle.KindUpgrade, 1, "courier", binary)), m.runNode())
+			if result := LoadState(m.disk, testDirectory).get().listResults(true).Results[0]; result.State != expected {
+				t.Errorf("the binary %q has the result %+v, expected state %d", binary, result, expected)
+			}
+		})
+	}
+}
+
+func TestFirstStageStaysPendingAfterTheHookIsRemoved(t *testing.T) {
+	authority, self, s := startRecipient(t)
+	s.core.Config.InboxHook = []string{"upgrade"}
+	requireSuccess(t, s.receivePush(sealPush(t, authority, self, bundle.KindUpgrade, 1, "courier", "invalid")))
+	if result := s.state.get().listResults(false).Results[0]; result.State != custody.PushHookPending {
+		t.Errorf("the result without inbox_hook is %+v, expected state %d", result, custody.PushHookPending)
 	}
 }
 

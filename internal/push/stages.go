@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"courier/internal/api"
@@ -38,20 +39,26 @@ func (s *Service) setStage(push *custody.Push, stage *api.SecondStage) {
 	}
 }
 
-// decideStage returns the record that releases stage or gives it up, or nil while its first stage has no result.
-func (s *Service) decideStage(ledger *custody.Ledger, stage *api.SecondStage) []byte {
+// decideStage returns the record that releases stage or gives it up. While its first stage has no result, it
+// returns only holdReason.
+func (s *Service) decideStage(ledger *custody.Ledger, stage *api.SecondStage) (record []byte, holdReason string) {
 	index := slices.IndexFunc(s.history, func(sent *sentPush) bool { return sent.push.ID == stage.FirstStage })
 	if index < 0 || ledger.GetExpiredPushes().Contains(stage.FirstStage) {
-		return stage.Expiry
+		return stage.Expiry, ""
 	}
 	first := s.history[index]
+	recipient, progress := first.push.Recipients[0].Node, "which has not reported a result"
 	switch state, _ := s.getResult(ledger, first, 0); {
 	case state == api.PushApplied:
-		return stage.Announcement
-	case state == api.PushFailed, !s.isActive(ledger, first.push.Recipients[0].Node), s.isReplaced(first, 0):
-		return stage.Expiry
+		return stage.Announcement, ""
+	case state == api.PushFailed, !s.isActive(ledger, recipient), s.isReplaced(first, 0):
+		return stage.Expiry, ""
+	case state == api.PushHookPending:
+		progress = "whose inbox_hook has not succeeded"
+	case state == api.PushOnTrial:
+		progress = "which has not reported a contact with the new binary"
 	}
-	return nil
+	return nil, fmt.Sprintf("awaits push %d at %s, %s", stage.FirstStage.Sequence, s.core.GetNodeName(recipient), progress)
 }
 
 // releaseStages publishes the announcement or the expiry of each held push whose first stage has a result.
@@ -61,7 +68,7 @@ func (s *Service) releaseStages() error {
 	for _, sent := range history {
 		var encoded []byte
 		if sent.stage != nil {
-			s.core.Node.WithState(func(state *node.State) { encoded = s.decideStage(state.Ledger, sent.stage) })
+			s.core.Node.WithState(func(state *node.State) { encoded, _ = s.decideStage(state.Ledger, sent.stage) })
 		}
 		if encoded == nil {
 			continue

@@ -140,7 +140,9 @@ func (s *savedState) listResults(hasHook bool) *custody.PushResults {
 	for _, push := range s.Processed {
 		result := custody.PushResult{Failure: s.FailureByPush[push]}
 		result.Push, _ = manifest.ParseFileID(push)
-		isPending := func(files arrival) bool { return files.Push == push && len(files.Paths) > 0 }
+		isPending := func(files arrival) bool {
+			return files.Push == push && len(files.Paths) > 0 && (hasHook || files.NeedsBinary)
+		}
 		switch {
 		case s.Install != nil && s.Install.Push == push:
 			continue
@@ -148,7 +150,7 @@ func (s *savedState) listResults(hasHook bool) *custody.PushResults {
 			result.State = custody.PushFailed
 		case s.Trial != nil && s.Trial.Push == push:
 			result.State = custody.PushOnTrial
-		case hasHook && slices.ContainsFunc(s.PendingHooks, isPending):
+		case slices.ContainsFunc(s.PendingHooks, isPending):
 			result.State = custody.PushHookPending
 		}
 		results = append(results, result)

@@ -107,6 +107,7 @@ func (s *Service) describeHistory(ledger *custody.Ledger) (history []api.Push) {
 				described.AwaitedNodes = append(described.AwaitedNodes, result.Node)
 			} else if sent.stage != nil && !ledger.GetExpiredPushes().Contains(sent.push.ID) {
 				result.State, described.FirstStageSequence = api.PushHeld, sent.stage.FirstStage.Sequence
+				_, result.HoldReason = s.decideStage(ledger, sent.stage)
 			} else {
 				result.State, result.Failure = s.getResult(ledger, sent, index)
 			}
