@@ -47,7 +47,8 @@ func (e AppearanceEvent) applyTo(c *checker) {
 
 func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 	for index, earlier := range file.deliveries {
-		canMove := file.path.hasSeveralStates() || file.repeatCount > 0 || c.getNode(RoleBase).restoreIndex != 0
+		// A finished version can supersede an unfinished one of any watched file.
+		canMove := file.path.hasSeveralStates() || file.RemoveWhen != "" || file.repeatCount > 0 || c.getNode(RoleBase).restoreIndex != 0
 		if canMove && earlier.Inode == e.Inode && earlier.InVersions != e.InVersions && !earlier.isSeenInBoth {
 			file.deliveries[index].isSeenInBoth = true
 			return
