@@ -187,6 +187,7 @@ func (n *node) getSnapshotPath(directory string) string {
 }
 
 func (n *node) takeSnapshot(kind rules.FaultKind) (err error) {
+	defer n.trial.lockRoster()()
 	for _, directory := range n.listSnapshotDirectories(kind) {
 		err = errors.Join(err, exec.Command("cp", "-a", directory, n.getSnapshotPath(directory)).Run())
 	}
@@ -194,6 +195,7 @@ func (n *node) takeSnapshot(kind rules.FaultKind) (err error) {
 }
 
 func (n *node) restoreSnapshot(kind rules.FaultKind) (err error) {
+	defer n.trial.lockRoster()()
 	for _, directory := range n.listSnapshotDirectories(kind) {
 		err = errors.Join(err, os.RemoveAll(directory), os.Rename(n.getSnapshotPath(directory), directory))
 	}
@@ -232,7 +234,10 @@ func (n *node) crashDuringStart(ctx context.Context, random *rand.Rand, maxDelay
 // replaceMachine deletes the node directory and enrolls another machine: a relay under a new name,
 // and a station or the base with --replace. The base's archive disk survives.
 func (n *node) replaceMachine(ctx context.Context) error {
-	if err := os.RemoveAll(n.directory); err != nil {
+	unlock := n.trial.lockRoster()
+	err := os.RemoveAll(n.directory)
+	unlock()
+	if err != nil {
 		return err
 	}
 	if n.role == rules.RoleRelay || n.role == rules.RoleDisk {

@@ -103,6 +103,7 @@ func (n *node) enrollMachine(ctx context.Context, flags ...string) error {
 		flags = append(flags, "--role", rules.RoleRelay, "--kind", n.role)
 	}
 	arguments := append([]string{"init", "node", n.directory, "--fleet", n.trial.getPath("fleet"), "--name", n.name}, flags...)
+	defer n.trial.lockRoster()()
 	if err := n.trial.runCommand(ctx, n.getBinary(), arguments...).err; err != nil {
 		return err
 	}

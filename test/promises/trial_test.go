@@ -51,6 +51,9 @@ type trial struct {
 	fileCount    int
 	offeredCount atomic.Int64
 
+	// rosterMutex keeps an enrollment, which writes to the base's directory, from meeting its copy or removal.
+	rosterMutex sync.Mutex
+
 	stolenMutex sync.Mutex
 	stolen      []*node
 }
@@ -90,6 +93,11 @@ func (t *trial) getPath(names ...string) string {
 
 func (t *trial) listNodes(roles ...string) []*node {
 	return slices.DeleteFunc(slices.Clone(t.nodes), func(n *node) bool { return !slices.Contains(roles, n.role) })
+}
+
+func (t *trial) lockRoster() (unlock func()) {
+	t.rosterMutex.Lock()
+	return t.rosterMutex.Unlock
 }
 
 func (t *trial) abortOnError(err error) {
