@@ -81,6 +81,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 	if !l.sendControl(handshakeBytes) {
 		return
 	}
+	sim.recorder.recordContact(l.ends[0].node, l.ends[1].node, sim.nowSeconds)
 	var clocks [2]clock.Reading
 	for i, e := range l.listEnds() { // each end sends its hello before it has the peer's
 		e.powerOn()

@@ -20,6 +20,7 @@ type recorder struct {
 	backlogBytes int64
 	timeline     []Sample
 	violations   []string
+	roundTrips   []*roundTrip
 }
 
 func (sim *simulation) reportViolation(format string, arguments ...any) {
@@ -29,6 +30,7 @@ func (sim *simulation) reportViolation(format string, arguments ...any) {
 }
 
 func (sim *simulation) scheduleMeasurements() {
+	sim.recorder.roundTrips = sim.listRoundTrips()
 	endSeconds := sim.scenario.EndSeconds()
 	for index := range sampleCount + 1 {
 		sim.scheduleEvent(endSeconds*float64(index)/sampleCount, sim.recordSample)
@@ -61,6 +63,12 @@ func (sim *simulation) recordSample() {
 	}
 	r.PeakPieceCount = max(r.PeakPieceCount, pieceCount)
 	r.timeline = append(r.timeline, sample)
+}
+
+func (r *recorder) recordContact(a, b *node, nowSeconds float64) {
+	for _, trip := range r.roundTrips {
+		r.RoundTripBytes += trip.recordContact(a, b, nowSeconds)
+	}
 }
 
 func (r *recorder) recordAcks(ledger *custody.Ledger) {

@@ -27,6 +27,8 @@ type Diagnostics struct {
 	// The time from a file's offer until its station knows it to be protected, or it is delivered.
 	ProtectedP50 scenario.Latency `json:"protected_p50_s"`
 	ProtectedP99 scenario.Latency `json:"protected_p99_s"`
+	// RoundTripBytes were still undelivered when news of their offer had been to the base and back.
+	RoundTripBytes int64 `json:"round_trip_bytes"`
 	// RefusedFiles were not accepted at their first offer.
 	RefusedFiles int     `json:"refused_files"`
 	Payload      Payload `json:"payload_bytes"`

@@ -54,6 +54,12 @@ func TestLinksChargeTimeAndBytes(t *testing.T) {
 	}
 }
 
+func TestRoundTripBytesAreThoseThatMissedTheFirstTrip(t *testing.T) {
+	if result := runFirstPolicy(t, newShuttle(10).AddFile(500, 8).AddFile(501, 5)); result.RoundTripBytes != 5e6 {
+		t.Errorf("%d bytes waited for a round trip, expected the 5 MB that did not fit the window", result.RoundTripBytes)
+	}
+}
+
 func TestCutPiecesAreResumed(t *testing.T) {
 	// Pieces have 5 MB and a window moves 9 MB, so without resuming, the file needs 16 windows instead of 10.
 	if result := runFirstPolicy(t, newShuttle(9).AddFile(0, 80)); result.DeliveredFiles != 1 || result.StationLinkBytes > 83e6 {

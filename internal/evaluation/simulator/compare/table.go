@@ -41,6 +41,7 @@ func (o *Outcome) ListDetails() [][]string {
 	if o.Diagnostics == nil {
 		return rows
 	}
+	addRow("waited for a round trip", "%.2f%% of the bytes", 100*float64(o.RoundTripBytes)/float64(max(o.OfferedBytes, 1)))
 	addRow("protected or delivered", "p50 %s, p99 %s", o.ProtectedP50, o.ProtectedP99)
 	addRow("link bytes per byte", "%s: station %s, relays %s, base %s", o.formatPerByte(o.LinkBytes()),
 		o.formatPerByte(o.StationLinkBytes), o.formatPerByte(o.RelayLinkBytes), o.formatPerByte(o.BaseLinkBytes))
