@@ -41,13 +41,13 @@ const (
 	ClassUrgent
 	// ClassSpare uses a link that would otherwise be idle.
 	ClassSpare
-	// ClassOverdue guarantees progress when hints or forecasts are wrong.
-	ClassOverdue
+	// ClassAged guarantees progress when hints or forecasts are wrong.
+	ClassAged
 	// ClassCount is the number of classes.
 	ClassCount
 )
 
-func (c Class) String() string { return [...]string{"gain", "urgent", "spare", "overdue"}[c] }
+func (c Class) String() string { return [...]string{"gain", "urgent", "spare", "aged"}[c] }
 
 // Reason names the rule of a policy that made a proposal. A policy with one rule leaves it empty.
 type Reason string

@@ -10,7 +10,7 @@ import (
 
 const (
 	// A vehicle's analogs come from about donorEventCount visits of at most maxDonorCount vehicles.
-	donorEventCount = 10 * custody.MaxVisitCount
+	donorEventCount = 6 * custody.MaxVisitCount
 	maxDonorCount   = 32
 	// maxExcessDistance excludes the analogs that are much less similar than the best.
 	maxExcessDistance = 3.5
@@ -111,6 +111,9 @@ func (m *Model) selectDonors(n *Node, donors []candidate) []candidate {
 	for i := range m.Nodes {
 		if other := &m.Nodes[i]; other.isVehicle() {
 			c := candidate{analog{donor: other}, measureVehicleDistance(n, other)}
+			if len(donors) > 0 && len(donors) == cap(donors) && c.distance > donors[len(donors)-1].distance {
+				continue
+			}
 			position, _ := slices.BinarySearchFunc(donors, c, func(a, b candidate) int { return cmp.Compare(a.distance, b.distance) })
 			if position < cap(donors) {
 				donors = slices.Insert(donors[:min(len(donors), cap(donors)-1)], position, c)

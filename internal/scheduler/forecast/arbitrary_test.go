@@ -33,9 +33,10 @@ func TestArbitraryProfilesGiveValidContacts(t *testing.T) {
 		newPolicy := func(*scheduler.Scheduler) scheduler.Policy { return nil }
 		var m Model
 		m.Fit(scheduler.New(scheduler.Config{Self: station, Role: fleet.RoleStation, NewPolicy: newPolicy}, ledger), now, scheduler.Peer{ID: depot, Role: fleet.RoleRelay})
+		m.fitAnalogs()
 		for range 10 {
-			for _, c := range m.SampleContacts(random, horizonHours, [2]int32{}) {
-				if isValid := c.Hours <= horizonHours && c.Bytes >= 0; !isValid {
+			for _, c := range m.sampleContacts(random, horizonHours, [2]int32{}) {
+				if isValid := c.hours <= horizonHours && c.bytes >= 0; !isValid {
 					t.Fatalf("seed %d: contact %+v, expected a time of at most %d h and a size of at least 0", seed, c, horizonHours)
 				}
 			}

@@ -38,8 +38,8 @@ func (h history) addContact(hours float64, a, b fleet.NodeID) {
 	}
 }
 
-// fitModel returns the model of a node that has just heard from every fixed node.
-func (h history) fitModel(nowHours float64) *Model {
+// loadModel returns the model of a node that has just heard from every fixed node.
+func (h history) loadModel(nowHours float64) *Model {
 	ledger, now := custody.NewLedger(999, 1, nil), convertHours(nowHours)
 	for id, visits := range h {
 		visits = slices.DeleteFunc(slices.Clone(visits), func(v custody.Visit) bool { return v.Start > now })
@@ -58,18 +58,24 @@ func (h history) fitModel(nowHours float64) *Model {
 	return m
 }
 
+func (h history) fitModel(nowHours float64) *Model {
+	m := h.loadModel(nowHours)
+	m.fitAnalogs()
+	return m
+}
+
 // measureShare returns the share of samples in which the next contact of a with b is within an hour of
 // expectedHours. If b is 0, any other vehicle counts.
 func measureShare(m *Model, a, b fleet.NodeID, expectedHours float32) (share float64) {
 	const sampleCount = 200
 	random := rand.New(rand.NewPCG(1, 0))
 	for range sampleCount {
-		contacts := m.SampleContacts(random, 72, [2]int32{})
-		position := slices.IndexFunc(contacts, func(c Contact) bool {
-			first, second := m.Nodes[c.Nodes[0]].ID, m.Nodes[c.Nodes[1]].ID
+		contacts := m.sampleContacts(random, 72, [2]int32{})
+		position := slices.IndexFunc(contacts, func(c contact) bool {
+			first, second := m.Nodes[c.nodes[0]].ID, m.Nodes[c.nodes[1]].ID
 			return first == a && second == b || b == 0 && second >= firstVehicle && (first == a || second == a)
 		})
-		if position >= 0 && abs(contacts[position].Hours-expectedHours) <= 1 && abs(contacts[position].Bytes/windowBytes-1) < 0.01 {
+		if position >= 0 && abs(contacts[position].hours-expectedHours) <= 1 && abs(contacts[position].bytes/windowBytes-1) < 0.01 {
 			share += 1.0 / sampleCount
 		}
 	}
@@ -110,11 +116,11 @@ func TestOverdueVehicleLosesItsFuture(t *testing.T) {
 	m, random, arrivalCount := h.fitModel(170), rand.New(rand.NewPCG(1, 0)), 0
 	vehicle, _ := m.FindNode(firstVehicle)
 	for range 100 {
-		for _, c := range m.SampleContacts(random, 24, [2]int32{}) {
-			if c.Hours < 0 {
-				t.Fatalf("a sample has a contact at %g h, which the fixed nodes' reports contradict", c.Hours)
+		for _, c := range m.sampleContacts(random, 24, [2]int32{}) {
+			if c.hours < 0 {
+				t.Fatalf("a sample has a contact at %g h, which the fixed nodes' reports contradict", c.hours)
 			}
-			if c.Nodes == [2]int32{vehicle, m.Base} {
+			if c.nodes == [2]int32{vehicle, m.Base} {
 				arrivalCount++
 				break
 			}
@@ -146,9 +152,9 @@ func TestNewVehicleMayGoToTheBase(t *testing.T) {
 	}
 	m, random, arrivalCounts := h.fitModel(28), rand.New(rand.NewPCG(1, 0)), map[fleet.NodeID]int{}
 	for range 100 {
-		for _, c := range m.SampleContacts(random, 12, [2]int32{}) {
-			if c.Nodes[1] == m.Base {
-				arrivalCounts[m.Nodes[c.Nodes[0]].ID]++
+		for _, c := range m.sampleContacts(random, 12, [2]int32{}) {
+			if c.nodes[1] == m.Base {
+				arrivalCounts[m.Nodes[c.nodes[0]].ID]++
 			}
 		}
 	}

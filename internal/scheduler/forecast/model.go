@@ -1,5 +1,5 @@
-// Package forecast samples future contact graphs of a fleet from the contact histories that its nodes
-// publish.
+// Package forecast estimates when, and how much, each node of a fleet can bring to the base. It samples
+// future contact graphs from the contact histories that the nodes publish.
 //
 // A vehicle's future is a replay of what followed a similar moment in its own history, or in that of a
 // similar vehicle. The package therefore has no model of routes, stays or timetables. All times are
@@ -29,15 +29,20 @@ const (
 
 // Node is a member of the fleet.
 type Node struct {
-	ID      fleet.NodeID
-	Profile *custody.Profile
-	Mark    custody.Mark
+	ID   fleet.NodeID
+	Role fleet.Role
+	Mark custody.Mark
 	// IsFixed is true for a station, the base and a depot. Their contacts come from the vehicles' replays.
 	IsFixed bool
 	// HopCount is the number of contacts to the base over recent visits, at most [NoRoute].
 	HopCount int
+	// ReportTime is the time up to which the node's contacts are known.
+	ReportTime fleet.Time
+	// Reach is zero until [Model.EstimateReach] sets it.
+	Reach Reach
 
-	// reportHours is the time up to which the node's contacts are known.
+	profile *custody.Profile
+	// reportHours is ReportTime in the model's unit.
 	reportHours float32
 	events      []event
 	// openEvents are the events that neither end has reported as ended.
@@ -71,8 +76,12 @@ type Model struct {
 	Base int32
 	// HistoryHours is the age of the oldest known visit.
 	HistoryHours float32
-	// CutShare is the share of the known visits that ended during a transfer.
-	CutShare float32
+	// Stretch is the factor of [Horizons] in the curves of the latest [Model.EstimateReach].
+	Stretch float32
+
+	// nextStretch is a moving average, last updated at stretchedAt.
+	nextStretch float32
+	stretchedAt fleet.Time
 
 	now        fleet.Time
 	indexes    map[fleet.NodeID]int32
@@ -100,6 +109,10 @@ func (m *Model) Fit(s *scheduler.Scheduler, now fleet.Time, peer scheduler.Peer)
 	m.estimateCapacities()
 	m.countHops()
 	m.findDepots()
+}
+
+// fitAnalogs prepares the model for sampling, which takes most of the time of a fit.
+func (m *Model) fitAnalogs() {
 	m.fitDailyCycle()
 	m.describeVehicles()
 	m.analogs = m.analogs[:0]
@@ -122,11 +135,14 @@ func (m *Model) convertTime(t fleet.Time) float32 {
 
 func (m *Model) addNode(s *scheduler.Scheduler, id fleet.NodeID, profile *custody.Profile) {
 	m.indexes[id] = int32(len(m.Nodes))
+	reportTime := s.GetLastReportTime(id, m.now)
 	m.Nodes = append(m.Nodes, Node{
 		ID:          id,
-		Profile:     profile,
+		Role:        profile.Role,
+		profile:     profile,
 		Mark:        s.Ledger().GetMark(id),
-		reportHours: max(m.convertTime(s.GetLastReportTime(id, m.now)), -maxHistoryHours),
+		ReportTime:  reportTime,
+		reportHours: max(m.convertTime(reportTime), -maxHistoryHours),
 		IsFixed:     profile.Role != fleet.RoleRelay,
 	})
 }
@@ -136,7 +152,7 @@ func (m *Model) loadEvents() {
 	m.events, m.HistoryHours = slices.Grow(m.events[:0], len(m.Nodes)*custody.MaxVisitCount), 0
 	for i := range m.Nodes {
 		n, first := &m.Nodes[i], len(m.events)
-		visits := n.Profile.Visits
+		visits := n.profile.Visits
 		if len(visits) == custody.MaxVisitCount && visits[0].LinkBytes > 0 {
 			visits = visits[1:] // a full profile retains the last visit of the base, however old it is
 		}
@@ -195,7 +211,6 @@ func (m *Model) estimateCapacities() {
 		m.Nodes[i].linkRate = rate.Get(0)
 		fleetRate.Add(rate.Get(0), rate.weight)
 	}
-	m.CutShare = fleetRate.weight / float32(max(len(m.events), 1))
 	for i := range m.Nodes {
 		n := &m.Nodes[i]
 		if n.linkRate == 0 {

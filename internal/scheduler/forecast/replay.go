@@ -3,6 +3,8 @@ package forecast
 import (
 	"math"
 	"sort"
+
+	"courier/internal/fleet"
 )
 
 const (
@@ -15,6 +17,9 @@ const (
 	earlyStallShare = 0.1
 	// unknownRouteHours is the median time to the base on a route that no history shows.
 	unknownRouteHours = 16
+	// evenOddsLagHours is the age of the base's report at which a silent vehicle is as likely to have left
+	// for the base as to have stalled.
+	evenOddsLagHours = 55
 )
 
 // replayVehicle adds the visits of one vehicle. It first rejects a few replays that a report contradicts.
@@ -38,6 +43,10 @@ func (s *sampler) tryReplay(vehicle int32, isStrict bool) bool {
 	}
 	for analogCount := 0; len(n.analogs) > 0; analogCount++ {
 		a := s.drawAnalog(n)
+		if (analogCount == maxAnalogCount || a.kind == analogStall && s.measureLateness(a) > 0) && s.drawDeparture() {
+			s.addUnknownRoute(vehicle, n, shiftHours)
+			return true
+		}
 		if analogCount == maxAnalogCount { // the histories only lead to each other's ends
 			if a = n.analogs[len(n.analogs)-1]; isStrict || a.kind != analogUnknownRoute {
 				return !isStrict
@@ -48,13 +57,27 @@ func (s *sampler) tryReplay(vehicle int32, isStrict bool) bool {
 			s.repeatRoute(vehicle, first)
 			return true
 		}
-		var result replayResult
-		if shiftHours, result = s.followAnalog(vehicle, a, shiftHours, isStrict); result != reachedHistoryEnd {
+		hasLeft := s.drawDeparture()
+		donorShiftHours, result := s.followAnalog(vehicle, a, shiftHours, isStrict || hasLeft)
+		if result == contradicted && hasLeft {
+			s.addUnknownRoute(vehicle, n, shiftHours)
+			return true
+		}
+		if result != reachedHistoryEnd {
 			return result == reachedHorizon
 		}
-		n = a.donor
+		n, shiftHours = a.donor, donorShiftHours
 	}
 	return true
+}
+
+// drawDeparture decides whether a silence that no history explains means that the vehicle has left for the
+// base. While no report returns from there, the histories show only the vehicles that stayed, and every
+// departure looks like a stall.
+func (s *sampler) drawDeparture() bool {
+	lag := min(-s.Nodes[s.Base].reportHours, 1.5*s.HistoryHours) / evenOddsLagHours
+	odds := lag * lag * lag * lag
+	return s.random.Float32()*(1+odds) < odds
 }
 
 func (s *sampler) drawAnalog(n *Node) analog {
@@ -113,18 +136,23 @@ func (s *sampler) drawStallHours(elapsedHours float32) float32 {
 	return elapsedHours + (elapsedHours+medianStallHours)*quantile/(1-quantile)
 }
 
-// addUnknownRoute lets a vehicle reach the base some time after the last visit of donor, with the
-// capacity of the donor's best stay.
+// addUnknownRoute lets a vehicle reach the base some time after the last visit of donor. It can unload as much
+// as in the donor's best stay, or in its calls at stations during the last two days of its history.
 func (s *sampler) addUnknownRoute(vehicle int32, donor *Node, shiftHours float32) {
-	var bytes, stayBytes float32
+	var bytes, stayBytes, loadedBytes float32
+	lastHours := donor.events[len(donor.events)-1].endHours
 	for i := range donor.events {
-		if i > 0 && donor.events[i].peer != donor.events[i-1].peer {
+		e := &donor.events[i]
+		if i > 0 && e.peer != donor.events[i-1].peer {
 			stayBytes = 0
 		}
-		stayBytes += donor.events[i].bytes
-		bytes = max(bytes, stayBytes)
+		stayBytes += e.bytes
+		if e.endHours > lastHours-2*hoursPerDay && s.Nodes[e.peer].Role == fleet.RoleStation {
+			loadedBytes += e.bytes
+		}
+		bytes = max(bytes, stayBytes, loadedBytes)
 	}
-	hours := donor.events[len(donor.events)-1].endHours + shiftHours + unknownRouteHours*float32(math.Exp(s.random.NormFloat64()/2))
+	hours := lastHours + shiftHours + unknownRouteHours*float32(math.Exp(s.random.NormFloat64()/2))
 	if lateHours := s.Nodes[s.Base].reportHours - hours; lateHours > 0 {
 		hours += s.drawStallHours(lateHours)
 	}
@@ -147,7 +175,7 @@ func (s *sampler) repeatRoute(vehicle int32, first int) {
 			repeatVisit(e.peer, e.endHours+shiftHours, e.bytes)
 		}
 		for _, v := range s.visits[first:end] {
-			repeatVisit(v.Nodes[1], v.Hours+shiftHours, v.Bytes)
+			repeatVisit(v.nodes[1], v.hours+shiftHours, v.bytes)
 		}
 	}
 }

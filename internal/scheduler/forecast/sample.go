@@ -11,21 +11,21 @@ import (
 // stayHours is the time within which a vehicle's contacts count as simultaneous.
 const stayHours = 1
 
-// Contact is a link between two nodes, which are indexes into [Model.Nodes]. The first is a relay.
-type Contact struct {
-	Hours, Bytes float32
-	Nodes        [2]int32
+// contact is a link between two nodes, which are indexes into [Model.Nodes]. The first is a relay.
+type contact struct {
+	hours, bytes float32
+	nodes        [2]int32
 }
 
 // replayedVisit is one relay's side of a contact. If the peer is a vehicle, only its group is
 // meaningful, and the contact can happen at any time up to latestHours.
 type replayedVisit struct {
-	Contact
+	contact
 	label       int32
 	latestHours float32
 }
 
-// sampler has the arguments and the buffers of [Model.SampleContacts]. Its times are active hours.
+// sampler has the arguments and the buffers of [Model.sampleContacts]. Its times are active hours.
 type sampler struct {
 	*Model
 	random       *rand.Rand
@@ -36,18 +36,18 @@ type sampler struct {
 	firstMergeable int
 	// unpaired has the visits that await a peer, by the groups of the vehicle and of the peer.
 	unpaired [groupCount][groupCount][]*replayedVisit
-	contacts []Contact
+	contacts []contact
 }
 
-// SampleContacts returns one possible future up to horizonHours, in the order of time to within minutes.
+// sampleContacts returns one possible future up to horizonHours, in the order of time to within minutes.
 // It omits the rest of the open contact between the nodes in excluded. The result is valid until the next call.
-func (m *Model) SampleContacts(random *rand.Rand, horizonHours float32, excluded [2]int32) []Contact {
+func (m *Model) sampleContacts(random *rand.Rand, horizonHours float32, excluded [2]int32) []contact {
 	s := &m.sampler
 	s.Model, s.random = m, random
 	s.horizonHours = m.cycle.convertToActive(horizonHours)
 	s.visits = s.visits[:0]
 	for i := range m.Nodes {
-		if n := &m.Nodes[i]; n.Profile.Role == fleet.RoleRelay && n.Mark.State != custody.RelayLost {
+		if n := &m.Nodes[i]; n.Role == fleet.RoleRelay && n.Mark.State != custody.RelayLost {
 			s.continueOpenVisits(int32(i), excluded)
 			s.firstMergeable = len(s.visits)
 			s.replayVehicle(int32(i))
@@ -57,7 +57,7 @@ func (m *Model) SampleContacts(random *rand.Rand, horizonHours float32, excluded
 	s.sortVisits()
 	s.pairVisits()
 	for i := range s.contacts {
-		s.contacts[i].Hours = m.cycle.convertFromActive(s.contacts[i].Hours)
+		s.contacts[i].hours = m.cycle.convertFromActive(s.contacts[i].hours)
 	}
 	return s.contacts
 }
@@ -69,7 +69,7 @@ func (s *sampler) continueOpenVisits(relay int32, excluded [2]int32) {
 	n := &s.Nodes[relay]
 	for _, e := range n.openEvents {
 		peer := &s.Nodes[e.peer]
-		isAddedByPeer := n.IsFixed && peer.Profile.Role == fleet.RoleRelay && e.peer < relay
+		isAddedByPeer := n.IsFixed && peer.Role == fleet.RoleRelay && e.peer < relay
 		if !peer.IsFixed || isAddedByPeer || excluded == [2]int32{relay, e.peer} || excluded == [2]int32{e.peer, relay} {
 			continue
 		}
@@ -84,8 +84,8 @@ func (s *sampler) continueOpenVisits(relay int32, excluded [2]int32) {
 // addVisit merges the windows of a short stay, which keeps the graph small.
 func (s *sampler) addVisit(vehicle, peer int32, hours, bytes float32) {
 	if len(s.visits) > s.firstMergeable {
-		if previous := &s.visits[len(s.visits)-1]; previous.Nodes[1] == peer && hours < previous.Hours+stayHours {
-			previous.Bytes += bytes
+		if previous := &s.visits[len(s.visits)-1]; previous.nodes[1] == peer && hours < previous.hours+stayHours {
+			previous.bytes += bytes
 			return
 		}
 	}
@@ -93,14 +93,14 @@ func (s *sampler) addVisit(vehicle, peer int32, hours, bytes float32) {
 }
 
 func (s *sampler) appendVisit(relay, peer int32, hours, bytes float32) {
-	s.visits = append(s.visits, replayedVisit{Contact: Contact{hours, bytes, [2]int32{relay, peer}}, label: s.getLabel(peer)})
+	s.visits = append(s.visits, replayedVisit{contact: contact{hours, bytes, [2]int32{relay, peer}}, label: s.getLabel(peer)})
 }
 
 // setLatestTimes bounds each of a vehicle's visits by its next visit that has another label.
 func setLatestTimes(visits []replayedVisit, latestHours float32) {
 	for i := len(visits) - 1; i >= 0; i-- {
 		if i+1 < len(visits) && visits[i+1].label != visits[i].label {
-			latestHours = visits[i+1].Hours
+			latestHours = visits[i+1].hours
 		}
 		visits[i].latestHours = latestHours
 	}
@@ -111,12 +111,12 @@ func (s *sampler) sortVisits() {
 	const slotCount = 1024
 	firstHours := float32(0)
 	for i := range s.visits {
-		if s.visits[i].Hours < firstHours {
-			firstHours = s.visits[i].Hours
+		if s.visits[i].hours < firstHours {
+			firstHours = s.visits[i].hours
 		}
 	}
 	slotsPerHour := slotCount / (s.horizonHours - firstHours)
-	getSlot := func(v *replayedVisit) int { return min(int((v.Hours-firstHours)*slotsPerHour), slotCount-1) }
+	getSlot := func(v *replayedVisit) int { return min(int((v.hours-firstHours)*slotsPerHour), slotCount-1) }
 	var positions [slotCount + 1]int32
 	for i := range s.visits {
 		positions[getSlot(&s.visits[i])+1]++
@@ -144,12 +144,12 @@ func (s *sampler) pairVisits() {
 	for i := range s.sorted {
 		v := &s.sorted[i]
 		if v.label >= groupCount {
-			s.contacts = append(s.contacts, v.Contact)
+			s.contacts = append(s.contacts, v.contact)
 			continue
 		}
-		group := s.getLabel(v.Nodes[0])
+		group := s.getLabel(v.nodes[0])
 		if other := takePartner(&s.unpaired[v.label][group], v); other != nil {
-			s.contacts = append(s.contacts, Contact{v.Hours, (v.Bytes + other.Bytes) / 2, [2]int32{v.Nodes[0], other.Nodes[0]}})
+			s.contacts = append(s.contacts, contact{v.hours, (v.bytes + other.bytes) / 2, [2]int32{v.nodes[0], other.nodes[0]}})
 		} else {
 			s.unpaired[group][v.label] = append(s.unpaired[group][v.label], v)
 		}
@@ -161,8 +161,8 @@ func (s *sampler) pairVisits() {
 func takePartner(waiting *[]*replayedVisit, v *replayedVisit) *replayedVisit {
 	for i := len(*waiting) - 1; i >= 0; i-- {
 		other := (*waiting)[i]
-		hasLeft := other.latestHours+stayHours < v.Hours
-		if hasLeft || other.Nodes[0] != v.Nodes[0] {
+		hasLeft := other.latestHours+stayHours < v.hours
+		if hasLeft || other.nodes[0] != v.nodes[0] {
 			*waiting = slices.Delete(*waiting, i, i+1)
 			if !hasLeft {
 				return other

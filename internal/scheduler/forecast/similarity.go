@@ -123,7 +123,7 @@ func measureVehicleDistance(a, b *Node) float32 {
 		shareDifference += abs(share - b.route.labelShares[i])
 	}
 	distance := vehicleDistance + mismatchDistance*shareDifference + octaveDistance*abs(a.route.logInterval-b.route.logInterval)
-	if a.Profile.VehicleKind != b.Profile.VehicleKind {
+	if a.profile.VehicleKind != b.profile.VehicleKind {
 		distance += kindDistance
 	}
 	return distance

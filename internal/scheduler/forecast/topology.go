@@ -39,7 +39,7 @@ func (m *Model) countHops() {
 		hasGrown = false
 		for i := range m.Nodes {
 			n := &m.Nodes[i]
-			if n.HopCount < NoRoute || n.Profile.Role != fleet.RoleRelay {
+			if n.HopCount < NoRoute || n.Role != fleet.RoleRelay {
 				continue
 			}
 			events := n.events
@@ -62,7 +62,7 @@ func (m *Model) findDepots() {
 		n, encounterCount := &m.Nodes[i], 0
 		events := n.listRecentEvents()
 		for j := range events {
-			role := m.Nodes[events[j].peer].Profile.Role
+			role := m.Nodes[events[j].peer].Role
 			n.meetsStation = n.meetsStation || role == fleet.RoleStation
 			if role == fleet.RoleRelay {
 				encounterCount++
@@ -103,7 +103,7 @@ func (m *Model) isDepot(n *Node) bool {
 func (m *Model) listLastRoundTrip(n *Node) []event {
 	events, station, stayCount := n.listRecentEvents(), int32(-1), 0
 	for i := len(events) - 1; i > 0; i-- {
-		if station < 0 && m.Nodes[events[i].peer].Profile.Role == fleet.RoleStation {
+		if station < 0 && m.Nodes[events[i].peer].Role == fleet.RoleStation {
 			station = events[i].peer
 		}
 		if events[i].peer == station && events[i-1].peer != station {

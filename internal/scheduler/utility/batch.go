@@ -15,12 +15,12 @@ const (
 	reasonComplement scheduler.Reason = "complement"
 	reasonProtection scheduler.Reason = "protection"
 	reasonOldest     scheduler.Reason = "oldest"
-	reasonOverdue    scheduler.Reason = "overdue"
+	reasonAged       scheduler.Reason = "aged"
 	reasonLivePath   scheduler.Reason = "live-path"
 	reasonHedge      scheduler.Reason = "hedge"
 	reasonRetired    scheduler.Reason = "retired"
 	reasonNoHistory  scheduler.Reason = "no-history"
-	reasonIdleFleet  scheduler.Reason = "idle-fleet"
+	reasonIdleLink   scheduler.Reason = "idle-link"
 )
 
 // batch is files that are sent for the same reason.
@@ -43,7 +43,7 @@ func (b *batch) getRank() float64 {
 	case scheduler.ClassUrgent:
 		return urgentRank
 	case scheduler.ClassGain:
-		return min(float64(b.gain), urgentRank/4)
+		return min(max(float64(b.gain), idleRank), urgentRank/4)
 	default:
 		return idleRank
 	}
@@ -53,8 +53,7 @@ const urgentRank, idleRank = 1e9, 1e-12
 
 // isOptional reports whether b has so little value that it must leave half of the peer's disk free.
 func (b *batch) isOptional() bool {
-	return b.reason == reasonIdleFleet || b.reason == reasonOverdue ||
-		b.class == scheduler.ClassSpare && (b.reason == reasonProtection || b.reason == reasonCloser)
+	return b.reason == reasonIdleLink || b.reason == reasonAged
 }
 
 // takeFile removes and returns a file of b that is still in the inventory, or nil.

@@ -1,72 +1,67 @@
 package utility
 
 import (
+	"math"
+
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
-	"courier/internal/scheduler/forecast"
 )
 
 const (
-	// A contact carries about cohortsPerContact cohorts, unless the inventory would then be split into
-	// more than maxCohortCount.
-	cohortsPerContact = 6
-	maxCohortCount    = 300
 	// minHistoryHours is the contact history below which the forecast withholds nothing.
 	minHistoryHours = 3
-	// idleCutShare is the share of cut contacts below which link time has no price.
-	idleCutShare = 0.1
-	// maxAckHours is the longest time for which the lack of a report of the base excuses a missing ack.
-	maxAckHours = 7 * 24
+	// agedHours is how long a file is known to be undelivered before no holder is trusted.
+	agedHours = 60
 	// stuckHours is the age from which a file takes any free space of the peer.
-	stuckHours = 30 * 24
+	stuckHours = 30 * hoursPerDay
+	// An urgent file goes to every peer until it has minUrgentHolderCount holders, and is delivered with a
+	// probability of 1 - maxUrgentRisk. With late acks, such files would otherwise take a tenth of every contact.
+	minUrgentHolderCount = 3
+	maxUrgentRisk        = 0.02
 )
-
-// terms are the conditions under which one plan sends.
-type terms struct {
-	// price is the least gain per byte that is worth the link and the peer's disk.
-	price float32
-	// diskPrice is what a byte on the peer's disk costs the other files.
-	diskPrice    float32
-	queueHours   float32
-	overdueHours float32
-}
 
 // makePlan replaces the queues.
 func (p *planner) makePlan() {
-	c, m := p.contact, &p.market
+	c := p.contact
 	p.queues = [scheduler.ClassCount]batchQueue{}
 	p.plannedAt, p.isStale = c.Now(), false
 	p.directiveCount, p.peerFreeBytes = p.scheduler.DirectiveCount(), c.PeerUsage().FreeBytes()
 	p.isLivePath = c.IsLivePath()
-	if p.hasPrices = p.hasDemand(); !p.hasPrices {
+	if p.hasGains = p.hasDemand(); !p.hasGains {
 		return
 	}
-	m.fitModel(c)
-	p.unpricedReason = p.findUnpricedReason()
-	p.carrierCount, p.peerHopCount = p.countCarriers(), m.getHopCount(m.peer)
-
-	vehicle, sampleCount := m.peer, m.relaySampleCount
+	p.fitModel(c)
+	v := &p.valuation
+	p.carrierCount, p.peerHopCount = p.countCarriers(), p.getHopCount(v.peer)
+	vehicle := v.peer
 	if c.Peer().Role == fleet.RoleBase {
-		vehicle = m.self
-	} else if p.isStation() {
-		sampleCount = m.stationSampleCount
+		vehicle = v.self
 	}
-	contactBytes, totalBytes := m.model.Nodes[vehicle].GetContactBytes(), float32(p.scheduler.FileBytes())
+	contactBytes, totalBytes := p.model.Nodes[vehicle].GetContactBytes(), float32(p.scheduler.FileBytes())
 	// A contact that outlasts its forecast is planned at geometric intervals.
-	p.budgetBytes = max(contactBytes*3/4, p.sentBytes/2)
-	p.snapshot.groupFiles(c, &m.model, max(min(contactBytes, totalBytes)/cohortsPerContact, totalBytes/maxCohortCount))
-	m.sampleFutures(&p.snapshot, sampleCount, contactBytes)
-	p.peerHeldBytes = m.heldBytes[m.peer]
-	if !p.isStation() && m.getHopCount(m.peer) == 1 { // a relay cannot see the queues at stations
-		p.peerHeldBytes += m.model.CutShare * m.peerIntakeBytes
-	}
+	p.budgetBytes = max(contactBytes*contactsPerPlan, p.sentBytes/2)
+	p.snapshot.groupFiles(c, &p.model, max(min(contactBytes, totalBytes)/cohortsPerContact, totalBytes/maxCohortCount))
+	p.disk = p.measurePeerDisk()
+	p.unpricedReason = p.findUnpricedReason(contactBytes)
 
-	t := p.computeTerms()
-	for i := range m.loads {
-		if l := &m.loads[i]; l.demand.Count > 0 {
-			p.classifyLoad(l, t)
+	cohorts := p.snapshot.cohorts
+	if p.unpricedReason == reasonDelivery || p.unpricedReason == reasonIdleLink {
+		for i := range cohorts {
+			p.queueByAge(&cohorts[i])
+		}
+		return
+	}
+	p.beginValuation(c)
+	p.disk.intakeBytes = p.model.Nodes[v.peer].Reach.IntakeBytes
+	if p.isStation() {
+		p.disk.intakeBytes = 0
+	}
+	for _, cohort := range p.snapshot.sortByPrecedence() {
+		v.enqueueCohort(cohort)
+		if cohort.demand.Count > 0 {
+			p.queueByGain(cohort)
 		}
 	}
 }
@@ -80,111 +75,88 @@ func (p *planner) hasDemand() bool {
 	return false
 }
 
-// findUnpricedReason returns why an idle link carries every file whatever its gain, or "".
-func (p *planner) findUnpricedReason() scheduler.Reason {
-	switch model := &p.market.model; {
+// findUnpricedReason returns why the link carries every file whatever its gain, or "".
+func (p *planner) findUnpricedReason(contactBytes float32) scheduler.Reason {
+	demandBytes := p.snapshot.countDemandBytes()
+	switch {
 	case p.contact.Peer().Role == fleet.RoleBase:
 		return reasonDelivery
 	case p.isLivePath:
 		return reasonLivePath
-	case model.Nodes[p.market.self].Mark.State == custody.RelayRetired:
+	case p.model.Nodes[p.valuation.self].Mark.State == custody.RelayRetired:
 		return reasonRetired
-	case model.HistoryHours < minHistoryHours:
+	case p.model.HistoryHours < minHistoryHours:
 		return reasonNoHistory
-	case model.CutShare < idleCutShare:
-		return reasonIdleFleet
+	case !p.isStation() && demandBytes < idleShare*contactBytes && p.disk.computePrice(demandBytes) < negligiblePrice:
+		return reasonIdleLink
 	}
 	return ""
 }
 
-func (p *planner) computeTerms() terms {
-	m := &p.market
-	t := terms{price: m.linkPrice, overdueHours: m.overdueAge*m.costs.ScaleHours + min(m.baseReportHours, maxAckHours)}
-	if m.getHopCount(m.peer) >= m.getHopCount(m.self) {
-		t.price = m.lateralPrice
-	}
-	if p.contact.Peer().Role == fleet.RoleRelay {
-		t.diskPrice = m.getPeerDiskPrice() + m.fullDiskPrice*computePower(p.getPeerDiskShare(), 3)
-	}
-	if p.isStation() {
-		t.queueHours = m.measureQueueHours(&p.snapshot)
-	}
-	return t
+func (p *planner) queueCohort(c *cohort, class scheduler.Class, reason scheduler.Reason, gain float32) {
+	p.queueBatch(batch{class: class, reason: reason, gain: gain, offsets: c.offsets, chunk: c.files, holderCount: c.holderCount})
 }
 
-func (p *planner) getPeerDiskShare() float32 {
-	return min(p.peerHeldBytes/float32(max(p.contact.PeerUsage().QuotaBytes, 1)), 1)
-}
-
-// classifyLoad queues l in every class that it qualifies for.
-func (p *planner) classifyLoad(l *load, t terms) {
-	m := &p.market
-	var buffer [2]copyOption
-	options := m.listOptions(l.cohort, buffer[:0])
-	o := m.valueCopies(l, options)
-	ageFactor, discount := m.computeAgeFactor(l, o), m.computeBackupDiscount(l, o, t.queueHours)
-	correctGain := func(gain float32) float32 { return ageFactor * (discount*gain - t.diskPrice) }
-	// Between equal gains, the more urgent cohort with fewer holders goes first.
-	tieBreaker := 1e-6 * m.costs.ComputeCost(l.urgency, m.costs.ScaleHours) / float32(1+l.holderCount)
-	wholeGain := correctGain(options[0].gain)
-	queueBatch := func(class scheduler.Class, reason scheduler.Reason, gain float32) {
-		p.queueBatch(batch{class: class, reason: reason, gain: max(gain, 0) + tieBreaker, offsets: l.offsets, chunk: l.files, holderCount: l.holderCount})
-	}
-
-	if l.priority == manifest.PriorityUrgent && (p.unpricedReason != "" || mayUrgentCopyHelp(l, options[0].gain*(1-o.deliveredShare))) {
-		queueBatch(scheduler.ClassUrgent, reasonUrgent, wholeGain)
+// queueByAge queues c without a forecast. At the base, no other holder can be earlier than this one.
+func (p *planner) queueByAge(c *cohort) {
+	if c.demand.Count == 0 {
 		return
 	}
-	if l.ageHours > t.overdueHours {
-		reason := reasonOverdue
-		if l.ageHours > stuckHours || p.sentBytes == 0 && p.queues[scheduler.ClassOverdue].isEmpty() && m.getHopCount(m.peer) < m.getHopCount(m.self) {
-			reason = reasonOldest
-		}
-		queueBatch(scheduler.ClassOverdue, reason, l.ageHours)
+	class := scheduler.ClassGain
+	if c.priority == manifest.PriorityUrgent {
+		class = scheduler.ClassUrgent
 	}
-	if shareGain := correctGain(options[len(options)-1].gain); len(options) > 1 && shareGain >= wholeGain && shareGain > t.price {
-		queueBatch(scheduler.ClassGain, reasonComplement, shareGain)
-	} else if wholeGain > t.price {
-		queueBatch(scheduler.ClassGain, p.getGainReason(l), wholeGain)
-	}
-	if p.canProtect(l.files[l.largest]) {
-		gain := correctGain(m.protectionGain * l.urgency.Weight * (1 - o.deliveredShare))
-		if gain > t.price {
-			queueBatch(scheduler.ClassGain, reasonProtection, gain)
-		} else {
-			queueBatch(scheduler.ClassSpare, reasonProtection, gain)
+	carrierCount := 0
+	for i := range c.members {
+		if p.getHopCount(c.members[i].node) == 1 {
+			carrierCount++
 		}
 	}
-	if p.isStation() && p.isFirstCopy(l) {
-		queueBatch(scheduler.ClassSpare, reasonFirstCopy, 1+wholeGain)
-	} else if p.unpricedReason != "" {
-		queueBatch(scheduler.ClassSpare, p.unpricedReason, wholeGain)
-	} else if !p.isStation() && p.peerHopCount < l.hopCount {
-		queueBatch(scheduler.ClassSpare, reasonCloser, wholeGain)
+	p.queueCohort(c, class, p.unpricedReason, c.getPrecedence()-rivalHours*float32(math.Log2(float64(1+carrierCount))))
+}
+
+// queueByGain queues c in every class that it qualifies for.
+func (p *planner) queueByGain(c *cohort) {
+	v := &p.valuation
+	v.selectCohort(c)
+	whole, complement := p.listOptions(c)
+	gain := v.computeGain(whole)
+	if c.priority == manifest.PriorityUrgent && (p.unpricedReason != "" || c.holderCount < minUrgentHolderCount || v.getUndeliveredShare() > maxUrgentRisk) {
+		p.queueCohort(c, scheduler.ClassUrgent, reasonUrgent, gain)
+		return
+	}
+	reason := p.getGainReason(c)
+	p.queueCohort(c, scheduler.ClassGain, reason, gain)
+	if complement != whole && !complement.IsEmpty() {
+		if complementGain := v.computeGain(complement); complementGain > gain {
+			p.queueCohort(c, scheduler.ClassGain, reasonComplement, complementGain)
+		}
+	}
+	if p.countProtectingPieces(c.files[c.largest]) > 0 {
+		p.queueCohort(c, scheduler.ClassGain, reasonProtection, v.computeProtectionGain())
+	}
+	if reason == reasonFirstCopy { // it pays no price, because the station's disk can fail
+		p.queueCohort(c, scheduler.ClassSpare, reason, gain)
+	}
+	if c.ageHours > agedHours*max(v.stretch, 1)+v.baseReportHours {
+		p.queueCohort(c, scheduler.ClassAged, p.getAgedReason(c), c.ageHours)
 	}
 }
 
-// mayUrgentCopyHelp is false for an urgent file that has many holders, of which some are almost certainly
-// faster than the peer. With late acks, such files would take a tenth of every contact.
-func mayUrgentCopyHelp(l *load, gain float32) bool {
-	const minHolderCount, minGain = 3, 0.003
-	return l.holderCount < minHolderCount || gain >= minGain
-}
-
-// isFirstCopy reports whether l is complete on no relays, or only on relays that have no known route
-// while the peer has one.
-func (p *planner) isFirstCopy(l *load) bool {
-	return l.hopCount == stationHopCount || l.hopCount == forecast.NoRoute && p.market.getHopCount(p.market.peer) < forecast.NoRoute
-}
-
-func (p *planner) getGainReason(l *load) scheduler.Reason {
-	switch {
-	case p.contact.Peer().Role == fleet.RoleBase:
-		return reasonDelivery
-	case p.isStation() && p.isFirstCopy(l):
+func (p *planner) getGainReason(c *cohort) scheduler.Reason {
+	switch hopCount := p.countHops(c); {
+	case p.isStation() && hopCount == stationHopCount:
 		return reasonFirstCopy
-	case p.market.getHopCount(p.market.peer) < l.hopCount:
+	case p.peerHopCount < hopCount:
 		return reasonCloser
 	}
 	return reasonBackup
+}
+
+func (p *planner) getAgedReason(c *cohort) scheduler.Reason {
+	isOldest := p.sentBytes == 0 && p.queues[scheduler.ClassAged].isEmpty()
+	if c.ageHours > stuckHours || isOldest && p.peerHopCount < p.getHopCount(p.valuation.self) {
+		return reasonOldest
+	}
+	return reasonAged
 }

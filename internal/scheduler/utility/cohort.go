@@ -1,6 +1,7 @@
 package utility
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,8 +34,18 @@ type cohort struct {
 	demand scheduler.Demand
 	// holderCount is the number of relays besides the peer that have pieces.
 	holderCount int
-	// hopCount is the least hop count within which the members together complete the files.
-	hopCount int
+}
+
+// getPrecedence orders cohorts in a queue. It is the age at which a normal file is as pressing.
+func (c *cohort) getPrecedence() float32 {
+	const bulkAgeFactor, bulkDelayHours = 0.6, 6
+	switch c.priority {
+	case manifest.PriorityUrgent:
+		return maxAgeHours + c.ageHours
+	case manifest.PriorityBulk:
+		return bulkAgeFactor*c.ageHours - bulkDelayHours
+	}
+	return c.ageHours
 }
 
 // getBytes returns the size of pieceCount pieces of every file.
@@ -44,21 +55,17 @@ func (c *cohort) getBytes(pieceCount int) float32 {
 
 // member is a node's part of a cohort, without the pieces that the base has.
 type member struct {
-	node int32 // index into forecast.Model.Nodes
-	// isUpstream is true if members that are closer to the base complete the files.
-	isUpstream bool
-	count      int
+	node  int32 // index into forecast.Model.Nodes
+	count int
 	// indexes are empty for the station, which can produce any.
 	indexes piece.IndexSet
 }
 
-func (m *member) isStation() bool { return m.indexes.IsEmpty() }
-
 // snapshot is every unsettled file that a node knows of, grouped into cohorts.
 type snapshot struct {
 	cohorts []cohort
-	intakes []intake
 
+	sorted  []*cohort
 	members []member
 	groups  []offsetSet
 }
@@ -115,7 +122,7 @@ type cohortBuilder struct {
 // groupFiles replaces the snapshot with the view of contact c, in which unconfirmed transfers count as
 // stored. A cohort of several files has at most maxBytes.
 func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBytes float32) {
-	s.cohorts, s.members, s.intakes = s.cohorts[:0], s.members[:0], s.intakes[:0]
+	s.cohorts, s.members = s.cohorts[:0], s.members[:0]
 	builder := cohortBuilder{snapshot: s, contact: c, model: model, maxBytes: maxBytes}
 	for _, chunk := range listChunks(c.Scheduler()) {
 		if chunk.files != nil || len(s.cohorts) < maxSnapshotCohorts {
@@ -123,6 +130,24 @@ func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBy
 		}
 	}
 	s.replaceFutureAges()
+}
+
+// sortByPrecedence returns the cohorts, the most pressing first.
+func (s *snapshot) sortByPrecedence() []*cohort {
+	s.sorted = s.sorted[:0]
+	for i := range s.cohorts {
+		s.sorted = append(s.sorted, &s.cohorts[i])
+	}
+	slices.SortFunc(s.sorted, func(a, b *cohort) int { return cmp.Compare(b.getPrecedence(), a.getPrecedence()) })
+	return s.sorted
+}
+
+// countDemandBytes returns how much the peer can use of this node's pieces.
+func (s *snapshot) countDemandBytes() (bytes float32) {
+	for i := range s.cohorts {
+		bytes += s.cohorts[i].getBytes(s.cohorts[i].demand.Count)
+	}
+	return bytes
 }
 
 // replaceFutureAges gives the age of the oldest cohort to those that were accepted under a clock that was
@@ -232,7 +257,6 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 	}
 
 	b.station = chunk.id.Station
-	b.addIntake(chunk.id, unsettled, &b.outlines)
 	b.offerable = own
 	if b.peer != nil && b.base == nil {
 		b.offerable = own.Subtract(b.peer.Levels()[custody.LevelCount-1])

@@ -1,67 +1,88 @@
 package utility
 
-// parameters are the values that tune the policy. One set serves every fleet, because times are
-// multiples of the time scale that each node learns, and prices are in the unit of [booking.Costs].
-// journal/path-booking.md has the effect of each.
+// parameters calibrate the gains on one kind of link. They were fitted offline on 300 simulated fleets, and
+// one set serves every fleet. journal/arrival-curves.md has the method and the effect of each.
 type parameters struct {
-	// stationSampleCount and relaySampleCount are the numbers of futures in a plan.
-	stationSampleCount, relaySampleCount int
-	// horizon is the length of a future.
-	horizon float32
-	// maxScaleHours limits the time scale, unless even an empty fleet is slower. The scale would otherwise
-	// grow with a backlog, and so tolerate it.
-	maxScaleHours float32
-	// reactionTime is how long a holder takes to learn that a copy closer to the base has failed.
-	reactionTime float32
-	// retryTime is the delay that a failed route causes if no other copy arrives.
-	retryTime float32
+	// sampleCount is the number of futures in a forecast.
+	sampleCount int
 
-	// A risk is the probability that a contact in a sampled future does not carry a byte that the
-	// booking assigns to it, because its sender knows less. It depends on the other end.
-	baseRisk, depotRisk, encounterRisk float32
-	// failureCorrelation makes each failure of a station's earlier copies predict the next, because relays
-	// that leave one after another share a route and its weather.
-	failureCorrelation float32
+	// A forecast assumes that every node seizes its chances to hand a byte on. These are the shares of that
+	// probability that count for this node, for the peer, for another holder, and for a holder that is farther
+	// from the base than the peer. With more trust, each holder would leave the hand-off to the others.
+	selfTrust, peerTrust, holderTrust, upstreamTrust float32
+	// A byte has half of its chance on a path if the queue before it is this multiple of the path's capacity.
+	directQueueRatio, indirectQueueRatio float32
+	// peerQueueWeight is the share of the peer's queue that precedes a new copy.
+	peerQueueWeight float32
 
-	// linkPrice is the least gain for which a byte is sent. A relay requires lateralPrice instead if
-	// the peer is no closer to the base.
-	linkPrice, lateralPrice float32
-	// fullDiskPrice is added for a peer whose disk is full. It falls with the cube of the used share.
+	// The cost of an hour's delay grows with a file's age to the power of 2.5, up to about
+	// saturationHours. horizonExponent discounts distant horizons, before which other contacts can act.
+	saturationHours, horizonExponent float32
+
+	// fullDiskPrice is the least gain for the last byte of a disk that all pending files would just fill.
 	fullDiskPrice float32
+}
 
-	// queueWeight discounts a station's backups while files wait for their first copy.
-	queueWeight float32
-	// rivalWeight discounts a hand-off for each copy that is already as close to the base as the peer.
-	rivalWeight float32
-	// stationAgeExponent and relayAgeExponent favor older files where prices make gains nearly equal.
-	stationAgeExponent, relayAgeExponent float32
+var (
+	stationParameters = parameters{
+		sampleCount:        6,
+		selfTrust:          0.87,
+		peerTrust:          0.76,
+		holderTrust:        0.92,
+		upstreamTrust:      0.7,
+		directQueueRatio:   1.1,
+		indirectQueueRatio: 6.8,
+		peerQueueWeight:    0.07,
+		saturationHours:    47,
+		horizonExponent:    1.25,
+		fullDiskPrice:      0.001,
+	}
+	relayParameters = parameters{
+		sampleCount:        3,
+		selfTrust:          0.78,
+		peerTrust:          0.28,
+		holderTrust:        0.8,
+		upstreamTrust:      0.2,
+		directQueueRatio:   1.7,
+		indirectQueueRatio: 50,
+		peerQueueWeight:    0.32,
+		saturationHours:    77,
+		horizonExponent:    0.85,
+		fullDiskPrice:      0.021,
+	}
+)
+
+const (
+	// visitTrust is the probability that a forecast visit of the base happens. It keeps a second copy from being
+	// worthless when all samples agree.
+	visitTrust float32 = 0.99
+	// unforeseenRate is the probability per hour that the peer delivers in a way that no forecast shows.
+	unforeseenRate float32 = 0.00005
+	// knownAgeWeight raises saturationHours for each hour for which a file is known to be undelivered, so
+	// that the oldest of a backlog still goes first.
+	knownAgeWeight float32 = 0.6
+	// maxAckHours is the longest time for which the lack of a report of the base excuses a missing ack.
+	maxAckHours float32 = 7 * hoursPerDay
 	// bulkWeight is the cost of a bulk file's latency, relative to a normal file's.
-	bulkWeight float32
-	// protectionGain is the gain of a byte that works towards a file's loss tolerance.
-	protectionGain float32
-	// overdueAge is how long a file is known to be undelivered before no holder is trusted.
-	overdueAge float32
-}
+	bulkWeight float32 = 0.2
+	// protectionWeight is the gain of a byte that works towards a file's loss tolerance, relative to a first copy.
+	protectionWeight float32 = 0.15
+	// rivalHours is how much younger a file counts at the base with each doubling of the carriers that hold it.
+	rivalHours float32 = 2.8
+)
 
-var defaults = parameters{
-	stationSampleCount: 8,
-	relaySampleCount:   4,
-	horizon:            5,
-	maxScaleHours:      18,
-	reactionTime:       0.6,
-	retryTime:          3,
-	baseRisk:           0.05,
-	depotRisk:          0.15,
-	encounterRisk:      0.25,
-	failureCorrelation: 2,
-	linkPrice:          0.02,
-	lateralPrice:       0.15,
-	fullDiskPrice:      0.8,
-	queueWeight:        6,
-	rivalWeight:        0.3,
-	stationAgeExponent: 1.2,
-	relayAgeExponent:   0.8,
-	bulkWeight:         0.2,
-	protectionGain:     0.1,
-	overdueAge:         6,
-}
+// These values trade the precision of a plan for CPU time.
+const (
+	// A contact carries about cohortsPerContact cohorts, unless the inventory would then be split into
+	// more than maxCohortCount.
+	cohortsPerContact float32 = 6
+	maxCohortCount    float32 = 300
+	// contactsPerPlan is how many typical contacts' bytes one plan may propose.
+	contactsPerPlan float32 = 1.5
+	// A forecast serves the contacts with a peer until the report of that peer in it is forecastHours old.
+	forecastHours float32 = 1
+	// A relay sends a demand below idleShare of a typical contact without a forecast, if the price of the
+	// peer's disk is below negligiblePrice.
+	idleShare       float32 = 0.3
+	negligiblePrice float32 = 0.002
+)

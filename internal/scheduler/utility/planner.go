@@ -29,21 +29,20 @@ type planner struct {
 	isLivePath     bool
 	// isStale is true once a file has changed that the plan could not queue without a new valuation.
 	isStale bool
-	// hasPrices is false if the peer could use no file. The fields below are then not set.
-	hasPrices      bool
+	// hasGains is false if the peer could use no file. The fields below are then not set.
+	hasGains       bool
 	unpricedReason scheduler.Reason
 	carrierCount   int
 	peerHopCount   int
-	// peerHeldBytes includes what has been proposed since, and what the peer will load at stations.
-	peerHeldBytes float32
-	// budgetBytes is how much may be proposed before the prices are outdated.
+	disk           peerDisk
+	// budgetBytes is how much may be proposed before the gains are outdated.
 	budgetBytes float32
 }
 
 // Reset implements [scheduler.Planner].
 func (p *planner) Reset() {
 	hasMoreSpace := p.contact.PeerUsage().FreeBytes() > p.peerFreeBytes+p.peerFreeBytes/8
-	if !p.hasPrices || p.unpricedReason != "" || hasMoreSpace || p.directiveCount != p.scheduler.DirectiveCount() ||
+	if !p.hasGains || p.unpricedReason != "" || hasMoreSpace || p.directiveCount != p.scheduler.DirectiveCount() ||
 		p.isLivePath != p.contact.IsLivePath() || isOlderThan(p.plannedAt, p.contact.Now(), planSeconds) {
 		p.makePlan()
 	}
@@ -57,12 +56,12 @@ func (p *planner) Update(f *scheduler.File) {
 		delete(p.sliced, f)
 	case p.scheduler.GetPriority(f) == manifest.PriorityUrgent:
 		b = batch{class: scheduler.ClassUrgent, reason: reasonUrgent}
-	case p.hasPrices && p.unpricedReason != "" && p.unpricedReason != reasonIdleFleet:
+	case p.hasGains && p.unpricedReason != "" && p.unpricedReason != reasonIdleLink:
 		b = batch{class: scheduler.ClassSpare, reason: p.unpricedReason}
-	case p.hasPrices && p.isStation() && p.isExposed(f):
+	case p.hasGains && p.isStation() && p.isExposed(f):
 		p.isStale = true
 		b = batch{class: scheduler.ClassSpare, reason: reasonFirstCopy, gain: 1}
-	case p.hasPrices && p.unpricedReason != "":
+	case p.hasGains && p.unpricedReason != "":
 		b = batch{class: scheduler.ClassSpare, reason: p.unpricedReason}
 	default:
 		p.isStale = true
@@ -98,7 +97,7 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 		shares.noteSent(class, bytes)
 		p.budgetBytes -= bytes
 		p.sentBytes += bytes
-		p.peerHeldBytes += bytes
+		p.disk.heldBytes += bytes
 		return proposal, true
 	}
 	return scheduler.Proposal{}, false
@@ -107,7 +106,7 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 // isPlanDue never interrupts a cohort, which would fragment its holdings. A long contact reacts to changed
 // files less often than a new one.
 func (p *planner) isPlanDue() bool {
-	if !p.hasPrices {
+	if !p.hasGains {
 		return p.isStale
 	}
 	now := p.contact.Now()
@@ -121,7 +120,7 @@ func (p *planner) takeProposal(q *batchQueue) (scheduler.Proposal, bool) {
 		b := &q.current
 		proposal := scheduler.Proposal{File: f, Count: p.contact.GetDemand(f).Count, Class: b.class, Reason: b.reason, Rank: b.getRank()}
 		switch {
-		case proposal.Count == 0, b.isOptional() && p.getPeerDiskShare() > 0.5:
+		case proposal.Count == 0, !p.isWorthSpace(b):
 			continue
 		case p.isStation() && p.isLivePath:
 			p.limitToSlice(&proposal, b)
@@ -139,6 +138,14 @@ func (p *planner) takeProposal(q *batchQueue) (scheduler.Proposal, bool) {
 		}
 	}
 	return scheduler.Proposal{}, false
+}
+
+// isWorthSpace reports whether a file of b may take space on the peer's disk.
+func (p *planner) isWorthSpace(b *batch) bool {
+	if b.class == scheduler.ClassGain && p.unpricedReason == "" {
+		return b.gain >= p.disk.computePrice(0)
+	}
+	return b.class == scheduler.ClassUrgent || !b.isOptional() || !p.disk.isHalfFull()
 }
 
 // countHolders returns the number of relays besides the peer that have or are being sent pieces of f.

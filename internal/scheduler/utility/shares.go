@@ -6,23 +6,23 @@ const (
 	// After urgentBurstBytes in a row, urgent files get urgentRatio bytes for each byte of other files.
 	urgentBurstBytes = 16e9
 	urgentRatio      = 4
-	// overdueShare of a station's bytes goes to overdue files, whatever their holders claim.
-	overdueShare = 0.03
+	// agedShare of a station's bytes goes to aged files, whatever their holders claim.
+	agedShare = 0.03
 )
 
 // linkShares keeps a class from starving those below it.
 type linkShares struct {
 	// urgentBytes is what urgent files have had beyond their share, since a contact last ran out of them.
 	urgentBytes float32
-	// overdueBytes is what is owed to overdue files.
-	overdueBytes float32
+	// agedBytes is what is owed to aged files.
+	agedBytes float32
 }
 
 // listClasses returns the classes in the order in which they are served next.
 func (s *linkShares) listClasses(isStation bool) [scheduler.ClassCount]scheduler.Class {
-	classes := [...]scheduler.Class{scheduler.ClassUrgent, scheduler.ClassGain, scheduler.ClassSpare, scheduler.ClassOverdue}
-	if isStation && s.overdueBytes > 0 {
-		classes = [...]scheduler.Class{scheduler.ClassUrgent, scheduler.ClassOverdue, scheduler.ClassGain, scheduler.ClassSpare}
+	classes := [...]scheduler.Class{scheduler.ClassUrgent, scheduler.ClassGain, scheduler.ClassSpare, scheduler.ClassAged}
+	if isStation && s.agedBytes > 0 {
+		classes = [...]scheduler.Class{scheduler.ClassUrgent, scheduler.ClassAged, scheduler.ClassGain, scheduler.ClassSpare}
 	}
 	if s.isUrgentLast() {
 		classes = [...]scheduler.Class{classes[1], classes[2], classes[3], classes[0]}
@@ -37,8 +37,8 @@ func (s *linkShares) noteEmpty(class scheduler.Class) {
 	switch class {
 	case scheduler.ClassUrgent:
 		s.urgentBytes = 0
-	case scheduler.ClassOverdue:
-		s.overdueBytes = min(s.overdueBytes, 0)
+	case scheduler.ClassAged:
+		s.agedBytes = min(s.agedBytes, 0)
 	}
 }
 
@@ -49,9 +49,9 @@ func (s *linkShares) noteSent(class scheduler.Class, bytes float32) {
 		return
 	}
 	s.urgentBytes = max(s.urgentBytes-urgentRatio*bytes, 0)
-	if class != scheduler.ClassOverdue {
-		s.overdueBytes += overdueShare * bytes
-	} else if s.overdueBytes > 0 {
-		s.overdueBytes -= bytes
+	if class != scheduler.ClassAged {
+		s.agedBytes += agedShare * bytes
+	} else if s.agedBytes > 0 {
+		s.agedBytes -= bytes
 	}
 }

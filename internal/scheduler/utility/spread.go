@@ -30,29 +30,18 @@ func (h *partialHoldings) countComplement(missingCount int) int {
 	return h.maxCount
 }
 
-// listOptions appends the choices for c: all that the peer can use, and the complement of the partial
-// holdings if that is less.
-func (m *market) listOptions(c *cohort, options []copyOption) []copyOption {
-	var held piece.IndexSet
+// listOptions returns the choices of pieces of c for the peer: all that it can use, and the complement of the
+// partial holdings, which may be the same or empty.
+func (p *planner) listOptions(c *cohort) (whole, complement piece.IndexSet) {
 	var partial partialHoldings
-	for _, holder := range c.members {
-		if m.getHopCount(holder.node) <= m.getHopCount(m.peer) {
+	for i := range c.members {
+		if holder := &c.members[i]; holder.count < c.missingCount && p.getHopCount(holder.node) <= p.peerHopCount {
 			partial.addHolding(holder.indexes, c.missingCount)
 		}
-		if holder.node == m.peer {
-			held = holder.indexes
-		}
-	}
-	newOption := func(indexes piece.IndexSet) copyOption {
-		return copyOption{count: indexes.Len(), peer: member{node: m.peer, count: held.Len() + indexes.Len(), indexes: held.Union(indexes)}}
 	}
 	fresh := c.demand.Indexes.Subtract(partial.indexes).TakeLowest(c.demand.Count)
-	whole := fresh.Union(c.demand.Indexes.Subtract(fresh).TakeLowest(c.demand.Count - fresh.Len()))
-	options = append(options, newOption(whole))
-	if complement := fresh.TakeLowest(partial.countComplement(c.missingCount)); complement != whole && !complement.IsEmpty() {
-		options = append(options, newOption(complement))
-	}
-	return options
+	whole = fresh.Union(c.demand.Indexes.Subtract(fresh).TakeLowest(c.demand.Count - fresh.Len()))
+	return whole, fresh.TakeLowest(partial.countComplement(c.missingCount))
 }
 
 // limitToShare reduces a proposal from b to the pieces that its reason asks for.
@@ -61,7 +50,7 @@ func (p *planner) limitToShare(proposal *scheduler.Proposal, b *batch) {
 	switch {
 	case b.reason == reasonProtection:
 		proposal.Count = min(proposal.Count, p.countProtectingPieces(f))
-		if !p.canProtect(f) {
+		if proposal.Count > 0 && p.scheduler.IsProtected(f.Header) {
 			proposal.Count = 0
 		}
 	case b.reason == reasonComplement:
@@ -90,25 +79,23 @@ func (p *planner) avoidDuplicates(proposal *scheduler.Proposal, b *batch) {
 
 // collectPartialHoldings also returns how many pieces of f the base lacks.
 func (p *planner) collectPartialHoldings(f *scheduler.File) (partial partialHoldings, missingCount int) {
-	m, base := &p.market, p.scheduler.GetBaseHolding(f.ID)
+	base := p.scheduler.GetBaseHolding(f.ID)
 	missingCount = base.CountMissing(f.K, piece.IndexSet{})
 	for holder := range p.scheduler.Holders(f.ID) {
-		if node, isKnown := m.model.FindNode(holder.ID); isKnown && m.getHopCount(node) <= p.peerHopCount {
+		if node, isKnown := p.model.FindNode(holder.ID); isKnown && p.getHopCount(node) <= p.peerHopCount {
 			partial.addHolding(holder.Indexes.Subtract(base.Indexes), missingCount)
 		}
 	}
 	return partial, missingCount
 }
 
-// canProtect reports whether this node is a station, and f needs pieces on the peer for its loss tolerance.
-func (p *planner) canProtect(f *scheduler.File) bool {
-	return p.carrierCount > 0 && p.countProtectingPieces(f) > 0 && !p.scheduler.IsProtected(f.Header)
-}
-
 // countProtectingPieces returns what the peer lacks of its share of f. With n holders and a loss
 // tolerance of t, any n - t shares must have k pieces. More holders need fewer bytes in total but take
 // longer to call, so n is at most 3t.
 func (p *planner) countProtectingPieces(f *scheduler.File) int {
+	if p.carrierCount == 0 {
+		return 0
+	}
 	tolerance := int(f.LossTolerance)
 	survivorCount := max(min(p.carrierCount-tolerance, 2*tolerance), 1)
 	return (int(f.K)+survivorCount-1)/survivorCount - p.contact.GetPeerIndexes(f).Len()
