@@ -46,7 +46,7 @@ Each row removes one thing from a fitted model, over all fleets of the replay. "
 | at the base, other holders do not count | 1.378 | 1.28 | 1.46 | 1.87 | 4.5 |
 | failures are independent | 1.371 | 1.28 | 1.46 | 1.84 | 4.3 |
 
-That fit had seen none of the ten late-ack fleets. The last two rows removed the forecast at the base and the correlation of failures.
+That fit had seen none of the ten late-ack fleets. The last two rows removed the forecast at the base and the correlation of failures, which was a mistake (see below).
 The next models had about 30 parameters, and the corrected forecast.
 
 | change to the last model | objective | remark |
@@ -71,6 +71,25 @@ late acks 1.349 and 1.347. The second needed 10% less CPU time, so it stays.
   advances the whole queue, so each now counts as the last. The latency is equal, and a backlog cannot starve its oldest files.
 - **The remaining gap is in the parameters.** Fitting on `small-disk` alone gave 4.6 against 5.2, on `chain` alone 1.97 against 1.92, and on
   the four hardest families alone at most 8%. What is left is that nobody knows when a dispatched vehicle leaves, or how long its window will be.
+
+## Common causes came back
+The replay said that correlated failures do not matter, and `TestDeadOrAwayRelays` then failed: the files on ten vanished relays took 1.16 and
+then 1.19 times as long as with an oracle, against a limit of 1.15. An earlier version had passed, so I ran each candidate with three seeds of the
+nodes' generators. The truth was about 1.22. Too few training fleets lose ten relays at once for the fit to notice.
+
+| candidate, on the 16 fleets of 30 relays | ratio to the oracle | hours |
+| --- | --- | --- |
+| none | 1.10 to 1.30 | 54 to 61 |
+| no rule for silent vehicles; less trust in visits; twice the samples; a steeper cost | 1.10 to 1.32 | |
+| stalls are more often losses | 1.01 to 1.22 | |
+| the last piece has 85 or 97% of a file's cost | 1.18 to 1.33 | |
+| an outage raises the risk of the whole copies | 1.17 to 1.39 | |
+| **an outage gives a whole copy 5% of a first copy's gain** | **1.02 to 1.04** | **44 to 45** |
+| the same with 20% | 0.99 to 1.00 | 42 to 43 |
+
+I scanned parameters for three rounds before I printed one file's transfers, which took a minute and showed the cause. The slow files had two
+whole copies and four shares of parity, all in the lost convoy. The shares made the file look safe whatever the risk of the whole copies, so later
+relays got nothing, or a complement of pieces that were already lost. The outage now bypasses all holdings. That test thus took part in the design.
 
 ## Where it still loses
 `small-disk` stays near a round trip. Its carriers can load about as much as is offered, so most files get one or two copies, and 5 to

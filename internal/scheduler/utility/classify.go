@@ -133,7 +133,7 @@ func (p *planner) queueByGain(c *cohort) {
 		}
 	}
 	if p.countProtectingPieces(c.files[c.largest]) > 0 {
-		p.queueCohort(c, scheduler.ClassGain, reasonProtection, v.computeProtectionGain())
+		p.queueCohort(c, scheduler.ClassGain, reasonProtection, v.getProtectionGain())
 	}
 	if reason == reasonFirstCopy { // it pays no price, because the station's disk can fail
 		p.queueCohort(c, scheduler.ClassSpare, reason, gain)

@@ -1,6 +1,8 @@
 package utility
 
 import (
+	"math"
+
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -29,6 +31,8 @@ type valuation struct {
 	peerIndexes piece.IndexSet
 	// shortfall is that of the fragments and peerIndexes.
 	shortfall forecast.Curve
+	// firstCopyGain and outageRisk are zero at a relay.
+	firstCopyGain, outageRisk float32
 }
 
 // holderQueue is the work that falls to one node.
@@ -136,7 +140,24 @@ func (v *valuation) selectCohort(c *cohort) {
 			v.wholeRisk[k] *= 1 - arrival[k]
 		}
 	}
+	if v.model.Nodes[v.self].Role == fleet.RoleStation {
+		v.firstCopyGain = v.computeFirstCopyGain()
+		v.outageRisk = v.computeOutageRisk()
+	}
 	v.shortfall = v.fragments.computeShortfall(c.missingCount, v.peerIndexes, &v.peerArrival)
+}
+
+// computeOutageRisk allows for one cause that stops a run of consecutive relays, which share a route and its weather.
+// The peer helps if that run covers every holder and ends before the peer. Spare copies therefore spread over time.
+func (v *valuation) computeOutageRisk() float32 {
+	ageHours, now := v.cohort.ageHours, v.model.Nodes[v.self].ReportTime
+	var lastDepartureHours float32 // since the acceptance
+	for i := range v.cohort.members {
+		if holder := &v.cohort.members[i]; holder.node != v.self && holder.count == v.cohort.missingCount {
+			lastDepartureHours = max(lastDepartureHours, ageHours-convertToHours(now-v.model.Nodes[holder.node].ReportTime))
+		}
+	}
+	return outageProbability * float32(math.Exp(float64(-lastDepartureHours/outageHours))-math.Exp(float64(-ageHours/outageHours)))
 }
 
 // getUndeliveredShare returns the probability that the base still lacks the selected cohort.
@@ -149,16 +170,24 @@ func (v *valuation) computeGain(indexes piece.IndexSet) (gain float32) {
 	for k, cost := range &v.costs {
 		gain += cost * v.wholeRisk[k] * (v.shortfall[k] - shortfall[k])
 	}
+	if v.peerIndexes.Len()+indexes.Len() >= v.cohort.missingCount {
+		gain += v.outageRisk * (v.firstCopyGain - gain)
+	}
 	return v.cohort.getWeight() * gain * float32(v.cohort.missingCount) / float32(indexes.Len())
 }
 
-// computeProtectionGain values a byte of the selected cohort's loss tolerance as a share of a first copy.
-func (v *valuation) computeProtectionGain() (gain float32) {
+// getProtectionGain values a byte of the selected cohort's loss tolerance as a share of a first copy.
+func (v *valuation) getProtectionGain() float32 {
+	return protectionWeight * v.cohort.getWeight() * v.getUndeliveredShare() * v.firstCopyGain
+}
+
+// computeFirstCopyGain returns the gain of a whole copy of the selected cohort if no relay had any of it.
+func (v *valuation) computeFirstCopyGain() (gain float32) {
 	ownArrival := v.computeArrival(v.self, v.ownQueueBytes)
 	for k, cost := range &v.costs {
 		gain += cost * (1 - ownArrival[k]) * v.peerArrival[k]
 	}
-	return protectionWeight * v.cohort.getWeight() * v.getUndeliveredShare() * gain
+	return gain
 }
 
 // getWeight returns the cost of the cohort's latency, relative to a normal file's.

@@ -56,6 +56,10 @@ const (
 	// visitTrust is the probability that a forecast visit of the base happens. It keeps a second copy from being
 	// worthless when all samples agree.
 	visitTrust float32 = 0.99
+	// outageProbability is the chance that the relays which leave a station after a given moment are all stopped
+	// by one cause, and outageHours the mean length of such a run of departures.
+	outageProbability float32 = 0.05
+	outageHours       float32 = 12
 	// unforeseenRate is the probability per hour that the peer delivers in a way that no forecast shows.
 	unforeseenRate float32 = 0.00005
 	// knownAgeWeight raises saturationHours for each hour for which a file is known to be undelivered, so

@@ -120,6 +120,9 @@ func (p *planner) takeProposal(q *batchQueue) (scheduler.Proposal, bool) {
 		b := &q.current
 		proposal := scheduler.Proposal{File: f, Count: p.contact.GetDemand(f).Count, Class: b.class, Reason: b.reason, Rank: b.getRank()}
 		switch {
+		case p.contact.IsOffered(f) && b.class == scheduler.ClassGain && !p.isLivePath:
+			p.deferRest(f, b) // the offer may be only a share
+			continue
 		case proposal.Count == 0, !p.isWorthSpace(b):
 			continue
 		case p.isStation() && p.isLivePath:
