@@ -91,6 +91,9 @@ I scanned parameters for three rounds before I printed one file's transfers, whi
 whole copies and four shares of parity, all in the lost convoy. The shares made the file look safe whatever the risk of the whole copies, so later
 relays got nothing, or a complement of pieces that were already lost. The outage now bypasses all holdings. That test thus took part in the design.
 
+Its control then failed instead. It disabled repair only after a day of silence, by when the spread copies had saved three of five fleets. The
+control now trusts a holder after 6 hours, which disables both remedies. The limits and the workload are unchanged.
+
 ## Where it still loses
 `small-disk` stays near a round trip. Its carriers can load about as much as is offered, so most files get one or two copies, and 5 to
 10% of them are on a carrier whose window at the base is too short. They left the station on time, and most had only one to three holders.
