@@ -181,3 +181,9 @@ func (n *Node) ChangeResendRequests(added, withdrawn custody.IDSet) {
 		s.Ledger.ChangeRequests(func(all *custody.Request) { all.Resend = all.Resend.Union(added).Subtract(withdrawn) })
 	})
 }
+
+// IsResendRequested reports whether the base still asks for a file to be sent again.
+func (n *Node) IsResendRequested(id manifest.FileID) (isRequested bool) {
+	n.WithState(func(s *State) { isRequested = s.Ledger.ResendRequested().Contains(id) })
+	return isRequested
+}

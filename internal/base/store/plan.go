@@ -147,6 +147,10 @@ func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in pl
 		if other.Outcome == history.Unconfirmed && s.hasUnconfirmedLink(other) {
 			in.UnconfirmedCopy = other
 		}
+		// The base withdraws its own request when it revises an unconfirmed file, but the resend may be on its way.
+		if other.ID == candidate.ResendOf && other.IsRevision && !s.options.Restore.IsResendRequested(other.ID) {
+			in.IsRequested = false
+		}
 	}
 	if in.Latest, err = s.history.GetLatest(candidate.PathKey()); in.Latest == nil {
 		return in, err

@@ -28,6 +28,8 @@ type RestoreState interface {
 	GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isAwaited bool)
 	// ChangeResendRequests changes the set of files that the stations are asked to send again.
 	ChangeResendRequests(added, withdrawn custody.IDSet)
+	// IsResendRequested reports whether that set has a file.
+	IsResendRequested(manifest.FileID) bool
 }
 
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the

@@ -18,6 +18,7 @@ import (
 )
 
 func (markerRestoreState) ListSettled() custody.IDSet              { return custody.IDSet{} }
+func (markerRestoreState) IsResendRequested(manifest.FileID) bool  { return false }
 func (markerRestoreState) ChangeResendRequests(_, _ custody.IDSet) {}
 func (markerRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
 	return custody.TakeoverAnswer{}, false
@@ -48,6 +49,10 @@ func (r *confirmedRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.Takeove
 
 func (r *confirmedRestoreState) ChangeResendRequests(added, withdrawn custody.IDSet) {
 	r.requested.Store(new(r.requested.Load().Union(added).Subtract(withdrawn)))
+}
+
+func (r *confirmedRestoreState) IsResendRequested(id manifest.FileID) bool {
+	return r.requested.Load().Contains(id)
 }
 
 func setTakeover(isAnswerAwaited bool) func(*Options) {
@@ -102,6 +107,26 @@ func TestHookThatWasPendingInABackupIsNotCurrentUntilConfirmed(t *testing.T) {
 			t.Errorf("the hook ran for %q, expected %q", paths, expected)
 		}
 	})
+}
+
+func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *testing.T) {
+	for _, isRequested := range []bool{false, true} {
+		x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+		x.restartStore(setTakeover(true))
+		x.sendFiles(older)
+		x.sendFiles(newer)
+		state := &confirmedRestoreState{}
+		x.restartStore(state.install)
+		x.runMaintenance()
+		resend := newSource(3, "a", 10, copyContentOf(older), func(f *sourceFile) { f.Again, f.ResendOf = true, older.ID })
+		expected := map[string]*sourceFile{newer.outputName(): newer, older.versionName("a"): older}
+		if isRequested {
+			state.ChangeResendRequests(custody.NewIDSet(older.ID), custody.IDSet{})
+			expected[resend.versionName("a")] = resend
+		}
+		x.sendFiles(resend)
+		x.expectTree(expected)
+	}
 }
 
 func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {
