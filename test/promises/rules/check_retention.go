@@ -69,6 +69,9 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 		if mayEvict && (len(previous.PieceIndexes) < previous.RequiredPieces || previous.ReasonCode != "at_base") {
 			continue
 		}
+		if line := lines[id.id]; e.Role == RoleBase && len(line.PieceIndexes) >= max(line.RequiredPieces, 1) {
+			continue // The base frees parity when the data pieces arrive.
+		}
 		for _, index := range previous.PieceIndexes {
 			if slices.Contains(lines[id.id].PieceIndexes, index) || id.isSettledBefore(c.index) {
 				c.Counts[formatRuleCount(rulePiece)]++
