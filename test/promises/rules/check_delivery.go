@@ -113,10 +113,10 @@ func (c *checker) forgetDeliveries(snapshotIndex int) {
 func (ConfirmationEvent) applyTo(c *checker) {
 	c.Counts["confirmations"]++
 	c.confirmationIndex = c.index
-	isPermitted := map[*fileState]bool{}
+	permittedCounts := map[*fileState]int{}
 	for text := range c.getNode(RoleBase).lines {
-		if file := c.getID(text).file; file != nil && file.isForgotten && !isPermitted[file] {
-			isPermitted[file] = true
+		if file := c.getID(text).file; file != nil && file.isForgotten && permittedCounts[file] < len(file.ranks) {
+			permittedCounts[file]++
 			file.repeatCount++
 			c.Counts["repeats permitted by a confirmation"]++
 		}

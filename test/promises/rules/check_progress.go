@@ -136,7 +136,7 @@ func (c *checker) checkPaths(v *Verdict) {
 		}
 	}
 	for _, path := range c.paths {
-		if newest := path.getNewest(); newest.appearanceIndex != 0 && (newest.isWatchedNow() || len(newest.ranks) == 1) {
+		if newest := path.getNewest(); newest.appearanceIndex != 0 && (newest.isWatchedNow() && newest.countExpiries() == 0 || len(newest.ranks) == 1) {
 			expectedRanks[path] = slices.Max(newest.ranks)
 		}
 		if path.occupant != nil {
