@@ -90,9 +90,11 @@ nodes' generators. The truth was about 1.22. Too few training fleets lose ten re
 I scanned parameters for three rounds before I printed one file's transfers, which took a minute and showed the cause. The slow files had two
 whole copies and four shares of parity, all in the lost convoy. The shares made the file look safe whatever the risk of the whole copies, so later
 relays got nothing, or a complement of pieces that were already lost. The outage now bypasses all holdings. That test thus took part in the design.
+The insurance costs something elsewhere: late acks went from about 1.35 to 1.41, and field fleets from 1.310 to 1.314.
 
-Its control then failed instead. It disabled repair only after a day of silence, by when the spread copies had saved three of five fleets. The
-control now trusts a holder after 6 hours, which disables both remedies. The limits and the workload are unchanged.
+Its control then failed instead: without any repair, the spread copies saved three of its five fleets. I first made the control trust a holder after 6
+hours instead of 24, and another model's review judged that weaker, because it also blocks ordinary backups. The control now runs on every fleet of the
+test, and must fail the test's own criterion. The limits and the workload are unchanged.
 
 ## Where it still loses
 `small-disk` stays near a round trip. Its carriers can load about as much as is offered, so most files get one or two copies, and 5 to

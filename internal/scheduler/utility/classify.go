@@ -1,6 +1,7 @@
 package utility
 
 import (
+	"maps"
 	"math"
 
 	"courier/internal/custody"
@@ -26,6 +27,7 @@ const (
 func (p *planner) makePlan() {
 	c := p.contact
 	p.queues = [scheduler.ClassCount]batchQueue{}
+	maps.DeleteFunc(p.sliced, func(f *scheduler.File, _ batch) bool { return !c.IsOffered(f) })
 	p.plannedAt, p.isStale = c.Now(), false
 	p.directiveCount, p.peerFreeBytes = p.scheduler.DirectiveCount(), c.PeerUsage().FreeBytes()
 	p.isLivePath = c.IsLivePath()
@@ -87,7 +89,7 @@ func (p *planner) findUnpricedReason(contactBytes float32) scheduler.Reason {
 		return reasonRetired
 	case p.model.HistoryHours < minHistoryHours:
 		return reasonNoHistory
-	case !p.isStation() && demandBytes < idleShare*contactBytes && p.disk.computePrice(demandBytes) < negligiblePrice:
+	case !p.isStation() && demandBytes < idleShare*contactBytes && p.disk.hasSpareSpace(demandBytes):
 		return reasonIdleLink
 	}
 	return ""

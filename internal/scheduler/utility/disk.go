@@ -31,8 +31,13 @@ func (p *planner) measurePeerDisk() peerDisk {
 
 func (d *peerDisk) isHalfFull() bool { return d.heldBytes > d.quotaBytes/2 }
 
+// hasSpareSpace reports whether addedBytes need no valuation, because they displace nothing.
+func (d *peerDisk) hasSpareSpace(addedBytes float32) bool {
+	return d.heldBytes+addedBytes <= d.quotaBytes/2 && d.computePrice(addedBytes) < negligiblePrice
+}
+
 // computePrice returns the least gain for which the peer gets a byte, once it has addedBytes more. The price
-// is near zero for a disk that has room for every pending file.
+// is near zero for a disk that has room for every pending file and for its intake.
 func (d *peerDisk) computePrice(addedBytes float32) float32 {
 	const maxPressure = 16
 	usedShare := min((d.heldBytes+d.intakeBytes+addedBytes)/d.quotaBytes, 1)

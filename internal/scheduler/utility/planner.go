@@ -54,6 +54,7 @@ func (p *planner) Update(f *scheduler.File) {
 	switch {
 	case isSliced:
 		delete(p.sliced, f)
+		p.isStale = p.isStale || b.reason == reasonProtection || b.reason == reasonComplement // a whole copy may follow
 	case p.scheduler.GetPriority(f) == manifest.PriorityUrgent:
 		b = batch{class: scheduler.ClassUrgent, reason: reasonUrgent}
 	case p.hasGains && p.unpricedReason != "" && p.unpricedReason != reasonIdleLink:

@@ -3,8 +3,8 @@ package baseline
 import "courier/internal/scheduler"
 
 // DisableRepair returns a policy that sends what newPolicy's does, but trusts every silent relay: no node
-// copies a file to a relay while one that has been silent for 6 hours holds k pieces. That also stops
-// the spare copies that anticipate a loss. It can leave files undelivered.
+// copies a file to a relay while one that has been silent for a day holds k pieces. It can leave files
+// undelivered.
 func DisableRepair(newPolicy scheduler.PolicyFactory) scheduler.PolicyFactory {
 	return func(s *scheduler.Scheduler) scheduler.Policy { return unrepairedPolicy{newPolicy(s)} }
 }
@@ -29,7 +29,7 @@ func (p unrepairedPlanner) Next() (scheduler.Proposal, bool) {
 }
 
 func (p unrepairedPlanner) isRepair(f *scheduler.File) bool {
-	const silenceSeconds = 6 * 3600
+	const silenceSeconds = 24 * 3600
 	s, now := p.contact.Scheduler(), p.contact.Now()
 	for holder := range s.Holders(f.ID) {
 		if holder.Indexes.Len() >= int(f.K) && now-s.GetLastReportTime(holder.ID, now) > silenceSeconds {

@@ -35,7 +35,7 @@ func extractDropouts(t *testing.T) string {
 // Ten relays vanish at once. One contact decides the byte_p99 of a seed, whose ratio therefore varies by
 // 20% with any change. The median alone would leave half of the seeds unlimited. See journal/promise-check.md.
 func TestDeadOrAwayRelays(t *testing.T) {
-	const controlSeedCount, maxRatio = 5, 1.15
+	const maxRatio = 1.15
 	directory := extractDropouts(t)
 	for relayCount, seedCount := range map[int]uint32{16: 5, 30: 16} {
 		t.Run(fmt.Sprintf("%d relays", relayCount), func(t *testing.T) {
@@ -51,15 +51,13 @@ func TestDeadOrAwayRelays(t *testing.T) {
 				oracle := runPolicy(t, compare.Runner{Options: simulator.Options{DeathOracle: true}}, s, policy.DefaultName).Dropout
 				held = append(held, float64(outcome.Dropout.HeldByteP99/oracle.HeldByteP99))
 				offered = append(offered, float64(outcome.Dropout.OfferedByteP99/oracle.OfferedByteP99))
-				if seed < controlSeedCount {
-					control := runPolicy(t, compare.Runner{}, s, "utility-never-repair").Dropout
-					unrepaired = append(unrepaired, float64(control.HeldByteP99/oracle.HeldByteP99))
-				}
+				control := runPolicy(t, compare.Runner{}, s, "utility-never-repair").Dropout
+				unrepaired = append(unrepaired, float64(control.HeldByteP99/oracle.HeldByteP99))
 			}
 			if max(computeMedian(held), computeMedian(offered), computeGeometricMean(held), computeGeometricMean(offered)) > maxRatio {
 				t.Errorf("byte_p99 relative to the oracle's is %.2f for held and %.2f for new files, expected medians and geometric means of at most %v", held, offered, maxRatio)
 			}
-			if computeMedian(unrepaired) <= maxRatio {
+			if max(computeMedian(unrepaired), computeGeometricMean(unrepaired)) <= maxRatio {
 				t.Errorf("without repair the ratios of held files are %.2f: the scenario needs no repair", unrepaired)
 			}
 			t.Logf("ratios to the oracle: held %.2f, new %.2f, held without repair %.2f", held, offered, unrepaired)
