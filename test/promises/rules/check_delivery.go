@@ -165,6 +165,7 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 		}
 	}
 	if id.file != nil {
+		id.file.hasUnrecordedID = id.file.hasUnrecordedID || e.Role == RoleBase && line.SHA256 == ""
 		id.file.isAckLost = id.file.isAckLost && e.Role != RoleBase
 		c.creditEquivalentDelivery(id.file)
 		c.checkRule(ruleAck, id.file.appearanceIndex != 0, "%s lists %s as delivered, but %s has not appeared", e.Node, id, id.file)

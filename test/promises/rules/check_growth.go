@@ -70,13 +70,23 @@ func (c *checker) checkAckedBytes(v *Verdict) {
 	for _, state := range c.prefixes {
 		// Later versions may start with the content too, for example after a truncation behind it.
 		isKept := c.isKept(state) || c.isKept(c.findGrowthState(state.FileKey))
-		v.checkRule(ruleAckedBytes, isKept,
+		v.checkRuleUnless(!isKept && base.restoreIndex > state.index && c.isUnackedVersion(state), ruleAckedBytes, isKept,
 			"growing/ had %s at event %d, and no file in the output or versions/ has those bytes", state.FileKey, state.index)
 	}
 	for _, state := range c.abandoned {
 		v.checkRuleUnless(base.restoreIndex > state.index, ruleAckedBytes, slices.Contains(state.wholes[0].path.announcedHashes, state.SHA256),
 			"the hook never ran for the abandoned file %s", state.FileKey)
 	}
+}
+
+// isUnackedVersion reports whether growing/ showed a version that the base was still assembling.
+func (c *checker) isUnackedVersion(state *growthState) bool {
+	for _, id := range c.ids {
+		if !id.isAcked && id.file != nil && id.file.path == state.wholes[0].path && id.file.SHA256 == state.SHA256 {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *checker) isKept(state *growthState) bool {

@@ -142,7 +142,8 @@ func (c *checker) checkPaths(v *Verdict) {
 		if path.occupant != nil {
 			// A hook that was due in a backup calls its file current only if the station can confirm that.
 			wasDueInBackup := c.haveBothLostHistory(path.occupant) && path.occupant.appearanceIndex < c.getNode(RoleBase).restoreIndex
-			v.checkRuleUnless(path.occupant.isUnrecorded || wasDueInBackup || c.isUnconfirmable(path.occupant), ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
+			isUnrecorded := path.occupant.isUnrecorded || path.occupant.hasUnrecordedID && len(path.occupant.deliveries) == 1
+			v.checkRuleUnless(isUnrecorded || wasDueInBackup || c.isUnconfirmable(path.occupant), ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
 				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)
 		}
 	}

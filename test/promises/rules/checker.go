@@ -67,6 +67,8 @@ type fileState struct {
 	mayMissArchival bool
 	// isUnrecorded reports that the base has not listed the file as delivered since it forgot it.
 	isUnrecorded bool
+	// hasUnrecordedID reports that the base has only the ack of one of the IDs.
+	hasUnrecordedID bool
 	// isAckLost reports that the base has not listed any of the IDs as delivered since then.
 	isAckLost bool
 	// wasUnfinished reports that a node has listed the file as an unfinished version.
