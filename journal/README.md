@@ -8,16 +8,19 @@ describes the present. The last column of each table names the entries that supe
 
 | Entry | Subject | Superseded by |
 | --- | --- | --- |
-| [replay-forecast](replay-forecast.md) | Forecasting contacts by replaying the fleet's history | |
+| [arrival-curves](arrival-curves.md) | Ranking transfers by arrival curves | |
+| [silent-vehicles](silent-vehicles.md) | Forecasting a vehicle from which no report has come | |
+| [cross-file-parity](cross-file-parity.md) | Why there is no parity across files | |
+| [replay-forecast](replay-forecast.md) | Forecasting contacts by replaying the fleet's history | [silent-vehicles](silent-vehicles.md), for silent vehicles |
 | [live-paths](live-paths.md) | Dividing files among the paths that are open to the base | |
 | [duplicate-indexes](duplicate-indexes.md) | Keeping the incomplete holdings of a file disjoint | |
 | [short-acks](short-acks.md) | Acks in one satellite message | |
-| [path-booking](path-booking.md) | Booking whole paths, and ranking by prices | |
+| [path-booking](path-booking.md) | Booking whole paths, and ranking by prices | [arrival-curves](arrival-curves.md) |
 | [utility-ranking](utility-ranking.md) | Ranking by rollouts of the base's contacts | [path-booking](path-booking.md) |
 | [ranking-under-load](ranking-under-load.md) | Favoring first copies in that ranking | [path-booking](path-booking.md) |
 | [handoffs-and-convoys](handoffs-and-convoys.md) | Which holders compete in that ranking | [path-booking](path-booking.md) |
 | [backlog-order](backlog-order.md) | The order in which that ranking drains a backlog | [path-booking](path-booking.md) |
-| [link-and-disk-price](link-and-disk-price.md) | Prices of link bytes and relay disks | |
+| [link-and-disk-price](link-and-disk-price.md) | Prices of link bytes and relay disks | [arrival-curves](arrival-curves.md) |
 | [utility-forecast](utility-forecast.md) | Forecasting relays as competing hazards | [replay-forecast](replay-forecast.md) |
 | [daily-patterns](daily-patterns.md) | Time of day and weather in that forecast | [replay-forecast](replay-forecast.md) |
 | [common-cause-loss](common-cause-loss.md) | The loss of several relays in that forecast | [replay-forecast](replay-forecast.md) |
@@ -59,7 +62,8 @@ describes the present. The last column of each table names the entries that supe
 
 | Entry | Subject | Superseded by |
 | --- | --- | --- |
-| [compression](compression.md) | Compressing instrument data | |
+| [compression](compression.md) | Compressing instrument data | [jpeg-recoding](jpeg-recoding.md), for JPEG files |
+| [jpeg-recoding](jpeg-recoding.md) | Recoding JPEG files | |
 | [deltas-as-an-optimization](deltas-as-an-optimization.md) | When the station sends a delta, and how it replaces an unusable one | |
 | [acked-bytes](acked-bytes.md) | The base keeps the bytes that it has acked | |
 | [growing-files](growing-files.md) | The deltas of release 0.2.0 | [deltas-as-an-optimization](deltas-as-an-optimization.md), [acked-bytes](acked-bytes.md), [consistent-snapshots](consistent-snapshots.md) |
