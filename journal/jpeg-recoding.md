@@ -94,7 +94,9 @@ that base refuse them before it stores a byte. Without the flag, it would take t
 station stores each pending recoded file again and expires the original. I first meant to use a replacement, which keeps the ID, but
 0.2.0 cannot open those either. So the copy is a resend, which that release orders correctly among the versions of a path.
 In a trial with a real 0.2.0 relay and base, the refused file did not block another one, and it arrived one round trip later.
-If the base is upgraded again before the expiry reaches it, it can deliver both the original and the copy.
+Expiring the original at once took its pieces off the relays before the copy had left, so the expiry waits for the copy to spread, as a delta's does.
+A base that is upgraded again can receive both. It cannot recognize the copy by the absence of a request, since a query names no IDs and a
+restore loses requests, and 0.2.0 would refuse a new flag. So the copy keeps the original's acceptance time, and the second to arrive is a duplicate.
 
 **Can the station afford it?** "Not while a relay is connected" would disable recoding for good beside a parked relay, and also
 during a long transfer, when fewer bytes help most. The length of the queue is unknown, since `send` and the watchers offer files one by one.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"courier/internal/api"
+	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/compression/jpeg/jpegtest"
 )
@@ -48,6 +49,7 @@ func TestStationRecodesOnlyForABaseThatIsKnownToDecode(t *testing.T) {
 
 func TestPendingPhotosAreSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
 	r := newRoute(t)
+	r.station.RestartWith(func(settings *config.Config) { settings.LossTolerance = 1 }) // so that two relays protect a file
 	r.relays[0].Visit(r.base, r.station)
 	for _, name := range []string{"a.jpg", "b.jpg", "b.jpg", "b.jpg"} {
 		if !r.takePhoto(name) {
@@ -57,6 +59,13 @@ func TestPendingPhotosAreSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
 	r.relays[0].Visit(r.station)
 	r.installAtBase("0.2.0")
 	r.relays[1].Visit(r.base, r.station)
+	r.getStationService().ReviewDeltas(t.Context())
+	if expired := r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(expired) != 0 {
+		t.Fatalf("expired files = %+v, expected none before the copies are on relays", expired)
+	}
+	for _, relay := range r.relays {
+		relay.Visit(r.station)
+	}
 	r.getStationService().ReviewDeltas(t.Context())
 	if expired := r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(expired) != 4 {
 		t.Fatalf("expired files = %+v, expected the 4 recoded ones", expired)

@@ -151,6 +151,34 @@ func TestMovedFileIsDeliveredAgainOnlyOnRequest(t *testing.T) {
 	x.expectEmptyStaging()
 }
 
+func TestReissuedFileIsDeliveredOnce(t *testing.T) {
+	for name, test := range map[string]struct{ isLatest, isCopyFirst bool }{
+		"latest version": {isLatest: true}, "older version": {}, "copy before original": {isLatest: true, isCopyFirst: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, original := newMemoryFixture(t), newSource(1, "a", 2000, func(f *sourceFile) { f.Again = true })
+			reissued := newSource(2, "a", 0, copyContentOf(original), func(f *sourceFile) {
+				f.Again, f.ResendOf, f.AcceptedAt = test.isLatest, original.ID, original.AcceptedAt
+			})
+			first, second := original, reissued
+			if test.isCopyFirst {
+				first, second = second, first
+			}
+			x.sendFiles(first)
+			requireSuccess(t, x.fs.Remove("/"+first.outputName()))
+			x.sendFiles(second)
+			x.expectTree(nil)
+			x.expectAcks(first, second)
+
+			resend := newSource(3, "a", 0, copyContentOf(original), func(f *sourceFile) {
+				f.Again, f.ResendOf, f.AcceptedAt = true, reissued.ID, original.AcceptedAt+1
+			})
+			x.sendFiles(resend)
+			x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
+		})
+	}
+}
+
 func TestLogAndIndexRestoreEachOther(t *testing.T) {
 	first, second := newSource(1, "a", 10), newSource(2, "b", 10)
 	for name, damage := range map[string]func(x *fixture, path string, backup []byte){

@@ -88,6 +88,10 @@ func (p *planner) planStagedFile(d *delivery) error {
 			return err
 		}
 		in.IsOldResend = d.entry.GetPosition() != d.entry.ID && !d.file.secret.Again
+		if p.isRedundantReissue(in) {
+			d.setDecision(placement.DropDuplicate)
+			return nil
+		}
 		return p.planDelivery(d, in)
 	}
 	// An answered inquiry has no content to place.
@@ -97,6 +101,13 @@ func (p *planner) planStagedFile(d *delivery) error {
 	}
 	d.setDecision(placement.DropDuplicate)
 	return err
+}
+
+// isRedundantReissue reports whether the history has the candidate under its other ID. A restored base keeps an
+// old resend as late, because a duplicate would confirm that version as the newest.
+func (p *planner) isRedundantReissue(in placement.Input) bool {
+	return slices.ContainsFunc(in.Copies, in.Candidate.IsSameAcceptance) && (!in.IsOldResend || !in.WasRestored) &&
+		!p.store.options.Restore.IsResendRequested(in.Candidate.GetPosition())
 }
 
 // planDelivery sets the decision of d, and what must leave the output tree for it. in comes from readHistory.

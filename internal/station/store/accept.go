@@ -321,8 +321,11 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	secret.Version = cmp.Or(a.version, secret.Version)
 	header := s.chooseHeader(a, a.encoded.PayloadBytes)
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)
+	if a.replaced != nil {
+		header.AcceptedAt = a.replaced.AcceptedAt
+	}
 	if a.isReplacement() {
-		secret, header.AcceptedAt = a.replaced.secret, a.replaced.AcceptedAt
+		secret = a.replaced.secret
 		secret.Replaces = a.replaced.getFileID()
 	}
 	secret.Encoding, secret.Delta = a.encoded.Encoding, a.delta

@@ -3,22 +3,30 @@ package store
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 )
 
-// maxReissueBytes limits the copies that wait beside their originals for the expiry of those.
+// maxReissueBytes limits the copies of one call, which may exceed the quota until their originals expire.
 const maxReissueBytes = 64 << 20
 
 // ReissueRecoded accepts some of the pending files with recoded JPEG scans again without recoding, for a base
 // that has been rolled back. Such a base cannot open a replacement either, so each copy is a resend with a new
-// ID. The result lists the originals. Calls must not overlap with each other or with [Station.ReviewDeltas].
+// ID. The result lists the originals whose copies no longer spread.
+// Calls must not overlap with each other or with [Station.ReviewDeltas].
 func (s *Station) ReissueRecoded(ctx context.Context, news News) Review {
 	recoded, _ := s.classifyRecoded(news)
 	var reissuedBytes int64
+	var redundant []manifest.FileID
 	for _, old := range s.selectReplaceable(recoded) {
 		if reissuedBytes >= maxReissueBytes || ctx.Err() != nil {
 			break
+		}
+		if s.hasDeliveredCopy(old, news) {
+			redundant = append(redundant, old.ID)
+			continue
 		}
 		reissuedBytes += old.getContentBytes()
 		if err := s.reissueVersion(ctx, old); err != nil && ctx.Err() == nil {
@@ -29,28 +37,36 @@ func (s *Station) ReissueRecoded(ctx context.Context, news News) Review {
 		}
 	}
 	recoded, expired := s.classifyRecoded(news)
-	return Review{Expired: expired, HasWorkLeft: len(recoded) > 0}
+	return Review{Expired: append(expired, redundant...), HasWorkLeft: len(recoded) > 0}
 }
 
-// classifyRecoded returns the recoded versions that still need a copy, and the IDs of the other recoded sources.
+// hasDeliveredCopy reports whether a copy of old was settled by an ack before old expired.
+func (s *Station) hasDeliveredCopy(old *source, news News) bool {
+	file := old.describeFile()
+	copies, _ := s.history.ListCopies(file.ContentKey()) // After an error, the base drops the second copy.
+	return slices.ContainsFunc(copies, func(other *history.Entry) bool { return file.IsSameAcceptance(other) && news.IsDelivered(other.ID) })
+}
+
+// classifyRecoded returns the recoded versions that still need a copy, and the IDs to expire.
 func (s *Station) classifyRecoded(news News) (versions []*source, expired []manifest.FileID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var recoded []*source
-	hasCopy := map[manifest.FileID]bool{}
+	copies := map[manifest.FileID]*source{}
 	for _, src := range s.sources.All {
 		switch {
 		case !src.isOffered():
 		case src.secret.Encoding.RecodedChunkCount == 0:
-			hasCopy[src.secret.ResendOf] = true
+			copies[src.secret.ResendOf] = src
 		case !news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isGivenUp:
 			recoded = append(recoded, src)
 		}
 	}
 	for _, src := range recoded {
-		if src.isVersion() && !hasCopy[src.getPosition()] {
+		switch reissued := copies[src.getPosition()]; {
+		case reissued == nil && src.isVersion():
 			versions = append(versions, src)
-		} else {
+		case reissued == nil || !s.shouldDeferExpiry(reissued, news):
 			expired = append(expired, src.ID)
 		}
 	}

@@ -125,10 +125,13 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 // and they are all that would outlive the station. The caller holds s.mutex.
 func (s *Station) isStillProtecting(src *source, news News) bool {
 	replacement := s.deltas.replacements[src.ID]
-	if src.status != statusObsolete || !replacement.isUnsettled() || replacement.isGivenUp || !s.findPrevious(src).isUnsettled() {
-		return false
-	}
-	return s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes && news.IsSpreading(replacement.Header)
+	return src.status == statusObsolete && replacement.isUnsettled() && s.findPrevious(src).isUnsettled() && s.shouldDeferExpiry(replacement, news)
+}
+
+// shouldDeferExpiry reports whether the expiry of a file must wait for its replacement to spread. It must not while
+// the store exceeds its quota. The caller holds s.mutex.
+func (s *Station) shouldDeferExpiry(replacement *source, news News) bool {
+	return !replacement.isGivenUp && s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes && news.IsSpreading(replacement.Header)
 }
 
 // precedesVersion reports whether an unsettled version needs the increment src. The caller holds s.mutex.

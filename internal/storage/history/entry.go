@@ -179,6 +179,12 @@ func DecodeEntry(record []byte) (Entry, error) {
 // GetPosition returns the ID that orders the entry among the versions of its path.
 func (e *Entry) GetPosition() manifest.FileID { return cmp.Or(e.ResendOf, e.ID) }
 
+// IsSameAcceptance reports whether other, which has the same [ContentKey], is a reissue of e or its original.
+// A station reissues a pending file under a new ID and keeps AcceptedAt, which a requested resend does not.
+func (e *Entry) IsSameAcceptance(other *Entry) bool {
+	return e.ID != other.ID && e.GetPosition() == other.GetPosition() && e.AcceptedAt == other.AcceptedAt
+}
+
 // PathKey identifies the versions of one path.
 type PathKey struct {
 	Station fleet.NodeID
