@@ -16,6 +16,8 @@ import (
 	"courier/internal/config"
 )
 
+const journalIndexPath = "../journal/README.md"
+
 func checkDocumented(t *testing.T, page string, names []string) {
 	t.Helper()
 	document, err := os.ReadFile("../docs/" + page)
@@ -82,6 +84,7 @@ func readPages(t *testing.T) map[string]string {
 	t.Helper()
 	pages := readFiles(t, "../docs", ".md")
 	pages["../README.md"] = readText(t, "../README.md")
+	pages[journalIndexPath] = readText(t, journalIndexPath)
 	return pages
 }
 
@@ -126,6 +129,18 @@ func TestEveryNamedTestExists(t *testing.T) {
 			if !exists[name] {
 				t.Errorf("%s names %s, which does not exist", pagePath, name)
 			}
+		}
+	}
+}
+
+func TestEveryJournalEntryIsIndexed(t *testing.T) {
+	rowCounts := map[string]int{}
+	for _, name := range findSubmatches(`(?m)^\| \[[^\]]+\]\(([^)]+)\)`, readText(t, journalIndexPath)) {
+		rowCounts[name]++
+	}
+	for path := range readFiles(t, filepath.Dir(journalIndexPath), ".md") {
+		if rowCount := rowCounts[filepath.Base(path)]; rowCount != 1 && path != journalIndexPath {
+			t.Errorf("%s has %d rows for %s, expected 1", journalIndexPath, rowCount, path)
 		}
 	}
 }
