@@ -50,7 +50,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 	}
 	isUndelivered := make(map[manifest.FileID]bool, len(undelivered))
 	for _, file := range undelivered {
-		isUndelivered[file.ID] = true
+		isUndelivered[cmp.Or(file.Replaces, file.ID)] = true
 	}
 	listUnrecorded := func() error {
 		return s.listUnrecorded(filter, func(id manifest.FileID) bool { return isUndelivered[id] }, emit)

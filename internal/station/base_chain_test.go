@@ -30,7 +30,15 @@ func TestReplacedVersionIsListedOnceAndAsPending(t *testing.T) {
 				status.Name, files, status.PendingFiles, status.ExpiredFiles, id)
 		}
 	}
-	r.deliverAll()
+	rowCount := 0
+	err := r.base.ListFiles(t.Context(), api.FileQuery{IsNewestFirst: true}, func(api.File) error {
+		rowCount++
+		r.deliverAll()
+		return nil
+	})
+	if err != nil || rowCount != 1 {
+		t.Errorf("a listing during the delivery has %d rows and the error %v, expected one row", rowCount, err)
+	}
 	r.expectDeliveredRows(1)
 }
 
