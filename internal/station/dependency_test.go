@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
 	"courier/internal/role/roletest"
 )
@@ -288,6 +290,24 @@ func TestGrownFileIsAsSafeAsItsLeastSafeBytes(t *testing.T) {
 	}
 	r.relays[0].Visit(r.base)
 	r.expectFinished("day")
+}
+
+func TestDeltaThatWaitsAtTheBaseForAckedBytesIsExposed(t *testing.T) {
+	r := newRoute(t)
+	r.station.RestartWith(func(settings *config.Config) { settings.LossTolerance = 0 })
+	r.growFile("day", 200_000)
+	r.deliverAll()
+	r.removeBaseCopies()
+	r.settleFiles()
+	r.relays[0].Visit(r.station, r.base)
+	// The station would replace the delta at once, so this diagnoses it with the relay's equal knowledge.
+	r.relays[0].GetCore().Node.WithState(func(state *node.State) {
+		header := slices.Collect(state.Scheduler.Files())[0].Header
+		result := diagnosis.DiagnoseFile(state.Scheduler, diagnosis.File{Header: header, HasReference: true, IsBasisAssured: true}, 1e9)
+		if result.Reason != api.ReasonAwaitsContent || result.IsProtected || !result.IsExposed {
+			t.Errorf("DiagnoseFile = %+v, expected an exposed file that awaits content", result)
+		}
+	})
 }
 
 func TestEqualFilesNeedNeitherTheStationNorEachOther(t *testing.T) {

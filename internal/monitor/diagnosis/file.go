@@ -53,13 +53,14 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 			available = available.Union(holder.Indexes)
 		}
 	}
-	lacksBytes := file.HasReference && !file.IsBasisAssured
+	missingAtBase := base.CountMissing(file.K, piece.IndexSet{})
+	// A delta that waits at the base for nothing that is pending shows that the base may have lost its basis.
+	lacksBytes := file.HasReference && (!file.IsBasisAssured || missingAtBase <= 0 && file.Previous == nil)
 	result := Result{
 		IsProtected: !file.IsSealed && !lacksBytes && s.IsProtected(file.Header),
 		IsExposed:   lacksBytes || available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
 	}
-	missingAtBase := base.CountMissing(file.K, piece.IndexSet{})
 	switch {
 	case file.IsBlocked:
 		result.Reason = api.ReasonBaseBlocked
