@@ -537,3 +537,15 @@ from 0.1.0, or after a repair, rebuilds the index in 13 s per year of history
 
 A watched file adds at most 80 bytes of heap once it is accepted and 400 while it waits (`watch.TestMemoryPerFileIsBounded`).
 With 200,000 watched files, 190,200 of them refused, a station peaked at 199 MiB in one trial on a 2-core VM.
+
+At a station with 300,000 pending files, `status` took 13 to 17 ms (`bench/status_latency.sh ./courier`).
+
+## What was not repeated for release 0.3.0
+
+The VM had a load average of 200 to 450, and the emulations got about three cores in all. `govan` with its 10,000 files a day covered
+0.6 days in five minutes, so I stopped it and offered 500 files a day instead. That checks the simulator, but not a relay's memory at the
+full count, for which the only evidence is the benchmark with 640,000 pieces. The tenfold fleet, the day of 400 GB, the base at 4 TB a day,
+gigabit goodput and the pipeline on other file sizes were not run.
+
+The first goodput trial gave 86.0 Mbit/s, against 92.4 for release 0.1.0, and I suspected the new planner. Side by side on two more seeds,
+at a lower load, releases 0.2.0 and 0.3.0 both gave 91.6 and 92.1 Mbit/s.
