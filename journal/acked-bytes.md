@@ -76,3 +76,7 @@ version fits too. The chain that was extended last can then always finish.
 - "Removing a basis needs no fsync." The simulation found, in 1 of 3,000 histories, a power loss that kept the content and dropped
   the state. That content was a link to a delivered file, and the next increment appended to it. The fault tests had missed it,
   because none sent a delta after an in-place delivery.
+- "A spare basis may go to any file that needs space." In the simulation's seed 514182, a version of 1,105 bytes was postponed by a
+  full disk, and its abandoned basis was freed. An uplink had moved the copy, and the station then died. A basis now stays while a
+  complete delta is assembled or postponed, and ENOSPC makes the base ask for a replacement, so that a small disk is not blocked.
+  Incomplete, evicted and held deltas retain no basis on a full disk, because they may never become usable.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -141,7 +142,7 @@ func (s *Store) finishAssembly(file *stagedFile, err error) {
 		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID)
 		s.stopDelivery(file, stateMismatched, err)
 	default:
-		s.dependencies.setUnusable(file, errors.Is(err, errUnreadableBasis))
+		s.dependencies.setUnusable(file, errors.Is(err, errUnreadableBasis) || errors.Is(err, syscall.ENOSPC) && s.chains.retainsUnpinnedBasis(file))
 		s.postponeDelivery(file, fmt.Errorf("assemble: %w", err))
 	}
 }

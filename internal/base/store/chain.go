@@ -29,7 +29,7 @@ type chainView struct {
 	entry       history.Entry // [basis.State.Entry]
 	incrementID manifest.FileID
 	// isPinned reports that the basis has acked bytes that no delivered version contains. Nothing deletes it
-	// then. Any other basis is spare.
+	// then. Any other basis is spare, unless it is in chainTable.dependents.
 	isPinned bool
 
 	isHidden bool // the content is being rewritten, or is shared with a delivery
@@ -50,7 +50,8 @@ type chainTable struct {
 	mutex                   sync.Mutex // taken after every other lock
 	byID                    map[manifest.FileID]*chain
 	byPath                  map[history.PathKey][]*chain
-	pinnedBytes, spareBytes int64
+	dependents              fileIndex[manifest.FileID] // by basis, the deltas whose assembly is running or will be retried
+	pinnedBytes, spareBytes int64                      // spareBytes includes the basis files that have dependents
 	damagedPaths            []string
 }
 
@@ -69,7 +70,7 @@ func (f *stagedFile) getBasisID() manifest.FileID {
 func newChainTable(s *Store) *chainTable {
 	return &chainTable{
 		store: s, directory: basis.Directory{FS: s.fs, Path: s.layout.basisDirectory(), FileMode: s.options.FileMode&0o444 | stagedMode},
-		byID: map[manifest.FileID]*chain{}, byPath: map[history.PathKey][]*chain{},
+		byID: map[manifest.FileID]*chain{}, byPath: map[history.PathKey][]*chain{}, dependents: fileIndex[manifest.FileID]{},
 	}
 }
 
@@ -200,6 +201,22 @@ func (t *chainTable) getByteCounts() (pinnedBytes, spareBytes int64) {
 	return t.pinnedBytes, t.spareBytes
 }
 
+// updateDependents follows a change of the state of file. It requires Store.mutex.
+func (t *chainTable) updateDependents(file *stagedFile) {
+	if !file.secret.Delta.HasReference() {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.dependents.setListed(file.getBasisID(), file, file.state == stateAssembling || file.state == statePostponed)
+}
+
+func (t *chainTable) hasDependents(c *chain) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.dependents[c.id]) > 0
+}
+
 // getView returns the zero value for a chain without a basis.
 func (t *chainTable) getView(id manifest.FileID) chainView {
 	t.mutex.Lock()
@@ -240,7 +257,7 @@ func (t *chainTable) removeSpareFiles(isUnneeded func(*chain) bool) (err error) 
 		if !c.mutex.TryLock() {
 			continue
 		}
-		if !t.isListed(c) || !isUnneeded(c) {
+		if !t.isListed(c) || t.hasDependents(c) || !isUnneeded(c) {
 			c.mutex.Unlock()
 			continue
 		}
@@ -254,7 +271,15 @@ func (t *chainTable) removeSpareFiles(isUnneeded func(*chain) bool) (err error) 
 
 // GetSpareBytes returns the size of the basis files that the base removes when a file needs their space.
 func (s *Store) GetSpareBytes() int64 {
-	_, spareBytes := s.chains.getByteCounts()
+	t := s.chains
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	spareBytes := t.spareBytes
+	for id := range t.dependents {
+		if c := t.byID[id]; c != nil && !c.isPinned {
+			spareBytes -= c.entry.SizeBytes
+		}
+	}
 	return spareBytes
 }
 

@@ -512,3 +512,39 @@ func TestSpareBasisYieldsItsSpaceToAFile(t *testing.T) {
 	x.sendFiles(large)
 	x.expectTree(map[string]*sourceFile{large.outputName(): large})
 }
+
+func TestBasisOfAPostponedDeltaIsKeptUntilItIsDeliveredOrReplaced(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		disk, source := newSparseFS(1_000_000), newSourceChain(0)
+		x, increment, version := newChainFixture(t, disk), source.addIncrement(200_000), source.addVersion(1000)
+		other := newSource(10, "other", 100_000, makeCompressible, func(f *sourceFile) { f.K = 1 })
+		x.sendFiles(increment)
+		x.advanceClock(8 * day)
+		requireSuccess(t, x.fs.Remove("/"+increment.versionName("day")))
+		for _, f := range []*sourceFile{version, other} {
+			x.store.space.reserveMutex.Lock() // delays the expansion until the disk is full
+			err := writePieces(x.store, f, 0)
+			x.store.runs.waitForStarted()
+			freeBytes := requireValue(disk.GetSpace("/")).FreeBytes
+			disk.addCapacity(-freeBytes)
+			x.store.space.reserveMutex.Unlock()
+			requireSuccess(t, err)
+			x.waitForDeliveries()
+			disk.addCapacity(freeBytes)
+		}
+		x.store.dependencies.reportUnusable()
+		if isReported := x.unusable.Load().Contains(manifest.MarkUnusable(version.ID)); !isReported || x.store.GetSpareBytes() != 0 {
+			t.Errorf("isReported = %t with %d spare bytes, expected true with 0", isReported, x.store.GetSpareBytes())
+		}
+		if isReplaced {
+			requireSuccess(t, x.store.RemoveSettled(custody.NewIDSet(version.ID).Contains))
+			if spareBytes := x.store.GetSpareBytes(); spareBytes != 200_000 {
+				t.Errorf("GetSpareBytes() = %d after the delta expired, expected 200000", spareBytes)
+			}
+			x.runMaintenance()
+			x.sendFiles(version.newReplacement())
+		}
+		x.runMaintenance()
+		x.expectTree(map[string]*sourceFile{version.outputName(): version, other.outputName(): other})
+	}
+}

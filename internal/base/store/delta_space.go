@@ -40,6 +40,13 @@ func (t *chainTable) makeRoomForPieces(keptID manifest.FileID) {
 	}
 }
 
+// retainsUnpinnedBasis reports whether file refers to a basis that would otherwise be spare. If the disk has no room
+// to assemble such a file, its station must replace it, which frees the basis.
+func (t *chainTable) retainsUnpinnedBasis(file *stagedFile) bool {
+	view := t.getView(file.getBasisID())
+	return file.secret.Delta.HasReference() && view.entry.SizeBytes > 0 && !view.isPinned
+}
+
 // canKeepIncrement reports whether the base may promise to keep the bytes of increment. Pinned basis files take at
 // most half of the space that the base could use, unless the rest of a staged version fits too: that version then
 // frees the basis. It requires Store.mutex.

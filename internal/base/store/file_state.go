@@ -80,6 +80,7 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	}
 	delete(s.filesByState[file.state], file.ID)
 	file.state = state
+	s.chains.updateDependents(file)
 	if state == stateRemoved {
 		delete(s.files, file.ID)
 		s.dependencies.setStaged(file, false)

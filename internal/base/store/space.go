@@ -72,8 +72,7 @@ func (s *Store) checkInodes(id manifest.FileID) error {
 // decoding, so admitted pieces can always complete their files. Without holes, that is one byte for each byte of parity.
 func (s *Store) GetUsage() piece.Usage {
 	availableBytes, availableInodes := s.getAvailableSpace()
-	_, spareBytes := s.chains.getByteCounts()
-	availableBytes += spareBytes
+	availableBytes += s.GetSpareBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	usedBytes := s.dataBytes + s.parityBytes
