@@ -59,7 +59,7 @@ same 1,000 seeds in two processes that start 25 seeds apart, compared by a hash 
 | All pointer keys of a map get one hash | about 16% |
 | Interface keys too, for the children of a context | about 22% |
 | The order of equal timers is drawn when a timer is set | 6 of 1,000 |
-| Channel keys too | 0 of 975 |
+| Channel keys too | 0 of 1,000 |
 
 The percentages are from the first 40 differences of each run. I guessed twice that map order was the main cause, and each guess cost a rebuild
 of the standard library. Comparing traces showed goroutines that swapped their random numbers within one instant. `select` locks its channels in
@@ -113,6 +113,41 @@ More of the failures were errors in the rules or the harness than in the product
 | `wait` never succeeded | The operator's step had ended before it expired the lost files. |
 
 I made the opposite mistake once: I relaxed the rule for the repaired delta as an error of the check, and restored it when the station's code proved wrong.
+
+### The long run
+
+Seeds 500,000 to 599,999 ran at commit 15d8d54, in 22 minutes and 10 CPU hours. **57 failed**, so the target of none was missed. A seed replays only at
+that commit. The histories had 4,627,287 contacts and these faults. The kill that precedes another fault also counts as a crash or a power loss.
+
+| Fault | Base | Station | Relay |
+| --- | --- | --- | --- |
+| crash | 82,997 | 94,675 | 98,213 |
+| power loss | 83,864 | 94,915 | 98,484 |
+| full disk | 34,687 | 49,234 | 63,336 |
+| flipped byte | 13,243 | 34,889 | 24,423 |
+| damaged index | 8,540 | 12,205 | 15,523 |
+| wrong clock | 25,879 | 37,357 | 47,729 |
+| emptied store | 12,258 | 24,836 | 36,827 |
+| store rolled back | 12,284 | 24,838 | 36,690 |
+| node restored | 49,405 | 24,634 | 36,510 |
+| failing hook; destroyed for good | 74,097 | 24,968 | |
+
+Links had 162,650 cuts, 54,567 silences and 74,236 blackouts. A history can fail several rules.
+
+| Failure | Histories | Seeds | What is known |
+| --- | --- | --- | --- |
+| A `protected` file is lost with its station | 3 | 514182, 565436, 565997 | Each was a delta at a base whose disk had filled. The first is [fixed](acked-bytes.md). In the second, a restored base had forgotten the previous version. In the third, the uplink had taken it; a later change should stop that from being listed as `protected`. |
+| A file with k pieces on relays is not delivered | 2 | 554861, 566796 | The base had evicted a delta, and the station was then lost. The delta may have been unusable. |
+| A repeated delivery | 24 | 506085, 525128, 526029, 534362, 547887, 550780 and others | 17 had a resend. In 506085 it was a restored base's own request, so the fix above is incomplete. 517526 is an error of the rule, which counted a third name of one inode. |
+| The order of versions | 9 | 522938, 543053, 544975, 545115, 549838, 559258, 559901, 597000, 599998 | All had restored the base. In 522938 a version stayed unconfirmed although its station was alive. |
+| A source removed before it was archived | 2 | 528170, 578376 | In the first, the uplink had taken the file before its hook, and the base's store was then emptied. |
+| Space not released, apart from the losses above | 3 | 569817, 573230, 594050 | Not traced |
+| A relay dropped a piece | 3 | 557980, 564840, 576206 | Not traced |
+| `protected` with too few holders | 2 | 571106, 576656 | Not traced |
+| A requested file did not arrive | 2 | 584995, 591358 | Not traced |
+| The hook's last run was not for the newest version | 2 | 543053, 595483 | Not traced |
+| `status` and `files` disagree | 4 | 505254, 548414, 573273, 596532 | Not traced |
+| A repeat got a new ID; a refused file counted as stored | 2 | 564159, 566765 | Not traced |
 
 ### Real processes
 
