@@ -61,6 +61,11 @@ Each figure is one run.
 | link payload per compressed byte in that benchmark | 1.026, 1.001 | 1.027, 1.002 |
 | time for each of 2,000 and of 24,000 inquiries that the base cannot answer (`BenchmarkReplaceInquiries`; the store alone, in memory) | | 1.6 ms, 2.0 ms |
 
+`go test ./bench/scale -run '^$' -bench ParkedRelay -benchtime 1x -timeout 0` runs 300 day files of 49 kB, a parked relay and a moving
+uplink through a blackout of 30 days on real processes. On a 32-core VM every byte arrived, and the base received 1.02 bytes for each.
+The station peaked at 203 MiB and the relays at 96 MiB. The parked relay had 46,335 pieces after 7 days, and 53,311 after 30. In an
+earlier run the base aborted in `pthread_create` under a limit of 8 GB of address space; the run that passed had `MALLOC_ARENA_MAX=2`.
+
 Scattered changes cost more, because hashes of 4 KiB replaced a comparison of 512 bytes. A copy under another path costs its size again.
 
 The station's code grew by about 1,000 lines, although the aim was less code. Refills, references and their timeouts went, but
@@ -84,4 +89,5 @@ rebuilding a version, and extending protection, priority and expiry to its layer
 
 - If the station or a relay is short of room, a version is expired as soon as its replacement is stored. If the base had only
   evicted it, it goes from `protected` back to exposed until the replacement has left.
+- A delta can be `protected` until it reaches a base that has lost its basis. The station then counts it as exposed.
 - The parts of a lost store that nothing else ends are still expired 30 days after the restore.
