@@ -149,6 +149,9 @@ Links had 162,650 cuts, 54,567 silences and 74,236 blackouts. A history can fail
 | `status` and `files` disagree | 4 | 505254, 548414, 573273, 596532 | Not traced |
 | A repeat got a new ID; a refused file counted as stored | 2 | 564159, 566765 | Not traced |
 
+At commit 7a85f33, 10 of seeds 700,000 to 713,999 failed, and none was traced: 702194, 703259, 706229 and 711312 with a repeat, 704033 and 705240 with
+an unanswered request, 704313 with the order, 703705 with a new ID, 703707 with `status`, and 710647 with unreleased space.
+
 ### Real processes
 
 | Seeds, with 2,000 files each | Passed | Causes of the rest |
@@ -157,6 +160,7 @@ Links had 162,650 cuts, 54,567 silences and 74,236 blackouts. A history can fail
 | 1200 to 1207 | 5 of 8 | The rule for `request resend` |
 | 1300 and later, stopped early | 11 of 13 | The rules for inquiries and unconfirmed hooks |
 | 1400 to 1431 | 26 of 32 | Two rules, a race between an enrollment and the removal of the base, and a row that the base listed twice during a delivery |
+| 1500 to 1507, at 7a85f33 | 7 of 8 | In 1503, one file arrived under two IDs. It is not fixed. |
 
 No trial stalled with an undelivered file. The hook's exemptions are used often here, 8,238 times for 51,420 deliveries in the last run, probably
 because a real hook lags far behind when the base is restored.
