@@ -193,7 +193,7 @@ see the pieces of a replacement, which relays do not list.
 | Evicting held files | none in 450, so it has a scripted history |
 | Giving a lost version a new position | a scripted history |
 
-Two mutants survived about 500 seeds and are not in the list: one ignores increments in `protected`, and one does not wake a delta by the ID of its
+Two mutants in `mutate.py` survived about 500 seeds, so expect a full run to report them as not detected: one ignores increments in `protected`, and one does not wake a delta by the ID of its
 predecessor. I did not find out whether the histories lack those states or another path covers them. Expediting the increments of a file has no rule.
 
 A third, which let an abandoned file take its path, never ended. With the collector off it grew to 49 GB and stopped the VM for 25 minutes. A history
