@@ -100,3 +100,6 @@ test, and must fail the test's own criterion. The limits and the workload are un
 `small-disk` stays near a round trip. Its carriers can load about as much as is offered, so most files get one or two copies, and 5 to
 10% of them are on a carrier whose window at the base is too short. They left the station on time, and most had only one to three holders.
 `cgr` takes 1.2 there because it knows each window. [Parity across files](cross-file-parity.md) gained 3 to 9%.
+
+On the unused seeds, `govan` only equals 0.1.0 (1.71 against 1.70), although it was 6% faster on the two development seeds. Five fleets of
+`random_fleet.py` took 1.50 against 1.41 for 0.2.0, after 1.28 against about 1.33 on nine development fleets. I do not know whether that is noise.
