@@ -198,3 +198,5 @@ predecessor. I did not find out whether the histories lack those states or anoth
 
 A third, which let an abandoned file take its path, never ended. With the collector off it grew to 49 GB and stopped the VM for 25 minutes. A history
 now ends after a million trace lines, and the collector starts at 1 GiB.
+
+A trial with real processes cannot be replayed, so `histories/seed-1503.jsonl.xz` keeps the one whose cause is still open.
