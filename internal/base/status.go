@@ -8,8 +8,8 @@ import (
 // AddStatus implements [role.Service].
 func (s *Service) AddStatus(status *api.Status) {
 	summary := s.store.GetSummary()
-	recorded := s.store.History().CollectIDs()
-	status.DeliveredFiles += int(recorded.Len() - recorded.SelectFiles().Len()) // abandoned growing files
+	// Only the history has an abandoned growing file, or a delivery whose ack waits for the history's fsync.
+	status.DeliveredFiles = int(s.store.History().CollectIDs().Union(s.Node.ListDelivered().SelectFiles()).Len())
 	status.DeliveredBytes = summary.DeliveredBytes
 	status.SavedBytes = summary.SavedBytes
 	status.ExpiredFiles = s.countExpiredFiles()

@@ -16,6 +16,11 @@ func (n *Node) RestartWith(edit func(*config.Config)) {
 	n.startService()
 }
 
+// InjectFaults restarts the node on a disk whose operations fail with the result of inject.
+func (n *Node) InjectFaults(inject func(op vfs.Op, path string) error) {
+	n.RestartWith(func(*config.Config) { n.options.FS = vfs.Inject(n.Disk, inject) })
+}
+
 // ReplaceStationStore restarts a station with an empty store.
 func (n *Node) ReplaceStationStore() {
 	n.RestartWith(func(*config.Config) {
