@@ -54,6 +54,18 @@ func (s *Service) publishExpiry(ids []manifest.FileID) error {
 	return errors.Join(s.Node.Flush(), s.store.RemoveSettled(settled.Contains))
 }
 
+// restoreExpiries adds the expiries to the ledger that only the history has. A full disk has space for the
+// ledger's record only after the files are freed, and the node can stop in between.
+func (s *Service) restoreExpiries() {
+	ids, err := s.store.ListExpiredExcept(s.Node.ListSettled())
+	if err != nil {
+		s.Logger.Warn("cannot read the expiries in the history", "error", err)
+	}
+	if len(ids) > 0 {
+		s.Node.WithState(func(state *node.State) { state.Ledger.Expire(custody.NewIDSet(ids...)) })
+	}
+}
+
 // overtakenExpiries sums the files that the history has as expired, and that were delivered nevertheless.
 type overtakenExpiries struct {
 	mutex   sync.Mutex

@@ -67,6 +67,7 @@ func Open(options role.Options) (*Service, error) {
 		return nil, err
 	}
 	s.loadRefusals()
+	s.restoreExpiries()
 	if err := s.createWatchers(); err != nil {
 		return nil, errors.Join(err, s.Node.Close())
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 )
@@ -23,4 +24,18 @@ func (s *Station) ListSettled(ctx context.Context, filter history.Filter, pendin
 		}
 		return visit(s.describeSettled(entry))
 	})
+}
+
+// ListExpiredExcept returns the expired files that known lacks. It does no I/O if known has the whole history.
+func (s *Station) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID, err error) {
+	if s.history.GetTotal(history.Expired).FileCount == 0 || s.history.CollectIDs().Subtract(known).IsEmpty() {
+		return nil, nil
+	}
+	err = s.history.Scan(context.Background(), history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error {
+		if entry.Outcome == history.Expired && !known.Contains(entry.ID) {
+			ids = append(ids, entry.ID)
+		}
+		return nil
+	})
+	return ids, err
 }
