@@ -62,6 +62,17 @@ func TestRcloneHookKeepsEveryVersion(t *testing.T) {
 	}
 }
 
+// The base archives a file if it existed before the hook and the hook succeeds.
+func TestRcloneHookFailsForAFileThatVanishesAfterTheBaseHasSeenIt(t *testing.T) {
+	for _, isMissing := range []bool{false, true} {
+		command := exec.Command("../packaging/uplink/rclone-hook.sh", "move", t.TempDir())
+		command.Env = []string{"COURIER_DESTINATION=" + filepath.Join(t.TempDir(), "absent"), fmt.Sprint("COURIER_IS_MISSING=", isMissing)}
+		if err := command.Run(); (err == nil) != isMissing {
+			t.Errorf("with COURIER_IS_MISSING=%t the hook gave %v, expected success to be %t", isMissing, err, isMissing)
+		}
+	}
+}
+
 func TestRcloneHookMovesEveryVersionAndEndsWithTheNewest(t *testing.T) {
 	script := findRcloneHook(t)
 	x, remote := newBaseTest(t), filepath.Join(t.TempDir(), "remote")

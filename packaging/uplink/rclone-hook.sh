@@ -18,8 +18,13 @@ case $2 in
 *) prefix=$2/ ;;
 esac
 
-# After a crash the hook can run again for a file that it has already moved.
-[ -f "$COURIER_DESTINATION" ] || exit 0
+if [ ! -f "$COURIER_DESTINATION" ]; then
+    # After a crash the hook can run again for a file that it has already moved.
+    [ "${COURIER_IS_MISSING-}" = false ] && [ "${COURIER_IS_GROWING-}" != true ] || exit 0
+    # The base has just seen the file, and would take success for its upload.
+    echo "$0: another program has taken $COURIER_DESTINATION" >&2
+    exit 1
+fi
 
 growing_copy=${prefix}growing/$COURIER_STATION/${COURIER_SOURCE_PATH-}
 if [ "${COURIER_IS_GROWING-}" = true ]; then

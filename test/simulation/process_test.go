@@ -98,12 +98,11 @@ func (p *process) ServeAPI(ctx context.Context, handler http.Handler) error {
 }
 
 func (p *process) RunHook(_ context.Context, _ []string, variables map[string]string) error {
-	_, startErr := p.machine.disk.Stat(variables["COURIER_DESTINATION"])
 	if addLatency(50 * time.Millisecond); p.isKilled.Load() {
 		return syscall.ESRCH
 	}
-	if _, err := p.machine.disk.Stat(variables["COURIER_DESTINATION"]); err != nil && startErr == nil {
-		return err // The uplink took the file during the upload.
+	if _, err := p.machine.disk.Stat(variables["COURIER_DESTINATION"]); err != nil && variables["COURIER_IS_MISSING"] == "false" && variables["COURIER_IS_GROWING"] != "true" {
+		return err // as rclone-hook.sh does
 	}
 	if end := p.machine.trial.hookFailsUntil.Load(); end != nil && time.Now().Before(*end) {
 		return syscall.EHOSTDOWN

@@ -9,7 +9,8 @@ import (
 )
 
 // A file is archived once the hook has succeeded for it or for a file with the same content, while the
-// base had that file. A hook also succeeds for a missing file, which it takes for one that it has moved.
+// base had that file. A hook may succeed without an upload only if [Notification.IsMissing] is set, because
+// another program can take the file between the base's check and the hook's.
 
 const (
 	archivedFileName = "archived"

@@ -35,6 +35,9 @@ type Notification struct {
 	Destination string
 	// IsCurrent reports that the file has its path, and is known to be the newest delivered version.
 	IsCurrent bool
+	// IsMissing reports that Destination did not exist just before the notification. Otherwise, a notification
+	// that succeeds archives the file.
+	IsMissing bool
 }
 
 // ListVariables returns the environment of the delivery hook. A file that is not current gets its unique
@@ -55,6 +58,7 @@ func (n Notification) ListVariables() map[string]string {
 		"COURIER_SOURCE_PATH": sourcePath,
 		"COURIER_IS_CURRENT":  strconv.FormatBool(n.IsCurrent),
 		"COURIER_IS_FINISHED": strconv.FormatBool(!n.IsUnfinished),
+		"COURIER_IS_MISSING":  strconv.FormatBool(n.IsMissing),
 		"COURIER_DESTINATION": n.Destination,
 		"COURIER_SHA256":      hex.EncodeToString(n.SHA256[:]),
 		"COURIER_SIZE_BYTES":  strconv.FormatInt(n.SizeBytes, 10),
@@ -220,10 +224,11 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 			return err
 		}
 		_, missingErr := s.fs.Lstat(location.String())
-		if err := s.options.Notify(ctx, Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent}); err != nil {
+		notification := Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent, IsMissing: missingErr != nil}
+		if err := s.options.Notify(ctx, notification); err != nil {
 			return err
 		}
-		return n.archival.recordResult(entry, missingErr == nil)
+		return n.archival.recordResult(entry, !notification.IsMissing)
 	})
 	return isUnconfirmed, err
 }
