@@ -28,7 +28,21 @@ var (
 
 const historyFilesPerDay = 10_000
 
-// writeHistory fills the log and the index of a base with SDS day files from 1 January 2027 on.
+var historyEnd = time.Now().UTC()
+
+// getHistoryDate returns the acceptance time of a day's files. None is in the future, because the base
+// fits its arrival estimates to all files after a point in the past.
+func getHistoryDate(day int) time.Time { return historyEnd.AddDate(0, 0, day+1-*historyDays) }
+
+// formatDaySuffix returns the end of the names of a day's files.
+func formatDaySuffix(day int) string {
+	date := getHistoryDate(day)
+	return fmt.Sprintf(".%d.%03d", date.Year(), date.YearDay())
+}
+
+func formatHistoryDate(day int) string { return getHistoryDate(day).Format(time.DateOnly) }
+
+// writeHistory fills the log and the index of a base with SDS day files up to today.
 func writeHistory(baseDirectory string) error {
 	paths := []string{baseDirectory + "/store/base/index.log", baseDirectory + "/delivery-log/deliveries.log"}
 	var group errgroup.Group
@@ -59,7 +73,7 @@ func writeReplica(path string) error {
 	defer log.Close()
 	station := fleet.ComputeNodeID("north")
 	for day := range *historyDays {
-		date, epoch := time.Date(2027, 1, 1+day, 12, 0, 0, 0, time.UTC), fleet.Epoch(1+day)
+		date, epoch := getHistoryDate(day), fleet.Epoch(1+day)
 		for sequence := range historyFilesPerDay {
 			channel := sequence / *historyVersions * *historyVersions
 			_, err := log.Append(history.AppendEntry(nil, history.Entry{
@@ -98,29 +112,33 @@ func BenchmarkHistory(b *testing.B) {
 		}
 		b.ReportMetric(residentKiB/1024, "rss-MiB")
 	})
-	b.Run("page-days-after-start", func(b *testing.B) {
-		for b.Loop() {
-			b.StopTimer()
-			base.Kill()
-			base.Start()
-			b.StartTimer()
-			fetchPage(b, base, "files")
-		}
-	})
+	year, suffix := getHistoryDate(4).Year(), formatDaySuffix(4)
 	for _, page := range []struct{ name, parameters, expectedText string }{
 		{"days", "", "10,000 files"},
-		{"first-day", "day=2027-01-01", ".2027.001"},
-		{"rare-text", "q=S042..H00.D.2027.005", "H00.D/XX.S042..H00.D.2027.005"},
+		{"first-day", "day=" + formatHistoryDate(0), formatDaySuffix(0)},
+		{"rare-text", "q=S042..H00.D" + suffix, "H00.D/XX.S042..H00.D" + suffix},
 		{"common-text", "q=XX", `rel="next"`},
 		{"no-match", "q=absent", "No file matches"},
 		{"three-alternatives", "q=*.{jpg,png,tif}", "No file matches"},
 		{"glob-without-text", "q=*[xyz]", "No file matches"},
 	} {
+		checkPage := func(b *testing.B) {
+			if body := fetchPage(b, base, "files?"+page.parameters); !strings.Contains(body, page.expectedText) {
+				b.Fatalf("the page for %q lacks %q", page.parameters, page.expectedText)
+			}
+		}
+		b.Run("page-"+page.name+"-after-start", func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				base.Kill()
+				base.Start()
+				b.StartTimer()
+				checkPage(b)
+			}
+		})
 		b.Run("page-"+page.name, func(b *testing.B) {
 			for b.Loop() {
-				if body := fetchPage(b, base, "files?"+page.parameters); !strings.Contains(body, page.expectedText) {
-					b.Fatalf("the page for %q lacks %q", page.parameters, page.expectedText)
-				}
+				checkPage(b)
 			}
 		})
 	}
@@ -130,11 +148,11 @@ func BenchmarkHistory(b *testing.B) {
 		expectedLineCount int
 	}{
 		{"status", []string{"status"}, 1},
-		{"name", []string{"files", "XX.S042..H00.D.2027.005"}, *historyVersions},
-		{"day-glob", []string{"files", "*.2027.005"}, historyFilesPerDay},
-		{"path-glob", []string{"files", "sds/2027/**/XX.S042.*.005"}, 100},
-		{"short-literals", []string{"files", "*.S04?.*.202[7].00[5]"}, 1000},
-		{"dates", []string{"files", "--since", "2027-01-05", "--until", "2027-01-06"}, historyFilesPerDay},
+		{"name", []string{"files", "XX.S042..H00.D" + suffix}, *historyVersions},
+		{"day-glob", []string{"files", "*" + suffix}, historyFilesPerDay},
+		{"path-glob", []string{"files", fmt.Sprintf("sds/%d/**/XX.S042.*%s", year, suffix[5:])}, 100},
+		{"short-literals", []string{"files", fmt.Sprintf("*.S04?.*%s[%c]%s[%c]", suffix[:4], suffix[4], suffix[5:8], suffix[8])}, 1000},
+		{"dates", []string{"files", "--since", formatHistoryDate(4), "--until", formatHistoryDate(5)}, historyFilesPerDay},
 	} {
 		b.Run(query.name, func(b *testing.B) {
 			for b.Loop() {
