@@ -90,8 +90,6 @@ func (s *Service) observeContacts(ctx context.Context) {
 	defer saveProgress()
 	_, samples := s.listPendingFiles()
 	s.outlook.Store(&outlook{progress: saved, recent: s.readRecentDeliveries(ctx, samples)})
-	// The first call reads the whole history, for which the list by day should not wait. It reports any error.
-	_, _ = s.store.History().ListUnfinished(ctx)
 	for s.waitForContact(ctx) {
 		start := time.Now()
 		s.updateOutlook(ctx)

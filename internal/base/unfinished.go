@@ -1,19 +1,17 @@
 package base
 
 import (
-	"context"
-
 	"courier/internal/api"
 	"courier/internal/role"
 )
 
 // ListUnfinished implements [role.Service].
-func (s *Service) ListUnfinished(ctx context.Context, query api.FileQuery) (files []api.File, err error) {
+func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err error) {
 	filter, err := role.ParseFileQuery(s.resolveDestination(query))
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.store.History().ListUnfinished(ctx)
+	entries, err := s.store.History().ListUnfinished()
 	for _, entry := range entries {
 		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
 			files = append(files, s.describeDelivery(entry))

@@ -29,7 +29,7 @@ func ListDays(ctx context.Context, service Service, query api.FileQuery) (days [
 	if err != nil {
 		return nil, err
 	}
-	unfinished, err := service.ListUnfinished(ctx, scope)
+	unfinished, err := service.ListUnfinished(scope)
 	if err != nil {
 		return nil, err
 	}

@@ -67,7 +67,7 @@ func (c *Core) needsHistory(query api.FileQuery) bool {
 func (c *Core) ListDayTotals() []history.DayTotal { return nil }
 
 // ListUnfinished implements [Service] for the roles that deliver nothing.
-func (c *Core) ListUnfinished(context.Context, api.FileQuery) ([]api.File, error) { return nil, nil }
+func (c *Core) ListUnfinished(api.FileQuery) ([]api.File, error) { return nil, nil }
 
 // ParseFileQuery converts the fields of query that [api.FileQuery.MatchesState] does not test.
 func ParseFileQuery(query api.FileQuery) (history.Filter, error) {

@@ -17,9 +17,6 @@ type Filter struct {
 	IsNewestFirst bool
 	// SkipsVersionLookup makes a scan leave [Entry.IsSuperseded] unset, which saves a lookup for each match.
 	SkipsVersionLookup bool
-
-	// selectsUnfinished makes a scan omit the finished versions.
-	selectsUnfinished bool
 }
 
 // Matches reports whether f selects a file.

@@ -44,8 +44,6 @@ type History struct {
 	mutex            sync.RWMutex // guards the index and appends
 	*state
 	merging mergeRunner
-
-	unfinished unfinishedCache
 }
 
 // Create durably creates an empty replica at path, replacing any existing file.

@@ -61,10 +61,19 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 			return err
 		}
 	}
+	pathKey := entry.PathKey().computeKey()
+	unfinishedOffsets, isUnfinished, err := x.selectUnfinished(pathKey, entry)
+	if err != nil {
+		return err
+	}
 	offset, err := store()
 	if err != nil {
 		return err
 	}
+	if isUnfinished {
+		unfinishedOffsets = append(unfinishedOffsets, offset)
+	}
+	x.summary.setUnfinished(pathKey, unfinishedOffsets)
 	for i, k := range keys {
 		if len(predecessors[i]) == 0 {
 			x.recent.addOffset(k, offset)
@@ -80,17 +89,22 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 	return nil
 }
 
+func (x *index) readEntry(offset int64) (*Entry, error) {
+	record, err := x.log.ReadRecord(offset)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := DecodeEntry(record)
+	return &entry, err
+}
+
 func (x *index) readEntries(offsets []int64) (entries []storedEntry, err error) {
 	for _, offset := range offsets {
-		record, err := x.log.ReadRecord(offset)
+		entry, err := x.readEntry(offset)
 		if err != nil {
 			return nil, err
 		}
-		entry, err := DecodeEntry(record)
-		if err != nil {
-			return nil, err
-		}
-		entries = append(entries, storedEntry{&entry, offset})
+		entries = append(entries, storedEntry{entry, offset})
 	}
 	return entries, nil
 }

@@ -97,7 +97,7 @@ func ParseSearch(text string) (Pattern, error) {
 	}
 	// The cost of a match grows exponentially with the braces, and the search page has no authentication.
 	if slices.ContainsFunc(p.matchers, func(m pathMatcher) bool { return m.lacksPrefilters() }) {
-		return Pattern{}, fmt.Errorf("the braces of %q have more than %d combinations", p.matchers[0].text, maxPrefilterCount)
+		return Pattern{}, fmt.Errorf("the braces of %q have more than %d combinations", p.matchers[0].text, maxCombinationCount)
 	}
 	return p, nil
 }

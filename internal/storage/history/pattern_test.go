@@ -61,6 +61,22 @@ func TestPrefilterRejectsPathsWithoutLiteralText(t *testing.T) {
 	}
 }
 
+func TestAlternativesShareAPrefilterWhileItsStateHasBits(t *testing.T) {
+	for prefixLength, expectedCount := range map[int]int{0: 1, 27: 2, 28: 3} {
+		prefix := strings.Repeat("a", prefixLength)
+		pattern, err := ParseSearch("*" + prefix + ".{jpg,png,tif}")
+		requireSuccess(t, err)
+		if count := len(pattern.matchers[0].prefilters); count != expectedCount {
+			t.Errorf("a prefix of %d characters gives %d prefilters, expected %d", prefixLength, count, expectedCount)
+		}
+		for suffix, expected := range map[string]bool{".jpg": true, ".png": true, ".tif": true, ".jng": false, ".jpgx": false} {
+			if mayMatch := pattern.mayMatch(1, []byte("site/"+prefix+suffix)); mayMatch != expected {
+				t.Errorf("mayMatch(%q) = %t, expected %t", prefix+suffix, mayMatch, expected)
+			}
+		}
+	}
+}
+
 func checkPrefilter(t *testing.T, text, path string) {
 	pattern, _ := ParseSearch(text) // An invalid text has no matchers.
 	for _, matcher := range pattern.matchers {

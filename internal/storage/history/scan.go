@@ -87,7 +87,7 @@ func (h *History) filterSegment(x *index, s offsetRange, filter *Filter) ([]stor
 			return nil
 		}
 		entry, err := DecodeEntry(record)
-		if err == nil && (entry.IsUnfinished || !filter.selectsUnfinished) {
+		if err == nil {
 			matches = append(matches, storedEntry{new(entry), offset})
 		}
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -34,6 +35,9 @@ type DayGroup struct {
 	Outcome Outcome
 }
 
+// GetStart returns the first instant of the group's day.
+func (g DayGroup) GetStart() time.Time { return time.Unix(int64(g.Day)*secondsPerDay, 0).UTC() }
+
 // DayTotal sums a group.
 type DayTotal struct {
 	DayGroup
@@ -47,6 +51,8 @@ type summary struct {
 	dayTotals map[DayGroup]Total
 	segments  []segment
 	rowCount  int
+	// unfinished has the offsets of the results of [History.ListUnfinished], by the key of their path.
+	unfinished map[key][]int64
 }
 
 // A segment is segmentRows consecutive entries.
@@ -61,7 +67,7 @@ type anchor struct {
 	id     manifest.FileID
 }
 
-// addEntry updates everything but s.ids.
+// addEntry updates everything but s.ids and s.unfinished.
 func (s *summary) addEntry(entry *Entry, offset int64) {
 	if s.rowCount%segmentRows == 0 {
 		s.segments = append(s.segments, segment{offset, entry.AcceptedAt, entry.AcceptedAt})
@@ -83,11 +89,32 @@ func (s *summary) addTotal(group DayGroup, total Total) {
 	s.dayTotals[group] = total
 }
 
-func newSummary() summary { return summary{dayTotals: map[DayGroup]Total{}} }
+func (s *summary) setUnfinished(k key, offsets []int64) {
+	if len(offsets) == 0 {
+		delete(s.unfinished, k)
+	} else {
+		s.unfinished[k] = offsets
+	}
+}
+
+func (s *summary) listUnfinished() (items []item) {
+	for k, offsets := range s.unfinished {
+		for _, offset := range offsets {
+			items = append(items, item{k, offset})
+		}
+	}
+	slices.SortFunc(items, func(a, b item) int { return cmp.Compare(a.offset, b.offset) })
+	return items
+}
+
+func newSummary() summary {
+	return summary{dayTotals: map[DayGroup]Total{}, unfinished: map[key][]int64{}}
+}
 
 func (s summary) clone() summary {
 	s.dayTotals = maps.Clone(s.dayTotals)
 	s.segments = slices.Clone(s.segments)
+	s.unfinished = maps.Clone(s.unfinished)
 	return s
 }
 
@@ -107,6 +134,7 @@ func appendSummary(b []byte, s *summary) []byte {
 		b = append(wire.AppendVarint(wire.AppendUint32(b, t.Station), int64(t.Day)), byte(t.Outcome))
 		return wire.AppendSize(wire.AppendSize(wire.AppendUvarint(b, t.FileCount), t.SizeBytes), t.SavedBytes)
 	})
+	b = wire.AppendList(b, s.listUnfinished(), appendItem)
 	return wire.AppendList(b, s.segments, func(b []byte, s segment) []byte {
 		return wire.AppendVarint(wire.AppendVarint(wire.AppendSize(b, s.startOffset), s.oldestTime), s.newestTime)
 	})
@@ -118,6 +146,10 @@ func readSummary(d *wire.Decoder) summary {
 	for range d.ReadCount() {
 		group := DayGroup{fleet.NodeID(d.ReadUint32()), int(d.ReadVarint()), Outcome(d.ReadBounded(uint64(revised)))}
 		s.addTotal(group, Total{d.ReadInt(), d.ReadSize(), d.ReadSize()})
+	}
+	for range d.ReadCount() {
+		it := getItem(d.ReadFixed(itemBytes), 0)
+		s.unfinished[it.key] = append(s.unfinished[it.key], it.offset)
 	}
 	s.segments = wire.ReadList(d, func(d *wire.Decoder) segment {
 		return segment{d.ReadSize(), fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint())}

@@ -1,69 +1,51 @@
 package history
 
-import (
-	"context"
-	"maps"
-	"slices"
-	"sync"
-	"time"
-
-	"courier/internal/format/manifest"
-)
-
-// unfinishedCache lets [History.ListUnfinished] read only the days that have gained entries.
-type unfinishedCache struct {
-	mutex           sync.Mutex
-	entryCountByDay map[int]int
-	entries         map[manifest.FileID]*Entry
-}
-
-// GetStart returns the first instant of the group's day.
-func (g DayGroup) GetStart() time.Time { return time.Unix(int64(g.Day)*secondsPerDay, 0).UTC() }
+import "slices"
 
 // ListUnfinished returns the unfinished entries whose path has no later version, in the order of their
-// IDs. The first call reads the whole log.
-func (h *History) ListUnfinished(ctx context.Context) (entries []*Entry, err error) {
-	cache := &h.unfinished
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if err := cache.addNewEntries(ctx, h); err != nil {
-		return nil, err
-	}
-	for _, id := range slices.SortedFunc(maps.Keys(cache.entries), manifest.FileID.Compare) {
-		entry := cache.entries[id]
-		latest, err := h.GetLatest(entry.PathKey())
+// IDs. It reads no other entry.
+func (h *History) ListUnfinished() (entries []*Entry, err error) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	for _, it := range h.index.summary.listUnfinished() {
+		entry, err := h.index.readEntry(it.offset)
 		if err != nil {
-			return nil, err
+			return nil, h.noteDamage(err)
 		}
-		if latest == nil || latest.ID == id || !id.IsFile() && latest.AcceptedAt < entry.AcceptedAt {
-			entries = append(entries, entry)
-		} else {
-			delete(cache.entries, id)
-		}
+		entries = append(entries, entry)
 	}
+	slices.SortFunc(entries, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
 	return entries, nil
 }
 
-func (c *unfinishedCache) addNewEntries(ctx context.Context, h *History) error {
-	totals, entryCountByDay := h.ListDayTotals(), map[int]int{}
-	for _, total := range totals {
-		entryCountByDay[total.Day] += total.FileCount
+// selectUnfinished returns those offsets of x.summary.unfinished[k] that remain once entry is added, and
+// whether entry belongs among them. k is the key of entry's path.
+func (x *index) selectUnfinished(k key, entry *Entry) (offsets []int64, includesEntry bool, err error) {
+	candidates, err := x.readEntries(x.summary.unfinished[k])
+	if err != nil || len(candidates) == 0 && !entry.IsUnfinished {
+		return nil, false, err
 	}
-	first := slices.IndexFunc(totals, func(total DayTotal) bool { return entryCountByDay[total.Day] != c.entryCountByDay[total.Day] })
-	if first < 0 {
-		return nil
+	hasSamePath := func(other *Entry) bool { return other.PathKey() == entry.PathKey() }
+	versions, err := x.findEntries(k, hasSamePath)
+	if err != nil {
+		return nil, false, err
 	}
-	if c.entries == nil {
-		c.entries = map[manifest.FileID]*Entry{}
+	var latest *Entry
+	if len(versions) > 0 {
+		latest = versions[0]
 	}
-	err := h.Scan(ctx, Filter{Since: totals[first].GetStart(), selectsUnfinished: true}, func(entry *Entry) error {
-		if !entry.IsSuperseded {
-			c.entries[entry.ID] = entry
-		}
-		return nil
+	if entry.Outcome.isVersion() && (latest == nil || entry.Version > latest.Version) {
+		latest = entry
+	}
+	candidates = slices.DeleteFunc(candidates, func(other storedEntry) bool {
+		isRevised := other.ID == entry.ID
+		return isRevised || hasSamePath(other.Entry) && !other.lacksFinishedVersion(latest)
 	})
-	if err == nil {
-		c.entryCountByDay = entryCountByDay
-	}
-	return err
+	return listOffsets(candidates), entry.lacksFinishedVersion(latest), nil
+}
+
+// lacksFinishedVersion reports whether e is unfinished and not older than latest, which is the result of
+// [History.GetLatest] for its path.
+func (e *Entry) lacksFinishedVersion(latest *Entry) bool {
+	return e.IsUnfinished && (latest == nil || latest.ID == e.ID || !e.ID.IsFile() && latest.AcceptedAt < e.AcceptedAt)
 }
