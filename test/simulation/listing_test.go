@@ -35,13 +35,15 @@ func (m *machine) tryRecordListing() bool {
 	listing := rules.ListingEvent{StartIndex: t.history.GetLastIndex(), Node: m.Name, Role: m.getRole(), QuotaBytes: m.quotaBytes}
 	status, statusErr := statusEndpoint.Call(context.Background(), client, api.Empty{})
 	lines, err := listFiles(client, api.FileQuery{})
-	if !m.requireAnswer(errors.Join(statusErr, err)) {
+	parts, partsErr := listFiles(client, api.FileQuery{State: rules.StatePartial})
+	if !m.requireAnswer(errors.Join(statusErr, err, partsErr)) {
 		return false
 	}
 	if m.getRole() == rules.RoleRelay && m.hadIndexDamage && lacksIndex(status) {
 		time.Sleep(time.Second)
 		return false
 	}
+	listing.Parts = parts
 	listing.SetAnswers(status, lines, m.listedDelivered)
 	t.archive.observeDeliveries()
 	t.recordEvent(listing)

@@ -46,6 +46,9 @@ func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 		hasAnswered := t.recordFleet()
 		outstanding := t.history.ListOutstanding()
 		if len(outstanding) == 0 && hasAnswered || round == maxRoundCount {
+			if !hasAnswered {
+				t.recordEvent(rules.FailureEvent{Description: "a node does not list its files, although the faults have ended"})
+			}
 			return len(outstanding) == 0
 		}
 		t.trace.addEvent("round %d: %d outstanding", round, len(outstanding))

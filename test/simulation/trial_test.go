@@ -49,7 +49,7 @@ type trial struct {
 func newTrial(keys fleetKeys, seed uint64, features []feature) *trial {
 	return &trial{
 		seed: seed, keys: keys, features: features, random: rand.New(rand.NewPCG(seed, 0)),
-		trace: &trace{seed: seed, printedLevel: *traceLevel, digest: xxhash.New()}, history: rules.NewHistory(nil),
+		trace: &trace{seed: seed, printedLevel: *traceLevel, digest: xxhash.New()}, history: rules.NewHistory(nil, deniedExemptions...),
 	}
 }
 

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -33,8 +34,7 @@ func survivesLosses(kept []int, holders [][]int, lossCount, requiredCount int) b
 		survivesLosses(slices.Concat(kept, holders[0]), holders[1:], lossCount, requiredCount)
 }
 
-// An audit compares each claim of protection with the pieces that the relays themselves list, which
-// excludes those of a replacement.
+// An audit compares each claim of protection with the pieces that the relays themselves list.
 func (AuditEvent) applyTo(c *checker) {
 	c.checkStatusCounts(&c.Verdict)
 	for _, station := range c.nodes {
@@ -47,15 +47,23 @@ func (AuditEvent) applyTo(c *checker) {
 			}
 			var holders [][]int
 			for name, node := range c.nodes {
-				if indexes := node.lines[text].PieceIndexes; len(indexes) > 0 && name != RoleBase {
+				if indexes := node.getPieceIndexes(cmp.Or(line.ReplacementID, text)); len(indexes) > 0 && name != RoleBase {
 					holders = append(holders, indexes)
 				}
 			}
-			isExempt := line.ReplacementID != "" || slices.ContainsFunc(line.Holders, isDamaged)
-			c.checkRuleUnless(isExempt, ruleProtection, survivesLosses(nil, holders, id.lossTolerance, line.RequiredPieces),
+			exemption := exemptionDamagedHolder.grantIf(slices.ContainsFunc(line.Holders, isDamaged))
+			c.checkRuleUnless(exemption, ruleProtection, survivesLosses(nil, holders, id.lossTolerance, line.RequiredPieces),
 				"%s is protected with k = %d and the loss tolerance %d, but the relays have the indexes %v", id, line.RequiredPieces, id.lossTolerance, holders)
 		}
 	}
+}
+
+// getPieceIndexes returns the pieces of a version or a part in the node's latest listing.
+func (n *nodeState) getPieceIndexes(id string) []int {
+	if index := slices.IndexFunc(n.listing.Parts, func(part FileLine) bool { return part.ID == id }); index >= 0 && n.lines != nil {
+		return n.listing.Parts[index].PieceIndexes
+	}
+	return n.lines[id].PieceIndexes
 }
 
 // An exposure is what a station last said before it lost its store.
@@ -156,7 +164,7 @@ const (
 
 func (e VerificationEvent) applyTo(c *checker) {
 	for destination, expected := range e.ExpectedResults {
-		c.checkRuleUnless(expected == ResultUnknown && e.Results[destination] != "", ruleVerify, e.Results[destination] == expected,
+		c.checkRuleUnless(exemptionForgottenOccupant.grantIf(expected == ResultUnknown && e.Results[destination] != ""), ruleVerify, e.Results[destination] == expected,
 			"verify calls %s %q, expected %q", destination, e.Results[destination], expected)
 	}
 	for destination, result := range e.Results {

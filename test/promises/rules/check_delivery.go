@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -11,15 +12,16 @@ type delivery struct {
 	AppearanceEvent
 	index        int
 	isSeenInBoth bool
-	// permittedCount is how many deliveries the file could have by then. isExempt lifts that limit.
+	isForgotten  bool // by a restore of the base
+	// permittedCount is how many deliveries the file could have by then, unless this one has an exemption.
 	permittedCount int
-	isExempt       bool
+	exemption      Exemption
 }
 
 // resendRequest is the latest "request resend" of a file.
 type resendRequest struct {
 	index, earlierDeliveryCount int
-	isConfirmed                 bool
+	confirmationIndex           int
 }
 
 func (e AppearanceEvent) applyTo(c *checker) {
@@ -54,12 +56,20 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 			return
 		}
 	}
-	// An ack names an ID. If the base has lost the file's hash, nothing tells it that a second ID has the same
-	// content. If the station has lost its store too, nothing tells it that no other version came in between.
-	isUnrecognizable := file.isForgotten && (file.wasRaised || file.countExpiries() > 0) || c.haveBothLostHistory(file)
 	file.deliveries = append(file.deliveries, delivery{
-		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, isExempt: isUnrecognizable,
+		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, exemption: c.findRepeatExemption(file),
 	})
+}
+
+// findRepeatExemption returns the reason why the base cannot recognize file under a new ID, if there is one.
+func (c *checker) findRepeatExemption(file *fileState) Exemption {
+	// An ack names only an ID, so a base that has lost the file's hash cannot compare a second ID with it.
+	isForgotten := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].isForgotten
+	if isForgotten && (file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
+		return exemptionForgottenRepeat
+	}
+	// The base has the hash, but no node can say that no other version came in between.
+	return exemptionAmbiguousRevert.grantIf(c.haveBothLostHistory(file))
 }
 
 // haveBothLostHistory reports whether the base was restored, and the station cannot say what followed file.
@@ -69,9 +79,14 @@ func (c *checker) haveBothLostHistory(file *fileState) bool {
 
 // checkDeliveryCount runs at the end, because only a later listing may show that a delivery was unfinished.
 func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
+	ambiguousCount := 0
 	for earlierCount, d := range file.deliveries {
 		isPermitted := earlierCount < d.permittedCount || earlierCount == d.permittedCount && file.wasUnfinished
-		v.checkRuleUnless(d.isExempt, ruleOnce, isPermitted,
+		if !isPermitted && d.exemption == exemptionAmbiguousRevert { // Each loss of the station's store excuses one.
+			ambiguousCount++
+			d.exemption = d.exemption.grantIf(ambiguousCount <= c.getNode(file.Station).countLosses(file.creationIndex, d.index))
+		}
+		v.checkRuleUnless(d.exemption, ruleOnce, isPermitted,
 			"event %d: %s appeared at event %d, and now %d times; its IDs are %v", d.index, file, file.appearanceIndex, earlierCount+1, file.ids)
 	}
 }
@@ -81,16 +96,21 @@ func (c *checker) checkOrder(file *fileState) {
 	path := file.path
 	index := slices.IndexFunc(file.ranks, func(r rank) bool { return r >= path.occupantRank })
 	if path.occupant != nil {
-		c.checkRuleUnless(c.isOrderUnknowable(file), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
+		c.checkRuleUnless(c.findOrderExemption(file, path.occupantRank), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
 	}
 	path.occupant, path.occupantRank = file, file.ranks[max(index, 0)]
 }
 
-// isOrderUnknowable reports whether faults may have erased the evidence that later versions are
-// newer than file: two of the station's stores together with its clock, or every record of the newer one.
-func (c *checker) isOrderUnknowable(file *fileState) bool {
+// findOrderExemption returns the faults that may have erased the evidence that the state newerRank is newer than
+// file: the loss of two of the station's stores together with its clock, or that of every record of the newer state.
+func (c *checker) findOrderExemption(file *fileState, newerRank rank) Exemption {
 	station := c.getNode(file.Station)
-	return c.hasStationLostStore(file) && station.lossCount > 1 && station.wasClockSetBack || slices.ContainsFunc(file.path.appeared, c.isErased)
+	return cmp.Or(
+		exemptionUnorderedStores.grantIf(c.hasStationLostStore(file) && len(station.losses) > 1 && station.wasClockSetBack),
+		exemptionErasedVersion.grantIf(slices.ContainsFunc(file.path.appeared, func(newer *fileState) bool {
+			return slices.Max(newer.ranks) >= newerRank && c.isErased(newer)
+		})),
+	)
 }
 
 // isErased reports whether an operator has confirmed a base that will never hear of a delivered file
@@ -102,7 +122,8 @@ func (c *checker) isErased(file *fileState) bool {
 // forgetDeliveries marks the files that appeared after the event at snapshotIndex.
 func (c *checker) forgetDeliveries(snapshotIndex int) {
 	for _, file := range c.files {
-		if slices.ContainsFunc(file.deliveries, func(d delivery) bool { return d.index > snapshotIndex }) {
+		if last := len(file.deliveries) - 1; last >= 0 && file.deliveries[last].index > snapshotIndex {
+			file.deliveries[last].isForgotten = true
 			file.isForgotten, file.isUnrecorded, file.isAckLost = true, true, true
 			c.Counts["deliveries that a restored base forgot"]++
 		}
@@ -185,7 +206,9 @@ func (e HookEvent) applyTo(c *checker) {
 	}
 	path.announcedHashes = append(path.announcedHashes, e.StatedSHA256)
 	path.uploadedHashes = append(path.uploadedHashes, e.ActualSHA256)
-	path.wasMissingAtHook = path.wasMissingAtHook || e.ActualSHA256 == ""
+	if e.ActualSHA256 == "" {
+		path.missingHashes = append(path.missingHashes, e.StatedSHA256)
+	}
 	if e.Path == path.getNewest().Path { // a file in versions/ has another COURIER_PATH
 		path.hookSHA256 = e.StatedSHA256
 	}
@@ -194,7 +217,7 @@ func (e HookEvent) applyTo(c *checker) {
 func (e ResendEvent) applyTo(c *checker) {
 	file := c.files[e.FileKey]
 	if e.IsConfirmed {
-		file.resend.isConfirmed = true
+		file.resend.confirmationIndex = c.index
 		return
 	}
 	file.repeatCount++

@@ -67,14 +67,17 @@ func (c *checker) addAbandonedFile(key FileKey) {
 // checkAckedBytes requires that whatever was in growing/ ends in a version or an abandoned file.
 func (c *checker) checkAckedBytes(v *Verdict) {
 	base := c.getNode(RoleBase)
+	isForgotten := func(state *growthState) bool {
+		return base.restoreIndex > state.index && base.countLosses(state.index, state.index) > 0
+	}
 	for _, state := range c.prefixes {
 		// Later versions may start with the content too, for example after a truncation behind it.
 		isKept := c.isKept(state) || c.isKept(c.findGrowthState(state.FileKey))
-		v.checkRuleUnless(!isKept && base.restoreIndex > state.index && c.isUnackedVersion(state), ruleAckedBytes, isKept,
+		v.checkRuleUnless(exemptionUnackedVersion.grantIf(!isKept && isForgotten(state) && c.isUnackedVersion(state)), ruleAckedBytes, isKept,
 			"growing/ had %s at event %d, and no file in the output or versions/ has those bytes", state.FileKey, state.index)
 	}
 	for _, state := range c.abandoned {
-		v.checkRuleUnless(base.restoreIndex > state.index, ruleAckedBytes, slices.Contains(state.wholes[0].path.announcedHashes, state.SHA256),
+		v.checkRuleUnless(exemptionForgottenHook.grantIf(isForgotten(state)), ruleAckedBytes, slices.Contains(state.wholes[0].path.announcedHashes, state.SHA256),
 			"the hook never ran for the abandoned file %s", state.FileKey)
 	}
 }

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 )
@@ -75,14 +76,27 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 		v.Counts[outcome]++
 	}
 	if file.appearanceIndex != 0 && (len(file.deliveries) > 0 || file.countExpiries() == 0) {
-		v.checkRuleUnless(file.isUnrecorded || file.wasReplacedUnnoticed(), ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
+		exemption := cmp.Or(c.findHookExemption(file), exemptionForgottenOccupant.grantIf(file.wasReplacedUnnoticed()))
+		v.checkRuleUnless(exemption, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
 	}
 	// A request needs an unchanged source, and either end can lose it with its store.
-	if request := file.resend; request != nil && request.isConfirmed && file.isWatchedNow() && len(file.ranks) == 1 {
-		isExpired := slices.ContainsFunc(file.ids, func(id *idState) bool { return id.expiryIndex > request.index })
-		isExempt := isExpired || c.getNode(RoleBase).lossIndex > request.index || c.hasStationLostStore(file)
-		v.checkRuleUnless(isExempt, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
+	request := file.resend
+	if request != nil && request.confirmationIndex != 0 && file.isWatchedNow() && file.path.newestIndex < request.index && !file.wasExpiredAfter(request.index) {
+		exemption := cmp.Or(
+			exemptionLostRequest.grantIf(c.getNode(RoleBase).countLosses(request.index, request.confirmationIndex) > 0),
+			exemptionUnknownRequest.grantIf(c.hasStationLostStore(file)),
+		)
+		v.checkRuleUnless(exemption, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
+}
+
+// findHookExemption excuses a delivery that a restored base knows only by its ack, and then warns of, or not at all.
+func (c *checker) findHookExemption(file *fileState) Exemption {
+	return exemptionForgottenHook.grantIf(file.isUnrecorded && (file.isAckLost || c.hasBaseWarning("history_incomplete")))
+}
+
+func (c *checker) hasBaseWarning(code string) bool {
+	return slices.Contains(c.getNode(RoleBase).listing.WarningCodes, code)
 }
 
 // wasReplacedUnnoticed reports whether a delivery that the base forgot has taken the place of the only
@@ -136,14 +150,17 @@ func (c *checker) checkPaths(v *Verdict) {
 		}
 	}
 	for _, path := range c.paths {
-		if newest := path.getNewest(); newest.appearanceIndex != 0 && (newest.isWatchedNow() && newest.countExpiries() == 0 || len(newest.ranks) == 1) {
+		if newest := path.getNewest(); newest.appearanceIndex != 0 && (newest.isWatchedNow() && !newest.wasExpiredAfter(path.newestIndex) || len(newest.ranks) == 1) {
 			expectedRanks[path] = slices.Max(newest.ranks)
 		}
 		if path.occupant != nil {
 			// A hook that was due in a backup calls its file current only if the station can confirm that.
 			wasDueInBackup := c.haveBothLostHistory(path.occupant) && path.occupant.appearanceIndex < c.getNode(RoleBase).restoreIndex
-			isUnrecorded := path.occupant.isUnrecorded || path.occupant.hasUnrecordedID && len(path.occupant.deliveries) == 1
-			v.checkRuleUnless(isUnrecorded || wasDueInBackup || c.isUnconfirmable(path.occupant), ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
+			exemption := cmp.Or(
+				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(path.occupant.hasUnrecordedID && len(path.occupant.deliveries) == 1),
+				c.findConfirmationExemption(path.occupant), exemptionUnconfirmedHook.grantIf(wasDueInBackup),
+			)
+			v.checkRuleUnless(exemption, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
 				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)
 		}
 	}
@@ -151,18 +168,23 @@ func (c *checker) checkPaths(v *Verdict) {
 		occupant := path.occupant
 		isMet := occupant != nil && (slices.Max(occupant.ranks) >= expectedRank || c.areReconcilable(occupant, path.versions[expectedRank.getVersion()]))
 		if path.hasSeveralStates() || !isMet {
-			v.checkRuleUnless(occupant != nil && c.isOrderUnknowable(occupant) || c.isUnconfirmable(path.versions[expectedRank.getVersion()]), ruleNewest, isMet,
-				"%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
+			exemption := c.findConfirmationExemption(path.versions[expectedRank.getVersion()])
+			if occupant != nil {
+				exemption = cmp.Or(c.findOrderExemption(occupant, expectedRank), exemption)
+			}
+			v.checkRuleUnless(exemption, ruleNewest, isMet, "%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
 		}
 	}
 }
 
-// isUnconfirmable reports whether a restored base awaits a confirmation that file is the newest version,
+// findConfirmationExemption excuses a restored base that awaits a confirmation that file is the newest version,
 // which its station cannot give: it has lost both its record and the source, or has expired a later version.
-func (c *checker) isUnconfirmable(file *fileState) bool {
+func (c *checker) findConfirmationExemption(file *fileState) Exemption {
+	if !c.hasBaseWarning("version_unconfirmed") || c.getNode(RoleBase).restoreIndex == 0 {
+		return ""
+	}
 	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version:], func(later *fileState) bool { return later.countExpiries() > 0 })
-	return slices.Contains(c.getNode(RoleBase).listing.WarningCodes, "version_unconfirmed") && c.getNode(RoleBase).restoreIndex != 0 &&
-		(hasExpiredSuccessor || c.hasStationLostStore(file) && !file.isWatchedNow())
+	return cmp.Or(exemptionUnconfirmed.grantIf(c.hasStationLostStore(file) && !file.isWatchedNow()), exemptionExpiredSuccessor.grantIf(hasExpiredSuccessor))
 }
 
 // checkRelease requires that nothing deliverable or settled takes space on a node or in a watched directory.
@@ -180,8 +202,11 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)
 	}
 	for _, path := range c.paths {
-		if file := path.getNewest(); file.appearanceIndex != 0 && file.isRemovable() && !c.isListedAsExpired(file) {
-			v.checkRule(ruleRelease, path.isRemoved, "the source of %s was not removed", file)
+		file := path.getNewest()
+		// A file that an uplink took before its hook is not archived, so its source must stay.
+		awaitsArchival := file.RemoveWhen == RemoveArchived
+		if file.appearanceIndex != 0 && file.isRemovable() && !c.isListedAsExpired(file) && (!awaitsArchival || !slices.Contains(path.missingHashes, file.SHA256)) {
+			v.checkRuleUnless(exemptionForgottenArchival.grantIf(awaitsArchival && file.isForgotten), ruleRelease, path.isRemoved, "the source of %s was not removed", file)
 		}
 	}
 }
@@ -203,7 +228,8 @@ func (c *checker) checkEmptiness(v *Verdict) {
 					lostCount++
 				}
 			}
-			v.checkRule(ruleRelease, stated.PieceCount == 0 && stated.PendingFiles <= lostCount, "every file is settled, but the status of %s has %+v", name, stated)
+			exemption := exemptionLostFileRow.grantIf(lostCount > 0 && stated.PieceCount == 0 && stated.PendingFiles <= lostCount)
+			v.checkRuleUnless(exemption, ruleRelease, stated.PieceCount+stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
 		}
 		for text, line := range node.lines {
 			v.checkRule(ruleRelease, line.State != StateSourceLost || node.listing.Role != RoleStation, "%s still lists %s as source-lost", name, text)
@@ -213,7 +239,7 @@ func (c *checker) checkEmptiness(v *Verdict) {
 
 // computeVerdict judges a history that has ended.
 func (c *checker) computeVerdict() Verdict {
-	v := Verdict{maps.Clone(c.Counts), slices.Clone(c.Violations)}
+	v := Verdict{maps.Clone(c.Counts), slices.Clone(c.Violations), c.deniedExemptions}
 	c.checkWithdrawals(&v)
 	c.checkProgress(&v)
 	c.checkExposures(&v)

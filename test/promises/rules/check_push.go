@@ -1,9 +1,11 @@
 package rules
 
+import "cmp"
+
 // pushState is what the history says about a push.
 type pushState struct {
 	PushEvent
-	startIndex int
+	startIndex, confirmationIndex int
 }
 
 func (p *pushState) isAddressedTo(role string) bool {
@@ -23,9 +25,9 @@ func newInboxState() inboxState { return inboxState{receiptIndexes: map[*pushSta
 
 func (e PushEvent) applyTo(c *checker) {
 	if e.IsConfirmed {
-		c.pushes[e.SHA256].IsConfirmed = true
+		c.pushes[e.SHA256].confirmationIndex = c.index
 	} else {
-		c.pushes[e.SHA256] = &pushState{e, c.index}
+		c.pushes[e.SHA256] = &pushState{PushEvent: e, startIndex: c.index}
 	}
 }
 
@@ -49,20 +51,24 @@ func (e InboxEvent) applyTo(c *checker) {
 func (e SettingEvent) applyTo(c *checker) { c.getNode(e.Node).inbox.setting = e.Setting }
 
 func (c *checker) checkPushArrivals(v *Verdict) {
+	base := c.getNode(RoleBase)
 	for _, push := range c.pushes {
-		mayBeLost := c.getNode(RoleBase).damageIndex > push.startIndex
+		exemption := cmp.Or(
+			exemptionLostPush.grantIf(base.countLosses(push.startIndex, push.confirmationIndex) > 0),
+			exemptionDamagedPush.grantIf(base.flipIndex > push.startIndex),
+		)
 		for name, node := range c.nodes {
 			inbox := node.inbox
 			wasEnrolled := inbox.enrollmentIndex != 0 && inbox.enrollmentIndex < push.startIndex
 			switch {
-			case !push.IsConfirmed || !wasEnrolled || !push.isAddressedTo(node.listing.Role):
+			case push.confirmationIndex == 0 || !wasEnrolled || !push.isAddressedTo(node.listing.Role):
 			case push.Setting != 0:
-				v.checkRuleUnless(mayBeLost, rulePushNewest, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
+				v.checkRuleUnless(exemption, rulePushNewest, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
 			default:
 				isReceived := inbox.receiptIndexes[push] != 0
-				v.checkRuleUnless(mayBeLost, rulePushArrives, isReceived, "%s did not receive %s", name, push.Name)
+				v.checkRuleUnless(exemption, rulePushArrives, isReceived, "%s did not receive %s", name, push.Name)
 				if isReceived && inbox.latest != nil {
-					v.checkRuleUnless(mayBeLost && node.restoreIndex != 0, rulePushNewest, inbox.latest.startIndex >= push.startIndex,
+					v.checkRuleUnless(exemption.grantIf(node.restoreIndex != 0), rulePushNewest, inbox.latest.startIndex >= push.startIndex,
 						"%s ends with %s, although it has applied %s", name, inbox.latest.Name, push.Name)
 				}
 			}

@@ -1,6 +1,9 @@
 package rules
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 type pieceID struct {
 	id    *idState
@@ -14,6 +17,7 @@ type withdrawal struct {
 	eventIndex int
 	// flippedBytes and emptiedIndex are those of the node at that event.
 	flippedBytes, emptiedIndex int
+	isOutdatedInquiry          bool
 }
 
 // holdSource obliges the station to keep the source of id from now on.
@@ -42,11 +46,18 @@ func (c *checker) checkSources(e ListingEvent, station *nodeState, lines map[str
 	}
 	station.hasLostNames = false // only the first listing after that fault
 	for _, line := range lines {
+		if line.State == StateReconciling {
+			c.getID(line.ID).inquiredFile = c.findFile(line.GetKey())
+		}
 		if !line.isPending() && (line.State != StateSourceLost || line.SHA256 == "" || !station.exceedsParity) {
 			continue
 		}
 		if id := c.bindID(line); id != nil && line.isPending() {
 			c.holdSource(station, id)
+			// A full station expires a delta before it stores the replacement, and a restored one may have lost that.
+			if line.ReplacementID == "" && e.QuotaBytes >= LargeQuotaBytes && !station.hadFullDisk && !c.hasStationLostStore(id.file) {
+				id.unreplacedIndex = e.StartIndex
+			}
 			if !e.RunsRelease { // which also counts the base's pieces
 				c.checkStatedProtection(id, line)
 			}
@@ -76,7 +87,7 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 			if slices.Contains(lines[id.id].PieceIndexes, index) || id.isSettledBefore(c.index) {
 				c.Counts[formatRuleCount(rulePiece)]++
 			} else {
-				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex})
+				node.withdrawals = append(node.withdrawals, withdrawal{pieceID{id, index}, c.index, node.flippedBytes, node.emptiedIndex, id.isOutdatedInquiry()})
 			}
 		}
 	}
@@ -85,6 +96,13 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 	if ackedBytes >= minNoticeableBytes && e.StatusCounts.PieceCount == node.listing.StatusCounts.PieceCount-ackedPieceCount {
 		c.checkRule(ruleDone, e.UsedBytes < node.listing.UsedBytes, "%s still uses %d bytes after acks of %d", e.Node, e.UsedBytes, ackedBytes)
 	}
+}
+
+// isOutdatedInquiry reports whether id is an inquiry whose source has changed or vanished. The station has not
+// accepted that content, and gives it up.
+func (id *idState) isOutdatedInquiry() bool {
+	file := id.inquiredFile
+	return file != nil && (file.path.newestIndex > file.creationIndex || file.path.isRemoved)
 }
 
 // isSettledWithoutName reports whether the fleet has settled an ID that no node has listed as an accepted
@@ -119,11 +137,15 @@ func (c *checker) checkWithdrawals(v *Verdict) {
 				isExcused, emptiedIndex = map[pieceID]bool{}, w.emptiedIndex
 			}
 			isSettled := w.piece.id.isSettledBefore(w.eventIndex)
-			isFreed := c.isSettledWithoutName(w.piece.id) || c.canBeReplaced(w.piece.id)
-			if !isSettled && !isFreed && len(isExcused) < w.flippedBytes {
-				isExcused[w.piece] = true
+			exemption := cmp.Or(
+				exemptionOutdatedInquiry.grantIf(w.isOutdatedInquiry),
+				exemptionUnnamedID.grantIf(c.isSettledWithoutName(w.piece.id)),
+				exemptionReplacedDelta.grantIf(c.canBeReplaced(w.piece.id) && w.piece.id.unreplacedIndex < w.eventIndex),
+			)
+			if !isSettled && exemption == "" && (isExcused[w.piece] || len(isExcused) < w.flippedBytes) {
+				isExcused[w.piece], exemption = true, exemptionFlippedByte
 			}
-			v.checkRuleUnless(isExcused[w.piece] || isFreed, rulePiece, isSettled, "event %d: %s dropped piece %d of %s", w.eventIndex, name, w.piece.index, w.piece.id)
+			v.checkRuleUnless(exemption, rulePiece, isSettled, "event %d: %s dropped piece %d of %s", w.eventIndex, name, w.piece.index, w.piece.id)
 		}
 	}
 }

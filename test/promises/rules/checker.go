@@ -29,10 +29,10 @@ type pathState struct {
 	hookSHA256      string   // stated in the latest run of the hook with this COURIER_PATH
 	announcedHashes []string // stated in any run for a version of the path
 
-	// uploadedHashes are those that the hook has read, and wasMissingAtHook reports a run that found no file.
-	uploadedHashes   []string
-	wasMissingAtHook bool
-	isRemoved        bool // the station has deleted the newest version's source
+	// uploadedHashes are those that the hook has read, and missingHashes those of its runs that found no file.
+	uploadedHashes, missingHashes []string
+	newestIndex                   int  // of the creation of the newest version
+	isRemoved                     bool // the station has deleted the newest version's source
 }
 
 func (p *pathState) getNewest() *fileState { return p.versions[len(p.versions)-1] }
@@ -63,8 +63,6 @@ type fileState struct {
 	resend      *resendRequest
 	// isForgotten reports that the base was restored from a copy that may lack a delivery of the file.
 	isForgotten bool
-	// mayMissArchival reports that a restore of the base may have lost the result of the file's hook.
-	mayMissArchival bool
 	// isUnrecorded reports that the base has not listed the file as delivered since it forgot it.
 	isUnrecorded bool
 	// hasUnrecordedID reports that the base has only the ack of one of the IDs.
@@ -85,9 +83,11 @@ func (f *fileState) countExpiries() (count int) {
 	return count
 }
 
-func (f *fileState) isRemovable() bool {
-	return f.RemoveWhen == RemoveAccepted || f.RemoveWhen == RemoveDelivered || f.RemoveWhen == RemoveArchived && !f.mayMissArchival && !f.path.wasMissingAtHook
+func (f *fileState) wasExpiredAfter(index int) bool {
+	return slices.ContainsFunc(f.ids, func(id *idState) bool { return id.expiryIndex > index })
 }
+
+func (f *fileState) isRemovable() bool { return f.RemoveWhen != "" && f.RemoveWhen != RemoveNever }
 
 func (f *fileState) startsWith(prefix FileKey) bool {
 	return prefix.SizeBytes <= f.SizeBytes && workload.ComputeSHA256(f.getPrefix(prefix.SizeBytes)) == prefix.SHA256
@@ -117,6 +117,10 @@ type idState struct {
 	protectedBy         []Holder // the holders when the station last called the file protected
 	// lostUndelivered reports that the station lost its store before the file had appeared.
 	lostUndelivered bool
+	// inquiredFile is the content for which the station has listed the ID as reconciling, or nil.
+	inquiredFile *fileState
+	// unreplacedIndex starts the latest listing in which a station with room for a replacement had none.
+	unreplacedIndex int
 	// lacksBasis reports that the base had enough pieces, but not the earlier content that they refer to.
 	lacksBasis bool
 }
@@ -134,10 +138,11 @@ type nodeState struct {
 	listing ListingEvent        // the latest
 	lines   map[string]FileLine // its lines that are not delivered, by ID
 	held    map[string]*idState // the sources that a station must have
-	// lossIndex is the latest of the lossCount faults that took all or part of the store.
-	lossIndex, lossCount int
-	// damageIndex is the latest fault that could take pieces.
-	damageIndex int
+	// lossIndex is the latest of the losses, which took all or part of the store.
+	lossIndex int
+	losses    []storeLoss
+	// damageIndex is the latest fault that could take pieces, and flipIndex the latest [FaultCorrupt].
+	damageIndex, flipIndex int
 	// restoreIndex is the latest [FaultRestore].
 	restoreIndex int
 	hadFullDisk  bool
@@ -219,7 +224,7 @@ func (e CreationEvent) applyTo(c *checker) {
 	file := c.files[e.FileKey]
 	file.ranks = append(file.ranks, newRank(e.Version, wholeFile))
 	path.versions = append(path.versions, file)
-	path.isRemoved = false
+	path.isRemoved, path.newestIndex = false, c.index
 	c.offerCounts[e.SHA256]++
 }
 
@@ -297,7 +302,9 @@ func (e ListingEvent) applyTo(c *checker) {
 		c.checkRows(e)
 	}
 	c.Counts[formatRuleCount(ruleService)]++
-	c.checkRule(ruleQuota, e.UsedBytes <= e.QuotaBytes+e.getReplacementBytes(), "%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
+	excessBytes := e.UsedBytes - e.QuotaBytes
+	c.checkRuleUnless(exemptionReplacementQuota.grantIf(excessBytes > 0 && excessBytes <= e.getReplacementBytes()), ruleQuota, excessBytes <= 0,
+		"%s uses %d bytes of a quota of %d", e.Node, e.UsedBytes, e.QuotaBytes)
 	if e.Role == RoleStation {
 		c.checkSources(e, node, lines)
 	} else {

@@ -15,7 +15,7 @@ func DescribeEvent(e Event) string {
 		switch typed := value.Interface().(type) {
 		case []byte:
 		case []FileLine:
-			lines = typed
+			lines = append(lines, typed...)
 		case FileKey:
 			fmt.Fprint(&text, " ", typed)
 		default:

@@ -196,9 +196,11 @@ type Warning struct {
 // ListingEvent follows a "courier status" and a "courier files", and every appearance that preceded
 // their end. Lines has a delivered ID only the first time that the node lists it.
 type ListingEvent struct {
-	StartIndex                 int
-	Node, Role                 string
-	Lines                      []FileLine
+	StartIndex int
+	Node, Role string
+	Lines      []FileLine
+	// Parts has the lines of "files --state partial".
+	Parts                      []FileLine `json:",omitempty"`
 	UsedBytes, QuotaBytes      int64
 	StatusCounts, ListedCounts FileCounts
 	ExposedFiles               int  `json:",omitempty"`

@@ -63,15 +63,10 @@ func (e FaultEvent) applyTo(c *checker) {
 		return
 	}
 	c.Counts[CountNodeFaults]++
-	if e.Role == RoleBase && e.Kind == FaultRestore {
-		for _, file := range c.files {
-			file.mayMissArchival = true
-		}
-	}
 	node := c.getNode(e.Node)
 	switch e.Kind {
 	case FaultCorrupt:
-		node.damageIndex = c.index
+		node.damageIndex, node.flipIndex = c.index, c.index
 		node.flippedBytes += e.FlippedBytes
 		node.exceedsParity = node.exceedsParity || e.ExceedsParity
 	case FaultIndexDamage:
@@ -98,10 +93,23 @@ func (e FaultEvent) applyTo(c *checker) {
 	}
 }
 
+// A storeLoss takes what a node stored between two events.
+type storeLoss struct{ snapshotIndex, faultIndex int }
+
+// countLosses returns how many faults can have taken something that the node stored between two events.
+func (n *nodeState) countLosses(startIndex, endIndex int) (count int) {
+	for _, loss := range n.losses {
+		if loss.snapshotIndex < endIndex && loss.faultIndex > startIndex {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *checker) loseStore(e FaultEvent, node *nodeState) {
 	c.recordExposure(node)
 	node.lossIndex, node.damageIndex = c.index, c.index
-	node.lossCount++
+	node.losses = append(node.losses, storeLoss{e.SnapshotIndex, c.index})
 	node.lines, node.doneIndex = nil, 0
 	if e.Kind == FaultTheft || e.Kind == FaultDestroy || e.Kind == FaultAbandon {
 		node.inbox = newInboxState()

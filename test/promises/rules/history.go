@@ -29,7 +29,12 @@ type History struct {
 }
 
 // NewHistory returns an empty history. Unless log is nil, it receives each event as a line of JSON.
-func NewHistory(log io.Writer) *History { return &History{checker: newChecker(), log: log} }
+// A case that needs one of deniedExemptions is a violation.
+func NewHistory(log io.Writer, deniedExemptions ...Exemption) *History {
+	h := &History{checker: newChecker(), log: log}
+	h.checker.deniedExemptions = deniedExemptions
+	return h
+}
 
 var eventTypes = []Event{
 	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, ParkingEvent{}, HookEvent{},
@@ -93,7 +98,7 @@ func (h *History) IncrementCount(name string) {
 func (h *History) ListOutstanding() []Violation {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	v := Verdict{Counts: Counts{}}
+	v := Verdict{Counts: Counts{}, deniedExemptions: h.checker.deniedExemptions}
 	h.checker.checkProgress(&v)
 	return v.Violations
 }

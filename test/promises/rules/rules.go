@@ -113,6 +113,8 @@ func (v Violation) String() string { return fmt.Sprint(v.Rule, ": ", v.Message) 
 type Verdict struct {
 	Counts     Counts
 	Violations []Violation
+	// deniedExemptions excuse nothing.
+	deniedExemptions []Exemption
 }
 
 // checkRule counts one application of rule, and records a violation unless isMet. It returns isMet.
@@ -122,13 +124,4 @@ func (v *Verdict) checkRule(rule Rule, isMet bool, format string, arguments ...a
 		v.Violations = append(v.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
 	}
 	return isMet
-}
-
-// checkRuleUnless is checkRule, except that an exempt case is only counted as such.
-func (v *Verdict) checkRuleUnless(isExempt bool, rule Rule, isMet bool, format string, arguments ...any) {
-	if !isExempt {
-		v.checkRule(rule, isMet, format, arguments...)
-	} else if !isMet {
-		v.Counts["exemption used: "+string(rule)]++
-	}
 }

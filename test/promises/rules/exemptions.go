@@ -1,0 +1,96 @@
+package rules
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// An Exemption names a situation in which a rule need not hold. The empty one means that it must.
+// docs/testing.md gives the limit behind each.
+type Exemption string
+
+// The exemptions for lost and damaged data.
+const (
+	exemptionFlippedByte     Exemption = "flipped-byte"
+	exemptionDamagedHolder   Exemption = "damaged-holder"
+	exemptionUnnamedID       Exemption = "unnamed-id"
+	exemptionUnorderedStores Exemption = "unordered-stores"
+	exemptionLostRequest     Exemption = "lost-request"
+	exemptionUnknownRequest  Exemption = "unknown-request"
+	exemptionLostPush        Exemption = "lost-push"
+	exemptionDamagedPush     Exemption = "damaged-push"
+	exemptionLostFileRow     Exemption = "lost-file-row"
+)
+
+// The exemptions for a restored base.
+const (
+	exemptionForgottenHook     Exemption = "forgotten-hook"
+	exemptionForgottenID       Exemption = "forgotten-id"
+	exemptionForgottenRepeat   Exemption = "forgotten-repeat"
+	exemptionForgottenArchival Exemption = "forgotten-archival"
+	exemptionForgottenOccupant Exemption = "forgotten-occupant"
+	exemptionUnackedVersion    Exemption = "unacked-version"
+	exemptionAmbiguousRevert   Exemption = "ambiguous-revert"
+	exemptionErasedVersion     Exemption = "erased-version"
+	exemptionUnconfirmed       Exemption = "unconfirmed"
+	exemptionUnconfirmedHook   Exemption = "unconfirmed-hook"
+	exemptionExpiredSuccessor  Exemption = "expired-successor"
+)
+
+// The exemptions for a delta or an inquiry that the base cannot use.
+const (
+	exemptionOutdatedInquiry  Exemption = "outdated-inquiry"
+	exemptionReplacedDelta    Exemption = "replaced-delta"
+	exemptionReplacementQuota Exemption = "replacement-quota"
+)
+
+var allExemptions = []Exemption{
+	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
+	exemptionLostPush, exemptionDamagedPush, exemptionLostFileRow,
+	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenArchival, exemptionForgottenOccupant,
+	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionErasedVersion, exemptionUnconfirmed, exemptionUnconfirmedHook, exemptionExpiredSuccessor,
+	exemptionOutdatedInquiry, exemptionReplacedDelta, exemptionReplacementQuota,
+}
+
+// grantIf returns e if isGranted, and otherwise no exemption.
+func (e Exemption) grantIf(isGranted bool) Exemption {
+	if isGranted {
+		return e
+	}
+	return ""
+}
+
+// Exemptions is a comma-separated list that implements [flag.Value].
+type Exemptions []Exemption
+
+func (e *Exemptions) String() string { return fmt.Sprint(*e) }
+
+func (e *Exemptions) Set(list string) error {
+	for name := range strings.SplitSeq(list, ",") {
+		if !slices.Contains(allExemptions, Exemption(name)) {
+			return fmt.Errorf("unknown exemption %q: expected one of %v", name, allExemptions)
+		}
+		*e = append(*e, Exemption(name))
+	}
+	return nil
+}
+
+func formatExemptionCount(e Exemption) string { return "exemption used: " + string(e) }
+
+// ListUsedExemptions returns the exemptions without which a rule would have failed.
+func (c Counts) ListUsedExemptions() []Exemption {
+	return slices.DeleteFunc(slices.Clone(allExemptions), func(e Exemption) bool { return c[formatExemptionCount(e)] == 0 })
+}
+
+// checkRuleUnless is checkRule, except that a case with an exemption is only counted as such.
+func (v *Verdict) checkRuleUnless(exemption Exemption, rule Rule, isMet bool, format string, arguments ...any) {
+	switch {
+	case exemption == "":
+		v.checkRule(rule, isMet, format, arguments...)
+	case slices.Contains(v.deniedExemptions, exemption):
+		v.checkRule(rule, isMet, "without %s: "+format, append([]any{exemption}, arguments...)...)
+	case !isMet:
+		v.Counts[formatExemptionCount(exemption)]++
+	}
+}
