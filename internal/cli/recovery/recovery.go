@@ -3,6 +3,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,8 @@ var ErrUnfinished = errors.New("the recovery is not finished")
 type Options struct {
 	// Directory is the node directory.
 	Directory string
+	// Client, unless nil, replaces the socket in Directory.
+	Client *api.Client
 	// Output receives the report.
 	Output io.Writer
 	// IsApproved is called after Output has received the explanation of a step.
@@ -76,7 +79,7 @@ type recovery struct {
 // Run reports the state of a node and takes the approved steps. It returns nil if a stopped node is ready
 // to start, or a running node needs nothing more.
 func Run(ctx context.Context, options Options) error {
-	r := &recovery{Options: options, client: api.NewClient(options.Directory)}
+	r := &recovery{Options: options, client: cmp.Or(options.Client, api.NewClient(options.Directory))}
 	err := r.refreshStatus(ctx)
 	if errors.Is(err, api.ErrNotRunning) {
 		return r.recoverStoppedNode()

@@ -81,8 +81,10 @@ func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 	slices.SortFunc(c.versions, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
 	droppedCount := 0
 	for ; droppedCount < len(c.versions) && missingBytes > 0; droppedCount++ {
-		c.dropped[c.versions[droppedCount].getFileID()] = true
-		missingBytes -= new(c.versions[droppedCount].describeFile()).GetPayloadBytes()
+		file := c.versions[droppedCount].describeFile()
+		s.options.Logger.Debug("dropped a kept copy", "path", file.Path, "file_id", file.ID)
+		c.dropped[file.ID] = true
+		missingBytes -= file.GetPayloadBytes()
 		s.deltas.revision++
 	}
 	s.mutex.Unlock()
