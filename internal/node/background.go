@@ -10,6 +10,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
 	"courier/internal/fleet"
+	"courier/internal/storage/vfs"
 )
 
 const (
@@ -44,14 +45,32 @@ func (n *Node) Run(ctx context.Context, isIdle func() bool) {
 		})
 	})
 	repeatUntilDone(ctx, nil, func(bool) time.Duration {
-		if err := n.Store.Maintain(ctx, isIdle()); ctx.Err() == nil {
-			n.ReportResult(OperationMaintain, err)
-		}
+		n.maintainStore(ctx, isIdle())
 		if isIdle() {
 			n.saveUnoffered()
 		}
 		return maintenanceInterval
 	})
+}
+
+// A noSpaceError is the ENOSPC of [OperationReceive], with the free space of the store at that time.
+type noSpaceError struct {
+	error
+	freeBytes int64
+}
+
+func (e noSpaceError) Unwrap() error { return e.error }
+
+// maintainStore also clears a noSpaceError once the store has more space, because no further piece may arrive.
+func (n *Node) maintainStore(ctx context.Context, isIdle bool) {
+	if err := n.Store.Maintain(ctx, isIdle); ctx.Err() == nil {
+		n.ReportResult(OperationMaintain, err)
+	}
+	var receiveErr error
+	n.WithState(func(s *State) { receiveErr = s.errorsByOperation[OperationReceive] })
+	if failure, isNoSpace := errors.AsType[noSpaceError](receiveErr); isNoSpace && isIdle && n.Store.GetUsage().FreeBytes() > failure.freeBytes {
+		n.ReportResult(OperationReceive, nil)
+	}
 }
 
 // hasOnlyDerivedHints reports whether the node is a station without contacts. Its new hints then describe
@@ -145,6 +164,9 @@ func (s *State) IsFlushed() bool { return s.flushedFactCount == s.factCount }
 // ReportResult records the result of an operation on the store, and logs the start and the end of a
 // series of failures.
 func (n *Node) ReportResult(operation string, err error) {
+	if operation == OperationReceive && vfs.IsNoSpace(err) {
+		err = noSpaceError{err, n.Store.GetUsage().FreeBytes()}
+	}
 	var previous error
 	n.WithState(func(s *State) {
 		previous = s.errorsByOperation[operation]

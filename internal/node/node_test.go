@@ -234,3 +234,23 @@ func TestFullDiskFreesSettledFilesAndSavesTheFactsLater(t *testing.T) {
 		requireSuccess(t, restarted.Flush(), f.checkStore(restarted, pendingFile), restarted.Close())
 	})
 }
+
+func TestReceiveErrorOfAFullDiskEndsWhenTheDiskHasSpace(t *testing.T) {
+	runOnStationAndRelay(t, func(t *testing.T, f *fixture, self *identity.Identity) {
+		space, err := f.disk.GetSpace("/")
+		requireSuccess(t, err)
+		f.disk.SetCapacity(space.TotalBytes - space.FreeBytes + 20_000)
+		n, err := openNode(f.disk, self)
+		requireSuccess(t, err)
+		defer func() { requireSuccess(t, n.Close()) }()
+		n.ReportResult(OperationReceive, syscall.ENOSPC)
+		for _, isFull := range []bool{true, false} {
+			n.maintainStore(t.Context(), true)
+			n.WithState(func(s *State) { err = s.ListErrors()[OperationReceive] })
+			if vfs.IsNoSpace(err) != isFull {
+				t.Errorf("the receive error is %v with isFull = %t", err, isFull)
+			}
+			f.disk.SetCapacity(space.TotalBytes)
+		}
+	})
+}
