@@ -67,8 +67,8 @@ func (c *Contact) TakeEviction() *piece.Eviction {
 // EvictFile reports that the base has evicted a file.
 func (s *Scheduler) EvictFile(id manifest.FileID) { s.RemovePieces(id, allIndexes) }
 
-// SetHeld reports whether a file waits at the base for something other than pieces. The base takes no piece
-// of such a file, and evicts its pieces for any other file.
+// SetHeld reports whether a file waits at the base for something other than pieces. The base takes pieces
+// of such a file only while that leaves half of its quota free, and evicts them for any other file.
 func (s *Scheduler) SetHeld(id manifest.FileID, isHeld bool) {
 	if s.baseSpace.isHeld == nil {
 		s.baseSpace.isHeld = map[manifest.FileID]bool{}
@@ -107,7 +107,10 @@ func (s *Scheduler) isWithinStartShare(missingBytes int64) bool {
 func (c *Contact) hasBaseSpace(header manifest.Header, missingBytes int64, isStarted, isCompleting bool) bool {
 	s := c.scheduler
 	c.noteBrought(header.ID)
-	if s.baseSpace.isHeld[header.ID] || c.baseRound != nil && c.baseRound.isEvicted[header.ID] && !isCompleting {
+	if s.baseSpace.isHeld[header.ID] {
+		return c.baseRound == nil && missingBytes <= s.getFreeBytes()-s.takeReservation(header.ID)-s.usage.QuotaBytes/2
+	}
+	if c.baseRound != nil && c.baseRound.isEvicted[header.ID] && !isCompleting {
 		return false
 	}
 	reservedBytes := s.takeReservation(header.ID)

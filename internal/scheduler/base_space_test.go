@@ -110,3 +110,15 @@ func TestHeldFileYieldsItsSpaceAndIsDeclinedUntilItsHoldEnds(t *testing.T) {
 		f.requireDelivery(1, func() { f.runContact(carrier, f.base, unlimited) }, held)
 	})
 }
+
+func TestEvictedHeldFileIsPulledAgainOnceTheBaseHasAmpleSpace(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		f.base.quotaBytes = 100 * megabyte
+		held := f.acceptFile(16, manifest.PriorityNormal)
+		f.base.SetHeld(held.ID, true)
+		f.runContact(f.addPieceHolder(held, 0, 15), f.base, unlimited)
+		if indexes := f.base.getIndexes(held); indexes.Len() != 15 {
+			t.Errorf("the base has the indexes %s of the held file, expected 15", indexes)
+		}
+	})
+}
