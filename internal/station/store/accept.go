@@ -153,9 +153,12 @@ func (s *Station) acceptInput(in *input) (Result, error) {
 		case err != nil:
 			return Result{}, err
 		case src.secret.Version >= a.latest.Version:
-			return Result{File: src.describeFile(), IsDuplicate: src.getFileID() == a.lost.getFileID()}, nil
+			a.latest = src.describeFile()
+			if !a.raiseOptions() {
+				return Result{File: a.latest, IsDuplicate: src.getFileID() == a.lost.getFileID()}, nil
+			}
 		}
-		// An older version has its copy again, and the input must still take the path.
+		// The restored version is older than the latest, or has a lower priority or loss tolerance than the input.
 		a.readBytes = 0
 		a = &acceptance{input: in, latest: a.latest}
 	}
@@ -224,12 +227,17 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 	if isDuplicate, err = a.matchPrefix(latest); !isDuplicate || err != nil || latest.State != fleet.FileAccepted {
 		return isDuplicate, err
 	}
-	// A header is signed and relays store it, so a higher priority or loss tolerance needs a new ID.
-	if slices.Index(prioritiesByRank, latest.Priority) < slices.Index(prioritiesByRank, a.Priority) {
-		a.Priority = latest.Priority
+	return !a.raiseOptions(), nil
+}
+
+// raiseOptions gives a at least the priority and the loss tolerance of a.latest, and reports whether either is
+// higher. That needs a new ID, because a header is signed and relays store it.
+func (a *acceptance) raiseOptions() (isHigher bool) {
+	if slices.Index(prioritiesByRank, a.latest.Priority) < slices.Index(prioritiesByRank, a.Priority) {
+		a.Priority = a.latest.Priority
 	}
-	a.LossTolerance = max(a.LossTolerance, latest.LossTolerance)
-	return a.Priority == latest.Priority && a.LossTolerance == latest.LossTolerance, nil
+	a.LossTolerance = max(a.LossTolerance, a.latest.LossTolerance)
+	return a.Priority != a.latest.Priority || a.LossTolerance != a.latest.LossTolerance
 }
 
 // findLostCopy returns a lost version of the input's path that has the input's attributes, or nil.

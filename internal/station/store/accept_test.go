@@ -210,3 +210,17 @@ func TestListFilesAndIntakeSurviveRestart(t *testing.T) {
 		}
 	}
 }
+
+func TestSendThatRestoresALostCopyAlsoRaisesTheLossTolerance(t *testing.T) {
+	f := newFixture(t)
+	lost := f.acceptContent("a", []byte("content"))
+	paths, _ := f.listPayloadFiles(spoolSuffix)
+	requireNoError(t, f.memory.Remove(paths[0]))
+	f.restartStation()
+	request := newRequest("a")
+	request.LossTolerance = 2
+	if raised := f.acceptRequest(request); raised.LossTolerance != 2 || raised.Version <= lost.Version {
+		t.Errorf("result = %+v, expected a later version with the loss tolerance 2", raised)
+	}
+	f.requireState(lost.ID, fleet.FileAccepted)
+}
