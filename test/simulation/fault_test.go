@@ -190,6 +190,7 @@ func (m *machine) loseState(kind rules.FaultKind) {
 	m.recordListing()
 	m.killProcess()
 	m.freeDisk()
+	t.requireSuccess(m.disk.SyncFileSystem("/")) // A file that the killed base has renamed appears before the fault.
 	if kind == rules.FaultWipe {
 		m.recordFault(rules.FaultEvent{Kind: kind})
 		t.removeTree(m.disk, storeDirectory)
