@@ -100,7 +100,7 @@ func (x restoreFleet) confirmBase(confirmation api.Confirmation) {
 func (x restoreFleet) expectOutput(path, expected string) {
 	x.Helper()
 	if content, err := vfs.ReadFile(x.base.Disk, restoreOutputDirectory+path); string(content) != expected {
-		x.Errorf("%s has %.20q (error %v), expected %q", path, content, err, expected)
+		x.Errorf("%s has %.20q (error %v), expected %.20q", path, content, err, expected)
 	}
 }
 

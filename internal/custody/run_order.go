@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"cmp"
 	"slices"
 
 	"courier/internal/fleet"
@@ -76,31 +77,38 @@ func (l *Ledger) DeclareRun(epoch fleet.Epoch, restoredEpochs ...fleet.Epoch) {
 	if l.ownRuns != nil {
 		return
 	}
-	l.ownRuns = l.extendLongestOrder(epoch)
+	l.ownRuns = l.extendOrder(epoch, restoredEpochs)
 	l.restoredEpochs = restoredEpochs
 	l.publishRunOrder()
 }
 
-// extendLongestOrder returns runs whose fact replaces that of the longest order, so restarts add no fact.
-func (l *Ledger) extendLongestOrder(epoch fleet.Epoch) []Run {
-	var longest []Run
+// extendOrder returns runs whose fact replaces an existing one, so restarts add no fact. It extends the order
+// that the latest of ownEpochs has published, and among equals the longest.
+func (l *Ledger) extendOrder(epoch fleet.Epoch, ownEpochs []fleet.Epoch) []Run {
+	findPublisher := func(runs []Run) int {
+		if len(runs) == 0 {
+			return -1
+		}
+		return slices.Index(ownEpochs, runs[len(runs)-1].Epoch)
+	}
+	var best []Run
 	for _, order := range l.listRunOrders(l.self.id) {
-		if len(order.Runs) > len(longest) {
-			longest = order.Runs
+		if cmp.Or(cmp.Compare(findPublisher(order.Runs), findPublisher(best)), cmp.Compare(len(order.Runs), len(best))) > 0 {
+			best = order.Runs
 		}
 	}
-	return append(slices.Clip(longest), Run{epoch, true})
+	return append(slices.Clip(best), Run{epoch, true})
 }
 
-// DeclareEarlierRun precedes [Ledger.DeclareRun]. It declares the first of epochs, this store's last runs in their
-// order, unless one of them is declared. A run that crashes just after its first acceptance is not.
-func (l *Ledger) DeclareEarlierRun(epochs []fleet.Epoch) {
+// DeclareEarlierRun precedes [Ledger.DeclareRun]. epochs are this store's runs in their order. It declares
+// epochs[index], unless that or a later one is declared. A run that crashes just after its first acceptance is not.
+func (l *Ledger) DeclareEarlierRun(epochs []fleet.Epoch, index int) {
 	for _, order := range l.listRunOrders(l.self.id) {
-		if slices.ContainsFunc(order.Runs, func(run Run) bool { return slices.Contains(epochs, run.Epoch) }) {
+		if slices.ContainsFunc(order.Runs, func(run Run) bool { return slices.Contains(epochs[index:], run.Epoch) }) {
 			return
 		}
 	}
-	l.Merge(NewFact(l.self.id, &RunOrder{l.extendLongestOrder(epochs[0])}, l.signer))
+	l.Merge(NewFact(l.self.id, &RunOrder{l.extendOrder(epochs[index], epochs)}, l.signer))
 }
 
 // publishRunOrder inserts the runs that l.ownRuns lacks before those that are known to be later, and publishes the result.

@@ -105,6 +105,7 @@ func (s *Summary) ensureCursor(author fleet.NodeID, incarnation Incarnation, sta
 // has the facts and this node's hints, which precede any payload; other has the hints of third
 // nodes. Each list must be sent in order, and may be cut anywhere.
 func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
+	var clearances []*Record // They follow their version lists, without which they look like those of release 0.2.0.
 	for _, record := range l.facts {
 		certificate, isCertificate := record.Body.(*Certificate)
 		if isCertificate && l.membershipRevision < peer.listedRevision || peer.facts[record.factID] {
@@ -114,8 +115,13 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			continue
 		}
 		peer.facts[record.factID] = true
-		urgent = append(urgent, record)
+		if record.Body.Kind() == KindClearance {
+			clearances = append(clearances, record)
+		} else {
+			urgent = append(urgent, record)
+		}
 	}
+	urgent = append(urgent, clearances...)
 	peer.forgetRedundantFacts(l.facts)
 
 	for _, a := range l.authors {

@@ -16,15 +16,28 @@ const MaxSuccessorCount = 50_000
 // since the base knows the deliveries that its history lacks only by their IDs.
 type VersionList struct {
 	Takeover TakeoverID
+	// Epoch is that of the answering run.
+	Epoch fleet.Epoch
 	// Known are all files in the station's store.
 	Known IDSet
 	// Covered are the files of which Successors has every later version among Known.
 	Covered IDSet
 	// Successors ascend by File.
 	Successors []Successor
-	// SinceRestore are the covered files that were accepted after the store was last restored or replaced.
-	// They follow every file that is not among Known.
+	// WasRestored reports that the store was restored or replaced, so that Known may lack files.
+	WasRestored bool
+	// SinceRestore are the known files that were accepted after that last happened.
 	SinceRestore IDSet
+}
+
+// FollowsUnknownFiles reports whether id was accepted after every file that the store has lost.
+func (v *VersionList) FollowsUnknownFiles(id manifest.FileID) bool {
+	return v.SinceRestore.Contains(id) || id.Epoch == v.Epoch
+}
+
+// KnowsLaterVersions reports whether the store has lost no file that was accepted after id, as far as it can tell.
+func (v *VersionList) KnowsLaterVersions(id manifest.FileID) bool {
+	return v.FollowsUnknownFiles(id) || !v.WasRestored && v.Known.Contains(id)
 }
 
 // Successor states that Next is the version of a path that follows File.
@@ -44,17 +57,20 @@ func (v *VersionList) implies(other Body) bool {
 }
 
 func (v *VersionList) appendTo(b []byte) []byte {
-	b = AppendIDSet(AppendIDSet(appendTakeoverID(b, v.Takeover), v.Known), v.Covered)
+	b = wire.AppendUvarint(appendTakeoverID(b, v.Takeover), v.Epoch)
+	b = AppendIDSet(AppendIDSet(b, v.Known), v.Covered)
 	b = wire.AppendList(b, v.Successors, func(b []byte, s Successor) []byte {
 		return manifest.AppendFileID(manifest.AppendFileID(b, s.File), s.Next)
 	})
-	return AppendIDSet(b, v.SinceRestore)
+	return AppendIDSet(wire.AppendBool(b, v.WasRestored), v.SinceRestore)
 }
 
 func readVersionList(d *wire.Decoder) Body {
-	return &VersionList{readTakeoverID(d), ReadIDSet(d), ReadIDSet(d), wire.ReadBoundedList(d, MaxSuccessorCount, func(d *wire.Decoder) Successor {
-		return Successor{manifest.ReadFileID(d), manifest.ReadFileID(d)}
-	}), ReadIDSet(d)}
+	readSuccessor := func(d *wire.Decoder) Successor { return Successor{manifest.ReadFileID(d), manifest.ReadFileID(d)} }
+	return &VersionList{
+		Takeover: readTakeoverID(d), Epoch: readEpoch(d), Known: ReadIDSet(d), Covered: ReadIDSet(d),
+		Successors: wire.ReadBoundedList(d, MaxSuccessorCount, readSuccessor), WasRestored: d.ReadBool(), SinceRestore: ReadIDSet(d),
+	}
 }
 
 // IterateLaterVersions iterates over the versions that follow id, oldest first.

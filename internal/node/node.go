@@ -144,7 +144,9 @@ func Open(options Options) (*Node, error) {
 	}
 	if self.Role == fleet.RoleStation {
 		n.loadUnoffered()
-		n.publishVersionList()
+		var clearance *custody.Clearance
+		n.WithState(func(*State) { clearance = n.prepareClearance() })
+		n.answerTakeover(clearance)
 	}
 	return n, nil
 }
@@ -183,6 +185,7 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 			firstErr = err
 		}
 	}
+	var clearance *custody.Clearance
 	n.WithState(func(s *State) {
 		for _, record := range valid {
 			n.mergeRecord(record)
@@ -196,12 +199,12 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		case fleet.RoleBase:
 			n.defendTakeover()
 		case fleet.RoleStation:
-			n.answerTakeover()
+			clearance = n.prepareClearance()
 			n.checkRoundTrip()
 		default:
 		}
 	})
-	n.publishVersionList()
+	n.answerTakeover(clearance)
 	return valid, firstErr
 }
 
@@ -213,6 +216,9 @@ func (n *Node) mergeRecord(record *custody.Record) {
 	isNew := n.state.Ledger.Merge(record)
 	if certificate, ok := record.Body.(*custody.Certificate); ok && isNew && n.Identity.Role != fleet.RoleRelay {
 		n.endMarkOfEarlierKey(certificate)
+	}
+	if isNew && record.Author == n.Identity.ID && record.Body.Kind() == custody.KindRunOrder {
+		n.declareRun() // which also orders the earlier runs of this store after those of the lost one
 	}
 }
 

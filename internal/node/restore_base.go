@@ -166,13 +166,13 @@ func (n *Node) ListSettled() (files custody.IDSet) {
 	return files
 }
 
-// GetTakeoverAnswer returns a station's answer to the latest takeover, and whether the base still awaits it.
-func (n *Node) GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isAwaited bool) {
+// GetTakeoverAnswer returns a station's answer to the latest takeover, and [lineage.State.NeedsAnswers].
+func (n *Node) GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isRequired bool) {
 	n.WithState(func(s *State) {
 		answer = s.Ledger.GetTakeoverAnswer(station)
-		isAwaited = n.Lineage.GetState().NeedsAnswers && !answer.HasClearance
+		isRequired = n.Lineage.GetState().NeedsAnswers
 	})
-	return answer, isAwaited
+	return answer, isRequired
 }
 
 // ChangeResendRequests adds files to and withdraws files from those that the base asks to send again.

@@ -47,53 +47,53 @@ func (n *Node) checkRoundTrip() {
 	}
 }
 
-// answerTakeover clears every unoffered file for the latest takeover. The caller holds the mutex.
-func (n *Node) answerTakeover() {
+// prepareClearance returns the argument of answerTakeover, or nil if this store has answered the latest takeover
+// and cleared every unoffered file. The answer of a lost store says nothing about the files of this one.
+// The caller holds the mutex.
+func (n *Node) prepareClearance() *custody.Clearance {
 	ledger, unoffered := n.state.Ledger, &n.state.unoffered
 	latest := ledger.GetTakeover()
 	if latest == nil || latest.ID() == unoffered.answered {
-		return
+		return nil
 	}
 	unoffered.answered = latest.ID()
+	own := n.Lineage.GetState()
+	isAnswered := slices.ContainsFunc(ledger.GetTakeoverAnswer(n.Identity.ID).VersionLists, func(list *custody.VersionList) bool { return own.HasRun(list.Epoch) })
 	// Any earlier answer covers this run, which declares itself later before it offers a file.
-	isCleared := ledger.GetTakeoverAnswer(n.Identity.ID).HasClearance
 	for first := range unoffered.getFiles().Ranges() {
-		isCleared = isCleared && (first.Epoch == n.Epoch || ledger.IsCleared(latest.ID(), first))
+		isAnswered = isAnswered && (first.Epoch == n.Epoch || ledger.IsCleared(latest.ID(), first))
 	}
-	if !isCleared {
-		n.declareRun()
-		ledger.PublishClearance(latest.ID(), unoffered.getFiles())
+	if isAnswered {
+		return nil
 	}
+	return &custody.Clearance{Takeover: latest.ID(), Epoch: n.Epoch, Files: unoffered.getFiles()}
 }
 
 // VersionLister is implemented by the store of a station.
 type VersionLister interface {
-	// ListVersions returns a list whose Takeover is not set.
+	// ListVersions returns a list whose Takeover and Epoch are not set.
 	ListVersions() (*custody.VersionList, error)
 }
 
-// publishVersionList completes a station's answer to the latest takeover. It reads the whole history, so it
-// makes one attempt in a run. The caller must not hold the mutex.
-func (n *Node) publishVersionList() {
-	lister, isStation := n.Store.(VersionLister)
-	if !isStation {
+// answerTakeover publishes clearance, unless it is nil, together with a version list. The list takes a scan of
+// the whole history, so a run makes one attempt. The caller must not hold the mutex.
+func (n *Node) answerTakeover(clearance *custody.Clearance) {
+	if clearance == nil {
 		return
 	}
-	var takeover custody.TakeoverID
-	var isDue bool
+	var list *custody.VersionList
+	if lister, isLister := n.Store.(VersionLister); isLister {
+		var err error
+		if list, err = lister.ListVersions(); err != nil {
+			n.Logger.Warn("cannot list the versions for the restored base, which may ask for files again", "error", err)
+		}
+	}
 	n.WithState(func(s *State) {
-		takeover = s.unoffered.answered
-		isDue = takeover != s.unoffered.listed && len(s.Ledger.GetTakeoverAnswer(n.Identity.ID).VersionLists) == 0
-		s.unoffered.listed = takeover
+		n.declareRun()
+		if list != nil {
+			list.Takeover, list.Epoch = clearance.Takeover, clearance.Epoch
+			s.Ledger.PublishVersionList(list)
+		}
+		s.Ledger.PublishClearance(clearance.Takeover, clearance.Files)
 	})
-	if !isDue {
-		return
-	}
-	list, err := lister.ListVersions()
-	if err != nil {
-		n.Logger.Warn("cannot list the versions for the restored base, which may ask for files again", "error", err)
-		return
-	}
-	list.Takeover = takeover
-	n.WithState(func(s *State) { s.Ledger.PublishVersionList(list) })
 }

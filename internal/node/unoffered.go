@@ -21,10 +21,8 @@ type unofferedSet struct {
 	files     custody.IDSet
 	offered   []manifest.FileID // not yet subtracted from files
 	isChanged bool
-	// answered is the takeover for which files is known to be cleared.
+	// answered is the latest takeover that prepareClearance has seen.
 	answered custody.TakeoverID
-	// listed is the takeover for which publishVersionList has run.
-	listed custody.TakeoverID
 }
 
 func (u *unofferedSet) getFiles() custody.IDSet {
@@ -61,11 +59,10 @@ func (n *Node) loadUnoffered() {
 		epochs := n.Lineage.GetState().Epochs
 		for index, epoch := range epochs {
 			if hasPendingFile[epoch] && epoch != n.Epoch {
-				s.Ledger.DeclareEarlierRun(epochs[index:])
+				s.Ledger.DeclareEarlierRun(epochs, index)
 			}
 		}
 		s.unoffered.files = custody.NewIDSet(ids...).Union(custody.NewEpochSet(n.Identity.ID, n.Epoch))
-		n.answerTakeover()
 	})
 }
 

@@ -19,8 +19,8 @@ const coveredSettledCount = 10_000
 // ListVersions implements [node.VersionLister]. The list covers the pending and the recently settled files.
 func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 	type version struct {
-		id     manifest.FileID
-		number uint64
+		id, resendOf manifest.FileID
+		number       uint64
 	}
 	var known []manifest.FileID
 	versionsByPath, oldestNumbers := map[string][]version{}, map[string]uint64{}
@@ -34,7 +34,7 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 			}
 			oldestNumbers[file.Path] = file.Version
 		}
-		versionsByPath[file.Path] = append(versionsByPath[file.Path], version{file.ID, file.Version})
+		versionsByPath[file.Path] = append(versionsByPath[file.Path], version{file.ID, file.ResendOf, file.Version})
 	}
 	for _, file := range pending {
 		addFile(file)
@@ -51,7 +51,8 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 	var successors []custody.Successor
 	for _, path := range slices.Sorted(maps.Keys(versionsByPath)) {
 		versions := versionsByPath[path]
-		slices.SortFunc(versions, func(a, b version) int { return cmp.Compare(b.number, a.number) })
+		// The resend of an old version has the number of its original, and does not supersede it.
+		slices.SortFunc(versions, func(a, b version) int { return cmp.Or(cmp.Compare(b.number, a.number), a.resendOf.Compare(b.resendOf)) })
 		covered = append(covered, versions[0].id)
 		for i := 1; i < len(versions) && len(successors) < custody.MaxSuccessorCount; i++ {
 			covered = append(covered, versions[i].id)
@@ -61,7 +62,8 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 	slices.SortFunc(successors, func(a, b custody.Successor) int { return a.File.Compare(b.File) })
 	list := &custody.VersionList{Known: custody.NewIDSet(known...), Covered: custody.NewIDSet(covered...), Successors: successors}
 	if own := r.node.Lineage.GetState(); !own.RestoredAt.IsZero() {
-		list.SinceRestore = custody.NewIDSet(slices.DeleteFunc(covered, func(id manifest.FileID) bool { return !own.HasRun(id.Epoch) })...)
+		list.WasRestored = true
+		list.SinceRestore = custody.NewIDSet(slices.DeleteFunc(known, func(id manifest.FileID) bool { return !own.HasRun(id.Epoch) })...)
 	}
 	return list, nil
 }

@@ -255,6 +255,9 @@ func (s *Store) writeHistory(files []*stagedFile) (ids []manifest.FileID, err er
 		return nil, err
 	}
 	for _, file := range files {
+		if err := s.saveUnconfirmedEntry(&file.delivery.entry); err != nil {
+			return nil, err
+		}
 		if err := s.history.Append(file.delivery.entry); err != nil {
 			return nil, err
 		}

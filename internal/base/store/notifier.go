@@ -242,7 +242,7 @@ func (s *Store) checkCurrent(entry *history.Entry, location treePath) (isCurrent
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if gap == placement.PossibleGap {
+	if gap.NeedsConfirmation() {
 		s.markUnconfirmed(entry.ID)
 	}
 	isUnconfirmed = s.unconfirmed.files.Contains(entry.ID)

@@ -201,7 +201,7 @@ func (p *planner) getCompleteness(station fleet.NodeID) *placement.Completeness 
 		s := p.store
 		c := &placement.Completeness{Order: s.options.CompareRuns, Accepted: *s.unconfirmed.accepted.Load()}
 		// In this order, Unrecorded covers every ack that the other values depend on.
-		c.Answer, c.IsAnswerAwaited = s.options.Restore.GetTakeoverAnswer(station)
+		c.Answer, c.IsAnswerRequired = s.options.Restore.GetTakeoverAnswer(station)
 		c.Settled = s.options.Restore.ListSettled()
 		c.Acked = s.options.Restore.ListDelivered()
 		c.Unrecorded = s.ListUnrecorded().SelectStation(station)

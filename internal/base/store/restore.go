@@ -24,8 +24,8 @@ type RestoreState interface {
 	ListDelivered() custody.IDSet
 	// ListSettled returns those and the expired files.
 	ListSettled() custody.IDSet
-	// GetTakeoverAnswer returns the fields Answer and IsAnswerAwaited of [placement.Completeness].
-	GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isAwaited bool)
+	// GetTakeoverAnswer returns the fields Answer and IsAnswerRequired of [placement.Completeness].
+	GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isRequired bool)
 	// ChangeResendRequests changes the set of files that the stations are asked to send again.
 	ChangeResendRequests(added, withdrawn custody.IDSet)
 	// IsResendRequested reports whether that set has a file.

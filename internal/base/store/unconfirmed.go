@@ -9,21 +9,28 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"courier/internal/base/store/placement"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
+	"courier/internal/storage/statefile"
 	"courier/internal/storage/vfs"
 )
 
 // A delivered file is unconfirmed while a restored base cannot rule out that it has lost the record of a
 // newer version. Such a file waits in the versions directory. A hook may remove it there, so the
-// unconfirmed directory has a second link, which is the one that takes the path.
+// unconfirmed directory has a second link, which is the one that takes the path. A copy of the file's history
+// entry lies beside that link, because the next restore may bring a history that lacks it.
 
 const (
 	acceptedFileName = "accepted"
+
+	unconfirmedEntrySuffix                  = ".entry"
+	unconfirmedEntryFormat statefile.Format = "courier unconfirmed 1"
+
 	// maxReviewsPerCall and maxHashedBytesPerCall bound the time for which reviews keep deliveries waiting.
 	maxReviewsPerCall     = 256
 	maxHashedBytesPerCall = 256 << 20
@@ -54,8 +61,16 @@ func (s *Store) loadUnconfirmed() error {
 		return err
 	}
 	for _, link := range links {
-		if id, err := manifest.ParseFileID(link.Name()); err == nil {
-			ids = append(ids, id)
+		name, isEntry := strings.CutSuffix(link.Name(), unconfirmedEntrySuffix)
+		id, err := manifest.ParseFileID(name)
+		if err != nil {
+			continue
+		}
+		ids = append(ids, id)
+		if isEntry && !s.history.Contains(id) {
+			if err := s.recoverUnconfirmedEntry(id); err != nil {
+				return err
+			}
 		}
 	}
 	if s.history.MayHaveUnconfirmed() {
@@ -71,6 +86,32 @@ func (s *Store) loadUnconfirmed() error {
 	}
 	s.markUnconfirmed(ids...)
 	return s.unconfirmed.accepted.openFile(s.newIDSetFile(acceptedFileName))
+}
+
+// saveUnconfirmedEntry follows the durable delivery of entry, and does nothing unless it is unconfirmed.
+func (s *Store) saveUnconfirmedEntry(entry *history.Entry) error {
+	if entry.Outcome != history.Unconfirmed {
+		return nil
+	}
+	err := unconfirmedEntryFormat.Write(s.fs, s.layout.unconfirmedPath(entry.ID)+unconfirmedEntrySuffix, history.AppendEntry(nil, *entry))
+	if errors.Is(err, fs.ErrNotExist) { // The directory was lost, and the link with it.
+		return nil
+	}
+	return err
+}
+
+// recoverUnconfirmedEntry adds the saved entry of id to the history. A damaged one leaves the file unrecorded.
+func (s *Store) recoverUnconfirmedEntry(id manifest.FileID) error {
+	var entry history.Entry
+	body, err := unconfirmedEntryFormat.Read(s.fs, s.layout.unconfirmedPath(id)+unconfirmedEntrySuffix)
+	if err == nil {
+		entry, err = history.DecodeEntry(body)
+	}
+	if err != nil {
+		s.options.Logger.Warn("unconfirmed version stays in the versions directory, because its entry is unreadable", "file", id, "error", err)
+		return nil
+	}
+	return s.history.Append(entry)
 }
 
 // markUnconfirmed requires mutex.
@@ -173,7 +214,7 @@ func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firs
 		case isResolved:
 			resolved = resolved.Union(custody.NewIDSet(id))
 			withdrawn = withdrawn.Union(versionIDs)
-		case !p.getCompleteness(id.Station).IsAnswerAwaited:
+		case !p.getCompleteness(id.Station).IsAnswerAwaited():
 			requested = requested.Union(versionIDs)
 		}
 	}
@@ -206,7 +247,8 @@ func (p *planner) reviewFile(id manifest.FileID) (versionIDs custody.IDSet, isRe
 	if err := s.history.Sync(); err != nil { // The link must outlast a revision that is not durable.
 		return versionIDs, false, err
 	}
-	return versionIDs, true, vfs.RemoveIfExists(s.fs, s.layout.unconfirmedPath(id))
+	linkPath := s.layout.unconfirmedPath(id)
+	return versionIDs, true, errors.Join(vfs.RemoveIfExists(s.fs, linkPath+unconfirmedEntrySuffix), vfs.RemoveIfExists(s.fs, linkPath))
 }
 
 // reviewEntry reports whether a file is no longer unconfirmed. entry is nil if its delivery was interrupted.
@@ -224,7 +266,7 @@ func (p *planner) reviewEntry(entry *history.Entry) (isResolved bool, err error)
 		return true, s.resumeRevision(entry)
 	}
 	gap, err := p.findGapAfterDelivery(entry, entry.ID) // The file has its path, and only its hook waits.
-	return gap != placement.PossibleGap, err
+	return !gap.NeedsConfirmation(), err
 }
 
 // reviseEntry records the final outcome of an unconfirmed entry if that is known. A file takes its path
@@ -245,7 +287,11 @@ func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) 
 		return false, err
 	}
 	if d.decision == placement.TakePath {
-		if err := s.prepareRevision(d); isNameConflict(err) || errors.Is(err, ErrChanged) {
+		if wasRenamed, err := s.wasRenamedByEarlierBase(d); err != nil {
+			return false, err
+		} else if wasRenamed {
+			d.setDecision(placement.AdoptOccupant)
+		} else if err := s.prepareRevision(d); isNameConflict(err) || errors.Is(err, ErrChanged) {
 			s.options.Logger.Warn("confirmed version cannot take its path", "path", entry.Path, "file", entry.ID, "error", err)
 			d.setDecision(placement.KeepAsConflict)
 		} else if err != nil {
@@ -281,6 +327,17 @@ func (p *planner) findNewestDuplicate(entry *history.Entry) (*history.Entry, err
 		}
 	}
 	return newest, err
+}
+
+// wasRenamedByEarlierBase reports whether the file of d has taken its path, and the history has lost that revision.
+// The file is then at its path, or an uplink has moved it away.
+func (s *Store) wasRenamedByEarlierBase(d *delivery) (bool, error) {
+	isAtPath, err := s.hasContent(s.layout.outputPath(&d.entry).String(), &d.entry, true)
+	if !isAtPath && !errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	hasLink, err := existsAny(s.fs, d.sourcePath, s.layout.versionPath(&d.entry).String())
+	return !hasLink, err
 }
 
 // prepareRevision returns [ErrChanged] if neither link of the file has its content.

@@ -8,15 +8,24 @@ import (
 	"courier/internal/storage/history"
 )
 
-// Gap says whether an earlier base has delivered a later version of a file's path, which the history lacks.
+// Gap says whether a later version of a file's path was delivered. An earlier base may have given that version
+// the path, even if this base has recorded another outcome.
 type Gap uint8
 
 // The gaps, in ascending order of evidence.
 const (
 	NoGap Gap = iota
+	// UncheckedGap: nothing suggests a later version, but the station has lost the store that would know of one.
+	UncheckedGap
 	PossibleGap
 	KnownGap
 )
+
+// NeedsConfirmation reports whether the base cannot tell if the file is the newest version.
+func (g Gap) NeedsConfirmation() bool { return g == UncheckedGap || g == PossibleGap }
+
+// IsSuspected reports whether anything suggests a later version. Only then is a repeat of the file written again.
+func (g Gap) IsSuspected() bool { return g >= PossibleGap }
 
 // Completeness is what the base knows about the deliveries from one station that its history lacks.
 // Without unrecorded files and without a takeover, it finds no gap.
@@ -26,11 +35,14 @@ type Completeness struct {
 	Settled, Acked, Unrecorded custody.IDSet
 	// Answer is the station's answer to the base's takeover.
 	Answer custody.TakeoverAnswer
-	// IsAnswerAwaited reports that there is none yet, so that Unrecorded may lack any file.
-	IsAnswerAwaited bool
-	// Accepted are the files for which the operator has ruled out a possible gap.
+	// IsAnswerRequired reports that Unrecorded may lack any file, because an ack can be lost or late.
+	IsAnswerRequired bool
+	// Accepted are the files that the operator has confirmed.
 	Accepted custody.IDSet
 }
+
+// IsAnswerAwaited reports whether a required answer has not arrived.
+func (c *Completeness) IsAnswerAwaited() bool { return c.IsAnswerRequired && !c.Answer.HasClearance }
 
 // FindGap returns the gap after entry. ignoredID, which is being delivered, does not count as a later version.
 func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) Gap {
@@ -38,29 +50,58 @@ func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) 
 	if c.Settled.Contains(id) { // A station resends a settled file only if it is still the newest version.
 		id = entry.ID
 	}
-	isPossible, suspects := c.IsAnswerAwaited, c.Unrecorded
+	gap := max(c.findListedGap(id, entry.ID, ignoredID), c.findUnlistedGap(id))
+	if gap.NeedsConfirmation() && c.Accepted.Contains(entry.ID) {
+		return NoGap
+	}
+	return gap
+}
+
+// findListedGap examines the later versions of id that the station has listed.
+func (c *Completeness) findListedGap(id manifest.FileID, ignoredIDs ...manifest.FileID) (gap Gap) {
 	for _, list := range c.Answer.VersionLists {
-		if !list.Covered.Contains(id) {
-			continue
-		}
-		suspects = suspects.Subtract(list.Known)
 		for later := range list.IterateLaterVersions(id) {
-			if c.Unrecorded.Contains(later) {
+			switch {
+			case c.Unrecorded.Contains(later):
 				return KnownGap
+			case slices.Contains(ignoredIDs, later):
+			case c.Acked.Contains(later):
+				return KnownGap
+			case !c.Answer.Cleared.Contains(later) && !c.followsAnswer(later):
+				gap = PossibleGap // Its ack may still be on a relay, even if it has expired.
 			}
-			// Its ack may still be on a relay, even if it has expired.
-			isPossible = isPossible || later != ignoredID && !c.Acked.Contains(later) && !c.Answer.Cleared.Contains(later)
 		}
 	}
-	// A file from after the answer, or after the station's own restore, also follows the runs whose order every node has lost.
-	isNew := slices.ContainsFunc(c.Answer.FirstNewIDs, func(first manifest.FileID) bool { return id == first || c.Order.compareIDs(id, first) > 0 })
-	isNew = isNew || slices.ContainsFunc(c.Answer.VersionLists, func(list *custody.VersionList) bool { return list.SinceRestore.Contains(id) })
-	for _, last := range suspects.Ranges() {
-		order := c.Order.compareIDs(id, last)
-		isPossible = isPossible || order < 0 || order == 0 && !isNew
-	}
-	if isPossible && !c.Accepted.Contains(entry.ID) {
+	return gap
+}
+
+// findUnlistedGap examines whether a file that the station has not listed may be a later version of id.
+func (c *Completeness) findUnlistedGap(id manifest.FileID) Gap {
+	if c.IsAnswerAwaited() {
 		return PossibleGap
 	}
+	suspects, isNew := c.Unrecorded, c.followsAnswer(id)
+	isChecked := isNew || !c.IsAnswerRequired || len(c.Answer.VersionLists) == 0 // Release 0.2.0 has no lists.
+	for _, list := range c.Answer.VersionLists {
+		if list.Covered.Contains(id) {
+			suspects = suspects.Subtract(list.Known)
+		}
+		isNew = isNew || list.FollowsUnknownFiles(id)
+		isChecked = isChecked || list.KnowsLaterVersions(id)
+	}
+	for _, last := range suspects.Ranges() {
+		// A new file also follows the runs whose order every node has lost.
+		if order := c.Order.compareIDs(id, last); order < 0 || order == 0 && !isNew {
+			return PossibleGap
+		}
+	}
+	if !isChecked {
+		return UncheckedGap
+	}
 	return NoGap
+}
+
+// followsAnswer reports whether the station accepted id after it had heard of the takeover.
+func (c *Completeness) followsAnswer(id manifest.FileID) bool {
+	return slices.ContainsFunc(c.Answer.FirstNewIDs, func(first manifest.FileID) bool { return id == first || c.Order.compareIDs(id, first) > 0 })
 }

@@ -99,7 +99,7 @@ func Decide(in Input) Decision {
 		return in.dropIfDelivered(KeepAsConflict)
 	case in.Occupant == IdenticalFile && !in.IsRequested:
 		return AdoptOccupant
-	case in.GapAfterCandidate == PossibleGap:
+	case in.GapAfterCandidate.NeedsConfirmation():
 		return KeepAsUnconfirmed
 	case in.Occupant == LatestFile && in.repeatsLatest(): // The hook may have uploaded a version in between.
 		return AdoptOccupant
@@ -132,7 +132,7 @@ func isSameVersion(candidate, recorded *history.Entry) bool {
 
 // isLatestCurrent reports whether no delivery has taken the path from in.Latest.
 func (in Input) isLatestCurrent() bool {
-	return !in.IsLatestDisplaced && in.GapAfterLatest == NoGap && (!in.WasRestored || !in.hasUnknownOccupant())
+	return !in.IsLatestDisplaced && !in.GapAfterLatest.IsSuspected() && (!in.WasRestored || !in.hasUnknownOccupant())
 }
 
 func (in Input) hasUnknownOccupant() bool {

@@ -134,6 +134,10 @@ func TestFindGap(t *testing.T) {
 	newAnswer := func(firstSequence uint32) custody.TakeoverAnswer {
 		return custody.TakeoverAnswer{FirstNewIDs: []manifest.FileID{newID(firstSequence)}}
 	}
+	original, restored := &custody.VersionList{Epoch: 2, Known: newIDSet(5)}, &custody.VersionList{Epoch: 2, Known: newIDSet(5), WasRestored: true}
+	requireAnswer := func(lists ...*custody.VersionList) Completeness {
+		return Completeness{IsAnswerRequired: true, Answer: custody.TakeoverAnswer{HasClearance: true, VersionLists: lists}}
+	}
 	for name, test := range map[string]struct {
 		entry        *history.Entry
 		completeness Completeness
@@ -143,7 +147,14 @@ func TestFindGap(t *testing.T) {
 		"accepted after its station lost a run of unknown order": {file, Completeness{
 			Unrecorded: ofUnorderedRun, Answer: custody.TakeoverAnswer{VersionLists: []*custody.VersionList{{SinceRestore: newIDSet(5)}}},
 		}, NoGap},
-		"no answer yet":                       {file, Completeness{IsAnswerAwaited: true}, PossibleGap},
+		"no answer yet":                       {file, Completeness{IsAnswerRequired: true}, PossibleGap},
+		"answer of release 0.2.0":             {file, requireAnswer(), NoGap},
+		"known to the original store":         {file, requireAnswer(original), NoGap},
+		"unknown to the original store":       {newEntry(6, 'A'), requireAnswer(original), UncheckedGap},
+		"known only to a restored store":      {file, requireAnswer(restored), UncheckedGap},
+		"known to both stores":                {file, requireAnswer(restored, original), NoGap},
+		"accepted by the answering run":       {ofLaterRun, requireAnswer(restored), NoGap},
+		"answer waived by the operator":       {file, Completeness{Answer: requireAnswer(restored).Answer}, NoGap},
 		"earlier unrecorded file":             {file, Completeness{Unrecorded: newIDSet(4)}, NoGap},
 		"later unrecorded file":               {file, Completeness{Unrecorded: newIDSet(7)}, PossibleGap},
 		"unrecorded file of an earlier run":   {ofLaterRun, Completeness{Unrecorded: newIDSet(7)}, NoGap},
@@ -156,7 +167,7 @@ func TestFindGap(t *testing.T) {
 		"listed as a later version":           {file, Completeness{Unrecorded: newIDSet(8), Answer: answer, Accepted: newIDSet(5)}, KnownGap},
 		"later version was offered":           {file, Completeness{Answer: answer}, PossibleGap},
 		"later versions have expired":         {file, Completeness{Answer: answer, Settled: newIDSet(6, 8)}, PossibleGap},
-		"later versions are recorded":         {file, Completeness{Answer: answer, Acked: newIDSet(6, 8)}, NoGap},
+		"later versions are recorded":         {file, Completeness{Answer: answer, Acked: newIDSet(6, 8)}, KnownGap},
 		"unknown to the station":              {file, Completeness{Unrecorded: newIDSet(9), Answer: cleared}, PossibleGap},
 		"not covered by the list":             {newEntry(4, 'A'), Completeness{Unrecorded: newIDSet(7), Answer: cleared}, PossibleGap},
 		"resend of a settled file":            {resend, Completeness{Unrecorded: newIDSet(5, 7), Settled: newIDSet(5, 7)}, NoGap},

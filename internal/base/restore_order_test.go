@@ -1,0 +1,131 @@
+package base_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/role/roletest"
+)
+
+// sendOnce is sendText for a source that is then deleted, so that no resend can confirm the version.
+func (x restoreFleet) sendOnce(path, text string) string {
+	id := x.sendText(path, text)
+	x.station.RemoveTree("/" + path)
+	return id
+}
+
+func (x restoreFleet) deleteGossip(nodes ...*roletest.Node) {
+	for _, node := range nodes {
+		node.RestartWith(func(*config.Config) { node.RemoveTree("/node/store/gossip") })
+	}
+}
+
+func TestEachStoreOfAStationAnswersTheTakeover(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		x.sendOnce("old", "1")
+		x.fast.Visit(x.station, x.base)
+		x.deleteGossip(x.base)
+		x.slow.Visit(x.base) // It gets the ack without the run order.
+		restore()
+		x.station.ReplaceStationStore()
+		x.sendOnce("other", "1")
+		x.station.Restart()
+		x.slow.Visit(x.base, x.station, x.base)
+		x.station.ReplaceStationStore()
+		x.sendOnce("new", "2")
+		x.station.Restart()
+		x.slow.Visit(x.station, x.base)
+		x.confirmBase(api.Confirmation{})
+		x.expectOutput("new", "2")
+	})
+}
+
+func TestRunThatEndedBeforeItsFirstContactFollowsTheLostStore(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.station.ReplaceStationStore()
+		for _, text := range []string{"1", "2", "3"} { // The clock stands still, so each raises the version number.
+			x.station.Restart()
+			x.sendOnce("table", text)
+		}
+		x.fast.Visit(x.station, x.base)
+		x.station.ReplaceStationStore()
+		x.sendOnce("table", "new")
+		x.station.Restart()
+		x.fast.Visit(x.station, x.base)
+		x.expectOutput("table", "new")
+	})
+}
+
+func TestRevertIsWrittenAfterTheVersionBetweenWasDeliveredAgain(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		original := make([]byte, 1_100_000)               // too large for x.fast
+		_, _ = rand.NewChaCha8([32]byte{}).Read(original) // It cannot fail.
+		x.sendOnce("table", string(original))
+		x.slow.Visit(x.station, x.base)
+		restore := x.backUpNode(x.base)
+		changedID := x.sendOnce("table", "changed")
+		x.fast.Visit(x.station)
+		x.slow.Visit(x.station, x.base)
+		x.deleteGossip(x.slow) // with the only ack of changedID
+		x.sendOnce("table", string(original))
+		x.slow.Visit(x.station)
+		restore()
+		x.base.RemoveTree(restoreOutputDirectory) // An uplink has taken the changed version.
+		x.fast.Visit(x.base, x.station, x.base)
+		x.confirmBase(api.Confirmation{})
+		x.expectLocation(changedID, "versions")
+		x.slow.Visit(x.base)
+		x.expectOutput("table", string(original))
+	})
+}
+
+func TestVersionWaitsForTheOperatorIfEveryRecordOfItsSuccessorIsLost(t *testing.T) {
+	for _, hasBackup := range []bool{false, true} {
+		runRestoreTest(t, func(x restoreFleet) {
+			restore := x.backUpNode(x.base)
+			oldID := x.sendLargeFile("table")
+			x.slow.Visit(x.station)
+			restoreStation := x.backUpNode(x.station)
+			x.station.Send("table", 3, api.SendOptions{})
+			x.fast.Visit(x.station, x.base) // It never returns with the ack.
+			restore()
+			if hasBackup {
+				restoreStation()
+			} else {
+				x.station.ReplaceStationStore()
+			}
+			x.slow.Visit(x.base, x.station, x.base)
+			x.confirmBase(api.Confirmation{})
+			x.expectLocation(oldID, "versions")
+			x.expectWarning("version_unconfirmed", true)
+			x.confirmBase(api.Confirmation{AcceptsVersions: true})
+			x.expectLocation(oldID, "delivered")
+		})
+	}
+}
+
+func TestUnconfirmedVersionSurvivesAnotherRestore(t *testing.T) {
+	for name, isInBackup := range map[string]bool{"the backup lacks its delivery": false, "the backup lacks its confirmation": true} {
+		t.Run(name, func(t *testing.T) {
+			runRestoreTest(t, func(x restoreFleet) {
+				restore := x.backUpNode(x.base)
+				restore()
+				x.confirmBase(api.Confirmation{})
+				id := x.sendOnce("table", "1")
+				x.slow.Visit(x.station, x.base)
+				x.expectLocation(id, "versions")
+				if isInBackup {
+					restore = x.backUpNode(x.base)
+					x.slow.Visit(x.station, x.base)
+				}
+				restore("delivered", "versions", "unconfirmed")
+				x.slow.Visit(x.base, x.station, x.base)
+				x.expectOutput("table", "1")
+				x.expectLocation(id, "delivered")
+			})
+		})
+	}
+}
