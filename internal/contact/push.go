@@ -84,6 +84,7 @@ func (c *Contact) commitStores(files []manifest.FileID) (err error) {
 	if c.receiver.sink == nil {
 		return nil
 	}
+	c.node.FlushBeforeCommit()
 	return c.receiver.sink.Commit(slices.DeleteFunc(files, manifest.FileID.IsPush)...)
 }
 

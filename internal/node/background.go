@@ -100,6 +100,9 @@ func (n *Node) countFact(_, added *custody.Record) {
 		return
 	}
 	n.state.factCount++
+	if kind := added.Body.Kind(); kind == custody.KindCertificate || kind == custody.KindRunOrder {
+		n.state.prerequisiteCount++
+	}
 	switch added.Body.(type) {
 	case *custody.Ack, *custody.Expiry, *custody.Archival,
 		*custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits these.
@@ -136,12 +139,20 @@ func (n *Node) Flush() error {
 		settled      custody.IDSet
 		factCount    uint64
 		needsRemoval bool
+
+		prerequisiteCount, savedPrerequisiteCount uint64
 	)
 	n.WithState(func(s *State) {
 		batch, settled, factCount = n.archive.CollectChanges(s.Ledger), s.Ledger.Settled(), s.factCount
 		needsRemoval, s.needsRemoval = s.needsRemoval, false
+		prerequisiteCount, savedPrerequisiteCount = s.prerequisiteCount, s.savedPrerequisiteCount
 	})
 	err := errors.Join(n.Lineage.Save(), n.archive.Save(batch))
+	if savedPrerequisiteCount != prerequisiteCount {
+		if err = errors.Join(err, n.saveCertificates()); err == nil {
+			n.WithState(func(s *State) { s.savedPrerequisiteCount = prerequisiteCount })
+		}
+	}
 	if n.Identity.Role != fleet.RoleRelay {
 		err = errors.Join(err, n.archiveTimes.addStatement(n.GetArchival()))
 	}

@@ -62,9 +62,10 @@ type Node struct {
 	mutex sync.Mutex
 	state State
 
-	flushMutex    sync.Mutex // guards archive; taken before mutex
-	archive       *archive.Archive
-	flushRequests concurrency.Signal
+	flushMutex      sync.Mutex // guards archive and certificateFile; taken before mutex
+	archive         *archive.Archive
+	certificateFile certificateFile
+	flushRequests   concurrency.Signal
 }
 
 // State is the part of a node that [Node.WithState] lends to one caller at a time.
@@ -84,6 +85,8 @@ type State struct {
 	errorsByOperation map[string]error
 	unoffered         unofferedSet
 	hasAccepted       bool // a file in this run
+	// prerequisiteCount counts the merged facts that the delivery of pieces depends on.
+	prerequisiteCount, savedPrerequisiteCount uint64
 	// expectsOtherRuns is set while the base's takeover is recent, so that unknown runs are its predecessors.
 	expectsOtherRuns bool
 }
