@@ -200,7 +200,7 @@ func (a *deltaAssembly) isApplied() bool {
 	case newest.ID == a.entry.ID:
 		return true
 	case a.delta.IsChained:
-		return newest.ID != a.delta.Previous && a.store.chains.isNewer(&newest, &a.entry)
+		return newest.ID != a.delta.Previous && a.store.isNewer(&newest, &a.entry)
 	default:
 		return newest.SizeBytes > a.entry.SizeBytes
 	}

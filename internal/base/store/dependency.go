@@ -122,7 +122,7 @@ func (x *dependencyIndex) checkHold(file *stagedFile) error {
 	delta := file.secret.Delta
 	if file.state == stateReceiving && delta.IsSpliced() && x.isPreviousExpected(file) {
 		latest, _ := x.store.history.GetLatest(file.getPathKey()) // After an error the file waits.
-		file.isOvertaken = latest != nil && latest.Version > file.secret.Version
+		file.isOvertaken = latest != nil && x.store.isNewer(latest, new(history.NewEntry(file.Header, file.secret)))
 	}
 	switch {
 	case x.hasOtherCopy(file):
@@ -200,7 +200,9 @@ func (x *dependencyIndex) wakeDependents(file *stagedFile) {
 		}
 	}
 	for _, dependent := range dependents.listSorted() {
-		dependent.isOvertaken = dependent.isOvertaken || !dependent.isIncrement() && file.secret.Version > dependent.secret.Version
+		if !dependent.isIncrement() && x.store.isNewer(new(history.NewEntry(file.Header, file.secret)), new(history.NewEntry(dependent.Header, dependent.secret))) {
+			dependent.isOvertaken = true
+		}
 		x.wakeFile(dependent)
 	}
 }

@@ -35,27 +35,10 @@ func (s *Store) ListGrowing(filter history.Filter) (files []GrowingFile) {
 	return files
 }
 
-// isNewer orders two versions or increments of one path.
-func (t *chainTable) isNewer(a, b *history.Entry) bool {
-	x, y := a.ID, b.ID
-	switch {
-	case x.IsFile() && y.IsFile():
-		return t.store.isNewer(a, b)
-	case x.Epoch != y.Epoch:
-		return cmp.Or(t.store.options.CompareRuns(x.Station, x.Epoch, y.Epoch), cmp.Compare(a.Version, b.Version)) > 0
-	case !x.IsFile() && !y.IsFile():
-		return x.Sequence > y.Sequence
-	case y.IsFile(): // The base may have raised b.Version.
-		return a.Version > b.Version || a.AcceptedAt > b.AcceptedAt
-	default:
-		return !t.isNewer(b, a)
-	}
-}
-
 // findNewestChain returns nil if the path has no chain.
 func (t *chainTable) findNewestChain(key history.PathKey) (newest *chain, newestView chainView) {
 	for _, c := range t.listByPath(key) {
-		if view := t.getView(c.id); newest == nil || t.isNewer(&view.entry, &newestView.entry) {
+		if view := t.getView(c.id); newest == nil || t.store.isNewer(&view.entry, &newestView.entry) {
 			newest, newestView = c, view
 		}
 	}
@@ -71,7 +54,7 @@ func (t *chainTable) updateLink(entry *history.Entry) {
 	defer t.treeMutex.Unlock()
 	newest, view := t.findNewestChain(entry.PathKey())
 	if view.isPinned {
-		if latest, _ := t.store.history.GetLatest(entry.PathKey()); latest != nil && !t.isNewer(&view.entry, latest) {
+		if latest, _ := t.store.history.GetLatest(entry.PathKey()); latest != nil && !t.store.isNewer(&view.entry, latest) {
 			newest = nil
 		}
 	}

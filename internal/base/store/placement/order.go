@@ -19,13 +19,26 @@ func (o Order) compareIDs(a, b manifest.FileID) int {
 	return o(a.Station, a.Epoch, b.Epoch)
 }
 
-// IsNewer reports whether a is a later version than b. Version numbers depend on the clock once a station
-// has lost its store, so they decide only between runs whose order is unknown.
+// IsNewer reports whether a is a later version or increment of a path than b. Version numbers depend on the clock
+// once a station has lost its store, so they decide only where the IDs have no known order.
 // A resend has the position of the file that it repeats, and follows other copies of its content.
 func (o Order) IsNewer(a, b *history.Entry) bool {
 	x, y := a.GetPosition(), b.GetPosition()
-	if a.SHA256 == b.SHA256 {
+	if a.SHA256 == b.SHA256 || !a.ID.IsFile() || !b.ID.IsFile() {
 		x, y = a.ID, b.ID
 	}
-	return x != y && cmp.Or(o.compareIDs(x, y), cmp.Compare(a.Version, b.Version)) > 0
+	switch {
+	case x.Epoch != y.Epoch || x.IsFile() == y.IsFile():
+		return x != y && cmp.Or(o.compareIDs(x, y), cmp.Compare(a.Version, b.Version)) > 0
+	case y.IsFile():
+		return followsVersion(a, b)
+	default:
+		return !followsVersion(b, a)
+	}
+}
+
+// followsVersion orders an increment and a version of one run, whose IDs come from two sequences. A version has
+// at least the number of the increments before it, and the base may have raised that.
+func followsVersion(increment, version *history.Entry) bool {
+	return increment.Version > version.Version || increment.Version < version.Version && increment.AcceptedAt > version.AcceptedAt
 }

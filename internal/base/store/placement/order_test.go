@@ -1,0 +1,29 @@
+package placement
+
+import (
+	"testing"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+func TestIsNewerOrdersIncrementsAndVersions(t *testing.T) {
+	const part = manifest.FirstPartSequence
+	describe := func(epoch fleet.Epoch, sequence uint32, version uint64, acceptedAt fleet.Time) *history.Entry {
+		return &history.Entry{ID: manifest.FileID{Station: 7, Epoch: epoch, Sequence: sequence}, Version: version, AcceptedAt: acceptedAt}
+	}
+	for name, test := range map[string]struct{ older, newer *history.Entry }{
+		"two increments":                       {describe(1, part, 5, 9), describe(1, part+1, 5, 8)},
+		"increment after a version":            {describe(1, 3, 5, 9), describe(1, part, 6, 8)},
+		"increment after a raised version":     {describe(1, 3, 99, 8), describe(1, part, 6, 9)},
+		"version after an increment":           {describe(1, part, 5, 8), describe(1, 3, 6, 9)},
+		"version after the clock was set back": {describe(1, part, 5, 9), describe(1, 3, 5, 8)},
+		"version of a later run":               {describe(1, part, 6, 9), describe(2, 3, 5, 8)},
+		"increment of an unordered run":        {describe(1, 3, 5, 9), describe(3, part, 6, 8)},
+	} {
+		if order := Order(compareRuns); !order.IsNewer(test.newer, test.older) || order.IsNewer(test.older, test.newer) {
+			t.Errorf("%s: expected %+v to be newer than %+v, and not the reverse", name, test.newer, test.older)
+		}
+	}
+}
