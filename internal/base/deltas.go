@@ -81,6 +81,7 @@ func getPathKey(entry *catalogue.Entry) history.PathKey {
 func (s *Service) maintainChains() {
 	undelivered := slices.DeleteFunc(s.collectUndelivered(history.Filter{}), func(file undeliveredFile) bool { return !file.isPending() })
 	s.deltaReport.publishChange(s.Node, &s.deltaReport.orphaned, s.findOrphanedIncrements(undelivered))
+	s.publishStagedFiles(undelivered)
 
 	// A chain can change its path, so any delta that was accepted within the lease of a basis may refer to it.
 	referenceTimes, reportTimes := map[fleet.NodeID][]fleet.Time{}, map[fleet.NodeID]fleet.Time{}

@@ -22,7 +22,8 @@ type undeliveredFile struct {
 	*catalogue.Entry
 	state fleet.FileState
 	// staged is nil unless the base has blocks of the file.
-	staged *store.PendingFile
+	staged        *store.PendingFile
+	isInCatalogue bool
 }
 
 func (f undeliveredFile) isVersion() bool { return cmp.Or(f.Replaces, f.ID).IsFile() }
@@ -45,8 +46,14 @@ func (f undeliveredFile) convertToPending() diagnosis.File {
 // collectUndelivered returns the undelivered files that match filter, in the order of acceptance.
 func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 	var files []undeliveredFile
-	stagedEntries := map[manifest.FileID]*catalogue.Entry{}
-	for _, staged := range s.store.ListPending(filter) {
+	var records []*custody.Record
+	var acked, settled custody.IDSet
+	stagedFiles, stagedIndexes := s.store.ListPending(filter), map[manifest.FileID]int{}
+	s.Node.WithState(func(state *node.State) {
+		records, acked, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered(), state.Ledger.Settled()
+	})
+	isLost := s.catalogue.ListLostIDs(records)
+	for _, staged := range stagedFiles {
 		entry := &catalogue.Entry{
 			ID: staged.ManifestID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
 			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: fleet.FileAccepted,
@@ -58,20 +65,19 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		if staged.Err != nil {
 			entry.Reason = staged.Err.Error()
 		}
-		stagedEntries[entry.ID] = entry
-		files = append(files, undeliveredFile{entry, fleet.FileAccepted, &staged})
+		if isLost[staged.ID] {
+			entry.State = fleet.FileSourceLost
+		}
+		stagedIndexes[entry.ID] = len(files)
+		files = append(files, undeliveredFile{Entry: entry, state: fleet.FileAccepted, staged: &staged})
 	}
 
-	var records []*custody.Record
-	var acked, settled custody.IDSet
-	s.Node.WithState(func(state *node.State) {
-		records, acked, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered(), state.Ledger.Settled()
-	})
 	entries := s.catalogue.ListEntries(records, filter)
 	for index := range entries {
 		entry := &entries[index]
-		if staged := stagedEntries[entry.ID]; staged != nil {
-			staged.State = entry.State
+		if stagedIndex, isStaged := stagedIndexes[entry.ID]; isStaged {
+			files[stagedIndex].State = entry.State
+			files[stagedIndex].isInCatalogue = true
 			continue
 		}
 		state, isListed := entry.State, slices.Contains(api.ListedStates, entry.State)
@@ -83,7 +89,7 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		} else if settled.Contains(entry.ID) && !settled.Contains(manifest.MarkUnusable(entry.ID)) { // The mark announces a replacement.
 			state = fleet.FileExpired
 		}
-		files = append(files, undeliveredFile{Entry: entry, state: state})
+		files = append(files, undeliveredFile{Entry: entry, state: state, isInCatalogue: true})
 	}
 	replacements := map[manifest.FileID]manifest.FileID{}
 	for _, file := range files {
@@ -99,6 +105,17 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 	})
 	return files
+}
+
+// publishStagedFiles tells the stations about the pending files that no other record names.
+func (s *Service) publishStagedFiles(pending []undeliveredFile) {
+	var ids []manifest.FileID
+	for _, file := range pending {
+		if file.staged != nil && file.staged.Indexes.IsEmpty() && !file.isInCatalogue {
+			ids = append(ids, file.ID)
+		}
+	}
+	s.Node.WithState(func(state *node.State) { state.Ledger.PublishStagedFiles(custody.NewIDSet(ids...)) })
 }
 
 // ScanPendingFiles implements [role.Service]. It includes the files of which the base has no piece.

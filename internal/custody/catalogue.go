@@ -106,10 +106,11 @@ func (l *Ledger) ListCatalogueRecords() []*Record {
 }
 
 // IterateMentionedFiles iterates over the unsettled files of a station that its catalogue or the
-// base's holdings list, with repetitions and in no particular order. It ignores relays, which could
+// base's hints list, with repetitions and in no particular order. It ignores relays, which could
 // invent files. The iterator is a snapshot, which may be used concurrently with the ledger.
 func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.FileID] {
 	records, settled := l.ListCatalogueRecords(), l.settled
+	staged := findBaseRequest[StagedFiles](l, station).Files.SelectStation(station).Subtract(settled)
 	for node, profile := range l.Profiles() {
 		if profile.Role != fleet.RoleBase {
 			continue
@@ -121,6 +122,11 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 		}
 	}
 	return func(yield func(manifest.FileID) bool) {
+		for id := range staged.All() {
+			if !yield(id) {
+				return
+			}
+		}
 		var ids []manifest.FileID
 		for _, record := range records {
 			switch ids = ids[:0]; body := record.Body.(type) {

@@ -258,6 +258,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		&Profile{Stations: []fleet.NodeID{1}, Visits: []Visit{{Peer: 2, IsCut: true}}},
 		&Catalogue{manifest.FileID{Station: 1}, files, []byte("sealed")},
 		&Exceptions{1, []byte("sealed")},
+		&StagedFiles{Station: 1, Files: files},
 		&PushReport{files, files, PushOutcome{1, 2, 3, 4, "failure"}},
 		&PushResults{[]PushResult{{State: PushFailed, Failure: "failure"}}, 5},
 		&Readback{KindSettings, []byte("sealed")},

@@ -49,6 +49,7 @@ const (
 	KindResendQueries    Kind = 28
 	KindStandingPatterns Kind = 30
 	KindPatternMatches   Kind = 31
+	KindStagedFiles      Kind = 34
 	KindPushResults      Kind = 40
 	KindPushReplay       Kind = 41
 	KindSettings         Kind = 42
@@ -78,6 +79,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindClaims:           readClaims,
 	KindPushReport:       readPushReport,
 	KindStranded:         readStranded,
+	KindStagedFiles:      readStagedFiles,
 	KindResendQueries:    readResendQueries,
 	KindStandingPatterns: readStandingPatterns,
 	KindPatternMatches:   readPatternMatches,

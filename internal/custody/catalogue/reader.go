@@ -33,17 +33,12 @@ type openedRecord struct {
 // [custody.Ledger.ListCatalogueRecords]. Apart from StateUnavailable, each ID occurs once. An
 // entry may have been settled since the station described it.
 func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) []Entry {
+	lostIDs := r.ListLostIDs(records)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	lostIDs := map[manifest.FileID]bool{}
 	opened := make(map[*custody.Record]openedRecord, len(records))
 	for _, record := range records {
 		opened[record] = r.openRecord(record)
-		for _, entry := range opened[record].entries {
-			if entry.State == fleet.FileSourceLost {
-				lostIDs[entry.ID] = true
-			}
-		}
 	}
 	r.opened = opened
 
@@ -64,6 +59,24 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 			CompareStates(b.State, a.State), strings.Compare(a.Path, b.Path))
 	})
 	return slices.CompactFunc(matches, func(a, b Entry) bool { return a.ID == b.ID && a.HasID() && b.HasID() })
+}
+
+// ListLostIDs returns the files that their stations report as lost. The catalogue may lack their names.
+func (r *Reader) ListLostIDs(records []*custody.Record) map[manifest.FileID]bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lostIDs := map[manifest.FileID]bool{}
+	for _, record := range records {
+		if record.Body.Kind() != custody.KindExceptions {
+			continue
+		}
+		for _, entry := range r.openRecord(record).entries {
+			if entry.State == fleet.FileSourceLost {
+				lostIDs[entry.ID] = true
+			}
+		}
+	}
+	return lostIDs
 }
 
 // ListDeltas returns the selected entries that have a reference or replace a version. Its cost does not depend on

@@ -1,0 +1,45 @@
+package custody
+
+import (
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/wire"
+)
+
+// StagedFiles lists the files in the base's staging directory that neither its [Holdings] nor a [Catalogue]
+// names. It is how a station that has lost them learns that they exist.
+type StagedFiles struct {
+	baseRequest
+	Station fleet.NodeID
+	Files   IDSet
+}
+
+// Kind implements [Body].
+func (*StagedFiles) Kind() Kind { return KindStagedFiles }
+
+// Subject implements [Hint].
+func (s *StagedFiles) Subject() Chunk { return Chunk{Station: s.Station} }
+
+func (s *StagedFiles) appendTo(b []byte) []byte {
+	return AppendIDSet(wire.AppendUint32(b, s.Station), s.Files)
+}
+
+func readStagedFiles(d *wire.Decoder) Body {
+	return &StagedFiles{Station: readNodeID(d), Files: ReadIDSet(d)}
+}
+
+// PublishStagedFiles gives each station its part of files, unless that is unchanged.
+func (l *Ledger) PublishStagedFiles(files IDSet) {
+	stations := files.ListStations()
+	for id, profile := range l.Profiles() {
+		if profile.Role == fleet.RoleStation && !slices.Contains(stations, id) {
+			stations = append(stations, id)
+		}
+	}
+	for _, station := range stations {
+		if selected := files.SelectStation(station); !selected.Equal(findBaseRequest[StagedFiles](l, station).Files) {
+			l.Publish(&StagedFiles{Station: station, Files: selected})
+		}
+	}
+}
