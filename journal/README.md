@@ -106,7 +106,9 @@ describes the present. The last column of each table names the entries that supe
 | [push](push.md) | Sending files and settings to nodes | [push-trials](push-trials.md), for the upgrade hook; [push-after-restore](push-after-restore.md), for the order |
 | [push-trials](push-trials.md) | Trying and rolling back settings and binaries | |
 | [push-after-restore](push-after-restore.md) | Ordering pushes across a restore | |
-| [desired-state](desired-state.md) | Reading nodes back, staged upgrades and replacement relays | |
+| [desired-state](desired-state.md) | Reading nodes back, staged upgrades and replacement relays | [signed-enrollment](signed-enrollment.md), for the copies; [upgrade-by-platform](upgrade-by-platform.md), for the single trial |
+| [signed-enrollment](signed-enrollment.md) | Signing the pushes of a replacement | |
+| [upgrade-by-platform](upgrade-by-platform.md) | Staging an upgrade in a fleet with several platforms | |
 
 ## Commands and monitoring
 

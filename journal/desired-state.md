@@ -1,5 +1,8 @@
 # Reading nodes back, staged upgrades and replacement relays
 
+[signed-enrollment.md](signed-enrollment.md) supersedes the unsigned copies, and [upgrade-by-platform.md](upgrade-by-platform.md) the
+single trial.
+
 ## Problem
 The base could change a node but not see its settings or its log. An upgrade went to all nodes at once. A replacement relay, about
 two a week in the reference fleet, had none of the earlier pushes. The fleet key must not reach a daemon, so the base cannot sign.

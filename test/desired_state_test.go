@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -58,7 +59,7 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 		})
 	}
 	p.truck.Visit(p.base)
-	p.runPush("push", "--to", "truck-1,volcano", p.writeSource("courier-linux-arm64", "the truck has no hook to try it"))
+	p.runPush("push", "--to", "truck-1,volcano", p.writeSource("courier-linux-"+runtime.GOARCH, "the truck has no hook to try it"))
 	waitForSecondStage(api.PushAbandoned)
 
 	const hook = `inbox_hook = ['sh', '-c', 'grep -q good "$COURIER_DESTINATION" || touch "$COURIER_NEW_BINARY"']`
@@ -72,7 +73,7 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 	p.base.Kill()
 	p.base.Start()
 	waitForSecondStage(api.PushPending)
-	p.runPush("push", "--to", "all", p.writeSource("courier-linux-arm64", "faulty"))
+	p.runPush("push", "--to", "all", p.writeSource("courier-linux-"+runtime.GOARCH, "faulty"))
 	later, drone := p.AddNode("truck-2", "relay", "--kind", "truck").Start(), p.AddNode("drone-1", "relay", "--kind", "drone").Start()
 	p.truck.Visit(p.base)
 	p.waitForOutcome(p.truck, "files 6, config 3, push 6 failed")
@@ -81,6 +82,10 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 	p.waitForOutcome(later, "config 3")
 	later.Visit(p.base)
 	p.waitForOutcome(later, "files 5, config 3")
+	clitest.WaitUntil(t, "the base shows the result of push 5 at the later relay", func() bool {
+		later.Visit(p.base)
+		return slices.Contains(p.base.GetStatus().PushHistory[4].Results, api.PushResult{Node: later.Name, State: api.PushApplied})
+	})
 	p.runRoundTrip()
 	for _, node := range []*clitest.Node{p.station, later} {
 		if entries, err := os.ReadDir(filepath.Join(node.Directory, "inbox")); len(entries) != 1 || entries[0].Name() != "program" {
@@ -94,7 +99,7 @@ func TestUpgradeGoesToOneRelayFirstAndReachesLaterRelays(t *testing.T) {
 
 func TestUpgradeAwaitsATrialAtTheNodeThatFirstNames(t *testing.T) {
 	p := startPushFleet(t)
-	p.runPush("push", "--to", "all", "--first", "truck-1", p.writeSource("courier-linux-arm64", "invalid"))
+	p.runPush("push", "--to", "all", "--first", "truck-1", p.writeSource("courier-linux-"+runtime.GOARCH, "invalid"))
 	const expected = "volcano: awaits push 1 at truck-1, which has not reported a result"
 	if output := p.base.Run("status", "--fleet").Stdout; !strings.Contains(output, expected) {
 		t.Errorf("status --fleet prints %q, expected %q", output, expected)
@@ -107,6 +112,23 @@ func TestUpgradeAwaitsATrialAtTheNodeThatFirstNames(t *testing.T) {
 	})
 	if state != api.PushAbandoned {
 		t.Errorf("the second stage is %s, expected %s because truck-1 has no inbox_hook", state, api.PushAbandoned)
+	}
+}
+
+func TestUpgradeSendsNoBinaryThatNoNodeTries(t *testing.T) {
+	p := startPushFleet(t)
+	p.truck.Visit(p.base)
+	nativeName := "courier-linux-" + runtime.GOARCH
+	arguments := []string{"push", "--fleet", p.Directory, "--to", "all", p.writeSource(nativeName, "1"), p.writeSource("courier-linux-s390x", "2")}
+	requireExit(t, p.base.Run(append(arguments, p.writeSource("SHA256SUMS", "3"))...), 1, "takes only binaries")
+	requireExit(t, p.base.Run(arguments...), 0, "courier-linux-s390x is not sent")
+	p.truck.Visit(p.base)
+	if entries, err := os.ReadDir(filepath.Join(p.truck.Directory, "inbox")); len(entries) != 1 || entries[0].Name() != nativeName {
+		t.Errorf("the truck's inbox has %v (error %v), expected only %s", entries, err, nativeName)
+	}
+	pushes, err := desired.Store{FS: vfs.OS, Directory: p.Directory}.ListPushes()
+	if len(pushes) != 1 || !pushes[0].IsSecondStage || !slices.Equal(pushes[0].Paths, []string{nativeName}) {
+		t.Errorf("later nodes get %+v (error %v), expected a second stage with only %s", pushes, err, nativeName)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -173,7 +174,7 @@ func TestInvalidPushesAreRefused(t *testing.T) {
 func checkFleetUpgrade(p *procedure) {
 	p.variables["HOOK"] = filepath.Join(p.sourceDirectory, "hook")
 	hook := "#!/bin/sh\ncp \"$COURIER_DESTINATION\" upgraded\n[ ! -e is-relay ] || install upgraded \"$COURIER_NEW_BINARY\"\n"
-	binaryPath := p.writeSource("dist/courier-linux-arm64", 0)
+	binaryPath := p.writeSource("dist/courier-linux-"+runtime.GOARCH, 0)
 	requireSuccess(p.T, os.WriteFile(p.variables["HOOK"], []byte(hook), 0o700))
 	requireSuccess(p.T, os.WriteFile(filepath.Join(p.relay.Directory, "is-relay"), nil, 0o600))
 	requireSuccess(p.T, os.WriteFile(binaryPath, []byte("#!/bin/sh\nexec '"+clitest.GetBinary(p.T)+"' \"$@\"\n"), 0o600))

@@ -21,11 +21,19 @@ var (
 
 // The operations that open what nodes have sealed to the base. No page may show their results.
 var (
-	// SettingsEndpoint takes node names, and returns a TOML document for each node that has reported one.
-	SettingsEndpoint = Endpoint[[]string, map[string]string]{Name: "settings"}
+	// SettingsEndpoint takes node names, and returns the settings of each node that has reported any.
+	SettingsEndpoint = Endpoint[[]string, map[string]ReportedSettings]{Name: "settings"}
 	// LogEndpoint takes a node's name, and returns its newest log that has arrived.
 	LogEndpoint = Endpoint[string, []byte]{Name: "log"}
 )
+
+// ReportedSettings is how a node runs.
+type ReportedSettings struct {
+	// Platform names the binary that the node needs, such as "linux-arm64".
+	Platform string `json:"platform"`
+	// Document has the keys of courier.toml that differ from their defaults.
+	Document string `json:"document"`
+}
 
 // SecondStage has two records that the fleet key has signed. The base publishes Announcement once the only
 // recipient of FirstStage has applied it, and Expiry if it will not.
@@ -52,6 +60,8 @@ type Push struct {
 	AwaitedNodes []string `json:"awaited_nodes"`
 	// FirstStageSequence is the push that must be applied before the base sends this one.
 	FirstStageSequence uint32 `json:"first_stage_sequence,omitempty"`
+	// Platform is that of the binary in a stage of an upgrade. Only "courier push" sets it.
+	Platform string `json:"platform,omitempty"`
 	// Results has an entry for each recipient. It is set only in [Status.PushHistory].
 	Results []PushResult `json:"results,omitempty"`
 }

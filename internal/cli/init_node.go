@@ -50,7 +50,8 @@ func newInitNodeCommand() *cobra.Command {
 Move the directory to its machine; never run two copies. If the base is on this machine,
 'courier status --fleet' lists the new node at once, as "never-seen".
 
-The node gets the settings and programs that were pushed to its name, kind or role.
+The node gets the settings and programs that were pushed to its name, kind or role, as
+pushes that this command signs for it.
 
 With --count, enroll NAME-01, NAME-02, ... in subdirectories of NODE_DIRECTORY.
 
@@ -180,15 +181,17 @@ func (o *initNodeOptions) resolveSettings(command *cobra.Command, planned *plann
 	return errors.Join(err, uneditedErr)
 }
 
-// createNode enrolls last, so that the command can simply be repeated after a disk error.
-func createNode(authority *identity.Fleet, pushes desired.Store, planned *plannedNode) error {
+// createNode enrolls as late as it can, so that the command can simply be repeated after a disk error.
+func createNode(authority *identity.Fleet, fleetPushes desired.Store, planned *plannedNode) error {
 	if err := vfs.MkdirAllSynced(vfs.OS, planned.directory, 0o755); err != nil {
 		return err
 	}
 	if err := daemon.InitializeStore(vfs.OS, planned.directory, planned.enrollment.Role, planned.settings, !planned.enrollment.Replace); err != nil {
 		return err
 	}
-	if err := copyDesiredPushes(pushes, authority, planned); err != nil {
+	nodePushes := desired.Store{FS: vfs.OS, Directory: planned.directory}
+	pushes, err := copyDesiredPushes(nodePushes, fleetPushes, authority, planned)
+	if err != nil {
 		return err
 	}
 	if !planned.keepsConfigFile {
@@ -196,6 +199,14 @@ func createNode(authority *identity.Fleet, pushes desired.Store, planned *planne
 			return err
 		}
 	}
-	_, err := authority.Enroll(planned.directory, planned.enrollment)
-	return err
+	enrolled, err := authority.Enroll(planned.directory, planned.enrollment)
+	if err != nil {
+		return err
+	}
+	for _, push := range pushes {
+		if err := nodePushes.SignPush(push, &enrolled.Certificate, authority); err != nil {
+			return fmt.Errorf("sign push %s for %q (the name is now registered; retry with --replace): %w", push.ID, enrolled.Name, err)
+		}
+	}
+	return nil
 }

@@ -28,9 +28,6 @@ import (
 // maxPushFileCount keeps a recipient's record of its inbox small.
 const maxPushFileCount = 1000
 
-// binaryNamePrefix starts the name of each binary that packaging/upgrade-hook.sh selects from.
-const binaryNamePrefix = "courier-linux-"
-
 const pushHelp = `
 --to names a node, a kind of relay such as "truck", a role ("station", "relay", "base"),
 or "all", which is every node but the base. It can be repeated. The fleet key signs the
@@ -41,19 +38,20 @@ the result of each at each node, and 'courier expire --fleet' gives a push up.
 Exit codes: 0 the base has durably stored the push, 1 failure, 2 invalid usage.`
 
 func newPushCommand() *cobra.Command {
-	var root, firstName string
+	var root string
+	var firstNames []string
 	command := &cobra.Command{
 		Use:   "push [flags] --to NODE|KIND|all PATH...",
 		Short: "Send files from the base to other nodes",
 		Long: `Send files to NODE_DIRECTORY/inbox/ on other nodes, where inbox_hook runs for each. As in
 'courier send', directories are included and paths are relative to --root.
 
-An upgrade, which has files named courier-linux-*, goes to one relay first, and to the other
-recipients only once that relay has had a contact while it ran the new binary. --first ""
-sends it to all at once.
+An upgrade, which has files named courier-linux-*, goes to one relay first, and then to one
+node of each other platform. The rest of a platform get its binary only once that node has
+had a contact while it ran the binary. --first "" sends the upgrade to all at once.
 ` + pushHelp,
 		Example: `  courier push -d base --fleet fleet --to volcano calibration.csv
-  courier push -d base --fleet fleet --to truck --to station dist/courier-linux-arm64`,
+  courier push -d base --fleet fleet --to truck --to station dist/courier-linux-*`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			directory, _ := getNodeDirectory(command) // checked by runWithClient
@@ -64,11 +62,15 @@ sends it to all at once.
 			if err := checkPushSources(list); err != nil {
 				return fmt.Errorf("nothing was pushed: %w", err)
 			}
-			return pushSources(command, client, list, firstName)
+			plan, err := planPush(command, client, getSelectors(command))
+			if err != nil {
+				return err
+			}
+			return plan.sendSources(list, firstNames)
 		}),
 	}
 	addPushFlags(command)
-	command.Flags().StringVar(&firstName, "first", "", "the `NODE` that must apply the push before the others get it (default for an upgrade: a relay)")
+	command.Flags().StringSliceVar(&firstNames, "first", nil, "the `NODE` that must apply the push before the others get it; one for each platform (default for an upgrade: a relay)")
 	command.Flags().StringVar(&root, "root", "", "the `DIRECTORY` to which paths are relative (default: the parent of each PATH)")
 	return command
 }
@@ -124,40 +126,6 @@ func addPushFlags(command *cobra.Command) {
 func getSelectors(command *cobra.Command) []string {
 	selectors, _ := command.Flags().GetStringSlice("to")
 	return selectors
-}
-
-func pushSources(command *cobra.Command, client *api.Client, list *sourceList, firstName string) error {
-	plan, err := planPush(command, client, getSelectors(command))
-	if err != nil {
-		return err
-	}
-	content := pushContent{kind: bundle.KindFiles, fill: func(archive *bundle.Writer) (err error) {
-		for i := 0; i < len(list.sources) && err == nil; i++ {
-			err = addPushSource(archive, list.sources[i], list.sizes[i])
-		}
-		return err
-	}}
-	var isUpgrade bool
-	for _, source := range list.sources {
-		content.paths = append(content.paths, string(source.Path))
-		info, err := os.Stat(string(source.SourcePath))
-		isUpgrade = isUpgrade || strings.HasPrefix(filepath.Base(string(source.Path)), binaryNamePrefix)
-		content.isDesiredState = content.isDesiredState || isUpgrade || err == nil && info.Mode()&0o100 != 0
-	}
-	if isUpgrade {
-		content.firstKind = bundle.KindUpgrade
-	}
-	if isUpgrade && len(plan.recipients) > 1 && !command.Flags().Changed("first") {
-		if firstName, err = plan.selectFirstRelay(); err != nil {
-			return err
-		}
-	}
-	if index := plan.findRecipient(firstName); index >= 0 && len(plan.recipients) > 1 {
-		content.first = plan.recipients[index]
-	} else if index < 0 && firstName != "" {
-		return newUsageError("--first %q is not one of the recipients", firstName)
-	}
-	return plan.sendContent(content)
 }
 
 func checkPushSources(list *sourceList) error {
@@ -233,10 +201,17 @@ func formatNodeNames(names []string) string {
 
 func formatPush(push api.Push) string {
 	awaited := formatNodeNames(push.AwaitedNodes)
+	if push.FirstStageSequence > 0 && len(push.AwaitedNodes) == 0 {
+		awaited = "nodes that are enrolled later"
+	}
 	if push.FirstStageSequence > 0 {
 		awaited = fmt.Sprintf("the success of push %d, and then %s", push.FirstStageSequence, awaited)
 	}
-	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, display.FormatBytes(push.SizeBytes), awaited)
+	size := display.FormatBytes(push.SizeBytes)
+	if push.Platform != "" {
+		size += " for " + display.EscapeControl(push.Platform)
+	}
+	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, size, awaited)
 }
 
 // printPushHistory prints the recipients of each push, grouped by their results.

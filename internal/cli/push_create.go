@@ -37,48 +37,58 @@ type pushContent struct {
 	fill  func(*bundle.Writer) error
 	// isDesiredState is set if nodes that are enrolled later get it too.
 	isDesiredState bool
-	// first, unless nil, is the recipient that must apply it before the others get it.
-	first *identity.Certificate
-	// firstKind, unless empty, replaces kind for first.
-	firstKind bundle.Kind
+	// platform is set for a stage of an upgrade.
+	platform string
 }
 
 func getDesiredStore(command *cobra.Command) desired.Store {
 	return desired.Store{FS: vfs.OS, Directory: command.Flag(fleetDirectoryFlag).Value.String()}
 }
 
-// sendContent seals content, hands it to the base, and prints each of its stages.
+// sendContent sends content to all recipients at once.
 func (p *pushPlan) sendContent(content pushContent) error {
-	file, payload, err := writePayload(content.fill)
-	if err != nil {
-		return fmt.Errorf("nothing was pushed: %w", err)
-	}
-	defer file.Close()
-	var firstStage *custody.Push
-	draft := bundle.Draft{Kind: cmp.Or(content.firstKind, content.kind), Payload: payload, Recipients: []*identity.Certificate{content.first}}
-	if content.first != nil {
-		if firstStage, err = p.sendStage(&draft, nil); err != nil {
-			return err
-		}
-	}
-	draft.Kind = content.kind
-	draft.Recipients = slices.DeleteFunc(slices.Clone(p.recipients), func(c *identity.Certificate) bool { return c == content.first })
-	push, err := p.sendStage(&draft, firstStage)
-	if err != nil || !content.isDesiredState {
-		return err
-	}
-	stored := desired.Push{
-		ID: push.ID, Kind: content.kind, Timestamp: draft.Timestamp, Selectors: p.selectors, Paths: content.paths, IsSecondStage: firstStage != nil,
-	}
-	if err := getDesiredStore(p.command).AddPush(stored, payload); err != nil {
-		return fmt.Errorf("push %d is sent, but nodes that are enrolled later will not get it: %w", push.ID.Sequence, err)
-	}
-	return nil
+	_, err := p.sendPush(content, p.recipients, nil)
+	return err
 }
 
-// sendStage completes and seals draft. The base announces it at once, or once firstStage is applied.
-func (p *pushPlan) sendStage(draft *bundle.Draft, firstStage *custody.Push) (_ *custody.Push, err error) {
-	ctx := p.command.Context()
+// sendPush seals content, hands it to the base, and prints the push. The base announces it at once, or once
+// firstStage is applied.
+func (p *pushPlan) sendPush(content pushContent, recipients []*identity.Certificate, firstStage *custody.Push) (*custody.Push, error) {
+	file, payload, err := writePayload(content.fill)
+	if err != nil {
+		return nil, fmt.Errorf("the push was not sent: %w", err)
+	}
+	defer file.Close()
+	blocks, err := createUnnamedFile()
+	if err != nil {
+		return nil, fmt.Errorf("the push was not sent: %w", err)
+	}
+	defer blocks.Close()
+	stored := desired.Push{Key: bundle.GenerateKey(), Kind: content.kind, Selectors: p.selectors, Paths: content.paths, IsSecondStage: firstStage != nil}
+	draft := bundle.Draft{Kind: content.kind, Payload: payload, Recipients: recipients, Key: stored.Key}
+	push, err := p.sealDraft(draft, func(sealed bundle.Piece) error {
+		_, err := api.PushPieceEndpoint.Call(p.command.Context(), p.client, sealed)
+		if err == nil && content.isDesiredState {
+			stored.Manifest = sealed.Manifest
+			_, err = blocks.Write(slices.Concat(sealed.Blocks...))
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := p.announcePush(push, content.platform, recipients, firstStage); err != nil || !content.isDesiredState {
+		return push, err
+	}
+	stored.ID = push.ID
+	if err := getDesiredStore(p.command).AddPush(stored, blocks); err != nil {
+		return nil, fmt.Errorf("push %d is sent, but nodes that are enrolled later will not get it: %w", push.ID.Sequence, err)
+	}
+	return push, nil
+}
+
+// sealDraft gives draft its sequence number and its times, and seals it.
+func (p *pushPlan) sealDraft(draft bundle.Draft, emit func(bundle.Piece) error) (push *custody.Push, err error) {
 	if draft.Sequence, err = p.authority.ReservePushSequence(p.LastSequence); err != nil {
 		return nil, fmt.Errorf("reserve a sequence number in the fleet directory: %w", err)
 	}
@@ -86,16 +96,17 @@ func (p *pushPlan) sendStage(draft *bundle.Draft, firstStage *custody.Push) (_ *
 		return nil, fmt.Errorf("reserve a timestamp in the fleet directory: %w", err)
 	}
 	draft.Time = fleet.ConvertTime(time.Now())
-	push, err := bundle.Seal(*draft, p.authority, func(sealed bundle.Piece) error {
-		_, err := api.PushPieceEndpoint.Call(ctx, p.client, sealed)
-		return err
-	})
-	if err != nil {
+	if push, err = bundle.Seal(draft, p.authority, emit); err != nil {
 		return nil, fmt.Errorf("push %d was not sent: %w", draft.Sequence, err)
 	}
+	return push, nil
+}
 
-	created := api.Push{ID: push.ID.String(), Sequence: draft.Sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC()}
-	for _, recipient := range draft.Recipients {
+// announcePush hands the signed record of push to the base, and prints it.
+func (p *pushPlan) announcePush(push *custody.Push, platform string, recipients []*identity.Certificate, firstStage *custody.Push) (err error) {
+	ctx := p.command.Context()
+	created := api.Push{ID: push.ID.String(), Sequence: push.ID.Sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC(), Platform: platform}
+	for _, recipient := range recipients {
 		created.AwaitedNodes = append(created.AwaitedNodes, recipient.Name)
 	}
 	if firstStage == nil {
@@ -109,23 +120,35 @@ func (p *pushPlan) sendStage(draft *bundle.Draft, firstStage *custody.Push) (_ *
 		})
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if isJSON, _ := p.command.Flags().GetBool("json"); isJSON {
-		return push, printJSON(p.command.OutOrStdout(), created)
+		return printJSON(p.command.OutOrStdout(), created)
 	}
 	_, err = fmt.Fprintln(p.command.OutOrStdout(), formatPush(created))
-	return push, err
+	return err
 }
 
-// writePayload builds an archive in a temporary file without a name, which the caller closes.
-func writePayload(fill func(*bundle.Writer) error) (*os.File, *io.SectionReader, error) {
+// createUnnamedFile returns a temporary file that is deleted when it is closed.
+func createUnnamedFile() (*os.File, error) {
 	file, err := os.CreateTemp("", "courier-push-")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// writePayload builds an archive in a temporary file, which the caller closes.
+func writePayload(fill func(*bundle.Writer) error) (*os.File, *io.SectionReader, error) {
+	file, err := createUnnamedFile()
 	if err != nil {
 		return nil, nil, err
 	}
 	archive := bundle.NewWriter(file)
-	err = cmp.Or(os.Remove(file.Name()), fill(archive), archive.Close())
+	err = cmp.Or(fill(archive), archive.Close())
 	sizeBytes, seekErr := file.Seek(0, io.SeekCurrent)
 	if err := cmp.Or(err, seekErr); err != nil {
 		return nil, nil, errors.Join(err, file.Close())

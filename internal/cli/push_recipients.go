@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -59,65 +57,47 @@ func planPush(command *cobra.Command, client *api.Client, selectors []string) (*
 	return &pushPlan{plan, command, client, authority, selectors, recipients}, nil
 }
 
-// findRecipient returns the index of the named node in p.recipients, or -1.
-func (p *pushPlan) findRecipient(name string) int {
-	return slices.IndexFunc(p.recipients, func(c *identity.Certificate) bool { return strings.EqualFold(c.Name, name) })
-}
-
-// selectFirstRelay returns the active relay among the recipients that has had the latest contact. It
-// considers only relays that have reported their settings, because disks and older releases try no binary.
-func (p *pushPlan) selectFirstRelay() (string, error) {
-	status, err := p.client.GetStatus(p.command.Context())
-	if err != nil {
-		return "", err
-	}
-	slices.SortStableFunc(status.Fleet, func(a, b api.Member) int { return b.LastSeenAt.Compare(a.LastSeenAt) })
-	var names []string
-	for _, member := range status.Fleet {
-		if member.Role == fleet.RoleRelay.String() && member.State == api.MemberActive && p.findRecipient(member.Name) >= 0 {
-			names = append(names, member.Name)
+// findRecipient returns the recipient with name, or nil.
+func (p *pushPlan) findRecipient(name string) *identity.Certificate {
+	for _, recipient := range p.recipients {
+		if strings.EqualFold(recipient.Name, name) {
+			return recipient
 		}
 	}
-	documents, err := api.SettingsEndpoint.Call(p.command.Context(), p.client, names)
-	for _, name := range names {
-		if _, isKnown := documents[name]; isKnown {
-			return name, nil
-		}
-	}
-	return "", cmp.Or(err, addHint(errors.New("nothing was pushed: no recipient is an active relay that is known to support the trial of a binary"),
-		`pass --first NODE to select the node for the trial, or --first "" to upgrade all recipients at once`))
+	return nil
 }
 
-// copyDesiredPushes gives a new node the stored pushes whose selectors match it. An existing courier.toml
-// may be newer than any pushed settings, so it takes their place.
-func copyDesiredPushes(source desired.Store, authority *identity.Fleet, planned *plannedNode) error {
-	pushes, err := source.ListPushes()
-	if err != nil || len(pushes) == 0 {
-		return err
+// copyDesiredPushes copies the content of the pushes in source whose selectors match a new node to target, and
+// returns them. An existing courier.toml may be newer than any pushed settings, so it takes their place.
+func copyDesiredPushes(target, source desired.Store, authority *identity.Fleet, planned *plannedNode) ([]desired.Push, error) {
+	pushes, sourceErr := source.ListPushes()
+	earlierPushes, err := target.ListPushes()
+	if err := errors.Join(sourceErr, err); err != nil || len(pushes)+len(earlierPushes) == 0 {
+		return nil, err
 	}
 	enrolled, err := listEnrolled(authority)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	self := &identity.Certificate{Name: planned.enrollment.Name, Role: planned.enrollment.Role, Kind: planned.enrollment.Kind}
 	enrolled = slices.Insert(enrolled, 0, self)
 	selectsNode := func(selector string) bool {
 		return slices.Contains(matchNodes(enrolled, strings.TrimSpace(selector)), self)
 	}
-	target := desired.Store{FS: source.FS, Directory: planned.directory}
-	for _, push := range pushes {
-		switch isSettings := push.Kind != bundle.KindFiles; {
-		case isSettings && planned.hasEditedSettings:
-			err = target.RemovePush(push.ID) // An earlier enrollment may have stored it.
-		case isSettings && planned.hasConfigFile:
-		case slices.ContainsFunc(push.Selectors, selectsNode):
-			err = source.ReadPayload(push.ID, func(payload io.Reader) error { return target.AddPush(push, payload) })
-		}
-		if err != nil {
-			return err
+	pushes = slices.DeleteFunc(pushes, func(push desired.Push) bool {
+		// An unedited courier.toml beside a stored push is from an earlier attempt at this enrollment.
+		hasOwnSettings := planned.hasEditedSettings || planned.hasConfigFile && !target.HasPush(push.ID)
+		return !slices.ContainsFunc(push.Selectors, selectsNode) || push.Kind != bundle.KindFiles && hasOwnSettings
+	})
+	for _, earlier := range earlierPushes {
+		if !slices.ContainsFunc(pushes, func(push desired.Push) bool { return push.ID == earlier.ID }) {
+			err = errors.Join(err, target.RemovePush(earlier.ID))
 		}
 	}
-	return nil
+	for _, push := range pushes {
+		err = errors.Join(err, target.CopyBlocks(source, push.ID))
+	}
+	return pushes, err
 }
 
 func listEnrolled(authority *identity.Fleet) (enrolled []*identity.Certificate, err error) {

@@ -17,22 +17,22 @@ func newConfigShowCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "show [flags] NODE",
 		Short: "At the base, show the settings that a node has reported",
-		Long: `Print the settings with which NODE ran when it last reported, including its flags. Keys
-that have their default value are omitted.
+		Long: `Print the platform and the settings with which NODE ran when it last reported, including its
+flags. Keys that have their default value are omitted.
 
 Exit codes: 0 shown, 1 no report has arrived, 2 invalid usage.`,
 		Example: "  courier config show -d base volcano",
 		Args:    cobra.ExactArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, names []string) error {
-			documents, err := api.SettingsEndpoint.Call(command.Context(), client, names)
+			reports, err := api.SettingsEndpoint.Call(command.Context(), client, names)
 			if err != nil {
 				return err
 			}
-			document, isKnown := documents[names[0]]
+			report, isKnown := reports[names[0]]
 			if !isKnown {
 				return fmt.Errorf("no settings of a node named %q have reached the base", names[0])
 			}
-			return printRemoteText(command.OutOrStdout(), document)
+			return printRemoteText(command.OutOrStdout(), fmt.Sprintf("# platform %q\n%s", report.Platform, report.Document))
 		}),
 	}
 	addNodeDirectoryFlag(command)
@@ -82,28 +82,34 @@ func printRemoteText(output io.Writer, text string) error {
 	return nil
 }
 
-// printDifferences prints what patch changes in the reported settings of the recipients, once for all that agree.
-func (p *pushPlan) printDifferences(output io.Writer, patch []byte) error {
-	var names, differences []string
+// getReportedSettings returns the reports of the recipients by their names.
+func (p *pushPlan) getReportedSettings() (map[string]api.ReportedSettings, error) {
+	var names []string
 	for _, recipient := range p.recipients {
 		names = append(names, recipient.Name)
 	}
-	documents, err := api.SettingsEndpoint.Call(p.command.Context(), p.client, names)
+	return api.SettingsEndpoint.Call(p.command.Context(), p.client, names)
+}
+
+// printDifferences prints what patch changes in the reported settings of the recipients, once for all that agree.
+func (p *pushPlan) printDifferences(output io.Writer, patch []byte) error {
+	reports, err := p.getReportedSettings()
 	if err != nil {
 		return err
 	}
+	var differences []string
 	namesByDifference := map[string][]string{}
-	for _, name := range names {
+	for _, recipient := range p.recipients {
 		difference := "  no settings have been reported\n"
-		if document, isKnown := documents[name]; isKnown {
-			if difference, err = config.DescribePatch(document, patch); err != nil {
+		if report, isKnown := reports[recipient.Name]; isKnown {
+			if difference, err = config.DescribePatch(report.Document, patch); err != nil {
 				difference = fmt.Sprintf("  likely to be refused: %v\n", err)
 			}
 		}
 		if namesByDifference[difference] == nil {
 			differences = append(differences, difference)
 		}
-		namesByDifference[difference] = append(namesByDifference[difference], name)
+		namesByDifference[difference] = append(namesByDifference[difference], recipient.Name)
 	}
 	for _, difference := range differences {
 		if err := printRemoteText(output, formatNodeNames(namesByDifference[difference])+":\n"+difference); err != nil {

@@ -9,6 +9,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
@@ -48,7 +49,7 @@ func (s *Service) applyCompletePushes() {
 		}
 	}
 	for push := s.findNextPush(); push != nil && err == nil; push = s.findNextPush() {
-		err = s.applyPush(push)
+		err = s.applyPush(push, s)
 		if refused, isRefused := errors.AsType[refusal](err); isRefused {
 			err = s.refusePush(push.ID, refused)
 		} else if vfs.IsNoSpace(err) && !s.state.get().hasProcessed(push.ID) {
@@ -133,24 +134,43 @@ func (s *Service) blocksLaterPushes(state *node.State, push *custody.Push) bool 
 	return !state.Ledger.GetPushReport(base).Missing.Contains(push.ID) && state.Now()-startedAt < orderTimeoutSeconds
 }
 
-func (s *Service) applyPush(push *custody.Push) error {
-	if push.SizeBytes > s.maxPushBytes {
-		return refusal{reasonTooLarge, fmt.Errorf("%d bytes exceed %d", push.SizeBytes, s.maxPushBytes)}
+// pieceSource has the unverified manifest and pieces of a push.
+type pieceSource interface {
+	GetManifest(id manifest.FileID) (*manifest.Manifest, error)
+	ReadPieces(id manifest.FileID, ranges []piece.Range, open func(piece.Range) piece.Writer) error
+}
+
+// applyPush verifies and applies a push of which this node is a recipient. Every push passes through it.
+func (s *Service) applyPush(push *custody.Push, source pieceSource) error {
+	opened, err := s.openPush(push, source)
+	if err == nil {
+		err = s.applyContent(content{push.ID, opened.GetKind(), opened.GetTimestamp(), func(visit bundle.FileVisitor) error {
+			return opened.ReadFiles(source.ReadPieces, visit)
+		}})
 	}
-	m, err := s.GetManifest(push.ID)
+	if errors.Is(err, bundle.ErrInvalid) {
+		return refusal{"its content is invalid", err}
+	}
+	return err
+}
+
+// openPush checks the fleet key's signature of the manifest, and unseals it.
+func (s *Service) openPush(push *custody.Push, source pieceSource) (*bundle.Opened, error) {
+	if push.SizeBytes > s.maxPushBytes {
+		return nil, refusal{reasonTooLarge, fmt.Errorf("%d bytes exceed %d", push.SizeBytes, s.maxPushBytes)}
+	}
+	m, err := source.GetManifest(push.ID)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if err := m.Verify(s.core.Node.Keyring); err != nil {
-		return refusal{"its stored manifest is forged", err}
+		return nil, refusal{"its stored manifest is forged", err}
 	}
 	opened, err := bundle.Open(m, push.FindRecipient(s.core.Identity.ID).SealedKey, s.core.Identity)
 	if err != nil {
-		return refusal{"it was sealed to an earlier key of this node", err}
+		return nil, refusal{"it was sealed to an earlier key of this node", err}
 	}
-	return s.applyContent(content{push.ID, opened.GetKind(), opened.GetTimestamp(), func(visit bundle.FileVisitor) error {
-		return opened.ReadFiles(s.ReadPieces, visit)
-	}})
+	return opened, nil
 }
 
 // content is a push that the node can read.
@@ -163,19 +183,14 @@ type content struct {
 
 func (c content) getOrigin() origin { return origin{c.id.String(), c.id.Sequence, c.timestamp} }
 
-func (s *Service) applyContent(push content) (err error) {
+func (s *Service) applyContent(push content) error {
 	switch push.kind {
 	case bundle.KindFiles, bundle.KindUpgrade:
-		err = s.installFiles(push)
+		return s.installFiles(push)
 	case bundle.KindConfig, bundle.KindWatches:
-		err = s.stageConfig(push)
+		return s.stageConfig(push)
 	case bundle.KindLog:
-		err = s.replyWithLog(push.id)
-	default:
-		err = refusal{"it needs a newer version of courier", fmt.Errorf("unknown kind %q", push.kind)}
+		return s.replyWithLog(push.id)
 	}
-	if errors.Is(err, bundle.ErrInvalid) {
-		return refusal{"its content is invalid", err}
-	}
-	return err
+	return refusal{"it needs a newer version of courier", fmt.Errorf("unknown kind %q", push.kind)}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"time"
@@ -19,6 +20,14 @@ const (
 
 	reasonNoBinary = "no inbox hook took a binary from it, so the node could not try it"
 )
+
+// getPlatform returns the target of packaging/build.sh for which the running binary was built.
+func getPlatform() string {
+	if runtime.GOARCH == "arm" {
+		return runtime.GOOS + "-armv7"
+	}
+	return runtime.GOOS + "-" + runtime.GOARCH
+}
 
 // runHooks runs the inbox hook for each arrived file, until it succeeds or a newer push replaces the file.
 func (s *Service) runHooks(ctx context.Context) {
@@ -78,7 +87,7 @@ func (s *Service) runHook(ctx context.Context, source origin, path string) error
 	}
 	variables := map[string]string{
 		"COURIER_PUSH_ID": source.Push, "COURIER_PUSH_SEQUENCE": strconv.FormatUint(uint64(source.Sequence), 10),
-		"COURIER_PATH": path, "COURIER_DESTINATION": destination,
+		"COURIER_PATH": path, "COURIER_DESTINATION": destination, "COURIER_PLATFORM": getPlatform(),
 	}
 	if s.state.launcher != nil {
 		if variables["COURIER_NEW_BINARY"], err = s.state.prepareNewBinary(); err != nil {

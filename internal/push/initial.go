@@ -3,12 +3,11 @@ package push
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/node"
-	"courier/internal/push/bundle"
 	"courier/internal/push/desired"
 )
 
@@ -52,13 +51,32 @@ func (s *Service) applyInitialPushes() (err error) {
 }
 
 func (s *Service) applyInitialPush(push desired.Push) error {
-	err := s.applyContent(content{push.ID, push.Kind, push.Timestamp, func(visit bundle.FileVisitor) error {
-		return s.getInitialStore().ReadPayload(push.ID, func(payload io.Reader) error { return bundle.ReadArchive(payload, visit) })
-	}})
+	announced, err := s.verifyAnnouncement(push)
+	if err == nil {
+		err = s.applyPush(announced, s.getInitialStore())
+	}
 	if refused, isRefused := errors.AsType[refusal](err); isRefused {
 		return s.refusePush(push.ID, refused)
 	} else if err != nil {
 		return fmt.Errorf("apply push %d from the enrollment: %w", push.ID.Sequence, err)
 	}
 	return nil
+}
+
+// verifyAnnouncement checks the record of push like one from a contact. The record stays out of the ledger,
+// where the settlement of the original recipients would replace it.
+func (s *Service) verifyAnnouncement(push desired.Push) (*custody.Push, error) {
+	const reason = "the fleet key has not signed it for this node"
+	record, err := custody.DecodeRecord(push.Announcement)
+	if err == nil {
+		err = archive.VerifyRecord(record, s.core.Node.Keyring)
+	}
+	if err != nil {
+		return nil, refusal{reason, err}
+	}
+	announced, isPush := record.Body.(*custody.Push)
+	if !isPush || announced.ID != push.ID || announced.FindRecipient(s.core.Identity.ID) == nil {
+		return nil, refusal{reason, errors.New("the record is for another push or another node")}
+	}
+	return announced, nil
 }

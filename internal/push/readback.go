@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"courier/internal/api"
 	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
@@ -35,13 +37,17 @@ type logReply struct {
 	Sealed []byte          `json:"sealed"`
 }
 
-// PublishSettings publishes the settings with which the node runs, including flags and any trial.
+// PublishSettings publishes the platform and the settings with which the node runs, including flags and any trial.
 func (s *Service) PublishSettings() error {
 	document, err := config.FormatChanges(s.core.Config)
 	if err != nil {
 		return err
 	}
-	sealed, err := catalogue.SealText(settingsDomain, s.core.Identity.ID, []byte(document), s.core.Identity.BasePublicKey)
+	report, err := json.Marshal(api.ReportedSettings{Platform: getPlatform(), Document: document})
+	if err != nil {
+		return err
+	}
+	sealed, err := catalogue.SealText(settingsDomain, s.core.Identity.ID, report, s.core.Identity.BasePublicKey)
 	if err == nil {
 		s.core.Node.WithState(func(state *node.State) {
 			state.Ledger.Publish(&custody.Readback{Content: custody.KindSettings, Sealed: sealed})
@@ -66,17 +72,19 @@ func (s *Service) findNode(name string) fleet.NodeID {
 }
 
 // getSettings returns the reported settings of each named node that has reported any.
-func (s *Service) getSettings(_ context.Context, names []string) (map[string]string, error) {
-	documents := map[string]string{}
+func (s *Service) getSettings(_ context.Context, names []string) (map[string]api.ReportedSettings, error) {
+	reports := map[string]api.ReportedSettings{}
 	for _, name := range names {
 		var sealed []byte
 		id := s.findNode(name)
 		s.core.Node.WithState(func(state *node.State) { sealed = state.Ledger.GetReadback(id, custody.KindSettings) })
-		if document, err := catalogue.OpenText(settingsDomain, id, sealed, s.core.Identity.BasePrivateKey); err == nil {
-			documents[name] = string(document)
+		var report api.ReportedSettings
+		encoded, err := catalogue.OpenText(settingsDomain, id, sealed, s.core.Identity.BasePrivateKey)
+		if err == nil && json.Unmarshal(encoded, &report) == nil {
+			reports[name] = report
 		}
 	}
-	return documents, nil
+	return reports, nil
 }
 
 // replyWithLog records the node's recent log, which it then publishes until the request is settled.

@@ -8,6 +8,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
 )
 
@@ -81,7 +82,7 @@ func (s *Service) AddFleetStatus(status *api.Status) {
 			}
 			status.Pushes = append(status.Pushes, pending)
 		}
-		status.PushHistory = s.describeHistory(state.Ledger)
+		status.PushHistory = s.describeHistory(state.Ledger, status.Fleet)
 	})
 }
 
@@ -90,35 +91,66 @@ func describePush(push *custody.Push) api.Push {
 }
 
 // describeHistory returns the newest pushes of s.history with their results, and the older ones that have
-// failed or are lost.
-func (s *Service) describeHistory(ledger *custody.Ledger) (history []api.Push) {
+// failed, are lost or are still under way.
+func (s *Service) describeHistory(ledger *custody.Ledger, members []api.Member) (history []api.Push) {
 	pending := s.listPending(ledger)
+	memberResults := make([]*custody.PushResults, len(members))
+	for index, member := range members {
+		memberResults[index] = ledger.GetPushResults(fleet.ComputeNodeID(member.Name))
+	}
+	isUnresolved := func(result api.PushResult) bool {
+		return result.State != api.PushApplied && result.State != api.PushReceived && result.State != api.PushAbandoned
+	}
 	for position, sent := range s.history {
 		isSent := func(push *custody.Push) bool { return push.ID == sent.push.ID }
 		var awaited []fleet.NodeID
 		if index := slices.IndexFunc(pending, isSent); index >= 0 {
 			awaited = s.listUnacked(ledger, pending[index])
 		}
-		described := describePush(sent.push)
-		hasFailed := slices.ContainsFunc(s.unreplayable, isSent)
-		for index, recipient := range sent.push.Recipients {
-			result := api.PushResult{Node: s.core.GetNodeName(recipient.Node), State: api.PushPending}
-			if slices.Contains(awaited, recipient.Node) {
-				described.AwaitedNodes = append(described.AwaitedNodes, result.Node)
-			} else if sent.stage != nil && !ledger.GetExpiredPushes().Contains(sent.push.ID) {
-				result.State, described.FirstStageSequence = api.PushHeld, sent.stage.FirstStage.Sequence
-				_, result.HoldReason = s.decideStage(ledger, sent.stage)
-			} else {
-				result.State, result.Failure = s.getResult(ledger, sent, index)
-			}
-			described.Results = append(described.Results, result)
-			hasFailed = hasFailed || result.State == api.PushFailed
-		}
-		if hasFailed || position >= len(s.history)-recentPushCount {
+		described := s.describeSentPush(ledger, sent, awaited)
+		described.Results = appendLaterResults(described.Results, sent.push.ID, members, memberResults)
+		isRecent := position >= len(s.history)-recentPushCount && len(described.Results) > 0
+		if isRecent || slices.ContainsFunc(described.Results, isUnresolved) || slices.ContainsFunc(s.unreplayable, isSent) {
 			history = append(history, described)
 		}
 	}
 	return history
+}
+
+// describeSentPush returns sent with the result at each of its recipients. awaited are those without an ack.
+func (s *Service) describeSentPush(ledger *custody.Ledger, sent *sentPush, awaited []fleet.NodeID) api.Push {
+	described := describePush(sent.push)
+	for index, recipient := range sent.push.Recipients {
+		result := api.PushResult{Node: s.core.GetNodeName(recipient.Node), State: api.PushPending}
+		if slices.Contains(awaited, recipient.Node) {
+			described.AwaitedNodes = append(described.AwaitedNodes, result.Node)
+		} else if sent.stage != nil && !ledger.GetExpiredPushes().Contains(sent.push.ID) {
+			result.State, described.FirstStageSequence = api.PushHeld, sent.stage.FirstStage.Sequence
+			_, result.HoldReason = s.decideStage(ledger, sent.stage)
+		} else {
+			result.State, result.Failure = s.getResult(ledger, sent, index)
+		}
+		described.Results = append(described.Results, result)
+	}
+	return described
+}
+
+// appendLaterResults adds the results of the members that got the push id from their enrollment. memberResults
+// has the report of each member, or nil.
+func appendLaterResults(results []api.PushResult, id manifest.FileID, members []api.Member, memberResults []*custody.PushResults) []api.PushResult {
+	isRecipient := map[string]bool{}
+	for _, result := range results {
+		isRecipient[result.Node] = true
+	}
+	for index, member := range members {
+		if memberResults[index] == nil || isRecipient[member.Name] {
+			continue
+		}
+		if result, isFound := memberResults[index].FindResult(id); isFound {
+			results = append(results, api.PushResult{Node: member.Name, State: apiStates[result.State], Failure: result.Failure})
+		}
+	}
+	return results
 }
 
 // getResult returns the result of sent at its recipient index, which the push does not await.

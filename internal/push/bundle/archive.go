@@ -63,15 +63,15 @@ func (o *Opened) ReadFiles(readPieces PieceReader, visit FileVisitor) error {
 	defer decrypting.Wait()
 	defer payload.Close()
 	decrypting.Go(func() { output.CloseWithError(o.copyPayload(output, readPieces)) })
-	if err := ReadArchive(payload, visit); err != nil {
+	if err := readArchive(payload, visit); err != nil {
 		return err
 	}
 	_, err := io.Copy(io.Discard, payload) // The result of the hash check follows the last byte.
 	return err
 }
 
-// ReadArchive calls visit for each file of a payload, and then verifies its checksum.
-func ReadArchive(payload io.Reader, visit FileVisitor) error {
+// readArchive calls visit for each file of a payload, and then verifies its checksum.
+func readArchive(payload io.Reader, visit FileVisitor) error {
 	decompressor, err := gzip.NewReader(payload)
 	if err != nil {
 		return err

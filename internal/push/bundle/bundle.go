@@ -42,6 +42,16 @@ var ErrInvalid = errors.New("invalid push")
 
 var pushKEM = hpke.DHKEM(ecdh.X25519())
 
+// Key is the X25519 private key to which the manifest of one push is sealed.
+type Key []byte
+
+// GenerateKey returns a random key.
+func GenerateKey() Key {
+	key := make(Key, 32)
+	rand.Read(key)
+	return key
+}
+
 // Piece is a complete piece with its signature.
 type Piece struct {
 	Manifest  []byte   `json:"manifest"`
@@ -60,28 +70,27 @@ type Draft struct {
 	Timestamp  int64
 	Payload    *io.SectionReader
 	Recipients []*identity.Certificate
+	// Key may be nil, unless the caller needs it for [NewRecord].
+	Key Key
 }
 
 // Seal passes each piece of the push to emit, and returns the record that announces it.
 func Seal(draft Draft, fleetKey manifest.Signer, emit func(Piece) error) (*custody.Push, error) {
 	sizeBytes := draft.Payload.Size()
-	push := &custody.Push{Header: manifest.Header{
+	header := manifest.Header{
 		ID:        manifest.FileID{Station: fleet.Authority, Epoch: fleet.GenerateEpoch(), Sequence: draft.Sequence},
 		SizeBytes: sizeBytes, AcceptedAt: draft.Time, BlockBytes: manifest.DefaultBlockBytes,
 		// Data waits for at most one piece, so the pieces are as small as the format allows.
 		K:      uint8(min(max(sizeBytes/(64<<10), 1), manifest.MaxK)),
 		Cipher: manifest.CipherChaCha20Poly1305, // many relays have no AES instructions
-	}}
-	pushKey, err := pushKEM.GenerateKey()
-	if err != nil {
-		return nil, err
 	}
-	for _, recipient := range draft.Recipients {
-		sealedKey, err := sealKey(pushKey, push.ID, recipient)
-		if err != nil {
-			return nil, fmt.Errorf("seal the push to %q: %w", recipient.Name, err)
-		}
-		push.Recipients = append(push.Recipients, custody.PushRecipient{Node: recipient.ID, SealedKey: sealedKey})
+	if draft.Key == nil {
+		draft.Key = GenerateKey()
+	}
+	pushKey, keyErr := pushKEM.NewPrivateKey(draft.Key)
+	push, err := NewRecord(header, draft.Key, draft.Recipients...)
+	if err := errors.Join(keyErr, err); err != nil {
+		return nil, err
 	}
 
 	digest := sha256.New()
@@ -97,13 +106,25 @@ func Seal(draft Draft, fleetKey manifest.Signer, emit func(Piece) error) (*custo
 	return push, sealPieces(m, secret, draft.Payload, fleetKey, emit)
 }
 
-func sealKey(pushKey hpke.PrivateKey, id manifest.FileID, recipient *identity.Certificate) ([]byte, error) {
-	encodedKey, encodeErr := pushKey.Bytes()
+// NewRecord returns the record that lets recipients open the push with header and key.
+func NewRecord(header manifest.Header, key Key, recipients ...*identity.Certificate) (*custody.Push, error) {
+	push := &custody.Push{Header: header}
+	for _, recipient := range recipients {
+		sealedKey, err := sealKey(key, header.ID, recipient)
+		if err != nil {
+			return nil, fmt.Errorf("seal the push to %q: %w", recipient.Name, err)
+		}
+		push.Recipients = append(push.Recipients, custody.PushRecipient{Node: recipient.ID, SealedKey: sealedKey})
+	}
+	return push, nil
+}
+
+func sealKey(key Key, id manifest.FileID, recipient *identity.Certificate) ([]byte, error) {
 	sealingKey, err := recipient.GetSealingKey()
-	if err := errors.Join(encodeErr, err); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(sealingKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), encodeKeyInfo(id), encodedKey)
+	return hpke.Seal(sealingKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), encodeKeyInfo(id), key)
 }
 
 func encodeKeyInfo(id manifest.FileID) []byte {
