@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"courier/internal/api"
@@ -69,7 +68,8 @@ func TestLargeFileResumesAcrossCutContacts(t *testing.T) {
 		t.Errorf("delivered file = %+v, expected %+v", actual, expected)
 	}
 	for _, node := range []*clitest.Node{station, relay, base} {
-		residentBytes := readPeakResidentBytes(t, node)
+		residentBytes, err := node.ReadPeakResidentBytes()
+		requireSuccess(t, err)
 		t.Logf("peak RSS of %s: %d MiB", node.Name, residentBytes>>20)
 		if residentBytes > maxResidentBytes {
 			t.Errorf("peak RSS of %s = %d bytes, expected at most %d", node.Name, residentBytes, maxResidentBytes)
@@ -114,15 +114,4 @@ func connectThroughProxy(t *testing.T, sender, receiver *clitest.Node, forward f
 		_, _ = io.Copy(senderConn, receiverConn)
 	}()
 	receiver.MustRun("connect", listener.Addr().String())
-}
-
-func readPeakResidentBytes(t *testing.T, node *clitest.Node) int64 {
-	t.Helper()
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.Process().Pid))
-	requireSuccess(t, err)
-	_, field, _ := strings.Cut(string(status), "VmHWM:")
-	var kibibytes int64
-	_, err = fmt.Sscan(field, &kibibytes)
-	requireSuccess(t, err)
-	return kibibytes << 10
 }

@@ -3,10 +3,8 @@ package faults
 import (
 	"fmt"
 	"math"
-	"os"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -163,17 +161,6 @@ func TestOldRecordsDoNotReplaceNewerOnes(t *testing.T) {
 	r.requireDelivery(1)
 }
 
-func readPeakMemoryBytes(t *testing.T, node *clitest.Node) int64 {
-	t.Helper()
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", node.Process().Pid))
-	requireSuccess(t, err)
-	_, value, _ := strings.Cut(string(status), "VmHWM:")
-	var kibibytes int64
-	_, err = fmt.Sscan(value, &kibibytes)
-	requireSuccess(t, err)
-	return kibibytes * kibibyte
-}
-
 // Each of the mock relays exceeds the limit of one author.
 func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
 	const authorCount = 3
@@ -192,7 +179,9 @@ func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
 		mock.spreadRecords(r.relay, mock.signHints(mock.ID, hints...)...)
 	}
 	r.requireDelivery(1)
-	peakMebibytes := readPeakMemoryBytes(t, r.relay) / mebibyte
+	peakBytes, err := r.relay.ReadPeakResidentBytes()
+	requireSuccess(t, err)
+	peakMebibytes := peakBytes / mebibyte
 	if t.Logf("peak RSS: %d MiB", peakMebibytes); peakMebibytes < 64 || peakMebibytes > 256 {
 		t.Errorf("the relay's peak RSS is %d MiB, expected the 64 MiB of hints and at most 256 MiB", peakMebibytes)
 	}

@@ -5,8 +5,15 @@ import "os/exec"
 // StartWithControl is [Node.Start] with the clock of the emulator's control file at controlPath.
 func (n *Node) StartWithControl(controlPath string) *Node {
 	n.t.Helper()
-	command := exec.Command(GetBinary(n.t), "run", "-d", n.Directory, "--listen", NewListenAddress(), "--no-discovery", "--emulator-control", controlPath)
+	n.LaunchWithControl(GetBinary(n.t), controlPath)
+	return n.waitUntilReady()
+}
+
+// LaunchWithControl runs binary as [Node.StartWithControl] does, but does not wait until it is ready.
+func (n *Node) LaunchWithControl(binary, controlPath string) {
+	n.t.Helper()
+	command := exec.Command(binary, "run", "-d", n.Directory, "--listen", NewListenAddress(), "--no-discovery", "--emulator-control", controlPath)
 	_, err := command.StdinPipe() // The daemon exits when its input closes.
 	n.requireSuccess("open standard input", err)
-	return n.startCommand(command)
+	n.launchCommand(command)
 }

@@ -3,10 +3,12 @@ package clitest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -54,7 +56,8 @@ type Node struct {
 	t       testing.TB
 	logPath string
 	command *exec.Cmd
-	exited  <-chan struct{}
+	// lifetime ends when command exits.
+	lifetime context.Context
 }
 
 // OpenNode wraps an existing node directory. If the test fails, the node's log is printed.
@@ -97,6 +100,12 @@ func (n *Node) StartInNamespace(namespace *netlab.Namespace) *Node {
 
 func (n *Node) startCommand(command *exec.Cmd) *Node {
 	n.t.Helper()
+	n.launchCommand(command)
+	return n.waitUntilReady()
+}
+
+func (n *Node) launchCommand(command *exec.Cmd) {
+	n.t.Helper()
 	log, err := os.OpenFile(n.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	n.requireSuccess("open log", err)
 	defer log.Close()
@@ -104,9 +113,12 @@ func (n *Node) startCommand(command *exec.Cmd) *Node {
 	n.requireSuccess("start", command.Start())
 	lifetime, endLifetime := context.WithCancelCause(context.Background())
 	go func() { endLifetime(errors.Join(errors.New("the daemon exited"), command.Wait())) }()
-	n.command, n.exited = command, lifetime.Done()
+	n.command, n.lifetime = command, lifetime
+}
 
-	ctx, cancel := context.WithTimeout(lifetime, Timeout)
+func (n *Node) waitUntilReady() *Node {
+	n.t.Helper()
+	ctx, cancel := context.WithTimeout(n.lifetime, Timeout)
 	defer cancel()
 	n.requireSuccess("wait until ready", n.Client.Wait(ctx, api.ConditionReady))
 	status, err := n.Client.GetStatus(ctx)
@@ -118,12 +130,27 @@ func (n *Node) startCommand(command *exec.Cmd) *Node {
 // Process returns the running daemon's process.
 func (n *Node) Process() *os.Process { return n.command.Process }
 
+// IsRunning reports whether the daemon was started and has not exited.
+func (n *Node) IsRunning() bool { return n.command != nil && n.lifetime.Err() == nil }
+
+// ReadPeakResidentBytes returns the peak RSS of the daemon's current binary. It requires Linux.
+func (n *Node) ReadPeakResidentBytes() (int64, error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.Process().Pid))
+	if err != nil {
+		return 0, err
+	}
+	_, field, _ := strings.Cut(string(status), "VmHWM:")
+	var kibibytes int64
+	_, err = fmt.Sscan(field, &kibibytes)
+	return kibibytes << 10, err
+}
+
 // Stop sends SIGTERM and requires exit code 0.
 func (n *Node) Stop() {
 	n.t.Helper()
 	n.requireSuccess("send SIGTERM", n.command.Process.Signal(syscall.SIGTERM))
 	select {
-	case <-n.exited:
+	case <-n.lifetime.Done():
 	case <-time.After(Timeout):
 		n.t.Fatalf("%s is still running %s after SIGTERM", n.Name, Timeout)
 	}
@@ -136,7 +163,7 @@ func (n *Node) Stop() {
 func (n *Node) Kill() {
 	if n.command != nil {
 		_ = n.command.Process.Kill() // Fails only if the process has exited.
-		<-n.exited
+		<-n.lifetime.Done()
 	}
 }
 
