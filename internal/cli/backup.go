@@ -8,7 +8,6 @@ import (
 	"courier/internal/base"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
-	"courier/internal/identity"
 	"courier/internal/storage/vfs"
 )
 
@@ -25,11 +24,7 @@ Exit codes: 0 the backup is on disk, 1 failure, 2 invalid usage.`,
 		Example: "  courier backup -d base /mnt/usb/base-2027-01-05",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			directory, settings, err := loadConfig(command)
-			if err != nil {
-				return err
-			}
-			self, err := identity.Load(directory)
+			directory, settings, self, err := loadNode(command)
 			if err != nil {
 				return err
 			}

@@ -54,11 +54,7 @@ If the store is missing because its disk is not mounted, mount the disk instead.
 		Example: "  courier init store -d /var/lib/courier/node",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			directory, settings, err := loadConfig(command)
-			if err != nil {
-				return err
-			}
-			self, err := identity.Load(directory)
+			directory, settings, self, err := loadNode(command)
 			if err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/identity"
 )
 
 const (
@@ -60,10 +61,18 @@ func loadConfig(command *cobra.Command) (string, config.Config, error) {
 	return directory, settings, addMountHint(err)
 }
 
+// loadNode returns the results of [loadConfig], and the node's identity.
+func loadNode(command *cobra.Command) (directory string, settings config.Config, self *identity.Identity, err error) {
+	if directory, settings, err = loadConfig(command); err == nil {
+		self, err = identity.Load(directory)
+	}
+	return directory, settings, self, err
+}
+
 // addMountHint gives the remedy for a missing courier.toml, and returns other values of err unchanged.
 func addMountHint(err error) error {
 	if errors.Is(err, os.ErrNotExist) {
-		return addHint(err, "if the node's disk is not mounted, mount it; 'courier init node' creates a new node")
+		return addHint(err, "if the node's disk is not mounted, mount it; 'courier recover' repairs a node, and 'courier init node' creates a new one")
 	}
 	return err
 }
