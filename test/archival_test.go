@@ -168,7 +168,7 @@ func TestBaseWithoutHookFreesNoKeptCopy(t *testing.T) {
 					makeRoundTrip(p.relay, p.station, p.base)
 					return p.station.GetStatus().UnarchivedFiles == 2
 				})
-				p.runRecover(p.base, 1, "delivery_hook is not set")
+				p.runRecover(p.base, 1, "(?s)delivery_hook is not set.*next +set delivery_hook")
 			}
 			restartWithHook("sh", "-c", `cp "$COURIER_DESTINATION" "$0"`, upload)
 			clitest.WaitUntil(t, "the backlog is archived", func() bool {

@@ -54,7 +54,7 @@ func TestOnlyInitStoreRecreatesMissingStore(t *testing.T) {
 	source, _ := sendRandomFile(t, station, "event")
 	relay.Stop()
 	requireSuccess(t, os.RemoveAll(filepath.Join(relay.Directory, "store")))
-	requireExit(t, relay.Run("run", "--listen", "127.0.0.1:0", "--no-discovery"), 1, "courier init store")
+	requireExit(t, relay.Run("run", "--listen", "127.0.0.1:0", "--no-discovery"), 1, "courier recover")
 	relay.MustRun("init", "store")
 	relay.Start().Visit(station)
 	relay.Stop()

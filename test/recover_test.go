@@ -14,18 +14,19 @@ import (
 func TestRecover(t *testing.T) {
 	t.Parallel()
 	for name, check := range map[string]func(*procedure){
-		"healthy nodes":          checkHealthyNodes,
-		"replaced disks":         checkReplacedDisks,
-		"replaced base":          checkReplacedBase,
-		"upload backlog":         checkLostUploadBacklog,
-		"refused key":            checkRefusedKey,
-		"unconfirmed version":    checkUnconfirmedVersion,
-		"moved base":             checkMovedBase,
-		"disk image":             checkDiskImage,
-		"salvaged delivery log":  checkSalvage,
-		"lost and damaged keys":  checkLostKeys,
-		"store that cannot open": checkUnusableStore,
-		"damaged deliveries":     checkDamagedDeliveries,
+		"healthy nodes":                   checkHealthyNodes,
+		"replaced disks":                  checkReplacedDisks,
+		"replaced base":                   checkReplacedBase,
+		"upload backlog":                  checkLostUploadBacklog,
+		"refused key":                     checkRefusedKey,
+		"unconfirmed version":             checkUnconfirmedVersion,
+		"moved base":                      checkMovedBase,
+		"disk image":                      checkDiskImage,
+		"salvaged delivery log":           checkSalvage,
+		"lost and damaged keys":           checkLostKeys,
+		"store that cannot open":          checkUnusableStore,
+		"damaged settings and push state": checkDamagedSettings,
+		"damaged deliveries":              checkDamagedDeliveries,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -261,6 +262,19 @@ func checkUnusableStore(p *procedure) {
 		p.sendFile("after the repair of "+node.Name, 1000)
 		p.requireDelivery()
 	}
+}
+
+func checkDamagedSettings(p *procedure) {
+	p.relay.Stop()
+	for _, damage := range []string{"echo damaged >", "rm"} {
+		p.runBlock(p.relay, damage+` "$NODE/courier.toml"`)
+		p.runRecover(p.relay, 1, "no usable settings.*\nnext +correct or restore courier.toml")
+	}
+	p.runBlock(p.relay, `touch "$NODE/courier.toml" && echo damaged > "$NODE/push.state"`)
+	p.runRecover(p.relay, 0, "the store opens")
+	p.runRecover(p.relay.Start(), 1, "next .*delete a damaged push.state")
+	p.runBlock(p.relay, `rm "$NODE/push.state"`+"\nsystemctl restart courier")
+	p.runRecover(p.relay, 0, "done")
 }
 
 func checkDamagedDeliveries(p *procedure) {

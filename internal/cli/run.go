@@ -149,7 +149,7 @@ func newLogger(output io.Writer, settings config.Config) *slog.Logger {
 func addStartHint(err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return addHint(err, "mount the node's disk; if the disk is new, 'courier init store' creates an empty store, and 'courier init node --replace' a new key")
+		return addHint(err, "mount the node's disk; if the disk is new, run 'courier recover'")
 	case errors.Is(err, fs.ErrPermission) && errors.As(err, new(*fs.PathError)):
 		return addHint(err, "the node runs as user ID %d and must own its directories; after 'courier init' as root, use 'chown -R'", os.Getuid())
 	default:

@@ -101,7 +101,7 @@ func (l Layout) checkMounted(fileSystem vfs.FS) error {
 			return err
 		}
 		if !exists {
-			return fmt.Errorf("directory %s: %w: mount its disk, or run \"courier init store\" if the disk is new",
+			return fmt.Errorf("directory %s: %w: mount its disk, or run \"courier recover\" if the disk is new",
 				alternatives[0], syscall.ENOENT)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"courier/internal/api"
+	"courier/internal/config"
 )
 
 // resumeRisk applies to every call of [api.ConfirmEndpoint].
@@ -12,13 +13,17 @@ const resumeRisk = "A file whose ack has not returned can then be delivered twic
 
 // recoverBase resumes delivery, and asks the stations for the delivered files that the base lacks.
 func (r *recovery) recoverBase(ctx context.Context) error {
-	if r.hasWarning("history_lost") && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. %s", resumeRisk) {
+	if r.hasWarning("history_lost") && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. "+
+		"New files need only a round trip, not this step. %s", resumeRisk) {
 		if err := r.confirmBase(ctx, api.Confirmation{}, "resumed delivery"); err != nil {
 			return err
 		}
 	}
 	if err := r.requestAbsentFiles(ctx); err != nil {
 		return err
+	}
+	if r.hasWarning("not_archived") {
+		r.deferWork(`set delivery_hook in %s again and restart the node; ["true"] ends the archiving`, config.FileName)
 	}
 	// The remaining steps imply StepResume, and end the reports that a resend relies on.
 	if r.isUnfinished {

@@ -9,12 +9,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/identity"
+	"courier/internal/push"
 )
 
 // maxListedFiles limits each list of files in the report.
@@ -95,11 +97,12 @@ func (r *recovery) recoverRunningNode(ctx context.Context) (err error) {
 	}
 	r.printLine("node", "%s (%s) is running", r.status.Name, r.status.Role)
 	for _, warning := range r.status.Warnings {
-		r.printLine("found", "%s", warning.Message)
+		r.printLine("found", "%s", strings.TrimSuffix(warning.Message, ": run 'courier recover'"))
 	}
 	switch {
 	case r.hasWarning("store_missing"):
 		r.deferWork("mount the node's disk; if it has failed, stop the node, mount a new one and repeat this command")
+		return ErrUnfinished
 	case r.hasWarning("delivery_blocked"):
 		r.deferWork("mount, empty or repair the output disk; if it is new, stop the node and repeat this command")
 	case r.hasWarning("key_refused"):
@@ -118,6 +121,9 @@ func (r *recovery) recoverRunningNode(ctx context.Context) (err error) {
 	}
 	if r.hasWarning("store_error") || r.hasWarning("spool_unreadable") || r.hasWarning("growing_file_damaged") {
 		r.deferWork("check the disk and the files named above; to replace the disk, stop the node and repeat this command")
+	}
+	if r.hasWarning("push_blocked") {
+		r.deferWork("the node applies no push; correct the cause above, or delete a damaged %s and restart the node", push.StateFileName)
 	}
 	if r.isUnfinished {
 		return ErrUnfinished

@@ -26,7 +26,7 @@ const replacedPrefix = "replaced-"
 // lossesByRole says what is lost with the store of a node.
 var lossesByRole = map[fleet.Role]string{
 	fleet.RoleRelay:   "no file, because a relay holds only copies, which the station replaces",
-	fleet.RoleStation: "the undelivered files that had not left the station, unless their sources still exist",
+	fleet.RoleStation: "the undelivered files that had not left the station; watched sources are accepted again, and others need 'courier send'",
 	fleet.RoleBase:    "the delivered files on that disk that no uplink had taken, unless their station still has them",
 }
 
@@ -44,8 +44,13 @@ func (r *recovery) recoverStoppedNode() error {
 	}
 	r.printLine("node", "%s (%s) is stopped", self.Name, self.Role)
 	settings, err := config.Load(r.Directory)
-	if err != nil {
+	if errors.Is(err, fs.ErrPermission) {
 		return err
+	} else if err != nil {
+		r.printLine("found", "the node has no usable settings: %v", err)
+		r.deferWork("correct or restore %s and repeat this command; an empty file selects the defaults, "+
+			"and 'courier config show NAME' at the base prints another node's last settings", config.FileName)
+		return ErrUnfinished
 	}
 	if err := r.prepareRestoredStore(self.Role, settings); err != nil {
 		return err
@@ -90,7 +95,7 @@ func (r *recovery) replaceKey(name string) error {
 		r.printLine("lost", "%s", lossesByRole[newest.Role])
 	}
 	if !pathExists(filepath.Join(r.Directory, config.FileName)) {
-		r.printLine("found", "%s is missing, so the node gets the default settings unless you restore it first", config.FileName)
+		r.printLine("found", "%s is missing, so the node gets the defaults and the settings that were pushed to it, unless you restore that file first", config.FileName)
 	}
 	if !r.proposeStep(StepNewKey, "issue a new key to %s (%s). The fleet then refuses the old key for good, so the old computer must stay off. "+
 		"If the key was stolen, run 'courier revoke' first.", name, newest.Role) {
