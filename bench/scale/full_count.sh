@@ -20,7 +20,8 @@ else
 fi
 "$courier" simulate "$scenario" --json "$@" >"$result_directory/simulated.json" &
 simulator_id=$! exit_code=0
-"$courier" emulate "$scenario" --json "$@" --output-directory "$work_directory/run" >"$result_directory/emulated.json" ||
+# The simulator has one thread, which hundreds of daemons would starve at equal priority.
+nice "$courier" emulate "$scenario" --json "$@" --output-directory "$work_directory/run" >"$result_directory/emulated.json" ||
     exit_code=$?
 wait "$simulator_id"
 grep -E '"(contact|status)":' "$work_directory/run/history.jsonl" >"$result_directory/events.jsonl"
