@@ -87,9 +87,20 @@ func (r *recovery) requestResend(ctx context.Context, ids []string) error {
 func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult, error) {
 	resultsByID, intactCount := map[string]api.VerifyResult{}, 0
 	r.printLine("note", "verifying the delivered files; --since limits that")
-	err := api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
+	// The verification omits a superseded version that is gone, although the hook may not have uploaded it.
+	err := r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered, Since: r.Since}, func(file api.File) error {
+		if file.AwaitsArchive && !file.Duplicate {
+			resultsByID[file.ID] = api.VerifyMissing
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
 		if file.Result == api.VerifyIntact {
 			intactCount++
+			delete(resultsByID, file.ID)
 		} else {
 			resultsByID[file.ID] = file.Result
 		}
@@ -117,7 +128,7 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 			duplicateIDs[key] = append(duplicateIDs[key], file.ID)
 		}
 		result := resultsByID[file.ID]
-		if file.Path == "" && isHistoryIncomplete {
+		if file.SHA256 == "" && (isHistoryIncomplete || file.AwaitsArchive) { // A catalogue may still have its path.
 			result = api.VerifyUnrecorded
 		}
 		isDamaged := result == api.VerifyChanged || result == api.VerifyUnreadable
