@@ -15,6 +15,7 @@ import (
 const (
 	archivedFileName = "archived"
 	exemptFileName   = "archive-exempt"
+	uploadedFileName = "uploaded-unconfirmed"
 )
 
 // archivalProgress has the sets of [custody.Archival]. It belongs to the notifier.
@@ -22,6 +23,8 @@ type archivalProgress struct {
 	store                      *Store
 	archived, exempt           custody.IDSet
 	savedArchived, savedExempt durableIDSet
+	// uploadedUnconfirmed are archived only once it is known that the hook need not upload them as current.
+	uploadedUnconfirmed durableIDSet
 }
 
 // openSets exempts the files for which the hook will not run again, unless the base has recorded its results.
@@ -29,6 +32,7 @@ func (a *archivalProgress) openSets(s *Store, notified custody.IDSet) error {
 	a.store = s
 	exemptFile := s.newIDSetFile(exemptFileName)
 	hasResults, err := existsAny(s.fs, exemptFile.paths...)
+	err = errors.Join(err, a.uploadedUnconfirmed.openFile(s.newIDSetFile(uploadedFileName)))
 	if err := errors.Join(err, a.savedArchived.openFile(s.newIDSetFile(archivedFileName)), a.savedExempt.openFile(exemptFile)); err != nil {
 		return err
 	}
@@ -56,6 +60,9 @@ func (a *archivalProgress) saveSets() (err error) {
 func (a *archivalProgress) reportSets() {
 	a.store.reportArchival(custody.Archival{HasHook: true, Archived: a.archived, Exempt: a.exempt})
 }
+
+// reportHook must be repeated, because a replaced base can receive a later statement of its predecessor.
+func (s *Store) reportHook() { s.reportArchival(custody.Archival{HasHook: s.options.Notify != nil}) }
 
 func (s *Store) reportArchival(statement custody.Archival) {
 	if s.options.ReportArchival != nil {

@@ -37,6 +37,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	s.codec.Maintain()
 	s.dependencies.retryIncrements()
 	s.dependencies.reportUnusable()
+	s.reportHook()
 	s.removeRedundantVersions()
 	err := errors.Join(s.history.Maintain(), s.reviewUnconfirmed())
 

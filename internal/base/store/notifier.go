@@ -95,8 +95,10 @@ func (s *Store) resetLostHookProgress() error {
 func (s *Store) startNotifier() error {
 	file := s.newIDSetFile(notifiedFileName)
 	if s.options.Notify == nil {
-		s.reportArchival(custody.Archival{})
-		return nil
+		s.reportHook()
+		hadHook, err := existsAny(s.fs, s.newIDSetFile(exemptFileName).paths...)
+		s.options.IsArchivalRequired = s.options.IsArchivalRequired || hadHook
+		return err
 	}
 	notified, exists, err := file.loadIDs()
 	switch {
@@ -207,8 +209,9 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconfirmed bool, err error) {
 	s := n.store
 	err = s.usePinned(id, func(entry *history.Entry) error {
+		wasUploaded := n.archival.uploadedUnconfirmed.Load().Contains(id)
 		if !s.HasFile(entry) {
-			return n.archival.recordResult(entry, false)
+			return n.archival.recordResult(entry, wasUploaded)
 		}
 		location, isIntact, err := s.findDelivered(entry)
 		if err != nil {
@@ -216,17 +219,22 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		}
 		if !isIntact {
 			s.options.Logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
-			return nil
+			return n.archival.recordResult(entry, wasUploaded)
 		}
 		var isCurrent bool
 		isCurrent, isUnconfirmed, err = s.checkCurrent(entry, location)
-		if err != nil || !isCurrent && n.provisional.Contains(id) {
+		if err != nil {
 			return err
+		} else if !isCurrent && n.provisional.Contains(id) {
+			return n.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
 		}
 		_, missingErr := s.fs.Lstat(location.String())
 		notification := Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent, IsMissing: missingErr != nil}
 		if err := s.options.Notify(ctx, notification); err != nil {
 			return err
+		}
+		if isUnconfirmed && !notification.IsMissing {
+			return n.archival.uploadedUnconfirmed.addIDs(custody.NewIDSet(id))
 		}
 		return n.archival.recordResult(entry, !notification.IsMissing)
 	})

@@ -62,6 +62,9 @@ func (s *Store) readRegularFile(path string, read func(basis.Reader) error) erro
 
 // removeRedundantVersions adds to s.redundant, and removes those for which the hook has run.
 func (s *Store) removeRedundantVersions(added ...*history.Entry) {
+	if s.options.Notify == nil && s.options.IsArchivalRequired {
+		return // The next hook must archive them.
+	}
 	var removed []*history.Entry
 	s.mutex.Lock()
 	s.redundant = slices.DeleteFunc(append(s.redundant, added...), func(entry *history.Entry) bool {
