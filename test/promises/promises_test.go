@@ -27,7 +27,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	totals := rules.Counts{}
 	t.Cleanup(func() {
 		t.Logf("totals of %d trials:\n%s", *trialCount, totals)
-		unappliedRules := totals.ListUnappliedRules(rules.LongTrialRules...)
+		unappliedRules := totals.ListUnappliedRules(append(rules.SimulationRules, rules.LongTrialRules...)...)
 		if len(unappliedRules) > 0 && !t.Failed() {
 			t.Errorf("the rules %q never applied", unappliedRules)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/push/desired"
 	"courier/test/promises/rules"
 	"courier/test/promises/workload"
 )
@@ -15,12 +16,15 @@ const inputDirectory = "/input/"
 
 // clients is what the users of a fleet remember.
 type clients struct {
-	pathCount     int
-	versions      []rules.CreationEvent // of all paths
-	sentSources   []*source
-	resentIDs     []string
-	pushSequence  uint32
-	pushTimestamp int64
+	pathCount       int
+	versions        []rules.CreationEvent // of all paths
+	sentSources     []*source
+	resentIDs       []string
+	pushSequence    uint32
+	pushTimestamp   int64
+	hasStagedPush   bool
+	desiredPushes   desired.Store // the settings for relays
+	hasLostBaseDisk bool
 }
 
 // sendEndpoint decodes each file into the type that the rules read.

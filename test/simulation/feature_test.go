@@ -49,6 +49,9 @@ const (
 	featureStationLoss  feature = "station-loss"
 	featureStationDeath feature = "station-death"
 	featureBaseRestore  feature = "base-restore"
+	featureBaseDiskLoss feature = "base-disk-loss"
+	featureHookRemoval  feature = "hook-removal"
+	featureNewRelay     feature = "new-relay" // a new computer with a new key replaces a relay
 )
 
 var allFeatures = []feature{
@@ -57,14 +60,17 @@ var allFeatures = []feature{
 	featureRemoveWhen, featureRequest, featurePush,
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
-	featureGrowingHook,
+	featureGrowingHook, featureBaseDiskLoss, featureHookRemoval, featureNewRelay,
 }
+
+// optionalFeatures are only in the trials that enable them.
+var optionalFeatures = []feature{featureBaseDiskLoss, featureHookRemoval, featureNewRelay}
 
 // drawFeatures returns the features that seed and the flags select.
 func drawFeatures(t *testing.T, seed uint64) []feature {
 	random, required, omitted := rand.New(rand.NewPCG(seed, 1)), parseFeatures(t, *enabled), parseFeatures(t, *disabled)
 	return slices.DeleteFunc(slices.Clone(allFeatures), func(f feature) bool {
-		return random.IntN(2) == 0 && !slices.Contains(required, f) || slices.Contains(omitted, f)
+		return (random.IntN(2) == 0 || slices.Contains(optionalFeatures, f)) && !slices.Contains(required, f) || slices.Contains(omitted, f)
 	})
 }
 

@@ -40,7 +40,7 @@ func (a *archive) uploadGrowingFile(variables map[string]string) {
 // checkGrowingUploads requires that a healthy base gives the hook all bytes within maxGrowingUploadDelay.
 func (a *archive) checkGrowingUploads() {
 	uploads, base := &a.growingUploads, a.trial.base
-	if base.process == nil || base.process != uploads.process || base.mayHaveFailed() {
+	if base.process == nil || base.process != uploads.process || base.mayHaveFailed() || !base.process.hasHook {
 		uploads.process, uploads.healthySince = base.process, time.Now()
 	}
 	if end := a.trial.hookFailsUntil.Load(); end != nil && end.After(uploads.healthySince) {

@@ -24,6 +24,7 @@ func (t *trial) settleFleet() {
 	for _, relay := range t.relays {
 		relay.searchPlainText()
 	}
+	t.restoreHook()
 	for range 2 { // An emptied station learns what it has lost only from the base's records.
 		t.runContactRound(time.Second)
 	}
@@ -44,6 +45,7 @@ func (t *trial) settleFleet() {
 func (t *trial) drainFleet(stationTasks ...func(*machine)) bool {
 	for round := 0; ; round++ {
 		hasAnswered := t.recordFleet()
+		t.recordReadback()
 		outstanding := t.history.ListOutstanding()
 		if len(outstanding) == 0 && hasAnswered || round == maxRoundCount {
 			if !hasAnswered {
@@ -78,7 +80,9 @@ func (t *trial) runContactRound(travelTime time.Duration) {
 // followRunbook does what docs/runbook.md asks of an operator who sees a warning.
 func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 	// The operator confirms only after the relays have returned their acks.
-	if round >= 1 && t.history.HasWarning(t.base.Name, "history_lost") {
+	if t.hasLostBaseDisk {
+		t.recoverBase(round >= 1)
+	} else if round >= 1 && t.history.HasWarning(t.base.Name, "history_lost") {
 		t.recordEvent(rules.ConfirmationEvent{})
 		_, err := api.ConfirmEndpoint.Call(context.Background(), t.base.getClient(), api.Confirmation{})
 		t.requireSuccess(err)

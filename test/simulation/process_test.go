@@ -24,6 +24,7 @@ type process struct {
 	machine *machine
 	cancel  context.CancelFunc
 	exited  chan struct{}
+	hasHook bool
 	exitErr error // set before exited is closed
 
 	api      listener[http.Handler]
@@ -40,11 +41,13 @@ func (m *machine) startProcess() *process {
 	p := &process{machine: m, cancel: cancel, exited: make(chan struct{})}
 	p.mutationsUntilKill.Store(m.mutationsUntilRecoveryKill)
 	m.mutationsUntilRecoveryKill = 0
-	logger := slog.New(slog.NewTextHandler(m.trial.trace, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", m.Name)
+	handler := slog.NewTextHandler(m.trial.trace, &slog.HandlerOptions{Level: slog.LevelDebug}).WithAttrs([]slog.Attr{slog.String("node", m.Name)})
+	logger := slog.New(copyDropHandler{handler, m.trial})
 	options := daemon.Options{
 		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(sharedDisk{m.disk}, p.interceptOperation), Clock: m, Logger: logger, Host: p,
 		ApplyFlags: func(*config.Config) (*slog.Logger, error) { return logger, nil },
 	}
+	p.hasHook = len(options.Config.DeliveryHook) > 0
 	go func() {
 		defer close(p.exited)
 		p.exitErr = daemon.Run(ctx, options)

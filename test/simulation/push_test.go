@@ -13,6 +13,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/push/bundle"
+	"courier/internal/push/desired"
 	"courier/internal/push/recentlog"
 	"courier/internal/storage/vfs"
 	"courier/test/promises/rules"
@@ -42,9 +43,10 @@ func (t *trial) makePush() {
 	}
 	t.requireSuccess(writer.Close())
 
+	event.IsStaged = recipients[0].Role == fleet.RoleRelay && len(recipients) > 1 && t.drawChance(2)
 	event.SHA256 = workload.ComputeSHA256(content)
 	t.recordEvent(event)
-	if err := t.publishStages(kind, payload.Bytes(), recipients); err != nil {
+	if err := t.publishStages(kind, payload.Bytes(), recipients, event.IsStaged); err != nil {
 		t.trace.addEvent("%s failed: %v", event.Name, err)
 		return
 	}
@@ -65,18 +67,22 @@ func (t *trial) requestLogs(recipients []*machine) {
 	}
 }
 
-// publishStages sends half of the pushes to several relays in two stages.
-func (t *trial) publishStages(kind bundle.Kind, payload []byte, recipients []*machine) (err error) {
+// publishStages makes the first recipient try the push if isStaged. It stores settings for later relays.
+func (t *trial) publishStages(kind bundle.Kind, payload []byte, recipients []*machine, isStaged bool) (err error) {
 	var firstStage *custody.Push
-	if recipients[0].Role == fleet.RoleRelay && len(recipients) > 1 && t.drawChance(2) {
+	if isStaged {
+		t.hasStagedPush = true
 		if firstStage, err = t.publishPush(kind, payload, recipients[:1], nil); err != nil {
 			return err
 		}
 		recipients = recipients[1:]
 		t.pushSequence++
 	}
-	_, err = t.publishPush(kind, payload, recipients, firstStage)
-	return err
+	push, err := t.publishPush(kind, payload, recipients, firstStage)
+	if err != nil || kind != bundle.KindConfig || recipients[0].Role != fleet.RoleRelay {
+		return err
+	}
+	return t.desiredPushes.AddPush(desired.Push{ID: push.ID, Kind: kind, Timestamp: t.pushTimestamp, IsSecondStage: isStaged}, bytes.NewReader(payload))
 }
 
 // publishPush makes the requests of "courier push" for one stage.

@@ -17,6 +17,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"courier/internal/identity"
+	"courier/internal/push/desired"
+	"courier/internal/storage/vfs"
 	"courier/test/promises/rules"
 	"courier/test/promises/workload"
 )
@@ -77,6 +79,7 @@ func (t *trial) runInBubble(test *testing.T, scenario func(*trial)) rules.Verdic
 
 func (t *trial) createFleet() {
 	t.archive = newArchive(t)
+	t.desiredPushes = desired.Store{FS: vfs.NewMemory(), Directory: "/"}
 	t.base = t.createMachine(t.keys.base)
 	for index, self := range t.keys.stations {
 		if index == 0 || t.hasFeature(featureTwoStations) {
@@ -142,6 +145,11 @@ func (t *trial) listSteps() []step {
 		{3, featureRelayLoss, onOneOf(t.relays, (*machine).loseRandomState)},
 		{2, featureStationLoss, onOneOf(t.stations, (*machine).loseRandomState)},
 		{2, featureBaseRestore, t.base.loseRandomState},
+		{2, featureBaseDiskLoss, t.takeLiveBackup},
+		{2, featureBaseDiskLoss, t.loseBaseDisk},
+		{3, featureBaseDiskLoss, func() { t.recoverBase(false) }},
+		{2, featureHookRemoval, t.toggleHook},
+		{2, featureNewRelay, onOneOf(t.relays, (*machine).replaceRelay)},
 	}
 }
 

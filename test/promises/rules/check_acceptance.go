@@ -15,6 +15,9 @@ func (c *checker) bindID(line FileLine) *idState {
 	if file.RemoveWhen != "" && file.lowestOptions == nil {
 		id.lossTolerance = file.LossTolerance
 	}
+	for _, index := range id.requestIndexes {
+		file.permitRepeat(index)
+	}
 	file.ids = append(file.ids, id)
 	file.isAccepted = true
 	return id

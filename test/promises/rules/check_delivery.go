@@ -211,6 +211,7 @@ func (e HookEvent) applyTo(c *checker) {
 	}
 	if e.Path == path.getNewest().Path { // a file in versions/ has another COURIER_PATH
 		path.hookSHA256 = e.StatedSHA256
+		path.remoteSHA256 = cmp.Or(e.ActualSHA256, path.remoteSHA256)
 	}
 }
 

@@ -60,7 +60,9 @@ func (c *checker) checkProgress(v *Verdict) {
 	}
 	c.checkPaths(v)
 	c.checkAckedBytes(v)
+	c.checkSecondCopies(v)
 	c.checkPushArrivals(v)
+	c.checkReadbacks(v)
 	c.checkRelease(v, pieces)
 	c.checkEmptiness(v)
 	c.checkStatusCounts(v)
@@ -75,7 +77,7 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 	if v.checkRule(appliedRule, outcome != "", "%s was not delivered; its IDs are %v", file, file.ids) {
 		v.Counts[outcome]++
 	}
-	if file.appearanceIndex != 0 && (len(file.deliveries) > 0 || file.countExpiries() == 0) {
+	if file.appearanceIndex > c.diskLossIndex && (len(file.deliveries) > 0 || file.countExpiries() == 0) { // See checkSecondCopies.
 		exemption := cmp.Or(c.findHookExemption(file), exemptionForgottenOccupant.grantIf(file.wasReplacedUnnoticed()))
 		v.checkRuleUnless(exemption, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
 	}

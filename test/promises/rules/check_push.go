@@ -19,6 +19,7 @@ type inboxState struct {
 	latest          *pushState // last seen at LatestPushName, at the event latestIndex
 	latestIndex     int
 	setting         int64
+	readback        *ReadbackEvent // the latest
 }
 
 func newInboxState() inboxState { return inboxState{receiptIndexes: map[*pushState]int{}} }
@@ -59,9 +60,12 @@ func (c *checker) checkPushArrivals(v *Verdict) {
 		)
 		for name, node := range c.nodes {
 			inbox := node.inbox
-			wasEnrolled := inbox.enrollmentIndex != 0 && inbox.enrollmentIndex < push.startIndex
+			wasEnrolled := inbox.enrollmentIndex < push.startIndex
 			switch {
-			case push.confirmationIndex == 0 || !wasEnrolled || !push.isAddressedTo(node.listing.Role):
+			case push.confirmationIndex == 0 || inbox.enrollmentIndex == 0 || !push.isAddressedTo(node.listing.Role):
+			case !wasEnrolled && push.Setting != 0: // Only a second stage depends on the base.
+				v.checkRuleUnless(exemption.grantIf(push.IsStaged), ruleConvergence, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
+			case !wasEnrolled:
 			case push.Setting != 0:
 				v.checkRuleUnless(exemption, rulePushNewest, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
 			default:
@@ -72,6 +76,16 @@ func (c *checker) checkPushArrivals(v *Verdict) {
 						"%s ends with %s, although it has applied %s", name, inbox.latest.Name, push.Name)
 				}
 			}
+		}
+	}
+}
+
+func (e ReadbackEvent) applyTo(c *checker) { c.getNode(e.Node).inbox.readback = &e }
+
+func (c *checker) checkReadbacks(v *Verdict) {
+	for _, node := range c.nodes {
+		if e := node.inbox.readback; e != nil {
+			v.checkRule(ruleReadback, e.ShownVersion == e.ActualVersion && e.HasActualSettings, "the base shows %+v", *e)
 		}
 	}
 }

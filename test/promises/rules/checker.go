@@ -27,6 +27,7 @@ type pathState struct {
 	occupant        *fileState
 	occupantRank    rank
 	hookSHA256      string   // stated in the latest run of the hook with this COURIER_PATH
+	remoteSHA256    string   // read in the latest such run that found its file
 	announcedHashes []string // stated in any run for a version of the path
 
 	// uploadedHashes are those that the hook has read, and missingHashes those of its runs that found no file.
@@ -122,7 +123,9 @@ type idState struct {
 	// unreplacedIndex starts the latest listing in which a station with room for a replacement had none.
 	unreplacedIndex int
 	// lacksBasis reports that the base had enough pieces, but not the earlier content that they refer to.
-	lacksBasis bool
+	lacksBasis     bool
+	requestIndexes []int // of each [RecoveryEvent] that showed a new request for a resend
+	isCopyDropped  bool
 }
 
 func (id *idState) String() string { return id.id }
@@ -174,6 +177,8 @@ type checker struct {
 	exposures           []exposure
 	hasAbandonedStation bool
 	confirmationIndex   int
+	diskLossIndex       int // the latest [FaultDiskLoss]
+	isRecovered         bool
 	isCleanedUp         bool
 }
 

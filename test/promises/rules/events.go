@@ -313,6 +313,7 @@ type PushEvent struct {
 	Name, Role, SHA256 string
 	// Setting is the value of a pushed setting, which is higher in each push, or 0 in a push of files.
 	Setting     int64 `json:",omitempty"`
+	IsStaged    bool  `json:",omitempty"` // one relay must apply it first
 	IsConfirmed bool
 }
 
@@ -323,6 +324,12 @@ type InboxEvent struct{ Node, Role, Name, SHA256 string }
 type SettingEvent struct {
 	Node    string
 	Setting int64
+}
+
+// ReadbackEvent compares a node with what "status --fleet" and "config show" say of it at the base.
+type ReadbackEvent struct {
+	Node, ShownVersion, ActualVersion string
+	HasActualSettings                 bool
 }
 
 // IntrusionEvent follows a command that used a stolen relay, and that the product must refuse.

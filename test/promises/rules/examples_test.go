@@ -70,6 +70,9 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	}
 	restored, setBack := newFault(RoleBase, FaultRestore), FaultEvent{Node: "north", Kind: FaultClockSkew, ClockStep: -time.Hour}
 	heldBack, acked := listBase(newLine(first, "1", StateAccepted)), listBase(newLine(first, "1", StateDelivered))
+	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss)}
+	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
+	lateUpload := HookEvent{Station: "north", Path: "1_a", StatedSHA256: first.SHA256, ActualSHA256: first.SHA256}
 	revertAcked := eventList{reverted, newSend(reverted, "3"), listBase(newLine(reverted, "3", StateDelivered))}
 	requested := eventList{ResendEvent{kept.FileKey, false}, ResendEvent{kept.FileKey, true}}
 	newWaitingLine := func(file CreationEvent) FileLine {
@@ -78,7 +81,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		return line
 	}
 	newPush := func(name string) Event {
-		return eventList{PushEvent{name, RoleStation, name, 0, false}, PushEvent{name, RoleStation, name, 0, true}}
+		return eventList{PushEvent{name, RoleStation, name, 0, false, false}, PushEvent{name, RoleStation, name, 0, false, true}}
 	}
 	newArrival := func(name, pushName string) Event { return InboxEvent{"north", RoleStation, name, pushName} }
 	newVerification := func(result, expected string, exitCode int) Event {
@@ -90,7 +93,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	truncated.Version, truncated.ContentSeed, truncated.SizeBytes, truncated.SHA256 = 1, 6, 0, workload.ComputeSHA256(nil)
 	abandonment := eventList{kept, PrefixEvent{prefix.FileKey}, newFault("north", FaultAbandon)}
 	filedAway := newAppearance(abandoned, true, 2)
-	settingPushed := eventList{PushEvent{"p", RoleStation, "p", 7, false}, PushEvent{"p", RoleStation, "p", 7, true}}
+	settingPushed := eventList{PushEvent{"p", RoleStation, "p", 7, false, false}, PushEvent{"p", RoleStation, "p", 7, false, true}}
 	northRestored := newFault("north", FaultRestore)
 	bothPushed := []Event{listStation(), newPush("p"), newPush("q"), newArrival("p", "p"), newArrival("q", "q"), newArrival(LatestPushName, "q")}
 
@@ -211,6 +214,16 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"restored base drops a reverted version":           {[]Event{accepted, delivered, second, secondAccepted, newDelivery(second), restored, revertAcked}, []Rule{ruleNewest}},
 		"no hook for a file that is known only by its ID":  {[]Event{accepted, newAppearance(first, false, 1), restored}, nil},
 		"no hook for a forgotten file that is recorded":    {[]Event{accepted, newAppearance(first, false, 1), restored, acked}, []Rule{ruleHookRuns, ruleHookRuns}},
+
+		"lost backlog returns":              {[]Event{backlogLost, recovered, delivered}, nil},
+		"lost backlog stays away":           {[]Event{backlogLost, recovered}, []Rule{ruleSecondCopy, ruleRemoteNewest}},
+		"lost backlog returns as late":      {[]Event{backlogLost, recovered, lateUpload}, []Rule{ruleRemoteNewest}},
+		"full station has dropped its copy": {[]Event{backlogLost, CopyDropEvent{"1"}, recovered}, nil},
+		"empty station drops its copy":      {[]Event{backlogLost, hadSpace, CopyDropEvent{"1"}, recovered}, []Rule{ruleSource}},
+		"recover never finishes":            {[]Event{backlogLost, RecoveryEvent{RequestedIDs: []string{"1"}}, delivered}, []Rule{ruleRecovery}},
+		"base hides that it has no hook":    {[]Event{accepted, newAppearance(first, false, 1), acked, HookAbsenceEvent{}, newHook(first)}, []Rule{ruleHookWarning}},
+		"new node lacks an earlier setting": {[]Event{settingPushed, listStation()}, []Rule{ruleConvergence}},
+		"base shows outdated settings":      {[]Event{ReadbackEvent{Node: "north"}}, []Rule{ruleReadback}},
 
 		"a part every 45 s":  {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
 		"daemon exits":       {[]Event{FailureEvent{"exit"}}, []Rule{ruleService}},

@@ -14,8 +14,9 @@ const (
 	FaultAbandon     FaultKind = "abandon" // a station is destroyed and never replaced
 	FaultTheft       FaultKind = "theft"
 	FaultWipe        FaultKind = "wipe"
-	FaultRollback    FaultKind = "rollback" // of the store
-	FaultRestore     FaultKind = "restore"  // of the node directory, and of the base's staging and delivery log
+	FaultRollback    FaultKind = "rollback"  // of the store
+	FaultRestore     FaultKind = "restore"   // of the node directory, and of the base's staging and delivery log
+	FaultDiskLoss    FaultKind = "disk_loss" // a restore or a replacement of the base, without its delivered files
 	FaultCorrupt     FaultKind = "corrupt"
 	FaultIndexDamage FaultKind = "index_damage"
 )
@@ -31,6 +32,7 @@ const (
 	FaultDiskFull      FaultKind = "disk_full"
 	FaultTerminate     FaultKind = "terminate"
 	FaultHookFailure   FaultKind = "hook_failure"
+	FaultHookRemoval   FaultKind = "hook_removal"
 	FaultUpgrade       FaultKind = "upgrade"
 	FaultUnplug        FaultKind = "unplug"
 )
@@ -73,6 +75,9 @@ func (e FaultEvent) applyTo(c *checker) {
 		node.hasLostNames = node.exceedsParity
 	case FaultClockSkew:
 		node.wasClockSetBack = node.wasClockSetBack || e.ClockStep < 0
+	case FaultDiskLoss:
+		c.loseOutput()
+		fallthrough
 	case FaultRestore:
 		node.restoreIndex = c.index
 		if e.Node == RoleBase {

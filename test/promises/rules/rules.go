@@ -11,41 +11,47 @@ import (
 type Rule string
 
 const (
-	ruleIdentity    Rule = "P1 an ID names one offered file"
-	ruleRepeat      Rule = "P1 a repeated send keeps its ID"
-	ruleRefusal     Rule = "P1 a refusal is reported and stores nothing"
-	ruleQuota       Rule = "P1 a node keeps to its quota"
-	ruleIntact      Rule = "P2 a delivered file is intact"
-	rulePrefix      Rule = "P2 growing/ has only true prefixes"
-	ruleOnce        Rule = "P2 a file is delivered once"
-	ruleAck         Rule = "P2 an ack follows the delivery"
-	ruleHookHash    Rule = "P2 the hook's file has the stated hash"
-	ruleDelivery    Rule = "P3 an accepted file is delivered"
-	ruleSurvival    Rule = "P3 a protected file survives its station"
-	ruleProtection  Rule = "P3 protected meets the loss tolerance"
-	ruleRelease     Rule = "P3 acks return and free space"
-	ruleHookRuns    Rule = "P3 the hook gets every file, the newest last"
-	ruleResend      Rule = "P3 a requested file arrives again"
-	ruleOutcome     Rule = "P3 the ID that a user saw ends as delivered"
-	ruleExposure    Rule = "P3 a file lost with its station was counted as exposed"
-	ruleAckedBytes  Rule = "P4 the base keeps the acked bytes of a growing file"
-	ruleSource      Rule = "P4 the station keeps its copy"
-	rulePiece       Rule = "P4 a node keeps its pieces"
-	ruleRemoval     Rule = "P4 remove_when deletes nothing early"
-	ruleOrder       Rule = "P5 no older version takes the path"
-	ruleNewest      Rule = "P5 the newest version ends at the path"
-	ruleSecrecy     Rule = "P6 a relay reveals nothing"
-	ruleIntrusion   Rule = "P6 a stolen relay is refused"
-	rulePushOnce    Rule = "a push is applied intact, once and in order"
-	rulePushArrives Rule = "a push reaches each recipient"
-	rulePushNewest  Rule = "the newest push ends up applied"
-	ruleRows        Rule = "files lists each version once, and no part"
-	ruleService     Rule = "a node serves, and its contacts end"
-	rulePartCount   Rule = "growing files make few parts without acks"
-	ruleWait        Rule = "wait --until delivered is true"
-	ruleDone        Rule = "a done contact has brought the acks"
-	ruleStatus      Rule = "status agrees with files"
-	ruleVerify      Rule = "verify agrees with the disk"
+	ruleIdentity     Rule = "P1 an ID names one offered file"
+	ruleRepeat       Rule = "P1 a repeated send keeps its ID"
+	ruleRefusal      Rule = "P1 a refusal is reported and stores nothing"
+	ruleQuota        Rule = "P1 a node keeps to its quota"
+	ruleIntact       Rule = "P2 a delivered file is intact"
+	rulePrefix       Rule = "P2 growing/ has only true prefixes"
+	ruleOnce         Rule = "P2 a file is delivered once"
+	ruleAck          Rule = "P2 an ack follows the delivery"
+	ruleHookHash     Rule = "P2 the hook's file has the stated hash"
+	ruleDelivery     Rule = "P3 an accepted file is delivered"
+	ruleSurvival     Rule = "P3 a protected file survives its station"
+	ruleProtection   Rule = "P3 protected meets the loss tolerance"
+	ruleRelease      Rule = "P3 acks return and free space"
+	ruleHookRuns     Rule = "P3 the hook gets every file, the newest last"
+	ruleResend       Rule = "P3 a requested file arrives again"
+	ruleOutcome      Rule = "P3 the ID that a user saw ends as delivered"
+	ruleExposure     Rule = "P3 a file lost with its station was counted as exposed"
+	ruleSecondCopy   Rule = "P4 an unarchived file survives the base's disk"
+	ruleAckedBytes   Rule = "P4 the base keeps the acked bytes of a growing file"
+	ruleSource       Rule = "P4 the station keeps its copy"
+	rulePiece        Rule = "P4 a node keeps its pieces"
+	ruleRemoval      Rule = "P4 remove_when deletes nothing early"
+	ruleOrder        Rule = "P5 no older version takes the path"
+	ruleNewest       Rule = "P5 the newest version ends at the path"
+	ruleRemoteNewest Rule = "P5 the newest version is current at the remote"
+	ruleSecrecy      Rule = "P6 a relay reveals nothing"
+	ruleIntrusion    Rule = "P6 a stolen relay is refused"
+	rulePushOnce     Rule = "a push is applied intact, once and in order"
+	rulePushArrives  Rule = "a push reaches each recipient"
+	rulePushNewest   Rule = "the newest push ends up applied"
+	ruleConvergence  Rule = "a replaced relay gets its kind's settings"
+	ruleReadback     Rule = "the base shows each node's version and settings"
+	ruleRecovery     Rule = "recover finishes"
+	ruleHookWarning  Rule = "a missing hook causes a warning"
+	ruleRows         Rule = "files lists each version once, and no part"
+	ruleService      Rule = "a node serves, and its contacts end"
+	rulePartCount    Rule = "growing files make few parts without acks"
+	ruleWait         Rule = "wait --until delivered is true"
+	ruleDone         Rule = "a done contact has brought the acks"
+	ruleStatus       Rule = "status agrees with files"
+	ruleVerify       Rule = "verify agrees with the disk"
 )
 
 // allRules must each apply in every run, because a rule that never applies checks nothing.
@@ -54,11 +60,13 @@ var allRules = []Rule{
 	ruleProtection, ruleRelease, ruleHookRuns, ruleResend, ruleSource, rulePiece, ruleRemoval, ruleOrder, ruleNewest,
 	ruleSecrecy, ruleIntrusion, rulePushOnce, rulePushArrives, ruleWait, ruleDone, ruleStatus, ruleVerify,
 	ruleOutcome, ruleExposure, ruleAckedBytes, rulePushNewest, ruleRows, ruleService, rulePartCount,
+	ruleSecondCopy, ruleRemoteNewest, ruleConvergence, ruleReadback, ruleRecovery, ruleHookWarning,
 }
 
-// These rules apply only to a trial with the real binary, or only to one with hours of simulated time.
+// These rules apply only to a trial with the real binary, only to a simulated one, or only to one with hours of simulated time.
 var (
 	CommandLineRules = []Rule{ruleIntrusion, ruleVerify}
+	SimulationRules  = []Rule{ruleSecondCopy, ruleRemoteNewest, ruleConvergence, ruleReadback, ruleRecovery, ruleHookWarning}
 	LongTrialRules   = []Rule{rulePartCount}
 )
 

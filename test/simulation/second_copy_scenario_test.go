@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"courier/test/promises/rules"
+)
+
+// deliverVersions takes versionCount versions of a new path to the base, one at a time.
+func (t *trial) deliverVersions(versionCount int) {
+	path := t.stations[0].newSource("sent", "")
+	for number := range versionCount {
+		t.stations[0].sendVersion(path, newIncompressibleContent(number, 1000))
+		t.runContactRound(2 * time.Second)
+	}
+}
+
+// stopUploads makes the hook fail until the faults end.
+func (t *trial) stopUploads() { t.hookFailsUntil.Store(new(time.Now().Add(day))) }
+
+func TestScenarioRecoverFetchesASupersededVersion(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		t.stopUploads()
+		t.deliverVersions(2)
+		t.takeLiveBackup()
+		t.replaceBaseDisk(true)
+	})
+}
+
+func TestScenarioRecoverFetchesAFileThatOnlyACatalogueNames(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		station := t.stations[0]
+		t.stopUploads()
+		t.deliverVersions(1)
+		station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(1, 1000))
+		t.replaceBaseDisk(false)
+		t.runContact(t.relays[0], t.base)
+		if requestedIDs := t.recoverBase(false); len(requestedIDs) != 1 {
+			test.Errorf("recover has requested %v, expected one file", requestedIDs)
+		}
+	})
+}
+
+func TestScenarioDiskLossAfterTheUploadOfAnUnconfirmedVersion(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		t.stopUploads()
+		t.deliverVersions(1)
+		t.base.takeBackup()
+		t.base.loseState(rules.FaultRestore)
+		t.hookFailsUntil.Store(nil)
+		time.Sleep(retryInterval)
+		t.runContact(t.relays[0], t.base)
+		t.replaceBaseDisk(false)
+	})
+}
+
+func TestScenarioSecondDiskLossTakesTheResends(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		t.stopUploads()
+		t.deliverVersions(2)
+		for range 2 {
+			t.replaceBaseDisk(true)
+			t.runContactRound(time.Second)
+			t.recoverBase(false)
+			for range 2 {
+				t.runContactRound(2 * time.Second)
+			}
+		}
+	})
+}
+
+func TestScenarioReplacedBaseReportsThatItHasNoHook(test *testing.T) {
+	runScenario(test, []feature{featureRemoveWhen}, func(t *trial) {
+		t.deliverVersions(3)
+		t.replaceBaseDisk(false)
+		t.toggleHook()
+	})
+}
+
+func TestScenarioNextHookGetsAVersionThatWasExtended(test *testing.T) {
+	runScenario(test, []feature{featureLargeFiles}, func(t *trial) {
+		t.toggleHook()
+		path := t.stations[0].newSource("sent", "")
+		for _, sizeBytes := range []int{100_000, 120_000} {
+			t.stations[0].sendVersion(path, newIncompressibleContent(1, sizeBytes))
+			for range 2 {
+				t.runContactRound(time.Second)
+			}
+		}
+	})
+}

@@ -1,0 +1,172 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strings"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/base"
+	"courier/internal/cli/recovery"
+	"courier/internal/daemon"
+	"courier/internal/storage/vfs"
+	"courier/test/promises/rules"
+)
+
+const backupDirectory = "/backup"
+
+// takeLiveBackup does what "courier backup" does. The base keeps writing between its operations.
+func (t *trial) takeLiveBackup() {
+	m := t.base
+	m.ensureProcess()
+	t.archive.observeDeliveries()
+	t.trace.addEvent("backup of the running base")
+	m.backup, m.backupIndex = vfs.NewMemory(), t.history.GetLastIndex()
+	defer m.useReservedSpace()()
+	slowDisk := vfs.Inject(m.disk, func(vfs.Op, string) error {
+		addLatency(2 * time.Millisecond)
+		return nil
+	})
+	_, err := base.WriteBackup(slowDisk, nodeDirectory, m.loadSettings(), backupDirectory)
+	t.copyTree(m.disk, m.backup, backupDirectory)
+	t.removeTree(m.disk, backupDirectory)
+	t.requireSuccess(err, m.disk.SyncDirectory("/"), m.backup.Rename(backupDirectory, nodeDirectory))
+	t.requireSuccess(daemon.InitializeStore(m.backup, nodeDirectory, m.Role, m.loadSettings(), false)) // for loseState
+}
+
+func (t *trial) loseBaseDisk() {
+	if t.drawChance(2) { // which leaves an upload backlog
+		t.failHook()
+		t.makeRoundTrip()
+	}
+	t.replaceBaseDisk(t.drawChance(2))
+}
+
+// replaceBaseDisk destroys the base's disk with every delivered file. The operator then restores the node
+// directory from the backup, or enrolls a new base with the initial settings.
+func (t *trial) replaceBaseDisk(prefersBackup bool) {
+	m := t.base
+	m.recordListing()
+	m.killProcess()
+	m.freeDisk()
+	fault := rules.FaultEvent{Kind: rules.FaultDiskLoss}
+	if m.backup != nil && (prefersBackup || !m.replaceKey()) {
+		fault.SnapshotIndex = m.backupIndex
+	}
+	m.recordFault(fault)
+	if m.backup != nil {
+		m.disk = vfs.NewMemory()
+		m.disk.SetCapacity(diskCapacityBytes)
+		t.copyTree(m.backup, m.disk, nodeDirectory)
+		m.initializeStore(false)
+	} else {
+		m.createDisk(false)
+		t.writeRoster()
+	}
+	t.hasLostBaseDisk = true
+	m.recordListing()
+}
+
+// recoverBase runs "courier recover" at the running base. The operator always approves a resend, resumes
+// delivery only if mayConfirm, and dismisses no warning.
+func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
+	if !t.hasLostBaseDisk {
+		return nil
+	}
+	var event rules.RecoveryEvent
+	var report strings.Builder
+	t.openContacts.Wait() // No request may be answered before it is recorded.
+	t.base.cancelCrash()
+	ctx, client := context.Background(), t.base.getClient()
+	err := recovery.Run(ctx, recovery.Options{Client: client, Output: &report, IsApproved: func(step recovery.Step) bool {
+		switch {
+		case step == recovery.StepAcceptVersions || step == recovery.StepAcceptHistory:
+			event.IsFinished = true // They follow the steps that restore files.
+			return false
+		case step == recovery.StepResend:
+			return true
+		case mayConfirm:
+			t.recordEvent(rules.ConfirmationEvent{})
+		}
+		return mayConfirm
+	}})
+	t.trace.addEvent("courier recover: error %v\n%s", err, report.String())
+	event.IsFinished = event.IsFinished || err == nil
+	if !errors.Is(err, recovery.ErrUnfinished) {
+		t.base.requireAnswer(err)
+	}
+	requests, err := client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestList})
+	t.base.requireAnswer(err)
+	for _, request := range requests {
+		if request.Request == api.RequestResend {
+			event.RequestedIDs = append(event.RequestedIDs, request.ID)
+		}
+	}
+	t.recordEvent(event)
+	return event.RequestedIDs
+}
+
+func (t *trial) formatHookSettings() string {
+	document := "delivery_hook = ['upload']\n"
+	if t.hasFeature(featureGrowingHook) {
+		document += fmt.Sprintf("growing_upload_interval = %q\n", growingUploadInterval)
+	}
+	return document
+}
+
+func (t *trial) hasHook() bool { return len(t.base.loadSettings().DeliveryHook) > 0 }
+
+// setHook edits the settings of the stopped base.
+func (t *trial) setHook(hasHook bool) {
+	content, err := vfs.ReadFile(t.base.disk, settingsPath)
+	t.requireSuccess(err)
+	document := strings.Replace(string(content), t.formatHookSettings(), "", 1)
+	if hasHook {
+		document += t.formatHookSettings()
+	}
+	t.base.writeFile(settingsPath, []byte(document), time.Now())
+}
+
+// toggleHook restarts the base without its delivery hook, or with it again.
+func (t *trial) toggleHook() {
+	t.base.stopProcess()
+	if t.hasHook() {
+		t.base.recordFault(rules.FaultEvent{Kind: rules.FaultHookRemoval})
+	}
+	t.setHook(!t.hasHook())
+	t.base.ensureProcess()
+}
+
+// restoreHook lets the stations hear that the base has no delivery hook, and then sets it again.
+func (t *trial) restoreHook() {
+	if t.hasHook() {
+		return
+	}
+	for range 3 {
+		t.runContactRound(time.Second)
+	}
+	if t.recordFleet() {
+		t.recordEvent(rules.HookAbsenceEvent{AwaitsArchive: t.hasFeature(featureRemoveWhen)})
+	}
+	t.toggleHook()
+}
+
+// copyDropHandler records each kept copy of which a station's log says that it was dropped.
+type copyDropHandler struct {
+	slog.Handler
+	trial *trial
+}
+
+func (h copyDropHandler) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == "dropped a kept copy" {
+		for attribute := range record.Attrs {
+			if attribute.Key == "file_id" {
+				h.trial.recordEvent(rules.CopyDropEvent{ID: attribute.Value.String()})
+			}
+		}
+	}
+	return h.Handler.Handle(ctx, record)
+}
