@@ -3,7 +3,6 @@ package simulation
 import (
 	"context"
 	"errors"
-	"io"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -42,7 +41,7 @@ func (m *machine) replaceRelay() {
 	t.requireSuccess(err)
 	target := desired.Store{FS: m.disk, Directory: nodeDirectory}
 	for _, push := range pushes {
-		t.requireSuccess(t.desiredPushes.ReadPayload(push.ID, func(payload io.Reader) error { return target.AddPush(push, payload) }))
+		t.requireSuccess(target.CopyBlocks(t.desiredPushes, push.ID), target.SignPush(push, &m.Certificate, t.keys.authority))
 	}
 	m.recordListing()
 }
@@ -61,7 +60,7 @@ func (t *trial) recordReadback() {
 		actual, err := config.FormatChanges(m.loadSettings())
 		t.requireSuccess(err)
 		t.recordEvent(rules.ReadbackEvent{
-			Node: m.Name, ShownVersion: versions[m.Name], ActualVersion: version.String(), HasActualSettings: documents[m.Name] == actual,
+			Node: m.Name, ShownVersion: versions[m.Name], ActualVersion: version.String(), HasActualSettings: documents[m.Name].Document == actual,
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -67,7 +68,7 @@ func (t *trial) requestLogs(recipients []*machine) {
 	}
 }
 
-// publishStages makes the first recipient try the push if isStaged. It stores settings for later relays.
+// publishStages makes the first recipient try the push if isStaged.
 func (t *trial) publishStages(kind bundle.Kind, payload []byte, recipients []*machine, isStaged bool) (err error) {
 	var firstStage *custody.Push
 	if isStaged {
@@ -78,18 +79,15 @@ func (t *trial) publishStages(kind bundle.Kind, payload []byte, recipients []*ma
 		recipients = recipients[1:]
 		t.pushSequence++
 	}
-	push, err := t.publishPush(kind, payload, recipients, firstStage)
-	if err != nil || kind != bundle.KindConfig || recipients[0].Role != fleet.RoleRelay {
-		return err
-	}
-	return t.desiredPushes.AddPush(desired.Push{ID: push.ID, Kind: kind, Timestamp: t.pushTimestamp, IsSecondStage: isStaged}, bytes.NewReader(payload))
+	_, err = t.publishPush(kind, payload, recipients, firstStage)
+	return err
 }
 
-// publishPush makes the requests of "courier push" for one stage.
+// publishPush makes the requests of "courier push" for one stage. It also stores settings for later relays.
 func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*machine, firstStage *custody.Push) (*custody.Push, error) {
 	ctx, client := context.Background(), t.base.getClient()
 	draft := bundle.Draft{
-		Kind: kind, Sequence: t.pushSequence, Time: fleet.ConvertTime(t.base.Now()),
+		Kind: kind, Key: bundle.GenerateKey(), Sequence: t.pushSequence, Time: fleet.ConvertTime(t.base.Now()),
 		Payload: io.NewSectionReader(bytes.NewReader(payload), 0, int64(len(payload))),
 	}
 	var certificates [][]byte
@@ -102,7 +100,10 @@ func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*mach
 	}
 	t.pushTimestamp = max(t.base.Now().UnixMilli(), plan.LastTimestamp+1, t.pushTimestamp+1)
 	draft.Timestamp = t.pushTimestamp
+	stored := desired.Push{Key: draft.Key, Kind: kind, IsSecondStage: firstStage != nil}
+	var blocks []byte
 	announcement, err := bundle.Seal(draft, t.keys.authority, func(piece bundle.Piece) error {
+		stored.Manifest, blocks = piece.Manifest, append(blocks, slices.Concat(piece.Blocks...)...)
 		_, err := api.PushPieceEndpoint.Call(ctx, client, piece)
 		return err
 	})
@@ -118,7 +119,11 @@ func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*mach
 		expiry := &custody.PushSettlement{Pushes: custody.NewIDSet(announcement.ID)}
 		_, err = api.HoldPushEndpoint.Call(ctx, client, api.SecondStage{FirstStage: firstStage.ID, Announcement: signFact(announcement), Expiry: signFact(expiry)})
 	}
-	return announcement, err
+	if err != nil || kind != bundle.KindConfig || !slices.Contains(recipients, t.relays[len(t.relays)-1]) { // which no first stage has
+		return announcement, err
+	}
+	stored.ID = announcement.ID
+	return announcement, t.desiredPushes.AddPush(stored, bytes.NewReader(blocks))
 }
 
 // recordPushes records the node's pushed setting, and takes the files that are durably in its inbox.
