@@ -49,3 +49,22 @@ func TestStationLearnsOfALostFileThatOnlyTheJournalNames(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoredBaseKeepsWhatItHasLearnedWhenItsLedgerIsLost(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		oldID, otherID := x.sendLargeFile("table"), x.sendLargeFile("other")
+		x.slow.Visit(x.station)
+		x.station.Send("table", 3, api.SendOptions{})
+		x.fast.Visit(x.station, x.base)
+		restore()
+		x.fast.Visit(x.base, x.station, x.base) // Neither the station nor this relay is heard of again.
+		x.confirmBase(api.Confirmation{})
+		x.deleteGossip(x.base)
+		x.slow.Visit(x.base)
+		x.expectLocation(oldID, "versions")
+		x.expectLocation(otherID, "delivered")
+		x.expectWarning("version_unconfirmed", false)
+		x.expectWarning("history_incomplete", true)
+	})
+}

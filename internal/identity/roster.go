@@ -76,15 +76,10 @@ func (f *Fleet) encodeRoster() (roster []byte, err error) {
 			return nil, err
 		}
 		if first := certificates[0]; first.Role != fleet.RoleBase {
-			roster = AppendToRoster(roster, first.DER)
+			roster = append(roster, pem.EncodeToMemory(&pem.Block{Type: blockCertificate, Bytes: first.DER})...)
 		}
 	}
 	return roster, nil
-}
-
-// AppendToRoster appends the certificate der to the text of a roster.
-func AppendToRoster(text, der []byte) []byte {
-	return append(text, pem.EncodeToMemory(&pem.Block{Type: blockCertificate, Bytes: der})...)
 }
 
 // AddRoster adds and returns the valid certificates in the text of a roster. The error describes the

@@ -100,9 +100,6 @@ func (n *Node) countFact(_, added *custody.Record) {
 		return
 	}
 	n.state.factCount++
-	if kind := added.Body.Kind(); kind == custody.KindCertificate || kind == custody.KindRunOrder {
-		n.state.prerequisiteCount++
-	}
 	switch added.Body.(type) {
 	case *custody.Ack, *custody.Expiry, *custody.Archival,
 		*custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits these.
@@ -149,7 +146,7 @@ func (n *Node) Flush() error {
 	})
 	err := errors.Join(n.Lineage.Save(), n.archive.Save(batch))
 	if savedPrerequisiteCount != prerequisiteCount {
-		if err = errors.Join(err, n.saveCertificates()); err == nil {
+		if err = errors.Join(err, n.saveFactReplica()); err == nil {
 			n.WithState(func(s *State) { s.savedPrerequisiteCount = prerequisiteCount })
 		}
 	}

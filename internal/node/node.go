@@ -62,10 +62,10 @@ type Node struct {
 	mutex sync.Mutex
 	state State
 
-	flushMutex      sync.Mutex // guards archive and certificateFile; taken before mutex
-	archive         *archive.Archive
-	certificateFile certificateFile
-	flushRequests   concurrency.Signal
+	flushMutex    sync.Mutex // guards archive and factReplica; taken before mutex
+	archive       *archive.Archive
+	factReplica   factReplica
+	flushRequests concurrency.Signal
 }
 
 // State is the part of a node that [Node.WithState] lends to one caller at a time.
@@ -85,7 +85,7 @@ type State struct {
 	errorsByOperation map[string]error
 	unoffered         unofferedSet
 	hasAccepted       bool // a file in this run
-	// prerequisiteCount counts the merged facts that the delivery of pieces depends on.
+	// prerequisiteCount counts the prerequisites that peers have brought. Those in the archive count as one.
 	prerequisiteCount, savedPrerequisiteCount uint64
 	// expectsOtherRuns is set while the base's takeover is recent, so that unknown runs are its predecessors.
 	expectsOtherRuns bool
@@ -119,6 +119,7 @@ func Open(options Options) (*Node, error) {
 		state: State{
 			Ledger:            custody.NewLedger(self.ID, epoch, self),
 			errorsByOperation: map[string]error{},
+			prerequisiteCount: 1,
 		},
 	}
 	ledger := n.state.Ledger
@@ -217,6 +218,9 @@ func (n *Node) mergeRecord(record *custody.Record) {
 		n.checkOwnRecord(record)
 	}
 	isNew := n.state.Ledger.Merge(record)
+	if isNew && n.isPrerequisite(record) {
+		n.state.prerequisiteCount++
+	}
 	if certificate, ok := record.Body.(*custody.Certificate); ok && isNew && n.Identity.Role != fleet.RoleRelay {
 		n.endMarkOfEarlierKey(certificate)
 	}

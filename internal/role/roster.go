@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/storage/vfs"
@@ -30,7 +31,13 @@ func (c *Core) mergeRoster() {
 	}
 	c.roster.merged = info
 	text, err := vfs.ReadFile(c.FS, path)
-	if err := cmp.Or(err, c.Node.MergeRoster(text)); err != nil {
+	certificates, decodeErr := c.Node.Keyring.AddRoster(text)
+	records := make([]*custody.Record, len(certificates))
+	for index, certificate := range certificates {
+		records[index] = archive.NewCertificateRecord(certificate)
+	}
+	_, mergeErr := c.Node.MergeRecords(records...)
+	if err := cmp.Or(err, decodeErr, mergeErr); err != nil {
 		c.Logger.Warn("enrolled nodes may be missing from the fleet's status", "path", path, "error", err)
 	}
 }

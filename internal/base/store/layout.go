@@ -43,10 +43,8 @@ func (l Layout) logDirectory() string      { return l.joinWorkPath("delivery-log
 func (l Layout) deliveryLogPath() string   { return filepath.Join(l.logDirectory(), "deliveries.log") }
 func (l Layout) journalPath() string       { return filepath.Join(l.stagingDirectory(), "journal.log") }
 
-// GetCertificatePath returns the file for the certificates of the stations whose pieces may be staged.
-func (l Layout) GetCertificatePath() string {
-	return filepath.Join(l.stagingDirectory(), "stations.pem")
-}
+// GetFactReplicaPath returns the file for the facts that the delivery of the staged files depends on.
+func (l Layout) GetFactReplicaPath() string { return filepath.Join(l.stagingDirectory(), "facts") }
 
 // ListContentDirectories returns the directories that have the bytes of files, as opposed to records about them.
 func (l Layout) ListContentDirectories() []string {
