@@ -24,7 +24,7 @@ class Mutation:
     """Replaces `original`, which must occur in exactly one file of internal/`package`.
 
     `detector` must then fail. It is PACKAGE.TestName, or a pattern for the rules. The real processes must violate one
-    of those, or the simulation if `features` lists what its trials need.
+    of those, or the simulation if `features` lists what its random trials need or `scenario` names a scripted one.
     """
 
     package: str
@@ -32,6 +32,10 @@ class Mutation:
     replacement: str
     detector: str
     features: str = ""
+    scenario: str = ""
+
+    def is_simulated(self) -> bool:
+        return bool(self.features or self.scenario)
 
     def get_unit_test(self) -> tuple[str, str] | None:
         match = re.fullmatch(r"([\w/]+)\.(Test\w+)", self.detector)
@@ -109,13 +113,35 @@ MUTATIONS = {
         "station", "slices.Concat(expired, review.Expired,", "slices.Concat(expired,", "P3 ac",
         "growth,large-files,base-restore,moving-hook,small-relay"),
     "late-increment-wakes-nothing": Mutation(
-        "base/store", "maps.Copy(dependents, x.byPrevious[file.getFileID()])", "", "P3 an accepted", "growth,link-fault"),
+        "base/store", "if file.err = s.checkHold(file); file.err != nil {",
+        "if file.err == errAwaitsPrevious { return } else if file.err = s.checkHold(file); file.err != nil {", "a node serves.*not delivered",
+        scenario="IncrementArrivesAWeekAfterItsVersion"),
     "held-files-not-evicted": Mutation(
-        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "a node serves|P3 an accepted",
-        "growth,large-files,small-base,link-fault"),
+        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "a node serves", scenario="HeldFilesFillARestoredBase"),
     "increments-not-protected": Mutation(
-        "station/pending.go", "\tif p.Previous != nil {", "\tif file.HasReference = false; false {", "P3 a protected file|P3 a file lost",
-        "growth,large-files,station-death,relay-loss,link-fault"),
+        "station/pending.go", "\tif p.Previous != nil {", "\tif file.HasReference = false; false {", "P3 a protected file",
+        scenario="VersionSpreadsWithoutItsIncrement"),
+    "increments-not-expedited": Mutation(
+        "station", "selected.Contains(id); p = p.Previous {", "selected.Contains(id); p = nil {", "expedite and expire", scenario="GrownFileIsExpedited"),
+    "increments-not-expired": Mutation(
+        "station/store/review.go", "s.listIncrements(src.secret.Delta.Previous)", "s.listIncrements(src.secret.Delta.Previous)[:0]", "expedite and expire",
+        scenario="GrownFileIsExpired"),
+    "lost-increment-stays-pending": Mutation(
+        "base", "marks = append(marks, manifest.MarkUnusable(file.ID))", "", "a node serves.*still awaits", scenario="AnnouncedIncrementIsLostWithTheStore"),
+    "full-station-replaces-nothing": Mutation(
+        "station/store", "s.diskReserveBytes.Load(), s.mayExceedQuota()", "s.diskReserveBytes.Load(), false", "P3 an accepted",
+        scenario="UnusableDeltasFillTheStation"),
+    "checksum-selects-the-basis": Mutation(
+        "base/store", "!errors.Is(err, errUnusable) && !errors.Is(err, errReadBack) &&", "!errors.Is(err, errUnusable) &&", "P3 an accepted",
+        scenario="BasisHasOtherContentWithTheSameChecksum"),
+    "freed-parity-stays-reported": Mutation(
+        "base/store", "if !file.reported.Subtract(file.findCompletePieces(blockWritten)).IsEmpty() {", "if false {", "P3 an accepted",
+        scenario="DiskFillsAfterDecodingInPlace"),
+    "parts-without-limit": Mutation(
+        "station/store", "< maxPromptIncrements", "< 20*maxPromptIncrements", "growing files make few parts", scenario="RelayParkedAtGrowingFiles"),
+    "spool-not-healed": Mutation("station/spool", "if len(failed) > 1 &&", "if len(failed) > 0 &&", "P4 the station keeps", "growth,large-files,bit-rot"),
+    "torn-snapshot": Mutation(
+        "station/store", "|| maphash.Bytes(f.seed, data[start:end]) != f.hashes[index]", "", "station/store.TestChangingFileIsAcceptedAsItWasAtOneTime"),
     "correction-missed": Mutation(
         "station/store", "|| c.digest.Sum64() != c.old.hashes[", "|| c.blockStart < headBytes && c.digest.Sum64() != c.old.hashes[",
         "P2 growing/|P3 an accepted", "growth,rewrite,large-files,station-death"),
@@ -126,9 +152,20 @@ MUTATIONS = {
     "restored-base-ignores-known-gap": Mutation(
         "base/store/placement", "in.GapAfterCandidate == KnownGap", "false", "P5 no older", "base-restore,link-fault"),
     "restored-base-ignores-possible-gap": Mutation(
-        "base/store/placement", "case in.GapAfterCandidate == PossibleGap:", "case false:", "P5 no older", "base-restore,link-fault,relay-loss"),
+        "base/store/placement", "case in.GapAfterCandidate.NeedsConfirmation():", "case false:", "P5 no older", "base-restore,link-fault,relay-loss"),
     "lost-id-keeps-its-position": Mutation(
-        "station/store", "case src.secret.Version >= a.latest.Version:", "case true:", "P5 the newest", "bit-rot,revert"),
+        "station/store", "case src.secret.Version >= a.latest.Version:", "case true:", "P5 the newest", scenario="RevertToALostVersion"),
+    "restored-base-skips-hook": Mutation(
+        "base/store/placement", "AdoptOccupant: history.Delivered", "AdoptOccupant: history.Duplicate", "P3 the hook gets", "base-restore,hook-failure"),
+    "restore-unnoticed": Mutation("storage/statefile", "identity.matchesEncoding(body)", "true || identity.matchesEncoding(body)", "P2 a file is delivered once|P5 ", "base-restore,uplink"),
+    "restore-needs-birth-time": Mutation(
+        "storage/statefile", "cmp.Or(i.birthNanoseconds, i.handleHash)", "cmp.Or(i.birthNanoseconds)",
+        "storage/statefile.TestReusedInodeIsACopyWithoutBirthTimes"),
+    "outage-makes-a-version-unfinished": Mutation(
+        "station/watch", "case exceedsMaxDelay && tracked.phase == phaseWaiting:", "case exceedsMaxDelay:",
+        "station/watch.TestFileFinishedDuringAnOutageIsAcceptedOnce"),
+    "pushes-ordered-by-number": Mutation(
+        "push", "if o.Timestamp == 0 ||", "if true ||", "the newest push", scenario="RestoredBaseReusesPushNumbers"),
     "push-not-replayed": Mutation("push", "replayed = append(replayed, lacked)", "", "the newest push", "push,station-loss,relay-loss"),
 }
 # The simulation tries this many seeds for a mutant, in batches.
@@ -145,7 +182,7 @@ def write_overlay(mutation: Mutation, directory: Path) -> Path:
     mutated_path, overlay_path = directory / matches[0].name, directory / "overlay.json"
     mutated_path.write_text(matches[0].read_text().replace(mutation.original, mutation.replacement))
     replacements = {str(matches[0]): str(mutated_path)}
-    if mutation.features:
+    if mutation.is_simulated():
         run_go("run", "./test/simulation/overlay", directory)
         replacements |= json.loads(overlay_path.read_text())["Replace"]
     overlay_path.write_text(json.dumps({"Replace": replacements}))
@@ -163,7 +200,7 @@ def build_mutant(name: str, binary_directory: Path) -> None:
         flags = [f"-overlay={write_overlay(mutation, Path(directory))}", "-ldflags=-s -w", "-o", binary_directory / name]
         if unit_test := mutation.get_unit_test():
             run_go("test", "-c", "-vet=off", *flags, f"./internal/{unit_test[0]}")
-        elif mutation.features:
+        elif mutation.is_simulated():
             run_go("test", "-c", "-vet=off", "-tags=seeded", *flags, "./test/simulation")
         else:
             run_go("build", *flags, "./cmd/courier")
@@ -175,8 +212,10 @@ def run_mutant(name: str, binary_directory: Path) -> bool:
     binary, pattern = binary_directory / name, rf"\.go:\d+: ((?:seed \d+: )?(?:{mutation.detector}).*)"
     if unit_test := mutation.get_unit_test():
         commands, pattern = [[binary, f"-test.run=^{unit_test[1]}$"]], r"--- FAIL: .*\n\s+\w+\.go:\d+: (.*)"
+    elif mutation.scenario:
+        commands = [[binary, f"-test.run=^TestScenario{mutation.scenario}$", "-test.timeout=2m", "-trace-failures=false"]]
     elif mutation.features:
-        flags = ["-test.run=KeepsPromises|Scenario", "-test.timeout=2m", "-trace-failures=false", f"-enable={mutation.features}"]
+        flags = ["-test.run=KeepsPromises", "-test.timeout=2m", "-trace-failures=false", f"-enable={mutation.features}"]
         commands = [[binary, *flags, f"-seed={seed}", f"-trials={BATCH_SEED_COUNT}"] for seed in range(0, SEED_COUNT, BATCH_SEED_COUNT)]
     else:
         commands = [[binary_directory / "promises.test", "-test.run=UnderFaults"]]

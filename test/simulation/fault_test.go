@@ -61,11 +61,14 @@ func (d sharedDisk) GetSpace(path string) (vfs.Space, error) {
 
 // fillDisk leaves no space, or too little for most files, for some seconds.
 func (m *machine) fillDisk() {
+	m.limitDisk(m.trial.random.IntN(2) * m.trial.random.IntN(m.trial.getMaxFileBytes()))
+}
+
+func (m *machine) limitDisk(freeBytes int) {
 	t := m.trial
 	space, err := m.disk.GetSpace("/")
 	t.requireSuccess(err)
 	m.recordFault(rules.FaultEvent{Kind: rules.FaultDiskFull})
-	freeBytes := t.random.IntN(2) * t.random.IntN(t.getMaxFileBytes())
 	m.disk.SetCapacity(space.TotalBytes - space.FreeBytes + int64(freeBytes))
 	m.isFull, m.fullUntil = true, time.Now().Add(t.drawDuration(30*time.Second))
 }
@@ -216,15 +219,20 @@ func (m *machine) loseState(kind rules.FaultKind) {
 	}
 }
 
+// abandonStation destroys the first station for good.
+func (t *trial) abandonStation() {
+	station := t.stations[0]
+	station.recordListing()
+	station.killProcess()
+	station.recordFault(rules.FaultEvent{Kind: rules.FaultAbandon})
+	t.stations = t.stations[1:]
+}
+
 // endFaults repairs every machine, except that a station may be destroyed for good.
 func (t *trial) endFaults() {
 	t.hookFailsUntil.Store(nil)
 	if t.hasFeature(featureStationDeath) && t.drawChance(2) {
-		station := t.stations[0]
-		station.recordListing()
-		station.killProcess()
-		station.recordFault(rules.FaultEvent{Kind: rules.FaultAbandon})
-		t.stations = t.stations[1:]
+		t.abandonStation()
 	}
 	for _, m := range t.listMachines() {
 		m.freeDisk()

@@ -62,6 +62,22 @@ func TestScenarioHeldFilesFillARestoredBase(test *testing.T) {
 	})
 }
 
+func TestScenarioRestoredBaseReusesPushNumbers(test *testing.T) {
+	const pushCount = 8 // Each has either files or settings.
+	runScenario(test, nil, func(t *trial) {
+		for _, lastSequence := range []uint32{100, 0} {
+			t.base.loseState(rules.FaultRestore)
+			t.pushSequence, t.pushTimestamp = lastSequence, 0 // The fleet directory is restored too.
+			for range pushCount {
+				t.makePush()
+			}
+			for range 3 {
+				t.runContactRound(time.Second)
+			}
+		}
+	})
+}
+
 func TestScenarioRelayParkedAtGrowingFiles(test *testing.T) {
 	const fileCount, duration = 2, 90 * time.Minute
 	runScenario(test, []feature{featureLargeFiles, featureDayFiles}, func(t *trial) {

@@ -87,6 +87,7 @@ type FileLine struct {
 	SHA256         string    `json:"sha256,omitempty"`
 	State          string    `json:"state"`
 	ReplacementID  string    `json:"replacement_id,omitempty"`
+	IsExpedited    bool      `json:"expedited,omitempty"`
 	Unfinished     bool      `json:"unfinished,omitempty"`
 	Reason         string    `json:"reason,omitempty"`
 	ReasonCode     string    `json:"reason_code,omitempty"`

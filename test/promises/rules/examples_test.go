@@ -93,6 +93,9 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	truncated.Version, truncated.ContentSeed, truncated.SizeBytes, truncated.SHA256 = 1, 6, 0, workload.ComputeSHA256(nil)
 	abandonment := eventList{kept, PrefixEvent{prefix.FileKey}, newFault("north", FaultAbandon)}
 	filedAway := newAppearance(abandoned, true, 2)
+	listChain := func(version FileLine) Event {
+		return eventList{ListingEvent{Node: "north", Role: RoleStation, Lines: []FileLine{version}, Parts: []FileLine{{ID: "part"}}}, ChainEvent{"north", version.ID}}
+	}
 	settingPushed := eventList{PushEvent{"p", RoleStation, "p", 7, false, false}, PushEvent{"p", RoleStation, "p", 7, false, true}}
 	northRestored := newFault("north", FaultRestore)
 	bothPushed := []Event{listStation(), newPush("p"), newPush("q"), newArrival("p", "p"), newArrival("q", "q"), newArrival(LatestPushName, "q")}
@@ -224,6 +227,9 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"base hides that it has no hook":    {[]Event{accepted, newAppearance(first, false, 1), acked, HookAbsenceEvent{}, newHook(first)}, []Rule{ruleHookWarning}},
 		"new node lacks an earlier setting": {[]Event{settingPushed, listStation()}, []Rule{ruleConvergence}},
 		"base shows outdated settings":      {[]Event{ReadbackEvent{Node: "north"}}, []Rule{ruleReadback}},
+
+		"increment is not expedited": {[]Event{listChain(FileLine{ID: "1", IsExpedited: true})}, []Rule{ruleChain}},
+		"increment is not expired":   {[]Event{listChain(FileLine{ID: "1", State: StateExpired})}, []Rule{ruleChain}},
 
 		"a part every 45 s":  {[]Event{ListingEvent{Node: "r1", StatusCounts: FileCounts{PieceCount: 80}}, ParkingEvent{"r1", 1, time.Hour}}, []Rule{rulePartCount}},
 		"daemon exits":       {[]Event{FailureEvent{"exit"}}, []Rule{ruleService}},

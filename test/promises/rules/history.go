@@ -37,7 +37,7 @@ func NewHistory(log io.Writer, deniedExemptions ...Exemption) *History {
 }
 
 var eventTypes = []Event{
-	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, ParkingEvent{}, HookEvent{},
+	CreationEvent{}, DeletionEvent{}, SendEvent{}, ListingEvent{}, AuditEvent{}, AppearanceEvent{}, PrefixEvent{}, ParkingEvent{}, ChainEvent{}, HookEvent{},
 	RemovalEvent{}, ExpiryEvent{}, CleanupEvent{}, ResendEvent{}, EarlierResendEvent{}, ConfirmationEvent{}, WaitEvent{}, ContactDoneEvent{},
 	VerificationEvent{}, PushEvent{}, InboxEvent{}, SettingEvent{}, FaultEvent{}, IntrusionEvent{}, DisclosureEvent{}, FailureEvent{},
 	RecoveryEvent{}, CopyDropEvent{}, HookAbsenceEvent{}, ReadbackEvent{},

@@ -48,6 +48,7 @@ const (
 	ruleRows         Rule = "files lists each version once, and no part"
 	ruleService      Rule = "a node serves, and its contacts end"
 	rulePartCount    Rule = "growing files make few parts without acks"
+	ruleChain        Rule = "expedite and expire apply to the increments of a file"
 	ruleWait         Rule = "wait --until delivered is true"
 	ruleDone         Rule = "a done contact has brought the acks"
 	ruleStatus       Rule = "status agrees with files"
@@ -59,15 +60,15 @@ var allRules = []Rule{
 	ruleIdentity, ruleRepeat, ruleRefusal, ruleQuota, ruleIntact, rulePrefix, ruleOnce, ruleAck, ruleHookHash, ruleDelivery, ruleSurvival,
 	ruleProtection, ruleRelease, ruleHookRuns, ruleResend, ruleSource, rulePiece, ruleRemoval, ruleOrder, ruleNewest,
 	ruleSecrecy, ruleIntrusion, rulePushOnce, rulePushArrives, ruleWait, ruleDone, ruleStatus, ruleVerify,
-	ruleOutcome, ruleExposure, ruleAckedBytes, rulePushNewest, ruleRows, ruleService, rulePartCount,
+	ruleOutcome, ruleExposure, ruleAckedBytes, rulePushNewest, ruleRows, ruleService, rulePartCount, ruleChain,
 	ruleSecondCopy, ruleRemoteNewest, ruleConvergence, ruleReadback, ruleRecovery, ruleHookWarning,
 }
 
-// These rules apply only to a trial with the real binary, only to a simulated one, or only to one with hours of simulated time.
+// These rules apply only to a trial with the real binary, only to a simulated one, or only to a scripted one.
 var (
 	CommandLineRules = []Rule{ruleIntrusion, ruleVerify}
 	SimulationRules  = []Rule{ruleSecondCopy, ruleRemoteNewest, ruleConvergence, ruleReadback, ruleRecovery, ruleHookWarning}
-	LongTrialRules   = []Rule{rulePartCount}
+	LongTrialRules   = []Rule{rulePartCount, ruleChain}
 )
 
 // Counts holds the figures of one or more trials, by name.
