@@ -120,7 +120,7 @@ func (c *checker) isSettledWithoutName(id *idState) bool {
 // frees the pieces of those with a signed record if it has to send the file whole.
 func (c *checker) canBeReplaced(id *idState) bool {
 	const minDeltaBytes, maxRepeatedBytes = 32 << 10, 1 << 10
-	file := id.file
+	file := cmp.Or(id.file, id.inquiredFile)
 	if file == nil || file.RemoveWhen == "" && file.SizeBytes < minDeltaBytes || id.payloadBytes >= max(file.SizeBytes, maxRepeatedBytes) {
 		return false
 	}
