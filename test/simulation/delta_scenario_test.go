@@ -214,7 +214,7 @@ func TestScenarioBasisHasOtherContentWithTheSameChecksum(test *testing.T) {
 
 func TestScenarioDiskFillsAfterDecodingInPlace(test *testing.T) {
 	const payloadBytes, logReserveBytes = 1200 << 10, 64 << 20
-	runScenario(test, nil, func(t *trial) {
+	runScenario(test, []feature{featureSparseFiles}, func(t *trial) {
 		station, base := t.stations[0], t.base
 		withData, withParity := t.prepareTwoRelays(rules.LargeQuotaBytes)
 		station.sendContent(station.newSource("sent", ""), hex.AppendEncode(nil, workload.GenerateContent(0, payloadBytes)))

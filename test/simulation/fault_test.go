@@ -51,12 +51,34 @@ func (m *machine) cancelCrash() {
 }
 
 // sharedDisk keeps its size when a fault lowers its capacity, as if another program had filled it.
-type sharedDisk struct{ vfs.FS }
+type sharedDisk struct {
+	vfs.FS
+	canPunchHoles bool
+}
 
 func (d sharedDisk) GetSpace(path string) (vfs.Space, error) {
 	space, err := d.FS.GetSpace(path)
 	space.TotalBytes = diskCapacityBytes
 	return space, err
+}
+
+func (d sharedDisk) OpenFile(path string, flags int, mode fs.FileMode) (vfs.File, error) {
+	file, err := d.FS.OpenFile(path, flags, mode)
+	if err != nil || !d.canPunchHoles {
+		return file, err
+	}
+	return sparseFile{file}, nil
+}
+
+// sparseFile loses the bytes of a hole, but another program takes their space at once.
+type sparseFile struct{ vfs.File }
+
+func (f sparseFile) PunchHole(offset, holeBytes int64) error {
+	sizeBytes, err := f.Size()
+	if err == nil && offset < sizeBytes {
+		_, err = f.WriteAt(make([]byte, min(holeBytes, sizeBytes-offset)), offset)
+	}
+	return err
 }
 
 // fillDisk leaves no space, or too little for most files, for some seconds.

@@ -20,6 +20,8 @@ const (
 	featureUplink       feature = "uplink"
 	featureMovingHook   feature = "moving-hook"
 	featureGrowingHook  feature = "growing-hook" // the delivery hook also gets growing files
+	featureNoRoster     feature = "no-roster"    // as in a fleet that release 0.2.0 has enrolled
+	featureSparseFiles  feature = "sparse-files" // the disks can punch holes
 )
 
 // The workload.
@@ -60,7 +62,7 @@ var allFeatures = []feature{
 	featureRemoveWhen, featureRequest, featurePush,
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
-	featureGrowingHook, featureBaseDiskLoss, featureHookRemoval, featureNewRelay,
+	featureGrowingHook, featureBaseDiskLoss, featureHookRemoval, featureNewRelay, featureNoRoster, featureSparseFiles,
 }
 
 // optionalFeatures are only in the trials that enable them.

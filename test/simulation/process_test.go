@@ -43,8 +43,9 @@ func (m *machine) startProcess() *process {
 	m.mutationsUntilRecoveryKill = 0
 	handler := slog.NewTextHandler(m.trial.trace, &slog.HandlerOptions{Level: slog.LevelDebug}).WithAttrs([]slog.Attr{slog.String("node", m.Name)})
 	logger := slog.New(copyDropHandler{handler, m.trial})
+	disk := sharedDisk{m.disk, m.trial.hasFeature(featureSparseFiles)}
 	options := daemon.Options{
-		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(sharedDisk{m.disk}, p.interceptOperation), Clock: m, Logger: logger, Host: p,
+		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(disk, p.interceptOperation), Clock: m, Logger: logger, Host: p,
 		ApplyFlags: func(*config.Config) (*slog.Logger, error) { return logger, nil },
 	}
 	p.hasHook = len(options.Config.DeliveryHook) > 0

@@ -98,6 +98,9 @@ func (t *trial) createFleet() {
 
 // writeRoster gives the base every certificate, as "courier init node" does.
 func (t *trial) writeRoster() {
+	if t.hasFeature(featureNoRoster) {
+		return
+	}
 	var roster []byte
 	for _, m := range t.listMachines() {
 		roster = append(roster, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: m.DER})...)
