@@ -35,14 +35,21 @@ type gapCache struct {
 }
 
 func (s *Service) listGaps() []manifest.FileID {
-	var settled custody.IDSet
-	s.Node.WithState(func(state *node.State) { settled = state.Ledger.Settled().SelectStation(s.Identity.ID).SelectFiles() })
+	var settled, delivered custody.IDSet
+	s.Node.WithState(func(state *node.State) {
+		settled = state.Ledger.Settled().SelectStation(s.Identity.ID).SelectFiles()
+		delivered = state.Ledger.Delivered()
+	})
 	s.gaps.mutex.Lock()
 	defer s.gaps.mutex.Unlock()
 	if count := settled.Len(); count != s.gaps.settledCount {
 		var lastIDs []manifest.FileID
+		own := s.Node.Lineage.GetState()
 		for _, last := range settled.Ranges() {
-			lastIDs = append(lastIDs, last)
+			// A restored store expires the inquiries that it abandons, and keeps no record of them.
+			if mayBeInquiry := !own.RestoredAt.IsZero() && own.HasRun(last.Epoch) && !delivered.Contains(last); !mayBeInquiry {
+				lastIDs = append(lastIDs, last)
+			}
 		}
 		s.gaps.settledCount, s.gaps.ids = count, s.store.SelectUnknown(slices.Values(lastIDs))
 	}
