@@ -84,7 +84,7 @@ describes the present. The last column of each table names the entries that supe
 | [base-assembly](base-assembly.md) | Staging and assembling pieces | |
 | [base-read-back](base-read-back.md) | Reading each file back before its ack | |
 | [base-delivery](base-delivery.md) | Delivering exactly once across crashes | |
-| [delivery-decision](delivery-decision.md) | One function that chooses each file's destination | |
+| [delivery-decision](delivery-decision.md) | One function that chooses each file's destination | [resend-requests](resend-requests.md), for resends |
 | [file-history](file-history.md) | Storing years of history | |
 | [delivery-hook](delivery-hook.md) | What the delivery hook is told | |
 | [rclone-hook](rclone-hook.md) | An uplink hook that overwrites nothing | |
@@ -96,6 +96,7 @@ describes the present. The last column of each table names the entries that supe
 | Entry | Subject | Superseded by |
 | --- | --- | --- |
 | [one-recovery-command](one-recovery-command.md) | One command for every recovery | |
+| [resend-requests](resend-requests.md) | Telling an operator's resend from any other | |
 | [restored-nodes](restored-nodes.md) | Noticing a restore, and catching up | [delivery-decision](delivery-decision.md), for files already at a path |
 | [version-order](version-order.md) | Ordering versions without a clock | |
 

@@ -94,6 +94,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 		start := time.Now()
 		s.updateOutlook(ctx)
 		s.refreshStandingPatterns()
+		s.renewResendRequests()
 		s.maintainChains()
 		pause := time.After(min(observationPauseFactor*time.Since(start), maxObservationPause))
 		if time.Since(savedAt) >= progressSaveInterval {

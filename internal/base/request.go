@@ -36,6 +36,11 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if request.Action == api.RequestResend {
+		if err := s.store.RecordResendRequest(ids); err != nil {
+			return nil, fmt.Errorf("save the request: %w", err)
+		}
+	}
 	s.Node.WithState(func(state *node.State) {
 		state.Ledger.ChangeRequests(func(all *custody.Request) {
 			all.Expedite = all.Expedite.Subtract(state.Ledger.Settled()).Subtract(ids)
@@ -99,6 +104,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		canApply := action == api.RequestExpedite && !isSettled
 		switch {
 		case action != api.RequestResend || !isSettled:
+		case !id.IsFile(): // No station has accepted an abandoned growing file.
 		case request.IsUnarchived && unarchived.Contains(id):
 			var hasFile bool
 			hasFile, err = s.store.HasIntactFile(id)

@@ -28,6 +28,8 @@ type VersionList struct {
 	WasRestored bool
 	// SinceRestore are the known files that were accepted after that last happened.
 	SinceRestore IDSet
+	// Repeats are the covered files with the content and the modification time of the version before them.
+	Repeats IDSet
 }
 
 // FollowsUnknownFiles reports whether id was accepted after every file that the store has lost.
@@ -62,14 +64,14 @@ func (v *VersionList) appendTo(b []byte) []byte {
 	b = wire.AppendList(b, v.Successors, func(b []byte, s Successor) []byte {
 		return manifest.AppendFileID(manifest.AppendFileID(b, s.File), s.Next)
 	})
-	return AppendIDSet(wire.AppendBool(b, v.WasRestored), v.SinceRestore)
+	return AppendIDSet(AppendIDSet(wire.AppendBool(b, v.WasRestored), v.SinceRestore), v.Repeats)
 }
 
 func readVersionList(d *wire.Decoder) Body {
 	readSuccessor := func(d *wire.Decoder) Successor { return Successor{manifest.ReadFileID(d), manifest.ReadFileID(d)} }
 	return &VersionList{
 		Takeover: readTakeoverID(d), Epoch: readEpoch(d), Known: ReadIDSet(d), Covered: ReadIDSet(d),
-		Successors: wire.ReadBoundedList(d, MaxSuccessorCount, readSuccessor), WasRestored: d.ReadBool(), SinceRestore: ReadIDSet(d),
+		Successors: wire.ReadBoundedList(d, MaxSuccessorCount, readSuccessor), WasRestored: d.ReadBool(), SinceRestore: ReadIDSet(d), Repeats: ReadIDSet(d),
 	}
 }
 
@@ -83,6 +85,19 @@ func (v *VersionList) IterateLaterVersions(id manifest.FileID) iter.Seq[manifest
 				return
 			}
 			current = v.Successors[index].Next
+		}
+	}
+}
+
+// IterateChanges iterates over the versions between id and endID, from the first that does not repeat id.
+func (v *VersionList) IterateChanges(id, endID manifest.FileID) iter.Seq[manifest.FileID] {
+	return func(yield func(manifest.FileID) bool) {
+		hasChanged := false
+		for later := range v.IterateLaterVersions(id) {
+			hasChanged = hasChanged || !v.Repeats.Contains(later)
+			if later == endID || hasChanged && !yield(later) {
+				return
+			}
 		}
 	}
 }

@@ -34,8 +34,11 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 	var requested custody.IDSet
 	s.Node.WithState(func(state *node.State) { requested = state.Ledger.GetRequest(s.Identity.ID).Resend.SelectFiles() })
 	requested = requested.Union(s.resolveQueries(ctx))
-	for id := range s.resendResults.Range {
-		if !requested.Contains(id.(manifest.FileID)) {
+	expired := s.store.GetStatistics().Expired
+	mayHaveExpiredAnswers := expired != s.expiredAtResend
+	s.expiredAtResend = expired
+	for id, result := range s.resendResults.Range {
+		if result == nil && mayHaveExpiredAnswers || !requested.Contains(id.(manifest.FileID)) {
 			s.resendResults.Delete(id)
 			delete(s.resendRetries, id.(manifest.FileID))
 		}

@@ -19,6 +19,7 @@ import (
 	"courier/internal/role"
 	"courier/internal/station/store"
 	"courier/internal/station/watch"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -37,6 +38,8 @@ type Service struct {
 	resendResults sync.Map
 	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
 	resendRetries map[manifest.FileID]resendRetry
+	// expiredAtResend is the store's total at the last call of resendRequestedFiles.
+	expiredAtResend history.Total
 	// queryMatches has the files of each open query, by its sealed selector. Only resolveQueries uses it.
 	queryMatches map[string]custody.IDSet
 	// unknownFileCount is the length of the last result of listUnknownFiles.

@@ -21,6 +21,7 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 	type version struct {
 		id, resendOf manifest.FileID
 		number       uint64
+		content      history.ContentKey
 	}
 	var known []manifest.FileID
 	versionsByPath, oldestNumbers := map[string][]version{}, map[string]uint64{}
@@ -34,7 +35,7 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 			}
 			oldestNumbers[file.Path] = file.Version
 		}
-		versionsByPath[file.Path] = append(versionsByPath[file.Path], version{file.ID, file.ResendOf, file.Version})
+		versionsByPath[file.Path] = append(versionsByPath[file.Path], version{file.ID, file.ResendOf, file.Version, file.ContentKey()})
 	}
 	for _, file := range pending {
 		addFile(file)
@@ -47,7 +48,7 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 		return nil, err
 	}
 
-	var covered []manifest.FileID
+	var covered, repeats []manifest.FileID
 	var successors []custody.Successor
 	for _, path := range slices.Sorted(maps.Keys(versionsByPath)) {
 		versions := versionsByPath[path]
@@ -57,10 +58,13 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 		for i := 1; i < len(versions) && len(successors) < custody.MaxSuccessorCount; i++ {
 			covered = append(covered, versions[i].id)
 			successors = append(successors, custody.Successor{File: versions[i].id, Next: versions[i-1].id})
+			if versions[i].content == versions[i-1].content {
+				repeats = append(repeats, versions[i-1].id)
+			}
 		}
 	}
 	slices.SortFunc(successors, func(a, b custody.Successor) int { return a.File.Compare(b.File) })
-	list := &custody.VersionList{Known: custody.NewIDSet(known...), Covered: custody.NewIDSet(covered...), Successors: successors}
+	list := &custody.VersionList{Known: custody.NewIDSet(known...), Covered: custody.NewIDSet(covered...), Successors: successors, Repeats: custody.NewIDSet(repeats...)}
 	if own := r.node.Lineage.GetState(); !own.RestoredAt.IsZero() {
 		list.WasRestored = true
 		list.SinceRestore = custody.NewIDSet(slices.DeleteFunc(known, func(id manifest.FileID) bool { return !own.HasRun(id.Epoch) })...)

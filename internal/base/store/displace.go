@@ -2,8 +2,12 @@ package store
 
 import (
 	"cmp"
+	"path/filepath"
+	"strings"
 
+	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
 // When a station's file becomes a directory, or the reverse, older deliveries occupy the new file's
@@ -25,6 +29,29 @@ func (o obstacles) isEmpty() bool { return o.rootPath == "" }
 // ID, so it gets that of the file that replaces it.
 func describeUnknownOccupant(replacement *history.Entry, stationPath string) *history.Entry {
 	return &history.Entry{ID: replacement.ID, StationName: replacement.StationName, Path: stationPath + ".replaced"}
+}
+
+// findLinkedOccupant names the unknown occupant of the path of replacement by the link that it already has in
+// the versions directory, or returns nil. An interrupted delivery leaves that link, and a restore forgets its ID.
+func (s *Store) findLinkedOccupant(replacement *history.Entry) *history.Entry {
+	occupant, err := s.fs.Lstat(s.layout.outputPath(replacement).String())
+	if err != nil || !vfs.MayHaveOtherNames(occupant) {
+		return nil
+	}
+	directory, ownName := filepath.Split(s.layout.versionPath(replacement).String())
+	children, _ := s.fs.ReadDir(filepath.Clean(directory)) // After an error, the occupant gets another link.
+	for _, child := range children {
+		text, suffix, _ := strings.Cut(child.Name(), strings.TrimPrefix(ownName, replacement.ID.String()))
+		id, err := manifest.ParseFileID(text)
+		if err != nil {
+			continue
+		}
+		linked := &history.Entry{ID: id, StationName: replacement.StationName, Path: replacement.Path + suffix}
+		if link, err := s.fs.Lstat(s.layout.versionPath(linked).String()); err == nil && vfs.IsSameFile(link, occupant) {
+			return linked
+		}
+	}
+	return nil
 }
 
 // removeObstacles records the displacement first. If it is interrupted, the delivery that caused it is

@@ -83,16 +83,7 @@ func (p *planner) claimDestination(entry *history.Entry) bool {
 func (p *planner) planStagedFile(d *delivery) error {
 	if !d.file.isDuplicate {
 		d.sourcePath = d.file.getDeliverable().path
-		in, err := p.readHistory(&d.entry, d.file.secret.Again)
-		if err != nil {
-			return err
-		}
-		in.IsOldResend = d.entry.GetPosition() != d.entry.ID && !d.file.secret.Again
-		if p.isRedundantReissue(in) {
-			d.setDecision(placement.DropDuplicate)
-			return nil
-		}
-		return p.planDelivery(d, in)
+		return p.planContent(d)
 	}
 	// An answered inquiry has no content to place.
 	latest, err := p.store.history.GetLatest(d.entry.PathKey())
@@ -103,11 +94,18 @@ func (p *planner) planStagedFile(d *delivery) error {
 	return err
 }
 
-// isRedundantReissue reports whether the history has the candidate under its other ID. A restored base keeps an
-// old resend as late, because a duplicate would confirm that version as the newest.
-func (p *planner) isRedundantReissue(in placement.Input) bool {
-	return slices.ContainsFunc(in.Copies, in.Candidate.IsSameAcceptance) && (!in.IsOldResend || !in.WasRestored) &&
-		!p.store.options.Restore.IsResendRequested(in.Candidate.GetPosition())
+func (p *planner) planContent(d *delivery) error {
+	in, err := p.readHistory(&d.entry)
+	if err != nil {
+		return err
+	}
+	in.IsRequested = placement.IsRequested(&d.entry, d.file.secret.Again, in.Copies, *p.store.resends.requested.Load())
+	in.IsOldResend = d.entry.IsResend() && !d.file.secret.Again
+	err = p.planDelivery(d, in)
+	if in.IsOldResend && d.decision == placement.DropDuplicate {
+		d.entry.Version = 0 // see [history.Entry.IsOldDuplicate]
+	}
+	return err
 }
 
 // planDelivery sets the decision of d, and what must leave the output tree for it. in comes from readHistory.
@@ -145,10 +143,10 @@ func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 }
 
 // readHistory returns the input for candidate as if its path were vacant.
-func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in placement.Input, err error) {
+func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err error) {
 	s := p.store
 	in = placement.Input{
-		Order: s.options.CompareRuns, Candidate: candidate, IsRequested: isRequested, WasRestored: s.options.Restore.WasRestored(),
+		Order: s.options.CompareRuns, Candidate: candidate, WasRestored: s.options.Restore.WasRestored(),
 		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
 	}
 	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
@@ -158,10 +156,6 @@ func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in pl
 		if other.Outcome == history.Unconfirmed && s.hasUnconfirmedLink(other) {
 			in.UnconfirmedCopy = other
 		}
-		// The base withdraws its own request when it revises an unconfirmed file, but the resend may be on its way.
-		if other.ID == candidate.ResendOf && other.IsRevision && !s.options.Restore.IsResendRequested(other.ID) {
-			in.IsRequested = false
-		}
 	}
 	if in.Latest, err = s.history.GetLatest(candidate.PathKey()); in.Latest == nil {
 		return in, err
@@ -170,27 +164,36 @@ func (p *planner) readHistory(candidate *history.Entry, isRequested bool) (in pl
 	if in.Competitors, err = p.listCopies(in.Latest, candidate.ID); err != nil {
 		return in, err
 	}
-	in.GapAfterLatest, err = p.findGapAfterDelivery(in.Latest, candidate.ID)
+	in.GapAfterLatest, err = p.findSmallestGap(in.Latest, candidate.ID, (*placement.Completeness).FindGapUntil)
 	return in, err
 }
 
 // listCopies returns the recorded files with the content of entry, except ignoredID.
 func (p *planner) listCopies(entry *history.Entry, ignoredID manifest.FileID) ([]*history.Entry, error) {
 	copies, err := p.store.history.ListCopies(entry.ContentKey())
-	return slices.DeleteFunc(copies, func(other *history.Entry) bool { return other.ID == ignoredID || !other.ID.IsFile() }), err
+	return slices.DeleteFunc(copies, func(other *history.Entry) bool {
+		return other.ID == ignoredID || !other.ID.IsFile() || other.IsOldDuplicate()
+	}), err
 }
 
 // findGapAfterDelivery returns the gap after a recorded file or after its newest duplicate.
 func (p *planner) findGapAfterDelivery(entry *history.Entry, ignoredID manifest.FileID) (placement.Gap, error) {
+	return p.findSmallestGap(entry, ignoredID, (*placement.Completeness).FindGap)
+}
+
+type gapFinder func(*placement.Completeness, *history.Entry, manifest.FileID) placement.Gap
+
+// findSmallestGap applies findGap to entry and to its duplicates.
+func (p *planner) findSmallestGap(entry *history.Entry, ignoredID manifest.FileID, findGap gapFinder) (placement.Gap, error) {
 	completeness := p.getCompleteness(entry.ID.Station)
-	gap := completeness.FindGap(entry, ignoredID)
+	gap := findGap(completeness, entry, ignoredID)
 	if gap == placement.NoGap {
 		return gap, nil
 	}
 	copies, err := p.listCopies(entry, ignoredID)
 	for _, other := range copies {
 		if other.Outcome == history.Duplicate {
-			gap = min(gap, completeness.FindGap(other, ignoredID))
+			gap = min(gap, findGap(completeness, other, ignoredID))
 		}
 	}
 	return gap, err

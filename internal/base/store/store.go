@@ -109,6 +109,7 @@ type Store struct {
 	displaced   durableIDSet
 	pruned      durableIDSet
 	unconfirmed unconfirmedState
+	resends     resendRequests
 
 	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 

@@ -84,7 +84,10 @@ func (s *Store) prepareDestination(d *delivery, directories directorySet) error 
 	if err := walkDirectories(archive.parent(), directories, s.createDirectory); err != nil {
 		return err
 	}
-	_ = s.output.Link(destination.String(), archive.String()) // vacateDestination checks the result
+	if d.superseded.ID == d.entry.ID {
+		d.superseded = cmp.Or(s.findLinkedOccupant(&d.entry), d.superseded)
+	}
+	_ = s.output.Link(destination.String(), s.layout.versionPath(d.superseded).String()) // vacateDestination checks the result
 	return nil
 }
 

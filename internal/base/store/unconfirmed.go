@@ -218,7 +218,7 @@ func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firs
 			requested = requested.Union(versionIDs)
 		}
 	}
-	s.options.Restore.ChangeResendRequests(requested, withdrawn)
+	s.options.Restore.ChangeResendRequests(requested, withdrawn.Subtract(*s.resends.requested.Load()))
 	return resolved, firstErr
 }
 
@@ -311,7 +311,8 @@ func (p *planner) readHistoryForReview(entry *history.Entry) (placement.Input, e
 	if err != nil {
 		return placement.Input{}, err
 	}
-	in, err := p.readHistory(newest, true)
+	in, err := p.readHistory(newest)
+	in.IsRequested = true
 	in.Copies = nil
 	in.UnconfirmedCopy = nil
 	return in, err

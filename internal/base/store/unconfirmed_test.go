@@ -121,7 +121,7 @@ func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *test
 		resend := newSource(3, "a", 10, copyContentOf(older), func(f *sourceFile) { f.Again, f.ResendOf = true, older.ID })
 		expected := map[string]*sourceFile{newer.outputName(): newer, older.versionName("a"): older}
 		if isRequested {
-			state.ChangeResendRequests(custody.NewIDSet(older.ID), custody.IDSet{})
+			requireSuccess(t, x.store.RecordResendRequest(custody.NewIDSet(older.ID)))
 			expected[resend.versionName("a")] = resend
 		}
 		x.sendFiles(resend)

@@ -331,6 +331,8 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 	header.ID, header.AcceptedAt = s.issueID(a), fleet.ConvertTime(now)
 	if a.replaced != nil {
 		header.AcceptedAt = a.replaced.AcceptedAt
+	} else if a.ResendOf != (manifest.FileID{}) && header.AcceptedAt == a.latest.AcceptedAt {
+		header.AcceptedAt++ // An equal time marks a reissue.
 	}
 	if a.isReplacement() {
 		secret = a.replaced.secret

@@ -2,12 +2,10 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 
 	"courier/internal/format/manifest"
-	"courier/internal/storage/history"
 )
 
 // A kept copy is a delivered version that stays in the spool, with its layers, until the base has archived it.
@@ -113,44 +111,4 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 			return
 		}
 	}
-}
-
-// resendKeptCopy stores the kept copy of file under a new ID.
-func (s *Station) resendKeptCopy(ctx context.Context, request Request, file *File) (*File, error) {
-	unlockPath, err := s.lockPath(ctx, file.Path)
-	if err != nil {
-		return nil, err
-	}
-	defer unlockPath()
-	latest, err := s.GetLatest(file.Path)
-	if err != nil {
-		return nil, err
-	}
-	isLatest := latest == nil || latest.ID == file.ID
-	if !isLatest {
-		if wasResent, err := s.wasResent(file); wasResent || err != nil {
-			return nil, err
-		}
-	}
-	s.resendCount.Add(1)
-	defer s.resendCount.Add(-1)
-	src, err := s.storeResend(ctx, &acceptance{isKeptCopy: true}, request, file, isLatest)
-	if err != nil {
-		return nil, err
-	}
-	s.mutex.Lock()
-	s.copies.resent[file.ID] = true
-	s.deltas.revision++
-	s.mutex.Unlock()
-	s.collectLayers()
-	_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
-	return new(src.describeFile()), nil
-}
-
-func (s *Station) wasResent(file *File) (bool, error) {
-	if len(s.listSources(history.Filter{}, func(src *source) bool { return src.secret.ResendOf == file.ID })) > 0 {
-		return true, nil
-	}
-	copies, err := s.history.ListCopies(file.ContentKey())
-	return slices.ContainsFunc(copies, func(other *history.Entry) bool { return other.ResendOf == file.ID }), err
 }

@@ -87,29 +87,8 @@ func (s *Station) reissueVersion(ctx context.Context, old *source) error {
 	if err != nil {
 		return err
 	}
-	request := Request{
-		SourcePath: file.GetSourcePath(), Path: file.Path, Priority: old.Priority, LossTolerance: old.LossTolerance,
-		Again: true, ResendOf: old.getPosition(),
-	}
-	_, err = s.storeResend(ctx, &acceptance{replaced: old, isReissue: true}, request, &file, latest == nil || latest.ID == file.ID)
+	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: old.Priority, LossTolerance: old.LossTolerance, ResendOf: old.getPosition()}
+	plan := &resendPlan{File: file, isNewest: latest == nil || latest.ID == file.ID}
+	_, err = s.resendFromSpool(ctx, &acceptance{replaced: old, isReissue: true}, request, plan)
 	return err
-}
-
-// storeResend completes a, and stores the spool's content of file under a new ID. Unless isLatest, the resend keeps
-// its version number and lacks [manifest.Secret.Again], so that the base puts it in the versions directory.
-func (s *Station) storeResend(ctx context.Context, a *acceptance, request Request, file *File, isLatest bool) (*source, error) {
-	a.latest = *file
-	request.IsUnfinished = file.IsUnfinished
-	if !isLatest {
-		request.Again = false
-		a.version = file.Version
-	}
-	content, err := s.openContent(file.ID)
-	if err != nil {
-		return nil, err
-	}
-	defer content.closeFiles()
-	a.input = newDerivedInput(ctx, request, content, content.sizeBytes, file.ModTime)
-	a.checkContent = expectDigest(file.SHA256)
-	return s.storeFile(a)
 }

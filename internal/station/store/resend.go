@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
-// ErrPending reports a call of [Station.Resend] before the file's ack or expiry was processed.
+// ErrPending reports a call of [Station.Resend] before the ack or expiry of the file's version was processed.
 var ErrPending = errors.New("the file is not settled")
 
 // encodeOrigin shortens a source path that ends in the delivered path, as most do, to the directory
@@ -31,50 +34,164 @@ func (f *File) GetSourcePath() string {
 	return f.Origin
 }
 
-// Resend accepts a settled file again from its source, under a new ID that the base delivers
-// although it has seen the content. It fails unless the source is unchanged, so a request can never
-// obtain anything that was not sent before. It returns nil without an error if the path has a
-// newer version, which makes a repeated call harmless. An unarchived file comes from its kept copy, even
-// if it is not the newest version.
+// Resend accepts the version of a settled file again, under a new ID. It reads the kept copy, or else the source
+// if that is unchanged, so a request can never obtain anything that was not sent before. It returns nil without
+// an error if the request has its answer: an earlier resend, or a newer version unless the file is unarchived.
+// It fails if that answer has expired.
 func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8) (*File, error) {
 	file, err := s.GetFile(id)
+	switch {
+	case err != nil:
+		return nil, err
+	case file == nil:
+		return nil, fmt.Errorf("the station has no record of file %s", id)
+	case !file.IsSettled():
+		return nil, ErrPending
+	}
+	unlockPath, err := s.lockPath(ctx, file.Path)
 	if err != nil {
 		return nil, err
 	}
-	if file == nil {
-		return nil, fmt.Errorf("the station has no record of file %s", id)
-	}
-	if !file.IsSettled() {
-		return nil, ErrPending
-	}
-	latest, err := s.GetLatest(file.Path)
-	isSuperseded, isUnarchived := latest != nil && latest.ID != id, s.selectUnarchived()(id)
-	if err != nil || isSuperseded && !isUnarchived {
+	defer unlockPath()
+	plan, err := s.planResend(file)
+	if plan == nil {
 		return nil, err
 	}
 	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
 	}
-	request := Request{SourcePath: file.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, Again: true, ResendOf: id}
-	if isUnarchived {
-		if resent, err := s.resendKeptCopy(ctx, request, file); !isContentLost(err) || isSuperseded {
-			return resent, err
-		}
+	request := Request{SourcePath: plan.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, ResendOf: plan.ID}
+	var src *source
+	if plan.isUnarchived {
+		src, err = s.resendFromCopy(ctx, request, plan)
 	}
-	request.FS = s.options.SourceFS
-	if request.Expected, err = request.FS.Stat(request.SourcePath); err != nil {
-		return nil, err
+	if !plan.isUnarchived || plan.isNewest && isContentLost(err) {
+		src, err = s.resendFromSource(ctx, request, plan)
 	}
-	if hasPrefix, err := MatchPrefix(ctx, s.options.FS, request, file); err != nil {
-		return nil, err
-	} else if !hasPrefix || request.Expected.Size() != file.SizeBytes {
-		return nil, fmt.Errorf("%q has changed since it was sent", request.SourcePath)
-	}
-	result, err := s.Accept(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	return &result.File, nil
+	return new(src.describeFile()), nil
+}
+
+// A resendPlan is the file that a resend repeats.
+type resendPlan struct {
+	File
+	isNewest, isUnarchived bool
+}
+
+// planResend returns nil if no resend is due. Several IDs can have one version, so it compares contents.
+// The caller has locked the path.
+func (s *Station) planResend(file *File) (*resendPlan, error) {
+	isUnarchived := s.selectUnarchived()
+	plan := &resendPlan{File: *file, isNewest: true, isUnarchived: isUnarchived(file.ID)}
+	latest, err := s.GetLatest(file.Path)
+	if err != nil {
+		return nil, err
+	} else if latest == nil || latest.ID == file.ID {
+		return plan, nil
+	}
+	answers, err := s.listAnswers(plan, latest)
+	switch {
+	case err != nil || slices.ContainsFunc(answers, func(answer *File) bool { return answer.State != fleet.FileExpired }):
+		return nil, err
+	case len(answers) > 0:
+		return nil, fmt.Errorf("file %s followed it and was expired at the station; request that one", answers[0].ID)
+	case latest.ContentKey() != file.ContentKey() || plan.isUnarchived && latest.State == fleet.FileExpired:
+		plan.isNewest = false
+	case !latest.IsSettled():
+		return nil, ErrPending
+	case plan.isUnarchived: // The base archives only the file that the resend names.
+		plan.Version = latest.Version
+		plan.IsUnfinished = latest.IsUnfinished
+	default:
+		plan.File = *latest
+		plan.isUnarchived = isUnarchived(latest.ID)
+	}
+	return plan, nil
+}
+
+// listAnswers returns files that answer the request for plan.File. It includes one that has not expired, if any.
+func (s *Station) listAnswers(plan *resendPlan, latest *File) ([]*File, error) {
+	isAnswer := func(other *File) bool {
+		return other.ResendOf == plan.ID || !plan.isUnarchived && other.IsResend() && other.Version > plan.Version
+	}
+	if isAnswer(latest) && latest.State != fleet.FileExpired || !plan.isUnarchived && latest.ContentKey() != plan.ContentKey() {
+		return []*File{latest}, nil
+	}
+	answers := s.listSources(history.Filter{}, func(src *source) bool { return src.isListed() && src.secret.ResendOf == plan.ID })
+	if isAnswer(latest) { // ListCopies omits the expired files.
+		answers = append(answers, latest)
+	}
+	copies, err := s.history.ListCopies(plan.ContentKey())
+	for _, entry := range copies {
+		if other := s.describeSettled(entry); isAnswer(other) {
+			answers = append(answers, other)
+		}
+	}
+	return answers, err
+}
+
+// resendFromCopy stores a resend that takes the place of the kept copy.
+func (s *Station) resendFromCopy(ctx context.Context, request Request, plan *resendPlan) (*source, error) {
+	s.mutex.Lock()
+	wasResent := s.copies.resent[plan.ID]
+	s.mutex.Unlock()
+	if wasResent { // Its layers may remain for other versions.
+		return nil, errors.New("its resend was expired at the station")
+	}
+	s.resendCount.Add(1)
+	defer s.resendCount.Add(-1)
+	src, err := s.resendFromSpool(ctx, &acceptance{isKeptCopy: true}, request, plan)
+	if err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	s.copies.resent[plan.ID] = true
+	s.deltas.revision++
+	s.mutex.Unlock()
+	s.collectLayers()
+	_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
+	return src, nil
+}
+
+func (s *Station) resendFromSpool(ctx context.Context, a *acceptance, request Request, plan *resendPlan) (*source, error) {
+	content, err := s.openContent(plan.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer content.closeFiles()
+	a.input = newDerivedInput(ctx, request, content, content.sizeBytes, plan.ModTime)
+	return s.storeResend(a, plan)
+}
+
+func (s *Station) resendFromSource(ctx context.Context, request Request, plan *resendPlan) (*source, error) {
+	request.FS = s.options.SourceFS
+	in, err := openInput(ctx, s.options.FS, request)
+	if err != nil {
+		return nil, err
+	}
+	defer in.file.Close()
+	if hasPrefix, err := in.matchPrefix(&plan.File); err != nil {
+		return nil, err
+	} else if !hasPrefix || in.info.Size() != plan.SizeBytes {
+		return nil, fmt.Errorf("%q has changed since it was sent", request.SourcePath)
+	}
+	request.Expected = in.info
+	return s.storeResend(&acceptance{input: newDerivedInput(ctx, request, in.file, plan.SizeBytes, plan.ModTime)}, plan)
+}
+
+// storeResend completes a, and stores its input under a new ID. Unless plan.isNewest, the resend keeps its
+// version number and lacks [manifest.Secret.Again], so that the base never gives it the path.
+func (s *Station) storeResend(a *acceptance, plan *resendPlan) (*source, error) {
+	a.latest = plan.File
+	a.IsUnfinished = plan.IsUnfinished
+	a.Again = plan.isNewest
+	if !plan.isNewest {
+		a.version = plan.Version
+	}
+	a.checkContent = expectDigest(plan.SHA256)
+	return s.storeFile(a)
 }
 
 // MatchPrefix reports whether the source of request starts with the content of file.

@@ -91,7 +91,7 @@ const (
 )
 
 func (e *Entry) getFlags() (flags uint64) {
-	if e.ResendOf != (manifest.FileID{}) {
+	if e.IsResend() {
 		flags |= hasResendOf
 	}
 	if e.SavedBytes != 0 {
@@ -178,6 +178,15 @@ func DecodeEntry(record []byte) (Entry, error) {
 
 // GetPosition returns the ID that orders the entry among the versions of its path.
 func (e *Entry) GetPosition() manifest.FileID { return cmp.Or(e.ResendOf, e.ID) }
+
+// IsResend reports whether the entry has a ResendOf.
+func (e *Entry) IsResend() bool { return e.ResendOf != manifest.FileID{} }
+
+// IsOldDuplicate reports whether the base dropped the entry as a resend of a version that was not the newest.
+// Unlike other duplicates it is no new version, and so has no version number.
+func (e *Entry) IsOldDuplicate() bool {
+	return e.Outcome == Duplicate && e.IsResend() && e.Version == 0
+}
 
 // IsSameAcceptance reports whether other, which has the same [ContentKey], is a reissue of e or its original.
 // A station reissues a pending file under a new ID and keeps AcceptedAt, which a requested resend does not.

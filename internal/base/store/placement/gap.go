@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"iter"
 	"slices"
 
 	"courier/internal/custody"
@@ -46,11 +47,26 @@ func (c *Completeness) IsAnswerAwaited() bool { return c.IsAnswerRequired && !c.
 
 // FindGap returns the gap after entry. ignoredID, which is being delivered, does not count as a later version.
 func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) Gap {
+	return c.findGap(entry, ignoredID, (*custody.VersionList).IterateLaterVersions)
+}
+
+// FindGapUntil returns the gap between entry and the candidate endID. Only another content in between can make
+// that candidate a revert, and not a repeat, of entry.
+func (c *Completeness) FindGapUntil(entry *history.Entry, endID manifest.FileID) Gap {
+	return c.findGap(entry, endID, func(list *custody.VersionList, id manifest.FileID) iter.Seq[manifest.FileID] {
+		return list.IterateChanges(id, endID)
+	})
+}
+
+// A versionSelector iterates over some of the versions that follow a file.
+type versionSelector func(*custody.VersionList, manifest.FileID) iter.Seq[manifest.FileID]
+
+func (c *Completeness) findGap(entry *history.Entry, ignoredID manifest.FileID, selectVersions versionSelector) Gap {
 	id := entry.GetPosition()
 	if c.Settled.Contains(id) { // A station resends a settled file only if it is still the newest version.
 		id = entry.ID
 	}
-	gap := max(c.findListedGap(id, entry.ID, ignoredID), c.findUnlistedGap(id))
+	gap := max(c.findListedGap(id, selectVersions, entry.ID, ignoredID), c.findUnlistedGap(id))
 	if gap.NeedsConfirmation() && c.Accepted.Contains(entry.ID) {
 		return NoGap
 	}
@@ -58,9 +74,9 @@ func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) 
 }
 
 // findListedGap examines the later versions of id that the station has listed.
-func (c *Completeness) findListedGap(id manifest.FileID, ignoredIDs ...manifest.FileID) (gap Gap) {
+func (c *Completeness) findListedGap(id manifest.FileID, selectVersions versionSelector, ignoredIDs ...manifest.FileID) (gap Gap) {
 	for _, list := range c.Answer.VersionLists {
-		for later := range list.IterateLaterVersions(id) {
+		for later := range selectVersions(list, id) {
 			switch {
 			case c.Unrecorded.Contains(later):
 				return KnownGap

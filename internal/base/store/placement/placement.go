@@ -51,7 +51,8 @@ type Input struct {
 	UnconfirmedCopy *history.Entry
 
 	// WasRestored reports that a file which the history does not describe may be a delivery.
-	WasRestored                       bool
+	WasRestored bool
+	// GapAfterLatest ends at the candidate.
 	GapAfterLatest, GapAfterCandidate Gap
 
 	Occupant Occupant
@@ -89,8 +90,8 @@ func Decide(in Input) Decision {
 	switch {
 	case !in.Candidate.ID.IsFile(): // the increments of an abandoned growing file
 		return KeepAsLate
-	case in.IsOldResend: // As a duplicate it would count as a new version.
-		return KeepAsLate
+	case in.IsOldResend:
+		return in.dropIfDelivered(KeepAsLate)
 	case in.isRepeatedResend() || in.repeatsUnconfirmed() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate
 	case in.isSuperseded():
@@ -108,11 +109,12 @@ func Decide(in Input) Decision {
 	}
 }
 
-// isRepeatedResend reports whether the candidate answers a request that was already fulfilled, which a
-// restored station cannot know.
+// isRepeatedResend reports whether the history has another answer to the candidate's request, or has the
+// candidate under the other ID of a reissue.
 func (in Input) isRepeatedResend() bool {
-	return in.Candidate.GetPosition() != in.Candidate.ID &&
-		slices.ContainsFunc(in.Copies, func(other *history.Entry) bool { return other.ResendOf == in.Candidate.ResendOf })
+	return !in.IsRequested && slices.ContainsFunc(in.Copies, func(other *history.Entry) bool {
+		return other.IsResend() && other.ResendOf == in.Candidate.ResendOf || in.Candidate.IsSameAcceptance(other)
+	})
 }
 
 func (in Input) repeatsLatest() bool {
@@ -121,7 +123,7 @@ func (in Input) repeatsLatest() bool {
 
 // repeatsUnconfirmed reports whether in.UnconfirmedCopy can take the path in place of the candidate.
 func (in Input) repeatsUnconfirmed() bool {
-	return isSameVersion(in.Candidate, in.UnconfirmedCopy) && (!in.IsRequested || in.Candidate.GetPosition() != in.Candidate.ID)
+	return !in.IsRequested && isSameVersion(in.Candidate, in.UnconfirmedCopy)
 }
 
 // isSameVersion reports whether candidate is the same version as recorded, which may be nil. It is false for a

@@ -92,12 +92,13 @@ func TestEveryDecision(t *testing.T) {
 		"B, unconfirmed A, its resend": {editInput(newInput(newEntry(3, 'B'), newEntry(4, 'A')), func(in *Input) {
 			in.UnconfirmedCopy = in.Copies[0]
 			in.Candidate.ResendOf = newID(4)
-		}), duplicate, duplicate},
+		}), duplicate, openRequested},
+		"B, resend of the old A":   {editInput(newInput(newEntry(4, 'B'), newEntry(3, 'A')), func(in *Input) { in.IsOldResend = true }), duplicate, late},
 		"resend of an old version": {editInput(newInput(), func(in *Input) { in.IsOldResend = true }), late, late},
 		"second resend": {editInput(newInput(newEntry(4, 'A')), func(in *Input) {
 			in.Candidate.ResendOf = newID(3)
 			in.Latest.ResendOf = newID(3)
-		}), duplicate, duplicate},
+		}), duplicate, openRequested},
 		"abandoned growing file": {editInput(newInput(newEntry(4, 'B')), func(in *Input) { in.Candidate.ID.Sequence = 1<<32 - 1 }), late, late},
 	} {
 		for isRequested, expected := range map[bool]string{false: test.ordinary, true: test.requested} {

@@ -1,0 +1,79 @@
+package store
+
+import (
+	"errors"
+
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+const (
+	requestedFileName = "resend-requested"
+	repeatedFileName  = "resend-repeated"
+)
+
+// resendRequests is what operators have asked for. A [custody.Request] cannot say that: it also has the
+// base's own requests, and does not change when a request is repeated.
+type resendRequests struct {
+	// requested has each requested file, and the copies of its version that the history had at the time.
+	requested durableIDSet
+	// repeated has the files that were requested more than once.
+	repeated durableIDSet
+}
+
+func (s *Store) loadResendRequests() error {
+	return errors.Join(s.resends.requested.openFile(s.newIDSetFile(requestedFileName)), s.resends.repeated.openFile(s.newIDSetFile(repeatedFileName)))
+}
+
+// RecordResendRequest durably allows one more delivery of the version of each of ids.
+func (s *Store) RecordResendRequest(ids custody.IDSet) error {
+	var copyIDs, repeatedIDs []manifest.FileID
+	for id := range ids.All() {
+		if s.resends.requested.Load().Contains(id) || s.options.Restore.IsResendRequested(id) {
+			repeatedIDs = append(repeatedIDs, id)
+		}
+		copies, err := s.listCopiesByID(id)
+		if err != nil {
+			return err
+		}
+		for _, other := range copies {
+			copyIDs = append(copyIDs, other.ID)
+		}
+	}
+	if err := s.resends.requested.addIDs(ids.Union(custody.NewIDSet(copyIDs...))); err != nil || len(repeatedIDs) == 0 {
+		return err
+	}
+	return s.resends.repeated.addIDs(custody.NewIDSet(repeatedIDs...))
+}
+
+// ListRepeatedRequests returns the files that an operator has asked for although they had been requested before.
+func (s *Store) ListRepeatedRequests() custody.IDSet { return *s.resends.repeated.Load() }
+
+// ListLaterIDs returns the duplicates of id that have arrived since an operator asked for it, unless that
+// request has had its delivery.
+func (s *Store) ListLaterIDs(id manifest.FileID) (ids custody.IDSet, err error) {
+	requested := s.resends.requested.Load()
+	if !requested.Contains(id) {
+		return ids, nil
+	}
+	copies, err := s.listCopiesByID(id)
+	for _, other := range copies {
+		switch {
+		case requested.Contains(other.ID):
+		case other.Outcome != history.Duplicate:
+			return custody.IDSet{}, err
+		case !other.IsResend():
+			ids = ids.Union(custody.NewIDSet(other.ID))
+		}
+	}
+	return ids, err
+}
+
+func (s *Store) listCopiesByID(id manifest.FileID) ([]*history.Entry, error) {
+	entry, err := s.history.GetEntry(id)
+	if entry == nil {
+		return nil, err
+	}
+	return s.history.ListCopies(entry.ContentKey())
+}

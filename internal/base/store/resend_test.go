@@ -1,0 +1,84 @@
+package store
+
+import (
+	"testing"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/storage/vfs"
+)
+
+func newResend(sequence uint32, original *sourceFile, isNewest bool) *sourceFile {
+	return newSource(sequence, original.Path, 0, copyContentOf(original), func(f *sourceFile) {
+		f.Again = isNewest
+		f.ResendOf = original.ID
+		f.AcceptedAt = fleet.Time(sequence)
+	})
+}
+
+// newUnconfirmedFixture returns a restored base that has asked for a resend of the unconfirmed file.
+func newUnconfirmedFixture(t *testing.T) (x *fixture, unconfirmed *sourceFile, state *confirmedRestoreState) {
+	x, unconfirmed = newMemoryFixture(t), newSource(1, "a", 10)
+	state = &confirmedRestoreState{acked: custody.NewIDSet(newSource(2, "a", 20).ID)}
+	x.restartStore(state.install)
+	x.sendFiles(unconfirmed)
+	x.runMaintenance()
+	return x, unconfirmed, state
+}
+
+func TestKeptCopyThatAnswersTheBasesOwnRequestIsNeitherWrittenNorAConfirmation(t *testing.T) {
+	x, unconfirmed, state := newUnconfirmedFixture(t)
+	resend := newResend(3, unconfirmed, false)
+	x.sendFiles(resend)
+	x.restartStore(state.install)
+	x.runMaintenance()
+	x.expectTree(map[string]*sourceFile{unconfirmed.versionName("a"): unconfirmed})
+	x.expectAcks(unconfirmed, resend)
+}
+
+func TestOperatorGetsAnUnconfirmedVersionAgain(t *testing.T) {
+	for _, isNewest := range []bool{false, true} {
+		x, unconfirmed, state := newUnconfirmedFixture(t)
+		requireSuccess(t, x.store.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)))
+		x.restartStore(state.install)
+		x.runMaintenance()
+		resend := newResend(3, unconfirmed, isNewest)
+		x.sendFiles(resend)
+		x.runMaintenance()
+		name := map[bool]string{false: resend.versionName("a"), true: resend.outputName()}[isNewest]
+		x.expectTree(map[string]*sourceFile{unconfirmed.versionName("a"): unconfirmed, name: resend})
+	}
+}
+
+func TestConfirmationLeavesAnOperatorsRequestOpen(t *testing.T) {
+	x, unconfirmed, state := newUnconfirmedFixture(t)
+	requireSuccess(t, x.store.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)), x.store.AcceptVersions())
+	requireSuccess(t, x.store.RemoveSettled(custody.IDSet{}.Contains))
+	x.expectTree(map[string]*sourceFile{unconfirmed.outputName(): unconfirmed})
+	if !state.IsResendRequested(unconfirmed.ID) {
+		t.Errorf("the request for %s was withdrawn, expected it to be open", unconfirmed.ID)
+	}
+}
+
+func TestEachRequestDeliversAVersionWithTwoIDsOnce(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	answers := []*sourceFile{original, newSource(2, "a", 0, copyContentOf(original))}
+	x.sendFiles(answers...)
+	for _, sequence := range []uint32{3, 5} {
+		requireSuccess(t, vfs.RemoveIfExists(x.fs, "/"+original.outputName()), x.store.RecordResendRequest(custody.NewIDSet(answers[1].ID)))
+		answers = []*sourceFile{newResend(sequence, answers[0], true), newResend(sequence+1, answers[1], true)}
+		x.sendFiles(answers[0])
+		x.sendFiles(answers[1])
+		x.expectTree(map[string]*sourceFile{original.outputName(): original})
+	}
+}
+
+func TestRestoredBaseKeepsAnOccupantOnceAfterAnInterruptedDelivery(t *testing.T) {
+	x, unrecorded, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+	x.writeFile(unrecorded.outputName(), unrecorded.content)
+	x.writeFile(unrecorded.versionName("a"), nil)
+	requireSuccess(t, x.fs.Remove("/"+unrecorded.versionName("a")), x.fs.Link("/"+unrecorded.outputName(), "/"+unrecorded.versionName("a")))
+	x.restartStore(setTakeover(false))
+	x.sendFiles(newer)
+	x.expectTree(map[string]*sourceFile{unrecorded.versionName("a"): unrecorded, newer.outputName(): newer})
+}
