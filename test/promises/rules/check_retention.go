@@ -92,8 +92,9 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 		}
 	}
 	// A relay stops listing an acked piece before it deletes it, so only used_bytes shows the deletion.
+	// During a contact, that figure also has the pieces that are arriving.
 	const minNoticeableBytes = 64 << 10
-	if ackedBytes >= minNoticeableBytes && e.StatusCounts.PieceCount == node.listing.StatusCounts.PieceCount-ackedPieceCount {
+	if ackedBytes >= minNoticeableBytes && !e.HasContact && e.StatusCounts.PieceCount == node.listing.StatusCounts.PieceCount-ackedPieceCount {
 		c.checkRule(ruleDone, e.UsedBytes < node.listing.UsedBytes, "%s still uses %d bytes after acks of %d", e.Node, e.UsedBytes, ackedBytes)
 	}
 }

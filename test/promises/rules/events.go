@@ -186,7 +186,8 @@ type Status struct {
 	Totals struct {
 		ReceivedControlBytes int64 `json:"received_control_bytes"`
 	} `json:"totals"`
-	Warnings []Warning `json:"warnings"`
+	Warnings []Warning  `json:"warnings"`
+	Contacts []struct{} `json:"contacts"`
 }
 
 // Warning is one warning of a [Status].
@@ -206,6 +207,7 @@ type ListingEvent struct {
 	StatusCounts, ListedCounts FileCounts
 	ExposedFiles               int  `json:",omitempty"`
 	RunsRelease                bool `json:",omitempty"`
+	HasContact                 bool `json:",omitempty"`
 	WarningCodes               []string
 }
 
@@ -213,6 +215,7 @@ type ListingEvent struct {
 // has listed as delivered before, and is updated.
 func (e *ListingEvent) SetAnswers(status Status, lines []FileLine, listedDelivered map[string]bool) {
 	e.UsedBytes, e.StatusCounts, e.ExposedFiles = status.UsedBytes, status.FileCounts, status.ExposedFiles
+	e.HasContact = len(status.Contacts) > 0
 	for _, warning := range status.Warnings {
 		e.WarningCodes = append(e.WarningCodes, warning.Code)
 	}
