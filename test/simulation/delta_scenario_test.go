@@ -212,6 +212,13 @@ func TestScenarioBasisHasOtherContentWithTheSameChecksum(test *testing.T) {
 	})
 }
 
+// waitForStoredFile can miss a file on the stock runtime, where writes take no time.
+func (m *machine) waitForStoredFile(pattern string) {
+	for deadline := time.Now().Add(time.Second); len(m.listStoredFiles(pattern)) == 0 && time.Now().Before(deadline); {
+		time.Sleep(200 * time.Microsecond)
+	}
+}
+
 func TestScenarioDiskFillsAfterDecodingInPlace(test *testing.T) {
 	const payloadBytes, logReserveBytes = 1200 << 10, 64 << 20
 	runScenario(test, []feature{featureSparseFiles}, func(t *trial) {
@@ -222,9 +229,11 @@ func TestScenarioDiskFillsAfterDecodingInPlace(test *testing.T) {
 		withParity.visitInOrder(station)
 		base.limitDisk(logReserveBytes + payloadBytes*5/2) // too little for the payload beside its parity or its content
 		t.startContact(withParity, base, &link{})
-		for deadline := time.Now().Add(2 * time.Second); len(base.listStoredFiles("*.part")) == 0 && time.Now().Before(deadline); {
-			time.Sleep(200 * time.Microsecond)
-		}
+		base.waitForStoredFile("*.encoded")
+		space, err := base.disk.GetSpace("/")
+		t.requireSuccess(err)
+		base.disk.SetCapacity(space.TotalBytes + payloadBytes) // which the holes in the parity would free
+		base.waitForStoredFile("*.part")
 		base.limitDisk(0)
 		t.openContacts.Wait()
 	})
