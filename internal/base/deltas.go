@@ -3,6 +3,7 @@ package base
 import (
 	"cmp"
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -35,6 +36,20 @@ func (r *deltaReport) publishChange(self *node.Node, field *custody.IDSet, ids c
 	self.WithState(func(state *node.State) {
 		state.Ledger.ChangeRequests(func(all *custody.Request) { all.Resend = all.Resend.SelectFiles().Union(reported) })
 	})
+}
+
+// computeAllowance divides half of unusedBytes among the stations. The other half covers the acks that reach a
+// station before the next allowance. Only three significant bits remain, so that the hint rarely changes.
+func computeAllowance(ledger *custody.Ledger, unusedBytes int64) int64 {
+	var stationCount int64
+	for _, profile := range ledger.Profiles() {
+		if profile.Role == fleet.RoleStation {
+			stationCount++
+		}
+	}
+	sizeBytes := unusedBytes / 2 / max(stationCount, 1)
+	shift := max(bits.Len64(uint64(sizeBytes))-3, 0)
+	return sizeBytes >> shift << shift
 }
 
 // listPendingDeltas returns the selected catalogue entries that are unsettled, and have a reference or replace a version.
@@ -84,7 +99,7 @@ func (s *Service) maintainChains() {
 	s.publishStagedFiles(undelivered)
 
 	// A chain can change its path, so any delta that was accepted within the lease of a basis may refer to it.
-	referenceTimes, reportTimes := map[fleet.NodeID][]fleet.Time{}, map[fleet.NodeID]fleet.Time{}
+	referenceTimes, settledTimes := map[fleet.NodeID][]fleet.Time{}, map[fleet.NodeID]fleet.Time{}
 	isReferenced, isResent := map[history.PathKey]bool{}, map[history.PathKey]bool{}
 	for _, file := range undelivered {
 		if file.HasReference {
@@ -96,20 +111,43 @@ func (s *Service) maintainChains() {
 	}
 	s.Node.WithState(func(state *node.State) {
 		for id, profile := range state.Ledger.Profiles() {
-			reportTimes[id] = profile.Time
+			settledTimes[id] = findSettledTime(profile, state.Ledger.GetHealth(id))
 		}
 	})
+	now := s.Clock.Now()
 	err := s.store.ReleaseBasisFiles(func(entry *history.Entry) bool {
-		if entry.IsSuperseded && entry.ID.IsFile() && !entry.IsUnfinished { // No new delta continues it.
-			return isReferenced[entry.PathKey()]
+		if isReferenced[entry.PathKey()] {
+			return true
+		}
+		if entry.IsSuperseded && entry.ID.IsFile() && !entry.IsUnfinished { // No delta after the latest version continues it.
+			latest, _ := s.store.History().GetLatest(entry.PathKey()) // After an error the basis stays.
+			if latest != nil && latest.ID != entry.ID && settledTimes[entry.ID.Station] >= latest.AcceptedAt {
+				return false
+			}
 		}
 		times, end := referenceTimes[entry.ID.Station], fleet.ConvertTime(entry.AcceptedAt.UTC().Add(basisRetention))
 		next, _ := slices.BinarySearch(times, entry.AcceptedAt)
-		return reportTimes[entry.ID.Station] <= end || isReferenced[entry.PathKey()] || next < len(times) && times[next] <= end
+		isRecent := now.Sub(entry.SettledAt.UTC()).Abs() < manifest.BasisLease // The station's clock may have jumped.
+		return isRecent || settledTimes[entry.ID.Station] <= end || next < len(times) && times[next] <= end
 	})
 	err = errors.Join(err, s.store.RemoveDamagedBasisFiles(func(key history.PathKey) bool { return isResent[key] }))
 	if err != nil {
 		s.Logger.Warn("cannot remove an unused basis", "error", err)
+	}
+}
+
+// findSettledTime returns the time on a station's clock before which it accepted no pending file. The catalogue
+// cannot prove that, because a cut contact brings the reports without it. It does stand in for the reports on files
+// older than maxBacklogAge, so that a file which never arrives does not keep every later basis.
+func findSettledTime(profile *custody.Profile, health *custody.Health) fleet.Time {
+	const maxBacklogAge = 60 * 24 * time.Hour
+	switch {
+	case health == nil || health.Backlog == nil:
+		return 0
+	case health.Backlog.PendingFiles == 0:
+		return profile.Time
+	default:
+		return max(health.Backlog.OldestPendingAt, fleet.ConvertTime(profile.Time.UTC().Add(-maxBacklogAge)))
 	}
 }
 

@@ -49,6 +49,8 @@ const (
 	KindResendQueries    Kind = 28
 	KindStandingPatterns Kind = 30
 	KindPatternMatches   Kind = 31
+	KindBasisAllowance   Kind = 32
+	KindBasisList        Kind = 33
 	KindStagedFiles      Kind = 34
 	KindPushResults      Kind = 40
 	KindPushReplay       Kind = 41
@@ -83,6 +85,8 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindResendQueries:    readResendQueries,
 	KindStandingPatterns: readStandingPatterns,
 	KindPatternMatches:   readPatternMatches,
+	KindBasisAllowance:   readBasisAllowance,
+	KindBasisList:        readBasisList,
 	KindPushResults:      readPushResults,
 	KindPushReplay:       readPushReplay,
 	KindSettings:         newReadbackReader(KindSettings),

@@ -1,6 +1,7 @@
 package station
 
 import (
+	"math"
 	"slices"
 
 	"courier/internal/fleet"
@@ -27,7 +28,7 @@ func listBlockingDeltas(s *scheduler.Scheduler, payloads map[manifest.FileID]*st
 			continue
 		}
 		for p := delta.Previous; p != nil; p = p.Previous {
-			if largest := awaited[delta]; (largest == nil || p.SizeBytes > largest.SizeBytes) && !isOnLastHop(s, p) {
+			if largest := awaited[delta]; (largest == nil || p.SizeBytes > largest.SizeBytes) && !isOnLastHop(s, p.Header) && !s.Ledger().Delivered().Contains(p.FileID) {
 				awaited[delta] = p
 			}
 		}
@@ -57,23 +58,38 @@ func estimateNeededBytes(payload manifest.Header, quotaBytes int64) int64 {
 	return payload.SizeBytes + payload.SizeBytes/payloadOverheadDivisor + manifest.MaxEncodedBytes + manifest.ComputeUrgentReserve(quotaBytes)
 }
 
-// isSpreading implements [store.News.IsSpreading].
-func isSpreading(s *scheduler.Scheduler, replacement manifest.Header) bool {
+// fitsEveryRelay reports whether each relay that is not missing has room for payload.
+func fitsEveryRelay(s *scheduler.Scheduler, payload manifest.Header) bool {
 	for id, profile := range s.Ledger().Profiles() {
-		if profile.Role == fleet.RoleRelay && !s.IsMissing(id) && s.EstimateFreeBytes(id) < estimateNeededBytes(replacement, profile.Usage.QuotaBytes) {
+		if profile.Role == fleet.RoleRelay && !s.IsMissing(id) && s.EstimateFreeBytes(id) < estimateNeededBytes(payload, profile.Usage.QuotaBytes) {
 			return false
 		}
 	}
-	return !s.IsProtected(replacement)
+	return true
 }
 
-// isOnLastHop reports whether p needs no more space on any relay.
-func isOnLastHop(s *scheduler.Scheduler, p *store.Payload) bool {
+// isSpreading implements [store.News.IsSpreading].
+func isSpreading(s *scheduler.Scheduler, replacement manifest.Header) bool {
+	return fitsEveryRelay(s, replacement) && !s.IsProtected(replacement)
+}
+
+// canArrive implements [store.News.CanArrive].
+func canArrive(s *scheduler.Scheduler, payload manifest.Header) bool {
+	return isOnLastHop(s, payload) || isWithinHops(s, payload, math.MaxInt) && fitsEveryRelay(s, payload)
+}
+
+// isOnLastHop reports whether payload needs no more space on any relay.
+func isOnLastHop(s *scheduler.Scheduler, payload manifest.Header) bool {
+	return isWithinHops(s, payload, 1)
+}
+
+// isWithinHops reports whether the base and the relays within maxHopCount contacts of it can rebuild payload.
+func isWithinHops(s *scheduler.Scheduler, payload manifest.Header, maxHopCount int) bool {
 	var carried piece.IndexSet
-	for holder := range s.Holders(p.ID) {
-		if s.CanProtect(holder.ID) && s.GetHopCount(holder.ID) == 1 {
+	for holder := range s.Holders(payload.ID) {
+		if s.CanProtect(holder.ID) && s.GetHopCount(holder.ID) <= maxHopCount {
 			carried = carried.Union(holder.Indexes)
 		}
 	}
-	return s.GetBaseHolding(p.ID).CountMissing(p.K, carried) <= 0 || s.Ledger().Delivered().Contains(p.FileID)
+	return s.GetBaseHolding(payload.ID).CountMissing(payload.K, carried) <= 0
 }

@@ -10,6 +10,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
+	"courier/internal/scheduler"
 	"courier/internal/station/store"
 )
 
@@ -90,11 +91,11 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 			reported = listReportedDeltas(state.Ledger, s.Identity.ID)
 			unusable := custody.NewIDSet(slices.Concat(reported, listBlockingDeltas(state.Scheduler, payloads))...)
 			news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
+			news.LacksBasis = state.Ledger.GetRequest(s.Identity.ID).Resend.Contains
 		})
-		news.IsSpreading = func(replacement manifest.Header) (result bool) {
-			s.Node.WithState(func(state *node.State) { result = isSpreading(state.Scheduler, replacement) })
-			return result
-		}
+		news.IsSpreading = s.bindScheduler(isSpreading)
+		news.IsProtected = s.bindScheduler((*scheduler.Scheduler).IsProtected)
+		news.CanArrive = s.bindScheduler(canArrive)
 		review := s.store.ReviewDeltas(ctx, news)
 		if support == recodingUnsupported {
 			reissue := s.store.ReissueRecoded(ctx, news)
@@ -110,6 +111,14 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 	s.publishCatalogue(ctx) // so that the base learns of a replacement no later than of the expiry
 	if err := s.publishExpiry(expired); err != nil {
 		s.Logger.Warn("cannot save the expiry of unusable deltas", "error", err)
+	}
+}
+
+// bindScheduler returns a function that calls predicate with the node's scheduler locked.
+func (s *Service) bindScheduler(predicate func(*scheduler.Scheduler, manifest.Header) bool) func(manifest.Header) bool {
+	return func(header manifest.Header) (result bool) {
+		s.Node.WithState(func(state *node.State) { result = predicate(state.Scheduler, header) })
+		return result
 	}
 }
 

@@ -90,6 +90,10 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isReplaced = state.Ledger.Settled().Contains(manifest.MarkUnusable(id)) })
 			return isReplaced
 		},
+		GetBasisReport: func() (report custody.BasisReport) {
+			self.WithState(func(state *node.State) { report = state.Ledger.GetBasisReport(s.Identity.ID) })
+			return report
+		},
 		SelectUnarchived:      func() func(manifest.FileID) bool { return self.ListUnarchived().Contains },
 		GetRecodingConditions: s.getRecodingConditions,
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -28,8 +29,7 @@ type chain struct {
 type chainView struct {
 	entry       history.Entry // [basis.State.Entry]
 	incrementID manifest.FileID
-	// isPinned reports that the basis has acked bytes that no delivered version contains. Nothing deletes it
-	// then. Any other basis is spare, unless it is in chainTable.dependents.
+	// isPinned reports that the basis has acked bytes that no delivered version contains. Nothing deletes it then.
 	isPinned bool
 
 	isHidden bool // the content is being rewritten, or is shared with a delivery
@@ -45,14 +45,19 @@ type chainTable struct {
 	store     *Store
 	directory basis.Directory
 
-	treeMutex sync.Mutex // guards the growing tree; taken before mutex
+	treeMutex   sync.Mutex // guards the growing tree; taken before mutex
+	reportMutex sync.Mutex // orders the calls of Options.ReportBasisFiles; taken before mutex
+	shortage    shortage
 
-	mutex                   sync.Mutex // taken after every other lock
-	byID                    map[manifest.FileID]*chain
-	byPath                  map[history.PathKey][]*chain
-	dependents              fileIndex[manifest.FileID] // by basis, the deltas whose assembly is running or will be retried
-	pinnedBytes, spareBytes int64                      // spareBytes includes the basis files that have dependents
-	damagedPaths            []string
+	mutex                      sync.Mutex // taken after every other lock
+	byID                       map[manifest.FileID]*chain
+	byPath                     map[history.PathKey][]*chain
+	dependents                 fileIndex[manifest.FileID] // by basis, the deltas whose assembly is running or will be retried
+	pinnedBytes, unpinnedBytes int64
+	budgetBytes, offeredBytes  int64
+	excess                     map[*chain]bool // the result of findExcess, or nil after a change
+	contents                   custody.IDSet   // the ID of each chain's entry
+	damagedPaths               []string
 }
 
 func (l Layout) basisDirectory() string { return l.joinWorkPath("basis") }
@@ -64,6 +69,23 @@ func (f *stagedFile) getBasisID() manifest.FileID {
 	}
 	id := f.secret.Delta.Basis
 	id.Station = f.ID.Station
+	return id
+}
+
+// findChainID returns the chain to which file is applied. That is the fork with the content of its predecessor
+// if another delta has overtaken it; see [deltaAssembly.forkBasis].
+func (t *chainTable) findChainID(file *stagedFile) manifest.FileID {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	id, delta := file.getBasisID(), file.secret.Delta
+	if own := t.byID[id]; own == nil || !delta.HasReference() || !delta.IsChained || own.entry.ID == delta.Previous || own.entry.ID == file.ID {
+		return id
+	}
+	for _, fork := range t.byPath[file.getPathKey()] {
+		if fork.entry.ID == delta.Previous {
+			return fork.id
+		}
+	}
 	return id
 }
 
@@ -156,6 +178,9 @@ func (t *chainTable) unlockChain(c *chain) {
 	}
 	previous := c.entry
 	t.updateView(c, loadErr == nil)
+	if previous.ID != c.entry.ID {
+		t.reportBasisFiles(c.id.Station)
+	}
 	if previous.Path != c.entry.Path {
 		t.updateLink(&previous)
 	}
@@ -173,6 +198,10 @@ func (t *chainTable) updateView(c *chain, isLoaded bool) {
 	if len(t.byPath[key]) == 0 {
 		delete(t.byPath, key)
 	}
+	if c.entry.SizeBytes > 0 && !slices.ContainsFunc(t.byPath[key], func(other *chain) bool { return other.entry.ID == c.entry.ID }) {
+		t.contents = t.contents.Subtract(custody.NewIDSet(c.entry.ID))
+	}
+	t.excess = nil
 	c.isDamaged = c.isDamaged && c.entry.ID == state.Entry.ID
 	c.entry = state.Entry
 	c.entry.ID.Station = c.id.Station
@@ -185,6 +214,7 @@ func (t *chainTable) updateView(c *chain, isLoaded bool) {
 		return
 	}
 	*t.selectByteCount(c) += c.entry.SizeBytes
+	t.contents = t.contents.Union(custody.NewIDSet(c.entry.ID))
 	t.byPath[c.entry.PathKey()] = append(t.byPath[c.entry.PathKey()], c)
 }
 
@@ -192,13 +222,13 @@ func (t *chainTable) selectByteCount(c *chain) *int64 {
 	if c.isPinned {
 		return &t.pinnedBytes
 	}
-	return &t.spareBytes
+	return &t.unpinnedBytes
 }
 
-func (t *chainTable) getByteCounts() (pinnedBytes, spareBytes int64) {
+func (t *chainTable) getPinnedBytes() int64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.pinnedBytes, t.spareBytes
+	return t.pinnedBytes
 }
 
 // updateDependents follows a change of the state of file. It requires Store.mutex.
@@ -250,14 +280,14 @@ func (t *chainTable) listChains(isSelected func(*chainView) bool) []*chain {
 	return chains
 }
 
-// removeSpareFiles removes each spare basis that is not in use and for which isUnneeded is true, the least
+// removeUnpinnedFiles removes each unpinned basis that is not in use and for which isUnneeded is true, the least
 // recently changed first.
-func (t *chainTable) removeSpareFiles(isUnneeded func(*chain) bool) (err error) {
+func (t *chainTable) removeUnpinnedFiles(isUnneeded func(*chain) bool) (err error) {
 	for _, c := range t.listChains(func(view *chainView) bool { return !view.isPinned }) {
 		if !c.mutex.TryLock() {
 			continue
 		}
-		if !t.isListed(c) || t.hasDependents(c) || !isUnneeded(c) {
+		if !t.isListed(c) || !isUnneeded(c) {
 			c.mutex.Unlock()
 			continue
 		}
@@ -269,24 +299,10 @@ func (t *chainTable) removeSpareFiles(isUnneeded func(*chain) bool) (err error) 
 	return err
 }
 
-// GetSpareBytes returns the size of the basis files that the base removes when a file needs their space.
-func (s *Store) GetSpareBytes() int64 {
-	t := s.chains
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	spareBytes := t.spareBytes
-	for id := range t.dependents {
-		if c := t.byID[id]; c != nil && !c.isPinned {
-			spareBytes -= c.entry.SizeBytes
-		}
-	}
-	return spareBytes
-}
-
 // ReleaseBasisFiles removes the basis files whose bytes were all delivered, unless isNeeded reports that a
 // delta may still refer to the content of an entry.
 func (s *Store) ReleaseBasisFiles(isNeeded func(*history.Entry) bool) error {
-	return s.chains.removeSpareFiles(func(c *chain) bool {
+	return s.chains.removeUnpinnedFiles(func(c *chain) bool {
 		view := s.chains.getView(c.id)
 		view.entry.IsSuperseded = view.isSuperseded
 		return !isNeeded(&view.entry) && !s.dependencies.hasStagedDelta(c.id)

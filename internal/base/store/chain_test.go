@@ -515,7 +515,7 @@ func TestSpareBasisYieldsItsSpaceToAFile(t *testing.T) {
 
 func TestBasisOfAPostponedDeltaIsKeptUntilItIsDeliveredOrReplaced(t *testing.T) {
 	for _, isReplaced := range []bool{false, true} {
-		disk, source := newSparseFS(1_000_000), newSourceChain(0)
+		disk, source := newSparseFS(790_000), newSourceChain(0) // The basis exceeds the budget.
 		x, increment, version := newChainFixture(t, disk), source.addIncrement(200_000), source.addVersion(1000)
 		other := newSource(10, "other", 100_000, makeCompressible, func(f *sourceFile) { f.K = 1 })
 		x.sendFiles(increment)
@@ -546,5 +546,21 @@ func TestBasisOfAPostponedDeltaIsKeptUntilItIsDeliveredOrReplaced(t *testing.T) 
 		}
 		x.runMaintenance()
 		x.expectTree(map[string]*sourceFile{version.outputName(): version, other.outputName(): other})
+	}
+}
+
+func TestReplacementThatOvertakesEarlierDeltasLeavesThemTheirBasis(t *testing.T) {
+	for _, isPinned := range []bool{false, true} {
+		x, c := newChainFixture(t, vfs.NewMemory()), newSourceChain(1)
+		x.sendFiles(c.addVersion(50_000))
+		if isPinned {
+			x.sendFiles(c.addIncrement(1000))
+		}
+		increment, overtaken := c.addIncrement(1000, manifest.Extent{End: 100}), c.addVersion(1000)
+		requireSuccess(t, x.fs.Remove("/delivered/north/day"))
+		x.sendFiles(c.addVersion(1000, manifest.Extent{Start: 200, End: 300}).newReplacement(), increment, overtaken)
+		if !x.store.history.Contains(overtaken.ID) {
+			t.Errorf("isPinned = %t: the overtaken version is not delivered", isPinned)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"courier/internal/base/store/basis"
 	"courier/internal/format/manifest"
@@ -28,11 +29,8 @@ func (t *chainTable) assembleVersion(file *stagedFile) (err error) {
 	isReferenced := t.store.options.IsReferenced
 	if file.secret.Delta != nil {
 		err = t.assembleDelta(file, (*deltaAssembly).assembleVersion)
-	} else if err = t.store.assembleFile(file); err == nil && isReferenced != nil && isReferenced(file.getPathKey()) {
-		err = t.assembleDelta(file, func(a *deltaAssembly) error {
-			a.keepContent(false)
-			return nil
-		})
+	} else if err = t.store.assembleFile(file); err == nil && (file.secret.HasSuccessor || isReferenced != nil && isReferenced(file.getPathKey())) {
+		err = t.assembleDelta(file, func(a *deltaAssembly) error { return a.keepContent(false) })
 	}
 	if err == nil && !file.isDuplicate {
 		t.recordVersion(file)
@@ -47,7 +45,7 @@ func (t *chainTable) assembleDelta(file *stagedFile, assemble func(*deltaAssembl
 		return err
 	}
 	entry.SizeBytes = file.getChainBytes()
-	c := t.lockChain(file.getBasisID())
+	c := t.lockChain(t.findChainID(file))
 	defer t.unlockChain(c)
 	return assemble(&deltaAssembly{t.store, file, cmp.Or(file.secret.Delta, &manifest.Delta{}), entry, c})
 }
@@ -169,27 +167,41 @@ func (a *deltaAssembly) spliceVersion(known io.ReaderAt, isBasis bool) error {
 	}
 	// Release 0.2.0 names a basis also for a mere copy of another file, and never refers to it.
 	if a.delta.IsChained || isBasis || a.entry.IsUnfinished || a.entry.SizeBytes > a.delta.KnownBytes {
-		a.keepContent(isBasis)
+		return a.keepContent(isBasis)
 	}
 	return nil
 }
 
+// isGuaranteed reports whether a protected delta may refer to the content of the file.
+func (a *deltaAssembly) isGuaranteed() bool {
+	return (a.delta.IsChained || a.file.secret.HasSuccessor) && a.store.chains.isGuaranteed(a.chain, &a.entry)
+}
+
 // keepContent makes a verified version the basis, because an uplink may remove it before the next delta arrives.
-func (a *deltaAssembly) keepContent(hasKnownBytes bool) {
+// It fails only if the disk has no space for a guaranteed basis.
+func (a *deltaAssembly) keepContent(hasKnownBytes bool) error {
 	changed := &manifest.Delta{}
 	if hasKnownBytes {
 		changed = a.delta
 	}
 	err := a.chain.basis.Load()
 	addedBytes := a.entry.SizeBytes - a.chain.basis.GetState().Entry.SizeBytes
-	if err == nil && !a.isApplied() && a.store.chains.reclaimSpace(addedBytes, a.chain.id) >= addedBytes {
+	switch {
+	case err != nil || a.isApplied():
+	case a.store.chains.reclaimSpace(addedBytes, a.chain.id) < addedBytes:
+		err = syscall.ENOSPC
+	default:
 		err = a.store.readRegularFile(a.file.getDeliverable().path, func(content basis.Reader) error {
 			return a.applyChange(a.describeState(a.entry), changed, content)
 		})
 	}
+	if vfs.IsNoSpace(err) && a.isGuaranteed() {
+		return fmt.Errorf("keep the content for later deltas: %w", err)
+	}
 	if err != nil {
 		a.store.options.Logger.Warn("cannot keep a basis; its file may travel again", "path", a.entry.Path, "error", err)
 	}
+	return nil
 }
 
 // isApplied reports whether the basis has the content of the file or of a later delta. A chain never shrinks.
@@ -219,7 +231,7 @@ func (a *deltaAssembly) describeState(version history.Entry) basis.State {
 }
 
 func (a *deltaAssembly) applyChange(next basis.State, changed *manifest.Delta, content io.ReaderAt) error {
-	if err := a.preserveAckedBytes(); err != nil {
+	if err := a.forkBasis(); err != nil {
 		return err
 	}
 	return a.chain.basis.Apply(basis.Change{
@@ -228,19 +240,28 @@ func (a *deltaAssembly) applyChange(next basis.State, changed *manifest.Delta, c
 	})
 }
 
-// preserveAckedBytes copies a pinned basis to a chain of its own, which will be abandoned, unless the file is
-// built from it or contains it. A restored station can continue a chain from an earlier delta.
-func (a *deltaAssembly) preserveAckedBytes() error {
+// forkBasis copies the basis to a chain of its own, unless the file is built from it, in two cases. It may have
+// acked bytes that the file lacks, because a restored station can continue a chain from an earlier delta. Or the
+// file may have overtaken protected deltas that refer to it, as a replacement can.
+func (a *deltaAssembly) forkBasis() error {
 	chains, state := a.store.chains, a.chain.basis.GetState()
-	isSuccessor := (!a.delta.IsChained || state.Entry.ID == a.delta.Previous) && 4*a.delta.CountReferencedBytes() >= a.delta.KnownBytes
-	if isSuccessor || state.Entry.ID == a.entry.ID || !chains.hasUndeliveredBytes(state) || state.IncrementID == a.chain.id ||
-		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().path) {
+	forkID, isPinned := state.Entry.ID, chains.hasUndeliveredBytes(state)
+	if isPinned {
+		forkID = state.IncrementID
+	}
+	if state.Entry.SizeBytes == 0 || state.Entry.ID == a.entry.ID || forkID == a.chain.id {
+		return nil
+	}
+	isInOrder := !a.delta.IsChained || state.Entry.ID == a.delta.Previous
+	mayHaveDependents := !isInOrder && !state.IsShared && a.isGuaranteed() && chains.getView(forkID).entry.SizeBytes == 0
+	if !mayHaveDependents && (!isPinned || isInOrder && 4*a.delta.CountReferencedBytes() >= a.delta.KnownBytes ||
+		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().path)) {
 		return nil
 	}
 	if _, err := a.chain.basis.Verify(a.store.lifetime); errors.Is(err, basis.ErrDamaged) {
 		return nil
 	}
-	return chains.useChain(state.IncrementID, func(fork *chain) error {
+	return chains.useChain(forkID, func(fork *chain) error {
 		chains.reclaimSpace(state.Entry.SizeBytes, a.chain.id)
 		return a.store.readRegularFile(a.chain.basis.Path, func(content basis.Reader) error {
 			return fork.basis.Apply(basis.Change{Next: state, Content: content, BeforeRewrite: func() {}})

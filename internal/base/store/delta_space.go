@@ -19,7 +19,11 @@ func (t *chainTable) reclaimSpace(requiredBytes int64, keptID manifest.FileID) (
 		return availableBytes < requiredBytes
 	}
 	if isShort() {
-		_ = t.removeSpareFiles(func(c *chain) bool { return c.id != keptID && isShort() }) // The next write reports the lack of space.
+		t.mutex.Lock()
+		isExcess := t.findExcess()
+		t.mutex.Unlock()
+		// After an error, the next write reports the lack of space.
+		_ = t.removeUnpinnedFiles(func(c *chain) bool { return c.id != keptID && isExcess[c] && !t.hasDependents(c) && isShort() })
 		availableBytes, _ = t.store.getAvailableSpace()
 	}
 	return availableBytes
@@ -28,7 +32,7 @@ func (t *chainTable) reclaimSpace(requiredBytes int64, keptID manifest.FileID) (
 // makeRoomForPieces turns spare basis files, which GetUsage reports as free, into space for the pieces that are
 // being written. The basis keptID goes last.
 func (t *chainTable) makeRoomForPieces(keptID manifest.FileID) {
-	if _, spareBytes := t.getByteCounts(); spareBytes == 0 {
+	if t.store.GetSpareBytes() == 0 {
 		return
 	}
 	s := t.store
@@ -52,9 +56,9 @@ func (t *chainTable) retainsUnpinnedBasis(file *stagedFile) bool {
 // frees the basis. It requires Store.mutex.
 func (x *dependencyIndex) canKeepIncrement(increment *stagedFile) bool {
 	s := x.store
-	pinnedBytes, spareBytes := s.chains.getByteCounts()
+	pinnedBytes := s.chains.getPinnedBytes()
 	availableBytes, _ := s.getAvailableSpace()
-	availableBytes += spareBytes + x.heldBytes
+	availableBytes += s.GetSpareBytes() + x.heldBytes
 	addIncrement := func(file *stagedFile) {
 		addedBytes := file.getChainBytes()
 		if view := s.chains.getView(file.getBasisID()); view.isPinned {
@@ -88,8 +92,11 @@ func (x *dependencyIndex) canKeepIncrement(increment *stagedFile) bool {
 }
 
 // mustAssembleInPlace reports whether the disk has room for the literals of the version, but not for a second
-// copy of the known bytes.
+// copy of the known bytes. That gives up the basis, so a version with a guaranteed one waits for space instead.
 func (a *deltaAssembly) mustAssembleInPlace() bool {
+	if a.isGuaranteed() {
+		return false
+	}
 	state, requiredBytes := a.chain.basis.GetState(), a.entry.SizeBytes
 	if a.store.space.canPunchHoles { // the expansion can consume the payload
 		requiredBytes -= a.file.SizeBytes
@@ -132,8 +139,7 @@ func (a *deltaAssembly) deliverBasis() error {
 func (a *deltaAssembly) makeRoomForReplacement() error {
 	s := a.store
 	availableBytes, _ := s.getAvailableSpace()
-	_, spareBytes := s.chains.getByteCounts()
-	if !a.chain.isPinned || s.space.countRequiredBytes(a.entry.SizeBytes) <= availableBytes+spareBytes+a.file.SizeBytes {
+	if !a.chain.isPinned || a.isGuaranteed() || s.space.countRequiredBytes(a.entry.SizeBytes) <= availableBytes+s.GetSpareBytes()+a.file.SizeBytes {
 		return nil
 	}
 	_, err := a.chain.basis.Verify(s.lifetime)

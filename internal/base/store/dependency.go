@@ -106,7 +106,7 @@ func (x *dependencyIndex) setStaged(file *stagedFile, isStaged bool) {
 }
 
 func (x *dependencyIndex) setUnusable(file *stagedFile, isUnusable bool) {
-	if isUnusable == (x.unusable[file.ID] != nil) {
+	if !isUnusable && x.unusable[file.ID] == nil { // A file that stays unusable may have another reason.
 		return
 	}
 	x.isReportCurrent = false
@@ -317,7 +317,7 @@ func (x *dependencyIndex) collectReport() (ids []manifest.FileID, isChanged bool
 		}
 		file.wasReported = true
 		ids = append(ids, manifest.MarkUnusable(file.ID))
-		if needsRefill := file.lacksContent || errors.Is(file.err, errUnreadableBasis); needsRefill && !file.secret.Delta.IsChained {
+		if file.lacksContent || errors.Is(file.err, errUnreadableBasis) {
 			ids = append(ids, file.getBasisID())
 		}
 	}

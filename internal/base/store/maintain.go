@@ -39,7 +39,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	s.dependencies.reportUnusable()
 	s.reportHook()
 	s.removeRedundantVersions()
-	err := errors.Join(s.history.Maintain(), s.reviewUnconfirmed())
+	err := errors.Join(s.history.Maintain(), s.chains.updateBudget(), s.reviewUnconfirmed())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction

@@ -48,6 +48,7 @@ func (s *Store) recoverState() error {
 	if err := s.reconcileStaging(intents); err != nil {
 		return err
 	}
+	s.chains.loadBudget()
 	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
 	if ids := s.history.CollectIDs(); !ids.IsEmpty() {
 		s.reportDelivered(ids)

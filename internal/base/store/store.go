@@ -69,8 +69,11 @@ type Options struct {
 	Observer    Observer
 	Logger      *slog.Logger
 	// ReportUnusable, if not nil, receives [manifest.MarkUnusable] of all deltas that the stations should replace,
-	// and the basis IDs that release 0.2.0 should refill, whenever those change.
+	// and the ID of each basis that lacks the bytes of one, whenever those may have changed.
 	ReportUnusable func(custody.IDSet)
+	// ReportBasisFiles, if not nil, receives the IDs of the contents of a station's basis files before their acks,
+	// and the unused part of the budget for basis files. The station is zero if only that may have changed.
+	ReportBasisFiles func(station fleet.NodeID, contents custody.IDSet, unusedBytes int64)
 	// IsReferenced, if not nil, reports whether a pending delta may refer to a version of a path.
 	IsReferenced func(history.PathKey) bool
 	// ReportArchival, if not nil, receives the results of Notify at the start and whenever they may have changed.

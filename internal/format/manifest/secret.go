@@ -35,6 +35,8 @@ type Secret struct {
 	IsUnfinished bool
 	// Replaces is the version that this part carries, because the version's own delta is unusable.
 	Replaces FileID
+	// HasSuccessor reports that a delta refers to this version, which has no delta of its own.
+	HasSuccessor bool
 }
 
 // GetFileID returns the ID under which the content is listed and delivered.
@@ -120,6 +122,11 @@ var secretExtensions = []secretExtension{
 		isPresent: func(s *Secret) bool { return s.Encoding.RecodedChunkCount != 0 },
 		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendSize(b, s.Encoding.RecodedChunkCount) },
 		readFrom:  func(d *wire.Decoder, s *Secret) { s.Encoding.RecodedChunkCount = d.ReadSize() },
+	},
+	{
+		isPresent: func(s *Secret) bool { return s.HasSuccessor },
+		appendTo:  func(b []byte, _ *Secret) []byte { return b },
+		readFrom:  func(_ *wire.Decoder, s *Secret) { s.HasSuccessor = true },
 	},
 }
 

@@ -23,6 +23,7 @@ var extendedSecret = Secret{
 	Again:        true,
 	Encoding:     Encoding{ContentBytes: 1 << 56, TableBytes: math.MaxInt32, Checksum: 7, RecodedChunkCount: 1 << 36},
 	IsUnfinished: true,
+	HasSuccessor: true,
 	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
 }
 

@@ -20,6 +20,8 @@ type File struct {
 	HasReference bool
 	// IsBasisAssured reports that the other bytes are in Previous, or that the base has said it keeps them.
 	IsBasisAssured bool
+	// AwaitsBasisReport reports that the base has yet to say whether it has room to keep them.
+	AwaitsBasisReport bool
 	// Previous is the unsettled file or increment that the base needs first. Only the station knows it.
 	Previous *File
 	// IsSealed reports that the node cannot open the manifest, so HasReference is unknown.
@@ -57,7 +59,7 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 	// A delta that waits at the base for nothing that is pending shows that the base may have lost its basis.
 	lacksBytes := file.HasReference && (!file.IsBasisAssured || missingAtBase <= 0 && file.Previous == nil)
 	result := Result{
-		IsProtected: !file.IsSealed && !lacksBytes && s.IsProtected(file.Header),
+		IsProtected: !file.IsSealed && !file.AwaitsBasisReport && !lacksBytes && s.IsProtected(file.Header),
 		IsExposed:   lacksBytes || available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
 	}

@@ -81,8 +81,8 @@ func (s *Station) continueChain(a *acceptance, kind manifest.DeltaKind) (*source
 	return s.continueTip(a, kind, s.findUnsentTip(a))
 }
 
-// findUnsentTip returns the latest version, without its hashes, if none of it has left the station. The base
-// then learns of its successor before it delivers it, and keeps its content.
+// findUnsentTip returns the latest version, without its hashes, if none of it has left the station. Its manifest
+// can then still ask the base to keep its content.
 func (s *Station) findUnsentTip(a *acceptance) *tip {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -112,6 +112,9 @@ func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tip) (*
 		return nil, errNoDelta
 	}
 	defer s.releaseTip(t.id)
+	if t.hashes == nil && s.findUnsentTip(a) == nil { // It was offered before the claim.
+		return nil, errNoDelta
+	}
 	return s.storeDelta(a, kind, t)
 }
 

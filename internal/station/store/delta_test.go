@@ -24,8 +24,14 @@ func (n *testNode) reviewDeltas(s *Station, unusable ...manifest.FileID) error {
 	for _, id := range unusable {
 		isReported[id] = true
 	}
-	news := News{n.hasAck, func(id manifest.FileID) bool { return isReported[id] },
-		func(manifest.FileID) bool { return false }, func(manifest.Header) bool { return n.isSpreading }}
+	news := News{
+		IsDelivered: n.hasAck,
+		IsUnusable:  func(id manifest.FileID) bool { return isReported[id] },
+		IsGivenUp:   func(manifest.FileID) bool { return false },
+		IsSpreading: func(manifest.Header) bool { return n.isSpreading },
+		IsProtected: func(manifest.Header) bool { return false },
+		CanArrive:   func(manifest.Header) bool { return false },
+	}
 	for _, id := range s.ReviewDeltas(context.Background(), news).Expired {
 		n.expiries.Store(id, true)
 	}

@@ -1,6 +1,9 @@
 package store
 
-import "courier/internal/format/manifest"
+import (
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+)
 
 // A Payload is what travels for an unsettled version or increment.
 type Payload struct {
@@ -13,28 +16,32 @@ type Payload struct {
 	HasReference bool
 	// UnassuredBytes is the content that no payload has, and that the base has not said it keeps.
 	UnassuredBytes int64
-	IsLost         bool
+	// AwaitsBasisReport reports that UnassuredBytes is a guess, because no [custody.BasisReport] has arrived.
+	AwaitsBasisReport bool
+	IsLost            bool
 }
 
 // ListDeltaPayloads returns, by [Payload.FileID], the payloads of the deltas and replacements, and those that they need.
 func (s *Station) ListDeltaPayloads() map[manifest.FileID]*Payload {
+	report := s.options.GetBasisReport()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	payloads := make(map[manifest.FileID]*Payload, len(s.deltas.sources))
 	for _, src := range s.deltas.sources {
-		s.describePayload(src, payloads)
+		s.describePayload(src, report, payloads)
 	}
 	return payloads
 }
 
 // GetPayload returns the payload of an unsettled file, or nil.
 func (s *Station) GetPayload(id manifest.FileID) *Payload {
+	report := s.options.GetBasisReport()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.describePayload(s.findSource(id), map[manifest.FileID]*Payload{})
+	return s.describePayload(s.findSource(id), report, map[manifest.FileID]*Payload{})
 }
 
-func (s *Station) describePayload(src *source, described map[manifest.FileID]*Payload) *Payload {
+func (s *Station) describePayload(src *source, report custody.BasisReport, described map[manifest.FileID]*Payload) *Payload {
 	if !src.isUnsettled() {
 		return nil
 	}
@@ -44,11 +51,33 @@ func (s *Station) describePayload(src *source, described map[manifest.FileID]*Pa
 	delta := src.secret.Delta
 	p := &Payload{Header: src.Header, FileID: src.getFileID(), HasReference: delta.HasReference(), IsLost: src.getLoss() != nil}
 	described[p.FileID] = p
+	if !p.HasReference {
+		return p
+	}
 	previous := s.findPrevious(src)
-	p.Previous = s.describePayload(previous, described)
+	p.Previous = s.describePayload(previous, report, described)
 	isPreviousExpired := previous != nil && p.Previous == nil && !s.options.IsDelivered(delta.Previous)
-	if p.HasReference && (!delta.IsChained || isPreviousExpired || src.status == statusWithdrawn || src.replacementLoss != nil) {
+	p.AwaitsBasisReport = !report.IsKnown
+	lacksBasis := report.IsKnown && (!s.fitsAllowance(report) || p.Previous == nil && !report.Contents.Contains(delta.Previous))
+	if !delta.IsChained || lacksBasis || isPreviousExpired || src.status == statusWithdrawn || src.replacementLoss != nil {
 		p.UnassuredBytes = delta.KnownBytes
 	}
 	return p
+}
+
+// fitsAllowance reports whether the base has promised to keep the basis files of all unsettled deltas. It requires s.mutex.
+func (s *Station) fitsAllowance(report custody.BasisReport) bool {
+	t := &s.deltas
+	if t.measuredRevision != t.revision {
+		t.measuredRevision, t.chainBytes = t.revision, 0
+		sizesByBasis := map[manifest.FileID]int64{}
+		for _, src := range t.sources {
+			if delta := src.secret.Delta; src.isUnsettled() && delta != nil && delta.IsChained {
+				addedBytes := max(src.getContentBytes()-sizesByBasis[delta.Basis], 0)
+				sizesByBasis[delta.Basis] += addedBytes
+				t.chainBytes += addedBytes
+			}
+		}
+	}
+	return t.chainBytes <= report.AllowanceBytes
 }

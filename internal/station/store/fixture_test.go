@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
@@ -75,6 +76,8 @@ func (n *testNode) isSettled(id manifest.FileID) bool {
 
 func (n *testNode) newOptions(fileSystem vfs.FS) Options {
 	return Options{
+		GetBasisReport: func() custody.BasisReport { return custody.BasisReport{} },
+
 		FS: fileSystem, Directory: storeDirectory, Logger: slog.New(slog.DiscardHandler),
 		Now:  func() time.Time { return testTime },
 		Self: 7, Signer: testKey, BaseKey: testBaseKey.PublicKey(), Observer: n, IsDelivered: n.hasAck,

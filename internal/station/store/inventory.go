@@ -158,16 +158,30 @@ func (s *Station) getSource(id manifest.FileID) (*source, error) {
 	return nil, fmt.Errorf("source of file %s: %w", id, piece.ErrNotFound)
 }
 
-// GetManifest implements [piece.Source].
+// GetManifest implements [piece.Source]. It adds [manifest.Secret.HasSuccessor] to the stored manifest.
 func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	src, err := s.getSource(id)
 	if err != nil {
 		return nil, err
 	}
+	secret := src.secret
+	if secret.Delta == nil {
+		s.mutex.Lock()
+		secret.HasSuccessor = s.deltas.claimedTips[id] || s.deltas.successors[id] != nil
+		src.wasSent = true
+		s.mutex.Unlock()
+	}
+	if secret.HasSuccessor {
+		return manifest.Seal(src.Header, secret, s.options.BaseKey, s.options.Signer)
+	}
+	return s.getStoredManifest(src)
+}
+
+func (s *Station) getStoredManifest(src *source) (*manifest.Manifest, error) {
 	if src.cachedManifest != nil {
 		return src.cachedManifest, nil
 	}
-	reader, err := s.openSource(id)
+	reader, err := s.openSource(src.ID)
 	if err != nil {
 		return nil, err
 	}

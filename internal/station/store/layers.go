@@ -19,8 +19,10 @@ type deltaTable struct {
 	claimedTips  map[manifest.FileID]bool
 	// replacementBytes is the disk space that stays free for the largest replacement.
 	replacementBytes int64
+	// chainBytes is the size that the basis files of the chains with an unsettled delta will have.
+	chainBytes int64
 	// revision counts the changes that may affect a delta.
-	revision, collectedRevision uint64
+	revision, collectedRevision, measuredRevision uint64
 }
 
 func newDeltaTable() deltaTable {

@@ -123,7 +123,7 @@ func (s *Station) compactSpool() error {
 		if err := errors.Join(err, reader.content.Close()); err != nil {
 			return ignoreNotFound(err)
 		}
-		m, err := s.GetManifest(src.ID)
+		m, err := s.getStoredManifest(src)
 		if err != nil {
 			return ignoreNotFound(err)
 		}

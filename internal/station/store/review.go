@@ -28,6 +28,11 @@ type News struct {
 	IsGivenUp func(manifest.FileID) bool
 	// IsSpreading reports a replacement that is not protected yet, and for which every relay has room.
 	IsSpreading func(manifest.Header) bool
+	IsProtected func(manifest.Header) bool
+	// CanArrive reports a payload that reaches the base without the station, and without space that an expiry frees.
+	CanArrive func(manifest.Header) bool
+	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
+	LacksBasis func(manifest.FileID) bool
 }
 
 // Review is the result of [Station.ReviewDeltas].
@@ -42,6 +47,15 @@ type Review struct {
 // ReviewDeltas replaces the versions whose deltas are unusable, and lists what should no longer travel.
 // Calls must not overlap.
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
+	review := s.replaceUnusable(ctx, news)
+	if len(review.Expired) > 0 {
+		isProtecting := s.findProtectingDeltas(news)
+		review.Expired = slices.DeleteFunc(review.Expired, func(id manifest.FileID) bool { return isProtecting[id] })
+	}
+	return review
+}
+
+func (s *Station) replaceUnusable(ctx context.Context, news News) Review {
 	unusable, expired := s.classifyDeltas(news)
 	if len(unusable) == 0 {
 		return Review{Expired: expired}
@@ -96,9 +110,6 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 	}
 
 	for _, src := range s.deltas.sources {
-		if s.isStillProtecting(src, news) {
-			continue
-		}
 		if src.isVersion() && src.status != statusPending && src.hasPrevious() {
 			expired = append(expired, s.listIncrements(src.secret.Delta.Previous)...)
 		}
@@ -121,11 +132,46 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 	return unusable, expired
 }
 
-// isStillProtecting reports a replaced version whose pieces should stay on relays. Its predecessor may still arrive,
-// and they are all that would outlive the station. The caller holds s.mutex.
-func (s *Station) isStillProtecting(src *source, news News) bool {
-	replacement := s.deltas.replacements[src.ID]
-	return src.status == statusObsolete && replacement.isUnsettled() && s.findPrevious(src).isUnsettled() && s.shouldDeferExpiry(replacement, news)
+// findProtectingDeltas returns the IDs and marks that must not be expired yet: those of each version that can still
+// be delivered without the station, and of its increments, until it has a protected replacement.
+func (s *Station) findProtectingDeltas(news News) map[manifest.FileID]bool {
+	report := s.options.GetBasisReport()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	results := map[*source]bool{nil: false}
+	var isDeliverable func(*source) bool
+	isDeliverable = func(src *source) bool {
+		result, isKnown := results[src]
+		switch {
+		case isKnown || src.status != statusPending && src.status != statusObsolete || !news.CanArrive(src.Header):
+		case !src.secret.Delta.HasReference():
+			result = true
+		case !src.secret.Delta.IsChained:
+		case news.IsDelivered(src.secret.Delta.Previous):
+			result = !news.IsUnusable(src.ID) || !news.LacksBasis(src.secret.Delta.Basis)
+		default:
+			result = isDeliverable(s.findPrevious(src)) || isDeliverable(s.sources.Get(src.secret.Delta.Previous))
+		}
+		results[src] = result
+		return result
+	}
+
+	isProtecting := map[manifest.FileID]bool{}
+	for id, src := range s.deltas.sources {
+		carrier := s.findSource(id)
+		isReplaced := carrier != src
+		if !id.IsFile() || !src.hasPrevious() || src.status == statusRetained || !carrier.isUnsettled() ||
+			carrier.isGivenUp || news.IsDelivered(id) || isReplaced && news.IsProtected(carrier.Header) {
+			continue
+		}
+		// While there is room, it suffices that the predecessor may still arrive.
+		if s.fitsAllowance(report) && isDeliverable(src) || isReplaced && s.findPrevious(src).isUnsettled() && s.shouldDeferExpiry(carrier, news) {
+			for _, keptID := range append(s.listIncrements(src.secret.Delta.Previous), id, manifest.MarkUnusable(id)) {
+				isProtecting[keptID] = true
+			}
+		}
+	}
+	return isProtecting
 }
 
 // shouldDeferExpiry reports whether the expiry of a file must wait for its replacement to spread. It must not while

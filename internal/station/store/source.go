@@ -52,7 +52,7 @@ type source struct {
 // sourceState passes to the next copy of a source. It is guarded by Station.mutex, and is derived again after a restart.
 type sourceState struct {
 	status    sourceStatus
-	wasSent   bool
+	wasSent   bool // a piece has left, or a manifest that does not ask the base to keep the content
 	isGivenUp bool
 	// layerLoss is the loss of another layer, and replacementLoss the failure of the last replacement.
 	layerLoss, replacementLoss *loss
@@ -89,7 +89,6 @@ func (src *source) getLoss() *loss    { return cmp.Or(src.loss, src.layerLoss, s
 
 // newSource returns a source that is not yet in a spool file.
 func newSource(m *manifest.Manifest, secret manifest.Secret, origin string) *source {
-	secret.Checkpoints = "" // only the base needs them
 	return &source{Header: m.Header, secret: secret, origin: unique.Make(origin), manifestBytes: len(m.Encoded), cachedManifest: m}
 }
 

@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
@@ -58,6 +59,8 @@ type Options struct {
 	Observer piece.Observer
 	// IsDelivered reports whether a file has an ack. A settled file without one is expired.
 	IsDelivered func(manifest.FileID) bool
+	// GetBasisReport is [custody.Ledger.GetBasisReport].
+	GetBasisReport func() custody.BasisReport
 	// IsReplaced reports a version whose expiry only makes way for a replacement; see [Review.Expired].
 	IsReplaced func(manifest.FileID) bool
 	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.

@@ -1,0 +1,149 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/wire"
+	"courier/internal/storage/history"
+	"courier/internal/storage/statefile"
+	"courier/internal/storage/vfs"
+)
+
+// A protected delta may refer to any basis, and its station may be gone. The base therefore guarantees the basis
+// files within a budget: it creates them before the ack, and removes none of them to make room. They count in the
+// order of acceptance, so later files cannot displace one that a station has counted on. See journal/basis-budget.md.
+
+const (
+	budgetFormat statefile.Format = "courier basis budget 1"
+	// budgetDivisor sets the budget to this fraction of the space that the base can use.
+	budgetDivisor = 4
+	// When that space has shrunk, the base offers a lower budget after a day, and keeps the old one until the
+	// relays that carry deltas which rely on it are overdue. Both count calls of Maintain.
+	lowerOfferCalls  = 24 * 60 * 60
+	lowerBudgetCalls = 15 * lowerOfferCalls
+)
+
+// A shortage is a period in which the usable space has not supported the budget. It belongs to Maintain.
+type shortage struct {
+	callCount      int
+	supportedBytes int64 // the highest budget that the space has supported in the period
+}
+
+func (l Layout) budgetPath() string { return filepath.Join(l.logDirectory(), "basis-budget") }
+
+// loadBudget starts from the present space if the file is missing or damaged.
+func (t *chainTable) loadBudget() {
+	if body, err := budgetFormat.Read(t.store.fs, t.store.layout.budgetPath()); err == nil {
+		t.budgetBytes = wire.NewDecoder(body).ReadSize()
+	}
+	_ = t.updateBudget() // Maintain retries and reports a failure.
+}
+
+// updateBudget saves a budget before it offers it.
+func (t *chainTable) updateBudget() error {
+	s := t.store
+	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
+	if err != nil {
+		return nil // GetSummary reports a missing disk.
+	}
+	s.mutex.Lock()
+	t.mutex.Lock()
+	oldBytes := t.budgetBytes
+	supportedBytes := min(space.FreeBytes+s.dataBytes+s.parityBytes+t.pinnedBytes+t.unpinnedBytes, space.TotalBytes) / budgetDivisor
+	t.mutex.Unlock()
+	s.mutex.Unlock()
+
+	budgetBytes := min(oldBytes, space.TotalBytes/budgetDivisor)
+	t.shortage = shortage{t.shortage.callCount + 1, max(t.shortage.supportedBytes, supportedBytes)}
+	if t.shortage.callCount > lowerBudgetCalls || supportedBytes > budgetBytes+budgetBytes/4 {
+		budgetBytes = t.shortage.supportedBytes
+	}
+	if budgetBytes != oldBytes {
+		if err = budgetFormat.Write(s.fs, s.layout.budgetPath(), wire.AppendSize(nil, budgetBytes)); err != nil {
+			budgetBytes = min(budgetBytes, oldBytes)
+		}
+	}
+	if t.shortage.supportedBytes >= budgetBytes-budgetBytes/4 {
+		t.shortage = shortage{}
+	}
+
+	t.mutex.Lock()
+	t.budgetBytes, t.offeredBytes = budgetBytes, budgetBytes
+	if t.shortage.callCount > lowerOfferCalls {
+		t.offeredBytes = t.shortage.supportedBytes
+	}
+	if budgetBytes != oldBytes {
+		t.excess = nil
+	}
+	t.mutex.Unlock()
+	t.reportBasisFiles(fleet.Authority)
+	if vfs.IsNoSpace(err) {
+		return nil
+	}
+	return err
+}
+
+// reportBasisFiles calls [Options.ReportBasisFiles].
+func (t *chainTable) reportBasisFiles(station fleet.NodeID) {
+	t.reportMutex.Lock()
+	defer t.reportMutex.Unlock()
+	t.mutex.Lock()
+	contents, unusedBytes := t.contents.SelectStation(station), max(t.offeredBytes-t.pinnedBytes-t.unpinnedBytes, 0)
+	t.mutex.Unlock()
+	if report := t.store.options.ReportBasisFiles; report != nil {
+		report(station, contents, unusedBytes)
+	}
+}
+
+// isGuaranteed reports whether the basis of c is within the budget when it has the content of entry.
+func (t *chainTable) isGuaranteed(c *chain, entry *history.Entry) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	totalBytes := entry.SizeBytes
+	if totalBytes+t.pinnedBytes+t.unpinnedBytes <= t.budgetBytes {
+		return true
+	}
+	for _, other := range t.byID {
+		if other != c && compareAcceptance(&other.entry, entry) <= 0 {
+			totalBytes += other.entry.SizeBytes
+		}
+	}
+	return totalBytes <= t.budgetBytes
+}
+
+func compareAcceptance(a, b *history.Entry) int {
+	return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
+}
+
+// GetSpareBytes returns the size of the basis files that the base removes when a file needs their space.
+func (s *Store) GetSpareBytes() (spareBytes int64) {
+	t := s.chains
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for c := range t.findExcess() {
+		if !c.isPinned && len(t.dependents[c.id]) == 0 {
+			spareBytes += c.entry.SizeBytes
+		}
+	}
+	return spareBytes
+}
+
+// findExcess returns the chains beyond the budget, as an immutable set. It requires t.mutex.
+func (t *chainTable) findExcess() map[*chain]bool {
+	totalBytes := t.pinnedBytes + t.unpinnedBytes
+	if t.excess != nil || totalBytes <= t.budgetBytes {
+		return t.excess
+	}
+	t.excess = map[*chain]bool{}
+	for _, c := range slices.SortedFunc(maps.Values(t.byID), func(a, b *chain) int { return compareAcceptance(&b.entry, &a.entry) }) {
+		if totalBytes > t.budgetBytes {
+			t.excess[c] = true
+			totalBytes -= c.entry.SizeBytes
+		}
+	}
+	return t.excess
+}

@@ -1,0 +1,72 @@
+# When a delta may be called protected
+
+This supersedes the rule for spare basis files in [acked-bytes.md](acked-bytes.md), and the first two items under "What remains" in
+[deltas-as-an-optimization.md](deltas-as-an-optimization.md).
+
+## Problem
+
+In 2 of 100,000 simulated histories at 15d8d54, a delta was `protected`, its station was destroyed, and it was never delivered. Both traces
+have the same four events: the predecessor is delivered and acked, its copy in the output tree goes, another program fills the base's disk
+for some seconds, and a relay brings any piece meanwhile. In seed 565997 an uplink moved the copy. In 565436 a restored base no longer knew it.
+
+The two ends had different contracts. The station read an ack as "the base keeps this content". The base treated the same content as a
+cache, and removed it for the next piece. The earlier fix for seed 514182 had protected only a basis whose delta was already complete at
+the base. No rule of that kind can be enough, because the delta may be accepted and protected after the base's newest news of the station.
+
+## Options
+
+These were weighed by argument. Only the last was built.
+
+| option | verdict |
+| --- | --- |
+| Never call a delta protected | It is true and needs no code, but no growing or edited file would ever be protected. |
+| Keep a basis while the catalogue names a delta | The catalogue is up to one trip old. |
+| Keep every basis for 3 days | A small disk then stalls for days, where release 0.1.0 kept delivering. |
+| Ask the station before removing one | It is exact. But a small disk needs a round trip for each large file, and waits for ever once the station is destroyed. |
+| Keep those within a fixed share of the disk | On a large disk that others keep nearly full, that share is all the free space. |
+| **Promise a budget in advance** | It needs two hints and one state file. A small disk behaves as before, and its deltas count as exposed. |
+
+## Why the budget suffices
+
+The base offers part of its unused budget. A station claims protection only while all its pending chains fit that allowance. The base
+counts basis files in the order of acceptance, so everything that competes with the basis of a protected delta was either at the base
+when it made the offer, or pending at the station when that made the claim. Later files are the ones that exceed the budget.
+
+The argument has two gaps, for which only half of the unused budget is offered: acks can reach a station before the next offer, and
+the base sometimes has a content twice. It also assumes that the stations' clocks order their files, but only once the budget is exceeded.
+
+The budget cannot follow the free space down at once, because a full disk is when it matters. It is stored, and falls only after 15 days.
+That is the price: if a disk fills and stays full, files wait for up to the space of a few days' growing files, which the base used to free.
+
+The basis list closes a case that the allowance alone left open. A basis is removed while the budget is exceeded, the budget recovers,
+and the station continues that chain. The list also ends the claim when the base's disk is replaced, before any delta has failed.
+
+## Other paths to the same loss
+
+No seed had shown these. Each came from asking what else can remove or fail to create a basis, and has a test.
+
+| sequence | now |
+| --- | --- |
+| The disk has room for a version but not for its basis. The base warned, and acked. | The version waits. |
+| A whole file gets a delta before it leaves. Only the catalogue told the base to keep it, and a relay can lose hints. | The station seals its manifest again with a flag. For that it keeps the checkpoints in memory, 480 bytes for a file above 4 MiB. |
+| After a blackout, a cut contact brings the station's time but not its catalogue, which is sent last. Every basis looked unused. | The base goes by the oldest pending file in the station's health report, and its own clock must agree. |
+| A replacement overtakes an earlier delta of its chain and overwrites that one's basis. | The base copies the basis first, and applies the late deltas to the copy. |
+| A full base refuses an increment. The station expired it at once, although no relay had room for the replacement. | One filter over all expiries keeps what the relays can still deliver. |
+
+## The other seeds
+
+None of them lost a `protected` file, although their messages suggested faults in deltas or in the relay's store.
+
+| seeds | message | cause |
+| --- | --- | --- |
+| 569817, 573230; 710647, 802817, 823005 at 6491e65 | space not released | A relay kept the warning `store_error` after its disk had space again, because only a stored piece cleared it. The harness takes no listing from such a relay, so the rule judged an old one. |
+| 554861, 566796, 594050 | k pieces on relays, undelivered | The predecessor was lost with the station. The base had evicted the waiting delta, declined it for good, and listed it as waiting for a contact. It now takes it again when it has room. |
+| 571106, 576656 | too few holders | A `send` that restored a damaged copy ignored its own higher loss tolerance. |
+| 557980, 564840, 576206 | a relay dropped a piece | The piece was of an inquiry that the station had expired because its source had changed. The rule was wrong. |
+| 566765 | a refused file was stored | A resend took the modification time of the source, which was that of a refused version with equal bytes. |
+
+## Wrong guesses
+
+- The first three seeds of the first row all had a rebuilt index and ENOSPC on `index.log`, so I read the relay's removal code for a leak. There
+  was none. The trace had no listing of that relay after the error, which I noticed only when I looked for its last one.
+- "A relay that has a file's pieces has its catalogue, because gossip comes first." Only the facts and the profile come first.
