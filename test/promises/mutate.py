@@ -78,9 +78,9 @@ MUTATIONS = {
     "size-and-time-as-identity": Mutation(
         "station/watch", "\tfields := wire.AppendSize(", "\tstamp.Inode, stamp.ChangeTime = 0, stamp.ModTime; fields := wire.AppendSize(",
         "P3 an accepted file|P5 the newest"),
-    "version-order": Mutation("base/store", "return x.Sequence > y.Sequence", "return true", "P5 no older version"),
+    "version-order": Mutation("base/store/placement", "return x != y && cmp.Or(", "return x.Epoch == y.Epoch || cmp.Or(", "P5 no older version"),
     "run-order": Mutation(
-        "base/store", "cmp.Compare(a.Version, b.Version)) > 0", "cmp.Compare(a.Version, b.Version)) < 0", "P5 "),
+        "base/store/placement", "cmp.Compare(a.Version, b.Version)) > 0", "cmp.Compare(a.Version, b.Version)) < 0", "P5 "),
     "reverted-version": Mutation(
         "base/store/placement", "\tdefault:\n\t\treturn TakePath", "\tdefault:\n\t\treturn in.dropIfDelivered(TakePath)", "P5 the newest"),
     "growing-path": Mutation(

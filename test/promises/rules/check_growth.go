@@ -43,7 +43,8 @@ func (c *checker) findGrowthState(key FileKey) *growthState {
 // isKeptBy reports whether the first sizeBytes of file contain the state, or resulted from it by appends and edits.
 func (s *growthState) isKeptBy(file *fileState, sizeBytes int) bool {
 	return sizeBytes >= s.SizeBytes && slices.ContainsFunc(s.wholes, func(whole *fileState) bool {
-		return file.Station == whole.Station && file.ContentSeed == whole.ContentSeed && (file.creationIndex >= whole.creationIndex || file.startsWith(s.FileKey))
+		return file.Station == whole.Station && file.ContentSeed == whole.ContentSeed &&
+			(max(file.creationIndex, file.revertIndex) >= whole.creationIndex || file.startsWith(s.FileKey))
 	})
 }
 

@@ -106,7 +106,7 @@ func (c *checker) hasBaseWarning(code string) bool {
 func (f *fileState) wasReplacedUnnoticed() bool {
 	return !slices.ContainsFunc(f.deliveries, func(d delivery) bool { return d.InVersions }) &&
 		slices.ContainsFunc(f.path.appeared, func(later *fileState) bool {
-			return later != f && later.isForgotten && later.appearanceIndex >= f.appearanceIndex
+			return later != f && slices.ContainsFunc(later.deliveries, func(d delivery) bool { return d.isForgotten && d.index >= f.appearanceIndex })
 		})
 }
 
@@ -199,7 +199,8 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 			}
 		}
 		surviving := pieces[text]
-		hasObsoletePieces := surviving != nil && (id.isAcked && (id.file == nil || !id.file.isAckLost) || stationLine.State == StateExpired)
+		isAckLost := id.file != nil && (id.file.isAckLost || id.file.isForgotten && c.getNode(RoleBase).lines[text].isPending())
+		hasObsoletePieces := surviving != nil && (id.isAcked && !isAckLost || stationLine.State == StateExpired)
 		v.checkRule(ruleRelease, !stationLine.isPending() && !surviving.isDeliverable() && !hasObsoletePieces,
 			"%s is %q at its station (acked: %t), and its pieces are %+v", id, stationLine.State, id.isAcked, surviving)
 	}

@@ -47,6 +47,7 @@ func (p *pathState) hasSeveralStates() bool {
 type fileState struct {
 	CreationEvent // the first with this key
 	creationIndex int
+	revertIndex   int // the latest creation, if there were several
 	path          *pathState
 	ranks         []rank // the states of the path that have this key, ascending
 	ids           []*idState
@@ -225,6 +226,8 @@ func (e CreationEvent) applyTo(c *checker) {
 	path := c.paths[key]
 	if c.files[e.FileKey] == nil {
 		c.files[e.FileKey] = &fileState{CreationEvent: e, creationIndex: c.index, path: path}
+	} else {
+		c.files[e.FileKey].revertIndex = c.index
 	}
 	file := c.files[e.FileKey]
 	file.ranks = append(file.ranks, newRank(e.Version, wholeFile))
