@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"courier/internal/custody"
@@ -214,6 +215,21 @@ func TestVersionRemovesTheAbandonedFileThatItExtends(t *testing.T) {
 	version := source.addVersion(10)
 	x.sendFiles(version)
 	x.expectTree(map[string]*sourceFile{version.outputName(): version})
+}
+
+func TestExtendedVersionIsRemovedAfterAHookThatSucceedsOnlyAfterARestart(t *testing.T) {
+	setHook := func(err error) func(*Options) {
+		return func(options *Options) { options.Notify = func(context.Context, Notification) error { return err } }
+	}
+	synctest.Test(t, func(t *testing.T) {
+		x, source := newChainFixture(t, vfs.NewMemory(), setHook(errors.New("host is down"))), newSourceChain(0)
+		first, second := source.addVersion(100), source.addVersion(10)
+		x.sendFiles(first, second)
+		x.restartStore(setHook(nil))
+		time.Sleep(time.Minute)
+		x.runMaintenance()
+		x.expectTree(map[string]*sourceFile{second.outputName(): second})
+	})
 }
 
 func TestGrowingNameStaysRemovedAfterAPowerLoss(t *testing.T) {

@@ -9,7 +9,8 @@ import (
 
 // loadLocations reads which files are no longer where their history entries put them.
 func (s *Store) loadLocations() error {
-	return errors.Join(s.displaced.openFile(s.newIDSetFile(displacedFileName)), s.pruned.openFile(s.newIDSetFile(prunedFileName)))
+	return errors.Join(s.displaced.openFile(s.newIDSetFile(displacedFileName)), s.pruned.openFile(s.newIDSetFile(prunedFileName)),
+		s.redundant.openFile(s.newIDSetFile(redundantFileName)))
 }
 
 // HasFile reports whether the base wrote a file for entry and has not pruned it.

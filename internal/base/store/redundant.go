@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"slices"
 
@@ -10,6 +11,8 @@ import (
 )
 
 // A file in the versions directory is redundant if a newer delivery starts with its bytes.
+
+const redundantFileName = "redundant"
 
 // retirePrefixes removes what a delivery has made redundant: the path's growing file, an abandoned file of
 // the same chain, and the superseded version.
@@ -62,20 +65,24 @@ func (s *Store) readRegularFile(path string, read func(basis.Reader) error) erro
 
 // removeRedundantVersions adds to s.redundant, and removes those for which the hook has run.
 func (s *Store) removeRedundantVersions(added ...*history.Entry) {
-	if s.options.Notify == nil && s.options.IsArchivalRequired {
-		return // The next hook must archive them.
-	}
-	var removed []*history.Entry
 	s.mutex.Lock()
-	s.redundant = slices.DeleteFunc(append(s.redundant, added...), func(entry *history.Entry) bool {
-		isNotified := s.options.Notify == nil || s.notified.Contains(entry.ID)
-		if isNotified {
+	notified := s.notified
+	s.mutex.Unlock()
+	isAwaited := func(entry *history.Entry) bool { return s.options.Notify != nil && !notified.Contains(entry.ID) }
+	var err error
+	if slices.ContainsFunc(added, isAwaited) {
+		err = s.redundant.addEntries(added)
+	}
+	removed, earlier := slices.DeleteFunc(added, isAwaited), s.redundant.Load().Subtract(*s.pruned.Load())
+	if s.options.Notify != nil {
+		earlier = earlier.Subtract(earlier.Subtract(notified))
+	}
+	for id := range earlier.All() {
+		if entry, _ := s.history.GetEntry(id); entry != nil { // After an error the file stays.
 			removed = append(removed, entry)
 		}
-		return isNotified
-	})
-	s.mutex.Unlock()
-	if err := s.removeVersions(removed, func(*history.Entry) error { return nil }); err != nil {
+	}
+	if err := errors.Join(err, s.removeVersions(removed, func(*history.Entry) error { return nil })); err != nil && len(added) > 0 {
 		s.options.Logger.Warn("a prefix of a newer version stays in the versions directory", "error", err)
 	}
 }

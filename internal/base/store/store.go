@@ -111,6 +111,7 @@ type Store struct {
 	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 	displaced   durableIDSet
 	pruned      durableIDSet
+	redundant   durableIDSet // files that a newer one contained before their hook had run
 	unconfirmed unconfirmedState
 	resends     resendRequests
 
@@ -136,9 +137,8 @@ type Store struct {
 	dataBytes       int64
 	parityBytes     int64
 	dependencies    *dependencyIndex
-	redundant       []*history.Entry // files that a newer one contains, until their hook has run
-	incomingBytes   int64            // of the pieces that have a writer
-	notified        custody.IDSet    // a copy of the notifier's
+	incomingBytes   int64         // of the pieces that have a writer
+	notified        custody.IDSet // a copy of the notifier's
 	conflictCount   int
 	unnotifiedCount int
 	notifyErr       error
