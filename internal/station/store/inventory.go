@@ -232,6 +232,9 @@ func (s *Station) settleSource(src *source) error {
 	// The file of an inquiry that has failed must be offered again.
 	isAbandoned := src.isInquiry() && src.getLoss() != nil && entry.Outcome == history.Expired
 	isRecorded := src.isListed() && !isWithdrawn && !isAbandoned
+	if isAbandoned {
+		s.abandonedVersions[entry.Path] = max(s.abandonedVersions[entry.Path], entry.Version)
+	}
 	s.mutex.Unlock()
 
 	// A file enters the history before it leaves the inventory, so a retried send always finds it.

@@ -126,7 +126,8 @@ type Station struct {
 	mutex              sync.Mutex // guards the inventory below
 	sources            manifest.IDTable[*source]
 	lostSources        map[manifest.FileID]*source
-	newestSources      newestSources // unless a newer version is settled
+	newestSources      newestSources     // unless a newer version is settled
+	abandonedVersions  map[string]uint64 // by path, the number of an inquiry that has left no entry in the history
 	spools             map[string]*spoolFile
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
 	obsoleteSpools     []string              // names of the files to delete
@@ -192,13 +193,14 @@ func Open(options Options) (*Station, error) {
 			logger:     options.Logger,
 			files:      map[manifest.FileID]*cachedFile{},
 		},
-		lostSources:     map[manifest.FileID]*source{},
-		shrunkSpools:    map[string]*spoolFile{},
-		unindexedSpools: map[string]bool{},
-		intake:          intakeMeter{},
-		deltas:          newDeltaTable(),
-		copies:          copyTable{dropped: map[manifest.FileID]bool{}, resent: map[manifest.FileID]bool{}},
-		growing:         growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
+		abandonedVersions: map[string]uint64{},
+		lostSources:       map[manifest.FileID]*source{},
+		shrunkSpools:      map[string]*spoolFile{},
+		unindexedSpools:   map[string]bool{},
+		intake:            intakeMeter{},
+		deltas:            newDeltaTable(),
+		copies:            copyTable{dropped: map[manifest.FileID]bool{}, resent: map[manifest.FileID]bool{}},
+		growing:           growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
 	}
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())

@@ -21,5 +21,8 @@ func (s *Station) chooseVersion(a *acceptance, now time.Time) uint64 {
 	if s.options.IsRestored {
 		milliseconds += restoredVersionOffset
 	}
-	return max(a.latest.Version+1, uint64(milliseconds))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The next start can find an abandoned inquiry in the spool again.
+	return max(a.latest.Version+1, s.abandonedVersions[a.Path]+1, uint64(milliseconds))
 }
