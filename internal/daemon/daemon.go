@@ -34,6 +34,8 @@ type Options struct {
 	ApplyFlags func(*config.Config) (*slog.Logger, error)
 	// Control, unless nil, is called instead of serving the local API. If it fails, the node stops.
 	Control func(context.Context, api.Node) error
+	// listDevices, which only tests set, replaces [listBlockDevices].
+	listDevices func(directory string) []string
 	// Launcher, unless nil, lets the node replace this process with a pushed binary.
 	Launcher push.Launcher
 	// Host is nil except in a simulation.
@@ -135,7 +137,7 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 		return err
 	}
 	d.node = d.GetCore().Node
-	d.unflushedDisk = findUnflushedDisk(append(d.listStoreDirectories(), d.Directory)...)
+	d.unflushedDisk = d.findUnflushedDisk()
 	defer func() { err = errors.Join(err, d.node.Close()) }()
 	d.pushes = push.Open(d.GetCore(), pushState)
 	defer func() { err = errors.Join(err, d.pushes.Close()) }()

@@ -11,11 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// findUnflushedDisk returns the name of a disk under one of directories to which fsync sends no flush, or "".
-func findUnflushedDisk(directories ...string) string {
-	mounts, _ := procfs.GetMounts() // Only Linux has them, like sysfs.
-	for _, directory := range directories {
-		for _, device := range listBlockDevices("/sys", mounts, directory) {
+// findUnflushedDisk returns the name of a disk of the node to which fsync sends no flush, or "".
+func (d *daemon) findUnflushedDisk() string {
+	listDevices := d.listDevices
+	if listDevices == nil {
+		mounts, _ := procfs.GetMounts() // Only Linux has them, like sysfs.
+		listDevices = func(directory string) []string { return listBlockDevices("/sys", mounts, directory) }
+	}
+	for _, directory := range append(d.listStoreDirectories(), d.Directory) {
+		for _, device := range listDevices(directory) {
 			if name := findUnflushedDevice(device); name != "" {
 				return name
 			}

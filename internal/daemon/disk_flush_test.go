@@ -1,15 +1,22 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"courier/internal/api"
+	"courier/internal/fleet"
+	"courier/internal/identity/identitytest"
+	"courier/internal/storage/vfs"
 )
 
 func TestOnlyAUSBDiskWithoutAReportedCacheIsUnflushed(t *testing.T) {
@@ -52,6 +59,41 @@ func TestEveryDeviceOfABtrfsFileSystemIsExamined(t *testing.T) {
 	for device, expected := range map[string]bool{"ata1/sda": true, "fs/btrfs/1/devices/sdb": true, "fs/btrfs/2/devices/sdc": false} {
 		if slices.Contains(devices, filepath.Join(root, device)) != expected {
 			t.Errorf("listBlockDevices = %q, expected it to list %s: %t", devices, device, expected)
+		}
+	}
+}
+
+func TestBaseWarnsOfAnUnflushedOutputDisk(t *testing.T) {
+	for cacheMode, expected := range map[string]bool{"write through": true, "write back": false} {
+		options := createNode(t, identitytest.NewFleet(t), fleet.RoleBase)
+		mountPoint, device := t.TempDir(), filepath.Join(t.TempDir(), "usb2", "sda")
+		options.Config.OutputDirectory = filepath.Join(mountPoint, "incoming")
+		options.listDevices = func(directory string) []string {
+			if strings.HasPrefix(directory, mountPoint) {
+				return []string{device}
+			}
+			return nil
+		}
+		var status api.Status
+		options.Control = func(ctx context.Context, node api.Node) (err error) {
+			if status, err = node.GetStatus(ctx); err != nil {
+				return err
+			}
+			return context.Canceled
+		}
+		err := errors.Join(
+			os.MkdirAll(filepath.Join(device, "queue"), 0o700),
+			os.WriteFile(filepath.Join(device, "queue", "write_cache"), []byte(cacheMode), 0o600),
+			InitializeStore(vfs.OS, options.Directory, fleet.RoleBase, options.Config, true),
+		)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := Run(t.Context(), options); !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+		if codes := api.ListWarningCodes(status.Warnings); slices.Contains(codes, "disk_not_flushed") != expected {
+			t.Errorf("with the cache mode %q the warnings are %q, expected disk_not_flushed: %t", cacheMode, codes, expected)
 		}
 	}
 }
