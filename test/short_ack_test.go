@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/fleet"
 )
@@ -55,6 +56,11 @@ func TestShortAckReachesAStationWithoutARelay(t *testing.T) {
 			t.Errorf("import printed %q, %v, expected %q", output, err, step.expectedText)
 		}
 		expectFileState(t, x.station, id, step.expectedState)
+	}
+	other := x.fleet.AddNode("other", "station").Start()
+	x.truck.Visit(other)
+	if _, err := api.ImportAckEndpoint.Call(t.Context(), other.Client, []byte(message)); err == nil || !strings.Contains(err.Error(), "is for the station") {
+		t.Errorf("the import at another station returned %v, expected a refusal", err)
 	}
 	x.sendText("later", "2")
 	x.runRoundTrip() // returns the short ack to the base, which must not take it for another base's

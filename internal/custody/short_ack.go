@@ -3,7 +3,6 @@ package custody
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -71,8 +70,8 @@ func DecodeShortAck(message []byte) ([]*Record, error) {
 	}
 	profile, profileErr := DecodeRecord(d.ReadBytes())
 	ack, ackErr := DecodeRecord(d.ReadRest())
-	if err := errors.Join(profileErr, ackErr); err != nil {
-		return nil, fmt.Errorf("short ack: %w", err)
+	if err := cmp.Or(profileErr, ackErr); err != nil {
+		return nil, fmt.Errorf("the short ack of %d bytes is truncated or damaged: %w", len(message), err)
 	}
 	return []*Record{ack, profile}, nil
 }

@@ -3,9 +3,11 @@ package role
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
+	"courier/internal/fleet"
 )
 
 // importShortAck implements [api.ImportAckEndpoint]. It merges both records or neither, because the
@@ -18,6 +20,11 @@ func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
 	for _, record := range records {
 		if err := archive.VerifyRecord(record, c.Node.Keyring); err != nil {
 			return 0, fmt.Errorf("the short ack is damaged, or %q has not heard of the base that signed it: %w", c.Identity.Name, err)
+		}
+		if ack, isAck := record.Body.(*custody.Ack); isAck && c.Identity.Role == fleet.RoleStation {
+			if stations := ack.Files.ListStations(); len(stations) > 0 && !slices.Contains(stations, c.Identity.ID) {
+				return 0, fmt.Errorf("the short ack is for the station %s, and this is %s", c.GetNodeName(stations[0]), c.Identity.Name)
+			}
 		}
 	}
 	previousCount := c.Node.ListDelivered().Len()
