@@ -35,9 +35,17 @@ func (s *Scheduler) Describe(id manifest.FileID) FileState {
 	}
 }
 
-// ListPublishedHolders returns the relays that have published pieces of a file, missing ones included.
+// ListPublishedHolders returns the relays that have published pieces of a file, missing ones included. A relay
+// lists itself also between its start and its first contact, when it has not published its holdings again.
 func (s *Scheduler) ListPublishedHolders(id manifest.FileID) []Holder {
-	return slices.Collect(s.publishedHolders(id))
+	holders := slices.Collect(s.publishedHolders(id))
+	if s.config.Role != fleet.RoleRelay || slices.ContainsFunc(holders, func(holder Holder) bool { return holder.ID == s.config.Self }) {
+		return holders
+	}
+	if f := s.inventory.find(id); f != nil && !f.Indexes.IsEmpty() {
+		holders = append(holders, Holder{s.config.Self, f.Indexes})
+	}
+	return holders
 }
 
 // GetBaseHolding returns the last known progress of a file at the base.
