@@ -49,3 +49,15 @@ the service is stopping, or systemd would wait for the exit and then kill it.
 
 A root unit that installs packages from the inbox would give the user `courier` root. The upgrade hook instead installs
 a binary that runs as that user.
+
+## Damage at the base
+One flipped byte in the base's piece store lost a confirmed push for good in 28 of 2,400 simulated histories. A relay replaces a damaged
+piece from the base, but the base cannot seal or sign one.
+
+| option | outcome |
+| --- | --- |
+| Warn `push_lost`, and let the operator push again. | The first design. A restored node or a held stage can need the push months later. |
+| Let the command add a parity piece. | Not built. The base cannot decode it, and recipients of release 0.2.0 read only the data pieces. |
+| A second piece store at the base, each filled from the other. | Chosen. It reuses the checksums, the scrub and the index rebuild, and doubles the space of pushes at the base. |
+
+The base reports a piece as missing only if both stores lack it. Otherwise recipients would let later pushes overtake it during the repair.

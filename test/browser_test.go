@@ -6,12 +6,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"courier/internal/cli/clitest"
+	"courier/internal/config"
 )
 
 // browser is a tab of headless Chromium.
@@ -51,6 +54,18 @@ func (b browser) waitForText(expected string) (text string) {
 		return strings.Contains(text, expected)
 	})
 	return text
+}
+
+// waitForElement waits until the visible text of the element that selector names contains each of expected.
+// Consecutive whitespace counts as one space.
+func (b browser) waitForElement(selector string, expected ...string) {
+	b.t.Helper()
+	for _, part := range expected {
+		clitest.WaitUntil(b.t, fmt.Sprintf("%s shows %q", selector, part), func() bool {
+			text := runInBrowser(b, chromedp.Evaluate[string](fmt.Sprintf(`document.querySelector(%q)?.innerText ?? ""`, selector)))
+			return strings.Contains(strings.Join(strings.Fields(text), " "), part)
+		})
+	}
 }
 
 // checkLayout checks the page at phone and desktop width. If COURIER_TEST_SCREENSHOTS names a
@@ -114,7 +129,9 @@ func TestPagesFollowADeliveryInChromium(t *testing.T) {
 	}
 
 	runInBrowser(tab, chromedp.Navigate(relay.Start().GetStatus().StatusURL))
-	tab.waitForText("17 pieces")
+	if text := tab.waitForText("17 pieces"); !strings.Contains(text, "in_transit") {
+		t.Errorf("the restarted relay shows %q, expected its files to be in transit", text)
+	}
 	tab.checkLayout("relay")
 
 	runInBrowser(tab, chromedp.Navigate(base.GetStatus().StatusURL))
@@ -123,4 +140,56 @@ func TestPagesFollowADeliveryInChromium(t *testing.T) {
 		return runInBrowser(tab, chromedp.Evaluate[bool](`document.querySelector(".bars.secondary").getBBox().height > 0`))
 	})
 	tab.checkLayout("base")
+}
+
+func TestBasePagesShowUploadsPushesAndGrowingFilesInChromium(t *testing.T) {
+	const secret = "hunter2-of-the-truck"
+	p := startPushFleet(t)
+	tab := startBrowser(t)
+	p.base.Stop()
+	p.base.Configure(func(settings *config.Config) {
+		settings.DeliveryHook = []string{"sh", "-c", `[ "$COURIER_PATH" = uploaded.jpg ]`}
+	}).Start()
+	dayFile, err := os.Create(filepath.Join(t.TempDir(), "NZ.WIZ.10.HHZ.D.2027.005"))
+	requireSuccess(t, err)
+	defer dayFile.Close()
+	p.station.Stop()
+	p.station.Configure(func(settings *config.Config) {
+		settings.Watches = []config.Watch{{Directory: filepath.Dir(dayFile.Name()), Prefix: "sds", SettleTime: &config.Duration{Duration: 5 * time.Second}}}
+	}).Start()
+	ctx, stopWriter := context.WithCancel(t.Context())
+	defer stopWriter()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			_, _ = dayFile.Write(make([]byte, 4096)) // After an error, the page shows no readable bytes.
+		}
+	}()
+	p.station.Send(p.writeSource("uploaded.jpg", "1"), p.writeSource("backlog.jpg", "2"))
+	p.runPush("config", "push", "--to", "truck", p.writeSource("patch.toml", "inbox_hook = ['/absent/"+secret+"']"))
+	p.runPush("push", "--to", "all", p.writeSource("calibration.csv", "1"))
+	clitest.WaitUntil(t, "the base has the start of the growing file", func() bool {
+		p.runRoundTrip()
+		files := p.base.ListFiles("sds")
+		return len(files) > 0 && files[len(files)-1].Readable != nil
+	})
+	p.runPush("push", "--to", "all", p.writeSource("courier-linux-"+runtime.GOARCH, "1"))
+
+	status := p.base.GetStatus()
+	runInBrowser(tab, chromedp.EmulateViewport(360, 720))
+	runInBrowser(tab, chromedp.Navigate(status.StatusURL))
+	tab.waitForElement(".figures", "not yet archived")
+	tab.waitForElement("#fleet", "volcano "+status.Version, "truck-1 "+status.Version)
+	tab.waitForElement("#pushes", "4 · upgrade for linux-"+runtime.GOARCH, "held volcano awaits push 3 at truck-1", "pending truck-1",
+		"applied truck-1, volcano", "1 · settings", "failed truck-1 the setting inbox_hook does not work")
+	if page := runInBrowser(tab, chromedp.Evaluate[string]("document.documentElement.outerHTML")); strings.Contains(page, secret) {
+		t.Errorf("the page has the pushed value %q", secret)
+	}
+	tab.checkLayout("base-pushes")
+
+	runInBrowser(tab, chromedp.Navigate(status.StatusURL+"files"))
+	tab.waitForElement("#days", "incomplete", "still being written")
+	tab.checkLayout("base-days")
+	runInBrowser(tab, chromedp.Navigate(status.StatusURL+"files?q=*"))
+	tab.waitForElement("#files", "readable as of", "growing/volcano/sds/NZ.WIZ.10.HHZ.D.2027.005", "not yet archived", "archived 2")
+	tab.checkLayout("base-files")
 }

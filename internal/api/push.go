@@ -17,6 +17,8 @@ var (
 	PushPieceEndpoint   = Endpoint[bundle.Piece, Empty]{Name: "push-piece"}
 	// HoldPushEndpoint takes the place of [PublishEndpoint] for a second stage.
 	HoldPushEndpoint = Endpoint[SecondStage, Empty]{Name: "push-hold"}
+	// LabelPushEndpoint follows the announcement.
+	LabelPushEndpoint = Endpoint[PushLabel, Empty]{Name: "push-label"}
 )
 
 // The operations that open what nodes have sealed to the base. No page may show their results.
@@ -43,6 +45,12 @@ type SecondStage struct {
 	Expiry       []byte          `json:"expiry"`
 }
 
+// PushLabel sets [Push.Label].
+type PushLabel struct {
+	Push  manifest.FileID `json:"push"`
+	Label string          `json:"label"`
+}
+
 // PushPlan is what the base knows that a new push depends on.
 type PushPlan struct {
 	LastSequence  uint32   `json:"last_sequence"`
@@ -60,8 +68,8 @@ type Push struct {
 	AwaitedNodes []string `json:"awaited_nodes"`
 	// FirstStageSequence is the push that must be applied before the base sends this one.
 	FirstStageSequence uint32 `json:"first_stage_sequence,omitempty"`
-	// Platform is that of the binary in a stage of an upgrade. Only "courier push" sets it.
-	Platform string `json:"platform,omitempty"`
+	// Label says what the push contains, such as "settings". It has no path and no value of a setting.
+	Label string `json:"label,omitempty"`
 	// Results has an entry for each recipient. It is set only in [Status.PushHistory].
 	Results []PushResult `json:"results,omitempty"`
 }

@@ -106,7 +106,7 @@ contact.
 			if err := plan.printDifferences(command.ErrOrStderr(), patch); err != nil {
 				return err
 			}
-			return plan.sendContent(pushContent{kind: kind, isDesiredState: true, fill: func(archive *bundle.Writer) error {
+			return plan.sendContent(pushContent{kind: kind, label: "settings", isDesiredState: true, fill: func(archive *bundle.Writer) error {
 				return archive.AddFile(bundle.Entry{Path: config.FileName, SizeBytes: int64(len(patch))}, bytes.NewReader(patch))
 			}})
 		}),
@@ -207,11 +207,11 @@ func formatPush(push api.Push) string {
 	if push.FirstStageSequence > 0 {
 		awaited = fmt.Sprintf("the success of push %d, and then %s", push.FirstStageSequence, awaited)
 	}
-	size := display.FormatBytes(push.SizeBytes)
-	if push.Platform != "" {
-		size += " for " + display.EscapeControl(push.Platform)
+	content := display.FormatBytes(push.SizeBytes)
+	if push.Label != "" {
+		content += " (" + display.EscapeControl(push.Label) + ")"
 	}
-	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, size, awaited)
+	return fmt.Sprintf("%s  push %d, %s, awaits %s", push.ID, push.Sequence, content, awaited)
 }
 
 // printPushHistory prints the recipients of each push, grouped by their results.
@@ -220,14 +220,15 @@ func printPushHistory(output io.Writer, history []api.Push) error {
 		return nil
 	}
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "\nPUSH\tCREATED\tRESULT\tNODES")
+	fmt.Fprintln(table, "\nPUSH\tID\tCREATED\tCONTENT\tRESULT\tNODES")
 	for _, push := range history {
 		for _, result := range push.GroupResults() {
 			nodes := formatNodeNames(result.Nodes)
 			if reason := cmp.Or(result.Failure, result.HoldReason); reason != "" {
 				nodes += ": " + display.EscapeControl(reason)
 			}
-			fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", push.Sequence, push.CreatedAt.Format(time.DateOnly), result.State, nodes)
+			fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", push.Sequence, push.ID, push.CreatedAt.Format(time.DateOnly),
+				display.EscapeControl(cmp.Or(push.Label, "-")), result.State, nodes)
 		}
 	}
 	return table.Flush()

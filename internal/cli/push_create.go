@@ -37,8 +37,7 @@ type pushContent struct {
 	fill  func(*bundle.Writer) error
 	// isDesiredState is set if nodes that are enrolled later get it too.
 	isDesiredState bool
-	// platform is set for a stage of an upgrade.
-	platform string
+	label          string // see [api.Push.Label]
 }
 
 func getDesiredStore(command *cobra.Command) desired.Store {
@@ -77,7 +76,7 @@ func (p *pushPlan) sendPush(content pushContent, recipients []*identity.Certific
 	if err != nil {
 		return nil, err
 	}
-	if err := p.announcePush(push, content.platform, recipients, firstStage); err != nil || !content.isDesiredState {
+	if err := p.announcePush(push, content.label, recipients, firstStage); err != nil || !content.isDesiredState {
 		return push, err
 	}
 	stored.ID = push.ID
@@ -103,9 +102,9 @@ func (p *pushPlan) sealDraft(draft bundle.Draft, emit func(bundle.Piece) error) 
 }
 
 // announcePush hands the signed record of push to the base, and prints it.
-func (p *pushPlan) announcePush(push *custody.Push, platform string, recipients []*identity.Certificate, firstStage *custody.Push) (err error) {
+func (p *pushPlan) announcePush(push *custody.Push, label string, recipients []*identity.Certificate, firstStage *custody.Push) (err error) {
 	ctx := p.command.Context()
-	created := api.Push{ID: push.ID.String(), Sequence: push.ID.Sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC(), Platform: platform}
+	created := api.Push{ID: push.ID.String(), Sequence: push.ID.Sequence, SizeBytes: push.SizeBytes, CreatedAt: push.AcceptedAt.UTC(), Label: label}
 	for _, recipient := range recipients {
 		created.AwaitedNodes = append(created.AwaitedNodes, recipient.Name)
 	}
@@ -121,6 +120,9 @@ func (p *pushPlan) announcePush(push *custody.Push, platform string, recipients 
 	}
 	if err != nil {
 		return err
+	}
+	if _, err := api.LabelPushEndpoint.Call(ctx, p.client, api.PushLabel{Push: push.ID, Label: label}); err != nil {
+		p.command.PrintErrf("push %d is sent, but the base may list it without its label: %v\n", created.Sequence, err)
 	}
 	if isJSON, _ := p.command.Flags().GetBool("json"); isJSON {
 		return printJSON(p.command.OutOrStdout(), created)

@@ -10,6 +10,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/format/display"
 	"courier/internal/identity"
 	"courier/internal/push/bundle"
 	"courier/internal/push/rollout"
@@ -48,6 +49,14 @@ func newFilesContent(list *sourceList, platform string) pushContent {
 		content.paths = append(content.paths, string(source.Path))
 		info, err := os.Stat(string(source.SourcePath))
 		content.isDesiredState = content.isDesiredState || binaryPlatform != "" || err == nil && info.Mode()&0o100 != 0
+	}
+	switch {
+	case platform != "":
+		content.label = "upgrade for " + platform
+	case len(listBinaryPlatforms(list)) > 0:
+		content.label = "upgrade"
+	default:
+		content.label = display.FormatCount(len(indexes), "file")
 	}
 	content.fill = func(archive *bundle.Writer) error {
 		for _, index := range indexes {
@@ -111,7 +120,7 @@ func (p *pushPlan) planStages(platforms, firstNames []string) ([]*rollout.Stage,
 	}
 	for _, node := range nodes {
 		if isUpgrade && node.Platform != "" && !isSent(node.Platform) {
-			p.command.PrintErrf("%s gets no binary for its platform %q\n", node.Name, node.Platform)
+			p.command.PrintErrf("%s is not upgraded, because no binary for its platform %q is sent\n", node.Name, node.Platform)
 		}
 	}
 	return stages, nil
@@ -146,7 +155,6 @@ func (p *pushPlan) sendStages(list *sourceList, stages []*rollout.Stage) (err er
 	pushByStage := map[*rollout.Stage]*custody.Push{}
 	for _, stage := range stages {
 		content := newFilesContent(list, stage.Platform)
-		content.platform = stage.Platform
 		content.isDesiredState = content.isDesiredState && !stage.IsTrial
 		if stage.IsTrial && stage.Platform != "" {
 			content.kind = bundle.KindUpgrade

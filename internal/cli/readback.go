@@ -57,7 +57,7 @@ Exit codes: 0 shown or requested, 1 failure, 2 invalid usage.`,
 				if err != nil {
 					return err
 				}
-				return plan.sendContent(pushContent{kind: bundle.KindLog, fill: func(*bundle.Writer) error { return nil }})
+				return plan.sendContent(pushContent{kind: bundle.KindLog, label: "log request", fill: func(*bundle.Writer) error { return nil }})
 			}
 			log, err := api.LogEndpoint.Call(command.Context(), client, names[0])
 			if err != nil {

@@ -13,15 +13,16 @@ import (
 	"courier/internal/scheduler"
 )
 
-// heldObserver keeps Service.held equal to the store's contents.
+// heldObserver keeps pieceStore.held equal to the store's contents.
 type heldObserver struct {
 	piece.Observer // nil: a relay store calls only AddPieces and RemovePieces
 	service        *Service
+	held           map[manifest.FileID]piece.IndexSet
 }
 
 func (o heldObserver) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 	o.service.core.Node.WithState(func(state *node.State) {
-		o.service.held[header.ID] = o.service.held[header.ID].Union(indexes)
+		o.held[header.ID] = o.held[header.ID].Union(indexes)
 		o.service.isHistoryCurrent = false
 		state.NotifyChange()
 	})
@@ -29,7 +30,7 @@ func (o heldObserver) AddPieces(header manifest.Header, indexes piece.IndexSet) 
 
 func (o heldObserver) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 	o.service.core.Node.WithState(func(state *node.State) {
-		o.service.held[id] = o.service.held[id].Subtract(indexes)
+		o.held[id] = o.held[id].Subtract(indexes)
 		o.service.isHistoryCurrent = false
 		state.NotifyChange()
 	})
@@ -38,7 +39,11 @@ func (o heldObserver) RemovePieces(id manifest.FileID, indexes piece.IndexSet) {
 // listHeld returns the pushes of which the node has pieces. It requires the node's mutex, like the
 // other methods in this file.
 func (s *Service) listHeld() custody.IDSet {
-	return custody.NewIDSet(slices.Collect(maps.Keys(s.held))...)
+	var ids []manifest.FileID
+	for _, store := range s.listStores() {
+		ids = slices.AppendSeq(ids, maps.Keys(store.held))
+	}
+	return custody.NewIDSet(ids...)
 }
 
 func (s *Service) isComplete(push *custody.Push) bool { return s.held[push.ID].Len() == int(push.K) }
@@ -47,7 +52,7 @@ func (s *Service) isComplete(push *custody.Push) bool { return s.held[push.ID].L
 // its own pushes, and the other nodes carry all.
 func (s *Service) needsPieces(push *custody.Push) bool {
 	isAwaited := push.FindRecipient(s.core.Identity.ID) != nil && !s.state.get().hasProcessed(push.ID)
-	return !s.isComplete(push) && push.SizeBytes <= s.maxPushBytes && (isAwaited || s.core.Identity.Role != fleet.RoleStation)
+	return !s.hasEveryPiece(push) && push.SizeBytes <= s.maxPushBytes && (isAwaited || s.core.Identity.Role != fleet.RoleStation)
 }
 
 // findBase returns the ID of the base, or 0 if the node has not heard of it.

@@ -17,6 +17,7 @@ func (s *Service) RegisterEndpoints(server *api.Server) {
 	if s.core.Identity.Role == fleet.RoleBase {
 		api.PreparePushEndpoint.Handle(server, s.preparePush)
 		api.HoldPushEndpoint.Handle(server, s.holdPush)
+		api.LabelPushEndpoint.Handle(server, s.labelPush)
 		api.SettingsEndpoint.Handle(server, s.getSettings)
 		api.LogEndpoint.Handle(server, s.getLog)
 		api.PushPieceEndpoint.Handle(server, func(_ context.Context, uploaded bundle.Piece) (api.Empty, error) {
@@ -76,5 +77,5 @@ func (s *Service) AddPiece(uploaded bundle.Piece) error {
 			return err
 		}
 	}
-	return errors.Join(writer.Finish(uploaded.Signature), s.commitPieces())
+	return errors.Join(writer.Finish(uploaded.Signature), s.commitPieces(), s.syncMirror())
 }

@@ -2,6 +2,7 @@ package push
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -30,16 +31,18 @@ type sentPush struct {
 	generations []uint64
 	// stage is set while the base holds the push back.
 	stage *api.SecondStage
+	label string // see [api.Push.Label]
 }
 
 type encodedSentPush struct {
 	Record      []byte           `json:"record"`
 	Generations []uint64         `json:"generations"`
 	Stage       *api.SecondStage `json:"stage,omitempty"`
+	Label       string           `json:"label,omitempty"`
 }
 
 func (p *sentPush) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage})
+	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage, p.label})
 }
 
 func (p *sentPush) UnmarshalJSON(data []byte) error {
@@ -55,12 +58,12 @@ func (p *sentPush) UnmarshalJSON(data []byte) error {
 	if !isPush || len(push.Recipients) != len(encoded.Generations) {
 		return fmt.Errorf("record of kind %d is not a push with %d recipients", record.Body.Kind(), len(encoded.Generations))
 	}
-	*p = sentPush{push, encoded.Generations, encoded.Stage}
+	*p = sentPush{push, encoded.Generations, encoded.Stage, encoded.Label}
 	return nil
 }
 
 // extendHistory adds the pending pushes to s.history. It requires the node's mutex, like the other methods
-// in this file except saveHistory.
+// in this file except labelPush and saveHistory.
 func (s *Service) extendHistory(pending []*custody.Push) {
 	history := slices.Clone(s.history)
 	for _, push := range pending {
@@ -76,6 +79,26 @@ func (s *Service) extendHistory(pending []*custody.Push) {
 		}
 	}
 	s.history = history[max(len(history)-custody.MaxPushResultCount, 0):]
+}
+
+// updateSentPush replaces the entry of push id in s.history, if there is one, with a changed copy.
+func (s *Service) updateSentPush(id manifest.FileID, change func(*sentPush)) {
+	s.history, s.isHistoryCurrent = slices.Clone(s.history), false
+	for index, sent := range s.history {
+		if sent.push.ID == id {
+			s.history[index] = new(*sent)
+			change(s.history[index])
+		}
+	}
+}
+
+// labelPush durably records what a push contains, which the base cannot read.
+func (s *Service) labelPush(_ context.Context, request api.PushLabel) (api.Empty, error) {
+	s.core.Node.WithState(func(state *node.State) {
+		s.PublishReport(state)
+		s.updateSentPush(request.Push, func(sent *sentPush) { sent.label = request.Label })
+	})
+	return api.Empty{}, s.saveHistory()
 }
 
 func (s *Service) getKeyGeneration(id fleet.NodeID) uint64 {
@@ -120,7 +143,7 @@ func (s *Service) updateReplay(state *node.State) {
 		}
 		switch lacked := (&custody.Push{Header: sent.push.Header, Recipients: s.listLacking(state.Ledger, sent)}); {
 		case len(lacked.Recipients) == 0:
-		case remainingBytes >= 0 && s.isComplete(lacked):
+		case remainingBytes >= 0 && s.hasEveryPiece(lacked):
 			replayed = append(replayed, lacked)
 		default:
 			s.unreplayable = append(s.unreplayable, lacked)

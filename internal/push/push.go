@@ -13,7 +13,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"path/filepath"
 	"sync"
 	"time"
@@ -22,7 +21,6 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
-	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/push/desired"
 	"courier/internal/role"
@@ -40,7 +38,10 @@ const (
 type Service struct {
 	core  *role.Core
 	state *StateFile
-	pieceStore
+	*pieceStore
+	// mirror has a second copy of every piece. Only the base has one.
+	mirror      *pieceStore
+	mirrorMutex sync.Mutex // serializes syncMirror
 	// maxPushBytes keeps a push from taking a small disk away from data.
 	maxPushBytes int64
 	// maxRetainedBytes limits the settled pushes that the base keeps.
@@ -62,7 +63,6 @@ type Service struct {
 	saveMutex sync.Mutex // serializes saveHistory and saveLogs
 
 	// The node's mutex guards the remaining fields.
-	held map[manifest.FileID]piece.IndexSet
 	// errorsByCode has the latest error of each activity, under its warning code.
 	errorsByCode map[string]error
 	// results is the result of resultsSource.listResults.
@@ -87,9 +87,14 @@ var _ contact.Pushes = (*Service)(nil)
 // Open returns the service of the node in core. It cannot fail, because a node must carry data even if
 // pushes do not work. Errors appear as warnings instead.
 func Open(core *role.Core, state *StateFile) *Service {
-	s := &Service{core: core, state: state, held: map[manifest.FileID]piece.IndexSet{}, errorsByCode: map[string]error{}}
-	s.pieceStore = pieceStore{core: core, directory: filepath.Join(core.Directory, role.StoreDirectoryName, "push"), observer: heldObserver{service: s}}
-	s.reportResult(codeStoreFailed, s.openIfPresent())
+	s := &Service{core: core, state: state, errorsByCode: map[string]error{}}
+	s.pieceStore = s.newPieceStore("push")
+	err := s.openIfPresent()
+	if core.Identity.Role == fleet.RoleBase {
+		s.mirror = s.newPieceStore("push-mirror")
+		err = errors.Join(err, s.mirror.openIfPresent())
+	}
+	s.reportResult(codeStoreFailed, err)
 	s.maxPushBytes = storeQuotaBytes
 	s.maxRetainedBytes = maxRetainedBytes
 	if space, err := core.FS.GetSpace(filepath.Dir(s.directory)); err == nil && core.Identity.Role == fleet.RoleBase {
@@ -135,7 +140,7 @@ func (s *Service) removeUnannounced() {
 		}
 	})
 	if !unannounced.IsEmpty() {
-		s.reportResult(codeStoreFailed, s.removePushes(unannounced, s.forgetPushes))
+		s.reportResult(codeStoreFailed, errors.Join(s.mirror.removePushes(unannounced), s.removePushes(unannounced)))
 	}
 }
 
@@ -157,31 +162,24 @@ func (s *Service) Run(ctx context.Context) {
 
 // maintainStore deletes the settled pushes that are neither retained nor replayed, and verifies the others.
 func (s *Service) maintainStore(ctx context.Context) {
-	var unneeded, held custody.IDSet
+	var unneeded custody.IDSet
 	var pending []*custody.Push
 	s.core.Node.WithState(func(state *node.State) {
 		s.PublishReport(state)
-		held, pending = s.listHeld(), s.listPending(state.Ledger)
+		pending = s.listPending(state.Ledger)
 		unneeded = state.Ledger.GetSettledPushes().Subtract(s.retained)
 	})
 	for _, push := range pending {
 		unneeded = unneeded.Subtract(custody.NewIDSet(push.ID))
 	}
 	err := errors.Join(s.releaseStages(), s.saveHistory(), s.saveLogs())
-	if held.Subtract(unneeded).Len() < held.Len() || s.hasPrefix(unneeded) {
-		err = errors.Join(err, s.removePushes(unneeded, s.forgetPushes))
-	} else {
-		err = errors.Join(err, s.verifyPieces(ctx))
+	for _, store := range s.listStores() {
+		err = errors.Join(err, store.maintainPieces(ctx, unneeded))
 	}
+	err = errors.Join(err, s.syncMirror())
 	if err != nil || len(pending) == 0 {
 		s.reportResult(codeStoreFailed, err)
 	}
-}
-
-func (s *Service) forgetPushes(pushes custody.IDSet) {
-	s.core.Node.WithState(func(*node.State) {
-		maps.DeleteFunc(s.held, func(id manifest.FileID, _ piece.IndexSet) bool { return pushes.Contains(id) })
-	})
 }
 
 // GetManifest implements [contact.Pushes]. It precedes every offer, so it saves the history, which lets the
@@ -201,7 +199,10 @@ func (s *Service) Commit(...manifest.FileID) error {
 }
 
 // Close closes the store. Contacts and Run must have ended.
-func (s *Service) Close() error {
+func (s *Service) Close() (err error) {
 	s.maintainStore(context.Background()) // a disk that is synced runs for less than one interval
-	return s.closeStore()
+	for _, store := range s.listStores() {
+		err = errors.Join(err, store.closeStore())
+	}
+	return err
 }

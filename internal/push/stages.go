@@ -24,23 +24,13 @@ func (s *Service) holdPush(_ context.Context, stage api.SecondStage) (api.Empty,
 	s.core.Node.WithState(func(state *node.State) {
 		s.PublishReport(state)
 		s.extendHistory([]*custody.Push{push})
-		s.setStage(push, &stage)
+		s.updateSentPush(push.ID, func(sent *sentPush) { sent.stage = &stage })
 	})
 	return api.Empty{}, errors.Join(s.state.loadErr, s.saveHistory())
 }
 
-// setStage sets the field of push's entry in s.history. It requires the node's mutex, like decideStage.
-func (s *Service) setStage(push *custody.Push, stage *api.SecondStage) {
-	s.history, s.isHistoryCurrent = slices.Clone(s.history), false
-	for index, sent := range s.history {
-		if sent.push.ID == push.ID {
-			s.history[index] = &sentPush{sent.push, sent.generations, stage}
-		}
-	}
-}
-
 // decideStage returns the record that releases stage or gives it up. While its first stage has no result, it
-// returns only holdReason.
+// returns only holdReason. It requires the node's mutex.
 func (s *Service) decideStage(ledger *custody.Ledger, stage *api.SecondStage) (record []byte, holdReason string) {
 	index := slices.IndexFunc(s.history, func(sent *sentPush) bool { return sent.push.ID == stage.FirstStage })
 	if index < 0 || ledger.GetExpiredPushes().Contains(stage.FirstStage) {
@@ -80,7 +70,7 @@ func (s *Service) releaseStages() error {
 		if err := errors.Join(err, s.core.Node.Flush()); err != nil {
 			return err
 		}
-		s.core.Node.WithState(func(*node.State) { s.setStage(sent.push, nil) })
+		s.core.Node.WithState(func(*node.State) { s.updateSentPush(sent.push.ID, func(sent *sentPush) { sent.stage = nil }) })
 	}
 	return nil
 }

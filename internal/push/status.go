@@ -120,6 +120,7 @@ func (s *Service) describeHistory(ledger *custody.Ledger, members []api.Member) 
 // describeSentPush returns sent with the result at each of its recipients. awaited are those without an ack.
 func (s *Service) describeSentPush(ledger *custody.Ledger, sent *sentPush, awaited []fleet.NodeID) api.Push {
 	described := describePush(sent.push)
+	described.Label = sent.label
 	for index, recipient := range sent.push.Recipients {
 		result := api.PushResult{Node: s.core.GetNodeName(recipient.Node), State: api.PushPending}
 		if slices.Contains(awaited, recipient.Node) {
@@ -129,6 +130,10 @@ func (s *Service) describeSentPush(ledger *custody.Ledger, sent *sentPush, await
 			_, result.HoldReason = s.decideStage(ledger, sent.stage)
 		} else {
 			result.State, result.Failure = s.getResult(ledger, sent, index)
+		}
+		// A node of release 0.2.0 reports no results, but it does report the settings that are in effect.
+		if result.State == api.PushReceived && ledger.GetPushReport(recipient.Node).ConfigSequence == sent.push.ID.Sequence {
+			result.State = api.PushApplied
 		}
 		described.Results = append(described.Results, result)
 	}

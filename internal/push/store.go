@@ -3,6 +3,7 @@ package push
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/node"
 	"courier/internal/push/bundle"
 	relaystore "courier/internal/relay/store"
 	"courier/internal/role"
@@ -24,9 +26,17 @@ type pieceStore struct {
 	core      *role.Core
 	directory string
 	observer  piece.Observer
+	// held has the indexes of the stored pieces. The node's mutex guards it.
+	held map[manifest.FileID]piece.IndexSet
 
 	openMutex sync.Mutex // serializes the opening
 	store     atomic.Pointer[relaystore.Store]
+}
+
+// newPieceStore returns the store with directoryName, which is not opened yet.
+func (s *Service) newPieceStore(directoryName string) *pieceStore {
+	held := map[manifest.FileID]piece.IndexSet{}
+	return &pieceStore{core: s.core, directory: s.getPath(role.StoreDirectoryName, directoryName), observer: heldObserver{service: s, held: held}, held: held}
 }
 
 func (p *pieceStore) openIfPresent() error {
@@ -107,12 +117,14 @@ func (p *pieceStore) commitPieces() error {
 	return p.withStore(func(store *relaystore.Store) error { return store.Commit() })
 }
 
-// removePushes deletes the pieces and the prefixes of pushes. It calls forget while the store refuses them.
-func (p *pieceStore) removePushes(pushes custody.IDSet, forget func(custody.IDSet)) error {
+// removePushes deletes the pieces and the prefixes of pushes.
+func (p *pieceStore) removePushes(pushes custody.IDSet) error {
 	return p.withStore(func(store *relaystore.Store) error {
 		err := store.RemoveSettled(pushes.Contains)
-		forget(pushes)
-		// The second call ends that refusal, because the base may replay them.
+		p.core.Node.WithState(func(*node.State) {
+			maps.DeleteFunc(p.held, func(id manifest.FileID, _ piece.IndexSet) bool { return pushes.Contains(id) })
+		})
+		// The store refuses those pushes until this second call, after which the base may replay them.
 		return errors.Join(err, store.RemoveSettled(custody.IDSet{}.Contains))
 	})
 }
@@ -123,7 +135,13 @@ func (p *pieceStore) hasPrefix(pushes custody.IDSet) bool {
 	return store != nil && slices.ContainsFunc(store.ListPrefixes(), func(prefix piece.Prefix) bool { return pushes.Contains(prefix.File) })
 }
 
-func (p *pieceStore) verifyPieces(ctx context.Context) error {
+// maintainPieces deletes the unneeded pushes, or verifies pieces if the store has none of them.
+func (p *pieceStore) maintainPieces(ctx context.Context, unneeded custody.IDSet) error {
+	var held []manifest.FileID
+	p.core.Node.WithState(func(*node.State) { held = slices.Collect(maps.Keys(p.held)) })
+	if slices.ContainsFunc(held, unneeded.Contains) || p.hasPrefix(unneeded) {
+		return p.removePushes(unneeded)
+	}
 	return p.withStore(func(store *relaystore.Store) error { return store.Maintain(ctx, true) })
 }
 

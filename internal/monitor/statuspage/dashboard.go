@@ -26,6 +26,13 @@ type dashboard struct {
 	Timelines map[string]map[string]string
 }
 
+// ListNewestPushes returns the push history in descending order.
+func (d dashboard) ListNewestPushes() []api.Push {
+	pushes := slices.Clone(d.PushHistory)
+	slices.Reverse(pushes)
+	return pushes
+}
+
 func (h *handler) renderDashboard(request *http.Request, output io.Writer, status api.Status) error {
 	ctx, page := request.Context(), dashboard{Status: status}
 	for _, member := range status.Fleet {
