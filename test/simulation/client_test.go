@@ -63,6 +63,32 @@ func (m *machine) sendRandomFiles() {
 	m.sendFiles(options, files...)
 }
 
+// sendEdit sends a version of one of the station's first paths that differs in a few blocks. It lets some relays
+// take that, and records whether the station then calls it protected.
+func (m *machine) sendEdit() {
+	const pathCount = 2
+	t := m.trial
+	sources := slices.DeleteFunc(slices.Clone(t.sentSources), func(s *source) bool { return s.station != m.Name })
+	if len(sources) == 0 {
+		return
+	}
+	s, maxBytes := workload.SelectOne(t.random, sources[:min(len(sources), pathCount)]), t.getMaxFileBytes()
+	content := slices.Clone(s.getNewest().GetContent())
+	addedBytes := min(max(t.random.IntN(maxBytes/16), maxBytes*5/6-len(content)), maxBytes-len(content))
+	content = append(content, workload.GenerateContent(t.random.Uint64()&^1, addedBytes)...) // Even seeds give random bytes.
+	copy(content[t.random.IntN(len(content)):], workload.GenerateContent(t.random.Uint64()&^1, workload.DrawLogUniform(t.random, maxBytes/2)))
+	file := t.addVersion(s, rules.CreationEvent{
+		FileKey: rules.FileKey{SizeBytes: len(content), ModTimeNanos: workload.DrawModTime(t.random)}, ContentSeed: s.getNewest().ContentSeed, Content: content,
+	})
+	m.sendFiles(rules.SendOptions{Priority: 1, LossTolerance: len(t.relays) / 3}, file)
+	for _, relay := range t.relays {
+		if t.drawChance(2) {
+			t.runContact(relay, m)
+		}
+	}
+	m.recordListing()
+}
+
 // sendFiles does what "courier send" does, deletes the sources, and reports whether all were accepted.
 func (m *machine) sendFiles(options rules.SendOptions, files ...rules.CreationEvent) bool {
 	t, client := m.trial, m.getClient()

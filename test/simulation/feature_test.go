@@ -33,6 +33,7 @@ const (
 	featureGrowth     feature = "growth"
 	featureDayFiles   feature = "day-files" // a growing file has no version for a day
 	featureRewrite    feature = "rewrite"   // growing files are also edited, truncated, rotated and deleted
+	featureEdits      feature = "edits"     // most versions are deltas that wait on relays
 	featureRemoveWhen feature = "remove-when"
 	featureRequest    feature = "request"
 	featurePush       feature = "push"
@@ -63,10 +64,11 @@ var allFeatures = []feature{
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
 	featureGrowingHook, featureBaseDiskLoss, featureHookRemoval, featureNewRelay, featureNoRoster, featureSparseFiles,
+	featureEdits,
 }
 
 // optionalFeatures are only in the trials that enable them.
-var optionalFeatures = []feature{featureBaseDiskLoss, featureHookRemoval, featureNewRelay}
+var optionalFeatures = []feature{featureEdits, featureBaseDiskLoss, featureHookRemoval, featureNewRelay}
 
 // drawFeatures returns the features that seed and the flags select.
 func drawFeatures(t *testing.T, seed uint64) []feature {

@@ -135,6 +135,7 @@ func (t *trial) listSteps() []step {
 		{8, featureWatch, onOneOf(t.stations, (*machine).writeWholeFile)},
 		{6, featureGrowth, onOneOf(t.stations, (*machine).toggleGrowth)},
 		{5, featureRewrite, onOneOf(t.stations, (*machine).rewriteFile)},
+		{20, featureEdits, onOneOf(t.stations, (*machine).sendEdit)},
 		{6, featureUplink, t.archive.moveFiles},
 		{5, featureRequest, onOneOf(t.stations, (*machine).makeRequest)},
 		{3, featurePush, t.makePush},
