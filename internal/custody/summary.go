@@ -3,6 +3,7 @@ package custody
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"courier/internal/fleet"
 	"courier/internal/format/wire"
@@ -115,9 +116,13 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			continue
 		}
 		peer.facts[record.factID] = true
-		if record.Body.Kind() == KindClearance {
+		switch record.Body.Kind() {
+		case KindClearance:
 			clearances = append(clearances, record)
-		} else {
+		case KindArchival: // It precedes the acks, which would otherwise free the station's copies.
+			index := sort.Search(len(urgent), func(i int) bool { return urgent[i].Body.Kind() >= KindAck })
+			urgent = slices.Insert(urgent, index, record)
+		default:
 			urgent = append(urgent, record)
 		}
 	}
