@@ -85,7 +85,8 @@ describes the present. The last column of each table names the entries that supe
 | [base-assembly](base-assembly.md) | Staging and assembling pieces | |
 | [base-read-back](base-read-back.md) | Reading each file back before its ack | |
 | [base-delivery](base-delivery.md) | Delivering exactly once across crashes | |
-| [delivery-decision](delivery-decision.md) | One function that chooses each file's destination | [resend-requests](resend-requests.md), for resends |
+| [delivery-decision](delivery-decision.md) | One function that chooses each file's destination | [resend-requests](resend-requests.md), for resends; [evidence-for-the-path](evidence-for-the-path.md), for the gap |
+| [evidence-for-the-path](evidence-for-the-path.md) | What a restored base must know before a file takes its path | |
 | [file-history](file-history.md) | Storing years of history | |
 | [delivery-hook](delivery-hook.md) | What the delivery hook is told | |
 | [rclone-hook](rclone-hook.md) | An uplink hook that overwrites nothing | |

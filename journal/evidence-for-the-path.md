@@ -68,6 +68,11 @@ that have never seen one. So the base lists such files in a hint of its own, whi
 Chains had their own comparison, and the dependencies of deltas compared version numbers, which the base raises after a station's restore. Both now use
 `placement.Order.IsNewer`. An increment and a version of one run have IDs from two sequences, so their numbers and then the clock still decide.
 
+### A forgotten version number
+
+A focused sweep listed one watched file twice. The station had abandoned an inquiry, which leaves no entry in its history, and its clock had been set back. So the
+next version got a lower number, and after a restart the inquiry in the spool hid it. The store now remembers such numbers until it stops.
+
 ## Not solved
 
 A, B, A can still end with B at an uplink: the base is restored to before B, the station loses its store before it answers, and no ack of B or any later file
