@@ -70,3 +70,6 @@ None of them lost a `protected` file, although their messages suggested faults i
 - The first three seeds of the first row all had a rebuilt index and ENOSPC on `index.log`, so I read the relay's removal code for a leak. There
   was none. The trace had no listing of that relay after the error, which I noticed only when I looked for its last one.
 - "A relay that has a file's pieces has its catalogue, because gossip comes first." Only the facts and the profile come first.
+- "A version that waits for the space of its basis is like any postponed file." The first version, d8cf7f8, had a deadlock: nine versions
+  on a small disk were each within the budget, each was expanded, and none had room for its basis. No test or seed showed it; I found it by
+  reading the expansion. The space for the basis is now part of that for the expansion, for which waiting files already evict each other.

@@ -100,10 +100,14 @@ func (t *chainTable) reportBasisFiles(station fleet.NodeID) {
 }
 
 // isGuaranteed reports whether the basis of c is within the budget when it has the content of entry.
+// No station can count on one that exceeds half of the budget.
 func (t *chainTable) isGuaranteed(c *chain, entry *history.Entry) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	totalBytes := entry.SizeBytes
+	if totalBytes > t.budgetBytes/2 {
+		return false
+	}
 	if totalBytes+t.pinnedBytes+t.unpinnedBytes <= t.budgetBytes {
 		return true
 	}

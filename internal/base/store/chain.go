@@ -78,7 +78,8 @@ func (t *chainTable) findChainID(file *stagedFile) manifest.FileID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	id, delta := file.getBasisID(), file.secret.Delta
-	if own := t.byID[id]; own == nil || !delta.HasReference() || !delta.IsChained || own.entry.ID == delta.Previous || own.entry.ID == file.ID {
+	if own := t.byID[id]; own == nil || own.entry.SizeBytes == 0 || !delta.HasReference() || !delta.IsChained ||
+		own.entry.ID == delta.Previous || own.entry.ID == file.ID {
 		return id
 	}
 	for _, fork := range t.byPath[file.getPathKey()] {

@@ -580,3 +580,23 @@ func TestReplacementThatOvertakesEarlierDeltasLeavesThemTheirBasis(t *testing.T)
 		}
 	}
 }
+
+func TestVersionsThatWaitForTheSpaceOfTheirBasisFilesYieldToEachOther(t *testing.T) {
+	disk := newSparseFS(1_000_000)
+	x := newChainFixture(t, disk)
+	var versions []*sourceFile
+	x.store.space.reserveMutex.Lock() // delays the expansions until the disk is full
+	for index := range uint32(9) {
+		versions = append(versions, newSourceChain(index).addVersion(100_000).withEdit(func(f *sourceFile) { f.Path = fmt.Sprint(index) }))
+		requireSuccess(t, writePieces(x.store, versions[index], 0))
+	}
+	x.store.runs.waitForStarted()
+	x.store.space.reserveMutex.Unlock()
+	for range versions {
+		x.waitForDeliveries()
+		x.runMaintenance()
+	}
+	if x.store.history.CollectIDs().IsEmpty() {
+		t.Errorf("no version is delivered: %v", x.store.GetSummary().DeliveryErr)
+	}
+}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"slices"
-	"syscall"
 
 	"courier/internal/base/store/basis"
 	"courier/internal/format/manifest"
@@ -45,7 +44,11 @@ func (t *chainTable) assembleDelta(file *stagedFile, assemble func(*deltaAssembl
 		return err
 	}
 	entry.SizeBytes = file.getChainBytes()
-	c := t.lockChain(t.findChainID(file))
+	c := t.lockChain(file.getBasisID())
+	for id := t.findChainID(file); id != c.id; id = t.findChainID(file) { // Only the lock keeps a fork from appearing.
+		t.unlockChain(c)
+		c = t.lockChain(id)
+	}
 	defer t.unlockChain(c)
 	return assemble(&deltaAssembly{t.store, file, cmp.Or(file.secret.Delta, &manifest.Delta{}), entry, c})
 }
@@ -159,6 +162,10 @@ func (a *deltaAssembly) getPreviousEntry() *history.Entry {
 // spliceVersion assembles the version from its literals and known, which isBasis or another copy.
 func (a *deltaAssembly) spliceVersion(known io.ReaderAt, isBasis bool) error {
 	a.file.known = known
+	a.file.basisBytes = 0
+	if a.isGuaranteed() {
+		a.file.basisBytes = a.countAddedBytes()
+	}
 	if isBasis && a.mustAssembleInPlace() {
 		return a.assembleInPlace()
 	}
@@ -184,24 +191,34 @@ func (a *deltaAssembly) keepContent(hasKnownBytes bool) error {
 	if hasKnownBytes {
 		changed = a.delta
 	}
-	err := a.chain.basis.Load()
-	addedBytes := a.entry.SizeBytes - a.chain.basis.GetState().Entry.SizeBytes
-	switch {
-	case err != nil || a.isApplied():
-	case a.store.chains.reclaimSpace(addedBytes, a.chain.id) < addedBytes:
-		err = syscall.ENOSPC
-	default:
+	err, isGuaranteed := a.chain.basis.Load(), a.isGuaranteed()
+	switch addedBytes := a.countAddedBytes(); {
+	case err != nil:
+	case a.isApplied() || !isGuaranteed && a.store.chains.reclaimSpace(addedBytes, a.chain.id) < addedBytes:
+		return nil
+	case isGuaranteed:
+		err = a.store.makeRoom(a.file, addedBytes)
+	}
+	if err == nil {
 		err = a.store.readRegularFile(a.file.getDeliverable().path, func(content basis.Reader) error {
 			return a.applyChange(a.describeState(a.entry), changed, content)
 		})
 	}
-	if vfs.IsNoSpace(err) && a.isGuaranteed() {
-		return fmt.Errorf("keep the content for later deltas: %w", err)
+	if isGuaranteed && vfs.IsNoSpace(err) {
+		err = fmt.Errorf("keep the content for later deltas: %w", errNoExpansionSpace)
+		if a.file.isEncoded() { // Another file may need the space of the content.
+			err = errors.Join(err, a.store.discardContent(a.file))
+		}
+		return err
 	}
 	if err != nil {
 		a.store.options.Logger.Warn("cannot keep a basis; its file may travel again", "path", a.entry.Path, "error", err)
 	}
 	return nil
+}
+
+func (a *deltaAssembly) countAddedBytes() int64 {
+	return max(a.entry.SizeBytes-a.chain.basis.GetState().Entry.SizeBytes, 0)
 }
 
 // isApplied reports whether the basis has the content of the file or of a later delta. A chain never shrinks.

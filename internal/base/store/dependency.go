@@ -40,9 +40,11 @@ type deltaProgress struct {
 	wasReported  bool
 
 	// Set by the assembly.
-	known           io.ReaderAt // has the referenced bytes; valid only during the assembly
-	hasOnlyLiterals bool        // the staged content omits the referenced bytes
-	isDuplicate     bool        // an inquiry that is answered, and has no staged content
+	known             io.ReaderAt // has the referenced bytes; valid only during the assembly
+	basisBytes        int64       // by which a guaranteed basis must grow after the expansion
+	isPayloadConsumed bool        // the expansion has freed the payload
+	hasOnlyLiterals   bool        // the staged content omits the referenced bytes
+	isDuplicate       bool        // an inquiry that is answered, and has no staged content
 }
 
 // getFileID returns the ID under which f is delivered.

@@ -48,8 +48,19 @@ func (s *Store) expandFile(file *stagedFile) error {
 	if err == nil || s.lifetime.Err() != nil {
 		return err
 	}
+	return errors.Join(err, s.discardContent(file))
+}
+
+// discardContent reverses an expansion. It forgets a consumed payload, which would otherwise count as damaged.
+func (s *Store) discardContent(file *stagedFile) error {
+	if file.isPayloadConsumed {
+		file.isPayloadConsumed = false
+		s.mutex.Lock()
+		s.forgetBlocks(file)
+		s.mutex.Unlock()
+	}
 	// The name stays, because recovery would take an earlier intent without it for a delivery.
-	return errors.Join(err, file.content.truncateFile(0))
+	return file.content.truncateFile(0)
 }
 
 // writeContent decodes file.data. If that is not the file's payload, the error wraps [errReadBack].
@@ -68,7 +79,9 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 			if err := s.readBack(file, data); err != nil {
 				return err
 			}
-			e.data = newConsumingReader(data, 0)
+			consumer := newConsumingReader(data, 0)
+			defer func() { file.isPayloadConsumed = consumer.holeEnd > 0 }()
+			e.data = consumer
 		}
 		if !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
 			return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)

@@ -12,39 +12,44 @@ import (
 
 var errNoExpansionSpace = fmt.Errorf("no room to expand the file: %w", syscall.ENOSPC)
 
-// reserveSpace sets e.isConsuming and e.reservedBytes. Admission knows only the sizes of payloads, so
-// staging can fill with files of which none has room for its content. Some are then evicted.
+// reserveSpace sets e.isConsuming and e.reservedBytes.
 func (e *expansion) reserveSpace() error {
 	s := e.store
 	s.space.reserveMutex.Lock()
 	defer s.space.reserveMutex.Unlock()
 	availableBytes, _ := s.getAvailableSpace()
 	requiredBytes := e.file.getContentBytes()
-	if e.isConsuming = requiredBytes > availableBytes && s.space.canPunchHoles; e.isConsuming {
+	if e.isConsuming = requiredBytes+e.file.basisBytes > availableBytes && s.space.canPunchHoles; e.isConsuming {
 		requiredBytes -= e.file.SizeBytes
 	}
-	if requiredBytes > availableBytes {
-		availableBytes = s.chains.reclaimSpace(requiredBytes, e.file.getBasisID())
+	if err := s.makeRoom(e.file, requiredBytes+e.file.basisBytes); err != nil {
+		return err
 	}
+	e.reservedBytes = requiredBytes
+	s.expandingBytes.Add(requiredBytes)
+	return nil
+}
 
+// makeRoom makes requiredBytes available to the assembly of file. Admission knows only the sizes of payloads, so
+// staging can fill with files of which none has room for its content. Some are then evicted.
+func (s *Store) makeRoom(file *stagedFile, requiredBytes int64) error {
+	availableBytes := s.chains.reclaimSpace(requiredBytes, file.getBasisID())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if requiredBytes > availableBytes {
-		victims := s.chooseVictims(e.file, requiredBytes-availableBytes)
+		victims := s.chooseVictims(file, requiredBytes-availableBytes)
 		if victims == nil {
 			return fmt.Errorf("%w: %s required, %s available", errNoExpansionSpace, display.FormatBytes(requiredBytes), display.FormatBytes(availableBytes))
 		}
 		for _, victim := range victims {
-			if err := s.evictFile(victim, e.file.ID); err != nil {
+			if err := s.evictFile(victim, file.ID); err != nil {
 				return err
 			}
 		}
 	}
-	if errors.Is(e.file.err, errNoExpansionSpace) {
-		e.file.err = nil
+	if errors.Is(file.err, errNoExpansionSpace) {
+		file.err = nil
 	}
-	e.reservedBytes = requiredBytes
-	s.expandingBytes.Add(requiredBytes)
 	return nil
 }
 
