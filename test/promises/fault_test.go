@@ -275,6 +275,7 @@ func (n *node) corruptPayload(random *rand.Rand) error {
 		path := workload.SelectOne(random, paths)
 		fault.ExceedsParity = fault.ExceedsParity || n.damagedPaths[path]
 		n.damagedPaths[path] = true
+		fault.FlippedPaths = append(fault.FlippedPaths, path)
 		err = errors.Join(err, flipByte(random, path))
 	}
 	n.recordFault(fault)

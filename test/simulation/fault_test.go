@@ -125,7 +125,7 @@ func (m *machine) corruptPayload() {
 	if paths := m.listStoredFiles("*.pack", "*.spool", "*.parity", "*.part", "*.encoded"); len(paths) > 0 {
 		path := workload.SelectOne(m.trial.random, paths)
 		m.flipByte(path)
-		m.recordFault(rules.FaultEvent{Kind: rules.FaultCorrupt, FlippedBytes: 1, ExceedsParity: slices.Contains(m.damagedPaths, path)})
+		m.recordFault(rules.FaultEvent{Kind: rules.FaultCorrupt, FlippedBytes: 1, FlippedPaths: []string{path}, ExceedsParity: slices.Contains(m.damagedPaths, path)})
 		m.damagedPaths = append(m.damagedPaths, path)
 	}
 }

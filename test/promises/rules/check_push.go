@@ -1,6 +1,13 @@
 package rules
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// pushDirectories each have a copy of the base's pushes.
+var pushDirectories = [...]string{"/store/push/", "/store/push-mirror/"}
 
 // pushState is what the history says about a push.
 type pushState struct {
@@ -51,12 +58,20 @@ func (e InboxEvent) applyTo(c *checker) {
 
 func (e SettingEvent) applyTo(c *checker) { c.getNode(e.Node).inbox.setting = e.Setting }
 
+func (c *checker) recordPushDamage(node *nodeState, flippedPaths []string) {
+	for index, directory := range pushDirectories {
+		if slices.ContainsFunc(flippedPaths, func(path string) bool { return strings.Contains(path, directory) }) {
+			node.pushFlipIndexes[index] = c.index
+		}
+	}
+}
+
 func (c *checker) checkPushArrivals(v *Verdict) {
 	base := c.getNode(RoleBase)
 	for _, push := range c.pushes {
 		exemption := cmp.Or(
 			exemptionLostPush.grantIf(base.countLosses(push.startIndex, push.confirmationIndex) > 0),
-			exemptionDamagedPush.grantIf(base.flipIndex > push.startIndex),
+			exemptionDamagedPush.grantIf(slices.Min(base.pushFlipIndexes[:]) > push.startIndex),
 		)
 		for name, node := range c.nodes {
 			inbox := node.inbox

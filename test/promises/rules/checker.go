@@ -145,8 +145,10 @@ type nodeState struct {
 	// lossIndex is the latest of the losses, which took all or part of the store.
 	lossIndex int
 	losses    []storeLoss
-	// damageIndex is the latest fault that could take pieces, and flipIndex the latest [FaultCorrupt].
-	damageIndex, flipIndex int
+	// damageIndex is the latest fault that could take pieces.
+	damageIndex int
+	// pushFlipIndexes has the latest [FaultCorrupt] in each of pushDirectories.
+	pushFlipIndexes [len(pushDirectories)]int
 	// restoreIndex is the latest [FaultRestore].
 	restoreIndex int
 	hadFullDisk  bool

@@ -50,8 +50,9 @@ type FaultEvent struct {
 	Node, Role string
 	Kind       FaultKind
 	// SnapshotIndex is the last event before the copy that a rollback or a restore brings back.
-	SnapshotIndex int `json:",omitempty"`
-	FlippedBytes  int `json:",omitempty"`
+	SnapshotIndex int      `json:",omitempty"`
+	FlippedBytes  int      `json:",omitempty"`
+	FlippedPaths  []string `json:",omitempty"`
 	// ExceedsParity reports that one payload file now has several flipped bytes.
 	ExceedsParity bool `json:",omitempty"`
 	// ClockStep is added to the node's wall clock.
@@ -68,7 +69,8 @@ func (e FaultEvent) applyTo(c *checker) {
 	node := c.getNode(e.Node)
 	switch e.Kind {
 	case FaultCorrupt:
-		node.damageIndex, node.flipIndex = c.index, c.index
+		node.damageIndex = c.index
+		c.recordPushDamage(node, e.FlippedPaths)
 		node.flippedBytes += e.FlippedBytes
 		node.exceedsParity = node.exceedsParity || e.ExceedsParity
 	case FaultIndexDamage:
