@@ -174,9 +174,13 @@ func (s *Service) listExpiredEntries(ctx context.Context) []catalogue.Entry {
 
 func (s *Service) listUnavailableEntries() []catalogue.Entry {
 	var entries []catalogue.Entry
-	for id, result := range s.resendResults.Range {
-		if err, hasFailed := result.(error); hasFailed {
-			entries = append(entries, catalogue.Entry{ID: id.(manifest.FileID), State: catalogue.StateUnavailable, Reason: err.Error()})
+	archival := s.Node.GetArchival()
+	for key, result := range s.resendResults.Range {
+		id := key.(manifest.FileID)
+		if archival.IsAwaited(id) && s.store.HasResendIn(id, archival.Archived) {
+			entries = append(entries, catalogue.Entry{ID: id, State: catalogue.StateUnavailable, Reason: catalogue.ReasonResendArchived})
+		} else if err, hasFailed := result.(error); hasFailed {
+			entries = append(entries, catalogue.Entry{ID: id, State: catalogue.StateUnavailable, Reason: err.Error()})
 		}
 	}
 	slices.SortFunc(entries, func(a, b catalogue.Entry) int { return a.ID.Compare(b.ID) })

@@ -167,6 +167,23 @@ MUTATIONS = {
     "pushes-ordered-by-number": Mutation(
         "push", "if o.Timestamp == 0 ||", "if true ||", "the newest push", scenario="RestoredBaseReusesPushNumbers"),
     "push-not-replayed": Mutation("push", "replayed = append(replayed, lacked)", "", "the newest push", "push,station-loss,relay-loss"),
+
+    # And these the safeguards for the second copy and for the desired state.
+    "no-kept-copy": Mutation("station/store", "c.versions = append(c.versions, src)", "if true { continue }", "P4 an unarchived file", "base-disk-loss"),
+    "kept-copy-dropped-with-space": Mutation(
+        "station/store", "s.reservedBytes - s.options.QuotaBytes\n", "s.reservedBytes\n", "P4 the station keeps", "hook-failure"),
+    "missing-file-archived": Mutation(
+        "base/store", "recordResult(entry, !notification.IsMissing)", "recordResult(entry, true)", "P4 an unarchived file",
+        scenario="RecoverFetchesASupersededVersion"),
+    "unconfirmed-upload-archived": Mutation(
+        "base/store", "if isUnconfirmed && !notification.IsMissing {", "if false {", "P5 the newest version is current",
+        scenario="DiskLossAfterTheUploadOfAnUnconfirmedVersion"),
+    "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "recover finishes", scenario="SecondDiskLossTakesTheResends"),
+    "hook-reported-once": Mutation("base/store/maintain.go", "s.reportHook()", "", "a missing hook", scenario="ReplacedBaseReportsThatItHasNoHook"),
+    "default-settings-reported": Mutation(
+        "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),
+    "enrollment-pushes-ignored": Mutation(
+        "push/initial.go", "index < len(s.initial) &&", "false &&", "a replaced relay", "push,new-relay"),
 }
 # The simulation tries this many seeds for a mutant, in batches.
 SEED_COUNT, BATCH_SEED_COUNT = 1000, 25

@@ -34,6 +34,8 @@ func TestScenarioRecoverFetchesAFileThatOnlyACatalogueNames(test *testing.T) {
 		t.stopUploads()
 		t.deliverVersions(1)
 		station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(1, 1000))
+		t.passTime(2 * time.Second)
+		t.runContact(t.relays[0], station) // One record of the catalogue has both files.
 		t.replaceBaseDisk(false)
 		t.runContact(t.relays[0], t.base)
 		if requestedIDs := t.recoverBase(false); len(requestedIDs) != 1 {
@@ -63,7 +65,7 @@ func TestScenarioSecondDiskLossTakesTheResends(test *testing.T) {
 			t.replaceBaseDisk(true)
 			t.runContactRound(time.Second)
 			t.recoverBase(false)
-			for range 2 {
+			for range 4 {
 				t.runContactRound(2 * time.Second)
 			}
 		}

@@ -2,9 +2,13 @@ package simulation
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,6 +18,7 @@ import (
 	"courier/internal/daemon"
 	"courier/internal/storage/vfs"
 	"courier/test/promises/rules"
+	"courier/test/promises/workload"
 )
 
 const backupDirectory = "/backup"
@@ -81,7 +86,8 @@ func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
 	t.openContacts.Wait() // No request may be answered before it is recorded.
 	t.base.cancelCrash()
 	ctx, client := context.Background(), t.base.getClient()
-	err := recovery.Run(ctx, recovery.Options{Client: client, Output: &report, IsApproved: func(step recovery.Step) bool {
+	checkedClient := api.NewInProcessClient(t.base.Name, resendChecker{t.base.process})
+	err := recovery.Run(ctx, recovery.Options{Client: checkedClient, Output: &report, IsApproved: func(step recovery.Step) bool {
 		switch {
 		case step == recovery.StepAcceptVersions || step == recovery.StepAcceptHistory:
 			event.IsFinished = true // They follow the steps that restore files.
@@ -107,6 +113,27 @@ func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
 	}
 	t.recordEvent(event)
 	return event.RequestedIDs
+}
+
+// resendChecker requires that no request to its process names a file that the base has.
+type resendChecker struct{ *process }
+
+func (c resendChecker) RoundTrip(request *http.Request) (*http.Response, error) {
+	t := c.machine.trial
+	if path.Base(request.URL.Path) == api.FilteredRequestEndpoint.Name {
+		var requested api.FileRequest
+		body, err := request.GetBody()
+		t.requireSuccess(err, json.NewDecoder(body).Decode(&requested))
+		lines, _ := listFiles(api.NewInProcessClient(c.machine.Name, c.process), api.FileQuery{}) // The request would fail too.
+		for _, line := range lines {
+			if slices.Contains(requested.IDs, line.ID) {
+				if content, err := vfs.ReadFile(c.machine.disk, line.Destination); err == nil && workload.ComputeSHA256(content) == line.SHA256 {
+					t.requireSuccess(fmt.Errorf("recover requests %s, which is intact at %s", line.ID, line.Destination))
+				}
+			}
+		}
+	}
+	return c.process.RoundTrip(request)
 }
 
 func (t *trial) formatHookSettings() string {

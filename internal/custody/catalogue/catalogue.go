@@ -39,6 +39,10 @@ const (
 	StateDirectory fleet.FileState = "directory"
 )
 
+// ReasonResendArchived is the reason of a [StateUnavailable] entry on which the base archives the file. It
+// is part of the wire format, because a released base cannot read a record that has a new state.
+const ReasonResendArchived = "its resend is archived"
+
 // encodedStates has the states of an [Entry]. Their indexes are part of the wire format.
 var encodedStates = []fleet.FileState{
 	fleet.FileAccepted,

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 )
 
@@ -111,4 +112,25 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 			return
 		}
 	}
+}
+
+// HasResendIn reports whether files has a settled resend of id, or of one of its resends.
+func (s *Station) HasResendIn(id manifest.FileID, files custody.IDSet) bool {
+	entry, _ := s.history.GetEntry(id) // Maintain reports a damaged history.
+	if entry == nil {
+		return false
+	}
+	copies, _ := s.history.ListCopies(entry.ContentKey())
+	for ids, index := []manifest.FileID{id}, 0; index < len(ids); index++ {
+		for _, other := range copies {
+			if other.ResendOf != ids[index] || slices.Contains(ids, other.ID) {
+				continue
+			}
+			if files.Contains(other.ID) {
+				return true
+			}
+			ids = append(ids, other.ID)
+		}
+	}
+	return false
 }
