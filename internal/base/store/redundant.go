@@ -68,13 +68,14 @@ func (s *Store) removeRedundantVersions(added ...*history.Entry) {
 	s.mutex.Lock()
 	notified := s.notified
 	s.mutex.Unlock()
-	isAwaited := func(entry *history.Entry) bool { return s.options.Notify != nil && !notified.Contains(entry.ID) }
+	needsHook := s.options.Notify != nil || s.options.IsArchivalRequired // then the next hook must archive them
+	isAwaited := func(entry *history.Entry) bool { return needsHook && !notified.Contains(entry.ID) }
 	var err error
 	if slices.ContainsFunc(added, isAwaited) {
 		err = s.redundant.addEntries(added)
 	}
 	removed, earlier := slices.DeleteFunc(added, isAwaited), s.redundant.Load().Subtract(*s.pruned.Load())
-	if s.options.Notify != nil {
+	if needsHook {
 		earlier = earlier.Subtract(earlier.Subtract(notified))
 	}
 	for id := range earlier.All() {
