@@ -29,8 +29,11 @@ type recentDeliveries struct {
 // readRecentDeliveries appends the delivered files to files, which has the pending ones.
 func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File) (recent recentDeliveries) {
 	now := s.Clock.Now()
-	var latencies []time.Duration
-	err := s.store.History().Scan(ctx, history.Filter{Since: now.Add(-arrival.Window), SkipsVersionLookup: true}, func(entry *history.Entry) error {
+	filter := history.Filter{Since: now.Add(-arrival.Window), SkipsVersionLookup: true}
+	maxCount := s.store.History().CountCandidates(filter)
+	files = slices.Grow(files, maxCount)
+	latencies := make([]time.Duration, 0, maxCount)
+	err := s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
 		files = append(files, arrival.File{Station: entry.ID.Station, AcceptedAt: entry.AcceptedAt, DeliveredAt: entry.SettledAt, Priority: entry.Priority})
 		latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
 		if entry.Outcome != history.Duplicate && now.Sub(entry.SettledAt.UTC()) < minTimeUntilFull {

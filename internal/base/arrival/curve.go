@@ -28,8 +28,8 @@ type step struct {
 }
 
 // fitCurve requires samples in ascending order of their seconds.
-func fitCurve(samples []sample) (curve survivalCurve) {
-	var batches []fleet.Time
+func fitCurve(samples []sample) survivalCurve {
+	curve, batches := make(survivalCurve, 0, len(samples)), make([]fleet.Time, 0, len(samples))
 	survival := 1.0
 	for index, s := range samples {
 		if s.DeliveredAt != 0 {

@@ -54,7 +54,13 @@ type stationModel struct {
 // FitModel returns the model of the files that were accepted within [Window] before now. files must
 // include the pending ones: without them, only the fast files would count. visits are the base's.
 func FitModel(now fleet.Time, files []File, visits []custody.Visit) Model {
-	filesByStation := map[fleet.NodeID][]File{}
+	countByStation, filesByStation := map[fleet.NodeID]int{}, map[fleet.NodeID][]File{}
+	for _, file := range files {
+		countByStation[file.Station]++
+	}
+	for station, count := range countByStation {
+		filesByStation[station] = make([]File, 0, count)
+	}
 	for _, file := range files {
 		if now.UTC().Sub(file.AcceptedAt.UTC()) <= Window {
 			filesByStation[file.Station] = append(filesByStation[file.Station], file)
@@ -69,7 +75,7 @@ func FitModel(now fleet.Time, files []File, visits []custody.Visit) Model {
 
 func fitStation(now fleet.Time, files []File, visits []custody.Visit) stationModel {
 	start := findOutageEnd(files)
-	var all []sample
+	all := make([]sample, 0, len(files))
 	for _, file := range files {
 		if end := cmp.Or(file.DeliveredAt, now); end >= start {
 			all = append(all, sample{file, end - max(file.AcceptedAt, start)})
@@ -80,8 +86,10 @@ func fitStation(now fleet.Time, files []File, visits []custody.Visit) stationMod
 		return cmp.Or(cmp.Compare(a.seconds, b.seconds), cmp.Compare(b.DeliveredAt, a.DeliveredAt))
 	})
 	model := stationModel{start: start, all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}, visits: fitVisits(visits, files)}
+	selected := make([]sample, len(all))
 	for _, priority := range []manifest.Priority{manifest.PriorityUrgent, manifest.PriorityNormal, manifest.PriorityBulk} {
-		model.byPriority[priority] = fitCurve(slices.DeleteFunc(slices.Clone(all), func(s sample) bool { return s.Priority != priority }))
+		copy(selected, all)
+		model.byPriority[priority] = fitCurve(slices.DeleteFunc(selected, func(s sample) bool { return s.Priority != priority }))
 	}
 	return model
 }

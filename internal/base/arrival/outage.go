@@ -16,7 +16,7 @@ const (
 // findOutageEnd returns the start of the first batch after the last outage, or 0 if there was none.
 // The latencies that include an outage would make every later estimate far too late.
 func findOutageEnd(files []File) fleet.Time {
-	var batches, latencies []fleet.Time
+	batches, latencies := make([]fleet.Time, 0, len(files)), make([]fleet.Time, 0, len(files))
 	for _, file := range files {
 		if file.DeliveredAt != 0 {
 			batches = append(batches, file.DeliveredAt/batchSeconds*batchSeconds)
@@ -47,7 +47,9 @@ func findOutageEnd(files []File) fleet.Time {
 
 // computeMinOutage takes a percentile of durations as the usual value.
 func computeMinOutage(durations []fleet.Time, percentile int) fleet.Time {
-	usual := slices.Sorted(slices.Values(durations))[(len(durations)-1)*percentile/100]
+	sorted := slices.Clone(durations)
+	slices.Sort(sorted)
+	usual := sorted[(len(durations)-1)*percentile/100]
 	return max(minOutageSeconds, outageFactor*usual)
 }
 

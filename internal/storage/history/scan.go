@@ -57,6 +57,14 @@ func (h *History) Scan(ctx context.Context, filter Filter, visit func(*Entry) er
 	return cmp.Or(ctx.Err(), damageErr)
 }
 
+// CountCandidates returns an upper bound for the number of entries that match filter. It does no I/O.
+func (h *History) CountCandidates(filter Filter) int {
+	x, segments := h.splitLog(&filter)
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	return min(len(segments)*segmentRows, x.summary.rowCount)
+}
+
 // An offsetRange holds the entries of a segment.
 type offsetRange struct{ start, end int64 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 
@@ -142,6 +143,22 @@ func TestStartReadsOnlyTheEndOfALongHistory(t *testing.T) {
 	requireSuccess(t, err)
 	if recentCount := h.index.recentIDs.Len(); recentCount > 10 || h.replicas[1].recordCount != recentCount || len(h.index.tables) < 2 {
 		t.Errorf("the start read %d entries beside %d tables, expected at most 10 beside several", recentCount, len(h.index.tables))
+	}
+}
+
+// Release 0.2.0 wrote testdata/version1 with 32 entries of appendVersions, and then an unfinished
+// duplicate, which its table 0 covers.
+func TestTablesOfVersion1AreRebuilt(t *testing.T) {
+	memory := vfs.NewMemory()
+	for _, path := range []string{"/first", "/second", "/first.table0", "/first.table1"} {
+		image, err := os.ReadFile("testdata/version1" + path)
+		requireSuccess(t, err, vfs.WriteFileAtomic(memory, path, image, 0o600))
+	}
+	requireSuccess(t, checkVersions(memory, 32))
+	h, err := openWithTables(memory)
+	requireSuccess(t, err)
+	if entries, err := h.ListUnfinished(); len(entries) != 1 || entries[0].Path != "unfinished" || len(h.index.tables) == 0 {
+		t.Errorf("ListUnfinished() = %v, %v with %d tables, expected one entry and new tables", entries, err, len(h.index.tables))
 	}
 }
 

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 )
 
 // typicalRecordBytes is the read size that fetches most records together with their frame.
 const typicalRecordBytes = 1024
+
+var windowPool = sync.Pool{New: func() any { return new([readAheadBytes]byte) }}
 
 // A snapshot reads the synced part of a log from its file, and the rest from memory.
 type snapshot struct {
@@ -68,6 +71,9 @@ func (l *Log) ScanRange(start, end int64, visit Visitor) error {
 	defer l.fileMutex.RUnlock()
 	frames := l.newScanner(readAheadBytes)
 	frames.sizeBytes = min(frames.sizeBytes, end)
+	window := windowPool.Get().(*[readAheadBytes]byte)
+	defer windowPool.Put(window)
+	frames.window = window[:0]
 	_, damagedBytes, err := frames.replayRecords(max(start, headerBytes), frames.sizeBytes, visit)
 	if err == nil && damagedBytes > 0 {
 		return fmt.Errorf("scan %s: %w: %d bytes fail their checksum", l.path, ErrDamaged, damagedBytes)
