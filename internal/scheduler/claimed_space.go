@@ -36,7 +36,15 @@ func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *cust
 // relayClaims caches, for one revision of the ledger, what the claims mean for each relay.
 type relayClaims struct {
 	revision uint64
-	byRelay  map[fleet.NodeID][]relayClaim
+	byRelay  map[fleet.NodeID]diskClaims
+}
+
+// diskClaims is the claims of all stations on one relay's disk.
+type diskClaims struct {
+	// claims has the oldest first.
+	claims []relayClaim
+	// blockedIDs has the files whose claimed space newer files have taken, according to the relay's hints.
+	blockedIDs []manifest.FileID
 }
 
 // relayClaim is a claim on one relay's disk.
@@ -44,18 +52,15 @@ type relayClaim struct {
 	custody.Claim
 	// heldBytes is the part of the claim that the relay has published as held.
 	heldBytes int64
-	// isBlocked is true if newer files have taken the claimed space, according to the relay's hints.
-	isBlocked bool
 }
 
-// listRelayClaims returns the claims of all stations on a relay, oldest first.
-func (s *Scheduler) listRelayClaims(relay fleet.NodeID, now fleet.Time) []relayClaim {
+func (s *Scheduler) getDiskClaims(relay fleet.NodeID, now fleet.Time) diskClaims {
 	if s.relayClaims.byRelay == nil || s.relayClaims.revision != s.ledger.Revision() {
-		s.relayClaims = relayClaims{s.ledger.Revision(), map[fleet.NodeID][]relayClaim{}}
+		s.relayClaims = relayClaims{s.ledger.Revision(), map[fleet.NodeID]diskClaims{}}
 	}
-	claims, isCached := s.relayClaims.byRelay[relay]
+	disk, isCached := s.relayClaims.byRelay[relay]
 	if isCached {
-		return claims
+		return disk
 	}
 	profile := cmp.Or(s.ledger.GetProfile(relay), &custody.Profile{})
 	quotaBytes := s.getUsableQuota(relay, profile.Usage.QuotaBytes)
@@ -67,21 +72,23 @@ func (s *Scheduler) listRelayClaims(relay fleet.NodeID, now fleet.Time) []relayC
 		for _, claim := range stationClaims.Files {
 			holding := s.getHolding(relay, claim.ID)
 			heldBytes := claim.SizeBytes * int64(holding.Indexes.Len()) / int64(max(holding.Outline.K, 1))
-			claims = append(claims, relayClaim{Claim: claim, heldBytes: heldBytes})
+			disk.claims = append(disk.claims, relayClaim{Claim: claim, heldBytes: heldBytes})
 		}
 		split := stationClaims.Split
 		if split.State != custody.SplitNone && slices.Contains(profile.Stations, station) {
-			claims = append(claims, s.getSplitClaim(split, relay, quotaBytes))
+			disk.claims = append(disk.claims, s.getSplitClaim(split, relay, quotaBytes))
 		}
 	}
-	slices.SortFunc(claims, func(a, b relayClaim) int { return a.Compare(b.Claim) })
+	slices.SortFunc(disk.claims, func(a, b relayClaim) int { return a.Compare(b.Claim) })
 	availableBytes := profile.Usage.FreeBytes()
-	for i, claim := range claims {
+	for _, claim := range disk.claims {
 		availableBytes += claim.heldBytes
-		claims[i].isBlocked = availableBytes < claim.SizeBytes && claim.SizeBytes <= quotaBytes
+		if availableBytes < claim.SizeBytes && claim.SizeBytes <= quotaBytes {
+			disk.blockedIDs = append(disk.blockedIDs, claim.ID)
+		}
 	}
-	s.relayClaims.byRelay[relay] = claims
-	return claims
+	s.relayClaims.byRelay[relay] = disk
+	return disk
 }
 
 // getSplitClaim claims all that a relay could be assigned, because assignments grow after a loss.
@@ -114,8 +121,9 @@ func (s *Scheduler) getClaimedBytes(
 	if isShuttleVisit {
 		position.Time = splitClaimTime + 1
 	}
-	for _, claim := range s.listRelayClaims(relay, now) {
-		if claim.Compare(position) >= 0 || s.mustYield(relay, header, claim.ID, now) {
+	blockedIDs := s.listBlockedClaims(relay, header, now)
+	for _, claim := range s.getDiskClaims(relay, now).claims {
+		if claim.Compare(position) >= 0 || slices.Contains(blockedIDs, claim.ID) {
 			break
 		}
 		if claim.SizeBytes > claimedBytes && claim.SizeBytes <= quotaBytes {
@@ -125,19 +133,18 @@ func (s *Scheduler) getClaimedBytes(
 	return claimedBytes
 }
 
-// mustYield reports whether a newer file inherits the position of an older one on relay. That is
-// so if the newer file has taken the claimed space on some holder, as happens when the claim arrives
-// late, and may need relay to leave it. The two files would otherwise wait for each other.
-func (s *Scheduler) mustYield(relay fleet.NodeID, newer manifest.Header, older manifest.FileID, now fleet.Time) bool {
+// listBlockedClaims returns the older files whose position a newer file inherits on relay. Those are the
+// files whose claimed space it has taken on some holder, as happens when a claim arrives late, if it may
+// need relay to leave that holder. The two files would otherwise wait for each other.
+func (s *Scheduler) listBlockedClaims(relay fleet.NodeID, newer manifest.Header, now fleet.Time) (ids []manifest.FileID) {
 	for holder := range s.publishedHolders(newer.ID) {
-		mayNeedRelay := holder.Indexes.Len() < int(newer.K) || s.isCloser(relay, holder.ID) || s.GetHopCount(relay) == 1
-		if mayNeedRelay && s.isClaimBlocked(holder.ID, older, now) {
-			return true
+		if mayNeedRelay := holder.Indexes.Len() < int(newer.K) || s.isCloser(relay, holder.ID) || s.GetHopCount(relay) == 1; mayNeedRelay {
+			ids = append(ids, s.getDiskClaims(holder.ID, now).blockedIDs...)
 		}
 	}
-	return false
+	return ids
 }
 
 func (s *Scheduler) isClaimBlocked(relay fleet.NodeID, id manifest.FileID, now fleet.Time) bool {
-	return slices.ContainsFunc(s.listRelayClaims(relay, now), func(claim relayClaim) bool { return claim.isBlocked && claim.ID == id })
+	return slices.Contains(s.getDiskClaims(relay, now).blockedIDs, id)
 }
