@@ -20,6 +20,9 @@ import (
 // by its reports, so a blackout does not shorten it.
 const basisRetention = manifest.BasisLease + 24*time.Hour
 
+// maxBacklogAge is the age from which a basis stays only for the deltas that the catalogue names.
+const maxBacklogAge = 60 * 24 * time.Hour
+
 // deltaReport is the part of the requests to the stations that names no file.
 type deltaReport struct {
 	mutex    sync.Mutex
@@ -127,7 +130,11 @@ func (s *Service) maintainChains() {
 		}
 		times, end := referenceTimes[entry.ID.Station], fleet.ConvertTime(entry.AcceptedAt.UTC().Add(basisRetention))
 		next, _ := slices.BinarySearch(times, entry.AcceptedAt)
-		isRecent := now.Sub(entry.SettledAt.UTC()).Abs() < manifest.BasisLease // The station's clock may have jumped.
+		age := now.Sub(entry.SettledAt.UTC()).Abs()
+		if age > maxBacklogAge && s.Node.Keyring.IsRevoked(entry.ID.Station) { // No report will follow.
+			return false
+		}
+		isRecent := age < manifest.BasisLease // The station's clock may have jumped.
 		return isRecent || settledTimes[entry.ID.Station] <= end || next < len(times) && times[next] <= end
 	})
 	err = errors.Join(err, s.store.RemoveDamagedBasisFiles(func(key history.PathKey) bool { return isResent[key] }))
@@ -140,7 +147,6 @@ func (s *Service) maintainChains() {
 // cannot prove that, because a cut contact brings the reports without it. It does stand in for the reports on files
 // older than maxBacklogAge, so that a file which never arrives does not keep every later basis.
 func findSettledTime(profile *custody.Profile, health *custody.Health) fleet.Time {
-	const maxBacklogAge = 60 * 24 * time.Hour
 	switch {
 	case health == nil || health.Backlog == nil:
 		return 0

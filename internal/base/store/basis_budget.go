@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"maps"
 	"path/filepath"
 	"slices"
 
@@ -76,9 +75,6 @@ func (t *chainTable) updateBudget() error {
 	if t.shortage.callCount > lowerOfferCalls {
 		t.offeredBytes = t.shortage.supportedBytes
 	}
-	if budgetBytes != oldBytes {
-		t.excess = nil
-	}
 	t.mutex.Unlock()
 	t.reportBasisFiles(fleet.Authority)
 	if vfs.IsNoSpace(err) {
@@ -104,50 +100,47 @@ func (t *chainTable) reportBasisFiles(station fleet.NodeID) {
 func (t *chainTable) isGuaranteed(c *chain, entry *history.Entry) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	totalBytes := entry.SizeBytes
-	if totalBytes > t.budgetBytes/2 {
-		return false
-	}
-	if totalBytes+t.pinnedBytes+t.unpinnedBytes <= t.budgetBytes {
-		return true
-	}
-	for _, other := range t.byID {
-		if other != c && compareAcceptance(&other.entry, entry) <= 0 {
-			totalBytes += other.entry.SizeBytes
+	totalBytes := t.pinnedBytes + t.unpinnedBytes - c.entry.SizeBytes + entry.SizeBytes
+	for _, later := range slices.Backward(t.byAcceptance) {
+		if totalBytes <= t.budgetBytes || compareAcceptance(&later.entry, entry) <= 0 {
+			break
+		}
+		if later != c {
+			totalBytes -= later.entry.SizeBytes
 		}
 	}
-	return totalBytes <= t.budgetBytes
+	return totalBytes <= t.budgetBytes && entry.SizeBytes <= t.budgetBytes/2
 }
 
 func compareAcceptance(a, b *history.Entry) int {
 	return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 }
 
-// GetSpareBytes returns the size of the basis files that the base removes when a file needs their space.
-func (s *Store) GetSpareBytes() (spareBytes int64) {
-	t := s.chains
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for c := range t.findExcess() {
-		if !c.isPinned && len(t.dependents[c.id]) == 0 {
-			spareBytes += c.entry.SizeBytes
-		}
-	}
-	return spareBytes
+// searchByAcceptance returns the index of c in t.byAcceptance. It requires t.mutex.
+func (t *chainTable) searchByAcceptance(c *chain) (index int, isListed bool) {
+	return slices.BinarySearchFunc(t.byAcceptance, c, func(a, b *chain) int {
+		return cmp.Or(compareAcceptance(&a.entry, &b.entry), a.id.Compare(b.id))
+	})
 }
 
-// findExcess returns the chains beyond the budget, as an immutable set. It requires t.mutex.
-func (t *chainTable) findExcess() map[*chain]bool {
+// iterateSpareChains iterates over the chains whose basis files the base removes when a file needs their space.
+// yield must take no lock.
+func (t *chainTable) iterateSpareChains(yield func(*chain) bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	totalBytes := t.pinnedBytes + t.unpinnedBytes
-	if t.excess != nil || totalBytes <= t.budgetBytes {
-		return t.excess
-	}
-	t.excess = map[*chain]bool{}
-	for _, c := range slices.SortedFunc(maps.Values(t.byID), func(a, b *chain) int { return compareAcceptance(&b.entry, &a.entry) }) {
-		if totalBytes > t.budgetBytes {
-			t.excess[c] = true
-			totalBytes -= c.entry.SizeBytes
+	for _, c := range slices.Backward(t.byAcceptance) {
+		if totalBytes <= t.budgetBytes || !c.isPinned && len(t.dependents[c.id]) == 0 && !yield(c) {
+			return
 		}
+		totalBytes -= c.entry.SizeBytes
 	}
-	return t.excess
+}
+
+// GetSpareBytes returns the size of the basis files that the base removes when a file needs their space.
+func (s *Store) GetSpareBytes() (spareBytes int64) {
+	for c := range s.chains.iterateSpareChains {
+		spareBytes += c.entry.SizeBytes
+	}
+	return spareBytes
 }

@@ -55,8 +55,8 @@ type chainTable struct {
 	dependents                 fileIndex[manifest.FileID] // by basis, the deltas whose assembly is running or will be retried
 	pinnedBytes, unpinnedBytes int64
 	budgetBytes, offeredBytes  int64
-	excess                     map[*chain]bool // the result of findExcess, or nil after a change
-	contents                   custody.IDSet   // the ID of each chain's entry
+	byAcceptance               []*chain
+	contents                   custody.IDSet // the ID of each chain's entry
 	damagedPaths               []string
 }
 
@@ -202,7 +202,9 @@ func (t *chainTable) updateView(c *chain, isLoaded bool) {
 	if c.entry.SizeBytes > 0 && !slices.ContainsFunc(t.byPath[key], func(other *chain) bool { return other.entry.ID == c.entry.ID }) {
 		t.contents = t.contents.Subtract(custody.NewIDSet(c.entry.ID))
 	}
-	t.excess = nil
+	if index, isListed := t.searchByAcceptance(c); isListed {
+		t.byAcceptance = slices.Delete(t.byAcceptance, index, index+1)
+	}
 	c.isDamaged = c.isDamaged && c.entry.ID == state.Entry.ID
 	c.entry = state.Entry
 	c.entry.ID.Station = c.id.Station
@@ -215,6 +217,8 @@ func (t *chainTable) updateView(c *chain, isLoaded bool) {
 		return
 	}
 	*t.selectByteCount(c) += c.entry.SizeBytes
+	index, _ := t.searchByAcceptance(c)
+	t.byAcceptance = slices.Insert(t.byAcceptance, index, c)
 	t.contents = t.contents.Union(custody.NewIDSet(c.entry.ID))
 	t.byPath[c.entry.PathKey()] = append(t.byPath[c.entry.PathKey()], c)
 }

@@ -19,11 +19,12 @@ func (t *chainTable) reclaimSpace(requiredBytes int64, keptID manifest.FileID) (
 		return availableBytes < requiredBytes
 	}
 	if isShort() {
-		t.mutex.Lock()
-		isExcess := t.findExcess()
-		t.mutex.Unlock()
+		isSpare := map[*chain]bool{}
+		for c := range t.iterateSpareChains {
+			isSpare[c] = c.id != keptID
+		}
 		// After an error, the next write reports the lack of space.
-		_ = t.removeUnpinnedFiles(func(c *chain) bool { return c.id != keptID && isExcess[c] && !t.hasDependents(c) && isShort() })
+		_ = t.removeUnpinnedFiles(func(c *chain) bool { return isSpare[c] && !t.hasDependents(c) && isShort() })
 		availableBytes, _ = t.store.getAvailableSpace()
 	}
 	return availableBytes

@@ -87,7 +87,7 @@ func (s *Station) findUnsentTip(a *acceptance) *tip {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	src := s.findSource(a.latest.ID)
-	if src == nil || src.ID.Epoch != s.epoch || src.wasSent || src.secret.Delta != nil && !src.secret.Delta.IsChained {
+	if src == nil || src.ID.Epoch != s.epoch || src.wasSent || src.wasOfferedAlone || src.secret.Delta != nil && !src.secret.Delta.IsChained {
 		return nil
 	}
 	t := &tip{id: a.latest.ID, version: a.latest.Version, blockHashes: blockHashes{sizeBytes: a.latest.SizeBytes}}

@@ -303,3 +303,27 @@ func BenchmarkReplaceInquiries(b *testing.B) {
 	}
 	requireNoError(b, s.Close())
 }
+
+func TestEveryManifestOfAWholePredecessorAsksForABasis(t *testing.T) {
+	for _, wasOffered := range []bool{false, true} {
+		f, content := newFixture(t), generateContent("a", 5<<20)
+		first := f.acceptContent("a", content)
+		if wasOffered {
+			_, err := f.GetManifest(first.ID)
+			requireNoError(t, err)
+			requireNoError(t, f.memory.Chtimes(newRequest("a").SourcePath, first.ModTime.AddDate(0, 0, 1)))
+			f.acceptRequest(newRequest("a")) // It refers to the delivered file, and needs no basis.
+		}
+		if second := f.acceptContent("a", append(content, 1)); second.HasReference == wasOffered {
+			t.Errorf("wasOffered = %t: the next version has HasReference = %t", wasOffered, second.HasReference)
+		}
+		f.restartStation()
+		m, err := f.GetManifest(first.ID)
+		requireNoError(t, err)
+		secret, err := m.Open(testBaseKey)
+		requireNoError(t, err)
+		if _, err := manifest.NewHashCheck(m.Header, &secret); err != nil || secret.HasSuccessor == wasOffered {
+			t.Errorf("wasOffered = %t: HasSuccessor = %t, error of the hash check = %v", wasOffered, secret.HasSuccessor, err)
+		}
+	}
+}

@@ -167,8 +167,9 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	secret := src.secret
 	if secret.Delta == nil {
 		s.mutex.Lock()
-		secret.HasSuccessor = s.deltas.claimedTips[id] || s.deltas.successors[id] != nil
-		src.wasSent = true
+		successor := s.deltas.successors[id]
+		secret.HasSuccessor = successor != nil && successor.secret.Delta.IsChained || s.deltas.claimedTips[id] && id.Epoch == s.epoch && !src.wasOfferedAlone
+		src.wasOfferedAlone = src.wasOfferedAlone || !secret.HasSuccessor
 		s.mutex.Unlock()
 	}
 	if secret.HasSuccessor {

@@ -51,9 +51,11 @@ type source struct {
 
 // sourceState passes to the next copy of a source. It is guarded by Station.mutex, and is derived again after a restart.
 type sourceState struct {
-	status    sourceStatus
-	wasSent   bool // a piece has left, or a manifest that does not ask the base to keep the content
-	isGivenUp bool
+	status  sourceStatus
+	wasSent bool
+	// wasOfferedAlone reports that a manifest has left without [manifest.Secret.HasSuccessor].
+	wasOfferedAlone bool
+	isGivenUp       bool
 	// layerLoss is the loss of another layer, and replacementLoss the failure of the last replacement.
 	layerLoss, replacementLoss *loss
 	retryAt                    time.Time // of the replacement
