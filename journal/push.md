@@ -61,3 +61,4 @@ piece from the base, but the base cannot seal or sign one.
 | A second piece store at the base, each filled from the other. | Chosen. It reuses the checksums, the scrub and the index rebuild, and doubles the space of pushes at the base. |
 
 The base reports a piece as missing only if both stores lack it. Otherwise recipients would let later pushes overtake it during the repair.
+With pushes and bit rot in each of 1,500 histories, one still lost a push: seed 7100897 flipped both copies of a piece within 6 s.

@@ -32,3 +32,12 @@ gets `COURIER_PLATFORM`. The platform travels inside the sealed settings, becaus
 
 An upgrade for several platforms refuses other files. They would be part of each platform's push, and a node without a report would
 get them several times.
+
+## Result
+Ten real processes ran with three reported platforms, for which a test build took the platform from the environment. One relay ran release
+0.2.0, and the ARMv7 binary was faulty. With an ARMv7 drone first, all five other pushes were abandoned, and two relays that were enrolled
+meanwhile got the settings but no binary. With an arm64 truck first, all trucks and stations were upgraded, and the faulty binary reached
+one of three drones.
+
+I had left a push with one recipient unstaged. If that node is the only one of its kind, every later one would have got its binary
+untried, so it now has a trial too.

@@ -132,6 +132,15 @@ func TestUpgradeSendsNoBinaryThatNoNodeTries(t *testing.T) {
 	}
 }
 
+func TestLaterRelayAwaitsTheTrialOfTheOnlyOneOfItsKind(t *testing.T) {
+	p := startPushFleet(t)
+	p.truck.Visit(p.base)
+	p.runPush("push", "--to", "truck", p.writeSource("courier-linux-"+runtime.GOARCH, "untried"))
+	if pushes, err := (desired.Store{FS: vfs.OS, Directory: p.Directory}).ListPushes(); len(pushes) != 1 || !pushes[0].IsSecondStage {
+		t.Errorf("later nodes get %+v (error %v), expected one second stage", pushes, err)
+	}
+}
+
 func TestNewKeyKeepsLocalSettings(t *testing.T) {
 	p := startPushFleet(t)
 	p.runPush("config", "push", "--to", "truck", p.writeSource("patch.toml", "loss_tolerance = 5"))

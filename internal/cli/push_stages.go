@@ -78,7 +78,18 @@ func (p *pushPlan) sendSources(list *sourceList, firstNames []string) error {
 	}
 	platforms := listBinaryPlatforms(list)
 	isStaged := len(firstNames) > 0 || len(platforms) > 0 && !p.command.Flags().Changed("first")
-	if !isStaged || len(p.recipients) == 1 {
+	if isStaged && len(p.recipients) == 1 {
+		// The only member of a group has a trial for the members that are enrolled later, if it supports one.
+		name := p.recipients[0].Name
+		reports, err := p.getReportedSettings()
+		if err != nil {
+			return err
+		}
+		isGroup := slices.ContainsFunc(p.selectors, func(selector string) bool { return p.findRecipient(strings.TrimSpace(selector)) == nil })
+		isStaged = isGroup && slices.Contains(platforms, reports[name].Platform)
+		firstNames = []string{name}
+	}
+	if !isStaged {
 		return p.sendContent(newFilesContent(list, ""))
 	}
 	// A node of an unknown platform gets one push for each binary, and would get such a file with each.
