@@ -95,6 +95,7 @@ func (t *chainTable) startAbandonedFiles(isIdle bool) {
 				manifest.Header{ID: view.incrementID, SizeBytes: entry.SizeBytes, AcceptedAt: entry.AcceptedAt, Priority: entry.Priority, K: 1, BlockBytes: manifest.DefaultBlockBytes},
 				manifest.Secret{Path: entry.Path, Version: entry.Version, ModTime: entry.ModTime, IsUnfinished: true})
 			file.abandonedBasis = c.id
+			file.stationName = entry.StationName
 			s.startAssemblyIfReady(file)
 		}
 		s.mutex.Unlock()

@@ -60,6 +60,9 @@ func (s *Store) planBatch(queue []*delivery) (batch, waiting []*delivery) {
 func (s *Store) describeFile(file *stagedFile) (history.Entry, error) {
 	stationName, isKnown := s.options.GetStationName(file.ID.Station)
 	if !isKnown {
+		stationName = file.stationName
+	}
+	if stationName == "" {
 		return history.Entry{}, fmt.Errorf("the certificate of station %s is unknown", file.ID.Station)
 	}
 	entry := history.NewEntry(file.Header, file.secret)

@@ -52,6 +52,8 @@ type stagedFile struct {
 	secret       manifest.Secret
 	data, parity payload
 	content      payload // used only if the file is encoded
+	// stationName is set only for an abandoned file, whose basis can outlast every copy of the certificate.
+	stationName string
 
 	// The remaining fields are guarded by Store.mutex.
 	state            fileState
