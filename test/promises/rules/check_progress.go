@@ -27,9 +27,12 @@ func (c *checker) isUnresolvedReference(line FileLine) bool {
 	return file != nil && c.canBeReference(file)
 }
 
-// canBeReference reports whether file can travel as a reference to earlier content.
+// canBeReference reports whether file can travel as a reference to earlier content that the base may lack.
 func (c *checker) canBeReference(file *fileState) bool {
-	return file.RemoveWhen != "" || c.offerCounts[file.SHA256] > 1
+	editsUndelivered := slices.ContainsFunc(file.path.versions[:file.Version], func(earlier *fileState) bool {
+		return earlier.ContentSeed == file.ContentSeed && earlier.isAccepted && earlier.appearanceIndex == 0
+	})
+	return file.RemoveWhen != "" || c.offerCounts[file.SHA256] > 1 || editsUndelivered
 }
 
 func (c *checker) collectPieces() map[string]*survivingPieces {
