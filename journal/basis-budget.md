@@ -53,6 +53,11 @@ No seed had shown these. Each came from asking what else can remove or fail to c
 | A replacement overtakes an earlier delta of its chain and overwrites that one's basis. | The base copies the basis first, and applies the late deltas to the copy. |
 | A full base refuses an increment. The station expired it at once, although no relay had room for the replacement. | One filter over all expiries keeps what the relays can still deliver. |
 
+The random histories rarely ended with a protected delta, so the feature `edits` now makes most versions deltas that wait on relays. It found
+one more loss in its first 140 histories (seed 4100138 at f0dca60, with `edits,large-files,moving-hook,station-death`). A station lost its
+store and sent a new version of the path, and the base released the superseded basis because the new store reported nothing pending. Only one
+relay knew of the delta. The early release of superseded files is deleted, and the relays must now agree with the station's report.
+
 ## The other seeds
 
 None of them lost a `protected` file, although their messages suggested faults in deltas or in the relay's store.

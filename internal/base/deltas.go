@@ -3,6 +3,7 @@ package base
 import (
 	"cmp"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -102,7 +103,7 @@ func (s *Service) maintainChains() {
 	s.publishStagedFiles(undelivered)
 
 	// A chain can change its path, so any delta that was accepted within the lease of a basis may refer to it.
-	referenceTimes, settledTimes := map[fleet.NodeID][]fleet.Time{}, map[fleet.NodeID]fleet.Time{}
+	referenceTimes := map[fleet.NodeID][]fleet.Time{}
 	isReferenced, isResent := map[history.PathKey]bool{}, map[history.PathKey]bool{}
 	for _, file := range undelivered {
 		if file.HasReference {
@@ -112,21 +113,12 @@ func (s *Service) maintainChains() {
 			isResent[getPathKey(file.Entry)] = true
 		}
 	}
-	s.Node.WithState(func(state *node.State) {
-		for id, profile := range state.Ledger.Profiles() {
-			settledTimes[id] = findSettledTime(profile, state.Ledger.GetHealth(id))
-		}
-	})
+	var settledTimes map[fleet.NodeID]fleet.Time
+	s.Node.WithState(func(state *node.State) { settledTimes = findSettledTimes(state) })
 	now := s.Clock.Now()
 	err := s.store.ReleaseBasisFiles(func(entry *history.Entry) bool {
 		if isReferenced[entry.PathKey()] {
 			return true
-		}
-		if entry.IsSuperseded && entry.ID.IsFile() && !entry.IsUnfinished { // No delta after the latest version continues it.
-			latest, _ := s.store.History().GetLatest(entry.PathKey()) // After an error the basis stays.
-			if latest != nil && latest.ID != entry.ID && settledTimes[entry.ID.Station] >= latest.AcceptedAt {
-				return false
-			}
 		}
 		times, end := referenceTimes[entry.ID.Station], fleet.ConvertTime(entry.AcceptedAt.UTC().Add(basisRetention))
 		next, _ := slices.BinarySearch(times, entry.AcceptedAt)
@@ -143,18 +135,35 @@ func (s *Service) maintainChains() {
 	}
 }
 
-// findSettledTime returns the time on a station's clock before which it accepted no pending file. The catalogue
-// cannot prove that, because a cut contact brings the reports without it. It does stand in for the reports on files
-// older than maxBacklogAge, so that a file which never arrives does not keep every later basis.
-func findSettledTime(profile *custody.Profile, health *custody.Health) fleet.Time {
-	switch {
-	case health == nil || health.Backlog == nil:
-		return 0
-	case health.Backlog.PendingFiles == 0:
-		return profile.Time
-	default:
-		return max(health.Backlog.OldestPendingAt, fleet.ConvertTime(profile.Time.UTC().Add(-maxBacklogAge)))
+// findSettledTimes returns for each station a time before which it accepted no pending file. The catalogue cannot
+// prove that, because a cut contact brings the reports without it. A station that has lost its store does not know
+// either, so every relay that is not missing must also have reported since, and have no older file.
+func findSettledTimes(state *node.State) map[fleet.NodeID]fleet.Time {
+	ledger, relayTime := state.Ledger, fleet.Time(math.MaxInt64)
+	state.Scheduler.SetTime(state.Now())
+	for id, profile := range ledger.Profiles() {
+		if profile.Role == fleet.RoleRelay && !state.Scheduler.IsMissing(id) {
+			relayTime = min(relayTime, profile.Time)
+		}
 	}
+	heldTimes := map[fleet.NodeID]fleet.Time{}
+	for chunk := range ledger.HeldChunks() {
+		for _, record := range ledger.ListHolders(chunk) {
+			for _, holding := range record.Body.(*custody.Holdings).Files {
+				if !ledger.Settled().Contains(chunk.FileID(holding.Offset)) {
+					heldTimes[chunk.Station] = min(cmp.Or(heldTimes[chunk.Station], relayTime), holding.Outline.AcceptedAt())
+				}
+			}
+		}
+	}
+	times := map[fleet.NodeID]fleet.Time{}
+	for id, profile := range ledger.Profiles() {
+		if health := ledger.GetHealth(id); health != nil && health.Backlog != nil {
+			oldest := min(cmp.Or(health.Backlog.OldestPendingAt, profile.Time), cmp.Or(heldTimes[id], relayTime))
+			times[id] = max(oldest, fleet.ConvertTime(profile.Time.UTC().Add(-maxBacklogAge)))
+		}
+	}
+	return times
 }
 
 // findOrphanedIncrements returns [manifest.MarkUnusable] of the increments whose path has a delivered version of a

@@ -81,7 +81,8 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 			continue
 		}
 		state, isListed := entry.State, slices.Contains(api.ListedStates, entry.State)
-		if !isListed || !entry.ID.IsFile() && settled.Contains(entry.ID) || s.store.History().Contains(cmp.Or(entry.Replaces, entry.ID)) {
+		isSettledPart := !entry.ID.IsFile() && (settled.Contains(entry.ID) || acked.Contains(entry.Replaces))
+		if !isListed || isSettledPart || s.store.History().Contains(cmp.Or(entry.Replaces, entry.ID)) {
 			continue
 		}
 		if acked.Contains(entry.ID) {

@@ -219,8 +219,9 @@ func TestReplacedVersionStaysPendingUntilAnOperatorExpiresIt(t *testing.T) {
 	}
 }
 
-func TestReplacementOfALostStoreIsListedAndCanBeExpired(t *testing.T) {
-	r := newRoute(t)
+// announceReplacement returns a version whose replacement the base knows only from the catalogue.
+func (r *route) announceReplacement() api.File {
+	t := r.t
 	r.growFile("day", 200_000)
 	r.deliverAll()
 	r.removeBaseCopies()
@@ -231,7 +232,12 @@ func TestReplacementOfALostStoreIsListedAndCanBeExpired(t *testing.T) {
 		r.relays[0].Visit(r.station, r.base)
 		return r.base.GetFile(r.station.GetFile("day").ID).ReplacementID != ""
 	})
-	accepted := r.station.GetFile("day")
+	return r.station.GetFile("day")
+}
+
+func TestReplacementOfALostStoreIsListedAndCanBeExpired(t *testing.T) {
+	r := newRoute(t)
+	accepted := r.announceReplacement()
 	r.station.RemoveTree(watchedDirectory + "day")
 	r.station.ReplaceStationStore()
 	for _, n := range []*roletest.Node{r.station, r.base} {
@@ -245,6 +251,16 @@ func TestReplacementOfALostStoreIsListedAndCanBeExpired(t *testing.T) {
 	r.relays[0].Visit(r.station, r.base)
 	if status, files := r.base.Monitor.GetStatus(), r.station.QueryFiles(api.FileQuery{}); status.PendingFiles > 0 || len(files) > 0 {
 		t.Errorf("the base has %d pending files and the station lists %+v, expected none", status.PendingFiles, files)
+	}
+}
+
+func TestLostReplacementOfAVersionWithOnlyAnAckIsNotPending(t *testing.T) {
+	r := newRoute(t)
+	id, err := manifest.ParseFileID(r.announceReplacement().ID)
+	r.requireNoError(err)
+	r.base.GetCore().Node.MarkDelivered(custody.NewIDSet(id)) // as a relay tells a restored base
+	if files := r.base.QueryFiles(api.FileQuery{State: fleet.FileAccepted}); len(files) > 0 {
+		t.Errorf("the base lists %+v as accepted, expected no file", files)
 	}
 }
 

@@ -151,6 +151,26 @@ func TestBasisOutlastsAReportThatArrivesWithoutItsCatalogue(t *testing.T) {
 	r.waitForDelivery(id, r.relays[1])
 }
 
+func TestBasisOutlastsTheReportsOfAStoreThatHasLostItsDelta(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.clock.Advance(5 * 24 * time.Hour) // A relay with trips of this length is overdue after 10 days.
+	for _, relay := range r.relays {
+		relay.Visit(r.station, r.base)
+	}
+	r.startChain()
+	r.deliverAll()
+	id := r.acceptEdit(0, 100)
+	r.relays[1].Visit(r.station)
+	r.requireState(id, fleet.FileProtected)
+	r.station.RemoveTree(watchedDirectory + "database")
+	r.station.ReplaceStationStore()
+	r.runUplink()
+	r.clock.Advance(4 * 24 * time.Hour)
+	r.relays[0].Visit(r.station, r.base, r.base, r.base)
+	r.base.Restart()
+	r.waitForDelivery(id, r.relays[1])
+}
+
 func TestDeltaIsNotProtectedIfTheBaseMayLackItsBasis(t *testing.T) {
 	for name, changeBase := range map[string]func(*route){
 		"basis removed": (*route).removeBaseCopies,

@@ -308,8 +308,6 @@ func (t *chainTable) removeUnpinnedFiles(isUnneeded func(*chain) bool) (err erro
 // delta may still refer to the content of an entry.
 func (s *Store) ReleaseBasisFiles(isNeeded func(*history.Entry) bool) error {
 	return s.chains.removeUnpinnedFiles(func(c *chain) bool {
-		view := s.chains.getView(c.id)
-		view.entry.IsSuperseded = view.isSuperseded
-		return !isNeeded(&view.entry) && !s.dependencies.hasStagedDelta(c.id)
+		return !isNeeded(&c.entry) && !s.dependencies.hasStagedDelta(c.id)
 	})
 }
