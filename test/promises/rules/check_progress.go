@@ -24,15 +24,18 @@ func (c *checker) isUnresolvedReference(line FileLine) bool {
 		return false
 	}
 	file := c.findFile(line.GetKey())
-	return file != nil && c.canBeReference(file)
+	return file != nil && (c.canBeReference(file) || file.editsUndeliveredVersion())
 }
 
-// canBeReference reports whether file can travel as a reference to earlier content that the base may lack.
+// canBeReference reports whether file can travel as a reference to content that the base has delivered.
 func (c *checker) canBeReference(file *fileState) bool {
-	editsUndelivered := slices.ContainsFunc(file.path.versions[:file.Version], func(earlier *fileState) bool {
-		return earlier.ContentSeed == file.ContentSeed && earlier.isAccepted && earlier.appearanceIndex == 0
+	return file.RemoveWhen != "" || c.offerCounts[file.SHA256] > 1
+}
+
+func (f *fileState) editsUndeliveredVersion() bool {
+	return slices.ContainsFunc(f.path.versions[:f.Version], func(earlier *fileState) bool {
+		return earlier.ContentSeed == f.ContentSeed && earlier.isAccepted && earlier.appearanceIndex == 0
 	})
-	return file.RemoveWhen != "" || c.offerCounts[file.SHA256] > 1 || editsUndelivered
 }
 
 func (c *checker) collectPieces() map[string]*survivingPieces {
