@@ -35,7 +35,7 @@ func damageBlock(t *testing.T, disk vfs.FS, directory string, block []byte) {
 	}
 }
 
-func TestBaseHealsADamagedPush(t *testing.T) {
+func startBase(t *testing.T) (identitytest.Fleet, *Service) {
 	authority, disk := identitytest.NewFleet(t), vfs.NewMemory()
 	requireSuccess(t, createNodeDirectory(disk), base.Initialize(disk, testDirectory, config.Default(), true))
 	service, err := base.Open(role.Options{
@@ -43,7 +43,11 @@ func TestBaseHealsADamagedPush(t *testing.T) {
 		FS: disk, Clock: testClock{time.Now()}, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireSuccess(t, err)
-	s := Open(service.GetCore(), LoadState(disk, testDirectory))
+	return authority, Open(service.GetCore(), LoadState(disk, testDirectory))
+}
+
+func TestBaseHealsADamagedPush(t *testing.T) {
+	authority, s := startBase(t)
 	sealed := sealPush(t, authority, authority.EnrollNode("relay", fleet.RoleRelay), bundle.KindFiles, 1, "file", "content")
 	requireSuccess(t, s.receivePush(sealed))
 	push := sealed.record.Body.(*custody.Push)
@@ -51,7 +55,7 @@ func TestBaseHealsADamagedPush(t *testing.T) {
 		return store.ReadPieces(push.ID, []piece.Range{{}}, func(piece.Range) piece.Writer { return piece.DiscardWriter{} })
 	}
 	for _, store := range append(s.listStores(), s.pieceStore) {
-		damageBlock(t, disk, store.directory, sealed.pieces[0].Blocks[0])
+		damageBlock(t, s.core.FS, store.directory, sealed.pieces[0].Blocks[0])
 		if readPiece(store) == nil {
 			t.Fatalf("%s has returned a damaged piece", store.directory)
 		}
