@@ -92,6 +92,7 @@ describes the present. The last column of each table names the entries that supe
 | [rclone-hook](rclone-hook.md) | An uplink hook that overwrites nothing | |
 | [growing-uploads](growing-uploads.md) | Uploading files that still grow | |
 | [second-copy](second-copy.md) | Keeping a file at the station until it is archived | |
+| [second-copy-simulation](second-copy-simulation.md) | What a simulated loss of the base's disk found | |
 
 ## Restored nodes
 

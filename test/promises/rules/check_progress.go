@@ -138,7 +138,7 @@ func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPiec
 }
 
 // isWithinTolerance reports whether id was protected, and faults have struck no more of its holders
-// than it tolerates.
+// than it tolerates. A delta also needs the base's output disk.
 func (c *checker) isWithinTolerance(id *idState) bool {
 	damagedCount := 0
 	for _, relay := range id.protectedBy {
@@ -146,7 +146,7 @@ func (c *checker) isWithinTolerance(id *idState) bool {
 			damagedCount++
 		}
 	}
-	return id.protectedBy != nil && damagedCount <= id.lossTolerance
+	return id.protectedBy != nil && damagedCount <= id.lossTolerance && (c.diskLossIndex == 0 || !c.canBeReplaced(id))
 }
 
 // checkPaths compares the last occupant of each path with its newest acked version and with the hook's last run.

@@ -1,0 +1,56 @@
+# The second copy under simulation
+
+This extends [the second copy](second-copy.md), and corrects its rule that a hook's run counts if the file existed before it.
+
+## Problem
+
+Seven of 114,000 histories failed with an early removal of a source or with a `status` that disagreed with `files`, and none was traced.
+The simulation also never destroyed the base's output, so nothing tested the purpose of the kept copies. Two tests with real processes
+covered one loss each, without any other fault.
+
+## The seven seeds
+
+| Seeds | What the trace showed | Fix |
+| --- | --- | --- |
+| 528170, 578376 | The uplink took the file 20 and 48 ms before its hook ended. The base had seen the file, the hook had not, and the packaged hook succeeded for any missing file. | `COURIER_IS_MISSING` says what the base saw. The hook fails if the file has vanished since. |
+| 505254, 573273, 596532, 703707 | Each audit ran while the base's disk was full. The history had entries whose fsync had failed, so `files` listed them, while `status` counted acks. | `status` counts the union of both. |
+| 548414 | A full station expired a file, could not save its ledger, freed the file and lost power. Only its history had the expiry, and `status` looks for overtaken expiries in the ledger. | A start copies such expiries to the ledger. |
+
+The earlier note on 528170 blamed the base's emptied store. That was a coincidence: 578376 has no such fault. The last row hid more than a
+count, because no relay would ever have heard of that expiry.
+
+The base cannot close the first race alone. A file that is gone after the hook was moved either by the hook or by another program.
+
+| Option | Defect |
+| --- | --- |
+| Count a run only if the file still exists | A moving hook would archive nothing. |
+| Give the hook a private hard link | A moving hook would delete the link and leave the file. It also needs hard links. |
+| Run the hook again on such a link if the file is gone | A moving hook would upload everything twice. |
+
+## The new features
+
+`base-disk-loss` takes backups of the running base and destroys its disk, half of the time after a round trip with a failing hook. The operator
+restores a backup or enrolls a new base, and runs the code of `recover`, also in the middle of the other faults. `hook-removal` and
+`new-relay` are smaller. Every history also ends with a comparison of each node with its read-back.
+
+I considered one disk loss after all other faults, which needs no change to the older rules. It would have missed most rows below.
+A file may be lost only if the station's log has named it as dropped, or the station has lost it too. The log had only a count, which cannot tell
+a permitted loss from another.
+
+| Fault | Needs | Fix |
+| --- | --- | --- |
+| `recover` printed `done` without the superseded versions, because `verify` omits them when they are missing. | a backup with two versions | It asks which unarchived files the base lacks. |
+| It also skipped a delivery without a record if a catalogue still had its path. | a pending file in the same catalogue record | The same |
+| The remote never got the newest version as current. Its upload as unconfirmed had freed the station's copy. | a restore, and then a disk loss | Such an upload counts only once the version proves to be an older one. |
+| `recover` waited for ever for A. Its resend B was lost too, and the resend of B archived only B. | two disk losses | The station reports that a resend is archived. |
+| An older version took the path, because a station resent its kept copy as the newest. | a station whose backup lacks the newer version | After a restore, only an unchanged source proves that. |
+| No station warned of a missing hook. The old base's statement had a higher sequence number. | a replaced base | The base repeats its statement when it is overruled. |
+| An extended version stayed in the backlog for good, because the base had deleted it. | a removed hook | It stays for the next hook. |
+| Stations freed their copies, because only the ledger said that the base had had a hook. | a removed hook and an emptied store, before the first contact | The hook's progress files say so too. |
+| The same, because a cut contact brought an ack without that statement. | a station's first news of the base | The statement travels first. |
+
+I found the last row by reading, and no seed has shown it. For the fourth, a second resend that names A would have needed no new report, but would
+carry the backlog twice. A new state in the catalogue would make a released base discard the whole record, so the report is a fixed reason.
+
+Two of my six scripted histories first passed without their fixes. In one the resends had not yet arrived when the second disk was lost, and in the
+other no catalogue named the file. Reverting the fixes showed that.
