@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"courier/internal/api"
 	"courier/internal/config"
 	"courier/internal/storage/vfs"
 )
@@ -102,9 +103,10 @@ func (b *backup) copyChildren(source, destination string) error {
 	return b.fileSystem.SyncDirectory(destination)
 }
 
-// isRebuilt reports a temporary file, or a table of the history, which might not match the copy of its log.
+// isRebuilt reports a temporary file, a table of the history, which might not match the copy of its log, or the
+// access file, through which a command for the copy would reach the running base.
 func isRebuilt(name string) bool {
-	return strings.HasSuffix(name, vfs.TemporarySuffix) || strings.HasPrefix(name, "index.log.table")
+	return strings.HasSuffix(name, vfs.TemporarySuffix) || strings.HasPrefix(name, "index.log.table") || name == api.AccessFileName
 }
 
 func (b *backup) copyPath(source, destination string) error {

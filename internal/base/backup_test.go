@@ -15,7 +15,7 @@ import (
 
 func TestBackupReplacesOnlyThePartialCopyOfAFailedBackup(t *testing.T) {
 	root := t.TempDir()
-	if err := os.CopyFS(root, fstest.MapFS{"node/a/removed": {}, "node/z": {}, "other.partial/notes": {}}); err != nil {
+	if err := os.CopyFS(root, fstest.MapFS{"node/a/removed": {}, "node/api.json": {}, "node/z": {}, "other.partial/notes": {}}); err != nil {
 		t.Fatal(err)
 	}
 	writeBackup := func(fileSystem vfs.FS, name string) error {
