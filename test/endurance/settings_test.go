@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"courier/internal/api"
@@ -13,6 +14,9 @@ import (
 
 // releasePushDirectory is where the upgrade hook of release 0.2.0 installs a binary. The current hook ignores its arguments.
 const releasePushDirectory = "../bin"
+
+// linesOutsideTheFile matches the comments of "config show", and the settings that flags override.
+var linesOutsideTheFile = regexp.MustCompile(`(?m)^(#|listen =|discovery =).*\n`)
 
 var quotasByKind = map[string]config.Size{"drone": 2e9, "truck": 5e9}
 
@@ -90,12 +94,7 @@ func (d *deployment) waitForReadBack() {
 			}
 			expected, err := config.FormatChanges(settings)
 			d.requireSuccess(err)
-			var shown string
-			for line := range strings.Lines(d.base.Run("config", "show", c.Name).Stdout) {
-				if !strings.HasPrefix(line, "listen =") && !strings.HasPrefix(line, "discovery =") { // Flags set those.
-					shown += line
-				}
-			}
+			shown := linesOutsideTheFile.ReplaceAllString(d.base.Run("config", "show", c.Name).Stdout, "")
 			if shown != expected {
 				return fmt.Sprintf("%s is shown with the settings %q, expected %q", c.Name, shown, expected)
 			}
