@@ -36,8 +36,8 @@ func (f *File) GetSourcePath() string {
 
 // Resend accepts the version of a settled file again, under a new ID. It reads the kept copy, or else the source
 // if that is unchanged, so a request can never obtain anything that was not sent before. It returns nil without
-// an error if the request has its answer: an earlier resend, or a newer version unless the file is unarchived.
-// It fails if that answer has expired.
+// an error if an earlier resend answers the request. It fails if that has expired, or if the path has a newer
+// version and the file is not unarchived.
 func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8) (*File, error) {
 	file, err := s.GetFile(id)
 	switch {
@@ -93,6 +93,8 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 	}
 	answers, err := s.listAnswers(plan, latest)
 	switch {
+	case !plan.isUnarchived && latest.ContentKey() != file.ContentKey() && latest.State != fleet.FileExpired:
+		return nil, fmt.Errorf("%q has the newer version %s", file.Path, latest.ID)
 	case err != nil || slices.ContainsFunc(answers, func(answer *File) bool { return answer.State != fleet.FileExpired }):
 		return nil, err
 	case len(answers) > 0:
