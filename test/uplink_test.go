@@ -164,6 +164,8 @@ func TestRcloneHookCarriesAGrowingFileUntilItIsFinished(t *testing.T) {
 	}
 
 	stopWriter()
+	base.Stop() // The next process has not uploaded the growing file itself.
+	base.Configure(func(c *config.Config) { c.GrowingUploadInterval.Duration = time.Hour }).Start()
 	clitest.WaitUntil(t, "the finished file has replaced the growing one", func() bool {
 		station.Visit(base)
 		_, finishedErr := os.Stat(filepath.Join(remote, "files/north/sds", name))

@@ -16,6 +16,9 @@ import (
 // minUploadBytesPerSecond bounds the timeout of a hook that hangs, by the size of its file.
 const minUploadBytesPerSecond = 4000
 
+// maxGrowthDuration exceeds the time for which a file grows without a version, with the default max_delay.
+const maxGrowthDuration = 48 * time.Hour
+
 // timeoutKey has the ID of a delivered file, or the path of a growing one.
 type timeoutKey struct {
 	id   manifest.FileID
@@ -26,6 +29,9 @@ type timeoutKey struct {
 // that expires, so that the upload of a large file is not killed for ever.
 type deliveryHook struct {
 	command hook.Command
+	// earlierGrowthEnd is the modification time up to which an earlier process or base may have announced a
+	// file as growing.
+	earlierGrowthEnd time.Time
 
 	mutex    sync.Mutex // held while the program runs
 	timeouts map[timeoutKey]time.Duration
@@ -41,7 +47,8 @@ func (h *deliveryHook) announceFile(ctx context.Context, file store.Notification
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	_, wasAnnounced := h.announcedGrowth[file.PathKey()]
-	replacesGrowing, variables := wasAnnounced && file.IsCurrent, file.ListVariables()
+	replacesGrowing := file.IsCurrent && (wasAnnounced || file.ModTime.Before(h.earlierGrowthEnd))
+	variables := file.ListVariables()
 	variables["COURIER_IS_GROWING"] = "false"
 	variables["COURIER_REPLACES_GROWING"] = strconv.FormatBool(replacesGrowing)
 	err := h.runProgram(ctx, timeoutKey{id: file.ID}, file.SizeBytes, variables)

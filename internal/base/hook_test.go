@@ -1,13 +1,32 @@
 package base
 
 import (
+	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"courier/internal/base/store"
+	"courier/internal/format/manifest"
 	"courier/internal/monitor/hook"
 	"courier/internal/storage/history"
 )
+
+func TestOnlyTheFirstDeliveryAfterAGrowingFileReplacesIt(t *testing.T) {
+	var values []string
+	h := newDeliveryHook(hook.Command{Arguments: []string{"upload"}, Timeout: time.Minute, Substitute: func(_ context.Context, _ []string, variables map[string]string) error {
+		values = append(values, variables["COURIER_REPLACES_GROWING"])
+		return nil
+	}})
+	entry := history.Entry{ID: manifest.FileID{Sequence: 1}, Path: "day", ModTime: time.Now()}
+	delivery := store.Notification{Entry: &entry, IsCurrent: true}
+	err := errors.Join(h.announceGrowth(t.Context(), store.GrowingFile{Entry: entry}, func() bool { return true }),
+		h.announceFile(t.Context(), delivery), h.announceFile(t.Context(), delivery))
+	if expected := []string{"false", "true", "false"}; err != nil || !slices.Equal(values, expected) {
+		t.Errorf("COURIER_REPLACES_GROWING = %v (error %v), expected %v", values, err, expected)
+	}
+}
 
 func TestHookTimeoutGrowsOnlyForALargeFile(t *testing.T) {
 	t.Parallel()
