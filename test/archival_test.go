@@ -100,6 +100,9 @@ func TestFullStationDropsItsOldestUnarchivedCopies(t *testing.T) {
 	}
 	requireSuccess(t, os.RemoveAll(x.base.GetDeliveredPath("station", "")))
 	requireSuccess(t, os.Mkdir(x.remoteDirectory, 0o700))
+	x.base.Stop() // The hook is retried at once after a start.
+	x.base.Start()
+	clitest.WaitUntil(t, "the base warns backlog_lost", func() bool { return hasWarningCode(x.base, "backlog_lost") })
 	x.base.MustRun("request", "resend", "--unarchived")
 	x.runRoundTripsUntil("the kept copies are archived", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(x.remoteDirectory, "[234]")) // The pattern is valid.

@@ -3,6 +3,7 @@ package test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"courier/internal/api"
@@ -26,6 +27,8 @@ func TestRecover(t *testing.T) {
 		"lost and damaged keys":           checkLostKeys,
 		"store that cannot open":          checkUnusableStore,
 		"damaged settings and push state": checkDamagedSettings,
+		"unrecorded deliveries":           checkUnrecordedDeliveries,
+		"file that the hook moves":        checkFileThatTheHookMoves,
 		"damaged deliveries":              checkDamagedDeliveries,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -180,8 +183,43 @@ func checkLostUploadBacklog(p *procedure) {
 
 	p.base.Configure(func(settings *config.Config) { settings.DeliveryHook = []string{"true"} })
 	p.replaceBaseComputer("delivered", "staging", "versions", "delivery-log")
+	p.relay.Visit(p.base)
+	p.runRecover(p.base, 1, "lost uploads are listed once delivery has resumed", "--approve", "resend")
+	p.requireMatch(p.base.MustRun("request", "list"), "^$")
 	p.finishBaseRecovery()
 	clitest.CompareTrees(p, p.base.GetDeliveredPath("volcano", ""), expectedDirectory)
+}
+
+func checkUnrecordedDeliveries(p *procedure) {
+	for index, name := range []string{"kept", "gone", "edited", "edited"} {
+		p.sendFile(name, int64(1000-index))
+	}
+	makeRoundTrip(p.relay, p.station, p.base)
+	requireSuccess(p.T, os.Remove(filepath.Join(p.sourceDirectory, "gone")))
+	p.replaceBaseComputer("delivered", "staging", "versions", "delivery-log")
+	var report string
+	clitest.WaitUntil(p, "recover has only its last step left", func() bool {
+		makeRoundTrip(p.relay, p.station, p.base)
+		report = p.base.Run("recover", "--approve", "resume,resend").Stdout
+		return strings.Contains(report, "--approve accept-history")
+	})
+	p.requireMatch(report, `no station can send 2 files again:\n.*gone.*\n.*newer version`)
+	clitest.CompareTrees(p, p.base.GetDeliveredPath("volcano", ""), p.sourceDirectory)
+}
+
+func checkFileThatTheHookMoves(p *procedure) {
+	p.base.Stop()
+	p.base.Configure(func(settings *config.Config) {
+		settings.DeliveryHook = []string{"sh", "-c", `mv "$COURIER_DESTINATION" uploaded && exec sleep 60`}
+	}).Start()
+	p.sendFile("moved", 1000)
+	makeRoundTrip(p.relay, p.station, p.base)
+	clitest.WaitUntil(p, "the hook has moved the file", func() bool {
+		_, err := os.Stat(filepath.Join(p.base.Directory, "uploaded"))
+		return err == nil
+	})
+	p.runRecover(p.base, 0, "0 intact files\ndone")
+	p.base.Stop()
 }
 
 func checkMovedBase(p *procedure) {

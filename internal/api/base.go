@@ -46,6 +46,8 @@ type Confirmation struct {
 var (
 	ChecksumsEndpoint = Endpoint[ChecksumQuery, Checksum]{Name: "checksums"}
 	VerifyEndpoint    = Endpoint[FileQuery, Verification]{Name: "verify"}
+	// LostFilesEndpoint lists the IDs of the acked files that are not archived, and that the base lacks.
+	LostFilesEndpoint = Endpoint[Empty, string]{Name: "lost-files"}
 	// ConfirmEndpoint lets a restored base deliver every file, and returns whether it was restricted.
 	ConfirmEndpoint = Endpoint[Confirmation, bool]{Name: "confirm"}
 )
@@ -54,5 +56,5 @@ var (
 var BaseEndpointNames = []string{
 	ChecksumsEndpoint.Name, VerifyEndpoint.Name, ContactLogEndpoint.Name, ConfirmEndpoint.Name, RequestEndpoint.Name,
 	HoldPushEndpoint.Name, SettingsEndpoint.Name, LogEndpoint.Name, FilteredRequestEndpoint.Name,
-	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name, ExportAckEndpoint.Name,
+	PreparePushEndpoint.Name, PushPieceEndpoint.Name, PruneEndpoint.Name, ExportAckEndpoint.Name, LostFilesEndpoint.Name,
 }

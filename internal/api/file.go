@@ -44,6 +44,8 @@ type File struct {
 	ArchivedAt time.Time `json:"archived_at,omitzero"`
 	// AwaitsArchive reports a delivered file for which that is still to come.
 	AwaitsArchive bool `json:"awaits_archive,omitempty"`
+	// ResendOf is, at the base, the ID of the file that this delivery repeats.
+	ResendOf string `json:"resend_of,omitempty"`
 	// ReplacementID is the ID under which relays carry a pending file whose delta was unusable.
 	ReplacementID string `json:"replacement_id,omitempty"`
 	// GrowingSince is the earliest time at which an undelivered file is known to have had undelivered data,

@@ -70,6 +70,9 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	file := s.DescribeEntry(entry, fleet.FileDelivered)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
 	file.Destination, file.Duplicate = api.Path(s.store.LocateFile(entry)), entry.Outcome == history.Duplicate
+	if entry.GetPosition() != entry.ID {
+		file.ResendOf = entry.ResendOf.String()
+	}
 	if !entry.ID.IsFile() {
 		file.Reason = "in versions/: the source was still being written, and no version with these bytes followed"
 	} else if entry.IsSuperseded {

@@ -78,6 +78,13 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		}
 	}
 	replacements, unarchived := s.listReplacements(), s.Node.ListUnarchived()
+	var lost custody.IDSet
+	if request.IsUnarchived {
+		var err error
+		if lost, err = s.store.SelectLost(ctx, unarchived); err != nil {
+			return nil, custody.IDSet{}, err
+		}
+	}
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
 	selectedIDs := slices.Sorted(slices.Values(request.IDs))
 	err := s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
@@ -105,11 +112,9 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		switch {
 		case action != api.RequestResend || !isSettled:
 		case !id.IsFile(): // No station has accepted an abandoned growing file.
-		case request.IsUnarchived && unarchived.Contains(id):
-			var hasFile bool
-			hasFile, err = s.store.HasIntactFile(id)
-			canApply = !hasFile
-		case !request.IsUnarchived:
+		case request.IsUnarchived:
+			canApply = lost.Contains(id)
+		default:
 			canApply, err = s.isNewestVersion(id)
 			canApply = canApply || selectsOpenRequests && unarchived.Contains(id)
 		}

@@ -44,6 +44,12 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 		status.AddWarning("not_archived", "delivery_hook is not set, and an earlier one has not archived %s: set it again",
 			display.FormatCount(status.UnarchivedFiles, "file"))
 	}
+	unrequested := s.store.SelectSkipped(s.Node.ListUnarchived)
+	s.Node.WithState(func(state *node.State) { unrequested = unrequested.Subtract(state.Ledger.ResendRequested()) })
+	if !unrequested.IsEmpty() {
+		status.AddWarning("backlog_lost", "the base lacks %s that the delivery hook has not archived: run 'courier recover'",
+			display.FormatCount(int(unrequested.Len()), "file"))
+	}
 	switch scope := s.Node.GetDeliveryScope(); {
 	case scope == node.DeliverNothing:
 		status.AddFault("history_lost", "nothing is delivered, because another copy of this base has taken over: run 'courier recover'")

@@ -29,6 +29,11 @@ func ListDays(ctx context.Context, service Service, query api.FileQuery) (days [
 	if err != nil {
 		return nil, err
 	}
+	lost, err := service.ListLost(ctx, scope)
+	if err != nil {
+		return nil, err
+	}
+	missing.addLost(lost)
 	unfinished, err := service.ListUnfinished(scope)
 	if err != nil {
 		return nil, err

@@ -185,6 +185,18 @@ func TestDayWithOnlyAnUnfinishedFileIsIncomplete(t *testing.T) {
 	}
 }
 
+func TestDayIsIncompleteIfTheBaseLosesAnUnarchivedFile(t *testing.T) {
+	f := newRecorderFleet(t, config.Watch{})
+	f.base.RestartWith(func(settings *config.Config) { settings.DeliveryHook = []string{"false"} })
+	f.station.Send("photo", 1000, api.SendOptions{})
+	f.Clock.Advance(24 * time.Hour)
+	f.truck.Visit(f.station, f.base)
+	f.expectDays(f.base, api.FileQuery{}, completeDay, openDay)
+	roletest.WaitUntil(t, "the hook has failed", func() bool { return f.base.FindWarning("delivery_hook_failed") != "" })
+	f.base.RemoveTree("/node/delivered/north")
+	f.expectDays(f.base, api.FileQuery{}, "0 pending, incomplete: 1 file missing at the base: photo", openDay)
+}
+
 func TestDaysOfASilentStationAreUnknown(t *testing.T) {
 	f := newRecorderFleet(t, config.Watch{})
 	south := f.StartNode("south", fleet.RoleStation, 1<<30)

@@ -66,6 +66,9 @@ func (c *Core) needsHistory(query api.FileQuery) bool {
 // ListDayTotals implements [Service] for a role without a history.
 func (c *Core) ListDayTotals() []history.DayTotal { return nil }
 
+// ListLost implements [Service] for the roles that deliver nothing.
+func (c *Core) ListLost(context.Context, api.FileQuery) ([]api.File, error) { return nil, nil }
+
 // ListUnfinished implements [Service] for the roles that deliver nothing.
 func (c *Core) ListUnfinished(api.FileQuery) ([]api.File, error) { return nil, nil }
 

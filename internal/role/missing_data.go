@@ -32,6 +32,14 @@ func (m missingData) addUndelivered(file api.File) {
 	m.addFile(file, file.ListDates(), cause)
 }
 
+// addLost adds the results of [Service.ListLost].
+func (m missingData) addLost(files []api.File) {
+	for _, file := range files {
+		file.State = fleet.FileAccepted // It counts on the dates of an undelivered file.
+		m.addFile(file, file.ListDates(), "missing at the base")
+	}
+}
+
 // addUnfinished adds the results of [Service.ListUnfinished], except on dates that are already incomplete.
 func (m missingData) addUnfinished(files []api.File) {
 	incomplete := maps.Clone(m)

@@ -28,6 +28,8 @@ type stationReports struct {
 	oldest stationReport
 	// unreportedName is an enrolled station that has never reported, and may not be deployed yet.
 	unreportedName string
+	// lacksHistory is set if the base has acked files whose dates it does not know.
+	lacksHistory bool
 }
 
 // readStationReports considers every station that is not revoked, or only stationName unless that is empty.
@@ -41,6 +43,7 @@ func readStationReports(service Service, stationName string) stationReports {
 		reports.limitCoverage(status.Time, "the day has not ended")
 		reports.checkWatches(status, c.Identity.Name, api.ListWarningCodes(status.Warnings))
 	default:
+		reports.lacksHistory = slices.Contains(api.ListWarningCodes(status.Warnings), "history_incomplete")
 		totals := service.ListDayTotals()
 		c.Node.WithState(func(state *node.State) {
 			for _, station := range ListCertificates(c.Node, state) {
@@ -111,6 +114,8 @@ func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayStat
 		return api.DayUnknown, "files of this day can still be written"
 	case r.oldest.coveredUntil.Before(closedAt):
 		return api.DayUnknown, r.oldest.reason
+	case r.lacksHistory:
+		return api.DayUnknown, "the base has lost a part of its history: run 'courier recover'"
 	}
 	reason = "every file is delivered"
 	if isEmpty {

@@ -43,7 +43,15 @@ func (a *archivalProgress) openSets(s *Store, notified custody.IDSet) error {
 		err = exemptFile.repairReplicas(a.exempt)
 	}
 	a.reportSets()
+	a.shareUploaded(notified)
 	return err
+}
+
+// shareUploaded updates Store.uploaded. It must be called while the file that the hook has moved is still pinned.
+func (a *archivalProgress) shareUploaded(notified custody.IDSet) {
+	a.store.mutex.Lock()
+	defer a.store.mutex.Unlock()
+	a.store.uploaded = a.archived.Union(a.uploadedUnconfirmed.Load().Subtract(notified))
 }
 
 func (a *archivalProgress) saveSets() (err error) {
@@ -94,19 +102,4 @@ func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) e
 		a.exempt = a.exempt.Union(custody.NewIDSet(entry.ID))
 	}
 	return err
-}
-
-// HasIntactFile reports whether the base has the content of the delivered file id, as far as its attributes show.
-func (s *Store) HasIntactFile(id manifest.FileID) (bool, error) {
-	entry, err := s.history.GetEntry(id)
-	if entry == nil {
-		return false, err
-	}
-	copies, err := s.history.ListCopies(entry.ContentKey())
-	for _, other := range copies {
-		if isIntact, _ := s.hasContent(s.LocateFile(other), other, false); isIntact { // An unreadable file is of no use.
-			return true, nil
-		}
-	}
-	return false, errors.Join(err, s.layout.checkMounted(s.fs))
 }

@@ -209,6 +209,7 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconfirmed bool, err error) {
 	s := n.store
 	err = s.usePinned(id, func(entry *history.Entry) error {
+		defer n.archival.shareUploaded(n.notified)
 		wasUploaded := n.archival.uploadedUnconfirmed.Load().Contains(id)
 		if !s.HasFile(entry) {
 			return n.archival.recordResult(entry, wasUploaded)
@@ -230,6 +231,9 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		}
 		_, missingErr := s.fs.Lstat(location.String())
 		notification := Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent, IsMissing: missingErr != nil}
+		s.mutex.Lock()
+		s.pin.isUploading = !notification.IsMissing
+		s.mutex.Unlock()
 		if err := s.options.Notify(ctx, notification); err != nil {
 			return err
 		}
@@ -259,6 +263,7 @@ func (s *Store) checkCurrent(entry *history.Entry, location treePath) (isCurrent
 
 // updateStatus keeps the latest error until nothing is pending, and returns it.
 func (n *notifier) updateStatus(err error) error {
+	n.archival.shareUploaded(n.notified)
 	pendingCount := n.findPending().Len()
 	s := n.store
 	s.mutex.Lock()

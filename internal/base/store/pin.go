@@ -14,8 +14,10 @@ const maxPinWait = 10 * time.Second
 
 // A pin keeps the deliverer from moving or replacing the file that the hook is reading.
 type pin struct {
-	entry       *history.Entry
-	hasTimedOut bool // guarded by Store.mutex
+	entry *history.Entry
+	// Store.mutex guards the remaining fields.
+	hasTimedOut bool
+	isUploading bool // the hook has got the file, and may move it
 }
 
 // blocksDelivery accepts a nil pin.

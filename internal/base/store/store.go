@@ -139,6 +139,7 @@ type Store struct {
 	dependencies    *dependencyIndex
 	incomingBytes   int64         // of the pieces that have a writer
 	notified        custody.IDSet // a copy of the notifier's
+	uploaded        custody.IDSet // the files that the hook has taken, including those not yet reported as archived
 	conflictCount   int
 	unnotifiedCount int
 	notifyErr       error

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -31,30 +32,39 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 		isRequested[request.ID] = true
 		failuresByID[request.ID] = request.Reason
 	}
-	var unrequested, awaited, unavailable []api.File
+	var unrequested, awaited, unanswered, unavailable []api.File
 	var unrequestedIDs []string
 	for _, file := range absent {
 		switch {
 		case slices.ContainsFunc(file.ids, func(id string) bool { return !isRequested[id] }):
 			unrequested = append(unrequested, file.File)
 			unrequestedIDs = append(unrequestedIDs, file.ids...)
-		case slices.ContainsFunc(file.ids, func(id string) bool { return failuresByID[id] == "" }):
-			awaited = append(awaited, file.File)
-		default:
+		case !slices.ContainsFunc(file.ids, func(id string) bool { return failuresByID[id] == "" }):
 			file.Reason = failuresByID[file.ids[len(file.ids)-1]]
 			unavailable = append(unavailable, file.File)
+		case r.isUnreachable(file.Station):
+			unanswered = append(unanswered, file.File)
+		default:
+			awaited = append(awaited, file.File)
 		}
 	}
 	r.printFiles("lost", "no station can send %s again", unavailable)
+	r.printFiles("lost", "%s of a station that is overdue or revoked; the request stays open", unanswered)
 	if len(awaited) > 0 {
 		r.deferWork("repeat this command after a round trip, which brings %s", display.FormatCount(len(awaited), "requested file"))
 	}
 	r.printFiles("lost", "the base has no verified copy of %s", unrequested)
 	if len(unrequested) == 0 || !r.proposeStep(StepResend, "ask the stations for those files. Each is delivered a second time, "+
-		"also if an uplink has already taken it; --ignore-missing leaves out the files that an uplink may have moved.") {
+		"also if an uplink has already taken it; --ignore-missing leaves out the files that an uplink may have moved, unless the hook still awaits them.") {
 		return nil
 	}
 	return r.requestResend(ctx, unrequestedIDs)
+}
+
+func (r *recovery) isUnreachable(name string) bool {
+	return slices.ContainsFunc(r.status.Fleet, func(member api.Member) bool {
+		return member.Name == name && (member.State == api.MemberOverdue || member.State == api.MemberRevoked)
+	})
 }
 
 func (r *recovery) requestResend(ctx context.Context, ids []string) error {
@@ -87,20 +97,9 @@ func (r *recovery) requestResend(ctx context.Context, ids []string) error {
 func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult, error) {
 	resultsByID, intactCount := map[string]api.VerifyResult{}, 0
 	r.printLine("note", "verifying the delivered files; --since limits that")
-	// The verification omits a superseded version that is gone, although the hook may not have uploaded it.
-	err := r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered, Since: r.Since}, func(file api.File) error {
-		if file.AwaitsArchive && !file.Duplicate {
-			resultsByID[file.ID] = api.VerifyMissing
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	err = api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
+	err := api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
 		if file.Result == api.VerifyIntact {
 			intactCount++
-			delete(resultsByID, file.ID)
 		} else {
 			resultsByID[file.ID] = file.Result
 		}
@@ -112,8 +111,29 @@ func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult
 	return resultsByID, err
 }
 
+// findLostIDs returns the files that await the hook and that the base lacks. Only the base can tell them from
+// those that its hook is moving.
+func (r *recovery) findLostIDs(ctx context.Context) (map[string]bool, error) {
+	isLost := map[string]bool{}
+	if r.status.UnarchivedFiles == 0 {
+		return isLost, nil
+	}
+	if r.hasWarning("history_lost") { // Acks can arrive without the news of their uploads, which older relays drop.
+		r.printLine("note", "lost uploads are listed once delivery has resumed, because relays may still bring news of them")
+		return isLost, nil
+	}
+	return isLost, api.LostFilesEndpoint.Stream(ctx, r.client, api.Empty{}, func(id string) error {
+		isLost[id] = true
+		return nil
+	})
+}
+
 func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, err error) {
 	resultsByID, err := r.verifyFiles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	isLost, err := r.findLostIDs(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -121,24 +141,32 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		station, sha256 string
 		path            api.Path
 	}
-	duplicateIDs := map[contentKey][]string{}
+	duplicateIDs, isResent := map[contentKey][]string{}, map[string]bool{}
 	isHistoryIncomplete := r.hasWarning("history_incomplete")
 	err = r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered}, func(file api.File) error {
+		if file.ResendOf != "" {
+			isResent[file.ResendOf] = true
+		}
 		if key := (contentKey{file.Station, file.SHA256, file.Path}); file.Duplicate {
 			duplicateIDs[key] = append(duplicateIDs[key], file.ID)
+			return nil
 		}
 		result := resultsByID[file.ID]
-		if file.SHA256 == "" && (isHistoryIncomplete || file.AwaitsArchive) { // A catalogue may still have its path.
+		if file.SHA256 == "" && (isHistoryIncomplete || isLost[file.ID]) { // A catalogue may still have its path.
 			result = api.VerifyUnrecorded
 		}
 		isDamaged := result == api.VerifyChanged || result == api.VerifyUnreadable
-		isUploaded := !file.ArchivedAt.IsZero() || r.IgnoresMissing
-		if isDamaged || result != "" && !isUploaded {
-			file.Reason = string(result)
+		isMissing := result != "" && file.ArchivedAt.IsZero() && !r.IgnoresMissing
+		if file.AwaitsArchive {
+			isMissing = isLost[file.ID]
+		}
+		if isDamaged || isMissing {
+			file.Reason = string(cmp.Or(result, api.VerifyMissing))
 			absent = append(absent, absentFile{File: file})
 		}
 		return nil
 	})
+	absent = slices.DeleteFunc(absent, func(file absentFile) bool { return isResent[file.ID] }) // The resend stands for it.
 	for index, file := range absent {
 		absent[index].ids = append([]string{file.ID}, duplicateIDs[contentKey{file.Station, file.SHA256, file.Path}]...)
 	}

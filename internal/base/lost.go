@@ -1,0 +1,46 @@
+package base
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"courier/internal/api"
+	"courier/internal/role"
+	"courier/internal/storage/history"
+)
+
+// ListLost implements [role.Service].
+func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []api.File, err error) {
+	filter, err := role.ParseFileQuery(s.resolveDestination(query))
+	if err != nil {
+		return nil, err
+	}
+	lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The files of an unmounted disk are missing too.
+		return nil, err
+	}
+	for id := range lost.All() {
+		entry, err := s.store.History().GetEntry(id)
+		if err != nil {
+			return nil, err
+		} else if entry != nil && entry.Outcome != history.Duplicate && filter.Matches(id, entry.AcceptedAt, entry.Path) {
+			files = append(files, s.describeDelivery(entry))
+		}
+	}
+	return files, nil
+}
+
+// listLostIDs implements [api.LostFilesEndpoint].
+func (s *Service) listLostIDs(ctx context.Context, _ api.Empty, emit func(string) error) error {
+	lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived())
+	if err != nil {
+		return err
+	}
+	for id := range lost.All() {
+		if err := emit(id.String()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
