@@ -47,7 +47,7 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 		if result, isAttempted := s.resendResults.Load(id); isAttempted && (result == nil || s.Clock.Uptime() < s.resendRetries[id].dueUptime) {
 			continue
 		}
-		file, err := s.store.Resend(ctx, id, uint8(s.Config.LossTolerance))
+		file, err := s.store.Resend(ctx, id, uint8(s.Config.LossTolerance), s.precedesRestore)
 		switch {
 		case ctx.Err() != nil:
 			return

@@ -92,3 +92,27 @@ func TestScenarioNextHookGetsAVersionThatWasExtended(test *testing.T) {
 		}
 	})
 }
+
+func TestScenarioEmptiedBaseRemembersThatItHadAHook(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		t.toggleHook()
+		t.base.loseState(rules.FaultWipe)
+		t.deliverVersions(2)
+		t.replaceBaseDisk(false)
+	})
+}
+
+func TestScenarioRestoredStationResendsAnOutdatedCopy(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		station := t.stations[0]
+		t.stopUploads()
+		path := station.newSource("sent", "")
+		for number := range 2 {
+			station.takeBackup()
+			station.sendVersion(path, newIncompressibleContent(number, 1000))
+			t.runContactRound(time.Second)
+		}
+		station.loseState(rules.FaultRollback)
+		t.replaceBaseDisk(false)
+	})
+}

@@ -72,6 +72,21 @@ func (a *archivalProgress) reportSets() {
 // reportHook must be repeated, because a replaced base can receive a later statement of its predecessor.
 func (s *Store) reportHook() { s.reportArchival(custody.Archival{HasHook: s.options.Notify != nil}) }
 
+// reportMissingHook also restores the record that the base has had a hook, which its store may have lost.
+func (s *Store) reportMissingHook() error {
+	defer s.reportHook()
+	file := s.newIDSetFile(exemptFileName)
+	exempt, hadHook, err := file.loadIDs()
+	if !hadHook || err != nil {
+		return err
+	}
+	if !s.options.IsArchivalRequired {
+		s.options.IsArchivalRequired = true
+		s.reportArchival(custody.Archival{HasHook: true, Exempt: exempt})
+	}
+	return file.repairReplicas(exempt)
+}
+
 func (s *Store) reportArchival(statement custody.Archival) {
 	if s.options.ReportArchival != nil {
 		statement.Time = s.options.Now()

@@ -95,10 +95,7 @@ func (s *Store) resetLostHookProgress() error {
 func (s *Store) startNotifier() error {
 	file := s.newIDSetFile(notifiedFileName)
 	if s.options.Notify == nil {
-		s.reportHook()
-		hadHook, err := existsAny(s.fs, s.newIDSetFile(exemptFileName).paths...)
-		s.options.IsArchivalRequired = s.options.IsArchivalRequired || hadHook
-		return err
+		return s.reportMissingHook()
 	}
 	notified, exists, err := file.loadIDs()
 	switch {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,8 @@ func (f *File) GetSourcePath() string {
 // if that is unchanged, so a request can never obtain anything that was not sent before. It returns nil without
 // an error if an earlier resend answers the request. It fails if that has expired, or if the path has a newer
 // version and the file is not unarchived.
-func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8) (*File, error) {
+// precedesRestore is [Request.PrecedesRestore].
+func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance uint8, precedesRestore func(manifest.FileID) bool) (*File, error) {
 	file, err := s.GetFile(id)
 	switch {
 	case err != nil:
@@ -61,6 +63,13 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 		return nil, piece.ErrQuotaExceeded
 	}
 	request := Request{SourcePath: plan.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, ResendOf: plan.ID}
+	if plan.isUnarchived && plan.isNewest && precedesRestore(plan.latestPosition) { // The store may have lost a later version.
+		in, err := s.openUnchangedSource(ctx, request, plan)
+		plan.isNewest = err == nil
+		if err == nil {
+			in.file.Close()
+		}
+	}
 	var src *source
 	if plan.isUnarchived {
 		src, err = s.resendFromCopy(ctx, request, plan)
@@ -78,19 +87,21 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 type resendPlan struct {
 	File
 	isNewest, isUnarchived bool
+	latestPosition         manifest.FileID // of the newest version in the store
 }
 
 // planResend returns nil if no resend is due. Several IDs can have one version, so it compares contents.
 // The caller has locked the path.
 func (s *Station) planResend(file *File) (*resendPlan, error) {
 	isUnarchived := s.selectUnarchived()
-	plan := &resendPlan{File: *file, isNewest: true, isUnarchived: isUnarchived(file.ID)}
+	plan := &resendPlan{File: *file, isNewest: true, isUnarchived: isUnarchived(file.ID), latestPosition: file.GetPosition()}
 	latest, err := s.GetLatest(file.Path)
 	if err != nil {
 		return nil, err
 	} else if latest == nil || latest.ID == file.ID {
 		return plan, nil
 	}
+	plan.latestPosition = latest.GetPosition()
 	answers, err := s.listAnswers(plan, latest)
 	switch {
 	case !plan.isUnarchived && latest.ContentKey() != file.ContentKey() && latest.State != fleet.FileExpired:
@@ -168,19 +179,26 @@ func (s *Station) resendFromSpool(ctx context.Context, a *acceptance, request Re
 }
 
 func (s *Station) resendFromSource(ctx context.Context, request Request, plan *resendPlan) (*source, error) {
+	in, err := s.openUnchangedSource(ctx, request, plan)
+	if err != nil {
+		return nil, err
+	}
+	defer in.file.Close()
+	request.FS, request.Expected = s.options.SourceFS, in.info
+	return s.storeResend(&acceptance{input: newDerivedInput(ctx, request, in.file, plan.SizeBytes, plan.ModTime)}, plan)
+}
+
+func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan *resendPlan) (*input, error) {
 	request.FS = s.options.SourceFS
 	in, err := openInput(ctx, s.options.FS, request)
 	if err != nil {
 		return nil, err
 	}
-	defer in.file.Close()
-	if hasPrefix, err := in.matchPrefix(&plan.File); err != nil {
-		return nil, err
-	} else if !hasPrefix || in.info.Size() != plan.SizeBytes {
-		return nil, fmt.Errorf("%q has changed since it was sent", request.SourcePath)
+	if hasPrefix, err := in.matchPrefix(&plan.File); err != nil || !hasPrefix || in.info.Size() != plan.SizeBytes {
+		in.file.Close()
+		return nil, cmp.Or(err, fmt.Errorf("%q has changed since it was sent", request.SourcePath))
 	}
-	request.Expected = in.info
-	return s.storeResend(&acceptance{input: newDerivedInput(ctx, request, in.file, plan.SizeBytes, plan.ModTime)}, plan)
+	return in, nil
 }
 
 // storeResend completes a, and stores its input under a new ID. Unless plan.isNewest, the resend keeps its
