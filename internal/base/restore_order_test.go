@@ -1,12 +1,17 @@
 package base_test
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/custody"
+	"courier/internal/node"
 	"courier/internal/role/roletest"
+	"courier/internal/storage/vfs"
 )
 
 // sendOnce is sendText for a source that is then deleted, so that no resend can confirm the version.
@@ -128,4 +133,24 @@ func TestUnconfirmedVersionSurvivesAnotherRestore(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStationAnswersAgainIfAPowerLossTookItsClearance(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		const ledgerPath = "/node/store/gossip/records.log"
+		x.backUpNode(x.base)()
+		x.fast.Visit(x.base, x.station) // It never returns with the answer.
+		var clearance []byte
+		x.station.GetCore().Node.WithState(func(state *node.State) {
+			facts := state.Ledger.Facts()
+			clearance = facts[slices.IndexFunc(facts, func(fact *custody.Record) bool { return fact.Body.Kind() == custody.KindClearance })].Encoded
+		})
+		x.station.RestartWith(func(*config.Config) {
+			ledger, err := vfs.ReadFile(x.station.Disk, ledgerPath)
+			x.requireSuccess(err, vfs.WriteFileAtomic(x.station.Disk, ledgerPath, ledger[:bytes.Index(ledger, clearance)], 0o600))
+		})
+		x.sendOnce("event", "1")
+		x.slow.Visit(x.station, x.base)
+		x.expectOutput("event", "1")
+	})
 }

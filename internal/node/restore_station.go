@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/node/lineage"
 )
 
@@ -57,8 +58,10 @@ func (n *Node) prepareClearance() *custody.Clearance {
 		return nil
 	}
 	unoffered.answered = latest.ID()
-	own := n.Lineage.GetState()
-	isAnswered := slices.ContainsFunc(ledger.GetTakeoverAnswer(n.Identity.ID).VersionLists, func(list *custody.VersionList) bool { return own.HasRun(list.Epoch) })
+	// A power loss or damage can take either half of an answer.
+	own, answer := n.Lineage.GetState(), ledger.GetTakeoverAnswer(n.Identity.ID)
+	isAnswered := slices.ContainsFunc(answer.VersionLists, func(list *custody.VersionList) bool { return own.HasRun(list.Epoch) }) &&
+		slices.ContainsFunc(answer.FirstNewIDs, func(first manifest.FileID) bool { return own.HasRun(first.Epoch) })
 	// Any earlier answer covers this run, which declares itself later before it offers a file.
 	for first := range unoffered.getFiles().Ranges() {
 		isAnswered = isAnswered && (first.Epoch == n.Epoch || ledger.IsCleared(latest.ID(), first))
