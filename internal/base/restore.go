@@ -10,6 +10,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/node/lineage"
+	"courier/internal/role"
 	"courier/internal/storage/history"
 )
 
@@ -36,6 +37,19 @@ func (s *Service) countUnrecorded() int {
 		return int(count)
 	}
 	return 0
+}
+
+// GetHistoryGap implements [role.Service].
+func (s *Service) GetHistoryGap() role.HistoryGap {
+	switch unrecorded := s.store.ListUnrecorded(); {
+	case unrecorded.IsEmpty():
+		return role.HistoryGap{}
+	case s.countUnrecorded() > 0: // Another copy of this base may still be delivering.
+		return role.HistoryGap{End: s.Clock.Now(), MayHaveLosses: true}
+	default:
+		hasUnarchived := !unrecorded.Subtract(s.Node.ListUnarchived()).Equal(unrecorded)
+		return role.HistoryGap{End: s.Node.Lineage.GetRestoredAt(), MayHaveLosses: hasUnarchived}
+	}
 }
 
 func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {

@@ -13,6 +13,7 @@ import (
 	"courier/internal/base"
 	"courier/internal/config"
 	"courier/internal/fleet"
+	"courier/internal/role"
 	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
 )
@@ -120,6 +121,27 @@ func (x restoreFleet) expectWarning(code string, isExpected bool) {
 	if message := x.base.FindWarning(code); (message != "") != isExpected {
 		x.Errorf("warning %s is %q, expected its presence to be %t", code, message, isExpected)
 	}
+}
+
+func TestRestoredBaseDoesNotListAForgottenDayAsEmpty(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.sendText("recorded", "1")
+		x.fast.Visit(x.station, x.base)
+		restore := x.backUpNode(x.base)
+		x.sendText("forgotten", "1")
+		x.fast.Visit(x.station, x.base)
+		x.base.GetCore().Clock.(*roletest.Clock).Advance(48 * time.Hour)
+		restore()
+		x.fast.Visit(x.base, x.station, x.station, x.base)
+		for _, expected := range []string{"unknown: the base has lost a part of its history", "complete: every file is delivered, but the history may lack some"} {
+			days, err := role.ListDays(x.Context(), x.base.Service, api.FileQuery{})
+			x.requireSuccess(err)
+			if actual := string(days[0].State) + ": " + days[0].Reason; !strings.HasPrefix(actual, expected) {
+				x.Errorf("the first day is %q, expected %q", actual, expected)
+			}
+			x.confirmBase(api.Confirmation{AcceptsHistory: true})
+		}
+	})
 }
 
 func TestRestoredBaseDeliversARevertedVersion(t *testing.T) {

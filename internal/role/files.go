@@ -66,6 +66,9 @@ func (c *Core) needsHistory(query api.FileQuery) bool {
 // ListDayTotals implements [Service] for a role without a history.
 func (c *Core) ListDayTotals() []history.DayTotal { return nil }
 
+// GetHistoryGap implements [Service] for the roles that deliver nothing.
+func (c *Core) GetHistoryGap() HistoryGap { return HistoryGap{} }
+
 // ListLost implements [Service] for the roles that deliver nothing.
 func (c *Core) ListLost(context.Context, api.FileQuery) ([]api.File, error) { return nil, nil }
 

@@ -21,6 +21,14 @@ type stationReport struct {
 	reason string
 }
 
+// HistoryGap describes the deliveries that a restored base knows only by their acks, which have no dates.
+type HistoryGap struct {
+	// End follows the acceptance of each.
+	End time.Time
+	// MayHaveLosses is false if the operator has accepted the gap, and none of them awaits the delivery hook.
+	MayHaveLosses bool
+}
+
 // stationReports decides whether a day without missing data is complete or unknown.
 type stationReports struct {
 	now time.Time
@@ -28,8 +36,7 @@ type stationReports struct {
 	oldest stationReport
 	// unreportedName is an enrolled station that has never reported, and may not be deployed yet.
 	unreportedName string
-	// lacksHistory is set if the base has acked files whose dates it does not know.
-	lacksHistory bool
+	gap            HistoryGap
 }
 
 // readStationReports considers every station that is not revoked, or only stationName unless that is empty.
@@ -43,7 +50,7 @@ func readStationReports(service Service, stationName string) stationReports {
 		reports.limitCoverage(status.Time, "the day has not ended")
 		reports.checkWatches(status, c.Identity.Name, api.ListWarningCodes(status.Warnings))
 	default:
-		reports.lacksHistory = slices.Contains(api.ListWarningCodes(status.Warnings), "history_incomplete")
+		reports.gap = service.GetHistoryGap()
 		totals := service.ListDayTotals()
 		c.Node.WithState(func(state *node.State) {
 			for _, station := range ListCertificates(c.Node, state) {
@@ -114,11 +121,13 @@ func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayStat
 		return api.DayUnknown, "files of this day can still be written"
 	case r.oldest.coveredUntil.Before(closedAt):
 		return api.DayUnknown, r.oldest.reason
-	case r.lacksHistory:
+	case start.Before(r.gap.End) && r.gap.MayHaveLosses:
 		return api.DayUnknown, "the base has lost a part of its history: run 'courier recover'"
 	}
 	reason = "every file is delivered"
-	if isEmpty {
+	if start.Before(r.gap.End) {
+		reason += ", but the history may lack some"
+	} else if isEmpty {
 		reason = "no file was accepted"
 	}
 	if r.unreportedName != "" {
