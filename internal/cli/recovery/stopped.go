@@ -64,14 +64,29 @@ func (r *recovery) recoverStoppedNode() error {
 
 func (r *recovery) recoverIdentity() (*identity.Identity, error) {
 	self, err := identity.Load(r.Directory)
-	if err == nil || errors.Is(err, fs.ErrPermission) {
+	name := r.Name
+	switch {
+	case err == nil && r.isSuperseded(self):
+		r.printLine("found", "the fleet directory has a newer key for %s, so the fleet will refuse this one", self.Name)
+		name = self.Name
+	case err == nil || errors.Is(err, fs.ErrPermission):
 		return self, err
+	default:
+		r.printLine("found", "the node has no usable key: %v", err)
 	}
-	r.printLine("found", "the node has no usable key: %v", err)
-	if err := r.replaceKey(r.Name); err != nil {
+	if err := r.replaceKey(name); err != nil {
 		return nil, err
 	}
 	return identity.Load(r.Directory)
+}
+
+// isSuperseded cannot detect a revocation, which only a contact reveals.
+func (r *recovery) isSuperseded(self *identity.Identity) bool {
+	if r.Authority == nil || r.Authority.GetFingerprint() != self.GetFleetFingerprint() {
+		return false
+	}
+	certificates, err := r.Authority.ListCertificates(self.Name)
+	return err == nil && certificates[len(certificates)-1].Generation > self.Generation
 }
 
 // replaceKey enrolls the node again, with the role and the kind that the fleet directory has for name.
