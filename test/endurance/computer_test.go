@@ -73,6 +73,14 @@ func (d *deployment) listComputers() []*computer {
 	return append([]*computer{d.base, d.station}, d.relays...)
 }
 
+// crashFieldNode kills the station or a relay about once a day.
+func (d *deployment) crashFieldNode() {
+	if fieldComputers := d.listComputers()[1:]; d.contactRandom.IntN(24) == 0 {
+		fieldComputers[d.contactRandom.IntN(len(fieldComputers))].Kill()
+		d.counts["daemons killed"]++
+	}
+}
+
 // superviseDaemons starts each daemon that is not running, as systemd does, and samples the memory of the others.
 func (d *deployment) superviseDaemons() {
 	for _, c := range d.listComputers() {
@@ -80,7 +88,6 @@ func (d *deployment) superviseDaemons() {
 			// The unit of release 0.2.0 prefers the binary that its upgrade hook has installed.
 			pushedBinary, _ := filepath.EvalSymlinks(filepath.Join(c.Directory, releasePushDirectory, "courier"))
 			c.LaunchWithControl(cmp.Or(pushedBinary, c.installedBinary), d.getPath("clock"))
-			d.counts["starts of "+c.Name]++
 		} else if peakBytes, err := c.ReadPeakResidentBytes(); err == nil {
 			d.peakRSSBytesByRole[c.role] = max(d.peakRSSBytesByRole[c.role], peakBytes)
 		}

@@ -122,6 +122,7 @@ func (d *deployment) runHour() {
 		d.writeWatchedFiles()
 	}
 	d.clock.SetTime(d.now.Sub(d.start))
+	d.crashFieldNode()
 	d.superviseDaemons()
 	d.scanWatches()
 	if d.isRecording {
