@@ -32,9 +32,10 @@ func (c *checker) canBeReference(file *fileState) bool {
 	return file.RemoveWhen != "" || c.offerCounts[file.SHA256] > 1
 }
 
+// editsUndeliveredVersion also reports an edit that a restored base must rebuild after its basis has moved on.
 func (f *fileState) editsUndeliveredVersion() bool {
 	return slices.ContainsFunc(f.path.versions[:f.Version], func(earlier *fileState) bool {
-		return earlier.ContentSeed == f.ContentSeed && earlier.isAccepted && earlier.appearanceIndex == 0
+		return earlier.ContentSeed == f.ContentSeed && earlier.isAccepted && (earlier.appearanceIndex == 0 || f.isForgotten)
 	})
 }
 
@@ -140,9 +141,15 @@ func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPiec
 // isWithinTolerance reports whether id was protected, and faults have struck no more of its holders
 // than it tolerates. A delta also needs the base's output disk.
 func (c *checker) isWithinTolerance(id *idState) bool {
-	damagedCount := 0
+	damagedCount, firstIndex := 0, id.file.creationIndex
+	for _, earlier := range slices.Backward(id.file.path.versions[:id.file.Version]) { // A delta also needs their pieces.
+		if earlier.ContentSeed != id.file.ContentSeed || earlier.appearanceIndex != 0 || !c.canBeReplaced(id) {
+			break
+		}
+		firstIndex = earlier.creationIndex
+	}
 	for _, relay := range id.protectedBy {
-		if c.getNode(relay.Name).damageIndex > id.file.creationIndex {
+		if c.getNode(relay.Name).damageIndex > firstIndex {
 			damagedCount++
 		}
 	}
