@@ -58,6 +58,10 @@ one more loss in its first 140 histories (seed 4100138 at f0dca60, with `edits,l
 store and sent a new version of the path, and the base released the superseded basis because the new store reported nothing pending. Only one
 relay knew of the delta. The early release of superseded files is deleted, and the relays must now agree with the station's report.
 
+Seed 4101139 of the same run showed a loss that I had thought of and dismissed as the operator's own doing. Expiring a version made the
+relays drop the bytes of the next, protected one, and a full station could not store its replacement. An operator's expiry now passes the same
+filter as the station's own. The history records it at once, and the spool keeps the source until the expiry is published.
+
 ## The other seeds
 
 None of them lost a `protected` file, although their messages suggested faults in deltas or in the relay's store.

@@ -75,7 +75,8 @@ func isSpreading(s *scheduler.Scheduler, replacement manifest.Header) bool {
 
 // canArrive implements [store.News.CanArrive].
 func canArrive(s *scheduler.Scheduler, payload manifest.Header) bool {
-	return isOnLastHop(s, payload) || isWithinHops(s, payload, math.MaxInt) && fitsEveryRelay(s, payload)
+	return !s.Ledger().Settled().Contains(payload.ID) &&
+		(isOnLastHop(s, payload) || isWithinHops(s, payload, math.MaxInt) && fitsEveryRelay(s, payload))
 }
 
 // isOnLastHop reports whether payload needs no more space on any relay.

@@ -81,21 +81,9 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 	defer s.review.mutex.Unlock()
 	expired, current := s.listOrphanedParts(), s.getRevisions()
 	if current != s.review.revisions || s.review.hasWorkLeft {
-		payloads := s.store.ListDeltaPayloads()
-		var news store.News
-		var reported []manifest.FileID
+		news, reported := s.collectNews()
 		var support recodingSupport
-		s.Node.WithState(func(state *node.State) {
-			state.Scheduler.SetTime(state.Now())
-			support = getRecodingSupport(state)
-			reported = listReportedDeltas(state.Ledger, s.Identity.ID)
-			unusable := custody.NewIDSet(slices.Concat(reported, listBlockingDeltas(state.Scheduler, payloads))...)
-			news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
-			news.LacksBasis = state.Ledger.GetRequest(s.Identity.ID).Resend.Contains
-		})
-		news.IsSpreading = s.bindScheduler(isSpreading)
-		news.IsProtected = s.bindScheduler((*scheduler.Scheduler).IsProtected)
-		news.CanArrive = s.bindScheduler(canArrive)
+		s.Node.WithState(func(state *node.State) { support = getRecodingSupport(state) })
 		review := s.store.ReviewDeltas(ctx, news)
 		if support == recodingUnsupported {
 			reissue := s.store.ReissueRecoded(ctx, news)
@@ -109,9 +97,25 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 		return
 	}
 	s.publishCatalogue(ctx) // so that the base learns of a replacement no later than of the expiry
-	if err := s.publishExpiry(expired); err != nil {
+	if err := s.publishExpiry(expired, nil); err != nil {
 		s.Logger.Warn("cannot save the expiry of unusable deltas", "error", err)
 	}
+}
+
+// collectNews also returns the result of listReportedDeltas.
+func (s *Service) collectNews() (news store.News, reported []manifest.FileID) {
+	payloads := s.store.ListDeltaPayloads()
+	s.Node.WithState(func(state *node.State) {
+		state.Scheduler.SetTime(state.Now())
+		reported = listReportedDeltas(state.Ledger, s.Identity.ID)
+		unusable := custody.NewIDSet(slices.Concat(reported, listBlockingDeltas(state.Scheduler, payloads))...)
+		news = store.News{IsDelivered: state.Ledger.Delivered().Contains, IsUnusable: unusable.Contains, IsGivenUp: listFleetExpiries(state.Ledger).Contains}
+		news.LacksBasis = state.Ledger.GetRequest(s.Identity.ID).Resend.Contains
+	})
+	news.IsSpreading = s.bindScheduler(isSpreading)
+	news.IsProtected = s.bindScheduler((*scheduler.Scheduler).IsProtected)
+	news.CanArrive = s.bindScheduler(canArrive)
+	return news, reported
 }
 
 // bindScheduler returns a function that calls predicate with the node's scheduler locked.

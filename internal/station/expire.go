@@ -16,7 +16,7 @@ import (
 
 // ExpireFiles implements [role.Service].
 func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, error) {
-	var ids []manifest.FileID
+	var ids, carriers []manifest.FileID
 	var expired []api.File
 	unknownIDs := custody.NewIDSet(s.listUnknownFiles()...)
 	for _, text := range texts {
@@ -33,22 +33,25 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 		case file == nil:
 			return nil, fmt.Errorf("%w: the station has no file %s", api.ErrInvalidRequest, id)
 		case !file.IsSettled():
+			carriers = append(carriers, file.PayloadID)
 			ids, expired = append(ids, s.store.GiveUp(id)...), append(expired, s.DescribeEntry(&file.Entry, fleet.FileExpired))
 		case file.State == fleet.FileExpired:
 			ids = append(ids, id) // a disk fault may have lost the expiry before any peer had it
 		}
 	}
-	err := s.publishExpiry(append(ids, s.giveUpUnknownFiles(ids)...))
+	news, _ := s.collectNews()
+	err := s.publishExpiry(append(s.store.SelectExpirable(ids, news), s.giveUpUnknownFiles(ids)...), carriers)
 	s.publishExceptions(ctx) // so that the next relay carries the names with the expiry
 	return expired, err
 }
 
-// publishExpiry makes an expiry durable and frees its files.
-func (s *Service) publishExpiry(ids []manifest.FileID) error {
+// publishExpiry makes an expiry durable and frees its files. The store also settles givenUp, of which ids lacks
+// those that a later version needs on relays. reviewDeltas publishes their expiry.
+func (s *Service) publishExpiry(ids, givenUp []manifest.FileID) error {
 	var settled custody.IDSet
 	s.Node.WithState(func(state *node.State) {
 		state.Ledger.Expire(custody.NewIDSet(ids...))
-		settled = state.Ledger.Settled()
+		settled = state.Ledger.Settled().Union(custody.NewIDSet(givenUp...))
 	})
 	// A version that awaits its replacement has an expiry already, so Flush sees no change.
 	return errors.Join(s.Node.Flush(), s.store.RemoveSettled(settled.Contains))
@@ -62,6 +65,8 @@ func (s *Service) restoreExpiries() {
 		s.Logger.Warn("cannot read the expiries in the history", "error", err)
 	}
 	if len(ids) > 0 {
+		news, _ := s.collectNews()
+		ids = s.store.SelectExpirable(ids, news)
 		s.Node.WithState(func(state *node.State) { state.Ledger.Expire(custody.NewIDSet(ids...)) })
 	}
 }

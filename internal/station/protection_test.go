@@ -1,6 +1,7 @@
 package station_test
 
 import (
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -214,4 +215,29 @@ func TestProtectedDeltaStaysOnARelayThatHasNoRoomForItsReplacement(t *testing.T)
 	r.relays[0].Visit(r.station, r.base)
 	r.base.RemoveTree(fillerPath)
 	r.waitForDelivery(id, r.relays[0])
+}
+
+func TestProtectedDeltaSurvivesTheExpiryOfItsPredecessor(t *testing.T) {
+	for name, quotaBytes := range map[string]config.Size{"no room for the replacement": 100_000, "room": 1e6} {
+		t.Run(name, func(t *testing.T) {
+			r := newProtectedRoute(t)
+			r.setQuota(r.relays[0], quotaBytes)
+			first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
+			r.relays[1].Visit(r.station)
+			r.requireState(id, fleet.FileProtected)
+			r.expireFile(api.File{ID: first})
+			r.station.Restart()
+			r.requireState(first, fleet.FileExpired)
+			for range 2 {
+				r.getStationService().ReviewDeltas(t.Context())
+				r.relays[0].Visit(r.station)
+			}
+			r.relays[0].Visit(r.relays[1])
+			isKept := slices.ContainsFunc(r.relays[1].QueryFiles(api.FileQuery{}), func(file api.File) bool { return file.ID == first })
+			if expected := quotaBytes < 200_000; isKept != expected || r.station.Monitor.GetStatus().RetainedBytes > 0 != expected {
+				t.Fatalf("the relay keeps the expired version: %t, expected %t from it and the station", isKept, expected)
+			}
+			r.waitForDelivery(id, r.relays[:]...)
+		})
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/station/spool"
+	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
@@ -80,6 +81,10 @@ func (s *Station) fillInventory(files []*spoolFile) {
 		for _, src := range file.sources {
 			if s.history.Contains(src.getFileID()) {
 				src.status = statusRetained
+				if hasSuccessor[src.getFileID()] {
+					entry, _ := s.history.GetEntry(src.getFileID()) // After an error, the operator can repeat the expiry.
+					src.isGivenUp = entry != nil && entry.Outcome == history.Expired
+				}
 			} else if src.isVersion() {
 				sources = append(sources, src)
 			}

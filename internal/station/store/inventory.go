@@ -104,7 +104,7 @@ func (s *Station) addSource(src *source) {
 
 // setStatus gives src a status other than statusPending. The caller holds s.mutex.
 func (s *Station) setStatus(src *source, status sourceStatus) {
-	if src.isOffered() && status == statusObsolete { // the observer knows which sources are settled
+	if src.isOffered() && (status == statusObsolete || s.awaitsExpiry(src)) { // the observer knows which sources are settled
 		s.options.Observer.RemoveSource(src.ID)
 	}
 	s.totals.countSource(src, -1)
@@ -200,6 +200,9 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	if len(s.copies.versions)+len(s.copies.dropped) > 0 { // Some may have been archived.
 		s.deltas.revision++
 	}
+	if s.deltas.awaitsExpiry {
+		s.deltas.revision++
+	}
 	for id, src := range s.sources.All {
 		if src.status != statusRetained && isSettled(id) {
 			settled = append(settled, src)
@@ -217,7 +220,11 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	}
 	s.cache.removeFiles(settledIDs)
 	s.collectLayers()
-	return s.removeObsoleteSpools()
+	err := s.removeObsoleteSpools()
+	if slices.ContainsFunc(settledIDs, func(id manifest.FileID) bool { return !s.options.IsSettled(id) }) {
+		err = errors.Join(err, s.history.Sync()) // It is the only record of a deferred expiry.
+	}
+	return err
 }
 
 // settleSource processes the ack or the expiry of src.
@@ -227,7 +234,7 @@ func (s *Station) settleSource(src *source) error {
 	if s.options.IsDelivered(src.ID) || s.options.IsDelivered(entry.ID) {
 		entry.Outcome = history.Delivered
 	}
-	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.IsReplaced(src.ID)
+	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.IsSettled(manifest.MarkUnusable(src.ID))
 	s.mutex.Lock()
 	isWithdrawn := isMarked && !src.isGivenUp
 	// The file of an inquiry that has failed must be offered again.

@@ -21,6 +21,8 @@ type deltaTable struct {
 	replacementBytes int64
 	// chainBytes is the size that the basis files of the chains with an unsettled delta will have.
 	chainBytes int64
+	// awaitsExpiry reports that [Station.awaitsExpiry] is true for a retained source.
+	awaitsExpiry bool
 	// revision counts the changes that may affect a delta.
 	revision, collectedRevision, measuredRevision uint64
 }
@@ -186,8 +188,13 @@ func (s *Station) collectLayers() {
 		}
 	}
 	s.markKeptCopies(isNeeded)
+	s.deltas.awaitsExpiry = false
 	for _, src := range s.deltas.sources {
-		if src.status == statusRetained && !isNeeded[src] {
+		switch {
+		case src.status != statusRetained:
+		case s.awaitsExpiry(src):
+			s.deltas.awaitsExpiry = true
+		case !isNeeded[src]:
 			s.removeSource(src)
 		}
 	}

@@ -48,10 +48,7 @@ type Review struct {
 // Calls must not overlap.
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
 	review := s.replaceUnusable(ctx, news)
-	if len(review.Expired) > 0 {
-		isProtecting := s.findProtectingDeltas(news)
-		review.Expired = slices.DeleteFunc(review.Expired, func(id manifest.FileID) bool { return isProtecting[id] })
-	}
+	review.Expired = s.SelectExpirable(review.Expired, news)
 	return review
 }
 
@@ -114,6 +111,8 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 			expired = append(expired, s.listIncrements(src.secret.Delta.Previous)...)
 		}
 		switch {
+		case src.status == statusRetained && s.awaitsExpiry(src):
+			expired = append(expired, src.ID, src.getFileID())
 		case src.status == statusRetained || news.IsDelivered(src.ID):
 		case src.status == statusObsolete && src.ID.IsFile():
 			expired = append(expired, src.ID, manifest.MarkUnusable(src.ID))
@@ -130,54 +129,6 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 		}
 	}
 	return unusable, expired
-}
-
-// findProtectingDeltas returns the IDs and marks that must not be expired yet: those of each version that can still
-// be delivered without the station, and of its increments, until it has a protected replacement.
-func (s *Station) findProtectingDeltas(news News) map[manifest.FileID]bool {
-	report := s.options.GetBasisReport()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	results := map[*source]bool{nil: false}
-	var isDeliverable func(*source) bool
-	isDeliverable = func(src *source) bool {
-		result, isKnown := results[src]
-		switch {
-		case isKnown || src.status != statusPending && src.status != statusObsolete || !news.CanArrive(src.Header):
-		case !src.secret.Delta.HasReference():
-			result = true
-		case !src.secret.Delta.IsChained:
-		case news.IsDelivered(src.secret.Delta.Previous):
-			result = !news.IsUnusable(src.ID) || !news.LacksBasis(src.secret.Delta.Basis)
-		default:
-			result = isDeliverable(s.findPrevious(src)) || isDeliverable(s.sources.Get(src.secret.Delta.Previous))
-		}
-		results[src] = result
-		return result
-	}
-
-	isProtecting := map[manifest.FileID]bool{}
-	for id, src := range s.deltas.sources {
-		carrier := s.findSource(id)
-		isReplaced := carrier != src
-		if !id.IsFile() || !src.hasPrevious() || src.status == statusRetained || !carrier.isUnsettled() ||
-			carrier.isGivenUp || news.IsDelivered(id) || isReplaced && news.IsProtected(carrier.Header) {
-			continue
-		}
-		// While there is room, it suffices that the predecessor may still arrive.
-		if s.fitsAllowance(report) && isDeliverable(src) || isReplaced && s.findPrevious(src).isUnsettled() && s.shouldDeferExpiry(carrier, news) {
-			for _, keptID := range append(s.listIncrements(src.secret.Delta.Previous), id, manifest.MarkUnusable(id)) {
-				isProtecting[keptID] = true
-			}
-		}
-	}
-	return isProtecting
-}
-
-// shouldDeferExpiry reports whether the expiry of a file must wait for its replacement to spread. It must not while
-// the store exceeds its quota. The caller holds s.mutex.
-func (s *Station) shouldDeferExpiry(replacement *source, news News) bool {
-	return !replacement.isGivenUp && s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes && news.IsSpreading(replacement.Header)
 }
 
 // precedesVersion reports whether an unsettled version needs the increment src. The caller holds s.mutex.

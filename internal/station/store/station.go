@@ -61,8 +61,8 @@ type Options struct {
 	IsDelivered func(manifest.FileID) bool
 	// GetBasisReport is [custody.Ledger.GetBasisReport].
 	GetBasisReport func() custody.BasisReport
-	// IsReplaced reports a version whose expiry only makes way for a replacement; see [Review.Expired].
-	IsReplaced func(manifest.FileID) bool
+	// IsSettled reports whether the ledger has an ack or an expiry of an ID.
+	IsSettled func(manifest.FileID) bool
 	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.
 	GetRecodingConditions func() RecodingConditions
 	// SelectUnarchived, if not nil, returns a test for the delivered files that the base has yet to archive.
