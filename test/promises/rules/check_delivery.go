@@ -96,27 +96,16 @@ func (c *checker) checkOrder(file *fileState) {
 	path := file.path
 	index := slices.IndexFunc(file.ranks, func(r rank) bool { return r >= path.occupantRank })
 	if path.occupant != nil {
-		c.checkRuleUnless(c.findOrderExemption(file, path.occupantRank), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
+		c.checkRuleUnless(c.findOrderExemption(file), ruleOrder, index >= 0, "%s took the path after the newer %s", file, path.occupant)
 	}
 	path.occupant, path.occupantRank = file, file.ranks[max(index, 0)]
 }
 
-// findOrderExemption returns the faults that may have erased the evidence that the state newerRank is newer than
-// file: the loss of two of the station's stores together with its clock, or that of every record of the newer state.
-func (c *checker) findOrderExemption(file *fileState, newerRank rank) Exemption {
+// findOrderExemption applies if the loss of two of the station's stores, together with its clock, may have
+// erased the evidence that later versions are newer than file.
+func (c *checker) findOrderExemption(file *fileState) Exemption {
 	station := c.getNode(file.Station)
-	return cmp.Or(
-		exemptionUnorderedStores.grantIf(c.hasStationLostStore(file) && len(station.losses) > 1 && station.wasClockSetBack),
-		exemptionErasedVersion.grantIf(slices.ContainsFunc(file.path.appeared, func(newer *fileState) bool {
-			return slices.Max(newer.ranks) >= newerRank && c.isErased(newer)
-		})),
-	)
-}
-
-// isErased reports whether an operator has confirmed a base that will never hear of a delivered file
-// again, because its station has lost it too and no ack has returned.
-func (c *checker) isErased(file *fileState) bool {
-	return file.isAckLost && c.hasStationLostStore(file) && c.confirmationIndex > c.getNode(RoleBase).restoreIndex
+	return exemptionUnorderedStores.grantIf(c.hasStationLostStore(file) && len(station.losses) > 1 && station.wasClockSetBack)
 }
 
 // forgetDeliveries marks the files that appeared after the event at snapshotIndex.
@@ -133,7 +122,6 @@ func (c *checker) forgetDeliveries(snapshotIndex int) {
 // A confirmation permits one more delivery of each forgotten file whose ack has not returned.
 func (ConfirmationEvent) applyTo(c *checker) {
 	c.Counts["confirmations"]++
-	c.confirmationIndex = c.index
 	permittedCounts := map[*fileState]int{}
 	for text := range c.getNode(RoleBase).lines {
 		if file := c.getID(text).file; file != nil && file.isForgotten && permittedCounts[file] < len(file.ranks) {

@@ -81,7 +81,8 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 		appliedRule = ruleSurvival
 	}
 	v.Counts[countAccepted]++
-	if v.checkRule(appliedRule, outcome != "", "%s was not delivered; its IDs are %v", file, file.ids) {
+	v.checkRuleUnless(exemptionLostBasis.grantIf(outcome == "" && c.hasLostBasis(file)), appliedRule, outcome != "", "%s was not delivered; its IDs are %v", file, file.ids)
+	if outcome != "" {
 		v.Counts[outcome]++
 	}
 	if file.appearanceIndex > c.diskLossIndex && (len(file.deliveries) > 0 || file.countExpiries() == 0) { // See checkSecondCopies.
@@ -97,6 +98,22 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 		)
 		v.checkRuleUnless(exemption, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
+}
+
+// hasLostBasis reports whether file is a delta that its station has lost, and whose earlier content can
+// have been on a disk that the base has lost.
+func (c *checker) hasLostBasis(file *fileState) bool {
+	if file.isWatchedNow() || len(file.ids) == 0 || slices.ContainsFunc(file.ids, func(id *idState) bool {
+		return !id.isStoreLost || c.isWithinTolerance(id) && !c.canBeReplaced(id)
+	}) {
+		return false
+	}
+	for _, earlier := range c.files {
+		if earlier.ContentSeed == file.ContentSeed && earlier != file && earlier.creationIndex < c.diskLossIndex {
+			return true
+		}
+	}
+	return false
 }
 
 // findHookExemption excuses a delivery that a restored base knows only by its ack, and then warns of, or not at all.
@@ -139,7 +156,7 @@ func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPiec
 }
 
 // isWithinTolerance reports whether id was protected, and faults have struck no more of its holders
-// than it tolerates. A delta also needs the base's output disk.
+// than it tolerates.
 func (c *checker) isWithinTolerance(id *idState) bool {
 	damagedCount, firstIndex := 0, id.file.creationIndex
 	for _, earlier := range slices.Backward(id.file.path.versions[:id.file.Version]) { // A delta also needs their pieces.
@@ -153,7 +170,7 @@ func (c *checker) isWithinTolerance(id *idState) bool {
 			damagedCount++
 		}
 	}
-	return id.protectedBy != nil && damagedCount <= id.lossTolerance && (c.diskLossIndex == 0 || !c.canBeReplaced(id))
+	return id.protectedBy != nil && damagedCount <= id.lossTolerance
 }
 
 // checkPaths compares the last occupant of each path with its newest acked version and with the hook's last run.
@@ -185,7 +202,7 @@ func (c *checker) checkPaths(v *Verdict) {
 		if path.hasSeveralStates() || !isMet {
 			exemption := c.findConfirmationExemption(path.versions[expectedRank.getVersion()])
 			if occupant != nil {
-				exemption = cmp.Or(c.findOrderExemption(occupant, expectedRank), exemption)
+				exemption = cmp.Or(c.findOrderExemption(occupant), exemption)
 			}
 			v.checkRuleUnless(exemption, ruleNewest, isMet, "%s ends with %v, expected version %d", path.getNewest().Path, occupant, expectedRank.getVersion())
 		}
@@ -238,14 +255,7 @@ func (c *checker) checkEmptiness(v *Verdict) {
 	}
 	for name, node := range c.nodes {
 		if stated := node.listing.StatusCounts; node.lines != nil && (!c.hasAbandonedStation || node.listing.Role == RoleStation) {
-			lostCount := 0 // The base's row is the only trace of a lost file of which the station's new store has not heard.
-			for text, line := range node.lines {
-				if name == RoleBase && line.isPending() && c.getID(text).isStoreLost {
-					lostCount++
-				}
-			}
-			exemption := exemptionLostFileRow.grantIf(lostCount > 0 && stated.PieceCount == 0 && stated.PendingFiles <= lostCount)
-			v.checkRuleUnless(exemption, ruleRelease, stated.PieceCount+stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
+			v.checkRule(ruleRelease, stated.PieceCount+stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
 		}
 		for text, line := range node.lines {
 			v.checkRule(ruleRelease, line.State != StateSourceLost || node.listing.Role != RoleStation, "%s still lists %s as source-lost", name, text)

@@ -179,7 +179,6 @@ type checker struct {
 	prefixes, abandoned []*growthState
 	exposures           []exposure
 	hasAbandonedStation bool
-	confirmationIndex   int
 	diskLossIndex       int // the latest [FaultDiskLoss]
 	isRecovered         bool
 	isCleanedUp         bool

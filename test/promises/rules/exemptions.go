@@ -20,7 +20,6 @@ const (
 	exemptionUnknownRequest  Exemption = "unknown-request"
 	exemptionLostPush        Exemption = "lost-push"
 	exemptionDamagedPush     Exemption = "damaged-push"
-	exemptionLostFileRow     Exemption = "lost-file-row"
 )
 
 // The exemptions for a restored base.
@@ -32,7 +31,6 @@ const (
 	exemptionForgottenOccupant Exemption = "forgotten-occupant"
 	exemptionUnackedVersion    Exemption = "unacked-version"
 	exemptionAmbiguousRevert   Exemption = "ambiguous-revert"
-	exemptionErasedVersion     Exemption = "erased-version"
 	exemptionUnconfirmed       Exemption = "unconfirmed"
 	exemptionUnconfirmedHook   Exemption = "unconfirmed-hook"
 	exemptionExpiredSuccessor  Exemption = "expired-successor"
@@ -41,16 +39,17 @@ const (
 // The exemptions for a delta or an inquiry that the base cannot use.
 const (
 	exemptionOutdatedInquiry  Exemption = "outdated-inquiry"
+	exemptionLostBasis        Exemption = "lost-basis"
 	exemptionReplacedDelta    Exemption = "replaced-delta"
 	exemptionReplacementQuota Exemption = "replacement-quota"
 )
 
 var allExemptions = []Exemption{
 	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
-	exemptionLostPush, exemptionDamagedPush, exemptionLostFileRow,
+	exemptionLostPush, exemptionDamagedPush,
 	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenArchival, exemptionForgottenOccupant,
-	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionErasedVersion, exemptionUnconfirmed, exemptionUnconfirmedHook, exemptionExpiredSuccessor,
-	exemptionOutdatedInquiry, exemptionReplacedDelta, exemptionReplacementQuota,
+	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionUnconfirmedHook, exemptionExpiredSuccessor,
+	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota,
 }
 
 // grantIf returns e if isGranted, and otherwise no exemption.
