@@ -16,6 +16,9 @@ import (
 type Node interface {
 	// GetStatus returns a summary whose cost is independent of the file history.
 	GetStatus(ctx context.Context) (Status, error)
+	// GetLocalStatus returns the part of the status that describes the node's own store. It diagnoses no
+	// file and lists no other node.
+	GetLocalStatus(ctx context.Context) (Status, error)
 	// GetContacts returns Status.Contacts at a cost proportional to their number.
 	GetContacts(ctx context.Context) ([]Contact, error)
 	// ListFiles calls emit for each file that matches query, and stops at emit's first error.
@@ -58,8 +61,12 @@ var (
 	ErrWrongRole = errors.New("unsupported by the node's role")
 )
 
+type statusRequest struct {
+	IsLocal bool `json:"local,omitempty"`
+}
+
 var (
-	statusEndpoint     = Endpoint[Empty, Status]{Name: "status"}
+	statusEndpoint     = Endpoint[statusRequest, Status]{Name: "status"}
 	contactsEndpoint   = Endpoint[Empty, []Contact]{Name: "contacts"}
 	filesEndpoint      = Endpoint[FileQuery, File]{Name: "files"}
 	sendEndpoint       = Endpoint[SendRequest, SendEvent]{Name: "send"}
@@ -70,7 +77,10 @@ var (
 )
 
 func registerNode(server *Server, node Node) {
-	statusEndpoint.Handle(server, func(ctx context.Context, _ Empty) (Status, error) {
+	statusEndpoint.Handle(server, func(ctx context.Context, request statusRequest) (Status, error) {
+		if request.IsLocal {
+			return node.GetLocalStatus(ctx)
+		}
 		return node.GetStatus(ctx)
 	})
 	contactsEndpoint.Handle(server, func(ctx context.Context, _ Empty) ([]Contact, error) {

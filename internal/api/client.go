@@ -48,7 +48,12 @@ func (c *Client) WithDialer(dial DialFunc) *Client {
 
 // GetStatus calls [Node.GetStatus].
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
-	return statusEndpoint.Call(ctx, c, Empty{})
+	return statusEndpoint.Call(ctx, c, statusRequest{})
+}
+
+// GetLocalStatus calls [Node.GetLocalStatus].
+func (c *Client) GetLocalStatus(ctx context.Context) (Status, error) {
+	return statusEndpoint.Call(ctx, c, statusRequest{IsLocal: true})
 }
 
 // GetContacts calls [Node.GetContacts].

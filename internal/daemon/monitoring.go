@@ -98,6 +98,10 @@ func (d *daemon) GetStatus(context.Context) (api.Status, error) {
 	return status, nil
 }
 
+func (d *daemon) GetLocalStatus(context.Context) (api.Status, error) {
+	return d.monitor.GetStatusWithInventory(), nil
+}
+
 func (d *daemon) ListVisits(_ context.Context, emit func(api.Visit) error) error {
 	return d.monitor.ListVisits(emit)
 }

@@ -115,8 +115,28 @@ func (m *Monitor) addBacklog(status *api.Status, report *backlogReport) {
 		}
 	default:
 		status.PendingFiles, status.PendingBytes = report.Pending.FileCount, report.Pending.SizeBytes
-		role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) { status.PieceCount += file.Indexes.Len() })
+		_, status.PieceCount = m.countInventory()
 	}
+}
+
+// GetStatusWithInventory returns the store's status. At a relay and at the base, it adds the number of
+// stored pieces, and as PendingFiles that of their files.
+func (m *Monitor) GetStatusWithInventory() api.Status {
+	status := m.GetStoreStatus()
+	if m.Node.Identity.Role != fleet.RoleStation {
+		status.PendingFiles, status.PieceCount = m.countInventory()
+	}
+	return status
+}
+
+func (m *Monitor) countInventory() (fileCount, pieceCount int) {
+	role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) {
+		pieceCount += file.Indexes.Len()
+		if file.ID.IsFile() {
+			fileCount++
+		}
+	})
+	return fileCount, pieceCount
 }
 
 func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {

@@ -62,6 +62,21 @@ func checkFile(t *testing.T, observer *roletest.Node, expectedState fleet.FileSt
 	return file
 }
 
+func TestStatusWithInventoryHasTheCountsOfAWholeStatus(t *testing.T) {
+	c := startChain(t, 100*megabyte, 100*megabyte)
+	c.station.Send("data", megabyte, api.SendOptions{})
+	c.relay.Connect(c.station)()
+	listCounts := func(status api.Status) [3]int64 {
+		return [3]int64{int64(status.PendingFiles), int64(status.PieceCount), status.UsedBytes}
+	}
+	for _, observer := range []*roletest.Node{c.station, c.relay} {
+		counts, expected := listCounts(observer.Monitor.GetStatusWithInventory()), listCounts(observer.Monitor.GetStatus())
+		if counts != expected || counts[0] != 1 {
+			t.Errorf("pending files, pieces and used bytes are %v, expected %v with 1 file", counts, expected)
+		}
+	}
+}
+
 func TestOrdinaryDeliveryHasReasonsAndNoWarning(t *testing.T) {
 	c := startChain(t, 100*megabyte, 100*megabyte)
 	c.station.Send("data", megabyte, api.SendOptions{})

@@ -15,21 +15,29 @@ import (
 // reclaimTimeout is how long, in real time, a node that has its acks may take to free their space.
 const reclaimTimeout = 20 * time.Second
 
-func (n *node) getStatus(ctx context.Context) (status api.Status, err error) {
-	err = n.callDaemon(ctx, "get status", func(ctx context.Context) error {
-		status, err = n.client.GetStatus(ctx)
+// queryDaemon is [node.callDaemon] for a request with a response.
+func queryDaemon[Response any](
+	ctx context.Context, n *node, operation string, query func(context.Context) (Response, error),
+) (response Response, err error) {
+	err = n.callDaemon(ctx, operation, func(ctx context.Context) error {
+		response, err = query(ctx)
 		return err
 	})
-	return status, err
+	return response, err
 }
 
-// getContacts is for polling: unlike that of a status, its cost is independent of the files and the fleet.
-func (n *node) getContacts(ctx context.Context) (contacts []api.Contact, err error) {
-	err = n.callDaemon(ctx, "get contacts", func(ctx context.Context) error {
-		contacts, err = n.client.GetContacts(ctx)
-		return err
-	})
-	return contacts, err
+func (n *node) getStatus(ctx context.Context) (api.Status, error) {
+	return queryDaemon(ctx, n, "get status", n.client.GetStatus)
+}
+
+// getLocalStatus is for each slice: unlike that of a whole status, its cost is independent of the fleet.
+func (n *node) getLocalStatus(ctx context.Context) (api.Status, error) {
+	return queryDaemon(ctx, n, "get local status", n.client.GetLocalStatus)
+}
+
+// getContacts is for polling: its cost is also independent of the files.
+func (n *node) getContacts(ctx context.Context) ([]api.Contact, error) {
+	return queryDaemon(ctx, n, "get contacts", n.client.GetContacts)
 }
 
 // recordStatus records status. The caller has collected the deliveries since fetching it.

@@ -40,7 +40,7 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 	if err != nil {
 		return false, err
 	}
-	statuses, err := queryEnds(ctx, connections, (*node).getStatus)
+	statuses, err := queryEnds(ctx, connections, (*node).getLocalStatus)
 	if err == nil && e.RealTime {
 		// Waiting comes last, so that a slow daemon does not delay a cut at endSeconds.
 		err = e.timeline.waitForHostClock(ctx, endSeconds)
