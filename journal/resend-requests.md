@@ -36,7 +36,7 @@ cases, and built only the last.
 | Write a resend only if the base has a record of an operator's request | A restore or an upgrade loses that record, and the answer would be dropped. |
 | **Write it unless a recorded copy accounts for it, and no operator has asked since that copy** | Chosen: `placement.IsRequested`. |
 
-A copy accounts for a resend if it was ever unconfirmed, or is itself a written resend. `request resend` adds the present copies of the
+A copy accounts for a resend if it was ever unconfirmed, is itself a written resend, or was written under a later ID. `request resend` adds the present copies of the
 version to a set that only grows. The next written copy is not in that set, so its history entry ends the request, and no second write
 has to be atomic with it. A dropped old resend gets the version number 0, because other duplicates confirm a version as the newest.
 
@@ -50,6 +50,10 @@ A request now follows its version and not its ID.
 
 Reading for the same kind found two more faults: an operator's request for an unconfirmed version was answered with a duplicate, and
 the confirmation withdrew it.
+
+After the change, 4,000 histories with restores of the base, requests and watches had no repeat and no unanswered request. Two
+sweeps of 1,000 with lost disks each found one more. A base that had lost its disk wrote a forgotten version under its second ID, and then
+wrote the resend too; that is the third kind of copy above. And a request was lost if the station had lost its store and then expired the new ID.
 
 ## The gap ends at the candidate
 

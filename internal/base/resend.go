@@ -2,6 +2,7 @@ package base
 
 import (
 	"errors"
+	"strings"
 
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
@@ -23,47 +24,47 @@ type versionKey struct {
 func (s *Service) renewResendRequests() {
 	s.requestMutex.Lock()
 	defer s.requestMutex.Unlock()
-	renewed, err := s.findExpiredResends()
-	s.Node.ChangeResendRequests(renewed, custody.IDSet{})
-	if err := errors.Join(err, s.redirectUnavailableRequests()); err != nil {
+	var open custody.IDSet
+	s.Node.WithState(func(state *node.State) { open = state.Ledger.ResendRequested().SelectFiles() })
+	if open.IsEmpty() {
+		return
+	}
+	unknown := s.selectUnknownToStations(open)
+	renewed, err := s.findExpiredResends(open, s.store.ListRepeatedRequests().Union(unknown))
+	var withdrawn []manifest.FileID
+	for id := range unknown.All() {
+		laterIDs, listErr := s.store.ListLaterIDs(id)
+		err = errors.Join(err, listErr)
+		if !laterIDs.IsEmpty() {
+			renewed = renewed.Union(laterIDs)
+			withdrawn = append(withdrawn, id)
+		}
+	}
+	s.Node.ChangeResendRequests(renewed, custody.NewIDSet(withdrawn...))
+	if err != nil {
 		s.Logger.Warn("cannot renew the requests for resends", "error", err)
 	}
 }
 
-// redirectUnavailableRequests asks for a version by the ID that a station gave it after the loss of its store.
-func (s *Service) redirectUnavailableRequests() error {
-	var open custody.IDSet
+// selectUnknownToStations returns the operator's requests among open whose IDs a station has lost with its store.
+func (s *Service) selectUnknownToStations(open custody.IDSet) custody.IDSet {
 	var records []*custody.Record
-	s.Node.WithState(func(state *node.State) {
-		if open = state.Ledger.ResendRequested().SelectFiles(); !open.IsEmpty() {
-			records = state.Ledger.ListCatalogueRecords()
-		}
-	})
-	if open.IsEmpty() {
-		return nil
-	}
+	s.Node.WithState(func(state *node.State) { records = state.Ledger.ListCatalogueRecords() })
+	var ids []manifest.FileID
 	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
-		if entry.State != catalogue.StateUnavailable || !open.Contains(entry.ID) {
-			continue
-		}
-		if ids, err := s.store.ListLaterIDs(entry.ID); err != nil {
-			return err
-		} else if !ids.IsEmpty() {
-			s.Node.ChangeResendRequests(ids, custody.NewIDSet(entry.ID))
+		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && open.Contains(entry.ID) && s.store.WasRequested(entry.ID) {
+			ids = append(ids, entry.ID)
 		}
 	}
-	return nil
+	return custody.NewIDSet(ids...)
 }
 
-// findExpiredResends returns the expired IDs of each version whose open requests have all been repeated. An
-// expiry ends a request, but the repetition may have followed it. No ID of the result has a repeated request, so each
-// repetition causes at most one resend.
-func (s *Service) findExpiredResends() (renewed custody.IDSet, err error) {
-	var open custody.IDSet
-	s.Node.WithState(func(state *node.State) { open = state.Ledger.ResendRequested() })
-	requestedOnce := open.Subtract(s.store.ListRepeatedRequests())
-	repeated := open.Subtract(requestedOnce)
-	if repeated.IsEmpty() {
+// findExpiredResends returns the expired IDs of each version whose open requests are all in renewable: those that
+// the station may not have known when it expired the version. A new request is not, so each causes at most one resend.
+func (s *Service) findExpiredResends(open, renewable custody.IDSet) (renewed custody.IDSet, err error) {
+	final := open.Subtract(renewable)
+	renewable = open.Subtract(final)
+	if renewable.IsEmpty() {
 		return renewed, nil
 	}
 	keysByID, expiredByKey := map[manifest.FileID]versionKey{}, map[versionKey]custody.IDSet{}
@@ -74,14 +75,14 @@ func (s *Service) findExpiredResends() (renewed custody.IDSet, err error) {
 			expiredByKey[key] = expiredByKey[key].Union(custody.NewIDSet(file.ID))
 		}
 	}
-	for id := range repeated.All() {
+	for id := range renewable.All() {
 		key := keysByID[id]
 		if entry, err := s.store.History().GetEntry(id); err != nil {
 			return renewed, err
 		} else if entry != nil && (entry.Outcome != history.Delivered || !entry.IsSuperseded) {
 			key = versionKey{entry.PathKey(), entry.SizeBytes, fleet.ConvertTime(entry.ModTime)}
 		}
-		if expired := expiredByKey[key]; expired.Subtract(requestedOnce).Len() == expired.Len() {
+		if expired := expiredByKey[key]; expired.Subtract(final).Len() == expired.Len() {
 			renewed = renewed.Union(expired)
 		}
 	}

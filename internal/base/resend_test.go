@@ -182,3 +182,15 @@ func TestRestoredBaseDropsAThirdIDDespiteAnUnrecordedSecond(t *testing.T) {
 		x.expectDuplicate(thirdID)
 	})
 }
+
+func TestRequestFollowsAVersionThatANewStoreHasExpired(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.deliverAndRemove()
+		x.station.ReplaceStationStore()
+		x.sendText("event", "1")
+		x.expirePendingFile()
+		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		x.expectOutput("event", "1")
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/node"
@@ -53,6 +54,9 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 			return
 		case errors.Is(err, piece.ErrQuotaExceeded) || errors.Is(err, store.ErrPending):
 			continue
+		case errors.Is(err, store.ErrUnknownFile):
+			err = errors.New(catalogue.ReasonUnknownFile + id.String())
+			s.scheduleResendRetry(id, err)
 		case err != nil:
 			s.scheduleResendRetry(id, err)
 		case file != nil:

@@ -24,3 +24,26 @@ func TestScenarioRequestForAnAbandonedFile(test *testing.T) {
 		t.requestResend(file.source)
 	})
 }
+
+func TestScenarioSecondIDAnswersARequestForALostFile(test *testing.T) {
+	for _, hasNewerVersion := range []bool{false, true} {
+		runScenario(test, nil, func(t *trial) {
+			station, relay := t.stations[0], t.relays[0]
+			path := station.newSource("sent", "")
+			t.hookFailsUntil.Store(new(time.Now().Add(time.Hour)))
+			station.sendVersion(path, newIncompressibleContent(1, 1000))
+			t.runContact(relay, station)
+			station.sendFiles(rules.SendOptions{Priority: 1, LossTolerance: 1}, path.getNewest())
+			t.runContact(relay, t.base)
+			t.replaceBaseDisk(true)
+			t.runContact(relay, t.base)
+			t.recoverBase(false)
+			if hasNewerVersion {
+				station.sendVersion(path, newIncompressibleContent(2, 1000))
+			}
+			for range 3 {
+				t.runContactRound(2 * time.Second)
+			}
+		})
+	}
+}

@@ -47,20 +47,19 @@ func (s *Store) RecordResendRequest(ids custody.IDSet) error {
 	return s.resends.repeated.addIDs(custody.NewIDSet(repeatedIDs...))
 }
 
+// WasRequested reports whether an operator has asked for the version of id again.
+func (s *Store) WasRequested(id manifest.FileID) bool { return s.resends.requested.Load().Contains(id) }
+
 // ListRepeatedRequests returns the files that an operator has asked for although they had been requested before.
 func (s *Store) ListRepeatedRequests() custody.IDSet { return *s.resends.repeated.Load() }
 
 // ListLaterIDs returns the duplicates of id that have arrived since an operator asked for it, unless that
 // request has had its delivery.
 func (s *Store) ListLaterIDs(id manifest.FileID) (ids custody.IDSet, err error) {
-	requested := s.resends.requested.Load()
-	if !requested.Contains(id) {
-		return ids, nil
-	}
 	copies, err := s.listCopiesByID(id)
 	for _, other := range copies {
 		switch {
-		case requested.Contains(other.ID):
+		case s.WasRequested(other.ID):
 		case other.Outcome != history.Duplicate:
 			return custody.IDSet{}, err
 		case !other.IsResend():

@@ -39,6 +39,9 @@ const (
 	StateDirectory fleet.FileState = "directory"
 )
 
+// ReasonUnknownFile, followed by the ID, is the reason of a [StateUnavailable] entry for a file of a lost store.
+const ReasonUnknownFile = "the station has no record of file "
+
 // ReasonResendArchived is the reason of a [StateUnavailable] entry on which the base archives the file. It
 // is part of the wire format, because a released base cannot read a record that has a new state.
 const ReasonResendArchived = "its resend is archived"

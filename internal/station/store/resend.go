@@ -18,6 +18,9 @@ import (
 // ErrPending reports a call of [Station.Resend] before the ack or expiry of the file's version was processed.
 var ErrPending = errors.New("the file is not settled")
 
+// ErrUnknownFile reports a call of [Station.Resend] for a file of which the store has no record.
+var ErrUnknownFile = errors.New("the file is unknown")
+
 // encodeOrigin shortens a source path that ends in the delivered path, as most do, to the directory
 // before it. Only a shortened origin ends in a slash.
 func encodeOrigin(request Request) string {
@@ -46,7 +49,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	case err != nil:
 		return nil, err
 	case file == nil:
-		return nil, fmt.Errorf("the station has no record of file %s", id)
+		return nil, ErrUnknownFile
 	case !file.IsSettled():
 		return nil, ErrPending
 	}
@@ -111,6 +114,9 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 	case len(answers) > 0:
 		return nil, fmt.Errorf("file %s followed it and was expired at the station; request that one", answers[0].ID)
 	case latest.ContentKey() != file.ContentKey() || plan.isUnarchived && latest.State == fleet.FileExpired:
+		if s.isVersionPending(file) {
+			return nil, ErrPending
+		}
 		plan.isNewest = false
 	case !latest.IsSettled():
 		return nil, ErrPending
@@ -122,6 +128,13 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 		plan.isUnarchived = isUnarchived(latest.ID)
 	}
 	return plan, nil
+}
+
+// isVersionPending reports whether the version of file is on its way under another ID, which may make a resend redundant.
+func (s *Station) isVersionPending(file *File) bool {
+	return len(s.listSources(history.Filter{}, func(src *source) bool {
+		return src.isOffered() && src.isListed() && src.secret.SHA256 == file.SHA256 && src.describeState().ContentKey() == file.ContentKey()
+	})) > 0
 }
 
 // listAnswers returns files that answer the request for plan.File. It includes one that has not expired, if any.
