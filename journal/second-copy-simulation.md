@@ -44,6 +44,7 @@ a permitted loss from another.
 | The remote never got the newest version as current. Its upload as unconfirmed had freed the station's copy. | a restore, and then a disk loss | Such an upload counts only once the version proves to be an older one. |
 | `recover` waited for ever for A. Its resend B was lost too, and the resend of B archived only B. | two disk losses | The station reports that a resend is archived. |
 | An older version took the path, because a station resent its kept copy as the newest. | a station whose backup lacks the newer version | After a restore, only an unchanged source proves that. |
+| The newest version stayed in `versions/`, because the resend of an older one had the same bytes and a higher ID. | two versions that differ only in their time | IDs order only copies of one version. |
 | No station warned of a missing hook. The old base's statement had a higher sequence number. | a replaced base | The base repeats its statement when it is overruled. |
 | An extended version stayed in the backlog for good, because the base had deleted it. | a removed hook | It stays for the next hook. |
 | Stations freed their copies, because only the ledger said that the base had had a hook. | a removed hook and an emptied store, before the first contact | The hook's progress files say so too. |
@@ -52,5 +53,5 @@ a permitted loss from another.
 I found the last row by reading, and no seed has shown it. For the fourth, a second resend that names A would have needed no new report, but would
 carry the backlog twice. A new state in the catalogue would make a released base discard the whole record, so the report is a fixed reason.
 
-Two of my six scripted histories first passed without their fixes. In one the resends had not yet arrived when the second disk was lost, and in the
+Two of my scripted histories first passed without their fixes. In one the resends had not yet arrived when the second disk was lost, and in the
 other no catalogue named the file. Reverting the fixes showed that.

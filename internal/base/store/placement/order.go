@@ -21,10 +21,11 @@ func (o Order) compareIDs(a, b manifest.FileID) int {
 
 // IsNewer reports whether a is a later version or increment of a path than b. Version numbers depend on the clock
 // once a station has lost its store, so they decide only where the IDs have no known order.
-// A resend has the position of the file that it repeats, and follows other copies of its content.
+// A resend has the position of the file that it repeats, and follows other copies of that version.
 func (o Order) IsNewer(a, b *history.Entry) bool {
 	x, y := a.GetPosition(), b.GetPosition()
-	if a.SHA256 == b.SHA256 || !a.ID.IsFile() || !b.ID.IsFile() {
+	isCopy := a.SHA256 == b.SHA256 && (x == y || a.ModTime.Equal(b.ModTime))
+	if isCopy || !a.ID.IsFile() || !b.ID.IsFile() {
 		x, y = a.ID, b.ID
 	}
 	switch {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -25,5 +26,16 @@ func TestIsNewerOrdersIncrementsAndVersions(t *testing.T) {
 		if order := Order(compareRuns); !order.IsNewer(test.newer, test.older) || order.IsNewer(test.older, test.newer) {
 			t.Errorf("%s: expected %+v to be newer than %+v, and not the reverse", name, test.newer, test.older)
 		}
+	}
+}
+
+func TestResendOfAnOlderVersionWithTheSameBytesIsNotNewer(t *testing.T) {
+	newResend := func(sequence, originalSequence uint32) *history.Entry {
+		return &history.Entry{
+			ID: manifest.FileID{Sequence: sequence}, ResendOf: manifest.FileID{Sequence: originalSequence}, ModTime: time.Unix(int64(originalSequence), 0),
+		}
+	}
+	if older, newer := newResend(5, 1), newResend(4, 3); Order(nil).IsNewer(older, newer) || !Order(nil).IsNewer(newer, older) {
+		t.Error("the resends have the order of their IDs, expected that of their originals")
 	}
 }
