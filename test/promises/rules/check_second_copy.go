@@ -52,7 +52,7 @@ func (e HookAbsenceEvent) applyTo(c *checker) {
 		needsWarning := node.listing.Role == RoleStation && e.AwaitsArchive && node.listing.StatusCounts.DeliveredFiles > 0
 		for _, id := range c.ids {
 			_, isUndelivered := node.lines[id.id]
-			isKnown := id.isAcked && !isUndelivered && id.file != nil && !id.file.isAckLost && (name == RoleBase || name == id.file.Station)
+			isKnown := id.baseAckIndex > c.getNode(RoleBase).lossIndex && !isUndelivered && id.file != nil && (name == RoleBase || name == id.file.Station)
 			needsWarning = needsWarning || isKnown && !c.isUploaded(id.file)
 		}
 		if needsWarning && node.lines != nil {
