@@ -62,6 +62,10 @@ Seed 4101139 of the same run showed a loss that I had thought of and dismissed a
 relays drop the bytes of the next, protected one, and a full station could not store its replacement. An operator's expiry now passes the same
 filter as the station's own. The history records it at once, and the spool keeps the source until the expiry is published.
 
+In seed 4201275 at 181a190 a station was restored from a backup and continued a chain that its lost run had already continued. The second
+successor overwrote the basis of the first, which was protected. The base could copy the basis whenever the run changes, but that is every
+growing file at each reboot. A restored station now starts new chains, which sends each growing file whole once.
+
 ## The other seeds
 
 None of them lost a `protected` file, although their messages suggested faults in deltas or in the relay's store.

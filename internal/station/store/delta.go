@@ -100,9 +100,10 @@ func (s *Station) findUnsentTip(a *acceptance) *tip {
 	return t
 }
 
-// continueTip accepts a nil tip.
+// continueTip accepts a nil tip. A tip from a backup may have a protected successor that the store has lost, whose
+// basis a second successor would overwrite.
 func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tip) (*source, error) {
-	if t == nil || t.sizeBytes == 0 || t.sizeBytes > a.info.Size() {
+	if t == nil || t.sizeBytes == 0 || t.sizeBytes > a.info.Size() || a.PrecedesRestore != nil && a.PrecedesRestore(t.id) {
 		return nil, errNoDelta
 	}
 	s.mutex.Lock()

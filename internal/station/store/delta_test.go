@@ -327,3 +327,14 @@ func TestEveryManifestOfAWholePredecessorAsksForABasis(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoredStoreContinuesNoChainFromItsBackup(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 100_000)
+	f.acceptIncrement("a", content[:90_000])
+	requireNoError(t, writeSource(f.memory, "a", content))
+	request := newRequest("a")
+	request.PrecedesRestore = func(manifest.FileID) bool { return true }
+	if result := f.acceptRequest(request); result.HasReference {
+		t.Error("the version is a delta, which would overwrite the basis of a delta that the store has lost")
+	}
+}

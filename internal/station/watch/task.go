@@ -106,13 +106,14 @@ type task struct {
 func (w *Watcher) newRequest(relativePath string) stationstore.Request {
 	request := stationstore.Request{FS: w.source, SourcePath: w.getSourcePath(relativePath), Path: w.getDeliveredPath(relativePath)}
 	request.Priority, request.LossTolerance = applyRules(w.rules, relativePath)
+	request.PrecedesRestore = w.options.PrecedesRestore
 	return request
 }
 
 func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
-	request.PredatesStore, request.PrecedesRestore = t.file.novelty == noveltyPredatesStore, t.options.PrecedesRestore
+	request.PredatesStore = t.file.novelty == noveltyPredatesStore
 	info, err := t.source.Lstat(request.SourcePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errVanished
