@@ -81,6 +81,11 @@ func (l *Ledger) Delivered() IDSet { return l.delivered }
 // Settled returns the files that have an ack or an expiry.
 func (l *Ledger) Settled() IDSet { return l.settled }
 
+// HasExpiry reports whether an expiry names id, even if an ack does too.
+func (l *Ledger) HasExpiry(id manifest.FileID) bool {
+	return slices.ContainsFunc(l.listFacts(KindExpiry), func(record *Record) bool { return record.Body.(*Expiry).Files.Contains(id) })
+}
+
 // ListOvertakenExpiries returns the files that have both an expiry and an ack.
 func (l *Ledger) ListOvertakenExpiries() (files IDSet) {
 	for _, record := range l.facts {

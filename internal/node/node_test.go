@@ -57,7 +57,7 @@ func openNode(fileSystem vfs.FS, self *identity.Identity) (*Node, error) {
 		return stationstore.Open(stationstore.Options{
 			FS: fileSystem, Directory: directory, Logger: logger, Now: time.Now, Observer: n,
 			Self: self.ID, Signer: self, BaseKey: self.BasePublicKey, QuotaBytes: 1 << 30, MaxFileBytes: 1 << 20, MinPieceBytes: 1 << 20,
-			IsSettled: func(id manifest.FileID) bool { return n.ListSettled().Contains(id) },
+			HasExpiry: func(id manifest.FileID) bool { return n.ListSettled().Contains(id) },
 			IsDelivered: func(id manifest.FileID) (isDelivered bool) {
 				n.WithState(func(s *State) { isDelivered = s.Ledger.Delivered().Contains(id) })
 				return isDelivered

@@ -86,9 +86,9 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isDelivered = state.Ledger.Delivered().Contains(id) })
 			return isDelivered
 		},
-		IsSettled: func(id manifest.FileID) (isSettled bool) {
-			self.WithState(func(state *node.State) { isSettled = state.Ledger.Settled().Contains(id) })
-			return isSettled
+		HasExpiry: func(id manifest.FileID) (hasExpiry bool) {
+			self.WithState(func(state *node.State) { hasExpiry = state.Ledger.HasExpiry(id) })
+			return hasExpiry
 		},
 		GetBasisReport: func() (report custody.BasisReport) {
 			self.WithState(func(state *node.State) { report = state.Ledger.GetBasisReport(s.Identity.ID) })

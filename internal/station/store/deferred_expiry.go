@@ -84,5 +84,5 @@ func (s *Station) shouldDeferExpiry(replacement *source, news News) bool {
 
 // awaitsExpiry reports whether an operator has expired src, and the ledger lacks that expiry. It requires s.mutex.
 func (s *Station) awaitsExpiry(src *source) bool {
-	return src.isGivenUp && !s.options.IsSettled(src.ID)
+	return src.isGivenUp && !s.options.HasExpiry(src.ID)
 }

@@ -81,7 +81,7 @@ func (n *testNode) newOptions(fileSystem vfs.FS) Options {
 		FS: fileSystem, Directory: storeDirectory, Logger: slog.New(slog.DiscardHandler),
 		Now:  func() time.Time { return testTime },
 		Self: 7, Signer: testKey, BaseKey: testBaseKey.PublicKey(), Observer: n, IsDelivered: n.hasAck,
-		IsSettled:  n.isSettled,
+		HasExpiry:  n.isSettled,
 		QuotaBytes: 1e12, ReserveBytes: 1, MaxFileBytes: 64e9, MinPieceBytes: manifest.DefaultMinPieceBytes,
 	}
 }

@@ -221,7 +221,7 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.cache.removeFiles(settledIDs)
 	s.collectLayers()
 	err := s.removeObsoleteSpools()
-	if slices.ContainsFunc(settledIDs, func(id manifest.FileID) bool { return !s.options.IsSettled(id) }) {
+	if slices.ContainsFunc(settledIDs, func(id manifest.FileID) bool { return !s.options.IsDelivered(id) && !s.options.HasExpiry(id) }) {
 		err = errors.Join(err, s.history.Sync()) // It is the only record of a deferred expiry.
 	}
 	return err
@@ -234,7 +234,7 @@ func (s *Station) settleSource(src *source) error {
 	if s.options.IsDelivered(src.ID) || s.options.IsDelivered(entry.ID) {
 		entry.Outcome = history.Delivered
 	}
-	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.IsSettled(manifest.MarkUnusable(src.ID))
+	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.HasExpiry(manifest.MarkUnusable(src.ID))
 	s.mutex.Lock()
 	isWithdrawn := isMarked && !src.isGivenUp
 	// The file of an inquiry that has failed must be offered again.

@@ -61,8 +61,8 @@ type Options struct {
 	IsDelivered func(manifest.FileID) bool
 	// GetBasisReport is [custody.Ledger.GetBasisReport].
 	GetBasisReport func() custody.BasisReport
-	// IsSettled reports whether the ledger has an ack or an expiry of an ID.
-	IsSettled func(manifest.FileID) bool
+	// HasExpiry is [custody.Ledger.HasExpiry].
+	HasExpiry func(manifest.FileID) bool
 	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.
 	GetRecodingConditions func() RecodingConditions
 	// SelectUnarchived, if not nil, returns a test for the delivered files that the base has yet to archive.
