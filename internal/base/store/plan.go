@@ -102,7 +102,7 @@ func (p *planner) planContent(d *delivery) error {
 	if err != nil {
 		return err
 	}
-	in.IsRequested = placement.IsRequested(in, d.file.secret.Again, *p.store.resends.requested.Load())
+	in.IsRequested = placement.IsRequested(in, d.file.secret.Again, *p.store.resends.requested.Load(), *p.store.resends.confirming.Load())
 	in.IsOldResend = d.entry.IsResend() && !d.file.secret.Again
 	err = p.planDelivery(d, in)
 	if in.IsOldResend && d.decision == placement.DropDuplicate {

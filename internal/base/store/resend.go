@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	requestedFileName = "resend-requested"
-	repeatedFileName  = "resend-repeated"
+	requestedFileName  = "resend-requested"
+	repeatedFileName   = "resend-repeated"
+	confirmingFileName = "resend-confirming"
 )
 
 // resendRequests is what operators have asked for. A [custody.Request] cannot say that: it also has the
@@ -20,10 +21,15 @@ type resendRequests struct {
 	requested durableIDSet
 	// repeated has the files that were requested more than once.
 	repeated durableIDSet
+	// confirming has the files that the base itself has asked for, so that their hooks can call them current.
+	confirming durableIDSet
 }
 
 func (s *Store) loadResendRequests() error {
-	return errors.Join(s.resends.requested.openFile(s.newIDSetFile(requestedFileName)), s.resends.repeated.openFile(s.newIDSetFile(repeatedFileName)))
+	return errors.Join(
+		s.resends.requested.openFile(s.newIDSetFile(requestedFileName)),
+		s.resends.repeated.openFile(s.newIDSetFile(repeatedFileName)),
+		s.resends.confirming.openFile(s.newIDSetFile(confirmingFileName)))
 }
 
 // RecordResendRequest durably allows one more delivery of the version of each of ids.

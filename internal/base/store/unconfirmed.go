@@ -222,15 +222,18 @@ func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firs
 	return resolved, firstErr
 }
 
-// reviewFile is reviewEntry, and then removes the file's link. versionIDs are the IDs of the version, unless
-// it has had its path from the start.
+// reviewFile is reviewEntry, and then removes the file's link. versionIDs are the IDs of the version, if a
+// resend should confirm it.
 func (p *planner) reviewFile(id manifest.FileID) (versionIDs custody.IDSet, isResolved bool, err error) {
 	s := p.store
 	entry, err := s.history.GetEntry(id)
 	if err != nil {
 		return versionIDs, false, err
 	}
-	if entry != nil && (entry.Outcome == history.Unconfirmed || entry.IsRevision) {
+	// A file that has had its path from the start is worth a resend only if no version list can confirm it.
+	waitsForHook := entry != nil && entry.Outcome == history.Delivered && !entry.IsRevision &&
+		slices.ContainsFunc(p.getCompleteness(id.Station).Answer.VersionLists, func(list *custody.VersionList) bool { return list.WasRestored })
+	if waitsForHook || entry != nil && (entry.Outcome == history.Unconfirmed || entry.IsRevision) {
 		copies, err := s.history.ListCopies(entry.ContentKey())
 		if err != nil {
 			return versionIDs, false, err
@@ -241,7 +244,11 @@ func (p *planner) reviewFile(id manifest.FileID) (versionIDs custody.IDSet, isRe
 			}
 		}
 	}
-	if isResolved, err = p.reviewEntry(entry); !isResolved || err != nil {
+	isResolved, err = p.reviewEntry(entry)
+	if err == nil && !isResolved && waitsForHook && !s.resends.confirming.Load().Contains(id) {
+		err = s.resends.confirming.addIDs(custody.NewIDSet(id))
+	}
+	if !isResolved || err != nil {
 		return versionIDs, false, err
 	}
 	if err := s.history.Sync(); err != nil { // The link must outlast a revision that is not durable.

@@ -24,10 +24,11 @@ func (markerRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswe
 	return custody.TakeoverAnswer{}, false
 }
 
-// confirmedRestoreState is that of a restored and confirmed base whose station publishes no version list.
+// confirmedRestoreState is that of a restored and confirmed base.
 type confirmedRestoreState struct {
 	markerRestoreState
 	isAnswerAwaited bool
+	answer          custody.TakeoverAnswer
 	acked           custody.IDSet
 	requested       atomic.Pointer[custody.IDSet]
 }
@@ -44,7 +45,7 @@ func (r *confirmedRestoreState) ListSettled() custody.IDSet {
 	return r.acked.Union(*r.requested.Load())
 }
 func (r *confirmedRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
-	return custody.TakeoverAnswer{}, r.isAnswerAwaited
+	return r.answer, r.isAnswerAwaited || r.answer.HasClearance
 }
 
 func (r *confirmedRestoreState) ChangeResendRequests(added, withdrawn custody.IDSet) {
@@ -127,6 +128,35 @@ func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *test
 		x.sendFiles(resend)
 		x.expectTree(expected)
 	}
+}
+
+func TestRestoredStationConfirmsAPendingHookByAResend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.sendFiles(f)
+		var paths []string
+		state := &confirmedRestoreState{
+			acked:  custody.NewIDSet(f.ID),
+			answer: custody.TakeoverAnswer{HasClearance: true, FirstNewIDs: []manifest.FileID{newResend(2, f, true).ID}, VersionLists: []*custody.VersionList{{WasRestored: true}}},
+		}
+		x.restartStore(state.install, setHook(func(n Notification) error {
+			paths = append(paths, n.ListVariables()["COURIER_PATH"])
+			return nil
+		}))
+		synctest.Wait()
+		x.runMaintenance()
+		if !state.IsResendRequested(f.ID) {
+			t.Fatalf("requested resends are %v, expected file %s", state.requested.Load(), f.ID)
+		}
+		x.sendFiles(newResend(2, f, true))
+		requireSuccess(t, x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
+		synctest.Wait()
+		x.expectTree(map[string]*sourceFile{f.outputName(): f})
+		if expected := []string{f.ID.String() + "-a", "a"}; !slices.Equal(paths, expected) || state.IsResendRequested(f.ID) {
+			t.Errorf("the hook ran for %q and the requests are %v, expected %q and none", paths, state.requested.Load(), expected)
+		}
+	})
 }
 
 func TestStationWithoutAVersionListConfirmsByAResend(t *testing.T) {

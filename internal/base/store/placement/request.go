@@ -7,14 +7,15 @@ import (
 	"courier/internal/storage/history"
 )
 
-// IsRequested returns [Input.IsRequested]. isAgain is [manifest.Secret.Again], and
-// requested are the recorded files that an operator has asked for again.
+// IsRequested returns [Input.IsRequested]. isAgain is [manifest.Secret.Again]. requested are the recorded files
+// that an operator has asked for again, and confirming those that the base has asked for although they have their paths.
 //
 // A resend does not say who asked for it. It counts as an operator's unless a recorded copy accounts for it
 // and no operator has asked since that copy. So a base that has lost requested still writes the first resend.
-func IsRequested(in Input, isAgain bool, requested custody.IDSet) bool {
+func IsRequested(in Input, isAgain bool, requested, confirming custody.IDSet) bool {
 	return (isAgain || in.Candidate.IsResend()) && !slices.ContainsFunc(in.Copies, func(recorded *history.Entry) bool {
-		return !requested.Contains(recorded.ID) && in.Order.accountsFor(recorded, in.Candidate)
+		isConfirmation := in.Candidate.IsResend() && confirming.Contains(recorded.ID)
+		return !requested.Contains(recorded.ID) && (isConfirmation || in.Order.accountsFor(recorded, in.Candidate))
 	})
 }
 
