@@ -112,7 +112,9 @@ func (c *checker) findOrderExemption(file *fileState) Exemption {
 func (c *checker) forgetDeliveries(snapshotIndex int) {
 	for _, file := range c.files {
 		if last := len(file.deliveries) - 1; last >= 0 && file.deliveries[last].index > snapshotIndex {
-			file.deliveries[last].isForgotten = true
+			for ; last >= 0 && file.deliveries[last].index > snapshotIndex; last-- {
+				file.deliveries[last].isForgotten = true
+			}
 			file.isForgotten, file.isUnrecorded, file.isAckLost = true, true, true
 			c.Counts["deliveries that a restored base forgot"]++
 		}

@@ -125,6 +125,12 @@ func (c *checker) hasBaseWarning(code string) bool {
 	return slices.Contains(c.getNode(RoleBase).listing.WarningCodes, code)
 }
 
+// hasPathByUnrecordedID reports whether the file can have taken its path under an ID of which the base has only the ack.
+func (f *fileState) hasPathByUnrecordedID() bool {
+	isRecordedAtPath := func(d delivery) bool { return !d.isForgotten && (!d.InVersions || d.isSeenInBoth) }
+	return f.hasUnrecordedID && (len(f.deliveries) == 1 || f.isForgotten && !slices.ContainsFunc(f.deliveries, isRecordedAtPath))
+}
+
 // wasReplacedUnnoticed reports whether a delivery that the base forgot has taken the place of the only
 // copy of the file. The base runs no hook for a file that has changed since its delivery.
 func (f *fileState) wasReplacedUnnoticed() bool {
@@ -189,7 +195,7 @@ func (c *checker) checkPaths(v *Verdict) {
 			// A hook that was due in a backup calls its file current only if the station can confirm that.
 			wasDueInBackup := c.haveBothLostHistory(path.occupant) && path.occupant.appearanceIndex < c.getNode(RoleBase).restoreIndex
 			exemption := cmp.Or(
-				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(path.occupant.hasUnrecordedID && len(path.occupant.deliveries) == 1),
+				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(path.occupant.hasPathByUnrecordedID()),
 				c.findConfirmationExemption(path.occupant), exemptionUnconfirmedHook.grantIf(wasDueInBackup),
 			)
 			v.checkRuleUnless(exemption, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
