@@ -68,12 +68,24 @@ that have never seen one. So the base lists such files in a hint of its own, whi
 Chains had their own comparison, and the dependencies of deltas compared version numbers, which the base raises after a station's restore. Both now use
 `placement.Order.IsNewer`. An increment and a version of one run have IDs from two sequences, so their numbers and then the clock still decide.
 
-### A forgotten version number
+## What focused sweeps then found
 
-A focused sweep listed one watched file twice. The station had abandoned an inquiry, which leaves no entry in its history, and its clock had been set back. So the
-next version got a lower number, and after a restart the inquiry in the spool hid it. The store now remembers such numbers until it stops.
+With restores of the base and the station in every history, about 16,000 more seeds showed these faults. Four other failures were errors of the rules.
+
+| Fault | Fix |
+| --- | --- |
+| **My own.** I took an own version list for a complete answer. A power loss tore the ledger between the list and the clearance, and the station never answered again. | An answer needs both records. |
+| A restore replaced `staging/` too and left a basis, so an abandoned growing file had no certificate. I had assumed that only staged pieces outlast a station. | The basis already records the station's name. |
+| A restored station resent its kept copy of an old version as the newest, which confirmed it. | Only an unchanged source makes a version from before a restore the newest. |
+| A hook was due in a backup, and both nodes were restored. The file had its path, so the base asked for no confirmation, and the hook never called it current. | The base asks a restored station for a resend. |
+| An abandoned inquiry leaves no entry in the station's history. With the clock set back, the next version got a lower number, and after a restart the inquiry hid it. | The store remembers such numbers until it stops. |
+
+About 1 in 10 of these histories ends with a version that only the operator can confirm. They lose or destroy their stations far more often than any fleet.
 
 ## Not solved
 
 A, B, A can still end with B at an uplink: the base is restored to before B, the station loses its store before it answers, and no ack of B or any later file
 returns before A arrives again. That is the price of the fourth level. No history has shown it.
+
+A version list links only the versions of one path. So an old file `log` can still displace a newer directory `log/` that only the lost base had recorded. The
+directory goes to `versions/`. I found that by reading, and the simulation has no such paths.
