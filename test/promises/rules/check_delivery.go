@@ -79,12 +79,16 @@ func (c *checker) haveBothLostHistory(file *fileState) bool {
 
 // checkDeliveryCount runs at the end, because only a later listing may show that a delivery was unfinished.
 func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
-	ambiguousCount := 0
+	ambiguousCount, excusedCount := 0, 0
 	for earlierCount, d := range file.deliveries {
+		d.permittedCount += excusedCount
 		isPermitted := earlierCount < d.permittedCount || earlierCount == d.permittedCount && file.wasUnfinished
 		if !isPermitted && d.exemption == exemptionAmbiguousRevert { // Each loss of the station's store excuses one.
 			ambiguousCount++
 			d.exemption = d.exemption.grantIf(ambiguousCount <= c.getNode(file.Station).countLosses(file.creationIndex, d.index))
+		}
+		if !isPermitted && d.exemption != "" {
+			excusedCount++
 		}
 		v.checkRuleUnless(d.exemption, ruleOnce, isPermitted,
 			"event %d: %s appeared at event %d, and now %d times; its IDs are %v", d.index, file, file.appearanceIndex, earlierCount+1, file.ids)
