@@ -55,3 +55,15 @@ carry the backlog twice. A new state in the catalogue would make a released base
 
 Two of my scripted histories first passed without their fixes. In one the resends had not yet arrived when the second disk was lost, and in the
 other no catalogue named the file. Reverting the fixes showed that.
+
+## A full relay forgot its acks
+
+One history failed without any of these features' faults. A relay with a full disk called a contact done, crashed, and listed the acked pieces again.
+Its ledger could not be saved, and removing the pieces freed nothing, because their pack had other pieces and the disk could not punch holes.
+A vehicle that is switched off at each stop would thus never carry an ack.
+
+| Option | Defect |
+| --- | --- |
+| Call the contact done only once the acks are saved | The driver would wait for ever. |
+| Delete a ballast file | Arriving pieces compete for its space, the log is rewritten whole after an error, and it works once. |
+| **Overwrite a file that was allocated in advance** | Chosen. It holds 32 KiB, and does not help on a copy-on-write file system. |

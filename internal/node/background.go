@@ -144,7 +144,7 @@ func (n *Node) Flush() error {
 		needsRemoval, s.needsRemoval = s.needsRemoval, false
 		prerequisiteCount, savedPrerequisiteCount = s.prerequisiteCount, s.savedPrerequisiteCount
 	})
-	err := errors.Join(n.Lineage.Save(), n.archive.Save(batch))
+	err := errors.Join(n.Lineage.Save(), n.saveBatch(batch))
 	if savedPrerequisiteCount != prerequisiteCount {
 		if err = errors.Join(err, n.saveFactReplica()); err == nil {
 			n.WithState(func(s *State) { s.savedPrerequisiteCount = prerequisiteCount })
@@ -163,6 +163,22 @@ func (n *Node) Flush() error {
 		s.NotifyChange()
 	})
 	return err
+}
+
+// saveBatch uses a relay's reserve while its disk is full, where settled pieces may free no space.
+func (n *Node) saveBatch(batch archive.Batch) error {
+	err := n.archive.Save(batch)
+	if n.reserve == nil || err != nil && !vfs.IsNoSpace(err) {
+		return err
+	}
+	var unsaved []*custody.Record
+	if err != nil {
+		n.WithState(func(s *State) { unsaved = archive.ListReserved(s.Ledger) })
+	}
+	if reserveErr := n.reserve.SaveRecords(unsaved); err != nil { // Otherwise nothing depends on the reserve.
+		return errors.Join(err, reserveErr)
+	}
+	return nil
 }
 
 // IsFlushed reports whether [Node.Flush] has run since the newest fact arrived. If it failed,

@@ -64,6 +64,7 @@ type Node struct {
 
 	flushMutex    sync.Mutex // guards archive and factReplica; taken before mutex
 	archive       *archive.Archive
+	reserve       *archive.Reserve // nil unless the node is a relay, which has no other record of an ack
 	factReplica   factReplica
 	flushRequests concurrency.Signal
 }
@@ -126,6 +127,9 @@ func Open(options Options) (*Node, error) {
 	ledger.Watch(n.countFact)
 	if n.archive, err = archive.Open(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
 		return nil, err
+	}
+	if n.Identity.Role == fleet.RoleRelay {
+		n.reserve = archive.OpenReserve(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring)
 	}
 	ledger.Merge(archive.NewCertificateRecord(&self.Certificate))
 
