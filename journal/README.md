@@ -64,7 +64,7 @@ describes the present. The last column of each table names the entries that supe
 | --- | --- | --- |
 | [compression](compression.md) | Compressing instrument data | [jpeg-recoding](jpeg-recoding.md), for JPEG files |
 | [jpeg-recoding](jpeg-recoding.md) | Recoding JPEG files | |
-| [deltas-as-an-optimization](deltas-as-an-optimization.md) | When the station sends a delta, and how it replaces an unusable one | |
+| [deltas-as-an-optimization](deltas-as-an-optimization.md) | When the station sends a delta, and how it replaces an unusable one | in part: [basis-budget](basis-budget.md) |
 | [acked-bytes](acked-bytes.md) | The base keeps the bytes that it has acked | in part: [basis-budget](basis-budget.md) |
 | [basis-budget](basis-budget.md) | When a delta may be called protected | |
 | [growing-files](growing-files.md) | The deltas of release 0.2.0 | [deltas-as-an-optimization](deltas-as-an-optimization.md), [acked-bytes](acked-bytes.md), [consistent-snapshots](consistent-snapshots.md) |

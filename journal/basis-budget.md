@@ -86,3 +86,15 @@ None of them lost a `protected` file, although their messages suggested faults i
 - "A version that waits for the space of its basis is like any postponed file." The first version, d8cf7f8, had a deadlock: nine versions
   on a small disk were each within the budget, each was expanded, and none had room for its basis. No test or seed showed it; I found it by
   reading the expansion. The space for the basis is now part of that for the expansion, for which waiting files already evict each other.
+- "A deferred expiry is needless once the file has an ack." The status counts an overtaken expiry only if the ledger has both. The next run found
+  that in 4 of 2,186 histories.
+
+## What remains
+
+- An expiry that is signed with the fleet key reaches relays without passing the station, so nothing can defer it. A later delta then
+  depends on the station until its replacement has spread.
+- A basis that is damaged, exceeds half of the budget and leaves no room for its replacement is still removed when the replacement is announced.
+  Keeping it would stall that file until an operator came.
+- A replacement may still exceed the station's quota by one file. Its disk space is reserved, and reserving quota too would halve what a
+  station with one large growing file can hold.
+- A base that is rolled back to 0.2.0 can open no delta of this release, recoded or not. Those wait until it is upgraded again.
