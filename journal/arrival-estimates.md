@@ -68,3 +68,16 @@ the gaps. I rejected gaps between deliveries without trying them: with one file 
 
 The coverage test could not have found this fault: the old intervals held 80% on a timetable too, by being wide and starting
 at an impossible time. `chain` did not finish within 15 minutes on a busy VM with either model.
+
+## The queue after an outage
+With the scheduler of release 0.3.0, `blackout` fell to 67% on seeds 401 and 402, with 28% of the files early. While a backlog drains,
+latencies follow the length of one queue, so the deliveries of successive hours are not independent, and the correction for few
+observations was too small. After an outage, the effective count now groups deliveries by day. I tried no other length.
+
+| `blackout`, one run for each seed | groups of an hour: inside; mean of the median widths | groups of a day |
+| --- | --- | --- |
+| 401 to 406, on which I found the fault | 69, 66, 81, 74, 56, 78%; 84 h | 75, 69, 87, 82, 66, 80%; 102 h |
+| 501 to 506, new | 73, 76, 67, 81, 79, 80%; 84 h | 77, 79, 77, 86, 85, 85%; 102 h |
+
+The intervals are 22% wider, and two of twelve runs are still under 70%. The misses remain one-sided, because the model does not
+extrapolate the shrinking queue. `three` and `timetable` did not change.

@@ -23,27 +23,31 @@ type step struct {
 	survival float64
 	// batchCount counts the distinct batches of this and all later steps.
 	batchCount int
-	// effectiveCount is the number of equal batches that would be as informative (Kish's formula).
+	// effectiveCount is the number of independent deliveries that would be as informative (Kish's formula).
 	effectiveCount float64
 }
 
-// fitCurve requires samples in ascending order of their seconds.
-func fitCurve(samples []sample) survivalCurve {
-	curve, batches := make(survivalCurve, 0, len(samples)), make([]fleet.Time, 0, len(samples))
+// fitCurve requires samples in ascending order of their seconds. Deliveries within the same
+// correlationSeconds are not independent.
+func fitCurve(samples []sample, correlationSeconds fleet.Time) survivalCurve {
+	curve, deliveryTimes := make(survivalCurve, 0, len(samples)), make([]fleet.Time, 0, len(samples))
 	survival := 1.0
 	for index, s := range samples {
 		if s.DeliveredAt != 0 {
 			survival *= 1 - 1/float64(len(samples)-index)
 			curve = append(curve, step{latency: s.seconds, survival: survival})
-			batches = append(batches, s.DeliveredAt/batchSeconds)
+			deliveryTimes = append(deliveryTimes, s.DeliveredAt)
 		}
 	}
-	sizeByBatch, sumOfSquares := map[fleet.Time]float64{}, 0.0
-	for index, batch := range slices.Backward(batches) {
-		sumOfSquares += 2*sizeByBatch[batch] + 1
-		sizeByBatch[batch]++
-		fileCount := float64(len(batches) - index)
-		curve[index].batchCount = len(sizeByBatch)
+	hasBatch := map[fleet.Time]bool{}
+	sizeByGroup, sumOfSquares := map[fleet.Time]float64{}, 0.0
+	for index, deliveredAt := range slices.Backward(deliveryTimes) {
+		hasBatch[deliveredAt/batchSeconds] = true
+		group := deliveredAt / correlationSeconds
+		sumOfSquares += 2*sizeByGroup[group] + 1
+		sizeByGroup[group]++
+		fileCount := float64(len(deliveryTimes) - index)
+		curve[index].batchCount = len(hasBatch)
 		curve[index].effectiveCount = fileCount * fileCount / sumOfSquares
 	}
 	return curve

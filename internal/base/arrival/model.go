@@ -20,6 +20,8 @@ const (
 	coverage = 0.8
 	// Files that arrive within the same batchSeconds usually share a relay, so they are one observation.
 	batchSeconds = 3600
+	// After an outage, files that arrive within the same backlogCorrelationSeconds have waited in the same queue.
+	backlogCorrelationSeconds = 24 * 3600
 	// minBatchCount is the fewest observations that give an estimate.
 	minBatchCount = 5
 	// minTailProbability keeps an interval finite when a few large batches dominate.
@@ -85,11 +87,15 @@ func fitStation(now fleet.Time, files []File, visits []custody.Visit) stationMod
 	slices.SortFunc(all, func(a, b sample) int {
 		return cmp.Or(cmp.Compare(a.seconds, b.seconds), cmp.Compare(b.DeliveredAt, a.DeliveredAt))
 	})
-	model := stationModel{start: start, all: fitCurve(all), byPriority: map[manifest.Priority]survivalCurve{}, visits: fitVisits(visits, files)}
+	correlationSeconds := fleet.Time(batchSeconds)
+	if start != 0 {
+		correlationSeconds = backlogCorrelationSeconds
+	}
+	model := stationModel{start: start, all: fitCurve(all, correlationSeconds), byPriority: map[manifest.Priority]survivalCurve{}, visits: fitVisits(visits, files)}
 	selected := make([]sample, len(all))
 	for _, priority := range []manifest.Priority{manifest.PriorityUrgent, manifest.PriorityNormal, manifest.PriorityBulk} {
 		copy(selected, all)
-		model.byPriority[priority] = fitCurve(slices.DeleteFunc(selected, func(s sample) bool { return s.Priority != priority }))
+		model.byPriority[priority] = fitCurve(slices.DeleteFunc(selected, func(s sample) bool { return s.Priority != priority }), correlationSeconds)
 	}
 	return model
 }

@@ -41,7 +41,7 @@ func fitVisits(visits []custody.Visit, files []File) (model visitModel) {
 		model.transferSeconds = fleet.Time(min(visit.DurationSeconds, batchSeconds))
 	}
 	slices.SortFunc(gaps, func(a, b sample) int { return cmp.Compare(a.seconds, b.seconds) })
-	model.gaps = fitCurve(gaps)
+	model.gaps = fitCurve(gaps, batchSeconds)
 	return model
 }
 
