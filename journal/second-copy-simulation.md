@@ -43,6 +43,8 @@ a permitted loss from another.
 | It also skipped a delivery without a record if a catalogue still had its path. | a pending file in the same catalogue record | The same |
 | The remote never got the newest version as current. Its upload as unconfirmed had freed the station's copy. | a restore, and then a disk loss | Such an upload counts only once the version proves to be an older one. |
 | `recover` waited for ever for A. Its resend B was lost too, and the resend of B archived only B. | two disk losses | The station reports that a resend is archived. |
+| The same, if the station had dropped B. | that, and a full station | A request fails together with that for its resend. |
+| The same, for a file that had returned under the ID of its duplicate. | a wiped station and a moving hook | An upload also archives the earlier copies of that version. |
 | An older version took the path, because a station resent its kept copy as the newest. | a station whose backup lacks the newer version | After a restore, only an unchanged source proves that. |
 | The newest version stayed in `versions/`, because the resend of an older one had the same bytes and a higher ID. | two versions that differ only in their time | IDs order only copies of one version. |
 | No station warned of a missing hook. The old base's statement had a higher sequence number. | a replaced base | The base repeats its statement when it is overruled. |

@@ -174,13 +174,27 @@ func (s *Service) listExpiredEntries(ctx context.Context) []catalogue.Entry {
 
 func (s *Service) listUnavailableEntries() []catalogue.Entry {
 	var entries []catalogue.Entry
+	var answeredIDs, failedIDs []manifest.FileID
+	addEntry := func(id manifest.FileID, reason string) {
+		entries = append(entries, catalogue.Entry{ID: id, State: catalogue.StateUnavailable, Reason: reason})
+	}
 	archival := s.Node.GetArchival()
 	for key, result := range s.resendResults.Range {
 		id := key.(manifest.FileID)
-		if archival.IsAwaited(id) && s.store.HasResendIn(id, archival.Archived) {
-			entries = append(entries, catalogue.Entry{ID: id, State: catalogue.StateUnavailable, Reason: catalogue.ReasonResendArchived})
-		} else if err, hasFailed := result.(error); hasFailed {
-			entries = append(entries, catalogue.Entry{ID: id, State: catalogue.StateUnavailable, Reason: err.Error()})
+		switch err, hasFailed := result.(error); {
+		case archival.IsAwaited(id) && s.store.HasResendIn(id, archival.Archived):
+			addEntry(id, catalogue.ReasonResendArchived)
+		case hasFailed:
+			addEntry(id, err.Error())
+			failedIDs = append(failedIDs, id)
+		default:
+			answeredIDs = append(answeredIDs, id)
+		}
+	}
+	failed := custody.NewIDSet(failedIDs...)
+	for _, id := range answeredIDs {
+		if !failed.IsEmpty() && s.store.HasResendIn(id, failed) {
+			addEntry(id, "the station cannot repeat its resend")
 		}
 	}
 	slices.SortFunc(entries, func(a, b catalogue.Entry) int { return a.ID.Compare(b.ID) })

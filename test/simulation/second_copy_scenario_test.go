@@ -19,6 +19,17 @@ func (t *trial) deliverVersions(versionCount int) {
 // stopUploads makes the hook fail until the faults end.
 func (t *trial) stopUploads() { t.hookFailsUntil.Store(new(time.Now().Add(day))) }
 
+func (t *trial) recoverFromDiskLoss() {
+	t.replaceBaseDisk(true)
+	for range 2 {
+		t.runContactRound(time.Second)
+	}
+	t.recoverBase(false)
+	for range 4 {
+		t.runContactRound(2 * time.Second)
+	}
+}
+
 func TestScenarioRecoverFetchesASupersededVersion(test *testing.T) {
 	runScenario(test, nil, func(t *trial) {
 		t.stopUploads()
@@ -61,14 +72,8 @@ func TestScenarioSecondDiskLossTakesTheResends(test *testing.T) {
 	runScenario(test, nil, func(t *trial) {
 		t.stopUploads()
 		t.deliverVersions(2)
-		for range 2 {
-			t.replaceBaseDisk(true)
-			t.runContactRound(time.Second)
-			t.recoverBase(false)
-			for range 4 {
-				t.runContactRound(2 * time.Second)
-			}
-		}
+		t.recoverFromDiskLoss()
+		t.recoverFromDiskLoss()
 	})
 }
 
@@ -114,5 +119,34 @@ func TestScenarioRestoredStationResendsAnOutdatedCopy(test *testing.T) {
 		}
 		station.loseState(rules.FaultRollback)
 		t.replaceBaseDisk(false)
+	})
+}
+
+func TestScenarioRecoverGivesUpAFileWhoseResendIsLost(test *testing.T) {
+	runScenario(test, []feature{featureSmallStation}, func(t *trial) {
+		station := t.stations[0]
+		t.stopUploads()
+		t.deliverVersions(1)
+		t.recoverFromDiskLoss()
+		for number := range int(station.quotaBytes)/t.getMaxFileBytes() + 1 {
+			station.sendVersion(station.newSource("sent", ""), newIncompressibleContent(1+number, t.getMaxFileBytes()))
+			t.runContactRound(time.Second)
+		}
+		t.replaceBaseDisk(true)
+	})
+}
+
+func TestScenarioRecoverFetchesAFileThroughItsDuplicate(test *testing.T) {
+	runScenario(test, []feature{featureMovingHook}, func(t *trial) {
+		station := t.stations[0]
+		t.stopUploads()
+		path, content := station.newSource("sent", ""), newIncompressibleContent(1, 1000)
+		station.sendVersion(path, content)
+		t.runContactRound(time.Second)
+		station.loseState(rules.FaultWipe)
+		station.sendFiles(rules.SendOptions{Priority: 1}, path.getNewest())
+		t.runContactRound(time.Second)
+		t.takeLiveBackup()
+		t.replaceBaseDisk(true)
 	})
 }

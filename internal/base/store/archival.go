@@ -94,7 +94,7 @@ func (s *Store) reportArchival(statement custody.Archival) {
 	}
 }
 
-// recordResult archives entry if isUploaded, together with its duplicates and the files that those repeat.
+// recordResult archives entry if isUploaded, together with its duplicates, its earlier copies and the files that those repeat.
 // A duplicate gets the result of the file that has its content.
 func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) error {
 	copies, err := a.store.history.ListCopies(entry.ContentKey())
@@ -103,7 +103,8 @@ func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) e
 	for _, other := range copies {
 		isArchived = isArchived || a.archived.Contains(other.ID) && entry.Outcome == history.Duplicate
 		isExempt = isExempt || a.exempt.Contains(other.ID)
-		if other.ID == entry.ID || other.Outcome == history.Duplicate {
+		isEarlierCopy := entry.Outcome == history.Delivered && other.Version < entry.Version
+		if other.ID == entry.ID || other.Outcome == history.Duplicate || isEarlierCopy {
 			ids = append(ids, other.ID)
 			if other.GetPosition() != other.ID {
 				repeatedIDs = append(repeatedIDs, other.ResendOf)

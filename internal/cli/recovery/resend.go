@@ -38,7 +38,7 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 		switch {
 		case slices.ContainsFunc(file.ids, func(id string) bool { return !isRequested[id] }):
 			unrequested = append(unrequested, file.File)
-			unrequestedIDs = append(unrequestedIDs, file.ids...)
+			unrequestedIDs = append(unrequestedIDs, slices.DeleteFunc(file.ids, func(id string) bool { return isRequested[id] })...)
 		case !slices.ContainsFunc(file.ids, func(id string) bool { return failuresByID[id] == "" }):
 			file.Reason = failuresByID[file.ids[len(file.ids)-1]]
 			unavailable = append(unavailable, file.File)
