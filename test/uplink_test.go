@@ -73,6 +73,24 @@ func TestRcloneHookFailsForAFileThatVanishesAfterTheBaseHasSeenIt(t *testing.T) 
 	}
 }
 
+func TestRcloneHookFailsOnlyIfAnOutagePreventsTheDeletionOfAGrowingCopy(t *testing.T) {
+	t.Parallel()
+	script, directory := findRcloneHook(t), t.TempDir()
+	requireSuccess(t, os.Symlink("/bin/sh", filepath.Join(directory, "rclone"))) // Each subcommand is then a script.
+	for _, expectedCode := range []int{0, 5} {
+		for subcommand, exitCode := range map[string]int{"copyto": 0, "deletefile": 1, "lsjson": expectedCode} {
+			requireSuccess(t, os.WriteFile(filepath.Join(directory, subcommand), fmt.Append(nil, "exit ", exitCode), 0o644))
+		}
+		command := exec.Command(script, "copy", "remote")
+		command.Dir = directory
+		command.Env = []string{"PATH=" + directory + ":" + os.Getenv("PATH"), "COURIER_DESTINATION=copyto", "COURIER_IS_CURRENT=true",
+			"COURIER_REPLACES_GROWING=true", "COURIER_STATION=north", "COURIER_PATH=day", "COURIER_FILE_ID=1"}
+		if output, _ := command.CombinedOutput(); command.ProcessState.ExitCode() != expectedCode {
+			t.Errorf("the hook exits with %d, expected %d: %s", command.ProcessState.ExitCode(), expectedCode, output)
+		}
+	}
+}
+
 func TestRcloneHookMovesEveryVersionAndEndsWithTheNewest(t *testing.T) {
 	script := findRcloneHook(t)
 	x, remote := newBaseTest(t), filepath.Join(t.TempDir(), "remote")

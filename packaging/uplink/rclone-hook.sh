@@ -66,8 +66,9 @@ move_conflicting_entry() {
 
 upload_file || { move_conflicting_entry && upload_file; } || exit
 
-# A copy that cannot be deleted is only outdated, which is no reason to upload the file again.
-[ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" || true
+# The deletion is retried only after an outage. If the remote answers, the copy is absent or may not be deleted.
+[ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" ||
+    rclone lsjson --stat -- "$root/$COURIER_PATH" >/dev/null
 
 # The base does not replace the file while its hook runs, so this cannot delete a newer version.
 [ "$1" = copy ] || rm -f -- "$COURIER_DESTINATION"
