@@ -10,13 +10,23 @@ import (
 	"courier/internal/storage/history"
 )
 
-// ListLost implements [role.Service].
+// checkInitialBacklog reduces s.possiblyLost to the lost files, unless it fails.
+func (s *Service) checkInitialBacklog(ctx context.Context) {
+	if lost, err := s.store.SelectLost(ctx, *s.possiblyLost.Load()); err == nil {
+		s.possiblyLost.Store(&lost)
+	}
+}
+
+// ListLost implements [role.Service]. A page must not examine a whole upload backlog, so a file that
+// vanishes while the base runs is listed only once the hook has missed it.
 func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []api.File, err error) {
 	filter, err := role.ParseFileQuery(s.resolveDestination(query))
 	if err != nil {
 		return nil, err
 	}
-	lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived())
+	unarchived := s.Node.ListUnarchived()
+	presumedPresent := unarchived.Subtract(*s.possiblyLost.Load()).Subtract(s.store.ListNotified())
+	lost, err := s.store.SelectLost(ctx, unarchived.Subtract(presumedPresent))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The files of an unmounted disk are missing too.
 		return nil, err
 	}

@@ -192,8 +192,7 @@ func TestDayIsIncompleteIfTheBaseLosesAnUnarchivedFile(t *testing.T) {
 	f.Clock.Advance(24 * time.Hour)
 	f.truck.Visit(f.station, f.base)
 	f.expectDays(f.base, api.FileQuery{}, completeDay, openDay)
-	roletest.WaitUntil(t, "the hook has failed", func() bool { return f.base.FindWarning("delivery_hook_failed") != "" })
-	f.base.RemoveTree("/node/delivered/north")
+	f.base.RestartWith(func(*config.Config) { f.base.RemoveTree("/node/delivered/north") })
 	f.expectDays(f.base, api.FileQuery{}, "0 pending, incomplete: 1 file missing at the base: photo", openDay)
 }
 

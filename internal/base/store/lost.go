@@ -39,6 +39,13 @@ func (s *Store) SelectLost(ctx context.Context, unarchived custody.IDSet) (custo
 	return unarchived.Subtract(custody.NewIDSet(presentIDs...)).Subtract(s.uploaded), mountErr
 }
 
+// ListNotified returns the files for which the hook will not run again.
+func (s *Store) ListNotified() custody.IDSet {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.notified
+}
+
 // SelectSkipped returns the unarchived files that no pending run of the hook can archive. It reads no disk.
 func (s *Store) SelectSkipped(listUnarchived func() custody.IDSet) custody.IDSet {
 	s.mutex.Lock()
