@@ -101,6 +101,8 @@ func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes
 	if undelivered.isPending() {
 		s.AddDiagnosis(&file, undelivered.convertToPending(), baseFreeBytes)
 		s.addOutlook(&file, undelivered)
+	} else if undelivered.state == fleet.FileDelivered {
+		s.AddArchival(&file, undelivered.ID)
 	}
 	return file
 }

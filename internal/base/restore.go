@@ -96,8 +96,7 @@ func (s *Service) listUnrecorded(filter history.Filter, isListed func(manifest.F
 			continue
 		}
 		file := api.File{ID: id.String(), State: fleet.FileDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}
-		described := s.DescribeEntry(&history.Entry{ID: id}, fleet.FileDelivered)
-		file.ArchivedAt, file.AwaitsArchive = described.ArchivedAt, described.AwaitsArchive
+		s.AddArchival(&file, id)
 		if err := emit(file); err != nil {
 			return err
 		}

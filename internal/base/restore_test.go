@@ -12,7 +12,9 @@ import (
 	"courier/internal/api"
 	"courier/internal/base"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/node"
 	"courier/internal/role"
 	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
@@ -140,6 +142,21 @@ func TestRestoredBaseDoesNotListAForgottenDayAsEmpty(t *testing.T) {
 				x.Errorf("the first day is %q, expected %q", actual, expected)
 			}
 			x.confirmBase(api.Confirmation{AcceptsHistory: true})
+		}
+	})
+}
+
+func TestForgottenFileThatACatalogueNamesAwaitsItsArchival(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		x.base.GetCore().Node.WithState(func(state *node.State) { state.Ledger.PublishArchival(custody.Archival{HasHook: true}) })
+		x.sendText("forgotten", "1")
+		x.sendLargeFile("pending") // It keeps the catalogue's record.
+		x.fast.Visit(x.station, x.base)
+		restore()
+		x.fast.Visit(x.base)
+		if file := x.base.GetFile("forgotten"); file.State != fleet.FileDelivered || !file.AwaitsArchive {
+			x.Errorf("the base lists %+v, expected a delivered file with AwaitsArchive", file)
 		}
 	})
 }

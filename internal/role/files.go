@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
 )
@@ -106,13 +107,18 @@ func (c *Core) DescribeEntry(entry *history.Entry, state fleet.FileState) api.Fi
 	}
 	if state == fleet.FileDelivered {
 		file.DeliveredAt = entry.SettledAt.UTC()
-		archival := c.Node.GetArchival()
-		file.AwaitsArchive = archival.IsAwaited(entry.ID)
-		if archivedAt := c.Node.GetArchivedAt(archival, entry.ID); archivedAt != 0 {
-			file.ArchivedAt = archivedAt.UTC()
-		}
+		c.AddArchival(&file, entry.ID)
 	}
 	return file
+}
+
+// AddArchival states whether file, which was delivered under id, is archived.
+func (c *Core) AddArchival(file *api.File, id manifest.FileID) {
+	archival := c.Node.GetArchival()
+	file.AwaitsArchive = archival.IsAwaited(id)
+	if archivedAt := c.Node.GetArchivedAt(archival, id); archivedAt != 0 {
+		file.ArchivedAt = archivedAt.UTC()
+	}
 }
 
 // AddOwnPieces adds the pieces that are in this node's store.
