@@ -87,7 +87,7 @@ func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
 			ambiguousCount++
 			d.exemption = d.exemption.grantIf(ambiguousCount <= c.getNode(file.Station).countLosses(file.creationIndex, d.index))
 		}
-		if !isPermitted && d.exemption != "" {
+		if !isPermitted && d.exemption != "" || d.exemption == exemptionForgottenRepeat && file.repeatCount > 0 { // which leaves a request open
 			excusedCount++
 		}
 		v.checkRuleUnless(d.exemption, ruleOnce, isPermitted,
