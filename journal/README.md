@@ -90,7 +90,7 @@ describes the present. The last column of each table names the entries that supe
 | [file-history](file-history.md) | Storing years of history | |
 | [delivery-hook](delivery-hook.md) | What the delivery hook is told | |
 | [rclone-hook](rclone-hook.md) | An uplink hook that overwrites nothing | |
-| [growing-uploads](growing-uploads.md) | Uploading files that still grow | |
+| [growing-uploads](growing-uploads.md) | Uploading files that still grow | [thirty-day-run](thirty-day-run.md), for outdated copies |
 | [second-copy](second-copy.md) | Keeping a file at the station until it is archived | |
 | [second-copy-simulation](second-copy-simulation.md) | What a simulated loss of the base's disk found | |
 
@@ -98,7 +98,8 @@ describes the present. The last column of each table names the entries that supe
 
 | Entry | Subject | Superseded by |
 | --- | --- | --- |
-| [one-recovery-command](one-recovery-command.md) | One command for every recovery | |
+| [one-recovery-command](one-recovery-command.md) | One command for every recovery | [thirty-day-run](thirty-day-run.md), for lost uploads |
+| [thirty-day-run](thirty-day-run.md) | Operating a fleet for 30 days | |
 | [resend-requests](resend-requests.md) | Telling an operator's resend from any other | |
 | [restored-nodes](restored-nodes.md) | Noticing a restore, and catching up | [delivery-decision](delivery-decision.md), for files already at a path |
 | [version-order](version-order.md) | Ordering versions without a clock | |
