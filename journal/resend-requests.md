@@ -61,6 +61,23 @@ Only another content *between* two IDs makes the second a revert. The version li
 that a forgotten duplicate is no gap either. A field in the manifest would also work without a list, but a chain of three IDs needs it
 in both histories, which release 0.2.0 could then not read after a failed upgrade.
 
+## Many requests
+
+Each resend of a kept copy scanned all sources twice, and then recomputed the layers of all copies. An index by path now exists while
+requests are answered, and layers are collected once a second, or when space is short. One run each, in memory on 2 loaded cores
+(`go test -v -run ResentOnce ./internal/station/store -kept-copies 5000`):
+
+| 5,000 requests | Before | After |
+| --- | --- | --- |
+| First answers, which gain from both changes | 35.7 s | 3.5 s |
+| Already answered, which gain only from the index | 2.4 s | 0.12 s |
+
+## Not solved
+
+A request stays unanswered if the station has lost its store, and a restored base has forgotten the version's new ID and has not yet heard
+its ack. `request list` then says that the station has no record of the file. A second request by path also selects among unrecorded
+deliveries. The base does not make that one by itself, because it could select another version.
+
 ## Wrong guesses
 
 - The earlier analysis called 517526 an error of the rule. An uplink that copies `versions/` does upload that file once more.

@@ -98,6 +98,7 @@ func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 
 // enforceCopyLimits drops the kept copies that exceed the quota, or leave less than requiredBytes of the disk.
 func (s *Station) enforceCopyLimits(requiredBytes int64) {
+	hasCollected := false
 	for {
 		s.mutex.Lock()
 		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.options.QuotaBytes
@@ -108,7 +109,11 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 		if spareBytes, err := s.measureSpareDisk(); err == nil {
 			excessBytes = max(excessBytes, requiredBytes-spareBytes-s.cache.sizeBytes.Load())
 		}
-		if !s.dropCopies(excessBytes) {
+		if excessBytes > 0 && !hasCollected { // The copies that were resent go first.
+			hasCollected = true
+			s.collectLayers()
+			_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
+		} else if !s.dropCopies(excessBytes) {
 			return
 		}
 	}

@@ -90,6 +90,9 @@ func (s *Station) addSource(src *source) {
 		s.setStatus(carrier, statusRetained)
 	}
 	s.sources.Set(src.ID, src)
+	if s.sourcesByPath != nil {
+		s.sourcesByPath[src.secret.Path] = append(s.sourcesByPath[src.secret.Path], src)
+	}
 	s.deltas.addSource(src)
 	s.totals.countSource(src, 1)
 	s.indexLoss(src)

@@ -50,6 +50,9 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.retryLostSources()
 		s.salvageRequests.Notify()
 	}
+	s.mutex.Lock()
+	s.sourcesByPath = nil
+	s.mutex.Unlock()
 	s.saveChains()
 	s.codec.Maintain()
 	s.collectLayers()

@@ -11,7 +11,6 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
-	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -114,7 +113,8 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 	case len(answers) > 0:
 		return nil, fmt.Errorf("file %s followed it and was expired at the station; request that one", answers[0].ID)
 	case latest.ContentKey() != file.ContentKey() || plan.isUnarchived && latest.State == fleet.FileExpired:
-		if s.isVersionPending(file) {
+		// Another ID of the version that is on its way may make the resend redundant.
+		if slices.ContainsFunc(s.listPendingCopies(file), func(other *File) bool { return other.State != fleet.FileSourceLost }) {
 			return nil, ErrPending
 		}
 		plan.isNewest = false
@@ -130,11 +130,22 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 	return plan, nil
 }
 
-// isVersionPending reports whether the version of file is on its way under another ID, which may make a resend redundant.
-func (s *Station) isVersionPending(file *File) bool {
-	return len(s.listSources(history.Filter{}, func(src *source) bool {
-		return src.isOffered() && src.isListed() && src.secret.SHA256 == file.SHA256 && src.describeState().ContentKey() == file.ContentKey()
-	})) > 0
+// listPendingCopies returns the unsettled files with the [history.ContentKey] of file.
+func (s *Station) listPendingCopies(file *File) (copies []*File) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sourcesByPath == nil {
+		s.sourcesByPath = map[string][]*source{}
+		for _, src := range s.sources.All {
+			s.sourcesByPath[src.secret.Path] = append(s.sourcesByPath[src.secret.Path], src)
+		}
+	}
+	for _, src := range s.sourcesByPath[file.Path] {
+		if src.secret.SHA256 == file.SHA256 && src.secret.ModTime.Equal(file.ModTime) && src.isListed() && s.sources.Get(src.ID) == src {
+			copies = append(copies, src.describeState())
+		}
+	}
+	return copies
 }
 
 // listAnswers returns files that answer the request for plan.File. It includes one that has not expired, if any.
@@ -145,7 +156,7 @@ func (s *Station) listAnswers(plan *resendPlan, latest *File) ([]*File, error) {
 	if isAnswer(latest) && latest.State != fleet.FileExpired || !plan.isUnarchived && latest.ContentKey() != plan.ContentKey() {
 		return []*File{latest}, nil
 	}
-	answers := s.listSources(history.Filter{}, func(src *source) bool { return src.isListed() && src.secret.ResendOf == plan.ID })
+	answers := slices.DeleteFunc(s.listPendingCopies(&plan.File), func(other *File) bool { return !isAnswer(other) })
 	if isAnswer(latest) { // ListCopies omits the expired files.
 		answers = append(answers, latest)
 	}
@@ -176,8 +187,6 @@ func (s *Station) resendFromCopy(ctx context.Context, request Request, plan *res
 	s.copies.resent[plan.ID] = true
 	s.deltas.revision++
 	s.mutex.Unlock()
-	s.collectLayers()
-	_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
 	return src, nil
 }
 

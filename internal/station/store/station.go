@@ -123,10 +123,12 @@ type Station struct {
 	stopSalvage       context.CancelFunc
 	unreadableSpools  []string // paths; constant after Open
 
-	mutex              sync.Mutex // guards the inventory below
-	sources            manifest.IDTable[*source]
-	lostSources        map[manifest.FileID]*source
-	newestSources      newestSources     // unless a newer version is settled
+	mutex         sync.Mutex // guards the inventory below
+	sources       manifest.IDTable[*source]
+	lostSources   map[manifest.FileID]*source
+	newestSources newestSources // unless a newer version is settled
+	// sourcesByPath may have removed sources. To save memory, it exists only from a resend until the next Maintain.
+	sourcesByPath      map[string][]*source
 	abandonedVersions  map[string]uint64 // by path, the number of an inquiry that has left no entry in the history
 	spools             map[string]*spoolFile
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
