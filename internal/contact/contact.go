@@ -214,6 +214,7 @@ func (c *Contact) runReader(ctx context.Context) {
 }
 
 func (c *Contact) runEventLoop(ctx context.Context) error {
+	c.publishStatus()
 	for ticks := time.Tick(tickInterval); ; c.advanceProtocol() {
 		var err error
 		select {

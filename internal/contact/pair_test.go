@@ -113,6 +113,17 @@ func TestContactsThatAreCutDeliverEveryFile(t *testing.T) {
 	})
 }
 
+// The emulator advances its time only when the receiver of a link without budget is drained.
+func TestContactIsDrainedWhileItAwaitsTheHello(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, _, relay, base *roletest.Node) {
+		pair := connectNodes(t, relay, base, 10)
+		time.Sleep(550 * time.Millisecond)
+		if status := pair.sides[0].GetStatus(); !status.IsDrained || status.IsDone || status.ReceivedBytes == 0 {
+			t.Errorf("status = %+v, expected a part of the hello, drained and not done", status)
+		}
+	})
+}
+
 func TestSlowLinkIsNotTakenForAStalledPeer(t *testing.T) {
 	for _, bitsPerSecond := range []int{56_000, 9_600} {
 		runWithFleet(t, func(t *testing.T, station, relay, _ *roletest.Node) {

@@ -44,8 +44,9 @@ func (c *Contact) GetStatus() Status {
 // and agree on the number of messages in each direction, so that none is on its way.
 func (c *Contact) publishStatus() {
 	counts := idleMessage{c.sentCount, c.receivedCount}
-	isDrained := c.plan != nil && c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
-	isIdle := isDrained && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged
+	awaitsHello := c.plan == nil
+	isDrained := awaitsHello || c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
+	isIdle := isDrained && !awaitsHello && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged
 	if isIdle && c.sentIdle != counts {
 		c.sentIdle = counts
 		c.outbound.queueControl(counts)

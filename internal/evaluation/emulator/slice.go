@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"courier/internal/api"
 	"courier/internal/evaluation/emulator/link"
 )
@@ -116,22 +118,32 @@ func sumSentBytes(states []link.State) (totalBytes int64) {
 	return totalBytes
 }
 
-// queryEnds calls query once for each node that is an end of any of the connections.
+// queryEnds calls query once for each node that is an end of any of the connections, in parallel.
 func queryEnds[Response any](
 	ctx context.Context, connections []*connection, query func(*node, context.Context) (Response, error),
 ) (map[*node]Response, error) {
-	responses := map[*node]Response{}
+	var nodes []*node
 	for _, c := range connections {
 		for _, n := range c.ends {
-			if _, ok := responses[n]; ok {
-				continue
+			if !slices.Contains(nodes, n) {
+				nodes = append(nodes, n)
 			}
-			response, err := query(n, ctx)
-			if err != nil {
-				return nil, err
-			}
-			responses[n] = response
 		}
 	}
-	return responses, nil
+	var queries errgroup.Group
+	responses := make([]Response, len(nodes))
+	for index, n := range nodes {
+		queries.Go(func() (err error) {
+			responses[index], err = query(n, ctx)
+			return err
+		})
+	}
+	if err := queries.Wait(); err != nil {
+		return nil, err
+	}
+	responseByNode := map[*node]Response{}
+	for index, n := range nodes {
+		responseByNode[n] = responses[index]
+	}
+	return responseByNode, nil
 }
