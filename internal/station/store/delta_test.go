@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -337,4 +338,17 @@ func TestRestoredStoreContinuesNoChainFromItsBackup(t *testing.T) {
 	if result := f.acceptRequest(request); result.HasReference {
 		t.Error("the version is a delta, which would overwrite the basis of a delta that the store has lost")
 	}
+}
+
+func TestDeferredExpiryOutlastsTheAckOfTheSuccessorAndARestart(t *testing.T) {
+	f, content := newFixture(t), generateContent("a", 100_000)
+	first, second := f.acceptContent("a", content[:90_000]), f.acceptContent("a", content)
+	requireNoError(t, f.RemoveSettled(custody.NewIDSet(f.GiveUp(first.ID)...).Contains))
+	f.acknowledgeFiles(second)
+	f.restartStation()
+	requireNoError(t, f.node.reviewDeltas(f.Station))
+	if !f.node.isSettled(first.ID) {
+		t.Error("the expiry of the first version is not published")
+	}
+	f.requireEmptyStore()
 }

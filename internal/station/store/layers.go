@@ -194,6 +194,7 @@ func (s *Station) collectLayers() {
 		case src.status != statusRetained:
 		case s.awaitsExpiry(src):
 			s.deltas.awaitsExpiry = true
+		case s.findPrevious(src) != nil && s.awaitsExpiry(s.findPrevious(src)): // A start finds that source by its successor.
 		case !isNeeded[src]:
 			s.removeSource(src)
 		}
