@@ -345,6 +345,7 @@ func TestDeferredExpiryOutlastsTheAckOfTheSuccessorAndARestart(t *testing.T) {
 	first, second := f.acceptContent("a", content[:90_000]), f.acceptContent("a", content)
 	requireNoError(t, f.RemoveSettled(custody.NewIDSet(f.GiveUp(first.ID)...).Contains))
 	f.acknowledgeFiles(second)
+	requireNoError(t, f.memory.Remove(f.options.Directory+"/index.log")) // Until its compaction, it lists removed sources.
 	f.restartStation()
 	requireNoError(t, f.node.reviewDeltas(f.Station))
 	if !f.node.isSettled(first.ID) {
