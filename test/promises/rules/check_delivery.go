@@ -80,6 +80,7 @@ func (c *checker) haveBothLostHistory(file *fileState) bool {
 // checkDeliveryCount runs at the end, because only a later listing may show that a delivery was unfinished.
 func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
 	ambiguousCount, excusedCount := 0, 0
+	isRequested := file.resend != nil || slices.ContainsFunc(file.ids, func(id *idState) bool { return len(id.requestIndexes) > 0 })
 	for earlierCount, d := range file.deliveries {
 		d.permittedCount += excusedCount
 		isPermitted := earlierCount < d.permittedCount || earlierCount == d.permittedCount && file.wasUnfinished
@@ -87,7 +88,7 @@ func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
 			ambiguousCount++
 			d.exemption = d.exemption.grantIf(ambiguousCount <= c.getNode(file.Station).countLosses(file.creationIndex, d.index))
 		}
-		if !isPermitted && d.exemption != "" || d.exemption == exemptionForgottenRepeat && file.repeatCount > 0 { // which leaves a request open
+		if !isPermitted && d.exemption != "" || d.exemption == exemptionForgottenRepeat && isRequested { // which leaves a request open
 			excusedCount++
 		}
 		v.checkRuleUnless(d.exemption, ruleOnce, isPermitted,
