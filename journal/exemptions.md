@@ -30,10 +30,10 @@ The count is that of histories among seeds 3,000,000 to 3,002,399 that needed th
 | `unacked-version` | 1 | No promise: `growing/` showed bytes that had no ack | The backup lacks them. |
 | `lost-push`, `lost-request` | 116, 4 | No promise covers them, and the released check had both. The only copy was in the lost store. | The backup lacks it. |
 | `damaged-push` | 28 | One flipped byte lost a push. **Fixed** by a mirror. | Both copies are struck. |
-| `unknown-request` | 7 | An emptied station ignored a request for an ID of its earlier store. Mostly fixed: 1 of 8,689 later histories needed it. | |
+| `unknown-request` | 7 | An emptied station ignored a request for an ID of its earlier store. **Fixed**, unless a restored base has forgotten the new ID. `request list` then reports the failure. | The base is restored after that loss. |
 | `ambiguous-revert` | 2 | Added, and [necessary](#pairs-of-histories-that-no-node-can-tell-apart) | One repeat for each loss of the station's store |
 | `unconfirmed`, `expired-successor` | 44, 7 | Added, and necessary | |
-| `unconfirmed-hook` | 0 | Added. It is necessary like `unconfirmed` if the source is gone. It also excuses the case in which the source remains, which a resend could settle. | |
+| `unconfirmed-hook` | 0 | **Deleted.** A restored station now confirms a file whose hook waits. | |
 | `lost-basis` | not simulated then | Added. The released limit lost such a file too, but never called it `protected`. The bytes were only on the two lost disks. | The earlier content existed at the loss. |
 | `replaced-delta` | 19 | Added by design: an unusable delta gives way, by the station's signed expiry | A station with room does not list the delta as unreplaced afterwards. |
 | `replacement-quota` | 0 | Added by design. Keeping that room within the quota would count bytes twice. | |

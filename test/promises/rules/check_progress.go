@@ -94,7 +94,10 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 	if request != nil && request.confirmationIndex != 0 && file.isWatchedNow() && file.path.newestIndex < request.index && !file.wasExpiredAfter(request.index) {
 		exemption := cmp.Or(
 			exemptionLostRequest.grantIf(c.getNode(RoleBase).countLosses(request.index, request.confirmationIndex) > 0),
-			exemptionUnknownRequest.grantIf(c.hasStationLostStore(file)),
+			// The base may have forgotten the only ID under which the station's new store knows the file.
+			exemptionUnknownRequest.grantIf(slices.ContainsFunc(c.getNode(file.Station).losses, func(loss storeLoss) bool {
+				return loss.faultIndex > file.creationIndex && loss.faultIndex < c.getNode(RoleBase).restoreIndex
+			})),
 		)
 		v.checkRuleUnless(exemption, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
@@ -192,11 +195,9 @@ func (c *checker) checkPaths(v *Verdict) {
 			expectedRanks[path] = slices.Max(newest.ranks)
 		}
 		if path.occupant != nil {
-			// A hook that was due in a backup calls its file current only if the station can confirm that.
-			wasDueInBackup := c.haveBothLostHistory(path.occupant) && path.occupant.appearanceIndex < c.getNode(RoleBase).restoreIndex
 			exemption := cmp.Or(
 				c.findHookExemption(path.occupant), exemptionForgottenID.grantIf(path.occupant.hasPathByUnrecordedID()),
-				c.findConfirmationExemption(path.occupant), exemptionUnconfirmedHook.grantIf(wasDueInBackup),
+				c.findConfirmationExemption(path.occupant),
 			)
 			v.checkRuleUnless(exemption, ruleHookRuns, path.hookSHA256 == path.occupant.SHA256,
 				"the path has %s, but the hook last ran for the hash %.8q", path.occupant, path.hookSHA256)

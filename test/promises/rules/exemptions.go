@@ -32,7 +32,6 @@ const (
 	exemptionUnackedVersion    Exemption = "unacked-version"
 	exemptionAmbiguousRevert   Exemption = "ambiguous-revert"
 	exemptionUnconfirmed       Exemption = "unconfirmed"
-	exemptionUnconfirmedHook   Exemption = "unconfirmed-hook"
 	exemptionExpiredSuccessor  Exemption = "expired-successor"
 )
 
@@ -48,7 +47,7 @@ var allExemptions = []Exemption{
 	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
 	exemptionLostPush, exemptionDamagedPush,
 	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenArchival, exemptionForgottenOccupant,
-	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionUnconfirmedHook, exemptionExpiredSuccessor,
+	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor,
 	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota,
 }
 
