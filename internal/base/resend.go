@@ -2,6 +2,7 @@ package base
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"courier/internal/custody"
@@ -31,19 +32,31 @@ func (s *Service) renewResendRequests() {
 	}
 	unknown := s.selectUnknownToStations(open)
 	renewed, err := s.findExpiredResends(open, s.store.ListRepeatedRequests().Union(unknown))
-	var withdrawn []manifest.FileID
+	s.Node.ChangeResendRequests(renewed, custody.IDSet{})
+	if err := errors.Join(err, s.redirectRequests(unknown)); err != nil {
+		s.Logger.Warn("cannot renew the requests for resends", "error", err)
+	}
+}
+
+// redirectRequests replaces the request for each of unknown by an operator's request for the later IDs of its version.
+func (s *Service) redirectRequests(unknown custody.IDSet) error {
+	var added, withdrawn []manifest.FileID
 	for id := range unknown.All() {
-		laterIDs, listErr := s.store.ListLaterIDs(id)
-		err = errors.Join(err, listErr)
-		if !laterIDs.IsEmpty() {
-			renewed = renewed.Union(laterIDs)
+		if laterIDs, err := s.store.ListLaterIDs(id); err != nil {
+			return err
+		} else if !laterIDs.IsEmpty() {
+			added = slices.AppendSeq(added, laterIDs.All())
 			withdrawn = append(withdrawn, id)
 		}
 	}
-	s.Node.ChangeResendRequests(renewed, custody.NewIDSet(withdrawn...))
-	if err != nil {
-		s.Logger.Warn("cannot renew the requests for resends", "error", err)
+	if len(added) == 0 {
+		return nil
 	}
+	if err := s.store.RecordResendRequest(custody.NewIDSet(added...)); err != nil {
+		return err
+	}
+	s.Node.ChangeResendRequests(custody.NewIDSet(added...), custody.NewIDSet(withdrawn...))
+	return nil
 }
 
 // selectUnknownToStations returns the operator's requests among open whose IDs a station has lost with its store.

@@ -194,3 +194,19 @@ func TestRequestFollowsAVersionThatANewStoreHasExpired(t *testing.T) {
 		x.expectOutput("event", "1")
 	})
 }
+
+func TestRequestFollowsAVersionThroughTwoNewStores(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.deliverAndRemove()
+		x.changeRequests(api.RequestResend, "event")
+		for _, hasSource := range []bool{false, true} {
+			x.station.ReplaceStationStore()
+			x.sendText("event", "1")
+			if !hasSource {
+				x.station.RemoveTree("/event")
+			}
+			x.answerRequests()
+		}
+		x.expectOutput("event", "1")
+	})
+}
