@@ -35,7 +35,8 @@ func (c *checker) canBeReference(file *fileState) bool {
 // editsUndeliveredVersion also reports an edit that a restored base must rebuild after its basis has moved on.
 func (f *fileState) editsUndeliveredVersion() bool {
 	return slices.ContainsFunc(f.path.versions[:f.Version], func(earlier *fileState) bool {
-		return earlier.ContentSeed == f.ContentSeed && earlier.isAccepted && (earlier.appearanceIndex == 0 || f.isForgotten)
+		hasLostSecondID := earlier.wasRaised && slices.ContainsFunc(earlier.ids, func(id *idState) bool { return id.isStoreLost && !id.isAcked })
+		return earlier.ContentSeed == f.ContentSeed && earlier.isAccepted && (earlier.appearanceIndex == 0 || hasLostSecondID || f.isForgotten)
 	})
 }
 
@@ -106,8 +107,10 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 // hasLostBasis reports whether file is a delta that its station has lost, and whose earlier content can
 // have been on a disk that the base has lost.
 func (c *checker) hasLostBasis(file *fileState) bool {
-	if file.isWatchedNow() || len(file.ids) == 0 || slices.ContainsFunc(file.ids, func(id *idState) bool {
-		return !id.isStoreLost || c.isWithinTolerance(id) && !c.canBeReplaced(id)
+	isGivenUp := func(id *idState) bool { return id.expiryIndex != 0 && !id.wasLostBeforeExpiry }
+	isOfferedAgain := file.isWatchedNow() && !slices.ContainsFunc(file.ids, isGivenUp)
+	if isOfferedAgain || len(file.ids) == 0 || slices.ContainsFunc(file.ids, func(id *idState) bool {
+		return !isGivenUp(id) && (!id.isStoreLost || c.isWithinTolerance(id) && !c.canBeReplaced(id))
 	}) {
 		return false
 	}
