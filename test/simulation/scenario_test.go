@@ -42,6 +42,20 @@ func TestScenarioRevertToALostVersion(test *testing.T) {
 	})
 }
 
+func TestScenarioRevertAfterAForgottenVersion(test *testing.T) {
+	runScenario(test, []feature{featureMovingHook}, func(t *trial) {
+		station := t.stations[0]
+		path, original := station.newSource("sent", ""), newIncompressibleContent(1, 1000)
+		station.sendVersion(path, original)
+		t.runContactRound(time.Second)
+		t.base.takeBackup()
+		station.sendVersion(path, newIncompressibleContent(2, 1000))
+		t.runContactRound(time.Second)
+		t.base.loseState(rules.FaultRestore)
+		station.sendVersion(path, original)
+	})
+}
+
 func TestScenarioHeldFilesFillARestoredBase(test *testing.T) {
 	runScenario(test, []feature{featureSmallBase}, func(t *trial) {
 		station, sizeBytes := t.stations[0], t.getMaxFileBytes()
