@@ -66,6 +66,16 @@ In seed 4201275 at 181a190 a station was restored from a backup and continued a 
 successor overwrote the basis of the first, which was protected. The base could copy the basis whenever the run changes, but that is every
 growing file at each reboot. A restored station now starts new chains, which sends each growing file whole once.
 
+| commit | histories with `edits,large-files,moving-hook,station-death` | lost `protected` files | other faults | rule errors |
+| --- | --- | --- | --- | --- |
+| f0dca60 | 2,000 | 2 | none traced | at least 10 |
+| 181a190 | 2,906 of 40 steps, with `full-disk,small-relay,request` | 2 | 0 | 6 |
+| 50e2120, then a64cb35 | 4,000 of 40 steps, with `full-disk,growth` | 0 | 4 wrong counts | 1 |
+| a64cb35 | 2,347 of 40 steps | 0 | 0 | 0 |
+
+The rule errors arose because no workload had sent edits before. In the first run I examined only nine of the histories in which an
+unprotected edit was undelivered.
+
 ## The other seeds
 
 None of them lost a `protected` file, although their messages suggested faults in deltas or in the relay's store.
