@@ -41,6 +41,7 @@ a permitted loss from another.
 | --- | --- | --- |
 | `recover` printed `done` without the superseded versions, because `verify` omits them when they are missing. | a backup with two versions | It asks which unarchived files the base lacks. |
 | It also skipped a delivery without a record if a catalogue still had its path. | a pending file in the same catalogue record | The same |
+| And one whose resend the base had dropped as a duplicate. | an unconfirmed version in the backup | Only a written resend stands for a recorded file. |
 | The remote never got the newest version as current. Its upload as unconfirmed had freed the station's copy. | a restore, and then a disk loss | Such an upload counts only once the version proves to be an older one. |
 | `recover` waited for ever for A. Its resend B was lost too, and the resend of B archived only B. | two disk losses | The station reports that a resend is archived. |
 | The same, if the station had dropped B. | that, and a full station | A request fails together with that for its resend. |
@@ -52,7 +53,7 @@ a permitted loss from another.
 | Stations freed their copies, because only the ledger said that the base had had a hook. | a removed hook and an emptied store, before the first contact | The hook's progress files say so too. |
 | The same, because a cut contact brought an ack without that statement. | a station's first news of the base | The statement travels first. |
 
-I found the last row by reading, and no seed has shown it. For the fourth, a second resend that names A would have needed no new report, but would
+I found the last row by reading, and no seed has shown it. For the lost resend B, a second resend that names A would have needed no new report, but would
 carry the backlog twice. A new state in the catalogue would make a released base discard the whole record, so the report is a fixed reason.
 
 Two of my scripted histories first passed without their fixes. In one the resends had not yet arrived when the second disk was lost, and in the

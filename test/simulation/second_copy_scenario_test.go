@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"time"
 
+	"courier/internal/api"
 	"courier/test/promises/rules"
 )
 
@@ -74,6 +77,13 @@ func TestScenarioSecondDiskLossTakesTheResends(test *testing.T) {
 		t.deliverVersions(2)
 		t.recoverFromDiskLoss()
 		t.recoverFromDiskLoss()
+		t.endFaults()
+		for range 4 {
+			t.runContactRound(retryInterval / 2)
+		}
+		if status, err := t.base.getClient().GetStatus(context.Background()); err != nil || status.UnarchivedFiles > 0 {
+			t.requireSuccess(fmt.Errorf("the base has %d unarchived files, expected none", status.UnarchivedFiles), err)
+		}
 	})
 }
 
@@ -148,5 +158,29 @@ func TestScenarioRecoverFetchesAFileThroughItsDuplicate(test *testing.T) {
 		t.runContactRound(time.Second)
 		t.takeLiveBackup()
 		t.replaceBaseDisk(true)
+	})
+}
+
+// The base asks for an unconfirmed version by itself, and drops the answer as a duplicate.
+func TestScenarioRecoverFetchesAFileWhoseResendWasADuplicate(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		station := t.stations[0]
+		t.stopUploads()
+		path := station.newSource("sent", "")
+		station.sendVersion(path, newIncompressibleContent(1, 1000))
+		t.runContact(t.relays[0], station)
+		t.base.loseState(rules.FaultRestore)
+		t.runContact(t.relays[0], t.base)
+		t.recordEvent(rules.ConfirmationEvent{})
+		_, err := api.ConfirmEndpoint.Call(context.Background(), t.base.getClient(), api.Confirmation{})
+		t.requireSuccess(err)
+		t.passTime(2 * time.Second)
+		t.takeLiveBackup()
+		station.sendVersion(path, newIncompressibleContent(2, 1000))
+		t.runContact(t.relays[0], station)
+		t.replaceBaseDisk(true)
+		for range 4 {
+			t.runContactRound(2 * time.Second)
+		}
 	})
 }

@@ -141,11 +141,12 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		station, sha256 string
 		path            api.Path
 	}
-	duplicateIDs, isResent := map[contentKey][]string{}, map[string]bool{}
+	duplicateIDs, isResent, isRewritten := map[contentKey][]string{}, map[string]bool{}, map[string]bool{}
 	isHistoryIncomplete := r.hasWarning("history_incomplete")
 	err = r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered}, func(file api.File) error {
 		if file.ResendOf != "" {
 			isResent[file.ResendOf] = true
+			isRewritten[file.ResendOf] = isRewritten[file.ResendOf] || !file.Duplicate
 		}
 		if key := (contentKey{file.Station, file.SHA256, file.Path}); file.Duplicate {
 			duplicateIDs[key] = append(duplicateIDs[key], file.ID)
@@ -166,7 +167,8 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		}
 		return nil
 	})
-	absent = slices.DeleteFunc(absent, func(file absentFile) bool { return isResent[file.ID] }) // The resend stands for it.
+	// A resend stands for its original. A duplicate has no file, and only shows that a recorded copy stands for an unrecorded one.
+	absent = slices.DeleteFunc(absent, func(file absentFile) bool { return isRewritten[file.ID] || isResent[file.ID] && file.SHA256 == "" })
 	for index, file := range absent {
 		absent[index].ids = append([]string{file.ID}, duplicateIDs[contentKey{file.Station, file.SHA256, file.Path}]...)
 	}
