@@ -68,7 +68,7 @@ var allFeatures = []feature{
 }
 
 // optionalFeatures are only in the trials that enable them.
-var optionalFeatures = []feature{featureEdits, featureBaseDiskLoss, featureHookRemoval, featureNewRelay}
+var optionalFeatures = []feature{featureEdits}
 
 // drawFeatures returns the features that seed and the flags select.
 func drawFeatures(t *testing.T, seed uint64) []feature {
