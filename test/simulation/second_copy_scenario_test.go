@@ -52,7 +52,7 @@ func TestScenarioRecoverFetchesAFileThatOnlyACatalogueNames(test *testing.T) {
 		t.runContact(t.relays[0], station) // One record of the catalogue has both files.
 		t.replaceBaseDisk(false)
 		t.runContact(t.relays[0], t.base)
-		if requestedIDs := t.recoverBase(false); len(requestedIDs) != 1 {
+		if requestedIDs := t.recoverBase(true); len(requestedIDs) != 1 {
 			test.Errorf("recover has requested %v, expected one file", requestedIDs)
 		}
 	})
