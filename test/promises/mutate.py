@@ -148,7 +148,8 @@ MUTATIONS = {
 
     # And these the fixes for restored nodes.
     "restored-base-drops-revert": Mutation(
-        "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "P5 the newest", "base-restore,revert"),
+        "base/store/placement", "in.repeatsLatest() && in.isLatestCurrent()", "in.repeatsLatest()", "P5 the newest",
+        scenario="RevertAfterAForgottenVersion"),
     "restored-base-ignores-known-gap": Mutation(
         "base/store/placement", "in.GapAfterCandidate == KnownGap", "false", "P5 no older", "base-restore,link-fault"),
     "restored-base-ignores-possible-gap": Mutation(
