@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
@@ -29,6 +30,7 @@ func TestRecover(t *testing.T) {
 		"damaged settings and push state": checkDamagedSettings,
 		"unrecorded deliveries":           checkUnrecordedDeliveries,
 		"file that the hook moves":        checkFileThatTheHookMoves,
+		"duplicate of an older version":   checkSupersededDuplicate,
 		"damaged deliveries":              checkDamagedDeliveries,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -328,6 +330,20 @@ func checkDamagedDeliveries(p *procedure) {
 	p.finishBaseRecovery()
 	p.runRecover(p.base, 0, `no station can send 1 file again:\n.*gone +\(unavailable`)
 	clitest.CompareTrees(p, p.base.GetDeliveredPath("volcano", ""), p.sourceDirectory)
+}
+
+// checkSupersededDuplicate loses a reverted file, whose first version has a duplicate that cannot be requested.
+func checkSupersededDuplicate(p *procedure) {
+	for _, sizeBytes := range []int64{1000, 500, 1000} {
+		source := p.writeSource("table", sizeBytes)
+		requireSuccess(p.T, os.Chtimes(source, time.Time{}, time.Unix(1e9, 0)))
+		p.station.Send(source)
+		p.station.Send("--priority", "urgent", source)
+		makeRoundTrip(p.relay, p.station, p.base)
+	}
+	p.runBlock(p.base, `rm table "$NODE/delivered/volcano/table"`)
+	p.runRecover(p.base, 1, "awaits them.\ndid +requested", "--approve", "resend")
+	p.runRecover(p.base, 1, "brings 1 requested file")
 }
 
 func checkRefusedKey(p *procedure) {

@@ -33,14 +33,16 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 		failuresByID[request.ID] = request.Reason
 	}
 	var unrequested, awaited, unanswered, unavailable []api.File
-	var unrequestedIDs []string
+	var proposed []absentFile
 	for _, file := range absent {
+		// The base refuses a request for an ID that a later one has superseded, so one requested ID suffices.
+		requestedIDs := slices.DeleteFunc(slices.Clone(file.ids), func(id string) bool { return !isRequested[id] })
 		switch {
-		case slices.ContainsFunc(file.ids, func(id string) bool { return !isRequested[id] }):
+		case len(requestedIDs) == 0:
 			unrequested = append(unrequested, file.File)
-			unrequestedIDs = append(unrequestedIDs, slices.DeleteFunc(file.ids, func(id string) bool { return isRequested[id] })...)
-		case !slices.ContainsFunc(file.ids, func(id string) bool { return failuresByID[id] == "" }):
-			file.Reason = failuresByID[file.ids[len(file.ids)-1]]
+			proposed = append(proposed, file)
+		case !slices.ContainsFunc(requestedIDs, func(id string) bool { return failuresByID[id] == "" }):
+			file.Reason = failuresByID[requestedIDs[len(requestedIDs)-1]]
 			unavailable = append(unavailable, file.File)
 		case r.isUnreachable(file.Station):
 			unanswered = append(unanswered, file.File)
@@ -58,7 +60,7 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 		"also if an uplink has already taken it; --ignore-missing leaves out the files that an uplink may have moved, unless the hook still awaits them.") {
 		return nil
 	}
-	return r.requestResend(ctx, unrequestedIDs)
+	return r.requestResend(ctx, proposed)
 }
 
 func (r *recovery) isUnreachable(name string) bool {
@@ -67,7 +69,11 @@ func (r *recovery) isUnreachable(name string) bool {
 	})
 }
 
-func (r *recovery) requestResend(ctx context.Context, ids []string) error {
+func (r *recovery) requestResend(ctx context.Context, absent []absentFile) error {
+	var ids []string
+	for _, file := range absent {
+		ids = append(ids, file.ids...)
+	}
 	isRequested := map[string]bool{}
 	// IsUnarchived adds the superseded versions of which a station keeps a copy.
 	for _, isUnarchived := range []bool{true, false} {
@@ -80,9 +86,9 @@ func (r *recovery) requestResend(ctx context.Context, ids []string) error {
 		}
 	}
 	var superseded []api.File
-	for _, id := range ids {
-		if !isRequested[id] {
-			superseded = append(superseded, api.File{ID: id})
+	for _, file := range absent {
+		if !slices.ContainsFunc(file.ids, func(id string) bool { return isRequested[id] }) {
+			superseded = append(superseded, file.File)
 		}
 	}
 	r.printFiles("lost", "no station can send %s again, because the path has a newer version", superseded)
