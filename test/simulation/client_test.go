@@ -16,15 +16,15 @@ const inputDirectory = "/input/"
 
 // clients is what the users of a fleet remember.
 type clients struct {
-	pathCount       int
-	versions        []rules.CreationEvent // of all paths
-	sentSources     []*source
-	resentIDs       []string
-	pushSequence    uint32
-	pushTimestamp   int64
-	hasStagedPush   bool
-	desiredPushes   desired.Store // the settings for relays
-	hasLostBaseDisk bool
+	pathCount     int
+	versions      []rules.CreationEvent // of all paths
+	sentSources   []*source
+	resentIDs     []string
+	pushSequence  uint32
+	pushTimestamp int64
+	hasStagedPush bool
+	desiredPushes desired.Store // the settings for relays
+	runsRecover   bool
 }
 
 // sendEndpoint decodes each file into the type that the rules read.

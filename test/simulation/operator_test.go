@@ -32,6 +32,8 @@ func (t *trial) settleFleet() {
 		return
 	}
 	t.recordEvent(rules.CleanupEvent{})
+	// A restored base needs resends to archive what it has forgotten. Earlier ones could hide other faults.
+	t.runsRecover = t.runsRecover || t.hasFeature(featureBaseRestore) && t.hasFeature(featureRemoveWhen)
 	if !t.drainFleet((*machine).expireLostFiles) {
 		return
 	}
@@ -80,7 +82,7 @@ func (t *trial) runContactRound(travelTime time.Duration) {
 // followRunbook does what docs/runbook.md asks of an operator who sees a warning.
 func (t *trial) followRunbook(round int, stationTasks []func(*machine)) {
 	// The operator confirms only after the relays have returned their acks.
-	if t.hasLostBaseDisk {
+	if t.runsRecover {
 		t.recoverBase(round >= 1)
 	} else if round >= 1 && t.history.HasWarning(t.base.Name, "history_lost") {
 		t.recordEvent(rules.ConfirmationEvent{})

@@ -71,14 +71,14 @@ func (t *trial) replaceBaseDisk(prefersBackup bool) {
 		m.createDisk(false)
 		t.writeRoster()
 	}
-	t.hasLostBaseDisk = true
+	t.runsRecover = true
 	m.recordListing()
 }
 
 // recoverBase runs "courier recover" at the running base. The operator always approves a resend, resumes
 // delivery only if mayConfirm, and dismisses no warning.
 func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
-	if !t.hasLostBaseDisk {
+	if !t.runsRecover {
 		return nil
 	}
 	var event rules.RecoveryEvent

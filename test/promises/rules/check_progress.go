@@ -249,7 +249,8 @@ func (c *checker) checkRelease(v *Verdict, pieces map[string]*survivingPieces) {
 		// A file that an uplink took before its hook is not archived, so its source must stay.
 		awaitsArchival := file.RemoveWhen == RemoveArchived
 		if file.appearanceIndex != 0 && file.isRemovable() && !c.isListedAsExpired(file) && (!awaitsArchival || !slices.Contains(path.missingHashes, file.SHA256)) {
-			v.checkRuleUnless(exemptionForgottenArchival.grantIf(awaitsArchival && file.isForgotten), ruleRelease, path.isRemoved, "the source of %s was not removed", file)
+			awaitsRecovery := awaitsArchival && file.isForgotten && !c.isCleanedUp
+			v.checkRule(ruleRelease, path.isRemoved || awaitsRecovery, "the source of %s was not removed", file)
 		}
 	}
 }

@@ -27,7 +27,6 @@ const (
 	exemptionForgottenHook     Exemption = "forgotten-hook"
 	exemptionForgottenID       Exemption = "forgotten-id"
 	exemptionForgottenRepeat   Exemption = "forgotten-repeat"
-	exemptionForgottenArchival Exemption = "forgotten-archival"
 	exemptionForgottenOccupant Exemption = "forgotten-occupant"
 	exemptionUnackedVersion    Exemption = "unacked-version"
 	exemptionAmbiguousRevert   Exemption = "ambiguous-revert"
@@ -46,7 +45,7 @@ const (
 var allExemptions = []Exemption{
 	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
 	exemptionLostPush, exemptionDamagedPush,
-	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenArchival, exemptionForgottenOccupant,
+	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenOccupant,
 	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor,
 	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota,
 }
