@@ -25,7 +25,7 @@ The count is that of histories among seeds 3,000,000 to 3,002,399 that needed th
 | `forgotten-hook` | 73 | Limit of P2: no hook for a delivery that the backup lacks | The base warns `history_incomplete`, or has no ack. An abandoned file that the backup has is not excused. |
 | `forgotten-repeat` | 10 | The same limit | One repeat for each restore, instead of any number |
 | `forgotten-id`, `forgotten-occupant` | 1, 1 | The same limit, where the forgotten delivery has the path | |
-| `forgotten-archival` | 9 | The same limit: without a known hook, the source stays until `recover` | A forgotten file, instead of every file |
+| `forgotten-archival` | 9 | **Deleted.** The simulated operator now runs `recover`, after which the source must go. | |
 | `unnamed-id`, `outdated-inquiry` | 18 | No promise: no listing has shown the ID as accepted, or its content was only inquired about | |
 | `unacked-version` | 1 | No promise: `growing/` showed bytes that had no ack | The backup lacks them. |
 | `lost-push`, `lost-request` | 116, 4 | No promise covers them, and the released check had both. The only copy was in the lost store. | The backup lacks it. |
