@@ -67,14 +67,11 @@ var allFeatures = []feature{
 	featureEdits,
 }
 
-// optionalFeatures are only in the trials that enable them.
-var optionalFeatures = []feature{featureEdits}
-
 // drawFeatures returns the features that seed and the flags select.
 func drawFeatures(t *testing.T, seed uint64) []feature {
 	random, required, omitted := rand.New(rand.NewPCG(seed, 1)), parseFeatures(t, *enabled), parseFeatures(t, *disabled)
 	return slices.DeleteFunc(slices.Clone(allFeatures), func(f feature) bool {
-		return (random.IntN(2) == 0 || slices.Contains(optionalFeatures, f)) && !slices.Contains(required, f) || slices.Contains(omitted, f)
+		return random.IntN(2) == 0 && !slices.Contains(required, f) || slices.Contains(omitted, f)
 	})
 }
 
