@@ -41,3 +41,9 @@ one of three drones.
 
 I had left a push with one recipient unstaged. If that node is the only one of its kind, every later one would have got its binary
 untried, so it now has a trial too.
+
+## A release that a restore undid
+In simulated history 2300550 the base released a stage, and its store was rolled back before any relay had heard of that. `push.state`
+had dropped the signed record at the release, so the stage was never sent. Damaged gossip has the same effect on any push that has not
+left the base. The history now keeps each signed announcement until its settlement, and the base publishes it again if it still has the
+pieces. Keeping the record of every push would have been simpler, but would then announce a stage that the base had expired.

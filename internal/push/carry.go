@@ -87,7 +87,7 @@ func (s *Service) PublishReport(state *node.State) {
 	s.publishAcks(state.Ledger, saved)
 	if s.core.Identity.Role == fleet.RoleBase && !s.isHistoryCurrent {
 		pending := state.Ledger.ListPendingPushes()
-		s.extendHistory(pending)
+		s.extendHistory(state.Ledger, pending)
 		s.settleAcked(state.Ledger, pending)
 		s.updateReplay(state)
 		s.isHistoryCurrent = true

@@ -31,18 +31,21 @@ type sentPush struct {
 	generations []uint64
 	// stage is set while the base holds the push back.
 	stage *api.SecondStage
-	label string // see [api.Push.Label]
+	// announcement is the signed record, from its publication until the settlement.
+	announcement []byte
+	label        string // see [api.Push.Label]
 }
 
 type encodedSentPush struct {
-	Record      []byte           `json:"record"`
-	Generations []uint64         `json:"generations"`
-	Stage       *api.SecondStage `json:"stage,omitempty"`
-	Label       string           `json:"label,omitempty"`
+	Record       []byte           `json:"record"`
+	Generations  []uint64         `json:"generations"`
+	Stage        *api.SecondStage `json:"stage,omitempty"`
+	Announcement []byte           `json:"announcement,omitempty"`
+	Label        string           `json:"label,omitempty"`
 }
 
 func (p *sentPush) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage, p.label})
+	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage, p.announcement, p.label})
 }
 
 func (p *sentPush) UnmarshalJSON(data []byte) error {
@@ -58,20 +61,20 @@ func (p *sentPush) UnmarshalJSON(data []byte) error {
 	if !isPush || len(push.Recipients) != len(encoded.Generations) {
 		return fmt.Errorf("record of kind %d is not a push with %d recipients", record.Body.Kind(), len(encoded.Generations))
 	}
-	*p = sentPush{push, encoded.Generations, encoded.Stage, encoded.Label}
+	*p = sentPush{push, encoded.Generations, encoded.Stage, encoded.Announcement, encoded.Label}
 	return nil
 }
 
 // extendHistory adds the pending pushes to s.history. It requires the node's mutex, like the other methods
-// in this file except labelPush and saveHistory.
-func (s *Service) extendHistory(pending []*custody.Push) {
+// in this file except labelPush, restoreAnnouncements and saveHistory.
+func (s *Service) extendHistory(ledger *custody.Ledger, pending []*custody.Push) {
 	history := slices.Clone(s.history)
 	for _, push := range pending {
 		index, isListed := slices.BinarySearchFunc(history, push.ID, func(sent *sentPush, id manifest.FileID) int {
 			return custody.ComparePushIDs(sent.push.ID, id)
 		})
 		if !isListed {
-			sent := &sentPush{push: push}
+			sent := &sentPush{push: push, announcement: findAnnouncement(ledger, push.ID)}
 			for _, recipient := range push.Recipients {
 				sent.generations = append(sent.generations, s.getKeyGeneration(recipient.Node))
 			}
@@ -79,6 +82,42 @@ func (s *Service) extendHistory(pending []*custody.Push) {
 		}
 	}
 	s.history = history[max(len(history)-custody.MaxPushResultCount, 0):]
+}
+
+// findAnnouncement returns the signed record of push id, or nil unless that push is pending.
+func findAnnouncement(ledger *custody.Ledger, id manifest.FileID) []byte {
+	for record := range ledger.Records() {
+		if push, isPush := record.Body.(*custody.Push); isPush && push.ID == id {
+			return record.Encoded
+		}
+	}
+	return nil
+}
+
+// restoreAnnouncements publishes each complete push again that the ledger has lost, through a restore of the
+// store or damage to its gossip. It is possible that no relay has its record yet.
+func (s *Service) restoreAnnouncements() {
+	var lost []*sentPush
+	forgetAnnouncement := func(sent *sentPush) { sent.announcement = nil }
+	s.core.Node.WithState(func(state *node.State) {
+		settled, pending := state.Ledger.GetSettledPushes(), state.Ledger.ListPendingPushes()
+		for _, sent := range s.history {
+			isSent := func(push *custody.Push) bool { return push.ID == sent.push.ID }
+			switch {
+			case sent.announcement == nil:
+			case settled.Contains(sent.push.ID):
+				s.updateSentPush(sent.push.ID, forgetAnnouncement)
+			case !slices.ContainsFunc(pending, isSent) && s.hasEveryPiece(sent.push):
+				lost = append(lost, sent)
+			}
+		}
+	})
+	for _, sent := range lost {
+		if err := s.mergeRecord(sent.announcement); err != nil { // The base has moved to a new fleet.
+			s.core.Logger.Error("push abandoned", "push", sent.push.ID.String(), "error", err)
+			s.core.Node.WithState(func(*node.State) { s.updateSentPush(sent.push.ID, forgetAnnouncement) })
+		}
+	}
 }
 
 // updateSentPush replaces the entry of push id in s.history, if there is one, with a changed copy.

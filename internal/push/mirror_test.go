@@ -13,6 +13,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
+	"courier/internal/identity"
 	"courier/internal/identity/identitytest"
 	"courier/internal/push/bundle"
 	"courier/internal/role"
@@ -38,12 +39,16 @@ func damageBlock(t *testing.T, disk vfs.FS, directory string, block []byte) {
 func startBase(t *testing.T) (identitytest.Fleet, *Service) {
 	authority, disk := identitytest.NewFleet(t), vfs.NewMemory()
 	requireSuccess(t, createNodeDirectory(disk), base.Initialize(disk, testDirectory, config.Default(), true))
+	return authority, openBase(t, authority.EnrollNode("base", fleet.RoleBase), disk)
+}
+
+func openBase(t *testing.T, self *identity.Identity, disk vfs.FS) *Service {
 	service, err := base.Open(role.Options{
-		Directory: testDirectory, Identity: authority.EnrollNode("base", fleet.RoleBase), Config: config.Default(),
+		Directory: testDirectory, Identity: self, Config: config.Default(),
 		FS: disk, Clock: testClock{time.Now()}, Logger: slog.New(slog.DiscardHandler),
 	})
 	requireSuccess(t, err)
-	return authority, Open(service.GetCore(), LoadState(disk, testDirectory))
+	return Open(service.GetCore(), LoadState(disk, testDirectory))
 }
 
 func TestBaseHealsADamagedPush(t *testing.T) {

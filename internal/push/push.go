@@ -162,6 +162,7 @@ func (s *Service) Run(ctx context.Context) {
 
 // maintainStore deletes the settled pushes that are neither retained nor replayed, and verifies the others.
 func (s *Service) maintainStore(ctx context.Context) {
+	s.restoreAnnouncements()
 	var unneeded custody.IDSet
 	var pending []*custody.Push
 	s.core.Node.WithState(func(state *node.State) {

@@ -23,7 +23,7 @@ func (s *Service) holdPush(_ context.Context, stage api.SecondStage) (api.Empty,
 	}
 	s.core.Node.WithState(func(state *node.State) {
 		s.PublishReport(state)
-		s.extendHistory([]*custody.Push{push})
+		s.extendHistory(state.Ledger, []*custody.Push{push})
 		s.updateSentPush(push.ID, func(sent *sentPush) { sent.stage = &stage })
 	})
 	return api.Empty{}, errors.Join(s.state.loadErr, s.saveHistory())
@@ -63,14 +63,24 @@ func (s *Service) releaseStages() error {
 		if encoded == nil {
 			continue
 		}
-		record, err := custody.DecodeRecord(encoded)
-		if err == nil {
-			_, err = s.core.Node.MergeRecords(record)
-		}
-		if err := errors.Join(err, s.core.Node.Flush()); err != nil {
+		if err := errors.Join(s.mergeRecord(encoded), s.core.Node.Flush()); err != nil {
 			return err
 		}
-		s.core.Node.WithState(func(*node.State) { s.updateSentPush(sent.push.ID, func(sent *sentPush) { sent.stage = nil }) })
+		s.core.Node.WithState(func(state *node.State) {
+			s.updateSentPush(sent.push.ID, func(sent *sentPush) {
+				sent.stage = nil
+				sent.announcement = findAnnouncement(state.Ledger, sent.push.ID)
+			})
+		})
 	}
 	return nil
+}
+
+// mergeRecord verifies a signed record, and adds it to the ledger.
+func (s *Service) mergeRecord(encoded []byte) error {
+	record, err := custody.DecodeRecord(encoded)
+	if err == nil {
+		_, err = s.core.Node.MergeRecords(record)
+	}
+	return err
 }

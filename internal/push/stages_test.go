@@ -8,8 +8,10 @@ import (
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/identity/identitytest"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
+	"courier/internal/storage/vfs"
 )
 
 // mergeResult gives the base the report of the only recipient of push.
@@ -25,6 +27,24 @@ func (s *Service) mergeResult(push *custody.Push, result custody.PushState) {
 	})
 }
 
+// addStages gives the base three pushes, each of which awaits the previous one.
+func addStages(t *testing.T, authority identitytest.Fleet, s *Service) []*custody.Push {
+	var pushes []*custody.Push
+	for index := range uint32(3) {
+		recipient := authority.EnrollNode(fmt.Sprint("relay-", index), fleet.RoleRelay)
+		sealed := sealPush(t, authority, recipient, bundle.KindUpgrade, index+1, "binary", "content")
+		pushes = append(pushes, sealed.record.Body.(*custody.Push))
+		if index == 0 {
+			requireSuccess(t, s.receivePush(sealed))
+			continue
+		}
+		expiry := custody.NewFact(fleet.Authority, &custody.PushSettlement{Pushes: custody.NewIDSet(pushes[index].ID)}, authority)
+		_, err := s.holdPush(t.Context(), api.SecondStage{FirstStage: pushes[index-1].ID, Announcement: sealed.record.Encoded, Expiry: expiry.Encoded})
+		requireSuccess(t, err, s.AddPiece(sealed.pieces[0]))
+	}
+	return pushes
+}
+
 func TestEachStageAwaitsThePreviousOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		results  []custody.PushState
@@ -38,19 +58,7 @@ func TestEachStageAwaitsThePreviousOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			authority, s := startBase(t)
-			var pushes []*custody.Push
-			for index := range uint32(3) {
-				recipient := authority.EnrollNode(fmt.Sprint("relay-", index), fleet.RoleRelay)
-				sealed := sealPush(t, authority, recipient, bundle.KindUpgrade, index+1, "binary", "content")
-				pushes = append(pushes, sealed.record.Body.(*custody.Push))
-				if index == 0 {
-					requireSuccess(t, s.receivePush(sealed))
-					continue
-				}
-				expiry := custody.NewFact(fleet.Authority, &custody.PushSettlement{Pushes: custody.NewIDSet(pushes[index].ID)}, authority)
-				_, err := s.holdPush(t.Context(), api.SecondStage{FirstStage: pushes[index-1].ID, Announcement: sealed.record.Encoded, Expiry: expiry.Encoded})
-				requireSuccess(t, err, s.AddPiece(sealed.pieces[0]))
-			}
+			pushes := addStages(t, authority, s)
 			for index, result := range test.results {
 				s.mergeResult(pushes[index], result)
 				s.maintainStore(t.Context())
@@ -65,5 +73,43 @@ func TestEachStageAwaitsThePreviousOne(t *testing.T) {
 				t.Errorf("the stages are %v, expected %v", states, test.expected)
 			}
 		})
+	}
+}
+
+func TestDecisionOnAStageSurvivesARestoreOfTheStore(t *testing.T) {
+	for result, expected := range map[custody.PushState]bool{custody.PushApplied: true, custody.PushFailed: false} {
+		authority, s := startBase(t)
+		pushes := addStages(t, authority, s)
+		requireSuccess(t, s.core.Node.Flush())
+		disk := s.core.FS.(*vfs.Memory)
+		backup := disk.Crash(nil)
+		s = openBase(t, s.core.Identity, disk.Crash(nil))
+		s.mergeResult(pushes[0], result)
+		s.maintainStore(t.Context())
+
+		newerState, err := vfs.ReadFile(s.core.FS, s.state.getPath())
+		requireSuccess(t, err, vfs.WriteFileAtomic(backup, s.state.getPath(), newerState, 0o600))
+		s = openBase(t, s.core.Identity, backup)
+		s.maintainStore(t.Context())
+		var status api.Status
+		s.AddFleetStatus(&status)
+		if isSent := slices.ContainsFunc(status.Pushes, func(push api.Push) bool { return push.Sequence == 2 }); isSent != expected {
+			t.Errorf("after the result %d of push 1 the base sends %+v, expected push 2 among them: %t", result, status.Pushes, expected)
+		}
+	}
+}
+
+func TestAnnouncementSurvivesTheLossOfTheGossip(t *testing.T) {
+	authority, s := startBase(t)
+	addStages(t, authority, s)
+	requireSuccess(t, s.core.Node.Flush())
+	disk := s.core.FS.(*vfs.Memory).Crash(nil)
+	requireSuccess(t, disk.Remove(testDirectory+"/store/gossip/records.log"))
+	s = openBase(t, s.core.Identity, disk)
+	s.maintainStore(t.Context())
+	var status api.Status
+	s.AddFleetStatus(&status)
+	if len(status.Pushes) != 1 || status.Pushes[0].Sequence != 1 {
+		t.Errorf("the base sends %+v, expected only push 1", status.Pushes)
 	}
 }
