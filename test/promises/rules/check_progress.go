@@ -24,7 +24,13 @@ func (c *checker) isUnresolvedReference(line FileLine) bool {
 		return false
 	}
 	file := c.findFile(line.GetKey())
-	return file != nil && (c.canBeReference(file) || file.editsUndeliveredVersion())
+	return file != nil && (c.canBeReference(file) || file.editsUndeliveredVersion() || c.editsVersionOnLostDisk(file))
+}
+
+func (c *checker) editsVersionOnLostDisk(file *fileState) bool {
+	return slices.ContainsFunc(file.path.appeared, func(other *fileState) bool {
+		return other != file && other.ContentSeed == file.ContentSeed && other.appearanceIndex < c.diskLossIndex
+	})
 }
 
 // canBeReference reports whether file can travel as a reference to content that the base has delivered.
