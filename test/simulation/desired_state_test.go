@@ -43,7 +43,9 @@ func (m *machine) replaceRelay() {
 	for _, push := range pushes {
 		t.requireSuccess(target.CopyBlocks(t.desiredPushes, push.ID), target.SignPush(push, &m.Certificate, t.keys.authority))
 	}
-	m.recordListing()
+	if !m.tryRecordListing() { // A crash can strike the first start, and the rules date the enrollment by this listing.
+		m.recordListing()
+	}
 }
 
 // recordReadback records what the base shows of each node's version and settings, beside the true values.
