@@ -66,6 +66,9 @@ In seed 4201275 at 181a190 a station was restored from a backup and continued a 
 successor overwrote the basis of the first, which was protected. The base could copy the basis whenever the run changes, but that is every
 growing file at each reboot. A restored station now starts new chains, which sends each growing file whole once.
 
+Seed 1203900 at 91995f0 showed that the copy for overtaken deltas was only half of that fix. A replacement arrived before the *start* of its
+chain, so there was no basis to copy, and the start then counted as applied and was not kept. It now gets a basis under its own ID.
+
 | commit | histories with `edits,large-files,moving-hook,station-death` | lost `protected` files | other faults | rule errors |
 | --- | --- | --- | --- | --- |
 | f0dca60 | 2,000 | 2 | none traced | at least 10 |

@@ -600,3 +600,18 @@ func TestVersionsThatWaitForTheSpaceOfTheirBasisFilesYieldToEachOther(t *testing
 		t.Errorf("no version is delivered: %v", x.store.GetSummary().DeliveryErr)
 	}
 }
+
+func TestStartOfAChainThatArrivesAfterAReplacementGetsABasisOfItsOwn(t *testing.T) {
+	for _, kind := range []manifest.DeltaKind{manifest.DeltaVersion, manifest.DeltaIncrement} {
+		x := newChainFixture(t, vfs.NewMemory(), func(options *Options) { options.IsReferenced = func(history.PathKey) bool { return true } })
+		c := newSourceChain(1)
+		first, overtaken := c.addDelta(kind, 50_000, nil), c.addVersion(1000)
+		x.sendFiles(c.addVersion(1000, manifest.Extent{End: 100}).newReplacement())
+		x.sendFiles(first)
+		requireSuccess(t, vfs.RemoveIfExists(x.fs, "/"+first.versionName("day")))
+		x.sendFiles(overtaken)
+		if !x.store.history.Contains(overtaken.ID) {
+			t.Errorf("kind %d: the overtaken version is not delivered", kind)
+		}
+	}
+}

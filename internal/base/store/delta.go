@@ -49,8 +49,23 @@ func (t *chainTable) assembleDelta(file *stagedFile, assemble func(*deltaAssembl
 		t.unlockChain(c)
 		c = t.lockChain(id)
 	}
-	defer t.unlockChain(c)
-	return assemble(&deltaAssembly{t.store, file, cmp.Or(file.secret.Delta, &manifest.Delta{}), entry, c})
+	a := &deltaAssembly{t.store, file, cmp.Or(file.secret.Delta, &manifest.Delta{}), entry, c}
+	if a.needsOwnBasis() {
+		t.unlockChain(c)
+		a.chain = t.lockChain(entry.ID)
+	}
+	defer t.unlockChain(a.chain)
+	return assemble(a)
+}
+
+// needsOwnBasis reports whether a later delta has taken the basis, and a protected one in between may refer to the
+// file. Most such increments are repeats, which must not be kept twice.
+func (a *deltaAssembly) needsOwnBasis() bool {
+	if !a.delta.IsChained || a.chain.entry.ID == a.entry.ID || !a.isApplied() || !a.isGuaranteed() {
+		return false
+	}
+	isReferenced := a.store.options.IsReferenced
+	return !a.file.isIncrement() || !a.delta.HasReference() && isReferenced != nil && isReferenced(a.entry.PathKey())
 }
 
 // getChainBytes returns the size of the basis once f is applied to it.
