@@ -171,7 +171,8 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 		return
 	}
 	id.isAcked = true
-	if e.Role == RoleBase {
+	// An ack that has returned from a peer is durable only after a flush.
+	if e.Role == RoleBase && (line.SHA256 != "" || !e.HasContact && !slices.Contains(e.WarningCodes, "store_error")) {
 		id.baseAckIndex = c.index
 	}
 	if listed := c.findFile(line.GetKey()); listed != nil {
