@@ -52,8 +52,9 @@ a permitted loss from another.
 | An extended version stayed in the backlog for good, because the base had deleted it. | a removed hook | It stays for the next hook. |
 | Stations freed their copies, because only the ledger said that the base had had a hook. | a removed hook and an emptied store, before the first contact | The hook's progress files say so too. |
 | The same, because a cut contact brought an ack without that statement. | a station's first news of the base | The statement travels first. |
+| A new relay never got a second stage. The base's copy, sealed to the old key, was refused while the enrollment's awaited space. | a full disk | It ignores the base's copy. |
 
-I found the last row by reading, and no seed has shown it. For the lost resend B, a second resend that names A would have needed no new report, but would
+I found the cut contact by reading, and no seed has shown it. For the lost resend B, a second resend that names A would have needed no new report, but would
 carry the backlog twice. A new state in the catalogue would make a released base discard the whole record, so the report is a fixed reason.
 
 Two of my scripted histories first passed without their fixes. In one the resends had not yet arrived when the second disk was lost, and in the
@@ -70,3 +71,19 @@ A vehicle that is switched off at each stop would thus never carry an ack.
 | Call the contact done only once the acks are saved | The driver would wait for ever. |
 | Delete a ballast file | Arriving pieces compete for its space, the log is rewritten whole after an error, and it works once. |
 | **Overwrite a file that was allocated in advance** | Chosen. It holds 32 KiB, and does not help on a copy-on-write file system. |
+
+## Results
+
+Each row is another build, with `base-disk-loss` in every history. The last three also had both smaller features.
+
+| Seeds | Histories | Failed |
+| --- | --- | --- |
+| from 20,000 | 1,494 | 3 |
+| from 30,000 | 1,587 | 4 |
+| 40,000 to 42,999 | 3,000 | 1, which is fixed |
+
+The last run destroyed 4,009 disks with 7,891 files in their backlogs, counted once for each disk. In the end 1,612 files were lost, because the station had dropped, lost or
+expired them too. Half of the stations have room for only four to six large files.
+
+The features were then drawn together with `edits`, which had been tested apart from them, and 47 of 5,500 histories failed. In the four that I
+traced, the rules did not know that a sent file can be a delta against a delivery on the lost disk. Two clean sweeps say nothing about their combination.

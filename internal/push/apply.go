@@ -12,6 +12,7 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
+	"courier/internal/push/desired"
 	"courier/internal/storage/vfs"
 )
 
@@ -112,6 +113,8 @@ func (s *Service) findNextPush() (next *custody.Push) {
 		for _, push := range s.listPending(state.Ledger) {
 			switch {
 			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID) || s.deferred.Contains(push.ID):
+			case slices.ContainsFunc(s.initial, func(initial desired.Push) bool { return initial.ID == push.ID }):
+				// Only the enrollment's copy is sealed to this node's key.
 			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
 				next = push
 				return

@@ -184,3 +184,13 @@ func TestScenarioRecoverFetchesAFileWhoseResendWasADuplicate(test *testing.T) {
 		}
 	})
 }
+
+func TestScenarioMissingHookAfterAnOvertakenExpiry(test *testing.T) {
+	runScenario(test, []feature{featureRemoveWhen}, func(t *trial) {
+		station := t.stations[0]
+		t.deliverVersions(1)
+		station.recordListing()
+		t.requireSuccess(station.expireFiles(rules.ExpiryEvent{IDs: t.history.ListIDs(station.Name, rules.StateAccepted, rules.StateProtected)}))
+		t.toggleHook()
+	})
+}
