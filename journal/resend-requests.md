@@ -55,6 +55,10 @@ After the change, 4,000 histories with restores of the base, requests and watche
 sweeps of 1,000 with lost disks each found one more. A base that had lost its disk wrote a forgotten version under its second ID, and then
 wrote the resend too; that is the third kind of copy above. And a request was lost if the station had lost its store and then expired the new ID.
 
+Later runs lost two more requests. In 2401234 the station lost a second store, and the moved request did not count as an operator's. In
+real trial 1600 a station's clock went back 13 days before it lost its store. The new ID had the lower version number, so `request resend`
+took it for an old version. It now uses the order of runs, as delivery does.
+
 ## The gap ends at the candidate
 
 Only another content *between* two IDs makes the second a revert. The version list now marks the IDs that repeat their predecessor, so

@@ -115,7 +115,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		case request.IsUnarchived:
 			canApply = lost.Contains(id)
 		default:
-			canApply, err = s.isNewestVersion(id)
+			canApply, err = s.store.IsNewestVersion(id)
 			canApply = canApply || selectsOpenRequests && unarchived.Contains(id)
 		}
 		if canApply {
@@ -139,21 +139,11 @@ func (s *Service) findFulfilledResends() (custody.IDSet, error) {
 	})
 	var fulfilled []manifest.FileID
 	for id := range requested.All() {
-		if isNewest, err := s.isNewestVersion(id); err != nil {
+		if isNewest, err := s.store.IsNewestVersion(id); err != nil {
 			return custody.IDSet{}, err
 		} else if !isNewest {
 			fulfilled = append(fulfilled, id)
 		}
 	}
 	return custody.NewIDSet(fulfilled...), nil
-}
-
-// isNewestVersion reports whether the base has delivered no later version of the path of id.
-func (s *Service) isNewestVersion(id manifest.FileID) (bool, error) {
-	entry, err := s.store.History().GetEntry(id)
-	if err != nil || entry == nil {
-		return err == nil, err
-	}
-	latest, err := s.store.History().GetLatest(entry.PathKey())
-	return err == nil && (latest == nil || latest.Version <= entry.Version), err
 }

@@ -210,3 +210,19 @@ func TestRequestFollowsAVersionThroughTwoNewStores(t *testing.T) {
 		x.expectOutput("event", "1")
 	})
 }
+
+func TestRequestSelectsALaterIDWithALowerVersionNumber(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.station.ReplaceStationStore()
+		// A file from the future raises the numbers of this store, like a clock that is set back afterwards.
+		x.requireSuccess(vfs.WriteFileAtomic(x.station.Disk, "/event", nil, 0o600), x.station.Disk.Chtimes("/event", time.Unix(4e9, 0)))
+		x.raisePriority("event", "normal")
+		x.deliverAndRemove()
+		x.station.ReplaceStationStore()
+		x.sendText("event", "1")
+		x.answerRequests()
+		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		x.expectOutput("event", "1")
+	})
+}

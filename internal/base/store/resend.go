@@ -53,6 +53,20 @@ func (s *Store) RecordResendRequest(ids custody.IDSet) error {
 	return s.resends.repeated.addIDs(custody.NewIDSet(repeatedIDs...))
 }
 
+// IsNewestVersion reports whether the base has delivered no later version of the path of id.
+func (s *Store) IsNewestVersion(id manifest.FileID) (bool, error) {
+	entry, err := s.history.GetEntry(id)
+	if entry == nil {
+		return err == nil, err
+	}
+	latest, err := s.history.GetLatest(entry.PathKey())
+	if latest == nil {
+		return err == nil, err
+	}
+	// The base does not raise the number of a duplicate, which can come from a new store with an earlier clock.
+	return latest.Version <= entry.Version || entry.Outcome == history.Duplicate && !entry.IsResend() && s.isNewer(entry, latest), nil
+}
+
 // WasRequested reports whether an operator has asked for the version of id again.
 func (s *Store) WasRequested(id manifest.FileID) bool { return s.resends.requested.Load().Contains(id) }
 
