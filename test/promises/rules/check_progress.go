@@ -41,7 +41,7 @@ func (c *checker) canBeReference(file *fileState) bool {
 // editsUndeliveredVersion also reports an edit that a restored base must rebuild after its basis has moved on.
 func (f *fileState) editsUndeliveredVersion() bool {
 	return slices.ContainsFunc(f.path.versions[:f.Version], func(earlier *fileState) bool {
-		hasLostSecondID := earlier.wasRaised && slices.ContainsFunc(earlier.ids, func(id *idState) bool { return id.isStoreLost && !id.isAcked })
+		hasLostSecondID := (earlier.wasRaised || len(earlier.ranks) > 1) && slices.ContainsFunc(earlier.ids, func(id *idState) bool { return id.isStoreLost && !id.isAcked })
 		return earlier.ContentSeed == f.ContentSeed && earlier.isAccepted && (earlier.appearanceIndex == 0 || hasLostSecondID || f.isForgotten)
 	})
 }
