@@ -30,6 +30,7 @@ describes the present. The last column of each table names the entries that supe
 | Entry | Subject | Superseded by |
 | --- | --- | --- |
 | [admission](admission.md) | Admitting a piece only if its whole file fits | [claims-and-splits](claims-and-splits.md), for the relay's rule |
+| [planner-livelock](planner-livelock.md) | How a clock step froze a station | |
 | [claims-and-splits](claims-and-splits.md) | Leaving room for the oldest file, and splitting large files | |
 | [stranded-pieces](stranded-pieces.md) | Routing around pieces that no ack will free | [deadlock-recovery](deadlock-recovery.md), for blocked files |
 | [deadlock-recovery](deadlock-recovery.md) | Splitting a deadlocked file among the free space | |

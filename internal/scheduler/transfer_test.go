@@ -142,3 +142,22 @@ func TestProtectionCountsOnlyRelaysThatReachBase(t *testing.T) {
 		}
 	})
 }
+
+func TestPlanningEndsAfterTheClockStepsBackDuringAContact(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		relay := f.addKnownRelay()
+		relay.quotaBytes = 20 * megabyte
+		f.acceptFile(10, manifest.PriorityNormal)
+		f.runContact(f.station, relay, unlimited)
+		f.openLink(f.station, f.base)
+		l := f.openLink(f.station, relay)
+		f.now -= hour
+		f.acceptFile(1, manifest.PriorityNormal) // It is left to the link to the base, which outdates each plan.
+		f.now -= hour
+		withheld := f.acceptFile(16, manifest.PriorityBulk)
+		f.now += hour
+		if transfer, isPlanned := l.sending.PlanTransfer(f.now); isPlanned && transfer.Header.ID == withheld.ID {
+			t.Errorf("PlanTransfer = %+v, expected no offer of a file that does not fit", transfer)
+		}
+	})
+}

@@ -105,13 +105,13 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 }
 
 // isPlanDue never interrupts a cohort, which would fragment its holdings. A long contact reacts to changed
-// files less often than a new one.
+// files less often than a new one, and never twice in one second, because Next would then repeat its proposals for ever.
 func (p *planner) isPlanDue() bool {
 	if !p.hasGains {
 		return p.isStale
 	}
 	now := p.contact.Now()
-	isOutdated := p.budgetBytes < 0 || p.isStale && isOlderThan(p.plannedAt, now, min(1+(now-p.startedAt)/2, stalePlanSeconds))
+	isOutdated := p.budgetBytes < 0 || p.isStale && isOlderThan(p.plannedAt, now, min(1+max(now-p.startedAt, 0)/2, stalePlanSeconds))
 	return isOutdated && p.queues[scheduler.ClassGain].current.offsets.IsEmpty()
 }
 
