@@ -59,6 +59,10 @@ Later runs lost two more requests. In 2401234 the station lost a second store, a
 real trial 1600 a station's clock went back 13 days before it lost its store. The new ID had the lower version number, so `request resend`
 took it for an old version. It now uses the order of runs, as delivery does.
 
+In 1304984 the base lost its store, got a request and restarted before any contact. A relay then returned the lost store's requests, whose
+gossip generation was higher, and they replaced the new one. The base now orders its own request records by its lineage. I rejected
+their union, because it would revive cancelled patterns.
+
 ## The gap ends at the candidate
 
 Only another content *between* two IDs makes the second a revert. The version list now marks the IDs that repeat their predecessor, so

@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base"
+	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/storage/vfs"
 )
@@ -222,6 +223,29 @@ func TestRequestSelectsALaterIDWithALowerVersionNumber(t *testing.T) {
 		x.sendText("event", "1")
 		x.answerRequests()
 		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		x.expectOutput("event", "1")
+	})
+}
+
+func TestRequestsOfALostStoreDoNotReplaceLaterOnes(t *testing.T) {
+	runBothCases(t, "isRestored", func(x restoreFleet, isRestored bool) {
+		x.sendText("other", "2")
+		x.station.RemoveTree("/other")
+		x.deliverAndRemove()
+		restore := x.backUpNode(x.base)
+		for range 5 { // Each start raises the generation of the base's records.
+			x.base.Restart()
+		}
+		x.changeRequests(api.RequestResend, "other")
+		x.fast.Visit(x.base)
+		if isRestored {
+			restore()
+		} else {
+			x.base.RestartWith(func(*config.Config) { x.base.RemoveTree("/node/store/gossip") })
+		}
+		x.changeRequests(api.RequestResend, "event")
+		x.base.Restart()
 		x.answerRequests()
 		x.expectOutput("event", "1")
 	})

@@ -166,8 +166,12 @@ func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
 	switch hint := hint.(type) {
 	case *Profile, *Request, *ResendQueries, *StandingPatterns, *Claims:
-		// The archive replays every saved version, oldest first.
 		previous := l.inherited[getHintKey(record)]
+		isRequest := hint.Kind() != KindProfile && hint.Kind() != KindClaims
+		if isRequest && previous != nil && l.IsEarlierRun != nil && l.IsEarlierRun(record.Version.Epoch, previous.Version.Epoch) {
+			return false
+		}
+		// The archive replays every saved version, oldest first.
 		return own == nil || previous != nil && own == previous.Body &&
 			cmp.Or(record.Version.compare(previous.Version.Incarnation), cmp.Compare(record.Version.Counter, previous.Version.Counter)) > 0
 	case *Catalogue:

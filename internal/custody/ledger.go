@@ -38,6 +38,10 @@ type Ledger struct {
 	requests   requestIndex
 	usage      hintUsage // of the other nodes' hints
 
+	// IsEarlierRun, if not nil, reports whether this node's run a is known to precede its run b. Generations do
+	// not show that, because they start again after the loss of a store.
+	IsEarlierRun func(a, b fleet.Epoch) bool
+
 	counter   uint64
 	revision  uint64
 	conflicts conflictCounter

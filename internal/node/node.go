@@ -128,6 +128,7 @@ func Open(options Options) (*Node, error) {
 	if n.archive, err = archive.Open(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
 		return nil, err
 	}
+	ledger.IsEarlierRun = runs.GetState().IsEarlierRun
 	if n.Identity.Role == fleet.RoleRelay {
 		n.reserve = archive.OpenReserve(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring)
 	}

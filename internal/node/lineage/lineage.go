@@ -56,8 +56,15 @@ func (s *State) MarkRestored(now time.Time) {
 }
 
 // HasRun reports whether epoch is one of s.Epochs, or a result of [Lineage.BorrowEpoch].
-func (s State) HasRun(epoch fleet.Epoch) bool {
-	return slices.ContainsFunc(s.Epochs, func(own fleet.Epoch) bool { return own>>suffixBits == epoch>>suffixBits })
+func (s State) HasRun(epoch fleet.Epoch) bool { return s.findRun(epoch) >= 0 }
+
+// IsEarlierRun reports whether run a is known to precede run b. In a restored store, an unlisted run precedes the others.
+func (s State) IsEarlierRun(a, b fleet.Epoch) bool {
+	return s.findRun(a) < s.findRun(b) && (s.HasRun(a) || !s.RestoredAt.IsZero())
+}
+
+func (s State) findRun(epoch fleet.Epoch) int {
+	return slices.IndexFunc(s.Epochs, func(own fleet.Epoch) bool { return own>>suffixBits == epoch>>suffixBits })
 }
 
 // Lineage is a [State] with one replica in each of several directories. It is safe for concurrent use.
