@@ -69,6 +69,10 @@ growing file at each reboot. A restored station now starts new chains, which sen
 Seed 1203900 at 91995f0 showed that the copy for overtaken deltas was only half of that fix. A replacement arrived before the *start* of its
 chain, so there was no basis to copy, and the start then counted as applied and was not kept. It now gets a basis under its own ID.
 
+Waiting only for the relays that are not overdue was wrong too. In seed 1307104 at a67c378 a blackout of 13 days followed the loss of the
+store, so every relay was overdue. Waiting for all relays would keep every basis in a fleet that loses two a week. A restored station now
+lists its own runs, and the base keeps the basis files of the others for 60 days.
+
 | commit | histories with `edits,large-files,moving-hook,station-death` | lost `protected` files | other faults | rule errors |
 | --- | --- | --- | --- | --- |
 | f0dca60 | 2,000 | 2 | none traced | at least 10 |

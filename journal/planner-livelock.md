@@ -4,7 +4,7 @@
 
 In trial 1606 on real processes at 91995f0, `courier files` at a station did not return for 3 minutes. The daemon still completed TLS
 handshakes, but logged nothing more and ended no contact. The trial killed it without a goroutine dump, so the cause below is inferred from
-the log and reproduced in a test. It was not observed in that process.
+the log and reproduced in a test. It was not observed in that process. In trial 1607 a relay froze just after it took the time from a station that was behind.
 
 ## Wrong guesses
 

@@ -126,7 +126,11 @@ func (s *Service) maintainChains() {
 		if age > maxBacklogAge && s.Node.Keyring.IsRevoked(entry.ID.Station) { // No report will follow.
 			return false
 		}
-		isRecent := age < manifest.BasisLease // The station's clock may have jumped.
+		// The station's clock may have jumped, and only an overdue relay may know the deltas of a lost store.
+		isRecent := age < manifest.BasisLease
+		if !isRecent && age <= maxBacklogAge {
+			s.Node.WithState(func(state *node.State) { isRecent = state.Ledger.PrecedesRestore(entry.ID.Station, entry.ID.Epoch) })
+		}
 		return isRecent || settledTimes[entry.ID.Station] <= end || next < len(times) && times[next] <= end
 	})
 	err = errors.Join(err, s.store.RemoveDamagedBasisFiles(func(key history.PathKey) bool { return isResent[key] }))

@@ -1,11 +1,13 @@
 package custody
 
 import (
+	"slices"
+
 	"courier/internal/fleet"
 	"courier/internal/format/wire"
 )
 
-// A station calls a delta protected only on the evidence of the two hints in this file.
+// A station calls a delta protected only on the evidence of a [BasisAllowance] and a [BasisList].
 
 // BasisAllowance is the base's promise to keep its basis files even on a full disk, together with SizeBytes of
 // further ones from each station. If SizeBytes is zero, it promises nothing.
@@ -72,4 +74,33 @@ func (l *Ledger) PublishBasisReport(station fleet.NodeID, allowanceBytes int64, 
 	if !published.Contents.Equal(contents) {
 		l.Publish(&BasisList{Station: station, Contents: contents})
 	}
+}
+
+// RestoredRuns has the epochs of a station's runs since its store was restored. The station's reports omit the
+// pending deltas of any other run.
+type RestoredRuns struct{ Epochs []fleet.Epoch }
+
+// Kind implements [Body].
+func (*RestoredRuns) Kind() Kind { return KindRestoredRuns }
+
+// IsAuthorized implements [Body].
+func (*RestoredRuns) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
+	return role == fleet.RoleStation
+}
+
+// Subject implements [Hint]. It is that of the station's reports, so that this hint travels before them.
+func (*RestoredRuns) Subject() Chunk { return Chunk{} }
+
+func (*RestoredRuns) isObsolete(IDSet) bool { return false }
+
+func (r *RestoredRuns) appendTo(b []byte) []byte {
+	return wire.AppendList(b, r.Epochs, wire.AppendUvarint)
+}
+
+func readRestoredRuns(d *wire.Decoder) Body { return &RestoredRuns{wire.ReadList(d, readEpoch)} }
+
+// PrecedesRestore reports whether station has stated that its store was restored after the run epoch.
+func (l *Ledger) PrecedesRestore(station fleet.NodeID, epoch fleet.Epoch) bool {
+	runs, exists := l.GetHint(station, KindRestoredRuns, Chunk{}).(*RestoredRuns)
+	return exists && !slices.Contains(runs.Epochs, epoch)
 }

@@ -52,6 +52,7 @@ const (
 	KindBasisAllowance   Kind = 32
 	KindBasisList        Kind = 33
 	KindStagedFiles      Kind = 34
+	KindRestoredRuns     Kind = 35
 	KindPushResults      Kind = 40
 	KindPushReplay       Kind = 41
 	KindSettings         Kind = 42
@@ -87,6 +88,7 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindPatternMatches:   readPatternMatches,
 	KindBasisAllowance:   readBasisAllowance,
 	KindBasisList:        readBasisList,
+	KindRestoredRuns:     readRestoredRuns,
 	KindPushResults:      readPushResults,
 	KindPushReplay:       readPushReplay,
 	KindSettings:         newReadbackReader(KindSettings),

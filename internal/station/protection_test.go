@@ -153,23 +153,27 @@ func TestBasisOutlastsAReportThatArrivesWithoutItsCatalogue(t *testing.T) {
 }
 
 func TestBasisOutlastsTheReportsOfAStoreThatHasLostItsDelta(t *testing.T) {
-	r := newProtectedRoute(t)
-	r.clock.Advance(5 * 24 * time.Hour) // A relay with trips of this length is overdue after 10 days.
-	for _, relay := range r.relays {
-		relay.Visit(r.station, r.base)
+	for name, silence := range map[string]time.Duration{"relay on its way": 4 * 24 * time.Hour, "overdue relay": 30 * 24 * time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			r := newProtectedRoute(t)
+			r.clock.Advance(5 * 24 * time.Hour) // A relay with trips of this length is overdue after 10 days.
+			for _, relay := range r.relays {
+				relay.Visit(r.station, r.base)
+			}
+			r.startChain()
+			r.deliverAll()
+			id := r.acceptEdit(0, 100)
+			r.relays[1].Visit(r.station)
+			r.requireState(id, fleet.FileProtected)
+			r.station.RemoveTree(watchedDirectory + "database")
+			r.station.ReplaceStationStore()
+			r.runUplink()
+			r.clock.Advance(silence)
+			r.relays[0].Visit(r.station, r.base, r.base, r.base)
+			r.base.Restart()
+			r.waitForDelivery(id, r.relays[1])
+		})
 	}
-	r.startChain()
-	r.deliverAll()
-	id := r.acceptEdit(0, 100)
-	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
-	r.station.RemoveTree(watchedDirectory + "database")
-	r.station.ReplaceStationStore()
-	r.runUplink()
-	r.clock.Advance(4 * 24 * time.Hour)
-	r.relays[0].Visit(r.station, r.base, r.base, r.base)
-	r.base.Restart()
-	r.waitForDelivery(id, r.relays[1])
 }
 
 func TestDeltaIsNotProtectedIfTheBaseMayLackItsBasis(t *testing.T) {

@@ -69,6 +69,9 @@ func Open(options role.Options) (*Service, error) {
 	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {
 		return nil, err
 	}
+	if own := s.Node.Lineage.GetState(); !own.RestoredAt.IsZero() {
+		s.Node.WithState(func(state *node.State) { state.Ledger.Publish(&custody.RestoredRuns{Epochs: own.Epochs}) })
+	}
 	s.loadRefusals()
 	s.restoreExpiries()
 	if err := s.createWatchers(); err != nil {
