@@ -16,6 +16,8 @@ import (
 
 const (
 	minMbitPerSecond = 0.001
+	// unknownMbitPerSecond is the rate of a node whose only contacts are still open, and so have reported no bytes.
+	unknownMbitPerSecond = 100
 	// unknownQuotaBytes is the quota of a node that has not reported one.
 	unknownQuotaBytes = 2e12
 )
@@ -97,9 +99,14 @@ func (c *converter) ensureNode(node api.ContactEnd, quotaBytes int64) int {
 }
 
 func (c *converter) addContacts() {
-	counts := map[api.RateSource]int{}
+	counts, unknownCount := map[api.RateSource]int{}, 0
 	for _, contact := range c.Contacts {
-		counts[contact.RateSource]++
+		if contact.MbitPerSecond == 0 {
+			contact.MbitPerSecond = unknownMbitPerSecond
+			unknownCount++
+		} else {
+			counts[contact.RateSource]++
+		}
 		c.scenario.Contacts = append(c.scenario.Contacts, scenario.Contact{
 			StartSeconds: c.convertTime(contact.StartedAt), EndSeconds: c.convertTime(contact.GetEnd()),
 			NodeA: c.ensureNode(contact.Nodes[0], 0), NodeB: c.ensureNode(contact.Nodes[1], 0),
@@ -111,6 +118,12 @@ func (c *converter) addContacts() {
 	}
 	if count := counts[api.RateLowerBound]; count > 0 {
 		c.addNote("contacts of a node that was never cut given the highest rate that it averaged, which may be far too low: %d", count)
+	}
+	if unknownCount > 0 {
+		c.addNote("contacts that are still open, and have no known rate, given %d Mbit/s: %d", unknownMbitPerSecond, unknownCount)
+	}
+	if counts[api.RateLowerBound]+unknownCount > 0 {
+		c.addNote("set mbit_s in contacts.csv to the real rates: one that is too low can make the simulated latency infinite")
 	}
 }
 

@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +37,23 @@ func TestExportKeepsTheHoursOfTheDayAndOmitsFilesThatCannotArrive(t *testing.T) 
 	}
 	if err != nil || !reflect.DeepEqual(exported, expected) || len(notes) != 4 {
 		t.Errorf("Export = %+v, %q, %v; expected %+v and notes on the origin, the quota, the rate and the late file", exported, notes, err, expected)
+	}
+}
+
+func TestExportAssumesARateForAParkedRelay(t *testing.T) {
+	start := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	exported, notes, err := Export(Record{
+		Period: api.Period{Until: start.Add(time.Hour)},
+		Status: api.Status{Name: "base", Role: "base"},
+		Contacts: []api.LoggedContact{{
+			Nodes:     [2]api.ContactEnd{{Name: "ridge", Role: "station"}, {Name: "parked", Role: "relay"}},
+			StartedAt: start, DurationSeconds: 420, RateSource: api.RateLowerBound,
+		}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if rate := exported.Contacts[0].MbitPerSecond; rate != 100 || !strings.Contains(strings.Join(notes, "\n"), "given 100 Mbit/s") {
+		t.Errorf("the open contact has %g Mbit/s and the notes are %q, expected 100 Mbit/s in both", rate, notes)
 	}
 }
