@@ -228,7 +228,8 @@ func (c *checker) checkPaths(v *Verdict) {
 // findConfirmationExemption excuses a restored base that awaits a confirmation that file is the newest version,
 // which its station cannot give: it has lost both its record and the source, or has expired a later version.
 func (c *checker) findConfirmationExemption(file *fileState) Exemption {
-	if !c.hasBaseWarning("version_unconfirmed") || c.getNode(RoleBase).restoreIndex == 0 {
+	hasWarning := c.hasBaseWarning("version_unconfirmed") || file.wasLostUnconfirmed && !c.isAtStation(file)
+	if !hasWarning || c.getNode(RoleBase).restoreIndex == 0 {
 		return ""
 	}
 	hasExpiredSuccessor := slices.ContainsFunc(file.path.versions[file.Version:], func(later *fileState) bool { return later.countExpiries() > 0 })

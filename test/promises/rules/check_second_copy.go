@@ -66,6 +66,7 @@ func (c *checker) loseOutput() {
 	c.diskLossIndex, c.isRecovered = c.index, false
 	c.prefixes, c.abandoned = nil, nil
 	for _, file := range c.files {
+		file.wasLostUnconfirmed = file.wasLostUnconfirmed || file.appearanceIndex != 0 && c.hasBaseWarning("version_unconfirmed")
 		if file.appearanceIndex != 0 && !c.isUploaded(file) {
 			c.Counts["files in the upload backlog of a lost disk"]++
 		}
