@@ -19,8 +19,11 @@ Only the last option was built.
 | Stop the clock until every daemon is idle | It would have hidden the second fault below, which needs a busy hook. |
 | **The emulator's clock, one hour each second, and a scripted operator** | 15 to 18 minutes a run, most of it waiting. The seed fixes the workload but not the timing. |
 
-The daemons' real timers therefore look long. A binary's 30 s of trial are 30 emulated hours, so each stage of an upgrade takes about
-three days. The upgrade is the tested binary with another version string, which needs no compiler and has the real size.
+The daemons' real timers therefore look long. At first, a binary's 30 s of trial were 30 emulated hours, which is more than its deadline of a day.
+When I added daily crashes, two of three runs killed a relay in that time, and it rolled the good binary back. The clock now stops while a trial
+waits for real time. In the field the same needs a power cut within 30 s of the contact that lasts past the deadline, and costs a second push.
+
+The upgrade is the tested binary with another version string, which needs no compiler and has the real size.
 
 ## What it found
 
@@ -31,7 +34,7 @@ all four first runs.
 | --- | --- | --- |
 | `recover` printed `done`, and an overwritten report never reached the remote. | `verify` skips a superseded version that is missing. [The simulation](second-copy-simulation.md) found the same loss. | The base lists the unarchived files that it lacks. |
 | In a recovery's last day, `recover` called 1 to 6 uploaded files lost in most of its runs, and requested them. | A moving hook deletes the file up to a second before the base reports it as archived. | That list knows the running hook and its unreported results. |
-| Nine requests stayed open for good. | A backup had files as unarchived that the old base then uploaded. A relay of release 0.2.0 also brings acks without that news. | `recover` lists lost uploads only once delivery has resumed. |
+| Requests stayed open for good. | A backup had files as unarchived that the old base then uploaded. A relay of release 0.2.0 also brings acks without that news. | `recover` lists lost uploads only once delivery has resumed. |
 | Days of the lost backlog were `complete`, in 609 and 724 checks of the two full runs. | A day's state depended only on the history. | A lost file makes its days `incomplete`. Acks without a history entry make the days before the restore `unknown`. |
 | Two files were requested too early all the same. | A row that came from the station's catalogue had no `awaits_archive`. | Every delivered row has it. |
 | 6 and 12 partial day files stayed on the remote. | Only the lost process knew that it had uploaded them. | The hook is told to delete the copy of every file that was modified up to 48 h after the start. |
@@ -57,6 +60,7 @@ I also ran each recovery with the binary and read what it printed.
 | the same, with a superseded file | The station gave no answer, so the wait had no end. A destroyed station had the same effect. |
 | a replaced key, with the node stopped as the runbook says | It found nothing wrong. A revoked key is still recognized only after a contact. |
 | a damaged or missing `courier.toml` | It printed an error without a next step. |
+| a file with a superseded duplicate, found by the simulation | It proposed the same resend in every run. |
 | a damaged `push.state` | It printed `done`. |
 
 By reading, a base that loses only its output disk had no warning once the hook had skipped the missing files. That is now `backlog_lost`.

@@ -129,6 +129,7 @@ func (d *deployment) runHour() {
 		d.sendEventFile()
 	}
 	d.runDueContacts()
+	d.waitForTrials()
 	d.checkRemovedSources()
 	d.checkReadableFiles()
 	d.checkGrowingUploads()

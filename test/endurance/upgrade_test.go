@@ -37,6 +37,17 @@ func (d *deployment) writeRelease(release string) string {
 	return d.writeProgram(release, bytes.ReplaceAll(content, []byte(version.Release), []byte(release)))
 }
 
+// waitForTrials stops the clock until each trial has ended or needs a contact. The restart and the 30 s for which
+// a binary must run are in real time, and would otherwise exceed the trial's emulated deadline.
+func (d *deployment) waitForTrials() {
+	for _, c := range d.listComputers() {
+		clitest.WaitUntil(d, "the trial at "+c.Name+" has ended or needs a contact", func() bool {
+			status := d.getStatus(c)
+			return status.Applied.TrialSequence == 0 || status.Totals.ReceivedControlBytes == 0
+		})
+	}
+}
+
 // pushBinary returns the two stages of the push.
 func (d *deployment) pushBinary(path string) (first, second api.Push) {
 	stages := clitest.DecodeLines[api.Push](d, d.base.MustRun("push", "--json", "--fleet", d.getPath("fleet"), "--to", "all", path))
