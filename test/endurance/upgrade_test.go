@@ -87,6 +87,9 @@ func (d *deployment) pushFaultyUpgrade() {
 	before := d.getStatus(relay).Totals
 	d.runUntil(relay.Name+" carries files again", func() string {
 		status := d.getStatus(relay)
+		if status.Totals.ReceivedControlBytes < before.ReceivedControlBytes { // A crash has reset the counters.
+			before = api.Traffic{}
+		}
 		hasCarried := status.Totals.SentPayloadBytes > before.SentPayloadBytes && status.Totals.ReceivedPayloadBytes > before.ReceivedPayloadBytes
 		if !hasCarried || !hasRelease(status.Version, version.Release) {
 			return fmt.Sprintf("it runs %s with the traffic %+v", status.Version, status.Totals)
