@@ -31,6 +31,7 @@ func TestRecover(t *testing.T) {
 		"unrecorded deliveries":           checkUnrecordedDeliveries,
 		"file that the hook moves":        checkFileThatTheHookMoves,
 		"duplicate of an older version":   checkSupersededDuplicate,
+		"resend that became a duplicate":  checkResendThatBecameADuplicate,
 		"damaged deliveries":              checkDamagedDeliveries,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -344,6 +345,35 @@ func checkSupersededDuplicate(p *procedure) {
 	p.runBlock(p.base, `rm table "$NODE/delivered/volcano/table"`)
 	p.runRecover(p.base, 1, "awaits them.\ndid +requested", "--approve", "resend")
 	p.runRecover(p.base, 1, "brings 1 requested file")
+}
+
+// checkResendThatBecameADuplicate lets a restored station answer the base's own request before the operator makes one.
+func checkResendThatBecameADuplicate(p *procedure) {
+	p.base.Stop()
+	p.base.Configure(func(settings *config.Config) { settings.DeliveryHook = []string{"false"} }).Start()
+	p.sendFile("backlog", 1000)
+	makeRoundTrip(p.relay, p.station, p.base)
+	p.runBlock(p.base, `mv backlog expected && courier backup "$BACKUP" -d "$NODE"`)
+	p.takeBackup(p.station)
+	p.sendFile("forgotten", 1000)
+	makeRoundTrip(p.relay, p.station, p.base)
+	p.restoreBackup(p.station)
+	p.restoreBackup(p.base)
+	p.runRecover(p.base, 0, "created the store", "--approve", "new-store")
+	p.base.Configure(func(settings *config.Config) {
+		settings.DeliveryHook = []string{"sh", "-c", `"$COURIER_IS_MISSING" || cp "$COURIER_DESTINATION" uploaded`}
+	}).Start()
+	p.station.Start()
+	clitest.WaitUntil(p, "the base has a resend", func() bool {
+		makeRoundTrip(p.relay, p.station, p.base)
+		return len(p.base.ListFiles("--state", "delivered", "backlog")) == 2
+	})
+	clitest.WaitUntil(p, "the hook has uploaded the backlog", func() bool {
+		p.base.Run("recover", "--approve", "resume,resend")
+		makeRoundTrip(p.relay, p.station, p.base)
+		return !p.base.ListFiles("backlog")[0].ArchivedAt.IsZero()
+	})
+	p.runBlock(p.base, `cmp expected "$NODE/uploaded"`)
 }
 
 func checkRefusedKey(p *procedure) {

@@ -15,6 +15,8 @@ type absentFile struct {
 	api.File
 	// ids includes those of its duplicates, because a station that has lost its store knows only those.
 	ids []string
+	// lostIDs are those of ids that await the hook. A station may keep its copy under any one of them.
+	lostIDs []string
 }
 
 // requestAbsentFiles reports the absent files, and proposes a resend of those that have no open request.
@@ -35,10 +37,10 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 	var unrequested, awaited, unanswered, unavailable []api.File
 	var proposed []absentFile
 	for _, file := range absent {
-		// The base refuses a request for an ID that a later one has superseded, so one requested ID suffices.
+		// The base refuses a request for a superseded ID, unless it is in lostIDs.
 		requestedIDs := slices.DeleteFunc(slices.Clone(file.ids), func(id string) bool { return !isRequested[id] })
 		switch {
-		case len(requestedIDs) == 0:
+		case len(requestedIDs) == 0 || slices.ContainsFunc(file.lostIDs, func(id string) bool { return !isRequested[id] }):
 			unrequested = append(unrequested, file.File)
 			proposed = append(proposed, file)
 		case !slices.ContainsFunc(requestedIDs, func(id string) bool { return failuresByID[id] == "" }):
@@ -177,6 +179,7 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 	absent = slices.DeleteFunc(absent, func(file absentFile) bool { return isRewritten[file.ID] || isResent[file.ID] && file.SHA256 == "" })
 	for index, file := range absent {
 		absent[index].ids = append([]string{file.ID}, duplicateIDs[contentKey{file.Station, file.SHA256, file.Path}]...)
+		absent[index].lostIDs = slices.DeleteFunc(slices.Clone(absent[index].ids), func(id string) bool { return !isLost[id] })
 	}
 	return absent, err
 }
