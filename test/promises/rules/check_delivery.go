@@ -131,12 +131,20 @@ func (ConfirmationEvent) applyTo(c *checker) {
 	c.Counts["confirmations"]++
 	permittedCounts := map[*fileState]int{}
 	for text := range c.getNode(RoleBase).lines {
-		if file := c.getID(text).file; file != nil && file.isForgotten && permittedCounts[file] < len(file.ranks) {
+		if file := c.getID(text).file; file != nil && file.isForgotten && permittedCounts[file] < min(file.countVersions(), max(len(file.ranks), len(file.deliveries))) {
 			permittedCounts[file]++
 			file.repeatCount++
 			c.Counts["repeats permitted by a confirmation"]++
 		}
 	}
+}
+
+// countVersions returns how many deliveries the file has without any repeat.
+func (f *fileState) countVersions() int {
+	if f.wasUnfinished {
+		return len(f.ranks) + 1
+	}
+	return len(f.ranks)
 }
 
 // areReconcilable reports whether two files differ only in their modification times, which a station

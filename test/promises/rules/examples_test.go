@@ -70,6 +70,10 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	}
 	restored, setBack := newFault(RoleBase, FaultRestore), FaultEvent{Node: "north", Kind: FaultClockSkew, ClockStep: -time.Hour}
 	heldBack, acked := listBase(newLine(first, "1", StateAccepted)), listBase(newLine(first, "1", StateDelivered))
+	unfinishedLine := newLine(first, "2", StateAccepted)
+	unfinishedLine.Unfinished = true
+	bothHeldBack := ListingEvent{Node: RoleBase, Role: RoleBase, Lines: []FileLine{newLine(first, "1", StateAccepted), unfinishedLine}}
+	bothConfirmed := eventList{accepted, raised, delivered, delivered, restored, bothHeldBack, ConfirmationEvent{}}
 	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss)}
 	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
 	lateUpload := HookEvent{Station: "north", Path: "1_a", StatedSHA256: first.SHA256, ActualSHA256: first.SHA256}
@@ -172,9 +176,11 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"one wipe and a clock that was set back":  {[]Event{accepted, wiped, setBack, second, secondAccepted, newDelivery(second), delivered}, []Rule{ruleOrder, ruleNewest}},
 		"two wipes and a clock that was set back": {[]Event{accepted, wiped, wiped, setBack, second, secondAccepted, newDelivery(second), delivered}, nil},
 
-		"restored base repeats a file":                 {[]Event{accepted, delivered, restored, delivered}, []Rule{ruleOnce}},
-		"confirmed base repeats a file without an ack": {[]Event{accepted, delivered, restored, heldBack, ConfirmationEvent{}, delivered}, nil},
-		"confirmed base repeats a file with an ack":    {[]Event{accepted, delivered, restored, acked, ConfirmationEvent{}, delivered}, []Rule{ruleOnce}},
+		"restored base repeats a file":                                {[]Event{accepted, delivered, restored, delivered}, []Rule{ruleOnce}},
+		"confirmed base repeats a file without an ack":                {[]Event{accepted, delivered, restored, heldBack, ConfirmationEvent{}, delivered}, nil},
+		"confirmed base repeats an unfinished and a finished version": {[]Event{bothConfirmed, delivered, delivered}, nil},
+		"confirmed base repeats one of them twice":                    {[]Event{bothConfirmed, delivered, delivered, delivered}, []Rule{ruleOnce}},
+		"confirmed base repeats a file with an ack":                   {[]Event{accepted, delivered, restored, acked, ConfirmationEvent{}, delivered}, []Rule{ruleOnce}},
 
 		"hook never runs":                 {[]Event{accepted, newAppearance(first, false, 1)}, []Rule{ruleHookRuns, ruleHookRuns}},
 		"hook ends with an older version": {[]Event{accepted, delivered, second, secondAccepted, newDelivery(second), newHook(first)}, []Rule{ruleHookRuns}},
