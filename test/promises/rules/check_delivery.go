@@ -65,7 +65,9 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 func (c *checker) findRepeatExemption(file *fileState) Exemption {
 	// An ack names only an ID, so a base that has lost the file's hash cannot compare a second ID with it.
 	isForgotten := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].isForgotten
-	if isForgotten && (file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
+	// The lost base may itself have asked for the second ID, to confirm a file in versions/.
+	wasAskedFor := isForgotten && file.wasLostUnconfirmed && file.deliveries[len(file.deliveries)-1].InVersions
+	if isForgotten && (wasAskedFor || file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
 		return exemptionForgottenRepeat
 	}
 	// The base has the hash, but no node can say that no other version came in between.

@@ -74,6 +74,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	unfinishedLine.Unfinished = true
 	bothHeldBack := ListingEvent{Node: RoleBase, Role: RoleBase, Lines: []FileLine{newLine(first, "1", StateAccepted), unfinishedLine}}
 	bothConfirmed := eventList{accepted, raised, delivered, delivered, restored, bothHeldBack, ConfirmationEvent{}}
+	awaitsConfirmation := ListingEvent{Node: RoleBase, Role: RoleBase, WarningCodes: []string{"version_unconfirmed"}}
+	writtenAfterLoss := eventList{newFault(RoleBase, FaultDiskLoss), newAppearance(first, false, 8), newHook(first), RecoveryEvent{nil, true}}
 	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss)}
 	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
 	lateUpload := HookEvent{Station: "north", Path: "1_a", StatedSHA256: first.SHA256, ActualSHA256: first.SHA256}
@@ -180,6 +182,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"confirmed base repeats a file without an ack":                {[]Event{accepted, delivered, restored, heldBack, ConfirmationEvent{}, delivered}, nil},
 		"confirmed base repeats an unfinished and a finished version": {[]Event{bothConfirmed, delivered, delivered}, nil},
 		"confirmed base repeats one of them twice":                    {[]Event{bothConfirmed, delivered, delivered, delivered}, []Rule{ruleOnce}},
+		"resend of a lost unconfirmed file":                           {[]Event{accepted, newAppearance(first, true, 7), awaitsConfirmation, writtenAfterLoss}, nil},
+		"resend of a lost file that had its path":                     {[]Event{accepted, delivered, awaitsConfirmation, writtenAfterLoss}, []Rule{ruleOnce}},
 		"confirmed base repeats a file with an ack":                   {[]Event{accepted, delivered, restored, acked, ConfirmationEvent{}, delivered}, []Rule{ruleOnce}},
 
 		"hook never runs":                 {[]Event{accepted, newAppearance(first, false, 1)}, []Rule{ruleHookRuns, ruleHookRuns}},
