@@ -126,7 +126,10 @@ func (c resendChecker) RoundTrip(request *http.Request) (*http.Response, error) 
 		t.requireSuccess(err, json.NewDecoder(body).Decode(&requested))
 		lines, _ := listFiles(api.NewInProcessClient(c.machine.Name, c.process), api.FileQuery{}) // The request would fail too.
 		for _, line := range lines {
-			if slices.Contains(requested.IDs, line.ID) {
+			mayHaveTakenPath := func(other rules.FileLine) bool { // Its rename precedes its entry in the history.
+				return other.State != rules.StateDelivered && other.Station == line.Station && other.Path == line.Path && other.SizeBytes == line.SizeBytes
+			}
+			if slices.Contains(requested.IDs, line.ID) && !slices.ContainsFunc(lines, mayHaveTakenPath) {
 				if content, err := vfs.ReadFile(c.machine.disk, line.Destination); err == nil && workload.ComputeSHA256(content) == line.SHA256 {
 					t.requireSuccess(fmt.Errorf("recover requests %s, which is intact at %s", line.ID, line.Destination))
 				}
