@@ -44,6 +44,9 @@ A file that no store can vouch for had no gap. The options were compared by thei
 | Call it a possible gap | Move the base to a new disk and replace the station's on the same day. The next `send` of an archive is then delivered again, although nothing was lost. |
 | **A fourth level, the unchecked gap** | Chosen. It keeps a file from its path, but a repeat of the latest version is still dropped. |
 
+A version list first linked only the versions of one path, so an old file `log` could displace a newer directory `log/` that only the lost base had
+recorded. I found that by reading; the simulation has no such paths. The list now also names the files that displace each version, and they count as later versions.
+
 ### What survives a second loss
 
 | Lost | Consequence | Now |
@@ -86,6 +89,3 @@ About 1 in 10 of these histories ends with a version that only the operator can 
 
 A, B, A can still end with B at an uplink: the base is restored to before B, the station loses its store before it answers, and no ack of B or any later file
 returns before A arrives again. That is the price of the fourth level. No history has shown it.
-
-A version list links only the versions of one path. So an old file `log` can still displace a newer directory `log/` that only the lost base had recorded. The
-directory goes to `versions/`. I found that by reading, and the simulation has no such paths.

@@ -154,3 +154,24 @@ func TestStationAnswersAgainIfAPowerLossTookItsClearance(t *testing.T) {
 		x.expectOutput("event", "1")
 	})
 }
+
+func TestOldFileDoesNotDisplaceANewerUnrecordedTree(t *testing.T) {
+	for _, paths := range [][2]string{{"log", "log/2027/day"}, {"log/2027/day", "log"}} {
+		runRestoreTest(t, func(x restoreFleet) {
+			restore := x.backUpNode(x.base)
+			oldID, unrelatedID := x.sendLargeFile(paths[0]), x.sendLargeFile("logbook")
+			x.slow.Visit(x.station)
+			x.station.Restart()
+			x.sendText(paths[1], "new")
+			x.fast.Visit(x.station, x.base)
+			restore("delivered")
+			x.fast.Visit(x.base, x.station, x.base)
+			x.confirmBase(api.Confirmation{})
+			x.slow.Visit(x.base)
+			x.expectOutput(paths[1], "new")
+			x.expectLocation(oldID, "versions")
+			x.expectLocation(unrelatedID, "delivered")
+			x.expectWarning("version_unconfirmed", false)
+		})
+	}
+}

@@ -9,7 +9,7 @@ import (
 	"courier/internal/format/wire"
 )
 
-// MaxSuccessorCount keeps a [VersionList] within one record.
+// MaxSuccessorCount limits Successors and Displacements together, which keeps a [VersionList] within one record.
 const MaxSuccessorCount = 50_000
 
 // VersionList accompanies a [Clearance]. It tells a restored base which files are versions of one path,
@@ -24,6 +24,8 @@ type VersionList struct {
 	Covered IDSet
 	// Successors ascend by File.
 	Successors []Successor
+	// Displacements ascend by File. Each Next follows File, and has a path that is an ancestor or a descendant of its path.
+	Displacements []Successor
 	// WasRestored reports that the store was restored or replaced, so that Known may lack files.
 	WasRestored bool
 	// SinceRestore are the known files that were accepted after that last happened.
@@ -61,10 +63,13 @@ func (v *VersionList) implies(other Body) bool {
 func (v *VersionList) appendTo(b []byte) []byte {
 	b = wire.AppendUvarint(appendTakeoverID(b, v.Takeover), v.Epoch)
 	b = AppendIDSet(AppendIDSet(b, v.Known), v.Covered)
-	b = wire.AppendList(b, v.Successors, func(b []byte, s Successor) []byte {
-		return manifest.AppendFileID(manifest.AppendFileID(b, s.File), s.Next)
-	})
-	return AppendIDSet(AppendIDSet(wire.AppendBool(b, v.WasRestored), v.SinceRestore), v.Repeats)
+	b = wire.AppendList(b, v.Successors, appendSuccessor)
+	b = AppendIDSet(AppendIDSet(wire.AppendBool(b, v.WasRestored), v.SinceRestore), v.Repeats)
+	return wire.AppendList(b, v.Displacements, appendSuccessor)
+}
+
+func appendSuccessor(b []byte, s Successor) []byte {
+	return manifest.AppendFileID(manifest.AppendFileID(b, s.File), s.Next)
 }
 
 func readVersionList(d *wire.Decoder) Body {
@@ -72,15 +77,29 @@ func readVersionList(d *wire.Decoder) Body {
 	return &VersionList{
 		Takeover: readTakeoverID(d), Epoch: readEpoch(d), Known: ReadIDSet(d), Covered: ReadIDSet(d),
 		Successors: wire.ReadBoundedList(d, MaxSuccessorCount, readSuccessor), WasRestored: d.ReadBool(), SinceRestore: ReadIDSet(d), Repeats: ReadIDSet(d),
+		Displacements: wire.ReadBoundedList(d, MaxSuccessorCount, readSuccessor),
 	}
 }
 
-// IterateLaterVersions iterates over the versions that follow id, oldest first.
+func findSuccessor(successors []Successor, id manifest.FileID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(successors, id, func(s Successor, id manifest.FileID) int { return s.File.Compare(id) })
+}
+
+// IterateLaterVersions iterates over the versions that follow id, oldest first, and the files that displace any of them.
 func (v *VersionList) IterateLaterVersions(id manifest.FileID) iter.Seq[manifest.FileID] {
 	return func(yield func(manifest.FileID) bool) {
 		current := id
-		for range v.Successors { // bounds a cycle in a malformed list
-			index, isFound := slices.BinarySearchFunc(v.Successors, current, func(s Successor, id manifest.FileID) int { return s.File.Compare(id) })
+		for range len(v.Successors) + 1 { // bounds a cycle in a malformed list
+			first, _ := findSuccessor(v.Displacements, current)
+			for _, displacement := range v.Displacements[first:] {
+				if displacement.File != current {
+					break
+				}
+				if !yield(displacement.Next) {
+					return
+				}
+			}
+			index, isFound := findSuccessor(v.Successors, current)
 			if !isFound || !yield(v.Successors[index].Next) {
 				return
 			}
