@@ -96,7 +96,42 @@ func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]ap
 	if len(expired) == 0 {
 		return nil, nil
 	}
+	var pending []api.File
+	for _, state := range []fleet.FileState{fleet.FileAccepted, fleet.FileSourceLost} { // The base calls no delta protected.
+		if err := client.ListFiles(ctx, api.FileQuery{State: state}, func(file api.File) error { pending = append(pending, file); return nil }); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkLaterVersions(expired, pending); err != nil {
+		return nil, err
+	}
 	return expired, publishFact(ctx, client, authority, &custody.Expiry{Files: custody.NewIDSet(expiredIDs...)})
+}
+
+// checkLaterVersions fails if the relays can deliver both a file in expired and a later version of its path that
+// is not in expired. That version may be a delta, which needs the pieces of both.
+func checkLaterVersions(expired, pending []api.File) error {
+	type pathKey struct {
+		station string
+		path    api.Path
+	}
+	isComplete := func(file api.File) bool { return file.Path != "" && file.DistinctPieces >= file.RequiredPieces }
+	isExpired, oldest := map[string]bool{}, map[pathKey]api.File{}
+	for _, file := range expired {
+		isExpired[file.ID] = true
+		key := pathKey{file.Station, file.Path}
+		if other, exists := oldest[key]; isComplete(file) && (!exists || file.AcceptedAt.Before(other.AcceptedAt)) {
+			oldest[key] = file
+		}
+	}
+	for _, later := range pending {
+		file, exists := oldest[pathKey{later.Station, later.Path}]
+		if exists && !isExpired[later.ID] && isComplete(later) && !later.AcceptedAt.Before(file.AcceptedAt) {
+			err := fmt.Errorf("nothing was expired: the later version %s of %s may need the pieces of %s", later.ID, later.Path.Quote(), file.ID)
+			return addHint(err, "wait for its delivery, or expire it too")
+		}
+	}
+	return nil
 }
 
 // selectUndeliveredFiles returns the distinct IDs that arguments name or match,
