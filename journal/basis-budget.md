@@ -71,7 +71,8 @@ chain, so there was no basis to copy, and the start then counted as applied and 
 
 Waiting only for the relays that are not overdue was wrong too. In seed 1307104 at a67c378 a blackout of 13 days followed the loss of the
 store, so every relay was overdue. Waiting for all relays would keep every basis in a fleet that loses two a week. A restored station now
-lists its own runs, and the base keeps the basis files of the others for 60 days.
+lists its own runs, and the base keeps the basis files of the others for 60 days after the restore, and while an overdue relay is not marked as
+lost. Seed 1316091 had the same cause.
 
 | commit | histories with `edits,large-files,moving-hook,station-death` | lost `protected` files | other faults | rule errors |
 | --- | --- | --- | --- | --- |
@@ -108,8 +109,8 @@ None of them lost a `protected` file, although their messages suggested faults i
 
 ## What remains
 
-- An expiry that is signed with the fleet key reaches relays without passing the station, so nothing can defer it. A later delta then
-  depends on the station until its replacement has spread.
+- An expiry that is signed with the fleet key reaches relays without passing the station, so nothing can defer it. At the base,
+  `expire --fleet` therefore refuses a version while the relays can deliver both it and a later one of its path. A relay knows no paths.
 - A basis that is damaged, exceeds half of the budget and leaves no room for its replacement is still removed when the replacement is announced.
   Keeping it would stall that file until an operator came.
 - A replacement may still exceed the station's quota by one file. Its disk space is reserved, and reserving quota too would halve what a

@@ -114,7 +114,7 @@ func (s *Service) maintainChains() {
 		}
 	}
 	var settledTimes map[fleet.NodeID]fleet.Time
-	s.Node.WithState(func(state *node.State) { settledTimes = findSettledTimes(state) })
+	s.Node.WithState(func(state *node.State) { settledTimes = findSettledTimes(state, undelivered) })
 	now := s.Clock.Now()
 	err := s.store.ReleaseBasisFiles(func(entry *history.Entry) bool {
 		if isReferenced[entry.PathKey()] {
@@ -126,12 +126,12 @@ func (s *Service) maintainChains() {
 		if age > maxBacklogAge && s.Node.Keyring.IsRevoked(entry.ID.Station) { // No report will follow.
 			return false
 		}
-		// The station's clock may have jumped, and only an overdue relay may know the deltas of a lost store.
-		isRecent := age < manifest.BasisLease
-		if !isRecent && age <= maxBacklogAge {
-			s.Node.WithState(func(state *node.State) { isRecent = state.Ledger.PrecedesRestore(entry.ID.Station, entry.ID.Epoch) })
+		if age < manifest.BasisLease { // The station's clock may have jumped.
+			return true
 		}
-		return isRecent || settledTimes[entry.ID.Station] <= end || next < len(times) && times[next] <= end
+		var isOfLostStore bool
+		s.Node.WithState(func(state *node.State) { isOfLostStore = mayHaveUnreportedDeltas(state, entry.ID) })
+		return isOfLostStore || settledTimes[entry.ID.Station] <= end || next < len(times) && times[next] <= end
 	})
 	err = errors.Join(err, s.store.RemoveDamagedBasisFiles(func(key history.PathKey) bool { return isResent[key] }))
 	if err != nil {
@@ -139,10 +139,31 @@ func (s *Service) maintainChains() {
 	}
 }
 
+// mayHaveUnreportedDeltas reports whether the station has lost the store that accepted id, and a relay may still
+// bring a delta of that store. An operator ends the wait for an overdue relay by marking it as lost.
+func mayHaveUnreportedDeltas(state *node.State, id manifest.FileID) bool {
+	restoredAt, isRestored := state.Ledger.FindRestoreAfter(id.Station, id.Epoch)
+	if !isRestored {
+		return false
+	}
+	for member, profile := range state.Ledger.Profiles() {
+		if member == id.Station && profile.Time.UTC().Sub(restoredAt.UTC()) < maxBacklogAge ||
+			profile.Role == fleet.RoleRelay && state.Scheduler.IsOverdue(member) && state.Ledger.GetMark(member).State != custody.RelayLost {
+			return true
+		}
+	}
+	return false
+}
+
 // findSettledTimes returns for each station a time before which it accepted no pending file. The catalogue cannot
 // prove that, because a cut contact brings the reports without it. A station that has lost its store does not know
 // either, so every relay that is not missing must also have reported since, and have no older file.
-func findSettledTimes(state *node.State) map[fleet.NodeID]fleet.Time {
+func findSettledTimes(state *node.State, pending []undeliveredFile) map[fleet.NodeID]fleet.Time {
+	const maxOutlineErrorSeconds = 5 * 60 // see [custody.Outline.AcceptedAt]
+	oldestListed := map[fleet.NodeID]fleet.Time{}
+	for _, file := range slices.Backward(pending) {
+		oldestListed[file.ID.Station] = file.AcceptedAt
+	}
 	ledger, relayTime := state.Ledger, fleet.Time(math.MaxInt64)
 	state.Scheduler.SetTime(state.Now())
 	for id, profile := range ledger.Profiles() {
@@ -164,7 +185,10 @@ func findSettledTimes(state *node.State) map[fleet.NodeID]fleet.Time {
 	for id, profile := range ledger.Profiles() {
 		if health := ledger.GetHealth(id); health != nil && health.Backlog != nil {
 			oldest := min(cmp.Or(health.Backlog.OldestPendingAt, profile.Time), cmp.Or(heldTimes[id], relayTime))
-			times[id] = max(oldest, fleet.ConvertTime(profile.Time.UTC().Add(-maxBacklogAge)))
+			times[id] = oldest
+			if listed, exists := oldestListed[id]; exists && listed <= oldest+maxOutlineErrorSeconds { // It may never arrive.
+				times[id] = max(oldest, fleet.ConvertTime(profile.Time.UTC().Add(-maxBacklogAge)))
+			}
 		}
 	}
 	return times

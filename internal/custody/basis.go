@@ -78,7 +78,10 @@ func (l *Ledger) PublishBasisReport(station fleet.NodeID, allowanceBytes int64, 
 
 // RestoredRuns has the epochs of a station's runs since its store was restored. The station's reports omit the
 // pending deltas of any other run.
-type RestoredRuns struct{ Epochs []fleet.Epoch }
+type RestoredRuns struct {
+	RestoredAt fleet.Time
+	Epochs     []fleet.Epoch
+}
 
 // Kind implements [Body].
 func (*RestoredRuns) Kind() Kind { return KindRestoredRuns }
@@ -94,13 +97,17 @@ func (*RestoredRuns) Subject() Chunk { return Chunk{} }
 func (*RestoredRuns) isObsolete(IDSet) bool { return false }
 
 func (r *RestoredRuns) appendTo(b []byte) []byte {
-	return wire.AppendList(b, r.Epochs, wire.AppendUvarint)
+	return wire.AppendList(wire.AppendVarint(b, r.RestoredAt), r.Epochs, wire.AppendUvarint)
 }
 
-func readRestoredRuns(d *wire.Decoder) Body { return &RestoredRuns{wire.ReadList(d, readEpoch)} }
+func readRestoredRuns(d *wire.Decoder) Body {
+	return &RestoredRuns{fleet.Time(d.ReadVarint()), wire.ReadList(d, readEpoch)}
+}
 
-// PrecedesRestore reports whether station has stated that its store was restored after the run epoch.
-func (l *Ledger) PrecedesRestore(station fleet.NodeID, epoch fleet.Epoch) bool {
-	runs, exists := l.GetHint(station, KindRestoredRuns, Chunk{}).(*RestoredRuns)
-	return exists && !slices.Contains(runs.Epochs, epoch)
+// FindRestoreAfter returns when station's store was restored, if it has stated that this followed the run epoch.
+func (l *Ledger) FindRestoreAfter(station fleet.NodeID, epoch fleet.Epoch) (restoredAt fleet.Time, isFound bool) {
+	if runs, exists := l.GetHint(station, KindRestoredRuns, Chunk{}).(*RestoredRuns); exists && !slices.Contains(runs.Epochs, epoch) {
+		return runs.RestoredAt, true
+	}
+	return 0, false
 }

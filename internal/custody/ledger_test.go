@@ -268,7 +268,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		&StandingPatterns{Recipient: 1, SourceDigest: []byte("digest")},
 		&PatternMatches{1, files},
 		&Stranded{SizeBytes: 9, ExceedsBase: true},
-		&RestoredRuns{[]fleet.Epoch{3, 1}},
+		&RestoredRuns{9, []fleet.Epoch{3, 1}},
 		&BasisAllowance{SizeBytes: 9},
 		&BasisList{Station: 7, Contents: NewEpochSet(7, 1)},
 		&Claims{Time: 7, Files: []Claim{{SizeBytes: 9}}, Split: Split{State: SplitActive, Assignments: []Assignment{{Relay: 2}}}},

@@ -137,7 +137,7 @@ func TestBasisOutlastsAReportThatArrivesWithoutItsCatalogue(t *testing.T) {
 	r.deliverAll()
 	r.runUplink()
 	id := r.acceptEdit(0, 100)
-	r.clock.Advance(30 * 24 * time.Hour)
+	r.clock.Advance(90 * 24 * time.Hour)
 	r.relays[1].Visit(r.station)
 	r.requireState(id, fleet.FileProtected)
 	var reports []*custody.Record
@@ -153,7 +153,7 @@ func TestBasisOutlastsAReportThatArrivesWithoutItsCatalogue(t *testing.T) {
 }
 
 func TestBasisOutlastsTheReportsOfAStoreThatHasLostItsDelta(t *testing.T) {
-	for name, silence := range map[string]time.Duration{"relay on its way": 4 * 24 * time.Hour, "overdue relay": 30 * 24 * time.Hour} {
+	for name, silence := range map[string]time.Duration{"relay on its way": 4 * 24 * time.Hour, "overdue relay": 90 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			r := newProtectedRoute(t)
 			r.clock.Advance(5 * 24 * time.Hour) // A relay with trips of this length is overdue after 10 days.

@@ -70,7 +70,8 @@ func Open(options role.Options) (*Service, error) {
 		return nil, err
 	}
 	if own := s.Node.Lineage.GetState(); !own.RestoredAt.IsZero() {
-		s.Node.WithState(func(state *node.State) { state.Ledger.Publish(&custody.RestoredRuns{Epochs: own.Epochs}) })
+		runs := &custody.RestoredRuns{RestoredAt: fleet.ConvertTime(own.RestoredAt), Epochs: own.Epochs}
+		s.Node.WithState(func(state *node.State) { state.Ledger.Publish(runs) })
 	}
 	s.loadRefusals()
 	s.restoreExpiries()
