@@ -120,8 +120,9 @@ func (c *checker) hasLostBasis(file *fileState) bool {
 	}) {
 		return false
 	}
+	awaitsOwnIncrement := file.RemoveWhen != "" && slices.ContainsFunc(file.ids, func(id *idState) bool { return id.lacksBasis })
 	for _, earlier := range c.files {
-		if earlier.ContentSeed == file.ContentSeed && earlier != file && earlier.creationIndex < c.diskLossIndex {
+		if earlier.ContentSeed == file.ContentSeed && (earlier != file || awaitsOwnIncrement) && earlier.creationIndex < c.diskLossIndex {
 			return true
 		}
 	}
