@@ -74,6 +74,10 @@ store, so every relay was overdue. Waiting for all relays would keep every basis
 lists its own runs, and the base keeps the basis files of the others for 60 days after the restore, and while an overdue relay is not marked as
 lost. Seed 1316091 had the same cause.
 
+The station had the same error (seed 4700722): a blackout made the holders overdue, and it published the deferred expiry. It now waits for
+overdue holders too, unless the pieces take space on another relay that the replacement needs. "Overdue" is a fair reason to send more, and no
+reason to delete.
+
 | commit | histories with `edits,large-files,moving-hook,station-death` | lost `protected` files | other faults | rule errors |
 | --- | --- | --- | --- | --- |
 | f0dca60 | 2,000 | 2 | none traced | at least 10 |

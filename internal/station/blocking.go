@@ -79,6 +79,23 @@ func canArrive(s *scheduler.Scheduler, payload manifest.Header) bool {
 		(isOnLastHop(s, payload) || isWithinHops(s, payload, math.MaxInt) && fitsEveryRelay(s, payload))
 }
 
+// mayArrive implements [store.News.MayArrive].
+func mayArrive(s *scheduler.Scheduler, payload manifest.Header) bool {
+	var carried piece.IndexSet
+	for holder := range s.Holders(payload.ID) {
+		carried = carried.Union(holder.Indexes)
+	}
+	return !s.Ledger().Settled().Contains(payload.ID) && s.GetBaseHolding(payload.ID).CountMissing(payload.K, carried) <= 0
+}
+
+// hasFullHolder implements [store.News.HasFullHolder].
+func hasFullHolder(s *scheduler.Scheduler, payload manifest.Header) bool {
+	return slices.ContainsFunc(s.ListPublishedHolders(payload.ID), func(holder scheduler.Holder) bool {
+		profile := s.Ledger().GetProfile(holder.ID)
+		return profile != nil && !s.IsMissing(holder.ID) && s.EstimateFreeBytes(holder.ID) < estimateNeededBytes(payload, profile.Usage.QuotaBytes)
+	})
+}
+
 // isOnLastHop reports whether payload needs no more space on any relay.
 func isOnLastHop(s *scheduler.Scheduler, payload manifest.Header) bool {
 	return isWithinHops(s, payload, 1)

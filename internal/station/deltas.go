@@ -115,6 +115,8 @@ func (s *Service) collectNews() (news store.News, reported []manifest.FileID) {
 	news.IsSpreading = s.bindScheduler(isSpreading)
 	news.IsProtected = s.bindScheduler((*scheduler.Scheduler).IsProtected)
 	news.CanArrive = s.bindScheduler(canArrive)
+	news.MayArrive = s.bindScheduler(mayArrive)
+	news.HasFullHolder = s.bindScheduler(hasFullHolder)
 	return news, reported
 }
 

@@ -249,3 +249,18 @@ func TestProtectedDeltaSurvivesTheExpiryOfItsPredecessor(t *testing.T) {
 		})
 	}
 }
+
+func TestBlackoutDoesNotEndADeferredExpiry(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.setQuota(r.relays[0], 100_000)
+	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
+	r.relays[1].Visit(r.station)
+	r.requireState(id, fleet.FileProtected)
+	r.clock.Advance(30 * 24 * time.Hour)
+	r.expireFile(api.File{ID: first})
+	for range 2 {
+		r.getStationService().ReviewDeltas(t.Context())
+		r.relays[0].Visit(r.station, r.base)
+	}
+	r.waitForDelivery(id, r.relays[1])
+}

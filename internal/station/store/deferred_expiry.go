@@ -15,18 +15,19 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	report := s.options.GetBasisReport()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	search := deliverySearch{s, news, map[*source]bool{nil: false}}
-	isKept := map[manifest.FileID]bool{}
+	expected := deliverySearch{s, news, news.CanArrive, map[*source]bool{nil: false}}
+	possible := deliverySearch{s, news, news.MayArrive, map[*source]bool{nil: false}}
+	isKept, isAffected := map[manifest.FileID]bool{}, s.findDependents(ids)
 	for id, version := range s.deltas.sources {
 		carrier := s.findSource(id)
 		isReplaced := carrier != version
 		switch {
-		case !id.IsFile() || !version.hasPrevious() || version.status == statusRetained || !carrier.isUnsettled():
+		case !isAffected[id] || !id.IsFile() || !version.hasPrevious() || version.status == statusRetained || !carrier.isUnsettled():
 		case carrier.isGivenUp || news.IsDelivered(id) || isReplaced && news.IsProtected(carrier.Header):
-		case s.fitsAllowance(report) && search.isDeliverable(version):
-			for src := version; src != nil && !isKept[src.ID]; src = search.findPrevious(src) {
-				isKept[src.ID] = true
-			}
+		case s.fitsAllowance(report) && expected.isDeliverable(version):
+			expected.markPayloads(version, isKept)
+		case s.fitsAllowance(report) && possible.isDeliverable(version) && !possible.blocksReplacement(version):
+			possible.markPayloads(version, isKept) // After a blackout every holder is overdue.
 		case isReplaced && s.findPrevious(version).isUnsettled() && s.shouldDeferExpiry(carrier, news):
 			// While there is room, it suffices that the predecessor may still arrive.
 			for _, keptID := range append(s.listIncrements(version.secret.Delta.Previous), id) {
@@ -40,17 +41,45 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	})
 }
 
+// findDependents returns ids and the later deltas of their chains. It requires s.mutex.
+func (s *Station) findDependents(ids []manifest.FileID) map[manifest.FileID]bool {
+	isFound := map[manifest.FileID]bool{}
+	for _, id := range ids {
+		for src := s.sources.Get(id); src != nil && !isFound[src.ID]; src = s.deltas.successors[src.getFileID()] {
+			isFound[src.ID] = true
+		}
+	}
+	return isFound
+}
+
 // A deliverySearch finds the sources that the base can apply without the station. It requires Station.mutex.
 type deliverySearch struct {
-	station *Station
-	news    News
-	results map[*source]bool
+	station   *Station
+	news      News
+	hasPieces func(manifest.Header) bool
+	results   map[*source]bool
+}
+
+func (d deliverySearch) markPayloads(version *source, isKept map[manifest.FileID]bool) {
+	for src := version; src != nil; src = d.findPrevious(src) {
+		isKept[src.ID] = true
+	}
+}
+
+// blocksReplacement reports whether the payloads of version take space on a relay that its replacement may need.
+func (d deliverySearch) blocksReplacement(version *source) bool {
+	for src := version; src != nil; src = d.findPrevious(src) {
+		if d.news.HasFullHolder(manifest.Header{ID: src.ID, SizeBytes: version.getContentBytes()}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d deliverySearch) isDeliverable(src *source) bool {
 	result, isKnown := d.results[src]
 	switch {
-	case isKnown || !d.news.CanArrive(src.Header):
+	case isKnown || !d.hasPieces(src.Header):
 	case !src.secret.Delta.HasReference():
 		result = true
 	case !src.secret.Delta.IsChained:

@@ -31,6 +31,7 @@ func (n *testNode) reviewDeltas(s *Station, unusable ...manifest.FileID) error {
 		IsGivenUp:   func(manifest.FileID) bool { return false },
 		IsSpreading: func(manifest.Header) bool { return n.isSpreading },
 		IsProtected: func(manifest.Header) bool { return false },
+		MayArrive:   func(manifest.Header) bool { return false },
 		CanArrive:   func(manifest.Header) bool { return false },
 	}
 	for _, id := range s.ReviewDeltas(context.Background(), news).Expired {

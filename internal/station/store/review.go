@@ -31,6 +31,10 @@ type News struct {
 	IsProtected func(manifest.Header) bool
 	// CanArrive reports a payload that reaches the base without the station, and without space that an expiry frees.
 	CanArrive func(manifest.Header) bool
+	// MayArrive reports a payload of which the base and the relays, overdue ones included, have enough pieces.
+	MayArrive func(manifest.Header) bool
+	// HasFullHolder reports that a relay which is not missing has pieces of the ID, and no room for SizeBytes more.
+	HasFullHolder func(manifest.Header) bool
 	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
 	LacksBasis func(manifest.FileID) bool
 }
