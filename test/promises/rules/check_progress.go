@@ -113,6 +113,9 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 // hasLostBasis reports whether file is a delta that its station has lost, and whose earlier content can
 // have been on a disk that the base has lost.
 func (c *checker) hasLostBasis(file *fileState) bool {
+	if c.hasBaseWarning("history_lost") { // The base has yet to try the files that it holds back.
+		return false
+	}
 	isGivenUp := func(id *idState) bool { return id.expiryIndex != 0 && !id.wasLostBeforeExpiry }
 	isOfferedAgain := file.isWatchedNow() && !slices.ContainsFunc(file.ids, isGivenUp)
 	if isOfferedAgain || len(file.ids) == 0 || slices.ContainsFunc(file.ids, func(id *idState) bool {
