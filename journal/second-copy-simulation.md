@@ -48,6 +48,7 @@ a permitted loss from another.
 | The same, for a file that had returned under the ID of its duplicate. | a wiped station and a moving hook | An upload also archives the earlier copies of that version. |
 | An older version took the path, because a station resent its kept copy as the newest. | a station whose backup lacks the newer version | After a restore, only an unchanged source proves that. |
 | The newest version stayed in `versions/`, because the resend of an older one had the same bytes and a higher ID. | two versions that differ only in their time | IDs order only copies of one version. |
+| The same, because an older version was resent twice, and the second resend had the position of the first. | a restored station | A late resend competes with no version. |
 | No station warned of a missing hook. The old base's statement had a higher sequence number. | a replaced base | The base repeats its statement when it is overruled. |
 | An extended version stayed in the backlog for good, because the base had deleted it. | a removed hook | It stays for the next hook. |
 | Stations freed their copies, because only the ledger said that the base had had a hook. | a removed hook and an emptied store, before the first contact | The hook's progress files say so too. |
@@ -87,3 +88,6 @@ expired them too. Half of the stations have room for only four to six large file
 
 The features were then drawn together with `edits`, which had been tested apart from them, and 47 of 5,500 histories failed. In the four that I
 traced, the rules did not know that a sent file can be a delta against a delivery on the lost disk. Two clean sweeps say nothing about their combination.
+
+A later run showed that the exemption for such deltas also excused files that the base only held back, so the history ended before the operator
+had resumed delivery. An exemption can thus hide a wait by ending the trial. It now applies only after that step.

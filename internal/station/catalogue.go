@@ -174,7 +174,7 @@ func (s *Service) listExpiredEntries(ctx context.Context) []catalogue.Entry {
 
 func (s *Service) listUnavailableEntries() []catalogue.Entry {
 	var entries []catalogue.Entry
-	var answeredIDs, failedIDs []manifest.FileID
+	var answeredIDs, originalsOfFailed []manifest.FileID
 	addEntry := func(id manifest.FileID, reason string) {
 		entries = append(entries, catalogue.Entry{ID: id, State: catalogue.StateUnavailable, Reason: reason})
 	}
@@ -186,14 +186,14 @@ func (s *Service) listUnavailableEntries() []catalogue.Entry {
 			addEntry(id, catalogue.ReasonResendArchived)
 		case hasFailed:
 			addEntry(id, err.Error())
-			failedIDs = append(failedIDs, id)
+			originalsOfFailed = append(originalsOfFailed, s.store.ListOriginals(id)...)
 		default:
 			answeredIDs = append(answeredIDs, id)
 		}
 	}
-	failed := custody.NewIDSet(failedIDs...)
+	failed := custody.NewIDSet(originalsOfFailed...)
 	for _, id := range answeredIDs {
-		if !failed.IsEmpty() && s.store.HasResendIn(id, failed) {
+		if failed.Contains(id) {
 			addEntry(id, "the station cannot repeat its resend")
 		}
 	}

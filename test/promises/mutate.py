@@ -181,7 +181,7 @@ MUTATIONS = {
         scenario="DiskLossAfterTheUploadOfAnUnconfirmedVersion"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
     "lost-resend-unreported": Mutation(
-        "station/catalogue.go", "!failed.IsEmpty() &&", "false &&", "recover finishes", scenario="RecoverGivesUpAFileWhoseResendIsLost"),
+        "station/catalogue.go", "failed.Contains(id)", "false && failed.Contains(id)", "recover finishes", scenario="RecoverGivesUpAFileWhoseResendIsLost"),
     "hook-reported-once": Mutation("base/store/maintain.go", "s.reportHook()", "", "a missing hook", scenario="ReplacedBaseReportsThatItHasNoHook"),
     "default-settings-reported": Mutation(
         "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),

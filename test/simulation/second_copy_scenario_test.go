@@ -194,3 +194,22 @@ func TestScenarioMissingHookAfterAnOvertakenExpiry(test *testing.T) {
 		t.toggleHook()
 	})
 }
+
+func TestScenarioLostResendHadOvertakenItsExpiry(test *testing.T) {
+	runScenario(test, nil, func(t *trial) {
+		station := t.stations[0]
+		t.stopUploads()
+		t.deliverVersions(1)
+		t.replaceBaseDisk(true)
+		for range 2 {
+			t.runContactRound(time.Second)
+		}
+		t.recoverBase(false)
+		for range 3 {
+			t.runContactRound(2 * time.Second)
+		}
+		station.recordListing()
+		t.requireSuccess(station.expireFiles(rules.ExpiryEvent{IDs: t.history.ListIDs(station.Name, rules.StateAccepted, rules.StateProtected)}))
+		t.replaceBaseDisk(true)
+	})
+}

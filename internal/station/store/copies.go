@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
 )
 
 // A kept copy is a delivered version that stays in the spool, with its layers, until the base has archived it.
@@ -126,16 +127,19 @@ func (s *Station) HasResendIn(id manifest.FileID, files custody.IDSet) bool {
 		return false
 	}
 	copies, _ := s.history.ListCopies(entry.ContentKey())
-	for ids, index := []manifest.FileID{id}, 0; index < len(ids); index++ {
-		for _, other := range copies {
-			if other.ResendOf != ids[index] || slices.Contains(ids, other.ID) {
-				continue
-			}
-			if files.Contains(other.ID) {
-				return true
-			}
-			ids = append(ids, other.ID)
+	return slices.ContainsFunc(copies, func(other *history.Entry) bool {
+		return files.Contains(other.ID) && slices.Contains(s.ListOriginals(other.ID), id)
+	})
+}
+
+// ListOriginals returns the file that the settled file id resends, the one that that resends, and so on.
+func (s *Station) ListOriginals(id manifest.FileID) (ids []manifest.FileID) {
+	for {
+		entry, _ := s.history.GetEntry(id)
+		if entry == nil || !entry.IsResend() || slices.Contains(ids, entry.ResendOf) {
+			return ids
 		}
+		id = entry.ResendOf
+		ids = append(ids, id)
 	}
-	return false
 }

@@ -142,8 +142,11 @@ func (in Input) hasUnknownOccupant() bool {
 }
 
 func (in Input) isSuperseded() bool {
-	return in.GapAfterCandidate == KnownGap ||
-		slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool { return !in.Order.IsNewer(in.Candidate, other) })
+	return in.GapAfterCandidate == KnownGap || slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool {
+		// A late resend may repeat another, whose ID is not the position of their version.
+		isLateResend := other.Outcome == history.Late && other.IsResend()
+		return !isLateResend && !in.Order.IsNewer(in.Candidate, other)
+	})
 }
 
 // mayReplaceOccupant protects the files of other programs. An unknown file may instead be a delivery that
