@@ -53,6 +53,21 @@ None was kept. The read itself costs tiny files nothing, so their loss comes fro
 have not tested, is that ext4 without a journal writes the staging directory again for each file that is synced while others
 are being created.
 
+### Against the goal of twice rsync's speed
+Medians of three alternating runs on an idle 32-core VM, `mixed 2000`, in seconds:
+
+| input | build | acceptance | first hop | second hop | rsync / courier |
+| --- | --- | --- | --- | --- | --- |
+| `SEED=1202` | 0.1.0 | 0.80 | 2.42 | 2.31 | 2.0 |
+| | 71ae2ab | 1.14 | 2.41 | 2.69 | 1.85 |
+| `SEED=1201`, with one file of 1.4 GB | 0.1.0 | 1.02 | 2.13 | 2.27 | 1.9 |
+| | 6491e65 | 1.34 | 2.27 | 2.86 | 1.6 |
+
+I suspected a fixed cost in starting or stopping the daemons, but 1 MB takes only 0.09 s longer than with 0.1.0. The second hop's loss grows with the
+largest file, and equals one read of it at 2.4 GB/s. Only the first option above would hide that. Acceptance loses 0.3 s on both inputs. The compressor's
+pipeline hands the serial SHA-256 to another goroutine for each chunk, which is my guess at the cause. One goroutine for each stage is untried. Even
+with all 0.3 s, the ratio would stay under 2.
+
 ## Small acks beside a large file
 `BenchmarkAckBesideAssembly` delivers files of 100 bytes, one after another, while 4 GB is decoded from parity and read back.
 Three assemblies took 11.3, 3.8 and 7.4 s, and the slowest small ack in each took 0.15, 0.18 and 3.2 s. The target is 1 s.
