@@ -36,13 +36,16 @@ in one step, and every node sends the list first. No seed had shown that.
 
 The gap used to mean "a later delivery that the history lacks". It now means "a later delivery": any acked successor closes the path to a file.
 
-A file that no store can vouch for had no gap. The options were compared by their cases, and only the last was built.
+A file that no store can vouch for had no gap. The options were compared by their cases, and the last two were built.
 
 | Option | Defect |
 | --- | --- |
 | Keep that, and widen the rule's exemption | `promises.md` says that such a file waits in `versions/`. |
-| Call it a possible gap | Move the base to a new disk and replace the station's on the same day. The next `send` of an archive is then delivered again, although nothing was lost. |
-| **A fourth level, the unchecked gap** | Chosen. It keeps a file from its path, but a repeat of the latest version is still dropped. |
+| **Call it a possible gap** | Chosen in the end. Move the base to a new disk and replace the station's on the same day. The next `send` of an archive is then delivered again, although nothing was lost. |
+| A fourth level (e37e7f1), which keeps a file from its path but still drops a repeat of the latest version | A, B, A can end with B at an uplink, without a warning. |
+
+I chose the fourth level first, because no history had shown its defect. Seed 70448 at 8f9cb30, with `base-disk-loss,hook-removal,new-relay,push`, showed it
+within two hours. A repeat costs an upload, and a dropped revert leaves wrong data, so the level is deleted.
 
 A version list first linked only the versions of one path, so an old file `log` could displace a newer directory `log/` that only the lost base had
 recorded. I found that by reading; the simulation has no such paths. The list now also names the files that displace each version, and they count as later versions.
@@ -87,5 +90,5 @@ About 1 in 10 of these histories ends with a version that only the operator can 
 
 ## Not solved
 
-A, B, A can still end with B at an uplink: the base is restored to before B, the station loses its store before it answers, and no ack of B or any later file
-returns before A arrives again. That is the price of the fourth level. No history has shown it.
+A, B, A can still end with B at an uplink if the second A is an inquiry: the base is restored to before B, and the station loses its store before it answers.
+[delivery-decision.md](delivery-decision.md#not-solved) has the reason.

@@ -175,3 +175,20 @@ func TestOldFileDoesNotDisplaceANewerUnrecordedTree(t *testing.T) {
 		})
 	}
 }
+
+func TestRevertIsWrittenIfEveryRecordOfTheVersionBetweenIsLost(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.sendOnce("table", "A")
+		x.slow.Visit(x.station, x.base)
+		restore := x.backUpNode(x.base)
+		x.sendOnce("table", "B")
+		x.fast.Visit(x.station, x.base) // It never returns with the ack.
+		restore()
+		x.base.RemoveTree(restoreOutputDirectory) // An uplink has taken B.
+		x.station.ReplaceStationStore()
+		x.slow.Visit(x.base, x.station)
+		x.sendOnce("table", "A")
+		x.slow.Visit(x.station, x.base)
+		x.expectOutput("table", "A")
+	})
+}

@@ -16,17 +16,16 @@ type Gap uint8
 // The gaps, in ascending order of evidence.
 const (
 	NoGap Gap = iota
-	// UncheckedGap: nothing suggests a later version, but the station has lost the store that would know of one.
-	UncheckedGap
+	// PossibleGap: no node can rule out a later version.
 	PossibleGap
 	KnownGap
 )
 
 // NeedsConfirmation reports whether the base cannot tell if the file is the newest version.
-func (g Gap) NeedsConfirmation() bool { return g == UncheckedGap || g == PossibleGap }
+func (g Gap) NeedsConfirmation() bool { return g == PossibleGap }
 
-// IsSuspected reports whether anything suggests a later version. Only then is a repeat of the file written again.
-func (g Gap) IsSuspected() bool { return g >= PossibleGap }
+// IsSuspected reports whether there may be a later version. Only then is a repeat of the file written again.
+func (g Gap) IsSuspected() bool { return g != NoGap }
 
 // Completeness is what the base knows about the deliveries from one station that its history lacks.
 // Without unrecorded files and without a takeover, it finds no gap.
@@ -111,8 +110,8 @@ func (c *Completeness) findUnlistedGap(id manifest.FileID) Gap {
 			return PossibleGap
 		}
 	}
-	if !isChecked {
-		return UncheckedGap
+	if !isChecked { // The station has lost the store that would know of one.
+		return PossibleGap
 	}
 	return NoGap
 }
