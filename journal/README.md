@@ -142,6 +142,7 @@ describes the present. The last column of each table names the entries that supe
 | [payload-writes](payload-writes.md) | Page cache or direct I/O | |
 | [daemon-memory](daemon-memory.md) | Memory, and the first contact with a full backlog | |
 | [tenfold-fleet](tenfold-fleet.md) | Ten stations, 600 relays and one base | |
+| [week-long-emulations](week-long-emulations.md) | A week of `govan`, a circuit and the tenfold fleet on real processes | |
 | [more-machines](more-machines.md) | Why no test needs a second machine | |
 
 ## The simulator and the emulator
