@@ -54,6 +54,7 @@ a permitted loss from another.
 | Stations freed their copies, because only the ledger said that the base had had a hook. | a removed hook and an emptied store, before the first contact | The hook's progress files say so too. |
 | The same, because a cut contact brought an ack without that statement. | a station's first news of the base | The statement travels first. |
 | A new relay never got a second stage. The base's copy, sealed to the old key, was refused while the enrollment's awaited space. | a full disk | It ignores the base's copy. |
+| The same, because no node still knew that the stage had been released. | the loss of its settlement at the base and at every relay | The base's push history restores the settlement. |
 
 I found the cut contact by reading, and no seed has shown it. For the lost resend B, a second resend that names A would have needed no new report, but would
 carry the backlog twice. A new state in the catalogue would make a released base discard the whole record, so the report is a fixed reason.

@@ -130,8 +130,7 @@ func (s *Service) publishAcks(ledger *custody.Ledger, saved *savedState) {
 func (s *Service) settleAcked(ledger *custody.Ledger, pending []*custody.Push) {
 	for _, push := range pending {
 		if len(s.listUnacked(ledger, push)) == 0 && s.isHistorySaved(push) {
-			settlement := &custody.PushSettlement{Pushes: ledger.GetSettledPushes().Union(custody.NewIDSet(push.ID))}
-			ledger.Merge(custody.NewFact(s.core.Identity.ID, settlement, s.core.Identity))
+			s.settlePush(ledger, push.ID)
 		}
 	}
 }

@@ -34,6 +34,7 @@ type sentPush struct {
 	// announcement is the signed record, from its publication until the settlement.
 	announcement []byte
 	label        string // see [api.Push.Label]
+	isAcked      bool   // settled by its recipients, and not expired
 }
 
 type encodedSentPush struct {
@@ -42,10 +43,11 @@ type encodedSentPush struct {
 	Stage        *api.SecondStage `json:"stage,omitempty"`
 	Announcement []byte           `json:"announcement,omitempty"`
 	Label        string           `json:"label,omitempty"`
+	IsAcked      bool             `json:"is_acked,omitempty"`
 }
 
 func (p *sentPush) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage, p.announcement, p.label})
+	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage, p.announcement, p.label, p.isAcked})
 }
 
 func (p *sentPush) UnmarshalJSON(data []byte) error {
@@ -61,7 +63,7 @@ func (p *sentPush) UnmarshalJSON(data []byte) error {
 	if !isPush || len(push.Recipients) != len(encoded.Generations) {
 		return fmt.Errorf("record of kind %d is not a push with %d recipients", record.Body.Kind(), len(encoded.Generations))
 	}
-	*p = sentPush{push, encoded.Generations, encoded.Stage, encoded.Announcement, encoded.Label}
+	*p = sentPush{push, encoded.Generations, encoded.Stage, encoded.Announcement, encoded.Label, encoded.IsAcked}
 	return nil
 }
 
@@ -100,13 +102,17 @@ func (s *Service) restoreAnnouncements() {
 	var lost []*sentPush
 	forgetAnnouncement := func(sent *sentPush) { sent.announcement = nil }
 	s.core.Node.WithState(func(state *node.State) {
-		settled, pending := state.Ledger.GetSettledPushes(), state.Ledger.ListPendingPushes()
+		settled, expired, pending := state.Ledger.GetSettledPushes(), state.Ledger.GetExpiredPushes(), state.Ledger.ListPendingPushes()
 		for _, sent := range s.history {
 			isSent := func(push *custody.Push) bool { return push.ID == sent.push.ID }
-			switch {
+			switch id := sent.push.ID; {
+			case settled.Contains(id):
+				if isAcked := !expired.Contains(id); sent.announcement != nil || sent.isAcked != isAcked {
+					s.updateSentPush(id, func(sent *sentPush) { sent.announcement, sent.isAcked = nil, isAcked })
+				}
+			case sent.isAcked: // A new relay applies a second stage only if it is pending or settled.
+				s.settlePush(state.Ledger, id)
 			case sent.announcement == nil:
-			case settled.Contains(sent.push.ID):
-				s.updateSentPush(sent.push.ID, forgetAnnouncement)
 			case !slices.ContainsFunc(pending, isSent) && s.hasEveryPiece(sent.push):
 				lost = append(lost, sent)
 			}
@@ -118,6 +124,11 @@ func (s *Service) restoreAnnouncements() {
 			s.core.Node.WithState(func(*node.State) { s.updateSentPush(sent.push.ID, forgetAnnouncement) })
 		}
 	}
+}
+
+func (s *Service) settlePush(ledger *custody.Ledger, id manifest.FileID) {
+	settlement := &custody.PushSettlement{Pushes: ledger.GetSettledPushes().Union(custody.NewIDSet(id))}
+	ledger.Merge(custody.NewFact(s.core.Identity.ID, settlement, s.core.Identity))
 }
 
 // updateSentPush replaces the entry of push id in s.history, if there is one, with a changed copy.
