@@ -80,8 +80,8 @@ type overtakenExpiries struct {
 
 // addOvertakenExpiries moves those files from the expired to the delivered totals of status.
 func (s *Service) addOvertakenExpiries(status *api.Status) {
-	var files custody.IDSet
-	s.Node.WithState(func(state *node.State) { files = state.Ledger.ListOvertakenExpiries() })
+	files := custody.NewIDSet(s.store.ListOvertakenDeferrals()...)
+	s.Node.WithState(func(state *node.State) { files = files.Union(state.Ledger.ListOvertakenExpiries()) })
 	o := &s.overtaken
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

@@ -242,7 +242,7 @@ func TestProtectedDeltaSurvivesTheExpiryOfItsPredecessor(t *testing.T) {
 				t.Fatalf("the relay keeps the expired version: %t, expected %t from it and the station", isKept, expected)
 			}
 			r.waitForDelivery(id, r.relays[:]...)
-			r.deliverAll()
+			r.relays[1].Visit(r.base, r.station)
 			if count, files := r.station.Monitor.GetStatus().ExpiredFiles, r.station.QueryFiles(api.FileQuery{State: fleet.FileExpired}); count != len(files) {
 				t.Errorf("the station counts %d expired files, and lists %d", count, len(files))
 			}
