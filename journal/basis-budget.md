@@ -84,6 +84,7 @@ reason to delete.
 | 181a190 | 2,906 of 40 steps, with `full-disk,small-relay,request` | 2 | 0 | 6 |
 | 50e2120, then a64cb35 | 4,000 of 40 steps, with `full-disk,growth` | 0 | 4 wrong counts | 1 |
 | a64cb35 | 2,347 of 40 steps | 0 | 0 | 0 |
+| a2c3ce8, before its rebase | 5,098, with `station-loss,request` | 0 | 1 briefly wrong count, fixed in 1139dab | 0 |
 
 The rule errors arose because no workload had sent edits before. In the first run I examined only nine of the histories in which an
 unprotected edit was undelivered.
