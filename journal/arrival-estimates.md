@@ -81,8 +81,3 @@ observations was too small. After an outage, the effective count now groups deli
 
 The intervals are 22% wider, and two of twelve runs are still under 70%. The misses remain one-sided, because the model does not
 extrapolate the shrinking queue. `three` and `timetable` did not change.
-
-## With the scheduler of release 0.3.0
-The estimator is unchanged, and on eleven fleets its intervals still hold 76 to 82%. **`blackout` fell from 75% to 67%** on seeds 401 and
-402, which is below the target. Each seed has one outage, so two seeds are two observations. Seeds 403 to 406 gave 72%, and 407 to 410 gave 70%.
-In all three sets, 18 to 28% of the files came early, probably because the queue shrinks while the model learns from its slowest days.
