@@ -78,6 +78,9 @@ The station had the same error (seed 4700722): a blackout made the holders overd
 overdue holders too, unless the pieces take space on another relay that the replacement needs. "Overdue" is a fair reason to send more, and no
 reason to delete.
 
+In seed 91055 a restored base had lost the ack of a version but still had its basis. The next delta waited for that ack for ever. A delta now
+waits for no predecessor whose content is a basis, and the base copies that content first in case the predecessor arrives again.
+
 | commit | histories with `edits,large-files,moving-hook,station-death` | lost `protected` files | other faults | rule errors |
 | --- | --- | --- | --- | --- |
 | f0dca60 | 2,000 | 2 | none traced | at least 10 |

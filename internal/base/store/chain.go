@@ -252,6 +252,12 @@ func (t *chainTable) hasDependents(c *chain) bool {
 	return len(t.dependents[c.id]) > 0
 }
 
+func (t *chainTable) hasContent(id manifest.FileID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.contents.Contains(id)
+}
+
 // getView returns the zero value for a chain without a basis.
 func (t *chainTable) getView(id manifest.FileID) chainView {
 	t.mutex.Lock()

@@ -615,3 +615,28 @@ func TestStartOfAChainThatArrivesAfterAReplacementGetsABasisOfItsOwn(t *testing.
 		}
 	}
 }
+
+func TestDeltaNeedsNoAckOfAPredecessorWhoseContentIsTheBasis(t *testing.T) {
+	for index, kind := range []manifest.DeltaKind{manifest.DeltaVersion, manifest.DeltaVersion, manifest.DeltaIncrement} {
+		original, restored, c := newChainFixture(t, vfs.NewMemory()), newChainFixture(t, vfs.NewMemory()), newSourceChain(1)
+		first, forgotten, next := c.addVersion(50_000), c.addDelta(kind, 1000, nil), c.addVersion(1000, manifest.Extent{End: 100})
+		original.sendFiles(first)
+		original.sendFiles(forgotten)
+		requireSuccess(t, vfs.MkdirAllSynced(restored.fs, "/basis", 0o700))
+		for _, entry := range requireValue(original.fs.ReadDir("/basis")) {
+			restored.writeFile("/basis/"+entry.Name(), requireValue(vfs.ReadFile(original.fs, "/basis/"+entry.Name())))
+		}
+		restored.restartStore()
+		if arrivesAgainFirst := index == 0; arrivesAgainFirst {
+			restored.sendFiles(forgotten)
+		}
+		restored.sendFiles(next)
+		if !restored.store.history.Contains(next.ID) {
+			t.Errorf("kind %d: the version waits for a predecessor that the basis has", kind)
+		}
+		restored.sendFiles(forgotten)
+		if kind == manifest.DeltaVersion && !restored.store.history.Contains(forgotten.ID) {
+			t.Error("the predecessor can no longer be delivered")
+		}
+	}
+}

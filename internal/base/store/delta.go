@@ -285,7 +285,9 @@ func (a *deltaAssembly) forkBasis() error {
 		return nil
 	}
 	isInOrder := !a.delta.IsChained || state.Entry.ID == a.delta.Previous
-	mayHaveDependents := !isInOrder && !state.IsShared && a.isGuaranteed() && chains.getView(forkID).entry.SizeBytes == 0
+	// A version without an ack may arrive again, and then needs its own content.
+	isAcked := !state.Entry.ID.IsFile() || a.store.history.Contains(state.Entry.ID) || a.store.options.Restore.ListDelivered().Contains(state.Entry.ID)
+	mayHaveDependents := (!isInOrder || !isAcked) && !state.IsShared && a.isGuaranteed() && chains.getView(forkID).entry.SizeBytes == 0
 	if !mayHaveDependents && (!isPinned || isInOrder && 4*a.delta.CountReferencedBytes() >= a.delta.KnownBytes ||
 		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().path)) {
 		return nil

@@ -172,9 +172,17 @@ func (x *dependencyIndex) isPreviousExpected(file *stagedFile) bool {
 		return false
 	case !file.secret.Delta.IsChained && s.isSettled(id):
 		return false
+	case x.isBasisIdle(id) || s.chains.hasContent(file.ID): // A restore has lost the acks.
+		return false
 	default:
 		return !id.IsFile() || !s.options.Restore.IsHeld(id)
 	}
+}
+
+// isBasisIdle reports whether a basis has the content of id, and no delivery of id is running or awaits a retry.
+func (x *dependencyIndex) isBasisIdle(id manifest.FileID) bool {
+	isActive := func(file *stagedFile) bool { return file != nil && file.state > stateHeld }
+	return x.store.chains.hasContent(id) && !isActive(x.store.files[id]) && !slices.ContainsFunc(x.byReplaced[id].listSorted(), isActive)
 }
 
 // holdUnusable ends an assembly that has returned errUnusable.
