@@ -162,6 +162,9 @@ func (t *trial) setHook(hasHook bool) {
 
 // toggleHook restarts the base without its delivery hook, or with it again.
 func (t *trial) toggleHook() {
+	if t.hasHook() && !t.base.ensureProcess().waitUntilReady() {
+		return // A new base that has never finished a start with its hook has never had one.
+	}
 	t.base.stopProcess()
 	if t.hasHook() {
 		t.base.recordFault(rules.FaultEvent{Kind: rules.FaultHookRemoval})
