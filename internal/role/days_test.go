@@ -35,7 +35,9 @@ func TestListsAgreeInEveryOrderAndGrouping(t *testing.T) {
 		nodes.Clock.Advance(24 * time.Hour)
 		return station.Send(path, 1000, api.SendOptions{})
 	}
-	first, second := sendOnNextDay("first"), sendOnNextDay("second")
+	first := sendOnNextDay("first")
+	truck.Visit(station, home, station) // A history is in the order of delivery, which is arbitrary within one contact.
+	second := sendOnNextDay("second")
 	truck.Visit(station, home, station)
 	station.MarkRelay(truck, custody.RelayRetired)
 	expired, pending := sendOnNextDay("expired"), sendOnNextDay("pending")
