@@ -76,15 +76,18 @@ A vehicle that is switched off at each stop would thus never carry an ack.
 
 ## Results
 
-Each row is another build, with `base-disk-loss` in every history. The last three also had both smaller features.
+Each row is another build, with all three features in every history, and from 60,000 on also with pushes. Most were stopped for a fix.
 
 | Seeds | Histories | Failed |
 | --- | --- | --- |
 | from 20,000 | 1,494 | 3 |
 | from 30,000 | 1,587 | 4 |
-| 40,000 to 42,999 | 3,000 | 1, which is fixed |
+| 40,000 to 42,999 | 3,000 | 1 |
+| from 60,000 and 70,000 | 5,702 | 4 |
+| from 80,000 | 1,679 | 0 |
+| from 90,000 | 1,490 | 1 |
 
-The last run destroyed 4,009 disks with 7,891 files in their backlogs, counted once for each disk. In the end 1,612 files were lost, because the station had dropped, lost or
+Every failure was traced. The run from 40,000 destroyed 4,009 disks with 7,891 files in their backlogs, counted once for each disk. In the end 1,612 files were lost, because the station had dropped, lost or
 expired them too. Half of the stations have room for only four to six large files.
 
 The features were then drawn together with `edits`, which had been tested apart from them, and 47 of 5,500 histories failed. In the four that I
@@ -92,3 +95,13 @@ traced, the rules did not know that a sent file can be a delta against a deliver
 
 A later run showed that the exemption for such deltas also excused files that the base only held back, so the history ended before the operator
 had resumed delivery. An exemption can thus hide a wait by ending the trial. It now applies only after that step.
+
+Two failures were errors of the harness, and both needed a crash in a new computer's first start. One dated a relay's enrollment too late. The
+other removed a hook with which no surviving base had ever run.
+
+## What is not covered
+
+- The simulation runs `recover` only at a running base. For the stopped one, it calls the function behind the step `new-store`.
+- All nodes have one version, so its read-back shows only that the version arrives. The relay that tries a staged push is never replaced.
+- A short ack and a relay of release 0.2.0 carry no archival statement. A station that has heard from the base in no other way frees its copies.
+- The unarchived bytes of an abandoned growing file have no kept copy.
