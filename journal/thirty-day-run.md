@@ -17,7 +17,7 @@ Only the last option was built.
 | The fleet simulation | It replays, but it cannot execute a pushed binary, rclone or an older release. |
 | `courier emulate` | A scenario is fixed in advance, and an operator reacts to what commands print. |
 | Stop the clock until every daemon is idle | It would have hidden the second fault below, which needs a busy hook. |
-| **The emulator's clock, one hour each second, and a scripted operator** | 15 to 18 minutes a run, most of it waiting. The seed fixes the workload but not the timing. |
+| **The emulator's clock, one hour each second, and a scripted operator** | About 20 minutes a run, most of it waiting. The seed fixes the workload but not the timing. |
 
 The daemons' real timers therefore look long. At first, a binary's 30 s of trial were 30 emulated hours, which is more than its deadline of a day.
 When I added daily crashes, two of three runs killed a relay in that time, and it rolled the good binary back. The clock now stops while a trial
@@ -49,6 +49,9 @@ file in that period.
 
 My first list by day examined the whole backlog for each page. It now does that once after the start, and later examines only the files that
 were missing then or that the hook has missed. With 100,000 files that really are lost, a page still took 8 to 17 s on 2 cores at a load average of 15.
+
+Five of the six final runs passed, with recoveries of 42 to 96 hours. Seed 105 delivered every byte, but a relay then kept `contacts_too_short` for
+seven days. Only a contact that moves a block ends that warning, and the instruments had stopped. That is not fixed.
 
 ## The runbook, case by case
 

@@ -66,7 +66,7 @@ type incident struct {
 
 func TestFleetNeedsNoVisitAndLosesNothing(t *testing.T) {
 	if *seed == 0 {
-		t.Skip("it takes 15 minutes; pass -seed to run it")
+		t.Skip("it takes 20 minutes; pass -seed to run it")
 	}
 	d := newDeployment(t)
 	d.pushInitialSettings()
