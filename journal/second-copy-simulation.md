@@ -99,6 +99,9 @@ had resumed delivery. An exemption can thus hide a wait by ending the trial. It 
 Two failures were errors of the harness, and both needed a crash in a new computer's first start. One dated a relay's enrollment too late. The
 other removed a hook with which no surviving base had ever run.
 
+Seed 1609046 at 75889d3 is a third. The harness reported that the hook was 10 s late for a growing file, 0.2 s after the base had linked it into
+`growing/`. It took the file's age from its change time, which a link does not update on the simulated disk. The hook ran after 1.8 s.
+
 ## What is not covered
 
 - The simulation runs `recover` only at a running base. For the stopped one, it calls the function behind the step `new-store`.
