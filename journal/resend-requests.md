@@ -86,6 +86,9 @@ A request stays unanswered if the station has lost its store, and a restored bas
 its ack. `request list` then says that the station has no record of the file. A second request by path also selects among unrecorded
 deliveries. The base does not make that one by itself, because it could select another version.
 
+A station reported only 1,000 unavailable files, so `recover` waited for the others. It now reports the rest with short reasons, until its
+record of 2 MiB is full. By calculation that is after 45,000 to 65,000 files, and `recover` still waits for any beyond those.
+
 ## Wrong guesses
 
 - The earlier analysis called 517526 an error of the rule. An uplink that copies `versions/` does upload that file once more.

@@ -250,3 +250,20 @@ func TestRequestsOfALostStoreDoNotReplaceLaterOnes(t *testing.T) {
 		x.expectOutput("event", "1")
 	})
 }
+
+func TestRequestListHasAReasonForEachOfManyUnavailableFiles(t *testing.T) {
+	const fileCount = 1010
+	runRestoreTest(t, func(x restoreFleet) {
+		for number := range fileCount {
+			x.sendText(fmt.Sprint(number, "/event"), "1")
+		}
+		x.slow.Visit(x.station, x.base)
+		x.station.RemoveTree("/event")
+		x.changeRequests(api.RequestResend, "*/event")
+		x.answerRequests()
+		rows := slices.DeleteFunc(x.changeRequests(api.RequestList, ""), func(row api.RequestedFile) bool { return row.Reason == "" })
+		if len(rows) != fileCount {
+			x.Errorf("%d requests have a reason, expected %d", len(rows), fileCount)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -150,7 +151,9 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	} else if start.Before(report.nextSearchAt) {
 		return
 	}
-	entries := slices.Concat(s.listUnavailableEntries(), s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries())
+	detailed, abridged := abridgeReasons(s.listUnavailableEntries())
+	// A full record omits the last entries.
+	entries := slices.Concat(detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
 	if !slices.Equal(entries, report.published) {
 		report.published = entries
 		s.publishSealed(catalogue.SealExceptions(s.Identity.ID, entries, s.Identity.BasePublicKey))
@@ -198,7 +201,28 @@ func (s *Service) listUnavailableEntries() []catalogue.Entry {
 		}
 	}
 	slices.SortFunc(entries, func(a, b catalogue.Entry) int { return a.ID.Compare(b.ID) })
-	return entries[:min(len(entries), maxExceptionsPerList)]
+	return entries
+}
+
+// abridgeReasons splits unavailable entries into the first of each kind and the rest, whose reasons name no file and
+// so compress well. Those with [catalogue.ReasonResendArchived] count separately, so that failures cannot displace them.
+func abridgeReasons(entries []catalogue.Entry) (detailed, abridged []catalogue.Entry) {
+	countsByIsArchived := map[bool]int{}
+	for _, entry := range entries {
+		isArchived := entry.Reason == catalogue.ReasonResendArchived
+		countsByIsArchived[isArchived]++
+		switch {
+		case countsByIsArchived[isArchived] <= maxExceptionsPerList:
+			detailed = append(detailed, entry)
+			continue
+		case strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile):
+			entry.Reason = catalogue.ReasonUnknownFile
+		case !isArchived:
+			entry.Reason = "see the station's log"
+		}
+		abridged = append(abridged, entry)
+	}
+	return detailed, abridged
 }
 
 // listLostEntries returns only IDs, because the catalogue already has the names of pending files.
