@@ -40,6 +40,10 @@ The count is that of histories among seeds 3,000,000 to 3,002,399 that needed th
 | `erased-version` | 0 | **Deleted.** Such a file now stays unconfirmed. | |
 | `lost-file-row` | 0 | **Deleted.** The base now tells the station of such a file. | |
 
+Among the first 16,583 histories of the long run at 75889d3, these needed an added exemption: `unconfirmed` 1,119, `replaced-delta` 356, `expired-successor` 61,
+`lost-basis` 57, `replacement-quota` 48, `ambiguous-revert` 32, `damaged-push` 2 and `unknown-request` none. Those histories also have edits and lost base disks,
+so the rates are not comparable with the table's.
+
 The hook's 8,238 cases were not a wide condition. Two real trials still had 1,040 under the narrower one, and 39 under `forgotten-id` and `forgotten-occupant`.
 The harness lets every relay deliver between the backup and the restore, and a file counts once for its own hook and once for its path.
 
