@@ -366,13 +366,16 @@ func runFaultTrials(t *testing.T, files []*sourceFile, check func(store *Store, 
 				return errors.Join(err, store.Close())
 			},
 			Check: func(disk vfs.FS) error {
+				var elapsedSeconds atomic.Int64
 				store, _, err := openStore(disk, memoryLayout, func(options *Options) {
-					options.Now = func() fleet.Time { return 1_900_000_000 }
+					options.Now = func() fleet.Time { return 1_900_000_000 + fleet.Time(elapsedSeconds.Load()) }
 				})
 				if err != nil {
 					return err
 				}
-				return errors.Join(commitAll(store), check(store, acked), store.Close())
+				err = commitAll(store)
+				elapsedSeconds.Store(int64(abandonTimeout.Seconds())) // An increment that the start has applied restarts that timeout.
+				return errors.Join(err, check(store, acked), store.Close())
 			},
 		}
 	})
