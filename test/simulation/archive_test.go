@@ -34,7 +34,9 @@ type archive struct {
 	growingUploads        growingUploads
 }
 
-func newArchive(t *trial) *archive { return &archive{trial: t, seen: map[string]vfs.Stamp{}} }
+func newArchive(t *trial) *archive {
+	return &archive{trial: t, seen: map[string]vfs.Stamp{}, growingUploads: growingUploads{linkedAt: map[string]time.Time{}}}
+}
 
 // observeBeforeMutation sees each delivery before the base can replace it.
 func (a *archive) observeBeforeMutation(op vfs.Op, path string) {
@@ -45,6 +47,7 @@ func (a *archive) observeBeforeMutation(op vfs.Op, path string) {
 	}
 	a.hasSynced = op == vfs.OpSyncDirectory || op == vfs.OpSync
 	if op == vfs.OpRename || op == vfs.OpLink {
+		a.growingUploads.linkedAt[path] = time.Now()
 		a.awaitsSync = a.awaitsSync || strings.HasPrefix(path, outputDirectory) || strings.HasPrefix(path, versionsDirectory)
 	}
 }

@@ -17,6 +17,7 @@ const (
 // growingUploads is what the delivery hook has got of the growing files. The mutex of [archive] guards it.
 type growingUploads struct {
 	sizeByInode map[uint64]int64
+	linkedAt    map[string]time.Time // by path; a link does not update the change time of a vfs.Memory
 	// The base has been running as process, without a fault, since healthySince.
 	process      *process
 	healthySince time.Time
@@ -51,7 +52,8 @@ func (a *archive) checkGrowingUploads() {
 	}
 	walkFiles(base.disk, growingDirectory, func(path string, info fs.FileInfo) {
 		stamp := vfs.GetStamp(info)
-		if uploadedBytes := uploads.sizeByInode[stamp.Inode]; time.Since(stamp.ChangeTime) > maxGrowingUploadDelay && uploadedBytes < info.Size() {
+		age := min(time.Since(stamp.ChangeTime), time.Since(uploads.linkedAt[path]))
+		if uploadedBytes := uploads.sizeByInode[stamp.Inode]; age > maxGrowingUploadDelay && uploadedBytes < info.Size() {
 			a.trial.requireSuccess(fmt.Errorf("the hook has got %d of the %d bytes of %s", uploadedBytes, info.Size(), path))
 		}
 	})
