@@ -51,7 +51,8 @@ My first list by day examined the whole backlog for each page. It now does that 
 were missing then or that the hook has missed. With 100,000 files that really are lost, a page still took 8 to 17 s on 2 cores at a load average of 15.
 
 Five of the six final runs passed, with recoveries of 42 to 96 hours. Seed 105 delivered every byte, but a relay then kept `contacts_too_short` for
-seven days. Only a contact that moves a block ends that warning, and the instruments had stopped. That is not fixed.
+seven days. Only a contact that moved a block cleared that warning, and the instruments had stopped. A done contact with a peer of one of the
+short contacts now clears it too; a package test covers that, and the seed was not run again.
 
 ## The runbook, case by case
 

@@ -154,6 +154,34 @@ func TestContactsTooShortForOneBlockRaiseAWarning(t *testing.T) {
 	})
 }
 
+func TestDoneContactClearsTheShortContactWarningOnlyForTheSamePeer(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, station, relay, base *roletest.Node) {
+		completeContact := func(first, second *roletest.Node) (receivedPayloadBytes int64) {
+			pair := connectNodes(t, first, second, megabyte)
+			defer pair.cutLink()
+			pair.requireDoneAfter(t, time.Minute)
+			return pair.sides[0].GetStatus().ReceivedPayloadBytes
+		}
+		station.Send("file", megabyte, api.SendOptions{})
+		for range 2 {
+			pair := connectNodes(t, relay, station, 7000)
+			time.Sleep(5 * time.Second)
+			pair.cutLink()
+		}
+		completeContact(station, base)
+		completeContact(relay, base)
+		if relay.FindWarning("contacts_too_short") == "" {
+			t.Error("no warning after a done contact with the base, expected contacts_too_short")
+		}
+		if byteCount := completeContact(relay, station); byteCount != 0 {
+			t.Fatalf("the relay received %d payload bytes, expected 0", byteCount)
+		}
+		if warning := relay.FindWarning("contacts_too_short"); warning != "" {
+			t.Errorf("after a done contact with the station the warning is %q, expected none", warning)
+		}
+	})
+}
+
 func TestUrgentFilePreemptsALongTransfer(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, station, _, base *roletest.Node) {
 		const largeBytes = 8 * megabyte

@@ -2,8 +2,10 @@ package contact
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/node"
 )
 
@@ -15,6 +17,9 @@ const (
 	payloadStallFactor = 3
 	confirmStallFactor = 60
 )
+
+// maxShortContactPeers bounds the length of [node.State.ShortContactPeers].
+const maxShortContactPeers = 64
 
 // stallTimer measures how long a counter has stood still while progress was expected.
 type stallTimer struct {
@@ -46,9 +51,20 @@ func (c *Contact) checkProgress(now time.Time) error {
 // countShortContact notes whether the contact has ended before the first block that it requested.
 func (c *Contact) countShortContact(s *node.State) {
 	if c.payload.byteCount.Load() > 0 {
-		s.ShortContactCount = 0
+		s.ShortContactCount, s.ShortContactPeers = 0, nil
 	} else if c.receiver.expectsPayload() {
 		s.ShortContactCount++
+		peers := slices.DeleteFunc(s.ShortContactPeers, func(id fleet.NodeID) bool { return id == c.peer.ID })
+		peers = append(peers, c.peer.ID)
+		s.ShortContactPeers = peers[max(0, len(peers)-maxShortContactPeers):]
+	}
+}
+
+// resetShortContactsIfSamePeer resets ShortContactCount if it includes a contact with the peer of this
+// done contact. Other peers do not reset it: a relay alternates between a station and the base.
+func (c *Contact) resetShortContactsIfSamePeer(s *node.State) {
+	if slices.Contains(s.ShortContactPeers, c.peer.ID) {
+		s.ShortContactCount, s.ShortContactPeers = 0, nil
 	}
 }
 

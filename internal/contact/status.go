@@ -52,6 +52,9 @@ func (c *Contact) publishStatus() {
 		c.outbound.queueControl(counts)
 	}
 	isDone := isIdle && c.peerIdle != nil && *c.peerIdle == idleMessage{c.receivedCount, c.sentCount}
+	if isDone {
+		c.node.WithState(c.resetShortContactsIfSamePeer)
+	}
 	if isDone && c.peerKnewNode {
 		c.node.MarkCaughtUp()
 	}

@@ -78,6 +78,8 @@ type State struct {
 	DamagedPieceCount int
 	// ShortContactCount counts the consecutive contacts that requested payload and ended before one block.
 	ShortContactCount int
+	// ShortContactPeers lists the most recent distinct peers of those contacts, oldest first.
+	ShortContactPeers []fleet.NodeID
 
 	changed           chan struct{} // nil while nobody waits
 	factCount         uint64        // facts merged so far
