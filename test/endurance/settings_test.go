@@ -66,7 +66,7 @@ func (d *deployment) waitForBaseSettings() {
 // findOtherResult describes a recipient at which push is not in expectedState, or returns "".
 func (d *deployment) findOtherResult(push api.Push, expectedState api.PushState) string {
 	for _, result := range push.Results {
-		if result.State == api.PushReceived && hasRelease(d.getMember(result.Node).Version, previousRelease) {
+		if expectedState == api.PushApplied && result.State == api.PushReceived && hasRelease(d.getMember(result.Node).Version, previousRelease) {
 			continue // That release reports only failures.
 		}
 		if result.State != expectedState {
