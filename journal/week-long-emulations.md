@@ -35,7 +35,7 @@ gave no latency, and the guard deleted its history, which was my mistake. The gu
 The relays' mean RSS was 36 MiB on day 1, 41 on day 2, 45 on day 4 and 50 on day 5.5, and the largest in those four samples was 91 MiB.
 In an earlier attempt, the highest peak of the first 1.5 days was 111 MiB. The base had reached 211 MiB.
 
-## The circuit's tail is a matter of chance
+## The circuit's tail differs
 The first emulation of `circuit`, seed 201, had a `byte_p99` of 63.9 h against the simulator's 45.1, although the medians and the link bytes
 were within 2%. Changing the scale by up to 4% kept the simulator between 44.9 and 45.5 h, so I concluded that the daemon differed. **That test
 was wrong**, because it kept the simulator's seed. A station plans with six sampled futures, and a daemon seeds them with its random epoch. With
@@ -51,5 +51,10 @@ a copy. A smaller version, with 500 files a day for three days, was cheap enough
 | six simulations | 34.8, 34.8, 44.6, 60.4, 63.4, 64.5 | 52.5 |
 | the same with 48 futures at the station | 31.5, 33.0, 34.9, 37.5, 52.3, 56.8 | 36.2 |
 
-So one emulation and one simulation of this fleet need not agree within 10%. More futures may shorten the tail, but six runs of one
+From that I concluded that the difference was chance. **A third emulation at the full count gave 64.2 h**, and three slow results of
+three, against one of seven, are unlikely by chance. Something in the daemon probably favours the slow outcome, and I did not find it. It sends
+12% more control bytes than the simulator charges, which matters only at the full count, but a simulation at a 4% smaller scale was not slow with seed 1.
+The next step is to compare the station's plans between hours 33 and 65. Scenario seeds 202 and 203 were planned, and not run for lack of time.
+
+More futures may shorten the tail, but six runs of one
 fleet do not show that, and the other parameters were fitted with six. I left the scheduler as it is.
