@@ -9,13 +9,15 @@ import (
 )
 
 // runScenario judges a scripted history, for a situation that the random ones reach too rarely.
-func runScenario(test *testing.T, features []feature, script func(*trial)) {
+func runScenario(test *testing.T, features []feature, script func(*trial)) rules.Counts {
 	current := newTrial(prepareProcess(test), *firstSeed, features)
-	current.reportVerdict(test, current.runInBubble(test, func(t *trial) {
+	verdict := current.runInBubble(test, func(t *trial) {
 		script(t)
 		t.endFaults()
 		t.settleFleet()
-	}))
+	})
+	current.reportVerdict(test, verdict)
+	return verdict.Counts
 }
 
 func (m *machine) sendVersion(s *source, content rules.CreationEvent) {
