@@ -103,7 +103,7 @@ func (c *checker) checkPieces(e ListingEvent, node *nodeState, lines map[string]
 // accepted that content, and gives it up.
 func (id *idState) isOutdatedInquiry() bool {
 	file := id.inquiredFile
-	return file != nil && (file.path.newestIndex > file.creationIndex || file.path.isRemoved)
+	return id.file == nil && file != nil && (file.path.newestIndex > max(file.creationIndex, file.revertIndex) || file.path.isRemoved)
 }
 
 // isSettledWithoutName reports whether the fleet has settled an ID that no node has listed as an accepted
