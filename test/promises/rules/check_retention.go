@@ -46,16 +46,21 @@ func (c *checker) checkSources(e ListingEvent, station *nodeState, lines map[str
 	}
 	station.hasLostNames = false // only the first listing after that fault
 	for _, line := range lines {
+		// A full station expires a delta before it stores the replacement, and a restored one may have lost that.
+		isUnreplaced := line.ReplacementID == "" && e.QuotaBytes >= LargeQuotaBytes && !station.hadFullDisk
 		if line.State == StateReconciling {
-			c.getID(line.ID).inquiredFile = c.findFile(line.GetKey())
+			id := c.getID(line.ID)
+			id.inquiredFile, id.inquiryIndex = c.findFile(line.GetKey()), cmp.Or(id.inquiryIndex, c.index)
+			if isUnreplaced && station.lossIndex < id.inquiryIndex {
+				id.unreplacedIndex = e.StartIndex
+			}
 		}
 		if !line.isPending() && (line.State != StateSourceLost || line.SHA256 == "" || !station.exceedsParity) {
 			continue
 		}
 		if id := c.bindID(line); id != nil && line.isPending() {
 			c.holdSource(station, id)
-			// A full station expires a delta before it stores the replacement, and a restored one may have lost that.
-			if line.ReplacementID == "" && e.QuotaBytes >= LargeQuotaBytes && !station.hadFullDisk && !c.hasStationLostStore(id.file) {
+			if isUnreplaced && !c.hasStationLostStore(id.file) {
 				id.unreplacedIndex = e.StartIndex
 			}
 			if !e.RunsRelease { // which also counts the base's pieces

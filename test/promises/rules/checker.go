@@ -123,6 +123,7 @@ type idState struct {
 	lostUndelivered bool
 	// inquiredFile is the content for which the station has listed the ID as reconciling, or nil.
 	inquiredFile *fileState
+	inquiryIndex int // the first such listing
 	// unreplacedIndex starts the latest listing in which a station with room for a replacement had none.
 	unreplacedIndex int
 	// lacksBasis reports that the base had enough pieces, but not the earlier content that they refer to.
