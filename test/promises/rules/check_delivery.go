@@ -56,6 +56,7 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 			return
 		}
 	}
+	file.arrivalIndex = c.index
 	file.deliveries = append(file.deliveries, delivery{
 		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, exemption: c.findRepeatExemption(file),
 	})
@@ -179,6 +180,9 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 	// A node that has lost its history knows only the ID.
 	if line.SHA256 != "" && c.bindID(line) == nil {
 		return
+	}
+	if id.file != nil && !id.isAcked {
+		id.file.arrivalIndex = c.index
 	}
 	id.isAcked = true
 	// An ack that has returned from a peer is durable only after a flush.

@@ -41,10 +41,15 @@ func (c *checker) findGrowthState(key FileKey) *growthState {
 }
 
 // isKeptBy reports whether the first sizeBytes of file contain the state, or resulted from it by appends and edits.
-func (s *growthState) isKeptBy(file *fileState, sizeBytes int) bool {
+// A revert to file counts only if it precedes arrivalIndex, the latest event that showed the arrival of those bytes.
+func (s *growthState) isKeptBy(file *fileState, sizeBytes, arrivalIndex int) bool {
+	creationIndex := file.creationIndex
+	if file.revertIndex < arrivalIndex {
+		creationIndex = max(creationIndex, file.revertIndex)
+	}
 	return sizeBytes >= s.SizeBytes && slices.ContainsFunc(s.wholes, func(whole *fileState) bool {
 		return file.Station == whole.Station && file.ContentSeed == whole.ContentSeed &&
-			(max(file.creationIndex, file.revertIndex) >= whole.creationIndex || file.startsWith(s.FileKey))
+			(creationIndex >= whole.creationIndex || file.startsWith(s.FileKey))
 	})
 }
 
@@ -95,12 +100,12 @@ func (c *checker) isUnackedVersion(state *growthState) bool {
 
 func (c *checker) isKept(state *growthState) bool {
 	for _, file := range c.files {
-		if file.appearanceIndex != 0 && state.isKeptBy(file, file.SizeBytes) {
+		if file.appearanceIndex != 0 && state.isKeptBy(file, file.SizeBytes, file.arrivalIndex) {
 			return true
 		}
 	}
 	return slices.ContainsFunc(c.abandoned, func(other *growthState) bool {
-		return slices.ContainsFunc(other.wholes, func(whole *fileState) bool { return state.isKeptBy(whole, other.SizeBytes) })
+		return slices.ContainsFunc(other.wholes, func(whole *fileState) bool { return state.isKeptBy(whole, other.SizeBytes, other.index) })
 	})
 }
 

@@ -59,6 +59,7 @@ type fileState struct {
 	wasRemoved bool
 
 	appearanceIndex int // of the first delivery
+	arrivalIndex    int // the latest delivery, or first ack of one of the IDs
 	deliveries      []delivery
 	// repeatCount is how many more deliveries than ranks an operator has asked for or permitted.
 	repeatCount int
