@@ -18,6 +18,8 @@ type delivery struct {
 	exemption      Exemption
 }
 
+func (d delivery) wasAtPath() bool { return !d.InVersions || d.isSeenInBoth }
+
 // resendRequest is the latest "request resend" of a file.
 type resendRequest struct {
 	index, earlierDeliveryCount int

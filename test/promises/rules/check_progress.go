@@ -143,7 +143,7 @@ func (c *checker) hasBaseWarning(code string) bool {
 
 // hasPathByUnrecordedID reports whether the file can have taken its path under an ID of which the base has only the ack.
 func (f *fileState) hasPathByUnrecordedID() bool {
-	isRecordedAtPath := func(d delivery) bool { return !d.isForgotten && (!d.InVersions || d.isSeenInBoth) }
+	isRecordedAtPath := func(d delivery) bool { return !d.isForgotten && d.wasAtPath() }
 	return f.hasUnrecordedID && (len(f.deliveries) == 1 || f.isForgotten && !slices.ContainsFunc(f.deliveries, isRecordedAtPath))
 }
 
@@ -152,7 +152,7 @@ func (f *fileState) hasPathByUnrecordedID() bool {
 func (f *fileState) wasReplacedUnnoticed() bool {
 	return !slices.ContainsFunc(f.deliveries, func(d delivery) bool { return d.InVersions }) &&
 		slices.ContainsFunc(f.path.appeared, func(later *fileState) bool {
-			return later != f && slices.ContainsFunc(later.deliveries, func(d delivery) bool { return d.isForgotten && d.index >= f.appearanceIndex })
+			return later != f && slices.ContainsFunc(later.deliveries, func(d delivery) bool { return d.isForgotten && d.wasAtPath() && d.index >= f.appearanceIndex })
 		})
 }
 
