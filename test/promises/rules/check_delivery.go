@@ -62,6 +62,7 @@ func (c *checker) addDelivery(file *fileState, e AppearanceEvent) {
 	file.deliveries = append(file.deliveries, delivery{
 		AppearanceEvent: e, index: c.index, permittedCount: len(file.ranks) + file.repeatCount, exemption: c.findRepeatExemption(file),
 	})
+	file.wasLostUnconfirmed = false
 }
 
 // findRepeatExemption returns the reason why the base cannot recognize file under a new ID, if there is one.
@@ -69,7 +70,7 @@ func (c *checker) findRepeatExemption(file *fileState) Exemption {
 	// An ack names only an ID, so a base that has lost the file's hash cannot compare a second ID with it.
 	isForgotten := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].isForgotten
 	// The lost base may itself have asked for the second ID, to confirm a file in versions/.
-	wasAskedFor := isForgotten && file.wasLostUnconfirmed && file.deliveries[len(file.deliveries)-1].InVersions
+	wasAskedFor := isForgotten && file.wasLostUnconfirmed
 	if isForgotten && (wasAskedFor || file.wasRaised || file.countExpiries() > 0 || c.hasStationLostStore(file)) {
 		return exemptionForgottenRepeat
 	}

@@ -66,7 +66,8 @@ func (c *checker) loseOutput() {
 	c.diskLossIndex, c.isRecovered = c.index, false
 	c.prefixes, c.abandoned = nil, nil
 	for _, file := range c.files {
-		file.wasLostUnconfirmed = file.wasLostUnconfirmed || file.appearanceIndex != 0 && c.hasBaseWarning("version_unconfirmed")
+		isInVersions := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].InVersions
+		file.wasLostUnconfirmed = file.wasLostUnconfirmed || isInVersions && c.hasBaseWarning("version_unconfirmed")
 		if file.appearanceIndex != 0 && !c.isUploaded(file) {
 			c.Counts["files in the upload backlog of a lost disk"]++
 		}

@@ -72,7 +72,8 @@ type fileState struct {
 	hasUnrecordedID bool
 	// isAckLost reports that the base has not listed any of the IDs as delivered since then.
 	isAckLost bool
-	// wasLostUnconfirmed reports a loss of the base's disk that had the file, while the base awaited a confirmation.
+	// wasLostUnconfirmed reports a loss of the base's disk that had the file in versions/, while the base
+	// awaited a confirmation. The next delivery clears it.
 	wasLostUnconfirmed bool
 	// wasUnfinished reports that a node has listed the file as an unfinished version.
 	wasUnfinished bool
