@@ -123,13 +123,21 @@ func (c *checker) hasLostBasis(file *fileState) bool {
 	}) {
 		return false
 	}
-	awaitsOwnIncrement := file.RemoveWhen != "" && slices.ContainsFunc(file.ids, func(id *idState) bool { return id.lacksBasis })
+	awaitsOwnIncrement := file.RemoveWhen != "" && slices.ContainsFunc(file.ids, func(id *idState) bool { return id.lacksBasis }) &&
+		c.canHaveLostIncrement(file)
 	for _, earlier := range c.files {
 		if earlier.ContentSeed == file.ContentSeed && (earlier != file || awaitsOwnIncrement) && earlier.creationIndex < c.diskLossIndex {
 			return true
 		}
 	}
 	return false
+}
+
+// canHaveLostIncrement reports whether all of file existed, or growing/ had a prefix of it, before the base lost its disk.
+func (c *checker) canHaveLostIncrement(file *fileState) bool {
+	return !file.IsWrittenInPlace && file.creationIndex < c.diskLossIndex ||
+		slices.ContainsFunc(file.ids, func(id *idState) bool { return id.heldIndex != 0 && id.heldIndex < c.diskLossIndex }) ||
+		slices.ContainsFunc(c.lostPrefixes, func(prefix *growthState) bool { return file.startsWith(prefix.FileKey) })
 }
 
 // findHookExemption excuses a delivery that a restored base knows only by its ack, and then warns of, or not at all.

@@ -64,6 +64,7 @@ func (e HookAbsenceEvent) applyTo(c *checker) {
 // loseOutput takes the bytes that only the base's disk had, which are those of files that were still growing.
 func (c *checker) loseOutput() {
 	c.diskLossIndex, c.isRecovered = c.index, false
+	c.lostPrefixes = append(c.lostPrefixes, c.prefixes...)
 	c.prefixes, c.abandoned = nil, nil
 	for _, file := range c.files {
 		isInVersions := len(file.deliveries) > 0 && file.deliveries[len(file.deliveries)-1].InVersions

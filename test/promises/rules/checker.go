@@ -182,6 +182,7 @@ type checker struct {
 	pushes      map[string]*pushState // by SHA-256
 	// prefixes were in growing/, and are not known to be kept yet. abandoned are in versions/.
 	prefixes, abandoned []*growthState
+	lostPrefixes        []*growthState // the prefixes before each [FaultDiskLoss]
 	exposures           []exposure
 	hasAbandonedStation bool
 	diskLossIndex       int // the latest [FaultDiskLoss]
