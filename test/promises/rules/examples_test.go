@@ -103,6 +103,10 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		return eventList{ListingEvent{Node: "north", Role: RoleStation, Lines: []FileLine{version}, Parts: []FileLine{{ID: "part"}}}, ChainEvent{"north", version.ID}}
 	}
 	settingPushed := eventList{PushEvent{"p", RoleStation, "p", 7, false, false}, PushEvent{"p", RoleStation, "p", 7, false, true}}
+	inquired := listStation(newLine(first, "1", StateReconciling))
+	inquiredWithSpace := ListingEvent{StartIndex: late, Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes, Lines: []FileLine{newLine(kept, "1", StateReconciling)}}
+	pieceDropped := eventList{listRelay("r1", 0), listRelay("r1")}
+	secondWithoutHook := eventList{accepted, second, secondAccepted, newAppearance(second, false, 1)}
 	northRestored := newFault("north", FaultRestore)
 	bothPushed := []Event{listStation(), newPush("p"), newPush("q"), newArrival("p", "p"), newArrival("q", "q"), newArrival(LatestPushName, "q")}
 
@@ -237,6 +241,13 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"base hides that it has no hook":    {[]Event{accepted, newAppearance(first, false, 1), acked, HookAbsenceEvent{}, newHook(first)}, []Rule{ruleHookWarning}},
 		"new node lacks an earlier setting": {[]Event{settingPushed, listStation()}, []Rule{ruleConvergence}},
 		"base shows outdated settings":      {[]Event{ReadbackEvent{Node: "north"}}, []Rule{ruleReadback}},
+
+		"outdated inquiry loses a piece":     {[]Event{inquired, second, pieceDropped}, nil},
+		"accepted inquiry loses a piece":     {[]Event{inquired, accepted, second, pieceDropped, delivered}, []Rule{rulePiece}},
+		"inquiry for a revert loses a piece": {[]Event{second, reverted, inquired, pieceDropped}, []Rule{rulePiece}},
+		"unreplaced inquiry loses a piece":   {[]Event{kept, pieceDropped, inquiredWithSpace, newDelivery(kept)}, []Rule{rulePiece}},
+
+		"forgotten delivery into versions/ excuses no other hook": {[]Event{secondWithoutHook, newAppearance(first, true, 2), FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 2}}, []Rule{ruleHookRuns, ruleHookRuns}},
 
 		"increment is not expedited": {[]Event{listChain(FileLine{ID: "1", IsExpedited: true})}, []Rule{ruleChain}},
 		"increment is not expired":   {[]Event{listChain(FileLine{ID: "1", State: StateExpired})}, []Rule{ruleChain}},
