@@ -47,6 +47,11 @@ so the rates are not comparable with the table's.
 The hook's 8,238 cases were not a wide condition. Two real trials still had 1,040 under the narrower one, and 39 under `forgotten-id` and `forgotten-occupant`.
 The harness lets every relay deliver between the backup and the restore, and a file counts once for its own hook and once for its path.
 
+A later review by a model found six conditions that were wider than the histories which had prompted them. An inquiry's pieces may now go only if it is
+unaccepted and outdated, or can have been replaced, and a revert supersedes bytes in `growing/` only after a later delivery or ack. A forgotten delivery excuses
+another version's hook only if it took the path, a lost `version_unconfirmed` warning covers only files in `versions/` until their redelivery, and a
+file's own increment counts as lost only if the file or an observed prefix preceded the loss of the disk.
+
 ## Conditions that have no name
 
 | Condition | Verdict |
