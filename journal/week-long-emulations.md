@@ -35,6 +35,9 @@ gave no latency, and the guard deleted its history, which was my mistake. The gu
 The relays' mean RSS was 36 MiB on day 1, 41 on day 2, 45 on day 4 and 50 on day 5.5, and the largest in those four samples was 91 MiB.
 In an earlier attempt, the highest peak of the first 1.5 days was 111 MiB. The base had reached 211 MiB.
 
+With 20,000 files a day, the week took 44 minutes and 12,500 CPU seconds in the daemons, so most of the cost is per contact and not per file.
+The median relay's daily peak stayed between 56 and 59 MiB from the third day on. At the full count, I did not see the RSS level off.
+
 ## The circuit's tail differs
 The first emulation of `circuit`, seed 201, had a `byte_p99` of 63.9 h against the simulator's 45.1, although the medians and the link bytes
 were within 2%. Changing the scale by up to 4% kept the simulator between 44.9 and 45.5 h, so I concluded that the daemon differed. **That test
