@@ -307,6 +307,15 @@ func TestCopyWithTheRightChecksumAndAnotherHashIsUnusable(t *testing.T) {
 	x.expectTree(map[string]*sourceFile{reference.outputName(): reference, overwritten.versionName("day"): overwritten})
 }
 
+func TestRestartDoesNotResetTheAbandonmentTimeout(t *testing.T) {
+	x, increment := newChainFixture(t, vfs.NewMemory()), newSourceChain(0).addIncrement(100)
+	x.sendFiles(increment)
+	x.advanceClock(6 * day)
+	x.restartStore()
+	x.advanceClock(2 * day)
+	x.expectTree(map[string]*sourceFile{increment.versionName("day"): increment})
+}
+
 func TestReplacementIsDeliveredAsItsVersionAndContinuesTheChain(t *testing.T) {
 	x, source := newChainFixture(t, vfs.NewMemory()), newSourceChain(0)
 	source.addIncrement(100) // It is lost.

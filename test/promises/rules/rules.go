@@ -90,6 +90,9 @@ func formatFaultCount(role string, kind FaultKind) string {
 
 func formatRuleCount(rule Rule) string { return "rule applied: " + string(rule) }
 
+// CountConvergence is the key of the rule for a replaced relay in [Counts].
+var CountConvergence = formatRuleCount(ruleConvergence)
+
 // AddCounts adds the figures of another trial.
 func (c Counts) AddCounts(other Counts) {
 	for name, count := range other {
