@@ -163,6 +163,7 @@ describes the present. The last column of each table names the entries that supe
 | [wider-promise-check](wider-promise-check.md) | What the first check missed | [deterministic-simulation](deterministic-simulation.md), for the exemptions |
 | [deterministic-simulation](deterministic-simulation.md) | A whole fleet in one test that replays from its seed | [exemptions](exemptions.md), for the exemptions and the mutants |
 | [exemptions](exemptions.md) | Which exemptions the promise check may have, and why two mutants survived | |
+| [rare-failures](rare-failures.md) | From 57 to 10 failures in 100,000 histories, and the causes that remain | |
 | [storage-faults](storage-faults.md) | Power loss, ENOSPC and EIO in the relay's store | |
 | [station-faults](station-faults.md) | The same faults in the station's store | |
 | [misbehaving-relays](misbehaving-relays.md) | A misbehaving relay, a full fleet and bad disks | |

@@ -52,7 +52,7 @@ were missing then or that the hook has missed. With 100,000 files that really ar
 
 Five of the six final runs passed, with recoveries of 42 to 96 hours. Seed 105 delivered every byte, but a relay then kept `contacts_too_short` for
 seven days. Only a contact that moved a block cleared that warning, and the instruments had stopped. A done contact with a peer of one of the
-short contacts now clears it too; a package test covers that, and the seed was not run again.
+short contacts now clears it too; with that fix, seed 105 and three new seeds passed at 616e69a.
 
 ## The runbook, case by case
 
