@@ -76,7 +76,7 @@ func (s *Service) selectUnknownToStations(open custody.IDSet) custody.IDSet {
 // the station may not have known when it expired the version. A new request is not, so each causes at most one resend.
 func (s *Service) findExpiredResends(open, renewable custody.IDSet) (renewed custody.IDSet, err error) {
 	final := open.Subtract(renewable)
-	renewable = open.Subtract(final)
+	renewable = open.Intersect(renewable)
 	if renewable.IsEmpty() {
 		return renewed, nil
 	}
@@ -95,7 +95,7 @@ func (s *Service) findExpiredResends(open, renewable custody.IDSet) (renewed cus
 		} else if entry != nil && (entry.Outcome != history.Delivered || !entry.IsSuperseded) {
 			key = versionKey{entry.PathKey(), entry.SizeBytes, fleet.ConvertTime(entry.ModTime)}
 		}
-		if expired := expiredByKey[key]; expired.Subtract(final).Len() == expired.Len() {
+		if expired := expiredByKey[key]; expired.Intersect(final).IsEmpty() {
 			renewed = renewed.Union(expired)
 		}
 	}

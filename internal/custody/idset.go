@@ -112,6 +112,9 @@ func (s IDSet) Union(other IDSet) IDSet {
 	return IDSet{ranges}
 }
 
+// Intersect returns the IDs that are in both s and other.
+func (s IDSet) Intersect(other IDSet) IDSet { return s.Subtract(s.Subtract(other)) }
+
 // Subtract returns the IDs that are in s and not in other.
 func (s IDSet) Subtract(other IDSet) IDSet {
 	var ranges []idRange

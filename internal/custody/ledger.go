@@ -97,7 +97,7 @@ func (l *Ledger) ListOvertakenExpiries() (files IDSet) {
 			files = files.Union(expiry.Files)
 		}
 	}
-	return files.Subtract(files.Subtract(l.delivered))
+	return files.Intersect(l.delivered)
 }
 
 // Facts returns the facts in the order of their kinds. The slice is valid until the next change.

@@ -55,7 +55,7 @@ func (s *Store) SelectSkipped(listUnarchived func() custody.IDSet) custody.IDSet
 		return custody.IDSet{}
 	}
 	unarchived := listUnarchived() // The notifier reports a file as archived before it updates s.notified.
-	return unarchived.Subtract(unarchived.Subtract(notified))
+	return unarchived.Intersect(notified)
 }
 
 // hasCopy reports whether the base or the running hook has a file with the path and the content of entry.

@@ -76,7 +76,7 @@ func (s *Store) removeRedundantVersions(added ...*history.Entry) {
 	}
 	removed, earlier := slices.DeleteFunc(added, isAwaited), s.redundant.Load().Subtract(*s.pruned.Load())
 	if needsHook {
-		earlier = earlier.Subtract(earlier.Subtract(notified))
+		earlier = earlier.Intersect(notified)
 	}
 	for id := range earlier.All() {
 		if entry, _ := s.history.GetEntry(id); entry != nil { // After an error the file stays.
