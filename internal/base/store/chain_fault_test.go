@@ -60,14 +60,18 @@ func runFaultTrials(t *testing.T, files []*sourceFile, check func(store *Store, 
 			},
 			Check: func(disk vfs.FS) error {
 				var elapsedSeconds atomic.Int64
-				store, _, err := openStore(disk, memoryLayout, func(options *Options) {
+				store, observed, err := openStore(disk, memoryLayout, func(options *Options) {
 					options.Now = func() fleet.Time { return 1_900_000_000 + fleet.Time(elapsedSeconds.Load()) }
 				})
 				if err != nil {
 					return err
 				}
 				err = commitAll(store)
-				elapsedSeconds.Store(int64(abandonTimeout.Seconds())) // An increment that the start has applied restarts that timeout.
+				for id := range observed.delivered {
+					if !id.IsFile() { // An increment that the start has applied restarts the timeout.
+						elapsedSeconds.Store(int64(abandonTimeout.Seconds()))
+					}
+				}
 				return errors.Join(err, check(store, acked), store.Close())
 			},
 		}
