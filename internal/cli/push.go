@@ -159,7 +159,10 @@ func addPushSource(archive *bundle.Writer, source api.Source, sizeBytes int64) e
 	if err != nil {
 		return err
 	}
-	entry := bundle.Entry{Path: string(source.Path), SizeBytes: sizeBytes, ModTime: info.ModTime(), IsExecutable: info.Mode()&0o100 != 0}
+	entry := bundle.Entry{
+		Path: string(source.Path), SizeBytes: sizeBytes, ModTime: info.ModTime(),
+		IsExecutable: info.Mode()&0o100 != 0, IsPrivate: info.Mode()&0o004 == 0,
+	}
 	return archive.AddFile(entry, io.NewSectionReader(file, 0, math.MaxInt64))
 }
 

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -21,11 +23,27 @@ func Write(nodeDirectory string, settings Config) error {
 	if err := settings.Validate(); err != nil {
 		return err
 	}
+	return ReplaceFile(vfs.OS, filepath.Join(nodeDirectory, FileName), settings)
+}
+
+// ReplaceFile durably writes settings to path. The new file has no permission that the previous one lacks,
+// because the arguments of a hook can hold a password.
+func ReplaceFile(fileSystem vfs.FS, path string, settings Config) error {
 	document, err := Format(settings)
 	if err != nil {
 		return err
 	}
-	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(nodeDirectory, FileName), []byte(document), 0o644)
+	mode := fs.FileMode(0o644)
+	if info, err := fileSystem.Stat(path); err == nil {
+		mode = info.Mode().Perm()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// A temporary file that a crash has left would keep its own mode.
+	if err := vfs.RemoveIfExists(fileSystem, path+vfs.TemporarySuffix); err != nil {
+		return err
+	}
+	return vfs.WriteFileAtomic(fileSystem, path, []byte(document), mode)
 }
 
 // Format returns settings as a commented TOML document. Top-level keys that

@@ -90,11 +90,7 @@ func (s *Service) stageFile(path string, entry bundle.Entry, content io.Reader) 
 	if space, err := s.core.FS.GetSpace(filepath.Dir(path)); err == nil && entry.SizeBytes > space.FreeBytes {
 		return fmt.Errorf("a file needs %d bytes, and %d are free: %w", entry.SizeBytes, space.FreeBytes, syscall.ENOSPC)
 	}
-	mode := fs.FileMode(0o644)
-	if entry.IsExecutable {
-		mode = 0o755
-	}
-	return vfs.FillFileAtomic(s.core.FS, path, mode, func(file vfs.File) error {
+	return vfs.FillFileAtomic(s.core.FS, path, entry.GetMode(), func(file vfs.File) error {
 		if _, err := io.Copy(io.NewOffsetWriter(file, 0), content); err != nil {
 			return err
 		}

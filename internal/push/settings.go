@@ -36,11 +36,7 @@ func (f *StateFile) saveConfig(patch []byte) error {
 	if err != nil {
 		return err
 	}
-	document, err := config.Format(settings)
-	if err != nil {
-		return err
-	}
-	return vfs.WriteFileAtomic(f.fileSystem, f.getConfigPath(), []byte(document), 0o644)
+	return config.ReplaceFile(f.fileSystem, f.getConfigPath(), settings)
 }
 
 func newConfigRefusal(err error) refusal {

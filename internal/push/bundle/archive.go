@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"sync"
 	"time"
 
@@ -19,6 +20,20 @@ type Entry struct {
 	SizeBytes    int64
 	ModTime      time.Time
 	IsExecutable bool
+	// IsPrivate is set if only the owner may access the file.
+	IsPrivate bool
+}
+
+// GetMode returns the permissions of the file in the archive and at the recipient.
+func (e Entry) GetMode() fs.FileMode {
+	mode := fs.FileMode(0o644)
+	if e.IsExecutable {
+		mode = 0o755
+	}
+	if e.IsPrivate {
+		mode &= 0o700
+	}
+	return mode
 }
 
 // Writer builds the payload of a push.
@@ -35,10 +50,7 @@ func NewWriter(output io.Writer) *Writer {
 
 // AddFile appends a file. It fails unless content has exactly entry.SizeBytes.
 func (w *Writer) AddFile(entry Entry, content io.Reader) error {
-	header := &tar.Header{Typeflag: tar.TypeReg, Name: entry.Path, Size: entry.SizeBytes, ModTime: entry.ModTime, Mode: 0o644, Format: tar.FormatPAX}
-	if entry.IsExecutable {
-		header.Mode = 0o755
-	}
+	header := &tar.Header{Typeflag: tar.TypeReg, Name: entry.Path, Size: entry.SizeBytes, ModTime: entry.ModTime, Mode: int64(entry.GetMode()), Format: tar.FormatPAX}
 	if err := w.archive.WriteHeader(header); err != nil {
 		return err
 	}
@@ -87,7 +99,7 @@ func readArchive(payload io.Reader, visit FileVisitor) error {
 		if header.Typeflag != tar.TypeReg || manifest.ValidatePath(header.Name) != nil {
 			return fmt.Errorf("%w: %q is not a regular file with a valid path", ErrInvalid, header.Name)
 		}
-		if err := visit(Entry{header.Name, header.Size, header.ModTime, header.Mode&0o100 != 0}, archive); err != nil {
+		if err := visit(Entry{header.Name, header.Size, header.ModTime, header.Mode&0o100 != 0, header.Mode&0o004 == 0}, archive); err != nil {
 			return err
 		}
 	}
