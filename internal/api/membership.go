@@ -6,6 +6,9 @@ import "time"
 // key itself never reaches a daemon.
 var PublishEndpoint = Endpoint[[]byte, Empty]{Name: "publish"}
 
+// CertificatesEndpoint returns the DER of each certificate that the node knows for a name.
+var CertificatesEndpoint = Endpoint[string, [][]byte]{Name: "certificates"}
+
 // MarkRelayEndpoint durably publishes a mark. It needs a base or a station.
 var MarkRelayEndpoint = Endpoint[RelayMark, Empty]{Name: "mark-relay"}
 

@@ -62,11 +62,18 @@ func (o *revokeOptions) revokeNode(command *cobra.Command, name string) error {
 	if err != nil {
 		return err
 	}
-	certificate, err := o.selectCertificate(authority, name)
+	known, err := api.CertificatesEndpoint.Call(command.Context(), client, name)
 	if err != nil {
 		return err
 	}
-	revocation := identity.Revocation{Node: certificate.ID, Generation: certificate.Generation}
+	if err := authority.RestoreCertificates(name, known); err != nil {
+		return fmt.Errorf("register the keys of %q that the node knows: %w", name, err)
+	}
+	certificate, generation, err := o.selectCertificate(authority, name)
+	if err != nil {
+		return err
+	}
+	revocation := identity.Revocation{Node: certificate.ID, Generation: generation}
 	if revocation.LastValidFiles, err = o.resolveCutOff(command.Context(), client, certificate); err != nil {
 		return err
 	}
@@ -74,27 +81,37 @@ func (o *revokeOptions) revokeNode(command *cobra.Command, name string) error {
 		return err
 	}
 	output := command.OutOrStdout()
-	fmt.Fprintf(output, "revoked %s %s (generation %d); other nodes learn of it through contacts\n", certificate.Role, name, certificate.Generation)
+	fmt.Fprintf(output, "revoked %s %s (generation %d); other nodes learn of it through contacts\n", certificate.Role, name, generation)
 	for _, id := range revocation.LastValidFiles {
 		fmt.Fprintln(output, "files stay valid up to", id)
 	}
 	return nil
 }
 
-// selectCertificate returns the newest certificate to revoke. It does not guess whether a
-// replacement was stolen too.
-func (o *revokeOptions) selectCertificate(authority *identity.Fleet, name string) (*identity.Certificate, error) {
+// selectCertificate returns the newest certificate to revoke, and the generation up to which keys are revoked. It
+// does not guess whether a replacement was stolen too.
+func (o *revokeOptions) selectCertificate(authority *identity.Fleet, name string) (*identity.Certificate, uint64, error) {
 	certificates, err := authority.ListCertificates(name)
-	switch count := len(certificates); {
-	case err != nil:
-		return nil, err
-	case o.generation < 0 || o.generation > count:
-		return nil, newUsageError("--generation %d is outside the range 1 to %d", o.generation, count)
-	case o.generation == 0 && count > 1:
-		return nil, addHint(newUsageError("%q has had %d keys", name, count),
-			"pass --generation %d to keep the newest machine, or --generation %d to revoke it too", count-1, count)
+	if err != nil {
+		return nil, 0, err
 	}
-	return certificates[max(o.generation, 1)-1], nil
+	switch newest := int(certificates[len(certificates)-1].Generation); {
+	case o.generation < 0 || o.generation > newest:
+		return nil, 0, newUsageError("--generation %d is outside the range 1 to %d", o.generation, newest)
+	case o.generation == 0 && newest > 1:
+		return nil, 0, addHint(newUsageError("%q has had %d keys", name, newest),
+			"pass --generation %d to keep the newest machine, or --generation %d to revoke it too", newest-1, newest)
+	}
+	selected, generation := certificates[0], uint64(max(o.generation, 1))
+	for index, certificate := range certificates[1:] {
+		if certificate.Generation <= generation {
+			selected = certificate
+		} else if certificate.Generation == certificates[index].Generation {
+			return nil, 0, addHint(newUsageError("%q has two keys of generation %d, because the fleet directory was restored from a backup", name, certificate.Generation),
+				"pass --generation %d to revoke both, and then enroll the machine with --replace", certificate.Generation)
+		}
+	}
+	return selected, generation, nil
 }
 
 // resolveCutOff returns [identity.Revocation.LastValidFiles].

@@ -1,12 +1,11 @@
 package contact
 
 import (
-	"errors"
 	"fmt"
 
 	"courier/internal/custody"
+	"courier/internal/custody/archive"
 	"courier/internal/fleet"
-	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/scheduler"
 )
@@ -42,7 +41,7 @@ func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 		}
 	}
 	records, err := c.node.MergeRecords(records...)
-	if err != nil && !errors.Is(err, identity.ErrRevoked) {
+	if err != nil && !archive.IsKeyWithdrawn(err) {
 		c.reportInvalidData(err)
 	}
 	for _, record := range records {

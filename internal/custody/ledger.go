@@ -23,11 +23,12 @@ type Ledger struct {
 	self   *author
 	signer manifest.Signer
 
-	facts     []*Record // ascending by kind; none implies another
-	delivered IDSet
-	settled   IDSet
-	marks     map[fleet.NodeID]Mark
-	ownRuns   []Run // the published RunOrder of this run; nil until DeclareRun
+	facts             []*Record // ascending by kind; none implies another
+	delivered         IDSet
+	settled           IDSet
+	marks             map[fleet.NodeID]Mark
+	certificateCounts map[fleet.NodeID]int
+	ownRuns           []Run // the published RunOrder of this run; nil until DeclareRun
 	// restoredEpochs is the argument of DeclareRun.
 	restoredEpochs []fleet.Epoch
 
@@ -58,6 +59,7 @@ func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Le
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
 	l.inherited = map[hintKey]*Record{}
 	l.marks = map[fleet.NodeID]Mark{}
+	l.certificateCounts = map[fleet.NodeID]int{}
 	l.self = l.ensureAuthor(self)
 	l.self.incarnation = Incarnation{Generation: 1, Epoch: epoch}
 	return l
@@ -172,6 +174,7 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 
 	switch fact := fact.(type) {
 	case *Certificate:
+		l.certificateCounts[fact.Node]++
 		l.membershipRevision = l.revision
 	case *Ack:
 		l.delivered = l.delivered.Union(fact.Files)

@@ -112,7 +112,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		if isCertificate && l.membershipRevision < peer.listedRevision || peer.facts[record.factID] {
 			continue
 		}
-		if isCertificate && l.isUnrelatedRelay(certificate.Node, peer) {
+		if isCertificate && l.isUnrelatedRelay(certificate.Node, peer) && !l.hasSeveralKeys(certificate.Node) {
 			continue
 		}
 		peer.facts[record.factID] = true
@@ -204,6 +204,10 @@ func (l *Ledger) isUnrelatedRelay(node fleet.NodeID, peer *Summary) bool {
 	return profile != nil && profile.Role == fleet.RoleRelay && len(profile.Stations) > 0 &&
 		!slices.ContainsFunc(profile.Stations, peer.servesStation)
 }
+
+// hasSeveralKeys reports whether node was replaced. Its certificates then concern the stations of its earlier
+// machines too, which stop counting the pieces of those.
+func (l *Ledger) hasSeveralKeys(node fleet.NodeID) bool { return l.certificateCounts[node] > 1 }
 
 // AppendSummary appends the encoding of a result of [Ledger.Summarize].
 func AppendSummary(b []byte, s *Summary) []byte {

@@ -72,7 +72,11 @@ func (f *Fleet) Enroll(nodeDirectory string, enrollment Enrollment) (*Identity, 
 	if err != nil {
 		return nil, fmt.Errorf("generate node key: %w", err)
 	}
-	certificate, err := issueCertificate(f.privateKey, publicKey, enrollment, uint64(len(previous))+1)
+	generation := uint64(1)
+	if len(previous) > 0 {
+		generation += previous[len(previous)-1].Generation
+	}
+	certificate, err := issueCertificate(f.privateKey, publicKey, enrollment, generation)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sort"
 	"strings"
 	"time"
 
@@ -163,6 +165,41 @@ func (f *Fleet) ListCertificates(name string) ([]*Certificate, error) {
 		}
 	}
 	return certificates, nil
+}
+
+// RestoreCertificates registers those of encoded that this fleet has issued to name. A fleet directory from a
+// backup lacks the certificates that were issued after that backup.
+func (f *Fleet) RestoreCertificates(name string, encoded [][]byte) error {
+	// A complete registry needs no lock, and so may be read-only.
+	if _, isChanged, err := f.mergeCertificates(name, encoded); err != nil || !isChanged {
+		return err
+	}
+	lock, err := lockFleetDirectory(f.directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	certificates, _, err := f.mergeCertificates(name, encoded)
+	if err != nil {
+		return err
+	}
+	return f.writeCertificates(name, certificates)
+}
+
+// mergeCertificates returns the registered certificates of name and the valid ones of encoded, oldest first.
+func (f *Fleet) mergeCertificates(name string, encoded [][]byte) (certificates []*Certificate, isChanged bool, err error) {
+	if certificates, err = f.ListCertificates(name); err != nil && !errors.Is(err, ErrUnknownNode) {
+		return nil, false, err
+	}
+	for _, der := range encoded {
+		certificate, err := verifyCertificate(getPublicKey(f.privateKey), der)
+		if err == nil && certificate.Name == name && (nodeKeys{certificates: certificates}).findCertificate(der) == nil {
+			// It precedes a registered certificate of its generation, which was issued after the restore.
+			index := sort.Search(len(certificates), func(i int) bool { return certificates[i].Generation >= certificate.Generation })
+			certificates, isChanged = slices.Insert(certificates, index, certificate), true
+		}
+	}
+	return certificates, isChanged, nil
 }
 
 // writeCertificates replaces the registry entry of name.

@@ -24,6 +24,7 @@ var (
 // added does not matter. It is safe for concurrent use.
 type Keyring struct {
 	fleetKey ed25519.PublicKey
+	self     fleet.NodeID
 
 	mutex   sync.RWMutex
 	nodes   map[fleet.NodeID]nodeKeys
@@ -53,6 +54,7 @@ func (n nodeKeys) isRevoked(certificate *Certificate) bool {
 func NewKeyring(self *Identity) *Keyring {
 	return &Keyring{
 		fleetKey: self.fleetKey,
+		self:     self.ID,
 		nodes:    map[fleet.NodeID]nodeKeys{self.ID: {certificates: []*Certificate{&self.Certificate}}},
 		changed:  make(chan struct{}),
 	}
@@ -99,6 +101,16 @@ func (k *Keyring) AddCertificate(der []byte) (*Certificate, error) {
 	return certificate, nil
 }
 
+// AddUnlessSuperseding verifies der against the fleet key. It adds the certificate only if the node has no
+// earlier key that is still valid, whose machine may be in service.
+func (k *Keyring) AddUnlessSuperseding(der []byte) (*Certificate, error) {
+	certificate, err := verifyCertificate(k.fleetKey, bytes.Clone(der))
+	if err != nil || certificate.Generation > 1 && !k.getKeys(certificate.ID).isRevoked(&Certificate{Generation: certificate.Generation - 1}) {
+		return certificate, err
+	}
+	return k.AddCertificate(der)
+}
+
 // AddRevocation adds an encoded [Revocation] whose signature by the fleet key the caller has checked.
 func (k *Keyring) AddRevocation(statement []byte) error {
 	revocation, err := DecodeRevocation(statement)
@@ -119,6 +131,11 @@ func (k *Keyring) GetCertificate(node fleet.NodeID) (*Certificate, bool) {
 		return certificates[0], true
 	}
 	return nil, false
+}
+
+// ListCertificates returns the known certificates of node, newest first. The slice is immutable.
+func (k *Keyring) ListCertificates(node fleet.NodeID) []*Certificate {
+	return k.getKeys(node).certificates
 }
 
 // IsRevoked reports whether node has a revocation and no known key that is newer.
@@ -158,6 +175,22 @@ func (k *Keyring) Verify(author fleet.NodeID, message, signature []byte) (fleet.
 		return 0, describeKey(signer, ErrRevoked)
 	}
 	return signer.Role, nil
+}
+
+// VerifyHint is [Keyring.Verify] for a statement about the present state of author. The error wraps
+// [ErrSuperseded] for the replaced key of a relay, whose pieces no contact can fetch. The hints of a replaced
+// station or base stay valid, because its successor recovers the catalogue and the requests from them.
+func (k *Keyring) VerifyHint(author fleet.NodeID, message, signature []byte) (fleet.Role, error) {
+	signer, err := k.findSigner(author, message, signature)
+	if err != nil {
+		return 0, err
+	}
+	err = k.CheckPeer(signer)
+	// A relay merges its predecessor's hints in order to publish above them.
+	if errors.Is(err, ErrSuperseded) && (signer.Role != fleet.RoleRelay || author == k.self) {
+		err = nil
+	}
+	return signer.Role, err
 }
 
 // VerifyFile implements [manifest.Verifier]. A revoked key stays valid for the files within the

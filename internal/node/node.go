@@ -198,13 +198,19 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 	}
 	var clearance *custody.Clearance
 	n.WithState(func(s *State) {
+		hasNewKeys := false
 		for _, record := range valid {
 			n.mergeRecord(record)
+			// The handshake has added a peer's own certificate to the keyring before its record arrives.
+			hasNewKeys = hasNewKeys || record.Body.Kind() == custody.KindCertificate
 		}
 		select {
 		case <-keyringChanged: // possibly by a revocation, in this call or a concurrent one
-			archive.PurgeRevoked(s.Ledger, n.Keyring)
+			hasNewKeys = true
 		default:
+		}
+		if hasNewKeys {
+			archive.PurgeRevoked(s.Ledger, n.Keyring)
 		}
 		switch n.Identity.Role {
 		case fleet.RoleBase:

@@ -171,7 +171,7 @@ func (s *Service) openPush(push *custody.Push, source pieceSource) (*bundle.Open
 	}
 	opened, err := bundle.Open(m, push.FindRecipient(s.core.Identity.ID).SealedKey, s.core.Identity)
 	if err != nil {
-		return nil, refusal{"it was sealed to an earlier key of this node", err}
+		return nil, refusal{"it was sealed to another key of this node", err}
 	}
 	return opened, nil
 }

@@ -8,6 +8,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/push/bundle"
 )
@@ -28,12 +29,13 @@ func (s *Service) RegisterEndpoints(server *api.Server) {
 
 func (s *Service) preparePush(_ context.Context, certificates [][]byte) (plan api.PushPlan, err error) {
 	for _, der := range certificates {
-		// A replaced node is thus no longer revoked, even if the base has yet to hear from it.
-		certificate, err := s.core.Node.Keyring.AddCertificate(der)
+		// A revoked node that has a replacement is thus active again, even if the base has yet to hear from it.
+		certificate, err := s.core.Node.Keyring.AddUnlessSuperseding(der)
 		if err != nil {
 			return plan, errors.Join(errors.New("the fleet directory is not that of this base"), err)
 		}
-		if s.core.Node.Keyring.IsRevoked(certificate.ID) {
+		s.core.Node.WithState(func(*node.State) { s.preparedGenerations[certificate.ID] = certificate.Generation })
+		if errors.Is(s.core.Node.Keyring.CheckPeer(certificate), identity.ErrRevoked) {
 			plan.RevokedNodes = append(plan.RevokedNodes, certificate.Name)
 		}
 	}

@@ -78,7 +78,7 @@ func (s *Service) extendHistory(ledger *custody.Ledger, pending []*custody.Push)
 		if !isListed {
 			sent := &sentPush{push: push, announcement: findAnnouncement(ledger, push.ID)}
 			for _, recipient := range push.Recipients {
-				sent.generations = append(sent.generations, s.getKeyGeneration(recipient.Node))
+				sent.generations = append(sent.generations, cmp.Or(s.preparedGenerations[recipient.Node], s.getKeyGeneration(recipient.Node)))
 			}
 			history = slices.Insert(history, index, sent)
 		}

@@ -60,7 +60,7 @@ func TestNodeAppliesOnlySignedPushesFromItsEnrollment(t *testing.T) {
 		"record signed by the base":   {enrollmentInputs{authority, base, self, bytes.Clone}, unsigned},
 		"record without a signature":  {enrollmentInputs{authority, nil, self, bytes.Clone}, unsigned},
 		"record for another node":     {enrollmentInputs{authority, authority, base, bytes.Clone}, unsigned},
-		"record for an earlier key":   {enrollmentInputs{authority, authority, earlierKey, bytes.Clone}, "it was sealed to an earlier key of this node"},
+		"record for an earlier key":   {enrollmentInputs{authority, authority, earlierKey, bytes.Clone}, "it was sealed to another key of this node"},
 		"manifest signed by the base": {enrollmentInputs{base, authority, self, bytes.Clone}, "its stored manifest is forged"},
 		"changed content":             {enrollmentInputs{authority, authority, self, flipBit}, invalid},
 		"truncated content":           {enrollmentInputs{authority, authority, self, func(blocks []byte) []byte { return blocks[:len(blocks)-1] }}, invalid},

@@ -74,6 +74,9 @@ type Service struct {
 	// the replay depends.
 	history          []*sentPush // replaced, never modified
 	isHistoryCurrent bool
+	// preparedGenerations has the generation of each key to which `courier push` has last sealed. It is ahead of
+	// the keyring while a replacement is not in service.
+	preparedGenerations map[fleet.NodeID]uint64
 	// retained are the settled pushes whose pieces the base keeps.
 	retained custody.IDSet
 	// unreplayable are the other settled pushes that a recipient lacks, each with only those recipients.
@@ -87,7 +90,7 @@ var _ contact.Pushes = (*Service)(nil)
 // Open returns the service of the node in core. It cannot fail, because a node must carry data even if
 // pushes do not work. Errors appear as warnings instead.
 func Open(core *role.Core, state *StateFile) *Service {
-	s := &Service{core: core, state: state, errorsByCode: map[string]error{}}
+	s := &Service{core: core, state: state, errorsByCode: map[string]error{}, preparedGenerations: map[fleet.NodeID]uint64{}}
 	s.pieceStore = s.newPieceStore("push")
 	err := s.openIfPresent()
 	if core.Identity.Role == fleet.RoleBase {

@@ -21,6 +21,13 @@ func (c *Core) publishRecord(_ context.Context, encoded []byte) (api.Empty, erro
 	return api.Empty{}, c.Node.Flush()
 }
 
+func (c *Core) listCertificates(_ context.Context, name string) (encoded [][]byte, _ error) {
+	for _, certificate := range c.Node.Keyring.ListCertificates(fleet.ComputeNodeID(name)) {
+		encoded = append(encoded, certificate.DER)
+	}
+	return encoded, nil
+}
+
 func (c *Core) markRelays(_ context.Context, mark api.RelayMark) (api.Empty, error) {
 	if c.Identity.Role == fleet.RoleRelay {
 		return api.Empty{}, c.NewRoleError("relay mark", "the base or a station")

@@ -3,6 +3,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 
 	"courier/internal/custody"
@@ -26,7 +27,11 @@ func VerifyRecord(record *custody.Record, keyring *identity.Keyring) error {
 		return err
 	}
 	message, signature := record.SplitSignature()
-	role, err := keyring.Verify(record.Author, message, signature)
+	verify := keyring.VerifyHint
+	if record.IsFact() {
+		verify = keyring.Verify
+	}
+	role, err := verify(record.Author, message, signature)
 	if err != nil {
 		return fmt.Errorf("verify a record of kind %d: %w", record.Body.Kind(), err)
 	}
@@ -37,4 +42,9 @@ func VerifyRecord(record *custody.Record, keyring *identity.Keyring) error {
 		return keyring.AddRevocation(body.Statement)
 	}
 	return nil
+}
+
+// IsKeyWithdrawn reports whether err of [VerifyRecord] means a genuine signature of a key that is no longer valid.
+func IsKeyWithdrawn(err error) bool {
+	return errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrSuperseded)
 }
