@@ -296,6 +296,7 @@ func (c *Contact) updatePeer() {
 		c.updatePushes(s)
 		urgent, other = s.Ledger.ListMissing(c.peerSummary)
 		c.replanIfUrgent(s)
+		c.inviteDeferredOffers()
 		needsCapacity = c.plan.TakeRetry() || isFirst
 		c.nodeChanged, c.isNodeFlushed = s.Changed(), s.IsFlushed()
 	})

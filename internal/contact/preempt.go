@@ -24,7 +24,7 @@ func (c *Contact) replanIfUrgent(s *node.State) {
 }
 
 // preemptIfDue aborts the requests that keep an urgent offer waiting. The peer keeps their blocks, and
-// invites the rest again.
+// its confirmation makes this side plan the rest again.
 func (s *sender) preemptIfDue(now time.Time) {
 	isUrgentWaiting := false
 	for _, offer := range slices.Backward(s.offers[:s.answeredCount]) {

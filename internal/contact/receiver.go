@@ -29,6 +29,8 @@ type receiver struct {
 	committedCount int
 	isCommitting   bool
 	pendingBytes   int64 // of the offers that have not ended
+	// hasDeferredOffers is set from a refusal by maxPendingBytes until the peer is invited again.
+	hasDeferredOffers bool
 	// commitTime is when the latest commit began, and payloadBytesAtCommit what had been received.
 	commitTime           time.Time
 	payloadBytesAtCommit int64
@@ -97,7 +99,10 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 		c.reportInvalidData(offer.err)
 	case header.ID.IsPush():
 		received.admitted, ranges = c.admitPush(offer.offerMessage)
-	case !c.backoff.isDiskFull && r.mayRequestMore(header.Priority):
+	case c.backoff.isDiskFull: // the end of the backoff invites the offer again
+	case !r.mayRequestMore(header.Priority):
+		r.hasDeferredOffers = true
+	default:
 		received.admitted, ranges = c.admitRanges(offer.offerMessage)
 	}
 	if len(ranges) > 0 {
@@ -139,6 +144,15 @@ func (r *receiver) mayRequestMore(priority manifest.Priority) bool {
 	}
 	last := r.offers[len(r.offers)-1]
 	return r.pendingBytes == r.offers[r.endedCount].requestedBytes || priority == manifest.PriorityUrgent && last.manifest.Priority != priority
+}
+
+// inviteDeferredOffers asks for the offers that maxPendingBytes has refused, once the limit permits
+// another request. The caller holds the node's mutex.
+func (c *Contact) inviteDeferredOffers() {
+	if r := &c.receiver; r.hasDeferredOffers && r.mayRequestMore(manifest.PriorityNormal) {
+		r.hasDeferredOffers = false
+		c.plan.AllowRetry()
+	}
 }
 
 func (r *receiver) skipDeclinedOffers() {

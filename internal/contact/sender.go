@@ -183,6 +183,9 @@ func (c *Contact) handleConfirm(count int) error {
 				c.pushSender.finishOffer(offer)
 			} else {
 				c.plan.FinishTransfer(offer.transfer, offer.getSentIndexes())
+				if offer.request != nil && offer.request.isPreempted.Load() {
+					c.plan.ResumeTransfer(offer.transfer)
+				}
 			}
 		}
 	})

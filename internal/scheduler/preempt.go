@@ -27,3 +27,11 @@ func (c *Contact) WithdrawTransfer(transfer Transfer) {
 		c.reconsiderFile(f)
 	}
 }
+
+// ResumeTransfer plans the file of a preempted transfer again. It follows [Contact.FinishTransfer],
+// which takes the unsent pieces for declined ones.
+func (c *Contact) ResumeTransfer(transfer Transfer) {
+	if f := c.scheduler.inventory.find(transfer.Header.ID); f != nil {
+		c.reconsiderFile(f)
+	}
+}

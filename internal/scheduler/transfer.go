@@ -102,8 +102,10 @@ func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 	if observer, ok := s.policy.(Observer); ok {
 		observer.ObserveTransfer(c, f, stored)
 	}
-	// A newer PeerState may have overtaken the confirmation, and then permits one more offer.
-	if (admitted.Len() < transfer.Count || stored.IsEmpty()) && isCurrent {
+	// A newer PeerState may have overtaken the confirmation, and then permits one more offer. So does
+	// the withdrawal of a damaged piece, which has aborted the intact pieces after it.
+	hasWithdrawn := !admitted.Subtract(f.Indexes).IsEmpty()
+	if (admitted.Len() < transfer.Count || stored.IsEmpty()) && isCurrent && !hasWithdrawn {
 		c.declined[f] = true
 	} else {
 		c.reconsiderFile(f)
