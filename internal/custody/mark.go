@@ -42,7 +42,8 @@ type Mark struct {
 	State RelayState
 	// Until is when a relay that is away is expected back.
 	Until fleet.Time
-	// Sequence exceeds that of every mark of Relay that the author had seen.
+	// Sequence exceeds that of every mark of Relay that the author had seen. It is at least Time, which
+	// orders the marks of authors that have not heard from each other.
 	Sequence uint64
 	// Time is the author's clock. It orders only marks with equal sequences.
 	Time fleet.Time
@@ -94,7 +95,7 @@ func (l *Ledger) GetMark(relay fleet.NodeID) Mark { return l.marks[relay] }
 
 // MarkRelay publishes a mark that overrides every mark of relay that this node knows.
 func (l *Ledger) MarkRelay(relay fleet.NodeID, state RelayState, now, until fleet.Time) {
-	sequence := min(l.marks[relay].Sequence+1, math.MaxInt64)
+	sequence := min(max(l.marks[relay].Sequence+1, uint64(max(now, 0))), math.MaxInt64)
 	l.Merge(NewFact(l.self.id, &Mark{relay, state, until, sequence, now}, l.signer))
 }
 

@@ -111,12 +111,13 @@ func countPrefixBytes(offer Offer, resumable []piece.Range, indexes piece.IndexS
 func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, prefixBytes int64) bool {
 	s, header := c.scheduler, offer.Header
 	pieceBytes, held := estimatePieceBytes(header, offer.ManifestBytes), incoming
+	var strandedBytes int64
 	if f := s.inventory.find(header.ID); f != nil {
-		held = held.Union(f.Indexes)
+		held, strandedBytes = held.Union(f.Indexes), s.countStrandedBytes(s.config.Self, f)
 	}
 	quotaBytes := s.getUsableQuota(s.config.Self, s.usage.QuotaBytes)
 	// The base's pieces are not subtracted, because the base may drop them.
-	finalCount := countCarriablePieces(int(header.K), pieceBytes, quotaBytes)
+	finalCount := countCarriablePieces(int(header.K), pieceBytes, quotaBytes+strandedBytes)
 	switch split := s.getActiveSplit(header.ID, c.now); {
 	case split != nil && admitted.Subtract(split.GetAssignedIndexes(s.config.Self)).IsEmpty():
 		// The first piece needs room for more than the assignment, which grows after a loss, unless no room will come.

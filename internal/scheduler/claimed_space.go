@@ -27,8 +27,14 @@ func (s *Scheduler) handleClaims() {
 // getCurrentClaims returns the claims of station, or nil if it has published none or has gone silent.
 func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *custody.Claims {
 	claims, profile := s.ledger.GetClaims(station), s.ledger.GetProfile(station)
-	if claims == nil || profile == nil || now-claims.Time > minSilenceSeconds && now-claims.Time > getSilenceLimit(profile) {
+	if claims == nil || profile == nil {
 		return nil
+	}
+	if ageSeconds := now - claims.Time; ageSeconds > minSilenceSeconds {
+		clockLagSeconds := max(s.getRoutes(now).getStationVisitTime(station)-profile.Time, 0)
+		if ageSeconds-clockLagSeconds > getSilenceLimit(profile) {
+			return nil
+		}
 	}
 	return claims
 }

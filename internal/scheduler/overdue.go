@@ -14,13 +14,15 @@ const (
 // maxClockLead is how far in the future a profile may be dated and still count as current.
 const maxClockLead fleet.Time = 24 * 3600
 
-// overdueCache has the results of [Scheduler.IsOverdue] at the time now. Both maps are computed on
-// demand, and are nil after the time or a profile has changed.
+// overdueCache has the results of [Scheduler.IsOverdue] at the time now. The maps are computed on
+// demand, and are nil after the time, a profile or a mark has changed.
 type overdueCache struct {
 	now             fleet.Time
 	isOverdueByNode map[fleet.NodeID]bool
 	// lastVisitByPeer is the end of the newest visit that any node has recorded with each peer.
 	lastVisitByPeer map[fleet.NodeID]fleet.Time
+	// usableHopCounts has the hop counts over the relays that are in service and not overdue.
+	usableHopCounts map[fleet.NodeID]int
 }
 
 // SetTime sets the time at which nodes are judged overdue. [Scheduler.Publish] also sets it.
@@ -73,9 +75,12 @@ func (s *Scheduler) IsOverdue(node fleet.NodeID) bool {
 		visits = profile.Visits
 	}
 	cutoff := cache.now - custody.ComputeSilenceTimeout(visits, minOverdueSeconds, maxOverdueSeconds)
-	isOverdue := false
+	isOverdue, reportTime := false, s.getReportTime(node)
+	if reportTime == 0 && profile != nil && profile.Time > cache.now+maxClockLead {
+		cutoff = max(cutoff, 1) // a report of unknown age is not recent, even if this node's clock is in 1970
+	}
 	// The node's own report usually decides, which avoids reading the visits of all the others.
-	if max(s.getReportTime(node), s.ledger.GetMark(node).Until) < cutoff {
+	if max(reportTime, s.ledger.GetMark(node).Until) < cutoff {
 		lastSeen := s.GetLastSeenTime(node)
 		isOverdue = lastSeen < cutoff && (lastSeen > 0 || profile != nil)
 	}

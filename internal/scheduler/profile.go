@@ -11,6 +11,8 @@ const (
 	// reconnectSeconds is the longest gap after which a contact continues the peer's previous
 	// visit, so that an unstable link does not overwrite the history.
 	reconnectSeconds = 120
+	// profileRenewalSeconds is the age at which a node that has a contact publishes its profile again.
+	profileRenewalSeconds = 3600
 )
 
 // HasContacts reports whether this node has any contact.
@@ -54,8 +56,16 @@ func cloneProfile(profile *custody.Profile) custody.Profile {
 	return clone
 }
 
+// isProfileOutdated reports whether a contact has outlasted the time or the quota in the published profile.
+// A quota that follows the free space of a file system counts when it has changed by an eighth.
+func (s *Scheduler) isProfileOutdated(now fleet.Time) bool {
+	ageSeconds, addedBytes := now-s.profile.Time, s.usage.QuotaBytes-s.profile.Usage.QuotaBytes
+	return s.HasContacts() &&
+		(max(ageSeconds, -ageSeconds) >= profileRenewalSeconds || max(addedBytes, -addedBytes) > s.profile.Usage.QuotaBytes/8)
+}
+
 func (s *Scheduler) publishProfile(now fleet.Time) {
-	if !s.isProfileDirty {
+	if !s.isProfileDirty && !s.isProfileOutdated(now) {
 		return
 	}
 	s.profile.Time, s.profile.Usage, s.isProfileDirty = now, s.usage, false

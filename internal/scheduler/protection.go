@@ -89,13 +89,14 @@ func (s *Scheduler) Holders(id manifest.FileID) iter.Seq[Holder] {
 // station: 1 if it has met the base, and 0 if no path is known.
 func (s *Scheduler) GetHopCount(relay fleet.NodeID) int {
 	if s.hopCounts == nil {
-		s.hopCounts = s.computeHopCounts()
+		s.hopCounts = s.computeHopCounts(func(fleet.NodeID) bool { return true })
 	}
 	return s.hopCounts[relay]
 }
 
 // computeHopCounts is a breadth-first search from the base over the visits that relays have published.
-func (s *Scheduler) computeHopCounts() map[fleet.NodeID]int {
+// It includes only the relays that satisfy isUsable.
+func (s *Scheduler) computeHopCounts(isUsable func(fleet.NodeID) bool) map[fleet.NodeID]int {
 	hopCounts := map[fleet.NodeID]int{}
 	for hopCount, previousSize := 1, -1; len(hopCounts) > previousSize; hopCount++ {
 		previousSize = len(hopCounts)
@@ -103,7 +104,7 @@ func (s *Scheduler) computeHopCounts() map[fleet.NodeID]int {
 			return isBaseVisit(visit) || hopCount > 1 && hopCounts[visit.Peer] == hopCount-1
 		}
 		for id, profile := range s.ledger.Profiles() {
-			if profile.Role == fleet.RoleRelay && hopCounts[id] == 0 && slices.ContainsFunc(profile.Visits, isCloser) {
+			if profile.Role == fleet.RoleRelay && hopCounts[id] == 0 && slices.ContainsFunc(profile.Visits, isCloser) && isUsable(id) {
 				hopCounts[id] = hopCount
 			}
 		}
@@ -117,10 +118,20 @@ func (s *Scheduler) isInService(node fleet.NodeID) bool {
 	return state != custody.RelayLost && state != custody.RelayRetired
 }
 
-// CanProtect reports whether a relay is in service, not overdue, and known to reach the base without
-// a station.
+// CanProtect reports whether a relay is in service, not overdue, and known to reach the base, directly
+// or over other such relays.
 func (s *Scheduler) CanProtect(relay fleet.NodeID) bool {
-	return s.GetHopCount(relay) > 0 && s.isInService(relay) && !s.IsOverdue(relay)
+	if hopCount := s.GetHopCount(relay); hopCount <= 1 {
+		return hopCount == 1 && s.canForward(relay)
+	}
+	if s.overdue.usableHopCounts == nil {
+		s.overdue.usableHopCounts = s.computeHopCounts(s.canForward)
+	}
+	return s.overdue.usableHopCounts[relay] > 0
+}
+
+func (s *Scheduler) canForward(relay fleet.NodeID) bool {
+	return s.isInService(relay) && !s.IsOverdue(relay)
 }
 
 // IsProtected reports whether k distinct indexes remain after the loss of the station and of any

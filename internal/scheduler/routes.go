@@ -32,6 +32,8 @@ type routeMap struct {
 
 	// graph is nil until a file exceeds minQuotaBytes.
 	graph *routeGraph
+	// visitTimeByStation is nil until [routeMap.getStationVisitTime] needs it.
+	visitTimeByStation map[fleet.NodeID]fleet.Time
 }
 
 // routeGraph has the relays that are in service and not silent, and their recent links.
@@ -82,12 +84,16 @@ func (r *routeMap) getGraph() *routeGraph {
 	g := &routeGraph{quotaBytes: map[fleet.NodeID]int64{}, neighbors: map[fleet.NodeID][]fleet.NodeID{}}
 	for id, profile := range s.ledger.Profiles() {
 		limit := getSilenceLimit(profile)
-		if profile.Role != fleet.RoleRelay || !s.isInService(id) || r.now-s.getLastReportTime(id, r.now) > limit {
+		if profile.Role != fleet.RoleRelay || !s.isInService(id) || r.measureSilence(id) > limit {
 			continue
 		}
 		g.quotaBytes[id] = s.getUsableQuota(id, profile.Usage.QuotaBytes)
 		for _, visit := range profile.Visits {
-			if isOpen := visit.LinkBytes == 0; isOpen || profile.Time-visit.End() <= limit {
+			reportTime := profile.Time
+			if isBaseVisit(visit) {
+				reportTime = s.limitToBaseTime(reportTime)
+			}
+			if isOpen := visit.LinkBytes == 0; isOpen || reportTime-visit.End() <= limit {
 				g.addLink(id, visit.Peer)
 			}
 		}
@@ -95,6 +101,44 @@ func (r *routeMap) getGraph() *routeGraph {
 	g.computeMaxWholeBytes(s.baseID)
 	r.graph = g
 	return g
+}
+
+// measureSilence returns the seconds since relay was last known to work. A relay that this node does not
+// meet may have its time from the base, so the base's clock must show the silence too.
+func (r *routeMap) measureSilence(relay fleet.NodeID) fleet.Time {
+	s, now := r.scheduler, r.now
+	if s.findVisit(relay) == nil {
+		now = s.limitToBaseTime(now)
+	}
+	return now - s.getLastReportTime(relay, r.now)
+}
+
+// limitToBaseTime returns the earlier of time and the latest known reading of the base's clock.
+func (s *Scheduler) limitToBaseTime(time fleet.Time) fleet.Time {
+	if base := s.ledger.GetProfile(s.baseID); base != nil {
+		return min(time, base.Time)
+	}
+	return time
+}
+
+// getStationVisitTime returns a lower bound of the time of the latest visit to station, or 0. A visit is
+// dated by the station's clock, which may be behind, but it is no older than the visits listed before it.
+func (r *routeMap) getStationVisitTime(station fleet.NodeID) fleet.Time {
+	if r.visitTimeByStation == nil {
+		r.visitTimeByStation = map[fleet.NodeID]fleet.Time{}
+		for _, profile := range r.scheduler.ledger.Profiles() {
+			var latestStart fleet.Time
+			for _, visit := range profile.Visits {
+				if visit.Start <= r.now+maxClockLead {
+					latestStart = max(latestStart, visit.Start)
+				}
+				if visit.PeerRole == fleet.RoleStation {
+					r.visitTimeByStation[visit.Peer] = max(r.visitTimeByStation[visit.Peer], latestStart)
+				}
+			}
+		}
+	}
+	return r.visitTimeByStation[station]
 }
 
 // getLastReportTime returns when node was last known to work. This node's own contacts count too,

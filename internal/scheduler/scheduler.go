@@ -134,6 +134,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		}
 	case *custody.Mark, *custody.Request, *custody.PatternMatches:
 		s.directiveCount++
+		s.overdue = overdueCache{now: s.overdue.now}
 		s.discardPlans()
 		s.invalidateRoutes()
 	case *custody.Claims:

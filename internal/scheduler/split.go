@@ -286,10 +286,30 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 	case sizeBytes > routes.baseQuotaBytes && remainingBytes >= sizeBytes, remainingBytes >= getSplitShare(c.peerUsage.QuotaBytes):
 		return f.Indexes // the copy protects f, and leaves room for the files that can be delivered
 	case !fitsPeer && s.config.Role == fleet.RoleRelay && s.getCurrentClaims(f.ID.Station, c.now) == nil && c.IsPeerCloser():
-		return f.Indexes // the station is silent or runs an earlier release, so it assigns nothing
+		return c.selectUnassignedShare(f) // the station is silent or runs an earlier release, so it assigns nothing
 	}
 	c.space.awaitsClaims = true
 	return piece.IndexSet{}
+}
+
+// selectUnassignedShare returns as many indexes of f as the peer can still carry. It prefers those that
+// no relay closer to the base has, because each of these relays carries only one share of f.
+func (c *Contact) selectUnassignedShare(f *File) piece.IndexSet {
+	s, held := c.scheduler, c.GetPeerIndexes(f)
+	quotaBytes := c.getPeerQuota() + s.countStrandedBytes(c.peer.ID, f)
+	count := countCarriablePieces(int(f.K), f.estimatePieceBytes(), quotaBytes) - held.Len()
+	if count <= 0 {
+		return piece.IndexSet{}
+	}
+	candidates := f.Indexes.Subtract(held).Subtract(s.GetBaseHolding(f.ID).Indexes)
+	unforwarded := candidates
+	for holder := range s.Holders(f.ID) {
+		if s.isCloser(holder.ID, s.config.Self) && !s.IsMissing(holder.ID) {
+			unforwarded = unforwarded.Subtract(holder.Indexes)
+		}
+	}
+	selected := s.selectRarest(f, unforwarded, count)
+	return selected.Union(s.selectRarest(f, candidates.Subtract(selected), count-selected.Len()))
 }
 
 // awaitsBaseQuota reports whether f must wait until the base's quota is known, because it would leave
