@@ -5,7 +5,7 @@ import "slices"
 // codesByRemedy has the warnings that call for the same action. Each code occurs at most once.
 var codesByRemedy = map[string][]string{
 	"check this node's disk": {
-		"store_error", "store_missing", "damaged_pieces", "index_rebuilding", "spool_repaired", "spool_unreadable", "source_lost",
+		"store_error", "store_missing", "damaged_pieces", "index_rebuilding", "pieces_unreadable", "spool_repaired", "spool_unreadable", "source_lost",
 		"growing_file_damaged", "push_store_failed", "push_blocked", "push_config_unsaved",
 	},
 	"free space or raise the quota": {"quota_low", "files_refused", "base_full", "disk_low"},

@@ -32,6 +32,8 @@ func describeDeparture(status api.Status, remaining time.Duration) api.Departure
 	switch {
 	case len(status.Contacts) == 0:
 		return api.Departure{State: api.DepartureNoContact, Message: "no contact"}
+	case len(transferring) == 0 && status.IsCheckingStore():
+		return api.Departure{State: api.DepartureTransferring, Message: "transferring with " + joinPeerNames(status.Contacts) + ", checking the disk"}
 	case len(transferring) == 0:
 		return describeFinishedContacts(status)
 	}

@@ -33,5 +33,6 @@ func (s *Service) openStore(self *node.Node) (piece.Store, error) {
 	return store.Open(store.Options{
 		FS: s.FS, Directory: role.LocateStore(s.Directory, fleet.RoleRelay), QuotaBytes: int64(s.Config.Quota),
 		Verifier: self.Keyring, Observer: self, Logger: s.Logger,
+		OnPiecesFound: func() { self.WithState((*node.State).NotifyChange) },
 	})
 }

@@ -77,8 +77,8 @@ type ScanResult struct {
 // Scan searches about the next maxBytes of quarantined space, and calls visit for each object whose
 // headers are complete. That includes released and partly overwritten objects, so visit checks the
 // contents and reports whether they are intact. Intact objects are durable when Scan returns. Bytes
-// that the device cannot read are an error unless skipsDeviceErrors is set. After an error, the next
-// call starts at the same position.
+// that the device cannot read are an error unless skipsDeviceErrors is set and [Heap.ProbeDevice]
+// succeeds. After an error, the next call starts at the same position.
 func (h *Heap) Scan(maxBytes int64, skipsDeviceErrors bool, visit func(extents []Extent) (isIntact bool, err error)) (result ScanResult, err error) {
 	s := scanner{
 		Reader: h.NewReader(), visit: visit, skipsDeviceErrors: skipsDeviceErrors,
@@ -138,7 +138,7 @@ type scanner struct {
 
 // ignoreLostBytes returns nil for the error of bytes that the scan gives up.
 func (s *scanner) ignoreLostBytes(err error) error {
-	if errors.Is(err, ErrUnreadable) && (s.skipsDeviceErrors || !vfs.IsUnreadable(err)) {
+	if errors.Is(err, ErrUnreadable) && (!vfs.IsUnreadable(err) || s.skipsDeviceErrors && s.heap.ProbeDevice()) {
 		return nil
 	}
 	return err

@@ -51,6 +51,7 @@ func (s *Store) indexWriters(writers []*pieceWriter) (rejected []*pieceWriter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var completed, cut []*pieceWriter
+	s.withdrawReplacedSuspects(writers)
 	update := s.index.beginUpdate()
 	for _, w := range writers {
 		isUsable := w.output.Err() == nil && !s.isSettled(w.id.File)
@@ -137,5 +138,9 @@ func (s *Store) syncIndex() error {
 		}
 	}
 	clear(s.unreported)
+	if s.hasUnreportedFinds {
+		s.hasUnreportedFinds = false
+		s.options.OnPiecesFound()
+	}
 	return nil
 }

@@ -22,7 +22,7 @@ const (
 // meanwhile. The search's position is in the index, so it resumes after a restart.
 type rebuilder struct {
 	mutex sync.Mutex // taken before commitMutex
-	// failingSince is when the current step first met a device error.
+	// failingSince is when the current step first met an error on a device that reads other bytes.
 	failingSince time.Time
 }
 
@@ -30,7 +30,7 @@ type rebuilder struct {
 func (s *Store) IsRebuilding() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.index.rebuildPosition != nil
+	return s.index.rebuildPosition != nil || s.hasUnreportedFinds
 }
 
 func (s *Store) continueRebuild(ctx context.Context, isIdle bool) error {
@@ -51,6 +51,12 @@ func (s *Store) runRebuildStep() error {
 	r := &s.rebuilder
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	s.mutex.Lock()
+	isScanComplete := s.index.rebuildPosition == nil
+	s.mutex.Unlock()
+	if isScanComplete { // the last step failed to sync the index
+		return s.flushIndex()
+	}
 	skipsDeviceErrors := !r.failingSince.IsZero() && time.Since(r.failingSince) >= minBadSectorAge
 	reader := s.heap.NewReader()
 	defer reader.Close()
@@ -63,13 +69,15 @@ func (s *Store) runRebuildStep() error {
 		}
 		if err == nil {
 			found = append(found, stored)
-		} else if isDamage(err) && (skipsDeviceErrors || !vfs.IsUnreadable(err)) {
+		} else if isDamage(err) && (!vfs.IsUnreadable(err) || skipsDeviceErrors && s.heap.ProbeDevice()) {
 			return false, nil
 		}
 		return err == nil, err
 	})
 	if err != nil {
-		if r.failingSince.IsZero() {
+		if !s.heap.ProbeDevice() {
+			r.failingSince = time.Time{}
+		} else if r.failingSince.IsZero() {
 			r.failingSince = time.Now()
 		}
 		return err
@@ -96,6 +104,7 @@ func (s *Store) indexFoundPieces(found []*storedPiece, result pack.ScanResult) {
 		}
 		if update.addPiece(stored.manifest.Header, stored.id.Index, stored.extents) {
 			s.unreported[stored.id.File] = s.unreported[stored.id.File].Union(piece.NewIndexSet(stored.id.Index))
+			s.hasUnreportedFinds = true
 		} else {
 			s.heap.Release(stored.extents)
 		}

@@ -70,7 +70,6 @@ func (s *Store) getIndexes(id manifest.FileID) piece.IndexSet {
 func (s *Store) openPiece(reader *pack.Reader, id piece.ID) (*storedPiece, error) {
 	s.mutex.Lock()
 	extents := s.index.getExtents(id)
-	_, isSuspect := s.suspects[id]
 	s.mutex.Unlock()
 	if extents == nil {
 		return nil, fmt.Errorf("piece %s: %w", id, piece.ErrNotFound)
@@ -82,14 +81,11 @@ func (s *Store) openPiece(reader *pack.Reader, id piece.ID) (*storedPiece, error
 	if err != nil {
 		return nil, s.handleReadError(id, extents, err)
 	}
-	if !isSuspect {
-		s.intactReadCount.Add(1)
-	}
 	return stored, nil
 }
 
-// handleReadError withdraws the piece that was read from extents if err reports damage. The result
-// wraps piece.ErrNotFound if the store no longer has that copy.
+// handleReadError withdraws the piece that was read from extents if err reports wrong or missing bytes,
+// and makes it a suspect after a device error. The result wraps piece.ErrNotFound if the store no longer has that copy.
 func (s *Store) handleReadError(id piece.ID, extents []pack.Extent, err error) error {
 	if !isDamage(err) {
 		return fmt.Errorf("read piece %s: %w", id, err)
@@ -99,13 +95,19 @@ func (s *Store) handleReadError(id piece.ID, extents []pack.Extent, err error) e
 	if !slices.Equal(s.index.getExtents(id), extents) {
 		return fmt.Errorf("piece %s was removed during the read: %w", id, piece.ErrNotFound)
 	}
-	if vfs.IsUnreadable(err) && !s.confirmBadSector(id) {
+	if vfs.IsUnreadable(err) {
+		s.addSuspect(id)
 		return fmt.Errorf("read piece %s: %w", id, err)
 	}
+	s.withdrawPiece(id, err)
+	return fmt.Errorf("piece %s is %w: withdrawn: %w", id, piece.ErrNotFound, err)
+}
+
+// withdrawPiece deletes a stored piece that has failed with cause. The caller holds mutex.
+func (s *Store) withdrawPiece(id piece.ID, cause error) {
 	delete(s.suspects, id)
 	indexes := piece.NewIndexSet(id.Index)
 	s.index.retiredExtents = append(s.index.retiredExtents, s.index.removePieces(s.index.getFile(id.File), indexes)...)
 	s.options.Observer.RemovePieces(id.File, indexes)
-	s.options.Logger.Warn("withdrew a damaged piece", "piece", id.String(), "error", err)
-	return fmt.Errorf("piece %s is %w: withdrawn: %w", id, piece.ErrNotFound, err)
+	s.options.Logger.Warn("withdrew a damaged piece", "piece", id.String(), "error", cause)
 }

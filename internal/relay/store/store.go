@@ -19,7 +19,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -37,7 +37,7 @@ const (
 // ErrNotInitialized reports a directory without a store, typically on a disk that is not mounted.
 var ErrNotInitialized = errors.New("no relay store")
 
-// Options configures a [Store]. All exported fields except Logger are required.
+// Options configures a [Store]. All exported fields except Logger and OnPiecesFound are required.
 type Options struct {
 	FS        vfs.FS
 	Directory string
@@ -47,6 +47,8 @@ type Options struct {
 	Verifier manifest.Verifier
 	Observer piece.Observer
 	Logger   *slog.Logger
+	// OnPiecesFound is called after Observer has been told of pieces that no contact has brought.
+	OnPiecesFound func()
 
 	// Tests set these to get small packs with reproducible names, and small steps of a rebuild.
 	packBytes        uint32
@@ -61,19 +63,19 @@ type Store struct {
 	heap      *pack.Heap
 	scrubber  scrubber
 	rebuilder rebuilder
-	// intactReadCount counts the pieces that were opened, except for suspects.
-	intactReadCount atomic.Uint64
 
 	commitMutex sync.Mutex // serializes syncs and rewrites of the index; taken before mutex
 
-	mutex             sync.Mutex
-	index             *index
-	durableGeneration uint64
-	isSettled         func(manifest.FileID) bool
-	endedWriters      []*pieceWriter              // wait for the sync of the packs
-	checkpoints       map[*pieceWriter]checkpoint // of open writers; wait for the sync of the packs
-	suspects          map[piece.ID]suspect
-	unreported        map[manifest.FileID]piece.IndexSet // wait for the sync of the index
+	mutex              sync.Mutex
+	index              *index
+	durableGeneration  uint64
+	isSettled          func(manifest.FileID) bool
+	endedWriters       []*pieceWriter              // wait for the sync of the packs
+	checkpoints        map[*pieceWriter]checkpoint // of open writers; wait for the sync of the packs
+	suspects           map[piece.ID]suspect
+	hasUnreportedFinds bool                               // unreported includes pieces that a rebuild has found
+	lastOutageAt       time.Time                          // of the latest failed probe of the device
+	unreported         map[manifest.FileID]piece.IndexSet // wait for the sync of the index
 }
 
 var (
@@ -107,6 +109,9 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 func Open(options Options) (*Store, error) {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.OnPiecesFound == nil {
+		options.OnPiecesFound = func() {}
 	}
 	options.rebuildStepBytes = cmp.Or(options.rebuildStepBytes, defaultRebuildStepBytes)
 	s := &Store{

@@ -5,14 +5,17 @@ import (
 	"time"
 
 	"courier/internal/format/piece"
+	"courier/internal/relay/pack"
+	"courier/internal/storage/vfs"
 )
 
-// A loose cable or a bus reset fails every read for some seconds, and a bad sector fails the same read
+// A loose cable or a bus reset fails every read for some time, and a bad sector fails the same read
 // for good. A piece that the device cannot read is therefore only a suspect at first.
 const (
-	// minBadSectorAge is how long a piece must keep failing while the disk reads other pieces.
+	// minBadSectorAge is how long a piece must keep failing while the device reads other bytes.
 	minBadSectorAge = 30 * time.Second
-	// maxOutageDuration is how long it must keep failing while the disk reads nothing.
+	// maxOutageDuration is how long a suspect stays in the holdings while the device reads nothing. Its
+	// bytes stay for the whole outage.
 	maxOutageDuration = 10 * time.Minute
 	// suspectRetryInterval separates the checks of one suspect.
 	suspectRetryInterval = 10 * time.Second
@@ -20,59 +23,95 @@ const (
 
 type suspect struct {
 	firstFailedAt, lastFailedAt time.Time
-	// readCount is Store.intactReadCount at the last failure.
-	readCount uint64
+	// isUnlisted is set while the piece is in the index but removed from the observer.
+	isUnlisted bool
 }
 
-// confirmBadSector records a device error in a piece, and reports whether it has lasted long enough
-// to give the piece up. The caller holds mutex.
-func (s *Store) confirmBadSector(id piece.ID) bool {
-	now, readCount := time.Now(), s.intactReadCount.Load()
-	previous, isKnown := s.suspects[id]
-	if !isKnown {
-		previous.firstFailedAt = now
+// CountSuspects returns the number of pieces that failed a read and may still be intact.
+func (s *Store) CountSuspects() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.suspects)
+}
+
+// addSuspect records a device error in a piece. The caller holds mutex.
+func (s *Store) addSuspect(id piece.ID) {
+	entry, isKnown := s.suspects[id]
+	if entry.lastFailedAt = time.Now(); !isKnown {
+		entry.firstFailedAt = entry.lastFailedAt
 	}
-	s.suspects[id] = suspect{previous.firstFailedAt, now, readCount}
-	age := now.Sub(previous.firstFailedAt)
-	return age >= maxOutageDuration || age >= minBadSectorAge && readCount != previous.readCount
+	s.suspects[id] = entry
 }
 
-// recheckSuspects reads suspects again, until one still fails. Those that are intact are cleared.
+// recheckSuspects reads suspects again, until one stays undecided. Those that are intact are cleared.
 func (s *Store) recheckSuspects() error {
 	for {
-		id, other, isFound := s.selectSuspect()
+		id, isFound := s.selectSuspect()
 		if !isFound {
 			return nil
 		}
-		reader := s.heap.NewReader()
-		_, _ = s.openPiece(reader, other) // Only its effect on intactReadCount matters.
-		reader.Close()
+		wasDeviceReadable := s.heap.ProbeDevice()
 		err := s.ReadPieces(id.File, []piece.Range{{Index: id.Index}}, func(piece.Range) piece.Writer { return piece.DiscardWriter{} })
-		if err != nil && !errors.Is(err, piece.ErrNotFound) {
+		if err == nil || errors.Is(err, piece.ErrNotFound) {
+			s.clearSuspect(id)
+		} else if !vfs.IsUnreadable(err) || !s.confirmBadSector(id, wasDeviceReadable && s.heap.ProbeDevice(), err) {
 			return err
 		}
-		s.mutex.Lock()
-		delete(s.suspects, id)
-		s.mutex.Unlock()
 	}
 }
 
-// selectSuspect returns a suspect that is due, and another piece with which to test the disk, if any.
-func (s *Store) selectSuspect() (due, other piece.ID, isFound bool) {
+// confirmBadSector withdraws a suspect that has failed again with cause, and reports true, if the device
+// has read other bytes for minBadSectorAge. isDeviceReadable is the result of the probes around that read.
+func (s *Store) confirmBadSector(id piece.ID, isDeviceReadable bool, cause error) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for id, suspect := range s.suspects {
-		if time.Since(suspect.lastFailedAt) < suspectRetryInterval {
-			continue
-		}
-		for entry := range s.index.iterateFiles() {
-			for index := range entry.getIndexes().All() {
-				if other := (piece.ID{File: entry.header.ID, Index: index}); other != id {
-					return id, other, true
-				}
-			}
-		}
-		return id, piece.ID{}, true
+	if !isDeviceReadable {
+		s.lastOutageAt = time.Now()
 	}
-	return piece.ID{}, piece.ID{}, false
+	entry, isSuspect := s.suspects[id]
+	switch age := time.Since(entry.firstFailedAt); {
+	case !isSuspect || s.index.getExtents(id) == nil:
+	case min(age, time.Since(s.lastOutageAt)) >= minBadSectorAge:
+		s.withdrawPiece(id, cause)
+		return true
+	case age >= maxOutageDuration && !entry.isUnlisted:
+		entry.isUnlisted = true
+		s.suspects[id] = entry
+		s.options.Observer.RemovePieces(id.File, piece.NewIndexSet(id.Index))
+	}
+	return false
+}
+
+// clearSuspect forgets a suspect that is intact or gone.
+func (s *Store) clearSuspect(id piece.ID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.suspects[id].isUnlisted && s.index.getExtents(id) != nil {
+		s.options.Observer.AddPieces(s.index.getFile(id.File).header, piece.NewIndexSet(id.Index))
+		s.options.OnPiecesFound()
+	}
+	delete(s.suspects, id)
+}
+
+// withdrawReplacedSuspects deletes the unlisted pieces of which writers have synced a new copy. The
+// caller holds mutex.
+func (s *Store) withdrawReplacedSuspects(writers []*pieceWriter) {
+	for _, w := range writers {
+		if s.suspects[w.id].isUnlisted && w.isComplete && w.output.Err() == nil && s.index.getExtents(w.id) != nil {
+			s.withdrawPiece(w.id, pack.ErrUnreadable)
+		}
+	}
+}
+
+// selectSuspect returns the suspect that has waited longest for its check, if that is due.
+func (s *Store) selectSuspect() (due piece.ID, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	earliest := time.Now().Add(-suspectRetryInterval)
+	for id, entry := range s.suspects {
+		if !entry.lastFailedAt.After(earliest) {
+			due, earliest, isFound = id, entry.lastFailedAt, true
+		}
+	}
+	return due, isFound
 }

@@ -1,0 +1,17 @@
+# C3: a disk outage made a relay delete intact pieces
+
+**Found by.** An independent tester (a model): entry 1 of the custody report; for the rebuild, entry 1 of the operator report.
+
+**Symptom.** After 45 s of EIO the pieces of three protected files were gone. An index rebuild skipped all that it could not read.
+
+**Cause.** Reads from the page cache counted as proof that the disk worked. The rebuild, and the 10-minute timeout, asked for no
+proof.
+
+**Fix.** Bytes are given up only while a probe reads nonzero bytes from a pack whose cache it has dropped. After 10 minutes of
+outage a piece leaves the holdings but keeps its space, and returns when it is readable. The case "dead disk" of the first test
+below required the loss of 8 intact pieces, and now requires that they are unlisted and then return.
+
+**Cost.** A pack is synced and dropped from the cache at each probe, only after a read error.
+
+**Tests.** `TestOnlyALastingReadErrorWithdrawsAPiece`, `TestOutageDuringRebuildLosesNoPiece`;
+test/cases/custody/short_disk_outage_deletes_relay_pieces.py.
