@@ -7,7 +7,8 @@ import (
 )
 
 // PurgeAuthor forgets the records of another node that a revoked key signed, and reports whether
-// there were any. Files that those records settled stay settled. Hints are kept or dropped
+// there were any. Acked files stay settled, because they could otherwise be delivered twice.
+// Files that only those records expired are pending again. Hints are kept or dropped
 // together, judged by the newest of each feed, because isRevoked checks a signature.
 func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bool {
 	if node == l.self.id {
@@ -25,14 +26,18 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 	var kept, removed []*Record
 	clear(l.marks)
+	l.settled = l.delivered
 	for _, record := range l.facts {
 		if isRemoved(record) {
 			removed = append(removed, record)
 			continue
 		}
 		kept = append(kept, record)
-		if mark, ok := record.Body.(*Mark); ok {
-			l.applyMark(mark)
+		switch fact := record.Body.(type) {
+		case *Mark:
+			l.applyMark(fact)
+		case *Expiry:
+			l.settled = l.settled.Union(fact.Files)
 		}
 	}
 	l.facts = kept

@@ -195,6 +195,7 @@ func (k *Keyring) VerifyHint(author fleet.NodeID, message, signature []byte) (fl
 
 // VerifyFile implements [manifest.Verifier]. A revoked key stays valid for the files within the
 // cut-off of any of its revocations, so a second revocation can correct a cut-off that was too early.
+// Its parts may always travel, because only the base can read whether a valid version needs one.
 func (k *Keyring) VerifyFile(id manifest.FileID, message, signature []byte) error {
 	if id.IsPush() {
 		_, err := k.Verify(fleet.Authority, message, signature)
@@ -207,12 +208,34 @@ func (k *Keyring) VerifyFile(id manifest.FileID, message, signature []byte) erro
 	if signer.Role != fleet.RoleStation {
 		return fmt.Errorf("%w: %q is a %s, expected a station", ErrInvalidSignature, signer.Name, signer.Role)
 	}
-	keys := k.getKeys(id.Station)
-	keepsFile := func(r Revocation) bool { return signer.Generation <= r.Generation && r.keepsFile(id) }
-	if keys.isRevoked(signer) && !slices.ContainsFunc(keys.revocations, keepsFile) {
+	if id.IsFile() && k.IsBeyondCutOff(id, signer.Generation) {
 		return describeKey(signer, ErrRevoked)
 	}
 	return nil
+}
+
+// IsBeyondCutOff reports whether the station's key of generation is revoked, and no cut-off includes id.
+// Generation 0 means an unknown key, and is judged like the newest one.
+func (k *Keyring) IsBeyondCutOff(id manifest.FileID, generation uint64) bool {
+	keys := k.getKeys(id.Station)
+	if generation == 0 && len(keys.certificates) > 0 {
+		generation = keys.certificates[0].Generation
+	}
+	keepsFile := func(r Revocation) bool { return generation <= r.Generation && r.keepsFile(id) }
+	return keys.isRevoked(&Certificate{Generation: generation}) && !slices.ContainsFunc(keys.revocations, keepsFile)
+}
+
+// FindSignerGeneration returns the generation of the key that signed m, which the caller has verified, or 0.
+func (k *Keyring) FindSignerGeneration(m *manifest.Manifest) uint64 {
+	if certificates := k.ListCertificates(m.ID.Station); len(certificates) == 1 {
+		return certificates[0].Generation
+	}
+	message, signature := m.SplitSignature()
+	signer, err := k.findSigner(m.ID.Station, message, signature)
+	if err != nil {
+		return 0
+	}
+	return signer.Generation
 }
 
 func (k *Keyring) findSigner(author fleet.NodeID, message, signature []byte) (*Certificate, error) {

@@ -101,7 +101,7 @@ func (n *Node) countFact(_, added *custody.Record) {
 	}
 	n.state.factCount++
 	switch added.Body.(type) {
-	case *custody.Ack, *custody.Expiry, *custody.Archival,
+	case *custody.Ack, *custody.Expiry, *custody.Archival, *custody.Revocation,
 		*custody.Clearance, *custody.RunOrder, *custody.VersionList: // A restored base awaits these.
 		n.state.needsRemoval = true
 	}

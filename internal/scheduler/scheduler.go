@@ -129,9 +129,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 	}
 	switch body := record.Body.(type) {
 	case *custody.Ack, *custody.Expiry:
-		if added != nil {
-			s.removeSettled()
-		}
+		s.removeSettled() // A revocation can remove an expiry.
 	case *custody.Mark, *custody.Request, *custody.PatternMatches:
 		s.directiveCount++
 		s.overdue = overdueCache{now: s.overdue.now}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -23,6 +24,10 @@ const (
 	recordReplacementIntent = 4
 )
 
+// signerRecordPrefix starts the record of a file's signer. It is the start of a recordBlocks of the zero ID, which
+// earlier releases skip, so that a base can be rolled back.
+var signerRecordPrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 0, 0, 0)
+
 const maxBlocksPerRecord = 1 << 16
 
 func createJournalIfMissing(fileSystem vfs.FS, layout Layout) error {
@@ -34,6 +39,9 @@ func createJournalIfMissing(fileSystem vfs.FS, layout Layout) error {
 
 func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
 	_, err := appendRecord(manifest.AppendSecret(manifest.AppendHeader([]byte{recordFile}, file.Header), file.secret))
+	if err == nil && file.signerGeneration != 0 {
+		_, err = appendRecord(wire.AppendUvarint(manifest.AppendFileID(bytes.Clone(signerRecordPrefix), file.ID), file.signerGeneration))
+	}
 	return err
 }
 
@@ -81,6 +89,13 @@ func (s *Store) journalBlocks(file *stagedFile, pieces []*stagedPiece, state blo
 
 // replayRecord applies a journal record to the store, or to intents, unless its file is delivered.
 func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.Entry) error {
+	if body, isSigner := bytes.CutPrefix(record, signerRecordPrefix); isSigner {
+		d := wire.NewDecoder(body)
+		if file, generation := s.files[manifest.ReadFileID(d)], d.ReadUvarint(); file != nil {
+			file.signerGeneration = generation
+		}
+		return d.Finish()
+	}
 	d := wire.NewDecoder(record)
 	switch kind := d.ReadUint8(); kind {
 	case recordFile:

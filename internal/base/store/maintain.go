@@ -35,6 +35,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	s.codec.Maintain()
+	s.retryCutOffFiles()
 	s.dependencies.retryIncrements()
 	s.dependencies.reportUnusable()
 	s.reportHook()

@@ -50,6 +50,9 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	}
 	if file == nil {
 		file = s.addFile(m.Header, secret)
+		if s.options.Keys != nil {
+			file.signerGeneration = s.options.Keys.FindSignerGeneration(m)
+		}
 	}
 	if file.Header != m.Header {
 		return nil, fmt.Errorf("receive file %s: header %+v differs from the staged header %+v", m.ID, m.Header, file.Header)

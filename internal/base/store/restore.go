@@ -35,6 +35,9 @@ type RestoreState interface {
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
 func (s *Store) checkHold(file *stagedFile) error {
+	if s.isBeyondCutOff(file) {
+		return errBeyondCutOff
+	}
 	if id := file.getFileID(); id.IsFile() && s.options.Restore.IsHeld(id) { // applying an increment twice is harmless
 		return errHeld
 	}

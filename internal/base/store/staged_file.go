@@ -64,6 +64,7 @@ type stagedFile struct {
 	delivery         *delivery      // set from stateRenamed on
 	syncFailureCount int
 	isJournaled      bool
+	signerGeneration uint64 // of the key that signed the manifest, or 0 if unknown
 
 	deltaProgress
 }

@@ -60,6 +60,8 @@ type Options struct {
 	FileMode fs.FileMode
 	// Key opens manifests.
 	Key hpke.PrivateKey
+	// Keys, if not nil, has the revocations of stations.
+	Keys StationKeys
 	// GetStationName returns a station's name, which is a valid file name, if its certificate is known.
 	GetStationName func(fleet.NodeID) (string, bool)
 	// CompareRuns is [custody.Ledger.CompareRuns].

@@ -76,10 +76,16 @@ func Decode(encoded []byte) (*Manifest, error) {
 	return &Manifest{Header: header, Encoded: bytes.Clone(encoded), headerBytes: headerBytes}, nil
 }
 
+// SplitSignature returns the message that the station has signed, and its signature.
+func (m *Manifest) SplitSignature() (message, signature []byte) {
+	signedBytes := len(m.Encoded) - SignatureBytes
+	return prefixDomain(m.Encoded[:signedBytes]), m.Encoded[signedBytes:]
+}
+
 // Verify checks the station's signature.
 func (m *Manifest) Verify(verifier Verifier) error {
-	signedBytes := len(m.Encoded) - SignatureBytes
-	if err := verifier.VerifyFile(m.ID, prefixDomain(m.Encoded[:signedBytes]), m.Encoded[signedBytes:]); err != nil {
+	message, signature := m.SplitSignature()
+	if err := verifier.VerifyFile(m.ID, message, signature); err != nil {
 		return fmt.Errorf("verify manifest %s: %w", m.ID, err)
 	}
 	return nil
