@@ -5,8 +5,9 @@
 #   The newest version of a file goes to REMOTE/files/STATION/PATH, and every other version to
 #   REMOTE/versions/. "move" also deletes the base's copy after the upload.
 #   With growing_upload_interval, REMOTE/growing/STATION/PATH has a file that is still being written.
+#   An upload stays in REMOTE/partial/ until it is complete.
 #
-# Outside growing/, the hook never overwrites or deletes a remote file, so it can be interrupted and repeated at any point.
+# Outside growing/ and partial/, the hook never overwrites or deletes a remote file, so it can be interrupted and repeated at any point.
 # A repeat can leave one more copy in REMOTE/versions/.
 set -eu
 case "$#:${1-}" in
@@ -26,28 +27,51 @@ if [ ! -f "$COURIER_DESTINATION" ]; then
     exit 1
 fi
 
-growing_copy=${prefix}growing/$COURIER_STATION/${COURIER_SOURCE_PATH-}
+# Sets escaped_path to $1 in rclone's standard encoding, in which U+201B quotes itself, the control pictures
+# U+2400 to U+241F and U+2421, the fullwidth slash, and a name of one or two fullwidth dots.
+escape_path() {
+    quote=$(printf '\342\200\233') dot=$(printf '\357\274\216') symbols=$(printf '\342\220[\200-\237\241]|\357\274\217')
+    escaped_path=$(printf '/%s/\n' "$1" | LC_ALL=C sed -E -e "s#$quote|$symbols#$quote&#g" \
+        -e :repeat -e "s#/$dot/#/$quote$dot/#" -e "s#/$dot$dot/#/$quote$dot$quote$dot/#" -e 't repeat')
+    escaped_path=${escaped_path#/} && escaped_path=${escaped_path%/}
+}
+
+# rclone decodes some characters of a local path, so it reads the file through a link with a plain name.
+link_directory=$(mktemp -d)
+trap 'rm -rf -- "$link_directory"' EXIT
+case $COURIER_DESTINATION in
+/*) ln -s -- "$COURIER_DESTINATION" "$link_directory/file" ;;
+*) ln -s -- "$PWD/$COURIER_DESTINATION" "$link_directory/file" ;;
+esac
+
+escape_path "$COURIER_PATH"
+remote_path=$escaped_path
+escape_path "${COURIER_SOURCE_PATH-}"
+growing_copy=${prefix}growing/$COURIER_STATION/$escaped_path
+partial_copy=${prefix}partial/$COURIER_FILE_ID
 if [ "${COURIER_IS_GROWING-}" = true ]; then
     # The base may append to the file during the upload, which then ends at the initial size.
-    exec rclone copyto --ignore-times --local-no-check-updated -- "$COURIER_DESTINATION" "$growing_copy"
+    rclone copyto --copy-links --ignore-times --local-no-check-updated -- "$link_directory/file" "$growing_copy"
+    exit
 fi
 
 root=${prefix}versions/late/$COURIER_STATION
 [ "$COURIER_IS_CURRENT" = false ] || root=${prefix}files/$COURIER_STATION
 
-# rclone replaces a file in the backup directory without a backup, so each run has its own directory.
-run_id=$(od -An -N4 -tx4 /dev/urandom)
-backup_directory=${prefix}versions/replaced-by-$COURIER_FILE_ID-$(printf %s "$run_id" | tr -d ' \n')
+# rclone replaces a file in the backup directory without a backup, so each attempt has its own directory.
+choose_backup_directory() {
+    backup_directory=${prefix}versions/replaced-by-$COURIER_FILE_ID-$(od -An -N4 -tx4 /dev/urandom | tr -d ' \n')
+}
 
-upload_file() {
-    # --ignore-times uploads a new version that has the size and the modification time of the previous one.
-    rclone copyto --ignore-times --backup-dir "$backup_directory" -- "$COURIER_DESTINATION" "$root/$COURIER_PATH"
+publish_upload() {
+    choose_backup_directory
+    rclone moveto --ignore-times --retries 1 --backup-dir "$backup_directory" -- "$partial_copy" "$root/$remote_path"
 }
 
 # Moves a remote file at a parent of COURIER_PATH, or a remote directory at COURIER_PATH, to the backup directory.
 # It fails if there is neither.
 move_conflicting_entry() {
-    entry=$root remaining_path=$COURIER_PATH/
+    entry=$root remaining_path=$remote_path/
     while [ -n "$remaining_path" ]; do
         name=${remaining_path%%/*}
         entry=$entry/$name remaining_path=${remaining_path#*/}
@@ -56,6 +80,7 @@ move_conflicting_entry() {
         *'"IsDir": true'* | *'"IsDir":true'*) [ -z "$remaining_path" ] || continue ;;
         *) [ -n "$remaining_path" ] || break ;;
         esac
+        choose_backup_directory
         rclone moveto -- "$entry" "$backup_directory/$name" || return
         # A remote that cannot rename a directory keeps it without its files.
         [ -n "$remaining_path" ] || rclone rmdirs --retries 1 -- "$entry" 2>/dev/null
@@ -64,11 +89,24 @@ move_conflicting_entry() {
     return 1
 }
 
-upload_file || { move_conflicting_entry && upload_file; } || exit
+# Prints the inode number and the checksum of the base's copy.
+describe_source() {
+    ls -Li -- "$link_directory/file" && cksum <"$link_directory/file"
+}
+
+# The base verifies the file before and after the hook, which it cannot do after "move".
+[ "$1" = copy ] || initial_description=$(describe_source)
+# --ignore-times transfers a new version that has the size and the modification time of the previous one.
+rclone copyto --copy-links --ignore-times -- "$link_directory/file" "$partial_copy"
+publish_upload || { move_conflicting_entry && publish_upload; } || exit
 
 # The deletion is retried only after an outage. If the remote answers, the copy is absent or may not be deleted.
 [ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" ||
-    rclone lsjson --stat -- "$root/$COURIER_PATH" >/dev/null
+    rclone lsjson --stat -- "$root/$remote_path" >/dev/null
 
+if [ "$1" = move ] && [ -e "$COURIER_DESTINATION" ] && [ "$(describe_source)" != "$initial_description" ]; then
+    echo "$0: another program has changed $COURIER_DESTINATION" >&2
+    exit 1
+fi
 # The base does not replace the file while its hook runs, so this cannot delete a newer version.
 [ "$1" = copy ] || rm -f -- "$COURIER_DESTINATION"
