@@ -82,6 +82,7 @@ func (h *deliveryHook) announceGrowth(ctx context.Context, file store.GrowingFil
 // runProgram requires h.mutex.
 func (h *deliveryHook) runProgram(ctx context.Context, key timeoutKey, sizeBytes int64, variables map[string]string) error {
 	command := h.command
+	command.EndsWithParent = true // An orphaned run could overwrite or delete a newer version.
 	command.Timeout = max(command.Timeout, h.timeouts[key])
 	err := command.Run(ctx, variables)
 	switch {

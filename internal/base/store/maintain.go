@@ -19,6 +19,8 @@ const (
 )
 
 type maintenanceState struct {
+	editedVersions sync.Map // the IDs for which [Store.mayBeEdited] was true; needs no mutex
+
 	mutex              sync.Mutex
 	retryIntervalCalls int
 	callsUntilRetry    int

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"strconv"
 	"strings"
@@ -15,12 +17,13 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
 const (
 	notifiedFileName    = "notified"
 	provisionalFileName = "notified-unconfirmed"
-	// saveInterval bounds the notifications that a crash repeats.
+	// saveInterval bounds the notifications that a crash repeats, for files that the hook has left in place.
 	saveInterval         = time.Second
 	minNotificationRetry = time.Second
 	maxNotificationRetry = time.Minute
@@ -72,6 +75,8 @@ type notifier struct {
 	notified custody.IDSet
 	failed   custody.IDSet // wait until every other pending file has had an attempt
 	isSaved  bool
+	// hasUnsavedRemoval reports an unsaved result that no repeat can restore, because the hook has removed the file.
+	hasUnsavedRemoval bool
 	// provisional are the files that were announced while unconfirmed. They stay out of notified until
 	// that ends, and are announced again if they are then current.
 	provisional      custody.IDSet
@@ -134,6 +139,7 @@ func (n *notifier) saveProgress() error {
 		err = cmp.Or(err, n.savedProvisional.addIDs(n.provisional))
 	}
 	n.isSaved = err == nil
+	n.hasUnsavedRemoval = n.hasUnsavedRemoval && !n.isSaved
 	return err
 }
 
@@ -196,7 +202,7 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 		}
 		n.isSaved = false
 		failureCount = 0
-		if time.Since(savedAt) >= saveInterval {
+		if n.hasUnsavedRemoval || time.Since(savedAt) >= saveInterval {
 			lastErr, savedAt = cmp.Or(n.saveProgress(), lastErr), time.Now()
 		}
 	}
@@ -212,6 +218,10 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 			return n.archival.recordResult(entry, wasUploaded)
 		}
 		location, isIntact, err := s.findDelivered(entry)
+		var stamp vfs.Stamp
+		if err == nil && isIntact {
+			stamp, isIntact, err = s.verifyUpload(entry, location.String(), vfs.Stamp{})
+		}
 		if err != nil {
 			return err
 		}
@@ -226,13 +236,18 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		} else if !isCurrent && n.provisional.Contains(id) {
 			return n.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
 		}
-		_, missingErr := s.fs.Lstat(location.String())
-		notification := Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent, IsMissing: missingErr != nil}
+		notification := Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent, IsMissing: stamp == vfs.Stamp{}}
 		s.mutex.Lock()
 		s.pin.isUploading = !notification.IsMissing
 		s.mutex.Unlock()
 		if err := s.options.Notify(ctx, notification); err != nil {
 			return err
+		}
+		if !notification.IsMissing {
+			if stamp, isIntact, err = s.verifyUpload(entry, location.String(), stamp); err != nil || !isIntact {
+				return fmt.Errorf("verify the file after the hook: %w", cmp.Or(err, ErrChanged))
+			}
+			n.hasUnsavedRemoval = n.hasUnsavedRemoval || stamp == vfs.Stamp{}
 		}
 		if isUnconfirmed && !notification.IsMissing {
 			return n.archival.uploadedUnconfirmed.addIDs(custody.NewIDSet(id))
@@ -240,6 +255,22 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		return n.archival.recordResult(entry, !notification.IsMissing)
 	})
 	return isUnconfirmed, err
+}
+
+// verifyUpload reports whether the file at location is absent or has the SHA-256 of entry. It does not hash a file
+// that still has verifiedStamp. The returned stamp precedes the hash, and is zero for an absent file.
+func (s *Store) verifyUpload(entry *history.Entry, location string, verifiedStamp vfs.Stamp) (stamp vfs.Stamp, isIntact bool, err error) {
+	info, err := s.fs.Lstat(location)
+	if err == nil {
+		if stamp = vfs.GetStamp(info); stamp == verifiedStamp {
+			return stamp, true, nil
+		}
+		isIntact, err = s.hasContent(location, entry, true)
+	}
+	if errors.Is(err, fs.ErrNotExist) || isNameConflict(err) {
+		return vfs.Stamp{}, true, nil
+	}
+	return stamp, isIntact, err
 }
 
 // checkCurrent classifies the pinned file at location. Even one that has its path is not current if its

@@ -57,7 +57,7 @@ func (s *Store) isPrunable(entry *history.Entry) (bool, error) {
 	if latest == nil || !s.isNewer(latest, entry) {
 		return false, err
 	}
-	isIntact, err := s.hasContent(s.layout.versionPath(entry).String(), entry, false)
+	isIntact, err := s.hasContent(s.layout.versionPath(entry).String(), entry, true) // An edit can keep the size and the time.
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}

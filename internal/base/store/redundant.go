@@ -29,7 +29,7 @@ func (d *delivery) mayDropSuperseded() bool {
 	return d.superseded != nil && (d.file.secret.Delta != nil || d.superseded.IsUnfinished)
 }
 
-// dropRepeatedVersions removes the superseded versions that files repeat. It reads nothing, so it can precede their ack.
+// dropRepeatedVersions removes the superseded versions that files repeat. It precedes their ack.
 func (s *Store) dropRepeatedVersions(files []*stagedFile) {
 	var repeated []*history.Entry
 	for _, file := range files {
@@ -83,7 +83,21 @@ func (s *Store) removeRedundantVersions(added ...*history.Entry) {
 			removed = append(removed, entry)
 		}
 	}
+	removed = slices.DeleteFunc(removed, s.mayBeEdited)
 	if err := errors.Join(err, s.removeVersions(removed, func(*history.Entry) error { return nil })); err != nil && len(added) > 0 {
 		s.options.Logger.Warn("a prefix of a newer version stays in the versions directory", "error", err)
 	}
+}
+
+// mayBeEdited reports whether the file of entry in the versions directory is unreadable or lacks its SHA-256.
+// Such a file is not read again until the next start.
+func (s *Store) mayBeEdited(entry *history.Entry) bool {
+	if _, isKnown := s.maintenance.editedVersions.Load(entry.ID); isKnown {
+		return true
+	}
+	if isIntact, err := s.hasContent(s.layout.versionPath(entry).String(), entry, true); isIntact || errors.Is(err, os.ErrNotExist) {
+		return false
+	}
+	s.maintenance.editedVersions.Store(entry.ID, true)
+	return true
 }

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,7 +30,7 @@ func (s *Store) VerifyDelivered(ctx context.Context, filter history.Filter, repo
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiedFiles))
 	scanErr := s.history.Scan(groupContext, filter, func(entry *history.Entry) error {
 		if s.HasFile(entry) {
-			group.Go(func() error { return report(entry, s.verifyFile(groupContext, entry)) })
+			group.Go(func() error { return s.verifyEntry(groupContext, entry, report) })
 		}
 		return groupContext.Err()
 	})
@@ -37,10 +40,32 @@ func (s *Store) VerifyDelivered(ctx context.Context, filter history.Filter, repo
 	return scanErr
 }
 
-func (s *Store) verifyFile(ctx context.Context, entry *history.Entry) error {
-	path := s.LocateFile(entry)
+// verifyEntry reports a failure only if it occurs twice at one location, with no delivery in progress in between.
+// A delivery can move or prune the file after the scan has read entry.
+func (s *Store) verifyEntry(ctx context.Context, entry *history.Entry, report func(*history.Entry, error) error) error {
+	for path, failedPath := s.LocateFile(entry), ""; path != ""; path, failedPath = s.LocateFile(entry), path {
+		result := s.verifyFile(ctx, entry, path)
+		if result == nil || ctx.Err() != nil {
+			return report(entry, result)
+		}
+		s.deliveryMutex.Lock()
+		current, err := s.history.GetEntry(entry.ID)
+		s.deliveryMutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if entry = cmp.Or(current, entry); path == failedPath && path == s.LocateFile(entry) {
+			return report(entry, result)
+		}
+	}
+	return nil
+}
+
+func (s *Store) verifyFile(ctx context.Context, entry *history.Entry, path string) error {
 	info, err := s.fs.Lstat(path)
 	switch {
+	case errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir(): // The file was moved away before its path changed type.
+		return &fs.PathError{Op: "lstat", Path: path, Err: fs.ErrNotExist}
 	case err != nil:
 		return err
 	case !info.Mode().IsRegular():

@@ -32,6 +32,8 @@ type Command struct {
 	// Directory is the working directory, against which a relative program path is resolved.
 	Directory string
 	Timeout   time.Duration
+	// EndsWithParent kills the process group of a running program if this process dies, even by SIGKILL.
+	EndsWithParent bool
 	// Substitute, unless nil, replaces the program.
 	Substitute Substitute
 	// Logger, unless nil, receives the name and the standard error of a program that fails.
@@ -59,9 +61,29 @@ func (c Command) Run(ctx context.Context, variables map[string]string) error {
 	command.Stderr = &stderr
 	command.WaitDelay = stderrCloseTimeout
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
+	var guard *watchdog
+	if c.EndsWithParent {
+		var err error
+		if guard, err = startWatchdog(); err != nil {
+			return fmt.Errorf("cannot start the program's watchdog: %w", err)
+		}
+		defer guard.stopProcess()
+		command.SysProcAttr.Pgid = guard.command.Process.Pid
+	}
+	command.Cancel = func() error {
+		if c.EndsWithParent { // A program such as timeout(1) moves to a group of its own.
+			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		}
+		return syscall.Kill(-cmp.Or(command.SysProcAttr.Pgid, command.Process.Pid), syscall.SIGKILL)
+	}
 
-	err := command.Run()
+	err := command.Start()
+	if err == nil {
+		if guard != nil {
+			guard.addProcessGroup(command.Process.Pid)
+		}
+		err = command.Wait()
+	}
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return nil
 	}

@@ -96,6 +96,8 @@ func Decide(in Input) Decision {
 		return DropDuplicate
 	case in.isSuperseded():
 		return in.dropIfDelivered(KeepAsLate)
+	case !in.mayReplaceOccupant() && !slices.ContainsFunc(in.Copies, in.isRetained):
+		return KeepAsConflict
 	case !in.mayReplaceOccupant():
 		return in.dropIfDelivered(KeepAsConflict)
 	case in.Occupant == IdenticalFile && !in.IsRequested:
@@ -156,6 +158,11 @@ func (in Input) mayReplaceOccupant() bool {
 		return in.WasRestored || in.IsRequested && in.Latest != nil && in.Occupant != UnknownTree
 	}
 	return in.Occupant != Unusable
+}
+
+// isRetained reports whether the base wrote a file for recorded that no pruning can have deleted.
+func (in Input) isRetained(recorded *history.Entry) bool {
+	return recorded.Outcome == history.Conflict || in.Latest != nil && recorded.ID == in.Latest.ID
 }
 
 // dropIfDelivered keeps a second copy of a content out of the versions directory.

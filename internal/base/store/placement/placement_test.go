@@ -71,7 +71,7 @@ func TestEveryDecision(t *testing.T) {
 		"no version":                    {newInput(), open, "PPCCPCC PPPPPPC UUUUUUC LLLLLLL"},
 		"B, A":                          {newInput(newEntry(4, 'B')), open, openRequested},
 		"B, gap, A":                     {editInput(newInput(newEntry(3, 'B')), func(in *Input) { in.GapAfterLatest = KnownGap }), open, openRequested},
-		"A, B, A":                       {newInput(newEntry(4, 'B'), newEntry(3, 'A')), reverted, openRequested},
+		"A, B, A":                       {newInput(newEntry(4, 'B'), newEntry(3, 'A')), "PPCCPCC PPAPPPC UUAUUUC DDDDDDD", openRequested},
 		"A, A":                          {newInput(newEntry(4, 'A')), "DDDDDDD DDAPDPD DDAUDUD DDDDDDD", openRequested},
 		"A, gap, A":                     {editInput(newInput(newEntry(3, 'A')), func(in *Input) { in.GapAfterLatest = KnownGap }), repeated, openRequested},
 		"A, possible gap, A":            {editInput(newInput(newEntry(3, 'A')), func(in *Input) { in.GapAfterLatest = PossibleGap }), repeated, openRequested},

@@ -1,0 +1,31 @@
+package store
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+
+	"courier/internal/knownbug"
+	"courier/internal/storage/vfs"
+)
+
+func TestDamageAfterTheReadBackIsNotDelivered(t *testing.T) {
+	knownbug.Expect(t, "C14", "the path has damaged content")
+	synctest.Test(t, func(t *testing.T) {
+		x, resume := newMemoryFixture(t), make(chan struct{})
+		x.restartStore(setHook(func(Notification) error {
+			<-resume
+			return nil
+		}))
+		older, newer := newSource(1, "a", 10), newSource(2, "a", 20)
+		x.sendFiles(older)
+		synctest.Wait()
+		x.sendFiles(newer) // It is verified, and waits for the hook of older.
+		x.flipBit(memoryLayout.stagedPath(newer.ID, dataSuffix), 0)
+		close(resume)
+		synctest.Wait()
+		if content := requireValue(vfs.ReadFile(x.fs, "/"+newer.outputName())); !bytes.Equal(content, older.content) && !bytes.Equal(content, newer.content) {
+			t.Error("the path has damaged content")
+		}
+	})
+}
