@@ -6,10 +6,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"courier/internal/api"
+	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/identity"
+	"courier/internal/storage/vfs"
 )
 
 // sourceList expands the arguments of send into regular files.
@@ -20,26 +25,65 @@ type sourceList struct {
 	// excluded has the paths that are skipped or that cannot be sent.
 	excluded []api.File
 
-	nodeDirectory fs.FileInfo
-	sourceByPath  map[string]string
+	ownDirectories config.OwnDirectories
+	secretFiles    []fs.FileInfo
+	sourceByPath   map[string]string
 }
 
 // listSources walks arguments. It follows a symbolic link only if it is an argument itself.
 func listSources(ctx context.Context, arguments []string, root, nodeDirectory string) (*sourceList, error) {
 	list := &sourceList{sourceByPath: map[string]string{}}
-	list.nodeDirectory, _ = os.Stat(nodeDirectory) // The request to the daemon reports a missing directory.
+	list.ownDirectories, _ = config.FindOwnDirectories(vfs.OS, nodeDirectory) // The request to the daemon reports a missing directory.
+	for _, name := range []string{identity.FileName, api.AccessFileName} {
+		if info, err := os.Stat(filepath.Join(nodeDirectory, name)); err == nil {
+			list.secretFiles = append(list.secretFiles, info)
+		}
+	}
 	for _, argument := range arguments {
 		absolutePath, path, err := resolveArgument(argument, root)
 		if err != nil {
 			return nil, err
 		}
-		if sourcePath, err := filepath.EvalSymlinks(absolutePath); err != nil {
+		if sourcePath, err := list.locateSource(argument, absolutePath); err != nil {
 			list.excludePath(path, fleet.FileFailed, err.Error())
 		} else {
 			list.addTree(ctx, sourcePath, path, fleet.FileFailed)
 		}
 	}
 	return list, context.Cause(ctx)
+}
+
+// locateSource returns the path without links of the file that argument names.
+func (l *sourceList) locateSource(argument, absolutePath string) (string, error) {
+	info, err := os.Stat(argument)
+	if err == nil && info.IsDir() && !l.ownDirectories.Contains(info) { // addTree reports the others.
+		err = l.ownDirectories.CheckSource(vfs.OS, argument)
+	}
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(absolutePath)
+}
+
+// makeAbsolute is [filepath.Abs], except that ".." after a symbolic link means what it means to the kernel.
+func makeAbsolute(path string) (string, error) {
+	index := strings.LastIndex("/"+path+"/", "/../")
+	if index < 0 {
+		return filepath.Abs(path)
+	}
+	parent, rest := path[:index+len("..")], path[index+len(".."):]
+	if !filepath.IsAbs(parent) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		parent = workingDirectory + "/" + parent // filepath.Join would remove "..".
+	}
+	lexical, _ := filepath.EvalSymlinks(filepath.Clean(parent)) // It need not exist.
+	if physical, err := filepath.EvalSymlinks(parent); err == nil && physical != lexical {
+		parent = physical
+	}
+	return filepath.Join(parent, rest), nil
 }
 
 // resolveArgument returns the absolute path of argument and its path relative
@@ -49,16 +93,22 @@ func resolveArgument(argument, root string) (absolutePath, path string, err erro
 		// An unset shell variable must not select the working directory.
 		return "", "", newUsageError("a PATH argument is empty")
 	}
-	if absolutePath, err = filepath.Abs(argument); err != nil {
+	if absolutePath, err = makeAbsolute(argument); err != nil {
 		return "", "", err
 	}
 	absoluteRoot := filepath.Dir(absolutePath)
 	if root != "" {
-		if absoluteRoot, err = filepath.Abs(root); err != nil {
+		if absoluteRoot, err = makeAbsolute(root); err != nil {
 			return "", "", err
 		}
 	}
-	if path, err = filepath.Rel(absoluteRoot, absolutePath); err != nil || !filepath.IsLocal(path) {
+	if path, err = filepath.Rel(absoluteRoot, absolutePath); err == nil && !filepath.IsLocal(path) {
+		// The root only names the files, so it may also be a parent of the link through which argument leads.
+		if absoluteRoot, err = filepath.Abs(root); err == nil {
+			path, err = filepath.Rel(absoluteRoot, absolutePath)
+		}
+	}
+	if err != nil || !filepath.IsLocal(path) {
 		return "", "", newUsageError("%q is outside --root %q", argument, root)
 	}
 	return absolutePath, path, nil
@@ -71,13 +121,15 @@ func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, speci
 	switch {
 	case err != nil:
 		l.excludePath(path, fleet.FileFailed, err.Error())
+	case slices.ContainsFunc(l.secretFiles, func(secret fs.FileInfo) bool { return os.SameFile(info, secret) }):
+		l.excludePath(path, specialState, "the node's own key")
 	case info.Mode().IsRegular():
 		l.addFile(sourcePath, path, info.Size())
 	case info.Mode()&fs.ModeSymlink != 0:
 		l.excludePath(path, specialState, "symbolic link")
 	case !info.IsDir():
 		l.excludePath(path, specialState, "special file (pipe, socket or device)")
-	case os.SameFile(info, l.nodeDirectory):
+	case l.ownDirectories.Contains(info):
 		l.excludePath(path, specialState, "the node's own directory")
 	case ctx.Err() == nil:
 		entries, err := os.ReadDir(sourcePath)

@@ -28,7 +28,7 @@ func (c *Config) CheckPaths(fileSystem vfs.FS, nodeDirectory string, role fleet.
 		return newKeyError("watch[0]", "only a station watches directories, and this node is a %s", role)
 	}
 	for index, watch := range c.Watches {
-		if err := checkDirectory(fileSystem, nodeDirectory, watch.Directory); err != nil {
+		if err := checkWatchedDirectory(fileSystem, nodeDirectory, watch.Directory); err != nil {
 			return newKeyError(fmt.Sprintf("watch[%d].directory", index), "%v", err)
 		}
 	}
@@ -43,4 +43,12 @@ func checkDirectory(fileSystem vfs.FS, nodeDirectory, path string) error {
 	// The trailing "/." fails unless the path is a directory that this user can enter.
 	_, err := fileSystem.Stat(ResolvePath(nodeDirectory, path) + "/.")
 	return err
+}
+
+func checkWatchedDirectory(fileSystem vfs.FS, nodeDirectory, path string) error {
+	own, err := FindOwnDirectories(fileSystem, nodeDirectory)
+	if err := cmp.Or(checkDirectory(fileSystem, nodeDirectory, path), err); err != nil {
+		return err
+	}
+	return own.CheckSource(fileSystem, ResolvePath(nodeDirectory, path))
 }

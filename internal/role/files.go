@@ -103,7 +103,7 @@ func (c *Core) DescribeEntry(entry *history.Entry, state fleet.FileState) api.Fi
 	file := api.File{
 		ID: entry.ID.String(), Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, SavedBytes: entry.SavedBytes,
 		SHA256: hex.EncodeToString(entry.SHA256[:]), State: state, Station: c.GetNodeName(entry.ID.Station),
-		Unfinished: entry.IsUnfinished, Priority: entry.Priority.String(), ModifiedAt: entry.ModTime.UTC(), AcceptedAt: entry.AcceptedAt.UTC(),
+		Unfinished: entry.IsUnfinished, Priority: entry.Priority.String(), ModifiedAt: fleet.ClampTime(entry.ModTime), AcceptedAt: entry.AcceptedAt.UTC(),
 	}
 	if state == fleet.FileDelivered {
 		file.DeliveredAt = entry.SettledAt.UTC()

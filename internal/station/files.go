@@ -71,7 +71,7 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 	for _, watcher := range s.watchers {
 		for _, file := range watcher.ListFiles() {
 			if err == nil && filter.Matches(manifest.FileID{Station: s.Identity.ID}, fleet.ConvertTime(file.ModTime), file.Path) {
-				described := api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: file.ModTime.UTC(),
+				described := api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: fleet.ClampTime(file.ModTime),
 					State: file.State, Reason: file.Reason, Station: s.Identity.Name}
 				if file.State == fleet.FileChanging {
 					described.GrowingSince = file.UnacceptedSince.UTC()

@@ -28,7 +28,7 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
 	}
 	result, err := s.store.Accept(ctx, store.Request{
-		SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
+		FS: s.sourceFS, SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
 		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore, Progress: reportProgress,
 	})
 	if errors.Is(err, piece.ErrQuotaExceeded) {

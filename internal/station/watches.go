@@ -2,7 +2,6 @@ package station
 
 import (
 	"context"
-	"io/fs"
 	"path/filepath"
 
 	"courier/internal/api"
@@ -13,13 +12,9 @@ import (
 )
 
 func (s *Service) createWatchers() error {
-	var ownDirectories []fs.FileInfo
-	for _, name := range []string{"", role.StoreDirectoryName} { // The store may be a link to another disk.
-		info, err := s.FS.Stat(filepath.Join(s.Directory, name))
-		if err != nil {
-			return err
-		}
-		ownDirectories = append(ownDirectories, info)
+	ownDirectories, err := config.FindOwnDirectories(s.FS, s.Directory)
+	if err != nil {
+		return err
 	}
 	for _, settings := range s.Config.Watches {
 		directory, err := filepath.Abs(config.ResolvePath(s.Directory, settings.Directory))

@@ -25,6 +25,7 @@ type Reader struct {
 	file       vfs.File
 	fileBytes  int64
 	onRepair   RepairObserver
+	hasMarker  bool // see markerBytes
 }
 
 // Open opens the spool file at path. It reads nothing.
@@ -37,14 +38,25 @@ func Open(fileSystem vfs.FS, path string, onRepair RepairObserver) (*Reader, err
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &Reader{fileSystem, path, file, fileBytes - fileBytes%PageBytes, onRepair}, nil
+	return &Reader{fileSystem, path, file, fileBytes - fileBytes%PageBytes, onRepair, fileBytes > segmentBytes && fileBytes%PageBytes == markerBytes}, nil
 }
 
 // Close closes the file.
 func (r *Reader) Close() error { return r.file.Close() }
 
 func (r *Reader) getContentBytes() int64 {
-	return r.fileBytes/segmentBytes*SegmentDataBytes + int64(countDataPages(int(r.fileBytes%segmentBytes)))*PageBytes
+	dataPageCount, _ := r.countPages(r.fileBytes - r.fileBytes%segmentBytes)
+	return r.fileBytes/segmentBytes*SegmentDataBytes + int64(dataPageCount)*PageBytes
+}
+
+// countPages returns the layout of the segment at segmentOffset.
+func (r *Reader) countPages(segmentOffset int64) (dataPageCount, columnCount int) {
+	pageCount := max(r.getSegmentBytes(segmentOffset)/PageBytes-1, 0)
+	if r.hasMarker && pageCount >= 2*maxColumnCount {
+		return pageCount - maxColumnCount, maxColumnCount
+	}
+	dataPageCount = countDataPages(r.getSegmentBytes(segmentOffset))
+	return dataPageCount, pageCount - dataPageCount
 }
 
 // ReadDirectory returns the argument of [Writer.Commit].
@@ -66,8 +78,8 @@ func (r *Reader) ReadDirectory() ([]byte, error) {
 }
 
 // ReadContent returns length bytes from offset. The result is part of scratch if that has a capacity
-// of length + [ReadSlackBytes]. The error wraps [ErrDamaged] only if every page could be read, so
-// that retrying cannot help.
+// of length + [ReadSlackBytes]. The error wraps [ErrDamaged] only if every data page could be read, so
+// that only [Reader.Unverified] can help.
 func (r *Reader) ReadContent(scratch []byte, offset int64, length int) ([]byte, error) {
 	return r.readContent(scratch, offset, length, func(pages []byte, segmentOffset int64, firstIndex int) error {
 		if r.readIntactPages(pages, segmentOffset, firstIndex) {
@@ -84,8 +96,8 @@ func (r *Reader) ScrubContent(offset int64, length int) error {
 	defer buffer.Release(scratch)
 	defer buffer.Release(parityBuffer)
 	_, err := r.readContent(scratch, offset, length, func(pages []byte, segmentOffset int64, firstIndex int) error {
-		dataPageCount := countDataPages(r.getSegmentBytes(segmentOffset))
-		parity := parityBuffer[:countColumns(dataPageCount)*PageBytes]
+		dataPageCount, columnCount := r.countPages(segmentOffset)
+		parity := parityBuffer[:columnCount*PageBytes]
 		if r.readIntactPages(pages, segmentOffset, firstIndex) && r.readIntactPages(parity, segmentOffset, dataPageCount) {
 			return nil
 		}
@@ -128,8 +140,9 @@ func (r *Reader) readRepairedPages(pages []byte, segmentOffset int64, firstIndex
 	scratch := buffer.Acquire(segmentBytes)
 	defer buffer.Release(scratch)
 	s := segment(scratch[:r.getSegmentBytes(segmentOffset)])
+	_, columnCount := r.countPages(segmentOffset)
 	readErr := r.readEachPage(s, segmentOffset)
-	repaired, damaged := s.repairPages()
+	repaired, damaged := s.repairPages(columnCount)
 	if len(repaired) > 0 {
 		r.onRepair(r.path, len(repaired)-1, r.rewritePages(s, segmentOffset, repaired))
 	}
@@ -166,12 +179,15 @@ func (r *Reader) readIntactPages(pages []byte, segmentOffset int64, firstIndex i
 }
 
 // readEachPage reads a segment page by page, so that an unreadable sector costs only its own page,
-// which becomes zeros. It returns the last error.
+// which becomes zeros. It returns the last error of a data page.
 func (r *Reader) readEachPage(s segment, segmentOffset int64) (lastErr error) {
+	dataPageCount, _ := r.countPages(segmentOffset)
 	for index := range len(s) / PageBytes {
 		if _, err := r.file.ReadAt(s.getPage(index), segmentOffset+int64(index*PageBytes)); err != nil {
 			clear(s.getPage(index))
-			lastErr = err
+			if index < dataPageCount {
+				lastErr = err
+			}
 		}
 	}
 	return lastErr

@@ -27,6 +27,12 @@ const (
 	SegmentDataBytes = maxDataPageCount * PageBytes
 	segmentBytes     = SegmentDataBytes + SegmentDataBytes/pagesPerParityPage + PageBytes
 
+	// The last of several segments is a whole number of rows, and has a row of parity like a full one. Its file
+	// ends with markerBytes zeros, so that the size alone still gives the layout.
+	maxColumnCount = maxDataPageCount / pagesPerParityPage
+	rowBytes       = maxColumnCount * PageBytes
+	markerBytes    = 8
+
 	// The trailer is the directory's length, the format version and the magic.
 	trailerBytes  = 16
 	trailerMagic  = "COURSPOL"
@@ -42,10 +48,13 @@ var (
 
 // EstimateFileBytes returns an upper bound of the disk space that contentBytes take.
 func EstimateFileBytes(contentBytes int64) int64 {
+	if contentBytes > SegmentDataBytes-4*PageBytes { // the padding and the parity of the last segment
+		return contentBytes + contentBytes/(pagesPerParityPage-1) + 2*rowBytes
+	}
 	return contentBytes + contentBytes/(pagesPerParityPage-1) + 4*PageBytes
 }
 
-// segment is n data pages, ceil(n/16) parity pages and one page of checksums. The pages whose
+// segment is n data pages, ceil(n/16) or maxColumnCount parity pages and one page of checksums. The pages whose
 // indexes are equal modulo the parity page count form a column with one parity page, so adjacent
 // pages are in different columns and a burst of damage costs each column one page.
 type segment []byte
@@ -62,9 +71,8 @@ func countColumns(dataPageCount int) int {
 
 // sealSegment appends parity and checksums to data, which is a whole number of pages at the start
 // of a segment buffer.
-func sealSegment(data []byte) segment {
+func sealSegment(data []byte, columnCount int) segment {
 	dataPageCount := len(data) / PageBytes
-	columnCount := countColumns(dataPageCount)
 	s := segment(data[:len(data)+(columnCount+1)*PageBytes])
 	clear(s[len(data):])
 	for index := range s.getTableIndex() {
@@ -101,10 +109,10 @@ func matchChecksum(data, checksum []byte) bool {
 }
 
 // listColumn returns the indexes of a column's data pages and of its parity page.
-func (s segment) listColumn(column int) []int {
+func (s segment) listColumn(column, columnCount int) []int {
 	var indexes []int
-	dataPageCount := countDataPages(len(s))
-	for index := column; index < dataPageCount; index += countColumns(dataPageCount) {
+	dataPageCount := s.getTableIndex() - columnCount
+	for index := column; index < dataPageCount; index += columnCount {
 		indexes = append(indexes, index)
 	}
 	return append(indexes, dataPageCount+column)
@@ -112,14 +120,14 @@ func (s segment) listColumn(column int) []int {
 
 // repairPages rebuilds what parity can. It returns the indexes of the pages that it changed, and of
 // those that remain damaged.
-func (s segment) repairPages() (repaired, damaged []int) {
+func (s segment) repairPages(columnCount int) (repaired, damaged []int) {
 	// Without checksums, a column is intact if it agrees with its parity. An erased region agrees too.
 	pages := s[:len(s)-PageBytes]
 	canTrustParity := !s.isTableIntact() && !bytes.Equal(pages[1:], pages[:len(pages)-1])
-	for column := range countColumns(countDataPages(len(s))) {
+	for column := range columnCount {
 		var syndrome [PageBytes]byte
 		var failed []int
-		for _, index := range s.listColumn(column) {
+		for _, index := range s.listColumn(column, columnCount) {
 			subtle.XORBytes(syndrome[:], syndrome[:], s.getPage(index))
 			if !matchChecksum(s.getPage(index), s.getTable()[index*checksumBytes:]) {
 				failed = append(failed, index)

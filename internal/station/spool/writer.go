@@ -89,8 +89,15 @@ func (w *Writer) flushSegment() {
 	segmentIndex := (w.contentBytes - 1) / SegmentDataBytes
 	data := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes]
 	w.buffer = nil
+	columnCount := maxColumnCount
+	if segmentIndex == 0 {
+		columnCount = countColumns(len(data) / PageBytes)
+	}
 	w.writes.Go(func() error {
-		_, err := w.file.WriteBulkAt(sealSegment(data), segmentIndex*segmentBytes)
+		_, err := w.file.WriteBulkAt(sealSegment(data, columnCount), segmentIndex*segmentBytes)
+		if err == nil && segmentIndex > 0 && len(data) < SegmentDataBytes {
+			_, err = w.file.WriteAt(make([]byte, markerBytes), segmentIndex*segmentBytes+int64(len(data))+rowBytes+PageBytes)
+		}
 		releaseSegment(data)
 		return err
 	})
@@ -104,7 +111,11 @@ func releaseSegment(data []byte) {
 // Commit ends the content with directory, and returns once the file and its name are durable.
 // After an error the file is removed, but it may reappear, complete, after a crash.
 func (w *Writer) Commit(directory []byte) error {
-	w.Append(make([]byte, -(w.contentBytes+int64(len(directory))+trailerBytes)&(PageBytes-1)))
+	totalBytes, unitBytes := w.contentBytes+int64(len(directory))+trailerBytes, int64(PageBytes)
+	if totalBytes > SegmentDataBytes {
+		unitBytes = rowBytes
+	}
+	w.Append(make([]byte, (unitBytes-totalBytes%unitBytes)%unitBytes))
 	w.Append(directory)
 	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(len(directory))), uint32(formatVersion))
 	w.Append(append(trailer, trailerMagic...))

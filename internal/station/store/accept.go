@@ -127,18 +127,15 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 		return err
 	}
 	defer releaseDescriptor()
-	in, err := openInput(ctx, s.options.FS, request)
-	if err != nil {
-		return err
-	}
-	defer in.file.Close()
-	if in.info.Size() > s.options.MaxFileBytes {
-		return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
-	}
-	if in.IsGrowing || in.IsUnfinished {
-		return in.useFrozen(use)
-	}
-	return in.useUnchanged(use)
+	return s.useSource(ctx, request, func(in *input) error {
+		if in.info.Size() > s.options.MaxFileBytes {
+			return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
+		}
+		if in.IsGrowing || in.IsUnfinished {
+			return in.useFrozen(use)
+		}
+		return in.useUnchanged(use)
+	})
 }
 
 func (s *Station) acceptInput(in *input) (Result, error) {

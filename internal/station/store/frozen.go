@@ -47,14 +47,17 @@ type frozenFile struct {
 }
 
 // useUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
-// stamp as it is, so the input is also frozen unless it has no writer.
+// stamp as it is, so the input is also frozen unless it has no writer. On a memory-backed file system, that
+// is true even of a mapping that is created during the copy.
 func (in *input) useUnchanged(use func(*input) error) error {
-	if in.Expected != nil { // the caller has looked for a writer since it read that stamp
-		return use(in)
+	space, err := in.FS.GetSpace(in.SourcePath)
+	if err == nil && in.Expected == nil { // Otherwise the caller has looked for a writer since it read that stamp.
+		var lease vfs.Lease
+		if lease, err = in.FS.AcquireLease(in.SourcePath); err == nil {
+			lease.Close()
+		}
 	}
-	lease, err := in.FS.AcquireLease(in.SourcePath)
-	if err == nil {
-		lease.Close()
+	if err == nil && !space.IsMemoryBacked {
 		return use(in)
 	}
 	in.skipsQuietTime = !errors.Is(err, vfs.ErrHasWriter)

@@ -28,6 +28,30 @@ type input struct {
 	skipsQuietTime bool
 }
 
+// A StallRetrier is a [Request.FS] on which reads can hang.
+type StallRetrier interface {
+	// RetryStalled calls attempt with a view of the file system on which a slow read fails early, so that attempt
+	// releases the streams and buffers that it shares with other sources. It calls attempt again once that read returns.
+	RetryStalled(ctx context.Context, attempt func(vfs.FS) error) error
+}
+
+// useSource calls use with the open source of request, more than once if a read stalls.
+func (s *Station) useSource(ctx context.Context, request Request, use func(*input) error) error {
+	attempt := func(fileSystem vfs.FS) error {
+		request.FS = fileSystem
+		in, err := openInput(ctx, s.options.FS, request)
+		if err != nil {
+			return err
+		}
+		defer in.file.Close()
+		return use(in)
+	}
+	if retrier, canStall := request.FS.(StallRetrier); canStall {
+		return retrier.RetryStalled(ctx, attempt)
+	}
+	return attempt(request.FS)
+}
+
 func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input, error) {
 	if request.FS != nil {
 		fileSystem = request.FS

@@ -71,14 +71,11 @@ func (s *Station) replaceFromLayers(ctx context.Context, request Request, old *s
 
 // replaceFromSource also accepts a source that has grown since.
 func (s *Station) replaceFromSource(ctx context.Context, request Request, old *source) error {
-	in, err := openInput(ctx, s.options.FS, request)
-	if err != nil {
+	return s.useSource(ctx, request, func(in *input) error {
+		request.Expected = in.info // freed space may be kept for it, as for a watched file
+		_, err := s.storeReplacement(newDerivedInput(ctx, request, in.file, old.getContentBytes(), old.secret.ModTime), old)
 		return err
-	}
-	defer in.file.Close()
-	request.Expected = in.info // freed space may be kept for it, as for a watched file
-	_, err = s.storeReplacement(newDerivedInput(ctx, request, in.file, old.getContentBytes(), old.secret.ModTime), old)
-	return err
+	})
 }
 
 // storeReplacement stores in as the whole content of the version that old carries.

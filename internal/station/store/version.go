@@ -1,6 +1,10 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"courier/internal/fleet"
+)
 
 const (
 	// restoredVersionOffset exceeds every time in milliseconds up to the year 30,000.
@@ -16,7 +20,7 @@ const (
 func (s *Station) chooseVersion(a *acceptance, now time.Time) uint64 {
 	milliseconds := max(now.UnixMilli(), 0)
 	if !s.options.IsRestored || now.Year() < minClockYear {
-		milliseconds = max(milliseconds, a.info.ModTime().UnixMilli())
+		milliseconds = max(milliseconds, fleet.ClampTime(a.info.ModTime()).UnixMilli())
 	}
 	if s.options.IsRestored {
 		milliseconds += restoredVersionOffset

@@ -26,14 +26,17 @@ type observation struct {
 }
 
 // scanFile updates the state of a regular file, and adds it to s.due if it needs work.
-func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err error) {
+func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory) (err error) {
 	o := observation{info: info, stamp: vfs.GetStamp(info)}
-	o.fingerprint = computeFingerprint(relativePath, o.stamp, isFAT)
+	o.fingerprint = computeFingerprint(relativePath, o.stamp, parent.isFAT)
+	if parent.isMemoryBacked {
+		s.seenMemoryBytes += info.Size()
+	}
 	tracked, verified := s.claimFile(relativePath, o.fingerprint)
 	if tracked == nil {
 		return nil
 	}
-	o.latest, err = s.options.Station.GetLatest(s.getDeliveredPath(relativePath))
+	o.latest, err = s.getVersion(relativePath)
 	o.isAccepted = o.latest != nil && o.latest.State != fleet.FileSourceLost && shortenDigest(o.latest.SHA256) == verified.digest
 	isKnown := tracked.fingerprint != 0
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
@@ -43,7 +46,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	tracked.isBusy, tracked.isFAT = false, isFAT
+	tracked.isBusy, tracked.isFAT, tracked.isMemoryBacked = false, parent.isFAT, parent.isMemoryBacked
 	if err != nil {
 		return err
 	}
@@ -54,7 +57,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, isFAT bool) (err 
 	isRemovable := o.isAccepted && s.isRemovable(o.latest) && !isInGracePeriod
 	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
 		s.due = append(s.due, tracked)
-	} else if !isRemovable && !tracked.needsTracking() {
+	} else if !isRemovable && !tracked.needsTracking() && !tracked.isMemoryBacked {
 		s.forgetFile(tracked)
 		verified.isFinal = s.isFinal(o.latest) && !isInGracePeriod
 		s.verified[o.fingerprint] = verified

@@ -134,7 +134,7 @@ func (w *Watcher) GetSummary() Summary {
 			summary.UnacceptedBytes += tracked.unacceptedBytes
 		}
 		if tracked.state == fleet.FileRefused && (summary.OldestRefused.IsZero() || tracked.modTime.Before(summary.OldestRefused)) {
-			summary.OldestRefused = tracked.modTime
+			summary.OldestRefused = fleet.ClampTime(tracked.modTime)
 		}
 	}
 	return summary

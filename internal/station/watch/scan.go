@@ -25,15 +25,18 @@ const (
 	maxUnseenScans = 100_000
 	// volatileLifetime is the time between two comparisons of the files on FAT.
 	volatileLifetime = 24 * time.Hour
+	// memoryBytesPerSecond limits the reading that the comparisons on memory-backed file systems cause.
+	memoryBytesPerSecond = 8 << 20
 )
 
 // A scan is one pass over the tree.
 type scan struct {
 	*Watcher
-	ctx         context.Context
-	restoredAt  time.Time
-	due         []*trackedFile
-	sampleCount int
+	ctx             context.Context
+	restoredAt      time.Time
+	due             []*trackedFile
+	sampleCount     int
+	seenMemoryBytes int64
 	// overwritten has the last state of each content that was replaced before its acceptance.
 	overwritten  []trackedFile
 	isIncomplete bool
@@ -62,7 +65,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	if err != nil && w.directoryErr == nil {
 		w.options.Logger.Error("cannot read the watched directory", "error", err)
 	}
-	w.directoryErr = err
+	w.directoryErr, w.memoryBytes = err, s.seenMemoryBytes
 	s.isIncomplete = s.isIncomplete || err != nil
 	s.countMissedFiles()
 	s.forgetUnseenFiles()
@@ -78,14 +81,17 @@ func (s *scan) scanRoot() error {
 	if err != nil {
 		return err
 	}
+	if err := s.options.ExcludedDirectories.CheckSource(s.source, s.options.Directory); err != nil {
+		return err
+	}
 	return s.scanDirectory(directory{info: info, isMountPoint: !vfs.IsSameDevice(info, parent)})
 }
 
 // directory is a directory that a scan has reached.
 type directory struct {
-	relativePath        string // empty for the root
-	info                fs.FileInfo
-	isMountPoint, isFAT bool
+	relativePath                        string // empty for the root
+	info                                fs.FileInfo
+	isMountPoint, isFAT, isMemoryBacked bool
 }
 
 // scanDirectory scans a subtree. It follows no symbolic link below the root.
@@ -95,7 +101,7 @@ func (s *scan) scanDirectory(d directory) error {
 		if err != nil {
 			return err
 		}
-		d.isFAT = space.IsFAT
+		d.isFAT, d.isMemoryBacked = space.IsFAT, space.IsMemoryBacked
 	}
 	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
 	for batch := range slices.Chunk(entries, statBatchLength) {
@@ -152,15 +158,15 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case err != nil:
 		return err
 	case info.Mode().IsRegular():
-		return s.scanFile(relativePath, info, parent.isFAT)
+		return s.scanFile(relativePath, info, parent)
 	case info.Mode()&fs.ModeSymlink != 0:
 		return s.scanLink(relativePath)
 	case !info.IsDir():
 		s.markSkipped(relativePath, fleet.FileIgnored, "not a regular file")
-	case slices.ContainsFunc(s.options.ExcludedDirectories, func(excluded fs.FileInfo) bool { return vfs.IsSameFile(excluded, info) }):
+	case s.options.ExcludedDirectories.Contains(info):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
-		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT})
+		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked})
 	}
 	return nil
 }

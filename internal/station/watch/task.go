@@ -124,6 +124,9 @@ func (t *task) runAction(ctx context.Context) error {
 		return stationstore.ErrChanged
 	}
 	request.Expected = info
+	if t.file.action == actionCompare {
+		return t.compareContent(ctx, request)
+	}
 	var writerErr error
 	if isClosedFrame := t.file.sample.isClosed && !t.isStable(&t.file, t.startedAt); !request.IsGrowing && !isClosedFrame {
 		writerErr = t.probeWriter(request.SourcePath)
@@ -133,7 +136,7 @@ func (t *task) runAction(ctx context.Context) error {
 		return nil
 	}
 	request.IsUnfinished = t.isUnfinished
-	latest, err := t.options.Station.GetLatest(request.Path)
+	latest, err := t.findVersion(ctx, request, info)
 	if err != nil {
 		return err
 	}
@@ -161,6 +164,18 @@ func (t *task) runAction(ctx context.Context) error {
 	return err
 }
 
+// compareContent returns [stationstore.ErrChanged] unless the file still equals its version.
+func (t *task) compareContent(ctx context.Context, request stationstore.Request) error {
+	version, err := t.getVersion(t.file.relativePath)
+	if err != nil {
+		return err
+	}
+	if isEqual, err := t.matchVersion(ctx, request, request.Expected, version); isEqual || err != nil {
+		return err
+	}
+	return stationstore.ErrChanged
+}
+
 // removeFile takes the result of probeWriter. Where no lease is possible, it does not even rename the file.
 func (t *task) removeFile(ctx context.Context, latest *stationstore.File, writerErr error) error {
 	err := fmt.Errorf("%w: %w", errNoProof, writerErr)
@@ -182,7 +197,7 @@ func (t *task) removeFile(ctx context.Context, latest *stationstore.File, writer
 func (t *task) recordSuccess(tracked *trackedFile) {
 	before := tracked.timers
 	tracked.state, tracked.reason = "", ""
-	tracked.phase = phaseFinished
+	tracked.phase, tracked.comparedAt = phaseFinished, t.startedAt
 	if t.isUnfinished {
 		tracked.phase = phaseUnfinished
 	}
@@ -204,7 +219,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 	if tracked.timers != before {
 		t.saveTimers(tracked)
 	}
-	if !mayRemove && !tracked.needsTracking() {
+	if !mayRemove && !tracked.needsTracking() && !tracked.isMemoryBacked {
 		delete(t.files, tracked.relativePath)
 	}
 }
@@ -222,7 +237,7 @@ func (t *task) recordFailure(tracked *trackedFile, err error) {
 			tracked.state, tracked.reason = fleet.FileFailed, err.Error()
 		}
 	case errors.Is(err, stationstore.ErrChanged):
-		delete(t.verified, t.file.fingerprint) // a removal may have found other content under the same stamp
+		delete(t.verified, t.file.fingerprint) // a removal or a comparison may have found other content under the same stamp
 		tracked.state, tracked.reason = fleet.FileChanging, ""
 	case errors.Is(err, piece.ErrQuotaExceeded):
 		tracked.state, tracked.reason = fleet.FileRefused, piece.ErrQuotaExceeded.Error()

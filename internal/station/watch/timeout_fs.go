@@ -4,6 +4,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,12 +51,32 @@ func (t *TimeoutFS) StopWaiting() { time.AfterFunc(stopTimeout, func() { close(t
 
 // callWithTimeout returns the result of operation, or an error that wraps errNoResponse. It closes a
 // result that arrives too late.
-func callWithTimeout[Result any](t *TimeoutFS, path string, operation func() (Result, error)) (zero Result, _ error) {
+func callWithTimeout[Result any](t *TimeoutFS, path string, operation func() (Result, error)) (Result, error) {
+	result, _, err := callWithin(t, t.timeout, path, operation)
+	return result, err
+}
+
+// isBlocked reports whether an operation on path must fail at once. From maxAbandonedCount on, that is true of the
+// deepest directory that has all abandoned paths.
+func (t *TimeoutFS) isBlocked(path string) bool {
 	t.mutex.Lock()
-	isBlocked := t.abandoned[path] || len(t.abandoned) >= maxAbandonedCount
-	t.mutex.Unlock()
-	if isBlocked {
-		return zero, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+	defer t.mutex.Unlock()
+	if len(t.abandoned) < maxAbandonedCount {
+		return t.abandoned[path]
+	}
+	paths := slices.Collect(maps.Keys(t.abandoned))
+	directory, last := slices.Min(paths), slices.Max(paths)
+	for directory != "" && (!strings.HasSuffix(directory, "/") || !strings.HasPrefix(last, directory)) {
+		directory = directory[:len(directory)-1]
+	}
+	return strings.HasPrefix(path, directory)
+}
+
+// callWithin is callWithTimeout with another timeout. If it abandons operation, it also returns a channel that is
+// closed once path is usable again.
+func callWithin[Result any](t *TimeoutFS, timeout time.Duration, path string, operation func() (Result, error)) (zero Result, _ <-chan struct{}, _ error) {
+	if t.isBlocked(path) {
+		return zero, nil, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
 	}
 	var result Result
 	var err error
@@ -62,13 +85,15 @@ func callWithTimeout[Result any](t *TimeoutFS, path string, operation func() (Re
 		defer close(done)
 		result, err = operation()
 	}()
-	if t.waitUntilDone(done) {
-		return result, err
+	if t.waitUntilDone(done, timeout) {
+		return result, nil, err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.abandoned[path] = true
+	returned := make(chan struct{})
 	go func() {
+		defer close(returned)
 		<-done
 		if closer, isCloser := any(result).(io.Closer); isCloser && err == nil {
 			closer.Close()
@@ -77,11 +102,11 @@ func callWithTimeout[Result any](t *TimeoutFS, path string, operation func() (Re
 		defer t.mutex.Unlock()
 		delete(t.abandoned, path)
 	}()
-	return zero, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+	return zero, returned, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
 }
 
-func (t *TimeoutFS) waitUntilDone(done <-chan struct{}) (isDone bool) {
-	timer := time.NewTimer(t.timeout)
+func (t *TimeoutFS) waitUntilDone(done <-chan struct{}, timeout time.Duration) (isDone bool) {
+	timer := time.NewTimer(timeout)
 	defer timer.Stop()
 	select {
 	case <-done:
@@ -135,7 +160,7 @@ func (t *TimeoutFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File,
 	if err != nil {
 		return nil, err
 	}
-	return &timeoutFile{file, t, path}, nil
+	return &timeoutFile{File: file, fileSystem: t, path: path}, nil
 }
 
 // timeoutFile is a file of a [TimeoutFS] that is open for reading.
@@ -143,10 +168,11 @@ type timeoutFile struct {
 	vfs.File
 	fileSystem *TimeoutFS
 	path       string
+	view       *stallView // nil unless that has opened the file
 }
 
 func (f *timeoutFile) Stat() (fs.FileInfo, error) {
-	return callWithTimeout(f.fileSystem, f.path, f.File.Stat)
+	return callOnFile(f, f.File.Stat)
 }
 
 // ReadAt reads into a buffer of its own, which an abandoned read may fill at any later time.
@@ -155,7 +181,7 @@ func (f *timeoutFile) ReadAt(data []byte, offset int64) (totalBytes int, err err
 	for totalBytes < len(data) && err == nil {
 		part, partOffset := scratch[:min(len(scratch), len(data)-totalBytes)], offset+int64(totalBytes)
 		var readBytes int
-		readBytes, err = callWithTimeout(f.fileSystem, f.path, func() (int, error) { return f.File.ReadAt(part, partOffset) })
+		readBytes, err = callOnFile(f, func() (int, error) { return f.File.ReadAt(part, partOffset) })
 		totalBytes += copy(data[totalBytes:], part[:readBytes])
 	}
 	if !errors.Is(err, errNoResponse) {
@@ -171,6 +197,6 @@ func (f *timeoutFile) Close() error {
 		defer close(done)
 		f.File.Close()
 	}()
-	f.fileSystem.waitUntilDone(done)
+	f.fileSystem.waitUntilDone(done, min(f.fileSystem.timeout, stopTimeout))
 	return nil
 }

@@ -120,8 +120,11 @@ type trackedFile struct {
 	novelty   novelty
 	action    action
 	isFAT     bool
-	isSaved   bool // the state file has the present timers
-	isBusy    bool // a worker or the scan is accessing the file
+	// isMemoryBacked is [vfs.Space.IsMemoryBacked]. Such a file stays tracked, and was last read at comparedAt.
+	isMemoryBacked bool
+	comparedAt     time.Duration
+	isSaved        bool // the state file has the present timers
+	isBusy         bool // a worker or the scan is accessing the file
 }
 
 // computeNextPattern returns the file's pattern after a change that follows tracked.sample.
@@ -150,6 +153,8 @@ const (
 	// actionSnapshot accepts a file that has been changing for max_delay.
 	actionSnapshot
 	actionRemove
+	// actionCompare reads an accepted file whose stamp does not show every change.
+	actionCompare
 )
 
 // isStable reports whether a file has stopped changing. The caller holds w.mutex.
@@ -182,6 +187,8 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 		return actionAccept
 	case isRemovable:
 		return actionRemove
+	case tracked.isMemoryBacked && now-tracked.comparedAt >= max(w.options.GetSettleTime(), time.Duration(w.memoryBytes/memoryBytesPerSecond)*time.Second):
+		return actionCompare
 	default:
 		return actionNone
 	}

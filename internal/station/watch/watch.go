@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"log/slog"
 	"path"
 	"path/filepath"
@@ -45,6 +44,8 @@ type Station interface {
 	Accept(ctx context.Context, request stationstore.Request) (stationstore.Result, error)
 	AcceptIncrement(ctx context.Context, request stationstore.Request) error
 	GetLatest(path string) (*stationstore.File, error)
+	GetLatestFromSource(ctx context.Context, path, sourcePath string) (*stationstore.File, error)
+	GetFile(id manifest.FileID) (*stationstore.File, error)
 }
 
 // Options configures [New]. Every field is required.
@@ -53,7 +54,7 @@ type Options struct {
 	config.Watch
 	DefaultLossTolerance int
 	// ExcludedDirectories are never entered. They are the node's own, with its keys and its spool.
-	ExcludedDirectories []fs.FileInfo
+	ExcludedDirectories config.OwnDirectories
 	// StateDirectory exists, and receives the watcher's state file.
 	StateDirectory string
 	// GetRestoredAt returns when the station's store was found restored or replaced, or zero.
@@ -83,11 +84,15 @@ type Watcher struct {
 	increments  incrementRequests
 	// removals has the relative paths of the directory entries that removals in progress have created.
 	removals sync.Map
+	// superseded maps a relative path to the ID of its file's version, if a later version has another source.
+	superseded sync.Map
 
 	// mutex guards the remaining fields. It is never held during an access to the watched directory.
 	mutex sync.Mutex
 	state
-	scanNumber    uint32
+	scanNumber uint32
+	// memoryBytes is the size of the files on memory-backed file systems at the last scan.
+	memoryBytes   int64
 	directoryErr  error
 	scanStartedAt time.Time // zero between scans
 	// reasonCount is the number of refusals since the last scan.

@@ -8,10 +8,12 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
 )
 
 func TestIgnoredFilesAreListed(t *testing.T) {
@@ -20,9 +22,9 @@ func TestIgnoredFilesAreListed(t *testing.T) {
 		f.writeFile(path, "1")
 	}
 	getPath := func(name string) string { return filepath.Join(f.options.Directory, name) }
-	nodeInfo, err := os.Stat(getPath("node"))
+	nodeInfo, err := config.FindOwnDirectories(vfs.OS, getPath("node"))
 	requireNoError(t, errors.Join(err, os.Symlink("node", getPath("link")), syscall.Mkfifo(getPath("fifo"), 0o600)))
-	f.options.ExcludedDirectories = []fs.FileInfo{nodeInfo}
+	f.options.ExcludedDirectories = nodeInfo
 	f.advanceMinutes(2)
 	f.requireAccepted(1)
 	f.requireStates(map[string]fleet.FileState{".hidden": fleet.FileIgnored, "x/upload.filepart": fleet.FileIgnored,

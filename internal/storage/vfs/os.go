@@ -54,7 +54,7 @@ func (osFS) GetSpace(path string) (Space, error) {
 	blockBytes := getBlockBytes(&stat)
 	return Space{
 		TotalBytes: int64(stat.Blocks * blockBytes), FreeBytes: int64(stat.Bavail * blockBytes),
-		TotalInodes: stat.Files, FreeInodes: stat.Ffree, IsFAT: isFAT(path, &stat),
+		TotalInodes: stat.Files, FreeInodes: stat.Ffree, IsFAT: isFAT(path, &stat), IsMemoryBacked: isMemoryBacked(&stat),
 	}, nil
 }
 

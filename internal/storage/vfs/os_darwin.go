@@ -21,6 +21,10 @@ func isFAT(_ string, stat *unix.Statfs_t) bool {
 	return name == "msdos" || name == "exfat"
 }
 
+func isMemoryBacked(stat *unix.Statfs_t) bool {
+	return unix.ByteSliceToString(stat.Fstypename[:]) == "tmpfs"
+}
+
 func (f *osFile) PunchHole(_, _ int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), errors.ErrUnsupported)
 }

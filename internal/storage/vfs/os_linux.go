@@ -31,6 +31,11 @@ func isFAT(path string, stat *unix.Statfs_t) bool {
 	return stat.Type == unix.MSDOS_SUPER_MAGIC || stat.Type == unix.EXFAT_SUPER_MAGIC
 }
 
+func isMemoryBacked(stat *unix.Statfs_t) bool {
+	kind := uint32(stat.Type)
+	return kind == unix.TMPFS_MAGIC || kind == unix.RAMFS_MAGIC || kind == unix.HUGETLBFS_MAGIC
+}
+
 // useDescriptor makes a system call during which a concurrent Close cannot free the descriptor's
 // number for another file, as it can after [os.File.Fd].
 func (f *osFile) useDescriptor(call func(descriptor int) error) error {

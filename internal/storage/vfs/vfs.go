@@ -107,6 +107,8 @@ type Space struct {
 	// IsFAT reports FAT, exFAT or a FUSE driver that may be either. There a power loss during a rename
 	// between directories can remove both names.
 	IsFAT bool
+	// IsMemoryBacked reports tmpfs and the like, where a write through a mapping need not change any time of the file.
+	IsMemoryBacked bool
 }
 
 // IsNoSpace reports whether err means that the disk, or the user's disk quota, is full.

@@ -1,0 +1,71 @@
+package watch
+
+import (
+	"context"
+	"crypto/sha256"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	stationstore "courier/internal/station/store"
+	"courier/internal/storage/vfs"
+)
+
+// The fixture's station keeps one version of each path.
+func (f *fixture) GetLatestFromSource(_ context.Context, path, _ string) (*stationstore.File, error) {
+	return f.GetLatest(path)
+}
+
+func (f *fixture) GetFile(manifest.FileID) (*stationstore.File, error) {
+	return nil, stationstore.ErrUnknownFile
+}
+
+func TestOwnDirectoriesAreNeverWatched(t *testing.T) {
+	for directory, isOwn := range map[string]bool{".": true, "store": true, "store/station/tips": true, "link": true, "data": false} {
+		f := newFixture(t, "remove_when = 'accepted'")
+		node := f.options.Directory
+		for _, name := range []string{"identity.pem", "store/station/tips/a", "data/a"} {
+			f.writeFile(name, "x")
+		}
+		requireNoError(t, os.Symlink("store/station/tips", filepath.Join(node, "link")))
+		own, err := config.FindOwnDirectories(vfs.OS, node)
+		requireNoError(t, err)
+		f.options.Directory, f.options.ExcludedDirectories = filepath.Join(node, directory), own
+		f.advanceMinutes(2)
+		settings := config.Config{Watches: []config.Watch{{Directory: directory}}}
+		checkErr := settings.CheckPaths(vfs.OS, node, fleet.RoleStation)
+		if (checkErr != nil) != isOwn || (f.GetSummary().Err != nil) != isOwn || (f.attemptCount == 0) != isOwn {
+			t.Errorf("directory=%q: CheckPaths = %v, scan error = %v, %d acceptances, expected refusal=%t", directory, checkErr, f.GetSummary().Err, f.attemptCount, isOwn)
+		}
+	}
+}
+
+func TestMappedWriteOnTmpfsIsAccepted(t *testing.T) {
+	f := newFixture(t, "")
+	directory, err := os.MkdirTemp("/dev/shm", "courier-test")
+	if err != nil {
+		t.Skip("no tmpfs:", err)
+	}
+	defer os.RemoveAll(directory)
+	f.options.Directory = directory
+	path := f.writeFile("a", "1")
+	f.advanceMinutes(3)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireNoError(t, err)
+	mapping, err := syscall.Mmap(int(file.Fd()), 0, 1, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	requireNoError(t, err)
+	if string(mapping) == "1" { // The read maps the page, so the write causes no fault.
+		mapping[0] = '2'
+	}
+	requireNoError(t, syscall.Munmap(mapping))
+	requireNoError(t, file.Close())
+	f.advanceMinutes(3)
+	f.requireAccepted(1, 1)
+	if f.latest["a"].SHA256 != sha256.Sum256([]byte("2")) {
+		t.Error("the newest version lacks the mapped write")
+	}
+}

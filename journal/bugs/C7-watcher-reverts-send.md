@@ -1,0 +1,13 @@
+# A watcher reverted a sent correction
+
+**Found by.** Entry 2 of the ingest report, by an independent tester (a model).
+
+**How it showed.** A watcher reverted a sent correction.
+
+**Cause.** It compared only with the newest version.
+
+**Fix.** It also compares with the newest version from its own source.
+
+**Cost.** A history scan per superseded file and start.
+
+**Tests.** `TestUnchangedWatchedFileDoesNotRevertSentVersion`.
