@@ -18,6 +18,7 @@ func TestRecover(t *testing.T) {
 	for name, check := range map[string]func(*procedure){
 		"healthy nodes":                   checkHealthyNodes,
 		"replaced disks":                  checkReplacedDisks,
+		"protected file of a lost store":  checkProtectedFileIsNotExpired,
 		"replaced base":                   checkReplacedBase,
 		"upload backlog":                  checkLostUploadBacklog,
 		"refused key":                     checkRefusedKey,
@@ -70,8 +71,12 @@ func (p *procedure) resumeDelivery() {
 	if count := p.base.GetStatus().PendingFiles; count != 1 {
 		p.Fatalf("the base has %d pending files without the approval of resume, expected 1", count)
 	}
-	p.runRecover(p.base, 0, "resumed delivery", "--ignore-missing", "--approve", "resume,accept-history")
+	p.runRecover(p.base, 1, "resumed delivery\nnext +repeat this command after a round trip", "--ignore-missing", "--approve", "resume,accept-history")
 	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
+	clitest.WaitUntil(p, "recover needs only accept-history", func() bool {
+		makeRoundTrip(p.relay, p.station, p.base)
+		return p.base.Run("recover", "--ignore-missing", "--approve", "accept-history").ExitCode == 0
+	})
 }
 
 // finishBaseRecovery repeats the command after each round trip, as the runbook says.
@@ -127,6 +132,7 @@ func checkReplacedDisks(p *procedure) {
 	p.runRecover(p.station, 1, "after a relay that knew this station", "--approve", "expire")
 	p.station.Send("--root", p.sourceDirectory, p.sourceDirectory)
 	makeRoundTrip(drone, p.station, p.base)
+	p.relay.Visit(p.station) // Every relay must report that it has too few pieces.
 	p.runRecover(p.station, 1, "(?s)copy of 1 file.*--approve expire")
 	p.runRecover(p.station, 0, "expired 1 file", "--approve", "expire")
 	p.requireDelivery()
@@ -139,6 +145,25 @@ func checkReplacedDisks(p *procedure) {
 	p.finishBaseRecovery()
 	p.requireMatch(p.base.MustRun("request", "list"), "^$")
 	p.requireDelivery()
+}
+
+func checkProtectedFileIsNotExpired(p *procedure) {
+	drone := p.fleet.AddNode("drone", "relay", "--quota", "1MB").Start()
+	makeRoundTrip(p.relay, p.station, p.base)
+	p.sendFile("carried", 3_000_000)
+	drone.Visit(p.station) // It learns of the file, but not of the truck's pieces.
+	p.relay.Visit(p.station)
+	p.station.Stop()
+	p.removeAll(p.station, "store")
+	time.Sleep(2 * time.Second) // Reports are dated in seconds.
+	p.runRecover(p.station, 0, "created the store", "--approve", "new-store")
+	drone.Visit(p.station.Start())
+	p.runRecover(p.station, 1, "have not reported since the loss: truck-07", "--approve", "expire")
+	p.relay.Visit(p.station)
+	p.runRecover(p.station, 1, "other nodes have enough pieces", "--approve", "expire")
+	drone.Visit(p.base)
+	p.requireDelivery()
+	p.runRecover(p.station, 0, "done")
 }
 
 // replaceBaseComputer keeps courier.toml, and the directories that lostDirectories does not name.
@@ -267,6 +292,8 @@ func checkSalvage(p *procedure) {
 	p.runRecover(p.base, 0, "moved .*delivery-log", "--salvage", damagedDirectory, "--approve", "salvage")
 	p.runRecover(p.base, 0, "nothing to salvage", "--salvage", damagedDirectory, "--approve", "salvage")
 	p.base.Start()
+	p.runRecover(p.base, 1, "(?s)this base was restored.*2 intact files")
+	makeRoundTrip(p.relay, p.station, p.base)
 	p.sendFile("after the restore", 1000)
 	p.requireDelivery()
 	p.runRecover(p.base, 0, "3 intact files")

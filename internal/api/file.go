@@ -57,6 +57,8 @@ type File struct {
 	Arrival *Arrival `json:"arrival,omitempty"`
 	// IsExpedited reports that a request makes every node rank the pending file as urgent.
 	IsExpedited bool `json:"expedited,omitempty"`
+	// IsHeld reports a pending file that a restored base will not deliver without an operator or its station's answer.
+	IsHeld bool `json:"held,omitempty"`
 	// Destination is where the base wrote the file.
 	Destination Path `json:"destination,omitempty"`
 

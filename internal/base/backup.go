@@ -13,6 +13,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/identity"
 	"courier/internal/storage/vfs"
 )
 
@@ -42,7 +43,10 @@ func WriteBackup(fileSystem vfs.FS, directory string, settings config.Config, de
 			b.excluded = append(b.excluded, info)
 		}
 	}
-	if err := b.copyChildren(directory, partial); err != nil {
+	if err = b.copyChildren(directory, partial); err == nil {
+		err = b.checkCopy(directory, partial, settings)
+	}
+	if err != nil {
 		return 0, fmt.Errorf("copy %s to %s: %w", directory, partial, errors.Join(err, b.removeChildren(partial)))
 	}
 	if err := fileSystem.RenameNoReplace(partial, destination); err != nil {
@@ -56,6 +60,20 @@ type backup struct {
 	lockPath   string
 	excluded   []fs.FileInfo // also the directories that were entered, so that a cycle of links ends
 	sizeBytes  int64
+}
+
+// checkCopy fails if the copy in partial lacks the history, or the target of a link to the key or the settings.
+func (b *backup) checkCopy(directory, partial string, settings config.Config) error {
+	if _, err := b.fileSystem.Stat(BuildLayout(partial, settings).GetIndexPath()); err != nil {
+		return fmt.Errorf("the history %s was not copied; check that its disk is mounted: %w", BuildLayout(directory, settings).GetIndexPath(), err)
+	}
+	for _, name := range []string{identity.FileName, config.FileName} {
+		_, sourceErr := b.fileSystem.Lstat(filepath.Join(directory, name))
+		if _, err := b.fileSystem.Stat(filepath.Join(partial, name)); sourceErr == nil && err != nil {
+			return fmt.Errorf("%s was not copied; check that its disk is mounted: %w", name, err)
+		}
+	}
+	return nil
 }
 
 // lockDirectory creates partial, or reuses it if it is empty or a failed backup has left it.

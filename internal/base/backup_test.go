@@ -13,9 +13,24 @@ import (
 	"courier/internal/storage/vfs"
 )
 
+func TestBackupFailsIfALinkedDiskIsNotMounted(t *testing.T) {
+	for _, name := range []string{"store", "store/base", "identity.pem", "courier.toml"} {
+		directory, destination := t.TempDir(), filepath.Join(t.TempDir(), "backup")
+		link := filepath.Join(directory, name)
+		files := fstest.MapFS{"store/base/index.log": {}, "identity.pem": {}, "courier.toml": {}}
+		if err := errors.Join(os.CopyFS(directory, files), os.RemoveAll(link), os.Symlink("unmounted/target", link)); err != nil {
+			t.Fatal(err)
+		}
+		_, err := base.WriteBackup(vfs.OS, directory, config.Config{OutputDirectory: "delivered"}, destination)
+		if _, statErr := os.Stat(destination); err == nil || statErr == nil {
+			t.Errorf("without %s, WriteBackup returned %v and Stat %v, expected an error and no backup", name, err, statErr)
+		}
+	}
+}
+
 func TestBackupReplacesOnlyThePartialCopyOfAFailedBackup(t *testing.T) {
 	root := t.TempDir()
-	if err := os.CopyFS(root, fstest.MapFS{"node/a/removed": {}, "node/api.json": {}, "node/z": {}, "other.partial/notes": {}}); err != nil {
+	if err := os.CopyFS(root, fstest.MapFS{"node/a/removed": {}, "node/api.json": {}, "node/store/base/index.log": {}, "node/z": {}, "other.partial/notes": {}}); err != nil {
 		t.Fatal(err)
 	}
 	writeBackup := func(fileSystem vfs.FS, name string) error {
@@ -35,8 +50,8 @@ func TestBackupReplacesOnlyThePartialCopyOfAFailedBackup(t *testing.T) {
 	if err := errors.Join(os.RemoveAll(filepath.Join(root, "node/a")), writeBackup(vfs.OS, "backup")); err != nil {
 		t.Fatalf("the retry failed: %v", err)
 	}
-	if children, err := os.ReadDir(filepath.Join(root, "backup")); len(children) != 1 || children[0].Name() != "z" {
-		t.Errorf("the backup has %v (error %v), expected only z", children, err)
+	if children, err := os.ReadDir(filepath.Join(root, "backup")); len(children) != 2 || children[0].Name() != "store" || children[1].Name() != "z" {
+		t.Errorf("the backup has %v (error %v), expected only store and z", children, err)
 	}
 	err := writeBackup(vfs.OS, "other")
 	if _, statErr := os.Stat(filepath.Join(root, "other.partial/notes")); err == nil || statErr != nil {

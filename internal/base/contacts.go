@@ -15,9 +15,11 @@ import (
 // contactLogInterval is the least time between two updates of the contact log.
 const contactLogInterval = time.Second
 
-// logContacts keeps the contact log up to date with the ledger until ctx ends.
+// logContacts keeps the contact log up to date with the ledger until ctx ends. Its last update follows
+// that end, so that the next start has nothing to write.
 func (s *Service) logContacts(ctx context.Context) {
-	for hasFailed := false; ctx.Err() == nil; {
+	for hasFailed, isLast := false, false; !isLast; {
+		isLast = ctx.Err() != nil
 		pause := time.After(contactLogInterval)
 		changed, err := s.updateContactLog()
 		if err != nil && !hasFailed {

@@ -101,6 +101,10 @@ func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes
 	if undelivered.isPending() {
 		s.AddDiagnosis(&file, undelivered.convertToPending(), baseFreeBytes)
 		s.addOutlook(&file, undelivered)
+		file.IsHeld = s.Node.IsHeld(cmp.Or(undelivered.Replaces, undelivered.ID))
+		if undelivered.isInquiry() && file.State != fleet.FileSourceLost {
+			file.State = fleet.FileReconciling
+		}
 	} else if undelivered.state == fleet.FileDelivered {
 		s.AddArchival(&file, undelivered.ID)
 	}

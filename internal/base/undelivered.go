@@ -28,6 +28,10 @@ type undeliveredFile struct {
 
 func (f undeliveredFile) isVersion() bool { return cmp.Or(f.Replaces, f.ID).IsFile() }
 
+func (f undeliveredFile) isInquiry() bool {
+	return f.Reason == catalogue.ReasonInquiry || f.staged != nil && f.staged.IsInquiry
+}
+
 func (f undeliveredFile) isPending() bool {
 	return f.state == fleet.FileAccepted || f.state == fleet.FileSourceLost
 }

@@ -24,8 +24,6 @@ const (
 	exceptionPauseFactor = 200
 	// catalogueTimeout limits how long a contact waits for the catalogue. The rest follows during it.
 	catalogueTimeout = 100 * time.Millisecond
-	// inquiryReason is also what the base lists once the station has abandoned an inquiry.
-	inquiryReason = "not accepted: the station only asked whether the base had this file, and kept no copy"
 )
 
 // cataloguePublisher is the store's observer. It notes the files that the catalogue may lack.
@@ -97,7 +95,7 @@ func (s *Service) publishNextRange() bool {
 	for _, file := range s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
 		entry := newCatalogueEntry(file, fleet.FileAccepted, "")
 		if file.IsInquiry {
-			entry.Reason = inquiryReason
+			entry.Reason = catalogue.ReasonInquiry
 		}
 		if file.PayloadID != file.ID {
 			entry.ID, entry.Replaces = file.PayloadID, file.ID

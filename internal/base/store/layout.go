@@ -53,17 +53,20 @@ func (l Layout) ListContentDirectories() []string {
 	}
 }
 
-// ListAckedDirectories returns the directories that have acked bytes, and last the one with the delivery log.
+// ListAckedDirectories returns the directories that have acked bytes or the intent of a delivery, and last the one with the delivery log.
 func (l Layout) ListAckedDirectories() []string {
-	return []string{l.OutputDirectory, l.versionsDirectory(), l.unconfirmedDirectory(), l.basisDirectory(), l.logDirectory()}
+	return append(l.ListContentDirectories(), l.logDirectory())
 }
 
 func (l Layout) stagedPath(id manifest.FileID, suffix string) string {
 	return filepath.Join(l.stagingDirectory(), id.String()+suffix)
 }
 
+// GetIndexPath returns the replica of the history that is in IndexDirectory.
+func (l Layout) GetIndexPath() string { return filepath.Join(l.IndexDirectory, "index.log") }
+
 func (l Layout) historyPaths() []string {
-	return []string{filepath.Join(l.IndexDirectory, "index.log"), l.deliveryLogPath()}
+	return []string{l.GetIndexPath(), l.deliveryLogPath()}
 }
 
 // A treePath is a path below a directory that already exists and is trusted.

@@ -79,6 +79,8 @@ type PendingFile struct {
 	HasReference     bool
 	// Err is why a file that has enough pieces is not delivered, or nil.
 	Err error
+	// IsInquiry reports that the pieces have only the hash of a file that its station has not stored.
+	IsInquiry bool
 }
 
 // ListPending returns the staged files that match filter, in no particular order.
@@ -90,7 +92,8 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 		if !file.state.hasBlocks() || file.isAbandoned() || !filter.Matches(file.getFileID(), file.AcceptedAt, file.secret.Path) {
 			continue
 		}
-		described := PendingFile{history.NewEntry(file.Header, file.secret), id, file.K, file.LossTolerance, file.reported, file.secret.Delta.HasReference(), file.err}
+		described := PendingFile{history.NewEntry(file.Header, file.secret), id, file.K, file.LossTolerance, file.reported, file.secret.Delta.HasReference(), file.err,
+			file.secret.Delta != nil && file.secret.Delta.Kind == manifest.DeltaInquiry}
 		if errors.As(file.err, new(dependencyError)) {
 			described.Err = nil
 		}

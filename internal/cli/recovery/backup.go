@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"courier/internal/base"
@@ -80,6 +81,14 @@ func (r *recovery) salvageDirectories(settings config.Config, hasRun bool) error
 	case !r.proposeStep(StepSalvage, "move those directories here, and keep the backup's under other names. "+
 		"They must be from the base that ran last, or files can be delivered twice."):
 		return ErrUnfinished
+	}
+	// Nothing proves that the surviving log is complete, so its lineage must not make the backup count as the original.
+	for _, directory := range base.BuildLayout(r.SalvageDirectory, settings).ListHistoryDirectories() {
+		if slices.ContainsFunc(moves, func(m move) bool { return m.source == directory }) {
+			if err := lineage.CreateRestored(vfs.OS, directory); err != nil {
+				return err
+			}
+		}
 	}
 	for _, move := range moves {
 		if err := r.replaceDirectory(move.source, move.destination); err != nil {

@@ -13,10 +13,24 @@ const resumeRisk = "A file whose ack has not returned can then be delivered twic
 
 // recoverBase resumes delivery, and asks the stations for the delivered files that the base lacks.
 func (r *recovery) recoverBase(ctx context.Context) error {
-	if r.hasWarning("history_lost") && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. "+
+	var held []api.File
+	err := r.client.ListFiles(ctx, api.FileQuery{OmitsHistory: true}, func(file api.File) error {
+		if file.IsHeld {
+			held = append(held, file)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	r.printFiles("found", "the base holds back, or will on arrival, %s", held)
+	if (r.hasWarning("history_lost") || len(held) > 0) && r.proposeStep(StepResume, "deliver the files that an earlier base may have delivered. "+
 		"New files need only a round trip, not this step. %s", resumeRisk) {
 		if err := r.confirmBase(ctx, api.Confirmation{}, "resumed delivery"); err != nil {
 			return err
+		}
+		if len(held) > 0 { // Their delivery, which has only begun, decides which steps remain.
+			r.deferWork("repeat this command after a round trip")
 		}
 	}
 	if err := r.requestAbsentFiles(ctx); err != nil {

@@ -150,7 +150,7 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		path            api.Path
 	}
 	duplicateIDs, isResent, isRewritten := map[contentKey][]string{}, map[string]bool{}, map[string]bool{}
-	isHistoryIncomplete := r.hasWarning("history_incomplete")
+	isHistoryIncomplete, archivedMissingCount := r.hasWarning("history_incomplete"), 0
 	err = r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered}, func(file api.File) error {
 		if file.ResendOf != "" {
 			isResent[file.ResendOf] = true
@@ -172,9 +172,15 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		if isDamaged || isMissing {
 			file.Reason = string(cmp.Or(result, api.VerifyMissing))
 			absent = append(absent, absentFile{File: file})
+		} else if result == api.VerifyMissing && !file.ArchivedAt.IsZero() {
+			archivedMissingCount++
 		}
 		return nil
 	})
+	if archivedMissingCount > 0 {
+		r.printLine("found", "the base no longer has %s for which the delivery hook had succeeded; if that hook keeps no copy, "+
+			"fetch them with 'courier request resend'", display.FormatCount(archivedMissingCount, "file"))
+	}
 	// A resend stands for its original. A duplicate has no file, and only shows that a recorded copy stands for an unrecorded one.
 	absent = slices.DeleteFunc(absent, func(file absentFile) bool { return isRewritten[file.ID] || isResent[file.ID] && file.SHA256 == "" })
 	for index, file := range absent {

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"courier/internal/api"
-	"courier/internal/fleet"
 	"courier/internal/format/display"
 )
 
@@ -15,11 +14,11 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 		return nil
 	}
 	var deliverable, lost []api.File
-	err := r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileSourceLost}, func(file api.File) error {
-		// A file that the store has no record of has no ReasonCode.
-		if file.ReasonCode == "" || file.ReasonCode == api.ReasonSourceLost {
+	err := api.RecoverabilityEndpoint.Stream(ctx, r.client, api.Empty{}, func(result api.Recoverability) error {
+		if file := result.File; result.IsUnrecoverable {
 			lost = append(lost, file)
 		} else {
+			file.Reason = result.RecoveryNote
 			deliverable = append(deliverable, file)
 		}
 		return nil
@@ -28,16 +27,17 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 		return err
 	}
 	if len(deliverable) > 0 {
-		r.printFiles("found", "other nodes have enough pieces of %s that the station has lost", deliverable)
-		r.deferWork("repeat this command after a round trip")
+		r.printFiles("found", "other nodes may still deliver %s that the station has lost", deliverable)
+		r.deferWork("repeat this command after a round trip; run 'courier relay mark' for each relay that is lost, " +
+			"and 'courier recover' at the base if it has the pieces and does not deliver")
 	}
 	if len(lost) == 0 {
 		return nil
 	}
 	r.printFiles("lost", "the station's copy of %s without an ack", lost)
 	r.printLine("note", "watched files that still exist are accepted again automatically; repeat 'courier send' for the others")
-	if !r.proposeStep(StepExpire, "give those IDs up for good, so that relays free their pieces. The pieces may still deliver a file, "+
-		"so first let every relay call at the base and return. Last news from the base: %s.", display.FormatAge(r.status.Time, r.status.BaseNewsAt)) {
+	if !r.proposeStep(StepExpire, "give those IDs up for good, so that relays free their pieces. The relays in service have too few of them, "+
+		"but a relay that is marked lost, or that no node has heard of, may have more. Last news from the base: %s.", display.FormatAge(r.status.Time, r.status.BaseNewsAt)) {
 		return nil
 	}
 	expired, err := r.client.ExpireFiles(ctx, listIDs(lost))

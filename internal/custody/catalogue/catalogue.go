@@ -46,6 +46,9 @@ const ReasonUnknownFile = "the station has no record of file "
 // is part of the wire format, because a released base cannot read a record that has a new state.
 const ReasonResendArchived = "its resend is archived"
 
+// ReasonInquiry marks the pending entry of a file that its station has not stored. It is part of the wire format.
+const ReasonInquiry = "not accepted: the station only asked whether the base had this file, and kept no copy"
+
 // encodedStates has the states of an [Entry]. Their indexes are part of the wire format.
 var encodedStates = []fleet.FileState{
 	fleet.FileAccepted,
