@@ -136,7 +136,7 @@ func TestEveryNamedTestExists(t *testing.T) {
 func TestEveryJournalEntryIsIndexed(t *testing.T) {
 	rowCounts := map[string]int{}
 	for _, name := range findSubmatches(`(?m)^\| \[[^\]]+\]\(([^)]+)\)`, readText(t, journalIndexPath)) {
-		rowCounts[name]++
+		rowCounts[filepath.Base(name)]++
 	}
 	for path := range readFiles(t, filepath.Dir(journalIndexPath), ".md") {
 		if rowCount := rowCounts[filepath.Base(path)]; rowCount != 1 && path != journalIndexPath {
