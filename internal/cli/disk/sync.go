@@ -22,11 +22,7 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-const (
-	pollInterval = 100 * time.Millisecond
-	// storeFaultTimeout limits the wait for a check of a failing store. A bad sector is given up sooner.
-	storeFaultTimeout = 2 * time.Minute
-)
+const pollInterval = 100 * time.Millisecond
 
 // Options configures [Sync].
 type Options struct {
@@ -98,33 +94,28 @@ func runContact(ctx context.Context, relay api.Node, options Options) (api.Statu
 	if _, err := relay.Connect(ctx, options.PeerAddress); err != nil {
 		return api.Status{}, err
 	}
-	for lastHealthyAt, wasBusy := time.Now(), true; ; time.Sleep(pollInterval) {
+	for ; ; time.Sleep(pollInterval) {
 		status, err := relay.GetStatus(ctx)
-		if status.Departure.State != api.DepartureFault {
-			lastHealthyAt = time.Now()
-		}
 		switch {
 		case err != nil:
 			return status, err
 		case len(status.Contacts) == 0:
 			return status, errors.New("the contact ended before it was done; what was copied is kept, so repeat the command")
-		case status.Contacts[0].Done && (!wasBusy && !status.IsCheckingStore() || time.Since(lastHealthyAt) > storeFaultTimeout):
-			return status, checkFinalStatus(status)
+		case status.Contacts[0].Done:
+			return checkFinalStatus(ctx, relay)
 		}
-		wasBusy = status.IsCheckingStore() || !status.Contacts[0].Done // the parts of one status are not simultaneous
 		options.ReportProgress(status)
 	}
 }
 
-// checkFinalStatus returns an error if the contact is idle because of a fault or a blocked peer.
-func checkFinalStatus(status api.Status) error {
+// checkFinalStatus turns a fault into an error, because a contact is also done when the disk can
+// store nothing.
+func checkFinalStatus(ctx context.Context, relay api.Node) (api.Status, error) {
+	status, err := relay.GetStatus(ctx)
 	for _, warning := range status.Warnings {
 		if warning.Severity == api.SeverityFault {
-			return errors.New(warning.Message)
+			return status, errors.New(warning.Message)
 		}
 	}
-	if status.Departure.State == api.DepartureBlocked {
-		return errors.New(status.Departure.Message)
-	}
-	return nil
+	return status, err
 }
