@@ -103,10 +103,10 @@ func (s *Service) pinFailure() error {
 }
 
 // findNextPush returns the oldest unprocessed push for this node that is complete or too large, unless an
-// earlier one blocks it. Nothing follows a push of settings until its trial has ended.
+// earlier one blocks it. Nothing follows a push that still awaits its result.
 func (s *Service) findNextPush() (next *custody.Push) {
 	saved := s.state.get()
-	if saved.Trial != nil {
+	if s.awaitsResult(saved) {
 		return nil
 	}
 	s.core.Node.WithState(func(state *node.State) {

@@ -46,9 +46,11 @@ func (s *Service) runHooks(ctx context.Context) {
 		processedCount = len(saved.Processed)
 		var err error
 		for _, pending := range saved.PendingHooks {
+			err = cmp.Or(err, s.saveHookStarts(ctx, pending, pending.HookStartCount+1))
 			for _, path := range pending.Paths {
 				err = cmp.Or(err, s.announceFile(ctx, guard, pending.origin, string(path)))
 			}
+			err = cmp.Or(err, s.saveHookStarts(ctx, pending, maxHookStarts))
 		}
 		if err == nil {
 			backoff.Reset()
@@ -60,6 +62,27 @@ func (s *Service) runHooks(ctx context.Context) {
 			s.reportResult(codeHookFailed, err)
 		}
 	}
+}
+
+// maxHookStarts keeps a hook that every run interrupts from blocking the push that repairs it.
+const maxHookStarts = 4
+
+// saveHookStarts sets HookStartCount of files, unless the node is stopping.
+func (s *Service) saveHookStarts(ctx context.Context, files arrival, count int) error {
+	if ctx.Err() != nil || files.HookStartCount >= maxHookStarts {
+		return nil
+	}
+	return s.state.update(func(state *savedState) {
+		if index := slices.IndexFunc(state.PendingHooks, func(other arrival) bool { return other.Push == files.Push }); index >= 0 {
+			state.PendingHooks[index].HookStartCount = count
+		}
+	})
+}
+
+// awaitsResult reports whether later pushes must wait for a trial, or for a complete attempt of a hook.
+func (s *Service) awaitsResult(saved *savedState) bool {
+	return saved.Trial != nil || len(s.core.Config.InboxHook) > 0 &&
+		slices.ContainsFunc(saved.PendingHooks, func(files arrival) bool { return files.HookStartCount < maxHookStarts })
 }
 
 // announceFile runs the hook for one pending file and records its success. If the hook has created a

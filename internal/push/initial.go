@@ -25,7 +25,7 @@ func (s *Service) applyInitialPushes() (err error) {
 		}
 		s.hasListedInitial = true
 	}
-	for index := 0; index < len(s.initial) && !s.state.HasTrial(); {
+	for index := 0; index < len(s.initial) && !s.awaitsResult(s.state.get()); {
 		push := s.initial[index]
 		var isExpired, isReleased bool
 		s.core.Node.WithState(func(state *node.State) {

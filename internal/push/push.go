@@ -91,6 +91,11 @@ var _ contact.Pushes = (*Service)(nil)
 // pushes do not work. Errors appear as warnings instead.
 func Open(core *role.Core, state *StateFile) *Service {
 	s := &Service{core: core, state: state, errorsByCode: map[string]error{}, preparedGenerations: map[fleet.NodeID]uint64{}}
+	previous, fingerprint := state.get(), core.Identity.GetFleetFingerprint().String()
+	state.bindFleet(fingerprint)
+	if previous.Fleet != fingerprint && len(previous.Processed)+len(previous.History) > 0 {
+		s.reportResult(codeApplyFailed, state.update(func(*savedState) {}))
+	}
 	s.pieceStore = s.newPieceStore("push")
 	err := s.openIfPresent()
 	if core.Identity.Role == fleet.RoleBase {

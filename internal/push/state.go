@@ -26,6 +26,8 @@ var stateFormat = recordlog.Format{Name: "push-state", Version: 1}
 
 // savedState is what a node has done with its pushes. A published value is immutable.
 type savedState struct {
+	// Fleet is the fingerprint of the fleet to which the sequence numbers and History belong, or "" if unknown.
+	Fleet string `json:"fleet,omitempty"`
 	// Processed has the ID of every push that the node has applied or refused.
 	Processed []string `json:"processed,omitempty"`
 	// FailureByPush has the reason for each of them that the node has refused or rolled back.
@@ -80,6 +82,8 @@ type arrival struct {
 	Paths [][]byte `json:"paths"`
 	// NeedsBinary is set until the hook has taken a binary from a push that must bring one.
 	NeedsBinary bool `json:"needs_binary,omitempty"`
+	// HookStartCount counts the interrupted attempts of the hook, and is maxHookStarts after a complete one.
+	HookStartCount int `json:"hook_start_count,omitempty"`
 }
 
 func (s *savedState) hasProcessed(id manifest.FileID) bool {
@@ -209,6 +213,20 @@ func LoadState(fileSystem vfs.FS, directory string) *StateFile {
 	state.addPushIDs()
 	f.current.Store(state)
 	return f
+}
+
+// bindFleet forgets the history and the sequence numbers of any other fleet. The next update saves that.
+func (f *StateFile) bindFleet(fingerprint string) {
+	f.updateMutex.Lock()
+	defer f.updateMutex.Unlock()
+	state := *f.get()
+	if state.Fleet != "" && state.Fleet != fingerprint {
+		state.History, state.SequenceByPath, state.TimestampByPath = nil, nil, nil
+		state.FilesSequence, state.FilesTimestamp, state.ConfigSequence, state.ConfigTimestamp = 0, 0, 0, 0
+		state.FailedSequence, state.Failure, state.NewestSequenceAtFailure = 0, "", 0
+	}
+	state.Fleet = fingerprint
+	f.current.Store(&state)
 }
 
 // CheckFormat returns an error if another version of courier has written the state in a format of its own.
