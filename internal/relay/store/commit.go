@@ -120,9 +120,12 @@ func (s *Store) flushIndex() error {
 // that it lost. It does no I/O if nothing changed. The caller holds commitMutex.
 func (s *Store) syncIndex() error {
 	s.mutex.Lock()
-	retiredCount := len(s.index.retiredExtents)
+	retiredCount, syncLog := len(s.index.retiredExtents), s.index.log.Sync
+	if len(s.unreported) > 0 {
+		syncLog = s.index.log.SyncWithMarker
+	}
 	s.mutex.Unlock()
-	if err := s.index.log.Sync(); err != nil {
+	if err := syncLog(); err != nil {
 		return err
 	}
 
