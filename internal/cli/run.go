@@ -52,6 +52,8 @@ Exit codes: 0 stopped by a signal, 1 failure, 2 invalid usage.`,
   courier run -d truck-1 --no-discovery --peer 10.0.0.2:7420 --peer 10.1.0.2:7420`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// A write to a closed log pipe then fails instead of killing the node. Hooks would inherit signal.Ignore.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			logOutput := command.ErrOrStderr()
 			logger := new(atomic.Pointer[slog.Logger])
 			options := daemon.Options{FS: vfs.OS, Clock: clock.System}
