@@ -12,3 +12,6 @@ node does not meet is silent only if the base's clock shows that too.
 **Still open.** With a clock that is ahead the route is now found, but the file stays at the station.
 
 **Tests.** `TestStationClockAheadKeepsTheRouteOfASplit`; test/cases/custody/station_clock_*_blocks_split.py.
+
+**Failed attempt.** Confirming a split by the local arrival time of each relay's profile let pieces leave the station, but the
+file still did not arrive. It was undone.
