@@ -183,27 +183,29 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [B4-forgotten-uploads](bugs/B4-forgotten-uploads.md) | B4: A kill made uploaded files lost |
 | [B5-rclone-names](bugs/B5-rclone-names.md) | B5: The rclone hook failed for some names, or uploaded another file |
 | [B8-truncated-uploads](bugs/B8-truncated-uploads.md) | B8: Timeouts left truncated files under real names |
-| [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss drops confirmed pieces (open) |
-| [C2-spool-bursts](bugs/C2-spool-bursts.md) | A short burst of spool damage lost a file |
+| [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss dropped confirmed pieces |
+| [C2-spool-bursts](bugs/C2-spool-bursts.md) | C2: A short burst of spool damage lost a file |
 | [C3-disk-outage](bugs/C3-disk-outage.md) | C3: a disk outage made a relay delete intact pieces |
 | [C4-revert-in-conflict](bugs/C4-revert-in-conflict.md) | C4: A revert that met a conflict was not stored |
 | [C5-edited-version-deleted](bugs/C5-edited-version-deleted.md) | C5: The base deleted edited versions |
-| [C6-parent-through-link](bugs/C6-parent-through-link.md) | `send ../FILE` accepted another file |
-| [C7-watcher-reverts-send](bugs/C7-watcher-reverts-send.md) | A watcher reverted a sent correction |
-| [C8-watch-of-node-directory](bugs/C8-watch-of-node-directory.md) | A watch delivered and deleted the private key |
-| [C9-tmpfs-mappings](bugs/C9-tmpfs-mappings.md) | Mapped writes on tmpfs were mixed or never sent |
+| [C6-parent-through-link](bugs/C6-parent-through-link.md) | C6: `send ../FILE` accepted another file |
+| [C7-watcher-reverts-send](bugs/C7-watcher-reverts-send.md) | C7: A watcher reverted a sent correction |
+| [C8-watch-of-node-directory](bugs/C8-watch-of-node-directory.md) | C8: A watch delivered and deleted the private key |
+| [C9-tmpfs-mappings](bugs/C9-tmpfs-mappings.md) | C9: Mapped writes on tmpfs were mixed or never sent |
 | [D1-recover-expires-protected-files](bugs/D1-recover-expires-protected-files.md) | D1: `recover` expired protected files |
 | [D10-mark-order](bugs/D10-mark-order.md) | D10: an older mark overrode a newer one |
+| [D11-repeated-repair-indexes](bugs/D11-repeated-repair-indexes.md) | D11: a restarted station repairs with the indexes of a lost relay (open) |
 | [D2-replaced-relay](bugs/D2-replaced-relay.md) | D2: the pieces of a replaced relay counted again |
 | [D3-smaller-relays](bugs/D3-smaller-relays.md) | D3: without its station, a file never crossed smaller relays |
 | [D5-wipe-during-rebuild](bugs/D5-wipe-during-rebuild.md) | D5: a retired relay was "safe to wipe" during an index rebuild |
 | [D6-inquiry-listed-as-accepted](bugs/D6-inquiry-listed-as-accepted.md) | D6: the base listed an unstored file as `accepted` |
 | [D9-false-holders](bugs/D9-false-holders.md) | D9: relays that cannot deliver counted for `protected` |
-| [E11-far-future-time](bugs/E11-far-future-time.md) | A time after the year 9999 broke `send` and `files` |
+| [E11-far-future-time](bugs/E11-far-future-time.md) | E11: A time after the year 9999 broke `send` and `files` |
 | [E2-usb-bad-sector](bugs/E2-usb-bad-sector.md) | E2: one bad sector on a USB disk blocked a file on every trip |
 | [E3-frozen-profile](bugs/E3-frozen-profile.md) | E3: an open contact froze the profile |
 | [E4-wrong-clock-blocks-split](bugs/E4-wrong-clock-blocks-split.md) | E4: a wrong station clock stopped files that must be split |
-| [E5-hung-share](bugs/E5-hung-share.md) | A hung share stopped other files |
+| [E5-hung-share](bugs/E5-hung-share.md) | E5: A hung share stopped other files |
+| [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
 | [F2-revoke-after-fleet-backup](bugs/F2-revoke-after-fleet-backup.md) | F2: `revoke` missed a key that is newer than the fleet directory |
 | [F3-staged-beyond-cut-off](bugs/F3-staged-beyond-cut-off.md) | F3: a staged file beyond the cut-off was delivered |
 | [F4-revoked-increments](bugs/F4-revoked-increments.md) | F4: a valid version waited for revoked increments |
@@ -216,6 +218,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [I2-backup-without-history](bugs/I2-backup-without-history.md) | I2: `backup` exited 0 without a history |
 | [I3-recover-done-too-early](bugs/I3-recover-done-too-early.md) | I3 and T3: `recover` printed `done` too early |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
+| [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
+| [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |

@@ -52,3 +52,13 @@ func TestDiskSyncDistrustsTheDisk(t *testing.T) {
 	requireSuccess(t, os.Symlink(t.TempDir(), filepath.Join(disk.Directory, "store", "link")))
 	requireExit(t, base.Run("disk", "sync", disk.Directory), 1, "symbolic link")
 }
+
+func TestDiskSyncFailsAtABaseThatCannotDeliver(t *testing.T) {
+	t.Parallel()
+	testFleet := clitest.NewFleet(t)
+	base, station, disk := testFleet.Base.Start(), testFleet.AddNode("station", "station").Start(), testFleet.AddNode("usb", "relay")
+	sendRandomFile(t, station, "data")
+	station.MustRun("disk", "sync", disk.Directory)
+	requireSuccess(t, os.Rename(filepath.Join(base.Directory, "delivered"), filepath.Join(base.Directory, "unmounted")))
+	requireExit(t, base.Run("disk", "sync", disk.Directory), 1, "base has a fault")
+}

@@ -32,6 +32,7 @@ const (
 // The reasons of contacts.
 const (
 	ReasonRelayFull    Reason = "relay_full"
+	ReasonRelayFault   Reason = "relay_fault"
 	ReasonRelayLost    Reason = "relay_lost"
 	ReasonRelayRetired Reason = "relay_retired"
 	ReasonDeclined     Reason = "declined"
@@ -56,6 +57,7 @@ var ReasonMessages = map[Reason]string{
 	ReasonBaseFull:       "the base has no space",
 	ReasonBaseBlocked:    "the base has enough pieces but does not deliver",
 	ReasonRelayFull:      "the relay has no space",
+	ReasonRelayFault:     "the relay has a disk error",
 	ReasonRelayLost:      "the relay is marked lost and takes no data",
 	ReasonRelayRetired:   "the relay is retired and takes no data",
 	ReasonDeclined:       "the base declined the pieces",

@@ -62,9 +62,18 @@ func syncDisk(command *cobra.Command, directory string) error {
 	} else if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.OutOrStdout(), "%s; it carries %s of %s\ndone: unmount the disk before unplugging it\n",
+	fmt.Fprintf(command.OutOrStdout(), "%s; it carries %s of %s\n",
 		formatDiskTraffic(status), display.FormatBytes(status.UsedBytes), display.FormatCount(status.PendingFiles, "file"))
-	return nil
+	if status.Departure.State != api.DepartureBlocked {
+		fmt.Fprintln(command.OutOrStdout(), "done: unmount the disk before unplugging it")
+		return nil
+	}
+	fmt.Fprintf(command.OutOrStdout(), "%s\nunmount the disk before unplugging it\n", status.Departure.Message)
+	// A base also blocks files that only wait for others, which is no failure of this sync.
+	if host, err = client.GetStatus(command.Context()); err == nil && host.Departure.State == api.DepartureFault {
+		return fmt.Errorf("%s has a %s", host.Name, host.Departure.Message)
+	}
+	return err
 }
 
 func formatDiskTraffic(status api.Status) string {

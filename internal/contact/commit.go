@@ -69,6 +69,9 @@ func (c *Contact) finishCommit(result commitResult) {
 
 func (c *Contact) reportStoreResult(err error) {
 	c.node.ReportResult(node.OperationReceive, err)
+	if err != nil && c.backoff.deadline.IsZero() && c.options.OnStoreError != nil {
+		c.options.OnStoreError()
+	}
 	if vfs.IsNoSpace(err) && !c.backoff.isDiskFull {
 		c.backoff.isDiskFull = true
 		c.backoff.start()

@@ -73,6 +73,8 @@ type Options struct {
 	Pushes Pushes
 	// OnDone, unless nil, is called whenever the contact is found done. It must not block.
 	OnDone func()
+	// OnStoreError, unless nil, is called after a write has failed, and before the contact can be done.
+	OnStoreError func()
 }
 
 // Conn is a stream whose Read and Write are encrypted and authenticated. ReadRaw and WriteRaw, which

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"regexp"
+	"slices"
 
 	"courier/internal/fleet"
 	"courier/internal/format/wire"
@@ -31,6 +32,11 @@ type Backlog struct {
 	OldestPendingAt, OldestRefusedAt, BaseNewsAt               fleet.Time
 	// HoursUntilFull is negative if it is unknown.
 	HoursUntilFull int64
+}
+
+// HasWarning reports whether h has the warning code. h may be nil.
+func (h *Health) HasWarning(code string) bool {
+	return h != nil && slices.Contains(h.WarningCodes, code)
 }
 
 // Kind implements [Body].

@@ -34,6 +34,7 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 		MinPieceBytes: int64(d.Config.MinPieceBytes),
 		Pushes:        d.pushes,
 		OnDone:        d.contacts.notifyChange,
+		OnStoreError:  d.monitor.PublishHealth,
 	})
 	d.contacts.add(c)
 	defer d.contacts.remove(c)

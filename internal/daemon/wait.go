@@ -45,7 +45,7 @@ func waitUntil(ctx context.Context, check func() (bool, <-chan struct{})) error 
 
 func (d *daemon) checkContactsDone() (bool, <-chan struct{}) {
 	changed := d.contacts.watchChanges()
-	if d.identity.Role == fleet.RoleRelay && d.getStoreStatus().IsCheckingStore() {
+	if d.identity.Role == fleet.RoleRelay && d.getStoreStatus().IsCheckingStore() || len(d.monitor.ListRebuildingPeers()) > 0 {
 		return false, changed
 	}
 	contacts, _ := d.contacts.list()

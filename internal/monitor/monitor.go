@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 const (
 	sampleInterval = time.Second
-	// healthInterval limits the reports during a lasting contact.
+	// healthInterval limits the reports of a station or the base during a lasting contact.
 	healthInterval = time.Minute
 )
 
@@ -63,6 +64,10 @@ func (m *Monitor) Run(ctx context.Context) {
 		case <-samples:
 			contacts, totals := m.ListContacts()
 			m.throughput.addSample(time.Now(), totals.SentPayloadBytes+totals.ReceivedPayloadBytes, len(selectTransferring(contacts)) > 0)
+			// A peer derives its departure state from a relay's warnings, which change rarely.
+			if len(contacts) > 0 && m.Node.Identity.Role == fleet.RoleRelay {
+				m.PublishHealth()
+			}
 		case <-refreshes:
 			m.refreshBacklogReport()
 		case <-reports:
@@ -91,7 +96,11 @@ func (m *Monitor) GetStatus() api.Status {
 
 // getLocalStatus returns the part of the status whose cost is independent of the files and the fleet.
 func (m *Monitor) getLocalStatus() api.Status {
+	rebuildingPeers := m.ListRebuildingPeers()
 	status := m.GetStoreStatus()
+	for index, contact := range status.Contacts {
+		status.Contacts[index].Done = contact.Done && !slices.Contains(rebuildingPeers, contact.Peer)
+	}
 	var storeErrors map[string]error
 	m.Node.WithState(func(s *node.State) {
 		// Whole minutes keep the health report from changing with every rounding difference.
@@ -107,6 +116,20 @@ func (m *Monitor) getLocalStatus() api.Status {
 		status.Warnings = append(status.Warnings, *warning)
 	}
 	return status
+}
+
+// ListRebuildingPeers returns the connected relays that have yet to find out which pieces they can send.
+// Their holdings precede the end of their warning, so only a later list of contacts shows which are done.
+func (m *Monitor) ListRebuildingPeers() (names []string) {
+	contacts, _ := m.ListContacts()
+	m.Node.WithState(func(s *node.State) {
+		for _, contact := range contacts {
+			if s.Ledger.GetHealth(fleet.ComputeNodeID(contact.Peer)).HasWarning("index_rebuilding") {
+				names = append(names, contact.Peer)
+			}
+		}
+	})
+	return names
 }
 
 // convertToTime maps the absent time 0 to the zero [time.Time].

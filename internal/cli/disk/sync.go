@@ -22,7 +22,11 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval = 100 * time.Millisecond
+	// storeFaultTimeout limits the wait for a check of a failing store. A bad sector is given up sooner.
+	storeFaultTimeout = 2 * time.Minute
+)
 
 // Options configures [Sync].
 type Options struct {
@@ -94,28 +98,31 @@ func runContact(ctx context.Context, relay api.Node, options Options) (api.Statu
 	if _, err := relay.Connect(ctx, options.PeerAddress); err != nil {
 		return api.Status{}, err
 	}
-	for ; ; time.Sleep(pollInterval) {
+	for lastHealthyAt, wasBusy := time.Now(), true; ; time.Sleep(pollInterval) {
 		status, err := relay.GetStatus(ctx)
+		if status.Departure.State != api.DepartureFault {
+			lastHealthyAt = time.Now()
+		}
 		switch {
 		case err != nil:
 			return status, err
 		case len(status.Contacts) == 0:
 			return status, errors.New("the contact ended before it was done; what was copied is kept, so repeat the command")
-		case status.Contacts[0].Done:
-			return checkFinalStatus(ctx, relay)
+		case status.Contacts[0].Done && (!wasBusy && !status.IsCheckingStore() || time.Since(lastHealthyAt) > storeFaultTimeout):
+			return status, checkFinalStatus(status)
 		}
+		wasBusy = status.IsCheckingStore() || !status.Contacts[0].Done // the parts of one status are not simultaneous
 		options.ReportProgress(status)
 	}
 }
 
 // checkFinalStatus turns a fault into an error, because a contact is also done when the disk can
 // store nothing.
-func checkFinalStatus(ctx context.Context, relay api.Node) (api.Status, error) {
-	status, err := relay.GetStatus(ctx)
+func checkFinalStatus(status api.Status) error {
 	for _, warning := range status.Warnings {
 		if warning.Severity == api.SeverityFault {
-			return status, errors.New(warning.Message)
+			return errors.New(warning.Message)
 		}
 	}
-	return status, err
+	return nil
 }

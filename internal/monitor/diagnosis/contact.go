@@ -22,6 +22,7 @@ type Direction struct {
 	receiverState          custody.RelayState
 	freeBytes              int64
 	isBaseKnown            bool
+	hasReceiverFault       bool
 	settled                custody.IDSet
 	holdersByChunk         map[custody.Chunk][]*custody.Record
 	isMissingByRelay       map[fleet.NodeID]bool
@@ -39,6 +40,7 @@ func CaptureDirection(s *scheduler.Scheduler, sender, receiver fleet.NodeID, fre
 		freeBytes: freeBytes, isBaseKnown: ledger.GetProfile(s.BaseID()) != nil, settled: ledger.Settled(),
 		holdersByChunk: map[custody.Chunk][]*custody.Record{}, isMissingByRelay: map[fleet.NodeID]bool{},
 	}
+	d.hasReceiverFault = ledger.GetHealth(receiver).HasWarning("store_error")
 	for chunk := range ledger.HeldChunks() {
 		d.holdersByChunk[chunk] = ledger.ListHolders(chunk)
 	}
@@ -90,6 +92,8 @@ func (d *Direction) FindRemainingWork() api.RemainingWork {
 		work.ReasonCode = api.ReasonRelayRetired
 	case isFull:
 		work.ReasonCode = api.ReasonRelayFull
+	case d.hasReceiverFault:
+		work.ReasonCode = api.ReasonRelayFault
 	default: // A further copy of a file that other relays carry is not work that is left.
 		work = api.RemainingWork{ReasonCode: api.ReasonWithheld, RemainingFiles: left.exposedCount}
 	}

@@ -123,7 +123,10 @@ func (n *Node) startService() {
 	}
 	n.requireSuccess(err)
 	service, self := n.Service, n.GetCore().Node
-	n.Monitor = monitor.New(monitor.Options{Node: self, Files: service, Clock: n.options.Clock, GetStoreStatus: n.getStoreStatus})
+	n.Monitor = monitor.New(monitor.Options{
+		Node: self, Files: service, Clock: n.options.Clock, GetStoreStatus: n.getStoreStatus,
+		ListContacts: func() ([]api.Contact, api.Traffic) { return n.contacts, api.Traffic{} },
+	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { self.Run(ctx, func() bool { return false }) })
@@ -208,7 +211,7 @@ func (n *Node) Connect(peer *Node) (disconnect func()) {
 	startSide := func(self, other *Node, conn net.Conn) *contact.Contact {
 		certificate := &other.options.Identity.Certificate
 		self.contacts = []api.Contact{{Peer: certificate.Name, PeerRole: certificate.Role.String(), Done: true}}
-		side := contact.New(self.GetCore().Node, certificate, pipeConn{conn}, contact.Options{Timeout: timeout})
+		side := contact.New(self.GetCore().Node, certificate, pipeConn{conn}, contact.Options{Timeout: timeout, OnStoreError: self.Monitor.PublishHealth})
 		group.Go(func() { _ = side.Run(ctx) }) // It always returns the reason for its end.
 		return side
 	}
