@@ -60,10 +60,12 @@ func openDeltaFleet(t *testing.T) deltaFleet {
 	return deltaFleet{openFleet(t, directory), clitest.OpenNode(t, "ridge", filepath.Join(directory, "ridge"))}
 }
 
-// extractDeltaFleet returns the archived fleet as an upgrade in place finds it, with no node started.
-func extractDeltaFleet(t *testing.T) deltaFleet {
+func extractDeltaFleet(t *testing.T) deltaFleet { return extractFleetInPlace(t, deltaStoresArchive) }
+
+// extractFleetInPlace returns the fleet in archivePath as an upgrade in place finds it, with no node started.
+func extractFleetInPlace(t *testing.T, archivePath string) deltaFleet {
 	f := openDeltaFleet(t)
-	runTar(t, "-xzf", deltaStoresArchive, "-C", f.directory)
+	runTar(t, "-xzf", archivePath, "-C", f.directory)
 	requireSuccess(t, filepath.WalkDir(f.directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && (entry.Name() == "lineage" || entry.Name() == "unoffered") {
 			markOriginal(t, path, "courier "+entry.Name()+" 1")
