@@ -136,10 +136,10 @@ func TestEveryNamedTestExists(t *testing.T) {
 func TestEveryJournalEntryIsIndexed(t *testing.T) {
 	rowCounts := map[string]int{}
 	for _, name := range findSubmatches(`(?m)^\| \[[^\]]+\]\(([^)]+)\)`, readText(t, journalIndexPath)) {
-		rowCounts[filepath.Base(name)]++
+		rowCounts[filepath.Join(filepath.Dir(journalIndexPath), name)]++
 	}
 	for path := range readFiles(t, filepath.Dir(journalIndexPath), ".md") {
-		if rowCount := rowCounts[filepath.Base(path)]; rowCount != 1 && path != journalIndexPath {
+		if rowCount := rowCounts[path]; rowCount != 1 && path != journalIndexPath {
 			t.Errorf("%s has %d rows for %s, expected 1", journalIndexPath, rowCount, path)
 		}
 	}

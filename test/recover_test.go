@@ -73,10 +73,8 @@ func (p *procedure) resumeDelivery() {
 	}
 	p.runRecover(p.base, 1, "resumed delivery\nnext +repeat this command after a round trip", "--ignore-missing", "--approve", "resume,accept-history")
 	clitest.WaitUntil(p, "the base has delivered its staged file", func() bool { return p.base.GetStatus().PendingFiles == 0 })
-	clitest.WaitUntil(p, "recover needs only accept-history", func() bool {
-		makeRoundTrip(p.relay, p.station, p.base)
-		return p.base.Run("recover", "--ignore-missing", "--approve", "accept-history").ExitCode == 0
-	})
+	makeRoundTrip(p.relay, p.station, p.base)
+	p.runRecover(p.base, 0, "(?m)^done ", "--ignore-missing", "--approve", "accept-history")
 }
 
 // finishBaseRecovery repeats the command after each round trip, as the runbook says.
@@ -132,7 +130,11 @@ func checkReplacedDisks(p *procedure) {
 	p.runRecover(p.station, 1, "after a relay that knew this station", "--approve", "expire")
 	p.station.Send("--root", p.sourceDirectory, p.sourceDirectory)
 	makeRoundTrip(drone, p.station, p.base)
-	p.relay.Visit(p.station) // Every relay must report that it has too few pieces.
+	for range 2 { // Every node must answer two queries.
+		p.runRecover(p.station, 1, "have not answered the station's query: base, drone, truck-07", "--approve", "expire")
+		p.relay.Visit(p.station)
+		makeRoundTrip(drone, p.station, p.base)
+	}
 	p.runRecover(p.station, 1, "(?s)copy of 1 file.*--approve expire")
 	p.runRecover(p.station, 0, "expired 1 file", "--approve", "expire")
 	p.requireDelivery()
@@ -155,10 +157,9 @@ func checkProtectedFileIsNotExpired(p *procedure) {
 	p.relay.Visit(p.station)
 	p.station.Stop()
 	p.removeAll(p.station, "store")
-	time.Sleep(2 * time.Second) // Reports are dated in seconds.
 	p.runRecover(p.station, 0, "created the store", "--approve", "new-store")
 	drone.Visit(p.station.Start())
-	p.runRecover(p.station, 1, "have not reported since the loss: truck-07", "--approve", "expire")
+	p.runRecover(p.station, 1, "have not answered the station's query: .*truck-07", "--approve", "expire")
 	p.relay.Visit(p.station)
 	p.runRecover(p.station, 1, "other nodes have enough pieces", "--approve", "expire")
 	drone.Visit(p.base)

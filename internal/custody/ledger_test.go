@@ -269,6 +269,8 @@ func FuzzDecodeRecord(f *testing.F) {
 		&PatternMatches{1, files},
 		&Stranded{SizeBytes: 9, ExceedsBase: true},
 		&RestoredRuns{9, []fleet.Epoch{3, 1}},
+		&PieceQuery{7, NewIDSet(manifest.FileID{Station: 1, Epoch: 2, Sequence: 3})},
+		&PieceReport{1, 7, []fleet.NodeID{4}, PieceTable{{Station: 1, Epoch: 2, Sequence: 3}: {4, piece.NewIndexRange(1, 3)}}},
 		&BasisAllowance{SizeBytes: 9},
 		&BasisList{Station: 7, Contents: NewEpochSet(7, 1)},
 		&Claims{Time: 7, Files: []Claim{{SizeBytes: 9}}, Split: Split{State: SplitActive, Assignments: []Assignment{{Relay: 2}}}},

@@ -57,6 +57,8 @@ const (
 	KindPushReplay       Kind = 41
 	KindSettings         Kind = 42
 	KindLog              Kind = 43
+	KindPieceQuery       Kind = 50
+	KindPieceReport      Kind = 51
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -93,6 +95,8 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindPushReplay:       readPushReplay,
 	KindSettings:         newReadbackReader(KindSettings),
 	KindLog:              newReadbackReader(KindLog),
+	KindPieceQuery:       readPieceQuery,
+	KindPieceReport:      readPieceReport,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

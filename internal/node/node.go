@@ -222,6 +222,7 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 		}
 	})
 	n.answerTakeover(clearance)
+	n.answerPieceQueries()
 	return valid, firstErr
 }
 

@@ -34,6 +34,7 @@ type cataloguePublisher struct {
 	addedIDs     []manifest.FileID
 	exceptions   exceptionReport
 	watches      watchReport
+	pieceQuery   pieceQueryState
 }
 
 func (p *cataloguePublisher) AddSource(header manifest.Header) {
@@ -63,6 +64,7 @@ func (p *cataloguePublisher) takeAddedID() (id manifest.FileID, isFound bool) {
 // PrepareContact implements [role.Service].
 func (s *Service) PrepareContact(ctx context.Context) {
 	s.prepareIncrements(ctx)
+	s.advancePieceQuery()
 	ctx, cancel := context.WithTimeout(ctx, catalogueTimeout)
 	defer cancel()
 	s.publishCatalogue(ctx)

@@ -114,7 +114,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 func (s *Service) RegisterEndpoints(server *api.Server) {
 	s.Core.RegisterEndpoints(server)
 	api.ScanEndpoint.Handle(server, s.ScanWatches)
-	api.RecoverabilityEndpoint.HandleStream(server, s.listRecoverability)
+	api.RecoverabilityEndpoint.HandleStream(server, s.ListRecoverability)
 }
 
 // Run watches directories, reports to the base and serves its requests until ctx ends.

@@ -11,50 +11,8 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
-	"courier/internal/role"
 	"courier/internal/scheduler"
 )
-
-// lossEvidence is what applies to every source-lost file of one listing.
-type lossEvidence struct {
-	// unreportedRelays may have pieces that the ledger does not show.
-	unreportedRelays []string
-	// hasCompleteUnknownPart reports a part that the store lacks and that may replace any unknown file.
-	hasCompleteUnknownPart bool
-}
-
-func (s *Service) collectLossEvidence() (evidence lossEvidence) {
-	versions, parts := s.listUnknownIDs()
-	lostAt := s.Node.Lineage.GetRestoredAt()
-	if len(versions)+len(parts) > 0 { // A restored disk image has no RestoredAt.
-		lostAt = cmp.Or(lostAt, s.Clock.Now().Add(-s.Clock.Uptime()))
-	}
-	s.Node.WithState(func(state *node.State) {
-		evidence.hasCompleteUnknownPart = slices.ContainsFunc(parts, func(id manifest.FileID) bool { return hasEnoughPieces(state.Scheduler, id) })
-		for _, relay := range role.ListCertificates(s.Node, state) {
-			isInService := relay.Role == fleet.RoleRelay && !s.Node.Keyring.IsRevoked(relay.ID) && state.Ledger.GetMark(relay.ID).State != custody.RelayLost
-			if isInService && !s.hasReportedSince(state.Ledger, relay.ID, fleet.ConvertTime(lostAt)) {
-				evidence.unreportedRelays = append(evidence.unreportedRelays, relay.Name)
-			}
-		}
-	})
-	slices.Sort(evidence.unreportedRelays)
-	evidence.unreportedRelays = slices.Compact(evidence.unreportedRelays)
-	return evidence
-}
-
-// hasReportedSince also requires a report after each contact with this station that was cut during a transfer.
-func (s *Service) hasReportedSince(ledger *custody.Ledger, relay fleet.NodeID, since fleet.Time) bool {
-	if own := ledger.GetProfile(s.Identity.ID); own != nil {
-		for _, visit := range own.Visits {
-			if visit.Peer == relay && visit.IsCut {
-				since = max(since, visit.End())
-			}
-		}
-	}
-	profile := ledger.GetProfile(relay)
-	return profile != nil && profile.Time >= since
-}
 
 // hasEnoughPieces is mayArrive for a payload whose k only its holders know.
 func hasEnoughPieces(s *scheduler.Scheduler, id manifest.FileID) bool {
@@ -68,27 +26,43 @@ func hasEnoughPieces(s *scheduler.Scheduler, id manifest.FileID) bool {
 	})
 }
 
-// listRecoverability implements [api.RecoverabilityEndpoint].
-func (s *Service) listRecoverability(ctx context.Context, _ api.Empty, emit func(api.Recoverability) error) error {
-	evidence := s.collectLossEvidence()
-	return s.ListFiles(ctx, api.FileQuery{State: fleet.FileSourceLost}, func(file api.File) error {
+// ListRecoverability implements [api.RecoverabilityEndpoint]. Holdings can be stale, so it queries the fleet for each
+// payload of which they show too few pieces.
+func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func(api.Recoverability) error) error {
+	var files []api.File
+	var payloadIDs []manifest.FileID
+	err := s.ListFiles(ctx, api.FileQuery{State: fleet.FileSourceLost}, func(file api.File) error {
 		payloadID, err := manifest.ParseFileID(cmp.Or(file.ReplacementID, file.ID))
-		if err != nil {
-			return err
-		}
-		var hasPieces bool
-		s.Node.WithState(func(state *node.State) { hasPieces = hasEnoughPieces(state.Scheduler, payloadID) })
+		files, payloadIDs = append(files, file), append(payloadIDs, payloadID)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	_, partIDs := s.listUnknownIDs() // Any of them may replace any unknown file.
+	var candidates custody.IDSet
+	s.Node.WithState(func(state *node.State) {
+		isComplete := func(id manifest.FileID) bool { return hasEnoughPieces(state.Scheduler, id) }
+		candidates = custody.NewIDSet(slices.DeleteFunc(slices.Concat(payloadIDs, partIDs), isComplete)...)
+	})
+	incomplete, awaitedNames := s.queryPieces(candidates)
+	parts := custody.NewIDSet(partIDs...)
+	hasCompletePart, hasUncountedPart := !parts.Subtract(candidates).IsEmpty(), !parts.Subtract(incomplete).IsEmpty()
+	for index, file := range files {
 		result := api.Recoverability{File: file}
 		switch isUnknown := file.Path == ""; {
-		case hasPieces:
+		case !candidates.Contains(payloadIDs[index]):
 			result.RecoveryNote = "other nodes have enough pieces"
-		case isUnknown && evidence.hasCompleteUnknownPart:
+		case isUnknown && hasCompletePart:
 			result.RecoveryNote = "other nodes have enough pieces of a payload that may replace it"
-		case len(evidence.unreportedRelays) > 0:
-			result.RecoveryNote = "its pieces may be on relays that have not reported since the loss: " + strings.Join(evidence.unreportedRelays, ", ")
+		case !incomplete.Contains(payloadIDs[index]) || isUnknown && hasUncountedPart:
+			result.RecoveryNote = "its pieces may be on nodes that have not answered the station's query: " + strings.Join(awaitedNames, ", ")
 		default:
 			result.IsUnrecoverable = true
 		}
-		return emit(result)
-	})
+		if err := emit(result); err != nil {
+			return err
+		}
+	}
+	return nil
 }

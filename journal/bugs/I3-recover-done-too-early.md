@@ -14,6 +14,6 @@ Offering a resend of missing archived files was rejected: with a hook that moves
 
 **Left.** Entry 16: a damaged file whose newer version is in a path conflict.
 
-**Tests.** `TestRecover/moved_base`, whose helper expected exit code 0 directly after `resume`. It now expects 1, and then 0 without
-the approval of `accept-versions`. `test/cases/recovery/recover_done_before_uncleared_file_arrives.py` and
+**Tests.** `TestRecover/moved_base`, whose helper expected exit code 0 directly after `resume`. It now expects 1, and after
+exactly one round trip 0, without the approval of `accept-versions`. `test/cases/recovery/recover_done_before_uncleared_file_arrives.py` and
 `recover_ignores_missing_files_with_true_hook.py` show the other two rows.

@@ -28,7 +28,8 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 	}
 	if len(deliverable) > 0 {
 		r.printFiles("found", "other nodes may still deliver %s that the station has lost", deliverable)
-		r.deferWork("repeat this command after a round trip; run 'courier relay mark' for each relay that is lost, " +
+		r.deferWork("let every relay call at the base and return, and repeat this command; it takes two such rounds to show that a file is lost. " +
+			"Upgrade the nodes of release 0.3.0 or earlier, which do not answer. Run 'courier relay mark' for each relay that is lost, " +
 			"and 'courier recover' at the base if it has the pieces and does not deliver")
 	}
 	if len(lost) == 0 {
@@ -37,7 +38,8 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 	r.printFiles("lost", "the station's copy of %s without an ack", lost)
 	r.printLine("note", "watched files that still exist are accepted again automatically; repeat 'courier send' for the others")
 	if !r.proposeStep(StepExpire, "give those IDs up for good, so that relays free their pieces. The relays in service have too few of them, "+
-		"but a relay that is marked lost, or that no node has heard of, may have more. Last news from the base: %s.", display.FormatAge(r.status.Time, r.status.BaseNewsAt)) {
+		"but a relay that is marked lost, or that no node has heard of, may have more: if one may return, first let it call at the base. "+
+		"Last news from the base: %s.", display.FormatAge(r.status.Time, r.status.BaseNewsAt)) {
 		return nil
 	}
 	expired, err := r.client.ExpireFiles(ctx, listIDs(lost))

@@ -1,0 +1,168 @@
+package station
+
+import (
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+	"courier/internal/node"
+	"courier/internal/role"
+	"courier/internal/storage/statefile"
+)
+
+const pieceQueryFormat statefile.Format = "courier piece query 1"
+
+// pieceQueryState finds out, without a clock, which lost payloads have too few pieces in the fleet.
+//
+// A payload is in two consecutive queries, and the second is published once every node has answered the first. One
+// query does not suffice: a relay that has answered can copy pieces from another, which loses its disk before its own answer.
+type pieceQueryState struct {
+	mutex    sync.Mutex
+	isLoaded bool
+	query    custody.PieceQuery
+	// repeated is the part of query.Files that was in the previous query, and earlierPieces has the answers to that.
+	repeated      custody.IDSet
+	earlierPieces custody.PieceTable
+	// queued awaits the next query.
+	queued custody.IDSet
+	// incomplete has the payloads with too few pieces in the union of the answers to both queries.
+	incomplete custody.IDSet
+}
+
+// queryPieces makes the fleet count the pieces of candidates. It returns those that are known to have too few, and the
+// names of the nodes that have not answered the present query.
+func (s *Service) queryPieces(candidates custody.IDSet) (incomplete custody.IDSet, awaitedNames []string) {
+	q := &s.publisher.pieceQuery
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s.loadPieceQuery()
+	if candidates.IsEmpty() && q.query.Token == 0 && q.incomplete.IsEmpty() {
+		return incomplete, nil
+	}
+	s.Node.WithState(func(state *node.State) {
+		s.finishPieceQuery(state)
+		q.incomplete = q.incomplete.Intersect(candidates)
+		if q.query.Files.Intersect(candidates).IsEmpty() {
+			q.query, q.repeated = custody.PieceQuery{}, custody.IDSet{}
+		}
+		q.queued = candidates.Subtract(q.incomplete).Subtract(q.query.Files)
+		if q.query.Token == 0 {
+			q.startQuery()
+		}
+		s.publishPieceQuery(state.Ledger)
+		awaitedNames = s.listAwaitedNodes(state)
+	})
+	s.savePieceQuery()
+	return q.incomplete, awaitedNames
+}
+
+// advancePieceQuery publishes the next query if every node has answered the present one.
+func (s *Service) advancePieceQuery() {
+	q := &s.publisher.pieceQuery
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	s.loadPieceQuery()
+	token := q.query.Token
+	if token == 0 {
+		return
+	}
+	s.Node.WithState(func(state *node.State) {
+		s.finishPieceQuery(state)
+		s.publishPieceQuery(state.Ledger)
+	})
+	if q.query.Token != token {
+		s.savePieceQuery()
+	}
+}
+
+// finishPieceQuery does nothing until every node has answered. It requires the mutex of pieceQueryState.
+func (s *Service) finishPieceQuery(state *node.State) {
+	q := &s.publisher.pieceQuery
+	if q.query.Token == 0 || len(s.listAwaitedNodes(state)) > 0 {
+		return
+	}
+	pieces := state.Ledger.CollectReportedPieces(s.Identity.ID, q.query)
+	pieces.AddPieces(q.earlierPieces, q.repeated)
+	var incomplete []manifest.FileID
+	for id := range q.repeated.All() {
+		if stored, exists := pieces[id]; !exists || state.Scheduler.GetBaseHolding(id).CountMissing(stored.K, stored.Indexes) > 0 {
+			incomplete = append(incomplete, id)
+		}
+	}
+	q.incomplete = q.incomplete.Union(custody.NewIDSet(incomplete...))
+	q.repeated, q.earlierPieces = q.query.Files.Subtract(q.repeated), pieces
+	q.startQuery()
+}
+
+// startQuery replaces the query by one for q.repeated and as many of q.queued as fit.
+func (q *pieceQueryState) startQuery() {
+	added := slices.Collect(q.queued.All())
+	added = added[:min(len(added), custody.MaxQueriedFileCount-int(q.repeated.Len()))]
+	q.query = custody.PieceQuery{Files: q.repeated.Union(custody.NewIDSet(added...))}
+	q.queued = q.queued.Subtract(q.query.Files)
+	if !q.query.Files.IsEmpty() {
+		q.query.Token = rand.Uint64() | 1
+	}
+}
+
+func (s *Service) publishPieceQuery(ledger *custody.Ledger) {
+	if query := s.publisher.pieceQuery.query; ledger.GetPieceQuery(s.Identity.ID).Token != query.Token {
+		ledger.Publish(&query)
+	}
+}
+
+// listAwaitedNodes returns the names of the base and the relays in service, unless they have answered the present query.
+func (s *Service) listAwaitedNodes(state *node.State) (names []string) {
+	reporters, hasBase := state.Ledger.ListPieceReporters(s.Identity.ID, s.publisher.pieceQuery.query.Token), false
+	for _, member := range role.ListCertificates(s.Node, state) {
+		if member.Role == fleet.RoleStation || s.Node.Keyring.IsRevoked(member.ID) || state.Ledger.GetMark(member.ID).State == custody.RelayLost {
+			continue
+		}
+		hasBase = hasBase || member.Role == fleet.RoleBase
+		if !slices.Contains(reporters, member.ID) {
+			names = append(names, member.Name)
+		}
+	}
+	if !hasBase {
+		names = append(names, "the base")
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (s *Service) getPieceQueryPath() string {
+	return filepath.Join(role.LocateStore(s.Directory, fleet.RoleStation), "piece-query")
+}
+
+// savePieceQuery only logs an error: after a restart with an older state the station repeats a query.
+func (s *Service) savePieceQuery() {
+	q := &s.publisher.pieceQuery
+	body := wire.AppendUint64(wire.AppendUvarint(nil, s.Node.Epoch), q.query.Token)
+	for _, ids := range []custody.IDSet{q.query.Files, q.repeated, q.queued, q.incomplete} {
+		body = custody.AppendIDSet(body, ids)
+	}
+	if err := pieceQueryFormat.Write(s.FS, s.getPieceQueryPath(), custody.AppendPieceTable(body, q.earlierPieces)); err != nil {
+		s.Logger.Warn("cannot save the query for the pieces of lost files", "error", err)
+	}
+}
+
+// loadPieceQuery ignores a file that is missing, damaged or from before a restore of the store.
+func (s *Service) loadPieceQuery() {
+	q := &s.publisher.pieceQuery
+	if q.isLoaded {
+		return
+	}
+	q.isLoaded = true
+	body, _ := pieceQueryFormat.Read(s.FS, s.getPieceQueryPath())
+	d := wire.NewDecoder(body)
+	epoch, query := fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch))), custody.PieceQuery{Token: d.ReadUint64(), Files: custody.ReadIDSet(d)}
+	repeated, queued, incomplete, pieces := custody.ReadIDSet(d), custody.ReadIDSet(d), custody.ReadIDSet(d), custody.ReadPieceTable(d)
+	if d.Finish() == nil && s.Node.Lineage.GetState().HasRun(epoch) {
+		q.query, q.repeated, q.queued, q.incomplete, q.earlierPieces = query, repeated, queued, incomplete, pieces
+	}
+}
