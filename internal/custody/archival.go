@@ -8,7 +8,7 @@ import (
 
 // Archival is the base's statement of the delivered files that have a second copy.
 type Archival struct {
-	// Sequence orders the values of HasHook and Time.
+	// Sequence orders the values of HasHook and Time. Zero means that no statement is known.
 	Sequence uint64
 	// HasHook reports that the base has a delivery hook, and will therefore archive further files.
 	HasHook bool
@@ -72,9 +72,10 @@ func (l *Ledger) GetArchival() (merged Archival) {
 }
 
 // PublishArchival adds statement, whose Sequence it ignores, to the known ones unless it says nothing new.
+// The first is new even without a hook, because stations keep their copies until they have one.
 func (l *Ledger) PublishArchival(statement Archival) {
 	known := l.GetArchival()
-	if known.HasHook != statement.HasHook || !known.containsFiles(&statement) {
+	if known.Sequence == 0 || known.HasHook != statement.HasHook || !known.containsFiles(&statement) {
 		statement.Sequence = known.Sequence + 1
 		statement.Archived = statement.Archived.Union(known.Archived)
 		statement.Exempt = statement.Exempt.Union(known.Exempt)

@@ -165,7 +165,7 @@ func (n *Node) Flush() error {
 	return err
 }
 
-// saveBatch uses a relay's reserve while its disk is full, where settled pieces may free no space.
+// saveBatch uses the reserve while the disk is full, so that an ack is durable before the store deletes its files.
 func (n *Node) saveBatch(batch archive.Batch) error {
 	err := n.archive.Save(batch)
 	if n.reserve == nil || err != nil && !vfs.IsNoSpace(err) {

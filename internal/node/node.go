@@ -64,7 +64,7 @@ type Node struct {
 
 	flushMutex    sync.Mutex // guards archive and factReplica; taken before mutex
 	archive       *archive.Archive
-	reserve       *archive.Reserve // nil unless the node is a relay, which has no other record of an ack
+	reserve       *archive.Reserve // nil at the base, which derives its acks from its history
 	factReplica   factReplica
 	flushRequests concurrency.Signal
 }
@@ -131,7 +131,7 @@ func Open(options Options) (*Node, error) {
 		return nil, err
 	}
 	ledger.IsEarlierRun = runs.GetState().IsEarlierRun
-	if n.Identity.Role == fleet.RoleRelay {
+	if n.Identity.Role != fleet.RoleBase {
 		n.reserve = archive.OpenReserve(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring)
 	}
 	ledger.Merge(archive.NewCertificateRecord(&self.Certificate))

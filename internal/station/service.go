@@ -98,7 +98,8 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { report = state.Ledger.GetBasisReport(s.Identity.ID) })
 			return report
 		},
-		SelectUnarchived:      func() func(manifest.FileID) bool { return self.ListUnarchived().Contains },
+		IsResendRequested:     self.IsResendRequested,
+		GetArchival:           self.GetArchival,
 		GetRecodingConditions: s.getRecodingConditions,
 
 		IsRestored:    self.WasRestored(),

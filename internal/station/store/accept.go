@@ -255,10 +255,7 @@ func (s *Station) findLostCopy(a *acceptance) (lost *source) {
 
 // storeFile admits the input and copies it.
 func (s *Station) storeFile(a *acceptance) (src *source, err error) {
-	if a.reservedBytes, err = s.chooseReservation(a); err != nil {
-		return nil, err
-	}
-	if a.releaseSpace, err = s.reserveSpace(a, a.reservedBytes); err != nil {
+	if err := s.admitInput(a); err != nil {
 		return nil, err
 	}
 	defer func() {

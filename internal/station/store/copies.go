@@ -23,8 +23,28 @@ type copyTable struct {
 	sizeBytes int64
 	// dropped has the unarchived files whose copies this run has dropped.
 	dropped map[manifest.FileID]bool
-	// resent has those whose resends have taken the place of their copies.
-	resent map[manifest.FileID]bool
+	// resent maps each file whose resend has taken the place of its copy to that resend.
+	resent map[manifest.FileID]manifest.FileID
+	// resendIDs has the resends among versions.
+	resendIDs []manifest.FileID
+	// recordedDeliveries caches the results of listRecordedDeliveries.
+	recordedDeliveries map[manifest.FileID][]manifest.FileID
+}
+
+func newCopyTable() copyTable {
+	return copyTable{
+		dropped: map[manifest.FileID]bool{}, resent: map[manifest.FileID]manifest.FileID{},
+		recordedDeliveries: map[manifest.FileID][]manifest.FileID{},
+	}
+}
+
+// noteResends keeps a start from counting a version twice. It requires s.mutex.
+func (s *Station) noteResends(sources []*source) {
+	for _, src := range sources {
+		if src.secret.ResendOf != (manifest.FileID{}) && src.isVersion() && src.loss == nil {
+			s.copies.resent[src.secret.ResendOf] = src.getFileID()
+		}
+	}
 }
 
 // countRetainedBytes returns the size of the settled layers that pending versions need. The caller holds s.mutex.
@@ -39,27 +59,33 @@ func (s *Station) getCopyBytes() int64 {
 	return s.copies.sizeBytes
 }
 
-func (s *Station) selectUnarchived() func(manifest.FileID) bool {
-	if s.options.SelectUnarchived == nil {
-		return func(manifest.FileID) bool { return false }
-	}
-	return s.options.SelectUnarchived()
+// isKeptCopy requires s.mutex.
+func (s *Station) isKeptCopy(archival custody.Archival, src *source) bool {
+	id := src.getFileID()
+	_, wasResent := s.copies.resent[id]
+	return src.status == statusRetained && src.loss == nil && !src.isInquiry() && !s.copies.dropped[id] && !wasResent &&
+		s.findSource(id) == src && s.needsCopy(archival, src)
 }
 
 // markKeptCopies adds their layers to isNeeded. The caller holds s.mutex.
 func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
-	c, isUnarchived := &s.copies, s.selectUnarchived()
-	c.versions = nil
+	c, archival := &s.copies, s.getArchival()
+	c.versions, c.resendIDs = nil, nil
 	c.sizeBytes = 0
-	for _, ids := range []map[manifest.FileID]bool{c.dropped, c.resent} {
-		maps.DeleteFunc(ids, func(id manifest.FileID, _ bool) bool { return !isUnarchived(id) })
+	isObsolete := func(id manifest.FileID) bool {
+		return isReleased(archival, id) || !archival.IsRequired && s.findSource(id) == nil
 	}
+	maps.DeleteFunc(c.dropped, func(id manifest.FileID, _ bool) bool { return isObsolete(id) })
+	maps.DeleteFunc(c.resent, func(id, _ manifest.FileID) bool { return isObsolete(id) })
+	maps.DeleteFunc(c.recordedDeliveries, func(id manifest.FileID, _ []manifest.FileID) bool { return s.findSource(id) == nil })
 	for _, src := range s.deltas.sources {
-		id := src.getFileID()
-		if src.status != statusRetained || src.loss != nil || src.isInquiry() || !isUnarchived(id) || c.dropped[id] || c.resent[id] || s.findSource(id) != src {
+		if !s.isKeptCopy(archival, src) {
 			continue
 		}
 		c.versions = append(c.versions, src)
+		if src.secret.ResendOf != (manifest.FileID{}) {
+			c.resendIDs = append(c.resendIDs, src.getFileID())
+		}
 		for layer := range s.iterateLayers(src) {
 			if !isNeeded[layer] && layer.status == statusRetained {
 				c.sizeBytes += layer.SizeBytes
@@ -97,14 +123,15 @@ func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 	return true
 }
 
-// enforceCopyLimits drops the kept copies that exceed the quota, or leave less than requiredBytes of the disk.
+// enforceCopyLimits drops the kept copies that leave less than requiredBytes of the disk. If a new file requires
+// any bytes, it also drops those that exceed the quota.
 func (s *Station) enforceCopyLimits(requiredBytes int64) {
 	hasCollected := false
 	for {
 		s.mutex.Lock()
 		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.options.QuotaBytes
 		s.mutex.Unlock()
-		if s.resendCount.Load() > 0 { // A resend frees what it takes, and the oldest copy is often the one that it reads.
+		if requiredBytes == 0 {
 			excessBytes = 0
 		}
 		if spareBytes, err := s.measureSpareDisk(); err == nil {
@@ -118,6 +145,26 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 			return
 		}
 	}
+}
+
+// hasPendingResend reports a resend that is being stored or is unsettled. It may have borrowed the disk's reserve.
+func (s *Station) hasPendingResend() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.resendCount.Load() > 0 || s.totals.resendCount > 0
+}
+
+// mustWaitForResends reports whether the store exceeds its quota and has a resend whose archival will free space.
+// That of a requested or expired resend cannot be awaited, because the base may not have the file.
+func (s *Station) mustWaitForResends() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes {
+		return false
+	}
+	return s.totals.resendCount > 0 || slices.ContainsFunc(s.copies.resendIDs, func(id manifest.FileID) bool {
+		return s.options.IsDelivered(id) && (s.options.IsResendRequested == nil || !s.options.IsResendRequested(id))
+	})
 }
 
 // HasResendIn reports whether files has a settled resend of id, or of one of its resends.

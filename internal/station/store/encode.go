@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 
@@ -38,24 +39,85 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	return s.createSource(a, hasher)
 }
 
-// chooseReservation returns the space to reserve before the input is encoded. That is its whole size,
-// unless only a compressed copy can fit.
-func (s *Station) chooseReservation(a *acceptance) (sizeBytes int64, err error) {
+// admitInput reserves the space of the input before it is encoded. That is its whole size if it fits beside the kept
+// copies, and otherwise an estimate of its payload. Most reservations are larger than their payloads, so the input
+// waits for the other acceptances before it drops a copy or is refused. An urgent input waits only instead of a refusal.
+func (s *Station) admitInput(a *acceptance) error {
+	for {
+		released := s.watchReservations()
+		if isWhole, err := s.reserveWholeSize(a); isWhole && err == nil {
+			return nil
+		} else if err != nil && !errors.Is(err, piece.ErrQuotaExceeded) {
+			return err
+		}
+		if released = cmp.Or(released, s.watchReservations()); released == nil || a.Priority == manifest.PriorityUrgent {
+			err := s.reserveEstimate(a)
+			if released = cmp.Or(released, s.watchReservations()); released == nil || !errors.Is(err, piece.ErrQuotaExceeded) {
+				return err
+			}
+		}
+		select {
+		case <-released:
+		case <-a.ctx.Done():
+			return a.ctx.Err()
+		}
+	}
+}
+
+// watchReservations returns a channel that is closed when a reservation ends, or nil if there is none.
+func (s *Station) watchReservations() <-chan struct{} {
+	s.admissionMutex.Lock() // It hides the reservations that are about to be refused.
+	defer s.admissionMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.reservedBytes == 0 {
+		return nil
+	}
+	if s.reservationEnded == nil {
+		s.reservationEnded = make(chan struct{})
+	}
+	return s.reservationEnded
+}
+
+// reserveWholeSize does nothing unless the uncompressed input fits into the space that is really free.
+func (s *Station) reserveWholeSize(a *acceptance) (isWhole bool, err error) {
+	s.admissionMutex.Lock()
+	defer s.admissionMutex.Unlock()
 	spareBytes, err := s.measureSpareDisk()
 	if err != nil {
-		return 0, err
+		return false, err
 	}
 	s.mutex.Lock()
 	otherBytes := s.reservedBytes + s.countClaimedBytes(a.input)
-	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes)
+	availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes) - s.copies.sizeBytes
+	s.mutex.Unlock()
+	if a.reservedBytes = a.info.Size(); a.lost != nil {
+		a.reservedBytes = a.lost.SizeBytes
+	} else if a.reservedBytes > availableBytes || spool.EstimateFileBytes(otherBytes+a.reservedBytes) > spareBytes {
+		return false, nil
+	}
+	a.releaseSpace, err = s.reserveSpace(a, a.reservedBytes)
+	return true, err
+}
+
+func (s *Station) reserveEstimate(a *acceptance) (err error) {
+	if a.reservedBytes, err = s.estimatePayloadBytes(a); err != nil {
+		return err
+	}
+	s.admissionMutex.Lock()
+	defer s.admissionMutex.Unlock()
+	a.releaseSpace, err = s.reserveSpace(a, a.reservedBytes)
+	return err
+}
+
+func (s *Station) estimatePayloadBytes(a *acceptance) (sizeBytes int64, err error) {
+	s.mutex.Lock()
 	w := s.waiters.byPriority[a.Priority]
 	s.mutex.Unlock()
 	switch sizeBytes = a.info.Size(); {
 	case a.lost != nil:
 		return a.lost.SizeBytes, nil
-	case a.isReissue: // it may exceed the quota, which an extension may not
-		return sizeBytes, nil
-	case sizeBytes <= availableBytes && spool.EstimateFileBytes(otherBytes+sizeBytes) <= spareBytes:
+	case a.isReissue: // it may exceed the quota
 		return sizeBytes, nil
 	case w != nil && w.path == a.Path && w.modTime.Equal(a.info.ModTime()): // an earlier attempt knows best
 		return min(sizeBytes, w.sizeBytes), nil

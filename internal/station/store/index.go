@@ -71,7 +71,7 @@ func (s *Station) fillInventory(files []*spoolFile) {
 		}
 	}
 	var sources []*source
-	isUnarchived := s.selectUnarchived()
+	archival := s.getArchival()
 	for _, file := range files {
 		numberText, _, _ := strings.Cut(file.name, "-")
 		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
@@ -90,8 +90,9 @@ func (s *Station) fillInventory(files []*spoolFile) {
 			}
 		}
 		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool {
-			return src.status == statusRetained && src.isVersion() && !src.hasPrevious() && !hasSuccessor[src.getFileID()] && !isUnarchived(src.getFileID())
+			return src.status == statusRetained && src.isVersion() && !src.hasPrevious() && !hasSuccessor[src.getFileID()] && !s.needsCopy(archival, src)
 		})
+		s.noteResends(file.sources)
 		s.obsoleteIndexFiles += indexedCount - len(file.sources)
 	}
 	// In a large backlog each path costs a cache miss, so another core indexes them meanwhile.
@@ -104,6 +105,9 @@ func (s *Station) fillInventory(files []*spoolFile) {
 	s.spools = make(map[string]*spoolFile, len(files))
 	for _, file := range files {
 		s.addSpool(file)
+		if len(file.sources) > 0 && file.countSourceBytes() < file.payloadBytes {
+			s.shrunkSpools[file.name] = file
+		}
 	}
 	s.newestSources = <-indexed
 	s.collectLayers()

@@ -38,6 +38,7 @@ func (n newestSources) addSources(sources []*source) {
 // inventoryTotals sums the sources.
 type inventoryTotals struct {
 	fileCount, incrementCount, replacementCount int
+	resendCount                                 int
 	pendingBytes, retainedBytes, savedBytes     int64
 }
 
@@ -53,6 +54,9 @@ func (t *inventoryTotals) countSource(src *source, sign int) {
 		return
 	}
 	t.fileCount += sign
+	if src.secret.ResendOf != (manifest.FileID{}) {
+		t.resendCount += sign
+	}
 	t.savedBytes += int64(sign) * src.describeFile().SavedBytes
 	if src.isReplacement() {
 		t.replacementCount += sign
@@ -184,6 +188,9 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 func (s *Station) getStoredManifest(src *source) (*manifest.Manifest, error) {
 	if src.cachedManifest != nil {
 		return src.cachedManifest, nil
+	}
+	if src.manifestBytes == 0 { // See resendInPlace.
+		return manifest.Seal(src.Header, src.secret, s.options.BaseKey, s.options.Signer)
 	}
 	reader, err := s.openSource(src.ID)
 	if err != nil {

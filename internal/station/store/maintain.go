@@ -60,7 +60,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.maintenance.tipsCheckedAt = now
 		s.removeExpiredTips()
 	}
-	if s.getCopyBytes() > 0 && s.resendCount.Load() == 0 {
+	if s.getCopyBytes() > 0 && !s.hasPendingResend() {
 		s.enforceCopyLimits(0)
 	}
 	_, err := s.measureSpareDisk()
@@ -68,7 +68,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {
 		s.stopPrefill()
 	}
-	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex(), s.removeLegacyBasisFiles())
+	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex(), s.saveHookRecord(), s.removeLegacyBasisFiles())
 	if !isIdle {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {
@@ -99,16 +99,21 @@ func (s *Station) retryLostSources() {
 	}
 }
 
+// countSourceBytes returns the size of the payloads that the store still needs. It requires Station.mutex.
+func (file *spoolFile) countSourceBytes() (sizeBytes int64) {
+	for _, src := range file.sources {
+		sizeBytes += src.SizeBytes
+	}
+	return sizeBytes
+}
+
 // compactSpool rewrites one spool file of which at most half is still pending.
 func (s *Station) compactSpool() error {
 	var sources []*source
 	s.mutex.Lock()
 	for name, file := range s.shrunkSpools {
 		delete(s.shrunkSpools, name)
-		var pendingBytes int64
-		for _, src := range file.sources {
-			pendingBytes += src.SizeBytes
-		}
+		pendingBytes := file.countSourceBytes()
 		if file.payloadBytes-pendingBytes >= max(pendingBytes, minCompactionGainBytes) {
 			sources = slices.Clone(file.sources)
 			break

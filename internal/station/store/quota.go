@@ -65,10 +65,14 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	defer s.mutex.Unlock()
 	claimedBytes := s.countClaimedBytes(a.input)
 	otherBytes := s.reservedBytes + claimedBytes
+	var ownBytes int64
+	if a.releaseSpace != nil { // The call extends a reservation.
+		ownBytes = a.reservedBytes
+	}
 	otherDiskBytes, isCounted := otherBytes, a.lost != nil
 	if a.replaced != nil && !a.replaced.isInquiry() {
 		// Other programs may have taken the space that was kept for it, so it may borrow from their reserve.
-		otherDiskBytes, isCounted = s.reservedBytes-s.diskReserveBytes.Load(), s.mayExceedQuota()
+		otherDiskBytes, isCounted = s.reservedBytes-s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)
 	} else if a.isKeptCopy {
 		otherDiskBytes = s.reservedBytes - s.diskReserveBytes.Load()
 	} else if keptBytes := max(s.deltas.replacementBytes, a.replacementBytes); keptBytes > 0 {
@@ -76,13 +80,19 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	}
 	// release is called with s.mutex held, so that a commit turns reserved into used bytes atomically.
 	s.reservedBytes += sizeBytes
-	release = sync.OnceFunc(func() { s.reservedBytes -= sizeBytes })
+	release = sync.OnceFunc(func() {
+		s.reservedBytes -= sizeBytes
+		if s.reservationEnded != nil {
+			close(s.reservationEnded)
+			s.reservationEnded = nil
+		}
+	})
 	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes); sizeBytes > availableBytes && !isCounted {
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
 		s.mutex.Unlock()
-		err = s.checkDiskSpace(sizeBytes, otherDiskBytes)
+		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.isRequestedResend())
 		s.mutex.Lock()
 	}
 	s.updateWaiter(a.input, sizeBytes, errors.Is(err, piece.ErrQuotaExceeded))
@@ -90,7 +100,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		s.deltas.replacementBytes = max(s.deltas.replacementBytes, a.replacementBytes)
 		return release, nil
 	}
-	release()
+	s.reservedBytes -= sizeBytes // A refusal wakes no acceptance, or it would repeat at once.
 	if claimedBytes > 0 {
 		err = fmt.Errorf("%w; %s are kept for watched files that were refused earlier", err, display.FormatBytes(claimedBytes))
 	}
@@ -99,8 +109,11 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 
 // mayExceedQuota reports whether a replacement may do so. It usually frees as much as it takes, but not if later
 // versions share its layers. The caller holds s.mutex.
-func (s *Station) mayExceedQuota() bool {
-	return s.totals.pendingBytes+s.countRetainedBytes()+s.reservedBytes <= s.options.QuotaBytes || s.totals.replacementCount == 0 && s.reservedBytes == 0
+func (s *Station) mayExceedQuota() bool { return s.mayExceedQuotaBeside(s.reservedBytes) }
+
+// mayExceedQuotaBeside is mayExceedQuota while other acceptances have reserved reservedBytes.
+func (s *Station) mayExceedQuotaBeside(reservedBytes int64) bool {
+	return s.totals.pendingBytes+s.countRetainedBytes()+reservedBytes <= s.options.QuotaBytes || s.totals.replacementCount == 0 && reservedBytes == 0
 }
 
 // mayFit estimates whether sizeBytes of the input find room, so that a full station does not read a file at every scan.
@@ -117,14 +130,14 @@ func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
 }
 
 // checkDiskSpace makes room on the disk for sizeBytes beside otherBytes, at the expense of the parity cache
-// and then of the kept copies.
-func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64) error {
+// and then, if mayDropCopies, of the kept copies.
+func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies bool) error {
 	spareBytes, err := s.measureSpareDisk()
 	if err != nil {
 		return err
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
-	if copyBytes := s.getCopyBytes(); copyBytes > 0 && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+spool.EstimateFileBytes(copyBytes) {
+	if copyBytes := s.getCopyBytes(); mayDropCopies && copyBytes > 0 && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+spool.EstimateFileBytes(copyBytes) {
 		s.enforceCopyLimits(requiredBytes)
 		spareBytes = s.spareDiskBytes.Load()
 	}

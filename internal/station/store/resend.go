@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
@@ -61,7 +62,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if plan == nil {
 		return nil, err
 	}
-	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes { // checked first, so that waiting for space reads nothing
+	if !s.hasQuotaForResend(file) { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
 	}
 	request := Request{SourcePath: plan.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, ResendOf: plan.ID}
@@ -79,10 +80,33 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if !plan.isUnarchived || plan.isNewest && isContentLost(err) {
 		src, err = s.resendFromSource(ctx, request, plan)
 	}
+	if vfs.IsNoSpace(err) {
+		s.cache.evictBytes(s.cache.sizeBytes.Load())
+		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
+	}
+	if errors.Is(err, piece.ErrQuotaExceeded) { // The copies that were resent make room for the next call.
+		s.collectLayers()
+		_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
+	}
 	if err != nil {
 		return nil, err
 	}
 	return new(src.describeFile()), nil
+}
+
+func (s *Station) hasQuotaForResend(file *File) bool {
+	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes {
+		return false
+	}
+	if s.mustWaitForResends() {
+		s.collectLayers() // which frees the copies that were resent
+	}
+	return !s.mustWaitForResends()
+}
+
+// isRequestedResend reports an acceptance by [Station.Resend]. It drops no kept copy, which the base may ask for next.
+func (a *acceptance) isRequestedResend() bool {
+	return a.ResendOf != (manifest.FileID{}) && !a.isReissue
 }
 
 // A resendPlan is the file that a resend repeats.
@@ -95,8 +119,7 @@ type resendPlan struct {
 // planResend returns nil if no resend is due. Several IDs can have one version, so it compares contents.
 // The caller has locked the path.
 func (s *Station) planResend(file *File) (*resendPlan, error) {
-	isUnarchived := s.selectUnarchived()
-	plan := &resendPlan{File: *file, isNewest: true, isUnarchived: isUnarchived(file.ID), latestPosition: file.GetPosition()}
+	plan := &resendPlan{File: *file, isNewest: true, isUnarchived: s.isUnarchived(file), latestPosition: file.GetPosition()}
 	latest, err := s.GetLatest(file.Path)
 	if err != nil {
 		return nil, err
@@ -125,7 +148,7 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 		plan.IsUnfinished = latest.IsUnfinished
 	default:
 		plan.File = *latest
-		plan.isUnarchived = isUnarchived(latest.ID)
+		plan.isUnarchived = s.isUnarchived(latest)
 	}
 	return plan, nil
 }
@@ -172,21 +195,69 @@ func (s *Station) listAnswers(plan *resendPlan, latest *File) ([]*File, error) {
 // resendFromCopy stores a resend that takes the place of the kept copy.
 func (s *Station) resendFromCopy(ctx context.Context, request Request, plan *resendPlan) (*source, error) {
 	s.mutex.Lock()
-	wasResent := s.copies.resent[plan.ID]
+	resendID, wasResent := s.copies.resent[plan.ID]
 	s.mutex.Unlock()
 	if wasResent { // Its layers may remain for other versions.
-		return nil, errors.New("its resend was expired at the station")
+		return nil, fmt.Errorf("its resend %s was expired at the station; request that one", resendID)
 	}
 	s.resendCount.Add(1)
 	defer s.resendCount.Add(-1)
 	src, err := s.resendFromSpool(ctx, &acceptance{isKeptCopy: true}, request, plan)
+	if errors.Is(err, piece.ErrQuotaExceeded) || vfs.IsNoSpace(err) {
+		src, err = s.resendInPlace(ctx, request, plan)
+	}
 	if err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
-	s.copies.resent[plan.ID] = true
+	s.copies.resent[plan.ID] = src.getFileID()
 	s.deltas.revision++
 	s.mutex.Unlock()
+	return src, nil
+}
+
+// resendInPlace is for a disk that has no room for a second payload. The resend shares that of the kept copy, and only
+// the index records it. If the index is lost, the spool file has the kept copy again.
+func (s *Station) resendInPlace(ctx context.Context, request Request, plan *resendPlan) (*source, error) {
+	s.mutex.Lock()
+	kept := s.findSource(plan.ID)
+	s.mutex.Unlock()
+	if kept == nil || kept.secret.Delta.HasReference() { // A delta needs room for its whole content.
+		return nil, fmt.Errorf("disk %w", piece.ErrQuotaExceeded)
+	}
+	reader, err := s.openSource(kept.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.content.Close()
+	kept = reader.source
+	verified, err := verifyPayload(kept, contextReader{ctx, io.NewSectionReader(reader, 0, kept.SizeBytes)})
+	if errors.Is(err, errPayloadDamaged) {
+		return nil, errContentDiffers
+	} else if err != nil {
+		return nil, err
+	}
+	a := &acceptance{input: newDerivedInput(ctx, request, reader, plan.SizeBytes, plan.ModTime)}
+	a.prepareResend(plan)
+	a.encoded.Encoding, a.encoded.PayloadBytes = kept.secret.Encoding, kept.SizeBytes
+	header, secret := s.identifyFile(a, kept.secret.SHA256)
+	header.K, header.BlockBytes, secret.Checkpoints = kept.K, kept.BlockBytes, verified.Checkpoints
+	src := &source{Header: header, secret: secret, origin: kept.origin, spool: kept.spool, offset: kept.offset}
+
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.sources.Get(kept.ID) != kept {
+		return nil, ErrPending // It was moved or dropped meanwhile.
+	}
+	extended := *kept.spool
+	extended.sources = append(slices.Clone(extended.sources), src)
+	_, err = s.index.Append(encodeIndexRecord(&extended))
+	if err = cmp.Or(err, s.index.Sync()); err != nil {
+		return nil, err
+	}
+	kept.spool.sources = extended.sources
+	s.addSource(src)
+	s.newestSources.addSources([]*source{src})
 	return src, nil
 }
 
@@ -223,9 +294,9 @@ func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan
 	return in, nil
 }
 
-// storeResend completes a, and stores its input under a new ID. Unless plan.isNewest, the resend keeps its
-// version number and lacks [manifest.Secret.Again], so that the base never gives it the path.
-func (s *Station) storeResend(a *acceptance, plan *resendPlan) (*source, error) {
+// prepareResend completes a. Unless plan.isNewest, the resend keeps its version number and lacks
+// [manifest.Secret.Again], so that the base never gives it the path.
+func (a *acceptance) prepareResend(plan *resendPlan) {
 	a.latest = plan.File
 	a.IsUnfinished = plan.IsUnfinished
 	a.Again = plan.isNewest
@@ -233,6 +304,11 @@ func (s *Station) storeResend(a *acceptance, plan *resendPlan) (*source, error) 
 		a.version = plan.Version
 	}
 	a.checkContent = expectDigest(plan.SHA256)
+}
+
+// storeResend stores the input of a under a new ID.
+func (s *Station) storeResend(a *acceptance, plan *resendPlan) (*source, error) {
+	a.prepareResend(plan)
 	return s.storeFile(a)
 }
 

@@ -13,7 +13,7 @@ var keptCopyCount = flag.Int("kept-copies", 50, "number of superseded versions t
 
 func TestEverySupersededCopyIsResentOnce(t *testing.T) {
 	f := newFixture(t)
-	f.options.SelectUnarchived = func() func(manifest.FileID) bool { return func(manifest.FileID) bool { return true } }
+	f.requireArchival()
 	var versions []Result
 	for number := range *keptCopyCount {
 		versions = append(versions, f.acceptContent(fmt.Sprint(number), []byte("old")))

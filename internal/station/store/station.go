@@ -65,8 +65,10 @@ type Options struct {
 	HasExpiry func(manifest.FileID) bool
 	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.
 	GetRecodingConditions func() RecodingConditions
-	// SelectUnarchived, if not nil, returns a test for the delivered files that the base has yet to archive.
-	SelectUnarchived func() func(manifest.FileID) bool
+	// GetArchival, if not nil, is [custody.Ledger.GetArchival]. A delivered file then stays until a statement releases it.
+	GetArchival func() custody.Archival
+	// IsResendRequested, if not nil, reports whether the base asks for a file again.
+	IsResendRequested func(manifest.FileID) bool
 
 	// QuotaBytes limits the total size of the pending files.
 	QuotaBytes int64
@@ -101,6 +103,7 @@ type Station struct {
 	descriptors       *semaphore.Weighted
 	urgentDescriptors *semaphore.Weighted
 	batchSlots        concurrency.Semaphore
+	admissionMutex    sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
 	batchMutex        sync.Mutex
 	openBatch         *batch
 
@@ -116,6 +119,7 @@ type Station struct {
 	settlingMutex     sync.Mutex
 	removalMutex      sync.Mutex
 	resendCount       atomic.Int32 // of kept copies, in progress
+	hook              hookRecord
 	idleCallCount     atomic.Int64
 	repairedPageCount atomic.Int64
 	salvageRequests   concurrency.Signal
@@ -135,7 +139,8 @@ type Station struct {
 	obsoleteSpools     []string              // names of the files to delete
 	unindexedSpools    map[string]bool       // names of the files that have no durable index record
 	totals             inventoryTotals
-	reservedBytes      int64 // by acceptances in progress
+	reservedBytes      int64         // by acceptances in progress
+	reservationEnded   chan struct{} // nil while no acceptance waits
 	obsoleteIndexFiles int
 	isIndexDamaged     bool
 	intake             intakeMeter
@@ -201,7 +206,7 @@ func Open(options Options) (*Station, error) {
 		unindexedSpools:   map[string]bool{},
 		intake:            intakeMeter{},
 		deltas:            newDeltaTable(),
-		copies:            copyTable{dropped: map[manifest.FileID]bool{}, resent: map[manifest.FileID]bool{}},
+		copies:            newCopyTable(),
 		growing:           growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
 	}
 	if err := s.loadStore(); err != nil {
@@ -226,6 +231,7 @@ func (s *Station) loadStore() error {
 	if err := errors.Join(s.loadLegacyBasisPaths(), s.openHistory()); err != nil {
 		return err
 	}
+	s.loadHookRecord()
 	return s.loadSpools(names)
 }
 

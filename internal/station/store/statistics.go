@@ -51,7 +51,9 @@ func (s *Station) GetStatistics() Statistics {
 	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics.AvailableBytes = usage.FreeBytes()
 	statistics.RetainedBytes = s.countRetainedBytes()
-	statistics.DroppedCopyCount = len(s.copies.dropped)
+	if s.hook.isRequired.Load() {
+		statistics.DroppedCopyCount = len(s.copies.dropped)
+	}
 	for _, src := range s.lostSources {
 		if src.isListed() {
 			statistics.LostFileCount++
