@@ -177,6 +177,9 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 
 | Entry | Subject |
 | --- | --- |
+| [A1-missing-statement-frees-copies](bugs/A1-missing-statement-frees-copies.md) | A1: A station frees its second copies when it lacks the base's statement (A1, A5, A7) |
+| [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
+| [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
 | [B1-rclone-retry](bugs/B1-rclone-retry.md) | B1: An outage made the rclone hook destroy the previous version |
 | [B2-orphaned-hook](bugs/B2-orphaned-hook.md) | B2: A hook outlived a killed base |
 | [B3-damaged-file-archived](bugs/B3-damaged-file-archived.md) | B3: A damaged or replaced file was archived |
@@ -200,7 +203,9 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [D5-wipe-during-rebuild](bugs/D5-wipe-during-rebuild.md) | D5: a retired relay was "safe to wipe" during an index rebuild |
 | [D6-inquiry-listed-as-accepted](bugs/D6-inquiry-listed-as-accepted.md) | D6: the base listed an unstored file as `accepted` |
 | [D9-false-holders](bugs/D9-false-holders.md) | D9: relays that cannot deliver counted for `protected` |
+| [E1-replacement-never-fits](bugs/E1-replacement-never-fits.md) | E1: A full station never stores the replacement of a compressible file (E1) |
 | [E11-far-future-time](bugs/E11-far-future-time.md) | E11: A time after the year 9999 broke `send` and `files` |
+| [E13-restart-cancels-compaction](bugs/E13-restart-cancels-compaction.md) | E13: A restart cancels spool compaction, and a replacement exceeds the quota (E13) |
 | [E2-usb-bad-sector](bugs/E2-usb-bad-sector.md) | E2: one bad sector on a USB disk blocked a file on every trip |
 | [E3-frozen-profile](bugs/E3-frozen-profile.md) | E3: an open contact froze the profile |
 | [E4-wrong-clock-blocks-split](bugs/E4-wrong-clock-blocks-split.md) | E4: a wrong station clock stopped files that must be split |
@@ -223,3 +228,5 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
+| [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
+| [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |

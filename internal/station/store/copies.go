@@ -59,11 +59,12 @@ func (s *Station) getCopyBytes() int64 {
 	return s.copies.sizeBytes
 }
 
-// isKeptCopy requires s.mutex.
+// isKeptCopy is also true for a source that a later read or a salvage may recover. It requires s.mutex.
 func (s *Station) isKeptCopy(archival custody.Archival, src *source) bool {
 	id := src.getFileID()
 	_, wasResent := s.copies.resent[id]
-	return src.status == statusRetained && src.loss == nil && !src.isInquiry() && !s.copies.dropped[id] && !wasResent &&
+	isDestroyed := src.loss != nil && (src.loss.isUnsalvageable || src.loss.isDeleted)
+	return src.status == statusRetained && !isDestroyed && !src.isInquiry() && !s.copies.dropped[id] && !wasResent &&
 		s.findSource(id) == src && s.needsCopy(archival, src)
 }
 

@@ -35,7 +35,7 @@ func (s *Station) loadSpools(names []string) error {
 	}
 	for name, file := range files {
 		if _, exists := slices.BinarySearch(names, name); !exists {
-			missing := &loss{reason: fmt.Sprintf("spool file %s is missing", s.getSpoolPath(name))}
+			missing := &loss{reason: fmt.Sprintf("spool file %s is missing", s.getSpoolPath(name)), isDeleted: true}
 			for _, src := range file.sources {
 				src.loss = missing
 			}

@@ -20,6 +20,8 @@ type loss struct {
 	isPermanent bool // false if reading may succeed later
 	// isUnsalvageable is set if the payload has failed its hash.
 	isUnsalvageable bool
+	// isDeleted is set if the spool directory lacked the file at the start.
+	isDeleted bool
 }
 
 // newestSources has the source of each path that has the highest version.

@@ -231,3 +231,19 @@ func TestReplacementKeepsToTheQuota(t *testing.T) {
 		t.Errorf("%d bytes exceed the quota of %d", usedBytes, f.options.QuotaBytes)
 	}
 }
+
+func TestCopySurvivesAnOutageOfTheDisk(t *testing.T) {
+	f := newFixture(t)
+	id := f.storeOnlyCopy("a", 1000)
+	f.hook = func(op vfs.Op, path string) error {
+		if op == vfs.OpRead && strings.HasSuffix(path, spoolSuffix) {
+			return syscall.EIO
+		}
+		return nil
+	}
+	f.runIdleMaintenance(minIdleCalls + 1)
+	f.hook = nil
+	f.runIdleMaintenance(retryIntervalCalls)
+	_, err := f.requestResend(id)
+	requireNoError(t, err)
+}
