@@ -226,6 +226,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
+| [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |

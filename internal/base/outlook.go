@@ -95,6 +95,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 		s.updateOutlook(ctx)
 		s.refreshStandingPatterns()
 		s.renewResendRequests()
+		s.refreshConfirmationQueries()
 		s.archiveResentFiles()
 		s.maintainChains()
 		pause := time.After(min(observationPauseFactor*time.Since(start), maxObservationPause))

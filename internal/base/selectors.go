@@ -83,7 +83,7 @@ func (s *Service) changeSelectors(request api.FileRequest) (rows []api.Requested
 	}
 	var kept []selectorRequest
 	for _, selector := range open {
-		if (request.Action == api.RequestList || request.Action == api.RequestCancel) && selector.isSelectedBy(request.FileQuery) {
+		if (request.Action == api.RequestList || request.Action == api.RequestCancel) && !selector.isConfirmation() && selector.isSelectedBy(request.FileQuery) {
 			concerned = append(concerned, selector)
 		} else {
 			kept = append(kept, selector)

@@ -88,12 +88,17 @@ func (s *Service) resolveQueries(ctx context.Context) (selected custody.IDSet) {
 }
 
 func (s *Service) findMatches(ctx context.Context, query custody.ResendQuery) (ids []manifest.FileID, err error) {
-	filter, err := s.openFilter(query.SealedToStation)
+	selector, err := s.openSelector(query.SealedToStation)
 	if err != nil {
 		return nil, err
 	}
+	filter, err := selector.ParseFilter()
+	if err != nil {
+		return nil, err
+	}
+	hasContent := selector.CompileContents()
 	err = s.store.ListFiles(ctx, filter, func(file *store.File) error {
-		if query.Files.Contains(file.ID) {
+		if query.Files.Contains(file.ID) && hasContent(&file.Entry) {
 			ids = append(ids, file.ID)
 		}
 		return nil

@@ -72,12 +72,16 @@ func (s *Service) publishMatches(patterns []custody.StandingPattern, requested c
 }
 
 // openFilter returns the filter of a selector that the base has sealed to this station.
-func (s *Service) openFilter(sealed []byte) (history.Filter, error) {
+func (s *Service) openSelector(sealed []byte) (catalogue.Selector, error) {
 	key, err := s.Identity.GetOpeningKey()
 	if err != nil {
-		return history.Filter{}, err
+		return catalogue.Selector{}, err
 	}
-	selector, err := catalogue.OpenSelector(sealed, key)
+	return catalogue.OpenSelector(sealed, key)
+}
+
+func (s *Service) openFilter(sealed []byte) (history.Filter, error) {
+	selector, err := s.openSelector(sealed)
 	if err != nil {
 		return history.Filter{}, err
 	}

@@ -14,11 +14,17 @@ const selectorDomain = "courier selector 1\x00"
 type Selector struct {
 	Pattern      string
 	Since, Until time.Time
+	// Contents, unless empty, restricts the selection to the newest versions with one of these concatenated
+	// results of [history.ContentKey.ComputeDigest]. Release 0.3.0 rejects such a selector.
+	Contents string
 }
 
 // Seal encrypts the selector to key.
 func (s Selector) Seal(key hpke.PublicKey) ([]byte, error) {
 	plaintext := wire.AppendTime(wire.AppendTime(wire.AppendBytes(nil, s.Pattern), s.Since), s.Until)
+	if s.Contents != "" {
+		plaintext = wire.AppendBytes(plaintext, s.Contents)
+	}
 	return hpke.Seal(key, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(selectorDomain), plaintext)
 }
 
@@ -29,11 +35,26 @@ func OpenSelector(sealed []byte, key hpke.PrivateKey) (Selector, error) {
 		return Selector{}, err
 	}
 	d := wire.NewDecoder(plaintext)
-	return Selector{d.ReadString(), d.ReadTime(), d.ReadTime()}, d.Finish()
+	selector := Selector{Pattern: d.ReadString(), Since: d.ReadTime(), Until: d.ReadTime()}
+	if d.Len() > 0 {
+		selector.Contents = d.ReadString()
+	}
+	return selector, d.Finish()
 }
 
 // ParseFilter returns the filter that s describes.
 func (s Selector) ParseFilter() (history.Filter, error) {
 	pattern, err := history.ParsePattern(s.Pattern)
 	return history.Filter{Pattern: pattern, Since: s.Since, Until: s.Until}, err
+}
+
+// CompileContents returns a function that reports whether an entry of a scan satisfies s.Contents.
+func (s Selector) CompileContents() func(*history.Entry) bool {
+	isSelected := map[string]bool{}
+	for rest := s.Contents; len(rest) >= history.ContentDigestBytes; rest = rest[history.ContentDigestBytes:] {
+		isSelected[rest[:history.ContentDigestBytes]] = true
+	}
+	return func(entry *history.Entry) bool {
+		return s.Contents == "" || !entry.IsSuperseded && isSelected[entry.ContentKey().ComputeDigest()]
+	}
 }
