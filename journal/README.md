@@ -192,12 +192,15 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [C4-revert-in-conflict](bugs/C4-revert-in-conflict.md) | C4: A revert that met a conflict was not stored |
 | [C5-edited-version-deleted](bugs/C5-edited-version-deleted.md) | C5: The base deleted edited versions |
 | [C6-parent-through-link](bugs/C6-parent-through-link.md) | C6: `send ../FILE` accepted another file |
+| [C7-returned-file-deleted](bugs/C7-returned-file-deleted.md) | C7: The fix of C7 deleted a returned file unsent |
 | [C7-watcher-reverts-send](bugs/C7-watcher-reverts-send.md) | C7: A watcher reverted a sent correction |
+| [C8-watch-beside-linked-store](bugs/C8-watch-beside-linked-store.md) | C8: The fix of C8 stopped a watch beside a linked store |
 | [C8-watch-of-node-directory](bugs/C8-watch-of-node-directory.md) | C8: A watch delivered and deleted the private key |
 | [C9-tmpfs-mappings](bugs/C9-tmpfs-mappings.md) | C9: Mapped writes on tmpfs were mixed or never sent |
 | [D1-recover-expires-protected-files](bugs/D1-recover-expires-protected-files.md) | D1: `recover` expired protected files |
 | [D10-mark-order](bugs/D10-mark-order.md) | D10: an older mark overrode a newer one |
 | [D11-repeated-repair-indexes](bugs/D11-repeated-repair-indexes.md) | D11: a restarted station repairs with the indexes of a lost relay (open) |
+| [D12-rewritten-file-exposure](bugs/D12-rewritten-file-exposure.md) | D12: A rewritten file was exposed only by its growth |
 | [D2-replaced-relay](bugs/D2-replaced-relay.md) | D2: the pieces of a replaced relay counted again |
 | [D3-smaller-relays](bugs/D3-smaller-relays.md) | D3: without its station, a file never crossed smaller relays |
 | [D5-wipe-during-rebuild](bugs/D5-wipe-during-rebuild.md) | D5: a retired relay was "safe to wipe" during an index rebuild |
@@ -226,8 +229,12 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
+| [L1-unreported-watch-faults](bugs/L1-unreported-watch-faults.md) | L1: An unmounted directory and an overwritten frame raised no warning |
+| [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
+| [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
+| [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |

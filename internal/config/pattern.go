@@ -9,11 +9,13 @@ import (
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"golang.org/x/text/unicode/norm"
 
 	"courier/internal/format/manifest"
 )
 
-// WatchPattern selects paths in a watched directory.
+// WatchPattern selects paths in a watched directory. It compares them in Unicode's composed form (NFC), because
+// macOS writes decomposed names that look the same.
 type WatchPattern struct {
 	glob       string
 	isAnchored bool // glob matches a path from the directory, not a name at any depth
@@ -49,9 +51,9 @@ func (w *Watch) ParsePattern(text string) (WatchPattern, error) {
 	if len(text) > manifest.MaxPathBytes {
 		return WatchPattern{}, fmt.Errorf("pattern of %d bytes exceeds the limit %d", len(text), manifest.MaxPathBytes)
 	}
-	glob := strings.TrimSuffix(text, "/")
+	glob := strings.TrimSuffix(norm.NFC.String(text), "/")
 	isAnchored := strings.Contains(glob, "/")
-	glob, isAbsolute := strings.CutPrefix(glob, path.Join("/", w.Directory)+"/")
+	glob, isAbsolute := strings.CutPrefix(glob, path.Join("/", norm.NFC.String(w.Directory))+"/")
 	if isAbsolute && !path.IsAbs(w.Directory) || w.resemblesAbsolutePath(glob) {
 		return WatchPattern{}, fmt.Errorf("pattern %q is not inside directory %q: write it relative to the directory", text, w.Directory)
 	}
@@ -95,5 +97,5 @@ func (p WatchPattern) MatchesExactly(relativePath string) bool {
 	if !p.isAnchored {
 		relativePath = path.Base(relativePath)
 	}
-	return doublestar.MatchUnvalidated(p.glob, relativePath)
+	return doublestar.MatchUnvalidated(p.glob, norm.NFC.String(relativePath))
 }

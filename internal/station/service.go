@@ -29,6 +29,7 @@ type Service struct {
 	store     *store.Station
 	sourceFS  *watch.TimeoutFS
 	watchers  []*watch.Watcher
+	removals  watch.Removals
 	publisher cataloguePublisher
 	refusals  refusalTable
 	gaps      gapCache

@@ -25,7 +25,7 @@ func (s *Service) createWatchers() error {
 		watcher, err := watch.New(watch.Options{
 			Watch: settings, DefaultLossTolerance: s.Config.LossTolerance, ExcludedDirectories: ownDirectories,
 			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: s.Node.Lineage.GetRestoredAt,
-			PrecedesRestore: s.precedesRestore, IsConnected: s.isConnected, GetArchivedAt: s.getArchivedAt,
+			PrecedesRestore: s.precedesRestore, IsConnected: s.isConnected, GetArchivedAt: s.getArchivedAt, Removals: &s.removals,
 			Station: s.store, FS: s.FS, Clock: s.Clock, Logger: s.Logger,
 		})
 		if err != nil {
@@ -45,5 +45,5 @@ func (s *Service) ScanWatches(ctx context.Context, _ api.Empty) (api.Empty, erro
 }
 
 func (s *Service) recoverUnwatched(ctx context.Context) {
-	watch.RecoverUnwatched(ctx, s.watchers, s.sourceFS, role.LocateStore(s.Directory, fleet.RoleStation), s.Logger)
+	watch.RecoverUnwatched(ctx, s.watchers, &s.removals, s.sourceFS, role.LocateStore(s.Directory, fleet.RoleStation), s.Logger)
 }

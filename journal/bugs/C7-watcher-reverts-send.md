@@ -11,3 +11,5 @@
 **Cost.** A history scan per superseded file and start.
 
 **Tests.** `TestUnchangedWatchedFileDoesNotRevertSentVersion`.
+
+That fix lost data, and [was replaced](C7-returned-file-deleted.md).

@@ -12,5 +12,12 @@
 
 **Tests.** `TestHungSourcesDelayNoOtherFile`.
 
-**Rejected or left open.** test/cases/ingest/send_from_hung_share_blocks_station.py still fails: the station does not exit in 15
-s. The cause is not traced.
+**What remains.** `ingest/send_from_hung_share_blocks_station` still fails, because the process is not reaped within 15 s of SIGTERM. The
+first guess was a goroutine that waits without a timeout. The kernel's stacks show otherwise: the daemon has finished its shutdown and called
+`exit`, its main thread is a zombie, and each remaining thread is in `close`, `fuse_flush`, `request_wait_answer`, in state D. FUSE sends a flush for
+every close and waits for the answer without regard to signals. Not closing the files is no way out, because `exit` closes them by the same
+path. So no process that has such a file open can end before the server answers or the mount is aborted, even by SIGKILL. Reading sources in a child
+process would only move the wait to that child, for which a service manager waits too.
+
+What can be promised is that the remains block nothing. `ingest/restart_during_hung_share` checks that the shutdown ends within 15 s, that a
+new daemon runs and accepts files while the share still hangs, and that the old process exits with 0 once the share answers.

@@ -4,20 +4,37 @@ import (
 	"context"
 	"errors"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
 )
 
-// GetLatestFromSource returns the newest version of path that was read from sourcePath, or nil. It scans the history.
-func (s *Station) GetLatestFromSource(ctx context.Context, path, sourcePath string) (latest *File, _ error) {
-	err := s.ListFiles(ctx, history.Filter{SkipsVersionLookup: true}, func(file *File) error {
-		if file.Path == path && file.GetSourcePath() == sourcePath && (latest == nil || file.Version > latest.Version) {
-			latest = file
-		}
-		return nil
-	})
-	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it.
-		err = nil
+// FindVersion hashes the source of request, and returns the newest version of its path that has the same content and
+// modification time. No index has the expired versions, so without a match the result is an expired file with no ID.
+func (s *Station) FindVersion(ctx context.Context, request Request) (*File, error) {
+	in, err := openInput(ctx, s.options.FS, request)
+	if err != nil {
+		return nil, err
 	}
-	return latest, err
+	defer in.file.Close()
+	digest, err := in.hashPrefix(in.info.Size())
+	if err := errors.Join(err, in.finishReading()); err != nil {
+		return nil, err
+	}
+	found := &File{State: fleet.FileExpired, Entry: history.Entry{Path: request.Path, SizeBytes: in.info.Size(), ModTime: in.info.ModTime(), SHA256: digest}}
+	versions, key := s.listPendingCopies(found), found.ContentKey()
+	key.Station = s.options.Self
+	entries, err := s.history.ListCopies(key)
+	if err != nil && !errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports damage.
+		return nil, err
+	}
+	for _, entry := range entries {
+		versions = append(versions, s.describeSettled(entry))
+	}
+	for _, version := range versions {
+		if version.Version >= found.Version {
+			found = version
+		}
+	}
+	return found, nil
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ type fixture struct {
 	uptime     time.Duration
 	wallOffset time.Duration
 	restoredAt time.Time
+	// lookupCount counts the lookups of versions other than the newest.
+	lookupCount atomic.Int32
 
 	stationMutex   sync.Mutex
 	attemptCount   int
@@ -47,7 +50,7 @@ func newFixture(t testing.TB, keys string) *fixture {
 	f.Watcher, err = New(Options{Watch: settings.Watches[0], DefaultLossTolerance: 2,
 		StateDirectory: t.TempDir(), GetRestoredAt: func() time.Time { return f.restoredAt },
 		PrecedesRestore: func(manifest.FileID) bool { return !f.restoredAt.IsZero() },
-		IsConnected:     func() bool { return true }, Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
+		IsConnected:     func() bool { return true }, Removals: &Removals{}, Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
 	t.Cleanup(func() { f.closeLog() })
 	return f

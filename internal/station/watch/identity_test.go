@@ -12,12 +12,16 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
-// The fixture's station keeps one version of each path.
-func (f *fixture) GetLatestFromSource(_ context.Context, path, _ string) (*stationstore.File, error) {
-	return f.GetLatest(path)
+// The fixture's station keeps one version of each path, so it finds no other.
+func (f *fixture) FindVersion(_ context.Context, request stationstore.Request) (*stationstore.File, error) {
+	f.lookupCount.Add(1)
+	content, err := vfs.ReadFile(request.FS, request.SourcePath)
+	entry := history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}
+	return &stationstore.File{State: fleet.FileExpired, Entry: entry}, err
 }
 
 func (f *fixture) GetFile(manifest.FileID) (*stationstore.File, error) {

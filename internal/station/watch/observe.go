@@ -36,8 +36,9 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	if tracked == nil {
 		return nil
 	}
-	o.latest, err = s.getVersion(relativePath)
-	o.isAccepted = o.latest != nil && o.latest.State != fleet.FileSourceLost && shortenDigest(o.latest.SHA256) == verified.digest
+	var isSuperseded bool // The station restores the lost copy of such a version by itself.
+	o.latest, isSuperseded, err = s.getVersion(relativePath, o.fingerprint)
+	o.isAccepted = o.latest != nil && (o.latest.State != fleet.FileSourceLost || isSuperseded) && shortenDigest(o.latest.SHA256) == verified.digest
 	isKnown := tracked.fingerprint != 0
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
 		s.sampleCount++
@@ -53,7 +54,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	now := s.getTime()
 	s.updateTimers(tracked, &o, now)
 	s.updateAttributes(tracked, &o)
-	isInGracePeriod := o.isAccepted && s.isInGracePeriod(o.latest)
+	isInGracePeriod := o.isAccepted && s.isInGracePeriod(o.fingerprint, o.latest)
 	isRemovable := o.isAccepted && s.isRemovable(o.latest) && !isInGracePeriod
 	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
 		s.due = append(s.due, tracked)
@@ -81,6 +82,10 @@ func (s *scan) claimFile(relativePath string, current fingerprint) (*trackedFile
 	if isVerified {
 		verified.lastScan = s.scanNumber
 		s.verified[current] = verified
+	}
+	if noted, isNoted := s.annotations[current]; isNoted {
+		noted.lastScan = s.scanNumber
+		s.annotations[current] = noted
 	}
 	if verified.isFinal {
 		return nil, verified
@@ -127,7 +132,7 @@ func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Durat
 // recordChange starts the settle time of a new fingerprint. The caller holds w.mutex.
 func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Duration) {
 	if o.change == changeOverwritten {
-		tracked.overwrittenAt = now
+		tracked.overwrittenAt, tracked.comparedDigest, tracked.extendsVersion = now, 0, false
 		if tracked.isWaiting() {
 			s.overwritten = append(s.overwritten, *tracked)
 		}
@@ -140,10 +145,15 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	} else if tracked.isWaiting() {
 		tracked.phase = phaseWaiting
 	}
+	hasSettled := o.isAccepted && tracked.fingerprint == 0 // A watcher forgets only the files that have.
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
+	if hasSettled {
+		tracked.changedAt -= s.options.GetSettleTime()
+	}
 	if o.isAccepted {
 		return
 	}
+	s.changeCount++
 	if o.latest == nil || !o.latest.MatchesAttributes(o.info) {
 		s.totals.newDataAt = now
 	}
@@ -156,10 +166,13 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.stamp.ModTime, o.stamp.Inode
 	isLikelyAccepted := o.latest != nil && o.latest.State != fleet.FileSourceLost && o.latest.MatchesAttributes(o.info)
-	tracked.unacceptedBytes = tracked.sizeBytes
+	tracked.unacceptedBytes, tracked.needsPrefixComparison = tracked.sizeBytes, false
 	if o.latest != nil {
 		tracked.latestAcceptedAt = o.latest.AcceptedAt
-		if isLikelyAccepted || tracked.sizeBytes > o.latest.SizeBytes && !tracked.isFrame() {
+		mayExtend := tracked.sizeBytes > o.latest.SizeBytes && !tracked.isFrame()
+		isCompared := tracked.comparedDigest == shortenDigest(o.latest.SHA256)
+		tracked.needsPrefixComparison = mayExtend && !isCompared
+		if isLikelyAccepted || mayExtend && isCompared && tracked.extendsVersion {
 			tracked.unacceptedBytes -= o.latest.SizeBytes
 		}
 	}

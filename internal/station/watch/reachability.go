@@ -29,12 +29,18 @@ func (d directory) getVolume() volume {
 
 // checkMounted remembers the volume of the root and of each mount point while they have entries. It returns
 // an error for an empty directory that has another volume now, or for a root that never had an entry.
-func (s *scan) checkMounted(d directory, isEmpty bool) error {
+// A former mount point may have placeholders, so it is an error until a file in it changes while it is unmounted.
+func (s *scan) checkMounted(d directory, isEmpty, hasChanges bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known, current := s.volumes[d.relativePath], d.getVolume()
+	wasUnmounted := s.unmounted[d.relativePath]
+	delete(s.unmounted, d.relativePath)
 	switch {
 	case current == known:
+	case known.isMountPoint && !d.isMountPoint && (!wasUnmounted || !hasChanges):
+		s.unmounted[d.relativePath] = true
+		return fmt.Errorf("%s is no longer a mount point, and has had no new file since", s.getSourcePath(d.relativePath))
 	case !isEmpty:
 		s.saveVolume(d.relativePath, current)
 	case known != volume{}:

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"path"
 	"strings"
+	"sync"
 	"time"
 
 	"courier/internal/config"
@@ -29,6 +30,35 @@ const (
 )
 
 var errNoProof = errors.New("cannot prove that no process is writing it")
+
+// Removals has the directory entries that removals in progress have created. The zero value is empty.
+type Removals struct{ entries sync.Map }
+
+// A removalKey identifies a directory entry under every path that leads to it.
+type removalKey struct {
+	directoryInode uint64
+	name           string
+}
+
+func (w *Watcher) getRemovalKey(aside string) (removalKey, error) {
+	info, err := w.source.Stat(w.getSourcePath(path.Dir(aside)))
+	if err != nil {
+		return removalKey{}, err
+	}
+	return removalKey{vfs.GetStamp(info).Inode, path.Base(aside)}, nil
+}
+
+// claimAside returns the function that ends the claim, or nil if another removal or recovery has the entry aside.
+func (w *Watcher) claimAside(aside string) (release func(), _ error) {
+	key, err := w.getRemovalKey(aside)
+	if err != nil {
+		return nil, err
+	}
+	if _, isTaken := w.options.Removals.entries.LoadOrStore(key, true); isTaken {
+		return nil, nil
+	}
+	return func() { w.options.Removals.entries.Delete(key) }, nil
+}
 
 func (w *Watcher) removesFiles() bool {
 	return cmp.Or(w.options.RemoveWhen, config.RemoveNever) != config.RemoveNever
@@ -51,10 +81,11 @@ func (w *Watcher) awaitsArchive(version *stationstore.File) bool {
 // other program uses, and is checked there. There its lease can fail no program's open either.
 func (w *Watcher) removeSource(ctx context.Context, relativePath string, version *stationstore.File) error {
 	aside, asideFile := chooseAsidePaths(relativePath)
-	if _, isTaken := w.removals.LoadOrStore(aside, true); isTaken {
-		return stationstore.ErrChanged
+	release, err := w.claimAside(aside)
+	if release == nil {
+		return cmp.Or(err, stationstore.ErrChanged)
 	}
-	defer w.removals.Delete(aside)
+	defer release()
 	if aside != asideFile {
 		if err := w.source.Mkdir(w.getSourcePath(aside), 0o700); err != nil {
 			return err
@@ -112,8 +143,13 @@ func isAsideName(name string) bool {
 	return strings.HasPrefix(name, asidePrefix) || strings.HasPrefix(name, asideDirectoryPrefix)
 }
 
-// recoverAside reverses the interrupted removal that created the directory entry aside.
+// recoverAside reverses the interrupted removal that created the directory entry aside, unless that is in progress.
 func (w *Watcher) recoverAside(aside string) error {
+	release, err := w.claimAside(aside)
+	if release == nil {
+		return err
+	}
+	defer release()
 	directory, asideName := path.Split(aside)
 	if name, isRenamedFile := strings.CutPrefix(asideName, asidePrefix); isRenamedFile {
 		return w.restoreSource(aside, directory+name)

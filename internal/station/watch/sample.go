@@ -60,6 +60,17 @@ func (w *Watcher) startsWithSample(relativePath string, original *trackedFile) b
 	return computeChecksums(file, original.sizeBytes) == original.sample.checksums
 }
 
+// continuesSample reports whether a file seems to be original, perhaps after appends or small edits.
+func (w *Watcher) continuesSample(relativePath string, original *trackedFile) bool {
+	file, err := w.source.OpenFile(w.getSourcePath(relativePath), os.O_RDONLY, 0)
+	if err != nil { // The next scan reports it.
+		return true
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	return err != nil || classifyChange(file, original, vfs.GetStamp(info)) != changeOverwritten
+}
+
 func classifyChange(file vfs.File, previous *trackedFile, stamp vfs.Stamp) change {
 	if stamp.SizeBytes < previous.sizeBytes {
 		return changeOverwritten

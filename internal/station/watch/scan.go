@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"courier/internal/fleet"
+	stationstore "courier/internal/station/store"
 	"courier/internal/storage/vfs"
 )
 
@@ -32,10 +33,12 @@ const (
 // A scan is one pass over the tree.
 type scan struct {
 	*Watcher
-	ctx             context.Context
-	restoredAt      time.Time
-	due             []*trackedFile
-	sampleCount     int
+	ctx         context.Context
+	restoredAt  time.Time
+	due         []*trackedFile
+	sampleCount int
+	// changeCount is the number of files that are new or have changed since the previous scan.
+	changeCount     int
 	seenMemoryBytes int64
 	// overwritten has the last state of each content that was replaced before its acceptance.
 	overwritten  []trackedFile
@@ -58,7 +61,8 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	if ctx.Err() != nil {
 		return
 	}
-	s.overwritten = slices.DeleteFunc(s.overwritten, s.hasCopy)
+	s.isIncomplete = s.isIncomplete || err != nil
+	missed := s.listMissedFiles()
 	defer w.syncState()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -66,8 +70,8 @@ func (w *Watcher) scanTree(ctx context.Context) {
 		w.options.Logger.Error("cannot read the watched directory", "error", err)
 	}
 	w.directoryErr, w.memoryBytes = err, s.seenMemoryBytes
-	s.isIncomplete = s.isIncomplete || err != nil
-	s.countMissedFiles()
+	s.observeClock()
+	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()
 	w.startTasks(ctx, s.due)
 }
@@ -103,6 +107,7 @@ func (s *scan) scanDirectory(d directory) error {
 		}
 		d.isFAT, d.isMemoryBacked = space.IsFAT, space.IsMemoryBacked
 	}
+	previousChangeCount := s.changeCount
 	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
 	for batch := range slices.Chunk(entries, statBatchLength) {
 		if err := cmp.Or(s.scanBatch(d, batch), s.ctx.Err()); err != nil {
@@ -112,7 +117,7 @@ func (s *scan) scanDirectory(d directory) error {
 	if err != nil {
 		return err
 	}
-	return s.checkMounted(d, len(entries) == 0)
+	return s.checkMounted(d, len(entries) == 0, s.changeCount > previousChangeCount)
 }
 
 // scanBatch examines the regular files under one timeout. Any other entry may be a mount point that hangs by itself.
@@ -142,9 +147,6 @@ func (s *scan) scanBatch(d directory, entries []fs.DirEntry) error {
 // scanEntry looks up info if it is nil.
 func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo) (err error) {
 	if isAsideName(path.Base(relativePath)) {
-		if _, isInProgress := s.removals.Load(relativePath); isInProgress {
-			return nil
-		}
 		return s.recoverAside(relativePath)
 	}
 	if index := slices.IndexFunc(s.ignoreRules, func(r rule) bool { return r.MatchesExactly(relativePath) }); index >= 0 {
@@ -212,25 +214,34 @@ func (s *scan) hasCopy(log trackedFile) bool {
 	return slices.ContainsFunc(candidates, func(relativePath string) bool { return s.startsWithSample(relativePath, &log) })
 }
 
-// countMissedFiles counts the contents that are gone and were never accepted: those that were
-// overwritten, unless they only have another name now, and those that were deleted while the station
-// had no space. The caller holds w.mutex.
-func (s *scan) countMissedFiles() {
-	missed := map[uint64]string{} // relative paths by inode
-	for _, content := range s.overwritten {
-		missed[content.inode] = content.relativePath
-	}
+// listMissedFiles returns the contents that are gone and were never accepted: those that were overwritten, and those
+// that were deleted while the station had no space, unless they only have another name now.
+func (s *scan) listMissedFiles() []trackedFile {
+	missed := slices.DeleteFunc(s.overwritten, s.hasCopy)
+	namesByInode := map[uint64][]string{}
+	s.mutex.Lock()
 	for _, tracked := range s.files {
 		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && tracked.novelty != noveltyPredatesStore && !s.isIncomplete {
-			missed[tracked.inode] = tracked.relativePath
+			missed = append(missed, *tracked)
 		}
 	}
 	for _, tracked := range s.files {
-		if len(missed) > 0 && missed[tracked.inode] != tracked.relativePath {
-			delete(missed, tracked.inode)
+		if len(missed) > 0 && tracked.lastScan == s.scanNumber {
+			namesByInode[tracked.inode] = append(namesByInode[tracked.inode], tracked.relativePath)
 		}
 	}
-	for _, relativePath := range missed {
+	s.mutex.Unlock()
+	return slices.DeleteFunc(missed, func(content trackedFile) bool {
+		return slices.ContainsFunc(namesByInode[content.inode], func(relativePath string) bool {
+			return relativePath != content.relativePath && s.continuesSample(relativePath, &content) // A new file can reuse the inode.
+		})
+	})
+}
+
+// countMissedFiles requires w.mutex.
+func (s *scan) countMissedFiles(missed []trackedFile) {
+	for _, content := range missed {
+		relativePath := content.relativePath
 		s.options.Logger.Warn("a watched file was overwritten or deleted before it was accepted", "path", s.getSourcePath(relativePath))
 		s.totals.missedCount++
 		s.totals.missedAt = s.getTime()
@@ -258,8 +269,13 @@ func (s *scan) forgetUnseenFiles() {
 	if isVolatileExpired {
 		s.volatileSince = s.getTime()
 	}
+	isGone := func(lastScan uint32) bool {
+		unseenScans := s.scanNumber - lastScan
+		return unseenScans > 0 && !s.isIncomplete || unseenScans > maxUnseenScans
+	}
 	maps.DeleteFunc(s.verified, func(_ fingerprint, v verification) bool {
-		unseenScans := s.scanNumber - v.lastScan
-		return unseenScans > 0 && !s.isIncomplete || unseenScans > maxUnseenScans || v.isVolatile && isVolatileExpired
+		return isGone(v.lastScan) || v.isVolatile && isVolatileExpired
 	})
+	maps.DeleteFunc(s.annotations, func(_ fingerprint, a annotation) bool { return isGone(a.lastScan) })
+	maps.DeleteFunc(s.superseded, func(key fingerprint, _ *stationstore.File) bool { return s.verified[key].digest == 0 })
 }

@@ -23,6 +23,7 @@ const (
 	recordVerification
 	recordTimers
 	recordVolume
+	recordAnnotation
 )
 
 const (
@@ -44,10 +45,11 @@ type totals struct {
 
 // state is what a watcher knows about its directory, and the file that keeps it across restarts.
 type state struct {
-	files    map[string]*trackedFile // by relative path
-	verified map[fingerprint]verification
-	volumes  map[string]volume // by relative path
-	totals   totals
+	files       map[string]*trackedFile // by relative path
+	verified    map[fingerprint]verification
+	annotations map[fingerprint]annotation
+	volumes     map[string]volume // by relative path
+	totals      totals
 	// peakFileCount is the greatest length of files since it was allocated.
 	peakFileCount int
 	volatileSince time.Duration
@@ -74,6 +76,7 @@ func (w *Watcher) getStatePath() string {
 
 func (w *Watcher) loadState() {
 	w.files, w.verified, w.volumes = map[string]*trackedFile{}, map[fingerprint]verification{}, map[string]volume{}
+	w.annotations = map[fingerprint]annotation{}
 	var err error
 	w.log, _, err = recordlog.Open(w.options.FS, w.getStatePath(), stateFormat, func(_ int64, record []byte) error {
 		w.recordCount++
@@ -83,7 +86,7 @@ func (w *Watcher) loadState() {
 		w.options.Logger.Warn("cannot read the state of a watched directory; its files are compared again", "error", err)
 	}
 	w.timeOffset = w.startedAt - w.options.Clock.Uptime()
-	w.volatileSince = w.startedAt
+	w.volatileSince, w.hasUnsynced = w.startedAt, w.log == nil // The idle time starts at the first run.
 }
 
 func (w *Watcher) applyRecord(record []byte) error {
@@ -108,6 +111,9 @@ func (w *Watcher) applyRecord(record []byte) error {
 	case recordVolume:
 		relativePath := d.ReadString()
 		w.volumes[relativePath] = volume{inode: d.ReadUvarint(), isMountPoint: d.ReadBool()}
+	case recordAnnotation:
+		key := fingerprint(d.ReadUint64())
+		w.annotations[key] = annotation{digest: d.ReadUint64(), graceStart: fleet.Time(d.ReadVarint())}
 	default:
 		d.Failf("unknown record kind %d", kind)
 	}
@@ -122,6 +128,10 @@ func (w *Watcher) encodeTotals() []byte {
 
 func encodeVerification(key fingerprint, v verification) []byte {
 	return wire.AppendUint64(wire.AppendUint64([]byte{recordVerification}, key), v.digest)
+}
+
+func encodeAnnotation(key fingerprint, a annotation) []byte {
+	return wire.AppendVarint(wire.AppendUint64(wire.AppendUint64([]byte{recordAnnotation}, key), a.digest), a.graceStart)
 }
 
 func encodeTimers(tracked *trackedFile) []byte {
@@ -176,8 +186,19 @@ func (w *Watcher) forgetFile(tracked *trackedFile) {
 func (w *Watcher) saveVerification(key fingerprint, v verification) {
 	v.lastScan = w.scanNumber
 	w.verified[key] = v
-	if !v.isVolatile {
+	if v.isVolatile {
+		w.saveAnnotation(key, annotation{digest: v.digest, graceStart: w.annotations[key].graceStart})
+	} else {
 		w.queueRecord(encodeVerification(key, v))
+	}
+}
+
+// saveAnnotation does nothing if key has the values of a already.
+func (w *Watcher) saveAnnotation(key fingerprint, a annotation) {
+	if old := w.annotations[key]; old.digest != a.digest || old.graceStart != a.graceStart {
+		a.lastScan = w.scanNumber
+		w.annotations[key] = a
+		w.queueRecord(encodeAnnotation(key, a))
 	}
 }
 
@@ -199,7 +220,7 @@ func (w *Watcher) syncState() {
 	w.queueRecord(w.encodeTotals())
 	w.savedAt, w.savedMissedCount, w.hasUnsynced = now, w.totals.missedCount, false
 	var err error
-	if w.log == nil || w.syncErr != nil || w.recordCount > 2*(len(w.files)+len(w.verified))+minObsoleteRecords {
+	if w.log == nil || w.syncErr != nil || w.recordCount > 2*(len(w.files)+len(w.verified)+len(w.annotations))+minObsoleteRecords {
 		err = w.rewriteState()
 	}
 	w.mutex.Unlock()
@@ -239,6 +260,9 @@ func (w *Watcher) rewriteState() error {
 				writeRecord(encodeVerification(key, v))
 			}
 		}
+		for key, a := range w.annotations {
+			writeRecord(encodeAnnotation(key, a))
+		}
 		for _, tracked := range w.files {
 			if tracked.needsTracking() {
 				writeRecord(encodeTimers(tracked))
@@ -255,11 +279,14 @@ func (w *Watcher) rewriteState() error {
 	return err
 }
 
-// closeState waits for the last workers and saves their results.
+// closeState waits for the last workers and saves their results and the time.
 func (w *Watcher) closeState() {
 	w.scanMutex.Lock()
 	defer w.scanMutex.Unlock()
 	w.workers.Wait()
+	w.mutex.Lock()
+	w.hasUnsynced = true
+	w.mutex.Unlock()
 	w.syncState()
 	w.closeLog()
 	w.closes.Close()

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"io/fs"
 
@@ -9,37 +10,47 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// getVersion returns the version with which a watched file is compared, or nil.
-func (w *Watcher) getVersion(relativePath string) (*stationstore.File, error) {
-	if id, isSuperseded := w.superseded.Load(relativePath); isSuperseded {
-		return w.options.Station.GetFile(id.(manifest.FileID))
+// getVersion returns the version with which a watched file is compared, or nil. isSuperseded reports that the path
+// has a later version from another source.
+func (w *Watcher) getVersion(relativePath string, key fingerprint) (version *stationstore.File, isSuperseded bool, err error) {
+	w.mutex.Lock()
+	version = w.superseded[key]
+	w.mutex.Unlock()
+	switch {
+	case version == nil:
+		version, err = w.options.Station.GetLatest(w.getDeliveredPath(relativePath))
+		return version, false, err
+	case version.ID != manifest.FileID{}:
+		version, err = w.options.Station.GetFile(version.ID)
 	}
-	return w.options.Station.GetLatest(w.getDeliveredPath(relativePath))
+	return version, true, err
 }
 
-// findVersion returns the newest version of the path. If that was sent from another file, and the watched file is
-// still its own last version, it returns that one instead, so that the unchanged file does not take the path back.
-func (t *task) findVersion(ctx context.Context, request stationstore.Request, info fs.FileInfo) (*stationstore.File, error) {
-	t.superseded.Delete(t.file.relativePath)
+// findVersion returns the newest version of the path. If that was sent from another file, and the watched file has
+// kept its fingerprint since its own acceptance, it returns that own version, so that the file does not take the path
+// back. Equal content is no evidence of that: a file that returns to the directory is a revert.
+func (t *task) findVersion(ctx context.Context, request stationstore.Request, info fs.FileInfo) (_ *stationstore.File, isSuperseded bool, _ error) {
+	key := t.file.fingerprint
+	t.mutex.Lock()
+	delete(t.superseded, key)
+	digest := cmp.Or(t.verified[key].digest, t.annotations[key].digest)
+	t.mutex.Unlock()
 	latest, err := t.options.Station.GetLatest(request.Path)
-	if err != nil || latest == nil || latest.Origin == "" || latest.GetSourcePath() == request.SourcePath {
-		return latest, err
-	}
-	if isEqual, err := t.matchVersion(ctx, request, info, latest); isEqual || err != nil {
-		return latest, err
+	if err != nil || digest == 0 || request.IsGrowing || latest == nil || latest.Origin == "" || latest.GetSourcePath() == request.SourcePath ||
+		shortenDigest(latest.SHA256) == digest && latest.MatchesAttributes(info) {
+		return latest, false, err
 	}
 	if other, err := t.source.Stat(latest.GetSourcePath()); err == nil && vfs.IsSameFile(other, info) {
-		return latest, nil
+		return latest, false, nil
 	}
-	own, err := t.options.Station.GetLatestFromSource(ctx, request.Path, request.SourcePath)
-	if err != nil || own == nil {
-		return latest, err
+	own, err := t.options.Station.FindVersion(ctx, request)
+	if err != nil || shortenDigest(own.SHA256) != digest {
+		return latest, false, err
 	}
-	if isEqual, err := t.matchVersion(ctx, request, info, own); !isEqual || err != nil {
-		return latest, err
-	}
-	t.superseded.Store(t.file.relativePath, own.ID)
-	return own, nil
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.superseded[key] = own
+	return own, true, nil
 }
 
 func (t *task) matchVersion(ctx context.Context, request stationstore.Request, info fs.FileInfo, version *stationstore.File) (bool, error) {

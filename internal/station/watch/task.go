@@ -81,6 +81,12 @@ func (w *Watcher) drainQueue(ctx context.Context, queue *workQueue) {
 		err := t.runAction(ctx)
 		w.mutex.Lock()
 		tracked.isBusy, tracked.action = false, actionNone
+		if t.compared != nil {
+			t.recordComparison(tracked)
+		}
+		if t.file.action == actionComparePrefix {
+			continue // The acceptance reports any error.
+		}
 		if err == nil {
 			t.recordSuccess(tracked)
 		} else if ctx.Err() == nil {
@@ -98,6 +104,7 @@ type task struct {
 
 	// The results.
 	version      *stationstore.File // has the file's content; nil if the task read nothing or removed the file
+	compared     *stationstore.File // the version for which isAppend was determined, or nil
 	isAppend     bool
 	isNew        bool
 	isUnfinished bool
@@ -114,6 +121,9 @@ func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
 	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
 	request.PredatesStore = t.file.novelty == noveltyPredatesStore
+	if t.file.action == actionComparePrefix {
+		return t.comparePrefix(ctx, request)
+	}
 	info, err := t.source.Lstat(request.SourcePath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return errVanished
@@ -128,7 +138,7 @@ func (t *task) runAction(ctx context.Context) error {
 		return t.compareContent(ctx, request)
 	}
 	var writerErr error
-	if isClosedFrame := t.file.sample.isClosed && !t.isStable(&t.file, t.startedAt); !request.IsGrowing && !isClosedFrame {
+	if !request.IsGrowing && !t.isClosedFrame(request.Path) {
 		writerErr = t.probeWriter(request.SourcePath)
 	}
 	t.isUnfinished = request.IsGrowing || errors.Is(writerErr, vfs.ErrHasWriter)
@@ -136,17 +146,38 @@ func (t *task) runAction(ctx context.Context) error {
 		return nil
 	}
 	request.IsUnfinished = t.isUnfinished
-	latest, err := t.findVersion(ctx, request, info)
+	latest, isSuperseded, err := t.findVersion(ctx, request, info)
 	if err != nil {
 		return err
 	}
 	if t.file.action == actionRemove && !t.isUnfinished && latest != nil && !latest.IsUnfinished && latest.MatchesAttributes(info) && t.isRemovable(latest) {
 		return t.removeFile(ctx, latest, writerErr)
 	}
+	if isSuperseded && (t.isUnfinished || !latest.IsUnfinished) {
+		t.version = latest
+		return nil
+	}
+	return t.acceptContent(ctx, request, latest)
+}
+
+// isClosedFrame reports whether the close that the scan has seen makes a lease needless. After a writer was found,
+// or for an empty file, it may be the close of a program that has truncated an open log.
+func (t *task) isClosedFrame(path string) bool {
+	if !t.file.sample.isClosed || t.file.sizeBytes == 0 || t.isStable(&t.file, t.startedAt) {
+		return false
+	}
+	latest, err := t.options.Station.GetLatest(path)
+	return err == nil && (latest == nil || !latest.IsUnfinished)
+}
+
+// acceptContent offers the file to the station, unless it equals latest, which may be nil.
+func (t *task) acceptContent(ctx context.Context, request stationstore.Request, latest *stationstore.File) (err error) {
+	info := request.Expected
 	if latest != nil && (latest.State != fleet.FileSourceLost && latest.MatchesAttributes(info) || info.Size() > latest.SizeBytes) {
 		if t.isAppend, err = stationstore.MatchPrefix(ctx, t.source, request, latest); err != nil {
 			return err
 		}
+		t.compared = latest
 	}
 	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
@@ -164,9 +195,30 @@ func (t *task) runAction(ctx context.Context) error {
 	return err
 }
 
+// comparePrefix sets t.compared and t.isAppend. A file that it cannot read counts as rewritten.
+func (t *task) comparePrefix(ctx context.Context, request stationstore.Request) (err error) {
+	if t.compared, err = t.options.Station.GetLatest(request.Path); t.compared == nil || err != nil {
+		return err
+	}
+	request.IsGrowing = true
+	t.isAppend, err = stationstore.MatchPrefix(ctx, t.source, request, t.compared)
+	return err
+}
+
+// recordComparison requires w.mutex.
+func (t *task) recordComparison(tracked *trackedFile) {
+	tracked.comparedDigest, tracked.extendsVersion = shortenDigest(t.compared.SHA256), t.isAppend
+	if tracked.sizeBytes > t.compared.SizeBytes {
+		tracked.unacceptedBytes = tracked.sizeBytes
+		if t.isAppend {
+			tracked.unacceptedBytes -= t.compared.SizeBytes
+		}
+	}
+}
+
 // compareContent returns [stationstore.ErrChanged] unless the file still equals its version.
 func (t *task) compareContent(ctx context.Context, request stationstore.Request) error {
-	version, err := t.getVersion(t.file.relativePath)
+	version, _, err := t.getVersion(t.file.relativePath, t.file.fingerprint)
 	if err != nil {
 		return err
 	}
@@ -203,7 +255,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 	}
 	if t.version != nil {
 		t.saveVerification(t.file.fingerprint, verification{digest: shortenDigest(t.version.SHA256), isVolatile: tracked.isFAT})
-		tracked.waitingSince, tracked.tornCount = t.startedAt, 0
+		tracked.waitingSince, tracked.tornCount, tracked.comparedDigest = t.startedAt, 0, 0
 	}
 	if t.isNew {
 		t.totals.newDataAt = max(t.totals.newDataAt, tracked.changedAt)

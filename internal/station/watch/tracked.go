@@ -40,6 +40,15 @@ type verification struct {
 	isVolatile bool
 }
 
+// An annotation is what a verification cannot keep about the file that has one fingerprint. Most files have none.
+type annotation struct {
+	// digest is that of the last volatile verification. It shows that the file was accepted, not that it is unchanged.
+	digest uint64
+	// graceStart, if not 0, is the corrected start of remove_after, whose recorded start precedes a step of the clock.
+	graceStart fleet.Time
+	lastScan   uint32
+}
+
 // phase is how far a file's present content is from needing nothing more. A scan that finds other content
 // starts a waiting phase, and a successful task ends it.
 type phase uint8
@@ -108,6 +117,12 @@ type trackedFile struct {
 	inode        uint64
 	// unacceptedBytes is what the file has gained since its newest version, or else its size.
 	unacceptedBytes int64
+	// comparedDigest identifies the version that was last compared with the start of the file, and extendsVersion is
+	// the result. An overwrite resets both.
+	comparedDigest uint64
+	extendsVersion bool
+	// needsPrefixComparison reports that unacceptedBytes is the whole size only because that comparison is missing.
+	needsPrefixComparison bool
 	// latestAcceptedAt is the time of the path's newest version, or 0.
 	latestAcceptedAt fleet.Time
 	retryAt          time.Duration
@@ -155,6 +170,8 @@ const (
 	actionRemove
 	// actionCompare reads an accepted file whose stamp does not show every change.
 	actionCompare
+	// actionComparePrefix finds out whether a waiting file starts with its newest version.
+	actionComparePrefix
 )
 
 // isStable reports whether a file has stopped changing. The caller holds w.mutex.
@@ -181,6 +198,8 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 		return actionSnapshot
 	case exceedsMaxDelay && now-tracked.changedAt >= w.getScanInterval(): // the scan after a gap found no further change
 		return actionAccept
+	case tracked.isWaiting() && tracked.needsPrefixComparison:
+		return actionComparePrefix
 	case tracked.isWaiting() || !isStable:
 		return actionNone
 	case tracked.phase == phaseUnfinished:

@@ -21,7 +21,7 @@ const removalDirectoriesName = "removal-directories"
 
 // RecoverUnwatched reverses the interrupted removals in the directories that an earlier run watched and
 // watchers do not. It tries a directory at every start until it has read all of it.
-func RecoverUnwatched(ctx context.Context, watchers []*Watcher, source *TimeoutFS, stateDirectory string, logger *slog.Logger) {
+func RecoverUnwatched(ctx context.Context, watchers []*Watcher, removals *Removals, source *TimeoutFS, stateDirectory string, logger *slog.Logger) {
 	statePath := filepath.Join(stateDirectory, removalDirectoriesName)
 	body, err := removalDirectoriesFormat.Read(source.FS, statePath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -47,7 +47,7 @@ func RecoverUnwatched(ctx context.Context, watchers []*Watcher, source *TimeoutF
 	unwatched := slices.DeleteFunc(slices.Clone(saved), func(directory string) bool { return slices.Contains(current, directory) })
 	saveDirectories(slices.Concat(current, unwatched))
 	for _, directory := range unwatched {
-		w := &Watcher{source: source, options: Options{Watch: config.Watch{Directory: directory}, Logger: logger}}
+		w := &Watcher{source: source, options: Options{Watch: config.Watch{Directory: directory}, Removals: removals, Logger: logger}}
 		if err := w.recoverTree(ctx, ""); err != nil {
 			logger.Info("cannot finish the search for interrupted removals", "directory", directory, "error", err)
 			current = append(current, directory)

@@ -44,7 +44,7 @@ type Station interface {
 	Accept(ctx context.Context, request stationstore.Request) (stationstore.Result, error)
 	AcceptIncrement(ctx context.Context, request stationstore.Request) error
 	GetLatest(path string) (*stationstore.File, error)
-	GetLatestFromSource(ctx context.Context, path, sourcePath string) (*stationstore.File, error)
+	FindVersion(ctx context.Context, request stationstore.Request) (*stationstore.File, error)
 	GetFile(id manifest.FileID) (*stationstore.File, error)
 }
 
@@ -65,6 +65,8 @@ type Options struct {
 	GetArchivedAt func(manifest.FileID) fleet.Time
 	// IsConnected reports whether a peer could take an increment now.
 	IsConnected func() bool
+	// Removals is shared by the watchers of a station, whose directories may be nested.
+	Removals *Removals
 
 	Station Station
 	FS      vfs.FS
@@ -82,15 +84,16 @@ type Watcher struct {
 	scanMutex   sync.Mutex       // held during a scan; taken before mutex
 	closes      vfs.CloseMonitor // of the overwritten files; guarded by scanMutex
 	increments  incrementRequests
-	// removals has the relative paths of the directory entries that removals in progress have created.
-	removals sync.Map
-	// superseded maps a relative path to the ID of its file's version, if a later version has another source.
-	superseded sync.Map
 
 	// mutex guards the remaining fields. It is never held during an access to the watched directory.
 	mutex sync.Mutex
 	state
 	scanNumber uint32
+	// superseded has the version of each unchanged file whose path has a later version from another source.
+	superseded map[fingerprint]*stationstore.File
+	// unmounted has the relative paths of the mount points that the previous scan found unmounted.
+	unmounted  map[string]bool
+	clockSteps clockSteps
 	// memoryBytes is the size of the files on memory-backed file systems at the last scan.
 	memoryBytes   int64
 	directoryErr  error
@@ -115,12 +118,14 @@ func New(options Options) (*Watcher, error) {
 	}
 	w := &Watcher{
 		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS), closes: options.FS.MonitorCloses(),
+		superseded: map[fingerprint]*stationstore.File{}, unmounted: map[string]bool{},
 		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
 		queue:        workQueue{maxWorkerCount: maxWorkerCount},
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
 	}
 	w.increments.signal = concurrency.NewSignal()
 	w.loadState()
+	w.observeClock()
 	return w, nil
 }
 
