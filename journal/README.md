@@ -234,6 +234,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
+| [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |

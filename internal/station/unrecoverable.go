@@ -30,22 +30,28 @@ func hasEnoughPieces(s *scheduler.Scheduler, id manifest.FileID) bool {
 // payload of which they show too few pieces.
 func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func(api.Recoverability) error) error {
 	var files []api.File
-	var payloadIDs []manifest.FileID
+	var payloadIDs, retriedIDs []manifest.FileID
+	hasUnreadableSpool := len(s.store.GetStatistics().UnreadableSpools) > 0 // It may contain any unknown file.
 	err := s.ListFiles(ctx, api.FileQuery{State: fleet.FileSourceLost}, func(file api.File) error {
 		payloadID, err := manifest.ParseFileID(cmp.Or(file.ReplacementID, file.ID))
 		files, payloadIDs = append(files, file), append(payloadIDs, payloadID)
-		return err
+		id, idErr := manifest.ParseFileID(file.ID)
+		if s.store.MayRecoverFile(id) || hasUnreadableSpool && file.Path == "" {
+			retriedIDs = append(retriedIDs, payloadID)
+		}
+		return cmp.Or(err, idErr)
 	})
 	if err != nil {
 		return err
 	}
 	_, partIDs := s.listUnknownIDs() // Any of them may replace any unknown file.
 	var candidates custody.IDSet
+	retried := custody.NewIDSet(retriedIDs...)
 	s.Node.WithState(func(state *node.State) {
 		isComplete := func(id manifest.FileID) bool { return hasEnoughPieces(state.Scheduler, id) }
 		candidates = custody.NewIDSet(slices.DeleteFunc(slices.Concat(payloadIDs, partIDs), isComplete)...)
 	})
-	incomplete, awaitedNames := s.queryPieces(candidates)
+	incomplete, awaitedNames := s.queryPieces(candidates.Subtract(retried))
 	parts := custody.NewIDSet(partIDs...)
 	hasCompletePart, hasUncountedPart := !parts.Subtract(candidates).IsEmpty(), !parts.Subtract(incomplete).IsEmpty()
 	for index, file := range files {
@@ -53,6 +59,8 @@ func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func
 		switch isUnknown := file.Path == ""; {
 		case !candidates.Contains(payloadIDs[index]):
 			result.RecoveryNote = "other nodes have enough pieces"
+		case retried.Contains(payloadIDs[index]):
+			result.RecoveryNote = "the station may still read or repair its copy; check the disk and restart the station"
 		case isUnknown && hasCompletePart:
 			result.RecoveryNote = "other nodes have enough pieces of a payload that may replace it"
 		case !incomplete.Contains(payloadIDs[index]) || isUnknown && hasUncountedPart:

@@ -27,7 +27,7 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 		return err
 	}
 	if len(deliverable) > 0 {
-		r.printFiles("found", "other nodes may still deliver %s that the station has lost", deliverable)
+		r.printFiles("found", "the station cannot send %s that may still arrive", deliverable)
 		r.deferWork("let every relay call at the base and return, and repeat this command; it takes two such rounds to show that a file is lost. " +
 			"Upgrade the nodes of release 0.3.0 or earlier, which do not answer. Run 'courier relay mark' for each relay that is lost, " +
 			"and 'courier recover' at the base if it has the pieces and does not deliver")
