@@ -22,6 +22,9 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 		if !s.store.HasFile(entry) || isVersion != query.Versions {
 			return nil
 		}
+		if isDisplaced, err := s.store.IsDisplaced(entry); isDisplaced && !isVersion || err != nil {
+			return err
+		}
 		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})
 	})
 }

@@ -108,6 +108,18 @@ func (v *VersionList) IterateLaterVersions(id manifest.FileID) iter.Seq[manifest
 	}
 }
 
+// SkipRepeats returns the last of the versions after id that repeat it without a change in between, or id.
+func (v *VersionList) SkipRepeats(id manifest.FileID) manifest.FileID {
+	for range v.Successors { // bounds a cycle in a malformed list
+		index, isFound := findSuccessor(v.Successors, id)
+		if !isFound || !v.Repeats.Contains(v.Successors[index].Next) {
+			break
+		}
+		id = v.Successors[index].Next
+	}
+	return id
+}
+
 // IterateChanges iterates over the versions between id and endID, from the first that does not repeat id.
 func (v *VersionList) IterateChanges(id, endID manifest.FileID) iter.Seq[manifest.FileID] {
 	return func(yield func(manifest.FileID) bool) {

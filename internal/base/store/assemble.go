@@ -92,13 +92,23 @@ func (s *Store) finishDeliverable(file *stagedFile) error {
 			if err := deliverable.sync(); err != nil {
 				return err
 			}
-			return s.readBackContent(file, data)
+			return file.verifyStamped(data, s.readBackContent)
 		}
 		if err := s.syncData(file); err != nil {
 			return err
 		}
-		return s.readBack(file, data)
+		return file.verifyStamped(data, s.readBack)
 	})
+}
+
+// verifyStamped sets verifiedStamp and calls readBack, so that a write during the call also changes the stamp.
+func (f *stagedFile) verifyStamped(data vfs.File, readBack func(*stagedFile, vfs.File) error) error {
+	info, err := data.Stat()
+	if err != nil {
+		return err
+	}
+	f.verifiedStamp = vfs.GetStamp(info)
+	return readBack(f, data)
 }
 
 // listPieces returns the pieces in the order of their arrival.

@@ -5,12 +5,10 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"courier/internal/knownbug"
 	"courier/internal/storage/vfs"
 )
 
 func TestDamageAfterTheReadBackIsNotDelivered(t *testing.T) {
-	knownbug.Expect(t, "C14", "the path has damaged content")
 	synctest.Test(t, func(t *testing.T) {
 		x, resume := newMemoryFixture(t), make(chan struct{})
 		x.restartStore(setHook(func(Notification) error {

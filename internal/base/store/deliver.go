@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"slices"
 
 	"courier/internal/base/store/placement"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
 const (
@@ -101,6 +103,7 @@ func (s *Store) deferPinned(batch []*delivery) (remaining []*delivery) {
 	defer s.mutex.Unlock()
 	for _, d := range batch {
 		if d.err == nil && s.pin.blocksDelivery(d) {
+			d.file.verifiedStamp = vfs.Stamp{} // The hook can take hours.
 			s.setState(d.file, stateDeferred)
 		} else {
 			remaining = append(remaining, d)
@@ -170,6 +173,27 @@ func (s *Store) publishBatch(batch []*delivery) {
 	runStep(s.publishFile)
 }
 
+// checkSource is the last step before the rename of d. It hashes a staged file again unless that has its verifiedStamp,
+// and returns an error wrapping [errReadBack] if the content has changed.
+func (s *Store) checkSource(d *delivery) error {
+	info, err := s.fs.Lstat(d.sourcePath)
+	if err != nil || d.file == nil || vfs.GetStamp(info) == d.file.verifiedStamp {
+		return err
+	}
+	source, err := s.fs.OpenFile(d.sourcePath, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(source.DropCache(), source.Close()); err != nil {
+		return err
+	}
+	digest, err := hashFile(s.lifetime, s.fs, d.sourcePath)
+	if err := judgeReadBack(err, digest == d.entry.SHA256); err != nil {
+		return err
+	}
+	return s.fs.Chtimes(d.sourcePath, d.entry.ModTime) // A write of equal bytes has changed it.
+}
+
 // appendIntent first records the data blocks, which the assembly has synced, so that a restart can
 // complete the delivery.
 func (s *Store) appendIntent(d *delivery) error {
@@ -180,6 +204,7 @@ func (s *Store) appendIntent(d *delivery) error {
 		return err
 	}
 	s.intents[d.file.ID] = true
+	s.needsCompaction = s.needsCompaction || d.file.ID != d.entry.ID // Release 0.2.0 rejects a recordReplacementIntent.
 	return appendIntentRecord(s.journal.Append, d)
 }
 

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"courier/internal/format/manifest"
@@ -24,6 +25,19 @@ type obstacles struct {
 }
 
 func (o obstacles) isEmpty() bool { return o.rootPath == "" }
+
+// IsDisplaced reports whether a newer file has taken an ancestor or a descendant of the path of entry. The base has
+// moved the file of entry only if no uplink took it first.
+func (s *Store) IsDisplaced(entry *history.Entry) (bool, error) {
+	p := s.newPlanner()
+	rivals, err := p.listRivals(entry)
+	rivals = slices.DeleteFunc(rivals, func(rival *history.Entry) bool { return rival.Outcome == history.Conflict })
+	if len(rivals) == 0 || err != nil {
+		return false, err
+	}
+	copies, err := p.listCopies(entry, entry.ID)
+	return s.isDisplaced(entry, copies, rivals), err
+}
 
 // describeUnknownOccupant names the occupant of stationPath in the versions directory. It has no known
 // ID, so it gets that of the file that replaces it.

@@ -28,6 +28,18 @@ const (
 // earlier releases skip, so that a base can be rolled back.
 var signerRecordPrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 0, 0, 0)
 
+// extendedFilePrefix replaces recordFile for a secret that release 0.2.0 rejects. Earlier releases skip it for the same
+// reason, and pull the file's pieces again.
+var extendedFilePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 1, 0, 0)
+
+// hasOnlyBasicFields reports whether release 0.2.0 can decode secret.
+func hasOnlyBasicFields(secret manifest.Secret) bool {
+	return (secret.Delta == nil || !secret.Delta.IsChained) && secret.Encoding.RecodedChunkCount == 0 && secret == manifest.Secret{
+		Path: secret.Path, Version: secret.Version, ModTime: secret.ModTime, SHA256: secret.SHA256, Checkpoints: secret.Checkpoints, Key: secret.Key,
+		Again: secret.Again, Encoding: secret.Encoding, ResendOf: secret.ResendOf, Delta: secret.Delta, IsUnfinished: secret.IsUnfinished,
+	}
+}
+
 const maxBlocksPerRecord = 1 << 16
 
 func createJournalIfMissing(fileSystem vfs.FS, layout Layout) error {
@@ -38,7 +50,11 @@ func createJournalIfMissing(fileSystem vfs.FS, layout Layout) error {
 }
 
 func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
-	_, err := appendRecord(manifest.AppendSecret(manifest.AppendHeader([]byte{recordFile}, file.Header), file.secret))
+	prefix := []byte{recordFile}
+	if !hasOnlyBasicFields(file.secret) {
+		prefix = bytes.Clone(extendedFilePrefix)
+	}
+	_, err := appendRecord(manifest.AppendSecret(manifest.AppendHeader(prefix, file.Header), file.secret))
 	if err == nil && file.signerGeneration != 0 {
 		_, err = appendRecord(wire.AppendUvarint(manifest.AppendFileID(bytes.Clone(signerRecordPrefix), file.ID), file.signerGeneration))
 	}
@@ -96,23 +112,24 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.
 		}
 		return d.Finish()
 	}
+	if body, isExtended := bytes.CutPrefix(record, extendedFilePrefix); isExtended {
+		d := wire.NewDecoder(body)
+		s.replayFile(d)
+		return d.Finish()
+	}
 	d := wire.NewDecoder(record)
 	switch kind := d.ReadUint8(); kind {
 	case recordFile:
-		header, secret := manifest.ReadHeader(d), manifest.ReadSecret(d)
-		if d.Finish() != nil || s.history.Contains(header.ID) {
-			break
+		if !hasOnlyBasicFields(s.replayFile(d)) { // Release 0.3.0 has written it.
+			s.needsCompaction = true
 		}
-		if previous := s.files[header.ID]; previous != nil {
-			s.setState(previous, stateRemoved)
-		}
-		s.addFile(header, secret).isJournaled = true
 	case recordBlocks:
 		s.replayBlocks(d)
 	case recordIntent, recordReplacementIntent:
 		var replacementID manifest.FileID
 		if kind == recordReplacementIntent {
 			replacementID = manifest.ReadFileID(d)
+			s.needsCompaction = true
 		}
 		entry, err := history.DecodeEntry(d.ReadRest())
 		if err == nil && !s.history.Contains(entry.ID) {
@@ -123,6 +140,19 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.
 		d.Failf("unknown record type %d", kind)
 	}
 	return d.Finish()
+}
+
+// replayFile returns the secret of the record.
+func (s *Store) replayFile(d *wire.Decoder) manifest.Secret {
+	header, secret := manifest.ReadHeader(d), manifest.ReadSecret(d)
+	if d.Finish() != nil || s.history.Contains(header.ID) {
+		return secret
+	}
+	if previous := s.files[header.ID]; previous != nil {
+		s.setState(previous, stateRemoved)
+	}
+	s.addFile(header, secret).isJournaled = true
+	return secret
 }
 
 func (s *Store) replayBlocks(d *wire.Decoder) {

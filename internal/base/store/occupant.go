@@ -67,10 +67,12 @@ func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.O
 			return placement.LatestFile, err
 		}
 	}
-	if info.ModTime().Equal(in.Candidate.ModTime) {
-		if isIdentical, err := s.hasContent(location, in.Candidate, true); isIdentical || err != nil {
+	if hasSameTime := info.ModTime().Equal(in.Candidate.ModTime); hasSameTime || in.IsPathRecorded {
+		isIdentical, err := s.hasContent(location, in.Candidate, true)
+		if isIdentical && hasSameTime || err != nil {
 			return placement.IdenticalFile, err
 		}
+		in.IsPathRecorded = in.IsPathRecorded && !isIdentical // With coarse timestamps, it may be a delivery of the candidate.
 	}
 	return placement.UnknownFile, nil
 }
@@ -129,16 +131,13 @@ func (s *Store) hasContent(path string, entry *history.Entry, needsHash bool) (b
 	return err == nil && digest == entry.SHA256, err
 }
 
-// hasKeptPath reports whether nothing shows that a delivery has taken the path from latest. A possible
-// gap alone does not, or a station with a new disk would send its whole archive to a restored base.
+// hasKeptPath reports whether the base knows that no delivery has taken the path from latest. The output tree is no
+// evidence: it may be as old as the history, and an uplink may have a later version.
 func (s *Store) hasKeptPath(latest *history.Entry) (bool, error) {
-	gap, err := s.newPlanner().findGapAfterDelivery(latest, latest.ID)
-	if err != nil || gap == placement.KnownGap || s.displaced.Load().Contains(latest.ID) {
-		return false, err
-	}
-	if gap == placement.NoGap {
-		return true, nil
-	}
-	location, isIntact, err := s.findDelivered(latest)
-	return isIntact && location.root == s.layout.OutputDirectory, err
+	p := s.newPlanner()
+	gap, gapErr := p.findGapAfterDelivery(latest, latest.ID)
+	copies, copiesErr := p.listCopies(latest, latest.ID)
+	rivals, rivalsErr := p.listRivals(latest)
+	err := errors.Join(gapErr, copiesErr, rivalsErr)
+	return err == nil && gap == placement.NoGap && !s.isDisplaced(latest, copies, rivals), err
 }

@@ -98,15 +98,42 @@ func (p *planner) planStagedFile(d *delivery) error {
 }
 
 func (p *planner) planContent(d *delivery) error {
+	isOldResend := d.entry.IsResend() && !d.file.secret.Again
+	if isOldResend {
+		if err := p.resolvePosition(&d.entry); err != nil {
+			return err
+		}
+	}
 	in, err := p.readHistory(&d.entry)
 	if err != nil {
 		return err
 	}
 	in.IsRequested = placement.IsRequested(in, d.file.secret.Again, *p.store.resends.requested.Load(), *p.store.resends.confirming.Load())
-	in.IsOldResend = d.entry.IsResend() && !d.file.secret.Again
+	in.IsOldResend = isOldResend
 	err = p.planDelivery(d, in)
 	if in.IsOldResend && d.decision == placement.DropDuplicate {
 		d.entry.Version = 0 // see [history.Entry.IsOldDuplicate]
+	}
+	return err
+}
+
+// resolvePosition sets [history.Entry.Position] of a resend that its station could not call the newest version.
+func (p *planner) resolvePosition(resend *history.Entry) error {
+	s, position := p.store, resend.ResendOf
+	for isVisited := map[manifest.FileID]bool{}; !isVisited[position]; {
+		isVisited[position] = true
+		repeated, err := s.history.GetEntry(position)
+		if err != nil {
+			return err
+		} else if repeated != nil && repeated.IsResend() {
+			position = repeated.ResendOf
+		}
+	}
+	resend.Position = p.getCompleteness(resend.ID.Station).SkipRepeats(position)
+	// After a revert, the same version has a later position too.
+	latest, err := s.history.GetLatest(resend.PathKey())
+	if latest != nil && latest.ContentKey() == resend.ContentKey() && placement.Order(s.options.CompareRuns).HasLaterPosition(latest, resend) {
+		resend.Position = latest.GetPosition()
 	}
 	return err
 }
@@ -160,15 +187,48 @@ func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err
 			in.UnconfirmedCopy = other
 		}
 	}
-	if in.Latest, err = s.history.GetLatest(candidate.PathKey()); in.Latest == nil {
+	if in.Competitors, err = p.listRivals(candidate); err != nil {
 		return in, err
 	}
-	in.IsLatestDisplaced = s.displaced.Load().Contains(in.Latest.ID)
-	if in.Competitors, err = p.listCopies(in.Latest, candidate.ID); err != nil {
+	in.Latest, err = s.history.GetLatest(candidate.PathKey())
+	in.IsPathRecorded = in.WasRestored && p.getCompleteness(candidate.ID.Station).IsPathRecorded(in.Latest, candidate)
+	if in.Latest == nil {
 		return in, err
 	}
+	versions, err := p.listCopies(in.Latest, candidate.ID)
+	if err != nil {
+		return in, err
+	}
+	in.IsLatestDisplaced = s.isDisplaced(in.Latest, versions, in.Competitors)
+	in.Competitors = append(in.Competitors, versions...)
 	in.GapAfterLatest, err = p.findSmallestGap(in.Latest, candidate.ID, (*placement.Completeness).FindGapUntil)
 	return in, err
+}
+
+// listRivals returns the result of [history.History.ListRivals] with the duplicates of each entry, and without candidate.
+// The output tree cannot replace it, because an uplink may have emptied that.
+func (p *planner) listRivals(candidate *history.Entry) (rivals []*history.Entry, err error) {
+	entries, err := p.store.history.ListRivals(candidate.PathKey())
+	for _, entry := range entries {
+		if len(entry.Path) > len(candidate.Path) { // The duplicates below a path are among entries.
+			rivals = append(rivals, entry)
+			continue
+		}
+		copies, err := p.listCopies(entry, candidate.ID)
+		if err != nil {
+			return nil, err
+		}
+		rivals = append(rivals, copies...)
+	}
+	return rivals, err
+}
+
+// isDisplaced returns [placement.Input.IsLatestDisplaced]. copies are those of latest, and rivals those of its path.
+func (s *Store) isDisplaced(latest *history.Entry, copies, rivals []*history.Entry) bool {
+	return s.displaced.Load().Contains(latest.ID) || slices.ContainsFunc(rivals, func(rival *history.Entry) bool {
+		return rival.Path != latest.Path && s.isNewer(rival, latest) &&
+			!slices.ContainsFunc(copies, func(other *history.Entry) bool { return other.Outcome == history.Duplicate && s.isNewer(other, rival) })
+	})
 }
 
 // listCopies returns the recorded files with the content of entry, except ignoredID.

@@ -49,7 +49,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	s.chains.loadBudget()
-	s.needsCompaction = recovery.DamagedBytes > 0 || len(s.intents) > 0
+	s.needsCompaction = s.needsCompaction || recovery.DamagedBytes > 0 || len(s.intents) > 0
 	if ids := s.history.CollectIDs(); !ids.IsEmpty() {
 		s.reportDelivered(ids)
 	}

@@ -54,6 +54,8 @@ type stagedFile struct {
 	content      payload // used only if the file is encoded
 	// stationName is set only for an abandoned file, whose basis can outlast every copy of the certificate.
 	stationName string
+	// verifiedStamp is that of the deliverable before its read-back, or zero. The owner of the file accesses it.
+	verifiedStamp vfs.Stamp
 
 	// The remaining fields are guarded by Store.mutex.
 	state            fileState

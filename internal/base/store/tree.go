@@ -94,6 +94,9 @@ func (s *Store) prepareDestination(d *delivery, directories directorySet) error 
 // publishFile renames a staged file to its destination. It replaces only bytes that exist elsewhere.
 func (s *Store) publishFile(d *delivery) error {
 	destination := s.layout.deliveryPath(&d.entry).String()
+	if err := s.checkSource(d); err != nil {
+		return err
+	}
 	mayReplace, err := s.vacateDestination(d, destination)
 	if err != nil {
 		return err
@@ -110,7 +113,8 @@ func (s *Store) publishFile(d *delivery) error {
 }
 
 // isRenamed reports whether a rename that failed with cause took effect. POSIX allows that after
-// EIO, and NFS after any error, because it may send the request twice.
+// EIO, and NFS after any error, because it may send the request twice. The destination is no evidence, since an uplink
+// may have taken the file. The source existed just before the rename, so its absence counts as it does at a start.
 func (s *Store) isRenamed(d *delivery, destination string, cause error) bool {
 	if _, err := s.fs.Lstat(d.sourcePath); !errors.Is(err, fs.ErrNotExist) {
 		return false
@@ -118,7 +122,10 @@ func (s *Store) isRenamed(d *delivery, destination string, cause error) bool {
 	if errors.Is(cause, syscall.EIO) {
 		return true
 	}
-	// An unmounted disk also explains the missing source. The caller reports cause.
+	// An unmounted disk or a removed directory also explains the missing source. The caller reports cause.
+	if _, err := s.fs.Lstat(s.layout.journalPath()); err == nil && d.file != nil {
+		return true
+	}
 	isCopy, _ := s.hasContent(destination, &d.entry, false)
 	return isCopy
 }

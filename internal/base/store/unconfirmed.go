@@ -280,6 +280,11 @@ func (p *planner) reviewEntry(entry *history.Entry) (isResolved bool, err error)
 // after the record, so a link beside a revised entry proves that the rename is still due.
 func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) {
 	s := p.store
+	if entry.HasPosition() { // The version list may have arrived after the file.
+		if err := p.resolvePosition(entry); err != nil {
+			return false, err
+		}
+	}
 	in, err := p.readHistoryForReview(entry)
 	if err != nil || placement.Decide(in) == placement.KeepAsUnconfirmed {
 		return false, err

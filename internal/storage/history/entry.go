@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"time"
 
 	"courier/internal/fleet"
@@ -54,6 +55,9 @@ type Entry struct {
 	Origin string
 	// ResendOf is [manifest.Secret.ResendOf].
 	ResendOf manifest.FileID
+	// Position is set only at the base, for a resend that its station could not call the newest version. It is the ID of
+	// a file with the same version, which ResendOf is not if that is itself such a resend.
+	Position manifest.FileID
 	// SavedBytes is how much smaller than SizeBytes the payload was that travelled.
 	SavedBytes int64
 	// IsUnfinished is [manifest.Secret.IsUnfinished].
@@ -146,7 +150,7 @@ func AppendEntry(b []byte, entry Entry) []byte {
 	b = wire.AppendUvarint(b, entry.Version)
 	b = wire.AppendVarint(b, entry.SettledAt)
 	b = append(b, byte(entry.Priority), byte(entry.Outcome))
-	b = wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.Origin)
+	b = wire.AppendBytes(wire.AppendBytes(b, entry.StationName), entry.encodeOrigin())
 	return entry.appendOptionalFields(b)
 }
 
@@ -167,6 +171,7 @@ func DecodeEntry(record []byte) (Entry, error) {
 		StationName: d.ReadString(),
 		Origin:      d.ReadString(),
 	}
+	entry.decodePosition()
 	if d.Len() > 0 {
 		entry.readOptionalFields(d)
 	}
@@ -176,8 +181,32 @@ func DecodeEntry(record []byte) (Entry, error) {
 	return entry, nil
 }
 
+// positionPrefix starts an origin field that has [Entry.Position]. No source path has this byte. Earlier releases
+// ignore the field at the base, whereas a new flag would make them reject the entry.
+const positionPrefix = "\x00"
+
+func (e *Entry) encodeOrigin() string {
+	if !e.HasPosition() {
+		return e.Origin
+	}
+	return string(manifest.AppendFileID([]byte(positionPrefix), e.Position))
+}
+
+// decodePosition reverses encodeOrigin.
+func (e *Entry) decodePosition() {
+	if encoded, hasPosition := strings.CutPrefix(e.Origin, positionPrefix); hasPosition {
+		d := wire.NewDecoder([]byte(encoded))
+		if position := manifest.ReadFileID(d); d.Finish() == nil && position != (manifest.FileID{}) {
+			e.Position, e.Origin = position, ""
+		}
+	}
+}
+
 // GetPosition returns the ID that orders the entry among the versions of its path.
-func (e *Entry) GetPosition() manifest.FileID { return cmp.Or(e.ResendOf, e.ID) }
+func (e *Entry) GetPosition() manifest.FileID { return cmp.Or(e.Position, e.ResendOf, e.ID) }
+
+// HasPosition reports whether [Entry.Position] is set.
+func (e *Entry) HasPosition() bool { return e.Position != manifest.FileID{} }
 
 // IsResend reports whether the entry has a ResendOf.
 func (e *Entry) IsResend() bool { return e.ResendOf != manifest.FileID{} }
@@ -191,7 +220,7 @@ func (e *Entry) IsOldDuplicate() bool {
 // IsSameAcceptance reports whether other, which has the same [ContentKey], is a reissue of e or its original.
 // A station reissues a pending file under a new ID and keeps AcceptedAt, which a requested resend does not.
 func (e *Entry) IsSameAcceptance(other *Entry) bool {
-	return e.ID != other.ID && e.GetPosition() == other.GetPosition() && e.AcceptedAt == other.AcceptedAt
+	return e.ID != other.ID && cmp.Or(e.ResendOf, e.ID) == cmp.Or(other.ResendOf, other.ID) && e.AcceptedAt == other.AcceptedAt
 }
 
 // PathKey identifies the versions of one path.

@@ -84,6 +84,7 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 			x.recent.addOffset(k, latest.offset)
 		}
 	}
+	x.recent.addClaims(entry, offset)
 	x.recentIDs.Set(entry.ID, true)
 	x.summary.addEntry(entry, offset)
 	return nil

@@ -25,6 +25,7 @@ const (
 	byID keyKind = iota
 	byPath
 	byContent
+	byClaim
 )
 
 func newKey(kind keyKind, value []byte) key {

@@ -41,7 +41,7 @@ type merge struct {
 func (s *state) planMerge(anchors []anchor) *merge {
 	x := s.index
 	m := &merge{fileSystem: s.options.FS, index: x, stepCost: s.options.stepCost}
-	m.recent = x.recent.appendItems(make([]item, 0, len(x.recent.firstOffsets)), 0)
+	m.recent = x.recent.appendClaimItems(x.recent.appendItems(make([]item, 0, len(x.recent.firstOffsets)), 0))
 	m.output.anchors = anchors
 	m.output.summary = x.summary.clone()
 	m.output.summary.ids = x.collectIDs()

@@ -11,9 +11,12 @@ import (
 type recentKeys struct {
 	firstOffsets map[key]int64
 	laterOffsets map[key][]int64
+	claims       map[key][]claim // has the keys of the kind byClaim
 }
 
-func newRecentKeys() recentKeys { return recentKeys{map[key]int64{}, map[key][]int64{}} }
+func newRecentKeys() recentKeys {
+	return recentKeys{map[key]int64{}, map[key][]int64{}, map[key][]claim{}}
+}
 
 func (r recentKeys) addOffset(k key, offset int64) {
 	if _, exists := r.firstOffsets[k]; exists {
@@ -31,6 +34,9 @@ func (r recentKeys) deleteKey(k key) {
 func (r recentKeys) appendOffsets(offsets []int64, k key) []int64 {
 	if first, exists := r.firstOffsets[k]; exists {
 		return append(append(offsets, first), r.laterOffsets[k]...)
+	}
+	for _, c := range r.claims[k] {
+		offsets = append(offsets, c.offset)
 	}
 	return offsets
 }
@@ -52,11 +58,28 @@ func (r recentKeys) appendItems(items []item, lastOffset int64) []item {
 	return items
 }
 
+// appendClaimItems appends an item for each claim.
+func (r recentKeys) appendClaimItems(items []item) []item {
+	for k, claims := range r.claims {
+		for _, c := range claims {
+			items = append(items, item{k, c.offset})
+		}
+	}
+	return items
+}
+
 // selectAfter returns the offsets that exceed lastOffset.
 func (r recentKeys) selectAfter(lastOffset int64) recentKeys {
 	later := newRecentKeys()
 	for _, it := range r.appendItems(nil, lastOffset) {
 		later.addOffset(it.key, it.offset)
+	}
+	for k, claims := range r.claims {
+		for _, c := range claims {
+			if c.offset > lastOffset {
+				later.claims[k] = append(later.claims[k], c)
+			}
+		}
 	}
 	return later
 }

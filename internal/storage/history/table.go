@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	trailerFormat statefile.Format = "courier history table 2"
+	trailerFormat statefile.Format = "courier history table 3"
 
 	// An item is a key and an offset of 48 bits each. A page is its items and a checksum.
 	itemBytes     = 12

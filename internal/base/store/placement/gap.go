@@ -57,12 +57,37 @@ func (c *Completeness) FindGapUntil(entry *history.Entry, endID manifest.FileID)
 	})
 }
 
+// SkipRepeats returns the last ID of the run of versions with equal content that starts at id. A station lists the resend
+// of an old version just before its original, so the result has the position of that version even if id is such a resend.
+func (c *Completeness) SkipRepeats(id manifest.FileID) manifest.FileID {
+	for _, list := range c.Answer.VersionLists {
+		id = list.SkipRepeats(id)
+	}
+	return id
+}
+
+// IsPathRecorded returns [Input.IsPathRecorded]. latest may be nil. It relies only on the station's version lists, and on
+// no confirmation by the operator.
+func (c *Completeness) IsPathRecorded(latest, candidate *history.Entry) bool {
+	strict := *c
+	strict.IsAnswerRequired, strict.Accepted = true, custody.IDSet{}
+	if len(c.Answer.VersionLists) == 0 || strict.FindGap(candidate, candidate.ID) != NoGap {
+		return false
+	}
+	if latest != nil {
+		return strict.FindGapUntil(latest, candidate.ID) == NoGap
+	}
+	return c.Unrecorded.IsEmpty() && slices.ContainsFunc(c.Answer.VersionLists, func(list *custody.VersionList) bool {
+		return !list.WasRestored && list.Known.Subtract(c.Answer.Cleared).Subtract(c.Acked).Subtract(custody.NewIDSet(candidate.ID)).IsEmpty()
+	})
+}
+
 // A versionSelector iterates over some of the versions that follow a file.
 type versionSelector func(*custody.VersionList, manifest.FileID) iter.Seq[manifest.FileID]
 
 func (c *Completeness) findGap(entry *history.Entry, ignoredID manifest.FileID, selectVersions versionSelector) Gap {
 	id := entry.GetPosition()
-	if c.Settled.Contains(id) { // A station resends a settled file only if it is still the newest version.
+	if c.Settled.Contains(id) && !entry.HasPosition() { // The station has resent the file as its newest version.
 		id = entry.ID
 	}
 	gap := max(c.findListedGap(id, selectVersions, entry.ID, ignoredID), c.findUnlistedGap(id))

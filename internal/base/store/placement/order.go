@@ -19,12 +19,17 @@ func (o Order) compareIDs(a, b manifest.FileID) int {
 	return o(a.Station, a.Epoch, b.Epoch)
 }
 
+// HasLaterPosition reports whether the position of a is known to follow that of b.
+func (o Order) HasLaterPosition(a, b *history.Entry) bool {
+	return o.compareIDs(a.GetPosition(), b.GetPosition()) > 0
+}
+
 // IsNewer reports whether a is a later version or increment of a path than b. Version numbers depend on the clock
 // once a station has lost its store, so they decide only where the IDs have no known order.
 // A resend has the position of the file that it repeats, and follows other copies of that version.
 func (o Order) IsNewer(a, b *history.Entry) bool {
 	x, y := a.GetPosition(), b.GetPosition()
-	isCopy := a.SHA256 == b.SHA256 && (x == y || a.ModTime.Equal(b.ModTime))
+	isCopy := a.Path == b.Path && a.SHA256 == b.SHA256 && (x == y || a.ModTime.Equal(b.ModTime))
 	if isCopy || !a.ID.IsFile() || !b.ID.IsFile() {
 		x, y = a.ID, b.ID
 	}

@@ -35,15 +35,16 @@ type Input struct {
 	Candidate *history.Entry
 	// IsRequested reports that the candidate must be written even if its content was delivered before.
 	IsRequested bool
-	// IsOldResend reports a resend of which the station knows that it is not the newest version.
+	// IsOldResend reports a resend that the station could not call the newest version. It may still be the newest
+	// delivered one, which its [history.Entry.Position] decides.
 	IsOldResend bool
 
 	// Latest is the recorded version that last took the path, or nil.
 	Latest *history.Entry
-	// IsLatestDisplaced reports that a delivery to another path has moved Latest to the versions directory.
+	// IsLatestDisplaced reports that a newer file has an ancestor or a descendant of the path of Latest.
 	IsLatestDisplaced bool
-	// Competitors are Latest, the recorded files of the occupant, and the duplicates of both. A duplicate
-	// is a version too, which a file that was accepted before it must not replace.
+	// Competitors are Latest, the results of [history.History.ListRivals], the recorded files of the occupant, and the
+	// duplicates of all. A duplicate is a version too, which a file that was accepted before it must not replace.
 	Competitors []*history.Entry
 	// Copies are the recorded files with the candidate's path, modification time and hash.
 	Copies []*history.Entry
@@ -52,6 +53,9 @@ type Input struct {
 
 	// WasRestored reports that a file which the history does not describe may be a delivery.
 	WasRestored bool
+	// IsPathRecorded reports that the history of a restored base has every delivery that can occupy the path,
+	// except perhaps one of the candidate itself.
+	IsPathRecorded bool
 	// GapAfterLatest ends at the candidate.
 	GapAfterLatest, GapAfterCandidate Gap
 
@@ -90,8 +94,8 @@ func Decide(in Input) Decision {
 	switch {
 	case !in.Candidate.ID.IsFile(): // the increments of an abandoned growing file
 		return KeepAsLate
-	case in.IsOldResend:
-		return in.dropIfDelivered(KeepAsLate)
+	case in.IsOldResend && len(in.Copies) > 0 && !in.IsRequested:
+		return DropDuplicate
 	case in.isRepeatedResend() || in.repeatsUnconfirmed() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate
 	case in.isSuperseded():
@@ -102,10 +106,10 @@ func Decide(in Input) Decision {
 		return in.dropIfDelivered(KeepAsConflict)
 	case in.Occupant == IdenticalFile && !in.IsRequested:
 		return AdoptOccupant
-	case in.GapAfterCandidate.NeedsConfirmation():
-		return KeepAsUnconfirmed
 	case in.Occupant == LatestFile && in.repeatsLatest(): // The hook may have uploaded a version in between.
 		return AdoptOccupant
+	case in.GapAfterCandidate.NeedsConfirmation():
+		return KeepAsUnconfirmed
 	default:
 		return TakePath
 	}
@@ -136,18 +140,25 @@ func isSameVersion(candidate, recorded *history.Entry) bool {
 
 // isLatestCurrent reports whether no delivery has taken the path from in.Latest.
 func (in Input) isLatestCurrent() bool {
-	return !in.IsLatestDisplaced && !in.GapAfterLatest.IsSuspected() && (!in.WasRestored || !in.hasUnknownOccupant())
+	return !in.IsLatestDisplaced && !in.GapAfterLatest.IsSuspected() && !in.mayHaveUnrecordedOccupant()
 }
 
 func (in Input) hasUnknownOccupant() bool {
 	return in.Occupant == IdenticalFile || in.Occupant == UnknownFile || in.Occupant == UnknownTree
 }
 
+// mayHaveUnrecordedOccupant reports whether the occupant may be a delivery that the history lacks.
+func (in Input) mayHaveUnrecordedOccupant() bool {
+	return in.WasRestored && in.hasUnknownOccupant() && (!in.IsPathRecorded || in.Occupant == IdenticalFile)
+}
+
 func (in Input) isSuperseded() bool {
 	return in.GapAfterCandidate == KnownGap || slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool {
 		// A late resend may repeat another, whose ID is not the position of their version.
 		isLateResend := other.Outcome == history.Late && other.IsResend()
-		return !isLateResend && !in.Order.IsNewer(in.Candidate, other)
+		// A duplicate has written nothing, so it cannot stand in for a requested delivery of the same version.
+		isDroppedCopy := in.IsRequested && other.Outcome == history.Duplicate && other.ContentKey() == in.Candidate.ContentKey()
+		return !isLateResend && !isDroppedCopy && !in.Order.IsNewer(in.Candidate, other)
 	})
 }
 
@@ -155,7 +166,7 @@ func (in Input) isSuperseded() bool {
 // the history lacks, or a damaged one that the operator has asked for again.
 func (in Input) mayReplaceOccupant() bool {
 	if in.hasUnknownOccupant() {
-		return in.WasRestored || in.IsRequested && in.Latest != nil && in.Occupant != UnknownTree
+		return in.mayHaveUnrecordedOccupant() || in.IsRequested && in.Latest != nil && in.Occupant != UnknownTree
 	}
 	return in.Occupant != Unusable
 }

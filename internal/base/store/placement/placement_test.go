@@ -51,6 +51,12 @@ func editInput(in Input, edit func(*Input)) Input {
 	return in
 }
 
+// setOldResend makes the candidate a resend of file 3 that its station cannot call the newest version.
+func setOldResend(in *Input) {
+	in.IsOldResend = true
+	in.Candidate.ResendOf, in.Candidate.Position = newID(3), newID(3)
+}
+
 // TestEveryDecision has, for each history, a row for an ordinary and one for a requested candidate. A row has
 // one group for each completeness, and a group has one letter for each occupant.
 func TestEveryDecision(t *testing.T) {
@@ -60,7 +66,7 @@ func TestEveryDecision(t *testing.T) {
 		open          = "PPCCPCC PPAPPPC UUAUUUC LLLLLLL"
 		openRequested = "PPPPPCC PPPPPPC UUUUUUC LLLLLLL"
 		reverted      = "PPDDPDD PPAPPPD UUAUUUD DDDDDDD"
-		repeated      = "PADDPDD PAAPPPD UUAUUUD DDDDDDD"
+		repeated      = "PADDPDD PAAPPPD UAAUUUD DDDDDDD"
 		late          = "LLLLLLL LLLLLLL LLLLLLL LLLLLLL"
 		duplicate     = "DDDDDDD DDDDDDD DDDDDDD DDDDDDD"
 	)
@@ -93,8 +99,14 @@ func TestEveryDecision(t *testing.T) {
 			in.UnconfirmedCopy = in.Copies[0]
 			in.Candidate.ResendOf = newID(4)
 		}), duplicate, openRequested},
-		"B, resend of the old A":   {editInput(newInput(newEntry(4, 'B'), newEntry(3, 'A')), func(in *Input) { in.IsOldResend = true }), duplicate, late},
-		"resend of an old version": {editInput(newInput(), func(in *Input) { in.IsOldResend = true }), late, late},
+		"B, resend of the old A":                {editInput(newInput(newEntry(4, 'B'), newEntry(3, 'A')), setOldResend), duplicate, late},
+		"B, old resend of an unrecorded A":      {editInput(newInput(newEntry(4, 'B')), setOldResend), late, late},
+		"A, its old resend":                     {editInput(newInput(newEntry(3, 'A')), setOldResend), duplicate, openRequested},
+		"old resend without a recorded version": {editInput(newInput(), setOldResend), open, "PPCCPCC PPPPPPC UUUUUUC LLLLLLL"},
+		"B, A with a recorded path": {
+			editInput(newInput(newEntry(4, 'B')), func(in *Input) { in.IsPathRecorded = true }),
+			"PPCCPCC PPACPCC UUACUCC LLLLLLL", "PPPPPCC PPPPPCC UUUUUCC LLLLLLL",
+		},
 		"second resend": {editInput(newInput(newEntry(4, 'A')), func(in *Input) {
 			in.Candidate.ResendOf = newID(3)
 			in.Latest.ResendOf = newID(3)

@@ -1,0 +1,311 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+)
+
+// removeOutput deletes the delivered files and the directories of station north, as an uplink that moves them does.
+func (x *fixture) removeOutput() {
+	x.t.Helper()
+	var removeChildren func(directory string)
+	removeChildren = func(directory string) {
+		children, _ := x.fs.ReadDir(directory) // A file has none.
+		for _, child := range children {
+			removeChildren(directory + "/" + child.Name())
+			requireSuccess(x.t, x.fs.Remove(directory+"/"+child.Name()))
+		}
+	}
+	removeChildren("/delivered/north")
+}
+
+func (x *fixture) expectOutcome(f *sourceFile, expected history.Outcome) {
+	x.t.Helper()
+	if entry := requireValue(x.store.history.GetEntry(f.ID)); entry == nil || entry.Outcome != expected {
+		x.t.Errorf("the entry of file %s is %+v, expected the outcome %d", f.ID, entry, expected)
+	}
+}
+
+func collectIDs(files ...*sourceFile) (ids custody.IDSet) {
+	for _, f := range files {
+		ids = ids.Union(custody.NewIDSet(f.ID))
+	}
+	return ids
+}
+
+// newAnsweredState returns the state of a restored base whose station has answered with list, and has cleared
+// the files from firstSequence on.
+func newAnsweredState(firstSequence uint32, acked custody.IDSet, list *custody.VersionList) *confirmedRestoreState {
+	firstID := manifest.FileID{Station: 7, Epoch: 9, Sequence: firstSequence}
+	return &confirmedRestoreState{acked: acked, answer: custody.TakeoverAnswer{
+		HasClearance: true, FirstNewIDs: []manifest.FileID{firstID}, VersionLists: []*custody.VersionList{list},
+	}}
+}
+
+func TestFileThatChangesAfterItsHashIsNotDelivered(t *testing.T) {
+	memory, f := vfs.NewMemory(), newSource(1, "a", 3000)
+	var damage sync.Once
+	x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) (err error) {
+		if op == vfs.OpMkdir && path == "/delivered/north" { // after the intent, and before the rename
+			damage.Do(func() {
+				file := requireValue(memory.OpenFile(memoryLayout.stagedPath(f.ID, dataSuffix), os.O_RDWR, 0))
+				_, err = file.WriteAt([]byte{^f.content[0]}, 0)
+				err = errors.Join(err, file.Close())
+			})
+		}
+		return err
+	}), "/")
+	_ = errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)) // The checks below judge the result.
+	x.runMaintenance()
+	x.expectAcks()
+	x.expectTree(nil)
+	x.sendPieces(f, 3)
+	x.expectAcks(f)
+	x.expectTree(map[string]*sourceFile{f.outputName(): f})
+}
+
+func TestFailedRenameWhoseFileAnUplinkHasTakenIsADelivery(t *testing.T) {
+	for _, errno := range []syscall.Errno{syscall.ENOENT, syscall.EEXIST, syscall.ETIMEDOUT} {
+		memory, f := vfs.NewMemory(), newSource(1, "a", 10)
+		x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
+			if op == vfs.OpRename && path == "/delivered/north/a" {
+				return errors.Join(errno, memory.Rename(memoryLayout.stagedPath(f.ID, dataSuffix), "/uploaded"))
+			}
+			return nil
+		}), "/")
+		x.sendFiles(f)
+		x.expectAcks(f)
+	}
+}
+
+func TestStagedFileThatIsDeletedAfterItsHashIsNotAcked(t *testing.T) {
+	memory, f := vfs.NewMemory(), newSource(1, "a", 10)
+	x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
+		if op == vfs.OpMkdir && path == "/delivered/north" {
+			return vfs.RemoveIfExists(memory, memoryLayout.stagedPath(f.ID, dataSuffix))
+		}
+		return nil
+	}), "/")
+	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("Commit() = %v, expected ErrNotExist", err)
+	}
+	x.expectAcks()
+}
+
+func TestOlderFileDoesNotTakeThePathOfAMovedTree(t *testing.T) {
+	for _, paths := range [][2]string{{"survey", "survey/2027/a"}, {"survey/2027/a", "survey"}} {
+		x, older, newer := newMemoryFixture(t), newSource(1, paths[0], 10), newSource(2, paths[1], 20)
+		x.sendFiles(newer)
+		x.removeOutput()
+		x.restartStore()
+		x.sendFiles(older)
+		x.expectOutcome(older, history.Late)
+	}
+}
+
+func TestRevertAfterAMovedTreeTakesThePath(t *testing.T) {
+	for _, paths := range [][2]string{{"survey", "survey/2027/a"}, {"survey/2027/a", "survey"}} {
+		x, original := newMemoryFixture(t), newSource(1, paths[0], 10)
+		revert := newSource(3, paths[0], 0, copyContentOf(original))
+		for _, f := range []*sourceFile{original, newSource(2, paths[1], 20), revert, newSource(4, paths[0], 0, copyContentOf(original))} {
+			x.removeOutput()
+			x.sendFiles(f)
+		}
+		x.expectOutcome(revert, history.Delivered)
+		x.expectTree(nil) // The last file is a duplicate.
+	}
+}
+
+func TestOlderVersionDoesNotTakeThePathAfterAConflict(t *testing.T) {
+	x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+	x.writeFile(newer.outputName(), []byte("a file of the user"))
+	x.sendFiles(newer)
+	x.removeOutput()
+	x.sendFiles(older)
+	x.expectTree(map[string]*sourceFile{older.versionName("a"): older, newer.versionName("a"): newer})
+}
+
+func TestFileSentAgainTakesThePathAfterItsLaterDuplicate(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	x.sendFiles(original)
+	x.removeOutput()
+	again := newSource(2, "a", 0, copyContentOf(original), func(f *sourceFile) { f.Again = true })
+	x.sendFiles(newSource(3, "a", 0, copyContentOf(original)))
+	x.sendFiles(again)
+	x.expectTree(map[string]*sourceFile{again.outputName(): again})
+}
+
+// newOldResend returns a resend of which the station does not know that it is the newest version.
+func newOldResend(sequence uint32, repeated *sourceFile) *sourceFile {
+	return newSource(sequence, repeated.Path, 0, copyContentOf(repeated), func(f *sourceFile) { f.ResendOf, f.Version = repeated.ID, repeated.Version })
+}
+
+func TestOldResendTakesThePathUntilANewerVersionArrives(t *testing.T) {
+	x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
+	x.sendFiles(older)
+	resend := older
+	for _, sequence := range []uint32{3, 4} { // The second resend repeats the first, whose ID follows that of newer.
+		x.removeOutput()
+		requireSuccess(t, x.store.RecordResendRequest(collectIDs(resend)))
+		resend = newOldResend(sequence, resend)
+		x.sendFiles(resend)
+		x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
+		x.restartStore()
+	}
+	x.sendFiles(newer)
+	x.expectOutcome(newer, history.Delivered)
+
+	x.removeOutput()
+	requireSuccess(t, x.store.RecordResendRequest(collectIDs(resend)))
+	resend = newOldResend(5, resend)
+	x.sendFiles(resend)
+	x.expectOutcome(resend, history.Late)
+}
+
+func TestOldResendAtARestoredBaseIsJudgedByItsOriginal(t *testing.T) {
+	original, successor := newSource(1, "a", 10), newSource(2, "a", 20)
+	firstResend := newOldResend(3, original)
+	all := collectIDs(original, successor, firstResend)
+	successors := []custody.Successor{{File: original.ID, Next: successor.ID}, {File: firstResend.ID, Next: original.ID}}
+	for name, test := range map[string]struct {
+		repeated *sourceFile
+		acked    custody.IDSet
+		list     custody.VersionList
+		expected history.Outcome
+	}{
+		"only version":        {original, collectIDs(original), custody.VersionList{Known: all, Covered: all}, history.Delivered},
+		"restored station":    {original, collectIDs(original), custody.VersionList{Known: all, Covered: all, WasRestored: true}, history.Unconfirmed},
+		"offered successor":   {original, collectIDs(original), custody.VersionList{Known: all, Covered: all, Successors: successors}, history.Unconfirmed},
+		"delivered successor": {original, all, custody.VersionList{Known: all, Covered: all, Successors: successors}, history.Late},
+		"forgotten resend": {
+			firstResend, collectIDs(original, firstResend),
+			custody.VersionList{Known: all, Covered: all, Successors: successors[1:], Repeats: collectIDs(original)}, history.Delivered,
+		},
+		"forgotten resend with a delivered successor": {
+			firstResend, all, custody.VersionList{Known: all, Covered: all, Successors: successors, Repeats: collectIDs(original)}, history.Late,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, resend := newMemoryFixture(t), newOldResend(4, test.repeated)
+			for range 2 {
+				x.restartStore(newAnsweredState(4, test.acked, &test.list).install)
+				x.sendFiles(resend)
+				x.runMaintenance()
+				x.expectOutcome(resend, test.expected)
+			}
+			if test.expected == history.Unconfirmed {
+				requireSuccess(t, x.store.AcceptVersions(), x.store.RemoveSettled(func(manifest.FileID) bool { return false }))
+				x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
+			}
+		})
+	}
+}
+
+func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
+	original := newSource(1, "day", 100)
+	inquiry := newSourceChain(3).addVersion(0).withEdit(func(f *sourceFile) {
+		f.SHA256, f.ModTime = original.SHA256, original.ModTime
+		f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
+	})
+	for _, wasStationRestored := range []bool{false, true} {
+		for _, isMoved := range []bool{false, true} {
+			x := newChainFixture(t, vfs.NewMemory())
+			x.sendFiles(original)
+			if isMoved {
+				x.removeOutput()
+			}
+			known := collectIDs(original)
+			list := &custody.VersionList{Known: known, Covered: known, WasRestored: wasStationRestored, SinceRestore: collectIDs(inquiry)}
+			x.restartStore(newAnsweredState(3, known, list).install)
+			x.sendFiles(inquiry)
+			switch {
+			case !wasStationRestored:
+				x.expectOutcome(inquiry, history.Duplicate)
+			case isMoved: // The station then sends the content.
+				x.runMaintenance()
+				if !x.unusable.Load().Contains(manifest.MarkUnusable(inquiry.ID)) {
+					t.Errorf("the unusable IDs are %v, expected the inquiry", x.unusable.Load())
+				}
+			default: // The hook then uploads the file at the path again.
+				x.expectOutcome(inquiry, history.Delivered)
+			}
+		}
+	}
+}
+
+func TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries(t *testing.T) {
+	recorded, forgotten, foreign := newSource(1, "a", 10), newSource(2, "a", 20), newSource(9, "a", 30)
+	known := collectIDs(recorded, forgotten)
+	for name, test := range map[string]struct {
+		path, occupantPath string
+		acked              custody.IDSet
+		list               custody.VersionList
+		expected           history.Outcome
+	}{
+		"edited file":                   {"a", "a", collectIDs(recorded), custody.VersionList{Known: collectIDs(recorded)}, history.Conflict},
+		"foreign directory":             {"b", "b/plot", collectIDs(recorded), custody.VersionList{Known: collectIDs(recorded)}, history.Conflict},
+		"another path is forgotten":     {"a", "a", known, custody.VersionList{Known: known, Covered: known}, history.Conflict},
+		"forgotten file of a new path":  {"b", "b", known, custody.VersionList{Known: known, Covered: known}, history.Delivered},
+		"offered file without an ack":   {"b", "b", collectIDs(recorded), custody.VersionList{Known: known, Covered: known}, history.Delivered},
+		"station that has lost a store": {"a", "a", collectIDs(recorded), custody.VersionList{Epoch: 8, WasRestored: true}, history.Delivered},
+		"forgotten version": {
+			"a", "a", known, custody.VersionList{Known: known, Covered: known, Successors: []custody.Successor{{File: recorded.ID, Next: forgotten.ID}}}, history.Delivered,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, candidate := newMemoryFixture(t), newSource(3, test.path, 40)
+			x.sendFiles(recorded)
+			x.restartStore(newAnsweredState(3, test.acked, &test.list).install)
+			x.writeFile("delivered/north/"+test.occupantPath, foreign.content)
+			x.sendFiles(candidate)
+			x.expectOutcome(candidate, test.expected)
+		})
+	}
+}
+
+func TestRestoredBaseDoesNotWriteTheVersionAtThePathAgain(t *testing.T) {
+	x, original := newMemoryFixture(t), newSource(1, "a", 10)
+	x.sendFiles(original)
+	x.restartStore(setTakeover(true))
+	x.sendFiles(newSource(2, "a", 0, copyContentOf(original)))
+	x.expectTree(map[string]*sourceFile{original.outputName(): original})
+}
+
+func TestJournalHasOnlyFileRecordsThatEarlierReleasesCanRead(t *testing.T) {
+	x, chain := newChainFixture(t, vfs.NewMemory()), newSourceChain(1)
+	first, second, third := chain.addVersion(100), chain.addVersion(100), chain.addVersion(100)
+	x.sendFiles(first)
+	x.sendFiles(second.newReplacement())
+	x.runMaintenance()
+	pending := newSource(9, "b", 3000, func(f *sourceFile) { f.HasSuccessor = true })
+	x.sendFiles(third)
+	x.sendPieces(pending, 0)
+	x.restartStore()
+	x.expectPieces(pending, 0)
+	requireSuccess(t, x.store.journal.Scan(func(_ int64, record []byte) error {
+		if record[0] == recordFile || record[0] == recordReplacementIntent {
+			t.Errorf("the journal has a record of type %d, which release 0.2.0 rejects", record[0])
+		}
+		return nil
+	}))
+}
+
+func TestConfirmedVersionDoesNotReplaceAForeignFile(t *testing.T) {
+	x, f, foreign := newMemoryFixture(t), newSource(1, "a", 10), newSource(9, "a", 30)
+	x.restartStore(setTakeover(true))
+	x.sendFiles(f)
+	x.writeFile(foreign.outputName(), foreign.content)
+	known := collectIDs(f)
+	x.restartStore(newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known}).install)
+	x.runMaintenance()
+	x.expectTree(map[string]*sourceFile{foreign.outputName(): foreign, f.versionName("a"): f})
+}

@@ -1,0 +1,22 @@
+# H10: A rename that took effect and failed repeated a file (one of three parts)
+
+A model that reviewed the journal listed this as row 27 of its report a. It has never been seen on real NFS. There, a rename whose request is sent twice can
+take effect and return an error. The base then looked for the file at its destination, and if an uplink had already taken it, pulled and delivered it again.
+
+## Fix
+
+The base now checks the source just before the rename, for [C14](C14-damage-before-rename.md). If it is gone afterwards and the staging journal is still there, the rename counts,
+which is the rule that a start already applies. Without the earlier check this would have acked a staged file that someone had deleted;
+`TestStagedFileThatIsDeletedAfterItsHashIsNotAcked` guards that. A deletion between those two system calls would still be taken for a delivery, as one before a crash is.
+
+Holding the file open and comparing its link count was rejected. It cannot see an uplink that deletes, and NFS keeps a deleted open file under another name.
+
+`TestFailedRenameWhoseFileAnUplinkHasTakenIsADelivery` fails without the fix.
+
+## What remains
+
+A version whose station can no longer confirm it still waits for the operator. [exemptions.md](../exemptions.md) has the pair of histories that makes this necessary.
+
+The clock still orders the versions of two stores whose runs have no known order. The station declares that order one round trip later, so the base could keep such a
+file unconfirmed until then. I did not build that: the runs of release 0.1.0 and of two dead stores never get an order, so their late versions would
+wait for an operator at a base that was never restored, and such a base could no longer be rolled back to 0.2.0.

@@ -1,0 +1,28 @@
+# H11: A base that was ever restored moved users' files out of the tree
+
+A tester, a model, found this as entry 16 of the uplink report. Long after a restore that had lost nothing, a new version moved a user's edit to `versions/`, and a new
+file moved a user's directory there, without a warning. A base that was never restored keeps both and warns `path_conflict`.
+
+## Cause
+
+The base took every unknown file for a delivery that its history had lost, for as long as its lineage recorded a restore.
+
+## Fix
+
+An unknown file is a user's if the station's version list rules out a forgotten delivery there. For a path with a recorded version, no later one may be possible.
+For any other path, the history must have every file that the station had offered. An operator's `accept-versions` is no evidence for this.
+
+My first version also required that the station had offered the arriving file to nobody before the takeover. The case still failed: `recover` had finished before
+the station answered, so the first version was unconfirmed, and replaced the user's file when it was confirmed. A forgotten delivery of the arriving file has its
+hash, so the base now compares that instead.
+
+## What remains
+
+After a restore that has lost deliveries, or with a station that has lost a store, a user's file at a path without a recorded version is still moved to `versions/`. An ack
+has no path, so it looks like a forgotten delivery. Comparing its times with that of the restore was rejected, because a base with an unset clock would then
+keep every forgotten delivery at its path for good.
+
+## Tests
+
+`TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries` fails without the fix, and `TestConfirmedVersionDoesNotReplaceAForeignFile` has the order of the case
+`restored_base_replaces_foreign_files`.
