@@ -187,6 +187,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [B5-rclone-names](bugs/B5-rclone-names.md) | B5: The rclone hook failed for some names, or uploaded another file |
 | [B8-truncated-uploads](bugs/B8-truncated-uploads.md) | B8: Timeouts left truncated files under real names |
 | [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss dropped confirmed pieces |
+| [C14-damage-before-rename](bugs/C14-damage-before-rename.md) | C14: A file that changed between its hash and its rename was delivered |
 | [C2-spool-bursts](bugs/C2-spool-bursts.md) | C2: A short burst of spool damage lost a file |
 | [C3-disk-outage](bugs/C3-disk-outage.md) | C3: a disk outage made a relay delete intact pieces |
 | [C4-revert-in-conflict](bugs/C4-revert-in-conflict.md) | C4: A revert that met a conflict was not stored |
@@ -222,12 +223,21 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [G1-done-after-large-file](bugs/G1-done-after-large-file.md) | G1: a contact was done after each file above 1 GiB |
 | [G2-done-after-preemption](bugs/G2-done-after-preemption.md) | G2: a contact was done before a preempted transfer resumed |
 | [G4-done-with-work-left](bugs/G4-done-with-work-left.md) | G4: a contact was done at a blocked base, during a rebuild, or with a failed disk |
+| [H1-displaced-file-returns](bugs/H1-displaced-file-returns.md) | H1: A file that returned after a directory had its path was never sent again |
+| [H10-failed-rename](bugs/H10-failed-rename.md) | H10: A rename that took effect and failed repeated a file (one of three parts) |
+| [H11-foreign-files-after-restore](bugs/H11-foreign-files-after-restore.md) | H11: A base that was ever restored moved users' files out of the tree |
+| [H2-old-resend-leaves-path-empty](bugs/H2-old-resend-leaves-path-empty.md) | H2: A resend stayed in `versions/` beside an empty path |
+| [H3-again-then-urgent](bugs/H3-again-then-urgent.md) | H3: `send --again` followed by a higher priority left the path empty |
+| [H4-competitors-from-history](bugs/H4-competitors-from-history.md) | H4: An older version became current after a conflict, or over a moved directory |
 | [H5-salvage-repeats-delivery](bugs/H5-salvage-repeats-delivery.md) | H5: `recover --salvage` repeated a delivery |
+| [H7-repeat-under-second-id](bugs/H7-repeat-under-second-id.md) | H7: A restored base repeats a file under a second ID (partly fixed) |
+| [H8-revert-taken-for-duplicate](bugs/H8-revert-taken-for-duplicate.md) | H8: A restored base dropped a revert, and the uplink kept the wrong version |
 | [I2-backup-without-history](bugs/I2-backup-without-history.md) | I2: `backup` exited 0 without a history |
 | [I3-recover-done-too-early](bugs/I3-recover-done-too-early.md) | I3 and T3: `recover` printed `done` too early |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
+| [K4-base-rollback-journal](bugs/K4-base-rollback-journal.md) | K4: A base that had staged a delta could not be rolled back to 0.2.0 |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
 | [L1-unreported-watch-faults](bugs/L1-unreported-watch-faults.md) | L1: An unmounted directory and an overwritten frame raised no warning |
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |

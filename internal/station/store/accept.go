@@ -205,6 +205,11 @@ func (s *Station) compareWithLatest(a *acceptance) (isDuplicate bool, err error)
 	if a.Again {
 		return false, nil
 	}
+	if latest.MatchesAttributes(a.info) {
+		if displacing, err := s.listDisplacing(latest); len(displacing) > 0 || err != nil {
+			return false, err
+		}
+	}
 	if latest.State == fleet.FileExpired || latest.State == fleet.FileSourceLost || !latest.MatchesAttributes(a.info) {
 		a.lost = s.findLostCopy(a)
 		return false, nil

@@ -96,6 +96,7 @@ func (s *Station) addSource(src *source) {
 		s.setStatus(carrier, statusRetained)
 	}
 	s.sources.Set(src.ID, src)
+	s.directoryCounts.countPath(src.secret.Path, 1)
 	if s.sourcesByPath != nil {
 		s.sourcesByPath[src.secret.Path] = append(s.sourcesByPath[src.secret.Path], src)
 	}
@@ -139,6 +140,7 @@ func (s *Station) indexLoss(src *source) {
 // removeSource reverses addSource. The caller holds s.mutex.
 func (s *Station) removeSource(src *source) {
 	s.sources.Delete(src.ID)
+	s.directoryCounts.countPath(src.secret.Path, -1)
 	s.deltas.removeSource(src)
 	delete(s.lostSources, src.ID)
 	if s.newestSources[src.secret.Path] == src {

@@ -63,6 +63,8 @@ type Options struct {
 	GetBasisReport func() custody.BasisReport
 	// HasExpiry is [custody.Ledger.HasExpiry].
 	HasExpiry func(manifest.FileID) bool
+	// CompareRuns, if not nil, is [custody.Ledger.CompareRuns] for this station.
+	CompareRuns func(a, b fleet.Epoch) int
 	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.
 	GetRecodingConditions func() RecodingConditions
 	// GetArchival, if not nil, is [custody.Ledger.GetArchival]. A delivered file then stays until a statement releases it.
@@ -134,6 +136,7 @@ type Station struct {
 	// sourcesByPath may have removed sources. To save memory, it exists only from a resend until the next Maintain.
 	sourcesByPath      map[string][]*source
 	abandonedVersions  map[string]uint64 // by path, the number of an inquiry that has left no entry in the history
+	directoryCounts    directoryCounts
 	spools             map[string]*spoolFile
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
 	obsoleteSpools     []string              // names of the files to delete
@@ -201,6 +204,7 @@ func Open(options Options) (*Station, error) {
 			files:      map[manifest.FileID]*cachedFile{},
 		},
 		abandonedVersions: map[string]uint64{},
+		directoryCounts:   directoryCounts{},
 		lostSources:       map[manifest.FileID]*source{},
 		shrunkSpools:      map[string]*spoolFile{},
 		unindexedSpools:   map[string]bool{},
