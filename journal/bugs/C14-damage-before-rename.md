@@ -22,7 +22,14 @@ unconditional second hash was rejected because it reads every byte once more and
 A write between that `lstat` and the rename is not noticed, and neither is damage that the device does by itself. No order of system calls closes
 that window, and the result is that of damage just after the rename. So the promise check still flips staged bytes only while the base is down.
 
-The row's second half, a file without a name after damage to the index and to both ends of its spool file, is a fault of the station and is not changed by this.
+## The row's second half
+
+Row 23 of the same report says that a file vanishes without a name after damage to its spool file and to the station's index. I expected to need a mirror of the index, and
+wrote the test first. It passed on the unchanged code: the catalogue in the station's gossip is a third record of each file. The station lists the ID as `source-lost`, and the base names
+it after the next contact, also if both were destroyed before the first one (`TestBaseNamesAFileWhoseSpoolAndIndexAreDestroyed`).
+
+A file still has no ID and no name if the catalogue is lost too, or if the station crashed in the seconds before that was flushed. The station then warns `spool_unreadable`. Closing
+that would take a second synced write before each acceptance, which I did not build.
 
 ## Cost
 

@@ -20,3 +20,4 @@ A version whose station can no longer confirm it still waits for the operator. [
 The clock still orders the versions of two stores whose runs have no known order. The station declares that order one round trip later, so the base could keep such a
 file unconfirmed until then. I did not build that: the runs of release 0.1.0 and of two dead stores never get an order, so their late versions would
 wait for an operator at a base that was never restored, and such a base could no longer be rolled back to 0.2.0.
+`TestNewerVersionTakesThePathOnceTheOrderOfItsRunIsKnown` shows it, and is expected to fail.

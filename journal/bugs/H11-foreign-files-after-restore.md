@@ -20,7 +20,7 @@ hash, so the base now compares that instead.
 
 After a restore that has lost deliveries, or with a station that has lost a store, a user's file at a path without a recorded version is still moved to `versions/`. An ack
 has no path, so it looks like a forgotten delivery. Comparing its times with that of the restore was rejected, because a base with an unset clock would then
-keep every forgotten delivery at its path for good.
+keep every forgotten delivery at its path for good. `TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries` shows this, and is expected to fail.
 
 ## Tests
 

@@ -17,3 +17,5 @@ three rows of `TestEveryDecision` change one letter.
 | The same, with a station that will answer | The traces propose to keep the file only in `unconfirmed/`, without a hook. That was not built: the bytes of a revert would have no upload if the station were destroyed. |
 | The first delivery is known only by its ack | An ack has no hash. The version list could name the repeats, but the base would then ack a file whose bytes it may have lost. |
 | After `confirm`, or from a disk image | No surviving node has a record of the first delivery. |
+
+`TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID` shows the second, and is expected to fail.

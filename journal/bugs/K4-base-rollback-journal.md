@@ -21,7 +21,8 @@ Release 0.3.0 skips those records too, so after a rollback to it the base pulls 
 ## What remains
 
 A base of 0.2.0 cannot open the manifests of newer deltas, so those wait until it is upgraded again. The station would have to send each whole under a new ID, as it does
-for recoded files, and to cut no increments meanwhile. That was not built. A history with an unconfirmed file cannot be read by 0.2.0 either.
+for recoded files, and to cut no increments meanwhile. That was not built, and `TestDeltaIsReissuedForABaseThatWasRolledBack` is expected to fail.
+A history with an unconfirmed file cannot be read by 0.2.0 either.
 
 ## Tests
 
