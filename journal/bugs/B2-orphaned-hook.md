@@ -5,3 +5,19 @@
 - **Cause:** Nothing ended its process group after SIGKILL of the base.
 - **Fix:** A watchdog shell kills the group when its pipe from the base closes. It costs a process for each run. A request that the remote already has can still complete.
 - **Tests:** `TestProgramEndsWithItsKilledParent`, `test/cases/uplink/orphaned_hook_destroys_newer_version.py`.
+
+## Uploaders in another process group
+
+An independent tester (a model) showed that the fix missed a script which runs its uploader under `timeout`. That program makes a process group of
+its own, so it survived a crash of the base and overwrote a newer version. A timeout of the hook and a shutdown had the same hole.
+
+The watchdog now lists the processes, from `/proc` or with `ps`, and collects its own group, the hook, their descendants and the groups that those lead. It
+stops each process as it finds it and repeats until the set is stable, so none can fork away, and then kills them all. The base closes the watchdog's input
+at a timeout too, so there is one path for all three events.
+
+I considered a session for each run, but the watchdog would learn its ID only after the hook has started, which loses a hook that the base starts just before it
+dies. An inherited lock would be held for ever by a connection master. A process that has left both the group and the tree, as a daemon does, still survives,
+and so does one of another user. The branch for macOS has not been run.
+
+Tests: `TestDescendantInAnotherGroupEndsWithTheKilledParent`, `TestDescendantInAnotherGroupEndsWithACanceledRun`,
+`test/cases/uplink/orphaned_uploader_in_other_group_overwrites_newer_version.py`.

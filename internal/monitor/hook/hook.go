@@ -32,7 +32,7 @@ type Command struct {
 	// Directory is the working directory, against which a relative program path is resolved.
 	Directory string
 	Timeout   time.Duration
-	// EndsWithParent kills the process group of a running program if this process dies, even by SIGKILL.
+	// EndsWithParent kills a running program and its descendants if this process dies, even by SIGKILL.
 	EndsWithParent bool
 	// Substitute, unless nil, replaces the program.
 	Substitute Substitute
@@ -41,7 +41,8 @@ type Command struct {
 }
 
 // Run runs the program with variables added to its environment, and returns an error unless it
-// exits with status 0. At the timeout, or when ctx ends, it kills the program's process group.
+// exits with status 0. At the timeout, or when ctx ends, it kills the program's process group, and
+// with c.EndsWithParent also the descendants in other groups.
 //
 // The error has no text from the program or from c.Arguments, either of which may hold a password. It
 // is therefore safe in a warning, which the status page shows without authentication.
@@ -70,11 +71,16 @@ func (c Command) Run(ctx context.Context, variables map[string]string) error {
 		defer guard.stopProcess()
 		command.SysProcAttr.Pgid = guard.command.Process.Pid
 	}
+	isRegistered := make(chan struct{})
 	command.Cancel = func() error {
-		if c.EndsWithParent { // A program such as timeout(1) moves to a group of its own.
-			_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		if guard == nil {
+			return syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 		}
-		return syscall.Kill(-cmp.Or(command.SysProcAttr.Pgid, command.Process.Pid), syscall.SIGKILL)
+		<-isRegistered
+		guard.killProgram()
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The program may have killed the watchdog.
+		_ = syscall.Kill(-command.SysProcAttr.Pgid, syscall.SIGKILL)
+		return nil
 	}
 
 	err := command.Start()
@@ -82,6 +88,7 @@ func (c Command) Run(ctx context.Context, variables map[string]string) error {
 		if guard != nil {
 			guard.addProcessGroup(command.Process.Pid)
 		}
+		close(isRegistered)
 		err = command.Wait()
 	}
 	if err == nil || errors.Is(err, exec.ErrWaitDelay) {

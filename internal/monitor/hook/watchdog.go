@@ -5,16 +5,44 @@ import (
 	"io"
 	"os/exec"
 	"syscall"
+	"time"
 )
 
-// watchdogScript reads the ID of a process group. At the end of its input it kills that group and its own.
-const watchdogScript = `trap '' HUP INT TERM; read -r group && { read -r rest; kill -s KILL -- "-$group"; }; kill -s KILL 0`
+// watchdogScript reads the process ID of a program. At the end of its input it kills its own process group, that
+// program, their descendants and the groups that those lead. A program such as timeout(1) has a group of its own.
+// Each process is stopped when it is found, so that it cannot start another or orphan its children.
+const watchdogScript = `trap '' HUP INT TERM
+read -r program && read -r rest
+list_processes() {
+	[ -r /proc/self/stat ] || exec ps -A -o pid= -o ppid= -o pgid=
+	for path in /proc/[0-9]*/stat; do
+		read -r line <"$path" && set -- ${line##*) } && [ $# -gt 20 ] && echo "${line%% *} $2 $3"
+	done
+}
+found=' '
+for attempt in 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16; do
+	previous=$found
+	set -- $(list_processes)
+	while [ $# -ge 3 ]; do
+		process=$1 parent=$2 group=$3 && shift 3
+		case " $process $parent " in *" $$ "*) continue ;; esac
+		case $found in *" $process "*) continue ;; esac
+		case " $$ $program$found" in *" $process "* | *" $parent "* | *" $group "*) found="$found$process " && kill -s STOP "$process" ;; esac
+	done
+	[ "$found" != "$previous" ] || break
+done
+kill -s KILL $found
+[ -z "$program" ] || kill -s KILL -- "-$program"
+kill -s KILL 0`
 
-// A watchdog is the leader of a new process group, which it kills when this process dies and the kernel closes
-// its input. A parent-death signal would miss the children of a hook, and exists only on Linux.
+// killTimeout limits the wait for a watchdog that cannot list the processes.
+const killTimeout = 5 * time.Second
+
+// A watchdog is the leader of a new process group. It kills a program in that group when this process dies and the
+// kernel closes its input. A parent-death signal would miss the children of a hook, and exists only on Linux.
 type watchdog struct {
 	command *exec.Cmd
-	input   io.Writer
+	input   io.WriteCloser
 }
 
 func startWatchdog() (*watchdog, error) {
@@ -27,7 +55,7 @@ func startWatchdog() (*watchdog, error) {
 	return &watchdog{command, input}, command.Start()
 }
 
-// addProcessGroup also covers the group that the process processID may create for itself.
+// addProcessGroup also covers the process processID if it leaves the group of the watchdog.
 func (w *watchdog) addProcessGroup(processID int) {
 	_, _ = fmt.Fprintln(w.input, processID) // It fails only if the hook has killed its own group.
 }
@@ -36,4 +64,12 @@ func (w *watchdog) addProcessGroup(processID int) {
 func (w *watchdog) stopProcess() {
 	_ = w.command.Process.Kill()
 	_ = w.command.Wait() // It reports the signal.
+}
+
+// killProgram does what the death of this process would, and returns once the watchdog has sent its signals.
+func (w *watchdog) killProgram() {
+	_ = w.input.Close()
+	timer := time.AfterFunc(killTimeout, func() { _ = w.command.Process.Kill() })
+	defer timer.Stop()
+	_ = w.command.Wait() // The watchdog kills itself last.
 }
