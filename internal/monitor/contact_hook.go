@@ -11,7 +11,6 @@ import (
 const (
 	hookPollInterval  = 500 * time.Millisecond
 	hookRetryInterval = 10 * time.Second
-	hookStopTimeout   = 2 * time.Second
 )
 
 // runContactHook runs the hook with the initial departure state and after each change, one call at
@@ -51,9 +50,8 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 		}
 	}
 	if reported != api.DepartureNoContact {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), hookStopTimeout)
-		defer cancel()
-		_ = m.reportDeparture(ctx, describeDeparture(api.Status{}, 0), false) // The daemon stops regardless.
+		// The daemon stops regardless, after the hook's own timeout at the latest.
+		_ = m.reportDeparture(context.WithoutCancel(ctx), describeDeparture(api.Status{}, 0), false)
 	}
 }
 
