@@ -17,6 +17,7 @@ func TestRcloneHookUploadsNamesThatRcloneEncodes(t *testing.T) {
 		source := filepath.Join(sourceDirectory, name)
 		requireSuccess(t, os.WriteFile(source, []byte(name), 0o644))
 		command := exec.Command(script, "copy", remote)
+		command.Dir = t.TempDir()
 		command.Env = append(os.Environ(), "RCLONE_CONFIG="+os.DevNull, "COURIER_DESTINATION="+source, "COURIER_IS_CURRENT=true",
 			"COURIER_STATION=north", "COURIER_PATH="+name, "COURIER_FILE_ID=1")
 		if output, err := command.CombinedOutput(); err != nil {

@@ -42,6 +42,7 @@ func TestRcloneHookKeepsEveryVersion(t *testing.T) {
 			for _, next := range uploads {
 				requireSuccess(t, os.WriteFile(source, []byte(next.id), 0o644))
 				command := exec.Command(script, "move", remote)
+				command.Dir = t.TempDir()
 				command.Env = append(os.Environ(), "RCLONE_CONFIG="+os.DevNull, "COURIER_DESTINATION="+source, "COURIER_IS_CURRENT=true",
 					"COURIER_STATION=north", "COURIER_PATH="+next.path, "COURIER_FILE_ID="+next.id)
 				output, err := command.CombinedOutput()

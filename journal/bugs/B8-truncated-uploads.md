@@ -4,4 +4,4 @@
 - **Symptom:** Killed runs left truncated files in `files/` and `versions/`.
 - **Cause:** rclone 1.60 writes in place.
 - **Fix:** The hook uploads to `partial/ID`, as for B1.
-- **Tests:** `test/cases/uplink/hook_timeout_leaves_truncated_remote_files.py`. There is no Go test.
+- **Tests:** `test/cases/uplink/hook_timeout_leaves_truncated_remote_files.py`. `TestInterruptedRcloneHookLeavesNoTruncatedVersion`.

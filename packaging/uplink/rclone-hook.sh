@@ -5,7 +5,8 @@
 #   The newest version of a file goes to REMOTE/files/STATION/PATH, and every other version to
 #   REMOTE/versions/. "move" also deletes the base's copy after the upload.
 #   With growing_upload_interval, REMOTE/growing/STATION/PATH has a file that is still being written.
-#   An upload stays in REMOTE/partial/ until it is complete.
+#   An upload stays in REMOTE/partial/ until it is complete, unless the remote forbids renames or deletions.
+#   The hook keeps what it has learned about the remote in the file rclone-hook.CHECKSUM.cache of the working directory.
 #
 # Outside growing/ and partial/, the hook never overwrites or deletes a remote file, so it can be interrupted and repeated at any point.
 # A repeat can leave one more copy in REMOTE/versions/.
@@ -63,13 +64,53 @@ choose_backup_directory() {
     backup_directory=${prefix}versions/replaced-by-$COURIER_FILE_ID-$(od -An -N4 -tx4 /dev/urandom | tr -d ' \n')
 }
 
+# Tries what publish_upload does on an empty file. A remote that forbids it keeps that one file.
+probe_remote() {
+    : >"$link_directory/probe"
+    set -- --retries 1 --low-level-retries 3
+    rclone copyto "$@" -- "$link_directory/probe" "${prefix}partial/probe" &&
+        rclone moveto "$@" --ignore-times -- "${prefix}partial/probe" "${prefix}partial/probe-moved" &&
+        rclone deletefile "$@" -- "${prefix}partial/probe-moved"
+}
+
+# Sets remote_type to "tree", to "bucket" if a file and a directory can have one name, or to "append-only".
+# The last is not cached, because an outage looks the same.
+identify_remote() {
+    remote_type=$(cat -- "$cache_path" 2>/dev/null) || true
+    case $remote_type in tree | bucket) return ;; esac
+    remote_type=append-only
+    probe_remote 2>/dev/null || return 0
+    features=$(rclone backend features -- "$prefix")
+    case $features in
+    *'"BucketBased": true'*) remote_type=bucket ;;
+    *) remote_type=tree ;;
+    esac
+    { echo "$remote_type" >"$cache_path"; } 2>/dev/null || true
+}
+
+# Fails unless the base's copy has the delivered content. The base cannot verify a file that the hook has deleted.
+verify_source() {
+    [ -n "${COURIER_SHA256-}" ] || return 0
+    if command -v sha256sum >/dev/null; then set -- sha256sum; else set -- shasum -a 256; fi
+    digest=$("$@" <"$link_directory/file") && [ "${digest%% *}" = "$COURIER_SHA256" ] && return
+    echo "$0: another program has changed $COURIER_DESTINATION" >&2
+    return 1
+}
+
+# --ignore-times transfers a new version that has the size and the modification time of the previous one.
 publish_upload() {
     choose_backup_directory
-    rclone moveto --ignore-times --retries 1 --backup-dir "$backup_directory" -- "$partial_copy" "$root/$remote_path"
+    set -- --ignore-times --retries 1 --backup-dir "$backup_directory" --
+    if [ "$remote_type" = append-only ]; then
+        rclone copyto --copy-links "$@" "$link_directory/file" "$root/$remote_path"
+    else
+        rclone moveto "$@" "$partial_copy" "$root/$remote_path"
+    fi
 }
 
 # Moves a remote file at a parent of COURIER_PATH, or a remote directory at COURIER_PATH, to the backup directory.
-# It fails if there is neither.
+# It fails with no_conflict_code if there is neither.
+no_conflict_code=100
 move_conflicting_entry() {
     entry=$root remaining_path=$remote_path/
     while [ -n "$remaining_path" ]; do
@@ -86,27 +127,41 @@ move_conflicting_entry() {
         [ -n "$remaining_path" ] || rclone rmdirs --retries 1 -- "$entry" 2>/dev/null
         return 0
     done
-    return 1
+    return "$no_conflict_code"
 }
 
-# Prints the inode number and the checksum of the base's copy.
-describe_source() {
-    ls -Li -- "$link_directory/file" && cksum <"$link_directory/file"
+# A bucket accepts an upload despite a conflict. Two listings find one at any depth.
+move_conflicting_keys() {
+    ancestor=$COURIER_PATH
+    while [ "$ancestor" != "${ancestor%/*}" ]; do
+        ancestor=${ancestor%/*}
+        escape_path "$ancestor" && printf '%s\n' "$escaped_path"
+    done >"$link_directory/ancestors"
+    conflicts=
+    [ ! -s "$link_directory/ancestors" ] ||
+        conflicts=$(rclone lsf --recursive --files-only --no-traverse --files-from-raw "$link_directory/ancestors" -- "$root") || [ $? = 3 ] || conflicts=unknown
+    # This also lists a previous version. rclone exits with 3 if a directory does not exist.
+    [ -n "$conflicts" ] || conflicts=$(rclone lsf -- "$root/$remote_path") || [ $? = 3 ] || conflicts=unknown
+    [ -z "$conflicts" ] || move_conflicting_entry || [ $? = "$no_conflict_code" ]
 }
 
-# The base verifies the file before and after the hook, which it cannot do after "move".
-[ "$1" = copy ] || initial_description=$(describe_source)
-# --ignore-times transfers a new version that has the size and the modification time of the previous one.
-rclone copyto --copy-links --ignore-times -- "$link_directory/file" "$partial_copy"
-publish_upload || { move_conflicting_entry && publish_upload; } || exit
+cache_path=rclone-hook.$(printf %s "$prefix" | cksum | cut -d ' ' -f 1).cache
+identify_remote
+if [ "$remote_type" != append-only ]; then
+    rclone copyto --copy-links --ignore-times -- "$link_directory/file" "$partial_copy"
+    verify_source
+fi
+[ "$remote_type" != bucket ] || [ "$COURIER_IS_CURRENT" = false ] || move_conflicting_keys
+if ! publish_upload && ! { move_conflicting_entry && publish_upload; }; then
+    # If the remote answers, its permissions may have changed.
+    [ "$remote_type" = append-only ] || ! rclone lsjson --stat --retries 1 -- "$partial_copy" >/dev/null 2>&1 || rm -f -- "$cache_path"
+    exit 1
+fi
 
 # The deletion is retried only after an outage. If the remote answers, the copy is absent or may not be deleted.
 [ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" ||
     rclone lsjson --stat -- "$root/$remote_path" >/dev/null
 
-if [ "$1" = move ] && [ -e "$COURIER_DESTINATION" ] && [ "$(describe_source)" != "$initial_description" ]; then
-    echo "$0: another program has changed $COURIER_DESTINATION" >&2
-    exit 1
-fi
+[ "$1" = copy ] || [ ! -e "$COURIER_DESTINATION" ] || verify_source
 # The base does not replace the file while its hook runs, so this cannot delete a newer version.
 [ "$1" = copy ] || rm -f -- "$COURIER_DESTINATION"
