@@ -5,6 +5,8 @@ type PruneQuery struct {
 	FileQuery
 	// Delete removes the versions. Without it they are only listed.
 	Delete bool `json:"delete,omitempty"`
+	// IgnoresMissing states that an uplink has taken the newest versions that the base lacks.
+	IgnoresMissing bool `json:"ignore_missing,omitempty"`
 }
 
 // PrunedVersion is a superseded version that was deleted, or would be.

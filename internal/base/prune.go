@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"courier/internal/api"
+	"courier/internal/base/store"
 	"courier/internal/role"
 	"courier/internal/storage/history"
 )
@@ -14,7 +15,8 @@ func (s *Service) pruneVersions(ctx context.Context, query api.PruneQuery, emit 
 	if err != nil {
 		return err
 	}
-	return s.store.PruneVersions(ctx, filter, !query.Delete, func(entry *history.Entry) error {
+	options := store.PruneOptions{IsDryRun: !query.Delete, IgnoresMissing: query.IgnoresMissing, Archival: s.Node.GetArchival()}
+	return s.store.PruneVersions(ctx, filter, options, func(entry *history.Entry) error {
 		return emit(api.PrunedVersion{
 			ID: entry.ID.String(), Station: entry.StationName, Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, Deleted: query.Delete,
 		})

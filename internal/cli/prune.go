@@ -21,7 +21,8 @@ func newPruneCommand() *cobra.Command {
 has superseded, and delete them if --yes is given. PATTERN is as in 'courier files'.
 
 A file that could not take its path is the only copy of its data, and is always kept. So is
-a version that was edited, or for which the delivery hook has not yet succeeded.
+a version that was edited or awaits the delivery hook, and one whose newest version is
+neither intact at the base nor archived.
 
 Exit codes: 0 success, also if nothing matches, 1 failure, 2 invalid usage.`,
 		Example: `  courier prune -d base
@@ -54,6 +55,7 @@ Exit codes: 0 success, also if nothing matches, 1 failure, 2 invalid usage.`,
 	addNodeDirectoryFlag(command)
 	addFileFilterFlags(command, &query.FileQuery)
 	command.Flags().BoolVar(&query.Delete, "yes", false, "delete the versions instead of listing them")
+	command.Flags().BoolVar(&query.IgnoresMissing, "ignore-missing", false, "also prune where an uplink has moved the newest version away")
 	command.Flags().BoolVar(&isJSON, "json", false, "print one JSON object per version")
 	return command
 }

@@ -69,7 +69,7 @@ func TestEditedVersionWithItsOriginalTimeIsNotPruned(t *testing.T) {
 	x.sendFiles(older)
 	x.sendFiles(newSource(2, "a", 100))
 	x.editInPlace(older.versionName("a"), older)
-	requireSuccess(t, x.store.PruneVersions(t.Context(), history.Filter{}, false, func(*history.Entry) error {
+	requireSuccess(t, x.store.PruneVersions(t.Context(), history.Filter{}, PruneOptions{}, func(*history.Entry) error {
 		return errors.New("the edited version was pruned")
 	}))
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -15,29 +17,50 @@ const (
 	pruneBatchLength = 4096
 )
 
-// PruneVersions deletes the files in the versions directory that match filter and that a delivered
+// PruneOptions configures [Store.PruneVersions].
+type PruneOptions struct {
+	// IsDryRun only reports the files.
+	IsDryRun bool
+	// IgnoresMissing accepts a newest version that is absent, unless it awaits the hook.
+	IgnoresMissing bool
+	// Archival is the fleet's present statement. A replaced base can learn only from it that files await a hook.
+	Archival custody.Archival
+}
+
+// PruneVersions deletes the files in the versions directory that match filter and that an intact or archived
 // version of the same path has superseded, and calls report for each. It keeps a file that was edited
-// or whose hook is pending. If isDryRun, it only reports.
-func (s *Store) PruneVersions(ctx context.Context, filter history.Filter, isDryRun bool, report func(*history.Entry) error) error {
+// or awaits the hook. It records a version that another program has deleted as pruned, without a report.
+func (s *Store) PruneVersions(ctx context.Context, filter history.Filter, options PruneOptions, report func(*history.Entry) error) error {
 	notified, hasHook, err := s.newIDSetFile(notifiedFileName).loadIDs()
 	if err := errors.Join(err, s.layout.checkMounted(s.fs)); err != nil {
 		return err
 	}
-	var batch []*history.Entry
+	var batch, absent []*history.Entry
 	flushBatch := func() error {
-		entries := batch
-		batch = nil
-		return s.removeVersions(entries, report)
-	}
-	err = s.history.Scan(ctx, filter, func(entry *history.Entry) error {
-		switch isPrunable, err := s.isPrunable(entry); {
-		case !isPrunable || hasHook && !notified.Contains(entry.ID):
+		entries, absentEntries := batch, absent
+		batch, absent = nil, nil
+		if err := s.removeVersions(entries, report); err != nil || len(absentEntries) == 0 {
 			return err
-		case isDryRun:
-			return report(entry)
 		}
-		batch = append(batch, entry)
-		if len(batch) < pruneBatchLength {
+		return s.pruned.addEntries(absentEntries)
+	}
+	check := pruneCheck{store: s, options: options, isSafeByID: map[manifest.FileID]bool{}}
+	err = s.history.Scan(ctx, filter, func(entry *history.Entry) error {
+		if hasHook && !notified.Contains(entry.ID) || options.Archival.IsAwaited(entry.ID) || !s.HasFile(entry) && !check.hasVersionFile(entry) {
+			return nil
+		}
+		switch isPrunable, err := check.isPrunable(entry); {
+		case errors.Is(err, fs.ErrNotExist) && options.IsDryRun:
+		case errors.Is(err, fs.ErrNotExist):
+			absent = append(absent, entry)
+		case !isPrunable:
+			return err
+		case options.IsDryRun:
+			return report(entry)
+		default:
+			batch = append(batch, entry)
+		}
+		if len(batch)+len(absent) < pruneBatchLength {
 			return nil
 		}
 		return flushBatch()
@@ -48,7 +71,22 @@ func (s *Store) PruneVersions(ctx context.Context, filter history.Filter, isDryR
 	return flushBatch()
 }
 
-func (s *Store) isPrunable(entry *history.Entry) (bool, error) {
+// A pruneCheck reads the newest version of each path once.
+type pruneCheck struct {
+	store      *Store
+	options    PruneOptions
+	isSafeByID map[manifest.FileID]bool
+}
+
+// hasVersionFile finds a pruned file whose removal was interrupted.
+func (c pruneCheck) hasVersionFile(entry *history.Entry) bool {
+	_, err := c.store.fs.Lstat(c.store.layout.versionPath(entry).String())
+	return err == nil
+}
+
+// isPrunable returns an error wrapping [fs.ErrNotExist] for a superseded version that is absent.
+func (c pruneCheck) isPrunable(entry *history.Entry) (bool, error) {
+	s := c.store
 	if !entry.IsSuperseded && entry.Outcome != history.Late || !entry.ID.IsFile() { // No version has the bytes of an abandoned file.
 		return false, nil
 	}
@@ -58,10 +96,22 @@ func (s *Store) isPrunable(entry *history.Entry) (bool, error) {
 		return false, err
 	}
 	isIntact, err := s.hasContent(s.layout.versionPath(entry).String(), entry, true) // An edit can keep the size and the time.
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+	return isIntact && c.isSafe(latest), err
+}
+
+// isSafe reports whether latest is archived, or intact at the base.
+func (c pruneCheck) isSafe(latest *history.Entry) bool {
+	if c.options.Archival.Archived.Contains(latest.ID) {
+		return true
 	}
-	return isIntact, err
+	isSafe, isKnown := c.isSafeByID[latest.ID]
+	if isKnown {
+		return isSafe
+	}
+	err := c.store.verifyFile(c.store.lifetime, latest, c.store.LocateFile(latest))
+	isSafe = err == nil || errors.Is(err, fs.ErrNotExist) && c.options.IgnoresMissing && !c.options.Archival.IsAwaited(latest.ID)
+	c.isSafeByID[latest.ID] = isSafe
+	return isSafe
 }
 
 // removeVersions records the removals first, so that an interruption leaves no file that counts as missing.

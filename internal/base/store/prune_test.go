@@ -11,7 +11,7 @@ import (
 func (x *fixture) pruneVersions(isDryRun bool, expectedCount int) {
 	x.t.Helper()
 	count := 0
-	requireSuccess(x.t, x.store.PruneVersions(x.t.Context(), history.Filter{}, isDryRun, func(*history.Entry) error { count++; return nil }))
+	requireSuccess(x.t, x.store.PruneVersions(x.t.Context(), history.Filter{}, PruneOptions{IsDryRun: isDryRun}, func(*history.Entry) error { count++; return nil }))
 	if count != expectedCount {
 		x.t.Errorf("PruneVersions(isDryRun=%t) reported %d files, expected %d", isDryRun, count, expectedCount)
 	}
