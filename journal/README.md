@@ -185,7 +185,10 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [B3-damaged-file-archived](bugs/B3-damaged-file-archived.md) | B3: A damaged or replaced file was archived |
 | [B4-forgotten-uploads](bugs/B4-forgotten-uploads.md) | B4: A kill made uploaded files lost |
 | [B5-rclone-names](bugs/B5-rclone-names.md) | B5: The rclone hook failed for some names, or uploaded another file |
+| [B6-returned-file](bugs/B6-returned-file.md) | B6: A file that was briefly missing was never archived |
+| [B7-hook-retries](bugs/B7-hook-retries.md) | B7: Failing hooks blocked other files, and a retry waited for the backlog |
 | [B8-truncated-uploads](bugs/B8-truncated-uploads.md) | B8: Timeouts left truncated files under real names |
+| [B9-bucket-conflicts](bugs/B9-bucket-conflicts.md) | B9: On S3, a displaced file or directory stayed current |
 | [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss dropped confirmed pieces |
 | [C14-damage-before-rename](bugs/C14-damage-before-rename.md) | C14: A file that changed between its hash and its rename was delivered |
 | [C2-spool-bursts](bugs/C2-spool-bursts.md) | C2: A short burst of spool damage lost a file |
@@ -243,7 +246,9 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
+| [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
+| [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |

@@ -5,3 +5,19 @@
 - **Cause:** The base compared only size and time, and only before the hook.
 - **Fix:** The base hashes the file before each run, and afterwards if its stamp has changed. With `move`, the rclone hook compares inode and checksum before it deletes. It costs one read, or three with `move`. Bytes that replace a file during its upload still reach the remote, but are not called archived. Another hook that deletes the file must check for itself.
 - **Tests:** `TestEditedFileIsNotArchived`, `test/cases/uplink/hook_archives_damaged_file.py`.
+
+## Stubs, and hooks that delete the file
+
+An independent tester (a model) found that the check after the hook broke a setup that had worked: a hook that uploads a file and leaves a
+symbolic link or a stub at its path. The base took that for damage, never archived the file, and warned `backlog_lost`.
+
+Afterwards, the hook's stub and another program's replacement look the same. Trusting the exit code would bring the loss back, and an option would leave
+existing hooks broken. What differs is the order of events: a hook can upload wrong bytes only if it reads the path after the change. Access times show that too
+coarsely and not at all with `noatime`. The base therefore watches the directory with inotify during the run. A change that nobody reads is harmless, and a change
+that is read prevents the archival. That also covers the gap of the first fix, a hook that uploads the replacement and then deletes it. If the content is intact again
+afterwards, the hook runs once more. A symbolic link counts like a deletion.
+
+Without events, as on macOS, a stub still counts as damage. A hook that edits the file in place, uploads that and deletes it no longer archives it, since the remote
+lacks the delivered bytes. The rclone hook now compares the SHA-256 before it publishes an upload, so a replacement stays in `partial/`. That costs one more read with `copy`.
+
+Tests: `TestFileIsArchivedOnlyIfTheHookHasReadItsContent`, `TestRcloneHookPublishesNoReplacedFile`, `test/cases/uplink/hook_that_leaves_stub_is_never_archived.py`.

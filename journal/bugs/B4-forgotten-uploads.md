@@ -5,3 +5,11 @@
 - **Cause:** Results were saved only after a later run, and a repeat cannot archive a moved file.
 - **Fix:** The result for a removed file is saved before the next run, at the cost of fsyncs for each file. The one run that a crash interrupts stays in doubt.
 - **Tests:** `TestMovedFileIsDurablyArchivedBeforeTheNextHook`, `test/cases/uplink/crash_forgets_finished_uploads.py`.
+
+## What was left
+
+The result for a file that the hook left in place still waited for the end of the next run, which can take hours. If another program took the file and the base
+then crashed, it was lost by the same path. The base now saves earlier results one second into the next run (`TestResultIsSavedDuringTheNextLongRun`).
+
+The run that a crash interrupts after the hook has deleted the file stays in doubt. The base cannot tell that from a deletion by another program, so the station keeps
+its copy and `recover` offers a resend. A private second link would allow a repeat, but I did not build it: `gzip` and other programs refuse a file with two links.

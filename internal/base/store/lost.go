@@ -39,7 +39,7 @@ func (s *Store) SelectLost(ctx context.Context, unarchived custody.IDSet) (custo
 	return unarchived.Subtract(custody.NewIDSet(presentIDs...)).Subtract(s.uploaded), mountErr
 }
 
-// ListNotified returns the files for which the hook will not run again.
+// ListNotified returns the files whose hook is not pending.
 func (s *Store) ListNotified() custody.IDSet {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -27,7 +27,7 @@ const (
 	saveInterval         = time.Second
 	minNotificationRetry = time.Second
 	maxNotificationRetry = time.Minute
-	// maxConsecutiveFailures ends a pass, so a broken hook does not run once for every pending file.
+	// maxConsecutiveFailures pauses the retries, so a broken hook does not run for every pending file each minute.
 	maxConsecutiveFailures = 8
 )
 
@@ -73,8 +73,14 @@ type notifier struct {
 	store    *Store
 	file     idSetFile
 	notified custody.IDSet
-	failed   custody.IDSet // wait until every other pending file has had an attempt
 	isSaved  bool
+	// unattempted is the rest of a pass over the pending files that have not failed.
+	unattempted custody.IDSet
+	retries     retryQueue
+	rescan      rescanState
+	monitor     vfs.ChangeMonitor
+	// changedDuringRun are the files that were changed and read during a run, and had their content again afterwards.
+	changedDuringRun custody.IDSet
 	// hasUnsavedRemoval reports an unsaved result that no repeat can restore, because the hook has removed the file.
 	hasUnsavedRemoval bool
 	// provisional are the files that were announced while unconfirmed. They stay out of notified until
@@ -143,31 +149,35 @@ func (n *notifier) saveProgress() error {
 	return err
 }
 
-// run announces one delivered file at a time until ctx ends. It retries failures with
-// exponential backoff, and a file that always fails does not block the others.
+// run announces one delivered file at a time until ctx ends.
 func (n *notifier) run(ctx context.Context) {
-	backoff := concurrency.Backoff{Min: minNotificationRetry, Max: maxNotificationRetry}
-	var retry <-chan time.Time
+	defer n.monitor.Close()
+	saveBackoff := concurrency.Backoff{Min: minNotificationRetry, Max: maxNotificationRetry}
 	for {
 		err := cmp.Or(n.notifyPending(ctx), n.saveProgress())
 		if ctx.Err() != nil {
 			return
 		}
-		if n.updateStatus(err) == nil {
-			retry = nil
-			backoff.Reset()
-		} else if retry == nil {
-			retry = time.After(backoff.NextDelay())
+		n.updateStatus(err)
+		var retry, rescan, save <-chan time.Time
+		if dueAt, hasFailures := n.retries.getDueTime(); hasFailures {
+			retry = time.After(time.Until(dueAt))
+		}
+		if !n.listSkipped().IsEmpty() {
+			rescan = time.After(time.Until(n.rescan.dueAt))
+		}
+		if n.isSaved {
+			saveBackoff.Reset()
+		} else {
+			save = time.After(saveBackoff.NextDelay())
 		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.store.deliveryEvents:
 		case <-retry:
-			retry = nil
-			if n.findPending().Subtract(n.failed).IsEmpty() {
-				n.failed = custody.IDSet{}
-			}
+		case <-rescan:
+		case <-save:
 		}
 	}
 }
@@ -179,29 +189,47 @@ func (n *notifier) findPending() custody.IDSet {
 	return n.store.delivered.Subtract(n.notified).Subtract(n.provisional.Subtract(confirmed))
 }
 
+// selectNextFile returns a due retry, or else the next file that has not failed.
+func (n *notifier) selectNextFile() (id manifest.FileID, exists bool) {
+	if n.unattempted.IsEmpty() {
+		n.unattempted = n.findPending().Subtract(n.retries.files)
+	}
+	if id, isDue := n.retries.takeDueFile(!n.unattempted.IsEmpty()); isDue {
+		return id, true
+	}
+	for id := range n.unattempted.All() {
+		n.unattempted = n.unattempted.Subtract(custody.NewIDSet(id))
+		return id, true
+	}
+	return id, false
+}
+
+// notifyPending returns when no file is due.
 func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
-	savedAt, failureCount := time.Now(), 0
-	for id := range n.findPending().Subtract(n.failed).All() {
-		isUnconfirmed, err := n.notifyFile(ctx, id)
-		if err != nil {
-			n.failed = n.failed.Union(custody.NewIDSet(id))
-			if ctx.Err() != nil {
-				break
-			}
-			lastErr = n.updateStatus(fmt.Errorf("file %s: %w", id, err))
-			n.store.options.Logger.Warn("delivery hook failed", "file", id, "error", err)
-			if failureCount++; failureCount == maxConsecutiveFailures {
-				break
-			}
-			continue
+	for savedAt := time.Now(); ctx.Err() == nil; {
+		n.rescanSkipped()
+		id, exists := n.selectNextFile()
+		if !exists {
+			break
 		}
-		if isUnconfirmed {
+		startedAt := time.Now()
+		isUnconfirmed, err := n.notifyFile(ctx, id)
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return lastErr
+		case err != nil:
+			n.retries.recordFailure(id, time.Since(startedAt))
+			lastErr = fmt.Errorf("file %s: %w", id, err)
+			n.updateStatus(lastErr)
+			n.store.options.Logger.Warn("delivery hook failed", "file", id, "error", err)
+			continue
+		case isUnconfirmed:
 			n.provisional = n.provisional.Union(custody.NewIDSet(id))
-		} else {
+		default:
 			n.notified = n.notified.Union(custody.NewIDSet(id))
 		}
 		n.isSaved = false
-		failureCount = 0
+		n.retries.recordSuccess(id)
 		if n.hasUnsavedRemoval || time.Since(savedAt) >= saveInterval {
 			lastErr, savedAt = cmp.Or(n.saveProgress(), lastErr), time.Now()
 		}
@@ -220,6 +248,8 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		location, isIntact, err := s.findDelivered(entry)
 		var stamp vfs.Stamp
 		if err == nil && isIntact {
+			n.monitor.StartWatch(s.fs, location.String())
+			defer n.monitor.StopWatch()
 			stamp, isIntact, err = s.verifyUpload(entry, location.String(), vfs.Stamp{})
 		}
 		if err != nil {
@@ -229,32 +259,72 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 			s.options.Logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
 			return n.archival.recordResult(entry, wasUploaded)
 		}
-		var isCurrent bool
-		isCurrent, isUnconfirmed, err = s.checkCurrent(entry, location)
+		notification := Notification{Entry: entry, Destination: location.String(), IsMissing: stamp == vfs.Stamp{}}
+		notification.IsCurrent, isUnconfirmed, err = s.checkCurrent(entry, location)
 		if err != nil {
 			return err
-		} else if !isCurrent && n.provisional.Contains(id) {
+		} else if !notification.IsCurrent && n.provisional.Contains(id) && (wasUploaded || notification.IsMissing) {
 			return n.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
 		}
-		notification := Notification{Entry: entry, Destination: location.String(), IsCurrent: isCurrent, IsMissing: stamp == vfs.Stamp{}}
-		s.mutex.Lock()
-		s.pin.isUploading = !notification.IsMissing
-		s.mutex.Unlock()
-		if err := s.options.Notify(ctx, notification); err != nil {
+		if err := n.runHook(ctx, notification); err != nil {
 			return err
 		}
-		if !notification.IsMissing {
-			if stamp, isIntact, err = s.verifyUpload(entry, location.String(), stamp); err != nil || !isIntact {
-				return fmt.Errorf("verify the file after the hook: %w", cmp.Or(err, ErrChanged))
-			}
-			n.hasUnsavedRemoval = n.hasUnsavedRemoval || stamp == vfs.Stamp{}
+		if notification.IsMissing {
+			return n.archival.recordResult(entry, false)
 		}
-		if isUnconfirmed && !notification.IsMissing {
+		if err := n.checkUploadedContent(notification, stamp); err != nil {
+			return fmt.Errorf("verify the file after the hook: %w", err)
+		}
+		if isUnconfirmed {
 			return n.archival.uploadedUnconfirmed.addIDs(custody.NewIDSet(id))
 		}
-		return n.archival.recordResult(entry, !notification.IsMissing)
+		return n.archival.recordResult(entry, true)
 	})
 	return isUnconfirmed, err
+}
+
+// runHook saves the earlier results during a long run, since another program may take their files before a crash.
+func (n *notifier) runHook(ctx context.Context, notification Notification) error {
+	s := n.store
+	s.mutex.Lock()
+	s.pin.isUploading = !notification.IsMissing
+	s.mutex.Unlock()
+	if !n.isSaved {
+		hasSaved := make(chan struct{})
+		timer := time.AfterFunc(saveInterval, func() {
+			defer close(hasSaved)
+			_ = n.saveProgress() // The next save repeats and reports a failure.
+		})
+		defer func() {
+			if !timer.Stop() {
+				<-hasSaved
+			}
+		}()
+	}
+	return s.options.Notify(ctx, notification)
+}
+
+// checkUploadedContent returns [ErrChanged] if the hook, which has succeeded, may have read other bytes than the
+// verified ones. A hook may delete the file, or leave a symbolic link or a stub in its place.
+func (n *notifier) checkUploadedContent(file Notification, verifiedStamp vfs.Stamp) error {
+	evidence := n.monitor.StopWatch()
+	stamp, isIntact, err := n.store.verifyUpload(file.Entry, file.Destination, verifiedStamp)
+	isPresent := isIntact && stamp != vfs.Stamp{}
+	switch {
+	case err != nil:
+		return err
+	case evidence == vfs.ChangeRead && !isPresent:
+		return ErrChanged
+	case evidence == vfs.ChangeRead && !n.changedDuringRun.Contains(file.ID): // If it happens again, the hook itself does it.
+		n.changedDuringRun = n.changedDuringRun.Union(custody.NewIDSet(file.ID))
+		return ErrChanged
+	case !isIntact && evidence != vfs.ChangeUnread:
+		if info, err := n.store.fs.Lstat(file.Destination); err != nil || info.Mode().Type() != fs.ModeSymlink {
+			return ErrChanged
+		}
+	}
+	n.hasUnsavedRemoval = n.hasUnsavedRemoval || !isPresent
+	return nil
 }
 
 // verifyUpload reports whether the file at location is absent or has the SHA-256 of entry. It does not hash a file
@@ -289,8 +359,8 @@ func (s *Store) checkCurrent(entry *history.Entry, location treePath) (isCurrent
 	return hasPath && gap == placement.NoGap && !isUnconfirmed, isUnconfirmed, err
 }
 
-// updateStatus keeps the latest error until nothing is pending, and returns it.
-func (n *notifier) updateStatus(err error) error {
+// updateStatus keeps the latest error until nothing is pending.
+func (n *notifier) updateStatus(err error) {
 	n.archival.shareUploaded(n.notified)
 	pendingCount := n.findPending().Len()
 	s := n.store
@@ -300,5 +370,4 @@ func (n *notifier) updateStatus(err error) error {
 	if s.unnotifiedCount = int(pendingCount); err != nil || pendingCount == 0 {
 		s.notifyErr = err
 	}
-	return s.notifyErr
 }

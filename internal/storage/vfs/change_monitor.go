@@ -1,0 +1,14 @@
+package vfs
+
+// ChangeEvidence is what a [ChangeMonitor] has seen of a file. Renaming it away or deleting it is no change.
+type ChangeEvidence uint8
+
+// The results of [ChangeMonitor.StopWatch].
+const (
+	// ChangeUnknown: the monitor has seen no change, or has lost events. It sees none from other hosts, and none on macOS.
+	ChangeUnknown ChangeEvidence = iota
+	// ChangeUnread: the file was written or replaced, and no process has read it at that path since.
+	ChangeUnread
+	// ChangeRead: a process has read the file at that path after it was written or replaced.
+	ChangeRead
+)
