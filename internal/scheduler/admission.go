@@ -128,8 +128,8 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 			covered, requiredCount := s.getCoverage(header, s.inventory.find(header.ID), c.now)
 			finalCount = min(finalCount, held.Len()+requiredCount-covered.Union(held).Len())
 		}
-	case finalCount < int(header.K) && (s.getCurrentClaims(header.ID.Station, c.now) != nil || held.Len()+admitted.Len() > finalCount):
-		return false // only a station that publishes no claims splits a file without assignments
+	case finalCount < int(header.K) && (s.expectsAssignments(header.ID, c.now) || held.Len()+admitted.Len() > finalCount):
+		return false
 	}
 	// A prefix counts even if it is never resumed, because the store then drops it for another piece.
 	requiredBytes := int64(max(finalCount-held.Len(), admitted.Len()))*pieceBytes - prefixBytes

@@ -39,6 +39,14 @@ func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *cust
 	return claims
 }
 
+// expectsAssignments reports whether the station of a file would divide it among smaller relays. It does not if it is
+// silent, runs a release without claims, or has lost the store that accepted the file and has not split it since.
+func (s *Scheduler) expectsAssignments(id manifest.FileID, now fleet.Time) bool {
+	claims := s.getCurrentClaims(id.Station, now)
+	_, isRestored := s.ledger.FindRestoreAfter(id.Station, id.Epoch)
+	return claims != nil && (!isRestored || claims.Split.ID == id)
+}
+
 // relayClaims caches, for one revision of the ledger, what the claims mean for each relay.
 type relayClaims struct {
 	revision uint64

@@ -58,6 +58,30 @@ func TestLaterMarkOverridesMoreEarlierMarks(t *testing.T) {
 	}
 }
 
+func TestFileCrossesSmallerRelaysAfterItsStationIsReplaced(t *testing.T) {
+	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
+		truck, header := f.addRelay(), f.acceptFile(16, manifest.PriorityNormal)
+		f.runContact(f.station, truck, unlimited)
+		drones := []*testNode{f.addRelay(), f.addRelay()}
+		for range 20 {
+			f.now += 5 * 24 * 3600
+			f.station.Ledger().Publish(&custody.RestoredRuns{RestoredAt: f.now})
+			f.station.Ledger().Publish(&custody.Claims{Time: f.now})
+			for record := range f.station.Ledger().Records() {
+				truck.Ledger().Merge(record)
+			}
+			for _, drone := range drones {
+				drone.quotaBytes = 12 * megabyte
+				f.runContact(drone, f.base, unlimited)
+				f.runContact(truck, drone, 4)
+			}
+		}
+		if !f.isDelivered(header) {
+			t.Errorf("the base has the indexes %v, expected a delivery", f.base.getIndexes(header))
+		}
+	})
+}
+
 func TestFileCrossesSmallerRelaysWithoutItsStation(t *testing.T) {
 	runWithEachPolicy(t, func(t *testing.T, f *testFleet) {
 		truck, header := f.addRelay(), f.acceptFile(16, manifest.PriorityNormal)

@@ -285,8 +285,8 @@ func (c *Contact) selectPermitted(f *File) piece.IndexSet {
 		return f.Indexes
 	case sizeBytes > routes.baseQuotaBytes && remainingBytes >= sizeBytes, remainingBytes >= getSplitShare(c.peerUsage.QuotaBytes):
 		return f.Indexes // the copy protects f, and leaves room for the files that can be delivered
-	case !fitsPeer && s.config.Role == fleet.RoleRelay && s.getCurrentClaims(f.ID.Station, c.now) == nil && c.IsPeerCloser():
-		return c.selectUnassignedShare(f) // the station is silent or runs an earlier release, so it assigns nothing
+	case !fitsPeer && s.config.Role == fleet.RoleRelay && !s.expectsAssignments(f.ID, c.now) && c.IsPeerCloser():
+		return c.selectUnassignedShare(f)
 	}
 	c.space.awaitsClaims = true
 	return piece.IndexSet{}

@@ -10,3 +10,8 @@
 that share.
 
 **Tests.** `TestFileCrossesSmallerRelaysWithoutItsStation`; test/cases/custody/protected_file_lost_behind_smaller_relays.py.
+
+**Found again** by an independent tester (a model), with test/cases/load/replaced_station_strands_file_behind_smaller_relays.py. The fix
+applied only while the station was silent. A replaced station publishes claims, so the relays waited for assignments from a store that
+lacks the file. They now also divide a file themselves if its station has been restored since it accepted the file, unless it is
+splitting that file. `TestFileCrossesSmallerRelaysAfterItsStationIsReplaced` shows it.
