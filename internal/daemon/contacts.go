@@ -50,10 +50,12 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 }
 
 func (c *openContact) describe() api.Contact {
+	// A reader that the scheduler has yet to wake looks idle. The socket is asked first, because bytes move from it to the reader.
+	hasUnreadBytes := c.link.HasUnreadBytes != nil && c.link.HasUnreadBytes()
 	status := c.GetStatus()
 	return api.Contact{
 		Peer: c.link.Peer.Name, PeerRole: c.link.Peer.Role.String(), StartedAt: c.startedAt,
-		Done: status.IsDone, Drained: status.IsDrained,
+		Done: status.IsDone, Drained: status.IsDrained && !hasUnreadBytes,
 		SentBytes: status.SentBytes, ReceivedBytes: status.ReceivedBytes,
 		Traffic: api.Traffic{
 			SentPayloadBytes:     status.SentPayloadBytes,

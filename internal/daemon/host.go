@@ -38,6 +38,8 @@ type Link struct {
 	Peer *identity.Certificate
 	// CloseRead makes Conn return what has already arrived, and then EOF.
 	CloseRead func() error
+	// HasUnreadBytes, unless nil, reports whether bytes have arrived that Conn has yet to read.
+	HasUnreadBytes func() bool
 }
 
 func (o *Options) loadIdentity() (*identity.Identity, error) {
@@ -55,7 +57,7 @@ func (d *daemon) listenForPeers() (Network, error) {
 		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery,
 		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger,
 		Handle: func(ctx context.Context, conn *transport.Conn) {
-			d.runContact(ctx, Link{Conn: conn, Peer: conn.Peer, CloseRead: conn.TCP.CloseRead})
+			d.runContact(ctx, Link{Conn: conn, Peer: conn.Peer, CloseRead: conn.TCP.CloseRead, HasUnreadBytes: conn.HasUnreadBytes})
 		},
 	})
 }

@@ -59,3 +59,14 @@ func countAckedBytes(conn net.Conn) (ackedBytes uint64) {
 	}
 	return ackedBytes
 }
+
+// HasUnreadBytes reports whether the kernel holds received bytes that no read has returned yet.
+func (c *Conn) HasUnreadBytes() bool {
+	var unreadBytes int
+	if socket, err := c.TCP.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
+			unreadBytes, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ)
+		})
+	}
+	return unreadBytes > 0
+}

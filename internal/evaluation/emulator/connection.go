@@ -101,7 +101,7 @@ func (c *connection) isSettled(reports contactReports) bool {
 		return c.isDone(reports)
 	}
 	for end, contact := range c.findContacts(reports) {
-		if contact.Peer != "" && !contact.Drained && !state.Blocked[end] {
+		if contact.Peer != "" && (!contact.Drained || state.InTransit[1-end]) && !state.Blocked[end] {
 			return false
 		}
 	}

@@ -50,5 +50,6 @@ type Link interface {
 type State struct {
 	SentBytes [2]int64
 	Blocked   [2]bool // data is waiting for the next Grant
+	InTransit [2]bool // some of SentBytes have yet to reach the receiver's socket
 	Connected bool    // a connection is open across the link
 }

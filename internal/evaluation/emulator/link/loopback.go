@@ -73,6 +73,8 @@ type proxy struct {
 	cancel          context.CancelFunc
 	goroutines      sync.WaitGroup
 	connectionCount atomic.Int32
+	// ends are the sockets of the latest connection.
+	ends atomic.Pointer[[2]net.Conn]
 }
 
 func (p *proxy) Address() string { return p.listener.Addr().String() }
@@ -80,6 +82,9 @@ func (p *proxy) Address() string { return p.listener.Addr().String() }
 func (p *proxy) GetState() State {
 	state := p.getState()
 	state.Connected = p.connectionCount.Load() > 0
+	if ends := p.ends.Load(); ends != nil {
+		state.InTransit = [2]bool{hasUnsentBytes(ends[1]), hasUnsentBytes(ends[0])}
+	}
 	return state
 }
 
@@ -114,6 +119,7 @@ func (p *proxy) serveConnection(ctx context.Context, accepted net.Conn) {
 	defer dialed.Close()
 
 	ends := [2]net.Conn{accepted, dialed}
+	p.ends.Store(&ends)
 	finished := make(chan struct{}, len(ends))
 	for sender := range ends {
 		p.goroutines.Go(func() {

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package link
+
+import "net"
+
+func hasUnsentBytes(net.Conn) bool { return false }
