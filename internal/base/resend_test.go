@@ -10,7 +10,9 @@ import (
 	"courier/internal/api"
 	"courier/internal/base"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/node"
 	"courier/internal/storage/vfs"
 )
 
@@ -30,15 +32,20 @@ func (x restoreFleet) changeRequests(action api.RequestAction, pattern string) [
 	return rows
 }
 
-// carryRequests leaves the station's answers at the station.
+// carryRequests leaves the station's answers at the station, like a contact that is cut after its gossip.
 func (x restoreFleet) carryRequests() {
-	x.fast.Visit(x.base, x.station)
+	x.fast.Visit(x.base)
+	var records []*custody.Record
+	x.fast.GetCore().Node.WithState(func(s *node.State) { records = slices.Collect(s.Ledger.Records()) })
+	_, err := x.station.GetCore().Node.MergeRecords(records...)
+	x.requireSuccess(err)
 	time.Sleep(3 * time.Second)
 }
 
 func (x restoreFleet) answerRequests() {
 	for range 3 {
-		x.carryRequests()
+		x.fast.Visit(x.base, x.station)
+		time.Sleep(3 * time.Second)
 		x.fast.Visit(x.station, x.base)
 		time.Sleep(3 * time.Second)
 	}

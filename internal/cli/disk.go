@@ -41,15 +41,14 @@ func syncDisk(command *cobra.Command, directory string) error {
 	if err != nil {
 		return err
 	}
-	host, err := client.GetStatus(command.Context())
-	if err != nil {
+	if _, err := client.GetStatus(command.Context()); err != nil { // before the disk is opened
 		return err
 	}
 	lastReportTime := time.Now()
 	status, err := disk.Sync(command.Context(), disk.Options{
-		Directory:   directory,
-		PeerAddress: host.ListenAddress,
-		Logger:      slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
+		Directory: directory,
+		Connect:   client.Connect,
+		Logger:    slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn})),
 		ReportProgress: func(status api.Status) {
 			if time.Since(lastReportTime) >= diskProgressInterval {
 				lastReportTime = time.Now()
@@ -70,7 +69,8 @@ func syncDisk(command *cobra.Command, directory string) error {
 	}
 	fmt.Fprintf(command.OutOrStdout(), "%s\nunmount the disk before unplugging it\n", status.Departure.Message)
 	// A base also blocks files that only wait for others, which is no failure of this sync.
-	if host, err = client.GetStatus(command.Context()); err == nil && host.Departure.State == api.DepartureFault {
+	host, err := client.GetStatus(command.Context())
+	if err == nil && host.Departure.State == api.DepartureFault {
 		return fmt.Errorf("%s has a %s", host.Name, host.Departure.Message)
 	}
 	return err

@@ -10,7 +10,7 @@ import (
 
 func TestSourcesAreResolvedLikeTheKernelDoes(t *testing.T) {
 	root := t.TempDir()
-	for _, name := range []string{"index", "2027/index", "2027/005/a", "node/identity.pem", "node/store/x/y"} {
+	for _, name := range []string{"index", "2027/index", "2027/005/a", "node/identity.pem", "node/store/gossip/y"} {
 		path := filepath.Join(root, name)
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(name), 0o600)); err != nil {
 			t.Fatal(err)
@@ -29,7 +29,7 @@ func TestSourcesAreResolvedLikeTheKernelDoes(t *testing.T) {
 		{"a", "..", "today/a=2027/005/a"},
 		{"missing/../a", "", ""},
 		{root + "/node/identity.pem", "", ""},
-		{root + "/node/store/x", "", ""},
+		{root + "/node/store/gossip", "", ""},
 	} {
 		list, err := listSources(t.Context(), []string{test.argument}, test.root, filepath.Join(root, "node"))
 		if err != nil {

@@ -73,6 +73,8 @@ type Options struct {
 	Pushes Pushes
 	// OnDone, unless nil, is called whenever the contact is found done. It must not block.
 	OnDone func()
+	// IsPreparingFiles, unless nil, reports whether the node is about to have more to send.
+	IsPreparingFiles func() bool
 	// OnStoreError, unless nil, is called after a write has failed, and before the contact can be done.
 	OnStoreError func()
 }
@@ -118,6 +120,8 @@ type Contact struct {
 	needsUpdate     bool
 	updatedAt       time.Time
 	conflictsAgedAt time.Time
+	// preparingSince is when the idle link began to wait for [Options.IsPreparingFiles], or zero.
+	preparingSince time.Time
 
 	sentCount, receivedCount   uint64
 	sentIdle                   idleMessage

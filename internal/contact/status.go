@@ -47,6 +47,10 @@ func (c *Contact) publishStatus() {
 	awaitsHello := c.plan == nil
 	isDrained := awaitsHello || c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
 	isIdle := isDrained && !awaitsHello && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged
+	if len(c.sender.offers) > 0 {
+		c.preparingSince = time.Time{}
+	}
+	isIdle = isIdle && !c.awaitsPreparedFiles()
 	if isIdle && c.sentIdle != counts {
 		c.sentIdle = counts
 		c.outbound.queueControl(counts)
@@ -61,5 +65,28 @@ func (c *Contact) publishStatus() {
 	c.snapshot.Store(&snapshot{isDone, isDrained, c.handledEventCount, c.nodeChanged})
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()
+	}
+}
+
+// maxPreparationDelay keeps a node that prepares files which the peer does not take from holding that peer.
+const maxPreparationDelay = time.Minute
+
+// awaitsPreparedFiles reports whether an idle link should wait for files that the node is about to add.
+func (c *Contact) awaitsPreparedFiles() bool {
+	if c.options.IsPreparingFiles == nil {
+		return false
+	}
+	if c.options.IsPreparingFiles() {
+		if c.preparingSince.IsZero() {
+			c.preparingSince = time.Now()
+		}
+		return time.Since(c.preparingSince) < maxPreparationDelay
+	}
+	c.preparingSince = time.Time{}
+	select {
+	case <-c.nodeChanged: // The work may have ended with files that are not planned yet.
+		return true
+	default:
+		return false
 	}
 }

@@ -30,11 +30,12 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 	d.PrepareContact(ctx)
 	c := &openContact{link: link, startedAt: d.Clock.Now(), ended: make(chan struct{})}
 	c.Contact = contact.New(d.node, link.Peer, link.Conn, contact.Options{
-		Timeout:       d.Config.ContactTimeout.Duration,
-		MinPieceBytes: int64(d.Config.MinPieceBytes),
-		Pushes:        d.pushes,
-		OnDone:        d.contacts.notifyChange,
-		OnStoreError:  d.monitor.PublishHealth,
+		Timeout:          d.Config.ContactTimeout.Duration,
+		MinPieceBytes:    int64(d.Config.MinPieceBytes),
+		Pushes:           d.pushes,
+		OnDone:           d.contacts.notifyChange,
+		IsPreparingFiles: d.IsPreparingFiles,
+		OnStoreError:     d.monitor.PublishHealth,
 	})
 	d.contacts.add(c)
 	defer d.contacts.remove(c)

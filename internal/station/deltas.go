@@ -34,13 +34,16 @@ func (s *Service) isConnected() (isConnected bool) {
 // prepareIncrements lets a contact start with what the growing files have gained.
 func (s *Service) prepareIncrements(ctx context.Context) {
 	s.store.NoteContactStart()
-	ctx, cancel := context.WithTimeout(ctx, incrementTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	for _, watcher := range s.watchers {
-		group.Go(func() { watcher.FlushIncrements(ctx) })
+	s.preparation.flushCount.Add(1)
+	flushed := make(chan struct{})
+	go func() {
+		defer close(flushed)
+		s.flushIncrements(ctx)
+	}()
+	select {
+	case <-flushed:
+	case <-time.After(incrementTimeout):
 	}
-	group.Wait()
 }
 
 // deltaReview is the state of reviewDeltas between its calls.

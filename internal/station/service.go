@@ -26,15 +26,16 @@ import (
 // Service implements [role.Service] for a station.
 type Service struct {
 	role.Core
-	store     *store.Station
-	sourceFS  *watch.TimeoutFS
-	watchers  []*watch.Watcher
-	removals  watch.Removals
-	publisher cataloguePublisher
-	refusals  refusalTable
-	gaps      gapCache
-	overtaken overtakenExpiries
-	review    deltaReview
+	store       *store.Station
+	sourceFS    *watch.TimeoutFS
+	watchers    []*watch.Watcher
+	removals    watch.Removals
+	publisher   cataloguePublisher
+	refusals    refusalTable
+	gaps        gapCache
+	overtaken   overtakenExpiries
+	review      deltaReview
+	preparation preparation
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
 	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
@@ -131,7 +132,8 @@ func (s *Service) Run(ctx context.Context) {
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
-	group.Go(func() { repeatEverySecond(ctx, func() { s.resendRequestedFiles(ctx) }) })
+	group.Go(func() { repeatEverySecond(ctx, func() { s.attemptResends(ctx) }) })
+	group.Go(func() { repeatEverySecond(ctx, func() { s.retryRefusedFiles(ctx) }) })
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)
 		s.publishExceptions(ctx)

@@ -15,3 +15,8 @@ below required the loss of 8 intact pieces, and now requires that they are unlis
 
 **Tests.** `TestOnlyALastingReadErrorWithdrawsAPiece`, `TestOutageDuringRebuildLosesNoPiece`;
 test/cases/custody/short_disk_outage_deletes_relay_pieces.py.
+
+**Two bugs in that fix**, found by an independent tester (a model). The probe read four fixed offsets of a pack, which were all holes once acks
+had freed its start, so a bad sector passed for an outage. It now also reads within the suspect's own extents
+(test/cases/load/bad_sector_in_sparse_pack_is_not_withdrawn.py). And after a short outage the relay said `done` with its files unsent, because
+nothing offered them again for a minute. A piece that proves intact is now announced again (`TestPieceIsAnnouncedAgainAfterAShortOutage`).

@@ -24,6 +24,7 @@ import (
 
 const (
 	pollInterval = 100 * time.Millisecond
+	startTimeout = 10 * time.Second
 	// storeFaultTimeout limits the wait for a check of a failing store. A bad sector is given up sooner.
 	storeFaultTimeout = 2 * time.Minute
 )
@@ -32,9 +33,9 @@ const (
 type Options struct {
 	// Directory is the relay's node directory on the disk.
 	Directory string
-	// PeerAddress is where the node on this machine accepts contacts.
-	PeerAddress string
-	Logger      *slog.Logger
+	// Connect makes the node on this machine dial address. Its own listener may be on a radio that is down.
+	Connect func(ctx context.Context, address string) (peerName string, err error)
+	Logger  *slog.Logger
 	// ReportProgress receives the disk's status during the contact.
 	ReportProgress func(api.Status)
 }
@@ -94,8 +95,21 @@ func checkFileTypes(directory string) error {
 	})
 }
 
+// openContact returns once the relay lists the contact, or startTimeout after the node has begun it.
+func openContact(ctx context.Context, relay api.Node, options Options) error {
+	status, err := relay.GetStatus(ctx)
+	if err == nil {
+		_, err = options.Connect(ctx, status.ListenAddress)
+	}
+	for start := time.Now(); err == nil && len(status.Contacts) == 0 && time.Since(start) < startTimeout; {
+		time.Sleep(time.Millisecond)
+		status, err = relay.GetStatus(ctx)
+	}
+	return err
+}
+
 func runContact(ctx context.Context, relay api.Node, options Options) (api.Status, error) {
-	if _, err := relay.Connect(ctx, options.PeerAddress); err != nil {
+	if err := openContact(ctx, relay, options); err != nil {
 		return api.Status{}, err
 	}
 	for lastHealthyAt, wasBusy := time.Now(), true; ; time.Sleep(pollInterval) {

@@ -13,8 +13,9 @@ const (
 )
 
 // ProbeDevice reports whether the device returns any stored bytes now, which distinguishes a bad sector
-// from an outage. It does not count what the page cache or a hole in a file can answer.
-func (h *Heap) ProbeDevice() bool {
+// from an outage. It does not count what the page cache or a hole in a file can answer. Acks can
+// turn most of a pack into holes, so the caller may name extents that are in use.
+func (h *Heap) ProbeDevice(used ...Extent) bool {
 	var packs []Extent
 	h.mutex.Lock()
 	for _, pack := range h.packs {
@@ -23,6 +24,11 @@ func (h *Heap) ProbeDevice() bool {
 		}
 	}
 	h.mutex.Unlock()
+	for _, extent := range used[:min(len(used), deviceProbePackCount)] {
+		if slices.ContainsFunc(packs, func(pack Extent) bool { return pack.PackID == extent.PackID }) && h.probePack(extent) {
+			return true
+		}
+	}
 	for index := 0; index < len(packs); index += 1 + len(packs)/deviceProbePackCount {
 		if h.probePack(packs[index]) {
 			return true
@@ -42,7 +48,7 @@ func (h *Heap) probePack(pack Extent) bool {
 	}
 	var data [deviceProbeBytes]byte
 	for index := range int64(deviceProbeOffsetCount) {
-		count, _ := file.ReadAt(data[:], index*int64(pack.Length)/deviceProbeOffsetCount) // An error shortens count.
+		count, _ := file.ReadAt(data[:], int64(pack.Offset)+index*int64(pack.Length)/deviceProbeOffsetCount) // An error shortens count.
 		if slices.ContainsFunc(data[:count], func(value byte) bool { return value != 0 }) {
 			return true
 		}

@@ -42,3 +42,24 @@ func TestIndexDamageWithoutSyncMarkerLosesNoPiece(t *testing.T) {
 	requireSuccess(t, store.Maintain(t.Context(), true))
 	store.requirePieces(t, pieces...)
 }
+
+func TestPieceIsAnnouncedAgainAfterAShortOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pieces, isOutage, announcementCount := generatePieces(t, 2), false, 0
+		store := createStore(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
+			if isOutage && op == vfs.OpRead && strings.HasSuffix(path, ".pack") {
+				return syscall.EIO
+			}
+			return nil
+		}), testQuotaBytes, pieces...)
+		store.options.OnPiecesFound = func() { announcementCount++ }
+		isOutage = true
+		_ = store.comparePiece(pieces[0], 0) // as a contact would
+		isOutage = false
+		time.Sleep(suspectRetryInterval)
+		requireSuccess(t, store.Maintain(t.Context(), false))
+		if announcementCount == 0 || store.CountSuspects() > 0 {
+			t.Errorf("%d announcements and %d suspects, expected an announcement and no suspect", announcementCount, store.CountSuspects())
+		}
+	})
+}

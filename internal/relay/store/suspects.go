@@ -50,11 +50,13 @@ func (s *Store) recheckSuspects() error {
 		if !isFound {
 			return nil
 		}
-		wasDeviceReadable := s.heap.ProbeDevice()
-		err := s.ReadPieces(id.File, []piece.Range{{Index: id.Index}}, func(piece.Range) piece.Writer { return piece.DiscardWriter{} })
+		ranges := []piece.Range{{Index: id.Index}}
+		extents := s.listExtents(id.File, ranges)
+		wasDeviceReadable := s.heap.ProbeDevice(extents...)
+		err := s.ReadPieces(id.File, ranges, func(piece.Range) piece.Writer { return piece.DiscardWriter{} })
 		if err == nil || errors.Is(err, piece.ErrNotFound) {
 			s.clearSuspect(id)
-		} else if !vfs.IsUnreadable(err) || !s.confirmBadSector(id, wasDeviceReadable && s.heap.ProbeDevice(), err) {
+		} else if !vfs.IsUnreadable(err) || !s.confirmBadSector(id, wasDeviceReadable && s.heap.ProbeDevice(extents...), err) {
 			return err
 		}
 	}
@@ -82,11 +84,11 @@ func (s *Store) confirmBadSector(id piece.ID, isDeviceReadable bool, cause error
 	return false
 }
 
-// clearSuspect forgets a suspect that is intact or gone.
+// clearSuspect forgets a suspect that is intact or gone. Open contacts offer an intact one again.
 func (s *Store) clearSuspect(id piece.ID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.suspects[id].isUnlisted && s.index.getExtents(id) != nil {
+	if s.index.getExtents(id) != nil {
 		s.options.Observer.AddPieces(s.index.getFile(id.File).header, piece.NewIndexSet(id.Index))
 		s.options.OnPiecesFound()
 	}

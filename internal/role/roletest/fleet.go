@@ -211,7 +211,9 @@ func (n *Node) Connect(peer *Node) (disconnect func()) {
 	startSide := func(self, other *Node, conn net.Conn) *contact.Contact {
 		certificate := &other.options.Identity.Certificate
 		self.contacts = []api.Contact{{Peer: certificate.Name, PeerRole: certificate.Role.String(), Done: true}}
-		side := contact.New(self.GetCore().Node, certificate, pipeConn{conn}, contact.Options{Timeout: timeout, OnStoreError: self.Monitor.PublishHealth})
+		side := contact.New(self.GetCore().Node, certificate, pipeConn{conn}, contact.Options{
+			Timeout: timeout, IsPreparingFiles: self.IsPreparingFiles, OnStoreError: self.Monitor.PublishHealth,
+		})
 		group.Go(func() { _ = side.Run(ctx) }) // It always returns the reason for its end.
 		return side
 	}
