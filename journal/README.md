@@ -225,6 +225,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [F8-push-locks-out-relay](bugs/F8-push-locks-out-relay.md) | F8: a push locked out a relay whose spare was enrolled |
 | [G1-done-after-large-file](bugs/G1-done-after-large-file.md) | G1: a contact was done after each file above 1 GiB |
 | [G2-done-after-preemption](bugs/G2-done-after-preemption.md) | G2: a contact was done before a preempted transfer resumed |
+| [G3-done-before-station-acts](bugs/G3-done-before-station-acts.md) | G3: a contact was done before the station had acted on it |
 | [G4-done-with-work-left](bugs/G4-done-with-work-left.md) | G4: a contact was done at a blocked base, during a rebuild, or with a failed disk |
 | [H1-displaced-file-returns](bugs/H1-displaced-file-returns.md) | H1: A file that returned after a directory had its path was never sent again |
 | [H10-failed-rename](bugs/H10-failed-rename.md) | H10: A rename that took effect and failed repeated a file (one of three parts) |
@@ -246,8 +247,11 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
+| [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
+| [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
+| [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ends a contact on a very slow link (open) |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
