@@ -181,6 +181,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
 | [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
 | [B1-rclone-retry](bugs/B1-rclone-retry.md) | B1: An outage made the rclone hook destroy the previous version |
+| [B10-long-destination](bugs/B10-long-destination.md) | B10: A destination over PATH_MAX was delivered and then missing |
+| [B11-hook-for-unrecorded-delivery](bugs/B11-hook-for-unrecorded-delivery.md) | B11: A restored base runs no hook for a delivery that it knows only by its ack |
 | [B2-orphaned-hook](bugs/B2-orphaned-hook.md) | B2: A hook outlived a killed base |
 | [B3-damaged-file-archived](bugs/B3-damaged-file-archived.md) | B3: A damaged or replaced file was archived |
 | [B4-forgotten-uploads](bugs/B4-forgotten-uploads.md) | B4: A kill made uploaded files lost |
@@ -218,6 +220,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [E4-wrong-clock-blocks-split](bugs/E4-wrong-clock-blocks-split.md) | E4: a wrong station clock stopped files that must be split |
 | [E5-hung-share](bugs/E5-hung-share.md) | E5: A hung share stopped other files |
 | [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
+| [E9-bad-sector-in-history](bugs/E9-bad-sector-in-history.md) | E9: A bad sector in a history was said to prevent a start |
 | [F2-revoke-after-fleet-backup](bugs/F2-revoke-after-fleet-backup.md) | F2: `revoke` missed a key that is newer than the fleet directory |
 | [F3-staged-beyond-cut-off](bugs/F3-staged-beyond-cut-off.md) | F3: a staged file beyond the cut-off was delivered |
 | [F4-revoked-increments](bugs/F4-revoked-increments.md) | F4: a valid version waited for revoked increments |
@@ -238,6 +241,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [H8-revert-taken-for-duplicate](bugs/H8-revert-taken-for-duplicate.md) | H8: A restored base dropped a revert, and the uplink kept the wrong version |
 | [I2-backup-without-history](bugs/I2-backup-without-history.md) | I2: `backup` exited 0 without a history |
 | [I3-recover-done-too-early](bugs/I3-recover-done-too-early.md) | I3 and T3: `recover` printed `done` too early |
+| [I5-missing-versions](bugs/I5-missing-versions.md) | I5: `verify` and `recover` ignored lost older versions |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
@@ -248,6 +252,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
+| [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |

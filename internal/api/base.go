@@ -32,6 +32,8 @@ type Verification struct {
 	Destination Path         `json:"destination"`
 	Result      VerifyResult `json:"result"`
 	Reason      string       `json:"reason,omitempty"`
+	// IsSuperseded reports a missing file whose path has a newer version.
+	IsSuperseded bool `json:"superseded,omitempty"`
 }
 
 // Confirmation is the request of [ConfirmEndpoint].

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"courier/internal/api"
@@ -17,7 +18,7 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 	if err != nil {
 		return err
 	}
-	return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
+	err = s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
 		path, isVersion := s.store.LocateRelative(entry)
 		if !s.store.HasFile(entry) || isVersion != query.Versions {
 			return nil
@@ -26,6 +27,12 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 			return err
 		}
 		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})
+	})
+	if err != nil {
+		return err
+	}
+	return s.reportUnverifiable(filter, func(gap api.Verification) error {
+		return fmt.Errorf("the list may be incomplete or outdated, because %s of %s: run 'courier recover'", gap.Reason, gap.Destination)
 	})
 }
 
@@ -43,7 +50,10 @@ func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case errors.Is(err, fs.ErrNotExist) && entry.IsSuperseded:
-			return nil // It is in the versions directory only if no uplink took it first.
+			if isRepeated, err := s.store.HasLaterCopy(entry); isRepeated || err != nil {
+				return err
+			}
+			file.Result, file.IsSuperseded = api.VerifyMissing, true
 		case errors.Is(err, fs.ErrNotExist):
 			file.Result = api.VerifyMissing
 		case errors.Is(err, store.ErrChanged):

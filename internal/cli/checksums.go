@@ -19,7 +19,7 @@ func newChecksumsCommand() *cobra.Command {
 delivered version of each path. Paths are relative to the output directory, so the list
 also checks a copy of that tree. PATTERN is as in 'courier files'.
 
-Exit codes: 0 exported, 1 failure, 2 invalid usage.`,
+Exit codes: 0 exported, 1 failure or the history lacks deliveries, 2 invalid usage.`,
 		Example: `  courier checksums -d base --since 1d > SHA256SUMS
   courier checksums -d base | (cd base/delivered && sha256sum -c)`,
 		Args: cobra.MaximumNArgs(1),

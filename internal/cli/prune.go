@@ -22,7 +22,8 @@ has superseded, and delete them if --yes is given. PATTERN is as in 'courier fil
 
 A file that could not take its path is the only copy of its data, and is always kept. So is
 a version that was edited or awaits the delivery hook, and one whose newest version is
-neither intact at the base nor archived.
+neither intact at the base nor archived. With --yes, 'courier verify' also stops
+reporting the superseded versions that another program has removed.
 
 Exit codes: 0 success, also if nothing matches, 1 failure, 2 invalid usage.`,
 		Example: `  courier prune -d base

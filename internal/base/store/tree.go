@@ -65,9 +65,24 @@ func (s *Store) createDirectory(path string) error {
 	return ignoreUnsupportedMode(s.output.Chmod(path, mode|info.Mode()&fs.ModeSetgid)) // reverses the umask
 }
 
+// checkPathLength rejects a path that exceeds PATH_MAX. A rename relative to its directory would succeed, and
+// neither the hook nor a verification could open the file.
+func (s *Store) checkPathLength(path string) error {
+	const minPathLimit = 1024 // that of macOS
+	if len(path) >= minPathLimit {
+		if _, err := s.fs.Lstat(path); errors.Is(err, syscall.ENAMETOOLONG) {
+			return err
+		}
+	}
+	return nil
+}
+
 // prepareDestination creates the ancestors of d's destination and links the version that it
 // supersedes into the versions directory. It adds the directories to sync to directories.
 func (s *Store) prepareDestination(d *delivery, directories directorySet) error {
+	if err := s.checkPathLength(s.layout.deliveryPath(&d.entry).String()); err != nil {
+		return err
+	}
 	if err := s.removeObstacles(d); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -59,6 +60,16 @@ func (s *Store) verifyEntry(ctx context.Context, entry *history.Entry, report fu
 		}
 	}
 	return nil
+}
+
+// HasLaterCopy reports whether the base has delivered the content of entry again, as for a resend. That delivery
+// stands for entry, which may have left no file in the versions directory.
+func (s *Store) HasLaterCopy(entry *history.Entry) (bool, error) {
+	copies, err := s.history.ListCopies(entry.ContentKey())
+	return slices.ContainsFunc(copies, func(other *history.Entry) bool {
+		isLater := other.Version > entry.Version || other.ResendOf == entry.ID || other.Outcome == history.Delivered && !other.IsSuperseded
+		return other.ID != entry.ID && other.Outcome != history.Duplicate && isLater
+	}), err
 }
 
 func (s *Store) verifyFile(ctx context.Context, entry *history.Entry, path string) error {

@@ -10,6 +10,9 @@ import (
 	"courier/internal/format/display"
 )
 
+// missingVersion replaces [api.VerifyMissing] for a superseded file. Unless it awaits the hook, no station has it.
+const missingVersion api.VerifyResult = "missing version"
+
 // absentFile is an acked file that is damaged, or that is neither uploaded nor known to be at the base.
 type absentFile struct {
 	api.File
@@ -108,6 +111,8 @@ func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult
 	err := api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
 		if file.Result == api.VerifyIntact {
 			intactCount++
+		} else if file.IsSuperseded {
+			resultsByID[file.ID] = missingVersion
 		} else {
 			resultsByID[file.ID] = file.Result
 		}
@@ -150,6 +155,7 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		path            api.Path
 	}
 	duplicateIDs, isResent, isRewritten := map[contentKey][]string{}, map[string]bool{}, map[string]bool{}
+	var lostVersions []api.File
 	isHistoryIncomplete, archivedMissingCount := r.hasWarning("history_incomplete"), 0
 	err = r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered}, func(file api.File) error {
 		if file.ResendOf != "" {
@@ -161,6 +167,12 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 			return nil
 		}
 		result := resultsByID[file.ID]
+		if result == missingVersion {
+			if result = ""; !file.AwaitsArchive && file.ArchivedAt.IsZero() && !r.IgnoresMissing {
+				file.Reason = string(api.VerifyMissing)
+				lostVersions = append(lostVersions, file)
+			}
+		}
 		if file.SHA256 == "" && (isHistoryIncomplete || isLost[file.ID]) { // A catalogue may still have its path.
 			result = api.VerifyUnrecorded
 		}
@@ -177,6 +189,7 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 		}
 		return nil
 	})
+	r.printFiles("lost", "no station can send %s again, because the path has a newer version", lostVersions)
 	if archivedMissingCount > 0 {
 		r.printLine("found", "the base no longer has %s for which the delivery hook had succeeded; if that hook keeps no copy, "+
 			"fetch them with 'courier request resend'", display.FormatCount(archivedMissingCount, "file"))

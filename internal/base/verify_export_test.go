@@ -1,0 +1,15 @@
+package base
+
+import (
+	"context"
+
+	"courier/internal/api"
+)
+
+func (s *Service) VerifyDelivered(ctx context.Context, emit func(api.Verification) error) error {
+	return s.verifyDelivered(ctx, api.FileQuery{}, emit)
+}
+
+func (s *Service) ExportChecksums(ctx context.Context) error {
+	return s.exportChecksums(ctx, api.ChecksumQuery{}, func(api.Checksum) error { return nil })
+}
