@@ -178,6 +178,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | Entry | Subject |
 | --- | --- |
 | [A1-missing-statement-frees-copies](bugs/A1-missing-statement-frees-copies.md) | A1: A station frees its second copies when it lacks the base's statement (A1, A5, A7) |
+| [A2-revoked-base-deliveries-forgotten](bugs/A2-revoked-base-deliveries-forgotten.md) | A2: A new base never hears of the deliveries of a revoked one (A2) |
 | [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
 | [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
 | [B1-rclone-retry](bugs/B1-rclone-retry.md) | B1: An outage made the rclone hook destroy the previous version |
@@ -221,6 +222,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [E5-hung-share](bugs/E5-hung-share.md) | E5: A hung share stopped other files |
 | [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
 | [E9-bad-sector-in-history](bugs/E9-bad-sector-in-history.md) | E9: A bad sector in a history was said to prevent a start |
+| [F1-F6-manifests-of-earlier-keys](bugs/F1-F6-manifests-of-earlier-keys.md) | F1: Pending files with the signature of an earlier key never arrive (F1, F6) |
 | [F2-revoke-after-fleet-backup](bugs/F2-revoke-after-fleet-backup.md) | F2: `revoke` missed a key that is newer than the fleet directory |
 | [F3-staged-beyond-cut-off](bugs/F3-staged-beyond-cut-off.md) | F3: a staged file beyond the cut-off was delivered |
 | [F4-revoked-increments](bugs/F4-revoked-increments.md) | F4: a valid version waited for revoked increments |
@@ -237,12 +239,15 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [H3-again-then-urgent](bugs/H3-again-then-urgent.md) | H3: `send --again` followed by a higher priority left the path empty |
 | [H4-competitors-from-history](bugs/H4-competitors-from-history.md) | H4: An older version became current after a conflict, or over a moved directory |
 | [H5-salvage-repeats-delivery](bugs/H5-salvage-repeats-delivery.md) | H5: `recover --salvage` repeated a delivery |
+| [H6-I8-fulfilled-requests-stay-open](bugs/H6-I8-fulfilled-requests-stay-open.md) | H6: Fulfilled requests stay open (H6, I8) |
 | [H7-repeat-under-second-id](bugs/H7-repeat-under-second-id.md) | H7: A restored base repeats a file under a second ID (partly fixed) |
 | [H8-revert-taken-for-duplicate](bugs/H8-revert-taken-for-duplicate.md) | H8: A restored base dropped a revert, and the uplink kept the wrong version |
+| [I1-resend-omits-older-expiries](bugs/I1-resend-omits-older-expiries.md) | I1: `request resend` fetches only the last 1,000 expired files (I1) |
 | [I2-backup-without-history](bugs/I2-backup-without-history.md) | I2: `backup` exited 0 without a history |
 | [I3-recover-done-too-early](bugs/I3-recover-done-too-early.md) | I3 and T3: `recover` printed `done` too early |
 | [I5-missing-versions](bugs/I5-missing-versions.md) | I5: `verify` and `recover` ignored lost older versions |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
+| [I7-requests-erased](bugs/I7-requests-erased.md) | I7: A short ack or a restore of the base erases requests (I7) |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
 | [K4-base-rollback-journal](bugs/K4-base-rollback-journal.md) | K4: A base that had staged a delta could not be rolled back to 0.2.0 |
@@ -256,6 +261,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
+| [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ends a contact on a very slow link (open) |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |

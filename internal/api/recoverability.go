@@ -11,3 +11,12 @@ type Recoverability struct {
 
 // RecoverabilityEndpoint describes each source-lost file of a station.
 var RecoverabilityEndpoint = Endpoint[Empty, Recoverability]{Name: "recoverability"}
+
+// ReissueRequest selects pending files that a revoked key of their station has signed.
+type ReissueRequest struct {
+	IDs []string `json:"ids,omitempty"`
+}
+
+// ReissueEndpoint accepts the selected files again under new IDs, and expires and returns the old ones.
+// Without IDs it only lists the files that can be selected.
+var ReissueEndpoint = Endpoint[ReissueRequest, []File]{Name: "reissue"}

@@ -9,7 +9,7 @@ var codesByRemedy = map[string][]string{
 		"growing_file_damaged", "push_store_failed", "push_blocked", "push_config_unsaved",
 	},
 	"free space or raise the quota": {"quota_low", "files_refused", "base_full", "disk_low"},
-	"finish the restore":            {"history_lost", "history_incomplete", "backlog_lost", "version_unconfirmed", "store_behind"},
+	"finish the restore":            {"history_lost", "history_incomplete", "backlog_lost", "version_unconfirmed", "store_behind", "files_revoked"},
 	"check the watched directories": {"watch_unreadable", "watch_failed", "watch_missed", "watch_idle"},
 	"fix the hooks":                 {"contact_hook_failed", "inbox_hook_failed", "delivery_hook_failed"},
 	"push again":                    {"push_failed", "push_lost"},

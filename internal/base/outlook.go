@@ -92,6 +92,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 	s.outlook.Store(&outlook{progress: saved, recent: s.readRecentDeliveries(ctx, samples)})
 	for s.waitForContact(ctx) {
 		start := time.Now()
+		s.adoptForgottenAcks()
 		s.updateOutlook(ctx)
 		s.refreshStandingPatterns()
 		s.renewResendRequests()

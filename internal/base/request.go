@@ -112,6 +112,10 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		switch {
 		case action != api.RequestResend || !isSettled:
 		case !id.IsFile(): // No station has accepted an abandoned growing file.
+		case request.Action == api.RequestList && file.State == fleet.FileExpired:
+			var isResent bool
+			isResent, err = s.isExpiredFileResent(id, &file)
+			canApply = !isResent
 		case request.IsUnarchived:
 			canApply = lost.Contains(id)
 		default:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
 	"courier/internal/fleet"
@@ -30,12 +31,35 @@ func (s *Service) renewResendRequests() {
 	if open.IsEmpty() {
 		return
 	}
+	s.withdrawFulfilledRequests()
 	unknown := s.selectUnknownToStations(open)
 	renewed, err := s.findExpiredResends(open, s.store.ListRepeatedRequests().Union(unknown))
 	s.Node.ChangeResendRequests(renewed, custody.IDSet{})
 	if err := errors.Join(err, s.redirectRequests(unknown)); err != nil {
 		s.Logger.Warn("cannot renew the requests for resends", "error", err)
 	}
+}
+
+// withdrawFulfilledRequests ends the operator's requests whose paths have a newer version. A station of release 0.1.0
+// does not record which file a resend repeats, so it would answer them again after its upgrade.
+func (s *Service) withdrawFulfilledRequests() {
+	fulfilled, err := s.findFulfilledResends()
+	if err != nil {
+		s.Logger.Warn("cannot find the fulfilled requests", "error", err)
+		return
+	}
+	ids := slices.DeleteFunc(slices.Collect(fulfilled.All()), func(id manifest.FileID) bool { return !s.store.WasRequested(id) })
+	s.Node.ChangeResendRequests(custody.IDSet{}, custody.NewIDSet(ids...))
+}
+
+// isExpiredFileResent reports whether the newest delivery of the path of an expired file is a resend of its version.
+func (s *Service) isExpiredFileResent(id manifest.FileID, file *api.File) (bool, error) {
+	latest, err := s.store.History().GetLatest(history.PathKey{Station: id.Station, Path: string(file.Path)})
+	if latest == nil || !latest.IsResend() {
+		return false, err
+	}
+	hasAttributes := latest.SizeBytes == file.SizeBytes && fleet.ConvertTime(latest.ModTime) == fleet.ConvertTime(file.ModifiedAt)
+	return latest.ResendOf == id || hasAttributes && latest.ID.Epoch == id.Epoch && latest.ResendOf.Epoch == id.Epoch && latest.ResendOf.Sequence > id.Sequence, nil
 }
 
 // redirectRequests replaces the request for each of unknown by an operator's request for the later IDs of its version.

@@ -125,9 +125,9 @@ func (s *Service) createSelectors(request api.FileRequest) (selectors []selector
 	return []selectorRequest{added}, nil
 }
 
-// createQueries returns a copy of query for each of its stations of which the history lacks deliveries.
+// createQueries returns a copy of query for each of its stations of which the base cannot name every settled file.
 func (s *Service) createQueries(query selectorRequest) (queries []selectorRequest, err error) {
-	unrecorded := s.store.ListUnrecorded()
+	unrecorded := s.store.ListUnrecorded().Union(s.listUnnamedExpiries())
 	if query.station != 0 {
 		unrecorded = unrecorded.SelectStation(query.station)
 	}
@@ -143,6 +143,22 @@ func (s *Service) createQueries(query selectorRequest) (queries []selectorReques
 		queries = append(queries, query)
 	}
 	return queries, nil
+}
+
+// listUnnamedExpiries returns the expired files that no catalogue names. A station reports only its latest expiries.
+func (s *Service) listUnnamedExpiries() custody.IDSet {
+	var expired custody.IDSet
+	s.Node.WithState(func(state *node.State) { expired = state.Ledger.Settled().Subtract(state.Ledger.Delivered()) })
+	var omittedIDs []manifest.FileID
+	for _, file := range s.collectUndelivered(history.Filter{}) {
+		omittedIDs = append(omittedIDs, file.ID, file.Replaces)
+	}
+	for id := range expired.SelectFiles().All() {
+		if expired.Contains(manifest.MarkUnusable(id)) { // Only its payload was replaced.
+			omittedIDs = append(omittedIDs, id)
+		}
+	}
+	return expired.SelectFiles().Subtract(custody.NewIDSet(omittedIDs...))
 }
 
 func (s *Service) getSealingKey(station fleet.NodeID) (hpke.PublicKey, error) {

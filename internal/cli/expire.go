@@ -145,8 +145,12 @@ func selectUndeliveredFiles(ctx context.Context, client *api.Client, arguments [
 			ids = append(ids, id.String())
 			continue
 		}
+		pattern, err := preferLiteralPattern(ctx, client, api.Path(argument))
+		if err != nil {
+			return nil, nil, err
+		}
 		previousCount := len(matches)
-		err := client.ListFiles(ctx, api.FileQuery{Pattern: api.Path(argument), PatternMode: api.PatternPathOnly}, func(file api.File) error {
+		err = client.ListFiles(ctx, api.FileQuery{Pattern: pattern, PatternMode: api.PatternPathOnly}, func(file api.File) error {
 			if file.ID != "" && file.State != fleet.FileDelivered && file.State != fleet.FileExpired {
 				ids, matches = append(ids, file.ID), append(matches, file)
 			}

@@ -30,9 +30,12 @@ Exit codes: 0 success, also if nothing matches, 1 failure, 2 invalid usage.`,
   courier prune -d base --until 30d --yes 'sds/2027'`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
-			query.Pattern = getPatternArgument(arguments)
+			var err error
+			if query.Pattern, err = preferLiteralPattern(command.Context(), client, getPatternArgument(arguments)); err != nil {
+				return err
+			}
 			fileCount, totalBytes := 0, int64(0)
-			err := api.PruneEndpoint.Stream(command.Context(), client, query, func(version api.PrunedVersion) error {
+			err = api.PruneEndpoint.Stream(command.Context(), client, query, func(version api.PrunedVersion) error {
 				fileCount++
 				totalBytes += version.SizeBytes
 				if isJSON {

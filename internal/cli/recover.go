@@ -30,7 +30,7 @@ It explains each step and asks before it takes it. Without a terminal, it takes 
 steps that --approve names:
 
   stopped node     new-key, salvage, new-store, replace-store
-  running station  expire
+  running station  reissue, expire
   running base     resume, resend, accept-versions, accept-history
 
 Exit codes: 0 a stopped node can start or a running node needs nothing more,

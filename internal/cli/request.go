@@ -50,6 +50,9 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 				return newUsageError("select files with a PATTERN, --station, --since or --until; '*' selects all")
 			}
 			client, err := newClient(command)
+			if err == nil && action == api.RequestResend {
+				request.Pattern, err = preferLiteralPattern(command.Context(), client, request.Pattern)
+			}
 			if err != nil {
 				return err
 			}

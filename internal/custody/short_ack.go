@@ -75,3 +75,9 @@ func DecodeShortAck(message []byte) ([]*Record, error) {
 	}
 	return []*Record{ack, profile}, nil
 }
+
+// IsFromNewerRun reports whether merging the hint in record would discard the known hints of its author.
+func (l *Ledger) IsFromNewerRun(record *Record) bool {
+	a := l.authorByID[record.Author]
+	return !record.IsFact() && a != nil && len(a.hints) > 0 && record.Version.compare(a.incarnation) > 0
+}

@@ -160,14 +160,14 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 // mayHaveForgotten reports whether the peer needs a feed back from a, an earlier run of its own that it
 // outranks. An equal generation proves a lost store, because a restart with an intact one raises it.
 // A higher one proves nothing, so the catalogue, which alone names the lost files, returns anyway.
-// So does the base's profile, in which the base recognizes a run that was not its own.
+// So do the base's requests, and its profile, in which it recognizes a run that was not its own.
 func (s *Summary) mayHaveForgotten(a *author, f *feed) bool {
 	if a.id != s.node {
 		return false
 	}
 	cursor := s.authors[a.id]
 	return cursor != nil && cursor.incarnation.compare(a.incarnation) > 0 &&
-		(f.station == a.id || a.hasRole(fleet.RoleBase) && f.station == 0 || cursor.incarnation.Generation == a.incarnation.Generation)
+		(f.station == a.id || a.hasRole(fleet.RoleBase) || cursor.incarnation.Generation == a.incarnation.Generation)
 }
 
 // forgetRedundantFacts keeps the summary from growing with every ack of a contact that never ends.

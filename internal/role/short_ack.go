@@ -8,9 +8,10 @@ import (
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
 	"courier/internal/fleet"
+	"courier/internal/node"
 )
 
-// importShortAck implements [api.ImportAckEndpoint]. It merges both records or neither, because the
+// importShortAck implements [api.ImportAckEndpoint]. It never merges the profile alone, because the
 // base's time without its ack would suggest that files have not arrived.
 func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
 	records, err := custody.DecodeShortAck(message)
@@ -27,6 +28,8 @@ func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
 			}
 		}
 	}
+	// The profile of a restarted base would erase its requests, here and on relays, and the message cannot repeat them.
+	c.Node.WithState(func(state *node.State) { records = slices.DeleteFunc(records, state.Ledger.IsFromNewerRun) })
 	previousCount := c.Node.ListDelivered().Len()
 	if _, err := c.Node.MergeRecords(records...); err != nil {
 		return 0, err

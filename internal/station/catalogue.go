@@ -153,7 +153,7 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	}
 	detailed, abridged := abridgeReasons(s.listUnavailableEntries())
 	// A full record omits the last entries.
-	entries := slices.Concat(detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
+	entries := slices.Concat(s.listUnacknowledgedEntries(), detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
 	if !slices.Equal(entries, report.published) {
 		report.published = entries
 		s.publishSealed(catalogue.SealExceptions(s.Identity.ID, entries, s.Identity.BasePublicKey))

@@ -31,6 +31,9 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 		FS: s.sourceFS, SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
 		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore, Progress: reportProgress,
 	})
+	if err == nil {
+		err = s.reissueIfRevoked(ctx, &result)
+	}
 	if errors.Is(err, piece.ErrQuotaExceeded) {
 		s.addRefusal(source)
 		err = api.MarkError(err, api.ErrQuotaExceeded)

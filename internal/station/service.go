@@ -26,16 +26,18 @@ import (
 // Service implements [role.Service] for a station.
 type Service struct {
 	role.Core
-	store       *store.Station
-	sourceFS    *watch.TimeoutFS
-	watchers    []*watch.Watcher
-	removals    watch.Removals
-	publisher   cataloguePublisher
-	refusals    refusalTable
-	gaps        gapCache
-	overtaken   overtakenExpiries
-	review      deltaReview
-	preparation preparation
+	store          *store.Station
+	sourceFS       *watch.TimeoutFS
+	watchers       []*watch.Watcher
+	removals       watch.Removals
+	publisher      cataloguePublisher
+	refusals       refusalTable
+	gaps           gapCache
+	overtaken      overtakenExpiries
+	review         deltaReview
+	preparation    preparation
+	rejected       rejectedPayloads
+	unacknowledged unacknowledgedFiles
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
 	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
@@ -118,6 +120,7 @@ func (s *Service) RegisterEndpoints(server *api.Server) {
 	s.Core.RegisterEndpoints(server)
 	api.ScanEndpoint.Handle(server, s.ScanWatches)
 	api.RecoverabilityEndpoint.HandleStream(server, s.ListRecoverability)
+	api.ReissueEndpoint.Handle(server, s.ReissueRevoked)
 }
 
 // Run watches directories, reports to the base and serves its requests until ctx ends.
@@ -134,6 +137,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.attemptResends(ctx) }) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.retryRefusedFiles(ctx) }) })
+	group.Go(func() { repeatEverySecond(ctx, func() { s.replaceForeignPayloads(ctx) }) })
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)
 		s.publishExceptions(ctx)

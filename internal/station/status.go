@@ -15,6 +15,7 @@ func (s *Service) AddStatus(status *api.Status) {
 	s.addOvertakenExpiries(status)
 	s.addRefusalStatus(status)
 	s.addRestoreStatus(status)
+	s.addRevocationStatus(status)
 	s.addArchivalStatus(status, statistics)
 	if statistics.IntakeBytesPerDay > 0 {
 		status.DaysUntilFull = new(float64(statistics.AvailableBytes) / statistics.IntakeBytesPerDay)

@@ -31,6 +31,7 @@ const (
 	StepSalvage        Step = "salvage"
 	StepNewStore       Step = "new-store"
 	StepReplaceStore   Step = "replace-store"
+	StepReissue        Step = "reissue"
 	StepExpire         Step = "expire"
 	StepResume         Step = "resume"
 	StepResend         Step = "resend"
@@ -40,7 +41,7 @@ const (
 
 // Steps lists every [Step].
 var Steps = []Step{
-	StepNewKey, StepSalvage, StepNewStore, StepReplaceStore, StepExpire, StepResume, StepResend, StepAcceptVersions, StepAcceptHistory,
+	StepNewKey, StepSalvage, StepNewStore, StepReplaceStore, StepReissue, StepExpire, StepResume, StepResend, StepAcceptVersions, StepAcceptHistory,
 }
 
 // ErrUnfinished reports that a step lacks approval, or that the node waits for a contact or a repair.

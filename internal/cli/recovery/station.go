@@ -13,6 +13,9 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 		r.deferWork("repeat this command after a relay that knew this station has called; the station accepts files meanwhile")
 		return nil
 	}
+	if err := r.reissueRevokedFiles(ctx); err != nil {
+		return err
+	}
 	var deliverable, lost []api.File
 	err := api.RecoverabilityEndpoint.Stream(ctx, r.client, api.Empty{}, func(result api.Recoverability) error {
 		if file := result.File; result.IsUnrecoverable {
@@ -45,6 +48,27 @@ func (r *recovery) recoverStation(ctx context.Context) error {
 	expired, err := r.client.ExpireFiles(ctx, listIDs(lost))
 	if err == nil {
 		r.printLine("did", "expired %s", display.FormatCount(len(expired), "file"))
+	}
+	return err
+}
+
+// reissueRevokedFiles proposes new IDs for the files beyond the cut-off of the station's revoked key.
+func (r *recovery) reissueRevokedFiles(ctx context.Context) error {
+	if !r.hasWarning("files_revoked") {
+		return nil
+	}
+	revoked, err := api.ReissueEndpoint.Call(ctx, r.client, api.ReissueRequest{})
+	if err != nil || len(revoked) == 0 {
+		return err
+	}
+	r.printFiles("found", "no node accepts %s that an earlier key has signed", revoked)
+	if !r.proposeStep(StepReissue, "accept those files again under the new key. If a thief has had this computer, "+
+		"first run 'courier expire' for each file that you do not know.") {
+		return nil
+	}
+	reissued, err := api.ReissueEndpoint.Call(ctx, r.client, api.ReissueRequest{IDs: listIDs(revoked)})
+	if err == nil {
+		r.printLine("did", "reissued %s", display.FormatCount(len(reissued), "file"))
 	}
 	return err
 }

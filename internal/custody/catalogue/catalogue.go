@@ -46,6 +46,10 @@ const ReasonUnknownFile = "the station has no record of file "
 // is part of the wire format, because a released base cannot read a record that has a new state.
 const ReasonResendArchived = "its resend is archived"
 
+// ReasonUnacknowledged is the reason of a [StateUnavailable] entry whose ID has only a station, and whose Path is an
+// encoded set of IDs: the station's delivered files of which it has no valid ack. It is part of the wire format.
+const ReasonUnacknowledged = "delivered, and the acks are lost or revoked"
+
 // ReasonInquiry marks the pending entry of a file that its station has not stored. It is part of the wire format.
 const ReasonInquiry = "not accepted: the station only asked whether the base had this file, and kept no copy"
 

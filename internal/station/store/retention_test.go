@@ -186,9 +186,10 @@ func TestConcurrentCompressibleFilesAreNotRefused(t *testing.T) {
 	for index := range fileCount {
 		requireNoError(t, writeSource(f.memory, fmt.Sprint(index), append(generateContent("a", 5e5), make([]byte, 45e5)...)))
 	}
+	firstCommitAt := time.Now().Add(3 * time.Second) // so that the acceptances overlap
 	f.hook = func(op vfs.Op, path string) error {
-		if op == vfs.OpRename {
-			time.Sleep(50 * time.Millisecond) // so that the acceptances overlap
+		if op == vfs.OpSync && strings.Contains(path, spoolSuffix) {
+			time.Sleep(time.Until(firstCommitAt))
 		}
 		return nil
 	}
@@ -246,4 +247,17 @@ func TestCopySurvivesAnOutageOfTheDisk(t *testing.T) {
 	f.runIdleMaintenance(retryIntervalCalls)
 	_, err := f.requestResend(id)
 	requireNoError(t, err)
+}
+
+func TestAnsweredInquiryLeavesASecondCopy(t *testing.T) {
+	knownbug.Expect(t, "A6", "the copies have 0 bytes")
+	f := newFixture(t)
+	f.requireArchival()
+	requireNoError(t, writeSource(f.memory, "a", generateContent("a", 5e6)))
+	request := newRequest("a")
+	request.PredatesStore = true
+	f.acknowledgeFiles(f.acceptRequest(request))
+	if copyBytes := f.getCopyBytes(); copyBytes != 5e6 {
+		t.Errorf("the copies have %d bytes, expected 5 MB", copyBytes)
+	}
 }

@@ -39,3 +39,19 @@ func (s *Station) ListExpiredExcept(known custody.IDSet) (ids []manifest.FileID,
 	})
 	return ids, err
 }
+
+// CollectSettledIDs returns the IDs in the history.
+func (s *Station) CollectSettledIDs() custody.IDSet { return s.history.CollectIDs() }
+
+// SelectDelivered returns the files among ids that the history has as delivered.
+func (s *Station) SelectDelivered(ids custody.IDSet) (custody.IDSet, error) {
+	var deliveredIDs []manifest.FileID
+	for id := range ids.All() {
+		if entry, err := s.history.GetEntry(id); err != nil {
+			return custody.IDSet{}, err
+		} else if entry != nil && entry.Outcome == history.Delivered {
+			deliveredIDs = append(deliveredIDs, id)
+		}
+	}
+	return custody.NewIDSet(deliveredIDs...), nil
+}

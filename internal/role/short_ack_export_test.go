@@ -1,0 +1,3 @@
+package role
+
+var ImportShortAckForTest = (*Core).importShortAck

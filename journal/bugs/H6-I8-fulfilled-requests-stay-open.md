@@ -1,0 +1,16 @@
+# Fulfilled requests stay open (H6, I8)
+
+Independent testers, all models, found this in entry 16 of the upgrade report, entry 19 of the recovery report, entry 21 of the
+answers report and entry 7 of the history report.
+
+The base withdrew a fulfilled request only at the operator's next `request` command. A station of release 0.1.0 does not record
+which file a resend repeats, so after its upgrade it answered the old request again. The base now withdraws such requests after
+each contact. A resend that is still on its way during that upgrade can be repeated as before.
+
+An expired file has no entry in the base's history, so it always counted as the newest version and its request stayed in
+`request list`. The list now omits it while the newest delivery of its path is a resend of that version.
+
+That is only part of I8. The base still lists the expired ID, so its day stays incomplete, and the request reappears after a later
+version of the path. Both need the station to report which resend has answered each ID, as does I4.
+
+Tests: `TestFulfilledRequestsEnd`, and the cases `upgrade/resend_from_old_station_delivers_twice` and `history/resend_request_stays_open`.
