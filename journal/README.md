@@ -248,12 +248,15 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [I5-missing-versions](bugs/I5-missing-versions.md) | I5: `verify` and `recover` ignored lost older versions |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
 | [I7-requests-erased](bugs/I7-requests-erased.md) | I7: A short ack or a restore of the base erases requests (I7) |
+| [J1-days-complete-without-evidence](bugs/J1-days-complete-without-evidence.md) | J1, J2, J3 and J5: days were complete although files were missing |
+| [J4-unfinished-or-lost-file](bugs/J4-unfinished-or-lost-file.md) | J4: a day was complete with an unfinished file, or one that was lost before its upload |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
 | [K4-base-rollback-journal](bugs/K4-base-rollback-journal.md) | K4: A base that had staged a delta could not be rolled back to 0.2.0 |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
 | [L1-unreported-watch-faults](bugs/L1-unreported-watch-faults.md) | L1: An unmounted directory and an overwritten frame raised no warning |
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
+| [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |

@@ -97,6 +97,9 @@ func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes
 	} else if undelivered.HasID() {
 		file.ID, file.AcceptedAt, file.Priority = cmp.Or(undelivered.Replaces, undelivered.ID).String(), undelivered.AcceptedAt.UTC(), undelivered.Priority.String()
 	}
+	if !undelivered.HasID() && undelivered.AcceptedAt != 0 && undelivered.AcceptedAt < undelivered.ModTime {
+		file.GrowingSince = undelivered.AcceptedAt.UTC()
+	}
 	file.Reason = undelivered.Reason
 	if undelivered.isPending() {
 		s.AddDiagnosis(&file, undelivered.convertToPending(), baseFreeBytes)

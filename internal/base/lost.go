@@ -4,21 +4,35 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"time"
 
 	"courier/internal/api"
 	"courier/internal/role"
 	"courier/internal/storage/history"
 )
 
-// checkInitialBacklog reduces s.possiblyLost to the lost files, unless it fails.
-func (s *Service) checkInitialBacklog(ctx context.Context) {
-	if lost, err := s.store.SelectLost(ctx, *s.possiblyLost.Load()); err == nil {
-		s.possiblyLost.Store(&lost)
+const (
+	// backlogCheckInterval and backlogPauseFactor keep the search for lost files to 1% of the time.
+	backlogCheckInterval = 15 * time.Second
+	backlogPauseFactor   = 100
+)
+
+// checkBacklog keeps s.possiblyLost at the lost files, until ctx ends.
+func (s *Service) checkBacklog(ctx context.Context) {
+	for ctx.Err() == nil {
+		start := time.Now()
+		if lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived()); err == nil {
+			s.possiblyLost.Store(&lost)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(max(backlogCheckInterval, min(backlogPauseFactor*time.Since(start), time.Hour))):
+		}
 	}
 }
 
 // ListLost implements [role.Service]. A page must not examine a whole upload backlog, so a file that
-// vanishes while the base runs is listed only once the hook has missed it.
+// vanishes while the base runs is listed only once the hook or checkBacklog has missed it.
 func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []api.File, err error) {
 	filter, err := role.ParseFileQuery(s.resolveDestination(query))
 	if err != nil {

@@ -3,6 +3,7 @@ package role
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"courier/internal/api"
@@ -34,15 +35,24 @@ type stationReports struct {
 	now time.Time
 	// oldest has a zero coveredUntil if no station has reported.
 	oldest stationReport
-	// unreportedName is an enrolled station that has never reported, and may not be deployed yet.
+	// unreportedName is an enrolled station that has never reported.
 	unreportedName string
 	gap            HistoryGap
+	omissions      []Omission
+	// hasPattern states that the files of an omission may not be selected.
+	hasPattern bool
 }
 
 // readStationReports considers every station that is not revoked, or only stationName unless that is empty.
 func readStationReports(service Service, stationName string) stationReports {
 	c, status := service.GetCore(), GetStoreStatus(service)
 	reports := stationReports{now: status.Time, oldest: stationReport{reason: "no station has reported yet"}}
+	for station, omissions := range listOmissions(service) {
+		if stationName == "" || station == fleet.ComputeNodeID(stationName) {
+			reports.omissions = append(reports.omissions, omissions...)
+		}
+	}
+	slices.SortFunc(reports.omissions, func(a, b Omission) int { return strings.Compare(a.Reason, b.Reason) })
 	switch c.Identity.Role {
 	case fleet.RoleRelay:
 		reports.oldest.reason = "a relay knows only the files that it carries"
@@ -112,9 +122,12 @@ func (r *stationReports) limitCoverage(until time.Time, reason string) {
 // judgeDate returns the state of a day of which no file is known to be missing.
 func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayState, reason string) {
 	start, err := time.Parse(time.DateOnly, date)
+	omittedState, omittedReason := r.applyOmissions(start)
 	switch closedAt := start.AddDate(0, 0, 1).Add(api.ClosingTime); {
 	case err != nil:
 		return api.DayUnknown, "the times of these files are unknown"
+	case omittedState == api.DayIncomplete:
+		return omittedState, omittedReason
 	case r.oldest.coveredUntil.IsZero():
 		return api.DayUnknown, r.oldest.reason
 	case r.now.Before(closedAt):
@@ -123,6 +136,10 @@ func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayStat
 		return api.DayUnknown, r.oldest.reason
 	case start.Before(r.gap.End) && r.gap.MayHaveLosses:
 		return api.DayUnknown, "the base has lost a part of its history: run 'courier recover'"
+	case r.unreportedName != "":
+		return api.DayUnknown, r.unreportedName + " has never reported"
+	case omittedState != api.DayComplete:
+		return omittedState, omittedReason
 	}
 	reason = "every file is delivered"
 	if start.Before(r.gap.End) {
@@ -130,8 +147,20 @@ func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayStat
 	} else if isEmpty {
 		reason = "no file was accepted"
 	}
-	if r.unreportedName != "" {
-		reason += fmt.Sprintf(", but %s has never reported", r.unreportedName)
-	}
 	return api.DayComplete, reason
+}
+
+// applyOmissions returns the state that the omissions give the day that begins at start.
+func (r *stationReports) applyOmissions(start time.Time) (state api.DayState, reason string) {
+	state = api.DayComplete
+	for _, omission := range r.omissions {
+		switch {
+		case !omission.includesDay(start) || omission.IsNamed && r.hasPattern:
+		case omission.IsCertain && !r.hasPattern:
+			return api.DayIncomplete, omission.Reason
+		default:
+			state, reason = api.DayUnknown, omission.Reason
+		}
+	}
+	return state, reason
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/custody"
@@ -14,12 +15,11 @@ import (
 	"courier/internal/format/piece"
 	"courier/internal/node"
 	"courier/internal/station/store"
+	"courier/internal/station/watch"
 	"courier/internal/storage/history"
 )
 
 const (
-	// maxExceptionsPerList limits the named files that the base learns of each kind of exception.
-	maxExceptionsPerList = 1000
 	// exceptionPauseFactor keeps the search for exceptions to 0.5% of the time.
 	exceptionPauseFactor = 200
 	// catalogueTimeout limits how long a contact waits for the catalogue. The rest follows during it.
@@ -35,6 +35,7 @@ type cataloguePublisher struct {
 	exceptions   exceptionReport
 	watches      watchReport
 	pieceQuery   pieceQueryState
+	days         dayTracker
 }
 
 func (p *cataloguePublisher) AddSource(header manifest.Header) {
@@ -68,6 +69,9 @@ func (s *Service) PrepareContact(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, catalogueTimeout)
 	defer cancel()
 	s.publishCatalogue(ctx)
+	if s.publisher.exceptions.coveredUntil.Load() != int64(getLastClosingTime(s.Clock.Now())) {
+		s.publishExceptions(ctx)
+	}
 }
 
 // publishCatalogue adds the files accepted so far to the catalogue, until ctx ends.
@@ -134,6 +138,13 @@ type exceptionReport struct {
 	// expired is the newest part of the history's expiredCount expired files.
 	expired      []catalogue.Entry
 	expiredCount int
+	// expiredByDate has all of them.
+	expiredByDate map[string][]manifest.FileID
+	// coverage is the encoding of the published coverage, and coveredUntil its Until.
+	coverage     []byte
+	coveredUntil atomic.Int64
+	// closedAt is the result of getLastClosingTime at the last search.
+	closedAt fleet.Time
 }
 
 // publishExceptions tells the base about the files that are not on their way, if they have changed.
@@ -141,38 +152,52 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	report := &s.publisher.exceptions
 	report.mutex.Lock()
 	defer report.mutex.Unlock()
-	start := time.Now()
+	start, closedAt := time.Now(), getLastClosingTime(s.Clock.Now())
 	if count := s.store.GetStatistics().Expired.FileCount; count != report.expiredCount {
-		expired := s.listExpiredEntries(ctx)
+		expired, expiredByDate := s.listExpiredEntries(ctx)
 		if ctx.Err() != nil { // The list is incomplete, so the next call scans again.
 			return
 		}
-		report.expired, report.expiredCount = expired, count
-	} else if start.Before(report.nextSearchAt) {
+		report.expired, report.expiredByDate, report.expiredCount = expired, expiredByDate, count
+	} else if start.Before(report.nextSearchAt) && closedAt == report.closedAt {
 		return
 	}
+	hasScanned := s.hasScannedWatches()
 	detailed, abridged := abridgeReasons(s.listUnavailableEntries())
 	// A full record omits the last entries.
 	entries := slices.Concat(s.listUnacknowledgedEntries(), detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
-	if !slices.Equal(entries, report.published) {
-		report.published = entries
-		s.publishSealed(catalogue.SealExceptions(s.Identity.ID, entries, s.Identity.BasePublicKey))
+	coverage := s.computeCoverage(entries[:catalogue.CountFittingEntries(entries)], report.expiredByDate)
+	if s.store.GetStatistics().Expired.FileCount != report.expiredCount { // A file may be neither pending nor in expiredByDate.
+		return
+	}
+	if encoded := catalogue.AppendCoverage(nil, coverage); !slices.Equal(entries, report.published) || !slices.Equal(encoded, report.coverage) {
+		report.published, report.coverage = entries, encoded
+		s.publishSealed(catalogue.SealReport(s.Identity.ID, entries, coverage, s.Identity.BasePublicKey))
+	}
+	report.coveredUntil.Store(int64(coverage.Until))
+	if report.closedAt = closedAt; !hasScanned {
+		return
 	}
 	report.nextSearchAt = start.Add(min(exceptionPauseFactor*time.Since(start), time.Minute))
 }
 
-func (s *Service) listExpiredEntries(ctx context.Context) []catalogue.Entry {
-	var entries []catalogue.Entry
+func (s *Service) hasScannedWatches() bool {
+	return !slices.ContainsFunc(s.watchers, func(watcher *watch.Watcher) bool { return !watcher.HasScanned() })
+}
+
+func (s *Service) listExpiredEntries(ctx context.Context) (entries []catalogue.Entry, idsByDate map[string][]manifest.FileID) {
+	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}
 	err := s.store.ListFiles(ctx, history.Filter{}, func(file *store.File) error {
 		if file.State == fleet.FileExpired {
-			entries = append(entries[len(entries)/maxExceptionsPerList:], newCatalogueEntry(file, fleet.FileExpired, ""))
+			entries = append(entries[len(entries)/catalogue.MaxExceptionsPerList:], newCatalogueEntry(file, fleet.FileExpired, ""))
+			gaps.addID(file.ID, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), 0))
 		}
 		return nil
 	})
 	if err != nil && ctx.Err() == nil {
 		s.Logger.Warn("the base may not learn the name of every expired file", "error", err)
 	}
-	return entries
+	return entries, gaps.idsByDate
 }
 
 func (s *Service) listUnavailableEntries() []catalogue.Entry {
@@ -212,7 +237,7 @@ func abridgeReasons(entries []catalogue.Entry) (detailed, abridged []catalogue.E
 		isArchived := entry.Reason == catalogue.ReasonResendArchived
 		countsByIsArchived[isArchived]++
 		switch {
-		case countsByIsArchived[isArchived] <= maxExceptionsPerList:
+		case countsByIsArchived[isArchived] <= catalogue.MaxExceptionsPerList:
 			detailed = append(detailed, entry)
 			continue
 		case strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile):

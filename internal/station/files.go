@@ -73,7 +73,7 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 			if err == nil && filter.Matches(manifest.FileID{Station: s.Identity.ID}, fleet.ConvertTime(file.ModTime), file.Path) {
 				described := api.File{Path: api.Path(file.Path), SizeBytes: file.SizeBytes, ModifiedAt: fleet.ClampTime(file.ModTime),
 					State: file.State, Reason: file.Reason, Station: s.Identity.Name}
-				if file.State == fleet.FileChanging {
+				if file.State == fleet.FileChanging || file.State != fleet.FileIgnored && file.UnacceptedSince < fleet.ConvertTime(file.ModTime) {
 					described.GrowingSince = file.UnacceptedSince.UTC()
 				}
 				err = emit(described)

@@ -18,6 +18,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/role"
+	"courier/internal/station/watch"
 	"courier/internal/storage/history"
 	"courier/internal/storage/statefile"
 )
@@ -40,7 +41,7 @@ type refusal struct {
 	sizeBytes          int64
 	modTime, refusedAt fleet.Time
 	sourcePath         string // empty in refusalFormat1
-	// isSourceMissing hides the refusal. It is kept, because the source's disk may only be unmounted.
+	// isSourceMissing ends the warning. The refusal stays listed, because its day lacks the file.
 	isSourceMissing bool
 }
 
@@ -59,7 +60,7 @@ func (s *Service) addRefusal(source api.Source) {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
 	if len(table.byPath) >= maxRefusalCount && table.hasMissingSource {
-		maps.DeleteFunc(table.byPath, func(_ string, r refusal) bool { return r.isSourceMissing })
+		s.dropRefusals(func(r refusal) bool { return r.isSourceMissing })
 		table.hasMissingSource = false
 	}
 	earlier, exists := table.byPath[path]
@@ -70,10 +71,33 @@ func (s *Service) addRefusal(source api.Source) {
 			modTime: fleet.ConvertTime(info.ModTime()), refusedAt: fleet.ConvertTime(s.Clock.Now()),
 		}
 		table.isChanged = true
+	} else if err == nil && !exists {
+		s.addMissedFile(watch.File{ModTime: info.ModTime()})
 	}
 }
 
-// checkRefusedSources updates isSourceMissing of each refusal, until ctx ends.
+// dropRefusals keeps only the dates of the selected refusals. It requires the table's mutex.
+func (s *Service) dropRefusals(isDropped func(refusal) bool) {
+	for path, r := range s.refusals.byPath {
+		if isDropped(r) {
+			s.addMissedFile(watch.File{ModTime: r.modTime.UTC()})
+			delete(s.refusals.byPath, path)
+			s.refusals.isChanged = true
+		}
+	}
+}
+
+// hasLaterVersion reports whether a watcher has accepted the path of r since the refusal.
+func (s *Service) hasLaterVersion(r refusal) bool {
+	latest, err := s.store.GetLatest(r.path)
+	if err != nil || latest == nil || latest.IsInquiry || latest.AcceptedAt < r.refusedAt {
+		return false
+	}
+	modTime := fleet.ConvertTime(latest.ModTime)
+	return modTime > r.modTime || modTime == r.modTime && latest.SizeBytes == r.sizeBytes
+}
+
+// checkRefusedSources updates isSourceMissing of each refusal and removes those that hasLaterVersion, until ctx ends.
 func (s *Service) checkRefusedSources(ctx context.Context) {
 	table := &s.refusals
 	table.mutex.Lock()
@@ -81,8 +105,12 @@ func (s *Service) checkRefusedSources(ctx context.Context) {
 	table.mutex.Unlock()
 	for _, r := range slices.DeleteFunc(refusals, func(r refusal) bool { return r.sourcePath == "" }) {
 		_, err := s.sourceFS.Stat(r.sourcePath)
+		isAccepted := s.hasLaterVersion(r)
 		table.mutex.Lock()
-		if table.byPath[r.path] == r {
+		if table.byPath[r.path] == r && isAccepted {
+			delete(table.byPath, r.path)
+			table.isChanged = true
+		} else if table.byPath[r.path] == r {
 			r.isSourceMissing = errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR)
 			table.byPath[r.path] = r
 			table.hasMissingSource = table.hasMissingSource || r.isSourceMissing
@@ -105,16 +133,15 @@ func (t *refusalTable) removePath(path string) {
 	}
 }
 
-// listRefusals returns the refusals whose sources exist by modification time, after dropping those above refusalLifetime.
+// listRefusals returns the refusals by modification time, after dropping those above refusalLifetime.
 func (s *Service) listRefusals() []refusal {
 	table, now := &s.refusals, s.Clock.Now()
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	maps.DeleteFunc(table.byPath, func(_ string, r refusal) bool { return now.Sub(r.refusedAt.UTC()) > refusalLifetime })
-	refusals := slices.SortedFunc(maps.Values(table.byPath), func(a, b refusal) int {
+	s.dropRefusals(func(r refusal) bool { return now.Sub(r.refusedAt.UTC()) > refusalLifetime })
+	return slices.SortedFunc(maps.Values(table.byPath), func(a, b refusal) int {
 		return cmp.Or(cmp.Compare(a.modTime, b.modTime), cmp.Compare(a.path, b.path))
 	})
-	return slices.DeleteFunc(refusals, func(r refusal) bool { return r.isSourceMissing })
 }
 
 func (s *Service) getRefusalPath() string {
@@ -123,6 +150,7 @@ func (s *Service) getRefusalPath() string {
 
 // saveRefusals writes the table if it has changed. On a full disk the next call tries again.
 func (s *Service) saveRefusals() {
+	s.saveDays() // first, because it has the dates of the refusals that the table has dropped
 	table := &s.refusals
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
@@ -157,7 +185,7 @@ func (s *Service) loadRefusals() {
 }
 
 func (s *Service) addRefusalStatus(status *api.Status) {
-	if refusals := s.listRefusals(); len(refusals) > 0 {
+	if refusals := slices.DeleteFunc(s.listRefusals(), func(r refusal) bool { return r.isSourceMissing }); len(refusals) > 0 {
 		status.RefusedFiles, status.OldestRefusedAt = len(refusals), refusals[0].modTime.UTC()
 	}
 }
@@ -165,7 +193,7 @@ func (s *Service) addRefusalStatus(status *api.Status) {
 func (s *Service) listRefusedEntries() []catalogue.Entry {
 	var entries []catalogue.Entry
 	refusals := s.listRefusals()
-	for _, r := range refusals[:min(len(refusals), maxExceptionsPerList)] {
+	for _, r := range refusals[:min(len(refusals), catalogue.MaxExceptionsPerList)] {
 		entries = append(entries, catalogue.Entry{
 			ID: manifest.FileID{Station: s.Identity.ID}, Path: r.path, SizeBytes: r.sizeBytes,
 			ModTime: r.modTime, AcceptedAt: r.modTime, State: fleet.FileRefused,
@@ -177,8 +205,12 @@ func (s *Service) listRefusedEntries() []catalogue.Entry {
 func (s *Service) listRefusedFiles(filter history.Filter, emit func(api.File) error) (err error) {
 	for _, r := range s.listRefusals() {
 		if err == nil && filter.Matches(manifest.FileID{Station: s.Identity.ID}, r.modTime, r.path) {
+			reason := "the station had no space; repeat 'courier send'"
+			if r.isSourceMissing {
+				reason = "the station had no space, and the source is gone"
+			}
 			err = emit(api.File{Path: api.Path(r.path), SizeBytes: r.sizeBytes, ModifiedAt: r.modTime.UTC(), State: fleet.FileRefused,
-				Reason: "the station had no space; repeat 'courier send'", Station: s.Identity.Name})
+				Reason: reason, Station: s.Identity.Name})
 		}
 	}
 	return err

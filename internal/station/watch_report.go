@@ -77,7 +77,7 @@ func (s *Service) listWatchEntries() []catalogue.Entry {
 	for _, watcher := range s.watchers {
 		summary := watcher.GetSummary()
 		entries = append(entries, catalogue.Entry{ID: station, Path: summary.Prefix, ModTime: summary.NewDataAt, State: catalogue.StateDirectory})
-		for _, file := range watcher.ListExceptions(maxExceptionsPerList) {
+		for _, file := range watcher.ListExceptions(catalogue.MaxExceptionsPerList) {
 			entries = append(entries, newWatchEntry(station, file))
 		}
 	}
@@ -99,6 +99,9 @@ func compareWatchEntries(a, b catalogue.Entry) int {
 func newWatchEntry(station manifest.FileID, file watch.File) catalogue.Entry {
 	modTime := max(fleet.ConvertTime(file.ModTime), 0)
 	entry := catalogue.Entry{ID: station, Path: file.Path, SizeBytes: file.SizeBytes, ModTime: modTime, AcceptedAt: modTime}
+	if file.UnacceptedSince != 0 {
+		entry.AcceptedAt = min(modTime, file.UnacceptedSince)
+	}
 	switch file.State {
 	case fleet.FileChanging:
 		entry.State, entry.AcceptedAt = fleet.FileChanging, file.UnacceptedSince

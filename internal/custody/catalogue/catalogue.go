@@ -77,7 +77,7 @@ type Entry struct {
 	Path      string
 	SizeBytes int64
 	ModTime   fleet.Time
-	// AcceptedAt equals ModTime if the file was never accepted.
+	// AcceptedAt of a file that is not accepted is since when it has had such data, or else ModTime.
 	AcceptedAt    fleet.Time
 	K             uint8
 	LossTolerance uint8
@@ -108,6 +108,10 @@ func sealEntries(station fleet.NodeID, entries []Entry, baseKey hpke.PublicKey) 
 
 // SealText compresses what author tells the base, and seals it under domain.
 func SealText(domain string, author fleet.NodeID, plaintext []byte, baseKey hpke.PublicKey) ([]byte, error) {
+	return sealWithTrailer(domain, author, plaintext, nil, baseKey)
+}
+
+func sealWithTrailer(domain string, author fleet.NodeID, plaintext, trailer []byte, baseKey hpke.PublicKey) ([]byte, error) {
 	var compressed bytes.Buffer
 	compressor := compressors.Get().(*flate.Writer)
 	defer compressors.Put(compressor)
@@ -116,7 +120,7 @@ func SealText(domain string, author fleet.NodeID, plaintext []byte, baseKey hpke
 	if err := errors.Join(err, compressor.Close()); err != nil {
 		return nil, err
 	}
-	return hpke.Seal(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), author), compressed.Bytes())
+	return hpke.Seal(baseKey, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), wire.AppendUint32([]byte(domain), author), append(compressed.Bytes(), trailer...))
 }
 
 // openEntries reverses sealEntries.

@@ -125,7 +125,7 @@ func (r *Reader) openRecord(record *custody.Record) openedRecord {
 
 // matchesFilter lets an entry that stands for an open period match every later time too.
 func (e *Entry) matchesFilter(filter history.Filter) bool {
-	if isUnreadable := e.State == fleet.FileFailed && e.ModTime == 0; isUnreadable || e.State == fleet.FileChanging {
+	if isUnreadable := e.State == fleet.FileFailed && e.ModTime == 0; isUnreadable || e.State == fleet.FileChanging || !e.HasID() && e.State != StateDirectory && e.AcceptedAt < e.ModTime {
 		filter.Since = time.Time{}
 	}
 	return filter.Matches(cmp.Or(e.Replaces, e.ID), e.AcceptedAt, e.Path)

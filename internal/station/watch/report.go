@@ -84,6 +84,13 @@ func (w *Watcher) ListExceptions(maxCount int) []File {
 	return files
 }
 
+// HasScanned reports whether a scan has ended since the start.
+func (w *Watcher) HasScanned() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.scanNumber > 1 || w.scanNumber == 1 && w.scanStartedAt.IsZero()
+}
+
 // getScanError returns why files may have gone unnoticed. The caller holds w.mutex.
 func (w *Watcher) getScanError() error {
 	if !w.scanStartedAt.IsZero() && time.Since(w.scanStartedAt) > maxScanTime {

@@ -243,6 +243,9 @@ func (s *scan) countMissedFiles(missed []trackedFile) {
 	for _, content := range missed {
 		relativePath := content.relativePath
 		s.options.Logger.Warn("a watched file was overwritten or deleted before it was accepted", "path", s.getSourcePath(relativePath))
+		if content.state == fleet.FileRefused && s.options.ReportMissed != nil {
+			s.options.ReportMissed(s.describeFile(&content))
+		}
 		s.totals.missedCount++
 		s.totals.missedAt = s.getTime()
 		s.totals.missedPath = s.getDeliveredPath(relativePath)

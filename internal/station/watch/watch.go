@@ -65,6 +65,8 @@ type Options struct {
 	GetArchivedAt func(manifest.FileID) fleet.Time
 	// IsConnected reports whether a peer could take an increment now.
 	IsConnected func() bool
+	// ReportMissed, unless nil, receives each refused content that is gone. It must not call the watcher.
+	ReportMissed func(File)
 	// Removals is shared by the watchers of a station, whose directories may be nested.
 	Removals *Removals
 

@@ -1,0 +1,243 @@
+package station
+
+import (
+	"cmp"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
+	"courier/internal/fleet"
+	"courier/internal/format/display"
+	"courier/internal/format/manifest"
+	"courier/internal/role"
+	"courier/internal/station/watch"
+	"courier/internal/storage/history"
+	"courier/internal/storage/statefile"
+)
+
+// dayRecordFormat has a dayRecord as JSON.
+const dayRecordFormat statefile.Format = "courier missing days 1"
+
+// dayRecord is what no list of files shows about the days.
+type dayRecord struct {
+	// MissedCounts counts, by date, the refused files that the station no longer tracks.
+	MissedCounts map[string]int `json:"missed_counts"`
+	// GrowingSince has the paths, as bytes in hexadecimal, that have had undelivered data since a day that has closed.
+	GrowingSince map[string]fleet.Time `json:"growing_since"`
+}
+
+type dayTracker struct {
+	mutex sync.Mutex // No other lock is taken while it is held.
+	dayRecord
+	isLoaded, isChanged bool
+	// scannedUntil is the last result of getLastClosingTime at which every watched path was readable.
+	scannedUntil fleet.Time
+}
+
+// getLastClosingTime returns when the last day closed.
+func getLastClosingTime(now time.Time) fleet.Time {
+	return fleet.ConvertTime(now.Add(-api.ClosingTime).Truncate(24 * time.Hour).Add(api.ClosingTime))
+}
+
+func (s *Service) getDayRecordPath() string {
+	return filepath.Join(role.LocateStore(s.Directory, fleet.RoleStation), "missing-days")
+}
+
+// withDays calls use under the tracker's mutex.
+func (s *Service) withDays(use func(*dayTracker)) {
+	days := &s.publisher.days
+	days.mutex.Lock()
+	defer days.mutex.Unlock()
+	if !days.isLoaded {
+		days.isLoaded, days.dayRecord = true, dayRecord{map[string]int{}, map[string]fleet.Time{}}
+		body, err := dayRecordFormat.Read(s.FS, s.getDayRecordPath())
+		if err == nil {
+			err = json.Unmarshal(body, &days.dayRecord)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.Logger.Warn("cannot read which days lack refused files", "error", err)
+		}
+	}
+	use(days)
+}
+
+// saveDays writes the record if it has changed. After a failure the next call tries again.
+func (s *Service) saveDays() {
+	var body []byte
+	var err error
+	s.withDays(func(days *dayTracker) {
+		if days.isChanged {
+			body, err = json.Marshal(days.dayRecord)
+			days.isChanged = false
+		}
+	})
+	if body != nil && cmp.Or(err, dayRecordFormat.Write(s.FS, s.getDayRecordPath(), body)) != nil {
+		s.withDays(func(days *dayTracker) { days.isChanged = true })
+	}
+}
+
+// addMissedFile makes the dates of a refused file incomplete for good.
+func (s *Service) addMissedFile(file watch.File) {
+	s.withDays(func(days *dayTracker) {
+		for _, date := range listDates(0, fleet.ConvertTime(file.ModTime), file.UnacceptedSince) {
+			days.MissedCounts[date]++
+		}
+		days.isChanged = true
+	})
+}
+
+// listDates is [api.File.ListDates] of an undelivered file. acceptedAt and growingSince may be 0.
+func listDates(acceptedAt, modTime, growingSince fleet.Time) []string {
+	file := api.File{ModifiedAt: fleet.ClampTime(modTime.UTC())}
+	if acceptedAt != 0 {
+		file.AcceptedAt = acceptedAt.UTC()
+	}
+	if growingSince != 0 {
+		file.GrowingSince = growingSince.UTC()
+	}
+	return file.ListDates()
+}
+
+// listWaitingFiles returns the watched files that are not accepted, and the closing time of the last day of which the
+// watchers know every file.
+func (s *Service) listWaitingFiles(closedAt fleet.Time) (files []watch.File, scannedUntil fleet.Time) {
+	isReadable, scannedUntil := true, closedAt
+	for _, watcher := range s.watchers {
+		isReadable = isReadable && watcher.HasScanned()
+		if summary := watcher.GetSummary(); summary.Err != nil {
+			scannedUntil = min(scannedUntil, getLastClosingTime(summary.NewDataAt.UTC()))
+		}
+		for _, file := range watcher.ListFiles() {
+			switch {
+			case file.State == fleet.FileIgnored:
+			case file.ModTime.IsZero(): // such as an unmounted subdirectory
+				isReadable = false
+			default:
+				files = append(files, file)
+			}
+		}
+	}
+	s.withDays(func(days *dayTracker) {
+		if isReadable {
+			days.scannedUntil = scannedUntil
+		}
+		scannedUntil = min(scannedUntil, days.scannedUntil)
+	})
+	return files, scannedUntil
+}
+
+// dayGaps collects a [catalogue.Coverage].
+type dayGaps struct {
+	idsByDate    map[string][]manifest.FileID
+	countsByDate map[string]int
+}
+
+func (g dayGaps) addID(id manifest.FileID, dates []string) {
+	for _, date := range dates {
+		g.idsByDate[date] = append(g.idsByDate[date], id)
+	}
+}
+
+// addPendingFiles also keeps the earlier dates of a file that grew until its acceptance, which its manifest lacks.
+func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt fleet.Time) {
+	pending := s.store.ListPending(history.Filter{})
+	s.withDays(func(days *dayTracker) {
+		growingSince := map[string]fleet.Time{}
+		for _, file := range waiting {
+			if since := file.UnacceptedSince; since != 0 && since < min(closedAt, fleet.ConvertTime(file.ModTime)) {
+				key := encodePathKey(file.Path)
+				growingSince[key] = min(since, cmp.Or(days.GrowingSince[key], since))
+			}
+		}
+		for _, file := range pending {
+			key := encodePathKey(file.Path)
+			since, wasGrowing := days.GrowingSince[key]
+			if wasGrowing {
+				growingSince[key] = since
+			}
+			gaps.addID(file.ID, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), since))
+		}
+		days.isChanged = days.isChanged || !maps.Equal(growingSince, days.GrowingSince)
+		days.GrowingSince = growingSince
+	})
+}
+
+// computeCoverage counts the files that named omits. It reads the watchers before the store, so that a file that
+// is accepted meanwhile occurs at least once.
+func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[string][]manifest.FileID) catalogue.Coverage {
+	closedAt := getLastClosingTime(s.Clock.Now())
+	waiting, scannedUntil := s.listWaitingFiles(closedAt)
+	gaps := dayGaps{map[string][]manifest.FileID{}, map[string]int{}}
+	s.withDays(func(days *dayTracker) { maps.Copy(gaps.countsByDate, days.MissedCounts) })
+	s.addPendingFiles(gaps, waiting, closedAt)
+	isNamed := map[string]bool{}
+	for _, entry := range named {
+		isNamed[entry.Path] = isNamed[entry.Path] || !entry.HasID()
+	}
+	for _, r := range s.listRefusals() {
+		waiting = append(waiting, watch.File{Path: r.path, ModTime: r.modTime.UTC()})
+	}
+	for _, file := range slices.DeleteFunc(waiting, func(file watch.File) bool { return isNamed[file.Path] }) {
+		for _, date := range listDates(0, fleet.ConvertTime(file.ModTime), file.UnacceptedSince) {
+			gaps.countsByDate[date]++
+		}
+	}
+	coverage := catalogue.Coverage{Until: scannedUntil}
+	if restoredAt := s.Node.Lineage.GetRestoredAt(); !restoredAt.IsZero() {
+		coverage.RestoredAt = fleet.ConvertTime(restoredAt)
+	}
+	dates := slices.Concat(slices.Collect(maps.Keys(gaps.idsByDate)), slices.Collect(maps.Keys(gaps.countsByDate)), slices.Collect(maps.Keys(expiredByDate)))
+	slices.Sort(dates)
+	firstOpenDate := api.FormatDate(closedAt.UTC())
+	dates = slices.DeleteFunc(slices.Compact(dates), func(date string) bool { return date >= firstOpenDate })
+	for _, date := range dates[max(len(dates)-catalogue.MaxDayCount, 0):] {
+		ids := custody.NewIDSet(slices.Concat(gaps.idsByDate[date], expiredByDate[date])...)
+		coverage.Days = append(coverage.Days, catalogue.DayGap{Date: date, Undelivered: ids, UnnamedCount: gaps.countsByDate[date]})
+	}
+	return coverage
+}
+
+// ListOmissions implements [role.OmissionLister].
+func (s *Service) ListOmissions() map[fleet.NodeID][]role.Omission {
+	closedAt := getLastClosingTime(s.Clock.Now())
+	waiting, scannedUntil := s.listWaitingFiles(closedAt)
+	omissions := []role.Omission{{Since: scannedUntil.UTC(), Reason: s.Identity.Name + " has not read every watched path"}}
+	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}
+	s.addPendingFiles(gaps, waiting, closedAt)
+	for date, ids := range gaps.idsByDate {
+		omissions = append(omissions, role.Omission{Date: date, IsCertain: true, IsNamed: true, Reason: display.FormatCount(len(ids), "file") + " not delivered yet"})
+	}
+	s.withDays(func(days *dayTracker) {
+		for date, count := range days.MissedCounts {
+			omissions = append(omissions, role.Omission{Date: date, IsCertain: true, Reason: display.FormatCount(count, "file") + " refused and then lost or no longer tracked"})
+		}
+	})
+	return map[fleet.NodeID][]role.Omission{s.Identity.ID: omissions}
+}
+
+// ListUnfinished implements [role.Service].
+func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err error) {
+	filter, err := role.ParseFileQuery(query)
+	if err != nil {
+		return nil, err
+	}
+	entries, err := s.store.ListUnfinished()
+	for _, entry := range entries {
+		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
+			files = append(files, s.DescribeEntry(entry, fleet.FileDelivered))
+		}
+	}
+	return files, err
+}
+
+// encodePathKey preserves a path that is not UTF-8 in JSON.
+func encodePathKey(path string) string { return hex.EncodeToString([]byte(path)) }
