@@ -15,6 +15,9 @@ The watchdog now lists the processes, from `/proc` or with `ps`, and collects it
 stops each process as it finds it and repeats until the set is stable, so none can fork away, and then kills them all. The base closes the watchdog's input
 at a timeout too, so there is one path for all three events.
 
+The first version read each file of `/proc` with the shell's `read`, one byte at a time. At a load average of 70, a hook outlived its base by 2 s in the history check, and deleted its file
+before the result was saved. The watchdog now stops the hook at once, and lists the processes with one `grep`. An uploader below the hook runs until that listing ends.
+
 I considered a session for each run, but the watchdog would learn its ID only after the hook has started, which loses a hook that the base starts just before it
 dies. An inherited lock would be held for ever by a connection master. A process that has left both the group and the tree, as a daemon does, still survives,
 and so does one of another user. The branch for macOS has not been run.

@@ -11,5 +11,8 @@
 The result for a file that the hook left in place still waited for the end of the next run, which can take hours. If another program took the file and the base
 then crashed, it was lost by the same path. The base now saves earlier results one second into the next run (`TestResultIsSavedDuringTheNextLongRun`).
 
+A tester's run of `history_check.py` with seed 505 had left 50 files unarchived. With these changes and those for B6 and B7, one run of that seed left one, which was the run that a kill of the base had interrupted. I
+did not trace the 50.
+
 The run that a crash interrupts after the hook has deleted the file stays in doubt. The base cannot tell that from a deletion by another program, so the station keeps
 its copy and `recover` offers a resend. A private second link would allow a repeat, but I did not build it: `gzip` and other programs refuse a file with two links.

@@ -13,25 +13,26 @@ import (
 // Each process is stopped when it is found, so that it cannot start another or orphan its children.
 const watchdogScript = `trap '' HUP INT TERM
 read -r program && read -r rest
+[ -z "$program" ] || kill -s STOP "$program"
 list_processes() {
 	[ -r /proc/self/stat ] || exec ps -A -o pid= -o ppid= -o pgid=
-	for path in /proc/[0-9]*/stat; do
-		read -r line <"$path" && set -- ${line##*) } && [ $# -gt 20 ] && echo "${line%% *} $2 $3"
-	done
+	set +f && export LC_ALL=C && exec grep -aho '^[0-9]* (.*) . [0-9]* [0-9]* ' /proc/[0-9]*/stat
 }
+set -f
 found=' '
 for attempt in 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16; do
-	previous=$found
-	set -- $(list_processes)
-	while [ $# -ge 3 ]; do
-		process=$1 parent=$2 group=$3 && shift 3
+	previous=$found IFS='
+'
+	for line in $(list_processes); do
+		IFS=' ' && set -- $line && process=$1 && shift $(($# - 2)) && parent=$1 group=$2
 		case " $process $parent " in *" $$ "*) continue ;; esac
 		case $found in *" $process "*) continue ;; esac
 		case " $$ $program$found" in *" $process "* | *" $parent "* | *" $group "*) found="$found$process " && kill -s STOP "$process" ;; esac
 	done
 	[ "$found" != "$previous" ] || break
 done
-kill -s KILL $found
+IFS=' '
+kill -s KILL $program $found
 [ -z "$program" ] || kill -s KILL -- "-$program"
 kill -s KILL 0`
 
