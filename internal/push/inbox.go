@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -105,7 +106,10 @@ func (s *Service) finishInstall() error {
 		return nil
 	}
 	for index, path := range install.Paths {
-		if err := s.moveToInbox(s.getStagingPath(index), string(path), fmt.Sprintf("%d-%d", install.Sequence, index)); err != nil {
+		err := s.moveToInbox(s.getStagingPath(index), string(path), fmt.Sprintf("%d-%d", install.Sequence, index))
+		if isNameRejected(err) {
+			return s.abandonInstall(install, err)
+		} else if err != nil {
 			return fmt.Errorf("install push %s: %w", install.Push, err)
 		}
 	}
@@ -120,6 +124,26 @@ func (s *Service) finishInstall() error {
 			state.markFailed(install.origin, reasonNoBinary)
 		}
 	})
+}
+
+// isNameRejected reports whether err is a file system's refusal of a name. exfat-fuse uses ENOENT for that.
+func isNameRejected(err error) bool {
+	return slices.ContainsFunc([]error{syscall.EINVAL, syscall.EILSEQ, syscall.ENAMETOOLONG, syscall.ENOENT}, func(errno error) bool {
+		return errors.Is(err, errno)
+	})
+}
+
+// abandonInstall reports a push as failed, so that later ones can follow. Its hook runs for no file.
+func (s *Service) abandonInstall(install *arrival, cause error) error {
+	s.core.Logger.Error("push refused", "push", install.Push, "error", cause)
+	err := s.state.update(func(state *savedState) {
+		state.Install = nil
+		state.markFailed(install.origin, "this node's file system rejects the name of a file")
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.pinFailure(), s.clearStaging())
 }
 
 // moveToInbox renames a staged file, unless that was done before a crash. A directory in the place

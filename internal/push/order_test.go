@@ -2,10 +2,13 @@ package push
 
 import (
 	"context"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"courier/internal/push/bundle"
+	"courier/internal/storage/vfs"
 )
 
 func TestLaterPushWaitsForOneAttemptOfTheHook(t *testing.T) {
@@ -33,5 +36,21 @@ func TestNewFleetRestartsTheSequenceNumbers(t *testing.T) {
 	requireSuccess(t, s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 1, "a", "new")))
 	if content := s.readInbox("a"); content != "new" {
 		t.Errorf("the inbox has %q, expected the new fleet's file", content)
+	}
+}
+
+func TestRejectedNameBlocksNoLaterPush(t *testing.T) {
+	authority, self, s := startRecipient(t)
+	requireSuccess(t, s.Close())
+	s = openService(t, self, vfs.Inject(s.core.FS, func(op vfs.Op, path string) error {
+		if op == vfs.OpRename && strings.Contains(path, ":") {
+			return syscall.EINVAL
+		}
+		return nil
+	}))
+	requireSuccess(t, s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 1, "12:00", "a")),
+		s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 2, "b", "b")))
+	if failures := s.state.get().FailureByPush; s.readInbox("b") != "b" || len(failures) != 1 {
+		t.Errorf("the inbox has %q and the failures are %v, expected the second push and one failure", s.readInbox("b"), failures)
 	}
 }
