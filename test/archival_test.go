@@ -98,10 +98,10 @@ func TestFullStationDropsItsOldestUnarchivedCopies(t *testing.T) {
 	if !hasWarningCode(x.station, "not_archived") {
 		t.Error("the station has dropped copies without the warning not_archived")
 	}
+	x.base.Stop() // This hook would report success for a file that is removed while it starts.
 	requireSuccess(t, os.RemoveAll(x.base.GetDeliveredPath("station", "")))
 	requireSuccess(t, os.Mkdir(x.remoteDirectory, 0o700))
-	x.base.Stop() // The hook is retried at once after a start.
-	x.base.Start()
+	x.base.Start() // The hook is retried at once after a start.
 	clitest.WaitUntil(t, "the base warns backlog_lost", func() bool { return hasWarningCode(x.base, "backlog_lost") })
 	x.base.MustRun("request", "resend", "--unarchived")
 	x.runRoundTripsUntil("the kept copies are archived", func() bool {
