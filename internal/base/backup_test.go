@@ -10,6 +10,7 @@ import (
 
 	"courier/internal/base"
 	"courier/internal/config"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -18,7 +19,8 @@ func TestBackupFailsIfALinkedDiskIsNotMounted(t *testing.T) {
 		directory, destination := t.TempDir(), filepath.Join(t.TempDir(), "backup")
 		link := filepath.Join(directory, name)
 		files := fstest.MapFS{"store/base/index.log": {}, "identity.pem": {}, "courier.toml": {}}
-		if err := errors.Join(os.CopyFS(directory, files), os.RemoveAll(link), os.Symlink("unmounted/target", link)); err != nil {
+		if err := errors.Join(os.CopyFS(directory, files), history.Create(vfs.OS, filepath.Join(directory, "store/base/index.log")),
+			os.RemoveAll(link), os.Symlink("unmounted/target", link)); err != nil {
 			t.Fatal(err)
 		}
 		_, err := base.WriteBackup(vfs.OS, directory, config.Config{OutputDirectory: "delivered"}, destination)
@@ -31,6 +33,9 @@ func TestBackupFailsIfALinkedDiskIsNotMounted(t *testing.T) {
 func TestBackupReplacesOnlyThePartialCopyOfAFailedBackup(t *testing.T) {
 	root := t.TempDir()
 	if err := os.CopyFS(root, fstest.MapFS{"node/a/removed": {}, "node/api.json": {}, "node/store/base/index.log": {}, "node/z": {}, "other.partial/notes": {}}); err != nil {
+		t.Fatal(err)
+	}
+	if err := history.Create(vfs.OS, filepath.Join(root, "node/store/base/index.log")); err != nil {
 		t.Fatal(err)
 	}
 	writeBackup := func(fileSystem vfs.FS, name string) error {

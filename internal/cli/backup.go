@@ -35,6 +35,9 @@ Exit codes: 0 the backup is on disk, 1 failure, 2 invalid usage.`,
 			if err != nil {
 				return fmt.Errorf("back up %s: %w", self.Name, err)
 			}
+			if space, err := vfs.OS.GetSpace(arguments[0]); err == nil && space.IsFAT {
+				command.PrintErrf("courier: %s may have no permissions, so every user can read the base's key while it is mounted\n", arguments[0])
+			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "copied %s to %s\n", display.FormatBytes(sizeBytes), arguments[0])
 			return err
 		},
