@@ -14,6 +14,7 @@ import (
 	"courier/internal/api"
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/push"
@@ -131,6 +132,12 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 	options := role.Options{Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger}
 	if d.Host != nil {
 		options.HookSubstitute = d.Host.RunHook
+	} else if d.identity.Role == fleet.RoleBase {
+		unlock, err := LockWorkDirectory(d.Directory, d.Config)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 	}
 	d.Service, err = openService(options)
 	if err != nil {
