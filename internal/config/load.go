@@ -25,9 +25,10 @@ import (
 func Load(nodeDirectory string) (Config, error) { return loadFile(nodeDirectory) }
 
 // Check is [Load], and also requires the settings to suit role, and the programs and directories
-// that they name to exist.
-func Check(nodeDirectory string, role fleet.Role) error {
-	_, err := loadFile(nodeDirectory, func(settings *Config) error { return settings.CheckPaths(vfs.OS, nodeDirectory, role) })
+// that they name to exist. It then applies checks.
+func Check(nodeDirectory string, role fleet.Role, checks ...func(*Config) error) error {
+	checkPaths := func(settings *Config) error { return settings.CheckPaths(vfs.OS, nodeDirectory, role) }
+	_, err := loadFile(nodeDirectory, slices.Insert(checks, 0, checkPaths)...)
 	return err
 }
 
@@ -70,12 +71,33 @@ func convertToUTF8(path string, content []byte) ([]byte, error) {
 // decodeDocument decodes document over the struct that target points to, without validating the values.
 func decodeDocument(path string, document []byte, target any) error {
 	if err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(target); err != nil {
-		return locateError(path, document, err)
+		return locateError(path, document, attachKey(document, target, err))
 	}
 	if line, err := CheckKeySpelling(document); err != nil {
 		return fmt.Errorf("%s:%d: %w", path, line, err)
 	}
 	return nil
+}
+
+// attachKey converts err to a [*KeyError] if the decoder has given it no position, as it does for a number
+// that a type's UnmarshalText rejects. The key is that of the first line with which document gives err.
+func attachKey(document []byte, target any, err error) error {
+	_, isUnknownKey := errors.AsType[*toml.StrictMissingError](err)
+	if _, isLocated := errors.AsType[*toml.DecodeError](err); isLocated || isUnknownKey {
+		return err
+	}
+	lines := bytes.SplitAfter(document, []byte("\n"))
+	located, firstLine := err, len(lines)+1
+	for key, line := range indexKeyLines(document) {
+		if line < 1 || line >= firstLine {
+			continue
+		}
+		prefixErr := toml.Unmarshal(slices.Concat(lines[:line]...), reflect.New(reflect.TypeOf(target).Elem()).Interface())
+		if prefixErr != nil && prefixErr.Error() == err.Error() {
+			located, firstLine = newKeyError(key, "%v", err), line
+		}
+	}
+	return located
 }
 
 // locateError prefixes a decoding or validation error with its path, line and key.

@@ -24,6 +24,9 @@ func (c *Config) CheckPaths(fileSystem vfs.FS, nodeDirectory string, role fleet.
 	if err != nil {
 		return err
 	}
+	if c.MinFreeSpace < 0 { // Validate accepts it, so that a node which has this setting still starts.
+		return newKeyError("min_free_space", "size %s is negative", c.MinFreeSpace)
+	}
 	if len(c.Watches) > 0 && role != fleet.RoleStation {
 		return newKeyError("watch[0]", "only a station watches directories, and this node is a %s", role)
 	}
