@@ -17,7 +17,11 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-const maxNodeNumber = 9999
+const (
+	maxNodeNumber = 9999
+	// reservedKeyBytes exceeds the size of a key file.
+	reservedKeyBytes = 4096
+)
 
 // initNodeOptions holds the flags of "init node".
 type initNodeOptions struct {
@@ -39,6 +43,9 @@ type plannedNode struct {
 	hasEditedSettings bool
 	// keepsConfigFile is set if the directory has a courier.toml that no flag changes.
 	keepsConfigFile bool
+	// enrolled is set if an interrupted command has already written the key.
+	enrolled *identity.Identity
+	pushes   []desired.Push
 }
 
 func newInitNodeCommand() *cobra.Command {
@@ -53,7 +60,8 @@ Move the directory to its machine; never run two copies. If the base is on this 
 The node gets the settings and programs that were pushed to its name, kind or role, as
 pushes that this command signs for it.
 
-With --count, enroll NAME-01, NAME-02, ... in subdirectories of NODE_DIRECTORY.
+With --count, enroll NAME-01, NAME-02, ... in subdirectories of NODE_DIRECTORY. After a
+disk error, repeat the command to enroll the rest.
 
 With --replace, issue a new key to an enrolled name. Nodes that learn of it refuse
 contacts with the old machine, but the old machine's files stay valid. If it was
@@ -94,13 +102,11 @@ func (o *initNodeOptions) enrollNodes(command *cobra.Command, directory string) 
 	if err != nil {
 		return err
 	}
+	if err := o.checkNodes(command, authority, nodes); err != nil {
+		return err
+	}
 	for _, planned := range nodes {
-		if _, err := authority.CheckEnrollment(planned.directory, planned.enrollment); errors.Is(err, identity.ErrAlreadyEnrolled) {
-			return addHint(err, "to move an enrolled name to a new machine, pass that name and --replace")
-		} else if err != nil {
-			return err
-		}
-		if err := o.resolveSettings(command, planned); err != nil {
+		if err := prepareNode(authority, getDesiredStore(command), planned); err != nil {
 			return err
 		}
 	}
@@ -110,10 +116,12 @@ func (o *initNodeOptions) enrollNodes(command *cobra.Command, directory string) 
 	}
 	for _, planned := range nodes {
 		directories = append(directories, planned.directory)
-		if err := createNode(authority, getDesiredStore(command), planned); err != nil {
+		if err := createNode(authority, planned); err != nil {
 			return err
 		}
-		fmt.Fprintf(command.OutOrStdout(), "enrolled %s %s in %s\n", planned.enrollment.Role, planned.enrollment.Name, planned.directory)
+		if planned.enrolled == nil {
+			fmt.Fprintf(command.OutOrStdout(), "enrolled %s %s in %s\n", planned.enrollment.Role, planned.enrollment.Name, planned.directory)
+		}
 	}
 	if o.enrollment.Role == fleet.RoleBase {
 		err = authority.RecordBaseDirectory(directory)
@@ -122,6 +130,36 @@ func (o *initNodeOptions) enrollNodes(command *cobra.Command, directory string) 
 		command.PrintErrf("the base may not list a new node before its first contact: %v\n", err)
 	}
 	return nil
+}
+
+// checkNodes writes nothing. It accepts enrolled nodes only as the work of an interrupted command: they have
+// never run, and the last of nodes is still to be enrolled.
+func (o *initNodeOptions) checkNodes(command *cobra.Command, authority *identity.Fleet, nodes []*plannedNode) error {
+	for index, planned := range nodes {
+		if _, err := authority.CheckEnrollment(planned.directory, planned.enrollment); errors.Is(err, identity.ErrAlreadyEnrolled) {
+			if planned.enrolled = loadUnusedIdentity(authority, planned); planned.enrolled == nil || index == len(nodes)-1 {
+				return addHint(err, "to move an enrolled name to a new machine, pass that name and --replace")
+			}
+		} else if err != nil {
+			return err
+		}
+		if err := o.resolveSettings(command, planned); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadUnusedIdentity returns nil unless planned.directory has the newest key for planned.enrollment, and has never run.
+func loadUnusedIdentity(authority *identity.Fleet, planned *plannedNode) *identity.Identity {
+	self, err := identity.Load(planned.directory)
+	if err != nil || self.Role != planned.enrollment.Role || self.Kind != planned.enrollment.Kind || daemon.HasRun(vfs.OS, planned.directory) {
+		return nil
+	}
+	if certificates, err := authority.ListCertificates(self.Name); err != nil || certificates[len(certificates)-1].Generation != self.Generation {
+		return nil
+	}
+	return self
 }
 
 // listNodes validates the flags and expands --count.
@@ -181,8 +219,8 @@ func (o *initNodeOptions) resolveSettings(command *cobra.Command, planned *plann
 	return errors.Join(err, uneditedErr)
 }
 
-// createNode enrolls as late as it can, so that the command can simply be repeated after a disk error.
-func createNode(authority *identity.Fleet, fleetPushes desired.Store, planned *plannedNode) error {
+// prepareNode writes what precedes the enrollment, so that the command can simply be repeated after a disk error.
+func prepareNode(authority *identity.Fleet, fleetPushes desired.Store, planned *plannedNode) (err error) {
 	if err := vfs.MkdirAllSynced(vfs.OS, planned.directory, 0o755); err != nil {
 		return err
 	}
@@ -190,8 +228,7 @@ func createNode(authority *identity.Fleet, fleetPushes desired.Store, planned *p
 		return err
 	}
 	nodePushes := desired.Store{FS: vfs.OS, Directory: planned.directory}
-	pushes, err := copyDesiredPushes(nodePushes, fleetPushes, authority, planned)
-	if err != nil {
+	if planned.pushes, err = copyDesiredPushes(nodePushes, fleetPushes, authority, planned); err != nil {
 		return err
 	}
 	if !planned.keepsConfigFile {
@@ -199,11 +236,23 @@ func createNode(authority *identity.Fleet, fleetPushes desired.Store, planned *p
 			return err
 		}
 	}
-	enrolled, err := authority.Enroll(planned.directory, planned.enrollment)
-	if err != nil {
-		return err
+	if planned.enrolled != nil {
+		return nil
 	}
-	for _, push := range pushes {
+	// The key is written to this file after its name is registered, and so finds its space reserved.
+	return vfs.WriteFileAtomic(vfs.OS, filepath.Join(planned.directory, identity.FileName+vfs.TemporarySuffix), make([]byte, reservedKeyBytes), 0o600)
+}
+
+// createNode enrolls a node after [prepareNode].
+func createNode(authority *identity.Fleet, planned *plannedNode) (err error) {
+	enrolled := planned.enrolled
+	if enrolled == nil {
+		if enrolled, err = authority.Enroll(planned.directory, planned.enrollment); err != nil {
+			return err
+		}
+	}
+	nodePushes := desired.Store{FS: vfs.OS, Directory: planned.directory}
+	for _, push := range planned.pushes {
 		if err := nodePushes.SignPush(push, &enrolled.Certificate, authority); err != nil {
 			return fmt.Errorf("sign push %s for %q (the name is now registered; retry with --replace): %w", push.ID, enrolled.Name, err)
 		}
