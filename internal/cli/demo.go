@@ -2,10 +2,14 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +43,7 @@ only read. Nothing is left on disk unless --output-directory is given.`,
 					return err
 				}
 			}
+			defer cancelOnLostOutput(command)()
 			options.Scenario = demo.NewScenario(files)
 			if options.KeepDelivered = options.OutputDirectory != ""; !options.KeepDelivered {
 				if options.OutputDirectory, err = os.MkdirTemp("", "courier-demo-"); err != nil {
@@ -55,6 +60,40 @@ only read. Nothing is left on disk unless --output-directory is given.`,
 	command.Flags().StringVar(&options.OutputDirectory, "output-directory", "", "keep the nodes and the delivered files in this empty or new `DIR`")
 	addEmulatedNodeFlags(command, &options)
 	return command
+}
+
+// cancelOnLostOutput makes a closed terminal or output pipe cancel the context of command instead of killing
+// the process, until stop is called.
+func cancelOnLostOutput(command *cobra.Command) (stop func()) {
+	ctx, cancel := context.WithCancel(command.Context())
+	stopHangups := func() {}
+	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
+		ctx, stopHangups = signal.NotifyContext(ctx, syscall.SIGHUP)
+	}
+	// SIGPIPE itself cancels nothing, because a write to a closed socket also raises it.
+	brokenPipes := make(chan os.Signal, 1)
+	signal.Notify(brokenPipes, syscall.SIGPIPE)
+	command.SetContext(ctx)
+	command.SetOut(cancelingWriter{command.OutOrStdout(), cancel})
+	return func() {
+		signal.Stop(brokenPipes)
+		stopHangups()
+		cancel()
+	}
+}
+
+// cancelingWriter calls cancel when a write fails.
+type cancelingWriter struct {
+	output io.Writer
+	cancel func()
+}
+
+func (w cancelingWriter) Write(data []byte) (int, error) {
+	byteCount, err := w.output.Write(data)
+	if err != nil {
+		w.cancel()
+	}
+	return byteCount, err
 }
 
 // listDemoFiles returns the regular files under directory, and reports what else is there.
