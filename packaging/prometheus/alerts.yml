@@ -46,7 +46,10 @@ groups:
         annotations: {summary: "Relays are not keeping up with {{ $labels.node }}."}
 
       - alert: CourierAcksLag
-        expr: courier_base_news_age_seconds - courier_report_age_seconds > 5 * 86400
+        # A station that has never heard from the base has no such age, so that of its oldest file counts.
+        expr: >
+          (courier_base_news_age_seconds or courier_oldest_pending_age_seconds{role="station"})
+          - courier_report_age_seconds > 5 * 86400
         labels: {severity: warning}
         annotations: {summary: "Acks take over 5 days to reach {{ $labels.node }}."}
 

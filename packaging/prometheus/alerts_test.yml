@@ -35,3 +35,14 @@ tests:
         eval_time: 13h
         exp_samples:
           - {labels: '{node="bad"}', value: 9}
+
+  - interval: 1m
+    input_series:
+      - {series: 'courier_report_age_seconds{node="bad", role="station"}', values: 100000x5}
+      - {series: 'courier_oldest_pending_age_seconds{node="bad", role="station"}', values: 550000x5}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CourierAcksLag
+        exp_alerts:
+          - exp_labels: {severity: warning, node: bad, role: station}
+            exp_annotations: {summary: "Acks take over 5 days to reach bad."}
