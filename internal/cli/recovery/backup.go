@@ -9,6 +9,7 @@ import (
 
 	"courier/internal/base"
 	"courier/internal/config"
+	"courier/internal/daemon"
 	"courier/internal/fleet"
 	"courier/internal/identity"
 	"courier/internal/node/lineage"
@@ -21,12 +22,29 @@ func (r *recovery) prepareRestoredStore(nodeRole fleet.Role, settings config.Con
 	var lineageDirectories []string
 	switch nodeRole {
 	case fleet.RoleBase:
+		unlock, err := daemon.LockWorkDirectory(r.Directory, settings)
+		if err != nil {
+			return err
+		}
+		defer unlock()
 		lineageDirectories = base.BuildLayout(r.Directory, settings).ListHistoryDirectories()
 	case fleet.RoleStation:
 		lineageDirectories = []string{role.LocateStore(r.Directory, nodeRole)}
 	}
+	// On FAT, as in a disk image, nothing distinguishes a copy from its original.
+	isRestored := r.IsDiskImage || slices.ContainsFunc(lineageDirectories, isOnFAT)
+	watchedPaths := listInnerWatches(r.Directory, settings.Watches)
+	hasSources := nodeRole == fleet.RoleStation && len(watchedPaths) > 0
+	if hasSources {
+		if isCopy := lineage.IsCopy(vfs.OS, lineageDirectories[0]); isCopy || isRestored {
+			if err := r.salvageSources(watchedPaths, isCopy); err != nil {
+				return err
+			}
+			isRestored = true // The new lineage is no copy, so a repeated command leaves the sources alone.
+		}
+	}
 	for _, directory := range lineageDirectories {
-		if r.IsDiskImage && pathExists(directory) {
+		if isRestored && pathExists(directory) {
 			if err := lineage.CreateRestored(vfs.OS, directory); err != nil {
 				return err
 			}
@@ -42,7 +60,7 @@ func (r *recovery) prepareRestoredStore(nodeRole fleet.Role, settings config.Con
 		r.printLine("found", "the store is a backup, a copy or a replacement; the fleet tells it what it lacks")
 	}
 	switch {
-	case r.SalvageDirectory == "":
+	case r.SalvageDirectory == "" || hasSources:
 		return nil
 	case nodeRole != fleet.RoleBase:
 		return fmt.Errorf("--salvage applies to the base, and %q is a %s", r.Directory, nodeRole)
@@ -67,7 +85,7 @@ func (r *recovery) salvageDirectories(settings config.Config, hasRun bool) error
 	var moves []move
 	destinations := base.BuildLayout(r.Directory, settings).ListAckedDirectories()
 	for index, source := range base.BuildLayout(r.SalvageDirectory, settings).ListAckedDirectories() {
-		if source != destinations[index] && pathExists(source) {
+		if pathExists(source) && source != destinations[index] && !isSameFile(source, destinations[index]) {
 			moves = append(moves, move{source, destinations[index]})
 			r.printLine("found", "%s has survived", source)
 		}

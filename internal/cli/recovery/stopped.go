@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/base"
 	"courier/internal/clock"
 	"courier/internal/config"
 	"courier/internal/daemon"
@@ -30,6 +31,16 @@ var lossesByRole = map[fleet.Role]string{
 	fleet.RoleBase:    "the delivered files on that disk that no uplink had taken, unless their station still has them",
 }
 
+// checkFleetOfRunningNode returns [ErrUnfinished] if the node's key is not of the fleet of r.Authority.
+func (r *recovery) checkFleetOfRunningNode() error {
+	if self, err := identity.Load(r.Directory); err == nil && r.isOfAnotherFleet(self) {
+		r.printLine("found", "the key of %s belongs to fleet %s, and --fleet is %s", self.Name, self.GetFleetFingerprint(), r.Authority.GetFingerprint())
+		r.deferWork("if the fleet has moved to those keys, stop the node and repeat this command")
+		return ErrUnfinished
+	}
+	return nil
+}
+
 // recoverStoppedNode makes the node ready to start.
 func (r *recovery) recoverStoppedNode() error {
 	// A node that is still opening its store holds the lock and serves no request.
@@ -43,6 +54,9 @@ func (r *recovery) recoverStoppedNode() error {
 		return err
 	}
 	r.printLine("node", "%s (%s) is stopped", self.Name, self.Role)
+	if err := r.restrictModes(); err != nil {
+		return err
+	}
 	settings, err := config.Load(r.Directory)
 	if errors.Is(err, fs.ErrPermission) {
 		return err
@@ -55,6 +69,15 @@ func (r *recovery) recoverStoppedNode() error {
 	if err := r.prepareRestoredStore(self.Role, settings); err != nil {
 		return err
 	}
+	if self.Role == fleet.RoleBase { // The overlay of a dry run hides the mounts.
+		if err := base.BuildLayout(r.Directory, settings).CheckOutput(vfs.OS); errors.Is(err, fs.ErrPermission) {
+			return err
+		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			r.printLine("found", "the base cannot start: %v", err)
+			r.deferWork("correct the mounts or %s, and repeat this command", config.FileName)
+			return ErrUnfinished
+		}
+	}
 	if err := r.recoverStore(self.Role, settings); err != nil {
 		return err
 	}
@@ -66,6 +89,9 @@ func (r *recovery) recoverIdentity() (*identity.Identity, error) {
 	self, err := identity.Load(r.Directory)
 	name := r.Name
 	switch {
+	case err == nil && r.isOfAnotherFleet(self):
+		r.printLine("found", "the key of %s belongs to fleet %s, and --fleet is %s", self.Name, self.GetFleetFingerprint(), r.Authority.GetFingerprint())
+		name = self.Name
 	case err == nil && r.isSuperseded(self):
 		r.printLine("found", "the fleet directory has a newer key for %s, so the fleet will refuse this one", self.Name)
 		name = self.Name
@@ -80,9 +106,14 @@ func (r *recovery) recoverIdentity() (*identity.Identity, error) {
 	return identity.Load(r.Directory)
 }
 
+// isOfAnotherFleet reports a key that predates a move to the fleet of r.Authority, or a wrong r.Authority.
+func (r *recovery) isOfAnotherFleet(self *identity.Identity) bool {
+	return r.Authority != nil && r.Authority.GetFingerprint() != self.GetFleetFingerprint()
+}
+
 // isSuperseded cannot detect a revocation, which only a contact reveals.
 func (r *recovery) isSuperseded(self *identity.Identity) bool {
-	if r.Authority == nil || r.Authority.GetFingerprint() != self.GetFleetFingerprint() {
+	if r.Authority == nil {
 		return false
 	}
 	certificates, err := r.Authority.ListCertificates(self.Name)
@@ -116,8 +147,17 @@ func (r *recovery) replaceKey(name string) error {
 		"If the key was stolen, run 'courier revoke' first.", name, newest.Role) {
 		return ErrUnfinished
 	}
-	path := filepath.Join(r.Directory, identity.FileName)
-	if _, err := identity.Load(r.Directory); err != nil && pathExists(path) {
+	var obsoletePaths []string
+	keyPath := filepath.Join(r.Directory, identity.FileName)
+	if self, err := identity.Load(r.Directory); err != nil {
+		obsoletePaths = []string{keyPath}
+	} else if r.isOfAnotherFleet(self) { // The key moves last, so that a repeated command still finds it after an error.
+		obsoletePaths = []string{filepath.Join(r.Directory, daemon.StoreDirectoryName, "gossip"), keyPath}
+	}
+	for _, path := range obsoletePaths {
+		if !pathExists(path) {
+			continue
+		}
 		if err := r.movePath(path, path+"."+formatReplacedName()); err != nil {
 			return err
 		}
