@@ -73,7 +73,7 @@ Exit codes: 0 a stopped node can start or a running node needs nothing more,
 	flags.StringVar(&options.Name, "name", "", "with --fleet, the `NAME` of a node that has lost its key")
 	flags.StringSliceVar(&approvedSteps, "approve", nil, "take these comma-separated `STEPS` without asking")
 	flags.BoolVar(&options.IsDiskImage, "disk-image", false, "mark the store as restored, which a node cannot detect in a disk image")
-	flags.StringVar(&options.SalvageDirectory, "salvage", "", "take the delivered files and their log from the base's previous node `DIRECTORY`")
+	flags.StringVar(&options.SalvageDirectory, "salvage", "", "take the base's delivered files and their log, or a station's watched subdirectories, from the previous node `DIRECTORY`")
 	flags.Var((*timeValue)(&options.Since), "since", "at the base, verify only files accepted at or after this date, time or age")
 	flags.BoolVar(&options.IgnoresMissing, "ignore-missing", false, "at the base, assume that an uplink has moved the missing files")
 	return command

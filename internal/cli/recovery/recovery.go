@@ -89,6 +89,9 @@ func Run(ctx context.Context, options Options) error {
 	} else if err != nil {
 		return err
 	}
+	if err := r.checkFleetOfRunningNode(); err != nil {
+		return err
+	}
 	return r.recoverRunningNode(ctx)
 }
 
