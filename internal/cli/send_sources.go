@@ -136,6 +136,10 @@ func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, speci
 		if err != nil {
 			l.excludePath(path, fleet.FileFailed, err.Error())
 		}
+		if config.IsNodeDirectory(entries) {
+			l.excludePath(path, specialState, "a node directory or a copy of one")
+			return
+		}
 		for _, entry := range entries {
 			l.addTree(ctx, filepath.Join(sourcePath, entry.Name()), filepath.Join(path, entry.Name()), fleet.FileSkipped)
 		}

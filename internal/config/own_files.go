@@ -104,3 +104,11 @@ func (s *storeDirectory) ownsSubdirectory(fileSystem vfs.FS, subdirectory fs.Fil
 		return err == nil && vfs.IsSameFile(info, subdirectory)
 	}), err
 }
+
+// IsNodeDirectory reports whether entries are those of a node directory or of a copy of one, which has a private key.
+func IsNodeDirectory(entries []fs.DirEntry) bool {
+	hasEntry := func(name string) bool {
+		return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == name })
+	}
+	return hasEntry("identity.pem") && (hasEntry(FileName) || hasEntry("store"))
+}

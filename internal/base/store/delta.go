@@ -182,6 +182,9 @@ func (a *deltaAssembly) spliceVersion(known io.ReaderAt, isBasis bool) error {
 		a.file.basisBytes = a.countAddedBytes()
 	}
 	if isBasis && a.mustAssembleInPlace() {
+		if a.chain.isPinned && a.isRewrite() && !a.isApplied() { // There is no room for a fork, so the basis is abandoned.
+			return errUnusable
+		}
 		return a.assembleInPlace()
 	}
 	if err := a.store.assembleFile(a.file); err != nil {
@@ -272,8 +275,14 @@ func (a *deltaAssembly) applyChange(next basis.State, changed *manifest.Delta, c
 	})
 }
 
+// isRewrite reports whether the file may be other content than an edit of the basis. Stations up to release 0.3.0 send
+// such increments of a database every 45 s, which is too often to fork the basis.
+func (a *deltaAssembly) isRewrite() bool {
+	return 4*a.delta.CountReferencedBytes() < a.delta.KnownBytes || !a.file.isIncrement() && a.delta.IsRewrite()
+}
+
 // forkBasis copies the basis to a chain of its own, unless the file is built from it, in two cases. It may have
-// acked bytes that the file lacks, because a restored station can continue a chain from an earlier delta. Or the
+// acked bytes that the file lacks, after a rewrite or if a restored station continues from an earlier delta. Or the
 // file may have overtaken protected deltas that refer to it, as a replacement can.
 func (a *deltaAssembly) forkBasis() error {
 	chains, state := a.store.chains, a.chain.basis.GetState()
@@ -288,7 +297,7 @@ func (a *deltaAssembly) forkBasis() error {
 	// A version without an ack may arrive again, and then needs its own content.
 	isAcked := !state.Entry.ID.IsFile() || a.store.history.Contains(state.Entry.ID) || a.store.options.Restore.ListDelivered().Contains(state.Entry.ID)
 	mayHaveDependents := (!isInOrder || !isAcked) && !state.IsShared && a.isGuaranteed() && chains.getView(forkID).entry.SizeBytes == 0
-	if !mayHaveDependents && (!isPinned || isInOrder && 4*a.delta.CountReferencedBytes() >= a.delta.KnownBytes ||
+	if !mayHaveDependents && (!isPinned || isInOrder && !a.isRewrite() ||
 		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().path)) {
 		return nil
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"path/filepath"
+	"slices"
 
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -54,7 +55,7 @@ func (t *chainTable) updateLink(entry *history.Entry) {
 	defer t.treeMutex.Unlock()
 	newest, view := t.findNewestChain(entry.PathKey())
 	if view.isPinned {
-		if latest, _ := t.store.history.GetLatest(entry.PathKey()); latest != nil && !t.store.isNewer(&view.entry, latest) {
+		if latest, _ := t.store.history.GetLatest(entry.PathKey()); latest != nil && t.isOvertaken(&view.entry, latest) {
 			newest = nil
 		}
 	}
@@ -77,6 +78,14 @@ func (t *chainTable) updateLink(entry *history.Entry) {
 			}
 		})
 	}
+}
+
+// isOvertaken reports whether latest is newer than increment, or was accepted again since, as after a revert.
+func (t *chainTable) isOvertaken(increment, latest *history.Entry) bool {
+	copies, _ := t.store.history.ListCopies(latest.ContentKey()) // After an error the file stays growing.
+	return !t.store.isNewer(increment, latest) || slices.ContainsFunc(copies, func(entry *history.Entry) bool {
+		return entry.Outcome == history.Duplicate && !entry.IsResend() && t.store.isNewer(entry, increment)
+	})
 }
 
 // hideChain removes the link of c, which is locked, until unlockChain.

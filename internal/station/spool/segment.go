@@ -11,6 +11,7 @@ import (
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"courier/internal/format/piece"
 )
@@ -22,13 +23,14 @@ const (
 	pagesPerParityPage = 16
 	maxDataPageCount   = 960 // the largest count whose checksums fit in one page
 	checksumBytes      = 4
+	sectorBytes        = 512
 
 	// SegmentDataBytes is the content of a full segment.
 	SegmentDataBytes = maxDataPageCount * PageBytes
 	segmentBytes     = SegmentDataBytes + SegmentDataBytes/pagesPerParityPage + PageBytes
 
-	// The last of several segments is a whole number of rows, and has a row of parity like a full one. Its file
-	// ends with markerBytes zeros, so that the size alone still gives the layout.
+	// A file of several segments has only full ones, so that each has maxColumnCount columns. No release has written
+	// the files that end with markerBytes zeros, whose short last segment has that many too. They are only read.
 	maxColumnCount = maxDataPageCount / pagesPerParityPage
 	rowBytes       = maxColumnCount * PageBytes
 	markerBytes    = 8
@@ -48,8 +50,8 @@ var (
 
 // EstimateFileBytes returns an upper bound of the disk space that contentBytes take.
 func EstimateFileBytes(contentBytes int64) int64 {
-	if contentBytes > SegmentDataBytes-4*PageBytes { // the padding and the parity of the last segment
-		return contentBytes + contentBytes/(pagesPerParityPage-1) + 2*rowBytes
+	if contentBytes > SegmentDataBytes-4*PageBytes { // A file system without holes allocates the padding of the last segment.
+		return ((contentBytes+rowBytes)/SegmentDataBytes + 1) * segmentBytes
 	}
 	return contentBytes + contentBytes/(pagesPerParityPage-1) + 4*PageBytes
 }
@@ -121,31 +123,64 @@ func (s segment) listColumn(column, columnCount int) []int {
 // repairPages rebuilds what parity can. It returns the indexes of the pages that it changed, and of
 // those that remain damaged.
 func (s segment) repairPages(columnCount int) (repaired, damaged []int) {
-	// Without checksums, a column is intact if it agrees with its parity. An erased region agrees too.
-	pages := s[:len(s)-PageBytes]
-	canTrustParity := !s.isTableIntact() && !bytes.Equal(pages[1:], pages[:len(pages)-1])
+	hasChecksums := s.isTableIntact()
 	for column := range columnCount {
 		var syndrome [PageBytes]byte
 		var failed []int
-		for _, index := range s.listColumn(column, columnCount) {
+		indexes := s.listColumn(column, columnCount)
+		for _, index := range indexes {
 			subtle.XORBytes(syndrome[:], syndrome[:], s.getPage(index))
 			if !matchChecksum(s.getPage(index), s.getTable()[index*checksumBytes:]) {
 				failed = append(failed, index)
 			}
 		}
-		if len(failed) > 1 && (!canTrustParity || syndrome != [PageBytes]byte{}) {
+		switch {
+		case len(failed) == 0:
+		case hasChecksums && s.restorePages(failed, syndrome[:]):
+			repaired = append(repaired, failed...)
+		// Without checksums, a column is intact if it agrees with its parity. An erased one agrees too.
+		case !hasChecksums && (len(failed) == 1 || syndrome == [PageBytes]byte{} && !s.isErased(indexes)):
+			for _, index := range failed {
+				subtle.XORBytes(s.getPage(index), s.getPage(index), syndrome[:])
+				s.updateChecksum(index)
+			}
+			repaired = append(repaired, failed...)
+		default:
 			damaged = append(damaged, failed...)
-			continue
 		}
-		for _, index := range failed {
-			subtle.XORBytes(s.getPage(index), s.getPage(index), syndrome[:])
-			s.updateChecksum(index)
-		}
-		repaired = append(repaired, failed...)
 	}
 	if len(repaired) > 0 {
 		s.updateTableChecksum()
 		repaired = append(repaired, s.getTableIndex())
 	}
 	return repaired, damaged
+}
+
+// restorePages applies syndrome to the failed pages of one column if they then match their checksums. There may be two
+// if one burst has hit the end of the first and the start of the second.
+func (s segment) restorePages(failed []int, syndrome []byte) bool {
+	if len(failed) > 2 {
+		return false
+	}
+	first, last := s.getPage(failed[0]), s.getPage(failed[len(failed)-1])
+	isMismatch := func(index int) bool { return !matchChecksum(s.getPage(index), s.getTable()[index*checksumBytes:]) }
+	applySyndrome := func(splitOffset int) {
+		subtle.XORBytes(first[splitOffset:], first[splitOffset:], syndrome[splitOffset:])
+		subtle.XORBytes(last[:splitOffset], last[:splitOffset], syndrome[:splitOffset])
+	}
+	for splitOffset := sectorBytes; splitOffset < PageBytes; splitOffset += sectorBytes {
+		applySyndrome(splitOffset)
+		if !slices.ContainsFunc(failed, isMismatch) {
+			return true
+		}
+		applySyndrome(splitOffset) // The second XOR reverts the first.
+	}
+	return false
+}
+
+// isErased reports whether the pages at indexes all have one pattern of up to a sector.
+func (s segment) isErased(indexes []int) bool {
+	first := s.getPage(indexes[0])
+	return bytes.Equal(first[sectorBytes:], first[:PageBytes-sectorBytes]) &&
+		!slices.ContainsFunc(indexes, func(index int) bool { return !bytes.Equal(s.getPage(index), first) })
 }

@@ -31,8 +31,10 @@ type Writer struct {
 
 	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
-	writes       *errgroup.Group
-	writeContext context.Context // cancelled by the first failed write
+	// The content from holeStart to holeEnd is whole pages of padding, which are not written.
+	holeStart, holeEnd int64
+	writes             *errgroup.Group
+	writeContext       context.Context // cancelled by the first failed write
 }
 
 // Create starts a spool file under a temporary name. It appears at path only when it is complete.
@@ -89,14 +91,18 @@ func (w *Writer) flushSegment() {
 	segmentIndex := (w.contentBytes - 1) / SegmentDataBytes
 	data := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes]
 	w.buffer = nil
-	columnCount := maxColumnCount
-	if segmentIndex == 0 {
-		columnCount = countColumns(len(data) / PageBytes)
+	contentOffset := segmentIndex * SegmentDataBytes
+	holeStart, holeEnd := max(w.holeStart-contentOffset, 0), min(w.holeEnd-contentOffset, int64(len(data)))
+	if holeStart >= holeEnd {
+		holeStart, holeEnd = 0, 0
 	}
-	w.writes.Go(func() error {
-		_, err := w.file.WriteBulkAt(sealSegment(data, columnCount), segmentIndex*segmentBytes)
-		if err == nil && segmentIndex > 0 && len(data) < SegmentDataBytes {
-			_, err = w.file.WriteAt(make([]byte, markerBytes), segmentIndex*segmentBytes+int64(len(data))+rowBytes+PageBytes)
+	w.writes.Go(func() (err error) {
+		sealed := sealSegment(data, countColumns(len(data)/PageBytes))
+		if holeStart > 0 {
+			_, err = w.file.WriteBulkAt(sealed[:holeStart], segmentIndex*segmentBytes)
+		}
+		if err == nil {
+			_, err = w.file.WriteBulkAt(sealed[holeEnd:], segmentIndex*segmentBytes+holeEnd)
 		}
 		releaseSegment(data)
 		return err
@@ -113,9 +119,16 @@ func releaseSegment(data []byte) {
 func (w *Writer) Commit(directory []byte) error {
 	totalBytes, unitBytes := w.contentBytes+int64(len(directory))+trailerBytes, int64(PageBytes)
 	if totalBytes > SegmentDataBytes {
-		unitBytes = rowBytes
+		unitBytes = SegmentDataBytes
 	}
-	w.Append(make([]byte, (unitBytes-totalBytes%unitBytes)%unitBytes))
+	paddingEnd := w.contentBytes + (unitBytes-totalBytes%unitBytes)%unitBytes
+	w.holeStart, w.holeEnd = (w.contentBytes+PageBytes-1)&^(PageBytes-1), paddingEnd&^(PageBytes-1)
+	for w.contentBytes < paddingEnd {
+		free := w.getFreeSpace()
+		padding := free[:min(int64(len(free)), paddingEnd-w.contentBytes)]
+		clear(padding)
+		w.advanceOffset(len(padding))
+	}
 	w.Append(directory)
 	trailer := wire.AppendUint32(wire.AppendUint32(nil, uint32(len(directory))), uint32(formatVersion))
 	w.Append(append(trailer, trailerMagic...))

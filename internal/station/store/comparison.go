@@ -94,6 +94,31 @@ func (c *comparison) finishBlock() {
 	c.digest.Reset()
 }
 
+// countOldDataBytes returns the size of the old blocks that are not all zeros, and of those among them that have changed.
+func (c *comparison) countOldDataBytes() (dataBytes, changedBytes int64) {
+	var zeros []byte
+	var zeroHash uint64
+	matches := c.matches
+	for index, offset := 0, int64(0); offset < c.old.sizeBytes; index++ {
+		blockBytes := min(getBlockBytes(offset), c.old.sizeBytes-offset)
+		if int64(len(zeros)) != blockBytes {
+			zeros = slices.Grow(zeros[:0], int(blockBytes))[:blockBytes]
+			zeroHash = xxhash.Sum64(zeros)
+		}
+		for len(matches) > 0 && matches[0].End <= offset {
+			matches = matches[1:]
+		}
+		if index >= len(c.old.hashes) || c.old.hashes[index] != zeroHash {
+			dataBytes += blockBytes
+			if len(matches) == 0 || matches[0].Start > offset {
+				changedBytes += blockBytes
+			}
+		}
+		offset += blockBytes
+	}
+	return dataBytes, changedBytes
+}
+
 // describeChanges sets the fields of delta that turn the old content into the current one. If there are
 // too many patches, it gives up the shortest matches.
 func (c *comparison) describeChanges(delta *manifest.Delta) {

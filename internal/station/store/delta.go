@@ -222,7 +222,7 @@ func (s *Station) compareInput(a *acceptance, previous *tip, delta *manifest.Del
 	c.finishBlock()
 	c.describeChanges(delta)
 	switch referencedBytes := delta.CountReferencedBytes(); {
-	case !previous.isContinuedBy(vfs.GetStamp(a.info).Inode, referencedBytes):
+	case !previous.isContinuedBy(vfs.GetStamp(a.info).Inode, c, delta):
 		err = errUnrelated
 	case referencedBytes == a.info.Size():
 		err = a.describeUnchanged(delta)

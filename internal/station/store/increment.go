@@ -61,6 +61,12 @@ func (t *growingTable) setFile(tipName string, file growingFile) {
 	}
 }
 
+func (t *growingTable) getFile(tipName string) growingFile {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.byTipName[tipName]
+}
+
 func (t *growingTable) findTipName(inode uint64) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

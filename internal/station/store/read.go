@@ -1,6 +1,8 @@
 package store
 
 import (
+	"fmt"
+
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/spool"
@@ -36,7 +38,11 @@ func (r *sourceReader) readManifest() (*manifest.Manifest, error) {
 	if err != nil {
 		return nil, r.station.handleReadError(r.source, err)
 	}
-	return manifest.Decode(encoded)
+	decoded, err := manifest.Decode(encoded)
+	if err != nil {
+		return nil, r.station.handleReadError(r.source, fmt.Errorf("the manifest is %w: %w", spool.ErrDamaged, err))
+	}
+	return decoded, nil
 }
 
 // acquireScratch returns length bytes, with the extra capacity that reading a spool needs.

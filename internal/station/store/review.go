@@ -51,7 +51,9 @@ type Review struct {
 // ReviewDeltas replaces the versions whose deltas are unusable, and lists what should no longer travel.
 // Calls must not overlap.
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
+	hasLostVersions := s.restoreOlderVersions(ctx)
 	review := s.replaceUnusable(ctx, news)
+	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions
 	review.Expired = s.SelectExpirable(review.Expired, news)
 	return review
 }

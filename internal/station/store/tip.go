@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -35,13 +36,50 @@ type tip struct {
 	restartCount int
 }
 
-// isContinuedBy reports whether a source that has equalBytes of the content of t is an edit of that. Patches
-// overwrite the base's only copy of an increment, so another file that has taken the path must start a new chain.
-func (t *tip) isContinuedBy(inode uint64, equalBytes int64) bool {
-	if !t.id.IsFile() && inode != t.inode {
-		return t.sizeBytes-equalBytes <= min(pageBytes, t.sizeBytes/8)
+// isContinuedBy reports whether a source that differs from the content of t as c has found may travel as delta. Patches
+// overwrite the base's only copy of an increment, so they may change no more than a header and a trailer, unless the
+// base copies it first. Zeros count for nothing, because preallocated files have them in common.
+func (t *tip) isContinuedBy(inode uint64, c *comparison, delta *manifest.Delta) bool {
+	if 4*delta.CountReferencedBytes() < t.sizeBytes {
+		return false
 	}
-	return 4*equalBytes >= t.sizeBytes
+	if t.id.IsFile() || inode == t.inode && delta.Kind == manifest.DeltaVersion && delta.IsRewrite() {
+		return true
+	}
+	dataBytes, changedBytes := c.countOldDataBytes()
+	if inode != t.inode {
+		return changedBytes <= min(pageBytes, dataBytes/8)
+	}
+	return changedBytes <= min(pageBytes+2*getBlockBytes(t.sizeBytes), max(dataBytes/8, headBlockBytes))
+}
+
+// EndTruncatedChain makes the next content of request.Path start a new chain if the source is shorter than its newest
+// increment, so that the base keeps that increment's bytes however similar the new ones are. Unless hasShrunk, it
+// considers only the increments of this run, which needs no I/O.
+func (s *Station) EndTruncatedChain(ctx context.Context, request Request, stamp vfs.Stamp, hasShrunk bool) error {
+	name := getTipName(request.Path)
+	if !hasShrunk && s.growing.getFile(name).sizeBytes <= stamp.SizeBytes || s.readTip(name) == nil {
+		return nil
+	}
+	unlockPath, err := s.lockPath(ctx, request.Path)
+	if err != nil {
+		return err
+	}
+	defer unlockPath()
+	t := s.readTip(name)
+	info, err := request.FS.Stat(request.SourcePath) // An increment may be newer than stamp.
+	if err != nil || t == nil || t.id.IsFile() || t.inode != vfs.GetStamp(info).Inode || t.sizeBytes <= info.Size() {
+		return err
+	}
+	t.sizeBytes, t.inode, t.restartCount = 0, 0, 0
+	s.growing.setFile(name, growingFile{})
+	return s.writeTip(s.getTipPath(name), t)
+}
+
+// HasLaterIncrement reports whether the path of version has had an increment since.
+func (s *Station) HasLaterIncrement(version *File) bool {
+	t := s.readTip(getTipName(version.Path))
+	return t != nil && !t.id.IsFile() && t.version > version.Version
 }
 
 func appendTip(b []byte, t *tip) []byte {

@@ -249,3 +249,13 @@ func TestUnmountedDirectoryIsReportedUntilItHasNewData(t *testing.T) {
 	f.advanceMinutes(1)
 	requireNoError(t, f.GetSummary().Err)
 }
+
+func TestCopyOfANodeDirectoryIsNotWatched(t *testing.T) {
+	f := newFixture(t, "")
+	for _, name := range []string{"identity.pem", "courier.toml", "store/station/spool/1.spool"} {
+		f.writeFile("node.damaged/"+name, "secret")
+	}
+	f.writeFile("instrument/identity.pem", "x")
+	f.advanceMinutes(2)
+	f.requireAccepted(1)
+}

@@ -73,3 +73,8 @@ func TestMappedWriteOnTmpfsIsAccepted(t *testing.T) {
 		t.Error("the newest version lacks the mapped write")
 	}
 }
+
+func (f *fixture) EndTruncatedChain(context.Context, stationstore.Request, vfs.Stamp, bool) error {
+	return nil
+}
+func (f *fixture) HasLaterIncrement(*stationstore.File) bool { return false }

@@ -43,6 +43,9 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
 		s.sampleCount++
 		o.sample, o.change = s.sampleFile(tracked, o.stamp)
+		if err := s.options.Station.EndTruncatedChain(s.ctx, s.newRequest(relativePath), o.stamp, o.stamp.SizeBytes < tracked.sizeBytes); err != nil && s.ctx.Err() == nil {
+			s.options.Logger.Warn("cannot record the truncation of a growing file", "path", s.getSourcePath(relativePath), "error", err)
+		}
 	}
 
 	s.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/config"
 	"courier/internal/fleet"
 	stationstore "courier/internal/station/store"
 	"courier/internal/storage/vfs"
@@ -109,6 +110,13 @@ func (s *scan) scanDirectory(d directory) error {
 	}
 	previousChangeCount := s.changeCount
 	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
+	if config.IsNodeDirectory(entries) {
+		if d.relativePath == "" {
+			return fmt.Errorf("%s is a node directory or a copy of one, and has a private key", s.options.Directory)
+		}
+		s.markSkipped(d.relativePath, fleet.FileIgnored, "a node directory or a copy of one")
+		return nil
+	}
 	for batch := range slices.Chunk(entries, statBatchLength) {
 		if err := cmp.Or(s.scanBatch(d, batch), s.ctx.Err()); err != nil {
 			return err

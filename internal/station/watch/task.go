@@ -182,6 +182,10 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
 	isSame = isSame && (!t.file.isWaiting() || !request.PrecedesRestore(latest.GetPosition()))
+	if isSame && t.file.isWaiting() && t.options.Station.HasLaterIncrement(latest) { // Only a new version ends the base's growing file.
+		isSame = false
+		request.PrecedesRestore = func(manifest.FileID) bool { return true }
+	}
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
 	if isSame {
 		t.version = latest
