@@ -89,10 +89,17 @@ func mayArrive(s *scheduler.Scheduler, payload manifest.Header) bool {
 }
 
 // hasFullHolder implements [store.News.HasFullHolder].
-func hasFullHolder(s *scheduler.Scheduler, payload manifest.Header) bool {
+func hasFullHolder(s *scheduler.Scheduler, payload manifest.Header, freedBytes int64) bool {
 	return slices.ContainsFunc(s.ListPublishedHolders(payload.ID), func(holder scheduler.Holder) bool {
 		profile := s.Ledger().GetProfile(holder.ID)
-		return profile != nil && !s.IsMissing(holder.ID) && s.EstimateFreeBytes(holder.ID) < estimateNeededBytes(payload, profile.Usage.QuotaBytes)
+		if profile == nil || s.IsMissing(holder.ID) {
+			return false
+		}
+		slackBytes, neededBytes := profile.Usage.QuotaBytes, estimateNeededBytes(payload, profile.Usage.QuotaBytes)
+		if neededBytes <= slackBytes { // A larger payload crosses the relay in portions.
+			slackBytes -= neededBytes
+		}
+		return s.EstimateFreeBytes(holder.ID) < neededBytes && freedBytes >= slackBytes/blockingShareDivisor
 	})
 }
 

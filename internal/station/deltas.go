@@ -20,8 +20,6 @@ const (
 	// reviewPauseFactor keeps the reviews of many deltas to 2% of one core.
 	reviewPauseFactor = 50
 	maxReviewInterval = 10 * time.Second
-	// unknownPartLifetime is the time after a restore in which the parts of the earlier store can still arrive.
-	unknownPartLifetime = 30 * 24 * time.Hour
 )
 
 func (s *Service) isConnected() (isConnected bool) {
@@ -51,8 +49,6 @@ type deltaReview struct {
 	mutex       sync.Mutex
 	revisions   revisions
 	hasWorkLeft bool
-	// orphanSearchAt belongs to listOrphanedParts.
-	orphanSearchAt time.Time
 	// givenUp belongs to giveUpUnknownFiles.
 	givenUp      custody.IDSet
 	givenUpMutex sync.Mutex
@@ -82,8 +78,8 @@ func (s *Service) runDeltaReviews(ctx context.Context) {
 func (s *Service) reviewDeltas(ctx context.Context) {
 	s.review.mutex.Lock()
 	defer s.review.mutex.Unlock()
-	expired, current := s.listOrphanedParts(), s.getRevisions()
-	if current != s.review.revisions || s.review.hasWorkLeft {
+	var expired []manifest.FileID
+	if current := s.getRevisions(); current != s.review.revisions || s.review.hasWorkLeft {
 		news, reported := s.collectNews()
 		var support recodingSupport
 		s.Node.WithState(func(state *node.State) { support = getRecodingSupport(state) })
@@ -93,7 +89,7 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 			review.Expired = append(review.Expired, reissue.Expired...)
 			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft
 		}
-		expired = slices.Concat(expired, review.Expired, s.selectOrphanedParts(reported))
+		expired = slices.Concat(review.Expired, s.selectOrphanedParts(reported))
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}
 	if len(expired) == 0 {
@@ -119,7 +115,12 @@ func (s *Service) collectNews() (news store.News, reported []manifest.FileID) {
 	news.IsProtected = s.bindScheduler((*scheduler.Scheduler).IsProtected)
 	news.CanArrive = s.bindScheduler(canArrive)
 	news.MayArrive = s.bindScheduler(mayArrive)
-	news.HasFullHolder = s.bindScheduler(hasFullHolder)
+	news.HasFullHolder = func(payload manifest.Header, freedBytes int64) (isFull bool) {
+		s.Node.WithState(func(state *node.State) { isFull = hasFullHolder(state.Scheduler, payload, freedBytes) })
+		return isFull
+	}
+	hasLostVersions := sync.OnceValue(func() bool { return s.Node.IsCatchingUp() || len(s.listCompleteUnknownVersions()) > 0 })
+	news.MayHaveLostSuccessor = func(id manifest.FileID) bool { return id.Epoch != s.Node.Epoch && hasLostVersions() }
 	return news, reported
 }
 
@@ -148,19 +149,6 @@ func listFleetExpiries(ledger *custody.Ledger) (files custody.IDSet) {
 		}
 	}
 	return files
-}
-
-// listOrphanedParts returns the parts of an earlier store that have long failed to arrive, unless one of its files may need them.
-func (s *Service) listOrphanedParts() []manifest.FileID {
-	restoredAt, now := s.Node.Lineage.GetRestoredAt(), s.Clock.Now()
-	if restoredAt.IsZero() || now.Sub(restoredAt) < unknownPartLifetime || now.Sub(s.review.orphanSearchAt).Abs() < time.Hour {
-		return nil
-	}
-	s.review.orphanSearchAt = now
-	if _, parts := s.listUnknownIDs(); len(s.listUnknownFiles()) == 0 {
-		return parts
-	}
-	return nil
 }
 
 // selectOrphanedParts returns the reported parts of an earlier store, unless one of its versions may need them.

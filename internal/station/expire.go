@@ -18,12 +18,20 @@ import (
 func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, error) {
 	var ids, carriers []manifest.FileID
 	var expired []api.File
-	unknownIDs := custody.NewIDSet(s.listUnknownFiles()...)
+	_, unknownParts := s.listUnknownIDs()
+	unknownIDs := custody.NewIDSet(append(s.listUnknownFiles(), unknownParts...)...)
+	var requested []manifest.FileID
 	for _, text := range texts {
 		id, err := manifest.ParseFileID(text)
 		if err != nil {
 			return nil, api.MarkError(err, api.ErrInvalidRequest)
 		}
+		requested = append(requested, id)
+	}
+	if err := s.checkLostSuccessors(requested); err != nil {
+		return nil, err
+	}
+	for _, id := range requested {
 		file, err := s.store.GetFile(id)
 		switch {
 		case err != nil:

@@ -1,9 +1,11 @@
 package station
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 
+	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
@@ -52,4 +54,40 @@ func (s *Service) giveUpUnknownFiles(ids []manifest.FileID) (parts []manifest.Fi
 		return nil
 	}
 	return parts
+}
+
+// listCompleteUnknownVersions returns the versions that the store lacks and that other nodes can still deliver. Any
+// of them may be a delta.
+func (s *Service) listCompleteUnknownVersions() []manifest.FileID {
+	versions, _ := s.listUnknownIDs()
+	s.Node.WithState(func(state *node.State) {
+		versions = slices.DeleteFunc(versions, func(id manifest.FileID) bool { return !hasEnoughPieces(state.Scheduler, id) })
+	})
+	return versions
+}
+
+// checkLostSuccessors fails if the relays can deliver both a payload in ids and a later version that is not in ids,
+// and that the store has lost. The station cannot replace that version, so it cannot defer the expiry either.
+func (s *Service) checkLostSuccessors(ids []manifest.FileID) (err error) {
+	expired := custody.NewIDSet(ids...)
+	versions := slices.DeleteFunc(s.listCompleteUnknownVersions(), expired.Contains)
+	if len(versions) == 0 {
+		return nil
+	}
+	s.Node.WithState(func(state *node.State) {
+		for _, id := range ids {
+			index := slices.IndexFunc(versions, func(later manifest.FileID) bool {
+				if later.Epoch == id.Epoch {
+					return !id.IsFile() || later.Sequence > id.Sequence
+				}
+				return state.Ledger.CompareRuns(id.Station, later.Epoch, id.Epoch) >= 0
+			})
+			if index >= 0 && id.Epoch != s.Node.Epoch && hasEnoughPieces(state.Scheduler, id) {
+				err = fmt.Errorf("%w: nothing was expired: the later file %s, which only relays have, may need the pieces of %s; wait for its delivery, or expire it too",
+					api.ErrInvalidRequest, versions[index], id)
+				return
+			}
+		}
+	})
+	return err
 }

@@ -13,11 +13,24 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 		return nil
 	}
 	report := s.options.GetBasisReport()
+	// The callback reads the store, so it precedes the lock.
+	hasLostSuccessor := news.MayHaveLostSuccessor != nil && slices.ContainsFunc(ids, news.MayHaveLostSuccessor)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	expected := deliverySearch{s, news, news.CanArrive, map[*source]bool{nil: false}}
-	possible := deliverySearch{s, news, news.MayArrive, map[*source]bool{nil: false}}
+	var deltaBytes int64
+	for _, src := range s.deltas.sources {
+		if src.secret.Delta != nil && !src.isReplacement() && (src.status != statusRetained || src.isGivenUp) {
+			deltaBytes += src.SizeBytes + int64(src.manifestBytes)
+		}
+	}
+	expected := deliverySearch{s, news, news.CanArrive, map[*source]bool{nil: false}, deltaBytes}
+	possible := deliverySearch{s, news, news.MayArrive, map[*source]bool{nil: false}, deltaBytes}
 	isKept, isAffected := map[manifest.FileID]bool{}, s.findDependents(ids)
+	for id := range isAffected {
+		if tip := s.sources.Get(id); s.mayPrecedeLostVersion(tip, hasLostSuccessor, news) && possible.isDeliverable(tip) && !possible.blocksReplacement(tip) {
+			possible.markPayloads(tip, isKept)
+		}
+	}
 	for id, version := range s.deltas.sources {
 		carrier := s.findSource(id)
 		isReplaced := carrier != version
@@ -41,6 +54,17 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	})
 }
 
+// mayPrecedeLostVersion reports whether src ends its chain in this store, and is all that a version of a lost store
+// would have to build on. It requires s.mutex.
+func (s *Station) mayPrecedeLostVersion(src *source, hasLostSuccessor bool, news News) bool {
+	id := src.getFileID()
+	if !hasLostSuccessor || src.ID.Epoch == s.epoch || src.status == statusRetained || s.deltas.successors[id] != nil || news.IsDelivered(id) {
+		return false
+	}
+	carrier := s.findSource(id)
+	return carrier.isUnsettled() && !carrier.isGivenUp && (carrier == src || !news.IsProtected(carrier.Header))
+}
+
 // findDependents returns ids and the later deltas of their chains. It requires s.mutex.
 func (s *Station) findDependents(ids []manifest.FileID) map[manifest.FileID]bool {
 	isFound := map[manifest.FileID]bool{}
@@ -58,6 +82,8 @@ type deliverySearch struct {
 	news      News
 	hasPieces func(manifest.Header) bool
 	results   map[*source]bool
+	// deltaBytes is the payload of all deltas, which may fill a relay together.
+	deltaBytes int64
 }
 
 func (d deliverySearch) markPayloads(version *source, isKept map[manifest.FileID]bool) {
@@ -69,7 +95,7 @@ func (d deliverySearch) markPayloads(version *source, isKept map[manifest.FileID
 // blocksReplacement reports whether the payloads of version take space on a relay that its replacement may need.
 func (d deliverySearch) blocksReplacement(version *source) bool {
 	for src := version; src != nil; src = d.findPrevious(src) {
-		if d.news.HasFullHolder(manifest.Header{ID: src.ID, SizeBytes: version.getContentBytes()}) {
+		if d.news.HasFullHolder(manifest.Header{ID: src.ID, SizeBytes: version.getContentBytes()}, d.deltaBytes+src.SizeBytes) {
 			return true
 		}
 	}

@@ -33,8 +33,11 @@ type News struct {
 	CanArrive func(manifest.Header) bool
 	// MayArrive reports a payload of which the base and the relays, overdue ones included, have enough pieces.
 	MayArrive func(manifest.Header) bool
-	// HasFullHolder reports that a relay which is not missing has pieces of the ID, and no room for SizeBytes more.
-	HasFullHolder func(manifest.Header) bool
+	// HasFullHolder reports that a relay which is not missing has pieces of the ID, no room for SizeBytes more, and
+	// noticeably more room once freedBytes are expired.
+	HasFullHolder func(payload manifest.Header, freedBytes int64) bool
+	// MayHaveLostSuccessor, if not nil, reports a payload to which a version that the store has lost may refer.
+	MayHaveLostSuccessor func(manifest.FileID) bool
 	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
 	LacksBasis func(manifest.FileID) bool
 }

@@ -1,0 +1,19 @@
+# A delta was given up by a clock, or for no gain
+
+**Found by.** A review of the journal, and the simulation's seed 77050543.
+
+**How it showed.** A restored station expired the increments of its lost store after 30 days of its own clock. After a blackout, a station expired a protected delta of one piece
+because its holder had no room for the whole replacement.
+
+**Cause.** Time stood in for evidence. And the test for a blocked relay asked whether the replacement fits, not whether the expiry would help.
+
+**Fix.** The timeout is deleted. The base reports the increments that it cannot use, and `expire` at the station now takes the ID of any other. A relay counts as blocked only if the
+station's deltas amount to a sixteenth of the space that the replacement would leave on it, or of its quota if the replacement exceeds that.
+
+**Cost.** Incomplete increments of a lost store can stay on relays until an operator expires them.
+
+**Tests.** `TestNoClockExpiresTheIncrementsOfALostStore` and `TestSmallDeltaOnASmallRelayDoesNotEndADeferredExpiry`.
+
+**What remains.** These were weighed by argument, and no fix was built. Deltas that do fill a relay, or exceed the base's allowance, are still expired before their replacement is protected, because
+otherwise nothing can move. A damaged basis that leaves no room is still removed when its replacement is announced, because a full base gets no pieces. The margins of the
+[basis budget](../basis-budget.md) are unchanged. `TestOverdueDeltaThatFillsARelayIsKept` is an expected failure for the first.
