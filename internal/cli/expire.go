@@ -97,8 +97,14 @@ func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]ap
 		return nil, nil
 	}
 	var pending []api.File
-	for _, state := range []fleet.FileState{fleet.FileAccepted, fleet.FileSourceLost} { // The base calls no delta protected.
-		if err := client.ListFiles(ctx, api.FileQuery{State: state}, func(file api.File) error { pending = append(pending, file); return nil }); err != nil {
+	addPending := func(file api.File) error {
+		if file.State != fleet.FileProtected || file.Path == "" { // The base calls no delta protected.
+			pending = append(pending, file)
+		}
+		return nil
+	}
+	for _, state := range []fleet.FileState{fleet.FileAccepted, fleet.FileSourceLost, fleet.FileProtected} {
+		if err := client.ListFiles(ctx, api.FileQuery{State: state}, addPending); err != nil {
 			return nil, err
 		}
 	}
@@ -109,29 +115,51 @@ func expireFiles(command *cobra.Command, client *api.Client, ids []string) ([]ap
 }
 
 // checkLaterVersions fails if the relays can deliver both a file in expired and a later version of its path that
-// is not in expired. That version may be a delta, which needs the pieces of both.
+// is not in expired. That version may be a delta, which needs the pieces of both. A file whose path this node does
+// not know, as on a relay, may have any path.
 func checkLaterVersions(expired, pending []api.File) error {
 	type pathKey struct {
 		station string
 		path    api.Path
 	}
-	isComplete := func(file api.File) bool { return file.Path != "" && file.DistinctPieces >= file.RequiredPieces }
-	isExpired, oldest := map[string]bool{}, map[pathKey]api.File{}
+	isExpired, oldest, oldestByStation := map[string]bool{}, map[pathKey]api.File{}, map[string]api.File{}
 	for _, file := range expired {
 		isExpired[file.ID] = true
+		if !mayBeComplete(file) {
+			continue
+		}
 		key := pathKey{file.Station, file.Path}
-		if other, exists := oldest[key]; isComplete(file) && (!exists || file.AcceptedAt.Before(other.AcceptedAt)) {
+		if other, exists := oldest[key]; !exists || file.AcceptedAt.Before(other.AcceptedAt) {
 			oldest[key] = file
+		}
+		if other, exists := oldestByStation[file.Station]; !exists || file.AcceptedAt.Before(other.AcceptedAt) {
+			oldestByStation[file.Station] = file
 		}
 	}
 	for _, later := range pending {
-		file, exists := oldest[pathKey{later.Station, later.Path}]
-		if exists && !isExpired[later.ID] && isComplete(later) && !later.AcceptedAt.Before(file.AcceptedAt) {
-			err := fmt.Errorf("nothing was expired: the later version %s of %s may need the pieces of %s", later.ID, later.Path.Quote(), file.ID)
-			return addHint(err, "wait for its delivery, or expire it too")
+		candidates := []api.File{oldest[pathKey{later.Station, later.Path}], oldest[pathKey{later.Station, ""}]}
+		if later.Path == "" {
+			candidates = append(candidates, oldestByStation[later.Station])
+		}
+		for _, file := range candidates {
+			if file.ID != "" && !isExpired[later.ID] && mayBeComplete(later) && (later.AcceptedAt.IsZero() || !later.AcceptedAt.Before(file.AcceptedAt)) {
+				err := fmt.Errorf("nothing was expired: the later file %s may need the pieces of %s", later.ID, file.ID)
+				return addHint(err, "wait for its delivery, expire it too, or run the command at the base, which knows the paths")
+			}
 		}
 	}
 	return nil
+}
+
+// mayBeComplete counts overdue holders too, because after a blackout every holder is overdue.
+func mayBeComplete(file api.File) bool {
+	pieceCount := file.DistinctPieces
+	for _, holder := range file.Holders {
+		if holder.State == api.MemberOverdue {
+			pieceCount += holder.PieceCount
+		}
+	}
+	return file.RequiredPieces > 0 && pieceCount >= file.RequiredPieces
 }
 
 // selectUndeliveredFiles returns the distinct IDs that arguments name or match,
