@@ -119,7 +119,8 @@ func (s *Service) collectNews() (news store.News, reported []manifest.FileID) {
 		s.Node.WithState(func(state *node.State) { isFull = hasFullHolder(state.Scheduler, payload, freedBytes) })
 		return isFull
 	}
-	hasLostVersions := sync.OnceValue(func() bool { return s.Node.IsCatchingUp() || len(s.listCompleteUnknownVersions()) > 0 })
+	news.IsCatchingUp = s.Node.IsCatchingUp()
+	hasLostVersions := sync.OnceValue(func() bool { return len(s.listCompleteUnknownVersions()) > 0 })
 	news.MayHaveLostSuccessor = func(id manifest.FileID) bool { return id.Epoch != s.Node.Epoch && hasLostVersions() }
 	return news, reported
 }

@@ -27,8 +27,11 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	possible := deliverySearch{s, news, news.MayArrive, map[*source]bool{nil: false}, deltaBytes}
 	isKept, isAffected := map[manifest.FileID]bool{}, s.findDependents(ids)
 	for id := range isAffected {
-		if tip := s.sources.Get(id); s.mayPrecedeLostVersion(tip, hasLostSuccessor, news) && possible.isDeliverable(tip) && !possible.blocksReplacement(tip) {
-			possible.markPayloads(tip, isKept)
+		switch src := s.sources.Get(id); {
+		case news.IsCatchingUp && id.Epoch != s.epoch && src.status != statusRetained && !src.isInquiry() && !src.isGivenUp:
+			isKept[id] = true
+		case s.mayPrecedeLostVersion(src, hasLostSuccessor, news) && possible.isDeliverable(src) && !possible.blocksReplacement(src):
+			possible.markPayloads(src, isKept)
 		}
 	}
 	for id, version := range s.deltas.sources {

@@ -38,6 +38,8 @@ type News struct {
 	HasFullHolder func(payload manifest.Header, freedBytes int64) bool
 	// MayHaveLostSuccessor, if not nil, reports a payload to which a version that the store has lost may refer.
 	MayHaveLostSuccessor func(manifest.FileID) bool
+	// IsCatchingUp reports a restored store that has yet to hear what it has lost, and what the relays have.
+	IsCatchingUp bool
 	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
 	LacksBasis func(manifest.FileID) bool
 }
@@ -56,7 +58,7 @@ type Review struct {
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
 	hasLostVersions := s.restoreOlderVersions(ctx)
 	review := s.replaceUnusable(ctx, news)
-	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions
+	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions || news.IsCatchingUp
 	review.Expired = s.SelectExpirable(review.Expired, news)
 	return review
 }

@@ -11,8 +11,8 @@ import signal
 
 from ingest_harness import *
 
-write_file("server/00.raw", os.urandom(30 * MB).hex().encode())
-for index in range(1, 24):
+write_file("server/00.raw", os.urandom(3 * MB).hex().encode())
+for index in range(1, 100):
     os.link("server/00.raw", f"server/{index:02}.raw")
 server = mount_share("server", "share", "--attr-timeout", "0s", "--buffer-size", "0")
 Node("base", "base")
