@@ -192,15 +192,20 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [B7-hook-retries](bugs/B7-hook-retries.md) | B7: Failing hooks blocked other files, and a retry waited for the backlog |
 | [B8-truncated-uploads](bugs/B8-truncated-uploads.md) | B8: Timeouts left truncated files under real names |
 | [B9-bucket-conflicts](bugs/B9-bucket-conflicts.md) | B9: On S3, a displaced file or directory stayed current |
+| [C1-rewritten-growing-file](bugs/C1-rewritten-growing-file.md) | C1: A rewritten growing file overwrote the only copy of its acked bytes |
+| [C10-C13-H9-limits-of-watching](bugs/C10-C13-H9-limits-of-watching.md) | C10: Three faults of watching a file from outside |
 | [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss dropped confirmed pieces |
+| [C12-lost-version-grown-source](bugs/C12-lost-version-grown-source.md) | C12: A lost version was not restored from a source that had grown |
 | [C14-damage-before-rename](bugs/C14-damage-before-rename.md) | C14: A file that changed between its hash and its rename was delivered |
 | [C2-spool-bursts](bugs/C2-spool-bursts.md) | C2: A short burst of spool damage lost a file |
+| [C2-spool-repairs](bugs/C2-spool-repairs.md) | C2: Spool repairs wrote wrong bytes, or gave up too early |
 | [C3-disk-outage](bugs/C3-disk-outage.md) | C3: a disk outage made a relay delete intact pieces |
 | [C4-revert-in-conflict](bugs/C4-revert-in-conflict.md) | C4: A revert that met a conflict was not stored |
 | [C5-edited-version-deleted](bugs/C5-edited-version-deleted.md) | C5: The base deleted edited versions |
 | [C6-parent-through-link](bugs/C6-parent-through-link.md) | C6: `send ../FILE` accepted another file |
 | [C7-returned-file-deleted](bugs/C7-returned-file-deleted.md) | C7: The fix of C7 deleted a returned file unsent |
 | [C7-watcher-reverts-send](bugs/C7-watcher-reverts-send.md) | C7: A watcher reverted a sent correction |
+| [C8-copy-of-node-directory](bugs/C8-copy-of-node-directory.md) | C8: A watch delivered the key from a copy of the node directory |
 | [C8-watch-beside-linked-store](bugs/C8-watch-beside-linked-store.md) | C8: The fix of C8 stopped a watch beside a linked store |
 | [C8-watch-of-node-directory](bugs/C8-watch-of-node-directory.md) | C8: A watch delivered and deleted the private key |
 | [C9-tmpfs-mappings](bugs/C9-tmpfs-mappings.md) | C9: Mapped writes on tmpfs were mixed or never sent |
@@ -210,8 +215,11 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [D12-rewritten-file-exposure](bugs/D12-rewritten-file-exposure.md) | D12: A rewritten file was exposed only by its growth |
 | [D2-replaced-relay](bugs/D2-replaced-relay.md) | D2: the pieces of a replaced relay counted again |
 | [D3-smaller-relays](bugs/D3-smaller-relays.md) | D3: without its station, a file never crossed smaller relays |
+| [D4-expired-predecessor](bugs/D4-expired-predecessor.md) | D4: The predecessor of a protected delta was expired |
 | [D5-wipe-during-rebuild](bugs/D5-wipe-during-rebuild.md) | D5: a retired relay was "safe to wipe" during an index rebuild |
 | [D6-inquiry-listed-as-accepted](bugs/D6-inquiry-listed-as-accepted.md) | D6: the base listed an unstored file as `accepted` |
+| [D7-delta-needs-base-disk](bugs/D7-delta-needs-base-disk.md) | D7: A protected delta is lost with the station and the base's disk |
+| [D8-deltas-given-up](bugs/D8-deltas-given-up.md) | D8: A delta was given up by a clock, or for no gain |
 | [D9-false-holders](bugs/D9-false-holders.md) | D9: relays that cannot deliver counted for `protected` |
 | [E1-replacement-never-fits](bugs/E1-replacement-never-fits.md) | E1: A full station never stores the replacement of a compressible file (E1) |
 | [E11-far-future-time](bugs/E11-far-future-time.md) | E11: A time after the year 9999 broke `send` and `files` |
@@ -236,6 +244,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [H1-displaced-file-returns](bugs/H1-displaced-file-returns.md) | H1: A file that returned after a directory had its path was never sent again |
 | [H10-failed-rename](bugs/H10-failed-rename.md) | H10: A rename that took effect and failed repeated a file (one of three parts) |
 | [H11-foreign-files-after-restore](bugs/H11-foreign-files-after-restore.md) | H11: A base that was ever restored moved users' files out of the tree |
+| [H12-unfinished-files](bugs/H12-unfinished-files.md) | H12: An open log was finished, and a reverted file stayed growing |
 | [H2-old-resend-leaves-path-empty](bugs/H2-old-resend-leaves-path-empty.md) | H2: A resend stayed in `versions/` beside an empty path |
 | [H3-again-then-urgent](bugs/H3-again-then-urgent.md) | H3: `send --again` followed by a higher priority left the path empty |
 | [H4-competitors-from-history](bugs/H4-competitors-from-history.md) | H4: An older version became current after a conflict, or over a moved directory |

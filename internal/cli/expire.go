@@ -142,7 +142,7 @@ func checkLaterVersions(expired, pending []api.File) error {
 			candidates = append(candidates, oldestByStation[later.Station])
 		}
 		for _, file := range candidates {
-			if file.ID != "" && !isExpired[later.ID] && mayBeComplete(later) && (later.AcceptedAt.IsZero() || !later.AcceptedAt.Before(file.AcceptedAt)) {
+			if file.ID != "" && !isExpired[later.ID] && mayBeComplete(later) && (later.Path == "" && later.AcceptedAt.IsZero() || !later.AcceptedAt.Before(file.AcceptedAt)) {
 				err := fmt.Errorf("nothing was expired: the later file %s may need the pieces of %s", later.ID, file.ID)
 				return addHint(err, "wait for its delivery, expire it too, or run the command at the base, which knows the paths")
 			}
