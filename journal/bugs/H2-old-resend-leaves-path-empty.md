@@ -27,6 +27,11 @@ resulting position in the entry.
 
 Comparing version numbers instead of positions was rejected, because the base raises them.
 
+## What remains
+
+My first version made `TestRecover/resend_that_became_a_duplicate` hang. There both nodes are restored, and the base has an ack that the station has forgotten too. No node can
+then confirm the resend, and an unconfirmed file is never archived. With such an ack, the resend is therefore late as before, and its path stays empty.
+
 ## Cost
 
 An old version can have the path until its pending successor arrives. If both the station was moved and the base restored, the files wait for

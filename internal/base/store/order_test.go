@@ -186,6 +186,10 @@ func TestOldResendAtARestoredBaseIsJudgedByItsOriginal(t *testing.T) {
 		"restored station":    {original, collectIDs(original), custody.VersionList{Known: all, Covered: all, WasRestored: true}, history.Unconfirmed},
 		"offered successor":   {original, collectIDs(original), custody.VersionList{Known: all, Covered: all, Successors: successors}, history.Unconfirmed},
 		"delivered successor": {original, all, custody.VersionList{Known: all, Covered: all, Successors: successors}, history.Late},
+		"ack that the station has forgotten": {
+			original, collectIDs(original, successor),
+			custody.VersionList{Known: collectIDs(original), Covered: collectIDs(original), WasRestored: true}, history.Late,
+		},
 		"forgotten resend": {
 			firstResend, collectIDs(original, firstResend),
 			custody.VersionList{Known: all, Covered: all, Successors: successors[1:], Repeats: collectIDs(original)}, history.Delivered,

@@ -179,6 +179,10 @@ func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err
 		Order: s.options.CompareRuns, Candidate: candidate, WasRestored: s.options.Restore.WasRestored(),
 		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
 	}
+	// No node can ever confirm such a resend, and it would not be archived while it is unconfirmed.
+	if candidate.HasPosition() && in.GapAfterCandidate.NeedsConfirmation() && p.getCompleteness(candidate.ID.Station).HasUnexplainedAcks() {
+		in.GapAfterCandidate = placement.KnownGap
+	}
 	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
 		return in, err
 	}

@@ -57,6 +57,15 @@ func (c *Completeness) FindGapUntil(entry *history.Entry, endID manifest.FileID)
 	})
 }
 
+// HasUnexplainedAcks reports whether the station has answered, and has itself lost the record of an unrecorded file.
+func (c *Completeness) HasUnexplainedAcks() bool {
+	unexplained := c.Unrecorded
+	for _, list := range c.Answer.VersionLists {
+		unexplained = unexplained.Subtract(list.Known)
+	}
+	return len(c.Answer.VersionLists) > 0 && !unexplained.IsEmpty()
+}
+
 // SkipRepeats returns the last ID of the run of versions with equal content that starts at id. A station lists the resend
 // of an old version just before its original, so the result has the position of that version even if id is such a resend.
 func (c *Completeness) SkipRepeats(id manifest.FileID) manifest.FileID {
