@@ -179,6 +179,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | --- | --- |
 | [A1-missing-statement-frees-copies](bugs/A1-missing-statement-frees-copies.md) | A1: A station frees its second copies when it lacks the base's statement (A1, A5, A7) |
 | [A2-revoked-base-deliveries-forgotten](bugs/A2-revoked-base-deliveries-forgotten.md) | A2: A new base never hears of the deliveries of a revoked one (A2) |
+| [A3-A4-fixes-wait-too-long](bugs/A3-A4-fixes-wait-too-long.md) | A3: The fixes of A3 and A4 wait too long |
 | [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
 | [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
 | [B1-rclone-retry](bugs/B1-rclone-retry.md) | B1: An outage made the rclone hook destroy the previous version |

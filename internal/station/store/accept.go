@@ -76,6 +76,7 @@ type acceptance struct {
 	replaced     *source // set if the input is a replacement
 	isReissue    bool    // the replacement is a file of its own; see [Station.ReissueRecoded]
 	version      uint64  // if not zero, replaces the next number of the path
+	sparesCopies bool    // no kept copy may be dropped for the input
 	isKeptCopy   bool
 	prefixID     manifest.FileID // set if the input is a prefix
 	// replacementBytes is the disk space that must stay free for a replacement of the input's version.

@@ -7,6 +7,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/station/spool"
 	"courier/internal/storage/history"
 )
 
@@ -25,6 +26,9 @@ type copyTable struct {
 	dropped map[manifest.FileID]bool
 	// resent maps each file whose resend has taken the place of its copy to that resend.
 	resent map[manifest.FileID]manifest.FileID
+	// borrowedBytes belongs to getBorrowedBytes, and hasRequested to hasRequestedCopy.
+	borrowedBytes int64
+	hasRequested  *bool
 	// resendIDs has the resends among versions.
 	resendIDs []manifest.FileID
 	// recordedDeliveries caches the results of listRecordedDeliveries.
@@ -132,7 +136,7 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 		s.mutex.Lock()
 		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.options.QuotaBytes
 		s.mutex.Unlock()
-		if requiredBytes == 0 {
+		if requiredBytes <= 0 {
 			excessBytes = 0
 		}
 		if spareBytes, err := s.measureSpareDisk(); err == nil {
@@ -148,11 +152,35 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 	}
 }
 
-// hasPendingResend reports a resend that is being stored or is unsettled. It may have borrowed the disk's reserve.
-func (s *Station) hasPendingResend() bool {
+// noteBorrowedSpace records by how much the disk is below its reserve, as far as pending resends explain that.
+func (s *Station) noteBorrowedSpace() {
+	if spareBytes, err := s.measureSpareDisk(); err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.copies.borrowedBytes = max(-spareBytes, 0)
+	}
+}
+
+// getBorrowedBytes returns the part of the disk's reserve that pending resends have taken. No copy is dropped for it.
+func (s *Station) getBorrowedBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.resendCount.Load() > 0 || s.totals.resendCount > 0
+	if s.totals.resendCount == 0 {
+		return 0
+	}
+	return min(s.copies.borrowedBytes, spool.EstimateFileBytes(s.totals.resendBytes))
+}
+
+// hasRequestedCopy reports whether the base asks for a kept copy. The result is cached until the next Maintain.
+func (s *Station) hasRequestedCopy() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.copies.hasRequested == nil {
+		s.copies.hasRequested = new(slices.ContainsFunc(s.copies.versions, func(src *source) bool {
+			return s.options.IsResendRequested == nil || s.options.IsResendRequested(src.getFileID())
+		}))
+	}
+	return *s.copies.hasRequested
 }
 
 // mustWaitForResends reports whether the store exceeds its quota and has a resend whose archival will free space.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"time"
 
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
@@ -39,18 +40,29 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	return s.createSource(a, hasher)
 }
 
+// The longest waits for other acceptances before an input reserves its estimate: if dropping copies can make room for its
+// whole size, and if only those acceptances can.
+const (
+	copyDropDelay = 250 * time.Millisecond
+	estimateDelay = 30 * time.Second
+)
+
 // admitInput reserves the space of the input before it is encoded. That is its whole size if it fits beside the kept
-// copies, and otherwise an estimate of its payload. Most reservations are larger than their payloads, so the input
-// waits for the other acceptances before it drops a copy or is refused. An urgent input waits only instead of a refusal.
+// copies, and otherwise an estimate of its payload. Most reservations are larger than their payloads, so an input that
+// is not urgent first gives them some time to end, and no input is refused while there are any.
 func (s *Station) admitInput(a *acceptance) error {
-	for {
+	for start := time.Now(); ; {
 		released := s.watchReservations()
 		if isWhole, err := s.reserveWholeSize(a); isWhole && err == nil {
 			return nil
 		} else if err != nil && !errors.Is(err, piece.ErrQuotaExceeded) {
 			return err
 		}
-		if released = cmp.Or(released, s.watchReservations()); released == nil || a.Priority == manifest.PriorityUrgent {
+		released = cmp.Or(released, s.watchReservations())
+		var timeout <-chan time.Time
+		if delay := s.chooseAdmissionDelay(a) - time.Since(start); released != nil && delay > 0 {
+			timeout = time.After(delay)
+		} else {
 			err := s.reserveEstimate(a)
 			if released = cmp.Or(released, s.watchReservations()); released == nil || !errors.Is(err, piece.ErrQuotaExceeded) {
 				return err
@@ -58,10 +70,25 @@ func (s *Station) admitInput(a *acceptance) error {
 		}
 		select {
 		case <-released:
+		case <-timeout:
 		case <-a.ctx.Done():
 			return a.ctx.Err()
 		}
 	}
+}
+
+func (s *Station) chooseAdmissionDelay(a *acceptance) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	requiredBytes := s.reservedBytes + a.info.Size()
+	switch {
+	case a.Priority == manifest.PriorityUrgent:
+		return 0
+	case requiredBytes <= s.countAvailableBytes(a.Priority, s.totals.pendingBytes) &&
+		spool.EstimateFileBytes(requiredBytes) <= s.spareDiskBytes.Load()+s.countReclaimableBytes():
+		return copyDropDelay
+	}
+	return estimateDelay
 }
 
 // watchReservations returns a channel that is closed when a reservation ends, or nil if there is none.

@@ -41,6 +41,7 @@ func (n newestSources) addSources(sources []*source) {
 type inventoryTotals struct {
 	fileCount, incrementCount, replacementCount int
 	resendCount                                 int
+	resendBytes                                 int64
 	pendingBytes, retainedBytes, savedBytes     int64
 }
 
@@ -58,6 +59,7 @@ func (t *inventoryTotals) countSource(src *source, sign int) {
 	t.fileCount += sign
 	if src.secret.ResendOf != (manifest.FileID{}) {
 		t.resendCount += sign
+		t.resendBytes += int64(sign) * src.SizeBytes
 	}
 	t.savedBytes += int64(sign) * src.describeFile().SavedBytes
 	if src.isReplacement() {

@@ -51,7 +51,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.salvageRequests.Notify()
 	}
 	s.mutex.Lock()
-	s.sourcesByPath = nil
+	s.sourcesByPath, s.copies.hasRequested = nil, nil
 	s.mutex.Unlock()
 	s.saveChains()
 	s.codec.Maintain()
@@ -60,8 +60,8 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.maintenance.tipsCheckedAt = now
 		s.removeExpiredTips()
 	}
-	if s.getCopyBytes() > 0 && !s.hasPendingResend() {
-		s.enforceCopyLimits(0)
+	if s.getCopyBytes() > 0 && s.resendCount.Load() == 0 {
+		s.enforceCopyLimits(-s.getBorrowedBytes())
 	}
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())

@@ -92,7 +92,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
 		s.mutex.Unlock()
-		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.isRequestedResend())
+		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.sparesCopies)
 		s.mutex.Lock()
 	}
 	s.updateWaiter(a.input, sizeBytes, errors.Is(err, piece.ErrQuotaExceeded))

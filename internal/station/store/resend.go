@@ -62,7 +62,8 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if plan == nil {
 		return nil, err
 	}
-	if !s.hasQuotaForResend(file) { // checked first, so that waiting for space reads nothing
+	plan.sparesCopies = s.hasRequestedCopy()
+	if !s.hasQuotaForResend(file, plan) { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
 	}
 	request := Request{SourcePath: plan.GetSourcePath(), Path: file.Path, Priority: file.Priority, LossTolerance: lossTolerance, ResendOf: plan.ID}
@@ -94,9 +95,12 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	return new(src.describeFile()), nil
 }
 
-func (s *Station) hasQuotaForResend(file *File) bool {
+func (s *Station) hasQuotaForResend(file *File, plan *resendPlan) bool {
 	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes {
 		return false
+	}
+	if !plan.sparesCopies {
+		return true
 	}
 	if s.mustWaitForResends() {
 		s.collectLayers() // which frees the copies that were resent
@@ -104,16 +108,13 @@ func (s *Station) hasQuotaForResend(file *File) bool {
 	return !s.mustWaitForResends()
 }
 
-// isRequestedResend reports an acceptance by [Station.Resend]. It drops no kept copy, which the base may ask for next.
-func (a *acceptance) isRequestedResend() bool {
-	return a.ResendOf != (manifest.FileID{}) && !a.isReissue
-}
-
 // A resendPlan is the file that a resend repeats.
 type resendPlan struct {
 	File
 	isNewest, isUnarchived bool
-	latestPosition         manifest.FileID // of the newest version in the store
+	// sparesCopies is set while the base asks for a kept copy. Otherwise a resend makes room like a new file.
+	sparesCopies   bool
+	latestPosition manifest.FileID // of the newest version in the store
 }
 
 // planResend returns nil if no resend is due. Several IDs can have one version, so it compares contents.
@@ -209,6 +210,7 @@ func (s *Station) resendFromCopy(ctx context.Context, request Request, plan *res
 	if err != nil {
 		return nil, err
 	}
+	s.noteBorrowedSpace()
 	s.mutex.Lock()
 	s.copies.resent[plan.ID] = src.getFileID()
 	s.deltas.revision++
@@ -297,7 +299,7 @@ func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan
 // prepareResend completes a. Unless plan.isNewest, the resend keeps its version number and lacks
 // [manifest.Secret.Again], so that the base never gives it the path.
 func (a *acceptance) prepareResend(plan *resendPlan) {
-	a.latest = plan.File
+	a.latest, a.sparesCopies = plan.File, plan.sparesCopies || a.isKeptCopy
 	a.IsUnfinished = plan.IsUnfinished
 	a.Again = plan.isNewest
 	if !plan.isNewest {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -260,4 +261,41 @@ func TestAnsweredInquiryLeavesASecondCopy(t *testing.T) {
 	if copyBytes := f.getCopyBytes(); copyBytes != 5e6 {
 		t.Errorf("the copies have %d bytes, expected 5 MB", copyBytes)
 	}
+}
+
+func TestPendingResendDoesNotSuspendTheDiskReserve(t *testing.T) {
+	f := newFixture(t)
+	f.storeOnlyCopy("large", 5e6)
+	_, err := f.requestResend(f.storeOnlyCopy("small", 1000))
+	requireNoError(t, err)
+	space, err := f.memory.GetSpace(storeDirectory)
+	requireNoError(t, err)
+	f.options.ReserveBytes = space.FreeBytes + 2e6
+	f.runIdleMaintenance(1)
+	if copyBytes := f.getCopyBytes(); copyBytes != 0 {
+		t.Errorf("the copies have %d bytes, expected 0", copyBytes)
+	}
+}
+
+func TestResendsFromSourcesDropCopiesThatAreNotRequested(t *testing.T) {
+	f := newFixture(t)
+	files := []Result{f.acceptContent("x", generateContent("x", 3e6)), f.acceptContent("y", generateContent("y", 3e6))}
+	f.acknowledgeFiles(files...)
+	f.storeKeptCopies()
+	f.options.IsResendRequested = func(id manifest.FileID) bool { return id == files[0].ID || id == files[1].ID }
+	for _, file := range files {
+		_, err := f.requestResend(file.ID)
+		requireNoError(t, err)
+	}
+}
+
+func TestSlowAcceptanceDoesNotBlockAFileThatNeedsTheSpaceOfACopy(t *testing.T) {
+	f := newFixture(t)
+	f.storeKeptCopies()
+	f.reservedBytes = 1e6
+	requireNoError(t, writeSource(f.memory, "frame", generateContent("frame", 3e6)))
+	ctx, cancel := context.WithTimeout(t.Context(), estimateDelay/2)
+	defer cancel()
+	_, err := f.Accept(ctx, newRequest("frame"))
+	requireNoError(t, err)
 }

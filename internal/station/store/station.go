@@ -217,6 +217,7 @@ func Open(options Options) (*Station, error) {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
 	}
 	s.loadChains()
+	s.noteBorrowedSpace()
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopSalvage = cancel
 	s.salvageRequests.Notify()
