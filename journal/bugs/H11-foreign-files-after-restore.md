@@ -16,6 +16,10 @@ My first version also required that the station had offered the arriving file to
 the station answered, so the first version was unconfirmed, and replaced the user's file when it was confirmed. A forgotten delivery of the arriving file has its
 hash, so the base now compares that instead.
 
+A tester, a model, then found a regression (`restored_older_tree_keeps_old_version`). An output tree from an older backup than the history has the base's own earlier deliveries, which I
+took for users' files. A file with the hash and the time of a recorded version is now replaced as before, and `TestRestoredBaseReplacesItsOwnOlderDelivery` fails without that. If the backup has
+rounded its time, it still causes a `path_conflict`.
+
 ## What remains
 
 After a restore that has lost deliveries, or with a station that has lost a store, a user's file at a path without a recorded version is still moved to `versions/`. An ack

@@ -12,16 +12,22 @@ its archive again.
 
 ## Fix
 
-An inquiry is a duplicate only if no later version is possible. Otherwise it is an ordinary reference. If the base has the bytes, nothing travels and the hook runs again. If
-it lacks them, the station sends the file.
+An inquiry is no duplicate if the base has an ack that its history lacks and that may be of a later version. It is then an ordinary reference. If the base has the bytes, nothing travels
+and the hook runs again. If it lacks them, the station sends the file.
 
-I looked for evidence that would spare the archive. The modification time is none, because `cp -p` reverts it too, and the change time is new after an archive is copied back.
+My first version also rejected the inquiry whenever no version list vouched for the file. A tester, a model, showed that a whole archive was then delivered again after a restore that
+had lost nothing (`new_station_disk_repeats_archive_at_restored_base`). That part is undone.
+
+I looked for other evidence. The modification time is none, because `cp -p` reverts it too, and the change time is new after an archive is copied back.
+
+## What remains
+
+The revert is still dropped if the ack of B is lost too, or reaches the base after the inquiry. The base then sees the same as after a restore that has lost nothing.
 
 ## Cost
 
-With a moving uplink, a station with a new disk sends those watched files again that the base delivered before its own restore and that no version list vouches for.
-That is all of them if the station lost its store before it answered the takeover, or had been moved before. If the base's history lacks deliveries, it also
-includes those older than the 10,000 that a list covers. `courier confirm --accept-versions` at the base avoids the transfer, and takes the risk of this bug.
+If the base's history lacks deliveries and the uplink moves files, a station with a new disk sends the watched files again that precede those deliveries, unless a version list covers them.
+`courier confirm --accept-versions` at the base avoids the transfer, and takes the risk of this bug.
 
 ## Tests
 

@@ -22,6 +22,7 @@ type obstacles struct {
 	files          []*history.Entry
 	directories    []string // children before their parents
 	hasUnknownFile bool
+	unknownPaths   []string // as the station names them
 }
 
 func (o obstacles) isEmpty() bool { return o.rootPath == "" }

@@ -31,6 +31,13 @@ func (p *planner) inspectOccupant(in *placement.Input) (occupant placement.Occup
 		}
 		found.rootPath = occupiedPath
 	}
+	if err == nil && in.IsPathRecorded {
+		unknownPaths := found.unknownPaths
+		if occupant == placement.UnknownFile {
+			unknownPaths = []string{occupiedPath}
+		}
+		in.IsPathRecorded, err = p.store.hasForeignFile(in.Candidate, unknownPaths)
+	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return placement.Vacant, obstacles{}, nil
@@ -77,6 +84,27 @@ func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.O
 	return placement.UnknownFile, nil
 }
 
+// hasForeignFile reports whether one of the files at stationPaths is no recorded version of its path. A restored output
+// tree can be older than the history.
+func (s *Store) hasForeignFile(candidate *history.Entry, stationPaths []string) (bool, error) {
+	for _, stationPath := range stationPaths {
+		file := history.Entry{ID: candidate.ID, StationName: candidate.StationName, Path: stationPath}
+		location := s.layout.outputPath(&file).String()
+		info, err := s.fs.Lstat(location)
+		if err == nil {
+			file.ModTime = info.ModTime()
+			file.SHA256, err = hashFile(s.lifetime, s.fs, location)
+		}
+		if err != nil {
+			return true, nil // An unreadable file stays where it is.
+		}
+		if copies, err := s.history.ListCopies(file.ContentKey()); len(copies) == 0 || err != nil {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
 // hasOtherVersionFile reports whether an unrecorded delivery has moved the file of latest to the versions
 // directory, so that occupant is another version even if it has the same hash.
 func (s *Store) hasOtherVersionFile(latest *history.Entry, occupant fs.FileInfo) bool {
@@ -113,6 +141,7 @@ func (s *Store) findObstacles(found *obstacles, candidate *history.Entry, statio
 		found.files = append(found.files, entry)
 	} else if err == nil {
 		found.hasUnknownFile = true
+		found.unknownPaths = append(found.unknownPaths, stationPath)
 	}
 	return err
 }
@@ -131,13 +160,21 @@ func (s *Store) hasContent(path string, entry *history.Entry, needsHash bool) (b
 	return err == nil && digest == entry.SHA256, err
 }
 
-// hasKeptPath reports whether the base knows that no delivery has taken the path from latest. The output tree is no
-// evidence: it may be as old as the history, and an uplink may have a later version.
+// hasKeptPath reports whether nothing shows that a delivery may have taken the path from latest. An unrecorded ack that
+// may be of a later version does, whatever the output tree has. A station that cannot vouch for latest alone does not, or
+// one with a new disk would send its whole archive to a restored base that lacks nothing.
 func (s *Store) hasKeptPath(latest *history.Entry) (bool, error) {
 	p := s.newPlanner()
 	gap, gapErr := p.findGapAfterDelivery(latest, latest.ID)
+	shownGap, shownErr := p.findSmallestGap(latest, latest.ID, (*placement.Completeness).FindShownGap)
 	copies, copiesErr := p.listCopies(latest, latest.ID)
 	rivals, rivalsErr := p.listRivals(latest)
-	err := errors.Join(gapErr, copiesErr, rivalsErr)
-	return err == nil && gap == placement.NoGap && !s.isDisplaced(latest, copies, rivals), err
+	if err := errors.Join(gapErr, shownErr, copiesErr, rivalsErr); err != nil || shownGap != placement.NoGap || s.isDisplaced(latest, copies, rivals) {
+		return false, err
+	}
+	if gap == placement.NoGap {
+		return true, nil
+	}
+	location, isIntact, err := s.findDelivered(latest)
+	return isIntact && location.root == s.layout.OutputDirectory, err
 }

@@ -220,7 +220,7 @@ func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
 		f.SHA256, f.ModTime = original.SHA256, original.ModTime
 		f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
 	})
-	for _, wasStationRestored := range []bool{false, true} {
+	for _, hasForgottenAck := range []bool{false, true} {
 		for _, isMoved := range []bool{false, true} {
 			x := newChainFixture(t, vfs.NewMemory())
 			x.sendFiles(original)
@@ -228,11 +228,13 @@ func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
 				x.removeOutput()
 			}
 			known := collectIDs(original)
-			list := &custody.VersionList{Known: known, Covered: known, WasRestored: wasStationRestored, SinceRestore: collectIDs(inquiry)}
-			x.restartStore(newAnsweredState(3, known, list).install)
+			if hasForgottenAck {
+				known = collectIDs(original, newSource(2, "day", 10))
+			}
+			x.restartStore(newAnsweredState(3, known, &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
 			x.sendFiles(inquiry)
 			switch {
-			case !wasStationRestored:
+			case !hasForgottenAck:
 				x.expectOutcome(inquiry, history.Duplicate)
 			case isMoved: // The station then sends the content.
 				x.runMaintenance()
@@ -312,4 +314,18 @@ func TestConfirmedVersionDoesNotReplaceAForeignFile(t *testing.T) {
 	x.restartStore(newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known}).install)
 	x.runMaintenance()
 	x.expectTree(map[string]*sourceFile{foreign.outputName(): foreign, f.versionName("a"): f})
+}
+
+func TestRestoredBaseReplacesItsOwnOlderDelivery(t *testing.T) {
+	for _, path := range []string{"d/a", "d"} {
+		x, older, latest, candidate := newMemoryFixture(t), newSource(1, "d/a", 10), newSource(2, "d/a", 20), newSource(3, path, 30)
+		x.sendFiles(older)
+		x.sendFiles(latest)
+		x.writeFile(older.outputName(), older.content) // The backup of the tree is older than that of the history.
+		requireSuccess(t, x.fs.Chtimes("/"+older.outputName(), older.ModTime))
+		known := collectIDs(older, latest)
+		x.restartStore(newAnsweredState(3, known, &custody.VersionList{Known: known}).install)
+		x.sendFiles(candidate)
+		x.expectOutcome(candidate, history.Delivered)
+	}
 }

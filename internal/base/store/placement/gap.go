@@ -49,6 +49,13 @@ func (c *Completeness) FindGap(entry *history.Entry, ignoredID manifest.FileID) 
 	return c.findGap(entry, ignoredID, (*custody.VersionList).IterateLaterVersions)
 }
 
+// FindShownGap is FindGap without a gap that rests only on a missing answer.
+func (c *Completeness) FindShownGap(entry *history.Entry, ignoredID manifest.FileID) Gap {
+	waived := *c
+	waived.IsAnswerRequired = false
+	return waived.FindGap(entry, ignoredID)
+}
+
 // FindGapUntil returns the gap between entry and the candidate endID. Only another content in between can make
 // that candidate a revert, and not a repeat, of entry.
 func (c *Completeness) FindGapUntil(entry *history.Entry, endID manifest.FileID) Gap {
