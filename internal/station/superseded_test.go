@@ -37,3 +37,19 @@ func TestExpiredWatchedFileDoesNotRevertSentVersion(t *testing.T) {
 		t.Errorf("files = %+v, expected the expired and the sent version", files)
 	}
 }
+
+func TestFileThatReturnsAfterItsDisplacementTakesThePath(t *testing.T) {
+	r := newRoute(t)
+	r.requireNoError(r.station.Disk.Mkdir(watchedDirectory+"run", 0o700))
+	r.writeRandom("run/trace", 0, 1000)
+	r.settleFiles()
+	r.deliverAll()
+	r.requireNoError(r.station.Disk.Rename(watchedDirectory+"run/trace", "/trace"))
+	r.station.Send("run", 2000, api.SendOptions{Priority: "normal"})
+	r.settleFiles()
+	r.deliverAll()
+	r.requireNoError(r.station.Disk.Rename("/trace", watchedDirectory+"run/trace"))
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("run/trace")
+}

@@ -27,3 +27,8 @@ scans, and sending is the error that deletes nothing. Release 0.3.0 rejects an a
 **Wrong guess.** I first meant to offer the file whenever the index has no version for it. The index omits expired versions, so expiring
 a bad file and sending a correction would have been undone at the next start. Such a file now counts as expired, and is neither sent nor removed
 (`TestExpiredWatchedFileDoesNotRevertSentVersion`).
+
+**Later faults.** A second tester (a model) broke this fix twice. A disk whose mount point udisks removes looked deleted, so the watcher dropped its verifications, and an old file reverted
+a correction when the disk returned. Each file on a disk below the root now has an annotation, which stays while that mount point is missing, for up to 100,000 scans of one run
+(`TestRemountedFileDoesNotRevertSentVersion`). That costs about 50 bytes of memory for each such file. And a file that returned after `send` had displaced its directory was taken for its
+delivered version and deleted. A displaced file with a new fingerprint is now accepted again; two unchanged sources still do not take turns (`TestFileThatReturnsAfterItsDisplacementTakesThePath`).

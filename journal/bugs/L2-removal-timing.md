@@ -23,3 +23,6 @@ downtime when a run that began in 1970 is followed by one with the right time. A
 a station that starts in 1970 every day, because all its early times are equal.
 
 **What remains.** A clock that is behind, but after 2024, for a whole run and is corrected later shortens the grace period by its error. No node can tell that from downtime.
+
+**A later fault.** A second tester (a model) found that a clock which was 19 years ahead for a few scans left a corrected start in 2046, so the source stayed for ever. I had assumed that a forward
+step is always a correction. A corrected start that lies in the future of a set clock is now dropped (`TestClockThatWasBrieflyAheadDoesNotKeepASource`).

@@ -38,3 +38,9 @@ func (s *Station) FindVersion(ctx context.Context, request Request) (*File, erro
 	}
 	return found, nil
 }
+
+// IsDisplaced reports whether a later file of any source has an ancestor or a descendant of the path of version.
+func (s *Station) IsDisplaced(version *File) (bool, error) {
+	displacing, err := s.listDisplacing(version)
+	return len(displacing) > 0, err
+}

@@ -259,3 +259,48 @@ func TestCopyOfANodeDirectoryIsNotWatched(t *testing.T) {
 	f.advanceMinutes(2)
 	f.requireAccepted(1)
 }
+
+func TestClockThatWasBrieflyAheadDoesNotKeepASource(t *testing.T) {
+	requireLeases(t)
+	const year = 366 * 24 * time.Hour
+	f := newFixture(t, "remove_after = '30m'\nremove_when = 'accepted'")
+	f.restartWatcher(57 * year)
+	path := f.writeFile("a", "x")
+	for _, step := range []time.Duration{0, 19 * year, -19 * year} {
+		f.wallOffset += step
+		f.advanceMinutes(3)
+	}
+	f.requirePresence(path, true)
+	f.advanceMinutes(30)
+	f.requirePresence(path, false)
+}
+
+// submountFS reports /proc for the directory "card", which makes that a mount point.
+type submountFS struct{ vfs.FS }
+
+func (s submountFS) Lstat(path string) (fs.FileInfo, error) {
+	if filepath.Base(path) == "card" {
+		path = "/proc"
+	}
+	return s.FS.Lstat(path)
+}
+
+func TestRemountedFileDoesNotRevertSentVersion(t *testing.T) {
+	if _, err := os.Stat("/proc"); err != nil {
+		t.Skip(err)
+	}
+	f := newFixture(t, "")
+	f.options.FS = submountFS{vfs.OS}
+	f.restartWatcher(0)
+	mountPoint, unplugged := filepath.Dir(f.writeFile("card/a", "1")), filepath.Join(t.TempDir(), "unplugged")
+	f.advanceMinutes(3)
+	sent := *f.latest["card/a"]
+	sent.Origin, sent.SizeBytes, sent.SHA256[0] = "/corrected/", 2, sent.SHA256[0]+1
+	f.latest["card/a"] = &sent
+	requireNoError(t, os.Rename(mountPoint, unplugged))
+	f.restartWatcher(0)
+	f.advanceMinutes(3)
+	requireNoError(t, os.Rename(unplugged, mountPoint))
+	f.advanceMinutes(3)
+	f.requireAccepted(1)
+}

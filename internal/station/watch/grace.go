@@ -71,6 +71,9 @@ func (w *Watcher) isInGracePeriod(key fingerprint, version *stationstore.File) b
 		start = max(version.SettledAt, w.options.GetArchivedAt(version.ID))
 	}
 	now, noted := w.observeClock(), w.annotations[key]
+	if now.Year() >= minClockYear && noted.graceStart > fleet.ConvertTime(now.Add(w.options.RemoveAfter.Duration/minStepDivisor)) {
+		noted.graceStart = 0 // The step was the error.
+	}
 	if noted.graceStart == 0 || noted.graceStart.UTC().Year() < minClockYear && now.Year() >= minClockYear {
 		noted.graceStart = w.clockSteps.correctTime(cmp.Or(noted.graceStart, start).UTC(), now)
 		w.saveAnnotation(key, noted)

@@ -77,4 +77,5 @@ func TestMappedWriteOnTmpfsIsAccepted(t *testing.T) {
 func (f *fixture) EndTruncatedChain(context.Context, stationstore.Request, vfs.Stamp, bool) error {
 	return nil
 }
-func (f *fixture) HasLaterIncrement(*stationstore.File) bool { return false }
+func (f *fixture) HasLaterIncrement(*stationstore.File) bool    { return false }
+func (f *fixture) IsDisplaced(*stationstore.File) (bool, error) { return false, nil }

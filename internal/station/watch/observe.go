@@ -57,6 +57,10 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	now := s.getTime()
 	s.updateTimers(tracked, &o, now)
 	s.updateAttributes(tracked, &o)
+	tracked.volumeID = parent.volumeID
+	if verified.digest != 0 { // The verification may be one of an earlier release.
+		s.annotateVolume(o.fingerprint, verified.digest, tracked.volumeID)
+	}
 	isInGracePeriod := o.isAccepted && s.isInGracePeriod(o.fingerprint, o.latest)
 	isRemovable := o.isAccepted && s.isRemovable(o.latest) && !isInGracePeriod
 	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {

@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -41,6 +42,7 @@ type scan struct {
 	// changeCount is the number of files that are new or have changed since the previous scan.
 	changeCount     int
 	seenMemoryBytes int64
+	seenVolumes     map[uint64]bool // by volumeID
 	// overwritten has the last state of each content that was replaced before its acceptance.
 	overwritten  []trackedFile
 	isIncomplete bool
@@ -48,7 +50,7 @@ type scan struct {
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
 func (w *Watcher) scanTree(ctx context.Context) {
-	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt()}
+	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt(), seenVolumes: map[uint64]bool{}}
 	w.mutex.Lock()
 	w.scanNumber++
 	w.scanStartedAt = time.Now()
@@ -97,6 +99,8 @@ type directory struct {
 	relativePath                        string // empty for the root
 	info                                fs.FileInfo
 	isMountPoint, isFAT, isMemoryBacked bool
+	// volumeID is a hash of the relative path of the nearest mount point below the root, or 0.
+	volumeID uint64
 }
 
 // scanDirectory scans a subtree. It follows no symbolic link below the root.
@@ -107,6 +111,10 @@ func (s *scan) scanDirectory(d directory) error {
 			return err
 		}
 		d.isFAT, d.isMemoryBacked = space.IsFAT, space.IsMemoryBacked
+	}
+	if d.isMountPoint && d.relativePath != "" {
+		d.volumeID = shortenDigest(sha256.Sum256([]byte(d.relativePath)))
+		s.seenVolumes[d.volumeID] = true
 	}
 	previousChangeCount := s.changeCount
 	entries, err := s.source.ReadDir(s.getSourcePath(d.relativePath))
@@ -176,7 +184,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case s.options.ExcludedDirectories.Contains(info):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
-		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked})
+		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID})
 	}
 	return nil
 }
@@ -287,6 +295,9 @@ func (s *scan) forgetUnseenFiles() {
 	maps.DeleteFunc(s.verified, func(_ fingerprint, v verification) bool {
 		return isGone(v.lastScan) || v.isVolatile && isVolatileExpired
 	})
-	maps.DeleteFunc(s.annotations, func(_ fingerprint, a annotation) bool { return isGone(a.lastScan) })
+	maps.DeleteFunc(s.annotations, func(_ fingerprint, a annotation) bool {
+		isUnmounted := a.volumeID != 0 && !s.seenVolumes[a.volumeID]
+		return isGone(a.lastScan) && (!isUnmounted || s.scanNumber-a.lastScan > maxUnseenScans)
+	})
 	maps.DeleteFunc(s.superseded, func(key fingerprint, _ *stationstore.File) bool { return s.verified[key].digest == 0 })
 }

@@ -113,7 +113,11 @@ func (w *Watcher) applyRecord(record []byte) error {
 		w.volumes[relativePath] = volume{inode: d.ReadUvarint(), isMountPoint: d.ReadBool()}
 	case recordAnnotation:
 		key := fingerprint(d.ReadUint64())
-		w.annotations[key] = annotation{digest: d.ReadUint64(), graceStart: fleet.Time(d.ReadVarint())}
+		noted := annotation{digest: d.ReadUint64(), graceStart: fleet.Time(d.ReadVarint())}
+		if d.Len() > 0 {
+			noted.volumeID = d.ReadUint64()
+		}
+		w.annotations[key] = noted
 	default:
 		d.Failf("unknown record kind %d", kind)
 	}
@@ -131,7 +135,11 @@ func encodeVerification(key fingerprint, v verification) []byte {
 }
 
 func encodeAnnotation(key fingerprint, a annotation) []byte {
-	return wire.AppendVarint(wire.AppendUint64(wire.AppendUint64([]byte{recordAnnotation}, key), a.digest), a.graceStart)
+	b := wire.AppendVarint(wire.AppendUint64(wire.AppendUint64([]byte{recordAnnotation}, key), a.digest), a.graceStart)
+	if a.volumeID != 0 {
+		b = wire.AppendUint64(b, a.volumeID)
+	}
+	return b
 }
 
 func encodeTimers(tracked *trackedFile) []byte {
@@ -187,15 +195,22 @@ func (w *Watcher) saveVerification(key fingerprint, v verification) {
 	v.lastScan = w.scanNumber
 	w.verified[key] = v
 	if v.isVolatile {
-		w.saveAnnotation(key, annotation{digest: v.digest, graceStart: w.annotations[key].graceStart})
+		w.saveAnnotation(key, annotation{digest: v.digest, graceStart: w.annotations[key].graceStart, volumeID: w.annotations[key].volumeID})
 	} else {
 		w.queueRecord(encodeVerification(key, v))
 	}
 }
 
+// annotateVolume does nothing for a file that is not below a mount point.
+func (w *Watcher) annotateVolume(key fingerprint, digest, volumeID uint64) {
+	if volumeID != 0 {
+		w.saveAnnotation(key, annotation{digest: digest, graceStart: w.annotations[key].graceStart, volumeID: volumeID})
+	}
+}
+
 // saveAnnotation does nothing if key has the values of a already.
 func (w *Watcher) saveAnnotation(key fingerprint, a annotation) {
-	if old := w.annotations[key]; old.digest != a.digest || old.graceStart != a.graceStart {
+	if old := w.annotations[key]; old.digest != a.digest || old.graceStart != a.graceStart || old.volumeID != a.volumeID {
 		a.lastScan = w.scanNumber
 		w.annotations[key] = a
 		w.queueRecord(encodeAnnotation(key, a))

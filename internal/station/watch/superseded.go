@@ -33,8 +33,8 @@ func (t *task) findVersion(ctx context.Context, request stationstore.Request, in
 	key := t.file.fingerprint
 	t.mutex.Lock()
 	delete(t.superseded, key)
-	digest := cmp.Or(t.verified[key].digest, t.annotations[key].digest)
 	t.mutex.Unlock()
+	digest := t.getAcceptedDigest(key)
 	latest, err := t.options.Station.GetLatest(request.Path)
 	if err != nil || digest == 0 || request.IsGrowing || latest == nil || latest.Origin == "" || latest.GetSourcePath() == request.SourcePath ||
 		shortenDigest(latest.SHA256) == digest && latest.MatchesAttributes(info) {
@@ -51,6 +51,13 @@ func (t *task) findVersion(ctx context.Context, request stationstore.Request, in
 	defer t.mutex.Unlock()
 	t.superseded[key] = own
 	return own, true, nil
+}
+
+// getAcceptedDigest returns the digest with which the file of key was accepted, or 0.
+func (w *Watcher) getAcceptedDigest(key fingerprint) uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return cmp.Or(w.verified[key].digest, w.annotations[key].digest)
 }
 
 func (t *task) matchVersion(ctx context.Context, request stationstore.Request, info fs.FileInfo, version *stationstore.File) (bool, error) {

@@ -186,6 +186,13 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 		isSame = false
 		request.PrecedesRestore = func(manifest.FileID) bool { return true }
 	}
+	if isSame && latest.State != fleet.FileExpired && t.getAcceptedDigest(t.file.fingerprint) == 0 { // A file that returns takes its path back.
+		isDisplaced, err := t.options.Station.IsDisplaced(latest)
+		if err != nil {
+			return err
+		}
+		isSame = !isDisplaced
+	}
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
 	if isSame {
 		t.version = latest
@@ -259,6 +266,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 	}
 	if t.version != nil {
 		t.saveVerification(t.file.fingerprint, verification{digest: shortenDigest(t.version.SHA256), isVolatile: tracked.isFAT})
+		t.annotateVolume(t.file.fingerprint, shortenDigest(t.version.SHA256), tracked.volumeID)
 		tracked.waitingSince, tracked.tornCount, tracked.comparedDigest = t.startedAt, 0, 0
 	}
 	if t.isNew {

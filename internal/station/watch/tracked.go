@@ -42,11 +42,13 @@ type verification struct {
 
 // An annotation is what a verification cannot keep about the file that has one fingerprint. Most files have none.
 type annotation struct {
-	// digest is that of the last volatile verification. It shows that the file was accepted, not that it is unchanged.
+	// digest is that of the last verification, if that is volatile or below a mount point. It shows that the file was accepted, not that it is unchanged.
 	digest uint64
 	// graceStart, if not 0, is the corrected start of remove_after, whose recorded start precedes a step of the clock.
 	graceStart fleet.Time
-	lastScan   uint32
+	// volumeID is [directory.volumeID]. The annotation outlasts its file while that mount point is missing.
+	volumeID uint64
+	lastScan uint32
 }
 
 // phase is how far a file's present content is from needing nothing more. A scan that finds other content
@@ -129,6 +131,7 @@ type trackedFile struct {
 	overwrittenAt    time.Duration
 	sample           sample
 	lastScan         uint32
+	volumeID         uint64 // [directory.volumeID]
 	// tornCount counts the consecutive copies after max_delay that an overwrite has spoiled.
 	tornCount uint8
 	priority  manifest.Priority

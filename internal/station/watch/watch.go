@@ -44,6 +44,7 @@ type Station interface {
 	Accept(ctx context.Context, request stationstore.Request) (stationstore.Result, error)
 	AcceptIncrement(ctx context.Context, request stationstore.Request) error
 	EndTruncatedChain(ctx context.Context, request stationstore.Request, stamp vfs.Stamp, hasShrunk bool) error
+	IsDisplaced(version *stationstore.File) (bool, error)
 	HasLaterIncrement(version *stationstore.File) bool
 	GetLatest(path string) (*stationstore.File, error)
 	FindVersion(ctx context.Context, request stationstore.Request) (*stationstore.File, error)
