@@ -94,6 +94,10 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { isDelivered = state.Ledger.Delivered().Contains(id) })
 			return isDelivered
 		},
+		CompareRuns: func(a, b fleet.Epoch) (order int) {
+			self.WithState(func(state *node.State) { order = state.Ledger.CompareRuns(s.Identity.ID, a, b) })
+			return order
+		},
 		HasExpiry: func(id manifest.FileID) (hasExpiry bool) {
 			self.WithState(func(state *node.State) { hasExpiry = state.Ledger.HasExpiry(id) })
 			return hasExpiry

@@ -23,6 +23,7 @@ I looked for other evidence. The modification time is none, because `cp -p` reve
 ## What remains
 
 The revert is still dropped if the ack of B is lost too, or reaches the base after the inquiry. The base then sees the same as after a restore that has lost nothing.
+`TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost` shows this, and is expected to fail.
 
 ## Cost
 

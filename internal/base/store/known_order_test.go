@@ -6,8 +6,10 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/knownbug"
 	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
 )
 
 func TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID(t *testing.T) {
@@ -40,4 +42,17 @@ func TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries(t *testing.T) {
 	x.writeFile(f.outputName(), []byte("a file that a user has written since the restore"))
 	x.sendFiles(f)
 	x.expectOutcome(f, history.Conflict)
+}
+
+func TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost(t *testing.T) {
+	knownbug.Expect(t, "H8", "expected the outcome")
+	x, original := newChainFixture(t, vfs.NewMemory()), newSource(1, "day", 100)
+	inquiry := newSourceChain(3).addVersion(0).withEdit(func(f *sourceFile) { // File 2 has left no trace.
+		f.SHA256, f.ModTime = original.SHA256, original.ModTime
+		f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
+	})
+	x.sendFiles(original)
+	x.restartStore(newAnsweredState(3, collectIDs(original), &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
+	x.sendFiles(inquiry)
+	x.expectOutcome(inquiry, history.Delivered)
 }
