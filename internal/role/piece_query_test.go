@@ -98,3 +98,19 @@ func TestRelayOfAnotherStationAnswersThroughTheBase(t *testing.T) {
 	}
 	f.expectUnrecoverable(true)
 }
+
+func TestRelayThatReturnsToServiceRestartsTheCount(t *testing.T) {
+	f := newLostStoreFleet(t, 1<<30)
+	f.station.MarkRelay(f.holder, custody.RelayLost)
+	for range 2 {
+		f.expectUnrecoverable(false)
+		f.second.Visit(f.station, f.base, f.station)
+	}
+	f.expectUnrecoverable(true)
+	f.station.Restart()
+	f.station.MarkRelay(f.holder, custody.RelayActive)
+	for range 3 {
+		f.expectUnrecoverable(false)
+		f.second.Visit(f.station, f.base, f.station)
+	}
+}

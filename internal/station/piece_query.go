@@ -10,6 +10,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
+	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/role"
 	"courier/internal/storage/statefile"
@@ -32,6 +33,8 @@ type pieceQueryState struct {
 	queued custody.IDSet
 	// incomplete has the payloads with too few pieces in the union of the answers to both queries.
 	incomplete custody.IDSet
+	// counted has the nodes that were in service when the last query ended. repeated and incomplete hold for no others.
+	counted []fleet.NodeID
 }
 
 // queryPieces makes the fleet count the pieces of candidates. It returns those that are known to have too few, and the
@@ -80,12 +83,21 @@ func (s *Service) advancePieceQuery() {
 	}
 }
 
-// finishPieceQuery does nothing until every node has answered. It requires the mutex of pieceQueryState.
+// finishPieceQuery discards the earlier results if a node has entered service, and ends the query once every node has
+// answered. It requires the mutex of pieceQueryState.
 func (s *Service) finishPieceQuery(state *node.State) {
 	q := &s.publisher.pieceQuery
+	var memberIDs []fleet.NodeID
+	for _, member := range s.listQueriedNodes(state) {
+		memberIDs = append(memberIDs, member.ID)
+		if !slices.Contains(q.counted, member.ID) {
+			q.repeated, q.incomplete = custody.IDSet{}, custody.IDSet{}
+		}
+	}
 	if q.query.Token == 0 || len(s.listAwaitedNodes(state)) > 0 {
 		return
 	}
+	q.counted = memberIDs
 	pieces := state.Ledger.CollectReportedPieces(s.Identity.ID, q.query)
 	pieces.AddPieces(q.earlierPieces, q.repeated)
 	var incomplete []manifest.FileID
@@ -116,13 +128,17 @@ func (s *Service) publishPieceQuery(ledger *custody.Ledger) {
 	}
 }
 
+// listQueriedNodes returns the base and the relays in service.
+func (s *Service) listQueriedNodes(state *node.State) []*identity.Certificate {
+	return slices.DeleteFunc(role.ListCertificates(s.Node, state), func(member *identity.Certificate) bool {
+		return member.Role == fleet.RoleStation || s.Node.Keyring.IsRevoked(member.ID) || state.Ledger.GetMark(member.ID).State == custody.RelayLost
+	})
+}
+
 // listAwaitedNodes returns the names of the base and the relays in service, unless they have answered the present query.
 func (s *Service) listAwaitedNodes(state *node.State) (names []string) {
 	reporters, hasBase := state.Ledger.ListPieceReporters(s.Identity.ID, s.publisher.pieceQuery.query.Token), false
-	for _, member := range role.ListCertificates(s.Node, state) {
-		if member.Role == fleet.RoleStation || s.Node.Keyring.IsRevoked(member.ID) || state.Ledger.GetMark(member.ID).State == custody.RelayLost {
-			continue
-		}
+	for _, member := range s.listQueriedNodes(state) {
 		hasBase = hasBase || member.Role == fleet.RoleBase
 		if !slices.Contains(reporters, member.ID) {
 			names = append(names, member.Name)
@@ -146,7 +162,8 @@ func (s *Service) savePieceQuery() {
 	for _, ids := range []custody.IDSet{q.query.Files, q.repeated, q.queued, q.incomplete} {
 		body = custody.AppendIDSet(body, ids)
 	}
-	if err := pieceQueryFormat.Write(s.FS, s.getPieceQueryPath(), custody.AppendPieceTable(body, q.earlierPieces)); err != nil {
+	body = wire.AppendList(custody.AppendPieceTable(body, q.earlierPieces), q.counted, wire.AppendUint32)
+	if err := pieceQueryFormat.Write(s.FS, s.getPieceQueryPath(), body); err != nil {
 		s.Logger.Warn("cannot save the query for the pieces of lost files", "error", err)
 	}
 }
@@ -162,6 +179,7 @@ func (s *Service) loadPieceQuery() {
 	d := wire.NewDecoder(body)
 	epoch, query := fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch))), custody.PieceQuery{Token: d.ReadUint64(), Files: custody.ReadIDSet(d)}
 	repeated, queued, incomplete, pieces := custody.ReadIDSet(d), custody.ReadIDSet(d), custody.ReadIDSet(d), custody.ReadPieceTable(d)
+	q.counted = wire.ReadList(d, func(d *wire.Decoder) fleet.NodeID { return fleet.NodeID(d.ReadUint32()) })
 	if d.Finish() == nil && s.Node.Lineage.GetState().HasRun(epoch) {
 		q.query, q.repeated, q.queued, q.incomplete, q.earlierPieces = query, repeated, queued, incomplete, pieces
 	}

@@ -21,6 +21,10 @@ round would do if no relay lost its disk meanwhile. For that case the station as
 the expiry only if the union of both rounds, and the holdings, have too few pieces. An unknown file also waits for the count of
 every unknown replacement, because only the base can read which file that replaces. The state survives restarts, and not a restore.
 
+A third tester (a model) then marked the only holder lost, let both rounds pass, and marked it active again. The saved result still
+held, and the file expired. The station now keeps the list of the nodes that answered, and discards its results when any other node
+is in service (`TestRelayThatReturnsToServiceRestartsTheCount`).
+
 **Rejected.** Counting the holdings alone expires a file whose only holder left just before the loss. Requiring two direct contacts
 with each relay needs no new record, but never ends in a fleet whose relays hand over on the way. A relay that refuses further
 pieces after its answer makes one round exact, but would block the very copy that saves the file.
@@ -33,5 +37,5 @@ the count if two relays lose their disks, one in each round, each before its ans
 had already answered.
 
 **Tests.** `TestPiecesCopiedAfterAReportKeepTheirFile`, `TestIncompleteFileIsUnrecoverableAfterTwoQueries`,
-`TestRelayOfAnotherStationAnswersThroughTheBase`, `TestRecover/protected_file_of_a_lost_store`, and the five `recover_expires_*` cases.
+`TestRelayOfAnotherStationAnswersThroughTheBase`, `TestRecover/protected_file_of_a_lost_store`, and the `recover_expires_*` cases.
 `TestRecover/replaced_disks` now makes the two rounds, and checks that nothing expires before their end.
