@@ -16,7 +16,7 @@ var reasonsByOutcome = map[history.Outcome]string{
 	history.Duplicate:   "identical to an earlier delivery",
 	history.Late:        "in versions/: a newer version has the path",
 	history.Unconfirmed: "in versions/: it takes the path once its station confirms that it is the newest version",
-	history.Conflict:    "in versions/: the path is unavailable",
+	history.Conflict:    api.ConflictReason,
 }
 
 // ListFiles implements [role.Service].
@@ -79,6 +79,9 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 		file.Reason = "superseded by a newer version"
 	} else if entry.IsUnfinished && file.Reason == "" {
 		file.Reason = "unfinished: the source was still being written"
+	}
+	if file.AwaitsArchive && !file.Duplicate && s.hasCheckedBacklog.Load() && s.possiblyLost.Load().Contains(entry.ID) {
+		file.Reason = "missing at the base and not archived: run 'courier recover'"
 	}
 	return file
 }

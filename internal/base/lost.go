@@ -23,6 +23,7 @@ func (s *Service) checkBacklog(ctx context.Context) {
 		start := time.Now()
 		if lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived()); err == nil {
 			s.possiblyLost.Store(&lost)
+			s.hasCheckedBacklog.Store(true)
 		}
 		select {
 		case <-ctx.Done():

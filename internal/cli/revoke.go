@@ -80,6 +80,9 @@ func (o *revokeOptions) revokeNode(command *cobra.Command, name string) error {
 	if err := publishFact(command.Context(), client, authority, &custody.Revocation{Node: certificate.ID, Statement: revocation.Encode()}); err != nil {
 		return err
 	}
+	if err := authority.RecordRevocation(name, generation); err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "courier: the fleet directory cannot record the revocation, so 'courier recover' will not offer a new key: %v\n", err)
+	}
 	output := command.OutOrStdout()
 	fmt.Fprintf(output, "revoked %s %s (generation %d); other nodes learn of it through contacts\n", certificate.Role, name, generation)
 	for _, id := range revocation.LastValidFiles {

@@ -4,6 +4,7 @@ package monitor
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -57,6 +58,7 @@ func (m *Monitor) Run(ctx context.Context) {
 		group.Go(func() { m.runContactHook(ctx) })
 	}
 	samples, refreshes, reports := time.Tick(sampleInterval), time.Tick(refreshInterval), time.Tick(healthInterval)
+	var healthKey string
 	for {
 		select {
 		case <-ctx.Done():
@@ -67,6 +69,8 @@ func (m *Monitor) Run(ctx context.Context) {
 			// A peer derives its departure state from a relay's warnings, which change rarely.
 			if len(contacts) > 0 && m.Node.Identity.Role == fleet.RoleRelay {
 				m.PublishHealth()
+			} else if len(contacts) > 0 && m.Node.Identity.Role == fleet.RoleStation {
+				healthKey = m.publishChangedHealth(healthKey)
 			}
 		case <-refreshes:
 			m.refreshBacklogReport()
@@ -76,6 +80,16 @@ func (m *Monitor) Run(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// publishChangedHealth calls PublishHealth unless the refusals and the warnings still have previousKey, and returns their key.
+// The rest of a station's report changes with every file.
+func (m *Monitor) publishChangedHealth(previousKey string) (key string) {
+	status := m.getLocalStatus()
+	if key = fmt.Sprint(status.RefusedFiles, api.ListWarningCodes(status.Warnings)); key != previousKey {
+		m.PublishHealth()
+	}
+	return key
 }
 
 // GetStatus returns the complete status.

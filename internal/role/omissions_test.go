@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -254,4 +255,5 @@ func TestFileLostWhileItsHookFailsIsListed(t *testing.T) {
 	f.waitForDay(f.base, 1, api.DayComplete)
 	f.requireSuccess(f.base.Disk.Remove(string(f.base.GetFile("lost").Destination)))
 	f.waitForDay(f.base, 1, api.DayIncomplete)
+	roletest.WaitUntil(t, "the list says that the file is missing", func() bool { return strings.HasPrefix(f.base.GetFile("lost").Reason, "missing") })
 }

@@ -12,7 +12,10 @@ Offering a resend of missing archived files was rejected: with a hook that moves
 
 **Cost.** One more run of `recover` after `resume`.
 
-**Left.** Entry 16: a damaged file whose newer version is in a path conflict.
+**Entry 16.** A truncated file kept its path, and its newer version was in `versions/`. `recover` asked only for the old version, which
+the station refused, and printed `done`. It now stays unfinished, and tells the operator to move the file and request the path.
+Replacing the file automatically was rejected, because the base cannot tell damage from a user's edit.
+`TestRecoverIsUnfinishedWhileADamagedFileBlocksItsPath` follows that advice to its end.
 
 **Tests.** `TestRecover/moved_base`, whose helper expected exit code 0 directly after `resume`. It now expects 1, and after
 exactly one round trip 0, without the approval of `accept-versions`. `test/cases/recovery/recover_done_before_uncleared_file_arrives.py` and

@@ -109,7 +109,7 @@ func (r *recovery) recoverRunningNode(ctx context.Context) (err error) {
 		return ErrUnfinished
 	case r.hasWarning("delivery_blocked"):
 		r.deferWork("mount, empty or repair the output disk; if it is new, stop the node and repeat this command")
-	case r.hasWarning("key_refused"):
+	case r.hasWarning("key_refused") || r.hasRevokedKey():
 		if err = r.replaceKey(r.status.Name); err == nil {
 			r.deferWork("restart the node and repeat this command")
 		}

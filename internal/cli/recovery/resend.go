@@ -28,6 +28,9 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 	if err != nil || len(absent) == 0 {
 		return err
 	}
+	if err := r.reportBlockedPaths(ctx, absent); err != nil {
+		return err
+	}
 	requests, err := r.client.ChangeRequests(ctx, api.FileRequest{Action: api.RequestList})
 	if err != nil {
 		return err
@@ -66,6 +69,33 @@ func (r *recovery) requestAbsentFiles(ctx context.Context) error {
 		return nil
 	}
 	return r.requestResend(ctx, proposed)
+}
+
+// reportBlockedPaths reports each changed file that keeps the newest version of its path in versions/. The base replaces no
+// such file, because a user may have edited it.
+func (r *recovery) reportBlockedPaths(ctx context.Context, absent []absentFile) error {
+	changed := slices.DeleteFunc(slices.Clone(absent), func(file absentFile) bool { return file.Reason != string(api.VerifyChanged) })
+	if len(changed) == 0 {
+		return nil
+	}
+	conflictIDs := map[[2]string]string{}
+	err := r.client.ListFiles(ctx, api.FileQuery{State: fleet.FileDelivered}, func(file api.File) error {
+		if file.Reason == api.ConflictReason {
+			conflictIDs[[2]string{file.Station, string(file.Path)}] = file.ID
+		}
+		return nil
+	})
+	var blocking []api.File
+	for _, file := range changed {
+		if id, exists := conflictIDs[[2]string{file.Station, string(file.Path)}]; exists && id != file.ID {
+			blocking = append(blocking, file.File)
+		}
+	}
+	if len(blocking) > 0 {
+		r.printFiles("found", "a newer version is in versions/, because its path has %s whose content has changed", blocking)
+		r.deferWork("move each of them out of the output directory, and run 'courier request resend' for its path")
+	}
+	return err
 }
 
 func (r *recovery) isUnreachable(name string) bool {

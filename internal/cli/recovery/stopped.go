@@ -95,6 +95,8 @@ func (r *recovery) recoverIdentity() (*identity.Identity, error) {
 	case err == nil && r.isSuperseded(self):
 		r.printLine("found", "the fleet directory has a newer key for %s, so the fleet will refuse this one", self.Name)
 		name = self.Name
+	case err == nil && r.reportRevocation(self):
+		name = self.Name
 	case err == nil || errors.Is(err, fs.ErrPermission):
 		return self, err
 	default:
@@ -111,7 +113,26 @@ func (r *recovery) isOfAnotherFleet(self *identity.Identity) bool {
 	return r.Authority != nil && r.Authority.GetFingerprint() != self.GetFleetFingerprint()
 }
 
-// isSuperseded cannot detect a revocation, which only a contact reveals.
+// reportRevocation reports whether the fleet directory has a revocation of self, and if so prints that.
+func (r *recovery) reportRevocation(self *identity.Identity) bool {
+	if r.Authority == nil || r.Authority.GetFingerprint() != self.GetFleetFingerprint() {
+		return false
+	}
+	isRevoked, err := r.Authority.HasRevocation(self.Name, self.Generation)
+	if err != nil {
+		r.deferWork("cannot read whether the key is revoked: %v", err)
+	} else if isRevoked {
+		r.printLine("found", "the fleet has revoked this key of %s", self.Name)
+	}
+	return isRevoked
+}
+
+// hasRevokedKey is for a running node. A station or a base meets only relays, whose refusals raise no warning.
+func (r *recovery) hasRevokedKey() bool {
+	self, err := identity.Load(r.Directory)
+	return err == nil && r.reportRevocation(self)
+}
+
 func (r *recovery) isSuperseded(self *identity.Identity) bool {
 	if r.Authority == nil {
 		return false
@@ -207,7 +228,8 @@ func (r *recovery) moveStoreToSubdirectory() error {
 		return err
 	}
 	for _, child := range children {
-		if name := child.Name(); name != "lost+found" && !strings.HasPrefix(name, replacedPrefix) {
+		// The store may be a disk that has an instrument's directory too.
+		if name := child.Name(); (!child.IsDir() || config.IsStoreSubdirectory(name)) && !strings.HasPrefix(name, replacedPrefix) {
 			if err := r.movePath(filepath.Join(directory, name), filepath.Join(destination, name)); err != nil {
 				return err
 			}

@@ -51,7 +51,7 @@ func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 		if file.State != fleet.FileProtected {
 			s.addFileAtRisk(file)
 		}
-	case file.State == fleet.FileRefused:
+	case file.State == fleet.FileRefused, file.State == fleet.FileFailed, file.State == fleet.FileChanging:
 		s.addFileAtRisk(file)
 	}
 }
@@ -82,11 +82,20 @@ func (c *fileSummaryCache) getSummary(ctx context.Context, source Source, status
 		return c.summary
 	}
 	summary, fileCount, windowStart := &fileSummary{}, 0, status.Time.Add(-maxWindow)
+	refusedCounts := map[string]int{}
 	summary.Err = source.ListFiles(ctx, api.FileQuery{Since: findScanStart(status), SkipsVersionLookup: true}, func(file api.File) error {
 		fileCount++
 		summary.addFile(file, windowStart)
+		if file.State == fleet.FileRefused {
+			refusedCounts[file.Station]++
+		}
 		return nil
 	})
+	for _, member := range status.Fleet { // A station names only its oldest refused files.
+		if member.Backlog != nil && status.Role == fleet.RoleBase.String() {
+			summary.AtRiskCount += max(member.Backlog.RefusedFiles-refusedCounts[member.Name], 0)
+		}
+	}
 	if fileCount > maxUncachedFiles && ctx.Err() == nil {
 		c.summary, c.expiresAt = summary, time.Now().Add(min(cacheFactor*time.Since(startedAt), maxCacheTime))
 	}
