@@ -236,6 +236,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [F3-staged-beyond-cut-off](bugs/F3-staged-beyond-cut-off.md) | F3: a staged file beyond the cut-off was delivered |
 | [F4-revoked-increments](bugs/F4-revoked-increments.md) | F4: a valid version waited for revoked increments |
 | [F5-revoked-expiry](bugs/F5-revoked-expiry.md) | F5: a revoked station's expiry still blocked delivery |
+| [F7-recover-with-revoked-key](bugs/F7-recover-with-revoked-key.md) | F7: `recover` printed `done` with a revoked key |
 | [F8-push-locks-out-relay](bugs/F8-push-locks-out-relay.md) | F8: a push locked out a relay whose spare was enrolled |
 | [F9-partial-enrollment](bugs/F9-partial-enrollment.md) | F9: `init node --count` enrolled only some nodes on a full disk |
 | [G1-done-after-large-file](bugs/G1-done-after-large-file.md) | G1: a contact was done after each file above 1 GiB |
@@ -270,6 +271,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [L3-config-check-numbers](bugs/L3-config-check-numbers.md) | L3: `config check` did not locate unquoted numbers |
 | [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |
+| [L9-status-pages](bugs/L9-status-pages.md) | L9 and L10: the status pages understated what was missing |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
@@ -288,6 +290,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [recover-ignores-new-fleet](bugs/recover-ignores-new-fleet.md) | `recover` accepted a key of the previous fleet |
+| [recover-moves-foreign-directories](bugs/recover-moves-foreign-directories.md) | `recover` moved an instrument's directory along with a damaged store |
+| [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusted the lineage of an output disk that it had left |

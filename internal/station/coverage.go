@@ -148,10 +148,13 @@ func (g dayGaps) addID(id manifest.FileID, dates []string) {
 }
 
 // addPendingFiles also keeps the earlier dates of a file that grew until its acceptance, which its manifest lacks.
-func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt fleet.Time) {
+func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt fleet.Time, hasScanned bool) {
 	pending := s.store.ListPending(history.Filter{})
 	s.withDays(func(days *dayTracker) {
 		growingSince := map[string]fleet.Time{}
+		if !hasScanned { // waiting may lack any path.
+			maps.Copy(growingSince, days.GrowingSince)
+		}
 		for _, file := range waiting {
 			if since := file.UnacceptedSince; since != 0 && since < min(closedAt, fleet.ConvertTime(file.ModTime)) {
 				key := encodePathKey(file.Path)
@@ -174,11 +177,11 @@ func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt f
 // computeCoverage counts the files that named omits. It reads the watchers before the store, so that a file that
 // is accepted meanwhile occurs at least once.
 func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[string][]manifest.FileID) catalogue.Coverage {
-	closedAt := getLastClosingTime(s.Clock.Now())
+	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.hasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
 	gaps := dayGaps{map[string][]manifest.FileID{}, map[string]int{}}
 	s.withDays(func(days *dayTracker) { maps.Copy(gaps.countsByDate, days.MissedCounts) })
-	s.addPendingFiles(gaps, waiting, closedAt)
+	s.addPendingFiles(gaps, waiting, closedAt, hasScanned)
 	isNamed := map[string]bool{}
 	for _, entry := range named {
 		isNamed[entry.Path] = isNamed[entry.Path] || !entry.HasID()
@@ -208,11 +211,11 @@ func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[str
 
 // ListOmissions implements [role.OmissionLister].
 func (s *Service) ListOmissions() map[fleet.NodeID][]role.Omission {
-	closedAt := getLastClosingTime(s.Clock.Now())
+	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.hasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
 	omissions := []role.Omission{{Since: scannedUntil.UTC(), Reason: s.Identity.Name + " has not read every watched path"}}
 	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}
-	s.addPendingFiles(gaps, waiting, closedAt)
+	s.addPendingFiles(gaps, waiting, closedAt, hasScanned)
 	for date, ids := range gaps.idsByDate {
 		omissions = append(omissions, role.Omission{Date: date, IsCertain: true, IsNamed: true, Reason: display.FormatCount(len(ids), "file") + " not delivered yet"})
 	}
