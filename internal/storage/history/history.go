@@ -51,6 +51,11 @@ func Create(fileSystem vfs.FS, path string) error {
 	return recordlog.Create(fileSystem, path, logFormat)
 }
 
+// IsIntact is [recordlog.IsIntact] for the replica at path.
+func IsIntact(fileSystem vfs.FS, path string) (bool, error) {
+	return recordlog.IsIntact(fileSystem, path, logFormat)
+}
+
 // Open reads the replicas, and restores each that is missing, old or damaged from the others. If
 // they match their tables, it reads only their newest entries and leaves the rest to
 // [History.Maintain]. It creates no directory.

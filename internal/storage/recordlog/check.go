@@ -1,0 +1,40 @@
+package recordlog
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"courier/internal/storage/vfs"
+)
+
+// IsIntact reports whether the log at path exists, and has neither damage nor a torn tail. Unlike [Open], it changes nothing.
+func IsIntact(fileSystem vfs.FS, path string, format Format) (bool, error) {
+	err := checkFrames(fileSystem, path, format)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) || vfs.IsUnreadable(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func checkFrames(fileSystem vfs.FS, path string, format Format) error {
+	file, err := fileSystem.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var header [headerBytes]byte
+	if _, err := file.ReadAt(header[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	sizeBytes, err := file.Size()
+	if err := errors.Join(err, format.checkHeader(header)); err != nil {
+		return err
+	}
+	frames := scanner{source: file, mask: &pageMask{}, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
+	_, damagedBytes, err := frames.replayRecords(headerBytes, sizeBytes, nil)
+	if err == nil && damagedBytes > 0 {
+		return ErrDamaged
+	}
+	return err
+}
