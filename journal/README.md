@@ -260,6 +260,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [I5-missing-versions](bugs/I5-missing-versions.md) | I5: `verify` and `recover` ignored lost older versions |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
 | [I7-requests-erased](bugs/I7-requests-erased.md) | I7: A short ack or a restore of the base erases requests (I7) |
+| [I9-request-for-forgotten-id](bugs/I9-request-for-forgotten-id.md) | I9: a request for a forgotten ID was not answered (open) |
 | [J1-days-complete-without-evidence](bugs/J1-days-complete-without-evidence.md) | J1, J2, J3 and J5: days were complete although files were missing |
 | [J4-unfinished-or-lost-file](bugs/J4-unfinished-or-lost-file.md) | J4: a day was complete with an unfinished file, or one that was lost before its upload |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
