@@ -65,12 +65,12 @@ func (s *Service) listRejectedPayloads(ctx context.Context) []manifest.FileID {
 
 func (s *Service) isSignedByOwnKey(m *manifest.Manifest) bool {
 	message, signature := m.SplitSignature()
-	return ed25519.Verify(s.Identity.Certificate.PublicKey, message, signature)
+	return ed25519.Verify(s.Identity.PublicKey, message, signature)
 }
 
 // hasFirstKey reports that the fleet has never given the station another key, so that a rejected payload comes from
 // another fleet. Any other may be one that an operator has cut off, and needs an operator's approval.
-func (s *Service) hasFirstKey() bool { return s.Identity.Certificate.Generation <= 1 }
+func (s *Service) hasFirstKey() bool { return s.Identity.Generation <= 1 }
 
 // replaceForeignPayloads stores the files again that were accepted before the station moved to this fleet.
 func (s *Service) replaceForeignPayloads(ctx context.Context) {
