@@ -99,13 +99,10 @@ func IsCopy(fileSystem vfs.FS, directory string) bool {
 
 // Open reads the newest original replica. If replicas exist and none is an original, the store is
 // restored. Without any, it is new or comes from a version that kept none.
-//
-// The store is also restored if the replica in directories[0], which belongs to the node directory, is a copy.
-// The settings that were restored with it may name a directory that the node has left since.
 func Open(fileSystem vfs.FS, directories []string, now time.Time) (*Lineage, error) {
 	l := &Lineage{fileSystem: fileSystem, directories: directories}
-	var hasReplica, isCopy bool
-	for index, directory := range directories {
+	var hasReplica bool
+	for _, directory := range directories {
 		body, isOriginal, err := fileFormat.ReadOriginal(fileSystem, filepath.Join(directory, fileName))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -113,13 +110,13 @@ func Open(fileSystem vfs.FS, directories []string, now time.Time) (*Lineage, err
 		if err != nil && !errors.Is(err, statefile.ErrDamaged) && !vfs.IsUnreadable(err) {
 			return nil, fmt.Errorf("read the lineage: %w", err)
 		}
-		hasReplica, isCopy = true, isCopy || index == 0 && err == nil && !isOriginal
+		hasReplica = true
 		if state, revision, err := decodeState(body); err == nil && isOriginal && revision > l.revision {
 			l.state, l.revision = state, revision
 		}
 	}
 	l.savedRevision = l.revision
-	if isCopy || hasReplica && l.revision == 0 || l.state.IsCatchingUp && l.state.RestoredAt.IsZero() {
+	if isCopy := hasReplica && l.revision == 0; isCopy || l.state.IsCatchingUp && l.state.RestoredAt.IsZero() {
 		l.Update(func(s *State) { s.MarkRestored(now) })
 	}
 	return l, nil

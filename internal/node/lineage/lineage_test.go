@@ -19,7 +19,7 @@ func openLineage(t *testing.T, fileSystem vfs.FS, directories ...string) *Lineag
 	return l
 }
 
-func TestStoreIsRestoredIfItsFirstReplicaIsACopy(t *testing.T) {
+func TestStoreIsRestoredOnlyIfEveryReplicaIsACopy(t *testing.T) {
 	first, second, copied := t.TempDir(), t.TempDir(), t.TempDir()
 	if _, err := openLineage(t, vfs.OS, first, second).BeginRun(); err != nil {
 		t.Fatal(err)
@@ -31,13 +31,8 @@ func TestStoreIsRestoredIfItsFirstReplicaIsACopy(t *testing.T) {
 	if _, err := unmounted.BeginRun(); err == nil || !unmounted.GetState().IsCatchingUp {
 		t.Errorf("a copy alone: error %v, state %+v, expected it to be restored and not saved", err, unmounted.GetState())
 	}
-	if state := openLineage(t, vfs.OS, copied, second).GetState(); !state.IsCatchingUp || state.RestoredAt.IsZero() || len(state.Epochs) != 1 {
-		t.Errorf("a copy and an original that may be outdated: state %+v, expected it to be restored, with the original's run", state)
-	}
-	for _, directories := range [][]string{{first, copied}, {t.TempDir(), second}} {
-		if state := openLineage(t, vfs.OS, directories...).GetState(); state.IsCatchingUp || !state.RestoredAt.IsZero() || len(state.Epochs) != 1 {
-			t.Errorf("directories %v: state %+v, expected the original's", directories, state)
-		}
+	if state := openLineage(t, vfs.OS, copied, second).GetState(); state.IsCatchingUp || !state.RestoredAt.IsZero() || len(state.Epochs) != 1 {
+		t.Errorf("a copy and an original: state %+v, expected the original's", state)
 	}
 }
 
