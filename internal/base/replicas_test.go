@@ -30,7 +30,7 @@ func TestReplicaFromABackupDoesNotVouchForADamagedOne(t *testing.T) {
 							x.requireSuccess(err, vfs.WriteFileAtomic(disk, "/node/"+survivingLog, damage(log), 0o600))
 						}
 					})
-					x.expectWarning("history_lost", damage != nil || restoredDirectory == "store") // A copied store always counts as restored.
+					x.expectWarning("history_lost", damage != nil)
 				})
 			})
 		}
