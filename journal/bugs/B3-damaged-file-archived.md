@@ -21,3 +21,15 @@ Without events, as on macOS, a stub still counts as damage. A hook that edits th
 lacks the delivered bytes. The rclone hook now compares the SHA-256 before it publishes an upload, so a replacement stays in `partial/`. That costs one more read with `copy`.
 
 Tests: `TestFileIsArchivedOnlyIfTheHookHasReadItsContent`, `TestRcloneHookPublishesNoReplacedFile`, `test/cases/uplink/hook_that_leaves_stub_is_never_archived.py`.
+
+## Reads through another hard link
+
+An independent tester (a model) found that the watch had brought the loss back for a hook that links the file into an outbox and uploads the link. inotify reports
+a read only to the directory of the link that was opened, so damage before the upload looked like a stub after it, and the base archived the file.
+
+The monitor now also watches the inode of the file, and of each replacement. A read of a changed inode prevents the archival, whatever link it uses. The link count
+is no evidence, because the hook removes its link before the base looks. The first watch of an inode omits `IN_ACCESS`: the kernel cannot merge the alternating events of two
+watches, and an overflow would turn stubs into damage. The cost is that a hook which moves the file, edits it and reads it no longer archives it. One gap remains. A
+replacement gets its watch at the next poll, so the monitor misses a hook that links, reads and closes it within those 50 ms.
+
+Tests: the hard link cases of `TestFileIsArchivedOnlyIfTheHookHasReadItsContent`, `test/cases/uplink/hook_with_hard_link_archives_damaged_file.py`.

@@ -11,6 +11,7 @@ import (
 
 func TestFileIsArchivedOnlyIfTheHookHasReadItsContent(t *testing.T) {
 	const upload, replace = `cat "$1" >/dev/null; `, `echo other >"$1.new"; mv "$1.new" "$1"; `
+	const link, uploadLink = `ln "$1" "$1.link"; `, `cat "$1.link" >/dev/null; rm "$1.link"; `
 	for name, test := range map[string]struct {
 		script     string
 		isArchived bool
@@ -21,6 +22,11 @@ func TestFileIsArchivedOnlyIfTheHookHasReadItsContent(t *testing.T) {
 		"replacement before the upload": {replace + upload, false},
 		"edit before the upload":        {`echo other >>"$1"; ` + upload, false},
 		"replacement before a move":     {replace + upload + `rm "$1"`, false},
+
+		"stub before the upload of a hard link": {link + replace + uploadLink, true},
+		"edit before the upload of a hard link": {link + `echo other >>"$1"; ` + uploadLink, false},
+		"edit through a hard link, then a stub": {link + `echo other >>"$1.link"; ` + uploadLink + replace, false},
+		"upload of a replacement's hard link":   {replace + `sleep 2; ` + link + uploadLink, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x, f := newFixture(t, vfs.OS, t.TempDir()), newSource(1, "a", 100)

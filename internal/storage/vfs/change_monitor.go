@@ -7,8 +7,8 @@ type ChangeEvidence uint8
 const (
 	// ChangeUnknown: the monitor has seen no change, or has lost events. It sees none from other hosts, and none on macOS.
 	ChangeUnknown ChangeEvidence = iota
-	// ChangeUnread: the file was written or replaced, and no process has read it at that path since.
+	// ChangeUnread: the file was written or replaced, and no process has read it since.
 	ChangeUnread
-	// ChangeRead: a process has read the file at that path after it was written or replaced.
+	// ChangeRead: a process has read the file, through any hard link, after it was written or replaced.
 	ChangeRead
 )

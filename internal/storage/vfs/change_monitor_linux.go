@@ -2,6 +2,7 @@ package vfs
 
 import (
 	"encoding/binary"
+	"errors"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -23,9 +24,13 @@ type ChangeMonitor struct {
 	descriptor int
 	isOpen     bool
 	watch      int
-	name       string
+	path       string
 	stop       chan struct{} // nil unless a path is watched
 	poller     sync.WaitGroup
+
+	// isInodeChanged has the watch descriptor of each inode that the path has had. The watch of the
+	// directory reports no access through another hard link.
+	isInodeChanged map[int]bool
 
 	evidence      ChangeEvidence
 	hasLostEvents bool
@@ -52,7 +57,9 @@ func (m *ChangeMonitor) StartWatch(fileSystem FS, path string) {
 		return
 	}
 	stop := make(chan struct{})
-	m.name, m.stop, m.evidence, m.hasLostEvents = filepath.Base(path), stop, ChangeUnknown, false
+	m.path, m.stop, m.evidence, m.hasLostEvents = path, stop, ChangeUnknown, false
+	m.isInodeChanged = map[int]bool{}
+	m.watchInode(false)
 	m.poller.Go(func() {
 		for {
 			select {
@@ -65,6 +72,19 @@ func (m *ChangeMonitor) StartWatch(fileSystem FS, path string) {
 	})
 }
 
+// watchInode watches the inode that is at the path now.
+func (m *ChangeMonitor) watchInode(isChanged bool) {
+	mask := uint32(unix.IN_MODIFY | unix.IN_CLOSE_NOWRITE | unix.IN_DONT_FOLLOW)
+	if isChanged { // The kernel does not merge the IN_ACCESS events of two watches, so an ordinary upload would fill its queue.
+		mask |= readingEvents
+	}
+	if watch, err := unix.InotifyAddWatch(m.descriptor, m.path, mask); err == nil {
+		m.isInodeChanged[watch] = isChanged
+	} else if !errors.Is(err, unix.ENOENT) {
+		m.hasLostEvents = true
+	}
+}
+
 // StopWatch returns what has happened since StartWatch. A second call returns [ChangeUnknown].
 func (m *ChangeMonitor) StopWatch() ChangeEvidence {
 	if m.stop == nil {
@@ -75,6 +95,10 @@ func (m *ChangeMonitor) StopWatch() ChangeEvidence {
 	m.stop = nil
 	_, _ = unix.InotifyRmWatch(m.descriptor, uint32(m.watch)) // It fails if the directory was removed.
 	m.readEvents()
+	for watch := range m.isInodeChanged {
+		_, _ = unix.InotifyRmWatch(m.descriptor, uint32(watch)) // It fails if the inode was deleted.
+	}
+	m.watch, m.isInodeChanged = -1, nil
 	if m.hasLostEvents && m.evidence != ChangeRead {
 		return ChangeUnknown
 	}
@@ -95,15 +119,25 @@ func (m *ChangeMonitor) readEvents() {
 		headerBytes, _ := binary.Decode(queue, binary.NativeEndian, &event) // the kernel returns whole events
 		name := unix.ByteSliceToString(queue[headerBytes:][:event.Len])
 		queue = queue[headerBytes+int(event.Len):]
-		switch {
-		case event.Mask&unix.IN_Q_OVERFLOW != 0:
-			m.hasLostEvents = true
-		case int(event.Wd) != m.watch || name != m.name:
-		case event.Mask&changingEvents != 0:
-			m.evidence = max(m.evidence, ChangeUnread)
-		case m.evidence == ChangeUnread:
-			m.evidence = ChangeRead
-		}
+		m.applyEvent(int(event.Wd), event.Mask, name)
+	}
+}
+
+func (m *ChangeMonitor) applyEvent(watch int, mask uint32, name string) {
+	isChanged, isInode := m.isInodeChanged[watch]
+	switch {
+	case mask&unix.IN_Q_OVERFLOW != 0:
+		m.hasLostEvents = true
+	case isInode && mask&unix.IN_MODIFY != 0:
+		m.isInodeChanged[watch] = true
+	case isChanged && mask&readingEvents != 0:
+		m.evidence = ChangeRead
+	case watch != m.watch || name != filepath.Base(m.path):
+	case mask&changingEvents != 0:
+		m.evidence = max(m.evidence, ChangeUnread)
+		m.watchInode(true)
+	case m.evidence == ChangeUnread:
+		m.evidence = ChangeRead
 	}
 }
 
