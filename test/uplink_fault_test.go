@@ -105,6 +105,20 @@ func TestRcloneHookUploadsToAnAppendOnlyRemote(t *testing.T) {
 	x.expectContents("1", "2", "3")
 }
 
+func TestRcloneHookDoesNotUploadInPlaceAfterAnOutageDuringItsProbe(t *testing.T) {
+	for _, subcommand := range []string{"copyto", "moveto", "deletefile"} {
+		t.Run(subcommand, func(t *testing.T) {
+			x := newHookTest(t)
+			x.setWrapper(`[ "$1" != ` + subcommand + ` ] || [ -e has-failed ] || { touch has-failed; exit 1; }
+case "$*" in copyto*--copy-links*) ` + truncateUpload + `; kill -s KILL $PPID; exit 1 ;; esac`)
+			if x.runHook("a", "version 1") == nil {
+				t.Fatal("the interrupted hook succeeded")
+			}
+			x.expectContents()
+		})
+	}
+}
+
 func TestRcloneHookPublishesNoReplacedFile(t *testing.T) {
 	x := newHookTest(t)
 	requireSuccess(t, x.runHook("a", "version 1"))

@@ -65,21 +65,26 @@ choose_backup_directory() {
 }
 
 # Tries what publish_upload does on an empty file. A remote that forbids it keeps that one file.
+# It fails only after 3 refusals, each between two commands that have succeeded. Any other failure ends the hook.
 probe_remote() {
     : >"$link_directory/probe"
     set -- --retries 1 --low-level-retries 3
-    rclone copyto "$@" -- "$link_directory/probe" "${prefix}partial/probe" &&
-        rclone moveto "$@" --ignore-times -- "${prefix}partial/probe" "${prefix}partial/probe-moved" &&
-        rclone deletefile "$@" -- "${prefix}partial/probe-moved"
+    refusal_count=0
+    while rclone copyto "$@" --ignore-existing -- "$link_directory/probe" "${prefix}partial/probe" || exit; do
+        [ "$refusal_count" -lt 3 ] || return 1
+        rclone moveto "$@" --ignore-times -- "${prefix}partial/probe" "${prefix}partial/probe-moved" 2>/dev/null &&
+            rclone deletefile "$@" -- "${prefix}partial/probe-moved" 2>/dev/null && return
+        refusal_count=$((refusal_count + 1))
+    done
 }
 
 # Sets remote_type to "tree", to "bucket" if a file and a directory can have one name, or to "append-only".
-# The last is not cached, because an outage looks the same.
+# The last is not cached, because the remote's permissions may change.
 identify_remote() {
     remote_type=$(cat -- "$cache_path" 2>/dev/null) || true
     case $remote_type in tree | bucket) return ;; esac
     remote_type=append-only
-    probe_remote 2>/dev/null || return 0
+    probe_remote || return 0
     features=$(rclone backend features -- "$prefix")
     case $features in
     *'"BucketBased": true'*) remote_type=bucket ;;
