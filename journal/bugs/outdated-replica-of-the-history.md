@@ -18,7 +18,7 @@ replica from a disk image whose lineage is behind.
 
 ## What remains
 
-A log that was cut exactly at the end of a record looks intact. The base notices when a peer shows it an ack that it lacks.
+A log that was cut at the end of a record, or [at most 12 bytes after it](simulation-order-failures.md), looks intact. The base notices when a peer shows it an ack that it lacks.
 
 ## Tests
 

@@ -25,3 +25,13 @@ What followed are the known limits of a restored base: versions that no station 
 exempts them only after a fault that restores the base. It is right to report them here, because this base had lost no entry.
 
 The other two failures of the sweep were not traced here.
+
+## Fix
+
+`IsIntact` ignores an invalid frame that starts in the last 12 bytes of the log, where no entry fits. `TestIsIntactIgnoresOnlyATornSyncMarker` and
+`TestTornSyncMarkerIsNoLossOfHistory` fail without this. The four seeds pass with it.
+
+## What remains
+
+A log that was truncated at most 12 bytes into a record now looks intact, like one that was truncated at a record's end. A power loss that tears an entry, followed by the loss of
+the store, still counts as a restore: the base cannot tell that from a zeroed end. The simulation can therefore still fail in this way.

@@ -8,7 +8,7 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// IsIntact reports whether the log at path exists, and has neither damage nor a torn tail. Unlike [Open], it changes nothing.
+// IsIntact reports whether the log at path exists, and has neither damage nor a torn record. Unlike [Open], it changes nothing.
 func IsIntact(fileSystem vfs.FS, path string, format Format) (bool, error) {
 	err := checkFrames(fileSystem, path, format)
 	if errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrDamaged) || vfs.IsUnreadable(err) {
@@ -32,7 +32,8 @@ func checkFrames(fileSystem vfs.FS, path string, format Format) error {
 		return err
 	}
 	frames := scanner{source: file, mask: &pageMask{}, sizeBytes: sizeBytes, windowBytes: readAheadBytes}
-	_, damagedBytes, err := frames.replayRecords(headerBytes, sizeBytes, nil)
+	// A power loss can tear the final sync marker, which no fsync follows. Its FrameBytes bytes are too few for a record with content.
+	_, damagedBytes, err := frames.replayRecords(headerBytes, sizeBytes-FrameBytes, nil)
 	if err == nil && damagedBytes > 0 {
 		return ErrDamaged
 	}
