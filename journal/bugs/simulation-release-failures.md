@@ -12,7 +12,7 @@ and assumed that the base reports every one that it cannot use. The timeout had 
 **Seen.** The station sends increments 1073741825 and 1073741826 of run 0787394bb8 and is restored from a backup. The base loses its disk, so both wait there for earlier content. The operator expires version 10
 of that path, and the first increment disappears. The second stays at the base and the relay, "waiting for earlier content that it refers to". It is the payload that the timeout expires.
 
-**Inferred.** The base reports the first increment as unusable, but not the second, which only waits for its predecessor. A station that knows the chain gives up all of it, but this one expires only the reported IDs.
+**Inferred.** The base reports the first increment as unusable, but not the second, which only waits for its predecessor. `isPreviousExpected` assumes that a station replaces an expired predecessor, but this one has lost it, and expires only the reported IDs.
 `findOrphanedIncrements` does not apply, because no later run has delivered that path.
 
 ## Seed 2705471: a replacement outlives its expired version
@@ -26,6 +26,8 @@ of that path, and the first increment disappears. The second stays at the base a
 ## What remains
 
 The first costs space, and the second gives a false state and a lasting warning. `expire` at the station accepts the payload's ID, but the base lists a replacement under the ID of its version.
+
+**Tests.** `TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires` is an expected failure for the first. There, an operator expires the predecessor. The second has no test.
 
 **Rejected.** Putting the timeout back lets a wrong clock expire the only copy of an increment again. Expiring every unknown part with the last unknown version would do so for other paths.
 
