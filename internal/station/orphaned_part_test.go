@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/knownbug"
 	"courier/internal/node"
@@ -44,5 +47,34 @@ func TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires(t *testing.T) {
 	relay.Visit(r.station, r.base)
 	if ids := listPayloads(); len(ids) > 0 {
 		t.Fatalf("the relay still has payloads %v after the expiry of %s", ids, increments[0])
+	}
+}
+
+func TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires(t *testing.T) {
+	knownbug.Expect(t, "D8", "the base still lists the expired version")
+	r := newProtectedRoute(t)
+	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
+	relay := r.relays[0]
+	r.relays[1].Visit(r.station)
+	r.requireState(id, fleet.FileProtected)
+	r.expireFile(api.File{ID: first})
+	r.getStationService().ReviewDeltas(t.Context())
+	r.setQuota(relay, 100_000) // The relay carries the catalogue and only a part of the replacement.
+	relay.Visit(r.station, r.base)
+	r.station.RestartWith(func(settings *config.Config) { settings.Watches = nil })
+	r.station.ReplaceStationStore()
+	relay.Visit(r.station)
+	_, err := r.getStationService().ExpireFiles(t.Context(), []string{first, id})
+	r.requireNoError(err)
+	for range 4 {
+		relay.Visit(r.station, r.base)
+		r.clock.Advance(10 * 24 * time.Hour)
+		r.getStationService().ReviewDeltas(t.Context())
+	}
+	relay.Visit(r.station, r.base)
+	for _, file := range r.base.QueryFiles(api.FileQuery{}) {
+		if file.ID == id && file.State != fleet.FileExpired {
+			t.Fatalf("the base still lists the expired version %s as %s: %s", id, file.State, file.Reason)
+		}
 	}
 }

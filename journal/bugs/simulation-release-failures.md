@@ -27,7 +27,7 @@ of that path, and the first increment disappears. The second stays at the base a
 
 The first costs space, and the second gives a false state and a lasting warning. `expire` at the station accepts the payload's ID, but the base lists a replacement under the ID of its version.
 
-**Tests.** `TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires` is an expected failure for the first. There, an operator expires the predecessor. The second has no test.
+**Tests.** `TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires` is an expected failure for the first. There, an operator expires the predecessor. `TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires` is one for the second.
 
 **Rejected.** Putting the timeout back lets a wrong clock expire the only copy of an increment again. Expiring every unknown part with the last unknown version would do so for other paths.
 
