@@ -76,7 +76,7 @@ func (s *Service) retryRefusedFiles(ctx context.Context) {
 		return
 	}
 	for _, watcher := range refusing {
-		watcher.ScanNow(ctx)
+		watcher.ScanAndDrain(ctx)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

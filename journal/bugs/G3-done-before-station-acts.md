@@ -17,3 +17,6 @@ which the relay does not take cannot hold it. Work that yields nothing within th
 the relay's records to the station without a contact.
 
 **Tests.** `TestContactThatBringsAResendRequestTakesTheFile`, and the three cases.
+
+**A regression,** found by an independent tester (a model) with test/cases/answers/refused_backlog_stops_scans.py. The first version used `ScanNow`,
+which keeps other scans out until every queued file is accepted, so a new urgent file waited behind the whole backlog. The wait is now outside that lock.

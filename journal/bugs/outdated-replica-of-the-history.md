@@ -13,9 +13,6 @@ every readable entry of the log, so no entry counted as lost. The same happened 
 If only one directory has a current lineage, the base reads that directory's history in full before it starts. If it is missing, damaged or torn, the base counts as
 restored. The check writes nothing else and comes first, because a start renews both lineages and truncates a torn end, which erases the evidence.
 
-A [fix of another bug](restore-with-earlier-output-disk.md) has since made every copied store count as restored. This check still covers a copied `delivery-log/` beside a damaged index, and a
-replica from a disk image whose lineage is behind.
-
 ## What remains
 
 A log that was cut at the end of a record, or [at most 12 bytes after it](simulation-order-failures.md), looks intact. The base notices when a peer shows it an ack that it lacks.

@@ -174,6 +174,25 @@ func (w *Watcher) ScanNow(ctx context.Context) {
 	}
 }
 
+// ScanAndDrain scans the directory, and returns when no file is queued for acceptance or ctx ends. Unlike
+// [Watcher.ScanNow], it lets the periodic scans continue meanwhile.
+func (w *Watcher) ScanAndDrain(ctx context.Context) {
+	w.scanMutex.Lock()
+	w.scanTree(ctx)
+	w.scanMutex.Unlock()
+	for ctx.Err() == nil && w.hasWorkers() {
+		time.Sleep(drainPollInterval)
+	}
+}
+
+const drainPollInterval = 50 * time.Millisecond
+
+func (w *Watcher) hasWorkers() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.urgentQueue.workerCount+w.queue.workerCount > 0
+}
+
 func (w *Watcher) getScanInterval() time.Duration {
 	return min(max(w.options.GetSettleTime()/4, minScanInterval), maxScanInterval)
 }
