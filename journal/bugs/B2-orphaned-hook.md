@@ -24,3 +24,7 @@ and so does one of another user. The branch for macOS has not been run.
 
 Tests: `TestDescendantInAnotherGroupEndsWithTheKilledParent`, `TestDescendantInAnotherGroupEndsWithACanceledRun`,
 `test/cases/uplink/orphaned_uploader_in_other_group_overwrites_newer_version.py`.
+
+**Stopping the hook at once was undone.** With it, the case of the uploader under `timeout` failed 45 of 66 runs, and without it none of 66. The likely cause is
+that the stop came before the dying base had orphaned the process group. The kernel sends SIGHUP to a newly orphaned group that has a stopped member, which ends the script and
+cuts the uploader's ancestry. So a hook can again run on until the watchdog has listed the processes, which took 2 s on an overloaded machine.

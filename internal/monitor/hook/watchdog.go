@@ -13,7 +13,6 @@ import (
 // Each process is stopped when it is found, so that it cannot start another or orphan its children.
 const watchdogScript = `trap '' HUP INT TERM
 read -r program && read -r rest
-[ -z "$program" ] || kill -s STOP "$program"
 list_processes() {
 	[ -r /proc/self/stat ] || exec ps -A -o pid= -o ppid= -o pgid=
 	set +f && export LC_ALL=C && exec grep -aho '^[0-9]* (.*) . [0-9]* [0-9]* ' /proc/[0-9]*/stat
