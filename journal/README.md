@@ -262,6 +262,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [I7-requests-erased](bugs/I7-requests-erased.md) | I7: A short ack or a restore of the base erases requests (I7) |
 | [I9-request-for-forgotten-id](bugs/I9-request-for-forgotten-id.md) | I9: a request for a forgotten ID was not answered (open) |
 | [J1-days-complete-without-evidence](bugs/J1-days-complete-without-evidence.md) | J1, J2, J3 and J5: days were complete although files were missing |
+| [J3-coverage-gaps](bugs/J3-coverage-gaps.md) | J3: Days that the coverage still calls complete (open) |
 | [J4-unfinished-or-lost-file](bugs/J4-unfinished-or-lost-file.md) | J4: a day was complete with an unfinished file, or one that was lost before its upload |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
@@ -301,6 +302,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
+| [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stay for ever without the 30-day expiry |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |

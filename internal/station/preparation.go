@@ -45,7 +45,7 @@ func (s *Service) IsPreparingFiles() bool {
 	p := &s.preparation
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.flushCount.Load() > 0 || !resends.files.Equal(p.attemptedResends.files) ||
+	return s.store.IsSalvaging() || p.flushCount.Load() > 0 || !resends.files.Equal(p.attemptedResends.files) ||
 		!reflect.DeepEqual(resends.queries, p.attemptedResends.queries) || p.hasRefusedFiles && !settled.Equal(p.scannedSettled)
 }
 

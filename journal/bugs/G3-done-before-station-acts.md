@@ -20,3 +20,6 @@ the relay's records to the station without a contact.
 
 **A regression,** found by an independent tester (a model) with test/cases/answers/refused_backlog_stops_scans.py. The first version used `ScanNow`,
 which keeps other scans out until every queued file is accepted, so a new urgent file waited behind the whole backlog. The wait is now outside that lock.
+
+**Salvage** is such work too. test/cases/fixed/truncated_spool.py failed 2 of 25 runs on a busy machine with 11 and 28 files undelivered and none
+listed as lost. A misread spool layout was suspected first, but 47 runs with spools of several segments passed. The contacts had been `done` before the salvage had ended.

@@ -64,6 +64,7 @@ func (s *Station) runSalvage(ctx context.Context) {
 			return
 		case <-s.salvageRequests:
 		}
+		s.isSalvaging.Store(true)
 		for _, src := range s.listSalvageCandidates() {
 			switch err := s.salvageSource(ctx, src); {
 			case ctx.Err() != nil:
@@ -79,8 +80,12 @@ func (s *Station) runSalvage(ctx context.Context) {
 				s.options.Logger.Debug("salvage will be tried again", "file_id", src.ID, "error", err)
 			}
 		}
+		s.isSalvaging.Store(false)
 	}
 }
+
+// IsSalvaging reports whether a pass over the damaged sources is due or under way.
+func (s *Station) IsSalvaging() bool { return len(s.salvageRequests) > 0 || s.isSalvaging.Load() }
 
 func (s *Station) listSalvageCandidates() (sources []*source) {
 	s.mutex.Lock()

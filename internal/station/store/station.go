@@ -125,6 +125,7 @@ type Station struct {
 	idleCallCount     atomic.Int64
 	repairedPageCount atomic.Int64
 	salvageRequests   concurrency.Signal
+	isSalvaging       atomic.Bool
 	salvageWorker     sync.WaitGroup
 	stopSalvage       context.CancelFunc
 	unreadableSpools  []string // paths; constant after Open
