@@ -22,4 +22,5 @@ the relay's records to the station without a contact.
 which keeps other scans out until every queued file is accepted, so a new urgent file waited behind the whole backlog. The wait is now outside that lock.
 
 **Salvage** is such work too. test/cases/fixed/truncated_spool.py failed 2 of 25 runs on a busy machine with 11 and 28 files undelivered and none
-listed as lost. A misread spool layout was suspected first, but 47 runs with spools of several segments passed. The contacts had been `done` before the salvage had ended.
+listed as lost. A misread spool layout was suspected first, but 47 runs with spools of several segments passed. Probably the contacts were `done` before the salvage had ended, so a salvage now holds them open too.
+That cause is inferred: 208 further runs of the old binary all passed, so the change is not shown to end those failures.
