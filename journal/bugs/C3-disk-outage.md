@@ -20,3 +20,5 @@ test/cases/custody/short_disk_outage_deletes_relay_pieces.py.
 had freed its start, so a bad sector passed for an outage. It now also reads within the suspect's own extents
 (test/cases/load/bad_sector_in_sparse_pack_is_not_withdrawn.py). And after a short outage the relay said `done` with its files unsent, because
 nothing offered them again for a minute. A piece that proves intact is now announced again (`TestPieceIsAnnouncedAgainAfterAShortOutage`).
+
+**Still open.** After that change the case of the sparse pack failed 1 of 5 runs of all cases: the piece was not withdrawn within its 45 s. That was not traced, so the case stays listed.
