@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"courier/internal/format/wire"
 	"courier/internal/node"
 	"courier/internal/role"
+	"courier/internal/storage/history"
 	"courier/internal/storage/statefile"
 )
 
@@ -33,7 +35,8 @@ type stationCoverage struct {
 	futureProfileTime, futureUntil fleet.Time
 	// hasCoverage is false for a station of release 0.3.0 or earlier.
 	hasCoverage bool
-	// latest is the last coverage, with the highest Until so far.
+	// latest is the last coverage, with the highest Until so far. Its counts include the files that the exceptions
+	// name, because those are withdrawn.
 	latest catalogue.Coverage
 	// lost has the last coverage of each store that the station has lost, with the time of that loss as RestoredAt.
 	lost []catalogue.Coverage
@@ -52,9 +55,52 @@ func (c *stationCoverage) addCoverage(added catalogue.Coverage, limit fleet.Time
 	if c.hasCoverage && added.RestoredAt != c.latest.RestoredAt {
 		c.latest.RestoredAt = added.RestoredAt
 		c.lost = append(slices.Clip(c.lost), c.latest)
+	} else { // added says nothing about the days after its Until.
+		firstUncovered, firstOpen := api.FormatDate(added.Until.UTC()), api.FormatDate(c.latest.Until.UTC())
+		kept := slices.DeleteFunc(slices.Clone(c.latest.Days), func(day catalogue.DayGap) bool { return day.Date < firstUncovered || day.Date >= firstOpen })
+		added.Days = mergeDayGaps(added.Days, kept, func(a, b int) int { return max(a, b) })
 	}
 	added.Until = max(added.Until, c.latest.Until)
 	c.hasCoverage, c.latest = true, added
+}
+
+// mergeDayGaps returns one gap for each date of a and b, in ascending order.
+func mergeDayGaps(a, b []catalogue.DayGap, mergeCounts func(a, b int) int) (merged []catalogue.DayGap) {
+	days := slices.Concat(a, b)
+	slices.SortFunc(days, func(a, b catalogue.DayGap) int { return strings.Compare(a.Date, b.Date) })
+	for _, day := range days {
+		if last := len(merged) - 1; last >= 0 && merged[last].Date == day.Date {
+			day.Undelivered, day.UnnamedCount = day.Undelivered.Union(merged[last].Undelivered), mergeCounts(day.UnnamedCount, merged[last].UnnamedCount)
+			merged = merged[:last]
+		}
+		merged = append(merged, day)
+	}
+	return merged
+}
+
+// countUnaccepted counts, by date, the exceptions that name a file which station has not accepted.
+func countUnaccepted(exceptions []catalogue.Entry, station fleet.NodeID) map[string]int {
+	counts := map[string]int{}
+	for index := range exceptions {
+		if entry := &exceptions[index]; entry.ID.Station == station {
+			for _, date := range role.ListUnacceptedDates(entry) {
+				counts[date]++
+			}
+		}
+	}
+	return counts
+}
+
+// openCoverage returns the coverage in a record of exceptions, with the files that they name added to its counts.
+func (s *Service) openCoverage(record *custody.Record) (coverage catalogue.Coverage, exists bool) {
+	coverage, exists = catalogue.OpenCoverage(record.Body.(*custody.Exceptions), s.Identity.BasePrivateKey)
+	reader := catalogue.Reader{BaseKey: s.Identity.BasePrivateKey, Logger: s.Logger}
+	var named []catalogue.DayGap
+	for date, count := range countUnaccepted(reader.ListEntries([]*custody.Record{record}, history.Filter{}), record.Author) {
+		named = append(named, catalogue.DayGap{Date: date, UnnamedCount: count})
+	}
+	coverage.Days = mergeDayGaps(coverage.Days, named, func(a, b int) int { return a + b })
+	return coverage, exists
 }
 
 type coverageTable struct {
@@ -124,7 +170,7 @@ func (s *Service) updateCoverage() map[fleet.NodeID]stationCoverage {
 	})
 	for id, report := range reports {
 		c := table.byStation[id]
-		if coverage, exists := catalogue.OpenCoverage(report, s.Identity.BasePrivateKey); exists {
+		if coverage, exists := s.openCoverage(&custody.Record{Author: id, Body: report}); exists {
 			c.addCoverage(coverage, limit)
 		} else {
 			c.hasCoverage = false // The station was rolled back.

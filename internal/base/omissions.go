@@ -2,6 +2,7 @@ package base
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,7 @@ type knownFiles struct {
 }
 
 // ListOmissions implements [role.OmissionLister].
-func (s *Service) ListOmissions() map[fleet.NodeID][]role.Omission {
+func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omission {
 	coverages, omissions := s.updateCoverage(), map[fleet.NodeID][]role.Omission{}
 	var known knownFiles
 	var records []*custody.Record
@@ -53,9 +54,9 @@ func (s *Service) ListOmissions() map[fleet.NodeID][]role.Omission {
 		if s.Node.Keyring.IsRevoked(id) { // It will not report again, and must not make all later days unknown.
 			uncovered.Until = uncovered.Since
 		}
-		omissions[id] = append(append(omissions[id], uncovered), known.listGaps(c.latest.Days, name)...)
+		omissions[id] = append(append(omissions[id], uncovered), known.listGaps(c.latest.Days, countUnaccepted(exceptions, id), name)...)
 		for _, lost := range c.lost {
-			omissions[id] = append(omissions[id], known.listGaps(lost.Days, name)...)
+			omissions[id] = append(omissions[id], known.listGaps(lost.Days, nil, name)...)
 			if lost.Until != 0 {
 				omissions[id] = append(omissions[id], role.Omission{
 					Since: lost.Until.UTC(), Until: max(lost.RestoredAt, lost.Until).UTC(), Reason: name + " lost its store before it had reported all files of this day",
@@ -66,7 +67,8 @@ func (s *Service) ListOmissions() map[fleet.NodeID][]role.Omission {
 	return omissions
 }
 
-func (k knownFiles) listGaps(days []catalogue.DayGap, stationName string) (omissions []role.Omission) {
+// listGaps takes the result of countUnaccepted as namedCounts.
+func (k knownFiles) listGaps(days []catalogue.DayGap, namedCounts map[string]int, stationName string) (omissions []role.Omission) {
 	for _, day := range days {
 		addOmission := func(count int64, format string, omission role.Omission) {
 			if count > 0 {
@@ -77,7 +79,7 @@ func (k knownFiles) listGaps(days []catalogue.DayGap, stationName string) (omiss
 		undelivered := day.Undelivered.Subtract(k.delivered)
 		pending, unnamed := undelivered.Subtract(k.settled), undelivered.Subtract(k.named)
 		addOmission(unnamed.Intersect(k.settled).Len(), "%s of %s expired", role.Omission{IsCertain: true})
-		addOmission(int64(day.UnnamedCount), "%s of %s not accepted", role.Omission{IsCertain: true})
+		addOmission(int64(day.UnnamedCount-namedCounts[day.Date]), "%s of %s not accepted", role.Omission{IsCertain: true})
 		addOmission(pending.Intersect(k.named).Len(), "%s of %s not delivered yet", role.Omission{IsCertain: true, IsNamed: true})
 		addOmission(pending.Intersect(unnamed).Len(), "the catalogue still lacks %s of %s", role.Omission{})
 	}

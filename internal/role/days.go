@@ -17,7 +17,7 @@ import (
 func ListDays(ctx context.Context, service Service, query api.FileQuery) (days []api.Day, err error) {
 	// The reports are read first and the history last. A file that is announced or delivered meanwhile
 	// can then neither vanish nor make its day look complete too early.
-	reports := readStationReports(service, query.Station)
+	reports := readStationReports(ctx, service, query.Station)
 	reports.hasPattern = query.Pattern != ""
 	table, missing := dayTable{byDate: map[string]*api.Day{}, start: reports.now}, missingData{}
 	scope := api.FileQuery{Pattern: query.Pattern, PatternMode: query.PatternMode, Station: query.Station}

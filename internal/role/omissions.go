@@ -1,9 +1,11 @@
 package role
 
 import (
+	"context"
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/custody/catalogue"
 	"courier/internal/fleet"
 )
 
@@ -30,12 +32,24 @@ func (o Omission) includesDay(start time.Time) bool {
 // OmissionLister is a [Service] that knows more about the days than it lists.
 type OmissionLister interface {
 	// ListOmissions returns the omissions by station.
-	ListOmissions() map[fleet.NodeID][]Omission
+	ListOmissions(ctx context.Context) map[fleet.NodeID][]Omission
 }
 
-func listOmissions(service Service) map[fleet.NodeID][]Omission {
+func listOmissions(ctx context.Context, service Service) map[fleet.NodeID][]Omission {
 	if lister, isLister := service.(OmissionLister); isLister {
-		return lister.ListOmissions()
+		return lister.ListOmissions(ctx)
 	}
 	return nil
+}
+
+// ListUnacceptedDates returns the dates of an exception that names a file which its station has not accepted, or else nil.
+func ListUnacceptedDates(entry *catalogue.Entry) []string {
+	if entry.ModTime == 0 || entry.State != fleet.FileRefused && entry.State != fleet.FileFailed && entry.State != fleet.FileChanging {
+		return nil
+	}
+	file := api.File{ModifiedAt: fleet.ClampTime(entry.ModTime.UTC())}
+	if entry.AcceptedAt != 0 {
+		file.GrowingSince = entry.AcceptedAt.UTC()
+	}
+	return file.ListDates()
 }

@@ -1,6 +1,7 @@
 package role
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,10 +45,10 @@ type stationReports struct {
 }
 
 // readStationReports considers every station that is not revoked, or only stationName unless that is empty.
-func readStationReports(service Service, stationName string) stationReports {
+func readStationReports(ctx context.Context, service Service, stationName string) stationReports {
 	c, status := service.GetCore(), GetStoreStatus(service)
 	reports := stationReports{now: status.Time, oldest: stationReport{reason: "no station has reported yet"}}
-	for station, omissions := range listOmissions(service) {
+	for station, omissions := range listOmissions(ctx, service) {
 		if stationName == "" || station == fleet.ComputeNodeID(stationName) {
 			reports.omissions = append(reports.omissions, omissions...)
 		}

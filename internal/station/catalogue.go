@@ -66,6 +66,7 @@ func (p *cataloguePublisher) takeAddedID() (id manifest.FileID, isFound bool) {
 func (s *Service) PrepareContact(ctx context.Context) {
 	s.prepareIncrements(ctx)
 	s.advancePieceQuery()
+	s.awaitClosingScans(ctx)
 	ctx, cancel := context.WithTimeout(ctx, catalogueTimeout)
 	defer cancel()
 	s.publishCatalogue(ctx)
@@ -143,7 +144,7 @@ type exceptionReport struct {
 	// coverage is the encoding of the published coverage, and coveredUntil its Until.
 	coverage     []byte
 	coveredUntil atomic.Int64
-	// closedAt is the result of getLastClosingTime at the last search.
+	// closedAt is the result of getScannedClosingTime at the last search.
 	closedAt fleet.Time
 }
 
@@ -152,7 +153,7 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	report := &s.publisher.exceptions
 	report.mutex.Lock()
 	defer report.mutex.Unlock()
-	start, closedAt := time.Now(), getLastClosingTime(s.Clock.Now())
+	start, closedAt := time.Now(), s.getScannedClosingTime(getLastClosingTime(s.Clock.Now()))
 	if count := s.store.GetStatistics().Expired.FileCount; count != report.expiredCount {
 		expired, expiredByDate := s.listExpiredEntries(ctx)
 		if ctx.Err() != nil { // The list is incomplete, so the next call scans again.

@@ -2,6 +2,7 @@ package station
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/api"
@@ -24,8 +26,13 @@ import (
 	"courier/internal/storage/statefile"
 )
 
-// dayRecordFormat has a dayRecord as JSON.
-const dayRecordFormat statefile.Format = "courier missing days 1"
+const (
+	// dayRecordFormat has a dayRecord as JSON.
+	dayRecordFormat statefile.Format = "courier missing days 1"
+	// scanTimeout limits how long a contact or a list of days waits for the first scan after a day has closed.
+	scanTimeout      = time.Second
+	scanPollInterval = 5 * time.Millisecond
+)
 
 // dayRecord is what no list of files shows about the days.
 type dayRecord struct {
@@ -41,6 +48,8 @@ type dayTracker struct {
 	isLoaded, isChanged bool
 	// scannedUntil is the last result of getLastClosingTime at which every watched path was readable.
 	scannedUntil fleet.Time
+	// timedOutAt is the last closing time whose scans exceeded scanTimeout.
+	timedOutAt atomic.Int64
 }
 
 // getLastClosingTime returns when the last day closed.
@@ -107,12 +116,37 @@ func listDates(acceptedAt, modTime, growingSince fleet.Time) []string {
 	return file.ListDates()
 }
 
+// getScannedClosingTime returns the last closing time, up to closedAt, since which every watcher has made a whole scan, or 0.
+func (s *Service) getScannedClosingTime(closedAt fleet.Time) fleet.Time {
+	for _, watcher := range s.watchers {
+		scannedUntil := watcher.GetScannedUntil()
+		if scannedUntil.IsZero() {
+			return 0
+		}
+		closedAt = min(closedAt, getLastClosingTime(scannedUntil))
+	}
+	return closedAt
+}
+
+// awaitClosingScans starts the scans that the last closed day lacks. It waits for them until scanTimeout has passed once for that day.
+func (s *Service) awaitClosingScans(ctx context.Context) {
+	closedAt, timedOutAt := getLastClosingTime(s.Clock.Now()), &s.publisher.days.timedOutAt
+	for _, watcher := range s.watchers {
+		watcher.RequestScan(closedAt.UTC())
+	}
+	deadline := time.Now().Add(scanTimeout)
+	for ctx.Err() == nil && timedOutAt.Load() != int64(closedAt) && s.hasScannedWatches() && s.getScannedClosingTime(closedAt) < closedAt {
+		if time.Sleep(scanPollInterval); time.Now().After(deadline) {
+			timedOutAt.Store(int64(closedAt))
+		}
+	}
+}
+
 // listWaitingFiles returns the watched files that are not accepted, and the closing time of the last day of which the
 // watchers know every file.
 func (s *Service) listWaitingFiles(closedAt fleet.Time) (files []watch.File, scannedUntil fleet.Time) {
-	isReadable, scannedUntil := true, closedAt
+	isReadable, scannedUntil := true, s.getScannedClosingTime(closedAt)
 	for _, watcher := range s.watchers {
-		isReadable = isReadable && watcher.HasScanned()
 		if summary := watcher.GetSummary(); summary.Err != nil {
 			scannedUntil = min(scannedUntil, getLastClosingTime(summary.NewDataAt.UTC()))
 		}
@@ -182,16 +216,18 @@ func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[str
 	gaps := dayGaps{map[string][]manifest.FileID{}, map[string]int{}}
 	s.withDays(func(days *dayTracker) { maps.Copy(gaps.countsByDate, days.MissedCounts) })
 	s.addPendingFiles(gaps, waiting, closedAt, hasScanned)
-	isNamed := map[string]bool{}
+	namedDates := map[string][]string{} // An entry can be older than the last scan.
 	for _, entry := range named {
-		isNamed[entry.Path] = isNamed[entry.Path] || !entry.HasID()
+		namedDates[entry.Path] = append(namedDates[entry.Path], role.ListUnacceptedDates(&entry)...)
 	}
 	for _, r := range s.listRefusals() {
 		waiting = append(waiting, watch.File{Path: r.path, ModTime: r.modTime.UTC()})
 	}
-	for _, file := range slices.DeleteFunc(waiting, func(file watch.File) bool { return isNamed[file.Path] }) {
+	for _, file := range waiting {
 		for _, date := range listDates(0, fleet.ConvertTime(file.ModTime), file.UnacceptedSince) {
-			gaps.countsByDate[date]++
+			if !slices.Contains(namedDates[file.Path], date) {
+				gaps.countsByDate[date]++
+			}
 		}
 	}
 	coverage := catalogue.Coverage{Until: scannedUntil}
@@ -210,7 +246,8 @@ func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[str
 }
 
 // ListOmissions implements [role.OmissionLister].
-func (s *Service) ListOmissions() map[fleet.NodeID][]role.Omission {
+func (s *Service) ListOmissions(ctx context.Context) map[fleet.NodeID][]role.Omission {
+	s.awaitClosingScans(ctx)
 	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.hasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
 	omissions := []role.Omission{{Since: scannedUntil.UTC(), Reason: s.Identity.Name + " has not read every watched path"}}

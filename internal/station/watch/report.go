@@ -91,6 +91,22 @@ func (w *Watcher) HasScanned() bool {
 	return w.scanNumber > 1 || w.scanNumber == 1 && w.scanStartedAt.IsZero()
 }
 
+// GetScannedUntil returns the wall time at which the last finished scan began, or zero.
+func (w *Watcher) GetScannedUntil() time.Time {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.scannedUntil
+}
+
+// RequestScan ends the pause before the next scan if the last one began before since.
+func (w *Watcher) RequestScan(since time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.scanNumber > 0 && w.scanWallTime.Before(since) {
+		w.scanRequest.Notify()
+	}
+}
+
 // getScanError returns why files may have gone unnoticed. The caller holds w.mutex.
 func (w *Watcher) getScanError() error {
 	if !w.scanStartedAt.IsZero() && time.Since(w.scanStartedAt) > maxScanTime {

@@ -53,7 +53,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	s := scan{Watcher: w, ctx: ctx, restoredAt: w.options.GetRestoredAt(), seenVolumes: map[uint64]bool{}}
 	w.mutex.Lock()
 	w.scanNumber++
-	w.scanStartedAt = time.Now()
+	w.scanStartedAt, w.scanWallTime = time.Now(), w.options.Clock.Now().Round(0)
 	w.mutex.Unlock()
 	defer func() {
 		w.mutex.Lock()
@@ -65,14 +65,17 @@ func (w *Watcher) scanTree(ctx context.Context) {
 		return
 	}
 	s.isIncomplete = s.isIncomplete || err != nil
-	missed := s.listMissedFiles()
-	defer w.syncState()
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if err != nil && w.directoryErr == nil {
 		w.options.Logger.Error("cannot read the watched directory", "error", err)
 	}
 	w.directoryErr, w.memoryBytes = err, s.seenMemoryBytes
+	w.mutex.Unlock()
+	missed := s.listMissedFiles()
+	defer w.syncState()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.scannedUntil = w.scanWallTime
 	s.observeClock()
 	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()
@@ -231,25 +234,26 @@ func (s *scan) hasCopy(log trackedFile) bool {
 }
 
 // listMissedFiles returns the contents that are gone and were never accepted: those that were overwritten, and those
-// that were deleted while the station had no space, unless they only have another name now.
+// that were deleted after their acceptance had failed, unless they only have another name now.
 func (s *scan) listMissedFiles() []trackedFile {
 	missed := slices.DeleteFunc(s.overwritten, s.hasCopy)
-	namesByInode := map[uint64][]string{}
+	filesByInode := map[uint64][]File{} // with relative paths
 	s.mutex.Lock()
 	for _, tracked := range s.files {
-		if tracked.lastScan != s.scanNumber && tracked.state == fleet.FileRefused && tracked.novelty != noveltyPredatesStore && !s.isIncomplete {
+		if tracked.lastScan != s.scanNumber && tracked.isRefused() && !tracked.isBusy && s.getAncestorState(tracked) == "" {
 			missed = append(missed, *tracked)
 		}
 	}
 	for _, tracked := range s.files {
 		if len(missed) > 0 && tracked.lastScan == s.scanNumber {
-			namesByInode[tracked.inode] = append(namesByInode[tracked.inode], tracked.relativePath)
+			filesByInode[tracked.inode] = append(filesByInode[tracked.inode], File{Path: tracked.relativePath, ModTime: tracked.modTime})
 		}
 	}
 	s.mutex.Unlock()
 	return slices.DeleteFunc(missed, func(content trackedFile) bool {
-		return slices.ContainsFunc(namesByInode[content.inode], func(relativePath string) bool {
-			return relativePath != content.relativePath && s.continuesSample(relativePath, &content) // A new file can reuse the inode.
+		return content.isRefused() && s.wasAccepted(&content) || slices.ContainsFunc(filesByInode[content.inode], func(other File) bool {
+			isComparable := content.sample.isValid || !content.isRefused() || other.ModTime.Equal(content.modTime)
+			return other.Path != content.relativePath && isComparable && s.continuesSample(other.Path, &content) // A new file can reuse the inode.
 		})
 	})
 }
@@ -259,7 +263,7 @@ func (s *scan) countMissedFiles(missed []trackedFile) {
 	for _, content := range missed {
 		relativePath := content.relativePath
 		s.options.Logger.Warn("a watched file was overwritten or deleted before it was accepted", "path", s.getSourcePath(relativePath))
-		if content.state == fleet.FileRefused && s.options.ReportMissed != nil {
+		if content.isRefused() && s.options.ReportMissed != nil {
 			s.options.ReportMissed(s.describeFile(&content))
 		}
 		s.totals.missedCount++
@@ -272,8 +276,7 @@ func (s *scan) countMissedFiles(missed []trackedFile) {
 func (s *scan) forgetUnseenFiles() {
 	s.peakFileCount = max(s.peakFileCount, len(s.files))
 	for _, tracked := range s.files {
-		isOutOfReach := s.directoryErr != nil && tracked.isWaiting()
-		if tracked.lastScan != s.scanNumber && !tracked.isBusy && !isOutOfReach {
+		if tracked.lastScan != s.scanNumber && !tracked.isBusy && (!tracked.isWaiting() || s.getAncestorState(tracked) != fleet.FileFailed) {
 			s.forgetFile(tracked)
 		}
 	}

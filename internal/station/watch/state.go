@@ -24,6 +24,7 @@ const (
 	recordTimers
 	recordVolume
 	recordAnnotation
+	recordRefusal
 )
 
 const (
@@ -118,6 +119,8 @@ func (w *Watcher) applyRecord(record []byte) error {
 			noted.volumeID = d.ReadUint64()
 		}
 		w.annotations[key] = noted
+	case recordRefusal:
+		w.applyRefusal(d)
 	default:
 		d.Failf("unknown record kind %d", kind)
 	}
@@ -226,6 +229,7 @@ func (w *Watcher) saveVolume(relativePath string, v volume) {
 // the run goes on. With no file waiting it writes nothing. It requires w.scanMutex.
 func (w *Watcher) syncState() {
 	w.mutex.Lock()
+	w.saveRefusals()
 	now := w.getTime()
 	isTimeDue := now-w.savedAt >= min((now-w.startedAt)/4, maxUnsavedTime) && w.hasWaitingFile()
 	if !w.hasUnsynced && !isTimeDue && w.savedMissedCount == w.totals.missedCount && w.syncErr == nil {
@@ -286,6 +290,7 @@ func (w *Watcher) rewriteState() error {
 		for relativePath, v := range w.volumes {
 			writeRecord(encodeVolume(relativePath, v))
 		}
+		w.writeRefusals(writeRecord)
 		return err
 	})
 	if err == nil {

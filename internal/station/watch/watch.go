@@ -103,6 +103,9 @@ type Watcher struct {
 	memoryBytes   int64
 	directoryErr  error
 	scanStartedAt time.Time // zero between scans
+	// scanWallTime is the wall time at which the last scan began, and scannedUntil that of the last one that ended.
+	scanWallTime, scannedUntil time.Time
+	scanRequest                concurrency.Signal
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
 	// Each queue has its own workers, so that less important files cannot occupy them all.
@@ -128,7 +131,7 @@ func New(options Options) (*Watcher, error) {
 		queue:        workQueue{maxWorkerCount: maxWorkerCount},
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
 	}
-	w.increments.signal = concurrency.NewSignal()
+	w.increments.signal, w.scanRequest = concurrency.NewSignal(), concurrency.NewSignal()
 	w.loadState()
 	w.observeClock()
 	return w, nil
@@ -159,6 +162,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(pause):
+		case <-w.scanRequest:
 		}
 	}
 }

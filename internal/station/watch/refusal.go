@@ -1,0 +1,95 @@
+package watch
+
+import (
+	"path"
+	"time"
+
+	"courier/internal/fleet"
+	"courier/internal/format/wire"
+)
+
+// isRefused reports whether the station has tried and failed to accept content that the base lacks, for any reason.
+func (tracked *trackedFile) isRefused() bool {
+	if tracked.state == fleet.FileFailed {
+		return tracked.isWaiting() && tracked.novelty == noveltyNew && !tracked.modTime.IsZero() && tracked.tornCount == 0
+	}
+	return tracked.state == fleet.FileRefused && tracked.novelty != noveltyPredatesStore
+}
+
+// saveRefusals queues each refusal that has begun or ended, and that of a growing file once a minute. It requires w.mutex.
+func (w *Watcher) saveRefusals() {
+	for _, tracked := range w.files {
+		var minute int64
+		if tracked.isRefused() {
+			minute = max(tracked.modTime.Unix()/int64(time.Minute/time.Second), 1)
+		}
+		if minute != tracked.savedRefusalMinute {
+			tracked.savedRefusalMinute = minute
+			w.queueRecord(encodeRefusal(tracked))
+		}
+	}
+}
+
+// writeRefusals passes each saved refusal to writeRecord. It requires w.mutex.
+func (w *Watcher) writeRefusals(writeRecord func([]byte)) {
+	for _, tracked := range w.files {
+		if tracked.savedRefusalMinute != 0 {
+			writeRecord(encodeRefusal(tracked))
+		}
+	}
+}
+
+func encodeRefusal(tracked *trackedFile) []byte {
+	b := wire.AppendVarint(wire.AppendBytes([]byte{recordRefusal}, tracked.relativePath), tracked.savedRefusalMinute)
+	if tracked.savedRefusalMinute == 0 {
+		return b
+	}
+	b = wire.AppendBytes(wire.AppendBool(b, tracked.state == fleet.FileFailed), tracked.reason)
+	b = wire.AppendUvarint(wire.AppendTime(wire.AppendSize(b, tracked.sizeBytes), tracked.modTime), tracked.inode)
+	b = wire.AppendBool(wire.AppendVarint(b, tracked.latestAcceptedAt), tracked.sample.isValid)
+	for _, checksum := range tracked.sample.checksums {
+		b = wire.AppendUint32(b, checksum)
+	}
+	return b
+}
+
+// applyRefusal reads what encodeRefusal has written after the first byte.
+func (w *Watcher) applyRefusal(d *wire.Decoder) {
+	tracked := w.files[d.ReadString()]
+	if tracked == nil {
+		tracked = &trackedFile{}
+	}
+	if tracked.savedRefusalMinute = d.ReadVarint(); tracked.savedRefusalMinute == 0 {
+		*tracked = trackedFile{timers: tracked.timers, relativePath: tracked.relativePath, isSaved: tracked.isSaved}
+		return
+	}
+	tracked.state = fleet.FileRefused
+	if isFailed := d.ReadBool(); isFailed {
+		tracked.state = fleet.FileFailed
+	}
+	tracked.reason, tracked.sizeBytes, tracked.modTime, tracked.inode = d.ReadString(), d.ReadSize(), d.ReadTime(), d.ReadUvarint()
+	tracked.latestAcceptedAt, tracked.sample.isValid = fleet.Time(d.ReadVarint()), d.ReadBool()
+	for index := range tracked.sample.checksums {
+		tracked.sample.checksums[index] = d.ReadUint32()
+	}
+}
+
+// getAncestorState returns the state of the directory above a file that the scan has skipped, or "". The caller holds w.mutex.
+func (s *scan) getAncestorState(tracked *trackedFile) fleet.FileState {
+	if s.directoryErr != nil {
+		return fleet.FileFailed
+	}
+	for parent := path.Dir(tracked.relativePath); parent != "." && parent != "/"; parent = path.Dir(parent) {
+		if skipped := s.files[parent]; skipped != nil && skipped.lastScan == s.scanNumber && skipped.modTime.IsZero() {
+			return skipped.state
+		}
+	}
+	return ""
+}
+
+// wasAccepted reports whether the newest version of its path is content, whose refusal can outlast a crash.
+func (w *Watcher) wasAccepted(content *trackedFile) bool {
+	latest, err := w.options.Station.GetLatest(w.getDeliveredPath(content.relativePath))
+	return err == nil && latest != nil && latest.State != fleet.FileSourceLost && latest.AcceptedAt != content.latestAcceptedAt &&
+		latest.SizeBytes == content.sizeBytes && latest.ModTime.Equal(content.modTime)
+}
