@@ -21,13 +21,15 @@ func newExpireCommand() *cobra.Command {
 		Short: "Give up undelivered files",
 		Long: `Permanently give up undelivered files. The station deletes its copy at once, and each
 relay deletes its pieces when the expiry reaches it. A file whose pieces reach the base
-first is still delivered. The original source is not touched.
+first is still delivered. Bytes that a later version needs stay until that is delivered.
+The original source is not touched.
 
 Run it at the files' station. If that is destroyed or revoked, run it at another node
 with --fleet, which signs the expiry with the fleet key. The ID of a push always needs
 --fleet.
 
-A PATTERN, as in 'courier files', only lists its matches unless --yes is given.
+PATTERN is as in 'courier files', but cannot start with the station's name. It only lists
+its matches unless --yes is given.
 
 Exit codes: 0 expired, 1 failure or no match, 2 invalid usage or --yes is missing.`,
 		Example: `  courier expire -d station 9f3a11c2-3fa9c01b22-17

@@ -18,7 +18,8 @@ func newPruneCommand() *cobra.Command {
 		Use:   "prune [flags] [PATTERN]",
 		Short: "Delete superseded versions at the base",
 		Long: `List the files in the versions directory that a newer delivered version of the same path
-has superseded, and delete them if --yes is given. PATTERN is as in 'courier files'.
+has superseded, and delete them if --yes is given. PATTERN is as in 'courier files',
+but cannot start with the station's name.
 
 A file that could not take its path is the only copy of its data, and is always kept. So is
 a version that was edited or awaits the delivery hook, and one whose newest version is

@@ -15,7 +15,7 @@ func newRequestCommand() *cobra.Command {
 		Use:   "request",
 		Short: "Ask a station to expedite files or to send them again",
 		Long: `Ask a station, from the base, to expedite files or to send them again. The request
-travels on the relays, and stays open until the file is delivered or it is cancelled.
+travels on the relays, and stays open until the file is delivered or expired, or it is cancelled.
 Files are selected as in 'courier files'. 'expedite --standing' also covers the matching
 files that the base has not heard of, until the same selection is cancelled.
 

@@ -18,8 +18,9 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "courier",
 		Short: "Deliver files across networks that are never connected end to end",
-		Long: `Courier moves files from field stations to a base, intact and exactly once, on
-relays that are only intermittently connected and that may be lost.
+		Long: `Courier moves files from field stations to a base, on relays that are only
+intermittently connected and that may be lost. Each file arrives intact and once, except
+as docs/promises.md describes, chiefly after a restore of the base.
 
 Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 		Version:       version.String(),

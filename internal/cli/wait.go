@@ -17,7 +17,7 @@ func newWaitCommand() *cobra.Command {
 	)
 	command := &cobra.Command{
 		Use:   "wait --until CONDITION",
-		Short: "Block until a node is ready, a contact is done, or all files are delivered",
+		Short: "Block until a node is ready, a contact is done, or no file is pending",
 		Long: `Block until a condition holds. While the node is not running, keep trying.
 
   ready         the node serves requests
