@@ -77,7 +77,9 @@ func (c Command) Run(ctx context.Context, variables map[string]string) error {
 			return syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
 		}
 		<-isRegistered
-		guard.killProgram()
+		killContext, cancelKill := context.WithTimeout(context.Background(), killTimeout)
+		defer cancelKill()
+		guard.killProgram(killContext)
 		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The program may have killed the watchdog.
 		_ = syscall.Kill(-command.SysProcAttr.Pgid, syscall.SIGKILL)
 		return nil
