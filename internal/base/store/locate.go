@@ -10,12 +10,20 @@ import (
 // loadLocations reads which files are no longer where their history entries put them.
 func (s *Store) loadLocations() error {
 	return errors.Join(s.displaced.openFile(s.newIDSetFile(displacedFileName)), s.pruned.openFile(s.newIDSetFile(prunedFileName)),
-		s.redundant.openFile(s.newIDSetFile(redundantFileName)))
+		s.prunedAbsent.openFile(s.newIDSetFile(prunedAbsentFileName)), s.redundant.openFile(s.newIDSetFile(redundantFileName)))
 }
 
 // HasFile reports whether the base wrote a file for entry and has not pruned it.
 func (s *Store) HasFile(entry *history.Entry) bool {
+	if s.prunedAbsent.Load().Contains(entry.ID) && s.isAbsent(s.layout.versionPath(entry).String()) {
+		return false
+	}
 	return entry.Outcome != history.Duplicate && !s.pruned.Load().Contains(entry.ID)
+}
+
+func (s *Store) isAbsent(path string) bool {
+	_, err := s.fs.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) getCurrentPath(entry *history.Entry) treePath {

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	prunedFileName = "pruned"
+	prunedFileName       = "pruned"
+	prunedAbsentFileName = "pruned-absent"
 	// pruneBatchLength versions share one update of the set of pruned files.
 	pruneBatchLength = 4096
 )
@@ -29,7 +30,7 @@ type PruneOptions struct {
 
 // PruneVersions deletes the files in the versions directory that match filter and that an intact or archived
 // version of the same path has superseded, and calls report for each. It keeps a file that was edited
-// or awaits the hook. It records a version that another program has deleted as pruned, without a report.
+// or awaits the hook. An absent version counts as pruned until it returns, and is not reported.
 func (s *Store) PruneVersions(ctx context.Context, filter history.Filter, options PruneOptions, report func(*history.Entry) error) error {
 	notified, hasHook, err := s.newIDSetFile(notifiedFileName).loadIDs()
 	if err := errors.Join(err, s.layout.checkMounted(s.fs)); err != nil {
@@ -42,7 +43,7 @@ func (s *Store) PruneVersions(ctx context.Context, filter history.Filter, option
 		if err := s.removeVersions(entries, report); err != nil || len(absentEntries) == 0 {
 			return err
 		}
-		return s.pruned.addEntries(absentEntries)
+		return s.prunedAbsent.addEntries(absentEntries)
 	}
 	check := pruneCheck{store: s, options: options, isSafeByID: map[manifest.FileID]bool{}}
 	err = s.history.Scan(ctx, filter, func(entry *history.Entry) error {

@@ -48,3 +48,17 @@ func TestPruningKeepsAVersionWhoseHookIsPending(t *testing.T) {
 	x.sendFiles(newSource(1, "a", 10), newSource(2, "a", 20))
 	x.pruneVersions(false, 0)
 }
+
+func TestVersionThatWasAbsentDuringPruningIsLocatedAfterItsReturn(t *testing.T) {
+	x, older := newMemoryFixture(t), newSource(1, "a", 10)
+	x.sendFiles(older)
+	x.sendFiles(newSource(2, "a", 20))
+	entry := requireValue(x.store.history.GetEntry(older.ID))
+	requireSuccess(t, x.fs.Rename("/versions/north", "/moved"))
+	x.pruneVersions(false, 0)
+	x.restartStore()
+	requireSuccess(t, verifyDeliveries(t, x.store), x.fs.Rename("/moved", "/versions/north"))
+	if location, expected := x.store.LocateFile(entry), "/"+older.versionName("a"); location != expected {
+		t.Errorf("LocateFile = %q, expected %q", location, expected)
+	}
+}

@@ -108,14 +108,15 @@ type Store struct {
 	deliveryRequests     concurrency.Signal // wakes the deliverer
 	deliveryEvents       concurrency.Signal // wakes the notifier
 
-	maintenance maintenanceState
-	space       diskSpace
-	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
-	displaced   durableIDSet
-	pruned      durableIDSet
-	redundant   durableIDSet // files that a newer one contained before their hook had run
-	unconfirmed unconfirmedState
-	resends     resendRequests
+	maintenance  maintenanceState
+	space        diskSpace
+	writeErr     atomic.Pointer[error] // of a run, for the next Commit to return
+	displaced    durableIDSet
+	pruned       durableIDSet
+	prunedAbsent durableIDSet // versions that were absent during a pruning
+	redundant    durableIDSet // files that a newer one contained before their hook had run
+	unconfirmed  unconfirmedState
+	resends      resendRequests
 
 	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 
