@@ -10,7 +10,7 @@ Where a later version was possible, the base looked at the output tree, and took
 proves nothing: it comes from the same backup, or an uplink has emptied it. The choice was deliberate, to keep a station with a new disk from sending
 its archive again.
 
-## Fix
+## First fix
 
 An inquiry is no duplicate if the base has an ack that its history lacks and that may be of a later version. It is then an ordinary reference. If the base has the bytes, nothing travels
 and the hook runs again. If it lacks them, the station sends the file.
@@ -20,16 +20,31 @@ had lost nothing (`new_station_disk_repeats_archive_at_restored_base`). That par
 
 I looked for other evidence. The modification time is none, because `cp -p` reverts it too, and the change time is new after an archive is copied back.
 
+## Second fix
+
+The first fix was both too wide and too narrow. One forgotten ack of any path made a station with a new disk send its whole archive again, which release 0.3.0 had not done. And a
+revert was still dropped if the ack of B was lost. I had dismissed the file's times too early: neither proves a revert, but each is evidence in one direction.
+
+| The source of the inquiry | Where a later version is possible |
+| --- | --- |
+| Has another modification time, beyond a file system's rounding | It is no duplicate, with or without an ack. Any other file with a new time is a new version too. |
+| Has the same time, and was changed after the recorded acceptance | It is no duplicate if the base has a later ack that its history lacks. |
+| Has not been changed since the recorded acceptance | It is a duplicate. |
+
+The inquiry now carries the change time. A new field of the secret would have made a base of release 0.3.0 reject it, so it takes the place of the increment bytes, which
+were always 0 in an inquiry.
+
 ## What remains
 
-The revert is still dropped if the ack of B is lost too, or reaches the base after the inquiry. The base then sees the same as after a restore that has lost nothing.
-`TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost` shows this, and is expected to fail.
+A revert that restores the modification time is dropped if the ack of B is lost too, or reaches the base after the inquiry. The base then sees the same as after a restore that has
+lost nothing, with an archive that was copied back to the station. `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost` shows this, and is expected to fail. Such a revert is also
+dropped if the change time does not show it: the station runs release 0.3.0, its clock was set back, its source is on FAT, or a whole directory was renamed into place.
 
 ## Cost
 
-If the base's history lacks deliveries and the uplink moves files, a station with a new disk sends the watched files again that precede those deliveries, unless a version list covers them.
-`courier confirm --accept-versions` at the base avoids the transfer, and takes the risk of this bug.
+After this double loss, an archive that was copied back can travel and be delivered again: always if the copy has new modification times, and otherwise if the history lacks
+later deliveries. `courier confirm --accept-versions` at the base avoids that, and takes the risk of this bug. A base of release 0.3.0 counts too few saved bytes for an inquiry.
 
 ## Tests
 
-`TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible` fails without the fix, both with the file at its path and without it. There is no case with real processes.
+`TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible` fails without the first fix, and three rows of `TestInquiryIsJudgedByWhetherItsSourceWasWrittenAgain` without the second. There is no case with real processes.

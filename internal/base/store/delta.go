@@ -114,7 +114,7 @@ func (a *deltaAssembly) answerInquiry() (isDelivered bool, err error) {
 	}
 	latest, err := a.store.history.GetLatest(a.entry.PathKey())
 	if latest != nil && latest.SHA256 == a.entry.SHA256 && !latest.IsUnfinished {
-		isDelivered, err = a.store.hasKeptPath(latest)
+		isDelivered, err = a.store.hasKeptPath(latest, &a.file.secret)
 	}
 	a.file.isDuplicate = isDelivered
 	return isDelivered, err

@@ -5,10 +5,13 @@ import (
 	"io/fs"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"courier/internal/base/store/placement"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 )
@@ -160,21 +163,44 @@ func (s *Store) hasContent(path string, entry *history.Entry, needsHash bool) (b
 	return err == nil && digest == entry.SHA256, err
 }
 
-// hasKeptPath reports whether nothing shows that a delivery may have taken the path from latest. An unrecorded ack that
-// may be of a later version does, whatever the output tree has. A station that cannot vouch for latest alone does not, or
-// one with a new disk would send its whole archive to a restored base that lacks nothing.
-func (s *Store) hasKeptPath(latest *history.Entry) (bool, error) {
+// hasKeptPath reports whether nothing shows that a delivery may have taken the path from latest, whose hash inquiry has.
+// A gap that is only possible must coincide with a sign that the source was written again, or a station with a new
+// disk would send its whole archive to a restored base.
+func (s *Store) hasKeptPath(latest *history.Entry, inquiry *manifest.Secret) (bool, error) {
 	p := s.newPlanner()
 	gap, gapErr := p.findGapAfterDelivery(latest, latest.ID)
 	shownGap, shownErr := p.findSmallestGap(latest, latest.ID, (*placement.Completeness).FindShownGap)
 	copies, copiesErr := p.listCopies(latest, latest.ID)
 	rivals, rivalsErr := p.listRivals(latest)
-	if err := errors.Join(gapErr, shownErr, copiesErr, rivalsErr); err != nil || shownGap != placement.NoGap || s.isDisplaced(latest, copies, rivals) {
+	switch err := errors.Join(gapErr, shownErr, copiesErr, rivalsErr); {
+	case err != nil || shownGap == placement.KnownGap || s.isDisplaced(latest, copies, rivals):
 		return false, err
-	}
-	if gap == placement.NoGap {
+	case gap == placement.NoGap:
 		return true, nil
+	case !isCopiedTime(inquiry.ModTime, latest.ModTime):
+		return false, nil
+	case shownGap != placement.NoGap && inquiry.Delta.ChangedAt > findLastAcceptance(latest, copies): // A copy back also sets the change time.
+		return false, nil
 	}
 	location, isIntact, err := s.findDelivered(latest)
 	return isIntact && location.root == s.layout.OutputDirectory, err
+}
+
+// isCopiedTime reports whether copied is original, apart from the rounding of a file system or an archive format.
+func isCopiedTime(copied, original time.Time) bool {
+	resolutions := []time.Duration{time.Nanosecond, 100 * time.Nanosecond, time.Microsecond, time.Millisecond, 10 * time.Millisecond, time.Second, 2 * time.Second}
+	return slices.ContainsFunc(resolutions, func(resolution time.Duration) bool {
+		return copied.Equal(copied.Truncate(resolution)) && copied.Sub(original).Abs() < resolution
+	})
+}
+
+// findLastAcceptance returns when the station last accepted latest, or one of its copies from the source.
+func findLastAcceptance(latest *history.Entry, copies []*history.Entry) fleet.Time {
+	acceptedAt := latest.AcceptedAt
+	for _, other := range copies {
+		if other.Outcome == history.Duplicate && !other.IsResend() {
+			acceptedAt = max(acceptedAt, other.AcceptedAt)
+		}
+	}
+	return acceptedAt
 }

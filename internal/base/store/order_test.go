@@ -217,7 +217,7 @@ func TestOldResendAtARestoredBaseIsJudgedByItsOriginal(t *testing.T) {
 func TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible(t *testing.T) {
 	original := newSource(1, "day", 100)
 	inquiry := newSourceChain(3).addVersion(0).withEdit(func(f *sourceFile) {
-		f.SHA256, f.ModTime = original.SHA256, original.ModTime
+		f.SHA256, f.ModTime, f.Delta.ChangedAt = original.SHA256, original.ModTime, original.AcceptedAt+1
 		f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
 	})
 	for _, hasForgottenAck := range []bool{false, true} {

@@ -4,6 +4,7 @@ import (
 	"io"
 	"time"
 
+	"courier/internal/fleet"
 	"courier/internal/format/wire"
 )
 
@@ -69,6 +70,9 @@ type Delta struct {
 	KnownBytes int64
 	// PartBytes is the payload of the increments since the path's previous version.
 	PartBytes int64
+	// ChangedAt is the change time of an inquiry's source, or 0 if that is unknown. It is encoded in place of
+	// PartBytes, which earlier releases use only for statistics.
+	ChangedAt fleet.Time
 	// Patches is the result of [EncodePatches].
 	Patches string
 	// Checksum is the CRC-32C of the known bytes outside the patches.
@@ -147,7 +151,11 @@ func appendDelta(b []byte, d *Delta) []byte {
 		kind |= chainedFlag
 	}
 	b = AppendFileID(AppendFileID(append(b, kind), d.Basis), d.Previous)
-	b = wire.AppendSize(wire.AppendSize(b, d.KnownBytes), d.PartBytes)
+	if b = wire.AppendSize(b, d.KnownBytes); d.Kind == DeltaInquiry {
+		b = wire.AppendSize(b, int64(d.ChangedAt))
+	} else {
+		b = wire.AppendSize(b, d.PartBytes)
+	}
 	return wire.AppendUint32(wire.AppendBytes(b, d.Patches), d.Checksum)
 }
 
@@ -156,6 +164,9 @@ func readDelta(decoder *wire.Decoder) *Delta {
 	d := &Delta{
 		Kind: DeltaKind(kind &^ chainedFlag), IsChained: kind&chainedFlag != 0, Basis: ReadFileID(decoder), Previous: ReadFileID(decoder),
 		KnownBytes: decoder.ReadSize(), PartBytes: decoder.ReadSize(), Patches: decoder.ReadString(), Checksum: decoder.ReadUint32(),
+	}
+	if d.Kind == DeltaInquiry {
+		d.ChangedAt, d.PartBytes = fleet.Time(d.PartBytes), 0
 	}
 	if d.Kind == DeltaNone || d.Kind > DeltaRefill || d.Basis.Sequence < FirstBasisSequence || EncodePatches(d.ListPatches()) != d.Patches {
 		decoder.Failf("invalid delta: kind=%d, basis=%s, known_bytes=%d, patches=%x", d.Kind, d.Basis, d.KnownBytes, d.Patches)

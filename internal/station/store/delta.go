@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
@@ -296,6 +297,7 @@ func (s *Station) storeInquiry(a *acceptance) (*source, error) {
 	}
 	inquiry := a.deriveAcceptance()
 	inquiry.delta = &manifest.Delta{Kind: manifest.DeltaInquiry, Basis: s.issueBasisID(), KnownBytes: a.info.Size(), Checksum: uint32(checksum)}
+	inquiry.delta.ChangedAt = max(fleet.ConvertTime(fleet.ClampTime(vfs.GetStamp(a.info).ChangeTime)), 0)
 	inquiry.contentDigest = digest
 	if a.latest.SHA256 == digest {
 		inquiry.delta.Previous = a.latest.ID
