@@ -282,6 +282,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [backup-incomplete-history](bugs/backup-incomplete-history.md) | A backup lacked the history that an external delivery log had |
 | [backup-modes](bugs/backup-modes.md) | A restore left the key public, or the delivered files unreadable |
 | [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
+| [checksums-unknown-station](bugs/checksums-unknown-station.md) | `checksums --station` with a wrong name printed nothing and succeeded |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [copied-base-shares-work-directory](bugs/copied-base-shares-work-directory.md) | A copy of a base shared the work directory of its running original |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
@@ -291,6 +292,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ends a contact on a very slow link (open) |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
+| [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [recover-ignores-new-fleet](bugs/recover-ignores-new-fleet.md) | `recover` accepted a key of the previous fleet |
@@ -298,12 +300,14 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
-| [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left (open) |
+| [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
+| [second-base](bugs/second-base.md) | Two bases with different names both delivered |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stay for ever without the 30-day expiry |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
+| [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |

@@ -5,13 +5,12 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base/store"
-	"courier/internal/role"
 	"courier/internal/storage/history"
 )
 
 func (s *Service) pruneVersions(ctx context.Context, query api.PruneQuery, emit func(api.PrunedVersion) error) error {
 	query.PatternMode = api.PatternPathOnly
-	filter, err := role.ParseFileQuery(s.resolveDestination(query.FileQuery))
+	filter, err := s.parseArchiveQuery(query.FileQuery)
 	if err != nil {
 		return err
 	}

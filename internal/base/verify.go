@@ -9,12 +9,11 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base/store"
-	"courier/internal/role"
 	"courier/internal/storage/history"
 )
 
 func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, emit func(api.Checksum) error) error {
-	filter, err := role.ParseFileQuery(s.resolveDestination(query.FileQuery))
+	filter, err := s.parseArchiveQuery(query.FileQuery)
 	if err != nil {
 		return err
 	}
@@ -37,7 +36,7 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 }
 
 func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit func(api.Verification) error) error {
-	filter, err := role.ParseFileQuery(s.resolveDestination(query))
+	filter, err := s.parseArchiveQuery(query)
 	if err != nil {
 		return err
 	}

@@ -13,3 +13,7 @@ func (s *Service) VerifyDelivered(ctx context.Context, emit func(api.Verificatio
 func (s *Service) ExportChecksums(ctx context.Context) error {
 	return s.exportChecksums(ctx, api.ChecksumQuery{}, func(api.Checksum) error { return nil })
 }
+
+func (s *Service) ExportStationChecksums(ctx context.Context, station string) error {
+	return s.exportChecksums(ctx, api.ChecksumQuery{FileQuery: api.FileQuery{Station: station}}, func(api.Checksum) error { return nil })
+}

@@ -230,6 +230,8 @@ func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record
 func (n *Node) mergeRecord(record *custody.Record) {
 	if n.Identity.Role == fleet.RoleBase && record.Author == n.Identity.ID {
 		n.checkOwnRecord(record)
+	} else if n.Identity.Role == fleet.RoleBase {
+		n.checkForOtherBase(record)
 	}
 	isNew := n.state.Ledger.Merge(record)
 	if isNew && n.isPrerequisite(record) {

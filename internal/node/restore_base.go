@@ -142,6 +142,17 @@ func (n *Node) checkOwnRecord(record *custody.Record) {
 	}
 }
 
+// checkForOtherBase begins a takeover if record is the profile of a base with another name. The takeover
+// then stops one of the two, as it does a clone. The caller holds the mutex.
+func (n *Node) checkForOtherBase(record *custody.Record) {
+	if record.Body.Kind() != custody.KindProfile || n.Lineage.GetState().Token != 0 {
+		return
+	}
+	if certificate, isKnown := n.Keyring.GetCertificate(record.Author); isKnown && certificate.Role == fleet.RoleBase {
+		n.beginTakeover("the fleet has a second base, " + certificate.Name)
+	}
+}
+
 // IsTakeoverAnswered reports whether every known station, and at least one, has answered the latest takeover.
 func (n *Node) IsTakeoverAnswered() (isAnswered bool) {
 	n.WithState(func(s *State) {
