@@ -62,24 +62,25 @@ func (s *Service) isExpiredFileResent(id manifest.FileID, file *api.File) (bool,
 	return latest.ResendOf == id || hasAttributes && latest.ID.Epoch == id.Epoch && latest.ResendOf.Epoch == id.Epoch && latest.ResendOf.Sequence > id.Sequence, nil
 }
 
-// redirectRequests replaces the request for each of unknown by an operator's request for the later IDs of its version.
+// redirectRequests extends the request for each of unknown to the other IDs of its version. The request for the
+// unknown ID stays open until the delivery, or two such IDs would replace each other for ever.
 func (s *Service) redirectRequests(unknown custody.IDSet) error {
-	var added, withdrawn []manifest.FileID
+	var alternativeIDs []manifest.FileID
 	for id := range unknown.All() {
-		if laterIDs, err := s.store.ListLaterIDs(id); err != nil {
+		ids, err := s.store.ListAlternativeIDs(id)
+		if err != nil {
 			return err
-		} else if !laterIDs.IsEmpty() {
-			added = slices.AppendSeq(added, laterIDs.All())
-			withdrawn = append(withdrawn, id)
+		}
+		alternativeIDs = append(alternativeIDs, ids...)
+	}
+	added := custody.NewIDSet(alternativeIDs...)
+	// A second record of an ID would count as a repeated request.
+	if newIDs := slices.DeleteFunc(alternativeIDs, s.store.WasRequested); len(newIDs) > 0 {
+		if err := s.store.RecordResendRequest(custody.NewIDSet(newIDs...)); err != nil {
+			return err
 		}
 	}
-	if len(added) == 0 {
-		return nil
-	}
-	if err := s.store.RecordResendRequest(custody.NewIDSet(added...)); err != nil {
-		return err
-	}
-	s.Node.ChangeResendRequests(custody.NewIDSet(added...), custody.NewIDSet(withdrawn...))
+	s.Node.ChangeResendRequests(added, custody.IDSet{})
 	return nil
 }
 

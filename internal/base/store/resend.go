@@ -73,17 +73,23 @@ func (s *Store) WasRequested(id manifest.FileID) bool { return s.resends.request
 // ListRepeatedRequests returns the files that an operator has asked for although they had been requested before.
 func (s *Store) ListRepeatedRequests() custody.IDSet { return *s.resends.repeated.Load() }
 
-// ListLaterIDs returns the duplicates of id that have arrived since an operator asked for it, unless that
-// request has had its delivery.
-func (s *Store) ListLaterIDs(id manifest.FileID) (ids custody.IDSet, err error) {
+// ListAlternativeIDs returns the other IDs under which a station can answer an operator's request for id, unless
+// that request has had its delivery.
+func (s *Store) ListAlternativeIDs(id manifest.FileID) (ids []manifest.FileID, err error) {
 	copies, err := s.listCopiesByID(id)
 	for _, other := range copies {
 		switch {
-		case s.WasRequested(other.ID):
+		case other.ID == id:
+		case s.WasRequested(other.ID): // The request allows for it, but need not have named it.
+			if isNewest, err := s.IsNewestVersion(other.ID); err != nil {
+				return nil, err
+			} else if isNewest {
+				ids = append(ids, other.ID)
+			}
 		case other.Outcome != history.Duplicate:
-			return custody.IDSet{}, err
+			return nil, err
 		case !other.IsResend():
-			ids = ids.Union(custody.NewIDSet(other.ID))
+			ids = append(ids, other.ID)
 		}
 	}
 	return ids, err

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
 )
@@ -65,9 +66,19 @@ func (s *Station) listPendingRivals(path string) (rivals []*File) {
 	return rivals
 }
 
+// resolvePosition is [history.Entry.GetPosition], but also follows a resend of a resend to their original.
+func (s *Station) resolvePosition(file *File) manifest.FileID {
+	if file.IsResend() {
+		if ids := s.ListOriginals(file.ResendOf); len(ids) > 0 {
+			return ids[len(ids)-1]
+		}
+	}
+	return file.GetPosition()
+}
+
 // wasAcceptedAfter compares positions, because version numbers order only the versions of one path.
 func (s *Station) wasAcceptedAfter(a, b *File) bool {
-	x, y := a.GetPosition(), b.GetPosition()
+	x, y := s.resolvePosition(a), s.resolvePosition(b)
 	var order int
 	switch {
 	case x.Epoch == y.Epoch:

@@ -62,6 +62,9 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 	if plan == nil {
 		return nil, err
 	}
+	if err := s.checkDisplacement(plan); err != nil {
+		return nil, err
+	}
 	plan.sparesCopies = s.hasRequestedCopy()
 	if !s.hasQuotaForResend(file, plan) { // checked first, so that waiting for space reads nothing
 		return nil, piece.ErrQuotaExceeded
@@ -152,6 +155,17 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 		plan.isUnarchived = s.isUnarchived(latest)
 	}
 	return plan, nil
+}
+
+// checkDisplacement clears plan.isNewest if a later file has an ancestor or a descendant of the path.
+func (s *Station) checkDisplacement(plan *resendPlan) error {
+	latest, err := s.GetLatest(plan.Path)
+	if err != nil || !plan.isNewest {
+		return err
+	}
+	displacing, err := s.listDisplacing(cmp.Or(latest, &plan.File))
+	plan.isNewest = len(displacing) == 0
+	return err
 }
 
 // listPendingCopies returns the unsettled files with the [history.ContentKey] of file.
