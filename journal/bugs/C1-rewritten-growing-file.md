@@ -26,5 +26,4 @@ station every 45 s. Ignoring zeros alone misses an equal header, and ending the 
 
 **What remains.** A rewrite that no scan sees and that stays within the small edit's limit overwrites those bytes. So do the increments of a station that is not upgraded.
 
-**A cost that is still open,** found by an independent tester (a model) with test/cases/answers/growing_database_travels_whole_and_stalls.py. An indexed SQLite file exceeds the
-limit at every increment, so it travels whole, and the backoff reaches hours although acks arrive. Release 0.3.0 sent its changed pages every 45 s. The fix stays, because the old bug lost acked bytes.
+The limit of a small edit made growing databases travel whole, and [was replaced](C1-growing-database-stalls.md).

@@ -41,6 +41,7 @@ type match struct {
 type comparison struct {
 	old, current blockHashes
 	matches      []match
+	magic        []byte // the start of the current content, up to the length of sqliteMagic
 
 	blockStart int64
 	digest     *xxhash.Digest
@@ -52,6 +53,7 @@ func newComparison(old blockHashes) *comparison { return &comparison{old: old, d
 
 // Write never fails.
 func (c *comparison) Write(data []byte) (int, error) {
+	c.magic = append(c.magic, data[:min(len(data), len(sqliteMagic)-len(c.magic))]...)
 	for rest := data; len(rest) > 0; {
 		blockEnd := c.blockStart + getBlockBytes(c.blockStart)
 		end, isCompared := blockEnd, c.current.sizeBytes < c.old.sizeBytes
@@ -94,11 +96,20 @@ func (c *comparison) finishBlock() {
 	c.digest.Reset()
 }
 
-// countOldDataBytes returns the size of the old blocks that are not all zeros, and of those among them that have changed.
-func (c *comparison) countOldDataBytes() (dataBytes, changedBytes int64) {
+// An editSize describes the changes among the old blocks that are not all zeros.
+type editSize struct {
+	dataBytes, changedBytes int64
+	// keptBytes counts equal unchanged blocks once, because padding is no evidence of an edit.
+	keptBytes int64
+	// burstBytes is the most by which the changed bytes of any range exceed an eighth of its kept bytes.
+	burstBytes int64
+}
+
+func (c *comparison) measureEdit() (edit editSize) {
 	var zeros []byte
 	var zeroHash uint64
-	matches := c.matches
+	var burstBytes int64
+	matches, isKept := c.matches, map[uint64]bool{}
 	for index, offset := 0, int64(0); offset < c.old.sizeBytes; index++ {
 		blockBytes := min(getBlockBytes(offset), c.old.sizeBytes-offset)
 		if int64(len(zeros)) != blockBytes {
@@ -109,14 +120,20 @@ func (c *comparison) countOldDataBytes() (dataBytes, changedBytes int64) {
 			matches = matches[1:]
 		}
 		if index >= len(c.old.hashes) || c.old.hashes[index] != zeroHash {
-			dataBytes += blockBytes
+			edit.dataBytes += blockBytes
 			if len(matches) == 0 || matches[0].Start > offset {
-				changedBytes += blockBytes
+				edit.changedBytes += blockBytes
+				burstBytes += blockBytes
+			} else if hash := c.old.hashes[index]; !isKept[hash] {
+				isKept[hash] = true
+				edit.keptBytes += blockBytes
+				burstBytes = max(burstBytes-blockBytes/8, 0)
 			}
+			edit.burstBytes = max(edit.burstBytes, burstBytes)
 		}
 		offset += blockBytes
 	}
-	return dataBytes, changedBytes
+	return edit
 }
 
 // describeChanges sets the fields of delta that turn the old content into the current one. If there are

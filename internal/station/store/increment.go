@@ -135,6 +135,9 @@ func (s *Station) storeIncrement(a *acceptance) error {
 	// A source that is rewritten again and again, or that the base has no room for, would travel whole each time.
 	var first tip
 	if old := a.pathTip; old != nil && old.sizeBytes <= a.info.Size() {
+		if s.options.IsDelivered(old.id) { // Only a chain that did not arrive doubles the delay.
+			old.restartCount = min(old.restartCount, 1)
+		}
 		if old.restartCount > 0 && s.options.Now().Sub(old.storedAt).Abs() < slowIncrementInterval<<(old.restartCount-1) {
 			return nil
 		}

@@ -37,8 +37,8 @@ type tip struct {
 }
 
 // isContinuedBy reports whether a source that differs from the content of t as c has found may travel as delta. Patches
-// overwrite the base's only copy of an increment, so they may change no more than a header and a trailer, unless the
-// base copies it first. Zeros count for nothing, because preallocated files have them in common.
+// overwrite the base's only copy of an increment, so they must be an edit in place, unless the base copies it first.
+// A new recording changes a whole range, and an edit a few blocks at a time. SQLite updates any range in place.
 func (t *tip) isContinuedBy(inode uint64, c *comparison, delta *manifest.Delta) bool {
 	if 4*delta.CountReferencedBytes() < t.sizeBytes {
 		return false
@@ -46,11 +46,14 @@ func (t *tip) isContinuedBy(inode uint64, c *comparison, delta *manifest.Delta) 
 	if t.id.IsFile() || inode == t.inode && delta.Kind == manifest.DeltaVersion && delta.IsRewrite() {
 		return true
 	}
-	dataBytes, changedBytes := c.countOldDataBytes()
-	if inode != t.inode {
-		return changedBytes <= min(pageBytes, dataBytes/8)
+	switch edit := c.measureEdit(); {
+	case inode != t.inode:
+		return edit.changedBytes <= min(pageBytes, edit.dataBytes/8)
+	case string(c.magic) == sqliteMagic && edit.changedBytes <= edit.keptBytes:
+		return true
+	default:
+		return edit.burstBytes <= pageBytes+2*getBlockBytes(t.sizeBytes) && edit.changedBytes <= max(edit.dataBytes/8, headBlockBytes)
 	}
-	return changedBytes <= min(pageBytes+2*getBlockBytes(t.sizeBytes), max(dataBytes/8, headBlockBytes))
 }
 
 // EndTruncatedChain makes the next content of request.Path start a new chain if the source is shorter than its newest

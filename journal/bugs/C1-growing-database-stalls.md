@@ -1,0 +1,23 @@
+# The fix of C1 sent a growing database whole, and ever more rarely
+
+**Found by.** An independent tester (a model), with the case `answers/growing_database_travels_whole_and_stalls`.
+
+**How it showed.** A logger only inserted rows into an indexed SQLite file. Its second increment was the whole file, the first copy went to `versions/`, and
+increments then stopped for 50 minutes, 100 minutes and so on, although acks arrived. Release 0.3.0 sent the changed pages every 45 s.
+
+**Cause.** [C1's fix](C1-rewritten-growing-file.md) told an edit from a new recording by the total of the changed bytes. An index changes one page for each channel, which
+exceeds any total that is small enough for a recording. The restart then met a backoff that was meant for a base without room.
+
+**Fix.** The limit now applies to every range of the file, and each distinct block that stays in the range adds an eighth of its size to it. A new recording, or a program that overwrites
+its file from the start, changes one range, and is caught at the same size as before. Scattered pages pass. Equal blocks count once, so padding between records earns nothing.
+SQLite keeps an index contiguous after `CREATE INDEX` or `VACUUM`, so a file with its header and the same inode continues while it keeps as many distinct bytes as it changes.
+The delay between restarts stays at 50 minutes if the last increment was acked. In the case, 21 increments arrive in 12.9 MB, `growing/` has all 7.4 MB, and `versions/` is empty.
+
+**Cost.** The base overwrites scattered acked blocks in place again, as their source did. A replacement is mistaken for an edit if it keeps the inode, no scan sees it shorter, and it
+repeats seven eighths of every range at the same offsets, or half of an SQLite file.
+
+**Rejected, by argument.** A copy of the basis for each such increment loses nothing, but puts a database into `versions/` and through the hook every 45 s. No increments until the next
+version would pass the case, which checks only `versions/`, and keep the stall. My first rule tested only the end of the file, where a truncated recording differs. It would have let a
+recorder that reopens its file without `O_TRUNC` overwrite all its acked bytes, an eighth at a time.
+
+**Tests.** `TestIncrementContinuesItsChainOnlyAfterAnEditInPlace`, `TestRestartsOfAnAckedChainDoNotBecomeRarer`, the case, and C1's three cases.
