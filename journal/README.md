@@ -193,6 +193,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [B7-hook-retries](bugs/B7-hook-retries.md) | B7: Failing hooks blocked other files, and a retry waited for the backlog |
 | [B8-truncated-uploads](bugs/B8-truncated-uploads.md) | B8: Timeouts left truncated files under real names |
 | [B9-bucket-conflicts](bugs/B9-bucket-conflicts.md) | B9: On S3, a displaced file or directory stayed current |
+| [C1-growing-database-stalls](bugs/C1-growing-database-stalls.md) | C1: The fix of C1 sent a growing database whole, and ever more rarely |
 | [C1-rewritten-growing-file](bugs/C1-rewritten-growing-file.md) | C1: A rewritten growing file overwrote the only copy of its acked bytes |
 | [C10-C13-H9-limits-of-watching](bugs/C10-C13-H9-limits-of-watching.md) | C10: Three faults of watching a file from outside |
 | [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss dropped confirmed pieces |
@@ -307,7 +308,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [second-base](bugs/second-base.md) | Two bases with different names both delivered |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
-| [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stay for ever without the 30-day expiry |
+| [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |

@@ -75,6 +75,37 @@ func (s *Service) listReplacements() map[manifest.FileID]manifest.FileID {
 	return replacements
 }
 
+// applyReplacements removes each version that has a replacement in files. That is expired if its version is, unless a
+// mark says that only the payload was.
+func applyReplacements(files []undeliveredFile, expired custody.IDSet) []undeliveredFile {
+	replacements := map[manifest.FileID]manifest.FileID{}
+	for index, file := range files {
+		if file.Replaces == (manifest.FileID{}) {
+			continue
+		}
+		replacements[file.Replaces] = file.ID
+		if expired.Contains(file.Replaces) && !expired.Contains(manifest.MarkUnusable(file.Replaces)) {
+			files[index].state = fleet.FileExpired
+		}
+	}
+	return slices.DeleteFunc(files, func(file undeliveredFile) bool {
+		replacement, isReplaced := replacements[cmp.Or(file.Replaces, file.ID)]
+		return isReplaced && replacement != file.ID
+	})
+}
+
+// findOrphanedReplacements returns [manifest.MarkUnusable] of the replacements of expired versions. A station that has
+// lost its store cannot tell which version a part replaces.
+func findOrphanedReplacements(files []undeliveredFile) custody.IDSet {
+	var marks []manifest.FileID
+	for _, file := range files {
+		if file.state == fleet.FileExpired && file.Replaces != (manifest.FileID{}) {
+			marks = append(marks, manifest.MarkUnusable(file.ID))
+		}
+	}
+	return custody.NewIDSet(marks...)
+}
+
 // countExpiredFiles omits the versions that a station has expired only to replace them.
 func (s *Service) countExpiredFiles() int {
 	var expired custody.IDSet
@@ -98,8 +129,10 @@ func getPathKey(entry *catalogue.Entry) history.PathKey {
 
 // maintainChains acts on the reports that a contact has brought from the stations.
 func (s *Service) maintainChains() {
-	undelivered := slices.DeleteFunc(s.collectUndelivered(history.Filter{}), func(file undeliveredFile) bool { return !file.isPending() })
-	s.deltaReport.publishChange(s.Node, &s.deltaReport.orphaned, s.findOrphanedIncrements(undelivered))
+	undelivered := s.collectUndelivered(history.Filter{})
+	orphaned := findOrphanedReplacements(undelivered)
+	undelivered = slices.DeleteFunc(undelivered, func(file undeliveredFile) bool { return !file.isPending() })
+	s.deltaReport.publishChange(s.Node, &s.deltaReport.orphaned, orphaned.Union(s.findOrphanedIncrements(undelivered)))
 	s.publishStagedFiles(undelivered)
 
 	// A chain can change its path, so any delta that was accepted within the lease of a basis may refer to it.

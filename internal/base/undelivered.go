@@ -96,16 +96,7 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		}
 		files = append(files, undeliveredFile{Entry: entry, state: state, isInCatalogue: true})
 	}
-	replacements := map[manifest.FileID]manifest.FileID{}
-	for _, file := range files {
-		if file.Replaces != (manifest.FileID{}) {
-			replacements[file.Replaces] = file.ID
-		}
-	}
-	files = slices.DeleteFunc(files, func(file undeliveredFile) bool {
-		replacement, isReplaced := replacements[cmp.Or(file.Replaces, file.ID)]
-		return isReplaced && replacement != file.ID
-	})
+	files = applyReplacements(files, settled.Subtract(acked))
 	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/custody"
@@ -32,6 +33,7 @@ func (s *Service) isConnected() (isConnected bool) {
 // prepareIncrements lets a contact start with what the growing files have gained.
 func (s *Service) prepareIncrements(ctx context.Context) {
 	s.store.NoteContactStart()
+	s.review.needsPartQuery.Store(true)
 	s.preparation.flushCount.Add(1)
 	flushed := make(chan struct{})
 	go func() {
@@ -49,6 +51,8 @@ type deltaReview struct {
 	mutex       sync.Mutex
 	revisions   revisions
 	hasWorkLeft bool
+	// needsPartQuery limits listIncompleteParts, which writes a file, to one run per contact.
+	needsPartQuery atomic.Bool
 	// givenUp belongs to giveUpUnknownFiles.
 	givenUp      custody.IDSet
 	givenUpMutex sync.Mutex
@@ -89,7 +93,7 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 			review.Expired = append(review.Expired, reissue.Expired...)
 			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft
 		}
-		expired = slices.Concat(review.Expired, s.selectOrphanedParts(reported))
+		expired = slices.Concat(review.Expired, s.selectOrphanedParts(reported), s.listIncompleteParts())
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}
 	if len(expired) == 0 {
@@ -162,4 +166,18 @@ func (s *Service) selectOrphanedParts(reported []manifest.FileID) []manifest.Fil
 		return nil
 	}
 	return parts
+}
+
+// listIncompleteParts returns the parts of an earlier store of which the whole fleet is known to have too few pieces.
+// While a file is lost, the query belongs to [Service.ListRecoverability], and the operator decides.
+func (s *Service) listIncompleteParts() []manifest.FileID {
+	if !s.review.needsPartQuery.Swap(false) {
+		return nil
+	}
+	if len(s.listUnknownFiles())+len(s.store.ListLost())+len(s.store.GetStatistics().UnreadableSpools) > 0 {
+		return nil
+	}
+	_, parts := s.listUnknownIDs()
+	incomplete, _ := s.queryPieces(custody.NewIDSet(parts...))
+	return slices.Collect(incomplete.All())
 }

@@ -7,14 +7,14 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
-	"courier/internal/knownbug"
 	"courier/internal/node"
+	"courier/internal/role/roletest"
 )
 
 func TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires(t *testing.T) {
-	knownbug.Expect(t, "D8", "the relay still has payloads")
 	r := newRoute(t)
 	relay := r.relays[0]
 	listPayloads := func() (ids []manifest.FileID) {
@@ -51,7 +51,6 @@ func TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires(t *testing.T) {
 }
 
 func TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires(t *testing.T) {
-	knownbug.Expect(t, "D8", "the base still lists the expired version")
 	r := newProtectedRoute(t)
 	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
 	relay := r.relays[0]
@@ -77,4 +76,34 @@ func TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires(t *testing.T)
 			t.Fatalf("the base still lists the expired version %s as %s: %s", id, file.State, file.Reason)
 		}
 	}
+	if usedBytes := relay.Monitor.GetStatus().UsedBytes; usedBytes != 0 {
+		t.Errorf("UsedBytes = %d at the relay, expected 0", usedBytes)
+	}
+}
+
+func TestIncompleteIncrementOfALostStoreIsFreedOnceEveryNodeHasAnswered(t *testing.T) {
+	r := newRoute(t)
+	relay := r.relays[0]
+	r.growFile("day", 200_000)
+	r.visitStation(r.relays[1])
+	r.setQuota(relay, 100_000)
+	r.growFile("day", 20_000)
+	r.visitStation(relay) // It has room only for the second increment.
+	r.requireNoError(r.station.Disk.Remove(watchedDirectory + "day"))
+	r.station.ReplaceStationStore()
+	makeRoundTrips := func() {
+		for range 7 {
+			relay.Visit(r.station, r.base)
+			r.getStationService().ReviewDeltas(t.Context())
+		}
+	}
+	makeRoundTrips()
+	if relay.Monitor.GetStatus().UsedBytes == 0 {
+		t.Fatal("the second increment was freed while a relay had the first")
+	}
+	r.base.MarkRelay(r.relays[1], custody.RelayLost)
+	roletest.WaitUntil(t, "the relay frees the second increment", func() bool {
+		makeRoundTrips()
+		return relay.Monitor.GetStatus().UsedBytes == 0
+	})
 }

@@ -10,7 +10,7 @@ because its holder had no room for the whole replacement.
 **Fix.** The timeout is deleted. The base reports the increments that it cannot use, and `expire` at the station now takes the ID of any other. A relay counts as blocked only if the
 station's deltas amount to a sixteenth of the space that the replacement would leave on it, or of its quota if the replacement exceeds that.
 
-**Cost.** Incomplete increments of a lost store can stay on relays until an operator expires them.
+**Cost.** Incomplete increments of a lost store stay on relays until [every node has counted their pieces](simulation-release-failures.md), or an operator expires them.
 
 **Tests.** `TestNoClockExpiresTheIncrementsOfALostStore` and `TestSmallDeltaOnASmallRelayDoesNotEndADeferredExpiry`.
 

@@ -1,6 +1,6 @@
-# Payloads of a lost store stay for ever without the 30-day expiry
+# Payloads of a lost store stayed for ever without the 30-day expiry
 
-**Found by.** A simulation sweep at ba48899, in seeds 2705309 and 2705471. They replay only at that commit. Both are open.
+**Found by.** A simulation sweep at ba48899, in seeds 2705309 and 2705471. They replay only at that commit.
 
 **How it showed.** Every file was settled, but 48 simulated days later the base still had a piece or a pending file. The check is right. Neither seed loses a file through this bug.
 
@@ -23,12 +23,18 @@ of that path, and the first increment disappears. The second stays at the base a
 **Inferred.** That payload is the replacement. The station had deferred the delta's expiry, so no mark announces it, and `giveUpUnknownFiles` expires unknown parts only if there is such a mark.
 `collectUndelivered` omits a replacement whose version is acked, but not one whose version is expired.
 
-## What remains
+## Fix
 
-The first costs space, and the second gives a false state and a lasting warning. `expire` at the station accepts the payload's ID, but the base lists a replacement under the ID of its version.
+Evidence replaces the timeout. The base no longer expects the predecessor of an increment once that is expired without a mark. It tries the increment, and reports it if it lacks the bytes. The report includes the
+increments that wait for that one, because a chain of 64 would otherwise take 64 round trips. A replacement whose version is expired without a mark is listed as expired, and reported too. The station expires
+reported parts as before, once no version of the lost store is pending.
 
-**Tests.** `TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires` is an expected failure for the first. There, an operator expires the predecessor. `TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires` is one for the second.
+Reading the rule again showed a third gap that the timeout had covered: an increment that never left the station completely, or whose only holder is lost. Nobody can report it, and its successors wait for it. While no file is
+`source-lost`, the station now runs `recover`'s piece query for unknown parts, and expires those of which every node has twice reported too few pieces.
+
+**Cost.** That query needs an answer from every relay in service, so a spare, or a relay of release 0.3.0, keeps such parts until it answers or is marked lost. `expire ID` still takes them.
+
+**Tests.** `TestIncrementOfALostStoreIsFreedAfterItsPredecessorExpires`, `TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires` and `TestIncompleteIncrementOfALostStoreIsFreedOnceEveryNodeHasAnswered`.
+When the last one failed, I first blamed a condition that the station knows of its restore, and removed it, which also covers a disk image. The test had allowed too few round trips: two queries, two expiries and a report each need their own.
 
 **Rejected.** Putting the timeout back lets a wrong clock expire the only copy of an increment again. Expiring every unknown part with the last unknown version would do so for other paths.
-
-**Not built.** The base could report an increment whose predecessor is expired and was never applied, and a replacement whose version is expired without a mark. Both need a review of late deliveries and of restored bases.

@@ -164,13 +164,13 @@ func (x *dependencyIndex) isAcked(id manifest.FileID) bool {
 }
 
 // isPreviousExpected reports whether the predecessor of file may still arrive without an operator. A station
-// replaces an expired predecessor, except in release 0.2.0.
+// replaces the expired predecessor of a version, except in release 0.2.0.
 func (x *dependencyIndex) isPreviousExpected(file *stagedFile) bool {
 	s, id := x.store, file.secret.Delta.Previous
 	switch {
 	case id == (manifest.FileID{}) || x.isAcked(id):
 		return false
-	case !file.secret.Delta.IsChained && s.isSettled(id):
+	case s.isSettled(id) && (!file.secret.Delta.IsChained || file.isIncrement() && !s.isSettled(manifest.MarkUnusable(id))):
 		return false
 	case x.isBasisIdle(id) || s.chains.hasContent(file.ID): // A restore has lost the acks.
 		return false
@@ -330,6 +330,26 @@ func (x *dependencyIndex) collectReport() (ids []manifest.FileID, isChanged bool
 		if file.lacksContent || errors.Is(file.err, errUnreadableBasis) {
 			ids = append(ids, file.getBasisID())
 		}
+		if file.lacksContent && file.isIncrement() {
+			marks := x.listSuccessorMarks(file, maxReportedDeltas-countsByPriority[file.Priority])
+			countsByPriority[file.Priority] += len(marks)
+			ids = append(ids, marks...)
+		}
 	}
 	return ids, true
+}
+
+// listSuccessorMarks returns the marks of up to maxCount increments that wait for an unusable one. A station that has
+// lost its store does not know the chain, and would otherwise expire one increment per round trip.
+func (x *dependencyIndex) listSuccessorMarks(increment *stagedFile, maxCount int) (marks []manifest.FileID) {
+	for len(marks) < maxCount {
+		successors := x.byPrevious[increment.ID].listSorted()
+		index := slices.IndexFunc(successors, func(file *stagedFile) bool { return file.isIncrement() && errors.Is(file.err, errAwaitsPrevious) })
+		if index < 0 {
+			break
+		}
+		increment = successors[index]
+		marks = append(marks, manifest.MarkUnusable(increment.ID))
+	}
+	return marks
 }
