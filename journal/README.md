@@ -266,9 +266,11 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [J3-coverage-gaps](bugs/J3-coverage-gaps.md) | J3: Days that the coverage still called complete |
 | [J4-unfinished-or-lost-file](bugs/J4-unfinished-or-lost-file.md) | J4: a day was complete with an unfinished file, or one that was lost before its upload |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
+| [K2-pushes-out-of-order](bugs/K2-pushes-out-of-order.md) | K2: a push overtook a held one, and delayed settings were refused |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
 | [K3-rejected-name](bugs/K3-rejected-name.md) | K3: one name that exFAT rejects blocked all later pushes |
 | [K4-base-rollback-journal](bugs/K4-base-rollback-journal.md) | K4: A base that had staged a delta could not be rolled back to 0.2.0 |
+| [K5-trial-rollbacks](bugs/K5-trial-rollbacks.md) | K5: a power cut rolled a good binary back, and a converted store prevents a rollback (partly open) |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
 | [L1-unreported-watch-faults](bugs/L1-unreported-watch-faults.md) | L1: An unmounted directory and an overwritten frame raised no warning |
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |

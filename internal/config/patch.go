@@ -45,6 +45,9 @@ func ParsePatch(name string, content []byte) (*Patch, error) {
 	return patch, nil
 }
 
+// GetDocument returns the patch's content in UTF-8.
+func (p *Patch) GetDocument() []byte { return p.document }
+
 // EditsWatches reports whether the patch adds, changes or ends individual watches.
 func (p *Patch) EditsWatches() bool { return len(p.values.Watches) > 0 || len(p.values.Unwatch) > 0 }
 

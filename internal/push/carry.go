@@ -67,12 +67,14 @@ func (s *Service) findBase(ledger *custody.Ledger) fleet.NodeID {
 	return s.base
 }
 
-// listPending returns the pushes that are not settled or that the base replays, oldest first.
+// listPending returns the pushes that are not settled or that the base replays, oldest first. The base omits those
+// that it holds back, so that it does not offer them.
 func (s *Service) listPending(ledger *custody.Ledger) []*custody.Push {
 	pending := ledger.ListPendingPushes()
 	for _, replayed := range ledger.GetPushReplay(s.findBase(ledger)).Pushes {
 		index, isListed := slices.BinarySearchFunc(pending, replayed, func(a, b *custody.Push) int { return custody.ComparePushIDs(a.ID, b.ID) })
-		if !isListed && !ledger.GetExpiredPushes().Contains(replayed.ID) {
+		isHeld := s.core.Identity.Role == fleet.RoleBase && !ledger.GetSettledPushes().Contains(replayed.ID)
+		if !isListed && !isHeld && !ledger.GetExpiredPushes().Contains(replayed.ID) {
 			pending = slices.Insert(pending, index, replayed)
 		}
 	}

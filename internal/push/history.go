@@ -176,12 +176,13 @@ func (s *Service) listLacking(ledger *custody.Ledger, sent *sentPush) (recipient
 }
 
 // updateReplay selects the settled pushes that the base retains, and replays those that a recipient lacks.
-// It retains no push that is older than one that it has dropped, so a replay ends with the newest content.
+// It retains no push that is older than one that it has dropped, so a replay ends with the newest content. The replay
+// also lists the held pushes, so that their recipients apply no later one first.
 func (s *Service) updateReplay(state *node.State) {
 	acked := state.Ledger.GetSettledPushes().Subtract(state.Ledger.GetExpiredPushes())
 	remainingBytes := s.maxRetainedBytes
 	var retained []manifest.FileID
-	var replayed []*custody.Push
+	replayed := s.listHeldPushes(state.Ledger)
 	s.unreplayable = nil
 	for _, sent := range slices.Backward(s.history) {
 		if !acked.Contains(sent.push.ID) {

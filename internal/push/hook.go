@@ -3,6 +3,7 @@ package push
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"runtime"
@@ -79,9 +80,9 @@ func (s *Service) saveHookStarts(ctx context.Context, files arrival, count int) 
 	})
 }
 
-// awaitsResult reports whether later pushes must wait for a trial, or for a complete attempt of a hook.
+// awaitsResult reports whether later pushes must wait for a trial, or for a complete attempt of a hook that does not hang.
 func (s *Service) awaitsResult(saved *savedState) bool {
-	return saved.Trial != nil || len(s.core.Config.InboxHook) > 0 &&
+	return saved.Trial != nil || len(s.core.Config.InboxHook) > 0 && !s.isHookHanging.Load() &&
 		slices.ContainsFunc(saved.PendingHooks, func(files arrival) bool { return files.HookStartCount < maxHookStarts })
 }
 
@@ -118,7 +119,11 @@ func (s *Service) runHook(ctx context.Context, source origin, path string) error
 		}
 	}
 	command := hook.Command{Arguments: s.core.Config.InboxHook, Directory: s.core.Directory, Timeout: hookTimeout, Substitute: s.core.HookSubstitute, Logger: s.core.Logger}
-	return command.Run(ctx, variables)
+	err = command.Run(ctx, variables)
+	if ctx.Err() == nil {
+		s.isHookHanging.Store(errors.Is(err, hook.ErrTimeout))
+	}
+	return err
 }
 
 // stageBinary records the binary that the hook for path has created for the next start. It first waits for

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/contact"
@@ -48,6 +49,8 @@ type Service struct {
 	maxRetainedBytes int64
 	// hasSkippedTrial is set if the node has started without a trial that was due.
 	hasSkippedTrial bool
+	// isHookHanging is set if the last run of the inbox hook has timed out.
+	isHookHanging atomic.Bool
 
 	// applyMutex serializes the processing of complete pushes, and guards the fields up to deferredUntil.
 	applyMutex sync.Mutex

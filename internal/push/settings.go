@@ -46,6 +46,25 @@ func newConfigRefusal(err error) refusal {
 	return refusal{"this version of courier does not understand the settings", err}
 }
 
+// selectKeys sets t.Keys, after removing from t.Patch what newer pushes have set.
+func (t *trial) selectKeys(saved *savedState) error {
+	patch, err := config.ParsePatch(patchName, t.Patch)
+	if err != nil {
+		return newConfigRefusal(err)
+	}
+	t.Patch = patch.GetDocument()
+	if t.isOlderThan(saved.ConfigTimestamp, saved.ConfigSequence) {
+		if t.Patch, err = saved.removeSupersededKeys(t.Patch, t.origin); err != nil {
+			return err
+		}
+	}
+	_, _ = filterPatch(t.Patch, func(key string) bool { // After an error, the keys count as unknown.
+		t.Keys = append(t.Keys, key)
+		return false
+	})
+	return nil
+}
+
 // stageConfig checks pushed settings, and records them for the next start.
 func (s *Service) stageConfig(push content) error {
 	staged := &trial{origin: push.getOrigin()}
@@ -56,8 +75,8 @@ func (s *Service) stageConfig(push content) error {
 	if err != nil {
 		return err
 	}
-	if saved := s.state.get(); staged.isOlderThan(saved.ConfigTimestamp, saved.ConfigSequence) {
-		return refusal{"newer settings are in effect", fmt.Errorf("push %d is applied", saved.ConfigSequence)}
+	if err := staged.selectKeys(s.state.get()); err != nil {
+		return err
 	}
 	current, patched, err := s.state.patchConfig(staged.Patch)
 	if err != nil {

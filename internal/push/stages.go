@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
 )
 
@@ -49,6 +50,33 @@ func (s *Service) decideStage(ledger *custody.Ledger, stage *api.SecondStage) (r
 		progress = "which has not reported a contact with the new binary"
 	}
 	return nil, fmt.Sprintf("awaits push %d at %s, %s", stage.FirstStage.Sequence, s.core.GetNodeName(recipient), progress)
+}
+
+// listHeldPushes returns the pushes that are held, or were held and are not settled yet, because a hint can overtake
+// an announcement. It omits a recipient whose hook keeps an earlier stage undecided, since a later push may repair
+// that hook. It requires the node's mutex.
+func (s *Service) listHeldPushes(ledger *custody.Ledger) (held []*custody.Push) {
+	settled, published := ledger.GetSettledPushes(), ledger.GetPushReplay(s.core.Identity.ID).Pushes
+	var firstStages []manifest.FileID
+	hasPendingHook := func(recipient custody.PushRecipient) bool {
+		results := ledger.GetPushResults(recipient.Node)
+		return results != nil && slices.ContainsFunc(results.Results, func(result custody.PushResult) bool {
+			return result.State == custody.PushHookPending && slices.Contains(firstStages, result.Push)
+		})
+	}
+	for _, sent := range s.history {
+		wasHeld := sent.stage != nil || slices.ContainsFunc(published, func(push *custody.Push) bool { return push.ID == sent.push.ID })
+		if !wasHeld || settled.Contains(sent.push.ID) {
+			continue
+		}
+		if sent.stage != nil {
+			firstStages = append(firstStages, sent.stage.FirstStage)
+		}
+		if recipients := slices.DeleteFunc(slices.Clone(sent.push.Recipients), hasPendingHook); len(recipients) > 0 {
+			held = append(held, &custody.Push{Header: sent.push.Header, Recipients: recipients})
+		}
+	}
+	return held
 }
 
 // releaseStages publishes the announcement or the expiry of each held push whose first stage has a result.

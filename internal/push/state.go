@@ -40,6 +40,8 @@ type savedState struct {
 	FilesTimestamp  int64             `json:"files_timestamp,omitempty"`
 	ConfigSequence  uint32            `json:"config_sequence,omitempty"`
 	ConfigTimestamp int64             `json:"config_timestamp,omitempty"`
+	// OriginByKey has the newest push that has set each key of the settings, and each watch.
+	OriginByKey map[string]origin `json:"origin_by_key,omitempty"`
 	// FailedSequence and Failure are the latest failure, for as long as the node warns of it.
 	FailedSequence uint32 `json:"failed_sequence,omitempty"`
 	Failure        string `json:"failure,omitempty"`
@@ -221,7 +223,7 @@ func (f *StateFile) bindFleet(fingerprint string) {
 	defer f.updateMutex.Unlock()
 	state := *f.get()
 	if state.Fleet != "" && state.Fleet != fingerprint {
-		state.History, state.SequenceByPath, state.TimestampByPath = nil, nil, nil
+		state.History, state.SequenceByPath, state.TimestampByPath, state.OriginByKey = nil, nil, nil, nil
 		state.FilesSequence, state.FilesTimestamp, state.ConfigSequence, state.ConfigTimestamp = 0, 0, 0, 0
 		state.FailedSequence, state.Failure, state.NewestSequenceAtFailure = 0, "", 0
 	}
@@ -254,6 +256,7 @@ func (f *StateFile) update(change func(*savedState)) error {
 	state.SequenceByPath = maps.Collect(maps.All(state.SequenceByPath))
 	state.TimestampByPath = maps.Collect(maps.All(state.TimestampByPath))
 	state.FailureByPush = maps.Collect(maps.All(state.FailureByPush))
+	state.OriginByKey = maps.Collect(maps.All(state.OriginByKey))
 	change(&state)
 	record, err := json.Marshal(state)
 	if err != nil {

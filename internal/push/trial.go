@@ -51,6 +51,8 @@ type trial struct {
 	// Patch has the settings, unless IsBinary is set.
 	Patch    []byte `json:"patch,omitempty"`
 	IsBinary bool   `json:"is_binary,omitempty"`
+	// Keys are those of savedState.OriginByKey that Patch sets.
+	Keys []string `json:"keys,omitempty"`
 	// StartCount counts the starts since the node was last stable.
 	StartCount int `json:"start_count,omitempty"`
 	// RemainingTime is how much longer the node waits for a contact. It is 0 if the settings need none, or
@@ -154,7 +156,7 @@ func (f *StateFile) AcceptSettings() error {
 		return err
 	}
 	return f.update(func(state *savedState) {
-		state.ConfigSequence, state.ConfigTimestamp = current.Sequence, current.Timestamp
+		state.markSettingsApplied(current)
 		state.Trial = nil
 	})
 }
@@ -211,6 +213,7 @@ func (s *Service) judgeTrial(ctx context.Context, listContacts ContactLister) er
 			if hasFailed && err == nil {
 				return ErrRestart
 			}
+		case current.Deadline != 0 && s.state.updateTrial(func(t *trial) { t.Deadline = 0 }) == nil: // The contact has met it.
 		case time.Since(lackedContactAt) >= current.getStableTime():
 			accept := s.state.AcceptSettings
 			if current.IsBinary {
