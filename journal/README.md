@@ -213,7 +213,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [C9-tmpfs-mappings](bugs/C9-tmpfs-mappings.md) | C9: Mapped writes on tmpfs were mixed or never sent |
 | [D1-recover-expires-protected-files](bugs/D1-recover-expires-protected-files.md) | D1: `recover` expired protected files |
 | [D10-mark-order](bugs/D10-mark-order.md) | D10: an older mark overrode a newer one |
-| [D11-repeated-repair-indexes](bugs/D11-repeated-repair-indexes.md) | D11: a restarted station repairs with the indexes of a lost relay (open) |
+| [D11-repeated-repair-indexes](bugs/D11-repeated-repair-indexes.md) | D11: a restarted station repaired with the indexes of a lost relay |
 | [D12-rewritten-file-exposure](bugs/D12-rewritten-file-exposure.md) | D12: A rewritten file was exposed only by its growth |
 | [D2-replaced-relay](bugs/D2-replaced-relay.md) | D2: the pieces of a replaced relay counted again |
 | [D3-smaller-relays](bugs/D3-smaller-relays.md) | D3: without its station, a file never crossed smaller relays |

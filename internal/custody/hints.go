@@ -54,6 +54,9 @@ func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
 	return a
 }
 
+// GetEpoch returns the epoch of this run.
+func (l *Ledger) GetEpoch() fleet.Epoch { return l.self.incarnation.Epoch }
+
 // GetHint returns a node's hint of one kind and subject, or nil.
 func (l *Ledger) GetHint(node fleet.NodeID, kind Kind, subject Chunk) Body {
 	if a := l.authorByID[node]; a != nil {

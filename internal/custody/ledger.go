@@ -191,6 +191,9 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	if fact.Kind() == KindRunOrder && record.Author == l.self.id && l.ownRuns != nil {
 		l.publishRunOrder()
 	}
+	if mark, isMark := fact.(*Mark); isMark {
+		l.republishLaterMark(mark.Relay)
+	}
 }
 
 func (l *Ledger) settleFiles(files IDSet) {

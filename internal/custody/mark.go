@@ -42,8 +42,8 @@ type Mark struct {
 	State RelayState
 	// Until is when a relay that is away is expected back.
 	Until fleet.Time
-	// Sequence exceeds that of every mark of Relay that the author had seen. It is at least Time, which
-	// orders the marks of authors that have not heard from each other.
+	// Sequence exceeds the Sequence and Time of every mark of Relay that the author had seen. It is at least Time, which
+	// orders the marks of authors that have not heard from each other. Releases up to 0.3.0 only count marks.
 	Sequence uint64
 	// Time is the author's clock. It orders only marks with equal sequences.
 	Time fleet.Time
@@ -95,8 +95,32 @@ func (l *Ledger) GetMark(relay fleet.NodeID) Mark { return l.marks[relay] }
 
 // MarkRelay publishes a mark that overrides every mark of relay that this node knows.
 func (l *Ledger) MarkRelay(relay fleet.NodeID, state RelayState, now, until fleet.Time) {
-	sequence := min(max(l.marks[relay].Sequence+1, uint64(max(now, 0))), math.MaxInt64)
-	l.Merge(NewFact(l.self.id, &Mark{relay, state, until, sequence, now}, l.signer))
+	sequence := uint64(max(now, 1))
+	for _, record := range l.listFacts(KindMark) {
+		if known := record.Body.(*Mark); known.Relay == relay {
+			sequence = max(sequence, known.Sequence+1, uint64(max(known.Time, 0))+1)
+		}
+	}
+	l.Merge(NewFact(l.self.id, &Mark{relay, state, until, min(sequence, math.MaxInt64), now}, l.signer))
+}
+
+// republishLaterMark replaces this node's mark of relay if it overrides a later one that it was made without
+// knowledge of. The author of that one counts marks, and the copy gives it a sequence that every release obeys.
+func (l *Ledger) republishLaterMark(relay fleet.NodeID) {
+	current, isOwn := l.marks[relay], false
+	var later *Mark
+	for _, record := range l.listFacts(KindMark) {
+		switch mark := record.Body.(*Mark); {
+		case mark.Relay != relay:
+		case record.Author == l.self.id:
+			isOwn = *mark == current
+		case mark.Time > fleet.Time(current.Sequence) && (later == nil || mark.isLaterThan(*later)):
+			later = mark
+		}
+	}
+	if isCounted := fleet.Time(current.Sequence) < current.Time; isOwn && !isCounted && later != nil {
+		l.MarkRelay(relay, later.State, later.Time, later.Until)
+	}
 }
 
 func (l *Ledger) applyMark(mark *Mark) {

@@ -195,14 +195,23 @@ func (l *Ledger) isFeedUseful(a *author, f *feed, peer *Summary) bool {
 	return f.station == 0 || peer.servesStation(f.station) && !isWithheld
 }
 
-// isUnrelatedRelay reports whether node is a third relay that serves none of peer's stations.
+// isUnrelatedRelay reports whether node is a third relay that serves none of peer's stations. A relay stays
+// related while peer has hints of it about one of them, which only its newer hints can withdraw.
 func (l *Ledger) isUnrelatedRelay(node fleet.NodeID, peer *Summary) bool {
 	if node == l.self.id || node == peer.node {
 		return false
 	}
 	profile := l.GetProfile(node)
 	return profile != nil && profile.Role == fleet.RoleRelay && len(profile.Stations) > 0 &&
-		!slices.ContainsFunc(profile.Stations, peer.servesStation)
+		!slices.ContainsFunc(profile.Stations, peer.servesStation) && !peer.hasStationHints(node)
+}
+
+// hasStationHints reports whether the peer has a hint of node about a station that the peer serves.
+func (s *Summary) hasStationHints(node fleet.NodeID) bool {
+	cursor := s.authors[node]
+	return cursor != nil && slices.ContainsFunc(cursor.feeds, func(f feedCursor) bool {
+		return f.station != 0 && f.counter > 0 && s.servesStation(f.station)
+	})
 }
 
 // hasSeveralKeys reports whether node was replaced. Its certificates then concern the stations of its earlier

@@ -68,6 +68,9 @@ func (c *Contact) selectIndexes(f *File, candidates piece.IndexSet, count int) p
 	if s.config.Role != fleet.RoleStation {
 		return resumed.Union(s.selectRarest(f, candidates, count))
 	}
+	if f.issued.IsEmpty() {
+		f.issued = s.estimateIssuedIndexes(f)
+	}
 	if candidates.Subtract(f.issued).Len() < count {
 		f.issued = piece.IndexSet{}
 	}

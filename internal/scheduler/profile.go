@@ -47,6 +47,7 @@ func (s *Scheduler) restoreProfile() {
 	s.profile.Role, s.profile.VehicleKind, s.isProfileDirty = s.config.Role, s.config.Kind, true
 	if s.config.Role == fleet.RoleStation {
 		s.profile.Stations = []fleet.NodeID{s.config.Self}
+		s.interrupted = findInterruptedVisits(s.profile.Visits)
 	}
 }
 
@@ -87,6 +88,7 @@ func (s *Scheduler) findVisit(peer fleet.NodeID) *custody.Visit {
 // the bytes of that.
 func (s *Scheduler) beginVisit(now fleet.Time, peer Peer) (earlierLinkBytes int64) {
 	s.isProfileDirty = true
+	delete(s.interrupted.unreportedRelays, peer.ID)
 	if peer.Role == fleet.RoleStation {
 		s.addStation(peer.ID)
 	}

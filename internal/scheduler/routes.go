@@ -3,6 +3,7 @@ package scheduler
 import (
 	"math"
 	"slices"
+	"sync"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -34,6 +35,8 @@ type routeMap struct {
 	graph *routeGraph
 	// visitTimeByStation is nil until [routeMap.getStationVisitTime] needs it.
 	visitTimeByStation map[fleet.NodeID]fleet.Time
+	// isClockAhead caches [Scheduler.detectClockLead].
+	isClockAhead func() bool
 }
 
 // routeGraph has the relays that are in service and not silent, and their recent links.
@@ -50,7 +53,7 @@ func (s *Scheduler) getRoutes(now fleet.Time) *routeMap {
 	if s.routes != nil {
 		return s.routes
 	}
-	routes := &routeMap{scheduler: s, now: now, baseQuotaBytes: math.MaxInt64}
+	routes := &routeMap{scheduler: s, now: now, baseQuotaBytes: math.MaxInt64, isClockAhead: sync.OnceValue(s.detectClockLead)}
 	for id, profile := range s.ledger.Profiles() {
 		switch {
 		case profile.Role == fleet.RoleStation:
@@ -104,13 +107,15 @@ func (r *routeMap) getGraph() *routeGraph {
 }
 
 // measureSilence returns the seconds since relay was last known to work. A relay that this node does not
-// meet may have its time from the base, so the base's clock must show the silence too.
+// meet may have its time from the base, so the base's clock must show the silence too, unless the
+// relay's time is far ahead of that clock.
 func (r *routeMap) measureSilence(relay fleet.NodeID) fleet.Time {
-	s, now := r.scheduler, r.now
-	if s.findVisit(relay) == nil {
-		now = s.limitToBaseTime(now)
+	s := r.scheduler
+	reportTime, baseTime := s.getLastReportTime(relay, r.now), s.limitToBaseTime(r.now)
+	if s.findVisit(relay) == nil && reportTime-baseTime <= minSilenceSeconds {
+		return baseTime - reportTime
 	}
-	return now - s.getLastReportTime(relay, r.now)
+	return r.now - reportTime
 }
 
 // limitToBaseTime returns the earlier of time and the latest known reading of the base's clock.

@@ -55,6 +55,7 @@ type Scheduler struct {
 
 	profile        custody.Profile
 	isProfileDirty bool
+	interrupted    interruptedVisits
 	// hopCounts caches computeHopCounts, and is nil after a profile has changed.
 	hopCounts map[fleet.NodeID]int
 	overdue   overdueCache

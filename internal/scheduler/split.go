@@ -219,14 +219,14 @@ func (s *Scheduler) assignIndexes(f *File, previous []custody.Assignment, minRep
 	routed, maxRelayCount := base.Indexes, 0
 	routeIndex := func(index uint8) bool {
 		isAssigned := func(relay fleet.NodeID) bool {
-			return indexesByRelay[relay].Contains(index) && s.getLastReportTime(relay, now) >= minReportTime
+			return indexesByRelay[relay].Contains(index) && routes.hasReportedSince(relay, minReportTime, now)
 		}
 		hasRoom := func(relay fleet.NodeID) bool {
 			carriableCount := countCarriablePieces(int(f.K), f.estimatePieceBytes(), getQuotaBytes(relay))
 			if usesReserve {
 				carriableCount = int(min(int64(f.K), getQuotaBytes(relay)/f.estimatePieceBytes()))
 			}
-			return indexesByRelay[relay].Len() < carriableCount && s.getLastReportTime(relay, now) >= minReportTime
+			return indexesByRelay[relay].Len() < carriableCount && routes.hasReportedSince(relay, minReportTime, now)
 		}
 		isHolder := func(relay fleet.NodeID) bool { return heldByRelay[relay].Contains(index) && isAssigned(relay) }
 		path := graph.findPath(s.config.Self, s.baseID, isHolder, isAssigned)

@@ -12,7 +12,14 @@
 
 **Tests.** `TestLaterMarkOverridesMoreEarlierMarks`; test/cases/custody/older_mark_overrides_newer_lost_mark.py.
 
-**Still open while releases are mixed**, as an independent tester (a model) found. A node of 0.3.0 still counts, so its later mark loses to an
-earlier one of an upgraded node that it has not heard of. Ordering by `Time` instead would restore that case, but a stored mark of a station whose clock is
-wrong would then lose although its author had seen the other, and the two cases look the same. Nodes of 0.3.0 would disagree either way. The fix stays, because
-the old bug outlasted any upgrade. `TestLaterMarkOfAnEarlierReleaseApplies` shows it.
+**A regression while releases are mixed**, which an independent tester (a model) found. A node of 0.3.0 still counts, so its later mark lost to an
+earlier one of an upgraded node that it had not heard of.
+
+Changing the order cannot repair that. Ordering by `Time` lets a station with a wrong clock lose although it had seen the other mark, and nodes of 0.3.0 would keep
+their own order, so that the very station that marked a relay lost would count it again. The order therefore stays, and the upgraded author repairs it: when its
+own mark overrides one with a later time, it publishes that mark again with a higher sequence. Every release obeys the copy. A new mark's sequence now also exceeds the time of every
+known mark, so a time above it proves that its author had not seen that mark.
+
+The copy takes a round trip to reach the old node, and survives a revocation of the mark's first author.
+
+Tests: `TestLaterMarkOfAnEarlierReleaseApplies`. `TestMarkOverridesAKnownMarkOfAnEarlierReleaseWithAClockAhead` guards the opposite case.

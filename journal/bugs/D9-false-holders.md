@@ -8,7 +8,13 @@
 
 **Fix.** A route counts only over relays that are in service and not overdue. A report of unknown age is never recent.
 
-**Still open.** An emptied relay that serves another station keeps counting:
-test/cases/custody/emptied_relay_on_other_route_counts_forever.py.
+**An emptied relay on another route.** A truck that lost its store and then served another station kept counting at its first one. Gossip
+withholds a third relay's hints from a peer that shares no station with it. So the new incarnation, which would have withdrawn the old holdings,
+never left the base, while the base's visits kept the truck from becoming overdue. A relay now stays related to any peer whose summary lists a hint of it
+about one of that peer's stations. A relay that never knew the truck gets the stale holdings from the station, and the correction from the base.
 
-**Tests.** `TestRelayBehindALostRelayCannotProtect`, `TestRelayStaysOverdueAfterAClockReset`.
+The report proposed to send the profile to every peer that knows an older incarnation. That was not built: a new relay learns of all relays at
+the base, and vehicles restart daily, so every relay would have kept receiving every profile. The correction needs upgraded relays between the base and the station.
+
+**Tests.** `TestRelayBehindALostRelayCannotProtect`, `TestRelayStaysOverdueAfterAClockReset`, `TestEmptiedRelayOnAnotherRouteStopsCounting`;
+test/cases/custody/emptied_relay_on_other_route_counts_forever.py.

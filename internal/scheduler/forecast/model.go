@@ -42,6 +42,8 @@ type Node struct {
 	Reach Reach
 
 	profile *custody.Profile
+	// clockLag converts the times in profile to those of the model.
+	clockLag fleet.Time
 	// reportHours is ReportTime in the model's unit.
 	reportHours float32
 	events      []event
@@ -135,11 +137,13 @@ func (m *Model) convertTime(t fleet.Time) float32 {
 
 func (m *Model) addNode(s *scheduler.Scheduler, id fleet.NodeID, profile *custody.Profile) {
 	m.indexes[id] = int32(len(m.Nodes))
-	reportTime := s.GetLastReportTime(id, m.now)
+	clockLag := s.EstimateClockLag(id, m.now)
+	reportTime := min(s.GetLastReportTime(id, m.now)+clockLag, m.now)
 	m.Nodes = append(m.Nodes, Node{
 		ID:          id,
 		Role:        profile.Role,
 		profile:     profile,
+		clockLag:    clockLag,
 		Mark:        s.Ledger().GetMark(id),
 		ReportTime:  reportTime,
 		reportHours: max(m.convertTime(reportTime), -maxHistoryHours),
@@ -158,7 +162,7 @@ func (m *Model) loadEvents() {
 		}
 		for _, visit := range visits {
 			peer, isKnown := m.indexes[visit.Peer]
-			startHours := min(m.convertTime(visit.Start), 0)
+			startHours := min(m.convertTime(visit.Start+n.clockLag), 0)
 			if !isKnown || int(peer) == i || startHours < -maxHistoryHours {
 				continue
 			}
