@@ -45,6 +45,7 @@ for _ in range(3):
     run_contact(truck, station)
     time.sleep(1.5)
 run_contact(truck, base)
+wait_until(lambda: len(base.list_delivered_paths()) == FILE_COUNT)  # A contact is done before the base has assembled its files.
 print(base.run_command("request", "list").stdout)
 delivered_count = len(base.list_delivered_paths())
 report_verdict(delivered_count == FILE_COUNT, f"the station kept {spool_count} of {FILE_COUNT} spool files; {delivered_count} files are delivered again")
