@@ -110,7 +110,7 @@ MUTATIONS = {
     "unusable-delta-unreported": Mutation(
         "base/store", "ids = append(ids, manifest.MarkUnusable(file.ID))", "", "P3 an accepted", "growth,large-files,base-restore,moving-hook"),
     "replaced-delta-stays-on-relays": Mutation(
-        "station", "slices.Concat(expired, review.Expired,", "slices.Concat(expired,", "P3 ac",
+        "station", "slices.Concat(review.Expired, ", "slices.Concat(", "P3 ac",
         "growth,large-files,base-restore,moving-hook,small-relay"),
     "late-increment-wakes-nothing": Mutation(
         "base/store", "if file.err = s.checkHold(file); file.err != nil {",
@@ -139,7 +139,7 @@ MUTATIONS = {
         scenario="DiskFillsAfterDecodingInPlace"),
     "parts-without-limit": Mutation(
         "station/store", "< maxPromptIncrements", "< 20*maxPromptIncrements", "growing files make few parts", scenario="RelayParkedAtGrowingFiles"),
-    "spool-not-healed": Mutation("station/spool", "if len(failed) > 1 &&", "if len(failed) > 0 &&", "P4 the station keeps", "growth,large-files,bit-rot"),
+    "spool-not-healed": Mutation("station/spool", "case hasChecksums && s.restorePages(", "case false && s.restorePages(", "P4 the station keeps", "growth,large-files,bit-rot"),
     "torn-snapshot": Mutation(
         "station/store", "|| maphash.Bytes(f.seed, data[start:end]) != f.hashes[index]", "", "station/store.TestChangingFileIsAcceptedAsItWasAtOneTime"),
     "correction-missed": Mutation(
@@ -174,10 +174,10 @@ MUTATIONS = {
     "kept-copy-dropped-with-space": Mutation(
         "station/store", "s.reservedBytes - s.options.QuotaBytes\n", "s.reservedBytes\n", "P4 the station keeps", "hook-failure"),
     "missing-file-archived": Mutation(
-        "base/store", "recordResult(entry, !notification.IsMissing)", "recordResult(entry, true)", "P4 an unarchived file",
+        "base/store", "recordResult(entry, false)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
     "unconfirmed-upload-archived": Mutation(
-        "base/store", "if isUnconfirmed && !notification.IsMissing {", "if false {", "P5 the newest version is current",
+        "base/store", "if isUnconfirmed {\n\t\t\treturn n.archival", "if false {\n\t\t\treturn n.archival", "P5 the newest version is current",
         scenario="DiskLossAfterTheUploadOfAnUnconfirmedVersion"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
     "lost-resend-unreported": Mutation(

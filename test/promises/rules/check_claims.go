@@ -51,7 +51,10 @@ func (AuditEvent) applyTo(c *checker) {
 					holders = append(holders, indexes)
 				}
 			}
-			exemption := exemptionDamagedHolder.grantIf(slices.ContainsFunc(line.Holders, isDamaged))
+			// Each such holder excuses one loss, and the others must still tolerate the rest.
+			remainingTolerance := id.lossTolerance - len(line.Holders) + len(slices.DeleteFunc(slices.Clone(line.Holders), isDamaged))
+			exemption := exemptionDamagedHolder.grantIf(remainingTolerance < 0 ||
+				remainingTolerance < id.lossTolerance && survivesLosses(nil, holders, remainingTolerance, line.RequiredPieces))
 			c.checkRuleUnless(exemption, ruleProtection, survivesLosses(nil, holders, id.lossTolerance, line.RequiredPieces),
 				"%s is protected with k = %d and the loss tolerance %d, but the relays have the indexes %v", id, line.RequiredPieces, id.lossTolerance, holders)
 		}

@@ -89,7 +89,11 @@ func (c *checker) checkDeliveryCount(v *Verdict, file *fileState) {
 	isRequested := file.resend != nil || slices.ContainsFunc(file.ids, func(id *idState) bool { return len(id.requestIndexes) > 0 })
 	for earlierCount, d := range file.deliveries {
 		d.permittedCount += excusedCount
-		isPermitted := earlierCount < d.permittedCount || earlierCount == d.permittedCount && file.wasUnfinished
+		repeatsUnfinished := earlierCount == d.permittedCount && file.wasUnfinished
+		isPermitted := earlierCount < d.permittedCount || repeatsUnfinished
+		if repeatsUnfinished {
+			v.checkRuleUnless(exemptionUnfinishedRepeat, ruleOnce, false, "event %d: %s appeared unfinished and finished", d.index, file)
+		}
 		if !isPermitted && d.exemption == exemptionAmbiguousRevert { // Each loss of the station's store excuses one.
 			ambiguousCount++
 			d.exemption = d.exemption.grantIf(ambiguousCount <= c.getNode(file.Station).countLosses(file.creationIndex, d.index))
@@ -116,7 +120,7 @@ func (c *checker) checkOrder(file *fileState) {
 // erased the evidence that later versions are newer than file.
 func (c *checker) findOrderExemption(file *fileState) Exemption {
 	station := c.getNode(file.Station)
-	return exemptionUnorderedStores.grantIf(c.hasStationLostStore(file) && len(station.losses) > 1 && station.wasClockSetBack)
+	return exemptionUnorderedStores.grantIf(c.hasStationLostStore(file) && len(station.losses) > 1 && station.clockSetBackIndex > file.path.versions[0].creationIndex)
 }
 
 // forgetDeliveries marks the files that appeared after the event at snapshotIndex.

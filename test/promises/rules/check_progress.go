@@ -92,6 +92,9 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 	if outcome != "" {
 		v.Counts[outcome]++
 	}
+	if outcome == countExcused {
+		v.checkRuleUnless(file.chooseLossExemption(), ruleDelivery, false, "%s was lost with its station; its IDs are %v", file, file.ids)
+	}
 	if file.appearanceIndex > c.diskLossIndex && (len(file.deliveries) > 0 || file.countExpiries() == 0) { // See checkSecondCopies.
 		exemption := cmp.Or(c.findHookExemption(file), exemptionForgottenOccupant.grantIf(file.wasReplacedUnnoticed()))
 		v.checkRuleUnless(exemption, ruleHookRuns, slices.Contains(file.path.announcedHashes, file.SHA256), "the hook never ran for %s", file)
@@ -108,6 +111,12 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 		)
 		v.checkRuleUnless(exemption, ruleResend, len(file.deliveries) > request.earlierDeliveryCount, "%s was requested at event %d and did not arrive again", file, request.index)
 	}
+}
+
+// chooseLossExemption names the reason why the surviving pieces of an unprotected file cannot deliver it.
+func (f *fileState) chooseLossExemption() Exemption {
+	lacksBasis := slices.ContainsFunc(f.ids, func(id *idState) bool { return id.lacksBasis })
+	return cmp.Or(exemptionLostPredecessor.grantIf(lacksBasis), exemptionLostUnprotected)
 }
 
 // hasLostBasis reports whether file is a delta that its station has lost, and whose earlier content can
@@ -285,8 +294,9 @@ func (c *checker) checkEmptiness(v *Verdict) {
 		return
 	}
 	for name, node := range c.nodes {
-		if stated := node.listing.StatusCounts; node.lines != nil && (!c.hasAbandonedStation || node.listing.Role == RoleStation) {
-			v.checkRule(ruleRelease, stated.PieceCount+stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
+		if stated := node.listing.StatusCounts; node.lines != nil {
+			exemption := exemptionAbandonedParts.grantIf(c.hasAbandonedStation && node.listing.Role != RoleStation)
+			v.checkRuleUnless(exemption, ruleRelease, stated.PieceCount+stated.PendingFiles == 0, "every file is settled, but the status of %s has %+v", name, stated)
 		}
 		for text, line := range node.lines {
 			v.checkRule(ruleRelease, line.State != StateSourceLost || node.listing.Role != RoleStation, "%s still lists %s as source-lost", name, text)

@@ -159,12 +159,13 @@ type nodeState struct {
 	hadFullDisk  bool
 	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
 	// excuses the loss of one piece.
-	emptiedIndex    int
-	flippedBytes    int
-	withdrawals     []withdrawal
-	exceedsParity   bool
-	hasLostNames    bool // the index was damaged too, and it had the only other copy of a path
-	wasClockSetBack bool
+	emptiedIndex  int
+	flippedBytes  int
+	withdrawals   []withdrawal
+	exceedsParity bool
+	hasLostNames  bool // the index was damaged too, and it had the only other copy of a path
+	// clockSetBackIndex is the latest backward step of the node's clock.
+	clockSetBackIndex int
 	// doneIndex is the start of a relay's latest contact with the base that became done.
 	doneIndex int
 	inbox     inboxState

@@ -198,6 +198,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"request is served twice":         {[]Event{kept, newDelivery(kept), requested, newDelivery(kept), newDelivery(kept)}, []Rule{ruleOnce}},
 
 		"protected by too few holders":           {[]Event{accepted, listStation(newLine(first, "1", StateProtected, Holder{"r1", 4})), delivered, listStation()}, []Rule{ruleProtection}},
+		"protected by a wiped holder":            {[]Event{accepted, protected, listRelay("r1", 0, 1), newFault("r2", FaultWipe), AuditEvent{}, delivered, listStation(), listRelay("r1")}, nil},
+		"a wiped holder excuses no other":        {[]Event{accepted, protected, listRelay("r1", 0), newFault("r2", FaultWipe), AuditEvent{}, delivered, listStation(), listRelay("r1")}, []Rule{ruleProtection}},
 		"protected by a piece that no relay has": {[]Event{accepted, protected, listRelay("r1", 0, 1), listRelay("r2", 2), AuditEvent{}, delivered, listStation(), listRelay("r1"), listRelay("r2")}, []Rule{ruleProtection}},
 		"wait succeeds early":                    {[]Event{accepted, WaitEvent{StartIndex: late, Station: "north"}, delivered}, []Rule{ruleWait}},
 		"wait succeeds at an emptied station":    {[]Event{WaitEvent{Station: "north", IsIsolated: true}}, []Rule{ruleWait}},

@@ -20,6 +20,9 @@ const (
 	exemptionUnknownRequest  Exemption = "unknown-request"
 	exemptionLostPush        Exemption = "lost-push"
 	exemptionDamagedPush     Exemption = "damaged-push"
+	exemptionLostUnprotected Exemption = "lost-unprotected"
+	exemptionLostPredecessor Exemption = "lost-predecessor"
+	exemptionAbandonedParts  Exemption = "abandoned-parts"
 )
 
 // The exemptions for a restored base.
@@ -42,9 +45,12 @@ const (
 	exemptionReplacementQuota Exemption = "replacement-quota"
 )
 
+// exemptionUnfinishedRepeat lets a finished version repeat the bytes of an unfinished one.
+const exemptionUnfinishedRepeat Exemption = "unfinished-repeat"
+
 var allExemptions = []Exemption{
 	exemptionFlippedByte, exemptionDamagedHolder, exemptionUnnamedID, exemptionUnorderedStores, exemptionLostRequest, exemptionUnknownRequest,
-	exemptionLostPush, exemptionDamagedPush,
+	exemptionLostPush, exemptionDamagedPush, exemptionLostUnprotected, exemptionLostPredecessor, exemptionAbandonedParts, exemptionUnfinishedRepeat,
 	exemptionForgottenHook, exemptionForgottenID, exemptionForgottenRepeat, exemptionForgottenOccupant,
 	exemptionUnackedVersion, exemptionAmbiguousRevert, exemptionUnconfirmed, exemptionExpiredSuccessor,
 	exemptionOutdatedInquiry, exemptionLostBasis, exemptionReplacedDelta, exemptionReplacementQuota,

@@ -76,7 +76,9 @@ func (e FaultEvent) applyTo(c *checker) {
 	case FaultIndexDamage:
 		node.hasLostNames = node.exceedsParity
 	case FaultClockSkew:
-		node.wasClockSetBack = node.wasClockSetBack || e.ClockStep < 0
+		if e.ClockStep < 0 {
+			node.clockSetBackIndex = c.index
+		}
 	case FaultDiskLoss:
 		c.loseOutput()
 		fallthrough
