@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
 	"golang.org/x/text/unicode/norm"
@@ -126,6 +127,7 @@ func (p *Pattern) addMatcher(station fleet.NodeID, scope matchScope, text string
 			m.glob = "*" + m.glob
 		}
 		m.prefilters = compilePrefilters(m.glob, scope)
+		m.glob = maskInvalidBytes(m.glob)
 	}
 	p.matchers = append(p.matchers, m)
 }
@@ -134,6 +136,24 @@ func (p *Pattern) addMatcher(station fleet.NodeID, scope matchScope, text string
 const maskedSlash = "\x00"
 
 func maskSlashes(text string) string { return strings.ReplaceAll(text, "/", maskedSlash) }
+
+// firstByteMask starts the last 256 code points, which are for private use.
+const firstByteMask = 0x10FF00
+
+// maskInvalidBytes gives each byte that is not UTF-8 a character of its own. doublestar decodes all of them as U+FFFD.
+func maskInvalidBytes(text string) string {
+	if utf8.ValidString(text) {
+		return text
+	}
+	var masked strings.Builder
+	for index, character := range text {
+		if character == utf8.RuneError && !strings.HasPrefix(text[index:], string(utf8.RuneError)) {
+			character = firstByteMask + rune(text[index])
+		}
+		masked.WriteRune(character)
+	}
+	return masked.String()
+}
 
 // mayMatch is true for every file that p matches, and false for nearly all others. It is many times
 // faster than matchesFile.
@@ -202,5 +222,5 @@ func (m *pathMatcher) matchesGlob(name string) bool {
 	if m.scope >= scopePrefix {
 		name = maskSlashes(name)
 	}
-	return m.glob != "" && doublestar.MatchUnvalidated(m.glob, name)
+	return m.glob != "" && doublestar.MatchUnvalidated(m.glob, maskInvalidBytes(name))
 }
