@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io/fs"
@@ -14,6 +15,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/identity"
+	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -28,11 +30,13 @@ type sourceList struct {
 	ownDirectories config.OwnDirectories
 	secretFiles    []fs.FileInfo
 	sourceByPath   map[string]string
+	// sourceByDirectory has one of the sources below each ancestor of a path.
+	sourceByDirectory map[string]string
 }
 
 // listSources walks arguments. It follows a symbolic link only if it is an argument itself.
 func listSources(ctx context.Context, arguments []string, root, nodeDirectory string) (*sourceList, error) {
-	list := &sourceList{sourceByPath: map[string]string{}}
+	list := &sourceList{sourceByPath: map[string]string{}, sourceByDirectory: map[string]string{}}
 	list.ownDirectories, _ = config.FindOwnDirectories(vfs.OS, nodeDirectory) // The request to the daemon reports a missing directory.
 	for _, name := range []string{identity.FileName, api.AccessFileName} {
 		if info, err := os.Stat(filepath.Join(nodeDirectory, name)); err == nil {
@@ -156,6 +160,17 @@ func (l *sourceList) addFile(sourcePath, path string, sizeBytes int64) {
 	if err := manifest.ValidatePath(path); err != nil {
 		l.excludePath(path, fleet.FileFailed, err.Error())
 		return
+	}
+	rival := l.sourceByDirectory[path]
+	for ancestor := range history.IterateAncestors(path) {
+		rival = cmp.Or(rival, l.sourceByPath[ancestor])
+	}
+	if rival != "" {
+		l.excludePath(path, fleet.FileFailed, fmt.Sprintf("%q and %q would need one path as a file and as a directory; pass a common --root", sourcePath, rival))
+		return
+	}
+	for ancestor := range history.IterateAncestors(path) {
+		l.sourceByDirectory[ancestor] = sourcePath
 	}
 	l.sourceByPath[path] = sourcePath
 	l.sources = append(l.sources, api.Source{SourcePath: api.Path(sourcePath), Path: api.Path(path)})
