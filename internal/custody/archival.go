@@ -91,3 +91,20 @@ func (l *Ledger) ListUnarchived() IDSet {
 	}
 	return l.delivered.SelectFiles().Subtract(archival.Archived).Subtract(archival.Exempt)
 }
+
+// hookVehicleKind is the [Profile.VehicleKind] of a base that has had a delivery hook. Unlike an [Archival], a profile
+// also travels in a short ack and on relays of release 0.2.0.
+const hookVehicleKind = "hook"
+
+// RequiresArchival reports whether p is the profile of a base that has had a delivery hook.
+func (p *Profile) RequiresArchival() bool {
+	return p.Role == fleet.RoleBase && p.VehicleKind == hookVehicleKind
+}
+
+// PublishProfile publishes this node's profile. At a base it adds [Profile.RequiresArchival].
+func (l *Ledger) PublishProfile(profile Profile) {
+	if profile.Role == fleet.RoleBase && l.GetArchival().IsRequired {
+		profile.VehicleKind = hookVehicleKind
+	}
+	l.Publish(&profile)
+}

@@ -26,7 +26,7 @@ const (
 func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time, maxBytes int) ([]byte, error) {
 	profile := *l.self.profile
 	profile.Time = now
-	l.Publish(&Profile{Role: profile.Role, Time: now, Usage: profile.Usage})
+	l.PublishProfile(Profile{Role: profile.Role, Time: now, Usage: profile.Usage})
 	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.hints[hintKey{kind: KindProfile}].Encoded)
 	l.Publish(&profile) // Relays still get the visits.
 

@@ -28,6 +28,11 @@ func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
 			}
 		}
 	}
+	for _, record := range records {
+		if profile, isProfile := record.Body.(*custody.Profile); isProfile && profile.RequiresArchival() && c.RequireArchival != nil {
+			c.RequireArchival()
+		}
+	}
 	// The profile of a restarted base would erase its requests, here and on relays, and the message cannot repeat them.
 	c.Node.WithState(func(state *node.State) { records = slices.DeleteFunc(records, state.Ledger.IsFromNewerRun) })
 	previousCount := c.Node.ListDelivered().Len()

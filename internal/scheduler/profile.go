@@ -70,8 +70,7 @@ func (s *Scheduler) publishProfile(now fleet.Time) {
 		return
 	}
 	s.profile.Time, s.profile.Usage, s.isProfileDirty = now, s.usage, false
-	profile := cloneProfile(&s.profile)
-	s.ledger.Publish(&profile)
+	s.ledger.PublishProfile(cloneProfile(&s.profile))
 }
 
 // findVisit returns the newest visit of peer, or nil.

@@ -6,14 +6,28 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
+	"courier/internal/node"
 	"courier/internal/station/store"
 )
 
 // exemptReportDuration exceeds the longest pause between two scans of a watched directory.
 const exemptReportDuration = 10 * time.Minute
+
+// collectArchival implements [store.Options.GetArchival]. The base's profile can arrive without its statement.
+func collectArchival(self *node.Node) (archival custody.Archival) {
+	self.WithState(func(state *node.State) {
+		if archival = state.Ledger.GetArchival(); !archival.IsRequired {
+			for _, profile := range state.Ledger.Profiles() {
+				archival.IsRequired = archival.IsRequired || profile.RequiresArchival()
+			}
+		}
+	})
+	return archival
+}
 
 // getArchivedAt implements [watch.Options.GetArchivedAt].
 func (s *Service) getArchivedAt(id manifest.FileID) fleet.Time {

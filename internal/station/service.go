@@ -77,6 +77,7 @@ func Open(options role.Options) (*Service, error) {
 		runs := &custody.RestoredRuns{RestoredAt: fleet.ConvertTime(own.RestoredAt), Epochs: own.Epochs}
 		s.Node.WithState(func(state *node.State) { state.Ledger.Publish(runs) })
 	}
+	s.RequireArchival = s.store.RequireArchival
 	s.loadRefusals()
 	s.restoreExpiries()
 	if err := s.createWatchers(); err != nil {
@@ -107,7 +108,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			return report
 		},
 		IsResendRequested:     self.IsResendRequested,
-		GetArchival:           self.GetArchival,
+		GetArchival:           func() custody.Archival { return collectArchival(self) },
 		GetRecodingConditions: s.getRecodingConditions,
 
 		IsRestored:    self.WasRestored(),

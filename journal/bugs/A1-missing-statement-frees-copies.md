@@ -18,8 +18,8 @@ version looked up the history for each copy at each collection while it held the
 backlog of weeks; the results are now cached. It also left the choice between the copy and the source of a resend to the ledger,
 so a copy that had survived was not used.
 
-Cost: a station without a statement fills its quota with copies, which count as free space. One gap remains: if a base without a
-hook gets one, and the station hears only short acks from then on, the old statement still frees the copies.
+Cost: a station without a statement fills its quota with copies, which count as free space. [A5](A5-added-hook.md) covers a hook that
+is added later.
 
 Tests: `TestCopyStaysUntilAStatementReleasesIt` and `TestStatementWithoutHookFreesOnlyFilesThatTheLedgerHasAsAcked`, and the cases
 `recovery/damaged_gossip_deletes_second_copies`, `recovery/new_fleet_deletes_second_copies` and `upgrade/fleet_move_deletes_second_copies`.

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"courier/internal/custody"
@@ -18,7 +19,10 @@ import (
 const hookRecordFileName = "archival-required"
 
 // hookRecord is the state of that file.
-type hookRecord struct{ isRequired, isSaved atomic.Bool }
+type hookRecord struct {
+	isRequired, isSaved atomic.Bool
+	saveMutex           sync.Mutex
+}
 
 func (s *Station) loadHookRecord() {
 	_, err := s.options.FS.Stat(filepath.Join(s.options.Directory, hookRecordFileName))
@@ -27,12 +31,20 @@ func (s *Station) loadHookRecord() {
 }
 
 func (s *Station) saveHookRecord() error {
+	s.hook.saveMutex.Lock()
+	defer s.hook.saveMutex.Unlock()
 	if !s.hook.isRequired.Load() || s.hook.isSaved.Load() {
 		return nil
 	}
 	err := vfs.WriteFileAtomic(s.options.FS, filepath.Join(s.options.Directory, hookRecordFileName), nil, 0o600)
 	s.hook.isSaved.Store(err == nil)
 	return err
+}
+
+// RequireArchival records that the base has had a delivery hook.
+func (s *Station) RequireArchival() {
+	s.hook.isRequired.Store(true)
+	_ = s.saveHookRecord() // Maintain retries and reports a failure.
 }
 
 // getArchival returns the base's statement. Its IsRequired also covers the statements that the ledger has lost.
