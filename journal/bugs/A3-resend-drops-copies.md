@@ -17,7 +17,7 @@ lower quota or a second loss at the base, blocked every resend. Hence the shared
 base asks for again is not worth waiting for.
 
 Cost: the store can exceed its quota by one resend. A version that is kept as a delta needs room for its whole content, and
-waits for it. Release 0.3.0 cannot read the manifest of a resend that shares a payload, so let such resends arrive before a rollback.
+waits for it. The shared payload at first [broke a rollback](rollback-strands-shared-resend.md).
 
 Tests: `TestResendDropsNoCopy`, `TestResendNeedsNoDiskSpaceBesideItsCopy`, `TestResendsStartAboveTheQuotaOneAtATime` and
 `TestExpiredResendKeepsTheSecondCopy`, and the cases `resend_drops_requested_second_copies` (in `recovery` and `uplink`) and

@@ -116,6 +116,10 @@ func (a *deltaAssembly) answerInquiry() (isDelivered bool, err error) {
 	if latest != nil && latest.SHA256 == a.entry.SHA256 && !latest.IsUnfinished {
 		isDelivered, err = a.store.hasKeptPath(latest, &a.file.secret)
 	}
+	// An ack would leave an unarchived file without a second copy. The station stores the replacement that it sends instead.
+	if archival := a.store.options.Restore.GetArchival(); err == nil && archival.IsRequired && (!isDelivered || archival.IsAwaited(latest.ID)) {
+		return false, cmp.Or(a.makeRoomForReplacement(), errUnusable)
+	}
 	a.file.isDuplicate = isDelivered
 	return isDelivered, err
 }

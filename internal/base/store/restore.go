@@ -30,6 +30,8 @@ type RestoreState interface {
 	ChangeResendRequests(added, withdrawn custody.IDSet)
 	// IsResendRequested reports whether that set has a file.
 	IsResendRequested(manifest.FileID) bool
+	// GetArchival returns what this base and the earlier ones have stated about their hooks.
+	GetArchival() custody.Archival
 }
 
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the

@@ -17,8 +17,10 @@ import (
 	"courier/internal/storage/vfs/vfstest"
 )
 
-func (markerRestoreState) ListSettled() custody.IDSet              { return custody.IDSet{} }
-func (markerRestoreState) IsResendRequested(manifest.FileID) bool  { return false }
+func (markerRestoreState) ListSettled() custody.IDSet             { return custody.IDSet{} }
+func (markerRestoreState) IsResendRequested(manifest.FileID) bool { return false }
+func (markerRestoreState) GetArchival() custody.Archival          { return custody.Archival{} }
+
 func (markerRestoreState) ChangeResendRequests(_, _ custody.IDSet) {}
 func (markerRestoreState) GetTakeoverAnswer(fleet.NodeID) (custody.TakeoverAnswer, bool) {
 	return custody.TakeoverAnswer{}, false

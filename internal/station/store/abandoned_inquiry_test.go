@@ -21,3 +21,16 @@ func TestVersionOutranksAnAbandonedInquiry(t *testing.T) {
 		t.Errorf("GetLatest() = %+v, %v, expected %s with a number above %d", latest, err, version.ID, inquiry.Version)
 	}
 }
+
+func TestAbandonedInquiryIsNotExpiredAfterARestart(t *testing.T) {
+	f, request := newFixture(t), newRequest("a")
+	request.PredatesStore = true
+	requireNoError(t, writeSource(f.memory, "a", generateContent("a", minDeltaBytes)))
+	inquiry := f.acceptRequest(request)
+	f.node.expiries.Store(inquiry.ID, true) // The spool file has outlasted the run that abandoned the inquiry.
+	f.reopenStation()
+	requireNoError(t, f.RemoveSettled(f.node.isSettled))
+	if latest, err := f.GetLatest("a"); latest != nil || err != nil {
+		t.Errorf("GetLatest() = %+v, %v, expected no version", latest, err)
+	}
+}

@@ -178,6 +178,7 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 		return nil, err
 	}
 	secret := src.secret
+	secret.HasSuccessor = false // See markSharedPayload.
 	if secret.Delta == nil {
 		s.mutex.Lock()
 		successor := s.deltas.successors[id]
@@ -196,7 +197,9 @@ func (s *Station) getStoredManifest(src *source) (*manifest.Manifest, error) {
 		return src.cachedManifest, nil
 	}
 	if src.manifestBytes == 0 { // See resendInPlace.
-		return manifest.Seal(src.Header, src.secret, s.options.BaseKey, s.options.Signer)
+		secret := src.secret
+		secret.HasSuccessor = false
+		return manifest.Seal(src.Header, secret, s.options.BaseKey, s.options.Signer)
 	}
 	reader, err := s.openSource(src.ID)
 	if err != nil {
@@ -237,8 +240,10 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.cache.removeFiles(settledIDs)
 	s.collectLayers()
 	err := s.removeObsoleteSpools()
-	if slices.ContainsFunc(settledIDs, func(id manifest.FileID) bool { return !s.options.IsDelivered(id) && !s.options.HasExpiry(id) }) {
-		err = errors.Join(err, s.history.Sync()) // It is the only record of a deferred expiry.
+	if slices.ContainsFunc(settled, func(src *source) bool {
+		return !s.options.IsDelivered(src.ID) && (!s.options.HasExpiry(src.ID) || src.isInquiry())
+	}) {
+		err = errors.Join(err, s.history.Sync()) // It is the only record of a deferred expiry, and of who expired an inquiry.
 	}
 	return err
 }
@@ -253,8 +258,10 @@ func (s *Station) settleSource(src *source) error {
 	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.HasExpiry(manifest.MarkUnusable(src.ID))
 	s.mutex.Lock()
 	isWithdrawn := isMarked && !src.isGivenUp
-	// The file of an inquiry that has failed must be offered again.
-	isAbandoned := src.isInquiry() && src.getLoss() != nil && entry.Outcome == history.Expired
+	// The file of an inquiry that has failed must be offered again. A restart forgets that failure, but the history
+	// already has each inquiry that an operator expired in an earlier run.
+	mayHaveFailed := src.getLoss() != nil || src.ID.Epoch != s.epoch && !src.isGivenUp && !isMarked
+	isAbandoned := src.isInquiry() && mayHaveFailed && entry.Outcome == history.Expired
 	isRecorded := src.isListed() && !isWithdrawn && !isAbandoned
 	if isAbandoned {
 		s.abandonedVersions[entry.Path] = max(s.abandonedVersions[entry.Path], entry.Version)

@@ -247,7 +247,8 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	}
 	defer reader.content.Close()
 	kept = reader.source
-	verified, err := verifyPayload(kept, contextReader{ctx, io.NewSectionReader(reader, 0, kept.SizeBytes)})
+	var checksum manifest.ChecksumWriter
+	_, err = verifyPayload(kept, contextReader{ctx, io.TeeReader(io.NewSectionReader(reader, 0, kept.SizeBytes), &checksum)})
 	if errors.Is(err, errPayloadDamaged) {
 		return nil, errContentDiffers
 	} else if err != nil {
@@ -257,7 +258,8 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	a.prepareResend(plan)
 	a.encoded.Encoding, a.encoded.PayloadBytes = kept.secret.Encoding, kept.SizeBytes
 	header, secret := s.identifyFile(a, kept.secret.SHA256)
-	header.K, header.BlockBytes, secret.Checkpoints = kept.K, kept.BlockBytes, verified.Checkpoints
+	header.K, header.BlockBytes = kept.K, kept.BlockBytes
+	s.markSharedPayload(&secret, manifest.Encoding{ContentBytes: kept.SizeBytes, Checksum: uint32(checksum)})
 	src := &source{Header: header, secret: secret, origin: kept.origin, spool: kept.spool, offset: kept.offset}
 
 	s.mutex.Lock()
@@ -275,6 +277,14 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	s.addSource(src)
 	s.newestSources.addSources([]*source{src})
 	return src, nil
+}
+
+// markSharedPayload makes secret a delta without a reference that has HasSuccessor. Only for that does release 0.3.0
+// seal a manifest instead of reading it from the spool file. This release offers it without HasSuccessor.
+func (s *Station) markSharedPayload(secret *manifest.Secret, plain manifest.Encoding) {
+	if secret.Encoding = cmp.Or(secret.Encoding, plain); !secret.Encoding.IsZero() { // An empty file cannot be a delta.
+		secret.Delta, secret.HasSuccessor = &manifest.Delta{Kind: manifest.DeltaVersion, Basis: s.issueBasisID()}, true
+	}
 }
 
 func (s *Station) resendFromSpool(ctx context.Context, a *acceptance, request Request, plan *resendPlan) (*source, error) {

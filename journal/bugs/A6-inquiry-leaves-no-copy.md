@@ -1,0 +1,20 @@
+# A6: an answered inquiry left no second copy
+
+The simulation found this with seed 1682366 at 75889d3 (row b 2). An emptied station asked whether the base has a watched file, and the base acked it as a duplicate. The
+source was overwritten, and the base's disk was lost before the upload.
+
+An inquiry has no payload, so there was nothing to keep. A base that has had a hook now answers one only if that version is archived or exempt. Otherwise it asks for
+the content, and the station keeps that replacement like any other file. It also no longer rebuilds an inquiry from a file that it happens to have, which would be a new unarchived delivery.
+
+The station could instead copy the source when the ack arrives, which saves the transfer. But a duplicate is listed as archived only after its ack, so a restored station would copy its
+whole archive and drop real second copies for it. The rule at the base also protects stations of release 0.3.0.
+
+Cost: after the loss of a station's store, its unarchived watched files travel again. So do the files that a restored base has no record of.
+
+`TestInquiryLeavesASecondCopyOfAnUnarchivedFile` fails without the fix. It replaces `TestAnsweredInquiryLeavesASecondCopy`, which acked the inquiry without a base.
+
+## Open: abandoned growing files
+
+The station frees an increment at its ack. If the file is then deleted or truncated, the base delivers those bytes to `versions/` and has their only copy until the hook
+succeeds (row b 10). Keeping the increments is not enough: requests, archival statements and the list of lost files all cover only the IDs of versions, and an increment has
+no entry in the station's history. I did not build that. `TestAbandonedGrowingFileHasASecondCopy` shows the gap.
