@@ -182,6 +182,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [A3-A4-fixes-wait-too-long](bugs/A3-A4-fixes-wait-too-long.md) | A3: The fixes of A3 and A4 wait too long |
 | [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
 | [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
+| [A5-added-hook](bugs/A5-added-hook.md) | A5: a station did not hear that the base had got a hook |
+| [A6-inquiry-leaves-no-copy](bugs/A6-inquiry-leaves-no-copy.md) | A6: an answered inquiry left no second copy |
 | [B1-rclone-retry](bugs/B1-rclone-retry.md) | B1: An outage made the rclone hook destroy the previous version |
 | [B10-long-destination](bugs/B10-long-destination.md) | B10: A destination over PATH_MAX was delivered and then missing |
 | [B11-hook-for-unrecorded-delivery](bugs/B11-hook-for-unrecorded-delivery.md) | B11: A restored base runs no hook for a delivery that it knows only by its ack |
@@ -258,6 +260,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [I1-resend-omits-older-expiries](bugs/I1-resend-omits-older-expiries.md) | I1: `request resend` fetches only the last 1,000 expired files (I1) |
 | [I2-backup-without-history](bugs/I2-backup-without-history.md) | I2: `backup` exited 0 without a history |
 | [I3-recover-done-too-early](bugs/I3-recover-done-too-early.md) | I3 and T3: `recover` printed `done` too early |
+| [I4-I8-answered-requests](bugs/I4-I8-answered-requests.md) | I4, I8: the base did not learn that a resend had answered an ID |
 | [I5-missing-versions](bugs/I5-missing-versions.md) | I5: `verify` and `recover` ignored lost older versions |
 | [I6-verify-false-changes](bugs/I6-verify-false-changes.md) | I6: `verify` called intact or moved files changed |
 | [I7-requests-erased](bugs/I7-requests-erased.md) | I7: A short ack or a restore of the base erases requests (I7) |
@@ -281,6 +284,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
+| [abandoned-inquiry-expired](bugs/abandoned-inquiry-expired.md) | A restart turned abandoned inquiries into expired files |
 | [acks-lag-alert-without-news](bugs/acks-lag-alert-without-news.md) | `CourierAcksLag` could not fire before the first ack |
 | [backup-incomplete-history](bugs/backup-incomplete-history.md) | A backup lacked the history that an external delivery log had |
 | [backup-modes](bugs/backup-modes.md) | A restore left the key public, or the delivered files unreadable |
@@ -294,6 +298,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ends a contact on a very slow link (open) |
+| [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
 | [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
@@ -306,9 +311,11 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
+| [rollback-strands-shared-resend](bugs/rollback-strands-shared-resend.md) | A rollback to 0.3.0 stranded a resend that shares its copy |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [second-base](bugs/second-base.md) | Two bases with different names both delivered |
+| [send-file-and-directory](bugs/send-file-and-directory.md) | One `send` gave a file and a directory the same path |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |

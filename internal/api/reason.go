@@ -96,3 +96,6 @@ type RemainingWork struct {
 	ReasonCode     Reason `json:"reason_code,omitempty"`
 	RemainingFiles int    `json:"remaining_files,omitempty"`
 }
+
+// ResentReason is the [File.Reason] of an expired or unrecorded file whose version a resend has delivered.
+const ResentReason = "a resend has delivered it under another ID"

@@ -31,7 +31,7 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.store.History().
 // that is delivered meanwhile occurs once.
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
 	undelivered, growing := s.mergeGrowingFiles(s.collectUndelivered(filter), filter)
-	baseFreeBytes := s.GetBaseFreeBytes()
+	baseFreeBytes, resent := s.GetBaseFreeBytes(), s.listResentFiles()
 	if filter.IsNewestFirst {
 		slices.Reverse(undelivered)
 	}
@@ -39,6 +39,9 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		for _, file := range undelivered {
 			described := s.describeUndelivered(file, baseFreeBytes)
 			growing.addGrowth(&described, file.Entry)
+			if file.HasID() && !file.isPending() && resent.Contains(file.ID) {
+				described.Reason = api.ResentReason
+			}
 			if err := emit(described); err != nil {
 				return err
 			}
@@ -53,7 +56,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		isUndelivered[cmp.Or(file.Replaces, file.ID)] = true
 	}
 	listUnrecorded := func() error {
-		return s.listUnrecorded(filter, func(id manifest.FileID) bool { return isUndelivered[id] }, emit)
+		return s.listUnrecorded(filter, resent, func(id manifest.FileID) bool { return isUndelivered[id] }, emit)
 	}
 	listHistory := func() error {
 		return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {

@@ -1,10 +1,19 @@
 package base_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/role"
+	"courier/internal/role/roletest"
+	"courier/internal/station"
+	"courier/internal/storage/vfs"
 )
 
 func TestRequestByForgottenIDFollowsToARecordedDuplicate(t *testing.T) {
@@ -60,4 +69,89 @@ func TestResendsOfADisplacedFileLeaveTheDirectory(t *testing.T) {
 			x.expectOutput("survey/x", "new")
 		}
 	})
+}
+
+func TestRequestFallsBackToAnIDInTheBackupOfAStation(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.deliverAndRemove()
+		x.slow.Visit(x.station)
+		restore := x.backUpNode(x.station)
+		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		restore()
+		x.base.RemoveTree(restoreOutputDirectory)
+		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		x.expectOutput("event", "1")
+		x.expectNoRequests()
+	})
+}
+
+func TestOneResendAnswersBothUnrecordedIDsOfAVersion(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		restore := x.backUpNode(x.base)
+		ids := []string{x.sendText("event", "1"), x.raisePriority("event", "urgent")}
+		x.answerRequests()
+		restore()
+		x.answerRequests()
+		for _, id := range ids {
+			x.changeRequests(api.RequestResend, id)
+		}
+		x.answerRequests()
+		x.expectOutput("event", "1")
+		x.expectNoRequests()
+	})
+}
+
+func TestResendCompletesTheDayOfAnExpiredFile(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.expireFiles(x.sendText("event", "1"))
+		x.fast.Visit(x.station, x.base)
+		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		x.sendText("event", "2")
+		x.base.GetCore().Clock.(*roletest.Clock).Advance(48 * time.Hour)
+		x.station.Restart()
+		x.answerRequests()
+		x.expectNoRequests()
+		for _, end := range []*roletest.Node{x.base, x.station} {
+			days, err := role.ListDays(x.Context(), end.Service, api.FileQuery{})
+			if err != nil || days[0].State != "complete" {
+				x.Errorf("%s has the days %+v (error %v), expected the first to be complete", end.GetCore().Identity.Name, days, err)
+			}
+		}
+	})
+}
+
+func TestInquiryLeavesASecondCopyOfAnUnarchivedFile(t *testing.T) {
+	runBothCases(t, "isArchived", func(x restoreFleet, isArchived bool) {
+		x.base.SetDeliveryHook(func(map[string]string) error {
+			return map[bool]error{false: errors.New("the uplink is down")}[isArchived]
+		})
+		content := strings.Repeat("1", 40_000)
+		x.requireSuccess(x.station.Disk.Mkdir("/watched", 0o700), vfs.WriteFileAtomic(x.station.Disk, "/watched/event", []byte(content), 0o600))
+		x.requireSuccess(x.station.Disk.Chtimes("/watched/event", time.Unix(1e8, 0)))
+		x.station.RestartWith(func(settings *config.Config) { settings.Watches = []config.Watch{{Directory: "/watched", Prefix: "."}} })
+		x.scanWatches()
+		x.answerRequests()
+		x.station.ReplaceStationStore()
+		x.scanWatches()
+		if file := x.station.GetFile("event"); file.State != fleet.FileReconciling {
+			x.Fatalf("the station lists %+v, expected an inquiry", file)
+		}
+		x.answerRequests()
+		x.station.RemoveTree("/watched/event")
+		x.base.RemoveTree(restoreOutputDirectory)
+		x.changeRequests(api.RequestResend, "event")
+		x.answerRequests()
+		x.expectOutput("event", map[bool]string{false: content}[isArchived])
+	})
+}
+
+func (x restoreFleet) scanWatches() {
+	for range 2 {
+		x.base.GetCore().Clock.(*roletest.Clock).Advance(2 * time.Hour)
+		_, err := x.station.Service.(*station.Service).ScanWatches(x.Context(), api.Empty{})
+		x.requireSuccess(err)
+	}
 }

@@ -8,11 +8,9 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/custody"
-	"courier/internal/custody/catalogue"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
-	"courier/internal/storage/history"
 )
 
 // changeRequests implements [api.RequestEndpoint].
@@ -64,30 +62,26 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequest) ([]api.RequestedFile, custody.IDSet, error) {
 	var (
 		expedited, resendRequested custody.IDSet
-		records                    []*custody.Record
 		files                      []api.RequestedFile
 		ids                        []manifest.FileID
 	)
 	s.Node.WithState(func(state *node.State) {
-		expedited, resendRequested, records = state.Ledger.ExpediteRequested(), state.Ledger.ResendRequested(), state.Ledger.ListCatalogueRecords()
+		expedited, resendRequested = state.Ledger.ExpediteRequested(), state.Ledger.ResendRequested()
 	})
-	failures := map[manifest.FileID]string{}
-	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
-		if entry.State == catalogue.StateUnavailable {
-			failures[entry.ID] = "unavailable: " + entry.Reason
-		}
+	failures, err := s.listFailures()
+	if err != nil {
+		return nil, custody.IDSet{}, err
 	}
 	replacements, unarchived := s.listReplacements(), s.Node.ListUnarchived()
 	var lost custody.IDSet
 	if request.IsUnarchived {
-		var err error
 		if lost, err = s.store.SelectLost(ctx, unarchived); err != nil {
 			return nil, custody.IDSet{}, err
 		}
 	}
 	selectsOpenRequests := request.Action == api.RequestList || request.Action == api.RequestCancel
 	selectedIDs := slices.Sorted(slices.Values(request.IDs))
-	err := s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
+	err = s.ListFiles(ctx, request.FileQuery, func(file api.File) error {
 		if _, isSelected := slices.BinarySearch(selectedIDs, file.ID); len(selectedIDs) > 0 && !isSelected {
 			return nil
 		}
@@ -112,6 +106,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		switch {
 		case action != api.RequestResend || !isSettled:
 		case !id.IsFile(): // No station has accepted an abandoned growing file.
+		case request.Action != api.RequestCancel && file.Reason == api.ResentReason: // Its station answers only a request for the resend.
 		case request.Action == api.RequestList && file.State == fleet.FileExpired:
 			var isResent bool
 			isResent, err = s.isExpiredFileResent(id, &file)
@@ -134,20 +129,22 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 	return files, custody.NewIDSet(ids...), err
 }
 
-// findFulfilledResends returns the requested files whose path has since received a newer version.
+// findFulfilledResends returns the requested files that have had their delivery, or whose path has a newer version.
+// An older ID stays requested while it stands in for one that its station has lost.
 func (s *Service) findFulfilledResends() (custody.IDSet, error) {
-	var requested custody.IDSet
+	var open, unarchived custody.IDSet
 	s.Node.WithState(func(state *node.State) {
-		// The request for an unarchived file ends when its resend is archived.
-		requested = state.Ledger.ResendRequested().SelectFiles().Subtract(state.Ledger.ListUnarchived())
+		open, unarchived = state.Ledger.ResendRequested().SelectFiles(), state.Ledger.ListUnarchived()
 	})
-	var fulfilled []manifest.FileID
-	for id := range requested.All() {
-		if isNewest, err := s.store.IsNewestVersion(id); err != nil {
+	var ids []manifest.FileID
+	for id := range open.Subtract(unarchived).All() { // The request for an unarchived file ends when its resend is archived.
+		if isFulfilled, err := s.store.IsRequestFulfilled(id); err != nil {
 			return custody.IDSet{}, err
-		} else if !isNewest {
-			fulfilled = append(fulfilled, id)
+		} else if isFulfilled {
+			ids = append(ids, id)
 		}
 	}
-	return custody.NewIDSet(fulfilled...), nil
+	fulfilled := custody.NewIDSet(ids...)
+	alternativeIDs, err := s.listAlternativeIDs(s.selectUnknownToStations(open.Subtract(fulfilled)))
+	return fulfilled.Subtract(custody.NewIDSet(alternativeIDs...)), err
 }

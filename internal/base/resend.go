@@ -1,9 +1,11 @@
 package base
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 
 	"courier/internal/api"
 	"courier/internal/custody"
@@ -31,8 +33,7 @@ func (s *Service) renewResendRequests() {
 	if open.IsEmpty() {
 		return
 	}
-	s.withdrawFulfilledRequests()
-	unknown := s.selectUnknownToStations(open)
+	unknown := s.selectUnknownToStations(open.Subtract(s.withdrawFulfilledRequests()))
 	renewed, err := s.findExpiredResends(open, s.store.ListRepeatedRequests().Union(unknown))
 	s.Node.ChangeResendRequests(renewed, custody.IDSet{})
 	if err := errors.Join(err, s.redirectRequests(unknown)); err != nil {
@@ -42,17 +43,20 @@ func (s *Service) renewResendRequests() {
 
 // withdrawFulfilledRequests ends the operator's requests whose paths have a newer version. A station of release 0.1.0
 // does not record which file a resend repeats, so it would answer them again after its upgrade.
-func (s *Service) withdrawFulfilledRequests() {
+func (s *Service) withdrawFulfilledRequests() (withdrawn custody.IDSet) {
 	fulfilled, err := s.findFulfilledResends()
 	if err != nil {
 		s.Logger.Warn("cannot find the fulfilled requests", "error", err)
-		return
+		return withdrawn
 	}
 	ids := slices.DeleteFunc(slices.Collect(fulfilled.All()), func(id manifest.FileID) bool { return !s.store.WasRequested(id) })
-	s.Node.ChangeResendRequests(custody.IDSet{}, custody.NewIDSet(ids...))
+	withdrawn = custody.NewIDSet(ids...)
+	s.Node.ChangeResendRequests(custody.IDSet{}, withdrawn)
+	return withdrawn
 }
 
 // isExpiredFileResent reports whether the newest delivery of the path of an expired file is a resend of its version.
+// It stands in for listResentFiles, which a station of release 0.3.0 does not supply.
 func (s *Service) isExpiredFileResent(id manifest.FileID, file *api.File) (bool, error) {
 	latest, err := s.store.History().GetLatest(history.PathKey{Station: id.Station, Path: string(file.Path)})
 	if latest == nil || !latest.IsResend() {
@@ -65,13 +69,9 @@ func (s *Service) isExpiredFileResent(id manifest.FileID, file *api.File) (bool,
 // redirectRequests extends the request for each of unknown to the other IDs of its version. The request for the
 // unknown ID stays open until the delivery, or two such IDs would replace each other for ever.
 func (s *Service) redirectRequests(unknown custody.IDSet) error {
-	var alternativeIDs []manifest.FileID
-	for id := range unknown.All() {
-		ids, err := s.store.ListAlternativeIDs(id)
-		if err != nil {
-			return err
-		}
-		alternativeIDs = append(alternativeIDs, ids...)
+	alternativeIDs, err := s.listAlternativeIDs(unknown)
+	if err != nil {
+		return err
 	}
 	added := custody.NewIDSet(alternativeIDs...)
 	// A second record of an ID would count as a repeated request.
@@ -84,12 +84,66 @@ func (s *Service) redirectRequests(unknown custody.IDSet) error {
 	return nil
 }
 
+func (s *Service) listAlternativeIDs(unknown custody.IDSet) (alternativeIDs []manifest.FileID, _ error) {
+	for id := range unknown.All() {
+		ids, err := s.store.ListAlternativeIDs(id)
+		if err != nil {
+			return nil, err
+		}
+		alternativeIDs = append(alternativeIDs, ids...)
+	}
+	return alternativeIDs, nil
+}
+
+// listResentFiles returns the files whose versions, according to their stations, have a resend that the history records.
+// It omits the unarchived ones, because the base archives only the file that a resend names.
+func (s *Service) listResentFiles() (resent custody.IDSet) {
+	listRecorded := sync.OnceValue(s.store.History().CollectIDs)
+	for _, entry := range s.listExceptions() {
+		if files, resends := entry.DecodeResends(); !files.IsEmpty() && resends.Subtract(listRecorded()).IsEmpty() {
+			resent = resent.Union(files)
+		}
+	}
+	if resent.IsEmpty() {
+		return resent
+	}
+	return resent.Subtract(s.Node.ListUnarchived())
+}
+
+// listFailures returns why a station cannot send each file again. The request for an ID that the station has lost has
+// not failed while another ID of its version may still get an answer.
+func (s *Service) listFailures() (map[manifest.FileID]string, error) {
+	failures, settled, resent := map[manifest.FileID]string{}, s.Node.ListSettled(), s.listResentFiles()
+	var unknownIDs, redirectedIDs []manifest.FileID
+	for _, entry := range s.listExceptions() {
+		for id := range entry.DecodeUnavailable().Intersect(settled).All() {
+			failures[id] = cmp.Or(failures[id], "unavailable: see the station's log")
+		}
+		if entry.State == catalogue.StateUnavailable {
+			failures[entry.ID] = "unavailable: " + entry.Reason
+		}
+		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && s.store.WasRequested(entry.ID) {
+			unknownIDs = append(unknownIDs, entry.ID)
+		}
+	}
+	for _, id := range unknownIDs {
+		ids, err := s.store.ListAlternativeIDs(id)
+		if err != nil {
+			return nil, err
+		} else if slices.ContainsFunc(ids, func(other manifest.FileID) bool { return failures[other] == "" && !resent.Contains(other) }) {
+			redirectedIDs = append(redirectedIDs, id)
+		}
+	}
+	for _, id := range redirectedIDs {
+		delete(failures, id)
+	}
+	return failures, nil
+}
+
 // selectUnknownToStations returns the operator's requests among open whose IDs a station has lost with its store.
 func (s *Service) selectUnknownToStations(open custody.IDSet) custody.IDSet {
-	var records []*custody.Record
-	s.Node.WithState(func(state *node.State) { records = state.Ledger.ListCatalogueRecords() })
 	var ids []manifest.FileID
-	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
+	for _, entry := range s.listExceptions() {
 		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && open.Contains(entry.ID) && s.store.WasRequested(entry.ID) {
 			ids = append(ids, entry.ID)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/base/store"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
@@ -87,7 +88,7 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 }
 
 // listUnrecorded lists by ID the deliveries that the history lacks. They have no time for filter to match.
-func (s *Service) listUnrecorded(filter history.Filter, isListed func(manifest.FileID) bool, emit func(api.File) error) error {
+func (s *Service) listUnrecorded(filter history.Filter, resent custody.IDSet, isListed func(manifest.FileID) bool, emit func(api.File) error) error {
 	if !filter.Since.IsZero() || !filter.Until.IsZero() {
 		return nil
 	}
@@ -96,6 +97,9 @@ func (s *Service) listUnrecorded(filter history.Filter, isListed func(manifest.F
 			continue
 		}
 		file := api.File{ID: id.String(), State: fleet.FileDelivered, Station: s.GetNodeName(id.Station), Reason: unrecordedReason}
+		if resent.Contains(id) {
+			file.Reason = api.ResentReason
+		}
 		s.AddArchival(&file, id)
 		if err := emit(file); err != nil {
 			return err

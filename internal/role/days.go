@@ -80,7 +80,7 @@ func listUndelivered(ctx context.Context, service Service, scope api.FileQuery, 
 	}
 	for _, query := range queries {
 		err := service.ListFiles(ctx, query, func(file api.File) error {
-			if file.State != fleet.FileDelivered && file.State != fleet.FileIgnored {
+			if file.State != fleet.FileDelivered && file.State != fleet.FileIgnored && file.Reason != api.ResentReason {
 				visit(file)
 			}
 			return nil

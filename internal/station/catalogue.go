@@ -141,6 +141,8 @@ type exceptionReport struct {
 	expiredCount int
 	// expiredByDate has all of them.
 	expiredByDate map[string][]manifest.FileID
+	// resendsOfExpired has the delivered resend of each expired file that has one.
+	resendsOfExpired map[manifest.FileID]manifest.FileID
 	// coverage is the encoding of the published coverage, and coveredUntil its Until.
 	coverage     []byte
 	coveredUntil atomic.Int64
@@ -166,7 +168,8 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	hasScanned := s.hasScannedWatches()
 	detailed, abridged := abridgeReasons(s.listUnavailableEntries())
 	// A full record omits the last entries.
-	entries := slices.Concat(s.listUnacknowledgedEntries(), detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
+	entries := slices.Concat(s.listUnacknowledgedEntries(), s.listResentEntries(), catalogue.SummarizeUnavailable(abridged),
+		detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
 	coverage := s.computeCoverage(entries[:catalogue.CountFittingEntries(entries)], report.expiredByDate)
 	if s.store.GetStatistics().Expired.FileCount != report.expiredCount { // A file may be neither pending nor in expiredByDate.
 		return
@@ -188,8 +191,13 @@ func (s *Service) hasScannedWatches() bool {
 
 func (s *Service) listExpiredEntries(ctx context.Context) (entries []catalogue.Entry, idsByDate map[string][]manifest.FileID) {
 	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}
+	resendIDs := map[manifest.FileID]manifest.FileID{}
+	s.publisher.exceptions.resendsOfExpired = resendIDs
 	err := s.store.ListFiles(ctx, history.Filter{}, func(file *store.File) error {
 		if file.State == fleet.FileExpired {
+			if resendID, isResent := s.store.FindResend(file.ID); isResent {
+				resendIDs[file.ID] = resendID
+			}
 			entries = append(entries[len(entries)/catalogue.MaxExceptionsPerList:], newCatalogueEntry(file, fleet.FileExpired, ""))
 			gaps.addID(file.ID, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), 0))
 		}

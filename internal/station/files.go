@@ -86,6 +86,11 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 func (s *Service) describeFile(file *store.File) api.File {
 	described := s.DescribeEntry(&file.Entry, file.State)
 	described.Reason, described.RequiredPieces = file.Reason, int(file.K)
+	if file.State == fleet.FileExpired {
+		if _, isResent := s.store.FindResend(file.ID); isResent {
+			described.Reason = api.ResentReason
+		}
+	}
 	if file.IsInquiry {
 		described.State = fleet.FileReconciling
 	}

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"errors"
+	"maps"
 	"time"
 
 	"courier/internal/custody"
@@ -104,4 +105,21 @@ func (s *Service) findMatches(ctx context.Context, query custody.ResendQuery) (i
 		return nil
 	})
 	return ids, err
+}
+
+// listResentEntries reports the delivered resends of the requested and the expired files. Only publishExceptions calls it.
+func (s *Service) listResentEntries() []catalogue.Entry {
+	ofExpired, resendIDs := s.publisher.exceptions.resendsOfExpired, map[manifest.FileID]manifest.FileID{}
+	maps.Copy(resendIDs, ofExpired)
+	delivered := s.Node.ListDelivered()
+	for key := range s.resendResults.Range {
+		id := key.(manifest.FileID)
+		if resendID, isResent := s.store.FindResend(id); isResent {
+			resendIDs[id] = resendID
+			if ofExpired != nil && !delivered.Contains(id) { // The report must outlast the request.
+				ofExpired[id] = resendID
+			}
+		}
+	}
+	return catalogue.EncodeResends(resendIDs)
 }

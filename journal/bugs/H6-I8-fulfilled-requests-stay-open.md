@@ -10,7 +10,6 @@ each contact. A resend that is still on its way during that upgrade can be repea
 An expired file has no entry in the base's history, so it always counted as the newest version and its request stayed in
 `request list`. The list now omits it while the newest delivery of its path is a resend of that version.
 
-That is only part of I8. The base still lists the expired ID, so its day stays incomplete, and the request reappears after a later
-version of the path. Both need the station to report which resend has answered each ID, as does I4.
+That was only part of I8. [The rest](I4-I8-answered-requests.md) needed the station to report which resend has answered each ID.
 
 Tests: `TestFulfilledRequestsEnd`, and the cases `upgrade/resend_from_old_station_delivers_twice` and `history/resend_request_stays_open`.

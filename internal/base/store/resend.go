@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -67,6 +68,18 @@ func (s *Store) IsNewestVersion(id manifest.FileID) (bool, error) {
 	return latest.Version <= entry.Version || entry.Outcome == history.Duplicate && !entry.IsResend() && s.isNewer(entry, latest), nil
 }
 
+// IsRequestFulfilled reports whether the path of id has a later version, or an operator's request has put a resend of id
+// in the versions directory.
+func (s *Store) IsRequestFulfilled(id manifest.FileID) (bool, error) {
+	if isNewest, err := s.IsNewestVersion(id); !isNewest || !s.WasRequested(id) {
+		return !isNewest && err == nil, err
+	}
+	copies, err := s.listCopiesByID(id)
+	return slices.ContainsFunc(copies, func(other *history.Entry) bool {
+		return other.IsResend() && other.Outcome == history.Late && !s.WasRequested(other.ID)
+	}), err
+}
+
 // WasRequested reports whether an operator has asked for the version of id again.
 func (s *Store) WasRequested(id manifest.FileID) bool { return s.resends.requested.Load().Contains(id) }
 
@@ -81,11 +94,7 @@ func (s *Store) ListAlternativeIDs(id manifest.FileID) (ids []manifest.FileID, e
 		switch {
 		case other.ID == id:
 		case s.WasRequested(other.ID): // The request allows for it, but need not have named it.
-			if isNewest, err := s.IsNewestVersion(other.ID); err != nil {
-				return nil, err
-			} else if isNewest {
-				ids = append(ids, other.ID)
-			}
+			ids = append(ids, other.ID)
 		case other.Outcome != history.Duplicate:
 			return nil, err
 		case !other.IsResend():

@@ -196,6 +196,9 @@ func (r *recovery) listAbsentFiles(ctx context.Context) (absent []absentFile, er
 			duplicateIDs[key] = append(duplicateIDs[key], file.ID)
 			return nil
 		}
+		if file.Reason == api.ResentReason {
+			return nil
+		}
 		result := resultsByID[file.ID]
 		if result == missingVersion {
 			if result = ""; !file.AwaitsArchive && file.ArchivedAt.IsZero() && !r.IgnoresMissing {

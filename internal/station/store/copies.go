@@ -208,6 +208,24 @@ func (s *Station) HasResendIn(id manifest.FileID, files custody.IDSet) bool {
 	})
 }
 
+// FindResend returns the last delivered resend that has repeated the version of the settled file id since that file.
+func (s *Station) FindResend(id manifest.FileID) (resendID manifest.FileID, isFound bool) {
+	entry, _ := s.history.GetEntry(id) // Maintain reports a damaged history.
+	if entry == nil {
+		return resendID, false
+	}
+	copies, _ := s.history.ListCopies(entry.ContentKey())
+	copies = slices.DeleteFunc(copies, func(other *history.Entry) bool {
+		return !other.IsResend() || other.Version <= entry.Version && !slices.Contains(s.ListOriginals(other.ID), id)
+	})
+	if len(copies) == 0 {
+		return resendID, false
+	}
+	return slices.MaxFunc(copies, func(a, b *history.Entry) int {
+		return cmp.Or(cmp.Compare(a.Version, b.Version), cmp.Compare(a.AcceptedAt, b.AcceptedAt))
+	}).ID, true
+}
+
 // ListOriginals returns the file that the settled file id resends, the one that that resends, and so on.
 func (s *Station) ListOriginals(id manifest.FileID) (ids []manifest.FileID) {
 	for {
