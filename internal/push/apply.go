@@ -16,8 +16,8 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// orderTimeoutSeconds is the age at which an incomplete push stops blocking later ones. It may never
-// arrive, for example because it is too large for every relay. At the same age, a push that still
+// orderTimeoutSeconds is how long an incomplete push blocks a complete one. It may never
+// arrive, for example because it is too large for every relay. At that age, a push that still
 // lacks disk space is refused.
 const orderTimeoutSeconds = 14 * 24 * 3600
 
@@ -109,7 +109,12 @@ func (s *Service) findNextPush() (next *custody.Push) {
 	if s.awaitsResult(saved) {
 		return nil
 	}
+	var now fleet.Time
+	var expected []string
 	s.core.Node.WithState(func(state *node.State) {
+		now = state.Now()
+		// The base stores all pieces before it announces a push, so it has lost any that it misses.
+		lost := state.Ledger.GetPushReport(s.findBase(state.Ledger)).Missing
 		for _, push := range s.listPending(state.Ledger) {
 			switch {
 			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID) || s.deferred.Contains(push.ID):
@@ -118,23 +123,29 @@ func (s *Service) findNextPush() (next *custody.Push) {
 			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
 				next = push
 				return
-			case s.blocksLaterPushes(state, push):
-				return
+			case !lost.Contains(push.ID):
+				expected = append(expected, push.ID.String())
 			}
 		}
 	})
+	if next == nil || s.blocksLaterPushes(expected, now) {
+		return nil
+	}
 	return next
 }
 
-// blocksLaterPushes reports whether a recipient still expects an incomplete push. Otherwise the push
-// stays pending, and is applied out of order if a relay completes it.
-func (s *Service) blocksLaterPushes(state *node.State, push *custody.Push) bool {
-	base, startedAt := s.findBase(state.Ledger), push.AcceptedAt
-	if replay := state.Ledger.GetPushReplay(base); slices.Contains(replay.Pushes, push) {
-		startedAt = replay.StartedAt
+// blocksLaterPushes reports whether a complete push still waits for one of the incomplete pushes before it. Otherwise
+// those stay pending, and are applied out of order if a relay completes them.
+func (s *Service) blocksLaterPushes(incomplete []string, now fleet.Time) (isBlocking bool) {
+	for _, push := range incomplete {
+		since, isKnown := s.state.get().BlockingSince[push]
+		if !isKnown || since > now {
+			since = now
+			_ = s.state.update(func(state *savedState) { state.BlockingSince[push] = now }) // The next call tries again.
+		}
+		isBlocking = isBlocking || now-since < orderTimeoutSeconds
 	}
-	// The base stores all pieces before it announces a push, so it has lost any that it misses.
-	return !state.Ledger.GetPushReport(base).Missing.Contains(push.ID) && state.Now()-startedAt < orderTimeoutSeconds
+	return isBlocking
 }
 
 // pieceSource has the unverified manifest and pieces of a push.

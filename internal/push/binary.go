@@ -38,6 +38,8 @@ type Launcher interface {
 	// DryRun returns nil if the binary at path can open the node's store and deliver a test file, without
 	// changing the store. The empty path selects the running binary, which only opens the store.
 	DryRun(ctx context.Context, path string) error
+	// IsOlderRelease reports whether the binary at path prints a lower release number than that of the running one.
+	IsOlderRelease(ctx context.Context, path string) bool
 	// Execute replaces the process with the binary at path, and returns only after a failure. The empty
 	// path selects the installed binary, which in turn executes the accepted one.
 	Execute(path string) error

@@ -68,9 +68,9 @@ func (s *Service) runHooks(ctx context.Context) {
 // maxHookStarts keeps a hook that every run interrupts from blocking the push that repairs it.
 const maxHookStarts = 4
 
-// saveHookStarts sets HookStartCount of files, unless the node is stopping.
+// saveHookStarts sets HookStartCount of files, unless the node is stopping or the trial of a binary suspends the hook.
 func (s *Service) saveHookStarts(ctx context.Context, files arrival, count int) error {
-	if ctx.Err() != nil || files.HookStartCount >= maxHookStarts {
+	if current := s.state.get().Trial; ctx.Err() != nil || files.HookStartCount >= maxHookStarts || current != nil && current.IsBinary {
 		return nil
 	}
 	return s.state.update(func(state *savedState) {
@@ -129,6 +129,15 @@ func (s *Service) runHook(ctx context.Context, source origin, path string) error
 // stageBinary records the binary that the hook for path has created for the next start. It first waits for
 // the end of any trial of settings.
 func (s *Service) stageBinary(ctx context.Context, source origin, path string) error {
+	isInitial := slices.ContainsFunc(s.state.get().PendingHooks, func(files arrival) bool { return files.origin == source && files.IsInitial })
+	if newPath := s.state.getBinaryPath(newBinaryName); isInitial && s.state.launcher.IsOlderRelease(ctx, newPath) {
+		return errors.Join(s.core.FS.Remove(newPath), s.state.update(func(state *savedState) {
+			state.removePendingHook(source, path)
+			state.markFailed(source, "the node already runs a newer release")
+		}))
+	} else if isInitial && ctx.Err() != nil {
+		return nil
+	}
 	for s.applyMutex.Lock(); s.state.get().Trial != nil; s.applyMutex.Lock() {
 		s.applyMutex.Unlock()
 		if !sleep(ctx, maintenanceInterval) {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 
+	"courier/internal/format/manifest"
+	"courier/internal/node"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
 )
@@ -37,6 +39,7 @@ func (s *Service) installFiles(push content) error {
 		return err
 	}
 	install := &arrival{origin: push.getOrigin(), NeedsBinary: push.kind == bundle.KindUpgrade}
+	install.IsInitial = s.findInitialPush(install.origin) >= 0
 	var unpackedBytes int64
 	err := push.readFiles(func(entry bundle.Entry, content io.Reader) error {
 		if s.state.get().isSuperseded(entry.Path, install.origin) {
@@ -107,9 +110,13 @@ func (s *Service) finishInstall() error {
 	}
 	for index, path := range install.Paths {
 		err := s.moveToInbox(s.getStagingPath(index), string(path), fmt.Sprintf("%d-%d", install.Sequence, index))
-		if isNameRejected(err) {
-			return s.abandonInstall(install, err)
-		} else if err != nil {
+		switch {
+		case err == nil:
+		case isNameRejected(err):
+			return s.abandonInstall(install, refusal{"this node's file system rejects the name of a file", err})
+		case errors.Is(err, syscall.EXDEV) || s.isExpired(install.origin):
+			return s.abandonInstall(install, refusal{"the node cannot move a file into its inbox", err})
+		default:
 			return fmt.Errorf("install push %s: %w", install.Push, err)
 		}
 	}
@@ -120,10 +127,18 @@ func (s *Service) finishInstall() error {
 		state.FilesTimestamp = max(state.FilesTimestamp, install.Timestamp)
 		if len(s.core.Config.InboxHook) > 0 {
 			state.PendingHooks = append(state.PendingHooks, *install)
-		} else if install.NeedsBinary {
+		} else if install.NeedsBinary || s.state.launcher != nil && slices.ContainsFunc(install.Paths, isOwnBinary) {
 			state.markFailed(install.origin, reasonNoBinary)
 		}
 	})
+}
+
+func isOwnBinary(path []byte) bool { return filepath.Base(string(path)) == "courier-"+getPlatform() }
+
+func (s *Service) isExpired(source origin) (isExpired bool) {
+	id, _ := manifest.ParseFileID(source.Push)
+	s.core.Node.WithState(func(state *node.State) { isExpired = state.Ledger.GetExpiredPushes().Contains(id) })
+	return isExpired
 }
 
 // isNameRejected reports whether err is a file system's refusal of a name. exfat-fuse uses ENOENT for that.
@@ -134,11 +149,11 @@ func isNameRejected(err error) bool {
 }
 
 // abandonInstall reports a push as failed, so that later ones can follow. Its hook runs for no file.
-func (s *Service) abandonInstall(install *arrival, cause error) error {
+func (s *Service) abandonInstall(install *arrival, cause refusal) error {
 	s.core.Logger.Error("push refused", "push", install.Push, "error", cause)
 	err := s.state.update(func(state *savedState) {
 		state.Install = nil
-		state.markFailed(install.origin, "this node's file system rejects the name of a file")
+		state.markFailed(install.origin, cause.reason)
 	})
 	if err != nil {
 		return err

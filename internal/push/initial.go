@@ -47,7 +47,7 @@ func (s *Service) applyInitialPushes() (err error) {
 		}
 		s.initial = slices.Delete(s.initial, index, index+1)
 	}
-	return nil
+	return s.applyFallbackSettings()
 }
 
 func (s *Service) applyInitialPush(push desired.Push) error {

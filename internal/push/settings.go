@@ -5,13 +5,18 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"time"
 
 	"courier/internal/config"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
 )
 
-const patchName = "pushed settings"
+const (
+	patchName = "pushed settings"
+	// pathCheckTimeout limits how long a hung share blocks the contact that has brought settings.
+	pathCheckTimeout = 20 * time.Second
+)
 
 func (f *StateFile) getConfigPath() string { return filepath.Join(f.directory, config.FileName) }
 
@@ -65,26 +70,51 @@ func (t *trial) selectKeys(saved *savedState) error {
 	return nil
 }
 
-// stageConfig checks pushed settings, and records them for the next start.
-func (s *Service) stageConfig(push content) error {
+func readSettings(push content) (*trial, error) {
 	staged := &trial{origin: push.getOrigin()}
-	err := push.readFiles(func(_ bundle.Entry, content io.Reader) (err error) {
+	return staged, push.readFiles(func(_ bundle.Entry, content io.Reader) (err error) {
 		staged.Patch, err = io.ReadAll(io.LimitReader(content, config.MaxPatchBytes+1))
 		return err
 	})
+}
+
+// stageConfig checks pushed settings, and records them for the next start.
+func (s *Service) stageConfig(push content) error {
+	staged, err := readSettings(push)
 	if err != nil {
 		return err
 	}
 	if err := staged.selectKeys(s.state.get()); err != nil {
 		return err
 	}
+	obsolete, err := s.splitObsoleteKeys(staged)
+	if err == nil && staged.Patch != nil {
+		err = s.checkSettings(staged, s.findInitialPush(staged.origin) >= 0)
+	}
+	if err != nil {
+		return err
+	}
+	return s.state.update(func(state *savedState) {
+		state.markProcessed(push.id)
+		if obsolete != nil {
+			state.FallbackSettings = append([]trial{*obsolete}, state.FallbackSettings...)
+		}
+		if staged.Patch != nil {
+			state.Trial = staged
+		}
+	})
+}
+
+// checkSettings returns a refusal of settings that cannot work, and sets what their trial requires. If isInitial, they
+// may end a watch that the node has skipped.
+func (s *Service) checkSettings(staged *trial, isInitial bool) error {
 	current, patched, err := s.state.patchConfig(staged.Patch)
 	if err != nil {
 		return err
 	}
 	patch, err := config.ParsePatch(patchName, staged.Patch)
-	if err == nil {
-		err = errors.Join(patch.CheckUnwatch(current), patched.CheckPaths(s.core.FS, s.core.Directory, s.core.Identity.Role))
+	if err == nil && !isInitial {
+		err = patch.CheckUnwatch(current)
 	}
 	if err != nil {
 		return newConfigRefusal(err)
@@ -92,8 +122,15 @@ func (s *Service) stageConfig(push content) error {
 	if !patched.HasSameNetwork(current) {
 		s.requireContact(staged)
 	}
-	return s.state.update(func(state *savedState) {
-		state.markProcessed(push.id)
-		state.Trial = staged
-	})
+	results := make(chan error, 1)
+	go func() { results <- patched.CheckPaths(s.core.FS, s.core.Directory, s.core.Identity.Role) }()
+	select {
+	case err = <-results:
+	case <-time.After(pathCheckTimeout):
+		return refusal{"a watched directory or another path of the settings does not respond", fmt.Errorf("timeout after %s", pathCheckTimeout)}
+	}
+	if err != nil {
+		return newConfigRefusal(err)
+	}
+	return nil
 }

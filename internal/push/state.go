@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
@@ -54,6 +55,10 @@ type savedState struct {
 	// PendingHooks lists the files for which the inbox hook has not succeeded yet.
 	PendingHooks []arrival `json:"pending_hooks,omitempty"`
 	Trial        *trial    `json:"trial,omitempty"`
+	// FallbackSettings has the parts of the enrollment's settings that later ones set again, newest first.
+	FallbackSettings []trial `json:"fallback_settings,omitempty"`
+	// BlockingSince has the time at which each incomplete push first held up a complete one.
+	BlockingSince map[string]fleet.Time `json:"blocking_since,omitempty"`
 
 	LogReply *logReply `json:"log_reply,omitempty"`
 
@@ -84,6 +89,8 @@ type arrival struct {
 	Paths [][]byte `json:"paths"`
 	// NeedsBinary is set until the hook has taken a binary from a push that must bring one.
 	NeedsBinary bool `json:"needs_binary,omitempty"`
+	// IsInitial is set for a push from the enrollment, which may be older than the installed release.
+	IsInitial bool `json:"is_initial,omitempty"`
 	// HookStartCount counts the interrupted attempts of the hook, and is maxHookStarts after a complete one.
 	HookStartCount int `json:"hook_start_count,omitempty"`
 }
@@ -114,6 +121,7 @@ func (s *savedState) isSuperseded(path string, source origin) bool {
 // behind that one.
 func (s *savedState) markProcessed(id manifest.FileID) {
 	s.Processed = append(s.Processed, id.String())
+	delete(s.BlockingSince, id.String())
 	if id.Sequence > s.NewestSequenceAtFailure {
 		s.FailedSequence, s.Failure = 0, ""
 	}
@@ -257,6 +265,7 @@ func (f *StateFile) update(change func(*savedState)) error {
 	state.TimestampByPath = maps.Collect(maps.All(state.TimestampByPath))
 	state.FailureByPush = maps.Collect(maps.All(state.FailureByPush))
 	state.OriginByKey = maps.Collect(maps.All(state.OriginByKey))
+	state.BlockingSince = maps.Collect(maps.All(state.BlockingSince))
 	change(&state)
 	record, err := json.Marshal(state)
 	if err != nil {

@@ -122,12 +122,21 @@ func (s Store) AddPush(push Push, blocks io.ReaderAt) error {
 	if err := s.writeDescription(push); err != nil {
 		return err
 	}
-	versions, err := s.ListPushes()
-	versions = slices.DeleteFunc(versions, func(other Push) bool {
-		return other.Kind != bundle.KindFiles || !slices.Equal(other.Paths, push.Paths) || !slices.Equal(other.Selectors, push.Selectors)
-	})
-	for _, old := range versions[:max(len(versions)-keptVersionCount, 0)] {
-		err = errors.Join(err, s.RemovePush(old.ID))
+	pushes, err := s.ListPushes()
+	isUpgrade := slices.ContainsFunc(push.Paths, func(path string) bool { return strings.HasPrefix(filepath.Base(path), "courier-linux-") })
+	var versions []Push
+	neededIndex := -1 // of the first version that settings follow, which may name it as a hook
+	for _, other := range pushes {
+		if other.Kind == bundle.KindFiles && slices.Equal(other.Paths, push.Paths) && slices.Equal(other.Selectors, push.Selectors) {
+			versions = append(versions, other)
+		} else if other.Kind != bundle.KindFiles && neededIndex < 0 && !isUpgrade {
+			neededIndex = len(versions) - 1
+		}
+	}
+	for index, old := range versions[:max(len(versions)-keptVersionCount, 0)] {
+		if index != neededIndex {
+			err = errors.Join(err, s.RemovePush(old.ID))
+		}
 	}
 	return err
 }

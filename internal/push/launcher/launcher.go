@@ -44,6 +44,7 @@ const (
 // Launcher implements [push.Launcher] with the arguments of this process.
 type Launcher struct {
 	directory     string
+	version       string
 	installedPath string
 	pushedPath    string
 	log           io.Writer
@@ -53,7 +54,7 @@ type Launcher struct {
 // Start returns the launcher of this process, or replaces the installed binary with the accepted one. Each
 // installed version has its own directory of pushed binaries, so installing another version overrides them.
 func Start(nodeDirectory, version string, log io.Writer) (*Launcher, error) {
-	l := &Launcher{installedPath: os.Getenv(installedPathVariable), pushedPath: os.Getenv(pushedPathVariable), log: log}
+	l := &Launcher{installedPath: os.Getenv(installedPathVariable), pushedPath: os.Getenv(pushedPathVariable), log: log, version: version}
 	if l.pushedPath != "" {
 		l.directory = filepath.Dir(l.pushedPath)
 		time.AfterFunc(stableUptime, func() { _ = os.Remove(l.getStartsPath()) })
@@ -138,6 +139,19 @@ func (l *Launcher) DryRun(ctx context.Context, path string) (err error) {
 		err = fmt.Errorf("it printed %.100q, expected %q", output, DryRunOutput)
 	}
 	return l.logError("dry run of", path, err)
+}
+
+// IsOlderRelease implements [push.Launcher]. The dry run judges a binary that prints no version.
+func (l *Launcher) IsOlderRelease(ctx context.Context, path string) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	command := exec.CommandContext(ctx, path, "--version")
+	command.WaitDelay = time.Second
+	output, err := command.Output()
+	var pushed, running [3]int
+	_, pushedErr := fmt.Sscanf(string(output), "courier version %d.%d.%d", &pushed[0], &pushed[1], &pushed[2])
+	_, runningErr := fmt.Sscanf(l.version, "%d.%d.%d", &running[0], &running[1], &running[2])
+	return errors.Join(err, pushedErr, runningErr) == nil && slices.Compare(pushed[:], running[:]) < 0
 }
 
 func (l *Launcher) logError(operation, path string, err error) error {
