@@ -19,6 +19,8 @@ type author struct {
 	hints       map[hintKey]*Record
 	profile     *Profile  // the one in hints, which is read far more often than the others
 	usage       hintUsage // zero for this node, whose hints have no limit
+	// formerCatalogue has the catalogue records of earlier incarnations, oldest first. Only their station gets them.
+	formerCatalogue []*Record
 }
 
 type hintKey struct {
@@ -133,6 +135,7 @@ func (l *Ledger) mergeHint(record *Record, hint Hint) {
 	case -1:
 		return
 	case 1:
+		l.retainCatalogue(a)
 		l.resetAuthor(a, record.Version.Incarnation)
 	}
 	l.storeHint(a, record, hint)

@@ -19,6 +19,9 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 	if a := l.authorByID[node]; a != nil && slices.ContainsFunc(a.feeds, endsRevoked) {
 		l.resetAuthor(a, Incarnation{})
 	}
+	if a := l.authorByID[node]; a != nil {
+		a.formerCatalogue = slices.DeleteFunc(a.formerCatalogue, isRevoked)
+	}
 	l.removeFacts(func(record *Record) bool { return record.Author == node && isRevoked(record) })
 	return l.revision != revision
 }

@@ -152,6 +152,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		}
 	}
 	if !peer.IsBacklogged {
+		other = append(other, l.listForgottenCatalogue(peer)...)
 		peer.listedRevision = l.revision
 	}
 	return urgent, other

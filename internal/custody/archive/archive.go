@@ -72,6 +72,9 @@ func (a *Archive) CollectChanges(ledger *custody.Ledger) Batch {
 		a.saved = custody.NewSummary(fleet.Authority)
 	}
 	urgent, other := ledger.ListMissing(a.saved)
+	if isSnapshot {
+		urgent = append(ledger.ListFormerCatalogues(), urgent...)
+	}
 	return Batch{append(urgent, other...), isSnapshot}
 }
 

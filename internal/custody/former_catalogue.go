@@ -1,0 +1,48 @@
+package custody
+
+import "slices"
+
+// maxFormerCatalogueBytes limits author.formerCatalogue, to about 170,000 files.
+const maxFormerCatalogueBytes = 4 << 20
+
+// retainCatalogue keeps the catalogue of a before a newer incarnation replaces it, because that one may have lost its store.
+func (l *Ledger) retainCatalogue(a *author) {
+	sizeBytes := 0
+	for _, record := range l.listFormerCatalogue(a) {
+		sizeBytes += len(record.Encoded)
+	}
+	for _, f := range a.feeds {
+		for _, record := range f.records {
+			if record.Body.Kind() == KindCatalogue && sizeBytes+len(record.Encoded) <= maxFormerCatalogueBytes {
+				a.formerCatalogue, sizeBytes = append(a.formerCatalogue, record), sizeBytes+len(record.Encoded)
+			}
+		}
+	}
+}
+
+// listFormerCatalogue returns a.formerCatalogue, after removing the records that are settled or published again.
+func (l *Ledger) listFormerCatalogue(a *author) []*Record {
+	a.formerCatalogue = slices.DeleteFunc(a.formerCatalogue, func(record *Record) bool {
+		former := record.Body.(*Catalogue)
+		current, exists := l.GetHint(a.id, KindCatalogue, former.Subject()).(*Catalogue)
+		return former.isObsolete(l.settled) || exists && current.getLastID().Compare(former.getLastID()) >= 0
+	})
+	return a.formerCatalogue
+}
+
+// listForgottenCatalogue returns the former catalogue of peer at the start of a contact, if its store was restored or replaced.
+func (l *Ledger) listForgottenCatalogue(peer *Summary) []*Record {
+	if peer.listedRevision != 0 || l.GetHint(peer.node, KindRestoredRuns, Chunk{}) == nil {
+		return nil
+	}
+	return l.listFormerCatalogue(l.authorByID[peer.node])
+}
+
+// ListFormerCatalogues returns the catalogue records that [Ledger.Records] omits. A ledger retains them again if
+// it merges them before those.
+func (l *Ledger) ListFormerCatalogues() (records []*Record) {
+	for _, a := range l.authors {
+		records = append(records, l.listFormerCatalogue(a)...)
+	}
+	return records
+}

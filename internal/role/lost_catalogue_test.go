@@ -1,0 +1,29 @@
+package role_test
+
+import (
+	"testing"
+
+	"courier/internal/api"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/role/roletest"
+)
+
+func TestNewStoreLearnsOfLostFilesFromARelayThatHasHeardOfIt(t *testing.T) {
+	t.Parallel()
+	nodes := roletest.NewFleet(t)
+	base, station := nodes.StartNode("base", fleet.RoleBase, 1e6), nodes.StartNode("station", fleet.RoleStation, 1e6)
+	truck, drone := nodes.StartNode("truck", fleet.RoleRelay, 1e6), nodes.StartNode("drone", fleet.RoleRelay, 1e6)
+	station.MarkRelay(truck, custody.RelayRetired) // It carries only gossip.
+	drone.Visit(base, station)
+	station.Send("event", 1000, api.SendOptions{})
+	truck.Visit(station, base)
+	station.ReplaceStationStore()
+	drone.Visit(station, base)
+	truck.Visit(base)
+	truck.Restart()
+	truck.Visit(station, base)
+	if files := station.QueryFiles(api.FileQuery{State: fleet.FileSourceLost}); len(files) != 1 {
+		t.Errorf("the station's lost files are %+v, expected one", files)
+	}
+}
