@@ -276,6 +276,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [K5-trial-rollbacks](bugs/K5-trial-rollbacks.md) | K5: a power cut rolled a good binary back, and a converted store prevents a rollback (partly open) |
 | [K6-private-modes](bugs/K6-private-modes.md) | K6: pushes made private files readable |
 | [L1-unreported-watch-faults](bugs/L1-unreported-watch-faults.md) | L1: An unmounted directory and an overwritten frame raised no warning |
+| [L10-empty-day](bugs/L10-empty-day.md) | L10: a day was called empty although its last file was delivered |
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [L3-config-check-numbers](bugs/L3-config-check-numbers.md) | L3: `config check` did not locate unquoted numbers |
 | [L7-documents-contradict-each-other](bugs/L7-documents-contradict-each-other.md) | L7: The documents contradict each other (L7) |
@@ -292,16 +293,22 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [checksums-unknown-station](bugs/checksums-unknown-station.md) | `checksums --station` with a wrong name printed nothing and succeeded |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [copied-base-shares-work-directory](bugs/copied-base-shares-work-directory.md) | A copy of a base shared the work directory of its running original |
+| [copied-directory-reaches-original](bugs/copied-directory-reaches-original.md) | Commands for a copied node directory reached the original |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [demo-leaves-directory](bugs/demo-leaves-directory.md) | `demo` left its nodes on disk after a hangup or a closed pipe |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
+| [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ends a contact on a very slow link (open) |
+| [new-key-belongs-to-root](bugs/new-key-belongs-to-root.md) | `recover --approve new-key` left a key that the service could not read |
+| [new-store-erases-catalogue](bugs/new-store-erases-catalogue.md) | A station's new store erased the names of its lost files |
 | [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
+| [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
 | [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
+| [pushes-blocked-or-reordered](bugs/pushes-blocked-or-reordered.md) | Pushes that blocked a node, overtook others, or were wrongly `applied` |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [recover-ignores-new-fleet](bugs/recover-ignores-new-fleet.md) | `recover` accepted a key of the previous fleet |
 | [recover-moves-foreign-directories](bugs/recover-moves-foreign-directories.md) | `recover` moved an instrument's directory along with a damaged store |

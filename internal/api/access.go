@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ type access struct {
 	// ServerKey authenticates the daemon. After a crash another process may own
 	// Port, and it must neither receive a request nor answer one.
 	ServerKey string `json:"server_key,omitempty"`
+	// Directory is the daemon's absolute path of the node directory, which tells a copy from the original.
+	Directory string `json:"directory,omitempty"`
 }
 
 // formatURL uses the key as the host, so that a pooled connection is reused only for the same key.
@@ -30,9 +33,12 @@ func (a access) formatURL(endpointName string) string {
 	return "https://" + net.JoinHostPort(a.ServerKey, strconv.Itoa(a.Port)) + pathPrefix + endpointName
 }
 
-// writeAccessFile overwrites the file in place at a fixed length. That
+// writeAccessFile overwrites the file in place at a minimum length. That
 // allocates no block, so a node whose disk is full can still start.
 func writeAccessFile(nodeDirectory string, content access) error {
+	if path, _ := filepath.Abs(nodeDirectory); content.ServerKey != "" {
+		content.Directory = path
+	}
 	encoded, err := json.Marshal(content)
 	if err != nil {
 		return err
@@ -44,7 +50,7 @@ func writeAccessFile(nodeDirectory string, content access) error {
 	// A restored backup may have a wider mode. exFAT has no modes and rejects the call.
 	_ = file.Chmod(0o600)
 	_, err = fmt.Fprintf(file, "%-*s\n", accessFileBytes-1, encoded)
-	return errors.Join(err, file.Truncate(accessFileBytes), file.Close())
+	return errors.Join(err, file.Truncate(int64(max(accessFileBytes, len(encoded)+1))), file.Close())
 }
 
 // readAccessFile returns an error wrapping [ErrNotRunning] if the file is missing, empty or torn.
@@ -61,5 +67,17 @@ func readAccessFile(nodeDirectory string) (access, error) {
 	if json.Unmarshal(encoded, &content) != nil || content.ServerKey == "" {
 		return access{}, fmt.Errorf("%w in %q", ErrNotRunning, nodeDirectory)
 	}
+	if isCopyOf(nodeDirectory, content.Directory, encoded) {
+		return access{}, fmt.Errorf("%w in %q, which is a copy of %q", ErrNotRunning, nodeDirectory, content.Directory)
+	}
 	return content, nil
+}
+
+// isCopyOf reports whether original is another directory with the same access file. A client in another mount
+// namespace may not see the daemon's path at all.
+func isCopyOf(directory, original string, encoded []byte) bool {
+	originalEncoded, err := os.ReadFile(filepath.Join(original, AccessFileName))
+	info, statErr := os.Stat(directory)
+	originalInfo, originalErr := os.Stat(original)
+	return errors.Join(err, statErr, originalErr) == nil && bytes.Equal(encoded, originalEncoded) && !os.SameFile(info, originalInfo)
 }

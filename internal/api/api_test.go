@@ -99,7 +99,7 @@ func requireNotRunning(t *testing.T, listener net.Listener, serverKey string, ha
 	t.Helper()
 	go func() { _ = ServeHTTP(t.Context(), listener, handler) }()
 	directory := t.TempDir()
-	if err := writeAccessFile(directory, access{listener.Addr().(*net.TCPAddr).Port, "token", serverKey}); err != nil {
+	if err := writeAccessFile(directory, access{Port: listener.Addr().(*net.TCPAddr).Port, Token: "token", ServerKey: serverKey}); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := NewClient(directory).GetStatus(t.Context()); !errors.Is(err, ErrNotRunning) {

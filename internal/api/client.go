@@ -119,6 +119,7 @@ func (c *Client) postRequest(ctx context.Context, endpointName string, request a
 		return nil, fmt.Errorf("create %s request: %w", endpointName, err)
 	}
 	httpRequest.Header.Set("Authorization", "Bearer "+credentials.Token)
+	httpRequest.Header.Set(clientHeader, "1")
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
 		return nil, c.wrapConnectionError(ctx, errors.Unwrap(err)) // Unwrap drops the URL.

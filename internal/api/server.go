@@ -36,7 +36,7 @@ func (s *Server) RefuseEndpoint(name string, err error) {
 }
 
 // GetHandler returns the endpoints without authentication, for a client in the same process.
-func (s *Server) GetHandler() http.Handler { return s.mux }
+func (s *Server) GetHandler() http.Handler { return markOutdatedClients(s.mux) }
 
 // Serve publishes the access file in nodeDirectory and serves until ctx ends.
 // It returns after every handler has returned. The caller must hold the node's lock.
@@ -50,7 +50,7 @@ func (s *Server) Serve(ctx context.Context, nodeDirectory string) error {
 	if err := writeAccessFile(nodeDirectory, credentials); err != nil {
 		return fmt.Errorf("publish the local API address: %w", err)
 	}
-	err = ServeHTTP(ctx, listener, requireToken(credentials, s.mux))
+	err = ServeHTTP(ctx, listener, requireToken(credentials, s.GetHandler()))
 	_ = writeAccessFile(nodeDirectory, access{}) // Clients also handle a stale file.
 	return err
 }

@@ -58,7 +58,7 @@ Exit codes: 0 a stopped node can start or a running node needs nothing more,
 			}
 			options.EnrollNode = func(enrollment identity.Enrollment) error {
 				initNode := initNodeOptions{enrollment: enrollment, role: enrollment.Role.String()}
-				return initNode.enrollNodes(command, options.Directory)
+				return errors.Join(initNode.enrollNodes(command, options.Directory), chownEnrollment(options.Directory))
 			}
 			err = recovery.Run(command.Context(), options)
 			if errors.Is(err, recovery.ErrUnfinished) {

@@ -5,11 +5,9 @@ import (
 	"time"
 
 	"courier/internal/api"
-	"courier/internal/knownbug"
 )
 
 func TestDayOfAFileThatClosedAtMidnightIsNotCalledEmpty(t *testing.T) {
-	knownbug.Expect(t, "L10", "no file was accepted")
 	f := newCompleteFleet(t)
 	f.Clock.Advance(f.Clock.Now().Truncate(24 * time.Hour).Add(24*time.Hour - 2*time.Second).Sub(f.Clock.Now()))
 	f.scanRepeatedly(1, "day")

@@ -146,7 +146,7 @@ func (r *stationReports) judgeDate(date string, isEmpty bool) (state api.DayStat
 	if start.Before(r.gap.End) {
 		reason += ", but the history may lack some"
 	} else if isEmpty {
-		reason = "no file was accepted"
+		reason = "nothing is missing, and no file was accepted before midnight"
 	}
 	return api.DayComplete, reason
 }

@@ -30,6 +30,7 @@ const (
 type cataloguePublisher struct {
 	piece.Observer
 	publishMutex sync.Mutex // keeps an older record of a range from replacing a newer one
+	matchMutex   sync.Mutex // does the same for publishMatches
 	mutex        sync.Mutex
 	addedIDs     []manifest.FileID
 	exceptions   exceptionReport

@@ -28,6 +28,9 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 		}
 		requested = append(requested, id)
 	}
+	if err := s.checkClientRelease(ctx, requested, unknownIDs); err != nil {
+		return nil, err
+	}
 	if err := s.checkLostSuccessors(requested); err != nil {
 		return nil, err
 	}

@@ -97,4 +97,5 @@ func (s *Service) flushIncrements(ctx context.Context) {
 		group.Go(func() { watcher.FlushIncrements(ctx) })
 	}
 	group.Wait()
+	s.publishMatches() // The contact would otherwise plan the increments at their own priority.
 }

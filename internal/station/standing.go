@@ -35,14 +35,21 @@ func (s *Service) publishExpeditedFiles(ctx context.Context) {
 		if isUnchanged || start.Before(nextMatchAt) {
 			return
 		}
-		s.publishMatches(standing.Patterns, requested)
+		s.publishMatches()
 		matchedDigest, matchedRequest, matchedRevision = standing.SourceDigest, requested, revision
 		nextMatchAt = start.Add(min(matchPauseFactor*time.Since(start), time.Minute))
 	})
 }
 
 // publishMatches lists every payload that a requested file or a match of patterns needs.
-func (s *Service) publishMatches(patterns []custody.StandingPattern, requested custody.IDSet) {
+func (s *Service) publishMatches() {
+	s.publisher.matchMutex.Lock()
+	defer s.publisher.matchMutex.Unlock()
+	var patterns []custody.StandingPattern
+	var requested custody.IDSet
+	s.Node.WithState(func(state *node.State) {
+		patterns, requested = state.Ledger.GetStandingPatterns(s.Identity.ID).Patterns, state.Ledger.GetRequest(s.Identity.ID).Expedite
+	})
 	var ids []manifest.FileID
 	for _, pattern := range patterns {
 		filter, err := s.openFilter(pattern.Sealed)
