@@ -56,3 +56,14 @@ func TestLargeFileHasTheLayoutOfEarlierReleases(t *testing.T) {
 		t.Errorf("Stat = %v, expected two full segments", err)
 	}
 }
+
+// A file that has lost its marker is read with a wrong column count.
+func TestDamagedChecksumChangesNoPageUnderAWrongLayout(t *testing.T) {
+	original := sealSegment(newRandomSegment(70)[:70*PageBytes], maxColumnCount)
+	s := segment(bytes.Clone(original))
+	s.getTable()[0]++
+	repaired, _ := s.repairPages(s.getTableIndex() - countDataPages(len(s)))
+	if len(repaired) > 0 || !bytes.Equal(s.getPage(0), original.getPage(0)) {
+		t.Errorf("repaired pages = %v, expected none and an unchanged first page", repaired)
+	}
+}

@@ -124,22 +124,16 @@ func (s segment) listColumn(column, columnCount int) []int {
 // those that remain damaged.
 func (s segment) repairPages(columnCount int) (repaired, damaged []int) {
 	hasChecksums := s.isTableIntact()
+	trustsParity := !hasChecksums && !s.contradictsLayout(columnCount)
 	for column := range columnCount {
-		var syndrome [PageBytes]byte
-		var failed []int
 		indexes := s.listColumn(column, columnCount)
-		for _, index := range indexes {
-			subtle.XORBytes(syndrome[:], syndrome[:], s.getPage(index))
-			if !matchChecksum(s.getPage(index), s.getTable()[index*checksumBytes:]) {
-				failed = append(failed, index)
-			}
-		}
+		syndrome, failed := s.checkColumn(indexes)
 		switch {
 		case len(failed) == 0:
 		case hasChecksums && s.restorePages(failed, syndrome[:]):
 			repaired = append(repaired, failed...)
 		// Without checksums, a column is intact if it agrees with its parity. An erased one agrees too.
-		case !hasChecksums && (len(failed) == 1 || syndrome == [PageBytes]byte{} && !s.isErased(indexes)):
+		case trustsParity && (len(failed) == 1 || syndrome == [PageBytes]byte{} && !s.isErased(indexes)):
 			for _, index := range failed {
 				subtle.XORBytes(s.getPage(index), s.getPage(index), syndrome[:])
 				s.updateChecksum(index)
@@ -154,6 +148,28 @@ func (s segment) repairPages(columnCount int) (repaired, damaged []int) {
 		repaired = append(repaired, s.getTableIndex())
 	}
 	return repaired, damaged
+}
+
+// checkColumn returns the XOR of the pages at indexes, and those of them that do not match their checksums.
+func (s segment) checkColumn(indexes []int) (syndrome [PageBytes]byte, failed []int) {
+	for _, index := range indexes {
+		subtle.XORBytes(syndrome[:], syndrome[:], s.getPage(index))
+		if !matchChecksum(s.getPage(index), s.getTable()[index*checksumBytes:]) {
+			failed = append(failed, index)
+		}
+	}
+	return syndrome, failed
+}
+
+// contradictsLayout reports whether a column of intact pages disagrees with its parity, which shows that the file has
+// another layout than its size suggests.
+func (s segment) contradictsLayout(columnCount int) bool {
+	for column := range columnCount {
+		if syndrome, failed := s.checkColumn(s.listColumn(column, columnCount)); len(failed) == 0 && syndrome != [PageBytes]byte{} {
+			return true
+		}
+	}
+	return false
 }
 
 // restorePages applies syndrome to the failed pages of one column if they then match their checksums. There may be two
