@@ -3,7 +3,7 @@
 **Found by.** Reviews of the journal and of the documents' history. All three are open. The options were weighed by argument, and none was built.
 
 **C10: a snapshot inside a commit.** `TestSnapshotIsNotTakenInsideADatabaseCommit` is an expected failure. The bytes of a file do not say whether its writer is between two writes that belong
-together. Refusing a snapshot under a write lock would stop every program that keeps one for life. A test of SQLite's journal at the captured instant would cover one mode of one database, and is the next thing to try. A block that
+together. Refusing a snapshot under a write lock would stop every program that keeps one for life. SQLite shows its commits in other files, and [is covered](C10-sqlite-commit.md). A block that
 changes and changes back between its two reads leaves no trace that a reader can see; only a snapshot of the file system excludes it.
 
 **C13: a closed frame is overwritten unsent.** `TestClosedFrameThatAScanHasSeenIsDelivered` is an expected failure. Accepting what a scan finds closed is `settle_time = 0`, which gives a logger that closes its file a

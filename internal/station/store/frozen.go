@@ -78,7 +78,7 @@ func (in *input) useFrozen(use func(*input) error) (err error) {
 		if err := frozen.hashBlocks(in.ctx); err != nil {
 			return err
 		}
-		if err := frozen.captureInstant(in.skipsQuietTime); err != nil {
+		if err := frozen.captureInstant(in); err != nil {
 			return err
 		}
 		err = use(&input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info})
@@ -132,7 +132,7 @@ func (f *frozenFile) selectVolatileBlocks(previousHashes []uint64) {
 
 // captureInstant sets f.info, f.tail and the values of f.volatile. The instant is that of the read that finds
 // the end of the file.
-func (f *frozenFile) captureInstant(skipsQuietTime bool) error {
+func (f *frozenFile) captureInstant(in *input) error {
 	runs := f.allocateRuns()
 	for attempt := range maxCaptureCount {
 		for _, run := range runs {
@@ -143,14 +143,36 @@ func (f *frozenFile) captureInstant(skipsQuietTime bool) error {
 		if err := f.readTail(); err != nil {
 			return err
 		}
-		if !skipsQuietTime {
+		if !in.skipsQuietTime {
 			time.Sleep((maxQuietTime >> attempt).Truncate(time.Millisecond))
+		}
+		if hasSameSize, err := f.skipCommit(in); err != nil {
+			return err
+		} else if !hasSameSize {
+			continue
 		}
 		if isEqual, err := f.matchCapture(runs); isEqual || err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("%w: it was overwritten between two reads in each of %d attempts", ErrChanged, maxCaptureCount)
+}
+
+// skipCommit moves the instant of an SQLite database to one between two commits, and reports whether the file still has
+// the captured size. Without a known writer, a journal may stay for ever, and travels as a file of its own.
+func (f *frozenFile) skipCommit(in *input) (hasSameSize bool, _ error) {
+	start := f.volatile[0]
+	if start == nil {
+		start = f.tail
+	}
+	if in.skipsQuietTime || !bytes.HasPrefix(start, []byte(sqliteMagic)) {
+		return true, nil
+	}
+	if err := in.waitForCommit(); err != nil {
+		return false, err
+	}
+	info, err := f.File.Stat()
+	return err == nil && info.Size() == f.info.Size(), err
 }
 
 // A blockRun is consecutive volatile blocks, which share a read.
