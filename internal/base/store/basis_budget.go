@@ -24,6 +24,8 @@ const (
 	// relays that carry deltas which rely on it are overdue. Both count calls of Maintain.
 	lowerOfferCalls  = 24 * 60 * 60
 	lowerBudgetCalls = 15 * lowerOfferCalls
+	// shortageSaveCalls is the part of a shortage that a restart can repeat.
+	shortageSaveCalls = 10 * 60
 )
 
 // A shortage is a period in which the usable space has not supported the budget. It belongs to Maintain.
@@ -32,14 +34,30 @@ type shortage struct {
 	supportedBytes int64 // the highest budget that the space has supported in the period
 }
 
+func (s shortage) isOver(budgetBytes int64) bool {
+	return s.supportedBytes >= budgetBytes-budgetBytes/4
+}
+
 func (l Layout) budgetPath() string { return filepath.Join(l.logDirectory(), "basis-budget") }
 
 // loadBudget starts from the present space if the file is missing or damaged.
 func (t *chainTable) loadBudget() {
 	if body, err := budgetFormat.Read(t.store.fs, t.store.layout.budgetPath()); err == nil {
-		t.budgetBytes = wire.NewDecoder(body).ReadSize()
+		d := wire.NewDecoder(body)
+		if t.budgetBytes = d.ReadSize(); d.Len() > 0 {
+			t.shortage = shortage{d.ReadInt(), d.ReadSize()}
+		}
 	}
 	_ = t.updateBudget() // Maintain retries and reports a failure.
+}
+
+// saveBudget also saves the shortage, unless budgetBytes ends it.
+func (t *chainTable) saveBudget(budgetBytes int64) error {
+	body := wire.AppendSize(nil, budgetBytes)
+	if !t.shortage.isOver(budgetBytes) {
+		body = wire.AppendSize(wire.AppendUvarint(body, t.shortage.callCount), t.shortage.supportedBytes)
+	}
+	return budgetFormat.Write(t.store.fs, t.store.layout.budgetPath(), body)
 }
 
 // updateBudget saves a budget before it offers it.
@@ -61,12 +79,16 @@ func (t *chainTable) updateBudget() error {
 	if t.shortage.callCount > lowerBudgetCalls || supportedBytes > budgetBytes+budgetBytes/4 {
 		budgetBytes = t.shortage.supportedBytes
 	}
-	if budgetBytes != oldBytes {
-		if err = budgetFormat.Write(s.fs, s.layout.budgetPath(), wire.AppendSize(nil, budgetBytes)); err != nil {
+	isSaveDue := t.shortage.callCount%shortageSaveCalls == 0
+	if t.shortage.isOver(budgetBytes) {
+		isSaveDue = t.shortage.callCount >= shortageSaveCalls
+	}
+	if budgetBytes != oldBytes || isSaveDue {
+		if err = t.saveBudget(budgetBytes); err != nil {
 			budgetBytes = min(budgetBytes, oldBytes)
 		}
 	}
-	if t.shortage.supportedBytes >= budgetBytes-budgetBytes/4 {
+	if t.shortage.isOver(budgetBytes) {
 		t.shortage = shortage{}
 	}
 
