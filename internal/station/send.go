@@ -27,6 +27,9 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 		return api.File{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
 			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
 	}
+	for _, watcher := range s.watchers {
+		watcher.PrepareSend(string(source.Path))
+	}
 	result, err := s.store.Accept(ctx, store.Request{
 		FS: s.sourceFS, SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
 		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore, Progress: reportProgress,

@@ -18,7 +18,7 @@ file was accepted, and the content is still compared.
 
 **Cost.** A superseded file is read once for each start. A `chmod`, a new hard link or the loss of the watch state makes it a new
 version again, and the correction goes to `versions/`. The stamp cannot tell those from a file that left and returned between two
-scans, and sending is the error that deletes nothing. Release 0.3.0 rejects an annotation record, so after a rollback it warns and compares the files again.
+scans, and sending is the error that deletes nothing. [A later fix](C7-correction-reverted.md) removed that cost. Release 0.3.0 rejects an annotation record, so after a rollback it warns and compares the files again.
 
 **Tests.** `TestFileThatReturnsAfterASendTakesThePath`, `TestChangedFilesOfAMovedWatchNeedNoLookup`,
 `TestUnchangedFileOnFATDoesNotRevertSentVersion`, and the cases `ingest/returned_file_is_deleted_unsent` and

@@ -32,7 +32,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	if parent.isMemoryBacked {
 		s.seenMemoryBytes += info.Size()
 	}
-	tracked, verified := s.claimFile(relativePath, o.fingerprint)
+	tracked, verified := s.claimFile(relativePath, o.fingerprint, o.stamp)
 	if tracked == nil {
 		return nil
 	}
@@ -82,7 +82,7 @@ func (w *Watcher) isFinal(version *stationstore.File) bool {
 
 // claimFile marks a file as busy, so that no worker changes it. It returns nil if the file is busy already
 // or needs nothing more.
-func (s *scan) claimFile(relativePath string, current fingerprint) (*trackedFile, verification) {
+func (s *scan) claimFile(relativePath string, current fingerprint, stamp vfs.Stamp) (*trackedFile, verification) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	verified, isVerified := s.verified[current]
@@ -90,9 +90,13 @@ func (s *scan) claimFile(relativePath string, current fingerprint) (*trackedFile
 		verified.lastScan = s.scanNumber
 		s.verified[current] = verified
 	}
-	if noted, isNoted := s.annotations[current]; isNoted {
-		noted.lastScan = s.scanNumber
-		s.annotations[current] = noted
+	if len(s.annotations) > 0 {
+		for _, key := range []fingerprint{current, computeIdentity(relativePath, stamp)} {
+			if noted, isNoted := s.annotations[key]; isNoted {
+				noted.lastScan = s.scanNumber
+				s.annotations[key] = noted
+			}
+		}
 	}
 	if verified.isFinal {
 		return nil, verified
@@ -154,6 +158,7 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	}
 	hasSettled := o.isAccepted && tracked.fingerprint == 0 // A watcher forgets only the files that have.
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
+	tracked.predatesState = s.isStateLost
 	if hasSettled {
 		tracked.changedAt -= s.options.GetSettleTime()
 	}

@@ -70,6 +70,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 		w.options.Logger.Error("cannot read the watched directory", "error", err)
 	}
 	w.directoryErr, w.memoryBytes = err, s.seenMemoryBytes
+	w.isStateLost = w.isStateLost && err != nil
 	w.mutex.Unlock()
 	missed := s.listMissedFiles()
 	defer w.syncState()
@@ -298,9 +299,12 @@ func (s *scan) forgetUnseenFiles() {
 	maps.DeleteFunc(s.verified, func(_ fingerprint, v verification) bool {
 		return isGone(v.lastScan) || v.isVolatile && isVolatileExpired
 	})
-	maps.DeleteFunc(s.annotations, func(_ fingerprint, a annotation) bool {
+	for key, a := range s.annotations {
 		isUnmounted := a.volumeID != 0 && !s.seenVolumes[a.volumeID]
-		return isGone(a.lastScan) && (!isUnmounted || s.scanNumber-a.lastScan > maxUnseenScans)
-	})
+		if isGone(a.lastScan) && (!isUnmounted || s.scanNumber-a.lastScan > maxUnseenScans) {
+			s.saveAnnotation(key, annotation{}) // The result of computeIdentity returns with its file.
+			delete(s.annotations, key)
+		}
+	}
 	maps.DeleteFunc(s.superseded, func(key fingerprint, _ *stationstore.File) bool { return s.verified[key].digest == 0 })
 }

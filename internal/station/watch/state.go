@@ -55,6 +55,8 @@ type state struct {
 	peakFileCount int
 	volatileSince time.Duration
 
+	// isStateLost reports that the file was missing or damaged, and that no scan has read the directory since.
+	isStateLost bool
 	// timeOffset and startedAt are constant after loadState.
 	timeOffset, startedAt time.Duration
 	savedAt               time.Duration
@@ -79,13 +81,15 @@ func (w *Watcher) loadState() {
 	w.files, w.verified, w.volumes = map[string]*trackedFile{}, map[fingerprint]verification{}, map[string]volume{}
 	w.annotations = map[fingerprint]annotation{}
 	var err error
-	w.log, _, err = recordlog.Open(w.options.FS, w.getStatePath(), stateFormat, func(_ int64, record []byte) error {
+	var recovery recordlog.Recovery
+	w.log, recovery, err = recordlog.Open(w.options.FS, w.getStatePath(), stateFormat, func(_ int64, record []byte) error {
 		w.recordCount++
 		return w.applyRecord(record)
 	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		w.options.Logger.Warn("cannot read the state of a watched directory; its files are compared again", "error", err)
 	}
+	w.isStateLost = err != nil || recovery.DamagedBytes > 0
 	w.timeOffset = w.startedAt - w.options.Clock.Uptime()
 	w.volatileSince, w.hasUnsynced = w.startedAt, w.log == nil // The idle time starts at the first run.
 }
@@ -308,6 +312,8 @@ func (w *Watcher) closeState() {
 	w.hasUnsynced = true
 	w.mutex.Unlock()
 	w.syncState()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	w.closeLog()
 	w.closes.Close()
 }

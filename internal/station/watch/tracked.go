@@ -140,6 +140,8 @@ type trackedFile struct {
 	novelty   novelty
 	action    action
 	isFAT     bool
+	// predatesState reports that the fingerprint was found under [state.isStateLost].
+	predatesState bool
 	// isMemoryBacked is [vfs.Space.IsMemoryBacked]. Such a file stays tracked, and was last read at comparedAt.
 	isMemoryBacked bool
 	comparedAt     time.Duration

@@ -1,0 +1,89 @@
+package station_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/knownbug"
+	"courier/internal/storage/vfs"
+)
+
+// sendCorrection has a watched file accepted, and then sends other content under its path.
+func (r *route) sendCorrection() (correction []byte) {
+	r.clock.Advance(max(time.Since(r.clock.Now()), 0)) // The change times of the disk are real.
+	r.writeRandom("day", 0, 1000)
+	r.settleFiles()
+	r.station.Send("day", 2000, api.SendOptions{})
+	correction, err := vfs.ReadFile(r.station.Disk, "/input")
+	r.requireNoError(err)
+	return correction
+}
+
+// renewChangeTime has the effect of chmod, for which the memory disk sets no change time.
+func (r *route) renewChangeTime() {
+	info, err := r.station.Disk.Stat(watchedDirectory + "day")
+	r.requireNoError(err)
+	r.writeSource("day", 0, r.readSource("day"))
+	r.requireNoError(r.station.Disk.Chtimes(watchedDirectory+"day", info.ModTime()))
+}
+
+func (r *route) findWatchState() string {
+	const directory = "/node/store/station/"
+	entries, err := r.station.Disk.ReadDir(directory)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), "watch-") && strings.HasSuffix(entry.Name(), ".log") {
+			return directory + entry.Name()
+		}
+	}
+	r.t.Fatalf("%s has no watch state (error %v)", directory, err)
+	return ""
+}
+
+func (r *route) expectCorrection(correction []byte) {
+	r.t.Helper()
+	for range 2 {
+		r.settleFiles()
+		r.station.Restart()
+	}
+	r.deliverAll()
+	r.expectAtBase(deliveredDirectory+"day", correction)
+}
+
+func TestCorrectionOutlastsADisturbanceOfTheWatchedFile(t *testing.T) {
+	for name, disturb := range map[string]func(*route){
+		"chmod": (*route).renewChangeTime,
+		"chmod while stopped": func(r *route) {
+			r.settleFiles()
+			r.station.RestartWith(func(*config.Config) { r.renewChangeTime() })
+		},
+		"kill before the next scan": func(r *route) {
+			saved, err := vfs.ReadFile(r.station.Disk, r.findWatchState())
+			r.requireNoError(err)
+			r.station.RestartWith(func(*config.Config) {
+				r.requireNoError(vfs.WriteFileAtomic(r.station.Disk, r.findWatchState(), saved, 0o600))
+			})
+		},
+		"lost state": func(r *route) {
+			r.station.RestartWith(func(*config.Config) { r.station.RemoveTree(r.findWatchState()) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoute(t)
+			correction := r.sendCorrection()
+			disturb(r)
+			r.expectCorrection(correction)
+		})
+	}
+}
+
+func TestCorrectionOutlastsTheLossOfTheStationStore(t *testing.T) {
+	knownbug.Expect(t, "C7", "which differ from the expected 2000")
+	r := newRoute(t)
+	correction := r.sendCorrection()
+	r.deliverAll()
+	r.station.ReplaceStationStore()
+	r.expectCorrection(correction)
+}
