@@ -198,15 +198,18 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [C1-growing-database-stalls](bugs/C1-growing-database-stalls.md) | C1: The fix of C1 sent a growing database whole, and ever more rarely |
 | [C1-rewritten-growing-file](bugs/C1-rewritten-growing-file.md) | C1: A rewritten growing file overwrote the only copy of its acked bytes |
 | [C10-C13-H9-limits-of-watching](bugs/C10-C13-H9-limits-of-watching.md) | C10: Three faults of watching a file from outside |
+| [C10-sqlite-commit](bugs/C10-sqlite-commit.md) | C10: A snapshot fell inside an SQLite commit |
 | [C11-index-damage-after-crash](bugs/C11-index-damage-after-crash.md) | C11: index damage after a power loss dropped confirmed pieces |
 | [C12-lost-version-grown-source](bugs/C12-lost-version-grown-source.md) | C12: A lost version was not restored from a source that had grown |
 | [C14-damage-before-rename](bugs/C14-damage-before-rename.md) | C14: A file that changed between its hash and its rename was delivered |
+| [C2-lost-spool-marker](bugs/C2-lost-spool-marker.md) | C2: A spool file that had lost its marker was repaired into wrong bytes |
 | [C2-spool-bursts](bugs/C2-spool-bursts.md) | C2: A short burst of spool damage lost a file |
 | [C2-spool-repairs](bugs/C2-spool-repairs.md) | C2: Spool repairs wrote wrong bytes, or gave up too early |
 | [C3-disk-outage](bugs/C3-disk-outage.md) | C3: a disk outage made a relay delete intact pieces |
 | [C4-revert-in-conflict](bugs/C4-revert-in-conflict.md) | C4: A revert that met a conflict was not stored |
 | [C5-edited-version-deleted](bugs/C5-edited-version-deleted.md) | C5: The base deleted edited versions |
 | [C6-parent-through-link](bugs/C6-parent-through-link.md) | C6: `send ../FILE` accepted another file |
+| [C7-correction-reverted](bugs/C7-correction-reverted.md) | C7: A kill, a `chmod` or a lost watch state reverted a sent correction |
 | [C7-returned-file-deleted](bugs/C7-returned-file-deleted.md) | C7: The fix of C7 deleted a returned file unsent |
 | [C7-watcher-reverts-send](bugs/C7-watcher-reverts-send.md) | C7: A watcher reverted a sent correction |
 | [C8-copy-of-node-directory](bugs/C8-copy-of-node-directory.md) | C8: A watch delivered the key from a copy of the node directory |
@@ -226,6 +229,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [D8-deltas-given-up](bugs/D8-deltas-given-up.md) | D8: A delta was given up by a clock, or for no gain |
 | [D9-false-holders](bugs/D9-false-holders.md) | D9: relays that cannot deliver counted for `protected` |
 | [E1-replacement-never-fits](bugs/E1-replacement-never-fits.md) | E1: A full station never stores the replacement of a compressible file (E1) |
+| [E10-basis-budget-restart](bugs/E10-basis-budget-restart.md) | E10: Basis files blocked a full base for as long as it kept restarting |
 | [E11-far-future-time](bugs/E11-far-future-time.md) | E11: A time after the year 9999 broke `send` and `files` |
 | [E13-restart-cancels-compaction](bugs/E13-restart-cancels-compaction.md) | E13: A restart cancels spool compaction, and a replacement exceeds the quota (E13) |
 | [E2-usb-bad-sector](bugs/E2-usb-bad-sector.md) | E2: one bad sector on a USB disk blocked a file on every trip |

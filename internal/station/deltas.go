@@ -124,7 +124,8 @@ func (s *Service) collectNews() (news store.News, reported []manifest.FileID) {
 		return isFull
 	}
 	news.IsCatchingUp = s.Node.IsCatchingUp()
-	hasLostVersions := sync.OnceValue(func() bool { return len(s.listCompleteUnknownVersions()) > 0 })
+	news.HasUnheardRelays = len(s.listUnheardRelays()) > 0
+	hasLostVersions := sync.OnceValue(func() bool { return news.HasUnheardRelays || len(s.listCompleteUnknownVersions()) > 0 })
 	news.MayHaveLostSuccessor = func(id manifest.FileID) bool { return id.Epoch != s.Node.Epoch && hasLostVersions() }
 	return news, reported
 }

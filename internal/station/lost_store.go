@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 
 	"courier/internal/api"
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/node"
 )
@@ -71,9 +73,6 @@ func (s *Service) listCompleteUnknownVersions() []manifest.FileID {
 func (s *Service) checkLostSuccessors(ids []manifest.FileID) (err error) {
 	expired := custody.NewIDSet(ids...)
 	versions := slices.DeleteFunc(s.listCompleteUnknownVersions(), expired.Contains)
-	if len(versions) == 0 {
-		return nil
-	}
 	s.Node.WithState(func(state *node.State) {
 		for _, id := range ids {
 			index := slices.IndexFunc(versions, func(later manifest.FileID) bool {
@@ -89,5 +88,54 @@ func (s *Service) checkLostSuccessors(ids []manifest.FileID) (err error) {
 			}
 		}
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return s.checkUnheardRelays(ids)
+}
+
+// listUnheardRelays returns the names of the relays that are not missing, and of which nothing is known since the restore
+// of the store. Each may hold a protected delta of which no other node has heard.
+func (s *Service) listUnheardRelays() (names []string) {
+	own := s.Node.Lineage.GetState()
+	if own.RestoredAt.IsZero() {
+		return nil
+	}
+	s.Node.WithState(func(state *node.State) {
+		restoredAt := fleet.ConvertTime(own.RestoredAt)
+		if restoredAt > state.Now() { // The clock was ahead, so no report would count.
+			return
+		}
+		state.Scheduler.SetTime(state.Now())
+		for _, member := range s.listQueriedNodes(state) {
+			if member.Role == fleet.RoleRelay && state.Ledger.GetProfile(member.ID) != nil && !state.Scheduler.IsMissing(member.ID) &&
+				state.Scheduler.GetLastSeenTime(member.ID) < restoredAt {
+				names = append(names, member.Name)
+			}
+		}
+	})
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// checkUnheardRelays fails if ids has a file from before the restore that can still be delivered, and a relay may have
+// a later version of which the station has not heard.
+func (s *Service) checkUnheardRelays(ids []manifest.FileID) error {
+	names, own := s.listUnheardRelays(), s.Node.Lineage.GetState()
+	if len(names) == 0 {
+		return nil
+	}
+	for _, id := range ids {
+		file, err := s.store.GetFile(id)
+		if err != nil {
+			return err
+		}
+		isDeliverable := file != nil && file.State == fleet.FileAccepted && !file.IsInquiry
+		s.Node.WithState(func(state *node.State) { isDeliverable = isDeliverable || hasEnoughPieces(state.Scheduler, id) })
+		if isDeliverable && !own.HasRun(id.Epoch) {
+			return fmt.Errorf("%w: nothing was expired: a later version may need the pieces of %s, and these relays have not reported since the restore: %s; "+
+				"let them call, or mark them lost", api.ErrInvalidRequest, id, strings.Join(names, ", "))
+		}
+	}
+	return nil
 }

@@ -25,13 +25,17 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	}
 	expected := deliverySearch{s, news, news.CanArrive, map[*source]bool{nil: false}, deltaBytes}
 	possible := deliverySearch{s, news, news.MayArrive, map[*source]bool{nil: false}, deltaBytes}
+	unrefuted := possible
+	if news.HasUnheardRelays {
+		unrefuted.hasPieces, unrefuted.results = func(manifest.Header) bool { return true }, map[*source]bool{nil: false}
+	}
 	isKept, isAffected := map[manifest.FileID]bool{}, s.findDependents(ids)
 	for id := range isAffected {
 		switch src := s.sources.Get(id); {
 		case news.IsCatchingUp && id.Epoch != s.epoch && src.status != statusRetained && !src.isInquiry() && !src.isGivenUp:
 			isKept[id] = true
-		case s.mayPrecedeLostVersion(src, hasLostSuccessor, news) && possible.isDeliverable(src) && !possible.blocksReplacement(src):
-			possible.markPayloads(src, isKept)
+		case s.mayPrecedeLostVersion(src, hasLostSuccessor, news) && unrefuted.isDeliverable(src) && !unrefuted.blocksReplacement(src):
+			unrefuted.markPayloads(src, isKept)
 		}
 	}
 	for id, version := range s.deltas.sources {

@@ -40,6 +40,8 @@ type News struct {
 	MayHaveLostSuccessor func(manifest.FileID) bool
 	// IsCatchingUp reports a restored store that has yet to hear what it has lost, and what the relays have.
 	IsCatchingUp bool
+	// HasUnheardRelays reports a restored store that does not know yet what some relay has.
+	HasUnheardRelays bool
 	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
 	LacksBasis func(manifest.FileID) bool
 }
@@ -58,7 +60,7 @@ type Review struct {
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
 	hasLostVersions := s.restoreOlderVersions(ctx)
 	review := s.replaceUnusable(ctx, news)
-	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions || news.IsCatchingUp
+	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions || news.IsCatchingUp || news.HasUnheardRelays && len(review.Expired) > 0
 	review.Expired = s.SelectExpirable(review.Expired, news)
 	return review
 }
