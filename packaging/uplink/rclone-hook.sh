@@ -93,13 +93,26 @@ identify_remote() {
     { echo "$remote_type" >"$cache_path"; } 2>/dev/null || true
 }
 
+compute_digest() {
+    if command -v sha256sum >/dev/null; then sha256sum; else shasum -a 256; fi
+}
+
 # Fails unless the base's copy has the delivered content. The base cannot verify a file that the hook has deleted.
 verify_source() {
     [ -n "${COURIER_SHA256-}" ] || return 0
-    if command -v sha256sum >/dev/null; then set -- sha256sum; else set -- shasum -a 256; fi
-    digest=$("$@" <"$link_directory/file") && [ "${digest%% *}" = "$COURIER_SHA256" ] && return
+    digest=$(compute_digest <"$link_directory/file") && [ "${digest%% *}" = "$COURIER_SHA256" ] && return
     echo "$0: another program has changed $COURIER_DESTINATION" >&2
     return 1
+}
+
+# Succeeds if the remote file has the delivered content, as after a run that was interrupted at its end.
+verify_remote_file() {
+    case $(rclone lsjson --stat --retries 1 -- "$root/$remote_path") in
+    *'"IsDir": false'* | *'"IsDir":false'*) ;;
+    *) return 1 ;;
+    esac
+    digest=$({ rclone cat --retries 1 -- "$root/$remote_path" || echo "download failed"; } | compute_digest)
+    [ "${digest%% *}" = "${COURIER_SHA256:-unknown}" ]
 }
 
 # --ignore-times transfers a new version that has the size and the modification time of the previous one.
@@ -107,7 +120,7 @@ publish_upload() {
     choose_backup_directory
     set -- --ignore-times --retries 1 --backup-dir "$backup_directory" --
     if [ "$remote_type" = append-only ]; then
-        rclone copyto --copy-links "$@" "$link_directory/file" "$root/$remote_path"
+        rclone copyto --copy-links "$@" "$link_directory/file" "$root/$remote_path" || verify_remote_file
     else
         rclone moveto "$@" "$partial_copy" "$root/$remote_path"
     fi
