@@ -34,6 +34,8 @@ type Verification struct {
 	Reason      string       `json:"reason,omitempty"`
 	// IsSuperseded reports a missing file whose path has a newer version.
 	IsSuperseded bool `json:"superseded,omitempty"`
+	// MayBeUploaded reports a missing file that had left the base while the hook of release 0.2.0 or earlier ran.
+	MayBeUploaded bool `json:"may_be_uploaded,omitempty"`
 }
 
 // Confirmation is the request of [ConfirmEndpoint].

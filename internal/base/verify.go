@@ -60,6 +60,7 @@ func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit
 		case err != nil:
 			file.Result, file.Reason = api.VerifyUnreadable, err.Error()
 		}
+		file.MayBeUploaded = file.Result == api.VerifyMissing && s.store.MayBeUploadedByEarlierRelease(entry.ID)
 		return emit(file)
 	})
 }

@@ -2,9 +2,25 @@
 
 A model listed this limit from the exemption `forgotten-hook`. One half is [fixed](T1-unconfirmed-under-forgotten-id.md): a recorded file now gets its hook although its newest ID is unrecorded.
 
-The other half is open. For a file that has no entry at all, the base has neither a path nor a hash. It warns `history_incomplete`, the station keeps its second copy, and `recover` fetches the file
-and runs the hook. I considered two automatic ways and built neither. Running the hook for unknown files in the output tree would upload other programs' files, with no hash to check. Requesting
-every unrecorded and unarchived ID would deliver a file twice whenever the lost base had uploaded and moved it without the news leaving, which P2 forbids without the operator. A safe way needs a
-resend that only the hook sees, or a station that returns the lost entries.
+For a file that has no entry at all, the base has neither a path nor a hash. It warned `history_incomplete`, and only `recover` fetched the file and ran the hook. Two automatic ways were rejected.
+Running the hook for unknown files in the output tree would upload other programs' files, with no hash to check. Requesting every unrecorded and unarchived ID would deliver a file twice
+whenever the lost base had uploaded and moved it without the news leaving, which P2 forbids without the operator.
 
-`TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` shows it.
+## Fix
+
+The two are safe together. Once a station has answered the takeover, the base hashes the files of its output tree that the history lacks. It sends their digests in a second confirmation query, restricted to
+the unrecorded and unarchived IDs. The station resends only what it has itself accepted with that path, time and hash. The base records the file at the path as that delivery, writes nothing, and runs the hook.
+
+A round trip can take days, in which an uplink may move the file. I first meant to drop such a resend as a duplicate, but `recover` would then have called it settled without any upload. Its bytes now
+go only to the hook, as an [upload copy](B4-forgotten-uploads.md#the-interrupted-run). The digests are durable, because a restart must not turn the resend into an operator's.
+
+## Cost
+
+Those files travel once more, although the base has them: no released station can return a bare history entry. While such IDs exist, the base walks the stations' directories every 10 minutes, for at most 1% of the time.
+
+## What remains
+
+`recover` is still needed for a file that has left its path or has a newer version, for one whose time the output disk has rounded, beyond 50,000 unrecorded files, and with a station of release 0.3.0.
+If every ack is lost too, nothing shows the delivery.
+
+`TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` fails without the fix, with the file in place and with one that is moved during the round trip.

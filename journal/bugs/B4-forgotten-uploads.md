@@ -3,7 +3,7 @@
 - **Found:** entry 7 of the uplink report, by an independent tester (a model).
 - **Symptom:** `recover` proposed a second delivery of files that the remote had.
 - **Cause:** Results were saved only after a later run, and a repeat cannot archive a moved file.
-- **Fix:** The result for a removed file is saved before the next run, at the cost of fsyncs for each file. The one run that a crash interrupts stays in doubt.
+- **Fix:** The result for a removed file is saved before the next run, at the cost of fsyncs for each file.
 - **Tests:** `TestMovedFileIsDurablyArchivedBeforeTheNextHook`, `test/cases/uplink/crash_forgets_finished_uploads.py`.
 
 ## What was left
@@ -14,5 +14,20 @@ then crashed, it was lost by the same path. The base now saves earlier results o
 A tester's run of `history_check.py` with seed 505 had left 50 files unarchived. With these changes and those for B6 and B7, one run of that seed left one, which was the run that a kill of the base had interrupted. I
 did not trace the 50.
 
-The run that a crash interrupts after the hook has deleted the file stays in doubt. The base cannot tell that from a deletion by another program, so the station keeps
-its copy and `recover` offers a resend. A private second link would allow a repeat, but I did not build it: `gzip` and other programs refuse a file with two links.
+## The interrupted run
+
+A run that was interrupted after the hook had deleted its file stayed in doubt, because the base cannot tell that from a deletion by another program. A tester, a model, then showed that
+a clean shutdown suffices (entry 1 of its report on hooks, `shutdown_discards_successful_hook`), in 6 of 15 restarts. The hook ran on while the watchdog listed the processes, and
+`exec.Cmd.Wait` turned its status 0 into the error of the context. Status 0 now always counts (`TestProgramThatSucceedsAfterItsCancellationHasSucceeded`).
+
+| Option for a run without a result | Outcome |
+| --- | --- |
+| Record the start, and take an absent file for uploaded | Rejected. `gzip FILE && upload FILE.gz` deletes first, and the station would free its copy. |
+| A second link | Rejected. `gzip` and other programs refuse a file with two links. |
+| A receipt that the hook writes | Rejected. It helps only the packaged hook. |
+| **A copy, with which the run is repeated** | Chosen. The result is then a real one. |
+
+The base copies a file until a run has left its file in place, and always once a run has removed one. This costs a deleting hook one more write of each file and three fsyncs. It skips the
+copy after a failed run, or the retries of a long outage would write gigabytes each minute. `TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy` fails without the fix.
+
+An interrupted run stays in doubt if it had no copy, or if it has left a stub. The station then keeps its copy, and `recover` offers a resend.

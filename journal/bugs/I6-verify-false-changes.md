@@ -6,8 +6,15 @@
 - **Fix:** After a failure it reads the entry again and repeats the check, so a damaged file is read twice. A change of type means `missing`.
 - **Tests:** `TestMovedFileIsMissingAfterItsPathChangesType`, `test/cases/history/verify_races_with_new_version.py`.
 
-## Open: files that a hook of release 0.2.0 has moved
+## Files that a hook of release 0.2.0 has moved
 
-`recover` offers to fetch them again unless it gets `--ignore-missing` (`test/cases/upgrade/recover_reports_files_uploaded_before_upgrade_lost.py`). That release keeps one set, which has both the files
+`recover` called them lost and offered to fetch them again, unless it got `--ignore-missing` (`test/cases/upgrade/recover_reports_files_uploaded_before_upgrade_lost.py`). That release keeps one set, which has both the files
 whose hook has succeeded and all that were delivered before a hook was configured. A missing file of the second kind is really lost, and the store cannot tell the two apart. Calling the whole set
-uploaded would make `recover` print `done` after a real loss, so I left the false alarm.
+uploaded would make `recover` print `done` after a real loss, so the false alarm was left at first.
+
+The base now narrows that set once, at its first start after the upgrade, to the files that are already absent, and only if the earlier release had a hook. It keeps the result on the output disk alone and ignores it
+after a restore, so a lost disk makes those files lost again. `recover` counts them, says that their upload is not recorded, and proposes no second delivery. `verify` still lists them as missing. This costs one
+scan of the history in the background (`TestOnlyAFileThatLeftUnderAnEarlierReleasesHookMayBeUploaded`).
+
+A file that predated the hook and was deleted before the upgrade is in that count too, and no longer keeps `recover` from printing `done`. The false alarm remains at a base that release 0.3.0 has already
+converted, or that is stopped during the scan.

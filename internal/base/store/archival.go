@@ -28,7 +28,7 @@ type archivalProgress struct {
 }
 
 // openSets exempts the files for which the hook will not run again, unless the base has recorded its results.
-func (a *archivalProgress) openSets(s *Store, notified custody.IDSet) error {
+func (a *archivalProgress) openSets(s *Store, notified custody.IDSet, hadHook bool) error {
 	a.store = s
 	exemptFile := s.newIDSetFile(exemptFileName)
 	hasResults, err := existsAny(s.fs, exemptFile.paths...)
@@ -41,6 +41,9 @@ func (a *archivalProgress) openSets(s *Store, notified custody.IDSet) error {
 	if !hasResults {
 		a.exempt = a.exempt.Union(notified.Subtract(a.archived))
 		err = exemptFile.repairReplicas(a.exempt)
+		if exempt := a.exempt; hadHook {
+			s.workers.Go(func() { s.recordMovedBeforeUpgrade(exempt) })
+		}
 	}
 	a.reportSets()
 	a.shareUploaded(notified)

@@ -27,6 +27,8 @@ type delivery struct {
 	sourcePath string
 	entry      history.Entry
 	decision   placement.Decision
+	// isForHook is [Store.isResendForHook]. needsUploadCopy reports that the file to adopt has left the output tree.
+	isForHook, needsUploadCopy bool
 	// superseded is the earlier version that occupies the destination, if any.
 	superseded    *history.Entry
 	obstacles     obstacles
@@ -40,6 +42,7 @@ func (d *delivery) setDecision(decision placement.Decision) {
 	d.decision = decision
 	d.entry.Outcome = decision.GetOutcome()
 	d.superseded = nil
+	d.needsUploadCopy = false
 	d.obstacles = obstacles{}
 }
 
@@ -144,7 +147,9 @@ func (d *delivery) countAttempt() bool {
 // the intents and all ancestors of the destinations are durable.
 func (s *Store) publishBatch(batch []*delivery) {
 	for _, d := range batch {
-		if d.err == nil && d.decision == placement.AdoptOccupant {
+		if d.err == nil && d.needsUploadCopy {
+			d.err = s.saveUploadCopy(&d.entry, d.sourcePath)
+		} else if d.err == nil && d.decision == placement.AdoptOccupant {
 			d.err = s.syncOccupant(&d.entry)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 // loadLocations reads which files are no longer where their history entries put them.
 func (s *Store) loadLocations() error {
 	return errors.Join(s.displaced.openFile(s.newIDSetFile(displacedFileName)), s.pruned.openFile(s.newIDSetFile(prunedFileName)),
-		s.prunedAbsent.openFile(s.newIDSetFile(prunedAbsentFileName)), s.redundant.openFile(s.newIDSetFile(redundantFileName)))
+		s.prunedAbsent.openFile(s.newIDSetFile(prunedAbsentFileName)), s.redundant.openFile(s.newIDSetFile(redundantFileName)),
+		s.stubbed.openFile(s.newIDSetFile(stubbedFileName)), s.loadMovedBeforeUpgrade())
 }
 
 // HasFile reports whether the base wrote a file for entry and has not pruned it.
@@ -23,7 +24,7 @@ func (s *Store) HasFile(entry *history.Entry) bool {
 
 func (s *Store) isAbsent(path string) bool {
 	_, err := s.fs.Lstat(path)
-	return errors.Is(err, fs.ErrNotExist)
+	return errors.Is(err, fs.ErrNotExist) || isNameConflict(err)
 }
 
 func (s *Store) getCurrentPath(entry *history.Entry) treePath {

@@ -63,7 +63,7 @@ func (s *Store) hasCopy(entry *history.Entry) (bool, error) {
 	copies, err := s.history.ListCopies(entry.ContentKey())
 	for _, other := range copies {
 		isIntact, _ := s.hasContent(s.LocateFile(other), other, false) // An unreadable file is of no use.
-		if isIntact || s.isUploading(other.ID) {
+		if isIntact || s.isUploading(other.ID) || s.hasUploadCopy(other.ID) {
 			return true, nil
 		}
 	}

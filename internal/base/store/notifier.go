@@ -78,6 +78,7 @@ type notifier struct {
 	unattempted custody.IDSet
 	retries     retryQueue
 	rescan      rescanState
+	copies      uploadCopyState
 	monitor     vfs.ChangeMonitor
 	// changedDuringRun are the files that were changed and read during a run, and had their content again afterwards.
 	changedDuringRun custody.IDSet
@@ -126,7 +127,7 @@ func (s *Store) startNotifier() error {
 		return err
 	}
 	n.provisional = *n.savedProvisional.Load()
-	if err := n.archival.openSets(s, notified); err != nil {
+	if err := errors.Join(n.archival.openSets(s, notified, exists), n.loadUploadCopies()); err != nil {
 		return err
 	}
 	s.workers.Go(func() { n.run(s.lifetime) })
@@ -155,7 +156,7 @@ func (n *notifier) run(ctx context.Context) {
 	saveBackoff := concurrency.Backoff{Min: minNotificationRetry, Max: maxNotificationRetry}
 	for {
 		err := cmp.Or(n.notifyPending(ctx), n.saveProgress())
-		if ctx.Err() != nil {
+		if n.removeObsoleteCopies(); ctx.Err() != nil {
 			return
 		}
 		n.updateStatus(err)
@@ -207,6 +208,7 @@ func (n *notifier) selectNextFile() (id manifest.FileID, exists bool) {
 // notifyPending returns when no file is due.
 func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 	for savedAt := time.Now(); ctx.Err() == nil; {
+		n.removeObsoleteCopies()
 		n.rescanSkipped()
 		id, exists := n.selectNextFile()
 		if !exists {
@@ -230,6 +232,7 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 		}
 		n.isSaved = false
 		n.retries.recordSuccess(id)
+		n.releaseUploadCopy(id)
 		if n.hasUnsavedRemoval || time.Since(savedAt) >= saveInterval {
 			lastErr, savedAt = cmp.Or(n.saveProgress(), lastErr), time.Now()
 		}
@@ -246,11 +249,14 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 			return n.archival.recordResult(entry, wasUploaded)
 		}
 		location, isIntact, err := s.findDelivered(entry)
-		var stamp vfs.Stamp
+		source, stamp := location.String(), vfs.Stamp{}
 		if err == nil && isIntact {
-			n.monitor.StartWatch(s.fs, location.String())
+			source, err = s.selectUploadSource(entry, source)
+		}
+		if err == nil && isIntact {
+			n.monitor.StartWatch(s.fs, source)
 			defer n.monitor.StopWatch()
-			stamp, isIntact, err = s.verifyUpload(entry, location.String(), vfs.Stamp{})
+			stamp, isIntact, err = s.verifyUpload(entry, source, vfs.Stamp{})
 		}
 		if err != nil {
 			return err
@@ -259,21 +265,18 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 			s.options.Logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
 			return n.archival.recordResult(entry, wasUploaded)
 		}
-		notification := Notification{Entry: entry, Destination: location.String(), IsMissing: stamp == vfs.Stamp{}}
+		notification := Notification{Entry: entry, Destination: source, IsMissing: stamp == vfs.Stamp{}}
 		notification.IsCurrent, isUnconfirmed, err = s.checkCurrent(entry, location)
 		if err != nil {
 			return err
 		} else if !notification.IsCurrent && n.provisional.Contains(id) && (wasUploaded || notification.IsMissing) {
 			return n.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
 		}
-		if err := n.runHook(ctx, notification); err != nil {
+		if err := n.uploadFile(ctx, notification, location.String(), stamp); err != nil {
 			return err
 		}
 		if notification.IsMissing {
 			return n.archival.recordResult(entry, false)
-		}
-		if err := n.checkUploadedContent(notification, stamp); err != nil {
-			return fmt.Errorf("verify the file after the hook: %w", err)
 		}
 		if isUnconfirmed {
 			return n.archival.uploadedUnconfirmed.addIDs(custody.NewIDSet(id))
@@ -281,6 +284,20 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		return n.archival.recordResult(entry, true)
 	})
 	return isUnconfirmed, err
+}
+
+// uploadFile runs the hook and checks what it has read. file.Destination is location or an upload copy.
+func (n *notifier) uploadFile(ctx context.Context, file Notification, location string, verifiedStamp vfs.Stamp) (err error) {
+	n.prepareUploadCopy(file)
+	defer func() { n.reviewUploadCopy(file, location, err) }()
+	if err := n.runHook(ctx, file); err != nil || file.IsMissing {
+		return err
+	}
+	if err := n.checkUploadedContent(file, verifiedStamp); err != nil {
+		return fmt.Errorf("verify the file after the hook: %w", err)
+	}
+	n.hasUnsavedRemoval = n.hasUnsavedRemoval || file.Destination != location
+	return nil
 }
 
 // runHook saves the earlier results during a long run, since another program may take their files before a crash.
@@ -324,6 +341,9 @@ func (n *notifier) checkUploadedContent(file Notification, verifiedStamp vfs.Sta
 		}
 	}
 	n.hasUnsavedRemoval = n.hasUnsavedRemoval || !isPresent
+	if !isIntact {
+		n.store.recordStub(file.ID)
+	}
 	return nil
 }
 

@@ -24,7 +24,7 @@ func (p *planner) inspectOccupant(in *placement.Input) (occupant placement.Occup
 	occupiedPath, info, err := p.findOccupiedPath(in.Candidate)
 	switch {
 	case err != nil:
-	case occupiedPath == in.Candidate.Path && info.Mode().IsRegular():
+	case occupiedPath == in.Candidate.Path && info.Mode().IsRegular() && !p.store.hasStubAtPath(in.Latest):
 		occupant, err = p.store.identifyFile(in, info)
 	default:
 		occupant = placement.RecordedTree
@@ -132,12 +132,14 @@ func (s *Store) findObstacles(found *obstacles, candidate *history.Entry, statio
 		}
 		found.directories = append(found.directories, location)
 		return err
+	}
+	entry, err := s.history.GetLatest(history.PathKey{Station: candidate.ID.Station, Path: stationPath})
+	isRecorded := s.hasStubAtPath(entry)
+	switch {
+	case isRecorded:
 	case !info.Mode().IsRegular():
 		return fs.ErrExist
-	}
-	var isRecorded bool
-	entry, err := s.history.GetLatest(history.PathKey{Station: candidate.ID.Station, Path: stationPath})
-	if entry != nil {
+	case entry != nil:
 		isRecorded, err = s.hasContent(location, entry, s.options.Restore.WasRestored())
 	}
 	if isRecorded {

@@ -110,6 +110,8 @@ func (p *planner) planContent(d *delivery) error {
 	}
 	in.IsRequested = placement.IsRequested(in, d.file.secret.Again, *p.store.resends.requested.Load(), *p.store.resends.confirming.Load())
 	in.IsOldResend = isOldResend
+	d.isForHook = len(in.Copies) == 0 && p.store.isResendForHook(&d.entry)
+	in.IsRequested = in.IsRequested && !d.isForHook
 	err = p.planDelivery(d, in)
 	if in.IsOldResend && d.decision == placement.DropDuplicate {
 		d.entry.Version = 0 // see [history.Entry.IsOldDuplicate]
@@ -159,6 +161,11 @@ func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 		d.entry.Version = max(d.entry.Version, in.Latest.Version+1) // the history orders by number alone
 	}
 	if d.decision != placement.TakePath {
+		return nil
+	}
+	if d.isForHook && in.Occupant == placement.Vacant { // An uplink has moved the file since the base found it.
+		d.setDecision(placement.AdoptOccupant)
+		d.needsUploadCopy = true
 		return nil
 	}
 	switch in.Occupant {

@@ -25,7 +25,7 @@ func (s *Store) recoverState() error {
 	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
 		return err
 	}
-	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadResendRequests()); err != nil {
+	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadResendRequests(), s.loadUnrecordedState()); err != nil {
 		return err
 	}
 	if err := errors.Join(s.chains.loadChains(), s.loadUnconfirmed()); err != nil {

@@ -108,15 +108,18 @@ type Store struct {
 	deliveryRequests     concurrency.Signal // wakes the deliverer
 	deliveryEvents       concurrency.Signal // wakes the notifier
 
-	maintenance  maintenanceState
-	space        diskSpace
-	writeErr     atomic.Pointer[error] // of a run, for the next Commit to return
-	displaced    durableIDSet
-	pruned       durableIDSet
-	prunedAbsent durableIDSet // versions that were absent during a pruning
-	redundant    durableIDSet // files that a newer one contained before their hook had run
-	unconfirmed  unconfirmedState
-	resends      resendRequests
+	maintenance        maintenanceState
+	space              diskSpace
+	writeErr           atomic.Pointer[error] // of a run, for the next Commit to return
+	displaced          durableIDSet
+	pruned             durableIDSet
+	prunedAbsent       durableIDSet // versions that were absent during a pruning
+	redundant          durableIDSet // files that a newer one contained before their hook had run
+	stubbed            durableIDSet // files that the hook has replaced with a stub or a link
+	movedBeforeUpgrade durableIDSet // see [Store.MayBeUploadedByEarlierRelease]
+	unrecorded         unrecordedState
+	unconfirmed        unconfirmedState
+	resends            resendRequests
 
 	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 
@@ -143,6 +146,7 @@ type Store struct {
 	incomingBytes   int64         // of the pieces that have a writer
 	notified        custody.IDSet // a copy of the notifier's
 	uploaded        custody.IDSet // the files that the hook has taken, including those not yet reported as archived
+	uploadCopies    custody.IDSet // the files that have an upload copy
 	conflictCount   int
 	unnotifiedCount int
 	notifyErr       error

@@ -3,10 +3,8 @@ package store
 import (
 	"cmp"
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -140,18 +138,7 @@ func (s *Store) linkUnconfirmed(entry *history.Entry, sourcePath string, directo
 	if err := vfs.RemoveIfExists(s.fs, linkPath); err != nil || s.fs.Link(sourcePath, linkPath) == nil {
 		return err
 	}
-	source, err := s.fs.OpenFile(sourcePath, os.O_RDONLY, 0)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	return vfs.FillFileAtomic(s.fs, linkPath, s.options.FileMode, func(file vfs.File) error {
-		temporaryPath := linkPath + vfs.TemporarySuffix
-		return errors.Join(
-			manifest.CopyExtent(io.NewOffsetWriter(file, 0), source, manifest.Extent{End: entry.SizeBytes}),
-			ignoreUnsupportedMode(s.fs.Chmod(temporaryPath, s.options.FileMode)),
-			s.fs.Chtimes(temporaryPath, entry.ModTime))
-	})
+	return s.copyContent(entry, sourcePath, linkPath)
 }
 
 func (s *Store) hasUnconfirmedLink(entry *history.Entry) bool {

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+)
+
+func TestOnlyAFileThatLeftUnderAnEarlierReleasesHookMayBeUploaded(t *testing.T) {
+	for _, hadHook := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			x, moved, deleted := newMemoryFixture(t), newSource(1, "moved", 10), newSource(2, "deleted", 10)
+			x.sendFiles(moved, deleted)
+			requireSuccess(t, x.fs.Remove("/"+moved.outputName()))
+			if hadHook {
+				requireSuccess(t, x.store.newIDSetFile(notifiedFileName).saveIDs(collectIDs(moved, deleted)))
+			}
+			hook := setHook(func(Notification) error { return nil })
+			x.restartStore(hook)
+			synctest.Wait()
+			requireSuccess(t, x.fs.Remove("/"+deleted.outputName()))
+			x.restartStore(hook)
+			synctest.Wait()
+			for f, expected := range map[*sourceFile]bool{moved: hadHook, deleted: false} {
+				if actual := x.store.MayBeUploadedByEarlierRelease(f.ID); actual != expected {
+					t.Errorf("hadHook=%t: the result for %q is %t, expected %t", hadHook, f.Path, actual, expected)
+				}
+			}
+			if x.restartStore(hook, setTakeover(false)); x.store.MayBeUploadedByEarlierRelease(moved.ID) {
+				t.Error("a restored base presumes an upload")
+			}
+		})
+	}
+}
