@@ -291,6 +291,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
 | [abandoned-inquiry-expired](bugs/abandoned-inquiry-expired.md) | A restart turned abandoned inquiries into expired files |
 | [acks-lag-alert-without-news](bugs/acks-lag-alert-without-news.md) | `CourierAcksLag` could not fire before the first ack |
+| [append-only-repeat](bugs/append-only-repeat.md) | An append-only remote never accepted a repeated run |
 | [backup-incomplete-history](bugs/backup-incomplete-history.md) | A backup lacked the history that an external delivery log had |
 | [backup-modes](bugs/backup-modes.md) | A restore left the key public, or the delivered files unreadable |
 | [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
@@ -331,5 +332,6 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
+| [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
 | [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |

@@ -136,11 +136,13 @@ func (r *recovery) requestResend(ctx context.Context, absent []absentFile) error
 
 // verifyFiles returns the results, by ID, of the delivered files that are not intact.
 func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult, error) {
-	resultsByID, intactCount := map[string]api.VerifyResult{}, 0
+	resultsByID, intactCount, movedCount := map[string]api.VerifyResult{}, 0, 0
 	r.printLine("note", "verifying the delivered files; --since limits that")
 	err := api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
 		if file.Result == api.VerifyIntact {
 			intactCount++
+		} else if file.MayBeUploaded {
+			movedCount++
 		} else if file.IsSuperseded {
 			resultsByID[file.ID] = missingVersion
 		} else {
@@ -150,6 +152,10 @@ func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult
 	})
 	if err == nil {
 		r.printLine("found", "%s", display.FormatCount(intactCount, "intact file"))
+	}
+	if movedCount > 0 {
+		r.printLine("found", "%s had left the base before its upgrade, from a release that does not record which ones the delivery hook uploaded; "+
+			"compare the remote with 'courier checksums', and fetch any that it lacks with 'courier request resend'", display.FormatCount(movedCount, "file"))
 	}
 	return resultsByID, err
 }
