@@ -294,6 +294,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [append-only-repeat](bugs/append-only-repeat.md) | An append-only remote never accepted a repeated run |
 | [backup-incomplete-history](bugs/backup-incomplete-history.md) | A backup lacked the history that an external delivery log had |
 | [backup-modes](bugs/backup-modes.md) | A restore left the key public, or the delivered files unreadable |
+| [catalogue-starves-payload](bugs/catalogue-starves-payload.md) | The catalogue filled every short contact |
 | [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
 | [checksums-unknown-station](bugs/checksums-unknown-station.md) | `checksums --station` with a wrong name printed nothing and succeeded |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
@@ -305,12 +306,14 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
-| [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ends a contact on a very slow link (open) |
+| [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ended a contact on a very slow link |
+| [minimum-contact-timeout](bugs/minimum-contact-timeout.md) | The smallest contact timeout ended idle contacts |
 | [new-key-belongs-to-root](bugs/new-key-belongs-to-root.md) | `recover --approve new-key` left a key that the service could not read |
 | [new-store-erases-catalogue](bugs/new-store-erases-catalogue.md) | A station's new store erased the names of its lost files |
 | [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
+| [postponed-check-of-bad-sector](bugs/postponed-check-of-bad-sector.md) | Retries of a contact postponed the check of a bad sector |
 | [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [pushes-blocked-or-reordered](bugs/pushes-blocked-or-reordered.md) | Pushes that blocked a node, overtook others, or were wrongly `applied` |

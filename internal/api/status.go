@@ -131,6 +131,8 @@ type Contact struct {
 	// Drained reports that every received byte has been processed, including
 	// the commits, deliveries and replies that it has started.
 	Drained bool `json:"drained"`
+	// AwaitsReservation reports an idle link whose peer has offered pieces that another contact has reserved.
+	AwaitsReservation bool `json:"awaits_reservation,omitempty"`
 	// SentBytes and ReceivedBytes count all bytes of the contact protocol.
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`

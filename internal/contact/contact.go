@@ -112,11 +112,13 @@ type Contact struct {
 	sender      sender
 	receiver    receiver
 	pushSender  pushSender
+	catalogues  catalogueQueue
 	backoff     writeBackoff
 
 	nodeChanged     <-chan struct{}
 	peerKnewNode    bool // before this contact
 	isNodeFlushed   bool
+	hasConflict     bool // the result of [scheduler.Contact.HasConflict] at updatedAt
 	needsUpdate     bool
 	updatedAt       time.Time
 	conflictsAgedAt time.Time
@@ -265,6 +267,7 @@ func (c *Contact) advanceProtocol() {
 	if c.needsUpdate && c.plan != nil {
 		c.updatePeer()
 	}
+	c.sendRecords(nil, c.takeDueCatalogues(), false)
 	if c.isCommitDue() {
 		c.startCommit()
 	}
@@ -304,6 +307,7 @@ func (c *Contact) updatePeer() {
 		c.replanIfUrgent(s)
 		c.inviteDeferredOffers()
 		needsCapacity = c.plan.TakeRetry() || isFirst
+		c.hasConflict = c.plan.HasConflict()
 		c.nodeChanged, c.isNodeFlushed = s.Changed(), s.IsFlushed()
 	})
 	c.needsUpdate, c.updatedAt = false, time.Now()
@@ -312,6 +316,9 @@ func (c *Contact) updatePeer() {
 		c.reportStoreResult(nil)
 	}
 
+	if other = c.queueCatalogues(other); isFirst {
+		other = append(c.takeDueCatalogues(), other...)
+	}
 	c.sendRecords(urgent, other, isFirst)
 	c.confirmCommitted()
 	if c.receiver.sink != nil && needsCapacity {

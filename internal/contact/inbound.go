@@ -24,10 +24,24 @@ type inbound struct {
 // readTimeoutSetter is a [Conn] that can apply a timeout to each read below its encryption.
 type readTimeoutSetter interface{ SetReadTimeout(time.Duration) }
 
+// repairPacketCounter is a [Conn] that counts the packets that arrived out of order or twice while a read waited.
+type repairPacketCounter interface{ CountRepairPackets() int64 }
+
+// getReadTimeout allows for a peer with a longer timeout, and therefore a longer heartbeat interval.
+func (in *inbound) getReadTimeout() time.Duration { return max(in.timeout, 2*maxHeartbeatInterval) }
+
+// countRepairPackets returns 0 if the connection does not count them.
+func (in *inbound) countRepairPackets() int64 {
+	if conn, ok := in.conn.(repairPacketCounter); ok {
+		return conn.CountRepairPackets()
+	}
+	return 0
+}
+
 // run calls handleMessage, which must not retain a message's bytes, until ctx ends or an error occurs.
 func (in *inbound) run(ctx context.Context, handleMessage func(message) error) error {
 	if conn, ok := in.conn.(readTimeoutSetter); ok {
-		conn.SetReadTimeout(in.timeout)
+		conn.SetReadTimeout(in.getReadTimeout())
 	}
 	for reader := bufio.NewReader(in); ctx.Err() == nil; {
 		m, err := in.receiveMessage(reader)
@@ -73,7 +87,7 @@ func (in *inbound) Read(buffer []byte) (int, error) { return in.readWithTimeout(
 
 // readWithTimeout calls read, which fails after the timeout passes in silence.
 func (in *inbound) readWithTimeout(read func([]byte) (int, error), buffer []byte) (int, error) {
-	if err := in.conn.SetReadDeadline(time.Now().Add(in.timeout)); err != nil {
+	if err := in.conn.SetReadDeadline(time.Now().Add(in.getReadTimeout())); err != nil {
 		return 0, err
 	}
 	in.isWaiting.Store(true)

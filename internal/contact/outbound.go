@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// maxHeartbeatInterval is the same in every release.
+	maxHeartbeatInterval = time.Second
 	// writeBytes is the size of a write.
 	writeBytes = 64 << 10
 	// writeStallFactor is the multiple of the timeout within which a write must progress. On a slow
@@ -95,7 +97,7 @@ func (out *outbound) takeMessages() []message {
 
 // run writes the queued messages until ctx ends or any write fails.
 func (out *outbound) run(ctx context.Context) error {
-	heartbeatInterval := min(out.timeout/4, time.Second)
+	heartbeatInterval := min(out.timeout/4, maxHeartbeatInterval)
 	for heartbeat := time.NewTimer(heartbeatInterval); ; heartbeat.Reset(heartbeatInterval) {
 		select {
 		case <-ctx.Done():

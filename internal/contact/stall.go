@@ -35,13 +35,13 @@ func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64
 }
 
 func (c *Contact) checkProgress(now time.Time) error {
-	usefulBytes := c.inbound.countUsefulBytes()
+	progress := c.inbound.countUsefulBytes() + c.inbound.countRepairPackets()
 	// While the reader is busy with this node's disk, the peer is not at fault.
-	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload() && !c.payload.isWriting.Load(), usefulBytes)
+	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload() && !c.payload.isWriting.Load(), progress)
 	if stall > payloadStallFactor*c.options.Timeout {
 		return fmt.Errorf("%w: no payload for %s", ErrStalled, stall.Round(time.Second))
 	}
-	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, usefulBytes+c.streamer.sentBytes.Load())
+	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, progress+c.streamer.sentBytes.Load())
 	if stall > confirmStallFactor*c.options.Timeout {
 		return fmt.Errorf("%w: no confirmation for %s", ErrStalled, stall.Round(time.Second))
 	}

@@ -9,6 +9,8 @@ type Status struct {
 	IsDone bool
 	// IsDrained reports that everything read from the connection has been processed, and no commit is running.
 	IsDrained bool
+	// AwaitsReservation reports that this side is idle, except that another contact has reserved pieces that the peer offered.
+	AwaitsReservation bool
 	// SentBytes and ReceivedBytes count all frames; the payload counts include only blocks.
 	SentBytes, SentPayloadBytes         int64
 	ReceivedBytes, ReceivedPayloadBytes int64
@@ -19,6 +21,7 @@ type Status struct {
 // snapshot is the protocol state after the latest event.
 type snapshot struct {
 	isDone, isDrained bool
+	awaitsReservation bool
 	eventCount        uint64
 	nodeChanged       <-chan struct{}
 }
@@ -33,7 +36,7 @@ func (c *Contact) GetStatus() Status {
 		select {
 		case <-last.nodeChanged:
 		default:
-			status.IsDone = last.isDone
+			status.IsDone, status.AwaitsReservation = last.isDone, last.awaitsReservation
 			status.IsDrained = last.isDrained && c.inbound.isWaiting.Load() && c.inbound.eventCount.Load() == last.eventCount
 		}
 	}
@@ -51,6 +54,8 @@ func (c *Contact) publishStatus() {
 		c.preparingSince = time.Time{}
 	}
 	isIdle = isIdle && !c.awaitsPreparedFiles()
+	awaitsReservation := isIdle && c.hasConflict
+	isIdle = isIdle && !awaitsReservation
 	if isIdle && c.sentIdle != counts {
 		c.sentIdle = counts
 		c.outbound.queueControl(counts)
@@ -62,7 +67,7 @@ func (c *Contact) publishStatus() {
 	if isDone && c.peerKnewNode {
 		c.node.MarkCaughtUp()
 	}
-	c.snapshot.Store(&snapshot{isDone, isDrained, c.handledEventCount, c.nodeChanged})
+	c.snapshot.Store(&snapshot{isDone, isDrained, awaitsReservation, c.handledEventCount, c.nodeChanged})
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()
 	}

@@ -56,7 +56,7 @@ func (c *openContact) describe() api.Contact {
 	status := c.GetStatus()
 	return api.Contact{
 		Peer: c.link.Peer.Name, PeerRole: c.link.Peer.Role.String(), StartedAt: c.startedAt,
-		Done: status.IsDone, Drained: status.IsDrained && !hasUnreadBytes,
+		Done: status.IsDone, Drained: status.IsDrained && !hasUnreadBytes, AwaitsReservation: status.AwaitsReservation,
 		SentBytes: status.SentBytes, ReceivedBytes: status.ReceivedBytes,
 		Traffic: api.Traffic{
 			SentPayloadBytes:     status.SentPayloadBytes,

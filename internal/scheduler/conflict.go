@@ -25,6 +25,16 @@ func (c *Contact) AgeConflicts() {
 	}
 }
 
+// HasConflict reports whether an offer of the peer waits for the reservation of another contact, which may yet fail.
+func (c *Contact) HasConflict() bool {
+	for id := range c.conflictAges {
+		if !c.scheduler.settled.Contains(id) && !c.getConflictingIndexes(id).IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
 // getConflictingIndexes returns the reservations of other contacts that c has to respect.
 func (c *Contact) getConflictingIndexes(id manifest.FileID) (indexes piece.IndexSet) {
 	for _, other := range c.scheduler.contacts {

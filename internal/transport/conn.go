@@ -42,6 +42,9 @@ func (c *Conn) ReadRaw(buffer []byte) (int, error) { return c.monitor.Read(buffe
 // it does not depend on how long a whole TLS record takes on a slow link.
 func (c *Conn) SetReadTimeout(timeout time.Duration) { c.monitor.timeout = timeout }
 
+// CountRepairPackets returns how many packets have arrived out of order or twice while a read waited.
+func (c *Conn) CountRepairPackets() int64 { return c.monitor.repairPacketCount.Load() }
+
 const (
 	// progressCheckInterval is shorter than SilenceTimeout.
 	progressCheckInterval = 2 * time.Second
@@ -52,6 +55,13 @@ const (
 // processStart is the origin of the monotonic timestamps in [silenceMonitor].
 var processStart = time.Now()
 
+// tcpProgress has the kernel's counters that show a working link while no byte can be read.
+type tcpProgress struct {
+	// ackedBytes includes an estimate of those that the peer has acknowledged selectively or twice.
+	ackedBytes      uint64
+	dataPacketCount uint32
+}
+
 // silenceMonitor measures how long a Read has been waiting for the network. Time in which the
 // application does not read, for example during an fsync, is not silence.
 type silenceMonitor struct {
@@ -59,13 +69,18 @@ type silenceMonitor struct {
 	timeout    time.Duration // of each Read, or 0; set before the reading starts
 	ackedBytes uint64        // at the latest check
 	readStart  atomic.Int64  // nanoseconds since processStart; 0 while no Read is in progress
+
+	readProgress      func(net.Conn) tcpProgress
+	repairPacketCount atomic.Int64 // of packets between two checks of one Read
 }
 
 // Read takes the progress of this node's own payload as a sign of life too. On a slow link, the
 // acknowledgements of the peer's heartbeats queue behind that payload, and TCP holds further ones back.
+// Packets that arrive out of order or twice are one too: after a loss, the next readable packet queues behind them.
 func (m *silenceMonitor) Read(buffer []byte) (int, error) {
 	defer m.readStart.Store(0)
-	for start := time.Now(); ; {
+	var previous tcpProgress
+	for start, isFirstCheck := time.Now(), true; ; isFirstCheck = false {
 		m.readStart.Store(int64(start.Sub(processStart)))
 		if m.timeout == 0 {
 			return m.Conn.Read(buffer)
@@ -77,9 +92,14 @@ func (m *silenceMonitor) Read(buffer []byte) (int, error) {
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
-		previousBytes := m.ackedBytes
-		m.ackedBytes = countAckedBytes(m.Conn)
-		if m.ackedBytes >= previousBytes+minProgressBytes {
+		progress := m.readProgress(m.Conn)
+		hasProgressed := progress.ackedBytes >= m.ackedBytes+minProgressBytes
+		if addedCount := progress.dataPacketCount - previous.dataPacketCount; addedCount > 0 && !isFirstCheck {
+			m.repairPacketCount.Add(int64(addedCount))
+			hasProgressed = true
+		}
+		m.ackedBytes, previous = progress.ackedBytes, progress
+		if hasProgressed {
 			start = time.Now()
 		} else if time.Since(start) >= m.timeout {
 			return count, err

@@ -44,20 +44,20 @@ func allowAbsentAddress(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_FREEBIND, 1)
 }
 
-// countAckedBytes returns how many bytes the peer's TCP has acknowledged, or 0 if that is unknown.
-func countAckedBytes(conn net.Conn) (ackedBytes uint64) {
+// readTCPProgress returns 0 for a counter that is unknown.
+func readTCPProgress(conn net.Conn) (progress tcpProgress) {
 	tcp, isTCP := conn.(*net.TCPConn)
 	if !isTCP {
-		return 0
+		return progress
 	}
 	if socket, err := tcp.SyscallConn(); err == nil {
 		_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
 			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				ackedBytes = info.Bytes_acked
+				progress = tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in}
 			}
 		})
 	}
-	return ackedBytes
+	return progress
 }
 
 // HasUnreadBytes reports whether the kernel holds received bytes that no read has returned yet.

@@ -13,7 +13,7 @@ func selectBBR(int) error { return errors.ErrUnsupported }
 
 func allowAbsentAddress(int) error { return nil }
 
-func countAckedBytes(net.Conn) uint64 { return 0 }
+func readTCPProgress(net.Conn) tcpProgress { return tcpProgress{} }
 
 // HasUnreadBytes is known only on Linux.
 func (*Conn) HasUnreadBytes() bool { return false }

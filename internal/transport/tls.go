@@ -30,7 +30,7 @@ func listProtocols(versions []int) []string {
 // authenticatePeer runs the TLS handshake on socket, as the side that newTLSConn ([tls.Client] or
 // [tls.Server]) selects. It sets the handshake deadline, and closes socket on failure.
 func (t *Transport) authenticatePeer(ctx context.Context, socket *net.TCPConn, newTLSConn func(net.Conn, *tls.Config) *tls.Conn) (*Conn, error) {
-	conn := &Conn{TCP: socket, monitor: &silenceMonitor{Conn: socket}}
+	conn := &Conn{TCP: socket, monitor: &silenceMonitor{Conn: socket, readProgress: readTCPProgress}}
 	self := t.options.Identity
 	protocols := listProtocols(t.options.Versions)
 	var offeredProtocols []string

@@ -20,7 +20,11 @@ The peer does not wait during `pieces_unreadable`, because that lasts as long as
 
 **Cost.** A relay in contact compares its health report once a second.
 
-**Still open.** A relay that waits for another contact's reservation says `done` (row 27 of the list of known limits).
+**Another contact's reservation.** A relay whose offer was declined because a slower contact had reserved the same pieces said `done`, and its driver could leave with
+the only copy that would have arrived. The journal on misbehaving relays had recorded that, and kept it because the emulator's clock stands still until contacts are done.
+The receiver now withholds its idle message while such an offer waits, which also holds back released senders. The wait ends with the reservation, or after three timeouts
+with a transfer on both links. The status has `awaits_reservation`, from which the emulator knows that it may advance. A stop can take up to 30 s longer.
+`TestContactIsNotDoneBehindTheReservationOfAnother` shows it.
 
 **Tests.** `TestStationIsBlockedAtARelayWithAFailedDisk`, `TestContactIsNotDoneWhileThePeerRebuildsItsIndex`,
 `TestDiskSyncFailsAtABaseThatCannotDeliver`; test/cases/answers/disk_sync_done_at_blocked_base.py, disk_sync_done_during_index_rebuild.py and

@@ -90,7 +90,15 @@ func (c *connection) isDone(reports contactReports) bool {
 		contacts[1].Done && contacts[1].SentBytes == contacts[0].ReceivedBytes
 }
 
-// isSettled reports whether the connection can do no more in this slice: it is done, it has failed,
+// awaitsReservation reports whether the link is idle until another contact of one end has made progress.
+func (c *connection) awaitsReservation(reports contactReports) bool {
+	contacts := c.findContacts(reports)
+	return (contacts[0].AwaitsReservation || contacts[1].AwaitsReservation) &&
+		contacts[0].Drained && contacts[0].SentBytes == contacts[1].ReceivedBytes &&
+		contacts[1].Drained && contacts[1].SentBytes == contacts[0].ReceivedBytes
+}
+
+// isSettled reports whether the connection can do no more in this slice: it is idle, it has failed,
 // or its budget is spent and the receiver has processed what arrived.
 func (c *connection) isSettled(reports contactReports) bool {
 	isDialing, state := c.isDialing.Load(), c.link.GetState()
@@ -98,7 +106,7 @@ func (c *connection) isSettled(reports contactReports) bool {
 		return !isDialing
 	}
 	if state.Blocked == [2]bool{} {
-		return c.isDone(reports)
+		return c.isDone(reports) || c.awaitsReservation(reports)
 	}
 	for end, contact := range c.findContacts(reports) {
 		if contact.Peer != "" && (!contact.Drained || state.InTransit[1-end]) && !state.Blocked[end] {

@@ -22,7 +22,9 @@ const (
 )
 
 type suspect struct {
-	firstFailedAt, lastFailedAt time.Time
+	firstFailedAt time.Time
+	// lastCheckedAt ignores the reads of contacts, whose retries would postpone the next check.
+	lastCheckedAt time.Time
 	// isUnlisted is set while the piece is in the index but removed from the observer.
 	isUnlisted bool
 }
@@ -36,11 +38,10 @@ func (s *Store) CountSuspects() int {
 
 // addSuspect records a device error in a piece. The caller holds mutex.
 func (s *Store) addSuspect(id piece.ID) {
-	entry, isKnown := s.suspects[id]
-	if entry.lastFailedAt = time.Now(); !isKnown {
-		entry.firstFailedAt = entry.lastFailedAt
+	if _, isKnown := s.suspects[id]; !isKnown {
+		now := time.Now()
+		s.suspects[id] = suspect{firstFailedAt: now, lastCheckedAt: now}
 	}
-	s.suspects[id] = entry
 }
 
 // recheckSuspects reads suspects again, until one stays undecided. Those that are intact are cleared.
@@ -105,15 +106,19 @@ func (s *Store) withdrawReplacedSuspects(writers []*pieceWriter) {
 	}
 }
 
-// selectSuspect returns the suspect that has waited longest for its check, if that is due.
+// selectSuspect returns the suspect that has waited longest for its check, if that is due, and records the check.
 func (s *Store) selectSuspect() (due piece.ID, isFound bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	earliest := time.Now().Add(-suspectRetryInterval)
 	for id, entry := range s.suspects {
-		if !entry.lastFailedAt.After(earliest) {
-			due, earliest, isFound = id, entry.lastFailedAt, true
+		if !entry.lastCheckedAt.After(earliest) {
+			due, earliest, isFound = id, entry.lastCheckedAt, true
 		}
+	}
+	if entry := s.suspects[due]; isFound {
+		entry.lastCheckedAt = time.Now()
+		s.suspects[due] = entry
 	}
 	return due, isFound
 }

@@ -1,0 +1,66 @@
+package contact
+
+import (
+	"slices"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+)
+
+// catalogueCreditBytes is how far catalogues may run ahead of the payload. It takes 27 s at 9.6 kbit/s.
+const catalogueCreditBytes = 32 << 10
+
+// catalogueQueue paces the hints of stations about their own files. A station publishes all of them again
+// after each start, and they could otherwise fill every short contact.
+type catalogueQueue struct {
+	records   []*custody.Record
+	sentBytes int64
+}
+
+// hintIdentity is equal for a hint and the versions that replace it.
+type hintIdentity struct {
+	author  fleet.NodeID
+	kind    custody.Kind
+	subject custody.Chunk
+}
+
+func getHintIdentity(hint *custody.Record) hintIdentity {
+	return hintIdentity{hint.Author, hint.Body.Kind(), hint.Body.(custody.Hint).Subject()}
+}
+
+// queueCatalogues moves the catalogues among hints to the queue, and returns the other hints. The peer's
+// own catalogue is not delayed, because a station that has lost its store needs it back.
+func (c *Contact) queueCatalogues(hints []*custody.Record) (others []*custody.Record) {
+	var added []*custody.Record
+	isReplaced := map[hintIdentity]bool{}
+	for _, hint := range hints {
+		if identity := getHintIdentity(hint); identity.subject.Station == hint.Author && hint.Author != c.peer.ID {
+			added, isReplaced[identity] = append(added, hint), true
+		} else {
+			others = append(others, hint)
+		}
+	}
+	if q := &c.catalogues; len(added) > 0 {
+		q.records = slices.DeleteFunc(q.records, func(hint *custody.Record) bool { return isReplaced[getHintIdentity(hint)] })
+		q.records = append(q.records, added...)
+	}
+	return others
+}
+
+// takeDueCatalogues dequeues as many bytes as the contact has carried of payload, or all if this node has no payload to send.
+func (c *Contact) takeDueCatalogues() []*custody.Record {
+	q, s := &c.catalogues, &c.sender
+	mayHavePayload := s.source != nil && c.peer.Role != fleet.RoleStation && (!s.isInvited || len(s.offers) > 0 || s.next != nil)
+	maxBytes := catalogueCreditBytes + c.streamer.sentBytes.Load() + c.payload.byteCount.Load()
+	count := 0
+	for ; count < len(q.records); count++ {
+		totalBytes := q.sentBytes + int64(len(q.records[count].Encoded))
+		if mayHavePayload && totalBytes > maxBytes {
+			break
+		}
+		q.sentBytes = totalBytes
+	}
+	due := slices.Clone(q.records[:count])
+	q.records = slices.Delete(q.records, 0, count)
+	return due
+}

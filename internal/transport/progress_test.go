@@ -1,0 +1,39 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"os"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
+	const timeout, repairDuration = 10 * time.Second, 40 * time.Second
+	for name, test := range map[string]struct {
+		perSecond        tcpProgress
+		expectedDuration time.Duration
+	}{
+		"nothing arrives":                  {tcpProgress{}, timeout},
+		"only heartbeats are acknowledged": {tcpProgress{ackedBytes: 27}, timeout},
+		"payload is acknowledged":          {tcpProgress{ackedBytes: 1200}, repairDuration + timeout},
+		"packets arrive after a gap":       {tcpProgress{dataPacketCount: 1}, repairDuration + timeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				local, _ := net.Pipe()
+				defer local.Close()
+				start := time.Now()
+				monitor := &silenceMonitor{Conn: local, timeout: timeout, readProgress: func(net.Conn) tcpProgress {
+					seconds := min(time.Since(start), repairDuration) / time.Second
+					return tcpProgress{test.perSecond.ackedBytes * uint64(seconds), test.perSecond.dataPacketCount * uint32(seconds)}
+				}}
+				_, err := monitor.Read(make([]byte, 1))
+				if duration := time.Since(start); duration != test.expectedDuration || !errors.Is(err, os.ErrDeadlineExceeded) {
+					t.Errorf("Read returned %v after %s, expected a timeout after %s", err, duration, test.expectedDuration)
+				}
+			})
+		})
+	}
+}
