@@ -155,3 +155,20 @@ func (x restoreFleet) scanWatches() {
 		x.requireSuccess(err)
 	}
 }
+
+// A station of release 0.1.0 answers a request like "send --again", and after its upgrade repeats that answer.
+func TestRequestThatASecondSendHasAnsweredIsNotDeliveredAgain(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		x.deliverAndRemove()
+		x.slow.Visit(x.station)
+		x.changeRequests(api.RequestResend, "event")
+		_, err := x.station.AcceptFile(x.Context(), api.Source{SourcePath: "/event", Path: "event"}, api.SendOptions{Priority: "normal", Again: true}, func(int64) {})
+		x.requireSuccess(err)
+		x.fast.Visit(x.base, x.station, x.base, x.station)
+		x.expectOutput("event", "1")
+		x.base.RemoveTree(restoreOutputDirectory)
+		time.Sleep(3 * time.Second)
+		x.answerRequests()
+		x.expectOutput("event", "")
+	})
+}

@@ -15,8 +15,15 @@ import (
 func IsRequested(in Input, isAgain bool, requested, confirming custody.IDSet) bool {
 	return (isAgain || in.Candidate.IsResend()) && !slices.ContainsFunc(in.Copies, func(recorded *history.Entry) bool {
 		isConfirmation := in.Candidate.IsResend() && confirming.Contains(recorded.ID)
-		return !requested.Contains(recorded.ID) && (isConfirmation || in.Order.accountsFor(recorded, in.Candidate))
+		return !requested.Contains(recorded.ID) && (isConfirmation || in.Order.accountsFor(recorded, in.Candidate) || in.repeatsAnswer(recorded, requested))
 	})
+}
+
+// repeatsAnswer reports whether the candidate resends recorded, which was written after the last request for its version.
+// A station of release 0.1.0 does not mark its answer as a resend. A restored base may have lost a later request.
+func (in Input) repeatsAnswer(recorded *history.Entry, requested custody.IDSet) bool {
+	return !in.WasRestored && in.Candidate.ResendOf == recorded.ID && recorded.Outcome == history.Delivered && !recorded.IsResend() &&
+		slices.ContainsFunc(in.Copies, func(other *history.Entry) bool { return requested.Contains(other.ID) })
 }
 
 // accountsFor reports whether candidate can follow its copy recorded without an operator's request.
