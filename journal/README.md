@@ -284,6 +284,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [L3-config-check-numbers](bugs/L3-config-check-numbers.md) | L3: `config check` did not locate unquoted numbers |
 | [L7-documents-contradict-each-other](bugs/L7-documents-contradict-each-other.md) | L7: The documents contradict each other (L7) |
+| [L8-delivered-file-counted-as-expired](bugs/L8-delivered-file-counted-as-expired.md) | L8: `status` counted a delivered file as expired |
 | [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |
 | [L9-status-pages](bugs/L9-status-pages.md) | L9 and L10: the status pages understated what was missing |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
@@ -305,6 +306,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
+| [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ended a contact on a very slow link |
 | [minimum-contact-timeout](bugs/minimum-contact-timeout.md) | The smallest contact timeout ended idle contacts |
@@ -326,6 +328,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
+| [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [rollback-strands-shared-resend](bugs/rollback-strands-shared-resend.md) | A rollback to 0.3.0 stranded a resend that shares its copy |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
@@ -333,8 +336,10 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [send-file-and-directory](bugs/send-file-and-directory.md) | One `send` gave a file and a directory the same path |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
+| [slow-commit-drops-copy](bugs/slow-commit-drops-copy.md) | A slow commit cost a second copy |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
+| [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sent an urgent watched file as bulk |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
 | [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |

@@ -14,6 +14,6 @@ Both do carry the base's profile. A base that has had a hook now sets its vehicl
 
 Cost: 4 bytes of each short ack of such a base. The station's copies stay until a statement arrives or it needs their space. Both ends need this release.
 
-What remains: a contact that is cut between the first such ack and the profile or statement in the same gossip frees the copies of that ack.
+What remains: a relay of release 0.2.0 sends acks before profiles. If the station applies the first such acks before the profile has arrived, it frees their copies.
 
 Test: `TestStationHearsOfAnAddedHookWithoutItsStatement`.

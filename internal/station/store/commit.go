@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
@@ -90,7 +91,20 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.markCommitting(a)
 	return src, s.joinBatch(a.newPayload(src, encoded.Bytes()))
+}
+
+// markCommitting counts a in s.committingCount until its reservation ends.
+func (s *Station) markCommitting(a *acceptance) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.committingCount++
+	releaseReservation := a.releaseSpace
+	a.releaseSpace = sync.OnceFunc(func() {
+		s.committingCount--
+		releaseReservation()
+	})
 }
 
 // joinBatch returns once p is durable. The first member of a batch commits it, and others join for

@@ -148,18 +148,3 @@ func (s *Station) shouldDeferExpiry(replacement *source, news News) bool {
 func (s *Station) awaitsExpiry(src *source) bool {
 	return src.isGivenUp && !s.options.HasExpiry(src.ID)
 }
-
-// ListOvertakenDeferrals returns the files that were delivered while their expiry was deferred, until that is published.
-func (s *Station) ListOvertakenDeferrals() (ids []manifest.FileID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !s.deltas.awaitsExpiry {
-		return nil
-	}
-	for _, src := range s.deltas.sources {
-		if s.awaitsExpiry(src) && s.options.IsDelivered(src.getFileID()) {
-			ids = append(ids, src.getFileID())
-		}
-	}
-	return ids
-}

@@ -45,6 +45,8 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 const (
 	copyDropDelay = 250 * time.Millisecond
 	estimateDelay = 30 * time.Second
+	// commitDelay replaces copyDropDelay during a commit, whose bytes count twice: they are reserved and on the disk.
+	commitDelay = 5 * time.Second
 )
 
 // admitInput reserves the space of the input before it is encoded. That is its whole size if it fits beside the kept
@@ -86,6 +88,9 @@ func (s *Station) chooseAdmissionDelay(a *acceptance) time.Duration {
 		return 0
 	case requiredBytes <= s.countAvailableBytes(a.Priority, s.totals.pendingBytes) &&
 		spool.EstimateFileBytes(requiredBytes) <= s.spareDiskBytes.Load()+s.countReclaimableBytes():
+		if s.committingCount > 0 {
+			return commitDelay
+		}
 		return copyDropDelay
 	}
 	return estimateDelay

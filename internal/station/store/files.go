@@ -57,7 +57,7 @@ func (s *Station) openHistory() (err error) {
 		return err
 	}
 	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow), SkipsVersionLookup: true}, func(entry *history.Entry) error {
-		s.intake.addFile(entry.AcceptedAt, entry.GetPayloadBytes())
+		s.recordIntake(entry.AcceptedAt, entry.GetPayloadBytes(), entry.Priority)
 		return nil
 	})
 	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it

@@ -89,7 +89,7 @@ func (s *Station) addSource(src *source) {
 	case src.status == statusRetained || src.isPrefix():
 		src.status = statusRetained
 	case carrier == nil:
-		s.intake.addFile(src.AcceptedAt, src.SizeBytes)
+		s.recordIntake(src.AcceptedAt, src.SizeBytes, src.Priority)
 	case !src.isReplacement():
 		src.status = statusObsolete
 	case carrier.status == statusPending:
@@ -276,6 +276,9 @@ func (s *Station) settleSource(src *source) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if isRecorded {
+		s.noteUnpublishedExpiry(&entry)
+	}
 	switch current := s.sources.Get(src.ID); {
 	case current == nil:
 	case !current.isListed() || !isWithdrawn || isAbandoned:

@@ -148,10 +148,15 @@ type Station struct {
 	obsoleteIndexFiles int
 	isIndexDamaged     bool
 	intake             intakeMeter
-	waiters            waiterTable
-	deltas             deltaTable
-	copies             copyTable
-	legacyBasisPaths   map[manifest.FileID]string
+	lastBulkAt         fleet.Time // the latest acceptance of a bulk file
+	// committingCount counts the reservations of the small files that are read and not yet durable.
+	committingCount int
+	// unpublishedExpiries has the files that the history has as expired and the ledger did not.
+	unpublishedExpiries []manifest.FileID
+	waiters             waiterTable
+	deltas              deltaTable
+	copies              copyTable
+	legacyBasisPaths    map[manifest.FileID]string
 }
 
 var _ piece.Source = (*Station)(nil)

@@ -31,6 +31,8 @@ type Statistics struct {
 	DroppedCopyCount int
 	// AvailableBytes is the free quota without the urgent share.
 	AvailableBytes int64
+	// BytesUntilRefusal is AvailableBytes, or the lower share of bulk files if the last 7 days had any.
+	BytesUntilRefusal int64
 	// IntakeBytesPerDay is the mean rate of acceptance over the last 7 days.
 	IntakeBytesPerDay float64
 }
@@ -50,6 +52,10 @@ func (s *Station) GetStatistics() Statistics {
 	statistics.Pending = history.Total{FileCount: s.totals.fileCount, SizeBytes: s.totals.pendingBytes, SavedBytes: s.totals.savedBytes}
 	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics.AvailableBytes = usage.FreeBytes()
+	if s.lastBulkAt != 0 && now.Sub(s.lastBulkAt.UTC()).Abs() <= intakeWindow {
+		usage.QuotaBytes = min(usage.QuotaBytes, s.options.QuotaBytes-s.options.QuotaBytes/nonBulkShareDivisor-s.countRetainedBytes())
+	}
+	statistics.BytesUntilRefusal = usage.FreeBytes()
 	statistics.RetainedBytes = s.countRetainedBytes()
 	if s.hook.isRequired.Load() {
 		statistics.DroppedCopyCount = len(s.copies.dropped)
@@ -61,6 +67,14 @@ func (s *Station) GetStatistics() Statistics {
 	}
 	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
 	return statistics
+}
+
+// recordIntake requires s.mutex.
+func (s *Station) recordIntake(acceptedAt fleet.Time, sizeBytes int64, priority manifest.Priority) {
+	s.intake.addFile(acceptedAt, sizeBytes)
+	if priority == manifest.PriorityBulk && sizeBytes > 0 { // An inquiry has no payload.
+		s.lastBulkAt = max(s.lastBulkAt, acceptedAt)
+	}
 }
 
 // intakeMeter sums the accepted bytes of each hour.

@@ -1,0 +1,39 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// noteUnpublishedExpiry requires s.mutex.
+func (s *Station) noteUnpublishedExpiry(entry *history.Entry) {
+	if entry.Outcome == history.Expired && !s.options.HasExpiry(entry.ID) {
+		s.unpublishedExpiries = append(s.unpublishedExpiries, entry.ID)
+	}
+}
+
+// LoadUnpublishedExpiries makes [Station.ListOvertakenDeferrals] cover the earlier runs. It may read the whole history.
+func (s *Station) LoadUnpublishedExpiries(ctx context.Context) {
+	if s.history.GetTotal(history.Expired).FileCount == 0 {
+		return
+	}
+	_ = s.history.Scan(ctx, history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error { // Maintain reports damage.
+		if entry.Outcome == history.Expired {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.noteUnpublishedExpiry(entry)
+		}
+		return nil
+	})
+}
+
+// ListOvertakenDeferrals returns the files that were delivered while their expiry was deferred, until that is published.
+func (s *Station) ListOvertakenDeferrals() []manifest.FileID {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.unpublishedExpiries = slices.DeleteFunc(s.unpublishedExpiries, s.options.HasExpiry)
+	return slices.DeleteFunc(slices.Clone(s.unpublishedExpiries), func(id manifest.FileID) bool { return !s.options.IsDelivered(id) })
+}
