@@ -283,6 +283,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L10-empty-day](bugs/L10-empty-day.md) | L10: a day was called empty although its last file was delivered |
 | [L2-removal-timing](bugs/L2-removal-timing.md) | L2: Sources were removed too early, or never |
 | [L3-config-check-numbers](bugs/L3-config-check-numbers.md) | L3: `config check` did not locate unquoted numbers |
+| [L4-empty-short-ack](bugs/L4-empty-short-ack.md) | L4: another station's empty short ack was accepted |
 | [L7-documents-contradict-each-other](bugs/L7-documents-contradict-each-other.md) | L7: The documents contradict each other (L7) |
 | [L8-delivered-file-counted-as-expired](bugs/L8-delivered-file-counted-as-expired.md) | L8: `status` counted a delivered file as expired |
 | [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |

@@ -26,7 +26,11 @@ const (
 func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time, maxBytes int) ([]byte, error) {
 	profile := *l.self.profile
 	profile.Time = now
-	l.PublishProfile(Profile{Role: profile.Role, Time: now, Usage: profile.Usage})
+	short := Profile{Role: profile.Role, Time: now, Usage: profile.Usage}
+	if l.delivered.SelectStation(station).IsEmpty() { // No file ID names the recipient.
+		short.Stations = []fleet.NodeID{station}
+	}
+	l.PublishProfile(short)
 	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.hints[hintKey{kind: KindProfile}].Encoded)
 	l.Publish(&profile) // Relays still get the visits.
 

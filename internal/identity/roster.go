@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"courier/internal/fleet"
 	"courier/internal/storage/vfs"
@@ -44,6 +45,9 @@ func (f *Fleet) WriteRosters(nodeDirectories []string) error {
 
 // writeRoster follows no symbolic link in directory, which may belong to a less privileged user.
 func writeRoster(directory string, roster []byte) error {
+	if overwriteRoster(filepath.Join(directory, RosterFileName), roster) {
+		return nil
+	}
 	file, err := os.CreateTemp(directory, RosterFileName)
 	if err != nil {
 		return err
@@ -54,6 +58,21 @@ func writeRoster(directory string, roster []byte) error {
 		return err
 	}
 	return os.Rename(file.Name(), filepath.Join(directory, RosterFileName))
+}
+
+// overwriteRoster reports whether it has written roster to a regular file whose only name is path. A temporary file
+// would vanish under a concurrent backup. A reader verifies each certificate, and reads the file again when it changes.
+func overwriteRoster(path string, roster []byte) bool {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0o644)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink != 1 {
+		return false
+	}
+	_, err = file.Write(roster)
+	return err == nil && errors.Join(file.Truncate(int64(len(roster))), file.Chmod(0o644), file.Sync()) == nil
 }
 
 // RecordBaseDirectory notes where the base was enrolled, for [Fleet.WriteRosters].

@@ -22,10 +22,8 @@ func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
 		if err := archive.VerifyRecord(record, c.Node.Keyring); err != nil {
 			return 0, fmt.Errorf("the short ack is damaged, or %q has not heard of the base that signed it: %w", c.Identity.Name, err)
 		}
-		if ack, isAck := record.Body.(*custody.Ack); isAck && c.Identity.Role == fleet.RoleStation {
-			if stations := ack.Files.ListStations(); len(stations) > 0 && !slices.Contains(stations, c.Identity.ID) {
-				return 0, fmt.Errorf("the short ack is for the station %s, and this is %s", c.GetNodeName(stations[0]), c.Identity.Name)
-			}
+		if stations := listShortAckStations(record); c.Identity.Role == fleet.RoleStation && len(stations) > 0 && !slices.Contains(stations, c.Identity.ID) {
+			return 0, fmt.Errorf("the short ack is for the station %s, and this is %s", c.GetNodeName(stations[0]), c.Identity.Name)
 		}
 	}
 	for _, record := range records {
@@ -40,4 +38,15 @@ func (c *Core) importShortAck(_ context.Context, message []byte) (int, error) {
 		return 0, err
 	}
 	return int(c.Node.ListDelivered().Len() - previousCount), c.Node.Flush()
+}
+
+// listShortAckStations returns the stations that a record of a short ack names.
+func listShortAckStations(record *custody.Record) []fleet.NodeID {
+	switch body := record.Body.(type) {
+	case *custody.Ack:
+		return body.Files.ListStations()
+	case *custody.Profile:
+		return body.Stations
+	}
+	return nil
 }

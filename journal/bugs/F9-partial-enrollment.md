@@ -8,5 +8,9 @@ of each key file, since a name is registered before its key is written. A full d
 directory fills up instead, a repeat accepts the nodes that have their newest key and have never run, signs their pushes again,
 and enrolls the rest. It still fails if the last node is enrolled.
 
-The other half of F9, that `init node` writes a roster into the base's directory during a backup or restore, was not attempted.
-Test: `cli.TestNumberedEnrollmentCanBeRepeatedAfterADiskError`.
+The other half of F9 is that `init node` writes a roster into the base's directory during a backup or restore. Its temporary file could vanish under a
+`cp -a`, which then fails; this cause is inferred, not reproduced. The roster is now overwritten in place unless it is a link. A crash can tear it, which only
+delays the listing of a node until its first contact or the next enrollment. A restore still brings back the older roster, with the same effect, and an `rm -r`
+that coincides with the write can fail and must be repeated. No lock can order those programs, so the harness keeps its mutex.
+
+Tests: `cli.TestNumberedEnrollmentCanBeRepeatedAfterADiskError`, `identity.TestRosterUpdateChangesNoDirectoryEntry`.

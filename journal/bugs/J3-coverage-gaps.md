@@ -19,6 +19,9 @@ A waiting file is kept exactly while a directory above it is unreadable. The cov
 watcher's last finished scan. It counts every date of a waiting file that the file's entry lacks. The base adds the named files to the counts that it
 stores, and a report replaces the gaps only of the days that it covers.
 
+A file that grew while the station was off marked only its last day (J5). After a gap between scans, a file without a version now counts from its
+birth time, though not from before the directory was first watched. File systems without birth times, such as most shares, keep that fault.
+
 **Not chosen.** The state file already had every waiting file, so any that is gone at a start could have counted as missed. But an instrument that renames
 its temporary file during a reboot would then have made that day incomplete for good.
 
@@ -28,4 +31,5 @@ unknown until it ends. A refused file on FAT that is renamed between two mounts 
 **Left.** A refusal is saved by the next scan, so a kill within those 10 s and a purge before the restart hide it. A file that appears and vanishes
 while the station is off leaves nothing that could be noticed.
 
-**Tests.** `internal/role/coverage_gaps_test.go`, `TestFileThatWasNotAcceptedIsReportedWhenItIsGoneAfterARestart`, and the three cases.
+**Tests.** `internal/role/coverage_gaps_test.go`, `TestFileThatWasNotAcceptedIsReportedWhenItIsGoneAfterARestart`,
+`TestFileThatGrewDuringADowntimeCountsFromItsCreation`, and the three cases.

@@ -14,6 +14,9 @@ import (
 // archiveCopyTime is the time after a restore in which an operator may copy an archive back.
 const archiveCopyTime = 24 * time.Hour
 
+// minGrowthTime is how long before its last change a file counts on a day in any case.
+const minGrowthTime = time.Hour
+
 // observation is what a scan has found out about a regular file.
 type observation struct {
 	info        fs.FileInfo
@@ -23,6 +26,7 @@ type observation struct {
 	isAccepted  bool
 	sample      sample
 	change      change
+	createdAt   fleet.Time // 0 if it is unknown or was not needed
 }
 
 // scanFile updates the state of a regular file, and adds it to s.due if it needs work.
@@ -39,6 +43,9 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	var isSuperseded bool // The station restores the lost copy of such a version by itself.
 	o.latest, isSuperseded, err = s.getVersion(relativePath, o.fingerprint)
 	o.isAccepted = o.latest != nil && (o.latest.State != fleet.FileSourceLost || isSuperseded) && shortenDigest(o.latest.SHA256) == verified.digest
+	if s.followsGap && o.latest == nil && tracked.createdAt == 0 {
+		o.createdAt = s.getBirthTime(relativePath, info)
+	}
 	isKnown := tracked.fingerprint != 0
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
 		s.sampleCount++
@@ -177,6 +184,12 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 // updateAttributes requires w.mutex.
 func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
 	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.stamp.ModTime, o.stamp.Inode
+	if o.createdAt > 0 {
+		createdAt := max(o.createdAt, s.convertTime(0)) // The instrument's clock may have been unset.
+		if createdAt < min(fleet.ConvertTime(tracked.modTime.Add(-minGrowthTime)), s.convertTime(tracked.waitingSince)) {
+			tracked.createdAt = createdAt
+		}
+	}
 	isLikelyAccepted := o.latest != nil && o.latest.State != fleet.FileSourceLost && o.latest.MatchesAttributes(o.info)
 	tracked.unacceptedBytes, tracked.needsPrefixComparison = tracked.sizeBytes, false
 	if o.latest != nil {

@@ -31,7 +31,7 @@ type File struct {
 func (w *Watcher) describeFile(tracked *trackedFile) File {
 	return File{
 		Path: w.getDeliveredPath(tracked.relativePath), SizeBytes: tracked.sizeBytes, ModTime: tracked.modTime,
-		State: tracked.state, Reason: tracked.reason, UnacceptedSince: cmp.Or(tracked.latestAcceptedAt, w.convertTime(tracked.waitingSince)),
+		State: tracked.state, Reason: tracked.reason, UnacceptedSince: cmp.Or(tracked.latestAcceptedAt, tracked.createdAt, w.convertTime(tracked.waitingSince)),
 	}
 }
 

@@ -46,6 +46,8 @@ type scan struct {
 	// overwritten has the last state of each content that was replaced before its acceptance.
 	overwritten  []trackedFile
 	isIncomplete bool
+	// followsGap reports that the previous scan is missing, was incomplete, or began over maxScanTime earlier.
+	followsGap bool
 }
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
@@ -54,6 +56,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	w.mutex.Lock()
 	w.scanNumber++
 	w.scanStartedAt, w.scanWallTime = time.Now(), w.options.Clock.Now().Round(0)
+	s.followsGap = w.wasIncomplete || w.scanWallTime.Sub(w.scannedUntil) > maxScanTime
 	w.mutex.Unlock()
 	defer func() {
 		w.mutex.Lock()
@@ -76,7 +79,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	defer w.syncState()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.scannedUntil = w.scanWallTime
+	w.scannedUntil, w.wasIncomplete = w.scanWallTime, s.isIncomplete
 	s.observeClock()
 	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()

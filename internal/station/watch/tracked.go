@@ -132,6 +132,8 @@ type trackedFile struct {
 	sample           sample
 	lastScan         uint32
 	volumeID         uint64 // [directory.volumeID]
+	// createdAt is the birth time of a file without a version that may have grown between two distant scans, or 0.
+	createdAt fleet.Time
 	// savedRefusalMinute is the minute of modTime in the state file's refusal, or 0 if it has none.
 	savedRefusalMinute int64
 	// tornCount counts the consecutive copies after max_delay that an overwrite has spoiled.

@@ -105,6 +105,7 @@ type Watcher struct {
 	scanStartedAt time.Time // zero between scans
 	// scanWallTime is the wall time at which the last scan began, and scannedUntil that of the last one that ended.
 	scanWallTime, scannedUntil time.Time
+	wasIncomplete              bool // scan.isIncomplete of the last one that ended
 	scanRequest                concurrency.Signal
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
