@@ -170,15 +170,28 @@ func (s *Service) selectOrphanedParts(reported []manifest.FileID) []manifest.Fil
 }
 
 // listIncompleteParts returns the parts of an earlier store of which the whole fleet is known to have too few pieces.
-// While a file is lost, the query belongs to [Service.ListRecoverability], and the operator decides.
+// While a file is lost, only [Service.ListRecoverability] starts a query.
 func (s *Service) listIncompleteParts() []manifest.FileID {
-	if !s.review.needsPartQuery.Swap(false) {
+	if !s.review.needsPartQuery.Swap(false) || len(s.store.GetStatistics().UnreadableSpools) > 0 {
 		return nil
 	}
-	if len(s.listUnknownFiles())+len(s.store.ListLost())+len(s.store.GetStatistics().UnreadableSpools) > 0 {
+	versions, parts := s.listUnknownIDs()
+	if len(parts) > 0 && len(s.listUnknownFiles()) > len(versions) { // Only its replacement keeps such a version listed.
 		return nil
 	}
-	_, parts := s.listUnknownIDs()
-	incomplete, _ := s.queryPieces(custody.NewIDSet(parts...))
-	return slices.Collect(incomplete.All())
+	if len(versions)+len(s.store.ListLost()) == 0 {
+		s.queryPieces(custody.NewIDSet(parts...))
+	}
+	q := &s.publisher.pieceQuery
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	parts = slices.DeleteFunc(parts, func(id manifest.FileID) bool { return !q.incomplete.Contains(id) })
+	s.Node.WithState(func(state *node.State) {
+		for _, member := range s.listQueriedNodes(state) {
+			if !slices.Contains(q.counted, member.ID) { // It has entered service since the query.
+				parts = nil
+			}
+		}
+	})
+	return parts
 }

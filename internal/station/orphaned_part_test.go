@@ -107,3 +107,26 @@ func TestIncompleteIncrementOfALostStoreIsFreedOnceEveryNodeHasAnswered(t *testi
 		return relay.Monitor.GetStatus().UsedBytes == 0
 	})
 }
+
+func TestOrphanedIncrementDoesNotKeepALostFileRecoverable(t *testing.T) {
+	r := newRoute(t)
+	relay := r.relays[0]
+	r.growFile("day", 200_000)
+	r.visitStation(r.relays[1])
+	r.setQuota(relay, 100_000)
+	r.growFile("day", 20_000)
+	r.station.Send("event", 500_000, api.SendOptions{})
+	r.visitStation(relay) // It has room only for the second increment.
+	r.requireNoError(r.station.Disk.Remove(watchedDirectory + "day"))
+	r.station.ReplaceStationStore()
+	r.station.MarkRelay(r.relays[1], custody.RelayLost)
+	roletest.WaitUntil(t, "the sent file is unrecoverable", func() (isUnrecoverable bool) {
+		relay.Visit(r.station, r.base)
+		r.getStationService().ReviewDeltas(t.Context())
+		r.requireNoError(r.getStationService().ListRecoverability(t.Context(), api.Empty{}, func(result api.Recoverability) error {
+			isUnrecoverable = result.IsUnrecoverable
+			return nil
+		}))
+		return isUnrecoverable
+	})
+}

@@ -48,6 +48,8 @@ func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func
 	var candidates custody.IDSet
 	retried := custody.NewIDSet(retriedIDs...)
 	s.Node.WithState(func(state *node.State) {
+		// The base reports only increments, and the replacements of expired versions.
+		partIDs = slices.DeleteFunc(partIDs, custody.NewIDSet(listReportedDeltas(state.Ledger, s.Identity.ID)...).Contains)
 		isComplete := func(id manifest.FileID) bool { return hasEnoughPieces(state.Scheduler, id) }
 		candidates = custody.NewIDSet(slices.DeleteFunc(slices.Concat(payloadIDs, partIDs), isComplete)...)
 	})
