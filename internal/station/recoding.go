@@ -35,7 +35,8 @@ func getRecodingSupport(state *node.State) recodingSupport {
 
 func (s *Service) getRecodingConditions() (conditions store.RecodingConditions) {
 	s.Node.WithState(func(state *node.State) {
-		conditions.IsBaseCapable = getRecodingSupport(state) == recodingSupported
+		support := getRecodingSupport(state)
+		conditions.IsBaseCapable, conditions.IsBaseOutdated = support == recodingSupported, support == recodingUnsupported
 		conditions.IsConnected = state.Scheduler.HasContacts()
 	})
 	return conditions

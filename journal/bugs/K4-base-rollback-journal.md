@@ -18,10 +18,15 @@ The report proposed a rewrite at each clean stop. That leaves the records of pen
 
 Release 0.3.0 skips those records too, so after a rollback to it the base pulls the staged pieces of deltas again. The relays and the station keep theirs until the ack.
 
+## Deltas that waited
+
+A base of 0.2.0 cannot open the manifests of newer deltas, so those waited until it was upgraded again (entry 30 of a review of the journal, by a model). The station now treats them like recoded files: once the base's
+health report names that release, it sends each version whole under a new ID, expires the original when the copy is protected, and creates no more deltas or increments. The same applies to a replacement, and to a whole
+file with a successor, whose manifest asks for a basis. The known test covered only the delta, and a fix for that alone would have left the first version of every chain waiting. The cost is that edits travel whole, and
+growing files only as versions, until the base is upgraded. The tests are `TestDeltaIsReissuedForABaseThatWasRolledBack` and `TestChainTravelsWholeAfterTheBaseIsRolledBack`. Their base only reports the old release.
+
 ## What remains
 
-A base of 0.2.0 cannot open the manifests of newer deltas, so those wait until it is upgraded again. The station would have to send each whole under a new ID, as it does
-for recoded files, and to cut no increments meanwhile. That was not built, and `TestDeltaIsReissuedForABaseThatWasRolledBack` is expected to fail.
 A history with an unconfirmed file cannot be read by 0.2.0 either.
 
 ## Tests

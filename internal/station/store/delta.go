@@ -40,7 +40,7 @@ func isDeltaRefused(err error) bool {
 func (s *Station) storeVersion(a *acceptance) (*source, error) {
 	isSmall := a.info.Size() < minDeltaBytes
 	mayBeEdited := a.latest.SizeBytes > 0 && a.latest.SizeBytes <= a.info.Size()
-	if !a.Again && (!isSmall || s.countIncrements() > 0) {
+	if !a.Again && (!isSmall || s.countIncrements() > 0) && !s.isBaseOutdated() {
 		src, err := s.continueChain(a, manifest.DeltaVersion)
 		if errors.Is(err, errNoDelta) && !errors.Is(err, errUnrelated) && !isSmall {
 			src, err = s.storeRepeat(a)
@@ -55,7 +55,7 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 		return s.storeFile(a)
 	case a.PredatesStore && !a.IsUnfinished:
 		return s.storeInquiry(a)
-	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.info.Size()):
+	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.info.Size()) && !s.isBaseOutdated():
 		return s.storeDelta(a, manifest.DeltaVersion, &tip{})
 	default:
 		return s.storeFile(a)

@@ -86,7 +86,7 @@ func (s *Station) NoteContactStart() {
 func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
 	request.IsGrowing = true
 	info, err := cmp.Or(request.FS, s.options.FS).Stat(request.SourcePath)
-	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) {
+	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) && !s.isBaseOutdated() {
 		err = s.useInput(ctx, request, func(in *input) error { return s.storeIncrement(&acceptance{input: in}) })
 	}
 	if err != nil && !isDeltaRefused(err) && !errors.Is(err, ErrChanged) {

@@ -20,6 +20,8 @@ const (
 type RecodingConditions struct {
 	// IsBaseCapable reports that the base is known to decode them.
 	IsBaseCapable bool
+	// IsBaseOutdated reports that the base is known to decode neither them nor chained deltas.
+	IsBaseOutdated bool
 	// IsConnected reports an open contact.
 	IsConnected bool
 }

@@ -12,7 +12,7 @@ import (
 // maxReissueBytes limits the copies of one call, which may exceed the quota until their originals expire.
 const maxReissueBytes = 64 << 20
 
-// ReissueRecoded accepts some of the pending files with recoded JPEG scans again without recoding, for a base
+// ReissueRecoded accepts some of the pending files with recoded JPEG scans or deltas again without those, for a base
 // that has been rolled back. Such a base cannot open a replacement either, so each copy is a resend with a new
 // ID. The result lists the originals whose copies no longer spread.
 // Calls must not overlap with each other or with [Station.ReviewDeltas].
@@ -54,11 +54,14 @@ func (s *Station) classifyRecoded(news News) (versions []*source, expired []mani
 	var recoded []*source
 	copies := map[manifest.FileID]*source{}
 	for _, src := range s.sources.All {
-		switch {
-		case !src.isOffered():
-		case src.secret.Encoding.RecodedChunkCount == 0:
+		if src.isOffered() && !s.needsNewBase(src) {
 			copies[src.secret.ResendOf] = src
-		case !news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isGivenUp:
+		}
+	}
+	for _, src := range s.sources.All {
+		reissued := copies[src.ID] // The successor that required it may have expired first.
+		if src.isOffered() && (s.needsNewBase(src) || reissued != nil && reissued.AcceptedAt == src.AcceptedAt) &&
+			!news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isGivenUp {
 			recoded = append(recoded, src)
 		}
 	}
@@ -66,11 +69,24 @@ func (s *Station) classifyRecoded(news News) (versions []*source, expired []mani
 		switch reissued := copies[src.getPosition()]; {
 		case reissued == nil && src.isVersion():
 			versions = append(versions, src)
+		case !src.isVersion() && s.precedesVersion(src):
 		case reissued == nil || !s.shouldDeferExpiry(reissued, news):
 			expired = append(expired, src.ID)
 		}
 	}
 	return versions, expired
+}
+
+// needsNewBase reports whether release 0.2.0 rejects the manifest of src. It requires s.mutex.
+func (s *Station) needsNewBase(src *source) bool {
+	isChained := func(other *source) bool {
+		return other != nil && other.secret.Delta != nil && other.secret.Delta.IsChained
+	}
+	return src.secret.Encoding.RecodedChunkCount > 0 || src.isReplacement() || isChained(src) || isChained(s.deltas.successors[src.ID])
+}
+
+func (s *Station) isBaseOutdated() bool {
+	return s.options.GetRecodingConditions != nil && s.options.GetRecodingConditions().IsBaseOutdated
 }
 
 // getPosition is [history.Entry.GetPosition].

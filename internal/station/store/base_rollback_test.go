@@ -4,11 +4,9 @@ import (
 	"testing"
 
 	"courier/internal/format/manifest"
-	"courier/internal/knownbug"
 )
 
 func TestDeltaIsReissuedForABaseThatWasRolledBack(t *testing.T) {
-	knownbug.Expect(t, "K4", "still has a reference")
 	f, content := newFixture(t), generateContent("a", 400_000)
 	f.acceptContent("a", content[:200_000])
 	f.acknowledgeFiles(f.acceptContent("a", content[:300_000]))
