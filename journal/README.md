@@ -227,6 +227,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [D6-inquiry-listed-as-accepted](bugs/D6-inquiry-listed-as-accepted.md) | D6: the base listed an unstored file as `accepted` |
 | [D7-delta-needs-base-disk](bugs/D7-delta-needs-base-disk.md) | D7: A protected delta is lost with the station and the base's disk |
 | [D8-deltas-given-up](bugs/D8-deltas-given-up.md) | D8: A delta was given up by a clock, or for no gain |
+| [D8-increment-blocks-recover](bugs/D8-increment-blocks-recover.md) | D8: An unusable increment kept `recover` from finishing |
 | [D9-false-holders](bugs/D9-false-holders.md) | D9: relays that cannot deliver counted for `protected` |
 | [E1-replacement-never-fits](bugs/E1-replacement-never-fits.md) | E1: A full station never stores the replacement of a compressible file (E1) |
 | [E10-basis-budget-restart](bugs/E10-basis-budget-restart.md) | E10: Basis files blocked a full base for as long as it kept restarting |
@@ -248,6 +249,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [F9-partial-enrollment](bugs/F9-partial-enrollment.md) | F9: `init node --count` enrolled only some nodes on a full disk |
 | [G1-done-after-large-file](bugs/G1-done-after-large-file.md) | G1: a contact was done after each file above 1 GiB |
 | [G2-done-after-preemption](bugs/G2-done-after-preemption.md) | G2: a contact was done before a preempted transfer resumed |
+| [G3-done-before-old-files](bugs/G3-done-before-old-files.md) | G3: A contact was `done` before refused old files were accepted |
 | [G3-done-before-station-acts](bugs/G3-done-before-station-acts.md) | G3: a contact was done before the station had acted on it |
 | [G4-done-with-work-left](bugs/G4-done-with-work-left.md) | G4: a contact was done at a blocked base, during a rebuild, or with a failed disk |
 | [H1-displaced-file-returns](bugs/H1-displaced-file-returns.md) | H1: A file that returned after a directory had its path was never sent again |

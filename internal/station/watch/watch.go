@@ -195,7 +195,7 @@ const drainPollInterval = 50 * time.Millisecond
 func (w *Watcher) hasWorkers() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.urgentQueue.workerCount+w.queue.workerCount > 0
+	return w.urgentQueue.workerCount+w.queue.workerCount+w.archiveQueue.workerCount > 0
 }
 
 func (w *Watcher) getScanInterval() time.Duration {
