@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"regexp"
+	"strings"
 
 	"courier/internal/api"
 )
@@ -13,6 +14,10 @@ var globCharacterPattern = regexp.MustCompile(`[*?\[\]{}\\]`)
 // preferLiteralPattern is for the commands that delete or repeat files. If pattern is the exact name or path of a known
 // file or directory, it returns a pattern that matches only that, although the name also reads as a glob.
 func preferLiteralPattern(ctx context.Context, client *api.Client, pattern api.Path) (api.Path, error) {
+	// "$UNSET/" must not select every file.
+	if pattern != "" && strings.Trim(strings.TrimPrefix(string(pattern), "./"), "/") == "" {
+		return "", newUsageError("PATTERN %q has no name; '*' selects all files", string(pattern))
+	}
 	literal := api.Path(globCharacterPattern.ReplaceAllString(string(pattern), `\$0`))
 	if literal == pattern {
 		return pattern, nil
