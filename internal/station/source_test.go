@@ -7,9 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/fleet"
 	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
 )
@@ -42,8 +44,10 @@ func TestTimeAfterYear9999IsListed(t *testing.T) {
 	}
 }
 
-func TestHungSourcesDelayNoOtherFile(t *testing.T) {
-	r := newRoute(t)
+func TestHungSourcesDelayNoOtherFile(t *testing.T) { synctest.Test(t, checkHungSources) }
+
+func checkHungSources(t *testing.T) {
+	r := &route{t: t, station: roletest.NewFleet(t).StartNode("station", fleet.RoleStation, 1e9)}
 	var hungCount atomic.Int32
 	var group sync.WaitGroup
 	resumed := make(chan struct{})

@@ -21,3 +21,7 @@ process would only move the wait to that child, for which a service manager wait
 
 What can be promised is that the remains block nothing. `ingest/restart_during_hung_share` checks that the shutdown ends within 15 s, that a
 new daemon runs and accepts files while the share still hangs, and that the old process exits with 0 once the share answers.
+
+**A failure of the test.** Under the race detector on a loaded machine, three of its six hung reads reached their limit of 20 s before the local file was accepted. That
+limit also counted the time to encode 5 MB, which a slow machine may do three times, because reads time out after 100 ms while another hangs. The test now has the same
+workload and limit on a fake clock, which advances only while the local file really waits.
