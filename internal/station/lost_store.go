@@ -118,7 +118,7 @@ func (s *Service) listUnheardRelays() (names []string) {
 	return slices.Compact(names)
 }
 
-// checkUnheardRelays fails if ids has a file from before the restore that can still be delivered, and a relay may have
+// checkUnheardRelays fails if ids has an intact pending file from before the restore, and a relay may have
 // a later version of which the station has not heard.
 func (s *Service) checkUnheardRelays(ids []manifest.FileID) error {
 	names, own := s.listUnheardRelays(), s.Node.Lineage.GetState()
@@ -130,9 +130,7 @@ func (s *Service) checkUnheardRelays(ids []manifest.FileID) error {
 		if err != nil {
 			return err
 		}
-		isDeliverable := file != nil && file.State == fleet.FileAccepted && !file.IsInquiry
-		s.Node.WithState(func(state *node.State) { isDeliverable = isDeliverable || hasEnoughPieces(state.Scheduler, id) })
-		if isDeliverable && !own.HasRun(id.Epoch) {
+		if file != nil && file.State == fleet.FileAccepted && !file.IsInquiry && !own.HasRun(id.Epoch) {
 			return fmt.Errorf("%w: nothing was expired: a later version may need the pieces of %s, and these relays have not reported since the restore: %s; "+
 				"let them call, or mark them lost", api.ErrInvalidRequest, id, strings.Join(names, ", "))
 		}

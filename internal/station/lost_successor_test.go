@@ -63,9 +63,7 @@ func TestEmptiedStationRefusesToExpireThePredecessorOfALostVersion(t *testing.T)
 	first, second := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
 	r.relays[0].Visit(r.station)
 	r.station.ReplaceStationStore()
-	for _, relay := range r.relays {
-		relay.Visit(r.station)
-	}
+	r.relays[0].Visit(r.station)
 	if _, err := r.station.ExpireFiles(t.Context(), []string{first}); err == nil {
 		t.Fatal("ExpireFiles(first) = nil, expected a refusal while the relays can deliver the second version")
 	}

@@ -24,13 +24,13 @@ The first fix stopped waiting at the first relay that knew the station. If anoth
 expiry to the base before the delta. A review of the promises (by a model) found that the fix had been followed by a wider limit, which is now removed.
 
 A restored station now assumes such a version until it has news, from after the restore, of every relay that it knows and that is not overdue or marked lost. Meanwhile it assumes that those relays have every
-piece. It defers its own expiries, and refuses an operator's expiry of a deliverable file from before the restore, with the names of the relays. The tests are
+piece. It defers its own expiries, and refuses an operator's expiry of an intact file from before the restore, with the names of the relays. The tests are
 `TestRestoredStationKeepsAnIncrementUntilEveryRelayHasReported` and `TestRestoredStationRefusesAnExpiryUntilEveryRelayHasReported`. Without the fix, the first failed
 in one of three runs, for a reason that I did not find.
 
 **Cost.** After a restore, an unused relay delays those expiries until it is overdue, which takes 2 to 14 days, or is marked lost.
 
-**Rejected.** The piece query of `recover` needs no clock, but relays of release 0.3.0 and spares never answer it. A refusal before the station knows any relay would leave the operator of a full station no way to free it.
+**Rejected.** The piece query of `recover` needs no clock, but relays of release 0.3.0 and spares never answer it. The first version also refused `source-lost` files of which other nodes had enough pieces. The promise check then failed in its last step, where the operator expires such files as the runbook says, so that part was undone. A refusal before the station knows any relay would leave the operator of a full station no way to free it.
 
-**What remains.** Nothing protects the delta if its only holders are overdue or unknown to the station, or if the station runs from a disk image and so does not know of its restore. `expire --fleet`, also at
+**What remains.** Nothing protects the delta if its only holders are overdue or unknown to the station, or if the station runs from a disk image and so does not know of its restore. `expire ID` of a `source-lost` file does not wait either, unlike `recover`. `expire --fleet`, also at
 the base, cannot wait for news that a destroyed station may never have sent.
