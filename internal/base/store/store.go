@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -70,6 +71,8 @@ type Options struct {
 	Restore     RestoreState
 	Observer    Observer
 	Logger      *slog.Logger
+	// GetRestoredAt, if not nil, returns when the base last noticed a restore.
+	GetRestoredAt func() time.Time
 	// ReportUnusable, if not nil, receives [manifest.MarkUnusable] of all deltas that the stations should replace,
 	// and the ID of each basis that lacks the bytes of one, whenever those may have changed.
 	ReportUnusable func(custody.IDSet)
