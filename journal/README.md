@@ -308,6 +308,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [demo-leaves-directory](bugs/demo-leaves-directory.md) | `demo` left its nodes on disk after a hangup or a closed pipe |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
+| [duplicate-of-lost-file](bugs/duplicate-of-lost-file.md) | The base discarded the last copy of a file as a duplicate |
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |

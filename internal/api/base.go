@@ -36,6 +36,8 @@ type Verification struct {
 	IsSuperseded bool `json:"superseded,omitempty"`
 	// MayBeUploaded reports a missing file that had left the base while the hook of release 0.2.0 or earlier ran.
 	MayBeUploaded bool `json:"may_be_uploaded,omitempty"`
+	// RetainedCopy is where the base keeps a duplicate of a missing file.
+	RetainedCopy Path `json:"retained_copy,omitempty"`
 }
 
 // Confirmation is the request of [ConfirmEndpoint].

@@ -61,6 +61,9 @@ func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit
 			file.Result, file.Reason = api.VerifyUnreadable, err.Error()
 		}
 		file.MayBeUploaded = file.Result == api.VerifyMissing && s.store.MayBeUploadedByEarlierRelease(entry.ID)
+		if file.Result == api.VerifyMissing {
+			file.RetainedCopy = api.Path(s.store.LocateRetainedDuplicate(entry))
+		}
 		return emit(file)
 	})
 }

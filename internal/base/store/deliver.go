@@ -29,6 +29,7 @@ type delivery struct {
 	decision   placement.Decision
 	// isForHook is [Store.isResendForHook]. needsUploadCopy reports that the file to adopt has left the output tree.
 	isForHook, needsUploadCopy bool
+	mayBeLastCopy              bool // see [Store.mayBeLastCopy]
 	// superseded is the earlier version that occupies the destination, if any.
 	superseded    *history.Entry
 	obstacles     obstacles
@@ -149,6 +150,8 @@ func (s *Store) publishBatch(batch []*delivery) {
 	for _, d := range batch {
 		if d.err == nil && d.needsUploadCopy {
 			d.err = s.saveUploadCopy(&d.entry, d.sourcePath)
+		} else if d.err == nil && d.mayBeLastCopy {
+			d.err = s.retainDuplicate(d)
 		} else if d.err == nil && d.decision == placement.AdoptOccupant {
 			d.err = s.syncOccupant(&d.entry)
 		}

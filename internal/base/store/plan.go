@@ -111,8 +111,9 @@ func (p *planner) planContent(d *delivery) error {
 	in.IsRequested = placement.IsRequested(in, d.file.secret.Again, *p.store.resends.requested.Load(), *p.store.resends.confirming.Load())
 	in.IsOldResend = isOldResend
 	d.isForHook = len(in.Copies) == 0 && p.store.isResendForHook(&d.entry)
-	in.IsRequested = in.IsRequested && !d.isForHook
+	in.IsRequested = in.IsRequested && !d.isForHook || p.store.answersOpenRequest(in)
 	err = p.planDelivery(d, in)
+	d.mayBeLastCopy = d.decision == placement.DropDuplicate && p.store.mayBeLastCopy(in.Copies)
 	if in.IsOldResend && d.decision == placement.DropDuplicate {
 		d.entry.Version = 0 // see [history.Entry.IsOldDuplicate]
 	}

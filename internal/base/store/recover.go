@@ -25,8 +25,14 @@ func (s *Store) recoverState() error {
 	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
 		return err
 	}
+	hadDeliveryLog := !s.isAbsent(s.layout.deliveryLogPath())
 	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadResendRequests(), s.loadUnrecordedState()); err != nil {
 		return err
+	}
+	if !hadDeliveryLog {
+		if err := s.recordNewOutputDisk(); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(s.chains.loadChains(), s.loadUnconfirmed()); err != nil {
 		return err

@@ -120,6 +120,7 @@ type Store struct {
 	redundant          durableIDSet // files that a newer one contained before their hook had run
 	stubbed            durableIDSet // files that the hook has replaced with a stub or a link
 	movedBeforeUpgrade durableIDSet // see [Store.MayBeUploadedByEarlierRelease]
+	onEarlierDisk      durableIDSet // files that were delivered before the present output disk was installed
 	unrecorded         unrecordedState
 	unconfirmed        unconfirmedState
 	resends            resendRequests

@@ -136,11 +136,14 @@ func (r *recovery) requestResend(ctx context.Context, absent []absentFile) error
 
 // verifyFiles returns the results, by ID, of the delivered files that are not intact.
 func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult, error) {
-	resultsByID, intactCount, movedCount := map[string]api.VerifyResult{}, 0, 0
+	resultsByID, intactCount, movedCount, retainedCount := map[string]api.VerifyResult{}, 0, 0, 0
 	r.printLine("note", "verifying the delivered files; --since limits that")
 	err := api.VerifyEndpoint.Stream(ctx, r.client, api.FileQuery{Since: r.Since}, func(file api.Verification) error {
 		if file.Result == api.VerifyIntact {
 			intactCount++
+		} else if file.RetainedCopy != "" {
+			retainedCount++
+			r.printLine("found", "%q is missing, and %q has its content", file.Destination, file.RetainedCopy)
 		} else if file.MayBeUploaded {
 			movedCount++
 		} else if file.IsSuperseded {
@@ -152,6 +155,9 @@ func (r *recovery) verifyFiles(ctx context.Context) (map[string]api.VerifyResult
 	})
 	if err == nil {
 		r.printLine("found", "%s", display.FormatCount(intactCount, "intact file"))
+	}
+	if retainedCount > 0 && !r.IgnoresMissing {
+		r.deferWork("move %s from duplicates/ into place, or delete those that an uplink has", display.FormatCount(retainedCount, "file"))
 	}
 	if movedCount > 0 {
 		r.printLine("found", "%s had left the base before its upgrade, from a release that does not record which ones the delivery hook uploaded; "+
