@@ -181,6 +181,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [A2-revoked-base-deliveries-forgotten](bugs/A2-revoked-base-deliveries-forgotten.md) | A2: A new base never hears of the deliveries of a revoked one (A2) |
 | [A3-A4-fixes-wait-too-long](bugs/A3-A4-fixes-wait-too-long.md) | A3: The fixes of A3 and A4 wait too long |
 | [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
+| [A3-reserve-drops-requested-copies](bugs/A3-reserve-drops-requested-copies.md) | A3: the disk's reserve still cost requested copies |
 | [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
 | [A5-added-hook](bugs/A5-added-hook.md) | A5: a station did not hear that the base had got a hook |
 | [A6-inquiry-leaves-no-copy](bugs/A6-inquiry-leaves-no-copy.md) | A6: an answered inquiry left no second copy |

@@ -101,18 +101,25 @@ func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
 }
 
 // dropCopies drops the oldest kept copies until they have missingBytes, and reports whether it dropped any.
-// That can free less, because copies share layers and spool files.
-func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
+// That can free less, because copies share layers and spool files. A copy that the base asks for may be the last one,
+// so it goes only if mayDropRequested and no other is left.
+func (s *Station) dropCopies(missingBytes int64, mayDropRequested bool) (hasDropped bool) {
 	if missingBytes <= 0 {
 		return false
 	}
 	s.mutex.Lock()
 	c := &s.copies
 	missingBytes = max(missingBytes, c.sizeBytes/minDropDivisor)
-	slices.SortFunc(c.versions, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
+	candidates := slices.DeleteFunc(slices.Clone(c.versions), func(src *source) bool {
+		return s.options.IsResendRequested != nil && s.options.IsResendRequested(src.getFileID())
+	})
+	if len(candidates) == 0 && mayDropRequested {
+		candidates = c.versions
+	}
+	slices.SortFunc(candidates, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
 	droppedCount := 0
-	for ; droppedCount < len(c.versions) && missingBytes > 0; droppedCount++ {
-		file := c.versions[droppedCount].describeFile()
+	for ; droppedCount < len(candidates) && missingBytes > 0; droppedCount++ {
+		file := candidates[droppedCount].describeFile()
 		s.options.Logger.Debug("dropped a kept copy", "path", file.Path, "file_id", file.ID)
 		c.dropped[file.ID] = true
 		missingBytes -= file.GetPayloadBytes()
@@ -146,7 +153,7 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 			hasCollected = true
 			s.collectLayers()
 			_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
-		} else if !s.dropCopies(excessBytes) {
+		} else if !s.dropCopies(excessBytes, requiredBytes > 0) {
 			return
 		}
 	}

@@ -299,3 +299,18 @@ func TestReleasedStationCanSealAResendThatSharesItsCopy(t *testing.T) {
 		t.Errorf("the index has Delta=%v and HasSuccessor=%t, expected both", secret.Delta, secret.HasSuccessor)
 	}
 }
+
+func TestRequestedCopyIsDroppedLast(t *testing.T) {
+	f := newFixture(t)
+	id := f.storeOnlyCopy("requested", 5e6)
+	f.storeOnlyCopy("other", 5e6)
+	f.options.IsResendRequested = func(other manifest.FileID) bool { return other == id }
+	f.options.QuotaBytes = 12e6
+	f.acceptContent("new", generateContent("new", 3e6))
+	space, err := f.memory.GetSpace(storeDirectory)
+	requireNoError(t, err)
+	f.options.ReserveBytes = space.FreeBytes + 1000
+	f.runIdleMaintenance(1)
+	_, err = f.requestResend(id)
+	requireNoError(t, err)
+}

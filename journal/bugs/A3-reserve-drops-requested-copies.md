@@ -1,0 +1,13 @@
+# A3: the disk's reserve still cost requested copies
+
+One run of `recovery/resend_drops_requested_second_copies` on a loaded machine recovered 149 of 152 files. I had started it to check a fix of its setup. It was listed
+as an expected failure because of that setup, which would have hidden this loss.
+
+By reading, maintenance is the cause. It tolerates exactly the part of `min_free_space` that the last resend had borrowed, and nothing once the resends are acked. Any later write, even
+of the index, makes it drop the oldest copies. Those are the ones that the base asks for and the station has yet to resend. The run kept no log that would confirm this.
+
+Maintenance now never drops a requested copy, and a new file drops one only if no other is left. More slack in the borrowed amount would only have made the loss rarer.
+
+Cost: a station whose copies are all requested can stay below `min_free_space` until they are resent, or the request is cancelled.
+
+Test: `TestRequestedCopyIsDroppedLast`.
