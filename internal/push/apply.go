@@ -1,6 +1,7 @@
 package push
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -57,6 +58,9 @@ func (s *Service) applyCompletePushes() {
 			err = s.deferPush(push, err)
 		}
 	}
+	if err == nil {
+		err = s.applyFallbackSettings()
+	}
 	if err != nil {
 		s.retryAt = time.Now().Add(retryInterval)
 	}
@@ -102,11 +106,20 @@ func (s *Service) pinFailure() error {
 	return s.state.update(func(state *savedState) { state.NewestSequenceAtFailure = newestSequence })
 }
 
+// listUnprocessed returns the pending pushes that this node has neither processed nor deferred. It omits those of the
+// enrollment, of which only that copy is sealed to this node's key. It requires applyMutex and the node's mutex.
+func (s *Service) listUnprocessed(ledger *custody.Ledger) []*custody.Push {
+	return slices.DeleteFunc(s.listPending(ledger), func(push *custody.Push) bool {
+		return push.FindRecipient(s.core.Identity.ID) == nil || s.state.get().hasProcessed(push.ID) || s.deferred.Contains(push.ID) ||
+			slices.ContainsFunc(s.initial, func(initial desired.Push) bool { return initial.ID == push.ID })
+	})
+}
+
 // findNextPush returns the oldest unprocessed push for this node that is complete or too large, unless an
-// earlier one blocks it. Nothing follows a push that still awaits its result.
+// earlier one blocks it. Replayed settings also wait for the later ones, which may make them obsolete. Nothing
+// follows a push that still awaits its result.
 func (s *Service) findNextPush() (next *custody.Push) {
-	saved := s.state.get()
-	if s.awaitsResult(saved) {
+	if s.awaitsResult(s.state.get()) {
 		return nil
 	}
 	var now fleet.Time
@@ -115,15 +128,16 @@ func (s *Service) findNextPush() (next *custody.Push) {
 		now = state.Now()
 		// The base stores all pieces before it announces a push, so it has lost any that it misses.
 		lost := state.Ledger.GetPushReport(s.findBase(state.Ledger)).Missing
-		for _, push := range s.listPending(state.Ledger) {
+		settled := state.Ledger.GetSettledPushes()
+		mayBeReplayedSettings := func(push *custody.Push) bool {
+			return settled.Contains(push.ID) && push.SizeBytes <= maxSettingsPushBytes
+		}
+		for _, push := range s.listUnprocessed(state.Ledger) {
 			switch {
-			case push.FindRecipient(s.core.Identity.ID) == nil || saved.hasProcessed(push.ID) || s.deferred.Contains(push.ID):
-			case slices.ContainsFunc(s.initial, func(initial desired.Push) bool { return initial.ID == push.ID }):
-				// Only the enrollment's copy is sealed to this node's key.
 			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
-				next = push
-				return
-			case !lost.Contains(push.ID):
+				next = cmp.Or(next, push)
+			case lost.Contains(push.ID):
+			case next == nil, mayBeReplayedSettings(next) && mayBeReplayedSettings(push):
 				expected = append(expected, push.ID.String())
 			}
 		}
@@ -134,7 +148,7 @@ func (s *Service) findNextPush() (next *custody.Push) {
 	return next
 }
 
-// blocksLaterPushes reports whether a complete push still waits for one of the incomplete pushes before it. Otherwise
+// blocksLaterPushes reports whether a complete push still waits for one of the incomplete pushes. Otherwise
 // those stay pending, and are applied out of order if a relay completes them.
 func (s *Service) blocksLaterPushes(incomplete []string, now fleet.Time) (isBlocking bool) {
 	for _, push := range incomplete {

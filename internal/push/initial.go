@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
 	"courier/internal/node"
 	"courier/internal/push/desired"
 )
+
+var errProgramHeld = errors.New("a hook of the settings may be in a push that is not released")
 
 func (s *Service) getInitialStore() desired.Store {
 	return desired.Store{FS: s.core.FS, Directory: s.core.Directory}
@@ -33,12 +37,16 @@ func (s *Service) applyInitialPushes() (err error) {
 			isReleased = state.Ledger.GetSettledPushes().Contains(push.ID) ||
 				slices.ContainsFunc(state.Ledger.ListPendingPushes(), func(pending *custody.Push) bool { return pending.ID == push.ID })
 		})
-		if push.IsSecondStage && !isReleased {
+		if push.IsSecondStage && !isReleased || index > 0 && s.awaitingProgram.Contains(push.ID) {
 			index++
 			continue
 		}
 		if !isExpired && !s.state.get().hasProcessed(push.ID) {
-			if err := s.applyInitialPush(push); err != nil {
+			// A new node learns of a release only in its first contact, for which it may need the later settings.
+			if err := s.applyInitialPush(push, index > 0); errors.Is(err, errProgramHeld) {
+				s.awaitingProgram = s.awaitingProgram.Union(custody.NewIDSet(push.ID))
+				continue
+			} else if err != nil {
 				return err
 			}
 		}
@@ -47,15 +55,19 @@ func (s *Service) applyInitialPushes() (err error) {
 		}
 		s.initial = slices.Delete(s.initial, index, index+1)
 	}
-	return s.applyFallbackSettings()
+	return nil
 }
 
-func (s *Service) applyInitialPush(push desired.Push) error {
+// applyInitialPush returns errProgramHeld in place of the refusal of a hook, if followsHeldPush is set.
+func (s *Service) applyInitialPush(push desired.Push, followsHeldPush bool) error {
 	announced, err := s.verifyAnnouncement(push)
 	if err == nil {
 		err = s.applyPush(announced, s.getInitialStore())
 	}
 	if refused, isRefused := errors.AsType[refusal](err); isRefused {
+		if invalid, ok := errors.AsType[*config.KeyError](refused.cause); ok && followsHeldPush && strings.HasSuffix(invalid.Key, "_hook") {
+			return errProgramHeld
+		}
 		return s.refusePush(push.ID, refused)
 	} else if err != nil {
 		return fmt.Errorf("apply push %d from the enrollment: %w", push.ID.Sequence, err)

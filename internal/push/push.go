@@ -58,6 +58,8 @@ type Service struct {
 	// initial has the pushes from the enrollment that are still to be processed.
 	initial          []desired.Push
 	hasListedInitial bool
+	// awaitingProgram has those of them that wait for an earlier one, because a hook of their settings is missing.
+	awaitingProgram custody.IDSet
 	// deferred has the pushes that lacked disk space. Until deferredUntil, later pushes overtake them.
 	deferred      custody.IDSet
 	deferredErr   error

@@ -87,9 +87,9 @@ func (s *Service) stageConfig(push content) error {
 	if err := staged.selectKeys(s.state.get()); err != nil {
 		return err
 	}
-	obsolete, err := s.splitObsoleteKeys(staged)
+	obsolete, err := s.splitObsoleteKeys(push.id, staged)
 	if err == nil && staged.Patch != nil {
-		err = s.checkSettings(staged, s.findInitialPush(staged.origin) >= 0)
+		err = s.checkSettings(staged, s.findInitialPush(staged.origin) >= 0 || len(s.state.get().FallbackSettings) > 0)
 	}
 	if err != nil {
 		return err
@@ -105,15 +105,15 @@ func (s *Service) stageConfig(push content) error {
 	})
 }
 
-// checkSettings returns a refusal of settings that cannot work, and sets what their trial requires. If isInitial, they
+// checkSettings returns a refusal of settings that cannot work, and sets what their trial requires. If isCatchingUp, they
 // may end a watch that the node has skipped.
-func (s *Service) checkSettings(staged *trial, isInitial bool) error {
+func (s *Service) checkSettings(staged *trial, isCatchingUp bool) error {
 	current, patched, err := s.state.patchConfig(staged.Patch)
 	if err != nil {
 		return err
 	}
 	patch, err := config.ParsePatch(patchName, staged.Patch)
-	if err == nil && !isInitial {
+	if err == nil && !isCatchingUp {
 		err = patch.CheckUnwatch(current)
 	}
 	if err != nil {

@@ -31,7 +31,9 @@ type savedState struct {
 	Fleet string `json:"fleet,omitempty"`
 	// Processed has the ID of every push that the node has applied or refused.
 	Processed []string `json:"processed,omitempty"`
-	// FailureByPush has the reason for each of them that the node has refused or rolled back.
+	// FormerFleetCount is the length of Processed at the last move to another fleet.
+	FormerFleetCount int `json:"former_fleet_count,omitempty"`
+	// FailureByPush has the reason for each processed push that the node has refused or rolled back.
 	FailureByPush map[string]string `json:"failure_by_push,omitempty"`
 	// SequenceByPath and TimestampByPath have the newest push that has written each path of the inbox, in
 	// the form of encodePath.
@@ -151,7 +153,9 @@ func (s *savedState) addPushIDs() {
 // listResults returns the results of the newest processed pushes. hasHook tells whether the node has an inbox hook.
 func (s *savedState) listResults(hasHook bool) *custody.PushResults {
 	var results []custody.PushResult
-	for _, push := range s.Processed {
+	// The sequence numbers of a former fleet would displace the current ones from a full list.
+	omittedCount := min(s.FormerFleetCount, max(len(s.Processed)+1-custody.MaxPushResultCount, 0))
+	for _, push := range s.Processed[omittedCount:] {
 		result := custody.PushResult{Failure: s.FailureByPush[push]}
 		result.Push, _ = manifest.ParseFileID(push)
 		isPending := func(files arrival) bool {
@@ -232,6 +236,7 @@ func (f *StateFile) bindFleet(fingerprint string) {
 	state := *f.get()
 	if state.Fleet != "" && state.Fleet != fingerprint {
 		state.History, state.SequenceByPath, state.TimestampByPath, state.OriginByKey = nil, nil, nil, nil
+		state.FallbackSettings, state.BlockingSince, state.FormerFleetCount = nil, nil, len(state.Processed)
 		state.FilesSequence, state.FilesTimestamp, state.ConfigSequence, state.ConfigTimestamp = 0, 0, 0, 0
 		state.FailedSequence, state.Failure, state.NewestSequenceAtFailure = 0, "", 0
 	}
