@@ -18,7 +18,7 @@ import (
 )
 
 // orderTimeoutSeconds is how long an incomplete push blocks a complete one. It may never
-// arrive, for example because it is too large for every relay. At that age, a push that still
+// arrive, for example because it is too large for every relay. After the same wait, a push that still
 // lacks disk space is refused.
 const orderTimeoutSeconds = 14 * 24 * 3600
 
@@ -68,11 +68,11 @@ func (s *Service) applyCompletePushes() {
 	s.core.Node.WithState(s.PublishReport)
 }
 
-// deferPush schedules a retry of a push that lacked disk space, or refuses it if it is too old.
+// deferPush schedules a retry of a push that lacked disk space, or refuses it once the node has waited for orderTimeoutSeconds.
 func (s *Service) deferPush(push *custody.Push, cause error) error {
 	var now fleet.Time
 	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
-	if now-push.AcceptedAt >= orderTimeoutSeconds {
+	if !s.blocksLaterPushes([]string{push.ID.String()}, now) {
 		return s.refusePush(push.ID, refusal{"this node's disk has too little free space", cause})
 	}
 	s.deferred = s.deferred.Union(custody.NewIDSet(push.ID))

@@ -90,3 +90,16 @@ func TestTrialBeginsSoonAfterAFullDiskHasSpaceAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestPushFromBeforeABlackoutWaitsForSpace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacityBytes = 4 << 20
+		authority, self, s := startRecipient(t)
+		s.core.FS.(*vfs.Memory).SetCapacity(capacityBytes)
+		sealed := sealPush(t, authority, self, bundle.KindFiles, 1, "large", strings.Repeat("0", capacityBytes))
+		time.Sleep(2 * orderTimeoutSeconds * time.Second)
+		if err := s.receivePush(sealed); !vfs.IsNoSpace(err) {
+			t.Errorf("the warning is %v and the failure is %q, expected the push to wait for space", err, s.state.get().Failure)
+		}
+	})
+}

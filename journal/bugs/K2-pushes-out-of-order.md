@@ -11,7 +11,7 @@ pushes as pending, so the fix needs only a new base. The base offers no piece of
 different first nodes could wait for each other, so a node whose hook keeps an earlier stage undecided is left out of the hint.
 
 The cost is that an undecided trial delays later pushes to the other nodes, for up to 14 days or until `courier expire`. A node that is enrolled
-during the trial still applies the later pushes of its enrollment first.
+during the trial still applies the later pushes of its enrollment first, [except settings that lack their hook](obsolete-settings-after-restore-or-refusal.md).
 
 **Delayed settings.** A relay that had been marked lost applied a new log level, and then refused the replay of an older quota with "newer settings
 are in effect". One timestamp stood for all settings. The node now records the push of each key and of each watched directory, and removes from a
