@@ -115,17 +115,22 @@ func (s *Service) listFallbackKeys(current config.Config, staged *trial, later [
 	isSetLater := func(key string) bool {
 		return slices.ContainsFunc(later, func(next *trial) bool { return slices.Contains(next.Keys, key) })
 	}
-	isSkipped := func(key string) bool {
-		hasKey := func(earlier trial) bool { return slices.Contains(earlier.Keys, key) }
-		return isSetLater(key) && (hasKey(*staged) || slices.ContainsFunc(s.state.get().FallbackSettings, hasKey))
+	skippedKeys := slices.Clone(staged.Keys)
+	for _, earlier := range s.state.get().FallbackSettings {
+		skippedKeys = append(skippedKeys, earlier.Keys...)
 	}
+	skippedKeys = slices.DeleteFunc(skippedKeys, func(key string) bool { return !isSetLater(key) })
+	lacksAddress := slices.Contains(skippedKeys, "peers") || slices.Contains(skippedKeys, "listen")
+	lacksWatch := slices.ContainsFunc(skippedKeys, func(key string) bool { return strings.HasPrefix(key, watchKeyPrefix) })
 	final := predictWatches(current, staged.Patch, later)
 	isFallback := func(key string) bool {
 		switch key {
 		case "inbox_hook", "watch": // The files that follow need that hook, and "watch = []" starts nothing.
 			return false
-		case "listen", "discovery", "contact_timeout", "contact_hook": // Their trial needs a contact, and thus the newest addresses.
-			return isSetLater(key) || isSkipped("peers") || isSkipped("listen")
+		case "listen": // Its trial needs a contact, and thus the newest addresses.
+			return isSetLater(key) || lacksAddress
+		case "discovery", "contact_timeout", "contact_hook": // So does theirs, and it must not delay the newest watches.
+			return isSetLater(key) || lacksAddress || lacksWatch
 		}
 		if !strings.HasPrefix(key, watchKeyPrefix) {
 			return isSetLater(key)

@@ -173,3 +173,11 @@ func TestResultsOfAFormerFleetDisplaceNoNewOne(t *testing.T) {
 		t.Errorf("the results have push 2: %t, expected them to have it and to lack push 1", isFound)
 	}
 }
+
+func TestSkippedWatchDoesNotWaitForAContact(t *testing.T) {
+	authority, s := startStation(t)
+	enrollWithSettings(t, authority, s, formatWatch("a", "never"), "contact_timeout = '77s'", formatWatch("b", "never"))
+	if tried := s.acceptTrials(t); len(tried) != 2 || len(tried[0].Watches) == 0 {
+		t.Errorf("the node has tried %+v, expected push 3 and then push 2", tried)
+	}
+}

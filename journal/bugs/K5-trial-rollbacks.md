@@ -10,3 +10,6 @@ every contact. Test: `TestContactEndsTheDeadlineOfATrial`.
 A binary that converts the store and then has no contact cannot be rolled back. No change to the previous binary can help, since it cannot read
 a format that does not exist yet, and a copy of the store would lose the files that were accepted during the trial. The later release has to write the old
 formats until its trial ends. `TestBinaryThatConvertsTheStoreIsRolledBack` shows it as a known bug.
+
+The present formats did not show that problem in one run with real processes. A station and a relay went from release 0.3.0 to this code and back twice, with pending,
+growing and refused files, and every remaining source was delivered.

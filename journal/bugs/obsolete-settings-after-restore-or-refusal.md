@@ -21,7 +21,8 @@ It hit every later node, because a new node learns of a release only in its firs
 
 **The fix itself lost settings.** Of two watches of one directory, a later table replaces only one, but both were skipped, and the other never returned. A watch is now
 skipped only if the final watches are the same without it. And the runbook pushes `inbox_hook` before each upgrade, so the first such push was skipped, and
-the files between got no hook. That key is never skipped.
+the files between got no hook. That key is never skipped. The tester's own script then timed out: with the first watch skipped, a trial of `contact_timeout` kept the new station without any
+watch until a relay called. Such keys now follow the newest watches, except `peers` and `listen`, on which other trials depend.
 
 **Left.** A node cannot know of a correction that has not reached it, so a backup's own `courier.toml` is in effect until the replay arrives. An unstaged upgrade between two
 pushes of `peers` has its trial without them, and is rolled back if no node calls. A push with both a staged hook and the only `peers` waits for a contact from elsewhere.
