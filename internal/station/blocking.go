@@ -103,6 +103,17 @@ func hasFullHolder(s *scheduler.Scheduler, payload manifest.Header, freedBytes i
 	})
 }
 
+// exceedsRelays implements [store.News.ExceedsRelays].
+func exceedsRelays(s *scheduler.Scheduler, payload manifest.Header) bool {
+	remainingBytes := payload.SizeBytes
+	for id, profile := range s.Ledger().Profiles() {
+		if profile.Role == fleet.RoleRelay && !s.IsMissing(id) {
+			remainingBytes -= min(profile.Usage.QuotaBytes, remainingBytes)
+		}
+	}
+	return remainingBytes > 0
+}
+
 // isOnLastHop reports whether payload needs no more space on any relay.
 func isOnLastHop(s *scheduler.Scheduler, payload manifest.Header) bool {
 	return isWithinHops(s, payload, 1)

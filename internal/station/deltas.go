@@ -119,6 +119,7 @@ func (s *Service) collectNews() (news store.News, reported []manifest.FileID) {
 	news.IsProtected = s.bindScheduler((*scheduler.Scheduler).IsProtected)
 	news.CanArrive = s.bindScheduler(canArrive)
 	news.MayArrive = s.bindScheduler(mayArrive)
+	news.ExceedsRelays = s.bindScheduler(exceedsRelays)
 	news.HasFullHolder = func(payload manifest.Header, freedBytes int64) (isFull bool) {
 		s.Node.WithState(func(state *node.State) { isFull = hasFullHolder(state.Scheduler, payload, freedBytes) })
 		return isFull

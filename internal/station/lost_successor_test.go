@@ -170,14 +170,22 @@ func TestSnapshotIsNotTakenInsideADatabaseCommit(t *testing.T) {
 		t.Error("half of a commit was delivered")
 	}
 }
-func TestOverdueDeltaThatFillsARelayIsKept(t *testing.T) {
+
+func TestOverdueDeltaThatFillsARelayIsKept(t *testing.T) { expectOverdueDeltaIsKept(t, 100_000) }
+
+func TestOverdueDeltaThatBlocksItsReplacementIsKept(t *testing.T) {
 	knownbug.Expect(t, "D8", "the predecessor has left the relay")
+	expectOverdueDeltaIsKept(t, 310_000)
+}
+
+// expectOverdueDeltaIsKept takes the quota of the only relay that is not overdue. The replacement has 260,000 bytes.
+func expectOverdueDeltaIsKept(t *testing.T, quotaBytes config.Size) {
 	r := newProtectedRoute(t)
 	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 60_000)
 	r.relays[1].Visit(r.station)
 	r.requireState(id, fleet.FileProtected)
 	r.clock.Advance(30 * 24 * time.Hour)
-	r.setQuota(r.relays[0], 100_000)
+	r.setQuota(r.relays[0], quotaBytes)
 	r.expireFile(api.File{ID: first})
 	for range 3 {
 		r.relays[0].Visit(r.station, r.base)

@@ -14,6 +14,9 @@ station's deltas amount to a sixteenth of the space that the replacement would l
 
 **Tests.** `TestNoClockExpiresTheIncrementsOfALostStore` and `TestSmallDeltaOnASmallRelayDoesNotEndADeferredExpiry`.
 
+**A second attempt.** I removed the rule for a blocked relay, and expected the scenario of `TestOverdueDeltaThatFillsARelayIsKept` to deadlock without it. After 30 round trips the version was undelivered with the rule as well. The
+replacement of 260 kB could never cross the only active relay of 100 kB, so the expiry destroyed the overdue relay's copy and gained nothing. The expiry now also waits while the replacement exceeds the quotas of all relays that are not missing.
+
 **What remains.** These were weighed by argument, and no fix was built. Deltas that do fill a relay, or exceed the base's allowance, are still expired before their replacement is protected, because
-otherwise nothing can move. A damaged basis that leaves no room is still removed when its replacement is announced, because a full base gets no pieces. The margins of the
-[basis budget](../basis-budget.md) are unchanged. `TestOverdueDeltaThatFillsARelayIsKept` is an expected failure for the first.
+otherwise nothing can move, and an expiry cannot spare one relay. A damaged basis that leaves no room is still removed when its replacement is announced, because a full base gets no pieces. The margins of the
+[basis budget](../basis-budget.md) are unchanged. `TestOverdueDeltaThatBlocksItsReplacementIsKept` is an expected failure for the first.

@@ -101,6 +101,10 @@ func (d deliverySearch) markPayloads(version *source, isKept map[manifest.FileID
 
 // blocksReplacement reports whether the payloads of version take space on a relay that its replacement may need.
 func (d deliverySearch) blocksReplacement(version *source) bool {
+	carrier := d.station.findSource(version.getFileID())
+	if carrier != nil && carrier.isReplacement() && d.news.ExceedsRelays != nil && d.news.ExceedsRelays(carrier.Header) {
+		return false // An expiry would destroy the only payloads that can arrive.
+	}
 	for src := version; src != nil; src = d.findPrevious(src) {
 		if d.news.HasFullHolder(manifest.Header{ID: src.ID, SizeBytes: version.getContentBytes()}, d.deltaBytes+src.SizeBytes) {
 			return true

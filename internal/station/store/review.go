@@ -36,6 +36,8 @@ type News struct {
 	// HasFullHolder reports that a relay which is not missing has pieces of the ID, no room for SizeBytes more, and
 	// noticeably more room once freedBytes are expired.
 	HasFullHolder func(payload manifest.Header, freedBytes int64) bool
+	// ExceedsRelays, if not nil, reports a payload that the relays which are not missing could not hold even if they were empty.
+	ExceedsRelays func(manifest.Header) bool
 	// MayHaveLostSuccessor, if not nil, reports a payload to which a version that the store has lost may refer.
 	MayHaveLostSuccessor func(manifest.FileID) bool
 	// IsCatchingUp reports a restored store that has yet to hear what it has lost, and what the relays have.
