@@ -30,4 +30,7 @@ a clean shutdown suffices (entry 1 of its report on hooks, `shutdown_discards_su
 The base copies a file until a run has left its file in place, and always once a run has removed one. This costs a deleting hook one more write of each file and three fsyncs. It skips the
 copy after a failed run, or the retries of a long outage would write gigabytes each minute. `TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy` fails without the fix.
 
+At first the copy also outlived a run that had simply failed. Whether a deleted file counted as lost then depended on whether it was deleted during the first run, and
+`TestFileLostWhileItsHookFailsIsListed` failed on a loaded machine. Only a run that is killed now keeps its copy.
+
 An interrupted run stays in doubt if it had no copy, or if it has left a stub. The station then keeps its copy, and `recover` offers a resend.

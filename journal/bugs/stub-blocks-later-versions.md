@@ -5,9 +5,11 @@ with `path_conflict` and was uploaded as not current, so the archive kept the fi
 
 The base accepted the stub after the run and kept no record of it, so it later looked like a user's edit.
 
-The base now records such files in the set `stubbed`. A new version displaces the stub to `versions/`, under the name of its own version, and `verify` reports it as missing, like a moved file. I stored no fingerprint
-of the stub, because a storage manager may rewrite it at any time. So a user's edit of a stub also moves to `versions/`, where `prune` keeps it, and damage to a recalled file shows as missing.
+The base now records each stub with its size and modification time. A new version displaces it to `versions/`, under the name of its own version, and `verify` reports it as missing, like a moved file.
 
-Each stub costs four fsyncs, and its path is absent for a moment during the replacement. Stubs from before this fix still conflict.
+My first version recorded only the file's ID. A second tester, a model, showed that a user's own file in place of the stub was then displaced without a warning, and so was a file to which a user had appended during
+a run. The attributes settle the first. For the second, a file that starts with the delivered bytes is no stub. Any other edit between the hook's last read and its exit still looks like one.
 
-`TestNewVersionReplacesTheStubOfItsHook` fails without the fix.
+Each stub costs an empty file and its fsyncs, and its path is absent for a moment during the replacement. A stub conflicts as before if it predates this fix, or if a storage manager rewrites it.
+
+`TestNewVersionReplacesTheStubOfItsHook` fails without the fix, and `TestUsersFileIsNoStub` with the first version.

@@ -289,7 +289,7 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 // uploadFile runs the hook and checks what it has read. file.Destination is location or an upload copy.
 func (n *notifier) uploadFile(ctx context.Context, file Notification, location string, verifiedStamp vfs.Stamp) (err error) {
 	n.prepareUploadCopy(file)
-	defer func() { n.reviewUploadCopy(file, location, err) }()
+	defer func() { n.reviewUploadCopy(ctx, file, location, err) }()
 	if err := n.runHook(ctx, file); err != nil || file.IsMissing {
 		return err
 	}
@@ -342,7 +342,7 @@ func (n *notifier) checkUploadedContent(file Notification, verifiedStamp vfs.Sta
 	}
 	n.hasUnsavedRemoval = n.hasUnsavedRemoval || !isPresent
 	if !isIntact {
-		n.store.recordStub(file.ID)
+		n.store.recordStub(file)
 	}
 	return nil
 }

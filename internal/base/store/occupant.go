@@ -25,7 +25,7 @@ func (p *planner) inspectOccupant(in *placement.Input) (occupant placement.Occup
 	occupiedPath, info, err := p.findOccupiedPath(in.Candidate)
 	switch {
 	case err != nil:
-	case occupiedPath == in.Candidate.Path && info.Mode().IsRegular() && !p.store.hasStubAtPath(in.Latest):
+	case occupiedPath == in.Candidate.Path && info.Mode().IsRegular() && !p.store.isStub(in.Latest, p.store.layout.outputPath(in.Candidate).String()):
 		occupant, err = p.store.identifyFile(in, info)
 	default:
 		occupant = placement.RecordedTree
@@ -151,7 +151,7 @@ func (s *Store) findObstacles(found *obstacles, candidate *history.Entry, statio
 		return err
 	}
 	entry, err := s.history.GetLatest(history.PathKey{Station: candidate.ID.Station, Path: stationPath})
-	isRecorded := s.hasStubAtPath(entry)
+	isRecorded := s.isStub(entry, location)
 	switch {
 	case isRecorded:
 	case !info.Mode().IsRegular():

@@ -34,7 +34,9 @@ func (s *Store) recordNewOutputDisk() error {
 
 // answersOpenRequest reports whether in.Candidate has the version that an operator has asked for under another ID.
 func (s *Store) answersOpenRequest(in placement.Input) bool {
-	isAnswer := func(other *history.Entry) bool { return other.Outcome != history.Duplicate && !s.WasRequested(other.ID) }
+	isAnswer := func(other *history.Entry) bool {
+		return other.Outcome != history.Duplicate && !s.WasRequested(other.ID)
+	}
 	return in.Latest != nil && !slices.ContainsFunc(in.Copies, isAnswer) && !in.Candidate.IsResend() && in.Latest.ContentKey() == in.Candidate.ContentKey() &&
 		s.isNewer(in.Candidate, in.Latest) && !in.Candidate.IsSameAcceptance(in.Latest) &&
 		s.WasRequested(in.Latest.ID) && s.options.Restore.IsResendRequested(in.Latest.ID)

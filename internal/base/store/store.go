@@ -118,7 +118,6 @@ type Store struct {
 	pruned             durableIDSet
 	prunedAbsent       durableIDSet // versions that were absent during a pruning
 	redundant          durableIDSet // files that a newer one contained before their hook had run
-	stubbed            durableIDSet // files that the hook has replaced with a stub or a link
 	movedBeforeUpgrade durableIDSet // see [Store.MayBeUploadedByEarlierRelease]
 	onEarlierDisk      durableIDSet // files that were delivered before the present output disk was installed
 	unrecorded         unrecordedState

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"testing"
 
 	"courier/internal/custody"
@@ -35,5 +36,26 @@ func TestNewVersionReplacesTheStubOfItsHook(t *testing.T) {
 			x.sendFiles(newer)
 			x.expectOutcome(newer, history.Delivered)
 		})
+	}
+}
+
+func TestUsersFileIsNoStub(t *testing.T) {
+	for script, isReplaced := range map[string]bool{`ln -sf /archive/a "$0"`: true, `echo note >>"$0"`: false} {
+		x, older, newer := newFixture(t, vfs.OS, t.TempDir()), newSource(1, "a", 10), newSource(2, "a", 20)
+		isArchived := make(chan struct{}, 100)
+		x.restartStore(setHook(func(n Notification) error { return exec.Command("sh", "-c", script, n.Destination).Run() }), func(options *Options) {
+			options.ReportArchival = func(statement custody.Archival) {
+				if statement.Archived.Contains(older.ID) {
+					isArchived <- struct{}{}
+				}
+			}
+		})
+		x.sendFiles(older)
+		<-isArchived
+		if x.restartStore(); isReplaced {
+			x.writeFile(older.outputName(), []byte("a file of a user"))
+		}
+		x.sendFiles(newer)
+		x.expectOutcome(newer, history.Conflict)
 	}
 }

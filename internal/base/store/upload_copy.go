@@ -2,14 +2,17 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
+	"os/exec"
 	"path/filepath"
 
 	"courier/internal/base/store/basis"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/monitor/hook"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -127,13 +130,15 @@ func (n *notifier) prepareUploadCopy(file Notification) {
 	}
 }
 
-// reviewUploadCopy follows a run with the result runErr. It keeps the copy if a retry needs it.
-func (n *notifier) reviewUploadCopy(file Notification, location string, runErr error) {
+// reviewUploadCopy follows a run with the result runErr. It keeps the copy for the retries of an interrupted run.
+func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, location string, runErr error) {
 	c, isAbsent := &n.copies, n.store.isAbsent(location)
 	c.hasFailed = runErr != nil
 	c.hasKeptFile = c.hasKeptFile || runErr == nil && !isAbsent
 	c.hasRemovedFile = c.hasRemovedFile || isAbsent && !file.IsMissing
-	if !isAbsent || errors.Is(runErr, ErrChanged) {
+	exit, hasStatus := errors.AsType[*exec.ExitError](runErr)
+	isInterrupted := ctx.Err() != nil || errors.Is(runErr, hook.ErrTimeout) || hasStatus && !exit.Exited()
+	if !isAbsent || errors.Is(runErr, ErrChanged) || !isInterrupted && file.Destination == location {
 		n.releaseUploadCopy(file.ID)
 	}
 }

@@ -42,3 +42,17 @@ func TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy(t *testing.T) {
 		x.expectTree(nil)
 	})
 }
+
+func TestFileThatVanishesDuringAFailedRunIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		x.restartStore(setHook(func(n Notification) error {
+			return errors.Join(x.fs.Remove(n.Destination), errors.New("exit status 1"))
+		}))
+		x.sendFiles(f)
+		synctest.Wait()
+		if lost := requireValue(x.store.SelectLost(t.Context(), collectIDs(f))); lost.IsEmpty() {
+			t.Error("no file is lost, expected the same result as for a file that vanishes between two runs")
+		}
+	})
+}

@@ -46,7 +46,7 @@ func (s *Store) VerifyDelivered(ctx context.Context, filter history.Filter, repo
 func (s *Store) verifyEntry(ctx context.Context, entry *history.Entry, report func(*history.Entry, error) error) error {
 	for path, failedPath := s.LocateFile(entry), ""; path != ""; path, failedPath = s.LocateFile(entry), path {
 		result := s.verifyFile(ctx, entry, path)
-		if errors.Is(result, ErrChanged) && s.stubbed.Load().Contains(entry.ID) {
+		if errors.Is(result, ErrChanged) && s.isStub(entry, path) {
 			result = fmt.Errorf("%s is a stub of the delivery hook: %w", path, fs.ErrNotExist)
 		}
 		if result == nil || ctx.Err() != nil {
