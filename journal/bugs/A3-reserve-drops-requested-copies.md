@@ -8,6 +8,9 @@ of the index, makes it drop the oldest copies. Those are the ones that the base 
 
 Maintenance now never drops a requested copy, and a new file drops one only if no other is left. More slack in the borrowed amount would only have made the loss rarer.
 
+My first version kept such a copy but never resent it, because a resend waited for disk space that only dropping the copy would have freed. The resend of a whole copy
+now waits only for the quota, since it can share the copy's payload.
+
 Cost: a station whose copies are all requested can stay below `min_free_space` until they are resent, or the request is cancelled.
 
 Test: `TestRequestedCopyIsDroppedLast`.

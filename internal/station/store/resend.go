@@ -99,7 +99,13 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 }
 
 func (s *Station) hasQuotaForResend(file *File, plan *resendPlan) bool {
-	if file.GetPayloadBytes() > s.GetStatistics().AvailableBytes {
+	availableBytes := s.GetStatistics().AvailableBytes
+	s.mutex.Lock()
+	if kept := s.findSource(plan.ID); plan.isUnarchived && kept != nil && kept.loss == nil && !kept.secret.Delta.HasReference() {
+		availableBytes = max(s.countAvailableBytes(manifest.PriorityNormal, s.totals.pendingBytes), 0) // resendInPlace needs no disk space.
+	}
+	s.mutex.Unlock()
+	if file.GetPayloadBytes() > availableBytes {
 		return false
 	}
 	if !plan.sparesCopies {
