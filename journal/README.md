@@ -232,13 +232,16 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [D9-false-holders](bugs/D9-false-holders.md) | D9: relays that cannot deliver counted for `protected` |
 | [E1-replacement-never-fits](bugs/E1-replacement-never-fits.md) | E1: A full station never stores the replacement of a compressible file (E1) |
 | [E10-basis-budget-restart](bugs/E10-basis-budget-restart.md) | E10: Basis files blocked a full base for as long as it kept restarting |
+| [E10-late-timeouts](bugs/E10-late-timeouts.md) | E10: the scheduler's timeouts ended late after a clock that was ahead |
 | [E11-far-future-time](bugs/E11-far-future-time.md) | E11: A time after the year 9999 broke `send` and `files` |
 | [E13-restart-cancels-compaction](bugs/E13-restart-cancels-compaction.md) | E13: A restart cancels spool compaction, and a replacement exceeds the quota (E13) |
 | [E2-usb-bad-sector](bugs/E2-usb-bad-sector.md) | E2: one bad sector on a USB disk blocked a file on every trip |
 | [E3-frozen-profile](bugs/E3-frozen-profile.md) | E3: an open contact froze the profile |
 | [E4-wrong-clock-blocks-split](bugs/E4-wrong-clock-blocks-split.md) | E4: a wrong station clock stopped files that must be split |
 | [E5-hung-share](bugs/E5-hung-share.md) | E5: A hung share stopped other files |
+| [E6-full-btrfs](bugs/E6-full-btrfs.md) | E6: a relay on a full Btrfs disk could not start, and forgot acks |
 | [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
+| [E8-F10-L5-open-fleet-limits](bugs/E8-F10-L5-open-fleet-limits.md) | E8, F10 and L5: full relays, stolen relays and inexact reasons (open) |
 | [E9-bad-sector-in-history](bugs/E9-bad-sector-in-history.md) | E9: A bad sector in a history was said to prevent a start |
 | [F1-F6-manifests-of-earlier-keys](bugs/F1-F6-manifests-of-earlier-keys.md) | F1: Pending files with the signature of an earlier key never arrive (F1, F6) |
 | [F2-revoke-after-fleet-backup](bugs/F2-revoke-after-fleet-backup.md) | F2: `revoke` missed a key that is newer than the fleet directory |
@@ -351,5 +354,6 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sent an urgent watched file as bulk |
+| [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
 | [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |

@@ -9,12 +9,18 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+
+	"courier/internal/storage/vfs"
 )
 
 // AccessFileName is the file in a node directory through which clients find the daemon.
 const AccessFileName = "api.json"
 
-const accessFileBytes = 256
+const (
+	accessFileBytes = 256
+	// btrfsAccessFileBytes keeps the file out of the metadata, where Btrfs never overwrites in place.
+	btrfsAccessFileBytes = 4096
+)
 
 // access is the content of the access file. It is empty after a clean shutdown.
 type access struct {
@@ -49,8 +55,15 @@ func writeAccessFile(nodeDirectory string, content access) error {
 	}
 	// A restored backup may have a wider mode. exFAT has no modes and rejects the call.
 	_ = file.Chmod(0o600)
-	_, err = fmt.Fprintf(file, "%-*s\n", accessFileBytes-1, encoded)
-	return errors.Join(err, file.Truncate(int64(max(accessFileBytes, len(encoded)+1))), file.Close())
+	if vfs.IsCopyOnWrite(file) && file.Truncate(0) == nil {
+		vfs.DisableCopyOnWrite(file)
+	}
+	sizeBytes := accessFileBytes
+	if vfs.IsOnBtrfs(file) {
+		sizeBytes = btrfsAccessFileBytes
+	}
+	_, err = fmt.Fprintf(file, "%-*s\n", sizeBytes-1, encoded)
+	return errors.Join(err, file.Truncate(int64(max(sizeBytes, len(encoded)+1))), file.Close())
 }
 
 // readAccessFile returns an error wrapping [ErrNotRunning] if the file is missing, empty or torn.

@@ -197,7 +197,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 		case d.Host != nil:
 			return d.Host.ServeAPI(ctx, server.GetHandler())
 		default:
-			return server.Serve(ctx, d.Directory)
+			return serveDespiteFullDisk(ctx, d.Logger, func() error { return server.Serve(ctx, d.Directory) })
 		}
 	})
 	d.Logger.Info("node started", "name", d.identity.Name, "role", d.identity.Role, "listen_address", d.transport.Address())

@@ -120,11 +120,12 @@ func (c *Contact) hasRelaySpace(offer Offer, admitted, incoming piece.IndexSet, 
 	finalCount := countCarriablePieces(int(header.K), pieceBytes, quotaBytes+strandedBytes)
 	switch split := s.getActiveSplit(header.ID, c.now); {
 	case split != nil && admitted.Subtract(split.GetAssignedIndexes(s.config.Self)).IsEmpty():
+		isTimedOut := s.measureClaimAge(split.Claim, c.now) >= deadlockTimeoutSeconds
 		// The first piece needs room for more than the assignment, which grows after a loss, unless no room will come.
-		if !held.IsEmpty() || c.now-split.Time >= deadlockTimeoutSeconds || s.isRecoverySplit(*split, c.now) {
+		if !held.IsEmpty() || isTimedOut || s.isRecoverySplit(*split, c.now) {
 			finalCount = min(finalCount, held.Union(split.GetAssignedIndexes(s.config.Self)).Len())
 		}
-		if c.now-split.Time >= deadlockTimeoutSeconds {
+		if isTimedOut {
 			covered, requiredCount := s.getCoverage(header, s.inventory.find(header.ID), c.now)
 			finalCount = min(finalCount, held.Len()+requiredCount-covered.Union(held).Len())
 		}

@@ -35,6 +35,8 @@ func (s *Scheduler) getCurrentClaims(station fleet.NodeID, now fleet.Time) *cust
 		if ageSeconds-clockLagSeconds > getSilenceLimit(profile) {
 			return nil
 		}
+	} else if ageSeconds < -maxClockLead && s.getRoutes(now).getTimeSinceVisit(station) > getSilenceLimit(profile) {
+		return nil
 	}
 	return claims
 }

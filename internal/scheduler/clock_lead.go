@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 )
 
@@ -41,4 +42,48 @@ func (s *Scheduler) EstimateClockLag(node fleet.NodeID, now fleet.Time) fleet.Ti
 // clock is ahead, it compares two durations instead, each of which one clock has measured.
 func (r *routeMap) hasReportedSince(relay fleet.NodeID, minTime, now fleet.Time) bool {
 	return r.scheduler.getLastReportTime(relay, now) >= minTime || r.isClockAhead() && max(r.measureSilence(relay), 0) < r.now-minTime
+}
+
+// unknownAgeSeconds exceeds every timeout.
+const unknownAgeSeconds fleet.Time = 1 << 40
+
+// measureClaimAge returns the age of claim by this node's clock or by its station's, whichever is greater. A
+// claim that is in the future even for its station predates a correction of that clock, and counts as old.
+func (s *Scheduler) measureClaimAge(claim custody.Claim, now fleet.Time) fleet.Time {
+	if claims := s.ledger.GetClaims(claim.ID.Station); claims != nil {
+		now = max(now, claims.Time)
+	}
+	if claim.Time > now+maxClockLead {
+		return unknownAgeSeconds
+	}
+	return now - claim.Time
+}
+
+// getTimeSinceVisit returns a lower bound of the seconds since any node met station, without reading that station's
+// clock. It returns unknownAgeSeconds if no history reaches back that far.
+func (r *routeMap) getTimeSinceVisit(station fleet.NodeID) fleet.Time {
+	if seconds, isCached := r.secondsSinceVisitByStation[station]; isCached {
+		return seconds
+	}
+	seconds := unknownAgeSeconds
+	for _, profile := range r.scheduler.ledger.Profiles() {
+		// Each later visit bounds the time of the one to station, which matters if the author's clock has stepped back.
+		latestTime := profile.Time
+		for _, visit := range slices.Backward(profile.Visits) {
+			if isOpen := visit.LinkBytes == 0; visit.Peer == station && isOpen {
+				latestTime = profile.Time
+			} else {
+				latestTime = min(latestTime, visit.End())
+			}
+			if visit.Peer == station {
+				seconds = min(seconds, max(r.now, profile.Time)-latestTime)
+				break
+			}
+		}
+	}
+	if r.secondsSinceVisitByStation == nil {
+		r.secondsSinceVisitByStation = map[fleet.NodeID]fleet.Time{}
+	}
+	r.secondsSinceVisitByStation[station] = seconds
+	return seconds
 }

@@ -25,7 +25,9 @@ func (s *Scheduler) findDeadlockedClaim(now fleet.Time) (oldest custody.Claim, i
 	if len(claims) == 0 {
 		return oldest, false
 	}
-	if oldest = slices.MinFunc(claims, custody.Claim.Compare); base.Time-oldest.Time < deadlockTimeoutSeconds {
+	oldest = slices.MinFunc(claims, custody.Claim.Compare)
+	blackoutSeconds := now - base.Time - s.EstimateClockLag(s.baseID, now)
+	if s.measureClaimAge(oldest, now)-blackoutSeconds < deadlockTimeoutSeconds {
 		return oldest, false
 	}
 	graph := routes.getGraph()

@@ -35,6 +35,8 @@ type routeMap struct {
 	graph *routeGraph
 	// visitTimeByStation is nil until [routeMap.getStationVisitTime] needs it.
 	visitTimeByStation map[fleet.NodeID]fleet.Time
+	// secondsSinceVisitByStation caches [routeMap.getTimeSinceVisit].
+	secondsSinceVisitByStation map[fleet.NodeID]fleet.Time
 	// isClockAhead caches [Scheduler.detectClockLead].
 	isClockAhead func() bool
 }

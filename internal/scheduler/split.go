@@ -62,7 +62,7 @@ func (s *Scheduler) advanceSplit(split custody.Split, candidates []*File, now fl
 	f := s.inventory.find(split.ID)
 	if f != nil && (split.State == custody.SplitActive || split.State == custody.SplitSuspended) {
 		if assignments, isComplete := s.assignIndexes(f, split.Assignments, 0, now); isComplete {
-			split.State, split.Assignments = custody.SplitActive, assignments
+			split.State, split.Assignments, split.Time = custody.SplitActive, assignments, min(split.Time, now)
 			return split
 		}
 		if split.State == custody.SplitActive || split.Time > now {
@@ -321,7 +321,7 @@ func (c *Contact) awaitsBaseQuota(f *File) bool {
 		return false
 	}
 	claims := s.getCurrentClaims(f.ID.Station, c.now)
-	if claims == nil || len(claims.Files) == 0 || c.now-claims.Files[0].Time >= baseQuotaTimeoutSeconds {
+	if claims == nil || len(claims.Files) == 0 || s.measureClaimAge(claims.Files[0], c.now) >= baseQuotaTimeoutSeconds {
 		return false
 	}
 	return c.space.freeBytes+c.countPeerBytes(f.ID) < 2*f.getClaim().SizeBytes

@@ -38,9 +38,9 @@ func OpenReserve(fileSystem vfs.FS, directory string, ledger *custody.Ledger, ke
 	if len(content) != reserveSlotCount*reserveSlotBytes {
 		return r
 	}
-	r.isAllocated = true
+	r.isAllocated = !r.isCopyOnWrite()
 	first, second := content[:reserveSlotBytes], content[reserveSlotBytes:]
-	if bytes.Equal(first, second) {
+	if r.isAllocated && bytes.Equal(first, second) {
 		r.slot = first
 	}
 	for _, slot := range [][]byte{first, second} {
@@ -56,6 +56,16 @@ func OpenReserve(fileSystem vfs.FS, directory string, ledger *custody.Ledger, ke
 		}
 	}
 	return r
+}
+
+// isCopyOnWrite reports a file of an earlier release that needs free space for an overwrite, and must be replaced.
+func (r *Reserve) isCopyOnWrite() bool {
+	file, err := r.fileSystem.OpenFile(r.path, os.O_RDONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return vfs.IsCopyOnWrite(file)
 }
 
 // ListReserved returns the records of ledger that a [Reserve] keeps, after the certificates of their authors.
@@ -102,7 +112,11 @@ func (r *Reserve) SaveRecords(records []*custody.Record) error {
 
 func (r *Reserve) writeSlots(slot []byte) error {
 	if !r.isAllocated {
-		return vfs.WriteFileAtomic(r.fileSystem, r.path, bytes.Repeat(slot, reserveSlotCount), 0o600)
+		return vfs.FillFileAtomic(r.fileSystem, r.path, 0o600, func(file vfs.File) error {
+			vfs.DisableCopyOnWrite(file)
+			_, err := file.WriteAt(bytes.Repeat(slot, reserveSlotCount), 0)
+			return err
+		})
 	}
 	file, err := r.fileSystem.OpenFile(r.path, os.O_WRONLY, 0)
 	if err != nil {

@@ -242,6 +242,11 @@ func TestConcurrentContactsAcksAndScrubbing(t *testing.T) {
 	requireSuccess(t, store.commitPieces(pieces...))
 	restarted := restartStore(t, memory)
 	restarted.requirePieces(t, pieces[2*settledCount:]...)
+	if actual, expected := store.heap.GetUsedBytes(), restarted.heap.GetUsedBytes(); actual != expected {
+		t.Errorf("%d bytes are allocated, expected %d as after a restart", actual, expected)
+	}
+	// The usage also depends on the length of the packs, which includes an unwritten tail until that is trimmed.
+	requireSuccess(t, store.heap.Trim(), restarted.heap.Trim())
 	if actual, expected := store.GetUsage(), restarted.GetUsage(); actual != expected {
 		t.Errorf("usage = %+v, expected %+v as after a restart", actual, expected)
 	}
