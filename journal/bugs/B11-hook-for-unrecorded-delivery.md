@@ -14,6 +14,10 @@ the unrecorded and unarchived IDs. The station resends only what it has itself a
 A round trip can take days, in which an uplink may move the file. I first meant to drop such a resend as a duplicate, but `recover` would then have called it settled without any upload. Its bytes now
 go only to the hook, as an [upload copy](B4-forgotten-uploads.md#the-interrupted-run). The digests are durable, because a restart must not turn the resend into an operator's.
 
+My first version still wrote the resend to `versions/` if a newer version had taken the path meanwhile. I took that for harmless, but it is a second delivery, and about 1 in 450 simulated histories failed P2
+(seeds 3015420, 3020593 and 3022013 at 82af0bb, among others). Such a resend now goes only to the hook too, so `verify` lists it as missing. In the last seed the base also lost its store, and
+the digests with it. They now have three replicas. A base that loses all three during the round trip writes the resend.
+
 ## Cost
 
 Those files travel once more, although the base has them: no released station can return a bare history entry. While such IDs exist, the base walks the stations' directories every 10 minutes, for at most 1% of the time.

@@ -31,6 +31,7 @@ The base copies a file until a run has left its file in place, and always once a
 copy after a failed run, or the retries of a long outage would write gigabytes each minute. `TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy` fails without the fix.
 
 At first the copy also outlived a run that had simply failed. Whether a deleted file counted as lost then depended on whether it was deleted during the first run, and
-`TestFileLostWhileItsHookFailsIsListed` failed on a loaded machine. Only a run that is killed now keeps its copy.
+`TestFileLostWhileItsHookFailsIsListed` failed on a loaded machine. Only a run that is killed now keeps its copy. A tester, a model, also found that the copy was announced as current after its
+directory had become a file, because nothing displaces an absent file. The base now asks the history (`TestUploadCopyOfADisplacedFileIsNotCurrent`).
 
 An interrupted run stays in doubt if it had no copy, or if it has left a stub. The station then keeps its copy, and `recover` offers a resend.

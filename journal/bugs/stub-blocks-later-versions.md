@@ -10,6 +10,9 @@ The base now records each stub with its size and modification time. A new versio
 My first version recorded only the file's ID. A second tester, a model, showed that a user's own file in place of the stub was then displaced without a warning, and so was a file to which a user had appended during
 a run. The attributes settle the first. For the second, a file that starts with the delivered bytes is no stub. Any other edit between the hook's last read and its exit still looks like one.
 
+The same tester sent a version between the stub and the hook's exit, and it conflicted. It now waits for the run (`TestVersionThatConflictsDuringARunWaitsForItsEnd`). A run that is
+killed after it has left its stub is still open: the file is not archived, and its next version conflicts (`TestInterruptedHookThatHasLeftAStubRunsAgain`, expected to fail).
+
 Each stub costs an empty file and its fsyncs, and its path is absent for a moment during the replacement. A stub conflicts as before if it predates this fix, or if a storage manager rewrites it.
 
 `TestNewVersionReplacesTheStubOfItsHook` fails without the fix, and `TestUsersFileIsNoStub` with the first version.

@@ -27,7 +27,7 @@ type delivery struct {
 	sourcePath string
 	entry      history.Entry
 	decision   placement.Decision
-	// isForHook is [Store.isResendForHook]. needsUploadCopy reports that the file to adopt has left the output tree.
+	// isForHook is [Store.isResendForHook]. needsUploadCopy reports that only the hook gets the file.
 	isForHook, needsUploadCopy bool
 	mayBeLastCopy              bool // see [Store.mayBeLastCopy]
 	// superseded is the earlier version that occupies the destination, if any.
@@ -48,7 +48,7 @@ func (d *delivery) setDecision(decision placement.Decision) {
 }
 
 func (d *delivery) needsRename() bool {
-	return d.decision != placement.DropDuplicate && d.decision != placement.AdoptOccupant
+	return d.decision != placement.DropDuplicate && d.decision != placement.AdoptOccupant && !d.needsUploadCopy
 }
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
@@ -280,7 +280,7 @@ func (s *Store) removeDelivered(file *stagedFile) {
 func (s *Store) writeHistory(files []*stagedFile) (ids []manifest.FileID, err error) {
 	directories := directorySet{}
 	for _, file := range files {
-		if entry := &file.delivery.entry; entry.Outcome != history.Duplicate {
+		if entry := &file.delivery.entry; entry.Outcome != history.Duplicate && !file.delivery.needsUploadCopy {
 			directories[s.layout.deliveryPath(entry).parent()] = true
 		}
 	}

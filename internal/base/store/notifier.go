@@ -367,6 +367,13 @@ func (s *Store) verifyUpload(entry *history.Entry, location string, verifiedStam
 // hook was pending in a backup, and a newer version was delivered before the restore.
 func (s *Store) checkCurrent(entry *history.Entry, location treePath) (isCurrent, isUnconfirmed bool, err error) {
 	gap, hasPath := placement.NoGap, location.root == s.layout.OutputDirectory
+	if hasPath && s.isAbsent(location.String()) { // No delivery displaces an absent file, which may have an upload copy.
+		isDisplaced, err := s.IsDisplaced(entry)
+		if err != nil {
+			return false, false, err
+		}
+		hasPath = !isDisplaced
+	}
 	if hasPath {
 		gap, err = s.newPlanner().findGapAfterDelivery(entry, entry.ID)
 	}

@@ -22,7 +22,8 @@ type pin struct {
 
 // blocksDelivery accepts a nil pin.
 func (p *pin) blocksDelivery(d *delivery) bool {
-	if p == nil || d.entry.Outcome != history.Delivered || p.entry.Outcome != history.Delivered || p.entry.IsSuperseded {
+	needsPath := d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Conflict // The hook's stub may cause the conflict.
+	if p == nil || !needsPath || p.entry.Outcome != history.Delivered || p.entry.IsSuperseded {
 		return false
 	}
 	return p.entry.PathKey() == d.entry.PathKey() ||
@@ -71,6 +72,8 @@ func (s *Store) pinFile(id manifest.FileID) (*pin, error) {
 }
 
 func (s *Store) unpinFile() {
+	s.deliveryMutex.Lock() // A plan that was made during the run must still find the pin.
+	defer s.deliveryMutex.Unlock()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.pin = nil

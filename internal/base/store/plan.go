@@ -157,16 +157,13 @@ func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 		in.Competitors = append(in.Competitors, copies...)
 	}
 
-	d.setDecision(placement.Decide(in))
+	if d.setDecision(placement.Decide(in)); d.isForHook {
+		d.withholdFromTree(in.Occupant)
+	}
 	if in.Latest != nil && (d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Unconfirmed) {
 		d.entry.Version = max(d.entry.Version, in.Latest.Version+1) // the history orders by number alone
 	}
 	if d.decision != placement.TakePath {
-		return nil
-	}
-	if d.isForHook && in.Occupant == placement.Vacant { // An uplink has moved the file since the base found it.
-		d.setDecision(placement.AdoptOccupant)
-		d.needsUploadCopy = true
 		return nil
 	}
 	switch in.Occupant {

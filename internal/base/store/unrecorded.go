@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"courier/internal/base/store/placement"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -24,7 +25,10 @@ import (
 // station can tell them from other programs' files, so the base asks it to resend those that have their digests.
 // Such a resend gives the history its entry, and is not written to its path again.
 
-const unrecordedFormat statefile.Format = "courier unrecorded files 1"
+const (
+	unrecordedFileName                  = "unrecorded-files"
+	unrecordedFormat   statefile.Format = "courier unrecorded files 1"
+)
 
 type unrecordedState struct {
 	// queried are the files among which the stations select.
@@ -35,18 +39,26 @@ type unrecordedState struct {
 	hashedStamps map[string]vfs.Stamp
 }
 
-func (l Layout) unrecordedPath() string { return filepath.Join(l.IndexDirectory, "unrecorded-files") }
+// listQueryReplicas includes staging, because a resend can outlast the restore of both replicas of the history.
+func (l Layout) listQueryReplicas(name string) []string {
+	return []string{filepath.Join(l.IndexDirectory, name), filepath.Join(l.logDirectory(), name), filepath.Join(l.stagingDirectory(), name)}
+}
 
 func (s *Store) loadUnrecordedState() error {
-	body, _ := unrecordedFormat.Read(s.fs, s.layout.unrecordedPath()) // The next search finds the files again.
-	d, digestsByStation := wire.NewDecoder(body), map[fleet.NodeID][]string{}
-	for d.Len() > 0 && d.Err() == nil {
-		station := fleet.NodeID(d.ReadUint32())
-		digestsByStation[station] = wire.ReadBoundedList(d, maxConfirmationDigests, (*wire.Decoder).ReadString)
+	digestsByStation := map[fleet.NodeID][]string{}
+	for _, replica := range s.layout.listQueryReplicas(unrecordedFileName) {
+		body, _ := unrecordedFormat.Read(s.fs, replica) // The next search finds the files again.
+		for d := wire.NewDecoder(body); d.Len() > 0 && d.Err() == nil; {
+			station := fleet.NodeID(d.ReadUint32())
+			// A list only grows, so the longest is the newest.
+			if digests := wire.ReadBoundedList(d, maxConfirmationDigests, (*wire.Decoder).ReadString); len(digests) > len(digestsByStation[station]) {
+				digestsByStation[station] = digests
+			}
+		}
 	}
 	s.unrecorded.digestsByStation.Store(&digestsByStation)
 	s.unrecorded.hashedStamps = map[string]vfs.Stamp{}
-	return s.unrecorded.queried.openFile(s.newIDSetFile("resend-for-hook"))
+	return s.unrecorded.queried.openFile(idSetFile{s.fs, s.layout.listQueryReplicas("resend-for-hook")})
 }
 
 // GetUnrecordedDigests returns the concatenated digests that [Store.FindUnrecordedFiles] has found for station.
@@ -83,8 +95,10 @@ func (s *Store) FindUnrecordedFiles(ctx context.Context, awaited custody.IDSet) 
 		for station, digests := range digestsByStation {
 			body = wire.AppendList(wire.AppendUint32(body, station), digests, wire.AppendBytes)
 		}
-		if err := unrecordedFormat.Write(s.fs, s.layout.unrecordedPath(), body); err != nil {
-			return err
+		for _, replica := range s.layout.listQueryReplicas(unrecordedFileName) {
+			if err := unrecordedFormat.Write(s.fs, replica, body); err != nil {
+				return err
+			}
 		}
 		s.unrecorded.digestsByStation.Store(&digestsByStation)
 	}
@@ -141,4 +155,17 @@ func (s *Store) isResendForHook(candidate *history.Entry) bool {
 	}
 	_, isFound := slices.BinarySearch((*s.unrecorded.digestsByStation.Load())[candidate.ID.Station], candidate.ContentKey().ComputeDigest())
 	return isFound
+}
+
+// withholdFromTree replaces a decision that would write a resend for the hook. An uplink or a newer version has
+// moved its file since the base found it.
+func (d *delivery) withholdFromTree(occupant placement.Occupant) {
+	mayBeCurrent := d.decision == placement.TakePath || d.decision == placement.KeepAsUnconfirmed
+	switch {
+	case mayBeCurrent && occupant == placement.Vacant:
+		d.setDecision(placement.AdoptOccupant)
+	case mayBeCurrent || !d.needsRename(): // The newest version must replace any other content.
+		return
+	}
+	d.needsUploadCopy = true
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/knownbug"
 	"courier/internal/storage/vfs"
 )
 
@@ -53,6 +54,55 @@ func TestFileThatVanishesDuringAFailedRunIsLost(t *testing.T) {
 		synctest.Wait()
 		if lost := requireValue(x.store.SelectLost(t.Context(), collectIDs(f))); lost.IsEmpty() {
 			t.Error("no file is lost, expected the same result as for a file that vanishes between two runs")
+		}
+	})
+}
+
+// interruptHook delivers f to a hook that calls act and then runs until the store is closed.
+func (x *fixture) interruptHook(f *sourceFile, act func(path string) error) {
+	x.restartStore(func(options *Options) {
+		options.Notify = func(ctx context.Context, n Notification) error {
+			err := act(n.Destination)
+			<-ctx.Done()
+			return errors.Join(err, ctx.Err())
+		}
+	})
+	x.sendFiles(f)
+	synctest.Wait()
+}
+
+func TestUploadCopyOfADisplacedFileIsNotCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, child := newMemoryFixture(t), newSource(1, "survey/part", 10)
+		x.interruptHook(child, x.fs.Remove)
+		x.sendFiles(newSource(2, "survey", 10))
+		x.restartStore(setHook(func(n Notification) error {
+			if n.IsCurrent == (n.ID == child.ID) || n.IsMissing {
+				t.Errorf("%s has IsCurrent=%t and IsMissing=%t", n.Path, n.IsCurrent, n.IsMissing)
+			}
+			return nil
+		}))
+		synctest.Wait()
+	})
+}
+
+func TestVersionThatConflictsDuringARunWaitsForItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, older := newMemoryFixture(t), newSource(1, "a", 10)
+		x.interruptHook(older, func(path string) error { return vfs.WriteFileAtomic(x.fs, path, nil, 0o644) })
+		x.sendFiles(newSource(2, "a", 20))
+		x.expectAcks(older)
+	})
+}
+
+func TestInterruptedHookThatHasLeftAStubRunsAgain(t *testing.T) {
+	knownbug.Expect(t, "B4", "the file is not archived")
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		x.interruptHook(f, func(path string) error { return vfs.WriteFileAtomic(x.fs, path, nil, 0o644) })
+		x.restartStore(setHook(func(Notification) error { return nil }))
+		if synctest.Wait(); !x.store.uploaded.Contains(f.ID) {
+			t.Error("the file is not archived")
 		}
 	})
 }

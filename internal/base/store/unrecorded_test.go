@@ -1,0 +1,29 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"courier/internal/custody"
+)
+
+func TestResendForTheHookIsNotWrittenAfterANewerVersion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, forgotten, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(3, "a", 20)
+		resend := newSource(2, "a", 0, copyContentOf(forgotten), func(f *sourceFile) { f.ResendOf, f.Again = forgotten.ID, true })
+		known, hook := collectIDs(forgotten), setHook(func(Notification) error { return nil })
+		state := newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known})
+		x.writeFile(forgotten.outputName(), forgotten.content)
+		x.restartStore(state.install, hook)
+		requireSuccess(t, x.fs.Chtimes("/"+forgotten.outputName(), forgotten.ModTime), x.store.FindUnrecordedFiles(t.Context(), known))
+		requireSuccess(t, x.fs.Remove("/store/unrecorded-files"))
+		x.restartStore(state.install, hook)
+		x.sendFiles(newer)
+		x.sendFiles(resend)
+		synctest.Wait()
+		x.expectTree(map[string]*sourceFile{newer.outputName(): newer, newer.versionName("a.replaced"): forgotten})
+		if !x.store.uploaded.Contains(forgotten.ID) {
+			t.Error("the forgotten file is not archived")
+		}
+	})
+}
