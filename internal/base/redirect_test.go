@@ -130,16 +130,18 @@ func TestInquiryLeavesASecondCopyOfAnUnarchivedFile(t *testing.T) {
 		})
 		content := strings.Repeat("1", 40_000)
 		x.requireSuccess(x.station.Disk.Mkdir("/watched", 0o700), vfs.WriteFileAtomic(x.station.Disk, "/watched/event", []byte(content), 0o600))
-		x.requireSuccess(x.station.Disk.Chtimes("/watched/event", time.Unix(1e8, 0)))
+		x.requireSuccess(x.station.Disk.Chtimes("/watched/event", time.Unix(1e8, 5e8)))
 		x.station.RestartWith(func(settings *config.Config) { settings.Watches = []config.Watch{{Directory: "/watched", Prefix: "."}} })
 		x.scanWatches()
 		x.answerRequests()
+		x.requireSuccess(x.station.Disk.Chtimes("/watched/event", time.Unix(1e8, 0))) // The archive is copied back.
 		x.station.ReplaceStationStore()
 		x.scanWatches()
 		if file := x.station.GetFile("event"); file.State != fleet.FileReconciling {
 			x.Fatalf("the station lists %+v, expected an inquiry", file)
 		}
 		x.answerRequests()
+		x.expectDuplicate(x.station.GetFile("event").ID)
 		x.station.RemoveTree("/watched/event")
 		x.base.RemoveTree(restoreOutputDirectory)
 		x.changeRequests(api.RequestResend, "event")

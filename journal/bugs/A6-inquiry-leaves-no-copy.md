@@ -9,6 +9,10 @@ the content, and the station keeps that replacement like any other file. It also
 The station could instead copy the source when the ack arrives, which saves the transfer. But a duplicate is listed as archived only after its ack, so a restored station would copy its
 whole archive and drop real second copies for it. The rule at the base also protects stations of release 0.3.0.
 
+A second tester, a model, found a regression in my first version (`unarchived_inquiry_repeats_delivery`). An inquiry is compared by its hash, and a replacement also by its time. An archive that
+was copied back with rounded times was therefore delivered again. The base now records its verdict in `inquiry-duplicates`, with one synced write for each such file. It could not derive that later,
+because the replacement of a file that was only touched looks the same, and must be delivered.
+
 Cost: after the loss of a station's store, its unarchived watched files travel again. So do the files that a restored base has no record of.
 
 `TestInquiryLeavesASecondCopyOfAnUnarchivedFile` fails without the fix. It replaces `TestAnsweredInquiryLeavesASecondCopy`, which acked the inquiry without a base.

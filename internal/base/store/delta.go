@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -118,7 +119,10 @@ func (a *deltaAssembly) answerInquiry() (isDelivered bool, err error) {
 	}
 	// An ack would leave an unarchived file without a second copy. The station stores the replacement that it sends instead.
 	if archival := a.store.options.Restore.GetArchival(); err == nil && archival.IsRequired && (!isDelivered || archival.IsAwaited(latest.ID)) {
-		return false, cmp.Or(a.makeRoomForReplacement(), errUnusable)
+		if duplicates := &a.store.resends.duplicates; isDelivered && !duplicates.Load().Contains(a.entry.ID) {
+			err = duplicates.addIDs(custody.NewIDSet(a.entry.ID))
+		}
+		return false, cmp.Or(err, a.makeRoomForReplacement(), errUnusable)
 	}
 	a.file.isDuplicate = isDelivered
 	return isDelivered, err

@@ -84,17 +84,20 @@ func (p *planner) claimDestination(entry *history.Entry) bool {
 }
 
 func (p *planner) planStagedFile(d *delivery) error {
-	if !d.file.isDuplicate {
-		d.sourcePath = d.file.getDeliverable().path
-		return p.planContent(d)
+	// An answered inquiry has no content to place. Its replacement gets the same answer, although its time may differ.
+	if d.file.isDuplicate || p.store.resends.duplicates.Load().Contains(d.entry.ID) {
+		latest, err := p.store.history.GetLatest(d.entry.PathKey())
+		repeatsLatest := latest != nil && latest.SHA256 == d.entry.SHA256
+		if repeatsLatest {
+			d.entry.ModTime = latest.ModTime // so that it is listed among the copies of latest
+		}
+		if repeatsLatest || d.file.isDuplicate {
+			d.setDecision(placement.DropDuplicate)
+			return err
+		}
 	}
-	// An answered inquiry has no content to place.
-	latest, err := p.store.history.GetLatest(d.entry.PathKey())
-	if latest != nil && latest.SHA256 == d.entry.SHA256 {
-		d.entry.ModTime = latest.ModTime // so that it is listed among the copies of latest
-	}
-	d.setDecision(placement.DropDuplicate)
-	return err
+	d.sourcePath = d.file.getDeliverable().path
+	return p.planContent(d)
 }
 
 func (p *planner) planContent(d *delivery) error {

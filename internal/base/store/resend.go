@@ -13,6 +13,7 @@ const (
 	requestedFileName  = "resend-requested"
 	repeatedFileName   = "resend-repeated"
 	confirmingFileName = "resend-confirming"
+	duplicatesFileName = "inquiry-duplicates"
 )
 
 // resendRequests is what operators have asked for. A [custody.Request] cannot say that: it also has the
@@ -24,12 +25,15 @@ type resendRequests struct {
 	repeated durableIDSet
 	// confirming has the files that the base itself has asked for, so that their hooks can call them current.
 	confirming durableIDSet
+	// duplicates has the inquiries whose content the base has asked for only so that their stations keep a copy.
+	duplicates durableIDSet
 }
 
 func (s *Store) loadResendRequests() error {
 	return errors.Join(
 		s.resends.requested.openFile(s.newIDSetFile(requestedFileName)),
 		s.resends.repeated.openFile(s.newIDSetFile(repeatedFileName)),
+		s.resends.duplicates.openFile(s.newIDSetFile(duplicatesFileName)),
 		s.resends.confirming.openFile(s.newIDSetFile(confirmingFileName)))
 }
 
