@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 
 	"courier/internal/api"
-	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/role"
 	"courier/internal/role/roletest"
@@ -22,16 +21,4 @@ func TestForecastEndsWhereBulkFilesAreRefused(t *testing.T) {
 			station.Restart()
 		}
 	})
-}
-
-func TestNewStoreKeepsThePriorityOfAnUrgentWatch(t *testing.T) {
-	r := newRoute(t)
-	r.station.RestartWith(func(settings *config.Config) { settings.Watches[0].Priority = "urgent" })
-	r.writeRandom("quake", 0, 50_000)
-	r.settleFiles()
-	r.station.ReplaceStationStore()
-	r.settleFiles()
-	if file := r.station.GetFile("quake"); file.State != fleet.FileReconciling || file.Priority != "urgent" {
-		t.Errorf("the file is %s with the priority %s, expected reconciling and urgent", file.State, file.Priority)
-	}
 }

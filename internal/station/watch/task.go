@@ -119,10 +119,7 @@ func (w *Watcher) newRequest(relativePath string) stationstore.Request {
 
 func (t *task) runAction(ctx context.Context) error {
 	request := t.newRequest(t.file.relativePath)
-	if request.Priority != manifest.PriorityUrgent { // A file that predates the store is otherwise bulk.
-		request.Priority = t.file.priority
-	}
-	request.IsGrowing = t.file.action == actionSnapshot
+	request.Priority, request.IsGrowing = t.file.priority, t.file.action == actionSnapshot
 	request.PredatesStore = t.file.novelty == noveltyPredatesStore
 	if t.file.action == actionComparePrefix {
 		return t.comparePrefix(ctx, request)
