@@ -353,7 +353,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
-| [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sent an urgent watched file as bulk |
+| [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
 | [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |
