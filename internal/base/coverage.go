@@ -40,6 +40,8 @@ type stationCoverage struct {
 	latest catalogue.Coverage
 	// lost has the last coverage of each store that the station has lost, with the time of that loss as RestoredAt.
 	lost []catalogue.Coverage
+	// unaccepted has the named files in the counts of latest and lost.
+	unaccepted []unacceptedFile
 }
 
 // addCoverage ignores the Until of added if it exceeds limit, or did so at its receipt.
@@ -92,15 +94,18 @@ func countUnaccepted(exceptions []catalogue.Entry, station fleet.NodeID) map[str
 }
 
 // openCoverage returns the coverage in a record of exceptions, with the files that they name added to its counts.
-func (s *Service) openCoverage(record *custody.Record) (coverage catalogue.Coverage, exists bool) {
+func (s *Service) openCoverage(record *custody.Record) (coverage catalogue.Coverage, unaccepted []catalogue.Entry, exists bool) {
 	coverage, exists = catalogue.OpenCoverage(record.Body.(*custody.Exceptions), s.Identity.BasePrivateKey)
 	reader := catalogue.Reader{BaseKey: s.Identity.BasePrivateKey, Logger: s.Logger}
+	unaccepted = slices.DeleteFunc(reader.ListEntries([]*custody.Record{record}, history.Filter{}), func(entry catalogue.Entry) bool {
+		return role.ListUnacceptedDates(&entry) == nil
+	})
 	var named []catalogue.DayGap
-	for date, count := range countUnaccepted(reader.ListEntries([]*custody.Record{record}, history.Filter{}), record.Author) {
+	for date, count := range countUnaccepted(unaccepted, record.Author) {
 		named = append(named, catalogue.DayGap{Date: date, UnnamedCount: count})
 	}
 	coverage.Days = mergeDayGaps(coverage.Days, named, func(a, b int) int { return a + b })
-	return coverage, exists
+	return coverage, unaccepted, exists
 }
 
 type coverageTable struct {
@@ -115,11 +120,16 @@ func (s *Service) getCoveragePath() string {
 }
 
 func (t *coverageTable) encodeStations() []byte {
-	return wire.AppendList(nil, slices.Sorted(maps.Keys(t.byStation)), func(b []byte, id fleet.NodeID) []byte {
+	ids := slices.Sorted(maps.Keys(t.byStation))
+	body := wire.AppendList(nil, ids, func(b []byte, id fleet.NodeID) []byte {
 		c := t.byStation[id]
 		b = wire.AppendBool(wire.AppendVarint(wire.AppendVarint(wire.AppendUint32(b, id), c.futureProfileTime), c.futureUntil), c.hasCoverage)
 		return wire.AppendList(catalogue.AppendCoverage(b, c.latest), c.lost, catalogue.AppendCoverage)
 	})
+	for _, id := range ids {
+		body = wire.AppendList(body, t.byStation[id].unaccepted, appendUnacceptedFile)
+	}
+	return body
 }
 
 func (s *Service) loadCoverage() {
@@ -132,8 +142,14 @@ func (s *Service) loadCoverage() {
 	d := wire.NewDecoder(body)
 	for count := d.ReadCount(); count > 0 && d.Err() == nil; count-- {
 		id := fleet.NodeID(d.ReadUint32())
-		c := stationCoverage{fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint()), d.ReadBool(), catalogue.ReadCoverage(d), wire.ReadList(d, catalogue.ReadCoverage)}
+		c := stationCoverage{fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint()), d.ReadBool(), catalogue.ReadCoverage(d), wire.ReadList(d, catalogue.ReadCoverage), nil}
 		if d.Err() == nil {
+			table.byStation[id] = c
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(table.byStation)) {
+		c := table.byStation[id]
+		if c.unaccepted = wire.ReadList(d, readUnacceptedFile); d.Err() == nil {
 			table.byStation[id] = c
 		}
 	}
@@ -170,11 +186,18 @@ func (s *Service) updateCoverage() map[fleet.NodeID]stationCoverage {
 	})
 	for id, report := range reports {
 		c := table.byStation[id]
-		if coverage, exists := s.openCoverage(&custody.Record{Author: id, Body: report}); exists {
+		if coverage, unaccepted, exists := s.openCoverage(&custody.Record{Author: id, Body: report}); exists {
 			c.addCoverage(coverage, limit)
+			if len(unaccepted) > 0 || coverage.Until >= c.latest.Until {
+				c.setUnaccepted(unaccepted)
+			}
 		} else {
 			c.hasCoverage = false // The station was rolled back.
 		}
+		table.byStation[id] = c
+	}
+	for id, c := range table.byStation {
+		s.removeDeliveredRefusals(id, &c)
 		table.byStation[id] = c
 	}
 	if body := table.encodeStations(); !bytes.Equal(body, table.saved) && coverageFormat.Write(s.FS, s.getCoveragePath(), body) == nil {

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/role/roletest"
 	"courier/internal/storage/vfs"
 )
 
@@ -64,4 +67,19 @@ func TestCoverageEndsAtTheStartOfTheLastScan(t *testing.T) {
 	if day := f.getDay(f.base, 1); day.State == api.DayComplete {
 		t.Errorf("day = %+v, expected another state", day)
 	}
+}
+
+func TestRefusalOfALostStoreEndsWithTheDeliveryOfItsFile(t *testing.T) {
+	f := newRefusingFleet(t)
+	f.station.ReplaceStationStore()
+	f.messenger.Visit(f.station, f.base)
+	f.expectDay(f.base, 1, api.DayIncomplete)
+	f.base.Restart()
+	f.station.RestartWith(func(settings *config.Config) { settings.Quota = 1 << 30 })
+	f.scanRepeatedly(4, "")
+	roletest.WaitUntil(t, "the file is delivered", func() bool {
+		f.truck.Visit(f.station, f.base)
+		return len(f.base.QueryFiles(api.FileQuery{Pattern: "sds/log/event", State: fleet.FileDelivered})) > 0
+	})
+	f.waitForDay(f.base, 1, api.DayComplete)
 }

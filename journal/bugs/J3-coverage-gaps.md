@@ -26,7 +26,11 @@ birth time, though not from before the directory was first watched. File systems
 its temporary file during a reboot would then have made that day incomplete for good.
 
 **Cost.** About 100 bytes per refused file. The first contact after 01:00 UTC starts a scan and waits up to 1 s for it; a slower scan leaves the day
-unknown until it ends. A refused file on FAT that is renamed between two mounts counts as lost. So does one that was refused when its station was restored.
+unknown until it ends. A refused file on FAT that is renamed between two mounts counts as lost.
+
+**A regression.** The first version stored only counts, so a file that was refused when its station lost its store kept its day incomplete even after its
+delivery. Another tester (a model) showed that with `delivered_refusals_stay_missing_after_store_loss`. The base now also stores the names, and lowers a lost
+store's counts when it has a version with the same time and size, or a later and larger one. Files beyond the 1,000 named ones still count for good.
 
 **Left.** A refusal is saved by the next scan, so a kill within those 10 s and a purge before the restart hide it. A file that appears and vanishes
 while the station is off leaves nothing that could be noticed.
