@@ -20,7 +20,7 @@ the digests with it. They now have three replicas. A base that loses all three d
 
 ## Cost
 
-Those files travel once more, although the base has them: no released station can return a bare history entry. While such IDs exist, the base walks the stations' directories every 10 minutes, for at most 1% of the time.
+A repeated `send` then prints the ID of the resend, as after an operator's request, and the promise check had to learn that (seed 3010399). Those files travel once more, although the base has them: no released station can return a bare history entry. While such IDs exist, the base walks the stations' directories every 10 minutes, for at most 1% of the time.
 
 ## What remains
 

@@ -18,7 +18,8 @@ did not trace the 50.
 
 A run that was interrupted after the hook had deleted its file stayed in doubt, because the base cannot tell that from a deletion by another program. A tester, a model, then showed that
 a clean shutdown suffices (entry 1 of its report on hooks, `shutdown_discards_successful_hook`), in 6 of 15 restarts. The hook ran on while the watchdog listed the processes, and
-`exec.Cmd.Wait` turned its status 0 into the error of the context. Status 0 now always counts (`TestProgramThatSucceedsAfterItsCancellationHasSucceeded`).
+`exec.Cmd.Wait` turned its status 0 into the error of the context. I let status 0 always count, and undid that after another tester's lead: systemd sent `SIGTERM` to the hook as well, and a
+handler that exits with 0 would archive a file without an upload (`TestStatusZeroAfterACancellationIsNoSuccess`). Such a run is repeated like any other interrupted one, and the unit now has `KillMode=mixed`.
 
 | Option for a run without a result | Outcome |
 | --- | --- |

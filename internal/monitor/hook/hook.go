@@ -93,8 +93,8 @@ func (c Command) Run(ctx context.Context, variables map[string]string) error {
 		close(isRegistered)
 		err = command.Wait()
 	}
-	// Wait returns an error even for status 0 if ctx has ended, or if a child keeps standard error open.
-	if command.ProcessState != nil && command.ProcessState.Success() {
+	// Once ctx has ended, Wait returns an error even for status 0, which may come from a handler of SIGTERM.
+	if err == nil || errors.Is(err, exec.ErrWaitDelay) {
 		return nil
 	}
 	if c.Logger != nil {

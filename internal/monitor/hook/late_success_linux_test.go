@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-func TestProgramThatSucceedsAfterItsCancellationHasSucceeded(t *testing.T) {
+func TestStatusZeroAfterACancellationIsNoSuccess(t *testing.T) {
 	// The watchdog's first listing lets the program exit, and waits until it is gone.
 	const grep = `#!/bin/sh
 cd "${0%/*}" && [ ! -e listed ] && : >listed && : >resume && read -r program <pid || exit
@@ -27,7 +27,7 @@ while kill -0 "$program" 2>/dev/null; do sleep 0.01; done
 		_, _ = os.ReadFile(filepath.Join(directory, "started"))
 	}()
 	command := Command{Arguments: []string{"sh", "-c", "echo $$ >pid; : >started; : <resume"}, Directory: directory, Timeout: 100 * killTimeout, EndsWithParent: true}
-	if err := command.Run(ctx, nil); err != nil {
-		t.Errorf("Run = %v, expected nil for exit status 0", err)
+	if err := command.Run(ctx, nil); !errors.Is(err, context.Canceled) {
+		t.Errorf("Run = %v, expected context.Canceled", err)
 	}
 }
