@@ -2,6 +2,7 @@ package contact
 
 import (
 	"slices"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -10,11 +11,17 @@ import (
 // catalogueCreditBytes is how far catalogues may run ahead of the payload. It takes 27 s at 9.6 kbit/s.
 const catalogueCreditBytes = 32 << 10
 
+// catalogueCreditInterval renews that credit while a peer that has yet to invite offers sends only heartbeats.
+const catalogueCreditInterval = 5 * time.Second
+
 // catalogueQueue paces the hints of stations about their own files. A station publishes all of them again
 // after each start, and they could otherwise fill every short contact.
 type catalogueQueue struct {
 	records   []*custody.Record
 	sentBytes int64
+	// invitationDelay is the latest result of invitationStall.
+	invitationDelay time.Duration
+	invitationStall stallTimer
 }
 
 // hintIdentity is equal for a hint and the versions that replace it.
@@ -50,8 +57,10 @@ func (c *Contact) queueCatalogues(hints []*custody.Record) (others []*custody.Re
 // takeDueCatalogues dequeues as many bytes as the contact has carried of payload, or all if this node has no payload to send.
 func (c *Contact) takeDueCatalogues() []*custody.Record {
 	q, s := &c.catalogues, &c.sender
-	mayHavePayload := s.source != nil && c.peer.Role != fleet.RoleStation && (!s.isInvited || len(s.offers) > 0 || s.next != nil)
-	maxBytes := catalogueCreditBytes + c.streamer.sentBytes.Load() + c.payload.byteCount.Load()
+	awaitsInvitation := !s.isInvited && c.peerIdle == nil
+	mayHavePayload := s.source != nil && c.peer.Role != fleet.RoleStation && (awaitsInvitation || len(s.offers) > 0 || s.next != nil)
+	creditBytes := catalogueCreditBytes * int64(1+q.invitationDelay/catalogueCreditInterval)
+	maxBytes := creditBytes + c.streamer.sentBytes.Load() + c.payload.byteCount.Load()
 	count := 0
 	for ; count < len(q.records); count++ {
 		totalBytes := q.sentBytes + int64(len(q.records[count].Encoded))

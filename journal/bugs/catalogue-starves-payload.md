@@ -10,6 +10,8 @@
 record gives way to its newer version. Sending the catalogue last would have starved it wherever contacts are always cut, and it alone names the files of a destroyed station.
 
 **What failed.** The first version released the queue between the peer's capacity message and the first offer, when the sender looks idle.
+The second waited for that message without a limit, so a peer that never sent one got no large record, and `TestReplacedHintsDoNotAccumulateForASlowPeer` timed out.
+Such a peer now gets another 32 KiB every 5 s, and everything once it says that it is idle.
 
 **Cost.** A cut contact can carry less of a large catalogue than before. The case now delivers 190 files in five trips; the catalogue still takes a share of each contact.
 
