@@ -13,8 +13,12 @@ its file from the start, changes one range, and is caught at the same size as be
 SQLite keeps an index contiguous after `CREATE INDEX` or `VACUUM`, so a file with its header and the same inode continues while it keeps as many distinct bytes as it changes.
 The delay between restarts stays at 50 minutes if the last increment was acked. In the case, 21 increments arrive in 12.9 MB, `growing/` has all 7.4 MB, and `versions/` is empty.
 
+**A loss that this caused.** A second tester (a model) started each run with `cp template.db log.db` while the station was stopped. The template's static tables outweighed the run, so the new run passed for an edit, and the base
+kept 0 of 300 acked rows (`recreated_database_overwrites_acked_rows`). I had thought of that case and judged it too rare. Equal old bytes show a common origin, not the same file. The tip now has a hash of the rows in each of
+the last four table pages, which inserts do not move, and three must be unchanged. A test of the last blocks would not do: with short rows, each of them has a page of the index.
+
 **Cost.** The base overwrites scattered acked blocks in place again, as their source did. A replacement is mistaken for an edit if it keeps the inode, no scan sees it shorter, and it
-repeats seven eighths of every range at the same offsets, or half of an SQLite file.
+repeats seven eighths of every range at the same offsets, or half of an SQLite file and its last table pages. A run of under 64 pages in a `WITHOUT ROWID` table can do that, because its pages look like those of an index.
 
 **Rejected, by argument.** A copy of the basis for each such increment loses nothing, but puts a database into `versions/` and through the hook every 45 s. No increments until the next
 version would pass the case, which checks only `versions/`, and keep the stall. My first rule tested only the end of the file, where a truncated recording differs. It would have let a

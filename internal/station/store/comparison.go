@@ -29,6 +29,8 @@ func getBlockBytes(offset int64) int64 {
 type blockHashes struct {
 	sizeBytes int64
 	hashes    []uint64
+	// rowSamples is empty unless the content is an SQLite database.
+	rowSamples []rowSample
 }
 
 // A match is a range in which two contents are equal.
@@ -41,7 +43,8 @@ type match struct {
 type comparison struct {
 	old, current blockHashes
 	matches      []match
-	magic        []byte // the start of the current content, up to the length of sqliteMagic
+	// keepsRows reports that the current content has the rows of old.rowSamples.
+	keepsRows bool
 
 	blockStart int64
 	digest     *xxhash.Digest
@@ -53,7 +56,6 @@ func newComparison(old blockHashes) *comparison { return &comparison{old: old, d
 
 // Write never fails.
 func (c *comparison) Write(data []byte) (int, error) {
-	c.magic = append(c.magic, data[:min(len(data), len(sqliteMagic)-len(c.magic))]...)
 	for rest := data; len(rest) > 0; {
 		blockEnd := c.blockStart + getBlockBytes(c.blockStart)
 		end, isCompared := blockEnd, c.current.sizeBytes < c.old.sizeBytes
