@@ -34,6 +34,7 @@ func (s *Service) isConnected() (isConnected bool) {
 func (s *Service) prepareIncrements(ctx context.Context) {
 	s.store.NoteContactStart()
 	s.review.needsPartQuery.Store(true)
+	s.noteRefusingWatchers()
 	s.preparation.flushCount.Add(1)
 	flushed := make(chan struct{})
 	go func() {

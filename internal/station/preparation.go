@@ -61,15 +61,8 @@ func (s *Service) attemptResends(ctx context.Context) {
 // retryRefusedFiles scans the watches that have refused files, if files have been settled since its last call.
 func (s *Service) retryRefusedFiles(ctx context.Context) {
 	_, settled := s.readContactCauses()
-	var refusing []*watch.Watcher
-	for _, watcher := range s.watchers {
-		if watcher.GetSummary().FileCounts[fleet.FileRefused] > 0 {
-			refusing = append(refusing, watcher)
-		}
-	}
-	p := &s.preparation
+	refusing, p := s.noteRefusingWatchers(), &s.preparation
 	p.mutex.Lock()
-	p.hasRefusedFiles = len(refusing) > 0
 	isDue := !settled.Equal(p.scannedSettled)
 	p.mutex.Unlock()
 	if !isDue || len(refusing) > 0 && !s.isLedgerApplied() {
@@ -81,6 +74,19 @@ func (s *Service) retryRefusedFiles(ctx context.Context) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.scannedSettled = settled
+}
+
+// noteRefusingWatchers returns the watchers that have refused files, and sets hasRefusedFiles.
+func (s *Service) noteRefusingWatchers() (refusing []*watch.Watcher) {
+	s.preparation.mutex.Lock()
+	defer s.preparation.mutex.Unlock()
+	for _, watcher := range s.watchers {
+		if watcher.GetSummary().FileCounts[fleet.FileRefused] > 0 {
+			refusing = append(refusing, watcher)
+		}
+	}
+	s.preparation.hasRefusedFiles = len(refusing) > 0
+	return refusing
 }
 
 // isLedgerApplied reports whether the store has released the files that the ledger lists as settled.

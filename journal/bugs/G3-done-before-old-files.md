@@ -8,4 +8,7 @@
 
 **Fix.** The count includes that queue. While a station has refused files and also compares an archive, a contact that brings an ack can again last its full minute.
 
-**Tests.** `TestDrainWaitsForAFileThatPredatesTheStore`, and the tester's `contact_done_before_refused_old_files_are_accepted`.
+**A second cause.** The case then passed on 2 cores, but on 32 it was `done` at once with no file. The station noted only once a second that it has refused files, and the contact fitted into that second. It now also
+looks at the start of each contact.
+
+**Tests.** `TestContactTakesAFileThatWasRefusedJustBeforeIt`, `TestDrainWaitsForAFileThatPredatesTheStore`, and the tester's `contact_done_before_refused_old_files_are_accepted`.
