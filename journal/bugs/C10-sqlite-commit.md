@@ -17,4 +17,5 @@ journal travels beside it. Asking for SQLite's locks would stop every program th
 
 **Tests.** `TestSQLiteDatabaseIsNotAcceptedInsideACommit`, with constructed journals.
 
-**What remains.** A reader can make a checkpoint stop early, and the database then needs its log. Other programs give no sign of their transactions, so [no reader can exclude them](C10-C13-H9-limits-of-watching.md).
+**What remains.** A reader can make a checkpoint stop early, and the database then needs its log. A tester (a model) showed that with `database_torn_by_partial_checkpoint`, and
+`TestSQLiteDatabaseIsNotAcceptedAfterAPartialCheckpoint` is an expected failure. The counters are the same after a complete checkpoint that more frames have followed. Refusing both would send nothing while queries overlap, and was not built. Other programs give no sign of their transactions, so [no reader can exclude them](C10-C13-H9-limits-of-watching.md).
