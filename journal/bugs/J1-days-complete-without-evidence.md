@@ -28,6 +28,6 @@ unknown, except under `--station`. A restore or a move of a station's store leav
 and a day with a lost ID incomplete even if a watch has sent the file again. Refusals beyond 10,000 keep their days incomplete.
 
 **Left.** A clock that is ahead by less than the report's travel time is not noticed. Nor is a station that is restored from a disk
-image. A file that no scan saw growing marks only its last day. `courier backup` omits the base's coverage file.
+image. A file that no scan saw growing marks only its last day.
 
 **Tests.** `internal/role/omissions_test.go`, and the `day_complete_*` cases of `test/cases/answers`.

@@ -3,6 +3,8 @@ package store
 import (
 	"testing"
 	"testing/synctest"
+
+	"courier/internal/knownbug"
 )
 
 func TestOnlyAFileThatLeftUnderAnEarlierReleasesHookMayBeUploaded(t *testing.T) {
@@ -30,4 +32,20 @@ func TestOnlyAFileThatLeftUnderAnEarlierReleasesHookMayBeUploaded(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestFileThatLeftBeforeTwoUpgradesMayBeUploaded(t *testing.T) {
+	knownbug.Expect(t, "I6", "counts as lost")
+	synctest.Test(t, func(t *testing.T) {
+		x, moved := newMemoryFixture(t), newSource(1, "moved", 10)
+		x.sendFiles(moved)
+		for _, name := range []string{notifiedFileName, exemptFileName} { // as release 0.3.0 converts a store of 0.2.0
+			requireSuccess(t, x.store.newIDSetFile(name).saveIDs(collectIDs(moved)))
+		}
+		requireSuccess(t, x.fs.Remove("/"+moved.outputName()))
+		x.restartStore(setHook(func(Notification) error { return nil }))
+		if synctest.Wait(); !x.store.MayBeUploadedByEarlierRelease(moved.ID) {
+			t.Error("the file counts as lost")
+		}
+	})
 }
