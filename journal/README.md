@@ -355,5 +355,6 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
+| [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
 | [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |

@@ -59,7 +59,7 @@ func (s *Service) applyCompletePushes() {
 		}
 	}
 	if err == nil {
-		err = s.applyFallbackSettings()
+		err = errors.Join(s.applyFallbackSettings(), s.answerLogRequests())
 	}
 	if err != nil {
 		s.retryAt = time.Now().Add(retryInterval)
@@ -68,11 +68,30 @@ func (s *Service) applyCompletePushes() {
 	s.core.Node.WithState(s.PublishReport)
 }
 
+// answerLogRequests answers the requests that an incomplete push blocks. They change nothing, and so need no order.
+func (s *Service) answerLogRequests() error {
+	if s.awaitsResult(s.state.get()) {
+		return nil
+	}
+	for _, push := range s.listQueuedPushes() {
+		if s.inspected.Contains(push.ID) {
+			continue
+		}
+		if opened, err := s.openPush(push, s); err == nil && opened.GetKind() == bundle.KindLog { // applyPush reports an error later.
+			if err := s.replyWithLog(push.ID); err != nil {
+				return err
+			}
+		}
+		s.inspected = s.inspected.Union(custody.NewIDSet(push.ID))
+	}
+	return nil
+}
+
 // deferPush schedules a retry of a push that lacked disk space, or refuses it once the node has waited for orderTimeoutSeconds.
 func (s *Service) deferPush(push *custody.Push, cause error) error {
 	var now fleet.Time
 	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
-	if !s.blocksLaterPushes([]string{push.ID.String()}, now) {
+	if !s.blocksLaterPushes([]*custody.Push{push}, now) {
 		return s.refusePush(push.ID, refusal{"this node's disk has too little free space", cause})
 	}
 	s.deferred = s.deferred.Union(custody.NewIDSet(push.ID))
@@ -123,7 +142,7 @@ func (s *Service) findNextPush() (next *custody.Push) {
 		return nil
 	}
 	var now fleet.Time
-	var expected []string
+	var expected []*custody.Push
 	s.core.Node.WithState(func(state *node.State) {
 		now = state.Now()
 		// The base stores all pieces before it announces a push, so it has lost any that it misses.
@@ -138,7 +157,7 @@ func (s *Service) findNextPush() (next *custody.Push) {
 				next = cmp.Or(next, push)
 			case lost.Contains(push.ID):
 			case next == nil, mayBeReplayedSettings(next) && mayBeReplayedSettings(push):
-				expected = append(expected, push.ID.String())
+				expected = append(expected, push)
 			}
 		}
 	})
@@ -150,12 +169,15 @@ func (s *Service) findNextPush() (next *custody.Push) {
 
 // blocksLaterPushes reports whether a complete push still waits for one of the incomplete pushes. Otherwise
 // those stay pending, and are applied out of order if a relay completes them.
-func (s *Service) blocksLaterPushes(incomplete []string, now fleet.Time) (isBlocking bool) {
+func (s *Service) blocksLaterPushes(incomplete []*custody.Push, now fleet.Time) (isBlocking bool) {
 	for _, push := range incomplete {
-		since, isKnown := s.state.get().BlockingSince[push]
-		if !isKnown || since > now {
+		since, isKnown := s.state.get().BlockingSince[push.ID.String()]
+		// A time before minTime is from a clock that is not set, and is comparable only with another such time.
+		minTime := push.AcceptedAt - orderTimeoutSeconds/2
+		wasClockSet, isClockSet := since >= minTime, now >= minTime
+		if !isKnown || isClockSet && !wasClockSet || isClockSet == wasClockSet && since > now {
 			since = now
-			_ = s.state.update(func(state *savedState) { state.BlockingSince[push] = now }) // The next call tries again.
+			_ = s.state.update(func(state *savedState) { state.BlockingSince[push.ID.String()] = now }) // The next call tries again.
 		}
 		isBlocking = isBlocking || now-since < orderTimeoutSeconds
 	}

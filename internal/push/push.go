@@ -60,6 +60,8 @@ type Service struct {
 	hasListedInitial bool
 	// awaitingProgram has those of them that wait for an earlier one, because a hook of their settings is missing.
 	awaitingProgram custody.IDSet
+	// inspected has the pushes that answerLogRequests has opened.
+	inspected custody.IDSet
 	// deferred has the pushes that lacked disk space. Until deferredUntil, later pushes overtake them.
 	deferred      custody.IDSet
 	deferredErr   error
