@@ -16,7 +16,8 @@ go only to the hook, as an [upload copy](B4-forgotten-uploads.md#the-interrupted
 
 My first version still wrote the resend to `versions/` if a newer version had taken the path meanwhile. I took that for harmless, but it is a second delivery, and about 1 in 450 simulated histories failed P2
 (seeds 3015420, 3020593 and 3022013 at 82af0bb, among others). Such a resend now goes only to the hook too, so `verify` lists it as missing. In the last seed the base also lost its store, and
-the digests with it. They now have three replicas. A base that loses all three during the round trip writes the resend.
+the digests with it. They now have three replicas. A second restore can lose all three (seed 3038228 at bceb1b0, 1 of 9,600), so the base also adopts an unarchived file at its path
+without them (`TestForgottenQueryForTheHookCausesNoSecondDelivery`). If the file has left its path too, the resend is written, which is a repeat that release 0.3.0 did not have.
 
 ## Cost
 

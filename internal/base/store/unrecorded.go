@@ -149,12 +149,21 @@ func (s *Store) appendUnrecordedDigest(ctx context.Context, file history.Entry, 
 }
 
 // isResendForHook reports whether the base itself has asked for candidate, after it found that file in the output tree.
+// A second restore loses the record of that query, so an unarchived file that is still at its path counts too.
 func (s *Store) isResendForHook(candidate *history.Entry) bool {
-	if !s.ListQueriedForHook().Contains(candidate.ResendOf) || s.WasRequested(candidate.ResendOf) {
+	restore, original := s.options.Restore, candidate.ResendOf
+	if !candidate.IsResend() || s.WasRequested(original) {
 		return false
 	}
 	_, isFound := slices.BinarySearch((*s.unrecorded.digestsByStation.Load())[candidate.ID.Station], candidate.ContentKey().ComputeDigest())
-	return isFound
+	if isFound && s.ListQueriedForHook().Contains(original) {
+		return true
+	}
+	if !restore.WasRestored() || restore.IsResendRequested(original) || !restore.GetArchival().IsAwaited(original) {
+		return false
+	}
+	isAtPath, _ := s.hasContent(s.layout.outputPath(candidate).String(), candidate, true) // An unreadable file is replaced.
+	return isAtPath
 }
 
 // withholdFromTree replaces a decision that would write a resend for the hook. An uplink or a newer version has

@@ -27,3 +27,18 @@ func TestResendForTheHookIsNotWrittenAfterANewerVersion(t *testing.T) {
 		}
 	})
 }
+
+type archivingRestoreState struct{ RestoreState }
+
+func (archivingRestoreState) GetArchival() custody.Archival {
+	return custody.Archival{IsRequired: true}
+}
+
+func TestForgottenQueryForTheHookCausesNoSecondDelivery(t *testing.T) {
+	x, forgotten := newMemoryFixture(t), newSource(1, "a", 10)
+	x.writeFile(forgotten.outputName(), forgotten.content)
+	requireSuccess(t, x.fs.Chtimes("/"+forgotten.outputName(), forgotten.ModTime))
+	x.restartStore(setTakeover(true), func(options *Options) { options.Restore = archivingRestoreState{options.Restore} })
+	x.sendFiles(newSource(2, "a", 0, copyContentOf(forgotten), func(f *sourceFile) { f.ResendOf, f.Again = forgotten.ID, true }))
+	x.expectTree(map[string]*sourceFile{forgotten.outputName(): forgotten})
+}
