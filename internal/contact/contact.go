@@ -112,7 +112,6 @@ type Contact struct {
 	sender      sender
 	receiver    receiver
 	pushSender  pushSender
-	catalogues  catalogueQueue
 	backoff     writeBackoff
 
 	nodeChanged     <-chan struct{}
@@ -267,7 +266,6 @@ func (c *Contact) advanceProtocol() {
 	if c.needsUpdate && c.plan != nil {
 		c.updatePeer()
 	}
-	c.sendRecords(nil, c.takeDueCatalogues(), false)
 	if c.isCommitDue() {
 		c.startCommit()
 	}
@@ -316,9 +314,6 @@ func (c *Contact) updatePeer() {
 		c.reportStoreResult(nil)
 	}
 
-	if other = c.queueCatalogues(other); isFirst {
-		other = append(c.takeDueCatalogues(), other...)
-	}
 	c.sendRecords(urgent, other, isFirst)
 	c.confirmCommitted()
 	if c.receiver.sink != nil && needsCapacity {

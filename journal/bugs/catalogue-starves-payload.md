@@ -6,13 +6,21 @@
 
 **Cause.** Each start is a new incarnation, whose hints all travel again. Up to 1 MiB of them preceded the first offer.
 
-**Fix.** While a node may have payload to send, the stations' own hints run at most 32 KiB ahead of the payload. The rest follows before the contact is done, and a queued
-record gives way to its newer version. Sending the catalogue last would have starved it wherever contacts are always cut, and it alone names the files of a destroyed station.
+**State.** Open. The fix below was undone.
+
+**The attempt.** While a node may have payload to send, the stations' own hints ran at most 32 KiB ahead of the payload. The rest followed before the contact was done, and a queued
+record gave way to its newer version. Sending the catalogue last would have starved it wherever contacts are always cut, and it alone names the files of a destroyed station.
 
 **What failed.** The first version released the queue between the peer's capacity message and the first offer, when the sender looks idle.
 The second waited for that message without a limit, so a peer that never sent one got no large record, and `TestReplacedHintsDoNotAccumulateForASlowPeer` timed out.
-Such a peer now gets another 32 KiB every 5 s, and everything once it says that it is idle.
+The third gave such a peer another 32 KiB every 5 s, and everything once it said that it was idle. With it the case delivered 190 files in five trips.
 
-**Cost.** A cut contact can carry less of a large catalogue than before. The case now delivers 190 files in five trips; the catalogue still takes a share of each contact.
+**Why it was undone.** A second tester (a model) showed two regressions. The queue took every hint of a station about itself, so after a cut contact a relay held
+the file of a `--standing` pattern and did not rank it as expedited. And the starvation got worse for 2,000 small files: after one restart, seven contacts of 144 kB
+carried no file, against two before. By the byte counts, about 110 kB of offers precede the first block, and the credit of 32 KiB took the rest of each contact.
+A false `complete` was also suspected, because payload and facts could overtake a station's catalogue and exceptions; nobody reproduced it.
+The old bug only delays files, and needs a restart before each very short contact.
 
-**Tests.** `TestLargeCatalogueLeavesRoomForPayload`, and the case.
+**Left to try.** Pace only `KindCatalogue`, and bound the offers that precede the first block. First check what relies on the catalogue arriving before the payload.
+
+**Tests.** `TestLargeCatalogueLeavesRoomForPayload` and the case, both expected to fail.
