@@ -5,13 +5,13 @@ CI refused a commit that had passed on 18 cores, because `ingest/send_refuses_at
 My first guess was the product: after 30 s, a waiting acceptance reserves an estimate, which can be too low. Two copies of the case on one
 core took 92 s and passed, so that was wrong. The case compresses 3 GB, which takes 44 to 50 core-seconds, and its harness gives a command 100 s.
 The runner started eight cases at once on two cores, and the whole set needs 1,879 core-seconds in 918 s, so the cores were never idle. In 13
-such runs, the case took up to 103 s with its setup. Four copies on one core all hit the timeout.
+such runs, the case took up to 103 s with its setup. Four copies on one core all hit the timeout, and so did a run of the whole CI on two cores.
 
 Those 13 runs showed four more failures:
 
 | Case | Runs | Cause | Change |
 | --- | --- | --- | --- |
-| `history/base_kill_unarchives_moved_files` | 6 | Its setup required all 40 uploads right after three contacts, but hooks run asynchronously. | It waits for them. |
+| `history/base_kill_unarchives_moved_files` | 6 | Its setup required all 40 uploads right after three contacts, but hooks run asynchronously. | It waits for them before those contacts, which carry the result to the station. A wait after them still failed 1 of 8 runs. |
 | `load/station_disk_outage_deletes_second_copies` | 2 | It counted deliveries when the last contact was done, which is before the base has assembled the files. | It waits for them, without a further contact. |
 | `content/compressible_file_drops_second_copies` | 1 | The tenth resend probably needs a second round trip, for which 20 s were too short. | It gets two cores. |
 | `fixed/freed_parity_stays_reported` | 1 | The script was not scheduled in time to stop a decompression. | It gets two cores. |

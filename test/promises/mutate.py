@@ -139,7 +139,7 @@ MUTATIONS = {
         scenario="DiskFillsAfterDecodingInPlace"),
     "parts-without-limit": Mutation(
         "station/store", "< maxPromptIncrements", "< 20*maxPromptIncrements", "growing files make few parts", scenario="RelayParkedAtGrowingFiles"),
-    "spool-not-healed": Mutation("station/spool", "case hasChecksums && s.restorePages(", "case false && s.restorePages(", "P4 the station keeps", "growth,large-files,bit-rot"),
+    "spool-not-healed": Mutation("station/spool", "case len(failed) == 0:", "case true: damaged = append(damaged, failed...)", "P4 the station keeps", "growth,large-files,bit-rot"),
     "torn-snapshot": Mutation(
         "station/store", "|| maphash.Bytes(f.seed, data[start:end]) != f.hashes[index]", "", "station/store.TestChangingFileIsAcceptedAsItWasAtOneTime"),
     "correction-missed": Mutation(

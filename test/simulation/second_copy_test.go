@@ -36,9 +36,13 @@ func (t *trial) takeLiveBackup() {
 		return nil
 	})
 	_, err := base.WriteBackup(slowDisk, nodeDirectory, m.loadSettings(), backupDirectory)
+	if t.requireSuccess(err); err != nil {
+		m.backup = nil // A base without settings would open a real listener, which stops the simulated time.
+		return
+	}
 	t.copyTree(m.disk, m.backup, backupDirectory)
 	t.removeTree(m.disk, backupDirectory)
-	t.requireSuccess(err, m.disk.SyncDirectory("/"), m.backup.Rename(backupDirectory, nodeDirectory))
+	t.requireSuccess(m.disk.SyncDirectory("/"), m.backup.Rename(backupDirectory, nodeDirectory))
 	t.requireSuccess(daemon.InitializeStore(m.backup, nodeDirectory, m.Role, m.loadSettings(), false)) // for loseState
 }
 

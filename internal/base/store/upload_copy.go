@@ -12,7 +12,6 @@ import (
 	"courier/internal/base/store/basis"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
-	"courier/internal/monitor/hook"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -22,6 +21,9 @@ import (
 
 // uploadCopySpaceFactor limits a copy to a part of the free space, so that it does not fail a transfer.
 const uploadCopySpaceFactor = 4
+
+// A shell whose child is killed exits with the number of the signal plus signalStatusOffset.
+const signalStatusOffset = 128
 
 // uploadCopyState belongs to the notifier.
 type uploadCopyState struct {
@@ -137,7 +139,7 @@ func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, loca
 	c.hasKeptFile = c.hasKeptFile || runErr == nil && !isAbsent
 	c.hasRemovedFile = c.hasRemovedFile || isAbsent && !file.IsMissing
 	exit, hasStatus := errors.AsType[*exec.ExitError](runErr)
-	isInterrupted := ctx.Err() != nil || errors.Is(runErr, hook.ErrTimeout) || hasStatus && !exit.Exited()
+	isInterrupted := ctx.Err() != nil || errors.Is(runErr, context.DeadlineExceeded) || hasStatus && (!exit.Exited() || exit.ExitCode() > signalStatusOffset)
 	if !isAbsent || errors.Is(runErr, ErrChanged) || !isInterrupted && file.Destination == location {
 		n.releaseUploadCopy(file.ID)
 	}

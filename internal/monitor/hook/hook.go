@@ -19,8 +19,13 @@ const (
 	stderrCloseTimeout = 200 * time.Millisecond
 )
 
-// ErrTimeout is wrapped by the error of a program that was killed at its timeout.
-var ErrTimeout = errors.New("timeout")
+// ErrTimeout is wrapped by the error of a program that was killed at its timeout. It wraps [context.DeadlineExceeded].
+var ErrTimeout error = timeoutError{}
+
+type timeoutError struct{}
+
+func (timeoutError) Error() string { return "timeout" }
+func (timeoutError) Unwrap() error { return context.DeadlineExceeded }
 
 // A Substitute is called in place of a program, by a node that runs inside a simulation.
 type Substitute func(ctx context.Context, arguments []string, variables map[string]string) error
