@@ -87,7 +87,10 @@ func TestBaseKeepsACleanTreeOnASeparateDisk(t *testing.T) {
 	x.requireSuccess(os.Rename(disk+"/archive", disk+"/unmounted"))
 	postponed := x.sendFile("postponed", 100)
 	x.station.Connect(x.base)
-	clitest.WaitUntil(t, "the base has the piece", func() bool { return x.base.GetStatus().PendingFiles == 1 })
+	// The catalogue alone makes the file pending, and the warning needs no file.
+	clitest.WaitUntil(t, "the base has tried to deliver the file", func() bool {
+		return x.base.GetStatus().PendingFiles == 1 && strings.Contains(x.base.Run("files", "postponed").Stdout, "mount its disk")
+	})
 	x.waitForWarning("delivery_blocked", true)
 	x.expectResult(x.base.Run("files", "postponed"), 0, "mount its disk")
 	x.requireSuccess(os.Rename(disk+"/unmounted", disk+"/archive"))
