@@ -304,6 +304,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [append-only-repeat](bugs/append-only-repeat.md) | An append-only remote never accepted a repeated run |
 | [backup-incomplete-history](bugs/backup-incomplete-history.md) | A backup lacked the history that an external delivery log had |
 | [backup-modes](bugs/backup-modes.md) | A restore left the key public, or the delivered files unreadable |
+| [base-test-waits-for-the-catalogue](bugs/base-test-waits-for-the-catalogue.md) | A test took the catalogue for the piece |
 | [catalogue-starves-payload](bugs/catalogue-starves-payload.md) | The catalogue filled every short contact |
 | [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
 | [checksums-unknown-station](bugs/checksums-unknown-station.md) | `checksums --station` with a wrong name printed nothing and succeeded |
@@ -342,6 +343,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
+| [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
 | [rollback-strands-shared-resend](bugs/rollback-strands-shared-resend.md) | A rollback to 0.3.0 stranded a resend that shares its copy |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |

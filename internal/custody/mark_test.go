@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
+	"courier/internal/knownbug"
 )
 
 func TestMarksMergeInAnyOrder(t *testing.T) {
@@ -40,5 +41,20 @@ func TestPurgeWithdrawsMarksOfRevokedStation(t *testing.T) {
 	ledger.PurgeAuthor(station, func(*Record) bool { return true })
 	if state := ledger.GetMark(relay).State; state != RelayRetired {
 		t.Errorf("state after the purge = %s, expected retired", state)
+	}
+}
+
+func TestPurgeWithdrawsARepublishedMark(t *testing.T) {
+	knownbug.Expect(t, "revoked-mark-survives-as-copy", "state after the purge = lost")
+	const base, station, relay = 1, 2, 9
+	ledger := NewLedger(base, 1, nil)
+	ledger.MarkRelay(relay, RelayActive, 100, 0)
+	ledger.Merge(NewFact(station, &Mark{Relay: relay, State: RelayLost, Sequence: 1, Time: 200}, nil))
+	if state := ledger.GetMark(relay).State; state != RelayLost {
+		t.Fatalf("state before the purge = %s, expected lost", state)
+	}
+	ledger.PurgeAuthor(station, func(*Record) bool { return true })
+	if state := ledger.GetMark(relay).State; state != RelayActive {
+		t.Errorf("state after the purge = %s, expected active", state)
 	}
 }
