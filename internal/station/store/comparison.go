@@ -29,8 +29,6 @@ func getBlockBytes(offset int64) int64 {
 type blockHashes struct {
 	sizeBytes int64
 	hashes    []uint64
-	// rowSamples is empty unless the content is an SQLite database.
-	rowSamples []rowSample
 }
 
 // A match is a range in which two contents are equal.
@@ -43,8 +41,6 @@ type match struct {
 type comparison struct {
 	old, current blockHashes
 	matches      []match
-	// keepsRows reports that the current content has the rows of old.rowSamples.
-	keepsRows bool
 
 	blockStart int64
 	digest     *xxhash.Digest
@@ -101,9 +97,8 @@ func (c *comparison) finishBlock() {
 // An editSize describes the changes among the old blocks that are not all zeros.
 type editSize struct {
 	dataBytes, changedBytes int64
-	// keptBytes counts equal unchanged blocks once, because padding is no evidence of an edit.
-	keptBytes int64
 	// burstBytes is the most by which the changed bytes of any range exceed an eighth of its kept bytes.
+	// Equal unchanged blocks count once, because padding is no evidence of an edit.
 	burstBytes int64
 }
 
@@ -128,7 +123,6 @@ func (c *comparison) measureEdit() (edit editSize) {
 				burstBytes += blockBytes
 			} else if hash := c.old.hashes[index]; !isKept[hash] {
 				isKept[hash] = true
-				edit.keptBytes += blockBytes
 				burstBytes = max(burstBytes-blockBytes/8, 0)
 			}
 			edit.burstBytes = max(edit.burstBytes, burstBytes)

@@ -222,9 +222,6 @@ func (s *Station) compareInput(a *acceptance, previous *tip, delta *manifest.Del
 	}
 	c.finishBlock()
 	c.describeChanges(delta)
-	if err := c.compareRows(a.file); err != nil {
-		return blockHashes{}, digest, err
-	}
 	switch referencedBytes := delta.CountReferencedBytes(); {
 	case !previous.isContinuedBy(vfs.GetStamp(a.info).Inode, c, delta):
 		err = errUnrelated

@@ -279,7 +279,7 @@ func FuzzComparison(f *testing.F) {
 }
 
 func FuzzDecodeTip(f *testing.F) {
-	f.Add(appendTip(nil, &tip{blockHashes: blockHashes{sizeBytes: 600, hashes: []uint64{1, 2}}, storedAt: testTime}))
+	f.Add(appendTip(nil, &tip{blockHashes: blockHashes{600, []uint64{1, 2}}, storedAt: testTime}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeTip(encoded); err == nil && !bytes.Equal(appendTip(nil, decoded), encoded) {
 			t.Errorf("%x decodes to %+v, which encodes differently", encoded, decoded)

@@ -17,14 +17,7 @@ func TestIncrementContinuesItsChainOnlyAfterAnEditInPlace(t *testing.T) {
 		return indexes
 	}
 	random := generateContent("old", pageCount*pageBytes)
-	database := slices.Concat([]byte("SQLite format 3\x00\x10\x00"), random[18:])
-	for index := 1; index < pageCount; index++ { // A table is followed by 40 pages of its index.
-		header := []byte{tableLeafType, 0, 0, 0, 1, 1, 0}
-		if index >= pageCount-40 {
-			header[0] = 0x0a
-		}
-		copy(database[index*pageBytes:], header)
-	}
+	database := slices.Concat([]byte("SQLite format 3\x00"), random[16:])
 	padded := bytes.Repeat([]byte{0xff}, len(random))
 	for _, index := range listPages(20, pageCount, 20) {
 		copy(padded[index*pageBytes:][:pageBytes], random[index*pageBytes:])
@@ -41,15 +34,12 @@ func TestIncrementContinuesItsChainOnlyAfterAnEditInPlace(t *testing.T) {
 		"overwritten start":           {random, listPages(0, 5, 1), 1, false},
 		"new records after a header":  {random, listPages(pageCount-5, pageCount, 1), 1, false},
 		"new records between padding": {padded, listPages(20, pageCount, 20), 1, false},
-		"contiguous database index":   {database, listPages(pageCount-40, pageCount, 1), 1, true},
-		"database with a new inode":   {database, listPages(pageCount-40, pageCount, 1), 2, false},
-		"new rows after a template":   {database, listPages(pageCount-45, pageCount, 1), 1, false},
+		"new rows after a template":   {database, listPages(pageCount-40, pageCount, 1), 1, false},
 		"recreated database":          {database, listPages(100, pageCount, 1), 1, false},
 	} {
 		old := newComparison(blockHashes{})
 		_, _ = old.Write(test.old) // It cannot fail.
 		old.finishBlock()
-		requireNoError(t, old.compareRows(bytes.NewReader(test.old)))
 		content := slices.Concat(test.old, []byte("appended"))
 		for _, index := range test.changedPages {
 			copy(content[index*pageBytes+16:], generateContent("new", pageBytes-16))
@@ -58,7 +48,6 @@ func TestIncrementContinuesItsChainOnlyAfterAnEditInPlace(t *testing.T) {
 		_, _ = c.Write(content)
 		c.finishBlock()
 		c.describeChanges(delta)
-		requireNoError(t, c.compareRows(bytes.NewReader(content)))
 		previous := tip{blockHashes: old.current, id: manifest.FileID{Sequence: manifest.FirstPartSequence}, inode: 1}
 		if actual := previous.isContinuedBy(test.inode, c, delta); actual != test.isContinued {
 			t.Errorf("%s: isContinuedBy = %t, expected %t", name, actual, test.isContinued)

@@ -38,8 +38,7 @@ type tip struct {
 
 // isContinuedBy reports whether a source that differs from the content of t as c has found may travel as delta. Patches
 // overwrite the base's only copy of an increment, so they must be an edit in place, unless the base copies it first.
-// A new recording changes a whole range, and an edit a few blocks at a time. SQLite updates any range in place, and
-// shows by its newest rows that it is the same database.
+// A new recording changes a whole range, and an edit a few blocks at a time.
 func (t *tip) isContinuedBy(inode uint64, c *comparison, delta *manifest.Delta) bool {
 	if 4*delta.CountReferencedBytes() < t.sizeBytes {
 		return false
@@ -47,14 +46,11 @@ func (t *tip) isContinuedBy(inode uint64, c *comparison, delta *manifest.Delta) 
 	if t.id.IsFile() || inode == t.inode && delta.Kind == manifest.DeltaVersion && delta.IsRewrite() {
 		return true
 	}
-	switch edit := c.measureEdit(); {
-	case inode != t.inode:
+	edit := c.measureEdit()
+	if inode != t.inode {
 		return edit.changedBytes <= min(pageBytes, edit.dataBytes/8)
-	case c.keepsRows && edit.changedBytes <= edit.keptBytes:
-		return true
-	default:
-		return edit.burstBytes <= pageBytes+2*getBlockBytes(t.sizeBytes) && edit.changedBytes <= max(edit.dataBytes/8, headBlockBytes)
 	}
+	return edit.burstBytes <= pageBytes+2*getBlockBytes(t.sizeBytes) && edit.changedBytes <= max(edit.dataBytes/8, headBlockBytes)
 }
 
 // EndTruncatedChain makes the next content of request.Path start a new chain if the source is shorter than its newest
@@ -90,11 +86,7 @@ func appendTip(b []byte, t *tip) []byte {
 	b = manifest.AppendFileID(manifest.AppendFileID(b, t.id), t.basis)
 	b = wire.AppendUvarint(wire.AppendTime(wire.AppendTime(wire.AppendUvarint(b, t.version), t.storedAt), t.modTime), t.inode)
 	b = wire.AppendUvarint(wire.AppendSize(wire.AppendSize(b, t.chainBytes), t.incrementBytes), t.restartCount)
-	b = wire.AppendList(wire.AppendSize(b, t.sizeBytes), t.hashes, wire.AppendUint64)
-	for _, sample := range t.rowSamples {
-		b = wire.AppendUint64(wire.AppendSize(wire.AppendSize(b, sample.Start), sample.End), sample.hash)
-	}
-	return b
+	return wire.AppendList(wire.AppendSize(b, t.sizeBytes), t.hashes, wire.AppendUint64)
 }
 
 func decodeTip(body []byte) (*tip, error) {
@@ -102,10 +94,7 @@ func decodeTip(body []byte) (*tip, error) {
 	t := &tip{
 		id: manifest.ReadFileID(d), basis: manifest.ReadFileID(d), version: d.ReadUvarint(), storedAt: d.ReadTime(), modTime: d.ReadTime(),
 		inode: d.ReadUvarint(), chainBytes: d.ReadSize(), incrementBytes: d.ReadSize(), restartCount: d.ReadInt(),
-		blockHashes: blockHashes{sizeBytes: d.ReadSize(), hashes: wire.ReadList(d, (*wire.Decoder).ReadUint64)},
-	}
-	for d.Len() > 0 && len(t.rowSamples) < rowSampleCount {
-		t.rowSamples = append(t.rowSamples, rowSample{manifest.Extent{Start: d.ReadSize(), End: d.ReadSize()}, d.ReadUint64()})
+		blockHashes: blockHashes{d.ReadSize(), wire.ReadList(d, (*wire.Decoder).ReadUint64)},
 	}
 	return t, d.Finish()
 }
