@@ -44,3 +44,29 @@ func TestDuplicateOfAFileOnALostOutputDiskIsNotDiscarded(t *testing.T) {
 		})
 	}
 }
+
+func TestRetainedDuplicateDoesNotOverwriteOneWithTheTemporarySuffix(t *testing.T) {
+	runRestoreTest(t, func(x restoreFleet) {
+		names := []string{"run" + vfs.TemporarySuffix, "run"}
+		deliverFiles := func() {
+			for _, name := range names {
+				x.sendText(name, name)
+				x.slow.Visit(x.station, x.base)
+			}
+		}
+		deliverFiles()
+		x.base.RestartWith(func(settings *config.Config) {
+			x.base.RemoveTree("/node/delivered")
+			x.base.RemoveTree("/node/delivery-log")
+			x.requireSuccess(base.Initialize(x.base.Disk, "/node", *settings, false))
+		})
+		x.station.ReplaceStationStore()
+		x.base.GetCore().Clock.(*roletest.Clock).Advance(time.Hour)
+		deliverFiles()
+		for _, name := range names {
+			if content, err := vfs.ReadFile(x.base.Disk, "/node/duplicates/station/"+name); string(content) != name {
+				x.Errorf("the retained copy of %s has %q: %v", name, content, err)
+			}
+		}
+	})
+}

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"cmp"
+	"errors"
 	"path/filepath"
 	"slices"
 
@@ -81,11 +81,26 @@ func (s *Store) retainDuplicate(d *delivery) error {
 		} else if !s.isAbsent(path) {
 			continue
 		}
-		if err = cmp.Or(vfs.MkdirAllSynced(s.fs, filepath.Dir(path), 0o755), s.copyContent(&d.entry, d.sourcePath, path)); !isNameConflict(err) {
+		if err = s.copyDuplicate(d, path); !isNameConflict(err) {
 			return err
 		}
 	}
 	return err
+}
+
+// copyDuplicate creates path through a temporary file outside the stations' directories, in which any name may be taken.
+func (s *Store) copyDuplicate(d *delivery, path string) error {
+	if err := vfs.MkdirAllSynced(s.fs, filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	temporaryPath := filepath.Join(s.layout.duplicatesDirectory(), "."+d.entry.ID.String())
+	if err := s.copyContent(&d.entry, d.sourcePath, temporaryPath); err != nil {
+		return err
+	}
+	if err := s.fs.RenameNoReplace(temporaryPath, path); err != nil {
+		return errors.Join(err, s.fs.Remove(temporaryPath))
+	}
+	return s.fs.SyncDirectory(filepath.Dir(path))
 }
 
 // LocateRetainedDuplicate returns the path of a retained duplicate of entry, or "".
