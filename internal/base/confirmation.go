@@ -19,9 +19,6 @@ import (
 // confirmationPrefix starts the pattern in the base's copy of a confirmation query. No path contains it.
 const confirmationPrefix = "\x00"
 
-// hookQueryPrefix starts the pattern of a second query of that form, for the results of [store.Store.FindUnrecordedFiles].
-const hookQueryPrefix = confirmationPrefix + "hook:"
-
 func (r selectorRequest) isConfirmation() bool {
 	return strings.HasPrefix(r.Pattern, confirmationPrefix)
 }
@@ -35,11 +32,9 @@ func (s *Service) refreshConfirmationQueries() {
 	defer s.requestMutex.Unlock()
 	digestsByStation, err := s.store.ListConfirmationDigests()
 	if err == nil {
-		unrecorded, awaited := s.store.ListUnrecorded(), s.listUnrecordedForHook().Intersect(s.store.ListQueriedForHook())
+		unrecorded := s.store.ListUnrecorded()
 		for _, station := range s.Node.ListSettled().ListStations() {
-			err = errors.Join(err,
-				s.publishConfirmationQuery(confirmationPrefix, station, strings.Join(digestsByStation[station], ""), unrecorded.SelectStation(station)),
-				s.publishConfirmationQuery(hookQueryPrefix, station, s.store.GetUnrecordedDigests(station), awaited.SelectStation(station)))
+			err = errors.Join(err, s.publishConfirmationQuery(station, strings.Join(digestsByStation[station], ""), unrecorded.SelectStation(station)))
 		}
 	}
 	if err != nil {
@@ -49,16 +44,13 @@ func (s *Service) refreshConfirmationQueries() {
 
 // publishConfirmationQuery asks station to resend each of unrecorded that is a newest version and has one of
 // contents. The caller holds requestMutex.
-func (s *Service) publishConfirmationQuery(prefix string, station fleet.NodeID, contents string, unrecorded custody.IDSet) error {
+func (s *Service) publishConfirmationQuery(station fleet.NodeID, contents string, unrecorded custody.IDSet) error {
 	open, err := s.listSelectors()
 	if err != nil {
 		return err
 	}
 	query := selectorRequest{action: api.RequestResend, station: station}
-	isPrevious := func(other selectorRequest) bool {
-		suffix, hasPrefix := strings.CutPrefix(other.Pattern, prefix)
-		return hasPrefix && len(suffix) == hex.EncodedLen(sha256.Size) && other.station == station
-	}
+	isPrevious := func(other selectorRequest) bool { return other.isConfirmation() && other.station == station }
 	certificate, isKnown := s.Node.Keyring.GetCertificate(station)
 	if contents == "" || unrecorded.IsEmpty() || !isKnown {
 		if !slices.ContainsFunc(open, isPrevious) {
@@ -67,7 +59,7 @@ func (s *Service) publishConfirmationQuery(prefix string, station fleet.NodeID, 
 		return s.publishSelectors(slices.DeleteFunc(open, isPrevious), []selectorRequest{query})
 	}
 	digest := sha256.Sum256(custody.AppendIDSet(slices.Concat(certificate.PublicKey, []byte(contents)), unrecorded))
-	query.Pattern = prefix + hex.EncodeToString(digest[:])
+	query.Pattern = confirmationPrefix + hex.EncodeToString(digest[:])
 	if slices.ContainsFunc(open, query.isEqualTo) {
 		return nil
 	}

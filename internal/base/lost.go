@@ -19,18 +19,15 @@ const (
 
 // checkBacklog keeps s.possiblyLost at the lost files, until ctx ends.
 func (s *Service) checkBacklog(ctx context.Context) {
-	var search unrecordedSearch
 	for ctx.Err() == nil {
 		start := time.Now()
 		if lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived()); err == nil {
 			s.possiblyLost.Store(&lost)
 			s.hasCheckedBacklog.Store(true)
 		}
-		pause := max(backlogCheckInterval, min(backlogPauseFactor*time.Since(start), time.Hour))
-		s.requestUnrecordedFiles(ctx, &search)
 		select {
 		case <-ctx.Done():
-		case <-time.After(pause):
+		case <-time.After(max(backlogCheckInterval, min(backlogPauseFactor*time.Since(start), time.Hour))):
 		}
 	}
 }

@@ -2,30 +2,30 @@
 
 A model listed this limit from the exemption `forgotten-hook`. One half is [fixed](T1-unconfirmed-under-forgotten-id.md): a recorded file now gets its hook although its newest ID is unrecorded.
 
-For a file that has no entry at all, the base has neither a path nor a hash. It warned `history_incomplete`, and only `recover` fetched the file and ran the hook. Two automatic ways were rejected.
+The other half is open. For a file that has no entry at all, the base has neither a path nor a hash. It warns `history_incomplete`, the station keeps its second copy, and `recover` fetches the file and runs the hook. Two automatic ways were rejected.
 Running the hook for unknown files in the output tree would upload other programs' files, with no hash to check. Requesting every unrecorded and unarchived ID would deliver a file twice
 whenever the lost base had uploaded and moved it without the news leaving, which P2 forbids without the operator.
 
-## Fix
+## The attempt
 
-The two are safe together. Once a station has answered the takeover, the base hashes the files of its output tree that the history lacks. It sends their digests in a second confirmation query, restricted to
-the unrecorded and unarchived IDs. The station resends only what it has itself accepted with that path, time and hash. The base records the file at the path as that delivery, writes nothing, and runs the hook.
+I thought that the two were safe together. Once a station had answered the takeover, the base hashed the files of its output tree that the history lacked. It sent their digests in a second confirmation query,
+restricted to the unrecorded and unarchived IDs. The station resent only what it had itself accepted with that path, time and hash. The base recorded the file at the path as that delivery, wrote nothing, and ran the hook.
+If an uplink had moved the file during the round trip, the bytes went only to the hook, as an [upload copy](B4-forgotten-uploads.md#the-interrupted-run). The test passed, but the promise check did not.
 
-A round trip can take days, in which an uplink may move the file. I first meant to drop such a resend as a duplicate, but `recover` would then have called it settled without any upload. Its bytes now
-go only to the hook, as an [upload copy](B4-forgotten-uploads.md#the-interrupted-run). The digests are durable, because a restart must not turn the resend into an operator's.
+| Version | Result |
+| --- | --- |
+| The first | It wrote the resend to `versions/` if a newer version had taken the path. I took that for harmless, but about 1 in 450 simulated histories failed P2 (seeds 3015420, 3020593 and 3022013 at 82af0bb). |
+| Never write such a resend, and keep three replicas of the digests | A second restore lost all three, and the resend was delivered (seed 3038228 at bceb1b0, 1 of 9,600). |
+| Without the digests, adopt an unarchived file that is at its path | The resend is still written if the file has left its path too. |
 
-My first version still wrote the resend to `versions/` if a newer version had taken the path meanwhile. I took that for harmless, but it is a second delivery, and about 1 in 450 simulated histories failed P2
-(seeds 3015420, 3020593 and 3022013 at 82af0bb, among others). Such a resend now goes only to the hook too, so `verify` lists it as missing. In the last seed the base also lost its store, and
-the digests with it. They now have three replicas. A second restore can lose all three (seed 3038228 at bceb1b0, 1 of 9,600), so the base also adopts an unarchived file at its path
-without them (`TestForgottenQueryForTheHookCausesNoSecondDelivery`). If the file has left its path too, the resend is written, which is a repeat that release 0.3.0 did not have.
+The attempt probably also caused a repeat in 1 of 8 runs of the promise check with real processes, which was not confirmed. A repeated `send` printed the ID of the resend (seed 3010399).
+I loosened `ruleRepeat` to allow that, which was wrong: the rule had found a broken promise.
 
-## Cost
+## Why it was undone
 
-A repeated `send` then prints the ID of the resend, as after an operator's request, and the promise check had to learn that (seed 3010399). Those files travel once more, although the base has them: no released station can return a bare history entry. While such IDs exist, the base walks the stations' directories every 10 minutes, for at most 1% of the time.
+Only the base's own record told this resend from an operator's, and a restore is the fault that loses such records. The fix thus repeated deliveries without a warning, whereas the bug loses no data and has a warning and a remedy,
+unless every ack is lost too. The code and its state files, `unrecorded-files` and `resend-for-hook`, are removed, and no release wrote them. `ruleRepeat` is as strict as before.
 
-## What remains
+A safe fix needs a change of the protocol: a resend that itself says that it is for the hook and that `send` ignores, or a station that returns the lost history entries.
 
-`recover` is still needed for a file that has left its path or has a newer version, for one whose time the output disk has rounded, beyond 50,000 unrecorded files, and with a station of release 0.3.0.
-If every ack is lost too, nothing shows the delivery.
-
-`TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` fails without the fix, with the file in place and with one that is moved during the round trip.
+`TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` shows the bug, and is expected to fail.

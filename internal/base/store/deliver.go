@@ -23,13 +23,11 @@ const (
 
 // A delivery is the plan for one verified file.
 type delivery struct {
-	file       *stagedFile // nil for the revision of an unconfirmed file
-	sourcePath string
-	entry      history.Entry
-	decision   placement.Decision
-	// isForHook is [Store.isResendForHook]. needsUploadCopy reports that only the hook gets the file.
-	isForHook, needsUploadCopy bool
-	mayBeLastCopy              bool // see [Store.mayBeLastCopy]
+	file          *stagedFile // nil for the revision of an unconfirmed file
+	sourcePath    string
+	entry         history.Entry
+	decision      placement.Decision
+	mayBeLastCopy bool // see [Store.mayBeLastCopy]
 	// superseded is the earlier version that occupies the destination, if any.
 	superseded    *history.Entry
 	obstacles     obstacles
@@ -43,12 +41,11 @@ func (d *delivery) setDecision(decision placement.Decision) {
 	d.decision = decision
 	d.entry.Outcome = decision.GetOutcome()
 	d.superseded = nil
-	d.needsUploadCopy = false
 	d.obstacles = obstacles{}
 }
 
 func (d *delivery) needsRename() bool {
-	return d.decision != placement.DropDuplicate && d.decision != placement.AdoptOccupant && !d.needsUploadCopy
+	return d.decision != placement.DropDuplicate && d.decision != placement.AdoptOccupant
 }
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
@@ -148,9 +145,7 @@ func (d *delivery) countAttempt() bool {
 // the intents and all ancestors of the destinations are durable.
 func (s *Store) publishBatch(batch []*delivery) {
 	for _, d := range batch {
-		if d.err == nil && d.needsUploadCopy {
-			d.err = s.saveUploadCopy(&d.entry, d.sourcePath)
-		} else if d.err == nil && d.mayBeLastCopy {
+		if d.err == nil && d.mayBeLastCopy {
 			d.err = s.retainDuplicate(d)
 		} else if d.err == nil && d.decision == placement.AdoptOccupant {
 			d.err = s.syncOccupant(&d.entry)
@@ -280,7 +275,7 @@ func (s *Store) removeDelivered(file *stagedFile) {
 func (s *Store) writeHistory(files []*stagedFile) (ids []manifest.FileID, err error) {
 	directories := directorySet{}
 	for _, file := range files {
-		if entry := &file.delivery.entry; entry.Outcome != history.Duplicate && !file.delivery.needsUploadCopy {
+		if entry := &file.delivery.entry; entry.Outcome != history.Duplicate {
 			directories[s.layout.deliveryPath(entry).parent()] = true
 		}
 	}

@@ -113,8 +113,7 @@ func (p *planner) planContent(d *delivery) error {
 	}
 	in.IsRequested = placement.IsRequested(in, d.file.secret.Again, *p.store.resends.requested.Load(), *p.store.resends.confirming.Load())
 	in.IsOldResend = isOldResend
-	d.isForHook = len(in.Copies) == 0 && p.store.isResendForHook(&d.entry)
-	in.IsRequested = in.IsRequested && !d.isForHook || p.store.answersOpenRequest(in)
+	in.IsRequested = in.IsRequested || p.store.answersOpenRequest(in)
 	err = p.planDelivery(d, in)
 	d.mayBeLastCopy = d.decision == placement.DropDuplicate && p.store.mayBeLastCopy(in.Copies)
 	if in.IsOldResend && d.decision == placement.DropDuplicate {
@@ -160,9 +159,7 @@ func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 		in.Competitors = append(in.Competitors, copies...)
 	}
 
-	if d.setDecision(placement.Decide(in)); d.isForHook {
-		d.withholdFromTree(in.Occupant)
-	}
+	d.setDecision(placement.Decide(in))
 	if in.Latest != nil && (d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Unconfirmed) {
 		d.entry.Version = max(d.entry.Version, in.Latest.Version+1) // the history orders by number alone
 	}

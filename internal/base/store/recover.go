@@ -26,7 +26,7 @@ func (s *Store) recoverState() error {
 		return err
 	}
 	hadDeliveryLog := !s.isAbsent(s.layout.deliveryLogPath())
-	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadResendRequests(), s.loadUnrecordedState()); err != nil {
+	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadResendRequests()); err != nil {
 		return err
 	}
 	if !hadDeliveryLog {

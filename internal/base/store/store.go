@@ -120,7 +120,6 @@ type Store struct {
 	redundant          durableIDSet // files that a newer one contained before their hook had run
 	movedBeforeUpgrade durableIDSet // see [Store.MayBeUploadedByEarlierRelease]
 	onEarlierDisk      durableIDSet // files that were delivered before the present output disk was installed
-	unrecorded         unrecordedState
 	unconfirmed        unconfirmedState
 	resends            resendRequests
 

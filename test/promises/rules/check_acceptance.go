@@ -61,9 +61,7 @@ func (c *checker) checkAcceptance(e SendEvent, offer CreationEvent, line FileLin
 	if offeredRank := newRank(offer.Version, wholeFile); slices.Contains(file.ranks, offeredRank) {
 		id.rank = max(id.rank, offeredRank)
 	}
-	// A restored base asks for a resend by itself, and a later send then returns the ID of that resend.
-	mayBeResend := file.isForgotten && line.IsDuplicate
-	if isRepeat && !mayBeResend && id.expiryIndex == 0 && !file.wasRaised && file.repeatCount == 0 && !c.hasStationLostStore(file) {
+	if isRepeat && id.expiryIndex == 0 && !file.wasRaised && file.repeatCount == 0 && !c.hasStationLostStore(file) {
 		isOther := func(other *idState) bool { return other != id && other.rank == id.rank && other.expiryIndex == 0 }
 		c.checkRule(ruleRepeat, !slices.ContainsFunc(file.ids, isOther), "sending %s again created a second ID, %s", file, id)
 	}

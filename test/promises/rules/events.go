@@ -89,7 +89,6 @@ type FileLine struct {
 	ReplacementID  string    `json:"replacement_id,omitempty"`
 	IsExpedited    bool      `json:"expedited,omitempty"`
 	Unfinished     bool      `json:"unfinished,omitempty"`
-	IsDuplicate    bool      `json:"duplicate,omitempty"`
 	Reason         string    `json:"reason,omitempty"`
 	ReasonCode     string    `json:"reason_code,omitempty"`
 	Destination    string    `json:"destination,omitempty"`
