@@ -83,3 +83,19 @@ func TestRefusalOfALostStoreEndsWithTheDeliveryOfItsFile(t *testing.T) {
 	})
 	f.waitForDay(f.base, 1, api.DayComplete)
 }
+
+func TestRefusalOfALostStoreOutlastsAnotherFileWithItsName(t *testing.T) {
+	f := newRefusingFleet(t)
+	f.station.ReplaceStationStore()
+	f.requireSuccess(vfs.WriteFileAtomic(f.station.Disk, "/sds/log/event", make([]byte, 300_000), 0o600), f.station.Disk.Chtimes("/sds/log/event", f.Clock.Now()))
+	f.station.RestartWith(func(settings *config.Config) { settings.Quota = 1 << 30 })
+	f.scanRepeatedly(4, "")
+	roletest.WaitUntil(t, "the other file is delivered", func() bool {
+		f.truck.Visit(f.station, f.base)
+		return len(f.base.QueryFiles(api.FileQuery{Pattern: "sds/log/event", State: fleet.FileDelivered})) > 0
+	})
+	f.Clock.Advance(24 * time.Hour)
+	f.scanRepeatedly(1, "")
+	f.messenger.Visit(f.station, f.base)
+	f.expectDay(f.base, 2, api.DayIncomplete)
+}

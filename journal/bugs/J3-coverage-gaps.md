@@ -30,7 +30,10 @@ unknown until it ends. A refused file on FAT that is renamed between two mounts 
 
 **A regression.** The first version stored only counts, so a file that was refused when its station lost its store kept its day incomplete even after its
 delivery. Another tester (a model) showed that with `delivered_refusals_stay_missing_after_store_loss`. The base now also stores the names, and lowers a lost
-store's counts when it has a version with the same time and size, or a later and larger one. Files beyond the 1,000 named ones still count for good.
+store's counts when it has a version with the same time and size. Files beyond the 1,000 named ones still count for good.
+At first a later and larger version counted too, for files that grow. A third tester (a model) showed with `reused_name_ends_refusal_of_lost_file` that a camera's
+reused name then made the day of a lost image complete. That rule is removed (`TestRefusalOfALostStoreOutlastsAnotherFileWithItsName`), so a refused file that
+grows after its store's last report keeps its day incomplete even when it is delivered.
 
 **Left.** A refusal is saved by the next scan, so a kill within those 10 s and a purge before the restart hide it. A file that appears and vanishes
 while the station is off leaves nothing that could be noticed.
