@@ -342,6 +342,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
+| [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
 | [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
@@ -356,6 +357,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
+| [tree-copied-after-restore](bugs/tree-copied-after-restore.md) | A tree copied back without its times keeps an old version at its path |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |
