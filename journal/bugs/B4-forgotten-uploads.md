@@ -36,3 +36,6 @@ At first the copy also outlived a run that had simply failed. Whether a deleted 
 directory had become a file, because nothing displaces an absent file. The base now asks the history (`TestUploadCopyOfADisplacedFileIsNotCurrent`).
 
 An interrupted run stays in doubt if it had no copy, or if it has left a stub. The station then keeps its copy, and `recover` offers a resend.
+
+A later tester, a model, killed only the child of a shell hook, after it had taken the file. The shell exited with 137, which did not count as an interruption, so the base deleted its
+upload copy. A status above 128 now counts as one (`TestHookWhoseChildIsKilledKeepsItsCopy`, `uplink/failed_hook_discards_upload_copy`).

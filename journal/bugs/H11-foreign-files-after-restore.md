@@ -20,21 +20,20 @@ A tester, a model, then found a regression (`restored_older_tree_keeps_old_versi
 took for users' files. A file with the hash and the time of a recorded version is now replaced as before, and `TestRestoredBaseReplacesItsOwnOlderDelivery` fails without that. If the backup has
 rounded its time, it still causes a `path_conflict`.
 
-## After a restore that has lost deliveries
-
-An ack has no path, so a user's file at a path without a recorded version still looked like a forgotten delivery, as it did with a station that has lost a store. Comparing its times with that of
-the restore was first rejected, because a base with an unset clock would keep every forgotten delivery at its path for good.
-
-A second condition needs no clock. A write sets a file's modification and change times together, whereas a delivery gets its station's time and is renamed later. A file whose two times are within 20 ms and
-follow the restore is now a user's. Both conditions are needed, because `cp -r` of an old tree also gives equal times. If that copy is made after the base's first start, its forgotten files
-cause a `path_conflict`. The rule does not apply to a resend, which must be able to replace a damaged file.
-
 ## What remains
 
-A user's file is still moved to `versions/` if it predates the restore, or was moved into place, copied with its time or given another mode since its last write.
-`TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries` shows a file without this evidence, and is expected to fail.
+After a restore that has lost deliveries, or with a station that has lost a store, a user's file at a path without a recorded version is still moved to `versions/`. An ack
+has no path, so it looks like a forgotten delivery. Comparing its times with that of the restore was rejected, because a base with an unset clock would then
+keep every forgotten delivery at its path for good. `TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries` shows this, and is expected to fail.
 
 ## Tests
 
-`TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries` and `TestFileThatWasWrittenInPlaceSinceTheRestoreIsNoForgottenDelivery` fail without the fixes, and `TestConfirmedVersionDoesNotReplaceAForeignFile` has the order of the case
+`TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries` fails without the fix, and `TestConfirmedVersionDoesNotReplaceAForeignFile` has the order of the case
 `restored_base_replaces_foreign_files`.
+
+## A second attempt, undone
+
+A write sets a file's modification and change times together, whereas a delivery gets its station's time. I therefore took a file for a user's if its two times were
+within 20 ms and followed the restore. A tester, a model, showed that a tree which is copied back with `cp -r` after the base's start then keeps its old versions at their paths
+(`uplink/tree_copied_after_restore_keeps_old_version`). `TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks`, which rescues such a file, also failed once with a path conflict.
+An old version that stays current is worse than a user's file that moves to `versions/`, so the rule is gone.

@@ -21,3 +21,6 @@ or workload has changed. The set takes 945 s instead of 918 s, and none of the f
 started them 5 s apart, so their largest cases coincided and filled the disk.
 
 To keep CI within 45 minutes, the linter and the cross-builds run at the lowest priority during the tests.
+
+`TestReplacementIsDeliveredAsItsVersionAndContinuesTheChain` failed once under the race detector. Its fixture expired a replaced version without the mark that stations add. The base
+now reads a missing mark as an operator's expiry and reports the next increment, so the test passed only if it looked before that report. It now adds the mark, and looks twice.

@@ -11,8 +11,10 @@ already resolves the position of a resend without the flag (H2), and still gives
 
 Cost: one lookup of the path's rivals for each resend. A displaced file whose second copy is damaged is not read from its source.
 
-A second tester, a model, found a regression with a base of release 0.3.0, which never gives the path to a resend without the flag. If the later file had been expired, the path stayed empty.
-Ignoring expired files would not be safe, because the history returns only the newest file below a path, which may hide a delivered one. They are now ignored if the source is back
-(`TestExpiredFileDoesNotDisplaceASourceThatIsBack`). With such a base, a second copy whose source is gone still goes to `versions/`.
+A tester showed another cost, with a base of release 0.3.0, which never gives the path to a resend without the flag. If the later file was expired, the resend stays in `versions/` beside an
+empty path. That needs a station that is newer than its base. I kept counting expired files, because the history returns only the newest file below a path, which may hide a delivered one.
 
 Tests: `TestResendsOfADisplacedFileLeaveTheDirectory`, and the cases `uplink/second_resend_displaces_newer_directory` and `uplink/recover_makes_displaced_file_current`.
+
+I tried to remove that cost by ignoring expired files once the source is back. Another tester, a model, showed that a source from a second root never leaves, so `recover` made the
+older file current (`uplink/expired_version_makes_displaced_file_current`). That is worse than an empty path, and I undid it. `uplink/resend_after_expired_directory_leaves_path_empty` stays open.

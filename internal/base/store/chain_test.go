@@ -168,8 +168,9 @@ func TestReplacementIsDeliveredAsItsVersionAndContinuesTheChain(t *testing.T) {
 	x.sendFiles(version, next)
 	requireSuccess(t, x.store.EvictFiles(piece.Eviction{Files: []manifest.FileID{version.ID}}))
 	x.expectReport(manifest.MarkUnusable(version.ID))
-	requireSuccess(t, x.store.RemoveSettled(custody.NewIDSet(version.ID).Contains))
+	requireSuccess(t, x.store.RemoveSettled(custody.NewIDSet(version.ID, manifest.MarkUnusable(version.ID)).Contains))
 	x.expectReport()
+	x.expectReport() // after the assemblies that the expiry has started
 	x.sendFiles(replacement)
 	x.expectAcks(version, replacement, next)
 	x.expectTree(map[string]*sourceFile{version.outputName(): version})

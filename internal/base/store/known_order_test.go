@@ -39,7 +39,7 @@ func TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries(t *testing.T) {
 	knownbug.Expect(t, "H11", "expected the outcome")
 	x, known, f := newMemoryFixture(t), collectIDs(newSource(1, "forgotten", 10)), newSource(2, "new", 10)
 	x.restartStore(newAnsweredState(2, known, &custody.VersionList{Known: known, Covered: known}).install)
-	x.writeFile(f.outputName(), []byte("a file that a user has written before the restore"))
+	x.writeFile(f.outputName(), []byte("a file that a user has written since the restore"))
 	x.sendFiles(f)
 	x.expectOutcome(f, history.Conflict)
 }

@@ -14,7 +14,6 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
-	"courier/internal/storage/vfs"
 )
 
 // inspectOccupant finds what is in the way of in.Candidate. found is empty unless that is a tree.
@@ -35,13 +34,11 @@ func (p *planner) inspectOccupant(in *placement.Input) (occupant placement.Occup
 		}
 		found.rootPath = occupiedPath
 	}
-	unknownPaths := found.unknownPaths
-	if occupant == placement.UnknownFile {
-		unknownPaths = []string{occupiedPath}
-	}
-	if err == nil && in.WasRestored && !in.Candidate.IsResend() && p.store.hasFileWrittenSinceRestore(in.Candidate, unknownPaths) {
-		in.IsPathRecorded = true
-	} else if err == nil && in.IsPathRecorded {
+	if err == nil && in.IsPathRecorded {
+		unknownPaths := found.unknownPaths
+		if occupant == placement.UnknownFile {
+			unknownPaths = []string{occupiedPath}
+		}
 		in.IsPathRecorded, err = p.store.hasForeignFile(in.Candidate, unknownPaths)
 	}
 	switch {
@@ -109,20 +106,6 @@ func (s *Store) hasForeignFile(candidate *history.Entry, stationPaths []string) 
 		}
 	}
 	return false, nil
-}
-
-// hasFileWrittenSinceRestore reports whether a program has written one of the files at stationPaths after the restore.
-// The write has set both of its times, whereas a delivery has its station's modification time and a later change time.
-func (s *Store) hasFileWrittenSinceRestore(candidate *history.Entry, stationPaths []string) bool {
-	const maxRenameDelay = 20 * time.Millisecond // of an editor that saves through a temporary file
-	if s.options.GetRestoredAt == nil {
-		return false
-	}
-	restoredAt := s.options.GetRestoredAt().Add(time.Second) // It is rounded down.
-	return slices.ContainsFunc(stationPaths, func(stationPath string) bool {
-		info, err := s.fs.Lstat(s.layout.outputPath(&history.Entry{StationName: candidate.StationName, Path: stationPath}).String())
-		return err == nil && info.ModTime().After(restoredAt) && vfs.GetStamp(info).ChangeTime.Sub(info.ModTime()).Abs() <= maxRenameDelay
-	})
 }
 
 // hasOtherVersionFile reports whether an unrecorded delivery has moved the file of latest to the versions

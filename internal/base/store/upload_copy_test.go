@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -54,6 +55,20 @@ func TestFileThatVanishesDuringAFailedRunIsLost(t *testing.T) {
 		synctest.Wait()
 		if lost := requireValue(x.store.SelectLost(t.Context(), collectIDs(f))); lost.IsEmpty() {
 			t.Error("no file is lost, expected the same result as for a file that vanishes between two runs")
+		}
+	})
+}
+
+func TestHookWhoseChildIsKilledKeepsItsCopy(t *testing.T) {
+	exitErr := exec.CommandContext(t.Context(), "sh", "-c", "exit 137").Run()
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		x.restartStore(setHook(func(n Notification) error { return errors.Join(x.fs.Remove(n.Destination), exitErr) }))
+		x.sendFiles(f)
+		synctest.Wait()
+		x.restartStore(setHook(func(Notification) error { return nil }))
+		if synctest.Wait(); !x.store.uploaded.Contains(f.ID) {
+			t.Error("the file is not archived")
 		}
 	})
 }

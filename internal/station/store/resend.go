@@ -12,7 +12,6 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
-	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
@@ -172,11 +171,6 @@ func (s *Station) checkDisplacement(plan *resendPlan) error {
 	}
 	displacing, err := s.listDisplacing(cmp.Or(latest, &plan.File))
 	plan.isNewest = len(displacing) == 0
-	// An expired file may have been delivered, or hide an earlier one that was. That no longer matters once the source is back.
-	if !plan.isNewest && !slices.ContainsFunc(displacing, func(other *File) bool { return other.Outcome != history.Expired || s.options.IsDelivered(other.ID) }) {
-		info, statErr := cmp.Or(s.options.SourceFS, s.options.FS).Stat(plan.GetSourcePath())
-		plan.isNewest = statErr == nil && plan.MatchesAttributes(info)
-	}
 	return err
 }
 

@@ -314,18 +314,3 @@ func TestRequestedCopyIsDroppedLast(t *testing.T) {
 	_, err = f.requestResend(id)
 	requireNoError(t, err)
 }
-
-func TestExpiredFileDoesNotDisplaceASourceThatIsBack(t *testing.T) {
-	f := newFixture(t)
-	file := f.acceptContent("survey", []byte("1"))
-	f.acknowledgeFiles(file)
-	request := newRequest("survey")
-	request.Path = "survey/part"
-	f.node.expiries.Store(f.acceptRequest(request).ID, true)
-	requireNoError(t, f.RemoveSettled(f.node.isSettled))
-	resend, err := f.requestResend(file.ID)
-	requireNoError(t, err)
-	if !f.sources.Get(resend.ID).secret.Again {
-		t.Error("the resend lacks Again, expected it to be the newest version")
-	}
-}
