@@ -351,13 +351,13 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [second-base](bugs/second-base.md) | Two bases with different names both delivered |
 | [send-file-and-directory](bugs/send-file-and-directory.md) | One `send` gave a file and a directory the same path |
+| [shutdown-after-failed-hook-run](bugs/shutdown-after-failed-hook-run.md) | A shutdown discards the success of a hook that has no upload copy (open) |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
 | [slow-commit-drops-copy](bugs/slow-commit-drops-copy.md) | A slow commit cost a second copy |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
-| [tree-copied-after-restore](bugs/tree-copied-after-restore.md) | A tree copied back without its times keeps an old version at its path |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |

@@ -314,3 +314,18 @@ func TestRequestedCopyIsDroppedLast(t *testing.T) {
 	_, err = f.requestResend(id)
 	requireNoError(t, err)
 }
+
+func TestExpiredFileDisplacesAFileWhoseSourceExists(t *testing.T) {
+	f := newFixture(t)
+	file := f.acceptContent("survey", []byte("1"))
+	f.acknowledgeFiles(file)
+	request := newRequest("survey")
+	request.Path = "survey/part"
+	f.node.expiries.Store(f.acceptRequest(request).ID, true)
+	requireNoError(t, f.RemoveSettled(f.node.isSettled))
+	resend, err := f.requestResend(file.ID)
+	requireNoError(t, err)
+	if f.sources.Get(resend.ID).secret.Again {
+		t.Error("the resend has Again, although the expired file may hide a delivered one")
+	}
+}
