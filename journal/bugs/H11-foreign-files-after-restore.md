@@ -37,3 +37,6 @@ A write sets a file's modification and change times together, whereas a delivery
 within 20 ms and followed the restore. A tester, a model, showed that a tree which is copied back with `cp -r` after the base's start then keeps its old versions at their paths
 (`uplink/tree_copied_after_restore_keeps_old_version`). `TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks`, which rescues such a file, also failed once with a path conflict.
 An old version that stays current is worse than a user's file that moves to `versions/`, so the rule is gone.
+
+That tester's first script fails without the rule too. A recorded version that is copied back without its time counts as a user's file, so the next version gets a `path_conflict`
+(`uplink/older_tree_copied_without_times_keeps_old_version`). This is open; matching the hash alone is left to try.

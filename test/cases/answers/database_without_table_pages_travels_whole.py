@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0026. A logger only inserts rows into a watched SQLite table WITHOUT ROWID, with the primary key (channel, time).
+"""A logger only inserts rows into a watched SQLite table WITHOUT ROWID, with the primary key (channel, time).
 Uses the harness of test/cases/answers.
 
 Expected (K14, C26), and true of release 0.3.0: each increment carries the new and changed bytes.

@@ -3,7 +3,7 @@
 Uses the harness of test/cases/answers.
 
 Expected (K31, K37): the day is complete, or at least the base does not call its delivered files "not accepted".
-Got: the day stays "incomplete (2 files of volcano not accepted)".
+Got, in about half of the runs: the day stays "incomplete (2 files of volcano not accepted)".
 CONTROL=1: the quota is raised, and the store is kept.
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0026. As answers/recreated_database_overwrites_acked_rows, but the samples are in a WITHOUT ROWID table, whose leaves have
+"""As answers/recreated_database_overwrites_acked_rows, but the samples are in a WITHOUT ROWID table, whose leaves have
 the page type 0x0a. The last four table pages then belong to the template. Uses the harness of test/cases/answers.
 
 Expected (K16): the source was replaced, so its acked bytes go to versions/.

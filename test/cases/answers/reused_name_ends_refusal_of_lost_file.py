@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0023. A full station refuses a camera's IMG_0001, and the base hears of that. The station's disk is lost with that file.
+"""A full station refuses a camera's IMG_0001, and the base hears of that. The station's disk is lost with that file.
 Three days later the camera, whose counter has restarted, writes another and larger IMG_0001. Uses the harness of test/cases/answers.
 
 Expected (K37): the day of the lost image is not complete.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0009. The base loses its output disk and the station its store. The station sends run.tmp and then run again, and the
+"""The base loses its output disk and the station its store. The station sends run.tmp and then run again, and the
 base retains both in duplicates/. Uses node_harness.
 
 Expected (docs/base.md, B6, C1): the base has the content of both acked files.
@@ -8,8 +8,10 @@ Got: it writes duplicates/station/run through duplicates/station/run.tmp, which 
 CONTROL=1 names the first file run.old.
 """
 
+import atexit
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 from node_harness import WORK_DIRECTORY, Node, report_verdict
@@ -23,7 +25,19 @@ def send_files() -> None:
         station.wait_for_acks()
 
 
-os.makedirs("disk/output")
+def mount_output_disk() -> None:
+    """Mounts an empty disk, because the base retains nothing on one that is 90% full."""
+    os.makedirs("disk", exist_ok=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", "disk"], check=True)
+    os.mkdir("disk/output")
+
+
+def unmount_output_disk() -> None:
+    subprocess.run(["umount", "--lazy", f"{WORK_DIRECTORY}/disk"], check=True)
+
+
+mount_output_disk()
+atexit.register(unmount_output_disk)
 base = Node("base", "base", config=f'output_directory = "{WORK_DIRECTORY}/disk/output"\nwork_directory = "{WORK_DIRECTORY}/disk/work"')
 base.run_command("init", "store")
 station = Node("station", "station").start_daemon(base.start_daemon())
@@ -32,9 +46,9 @@ for name, content in CONTENTS.items():
 send_files()
 station.stop_daemon()
 base.stop_daemon()
-shutil.rmtree("disk")
+unmount_output_disk()
 shutil.rmtree("station/store")
-os.makedirs("disk/output")
+mount_output_disk()
 for node in (base, station):
     node.run_command("recover", "--approve", "new-store")
 station.start_daemon(base.start_daemon())

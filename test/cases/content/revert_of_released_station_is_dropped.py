@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Patch 0005. A station of release 0.3.0 sends version 1, the base is backed up, and version 2 follows. A hook moves both away.
+"""A station of release 0.3.0 sends version 1, the base is backed up, and version 2 follows. A hook moves both away.
 The base is restored and hears the ack of version 2. The station loses its store, and its source is reverted with cp -p.
 
-Expected (C23, O10): the revert is delivered, as before the patch.
+Expected (C23, O10): the revert is delivered.
 Got: an inquiry without ChangedAt counts as untouched, so it is acked as a duplicate and the uplink keeps version 2.
 
 CONTROL=1 runs the station with the present release. It uses node_harness, and needs COURIER_0_3_0.

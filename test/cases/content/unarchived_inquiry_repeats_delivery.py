@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Patch 0018. A watched file is delivered while the uplink is down. The station gets a new disk, onto which the archive
+"""A watched file is delivered while the uplink is down. The station gets a new disk, onto which the archive
 is copied back with modification times in whole seconds, as tar and scp -p do. Uses node_harness.
 
-Expected (B5, C7, K13): the file is a duplicate, as before the patch.
+Expected (B5, C7, K13): the file is a duplicate.
 Got: the base asks for a replacement to get a second copy, and delivers that as a new version.
 
 CONTROL=1 has a working uplink.

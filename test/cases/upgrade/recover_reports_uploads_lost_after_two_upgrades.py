@@ -5,7 +5,7 @@ Steps: a base of release 0.2.0 delivers a file, and its hook moves it away. The 
 release, and the base runs `recover`.
 Expected: `done` and exit code 0. The runbook asks for --ignore-missing only if a program other than the hook moves files.
 Got: "lost  the base has no verified copy of 1 file", exit code 1, and the offer to deliver it a second time.
-Control: the fleet skips 0.3.0, which is all that patches 0030 and 0031 cover. It uses the harness of test/cases/upgrade.
+Control: the fleet skips 0.3.0. It uses the harness of test/cases/upgrade.
 """
 
 import os

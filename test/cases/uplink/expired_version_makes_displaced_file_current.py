@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Patch 0022. As uplink/recover_makes_displaced_file_current, but "survey" was sent from another directory and is still there,
+"""As uplink/recover_makes_displaced_file_current, but "survey" was sent from another directory and is still there,
 and an operator has expired a second version of survey/x.
 
-Expected (O10, C23), and true before the patch: the remote keeps files/station/survey/x.
+Expected (O10, C23): the remote keeps files/station/survey/x.
 Got: the source counts as being back, so its resend is current and displaces the newer directory.
 
 CONTROL=1 has no expired version. It uses the harness of test/cases/uplink, and needs rclone.

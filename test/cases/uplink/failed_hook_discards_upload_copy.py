@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0015. A shell hook runs an uploader that takes its file away. That uploader gets SIGKILL once, as from the OOM killer,
+"""A shell hook runs an uploader that takes its file away. That uploader gets SIGKILL once, as from the OOM killer,
 so the shell exits with status 137. Uses node_harness.
 
 Expected (K21, K28, docs/base.md "A run that deletes its file and is then killed is repeated with that copy"): the file is uploaded.

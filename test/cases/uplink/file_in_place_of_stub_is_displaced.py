@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0030. A hook leaves a symbolic link. Later a user replaces the link with a regular file of their own, and the
+"""A hook leaves a symbolic link. Later a user replaces the link with a regular file of their own, and the
 station sends a new version. Uses node_harness.
 
 Expected (C25): the user's file keeps its path, and the new version goes to versions/ with the warning path_conflict.

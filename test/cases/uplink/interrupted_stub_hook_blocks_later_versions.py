@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0030. A hook has uploaded its file and left a stub. The base is restarted before that hook exits, and then gets a new
+"""A hook has uploaded its file and left a stub. The base is restarted before that hook exits, and then gets a new
 version. Uses node_harness.
 
 Expected (K20, C23, K23): the run is repeated with its upload copy, and the new version is uploaded as current.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Patch 0008. The file survey is delivered. survey/part is sent by mistake and expired before it leaves the station. The base,
+"""The file survey is delivered. survey/part is sent by mistake and expired before it leaves the station. The base,
 which runs release 0.3.0, loses survey and requests it again.
 
-Expected (O16, U1): the resend takes its path, as before the patch.
+Expected (O16, U1): the resend takes its path.
 Got: the station counts the expired file as displacing. The resend goes to versions/, and the request stays open.
 
 CONTROL=1 sends no survey/part. It uses the harness of test/cases/uplink, and needs COURIER_0_3_0.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Patch 0015. A hook uploads each file and leaves a stub. The base's machine is lost, and is restored from a complete
+"""A hook uploads each file and leaves a stub. The base's machine is lost, and is restored from a complete
 `courier backup` and a copy of the output tree that has its times. Uses the harness of test/cases/uplink.
 
-Expected (O5, C23, O18): the stub counts as a moved file, and the next version takes the path, as before the patch.
+Expected (O5, C23, O18): the stub counts as a moved file, and the next version takes the path.
 Got: the backup lacks stubs/, so `verify` calls the stub changed, and the next version goes to versions/ with path_conflict.
 
 CONTROL=1 also restores stubs/.

@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Patch 0024. A hook uploads its file and then deletes it. Its first run fails, as during an outage, so the retry has no upload
+"""A hook uploads its file and then deletes it. Its first run fails, as during an outage, so the retry has no upload
 copy. The base gets SIGTERM just before that retry ends. Uses node_harness.
 
-Expected (K28): the run is either killed and repeated, or succeeds and archives its file, as before the patch.
-Got: the hook deletes the file and exits 0. The base never archives the file, and warns backlog_lost.
+Expected (K28): the run is either killed and repeated, or succeeds and archives its file.
+Got: the hook deletes the file and exits 0. The base never archives the file, and warns backlog_lost. Before the patch, that needed
+a kill between the deletion and the exit.
 
 CONTROL=1 has no failed run.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0030. A copying hook has read its file and waits for the remote. A user appends notes to the delivered file
+"""A copying hook has read its file and waits for the remote. A user appends notes to the delivered file
 meanwhile. The station then sends a new version. Uses node_harness.
 
 Expected (C25): the edited file keeps its path, with the warning path_conflict.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0030. The hook runs `rclone-hook.sh move` and then registers the file in a catalogue, which is down. It thus fails for
+"""The hook runs `rclone-hook.sh move` and then registers the file in a catalogue, which is down. It thus fails for
 survey/part after the move. The station replaces the directory survey by a file, and the catalogue returns when that arrives.
 
 Expected (K23, K25): the retry for survey/part is not current, and files/ has only the newer file survey.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Patch 0030. A hook has uploaded its file and left a stub. A new version arrives before that hook exits. Uses node_harness.
+"""A hook has uploaded its file and left a stub. A new version arrives before that hook exits. Uses node_harness.
 
 Expected (K22, C23, K23): the new version waits for the hook, takes its path and is uploaded as current.
 Got: it goes to versions/ with path_conflict, and the archive keeps the first version at that path.
