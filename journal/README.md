@@ -338,11 +338,12 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [recover-moves-foreign-directories](bugs/recover-moves-foreign-directories.md) | `recover` moved an instrument's directory along with a damaged store |
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
+| [reset-clock-blocks-pushes](bugs/reset-clock-blocks-pushes.md) | A clock that falls to 1970 blocks later pushes (open) |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
-| [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
+| [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base takes the stubs of its hook for edited files (open) |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
 | [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
@@ -352,6 +353,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [second-base](bugs/second-base.md) | Two bases with different names both delivered |
 | [send-file-and-directory](bugs/send-file-and-directory.md) | One `send` gave a file and a directory the same path |
 | [shutdown-after-failed-hook-run](bugs/shutdown-after-failed-hook-run.md) | A shutdown discards the success of a hook that has no upload copy (open) |
+| [simulation-failures-0.4.0](bugs/simulation-failures-0.4.0.md) | Simulated histories that still fail (open) |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
 | [slow-commit-drops-copy](bugs/slow-commit-drops-copy.md) | A slow commit cost a second copy |

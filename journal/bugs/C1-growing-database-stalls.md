@@ -32,3 +32,6 @@ version would pass the case, which checks only `versions/`, and keep the stall. 
 recorder that reopens its file without `O_TRUNC` overwrite all its acked bytes, an eighth at a time.
 
 **Tests.** `TestIncrementContinuesItsChainOnlyAfterAnEditInPlace`, `TestRestartsOfAnAckedChainDoNotBecomeRarer`, the two cases of recreated databases, and C1's three cases.
+
+A further tester, a model, showed that each version resets the count of restarts. With `max_delay = "5m"`, whole copies travelled at minutes 5.75, 6.5 and 17
+(`growing_database_restarts_after_each_version`). This is open.

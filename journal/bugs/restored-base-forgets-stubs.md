@@ -1,4 +1,4 @@
-# A restored base took the stubs of its hook for edited files
+# A restored base takes the stubs of its hook for edited files (open)
 
 **Found by.** An independent tester (a model), with the case `restored_base_forgets_stubs`.
 
@@ -6,8 +6,7 @@
 
 **Cause.** [The markers of stubs](stub-blocks-later-versions.md) were only in the work directory, among the contents that `courier backup` leaves out.
 
-**Fix.** Each marker is also written beside `index.log`, and either one counts. Moving them there would lose them with the store's disk. Including `stubs/` in the backup would miss a work directory outside the node directory.
+**Tried and undone.** I wrote each marker beside `index.log` too. Another tester, a model, showed that this takes an inode of the store's disk for each delivery, until `push` and `request resend` fail
+(`stub_markers_exhaust_store_inodes`). That needs no fault, so it is worse than this bug, which keeps both versions and warns.
 
-**Cost.** A second empty, synced file for each stub. Stubs that are newer than the backup are still unknown if both disks are lost.
-
-**Tests.** `TestStubIsRecognizedFromEitherDisk` and the case.
+**Left to try.** One log of the markers beside each replica of the history. Including `stubs/` in the backup would miss a work directory outside the node directory.

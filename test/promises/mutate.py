@@ -65,7 +65,7 @@ MUTATIONS = {
         "base/store", "s.reportDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.reportDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
     "hook-destination": Mutation(
-        "base/store", "Destination: location.String()", "Destination: s.layout.outputPath(entry).String()", "P2 the hook's file"),
+        "base/store", "Destination: source,", "Destination: source[:0] + s.layout.outputPath(entry).String(),", "P2 the hook's file"),
     "hook-order": Mutation("base/store", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
     "loss-tolerance": Mutation("scheduler", "holders, int(header.LossTolerance))", "holders, 0)", "P3 protected meets"),
     "false-protection": Mutation(

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -16,11 +15,9 @@ import (
 
 func (l Layout) stubsDirectory() string { return l.joinWorkPath("stubs") }
 
-// listStubMarkerPaths returns the empty files that record a stub with the attributes info, which survive a copy of the tree.
-// One is on the output disk, and one in the store, which a backup copies.
-func (l Layout) listStubMarkerPaths(id manifest.FileID, info fs.FileInfo) []string {
-	name := fmt.Sprintf("%s_%d_%d", id, info.Size(), info.ModTime().UnixNano())
-	return []string{filepath.Join(l.stubsDirectory(), name), filepath.Join(l.IndexDirectory, "stubs", name)}
+// buildStubMarkerPath returns the empty file that records a stub with the attributes info, which survive a copy of the tree.
+func (l Layout) buildStubMarkerPath(id manifest.FileID, info fs.FileInfo) string {
+	return filepath.Join(l.stubsDirectory(), fmt.Sprintf("%s_%d_%d", id, info.Size(), info.ModTime().UnixNano()))
 }
 
 // recordStub ignores a file to which a program has appended. It does not fail the run, which cannot be repeated.
@@ -29,10 +26,8 @@ func (s *Store) recordStub(file Notification) {
 	if err != nil || file.SizeBytes > 0 && s.startsWith(file.Destination, file.Entry) {
 		return
 	}
-	for _, path := range s.layout.listStubMarkerPaths(file.ID, info) {
-		if err := cmp.Or(vfs.MkdirAllSynced(s.fs, filepath.Dir(path), 0o700), vfs.WriteFileAtomic(s.fs, path, nil, 0o600)); err != nil {
-			s.options.Logger.Warn("the stub of the delivery hook may count as an edited file", "file", file.ID, "error", err)
-		}
+	if err := cmp.Or(vfs.MkdirAllSynced(s.fs, s.layout.stubsDirectory(), 0o700), vfs.WriteFileAtomic(s.fs, s.layout.buildStubMarkerPath(file.ID, info), nil, 0o600)); err != nil {
+		s.options.Logger.Warn("the stub of the delivery hook counts as an edited file", "file", file.ID, "error", err)
 	}
 }
 
@@ -42,8 +37,8 @@ func (s *Store) isStub(entry *history.Entry, location string) bool {
 		return false
 	}
 	info, err := s.fs.Lstat(location)
-	return err == nil && slices.ContainsFunc(s.layout.listStubMarkerPaths(entry.ID, info), func(path string) bool {
-		_, err := s.fs.Lstat(path)
-		return err == nil
-	})
+	if err == nil {
+		_, err = s.fs.Lstat(s.layout.buildStubMarkerPath(entry.ID, info))
+	}
+	return err == nil
 }

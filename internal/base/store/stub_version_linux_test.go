@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"courier/internal/custody"
@@ -58,21 +57,5 @@ func TestUsersFileIsNoStub(t *testing.T) {
 		}
 		x.sendFiles(newer)
 		x.expectOutcome(newer, history.Conflict)
-	}
-}
-
-func TestStubIsRecognizedFromEitherDisk(t *testing.T) {
-	for _, losesWorkDirectory := range []bool{true, false} {
-		x, source := newFixture(t, vfs.OS, t.TempDir()), newSource(1, "a", 10)
-		entry, location := &history.Entry{ID: source.ID}, filepath.Join(t.TempDir(), "stub")
-		writeErr := os.WriteFile(location, nil, 0o600)
-		x.store.recordStub(Notification{Entry: entry, Destination: location})
-		lostDirectory := filepath.Join(x.store.layout.IndexDirectory, "stubs")
-		if losesWorkDirectory {
-			lostDirectory = x.store.layout.stubsDirectory()
-		}
-		if err := errors.Join(writeErr, os.RemoveAll(lostDirectory)); err != nil || !x.store.isStub(entry, location) {
-			t.Errorf("the stub is not recognized without %s: %v", lostDirectory, err)
-		}
 	}
 }
