@@ -91,7 +91,7 @@ func (s *Service) answerLogRequests() error {
 func (s *Service) deferPush(push *custody.Push, cause error) error {
 	var now fleet.Time
 	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
-	if !s.blocksLaterPushes([]*custody.Push{push}, now) {
+	if s.advanceWait(waitForSpace, push, now) {
 		return s.refusePush(push.ID, refusal{"this node's disk has too little free space", cause})
 	}
 	s.deferred = s.deferred.Union(custody.NewIDSet(push.ID))
@@ -171,15 +171,7 @@ func (s *Service) findNextPush() (next *custody.Push) {
 // those stay pending, and are applied out of order if a relay completes them.
 func (s *Service) blocksLaterPushes(incomplete []*custody.Push, now fleet.Time) (isBlocking bool) {
 	for _, push := range incomplete {
-		since, isKnown := s.state.get().BlockingSince[push.ID.String()]
-		// A time before minTime is from a clock that is not set, and is comparable only with another such time.
-		minTime := push.AcceptedAt - orderTimeoutSeconds/2
-		wasClockSet, isClockSet := since >= minTime, now >= minTime
-		if !isKnown || isClockSet && !wasClockSet || isClockSet == wasClockSet && since > now {
-			since = now
-			_ = s.state.update(func(state *savedState) { state.BlockingSince[push.ID.String()] = now }) // The next call tries again.
-		}
-		isBlocking = isBlocking || now-since < orderTimeoutSeconds
+		isBlocking = !s.advanceWait(waitForOrder, push, now) || isBlocking
 	}
 	return isBlocking
 }

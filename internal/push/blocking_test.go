@@ -21,7 +21,9 @@ func TestClockCorrectionDoesNotEndTheWaitForAPush(t *testing.T) {
 	authority, self, s := startRecipient(t)
 	first := sealPush(t, authority, self, bundle.KindFiles, 1, "a", "a").record
 	_, err := s.core.Node.MergeRecords(first)
-	requireSuccess(t, err, s.state.update(func(state *savedState) { state.BlockingSince[first.Body.(*custody.Push).ID.String()] = 1 }),
+	requireSuccess(t, err, s.state.update(func(state *savedState) {
+		state.WaitTimers[waitForOrder+first.Body.(*custody.Push).ID.String()] = waitTimer{Time: 1}
+	}),
 		s.receivePush(sealPush(t, authority, self, bundle.KindFiles, 2, "b", "b")))
 	if s.readInbox("b") != "" {
 		t.Error("push 2 is applied, expected a wait that began in 1970 to begin again")

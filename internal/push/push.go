@@ -62,6 +62,8 @@ type Service struct {
 	awaitingProgram custody.IDSet
 	// inspected has the pushes that answerLogRequests has opened.
 	inspected custody.IDSet
+	// waitTimers is ahead of savedState.WaitTimers.
+	waitTimers map[string]waitTimer
 	// deferred has the pushes that lacked disk space. Until deferredUntil, later pushes overtake them.
 	deferred      custody.IDSet
 	deferredErr   error
@@ -98,6 +100,7 @@ var _ contact.Pushes = (*Service)(nil)
 // pushes do not work. Errors appear as warnings instead.
 func Open(core *role.Core, state *StateFile) *Service {
 	s := &Service{core: core, state: state, errorsByCode: map[string]error{}, preparedGenerations: map[fleet.NodeID]uint64{}}
+	s.waitTimers = map[string]waitTimer{}
 	previous, fingerprint := state.get(), core.Identity.GetFleetFingerprint().String()
 	state.bindFleet(fingerprint)
 	if previous.Fleet != fingerprint && len(previous.Processed)+len(previous.History) > 0 {

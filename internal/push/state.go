@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 
 	"courier/internal/custody"
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
@@ -59,8 +58,8 @@ type savedState struct {
 	Trial        *trial    `json:"trial,omitempty"`
 	// FallbackSettings has the parts of the enrollment's settings that later ones set again, newest first.
 	FallbackSettings []trial `json:"fallback_settings,omitempty"`
-	// BlockingSince has the time at which each incomplete push first held up a complete one.
-	BlockingSince map[string]fleet.Time `json:"blocking_since,omitempty"`
+	// WaitTimers has the wait for each push that blocks a complete one or lacks space.
+	WaitTimers map[string]waitTimer `json:"wait_timers,omitempty"`
 
 	LogReply *logReply `json:"log_reply,omitempty"`
 
@@ -123,7 +122,8 @@ func (s *savedState) isSuperseded(path string, source origin) bool {
 // behind that one.
 func (s *savedState) markProcessed(id manifest.FileID) {
 	s.Processed = append(s.Processed, id.String())
-	delete(s.BlockingSince, id.String())
+	delete(s.WaitTimers, waitForOrder+id.String())
+	delete(s.WaitTimers, waitForSpace+id.String())
 	if id.Sequence > s.NewestSequenceAtFailure {
 		s.FailedSequence, s.Failure = 0, ""
 	}
@@ -236,7 +236,7 @@ func (f *StateFile) bindFleet(fingerprint string) {
 	state := *f.get()
 	if state.Fleet != "" && state.Fleet != fingerprint {
 		state.History, state.SequenceByPath, state.TimestampByPath, state.OriginByKey = nil, nil, nil, nil
-		state.FallbackSettings, state.BlockingSince, state.FormerFleetCount = nil, nil, len(state.Processed)
+		state.FallbackSettings, state.WaitTimers, state.FormerFleetCount = nil, nil, len(state.Processed)
 		state.FilesSequence, state.FilesTimestamp, state.ConfigSequence, state.ConfigTimestamp = 0, 0, 0, 0
 		state.FailedSequence, state.Failure, state.NewestSequenceAtFailure = 0, "", 0
 	}
@@ -270,7 +270,7 @@ func (f *StateFile) update(change func(*savedState)) error {
 	state.TimestampByPath = maps.Collect(maps.All(state.TimestampByPath))
 	state.FailureByPush = maps.Collect(maps.All(state.FailureByPush))
 	state.OriginByKey = maps.Collect(maps.All(state.OriginByKey))
-	state.BlockingSince = maps.Collect(maps.All(state.BlockingSince))
+	state.WaitTimers = maps.Collect(maps.All(state.WaitTimers))
 	change(&state)
 	record, err := json.Marshal(state)
 	if err != nil {

@@ -60,6 +60,8 @@ type trial struct {
 	RemainingTime time.Duration `json:"remaining_ns,omitempty"`
 	// Deadline, unless 0, ends that wait at a node that is mostly switched off but has a clock.
 	Deadline fleet.Time `json:"deadline,omitempty"`
+	// IsDeadlineRenewed is set once Deadline has been moved, because the clock had skipped far beyond it.
+	IsDeadlineRenewed bool `json:"is_deadline_renewed,omitempty"`
 	// Failure is set by a binary that has failed its own trial.
 	Failure string `json:"failure,omitempty"`
 }
@@ -84,6 +86,11 @@ func (t *trial) getStableTime() time.Duration {
 		return binaryStableTime
 	}
 	return settingsStableTime
+}
+
+// canRenewDeadline reports whether now suggests a step of the clock or a blackout, in which no contact was possible.
+func (t *trial) canRenewDeadline(now fleet.Time) bool {
+	return t.Deadline != 0 && !t.IsDeadlineRenewed && now-t.Deadline > fleet.Time(minContactTimeout/time.Second)
 }
 
 // requireContact makes t fail unless the node has a contact during it.
@@ -235,6 +242,10 @@ func (s *Service) chargeTrial(current *trial, savedUptime *time.Duration, isStab
 	var now fleet.Time
 	s.core.Node.WithState(func(state *node.State) { now = state.Now() })
 	switch elapsed := s.core.Clock.Uptime() - *savedUptime; {
+	case elapsed < current.RemainingTime && current.canRenewDeadline(now):
+		return false, s.state.updateTrial(func(t *trial) {
+			t.Deadline, t.IsDeadlineRenewed = now+fleet.Time(t.RemainingTime/time.Second), true
+		})
 	case elapsed >= current.RemainingTime || current.Deadline != 0 && now >= current.Deadline:
 		return true, s.state.failTrial(failureNoContact)
 	case elapsed >= trialSaveInterval || isStable && current.StartCount > 0:

@@ -11,6 +11,6 @@ creation of the push now counts as that of an unset clock. The wait begins again
 uptime would make a node that is mostly switched off wait for years. The first attempt had no such margin, and the case still failed.
 
 **Left.** A step of 14 days from a time after the push's creation still ends the wait. From reading, a correction also ends the deadline of a trial that began in 1970, which is then
-rolled back and listed as `failed`.
+rolled back and listed as `failed`. [A later fix](reset-clock-blocks-pushes.md) replaced this rule and covers both.
 
 Tests: `internal/push/blocking_test.go`.
