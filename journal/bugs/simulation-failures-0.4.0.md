@@ -1,12 +1,12 @@
 # Simulated histories that still fail (open)
 
-A sweep of the seeds 3100000 to 3123999 at cbb549c failed 5 of 24,000. They replay only at that commit. None has a scripted history yet.
+A sweep of the seeds 3100000 to 3123999 at cbb549c failed 5 of 24,000. They replay only at that commit.
 
 | Seeds | Rule | What the trace shows |
 | --- | --- | --- |
 | 3108625, 3110774 | A protected file survives its station | The station and every holder of a delta's predecessor are lost. That appears to exceed the loss tolerance, but the check counts only the losses among the delta's own holders, which is also all that `files` lists. |
-| 3103351, 3106706 | A file is delivered once | A second `send` with higher options gives the file a second ID, and the base loses its output disk. I suspect [the rule that lets a duplicate answer a request](duplicate-of-lost-file.md), and did not confirm it. |
-| 3113654 | The same, with three IDs | Not read. |
+| 3103351, 3106706 | A file is delivered once | A second `send` with higher options gives the file a second ID, and the base loses its output disk. The operator had asked for the repeat, and [the check recorded that too late](recover-request-recorded-late.md). Fixed. |
+| 3113654 | The same, with three IDs | The same cause. |
 
 Three of 15,965 histories at 82af0bb failed for reasons that nobody has fixed. In 3024571 `recover` does not finish, and in 3024768 the base drops a piece; neither cause was found. In 3016315
 `backup` refuses a new base whose disk filled before it had written `index.log`.

@@ -87,10 +87,10 @@ func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
 	}
 	var event rules.RecoveryEvent
 	var report strings.Builder
-	t.openContacts.Wait() // No request may be answered before it is recorded.
+	t.openContacts.Wait() // No request may end before it is recorded.
 	t.base.cancelCrash()
 	ctx, client := context.Background(), t.base.getClient()
-	checkedClient := api.NewInProcessClient(t.base.Name, resendChecker{t.base.process})
+	checkedClient := api.NewInProcessClient(t.base.Name, resendChecker{t.base.process, &event})
 	err := recovery.Run(ctx, recovery.Options{Client: checkedClient, Output: &report, IsApproved: func(step recovery.Step) bool {
 		switch {
 		case step == recovery.StepAcceptVersions || step == recovery.StepAcceptHistory:
@@ -120,7 +120,10 @@ func (t *trial) recoverBase(mayConfirm bool) (requestedIDs []string) {
 }
 
 // resendChecker requires that no request to its process names a file that the base has.
-type resendChecker struct{ *process }
+type resendChecker struct {
+	*process
+	event *rules.RecoveryEvent // receives RequestIndex
+}
 
 func (c resendChecker) RoundTrip(request *http.Request) (*http.Response, error) {
 	t := c.machine.trial
@@ -138,6 +141,10 @@ func (c resendChecker) RoundTrip(request *http.Request) (*http.Response, error) 
 					t.requireSuccess(fmt.Errorf("recover requests %s, which is intact at %s", line.ID, line.Destination))
 				}
 			}
+		}
+		if requested.Action == api.RequestResend && c.event.RequestIndex == 0 {
+			t.archive.observeDeliveries()
+			c.event.RequestIndex = t.history.GetLastIndex()
 		}
 	}
 	return c.process.RoundTrip(request)

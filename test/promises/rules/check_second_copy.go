@@ -1,6 +1,9 @@
 package rules
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // RecoveryEvent follows a "courier recover" at the running base, and precedes the next contact.
 type RecoveryEvent struct {
@@ -8,6 +11,9 @@ type RecoveryEvent struct {
 	RequestedIDs []string
 	// IsFinished reports that the command waits for no file.
 	IsFinished bool
+	// RequestIndex is the last event before the command's first request for a resend, or 0 if it made none.
+	// A staged file can answer that request before the command ends.
+	RequestIndex int `json:",omitempty"`
 }
 
 // CopyDropEvent is a station's report that it has dropped its copy of an unarchived file.
@@ -21,11 +27,12 @@ type HookAbsenceEvent struct {
 
 // Each request permits one more delivery.
 func (e RecoveryEvent) applyTo(c *checker) {
+	requestIndex := cmp.Or(e.RequestIndex, c.index)
 	for _, text := range e.RequestedIDs {
 		if id := c.getID(text); len(id.requestIndexes) == 0 || slices.Max(id.requestIndexes) < c.getNode(RoleBase).lossIndex {
-			id.requestIndexes = append(id.requestIndexes, c.index)
+			id.requestIndexes = append(id.requestIndexes, requestIndex)
 			if id.file != nil { // Otherwise bindID counts it.
-				id.file.permitRepeat(c.index)
+				id.file.permitRepeat(requestIndex)
 			}
 		}
 	}

@@ -75,9 +75,9 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	bothHeldBack := ListingEvent{Node: RoleBase, Role: RoleBase, Lines: []FileLine{newLine(first, "1", StateAccepted), unfinishedLine}}
 	bothConfirmed := eventList{accepted, raised, delivered, delivered, restored, bothHeldBack, ConfirmationEvent{}}
 	awaitsConfirmation := ListingEvent{Node: RoleBase, Role: RoleBase, WarningCodes: []string{"version_unconfirmed"}}
-	writtenAfterLoss := eventList{newFault(RoleBase, FaultDiskLoss), newAppearance(first, false, 8), newHook(first), RecoveryEvent{nil, true}}
+	writtenAfterLoss := eventList{newFault(RoleBase, FaultDiskLoss), newAppearance(first, false, 8), newHook(first), RecoveryEvent{IsFinished: true}}
 	backlogLost := eventList{accepted, newAppearance(first, false, 7), newFault(RoleBase, FaultDiskLoss)}
-	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
+	recovered, hadSpace := RecoveryEvent{[]string{"1"}, true, 0}, ListingEvent{Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes}
 	lateUpload := HookEvent{Station: "north", Path: "1_a", StatedSHA256: first.SHA256, ActualSHA256: first.SHA256}
 	revertAcked := eventList{reverted, newSend(reverted, "3"), listBase(newLine(reverted, "3", StateDelivered))}
 	requested := eventList{ResendEvent{kept.FileKey, false}, ResendEvent{kept.FileKey, true}}
@@ -235,6 +235,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"no hook for a forgotten file that is recorded":    {[]Event{accepted, newAppearance(first, false, 1), restored, acked}, []Rule{ruleHookRuns, ruleHookRuns}},
 
 		"lost backlog returns":              {[]Event{backlogLost, recovered, delivered}, nil},
+		"answer precedes end of recover":    {[]Event{backlogLost, delivered, RecoveryEvent{[]string{"1"}, true, 2}}, nil},
+		"repeat precedes the request":       {[]Event{backlogLost, delivered, RecoveryEvent{[]string{"1"}, true, 3}}, []Rule{ruleOnce}},
 		"lost backlog stays away":           {[]Event{backlogLost, recovered}, []Rule{ruleSecondCopy, ruleRemoteNewest}},
 		"lost backlog returns as late":      {[]Event{backlogLost, recovered, lateUpload}, []Rule{ruleRemoteNewest}},
 		"full station has dropped its copy": {[]Event{backlogLost, CopyDropEvent{"1"}, recovered}, nil},
