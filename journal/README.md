@@ -344,7 +344,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
-| [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base takes the stubs of its hook for edited files (open) |
+| [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
 | [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
@@ -353,7 +353,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
 | [second-base](bugs/second-base.md) | Two bases with different names both delivered |
 | [send-file-and-directory](bugs/send-file-and-directory.md) | One `send` gave a file and a directory the same path |
-| [shutdown-after-failed-hook-run](bugs/shutdown-after-failed-hook-run.md) | A shutdown discards the success of a hook that has no upload copy (open) |
+| [shutdown-after-failed-hook-run](bugs/shutdown-after-failed-hook-run.md) | A shutdown discarded the success of a hook that had no upload copy |
 | [simulation-failures-0.4.0](bugs/simulation-failures-0.4.0.md) | Simulated histories that still fail (open) |
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |

@@ -35,7 +35,7 @@ At first the copy also outlived a run that had simply failed. Whether a deleted 
 `TestFileLostWhileItsHookFailsIsListed` failed on a loaded machine. Only a run that is killed now keeps its copy. A tester, a model, also found that the copy was announced as current after its
 directory had become a file, because nothing displaces an absent file. The base now asks the history (`TestUploadCopyOfADisplacedFileIsNotCurrent`).
 
-An interrupted run stays in doubt if it had no copy, or if it has left a stub. The station then keeps its copy, and `recover` offers a resend.
+Later fixes cover most interrupted runs that [had no copy](shutdown-after-failed-hook-run.md) or have [left a stub](stub-blocks-later-versions.md).
 
 A later tester, a model, killed only the child of a shell hook, after it had taken the file. The shell exited with 137, which did not count as an interruption, so the base deleted its
 upload copy. A status above 128 now counts as one (`TestHookWhoseChildIsKilledKeepsItsCopy`, `uplink/failed_hook_discards_upload_copy`).

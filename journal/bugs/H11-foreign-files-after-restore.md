@@ -17,8 +17,7 @@ the station answered, so the first version was unconfirmed, and replaced the use
 hash, so the base now compares that instead.
 
 A tester, a model, then found a regression (`restored_older_tree_keeps_old_version`). An output tree from an older backup than the history has the base's own earlier deliveries, which I
-took for users' files. A file with the hash and the time of a recorded version is now replaced as before, and `TestRestoredBaseReplacesItsOwnOlderDelivery` fails without that. If the backup has
-rounded its time, it still causes a `path_conflict`.
+took for users' files. A file with the hash and the time of a recorded version is now replaced as before, and `TestRestoredBaseReplacesItsOwnOlderDelivery` fails without that.
 
 ## What remains
 
@@ -38,5 +37,11 @@ within 20 ms and followed the restore. A tester, a model, showed that a tree whi
 (`uplink/tree_copied_after_restore_keeps_old_version`). `TestBaseReportsAndFetchesDeliveriesThatItsHistoryLacks`, which rescues such a file, also failed once with a path conflict.
 An old version that stays current is worse than a user's file that moves to `versions/`, so the rule is gone.
 
-That tester's first script fails without the rule too. A recorded version that is copied back without its time counts as a user's file, so the next version gets a `path_conflict`
-(`uplink/older_tree_copied_without_times_keeps_old_version`). This is open; matching the hash alone is left to try.
+That tester's first script fails without the rule too. A recorded version that is copied back without its time counted as a user's file, so the next version got a `path_conflict`
+(`uplink/older_tree_copied_without_times_keeps_old_version`).
+
+## A recorded version without its time
+
+The history's index finds content only by path, time and hash together. If that lookup fails, the base now scans the history for a version of the path with the file's hash, or with that file as its stub.
+A new index was not worth a change of the tables' format for this rare case. The scan runs only at a restored base, once for each delivery that finds an unknown file in its way, and delays other deliveries for that time.
+A user who has put an old version back on purpose finds it in `versions/`. `TestRestoredBaseReplacesAnOlderDeliveryThatHasLostItsTime` fails without the fix.

@@ -1,4 +1,4 @@
-# A restored base takes the stubs of its hook for edited files (open)
+# A restored base took the stubs of its hook for edited files
 
 **Found by.** An independent tester (a model), with the case `restored_base_forgets_stubs`.
 
@@ -9,4 +9,13 @@
 **Tried and undone.** I wrote each marker beside `index.log` too. Another tester, a model, showed that this takes an inode of the store's disk for each delivery, until `push` and `request resend` fail
 (`stub_markers_exhaust_store_inodes`). That needs no fault, so it is worse than this bug, which keeps both versions and warns.
 
-**Left to try.** One log of the markers beside each replica of the history. Including `stubs/` in the backup would miss a work directory outside the node directory.
+**Fix.** The markers are records of one log, `stubs.log`, beside each replica of the history. A start merges the two, so either disk or a backup restores them. Including `stubs/` in the backup
+would have missed a work directory outside the node directory, and would still have taken an inode of the output disk for each stub. No release wrote that directory, so the base does not read it.
+
+A marker had the size and the time of its stub, so a tree that is copied back without its times would have shown the same bug. It now has a checksum of a link's target or of a small stub's content.
+The base reads a stub only if its file has a marker: a read during the run would look like an upload of the stub.
+
+**Cost.** 16 bytes of memory for each stub, or 58 MB for a year of 10,000 stubs a day, and a start reads both logs. These numbers are calculated, not measured. Other hooks pay nothing.
+A stub that is newer than the backup still has no marker if the output disk's log is lost too.
+
+**Tests.** `TestStubSurvivesTheLossOfEitherReplicaAndOfItsTime`, and the case. Its control copied `stubs/`, and now has a hook that deletes its file.

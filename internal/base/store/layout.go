@@ -50,7 +50,7 @@ func (l Layout) GetFactReplicaPath() string { return filepath.Join(l.stagingDire
 func (l Layout) ListContentDirectories() []string {
 	return []string{
 		l.OutputDirectory, l.stagingDirectory(), l.versionsDirectory(), l.unconfirmedDirectory(), l.basisDirectory(), l.joinWorkPath(growingDirectoryName),
-		l.uploadingDirectory(), l.duplicatesDirectory(), l.stubsDirectory(),
+		l.uploadingDirectory(), l.duplicatesDirectory(),
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 func (s *Store) loadLocations() error {
 	return errors.Join(s.displaced.openFile(s.newIDSetFile(displacedFileName)), s.pruned.openFile(s.newIDSetFile(prunedFileName)),
 		s.prunedAbsent.openFile(s.newIDSetFile(prunedAbsentFileName)), s.redundant.openFile(s.newIDSetFile(redundantFileName)),
-		s.onEarlierDisk.openFile(s.newIDSetFile(earlierDiskFileName)), s.loadMovedBeforeUpgrade())
+		s.onEarlierDisk.openFile(s.newIDSetFile(earlierDiskFileName)), s.loadMovedBeforeUpgrade(), s.stubs.openReplicas(s.fs, s.layout))
 }
 
 // HasFile reports whether the base wrote a file for entry and has not pruned it.

@@ -250,8 +250,9 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		}
 		location, isIntact, err := s.findDelivered(entry)
 		source, stamp := location.String(), vfs.Stamp{}
-		if err == nil && isIntact {
+		if err == nil && (!isIntact || s.isAbsent(source)) {
 			source, err = s.selectUploadSource(entry, source)
+			isIntact = isIntact || source != location.String()
 		}
 		if err == nil && isIntact {
 			n.monitor.StartWatch(s.fs, source)
@@ -288,12 +289,12 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 
 // uploadFile runs the hook and checks what it has read. file.Destination is location or an upload copy.
 func (n *notifier) uploadFile(ctx context.Context, file Notification, location string, verifiedStamp vfs.Stamp) (err error) {
-	n.prepareUploadCopy(file)
-	defer func() { n.reviewUploadCopy(ctx, file, location, err) }()
+	original := n.prepareUploadCopy(file)
+	defer func() { n.reviewUploadCopy(ctx, file, location, original, err) }()
 	if err := n.runHook(ctx, file); err != nil || file.IsMissing {
 		return err
 	}
-	if err := n.checkUploadedContent(file, verifiedStamp); err != nil {
+	if err := n.checkUploadedContent(file, location, verifiedStamp); err != nil {
 		return fmt.Errorf("verify the file after the hook: %w", err)
 	}
 	n.hasUnsavedRemoval = n.hasUnsavedRemoval || file.Destination != location
@@ -323,7 +324,7 @@ func (n *notifier) runHook(ctx context.Context, notification Notification) error
 
 // checkUploadedContent returns [ErrChanged] if the hook, which has succeeded, may have read other bytes than the
 // verified ones. A hook may delete the file, or leave a symbolic link or a stub in its place.
-func (n *notifier) checkUploadedContent(file Notification, verifiedStamp vfs.Stamp) error {
+func (n *notifier) checkUploadedContent(file Notification, location string, verifiedStamp vfs.Stamp) error {
 	evidence := n.monitor.StopWatch()
 	stamp, isIntact, err := n.store.verifyUpload(file.Entry, file.Destination, verifiedStamp)
 	isPresent := isIntact && stamp != vfs.Stamp{}
@@ -341,8 +342,10 @@ func (n *notifier) checkUploadedContent(file Notification, verifiedStamp vfs.Sta
 		}
 	}
 	n.hasUnsavedRemoval = n.hasUnsavedRemoval || !isPresent
-	if !isIntact {
-		n.store.recordStub(file)
+	if !isIntact && file.Destination == location {
+		n.store.recordStub(file.Entry, location)
+	} else if !isIntact {
+		n.store.recordRepeatedStub(file.Entry, location, file.Destination)
 	}
 	return nil
 }

@@ -92,20 +92,43 @@ func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.O
 func (s *Store) hasForeignFile(candidate *history.Entry, stationPaths []string) (bool, error) {
 	for _, stationPath := range stationPaths {
 		file := history.Entry{ID: candidate.ID, StationName: candidate.StationName, Path: stationPath}
-		location := s.layout.outputPath(&file).String()
-		info, err := s.fs.Lstat(location)
-		if err == nil {
-			file.ModTime = info.ModTime()
-			file.SHA256, err = hashFile(s.lifetime, s.fs, location)
-		}
-		if err != nil {
-			return true, nil // An unreadable file stays where it is.
-		}
-		if copies, err := s.history.ListCopies(file.ContentKey()); len(copies) == 0 || err != nil {
+		if isRecorded, err := s.isRecordedVersion(&file); !isRecorded || err != nil {
 			return true, err
 		}
 	}
 	return false, nil
+}
+
+// errVersionFound ends the scan of isRecordedVersion.
+var errVersionFound = errors.New("version found")
+
+// isRecordedVersion reports whether the path of file has the content or the stub of one of its versions.
+func (s *Store) isRecordedVersion(file *history.Entry) (bool, error) {
+	location := s.layout.outputPath(file).String()
+	info, err := s.fs.Lstat(location)
+	if err == nil {
+		file.ModTime = info.ModTime()
+		file.SHA256, err = hashFile(s.lifetime, s.fs, location)
+	}
+	if err != nil {
+		return false, s.lifetime.Err() // An unreadable file stays where it is.
+	}
+	if copies, err := s.history.ListCopies(file.ContentKey()); len(copies) > 0 || err != nil {
+		return err == nil, err
+	}
+	// A copy of the tree may have changed the time, without which the history has no index.
+	pattern, _ := history.ParsePattern("/" + file.Path) // After an error it matches every file.
+	filter := history.Filter{Pattern: pattern, Station: file.ID.Station, IsNewestFirst: true, SkipsVersionLookup: true}
+	err = s.history.Scan(s.lifetime, filter, func(entry *history.Entry) error {
+		if entry.Path == file.Path && entry.Outcome != history.Expired && (entry.SHA256 == file.SHA256 || s.isStub(entry, location)) {
+			return errVersionFound
+		}
+		return nil
+	})
+	if errors.Is(err, errVersionFound) {
+		return true, nil
+	}
+	return false, err
 }
 
 // hasOtherVersionFile reports whether an unrecorded delivery has moved the file of latest to the versions

@@ -120,6 +120,7 @@ type Store struct {
 	redundant          durableIDSet // files that a newer one contained before their hook had run
 	movedBeforeUpgrade durableIDSet // see [Store.MayBeUploadedByEarlierRelease]
 	onEarlierDisk      durableIDSet // files that were delivered before the present output disk was installed
+	stubs              stubLog
 	unconfirmed        unconfirmedState
 	resends            resendRequests
 
@@ -240,5 +241,5 @@ func (s *Store) Close() (err error) {
 	if s.history != nil {
 		err = errors.Join(err, s.history.Close())
 	}
-	return err
+	return errors.Join(err, s.stubs.closeReplicas())
 }

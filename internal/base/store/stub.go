@@ -1,33 +1,62 @@
 package store
 
 import (
-	"cmp"
 	"fmt"
 	"io/fs"
-	"path/filepath"
+	"os"
+	"slices"
 
-	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
-// A stub is what a successful run of the hook has left in place of its file. It moves as that file would.
+// A stub is what a run of the hook has left in place of its file. It moves as that file would.
 
-func (l Layout) stubsDirectory() string { return l.joinWorkPath("stubs") }
+// maxHashedStubBytes limits the stubs that are recognized by their content, which survives a copy of the tree without its times.
+const maxHashedStubBytes = 4096
 
-// buildStubMarkerPath returns the empty file that records a stub with the attributes info, which survive a copy of the tree.
-func (l Layout) buildStubMarkerPath(id manifest.FileID, info fs.FileInfo) string {
-	return filepath.Join(l.stubsDirectory(), fmt.Sprintf("%s_%d_%d", id, info.Size(), info.ModTime().UnixNano()))
+// computeStubChecksum covers the target of a link, the content of a small file, or else the size and the modification time.
+func (s *Store) computeStubChecksum(location string) (uint32, error) {
+	info, err := s.fs.Lstat(location)
+	switch {
+	case err != nil:
+		return 0, err
+	case info.Mode().Type() == fs.ModeSymlink:
+		target, err := os.Readlink(location)
+		return piece.ComputeChecksum([]byte("link " + target)), err
+	case !info.Mode().IsRegular() || info.Size() > maxHashedStubBytes:
+		return piece.ComputeChecksum(fmt.Appendf(nil, "attributes %d %d", info.Size(), info.ModTime().UnixNano())), nil
+	}
+	content, err := vfs.ReadFile(s.fs, location)
+	return piece.ComputeChecksum(append([]byte("file "), content...)), err
 }
 
 // recordStub ignores a file to which a program has appended. It does not fail the run, which cannot be repeated.
-func (s *Store) recordStub(file Notification) {
-	info, err := s.fs.Lstat(file.Destination)
-	if err != nil || file.SizeBytes > 0 && s.startsWith(file.Destination, file.Entry) {
+func (s *Store) recordStub(entry *history.Entry, location string) {
+	checksum, err := s.computeStubChecksum(location)
+	if err != nil || entry.SizeBytes > 0 && s.startsWith(location, entry) {
 		return
 	}
-	if err := cmp.Or(vfs.MkdirAllSynced(s.fs, s.layout.stubsDirectory(), 0o700), vfs.WriteFileAtomic(s.fs, s.layout.buildStubMarkerPath(file.ID, info), nil, 0o600)); err != nil {
-		s.options.Logger.Warn("the stub of the delivery hook counts as an edited file", "file", file.ID, "error", err)
+	if err := s.stubs.addMarker(stubMarker{entry.ID, checksum}); err != nil {
+		s.options.Logger.Warn("the stub of the delivery hook may count as an edited file", "file", entry.ID, "error", err)
+	}
+}
+
+// recordInterruptedStub follows a run that has no result. Another program may have written location, so it accepts only
+// an empty file or a link, which have no data of their own.
+func (s *Store) recordInterruptedStub(entry *history.Entry, location string) {
+	if info, err := s.fs.Lstat(location); err == nil && (info.Mode().Type() == fs.ModeSymlink || info.Mode().IsRegular() && info.Size() == 0 && entry.SizeBytes > 0) {
+		s.recordStub(entry, location)
+	}
+}
+
+// recordRepeatedStub follows a run that has left a stub at runPath, in place of an upload copy. The file at location
+// is the stub of the interrupted run if it has the same type and size. Its content may differ, as by a timestamp.
+func (s *Store) recordRepeatedStub(entry *history.Entry, location, runPath string) {
+	occupant, occupantErr := s.fs.Lstat(location)
+	if stub, err := s.fs.Lstat(runPath); err == nil && occupantErr == nil && occupant.Mode().Type() == stub.Mode().Type() && occupant.Size() == stub.Size() {
+		s.recordStub(entry, location)
 	}
 }
 
@@ -36,9 +65,10 @@ func (s *Store) isStub(entry *history.Entry, location string) bool {
 	if entry == nil {
 		return false
 	}
-	info, err := s.fs.Lstat(location)
-	if err == nil {
-		_, err = s.fs.Lstat(s.layout.buildStubMarkerPath(entry.ID, info))
+	checksums := s.stubs.listChecksums(entry.ID)
+	if len(checksums) == 0 { // A read of the stub during its run would count as an upload of the stub.
+		return false
 	}
-	return err == nil
+	checksum, err := s.computeStubChecksum(location)
+	return err == nil && slices.Contains(checksums, checksum)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"os"
 	"os/exec"
 	"path/filepath"
 
@@ -16,11 +17,18 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// A run of the hook that is interrupted after it has deleted its file proves no upload. An upload copy lets the
+// A run of the hook that is interrupted after it has deleted its file, or left a stub, proves no upload. An upload copy lets the
 // base repeat that run. It is no hard link, because programs such as gzip refuse a file that has two.
 
 // uploadCopySpaceFactor limits a copy to a part of the free space, so that it does not fail a transfer.
 const uploadCopySpaceFactor = 4
+
+// The retries during an outage would write without pause, so the base stops copying once the runs since the last
+// success have had maxFailedBytes. Each counts as at least minFailedBytes.
+const (
+	maxFailedBytes = 64 << 20
+	minFailedBytes = 1 << 20
+)
 
 // A shell whose child is killed exits with the number of the signal plus signalStatusOffset.
 const signalStatusOffset = 128
@@ -29,8 +37,8 @@ const signalStatusOffset = 128
 type uploadCopyState struct {
 	// hasKeptFile and hasRemovedFile describe the runs since the start.
 	hasKeptFile, hasRemovedFile bool
-	// hasFailed describes the last run. The retries during an outage would otherwise write without pause.
-	hasFailed bool
+	// failedBytes counts towards maxFailedBytes.
+	failedBytes int64
 	// obsolete are removed once the results of their runs are durable.
 	obsolete custody.IDSet
 }
@@ -47,6 +55,7 @@ func (n *notifier) loadUploadCopies() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	defer n.recordInterruptedStubs()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, child := range children {
@@ -61,18 +70,28 @@ func (n *notifier) loadUploadCopies() error {
 	return err
 }
 
+// recordInterruptedStubs precedes the first delivery, which may need the path of such a stub.
+func (n *notifier) recordInterruptedStubs() {
+	s := n.store
+	for id := range s.uploadCopies.All() {
+		if entry, _ := s.history.GetEntry(id); entry != nil { // After an error, the repeated run records the stub.
+			s.recordInterruptedStub(entry, s.LocateFile(entry))
+		}
+	}
+}
+
 func (s *Store) hasUploadCopy(id manifest.FileID) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.uploadCopies.Contains(id)
 }
 
-// saveUploadCopy durably copies the content of entry from sourcePath.
-func (s *Store) saveUploadCopy(entry *history.Entry, sourcePath string) error {
+// saveUploadCopy durably copies the content of entry from source.
+func (s *Store) saveUploadCopy(entry *history.Entry, source io.ReaderAt) error {
 	if err := vfs.MkdirAllSynced(s.fs, s.layout.joinUploadingPath(entry.ID), 0o700); err != nil {
 		return err
 	}
-	if err := s.copyContent(entry, sourcePath, s.layout.joinUploadingPath(entry.ID, "copy")); err != nil {
+	if err := s.writeCopy(entry, source, s.layout.joinUploadingPath(entry.ID, "copy")); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -83,21 +102,24 @@ func (s *Store) saveUploadCopy(entry *history.Entry, sourcePath string) error {
 
 // copyContent durably creates destinationPath with the size, the mode and the modification time of a delivery of entry.
 func (s *Store) copyContent(entry *history.Entry, sourcePath, destinationPath string) error {
-	return s.readRegularFile(sourcePath, func(source basis.Reader) error {
-		return vfs.FillFileAtomic(s.fs, destinationPath, s.options.FileMode, func(file vfs.File) error {
-			temporaryPath := destinationPath + vfs.TemporarySuffix
-			return errors.Join(
-				manifest.CopyExtent(io.NewOffsetWriter(file, 0), source, manifest.Extent{End: entry.SizeBytes}),
-				ignoreUnsupportedMode(s.fs.Chmod(temporaryPath, s.options.FileMode)),
-				s.fs.Chtimes(temporaryPath, entry.ModTime))
-		})
+	return s.readRegularFile(sourcePath, func(source basis.Reader) error { return s.writeCopy(entry, source, destinationPath) })
+}
+
+// writeCopy is copyContent for an open source.
+func (s *Store) writeCopy(entry *history.Entry, source io.ReaderAt, destinationPath string) error {
+	return vfs.FillFileAtomic(s.fs, destinationPath, s.options.FileMode, func(file vfs.File) error {
+		temporaryPath := destinationPath + vfs.TemporarySuffix
+		return errors.Join(
+			manifest.CopyExtent(io.NewOffsetWriter(file, 0), source, manifest.Extent{End: entry.SizeBytes}),
+			ignoreUnsupportedMode(s.fs.Chmod(temporaryPath, s.options.FileMode)),
+			s.fs.Chtimes(temporaryPath, entry.ModTime))
 	})
 }
 
-// selectUploadSource returns location, unless that is absent and entry has an upload copy. The hook then gets a
-// second copy with the name of location, which it may delete in turn.
+// selectUploadSource is for a location that lacks the content of entry. It returns that, unless entry has an upload copy.
+// The hook then gets a second copy with the name of location, which it may delete in turn.
 func (s *Store) selectUploadSource(entry *history.Entry, location string) (string, error) {
-	if !s.hasUploadCopy(entry.ID) || !s.isAbsent(location) {
+	if !s.hasUploadCopy(entry.ID) {
 		return location, nil
 	}
 	copyPath, nextPath := s.layout.joinUploadingPath(entry.ID, "copy"), s.layout.joinUploadingPath(entry.ID, "next")
@@ -116,32 +138,70 @@ func (s *Store) selectUploadSource(entry *history.Entry, location string) (strin
 	return runPath, s.fs.Rename(nextPath, runPath)
 }
 
-// prepareUploadCopy precedes a run that may delete file. The run does not depend on it.
-func (n *notifier) prepareUploadCopy(file Notification) {
+// prepareUploadCopy precedes a run that may delete file. The run does not depend on it. If it makes no copy, it
+// returns the open file or nil. That keeps the bytes of a deleted file for as long as this process lives.
+func (n *notifier) prepareUploadCopy(file Notification) vfs.File {
 	s, c := n.store, &n.copies
 	c.obsolete = c.obsolete.Subtract(custody.NewIDSet(file.ID))
-	if file.IsMissing || c.hasFailed || c.hasKeptFile && !c.hasRemovedFile || s.hasUploadCopy(file.ID) {
-		return
+	if file.IsMissing || s.hasUploadCopy(file.ID) {
+		return nil
 	}
-	if space, err := s.fs.GetSpace(s.layout.OutputDirectory); err != nil || file.SizeBytes > space.FreeBytes/uploadCopySpaceFactor {
-		return
+	original, err := s.fs.OpenFile(file.Destination, os.O_RDONLY, 0)
+	if err != nil {
+		return nil
 	}
-	if err := s.saveUploadCopy(file.Entry, file.Destination); err != nil {
-		c.obsolete = c.obsolete.Union(custody.NewIDSet(file.ID))
-		s.options.Logger.Debug("delivery hook runs without a copy of its file", "file", file.ID, "error", err)
+	isUseful := c.failedBytes < maxFailedBytes && (!c.hasKeptFile || c.hasRemovedFile)
+	if isUseful && n.tryUploadCopy(file.Entry, basis.Reader{Context: s.lifetime, Source: original}, uploadCopySpaceFactor) {
+		_ = original.Close()
+		return nil
 	}
+	return original
 }
 
-// reviewUploadCopy follows a run with the result runErr. It keeps the copy for the retries of an interrupted run.
-func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, location string, runErr error) {
-	c, isAbsent := &n.copies, n.store.isAbsent(location)
-	c.hasFailed = runErr != nil
-	c.hasKeptFile = c.hasKeptFile || runErr == nil && !isAbsent
-	c.hasRemovedFile = c.hasRemovedFile || isAbsent && !file.IsMissing
+// tryUploadCopy saves a copy of entry if the free space is spaceFactor times its size, and reports its success.
+func (n *notifier) tryUploadCopy(entry *history.Entry, source io.ReaderAt, spaceFactor int64) bool {
+	s := n.store
+	if space, err := s.fs.GetSpace(s.layout.OutputDirectory); err != nil || entry.SizeBytes > space.FreeBytes/spaceFactor {
+		return false
+	}
+	err := s.saveUploadCopy(entry, source)
+	if err != nil {
+		n.copies.obsolete = n.copies.obsolete.Union(custody.NewIDSet(entry.ID))
+		s.options.Logger.Debug("delivery hook has no copy of its file", "file", entry.ID, "error", err)
+	}
+	return err == nil
+}
+
+// isInterruption reports whether a run has ended without a result of its own.
+func isInterruption(ctx context.Context, runErr error) bool {
+	if runErr == nil || errors.Is(runErr, ErrChanged) {
+		return false
+	}
 	exit, hasStatus := errors.AsType[*exec.ExitError](runErr)
-	isInterrupted := ctx.Err() != nil || errors.Is(runErr, context.DeadlineExceeded) || hasStatus && (!exit.Exited() || exit.ExitCode() > signalStatusOffset)
-	if !isAbsent || errors.Is(runErr, ErrChanged) || !isInterrupted && file.Destination == location {
+	return ctx.Err() != nil || errors.Is(runErr, context.DeadlineExceeded) || hasStatus && (!exit.Exited() || exit.ExitCode() > signalStatusOffset)
+}
+
+// reviewUploadCopy follows a run with the result runErr, and closes original, the result of prepareUploadCopy.
+// It keeps or makes a copy for the retries of an interrupted run.
+func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, location string, original vfs.File, runErr error) {
+	s, c := n.store, &n.copies
+	if original != nil {
+		defer original.Close()
+	}
+	if c.failedBytes += max(file.SizeBytes, minFailedBytes); runErr == nil {
+		c.failedBytes = 0
+	}
+	isKept, _ := s.hasContent(location, file.Entry, false)
+	c.hasKeptFile = c.hasKeptFile || runErr == nil && isKept
+	c.hasRemovedFile = c.hasRemovedFile || !isKept && !file.IsMissing
+	switch {
+	case isKept || errors.Is(runErr, ErrChanged) || file.Destination == location && !isInterruption(ctx, runErr):
 		n.releaseUploadCopy(file.ID)
+	case file.Destination == location && !file.IsMissing:
+		s.recordInterruptedStub(file.Entry, location)
+		if original != nil {
+			n.tryUploadCopy(file.Entry, original, 1)
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"courier/internal/knownbug"
 	"courier/internal/storage/vfs"
 )
 
@@ -111,7 +110,6 @@ func TestVersionThatConflictsDuringARunWaitsForItsEnd(t *testing.T) {
 }
 
 func TestInterruptedHookThatHasLeftAStubRunsAgain(t *testing.T) {
-	knownbug.Expect(t, "B4", "the file is not archived")
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
 		x.interruptHook(f, func(path string) error { return vfs.WriteFileAtomic(x.fs, path, nil, 0o644) })

@@ -5,7 +5,7 @@
 Expected (O5, C23, O18): the stub counts as a moved file, and the next version takes the path.
 Got: the backup lacks stubs/, so `verify` calls the stub changed, and the next version goes to versions/ with path_conflict.
 
-CONTROL=1 also restores stubs/.
+CONTROL=1 has a hook that deletes its file.
 """
 
 import json
@@ -15,7 +15,7 @@ import shutil
 from uplink_harness import IS_CONTROL, is_archived, read_tree, report_verdict, require_condition, send_file, start_fleet, visit_nodes
 
 os.mkdir("archive")
-hook = f'cp "$COURIER_DESTINATION" "{os.path.abspath("archive")}/$COURIER_PATH" && : >"$COURIER_DESTINATION"'
+hook = f'cp "$COURIER_DESTINATION" "{os.path.abspath("archive")}/$COURIER_PATH" && {"rm " if IS_CONTROL else ": >"}"$COURIER_DESTINATION"'
 station, relay, base = start_fleet(f"delivery_hook = {json.dumps(['sh', '-c', hook])}")
 
 
@@ -29,8 +29,6 @@ deliver_version(b"version 1")
 shutil.copytree("base/delivered", "tree-backup")
 base.cli("backup", "backup")
 base.stop()
-if IS_CONTROL:
-    shutil.copytree("base/stubs", "backup/stubs", dirs_exist_ok=True)
 shutil.rmtree("base")
 shutil.copytree("backup", "base")
 shutil.copytree("tree-backup", "base/delivered", dirs_exist_ok=True)
