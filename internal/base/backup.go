@@ -73,7 +73,8 @@ type backup struct {
 // checkCopy fails if the copy in partial lacks the history, or the target of a link to the key or the settings.
 func (b *backup) checkCopy(directory, partial string, settings config.Config) error {
 	if _, err := b.fileSystem.Stat(BuildLayout(partial, settings).GetIndexPath()); err != nil {
-		return fmt.Errorf("the history %s was not copied; check that its disk is mounted: %w", BuildLayout(directory, settings).GetIndexPath(), err)
+		return fmt.Errorf("the history %s was not copied; check that its disk is mounted, or start the base, which creates it: %w",
+			BuildLayout(directory, settings).GetIndexPath(), err)
 	}
 	if logDirectory := filepath.Dir(b.layout.GetDeliveryLogPath()); lineage.Exists(b.fileSystem, logDirectory) && !lineage.Exists(b.fileSystem, b.layout.IndexDirectory) {
 		return fmt.Errorf("the base has run with %s, but never with the store %s; check that its disk is mounted, or start the base", logDirectory, b.layout.IndexDirectory)

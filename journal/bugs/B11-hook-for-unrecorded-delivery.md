@@ -28,4 +28,10 @@ unless every ack is lost too. The code and its state files, `unrecorded-files` a
 
 A safe fix needs a change of the protocol: a resend that itself says that it is for the hook and that `send` ignores, or a station that returns the lost history entries.
 
+## Without any resend
+
+I examined running the hook for the file in the tree, and did not build it. The base has no hash for that file, so it cannot tell a forgotten delivery from a user's file, from an edited or half-copied one, or from the stub that the lost base's
+hook has left. Announced as current, a stub would replace the good upload at the remote. Announced as not current, it would need an ID for its name, and a moving hook would take users' files out of the tree.
+Neither run could archive anything, so the station's copy and the need for `recover` would remain. The catalogue cannot help, because its entries have no hash.
+
 `TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` shows the bug, and is expected to fail.

@@ -25,6 +25,9 @@ After a restore that has lost deliveries, or with a station that has lost a stor
 has no path, so it looks like a forgotten delivery. Comparing its times with that of the restore was rejected, because a base with an unset clock would then
 keep every forgotten delivery at its path for good. `TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries` shows this, and is expected to fail.
 
+The base cannot decide this from what it has. Whether the forgotten ID had this path and the tree was copied back late, or had another path and a user wrote the file, it sees the same ack, version list and file.
+A list of the unknown files at the time of the restore fails for the same late copy. Like [B11](B11-hook-for-unrecorded-delivery.md), a fix needs a station that returns the paths and hashes of the lost entries.
+
 ## Tests
 
 `TestRestoredBaseReplacesOnlyFilesThatMayBeForgottenDeliveries` fails without the fix, and `TestConfirmedVersionDoesNotReplaceAForeignFile` has the order of the case

@@ -13,3 +13,8 @@ Failing on every dangling link was rejected, because the output directory may be
 
 **Tests.** `base.TestBackupFailsIfALinkedDiskIsNotMounted` and `test/cases/recovery/backup_of_unmounted_store_exits_0.py`. The
 fixture of the older backup test had no history, and gained one.
+
+## A new base that has no history yet
+
+In the simulated history 3016315 at 82af0bb, `backup` refused a new base whose disk had filled before it wrote `index.log`. I kept that refusal. Such a base has no history to copy, an empty store is also what a mount point
+looks like, and exit code 0 would let a script rotate out the last backup that has the history. Only the advice was wrong, so the error now also says to start the base. I did not replay the seed.

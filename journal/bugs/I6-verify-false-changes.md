@@ -18,3 +18,15 @@ scan of the history in the background (`TestOnlyAFileThatLeftUnderAnEarlierRelea
 
 A file that predated the hook and was deleted before the upgrade is in that count too, and no longer keeps `recover` from printing `done`. The false alarm remains at a base that release 0.3.0 has already
 converted, or that is stopped during the scan.
+
+## An upgrade through release 0.3.0
+
+That false alarm stays, because the store has nothing to decide it with. Take two bases of 0.2.0 that have each delivered one file. At the first, a hook uploads and moves it. The second has no hook until 0.3.0, and someone deletes the file.
+Release 0.3.0 gives both the same `notified` and `archive-exempt` sets, and its history entries do not say which release wrote them. It rewrites those sets at each start, so their times tell nothing either.
+Any rule that makes `recover` print `done` for the first base hides a real loss at the second.
+
+I considered excusing the files only if no later one is present, since a moving hook takes them all. A deleted tree or a lost disk looks just the same, and those are what `recover` is for.
+`TestFileThatLeftBeforeTwoUpgradesMayBeUploaded` is still expected to fail, and `--ignore-missing` is the remedy.
+
+This comparison showed a bug in the direct upgrade. If the output disk was lost before the first start of the new release, the scan found every file absent, and `recover` reported no loss. The scan now leaves out
+the files of an earlier disk (`TestFileOfADiskThatIsLostAtTheUpgradeIsNotUploaded`, which fails without that).

@@ -15,6 +15,9 @@ would have missed a work directory outside the node directory, and would still h
 A marker had the size and the time of its stub, so a tree that is copied back without its times would have shown the same bug. It now has a checksum of a link's target or of a small stub's content.
 The base reads a stub only if its file has a marker: a read during the run would look like an upload of the stub.
 
+My first version of that had a bug, which I found by reading it again. The stubs of two versions are often equal. After a restore that had forgotten the second version, the base took its stub for that of the first,
+whose name in `versions/` was taken, and the next version conflicted. A file at the path is now no stub of a version that already has a file in `versions/` (`TestEqualStubOfAForgottenVersionIsReplaced`).
+
 **Cost.** 16 bytes of memory for each stub, or 58 MB for a year of 10,000 stubs a day, and a start reads both logs. These numbers are calculated, not measured. Other hooks pay nothing.
 A stub that is newer than the backup still has no marker if the output disk's log is lost too.
 

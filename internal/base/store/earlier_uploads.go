@@ -18,7 +18,7 @@ func (s *Store) loadMovedBeforeUpgrade() error {
 
 // recordMovedBeforeUpgrade runs once. If it is interrupted, the absent files of notified count as lost.
 func (s *Store) recordMovedBeforeUpgrade(notified custody.IDSet) {
-	if notified.IsEmpty() {
+	if notified = notified.Subtract(*s.onEarlierDisk.Load()); notified.IsEmpty() {
 		return
 	}
 	var absentIDs []manifest.FileID

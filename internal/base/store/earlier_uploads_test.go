@@ -49,3 +49,17 @@ func TestFileThatLeftBeforeTwoUpgradesMayBeUploaded(t *testing.T) {
 		}
 	})
 }
+
+func TestFileOfADiskThatIsLostAtTheUpgradeIsNotUploaded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, lost := newMemoryFixture(t), newSource(1, "lost", 10)
+		x.sendFiles(lost)
+		requireSuccess(t, x.store.newIDSetFile(notifiedFileName).saveIDs(collectIDs(lost)))
+		x.closeStore()
+		requireSuccess(t, x.fs.Remove("/"+lost.outputName()), x.fs.Rename("/delivery-log", "/lost-log"))
+		x.restartStore(setHook(func(Notification) error { return nil }))
+		if synctest.Wait(); x.store.MayBeUploadedByEarlierRelease(lost.ID) {
+			t.Error("the file counts as uploaded")
+		}
+	})
+}

@@ -120,7 +120,7 @@ func (s *Store) isRecordedVersion(file *history.Entry) (bool, error) {
 	pattern, _ := history.ParsePattern("/" + file.Path) // After an error it matches every file.
 	filter := history.Filter{Pattern: pattern, Station: file.ID.Station, IsNewestFirst: true, SkipsVersionLookup: true}
 	err = s.history.Scan(s.lifetime, filter, func(entry *history.Entry) error {
-		if entry.Path == file.Path && entry.Outcome != history.Expired && (entry.SHA256 == file.SHA256 || s.isStub(entry, location)) {
+		if entry.Path == file.Path && entry.Outcome != history.Expired && (entry.SHA256 == file.SHA256 || s.matchesStub(entry, location)) {
 			return errVersionFound
 		}
 		return nil

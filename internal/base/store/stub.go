@@ -62,9 +62,15 @@ func (s *Store) recordRepeatedStub(entry *history.Entry, location, runPath strin
 
 // isStub reports whether location has the unchanged stub of entry, which may be nil.
 func (s *Store) isStub(entry *history.Entry, location string) bool {
-	if entry == nil {
+	if entry == nil || !s.matchesStub(entry, location) {
 		return false
 	}
+	// A delivery that the history has lost may have displaced the stub, and left an equal one.
+	versionPath := s.layout.versionPath(entry).String()
+	return location == versionPath || s.isAbsent(versionPath)
+}
+
+func (s *Store) matchesStub(entry *history.Entry, location string) bool {
 	checksums := s.stubs.listChecksums(entry.ID)
 	if len(checksums) == 0 { // A read of the stub during its run would count as an upload of the stub.
 		return false

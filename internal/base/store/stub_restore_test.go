@@ -95,3 +95,16 @@ func TestRestoredBaseReplacesAnOlderDeliveryThatHasLostItsTime(t *testing.T) {
 		x.expectOutcome(candidate, history.Delivered)
 	}
 }
+
+func TestEqualStubOfAForgottenVersionIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, recorded, forgotten, newest := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20), newSource(3, "a", 30)
+		x.interruptHook(recorded, x.buildStubWriter(""))
+		x.closeStore()
+		x.writeFile(recorded.versionName("a"), nil) // The forgotten version has displaced the first stub, and left its own.
+		known := collectIDs(recorded, forgotten)
+		x.restartStore(newAnsweredState(3, known, &custody.VersionList{Known: known}).install)
+		x.sendFiles(newest)
+		x.expectOutcome(newest, history.Delivered)
+	})
+}

@@ -191,7 +191,7 @@ func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, loca
 	if c.failedBytes += max(file.SizeBytes, minFailedBytes); runErr == nil {
 		c.failedBytes = 0
 	}
-	isKept, _ := s.hasContent(location, file.Entry, false)
+	isKept, checkErr := s.hasContent(location, file.Entry, false)
 	c.hasKeptFile = c.hasKeptFile || runErr == nil && isKept
 	c.hasRemovedFile = c.hasRemovedFile || !isKept && !file.IsMissing
 	switch {
@@ -199,7 +199,7 @@ func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, loca
 		n.releaseUploadCopy(file.ID)
 	case file.Destination == location && !file.IsMissing:
 		s.recordInterruptedStub(file.Entry, location)
-		if original != nil {
+		if original != nil && !errors.Is(checkErr, context.Canceled) { // A file that has its size must not delay the shutdown.
 			n.tryUploadCopy(file.Entry, original, 1)
 		}
 	}
