@@ -87,6 +87,8 @@ func (s *Station) fillInventory(files []*spoolFile) {
 				}
 			} else if src.isVersion() {
 				sources = append(sources, src)
+			} else if s.options.IsDelivered(src.ID) { // An increment has no entry in the history.
+				src.status = statusRetained
 			}
 		}
 		file.sources = slices.DeleteFunc(file.sources, func(src *source) bool {
