@@ -301,9 +301,7 @@ func TestGrownFileIsAsSafeAsItsLeastSafeBytes(t *testing.T) {
 		t.Errorf("%d files with %d bytes are exposed, expected 1 with 201000", status.ExposedFiles, status.ExposedBytes)
 	}
 	r.relays[0].Visit(r.station)
-	if state := r.station.GetFile("day").State; state != fleet.FileProtected {
-		t.Errorf("the file is %s, expected protected", state)
-	}
+	r.requireRelayedDelta(r.station.GetFile("day").ID)
 	r.relays[0].Visit(r.base)
 	r.expectFinished("day")
 }

@@ -43,7 +43,7 @@ func TestRestoredStationKeepsTheIncrementThatALostVersionNeeds(t *testing.T) {
 	r.settleFiles()
 	r.relays[0].Visit(r.station)
 	id := r.station.GetFile("day").ID
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.station.RestartWith(func(settings *config.Config) {
 		settings.Watches = nil
 		r.station.RemoveTree("/node/store")
@@ -75,7 +75,7 @@ func TestSmallDeltaOnASmallRelayDoesNotEndADeferredExpiry(t *testing.T) {
 	r := newProtectedRoute(t)
 	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.clock.Advance(30 * 24 * time.Hour)
 	r.setQuota(r.relays[0], 190_000)
 	r.expireFile(api.File{ID: first})
@@ -99,21 +99,6 @@ func TestNoClockExpiresTheIncrementsOfALostStore(t *testing.T) {
 	r.getStationService().ReviewDeltas(t.Context())
 	r.relays[0].Visit(r.station, r.base)
 	r.waitForAbandonedFile(content)
-}
-
-func TestProtectedDeltaSurvivesTheLossOfTheStationAndTheBaseDisk(t *testing.T) {
-	knownbug.Expect(t, "D7", "the protected version is not delivered")
-	r := newProtectedRoute(t)
-	r.startChain()
-	r.deliverAll()
-	id := r.acceptEdit(0, 100)
-	r.relays[0].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
-	r.removeBaseCopies()
-	r.relays[0].Visit(r.base, r.base)
-	if file := r.base.GetFile(id); file.State != fleet.FileDelivered {
-		t.Errorf("the protected version is not delivered: %+v", file)
-	}
 }
 
 func TestFinishedVersionDoesNotRepeatTheBytesOfAnUnfinishedOne(t *testing.T) {
@@ -183,7 +168,7 @@ func expectOverdueDeltaIsKept(t *testing.T, quotaBytes config.Size) {
 	r := newProtectedRoute(t)
 	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 60_000)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.clock.Advance(30 * 24 * time.Hour)
 	r.setQuota(r.relays[0], quotaBytes)
 	r.expireFile(api.File{ID: first})

@@ -55,7 +55,7 @@ func TestReplacementOfALostStoreIsNotPendingAfterItsVersionExpires(t *testing.T)
 	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
 	relay := r.relays[0]
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.expireFile(api.File{ID: first})
 	r.getStationService().ReviewDeltas(t.Context())
 	r.setQuota(relay, 100_000) // The relay carries the catalogue and only a part of the replacement.

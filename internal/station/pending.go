@@ -60,7 +60,6 @@ func (s *Service) getPayload(file *store.File) *store.Payload {
 
 func convertToPending(p *store.Payload) diagnosis.File {
 	file := diagnosis.File{Header: p.Header, IsSourceLost: p.IsLost, HasReference: p.HasReference, IsBasisAssured: p.UnassuredBytes == 0}
-	file.AwaitsBasisReport = p.AwaitsBasisReport
 	if p.Previous != nil {
 		file.Previous = new(convertToPending(p.Previous))
 	}

@@ -16,7 +16,7 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// These tests check that a protected delta needs neither its station nor the output directory.
+// These tests check that a delta which is not exposed needs neither its station nor the output directory.
 
 const (
 	baseDiskBytes = 16_000_000
@@ -89,7 +89,7 @@ func TestProtectedDeltaKeepsItsBasisOnAFullDisk(t *testing.T) {
 	r.relays[0].Visit(r.station)
 	id := r.acceptEdit(0, 100)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.fillBaseDisk(0)
 	r.relays[0].Visit(r.base)
 	r.base.RemoveTree(fillerPath)
@@ -103,7 +103,7 @@ func TestPredecessorOfAProtectedDeltaWaitsForTheSpaceOfItsBasis(t *testing.T) {
 	r.relays[0].Visit(r.station)
 	id := r.acceptEdit(0, 100)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.base.InjectFaults(func(op vfs.Op, path string) error {
 		if op.NeedsSpace() && strings.HasPrefix(path, "/node/basis/") {
 			return syscall.ENOSPC
@@ -124,7 +124,7 @@ func TestProtectedDeltaOnAWholeFileNeedsNoCatalogue(t *testing.T) {
 	r.setQuota(r.relays[0], 260_000)
 	r.relays[0].Visit(r.station)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.relays[0].RestartWith(func(*config.Config) { r.relays[0].RemoveTree("/node/store/gossip/records.log") })
 	r.waitForDelivery(first, r.relays[0])
 	r.runUplink()
@@ -139,7 +139,7 @@ func TestBasisOutlastsAReportThatArrivesWithoutItsCatalogue(t *testing.T) {
 	id := r.acceptEdit(0, 100)
 	r.clock.Advance(90 * 24 * time.Hour)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	var reports []*custody.Record
 	r.station.GetCore().Node.WithState(func(state *node.State) { reports, _ = state.Ledger.ListMissing(custody.NewSummary(0)) })
 	r.base.GetCore().Node.WithState(func(state *node.State) {
@@ -164,7 +164,7 @@ func TestBasisOutlastsTheReportsOfAStoreThatHasLostItsDelta(t *testing.T) {
 			r.deliverAll()
 			id := r.acceptEdit(0, 100)
 			r.relays[1].Visit(r.station)
-			r.requireState(id, fleet.FileProtected)
+			r.requireRelayedDelta(id)
 			r.station.RemoveTree(watchedDirectory + "database")
 			r.station.ReplaceStationStore()
 			r.runUplink()
@@ -209,7 +209,7 @@ func TestProtectedDeltaStaysOnARelayThatHasNoRoomForItsReplacement(t *testing.T)
 	r.settleFiles()
 	r.relays[0].Visit(r.station)
 	id := r.station.GetFile("day").ID
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.fillBaseDisk(100_000)
 	roletest.WaitUntil(t, "the version has a replacement", func() bool {
 		r.relays[0].Visit(r.base, r.station)
@@ -228,7 +228,7 @@ func TestProtectedDeltaSurvivesTheExpiryOfItsPredecessor(t *testing.T) {
 			r.setQuota(r.relays[0], quotaBytes)
 			first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
 			r.relays[1].Visit(r.station)
-			r.requireState(id, fleet.FileProtected)
+			r.requireRelayedDelta(id)
 			r.expireFile(api.File{ID: first})
 			r.station.Restart()
 			r.requireState(first, fleet.FileExpired)
@@ -255,7 +255,7 @@ func TestBlackoutDoesNotEndADeferredExpiry(t *testing.T) {
 	r.setQuota(r.relays[0], 100_000)
 	first, id := r.acceptEdit(0, 200_000), r.acceptEdit(0, 100)
 	r.relays[1].Visit(r.station)
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.clock.Advance(30 * 24 * time.Hour)
 	r.expireFile(api.File{ID: first})
 	for range 2 {

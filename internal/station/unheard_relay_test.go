@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"courier/internal/config"
-	"courier/internal/fleet"
 )
 
 // restoreStation replaces the store by the copy in /backup, and ends the watch.
@@ -38,7 +37,7 @@ func TestRestoredStationKeepsAnIncrementUntilEveryRelayHasReported(t *testing.T)
 	r.settleFiles()
 	holder.Visit(r.station)
 	id, content := r.station.GetFile("day").ID, r.readSource("day")
-	r.requireState(id, fleet.FileProtected)
+	r.requireRelayedDelta(id)
 	r.restoreStation(true)
 	for range 3 {
 		r.getStationService().ReviewDeltas(t.Context())
@@ -57,7 +56,7 @@ func TestRestoredStationRefusesAnExpiryUntilEveryRelayHasReported(t *testing.T) 
 	r.station.RestartWith(func(*config.Config) { r.copyStationTree("/node/store", "/backup") })
 	third := r.acceptEdit(0, 100)
 	holder.Visit(r.station)
-	r.requireState(third, fleet.FileProtected)
+	r.requireRelayedDelta(third)
 	r.restoreStation(false)
 	messenger.Visit(r.station)
 	if _, err := r.station.ExpireFiles(t.Context(), []string{first, second}); err == nil || !strings.Contains(err.Error(), "since the restore: first") {

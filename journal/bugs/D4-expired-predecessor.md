@@ -34,3 +34,5 @@ in one of three runs, for a reason that I did not find.
 
 **What remains.** Nothing protects the delta if its only holders are overdue or unknown to the station, or if the station runs from a disk image and so does not know of its restore. `expire ID` of a `source-lost` file does not wait either, unlike `recover`. `expire --fleet`, also at
 the base, cannot wait for news that a destroyed station may never have sent.
+
+Such a version is [no longer listed as `protected`](D7-delta-needs-base-disk.md#only-a-whole-payload-is-protected). That does not prevent these losses.

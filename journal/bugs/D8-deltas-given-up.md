@@ -20,3 +20,5 @@ replacement of 260 kB could never cross the only active relay of 100 kB, so the 
 **What remains.** These were weighed by argument, and no fix was built. Deltas that do fill a relay, or exceed the base's allowance, are still expired before their replacement is protected, because
 otherwise nothing can move, and an expiry cannot spare one relay. A damaged basis that leaves no room is still removed when its replacement is announced, because a full base gets no pieces. The margins of the
 [basis budget](../basis-budget.md) are unchanged. `TestOverdueDeltaThatBlocksItsReplacementIsKept` is an expected failure for the first.
+
+Since [only a whole payload is `protected`](D7-delta-needs-base-disk.md#only-a-whole-payload-is-protected), these expiries affect only `accepted` versions, of which the station has every byte.

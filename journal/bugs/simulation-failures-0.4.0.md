@@ -4,7 +4,7 @@ A sweep of the seeds 3100000 to 3123999 at cbb549c failed 5 of 24,000. They repl
 
 | Seeds | Rule | What the trace shows |
 | --- | --- | --- |
-| 3108625, 3110774 | A protected file survives its station | The station and every holder of a delta's predecessor are lost. That appears to exceed the loss tolerance, but the check counts only the losses among the delta's own holders, which is also all that `files` lists. |
+| 3108625, 3110774 | A protected file survives its station | The station and every holder of a delta's predecessor are lost. That appears to exceed the loss tolerance, but the check counts only the losses among the delta's own holders, which is also all that `files` lists. [A delta is no longer `protected`](D7-delta-needs-base-disk.md#only-a-whole-payload-is-protected). |
 | 3103351, 3106706 | A file is delivered once | A second `send` with higher options gives the file a second ID, and the base loses its output disk. The operator had asked for the repeat, and [the check recorded that too late](recover-request-recorded-late.md). Fixed. |
 | 3113654 | The same, with three IDs | The same cause. |
 

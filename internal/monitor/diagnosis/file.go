@@ -20,8 +20,6 @@ type File struct {
 	HasReference bool
 	// IsBasisAssured reports that the other bytes are in Previous, or that the base has said it keeps them.
 	IsBasisAssured bool
-	// AwaitsBasisReport reports that the base has yet to say whether it has room to keep them.
-	AwaitsBasisReport bool
 	// Previous is the unsettled file or increment that the base needs first. Only the station knows it.
 	Previous *File
 	// IsSealed reports that the node cannot open the manifest, so HasReference is unknown.
@@ -34,7 +32,8 @@ type File struct {
 
 // Result is the diagnosis of one [File].
 type Result struct {
-	Reason      api.Reason
+	Reason api.Reason
+	// IsProtected is false for a delta, because an ack or an expiry of another file can free the bytes that it needs.
 	IsProtected bool
 	// IsExposed reports that the relays that are not missing cannot rebuild the file.
 	IsExposed bool
@@ -59,7 +58,7 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 	// A delta that waits at the base for nothing that is pending shows that the base may have lost its basis.
 	lacksBytes := file.HasReference && (!file.IsBasisAssured || missingAtBase <= 0 && file.Previous == nil)
 	result := Result{
-		IsProtected: !file.IsSealed && !file.AwaitsBasisReport && !lacksBytes && s.IsProtected(file.Header),
+		IsProtected: !file.IsSealed && !file.HasReference && s.IsProtected(file.Header),
 		IsExposed:   lacksBytes || available.Len() < int(file.K), Holders: holders,
 		BasePieceCount: base.Indexes.Len(), DistinctPieceCount: available.Union(base.Indexes).Len(),
 	}
@@ -88,9 +87,7 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonAtStation
 	}
 	if file.Previous != nil && !result.IsExposed {
-		previous := DiagnoseFile(s, *file.Previous, baseFreeBytes)
-		result.IsProtected = result.IsProtected && previous.IsProtected
-		result.IsExposed = previous.IsExposed
+		result.IsExposed = DiagnoseFile(s, *file.Previous, baseFreeBytes).IsExposed
 	}
 	return result
 }

@@ -16,9 +16,7 @@ type Payload struct {
 	HasReference bool
 	// UnassuredBytes is the content that no payload has, and that the base has not said it keeps.
 	UnassuredBytes int64
-	// AwaitsBasisReport reports that UnassuredBytes is a guess, because no [custody.BasisReport] has arrived.
-	AwaitsBasisReport bool
-	IsLost            bool
+	IsLost         bool
 }
 
 // ListDeltaPayloads returns, by [Payload.FileID], the payloads of the deltas and replacements, and those that they need.
@@ -57,7 +55,6 @@ func (s *Station) describePayload(src *source, report custody.BasisReport, descr
 	previous := s.findPrevious(src)
 	p.Previous = s.describePayload(previous, report, described)
 	isPreviousExpired := previous != nil && p.Previous == nil && !s.options.IsDelivered(delta.Previous)
-	p.AwaitsBasisReport = !report.IsKnown
 	lacksBasis := report.IsKnown && (!s.fitsAllowance(report) || p.Previous == nil && !report.Contents.Contains(delta.Previous))
 	if !delta.IsChained || lacksBasis || isPreviousExpired || src.status == statusWithdrawn || src.replacementLoss != nil {
 		p.UnassuredBytes = delta.KnownBytes

@@ -128,7 +128,7 @@ func (c *checker) hasLostBasis(file *fileState) bool {
 	isGivenUp := func(id *idState) bool { return id.expiryIndex != 0 && !id.wasLostBeforeExpiry }
 	isOfferedAgain := file.isWatchedNow() && !slices.ContainsFunc(file.ids, isGivenUp)
 	if isOfferedAgain || len(file.ids) == 0 || slices.ContainsFunc(file.ids, func(id *idState) bool {
-		return !isGivenUp(id) && (!id.isStoreLost || c.isWithinTolerance(id) && !c.canBeReplaced(id))
+		return !isGivenUp(id) && (!id.isStoreLost || c.isWithinTolerance(id))
 	}) {
 		return false
 	}
@@ -197,15 +197,9 @@ func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPiec
 // isWithinTolerance reports whether id was protected, and faults have struck no more of its holders
 // than it tolerates.
 func (c *checker) isWithinTolerance(id *idState) bool {
-	damagedCount, firstIndex := 0, id.file.creationIndex
-	for _, earlier := range slices.Backward(id.file.path.versions[:id.file.Version]) { // A delta also needs their pieces.
-		if earlier.ContentSeed != id.file.ContentSeed || earlier.appearanceIndex != 0 || !c.canBeReplaced(id) {
-			break
-		}
-		firstIndex = earlier.creationIndex
-	}
+	damagedCount := 0
 	for _, relay := range id.protectedBy {
-		if c.getNode(relay.Name).damageIndex > firstIndex {
+		if c.getNode(relay.Name).damageIndex > id.file.creationIndex {
 			damagedCount++
 		}
 	}
