@@ -34,4 +34,6 @@ recorder that reopens its file without `O_TRUNC` overwrite all its acked bytes, 
 **Tests.** `TestIncrementContinuesItsChainOnlyAfterAnEditInPlace`, `TestRestartsOfAnAckedChainDoNotBecomeRarer`, the two cases of recreated databases, and C1's three cases.
 
 A further tester, a model, showed that each version resets the count of restarts. With `max_delay = "5m"`, whole copies travelled at minutes 5.75, 6.5 and 17
-(`growing_database_restarts_after_each_version`). This is open.
+(`growing_database_restarts_after_each_version`). An unfinished version of the same inode now keeps the count if it is itself a rewrite, or is whole. That only withholds a restart, so it can overwrite no acked byte.
+Keeping the count across every version would stall a log for 50 minutes at its second edit, even days after the first. The cost is the one whole increment that followed each version within two minutes.
+`TestRewrittenVersionDoesNotResetTheDelayBetweenRestarts` fails without the fix.

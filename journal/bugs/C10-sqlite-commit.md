@@ -17,5 +17,21 @@ journal travels beside it. Asking for SQLite's locks would stop every program th
 
 **Tests.** `TestSQLiteDatabaseIsNotAcceptedInsideACommit`, with constructed journals.
 
-**What remains.** A reader can make a checkpoint stop early, and the database then needs its log. A tester (a model) showed that with `database_torn_by_partial_checkpoint`, and
-`TestSQLiteDatabaseIsNotAcceptedAfterAPartialCheckpoint` is an expected failure. The counters are the same after a complete checkpoint that more frames have followed. Refusing both would send nothing while queries overlap, and was not built. Other programs give no sign of their transactions, so [no reader can exclude them](C10-C13-H9-limits-of-watching.md).
+## A partial checkpoint
+
+**Found by.** A tester (a model), with `database_torn_by_partial_checkpoint`. The delivered database failed `integrity_check`.
+
+**Cause.** A reader makes a checkpoint stop at an earlier commit, and SQLite then skips every page that also has a later frame. The two counters are equal, as they are after a complete checkpoint that more frames have followed.
+`send` and settled files did not look at the index at all, so they were also copied inside a checkpoint that had paused.
+
+**Fix.** Waiting would send nothing while queries overlap. But the database has no page from a frame beyond the count of attempted ones, and the log still has every frame up to it. The copy therefore takes the newest such frame of
+each page that may not have been copied, which gives exactly the state after that commit. This needs no guess about whether a checkpoint is running, limited or only reported after a recovery. The log is read between
+the two reads of the database, and the salt of the index must be the same afterwards.
+
+**Trap.** The last page is often one of the skipped, so the copy is longer than its source. The next scan would take that for a truncation and send the database whole, so it compares with the size that the source had.
+
+**Cost.** Such a copy has bytes that the source never had at one instant. Each attempt reads 24 bytes for each frame. The differing pages stay in memory, and above 32 MiB of them the file is refused as still changing.
+
+**Tests.** `TestCopyOfADatabaseCompletesItsCheckpoint`, `TestCompletedCheckpointIsNotTakenForATruncation` and the case. The first replaces an expected failure that asked for a refusal.
+
+**What remains.** With `locking_mode = EXCLUSIVE` the index is in the writer's memory, so its checkpoints cannot be seen. Other programs give no sign of their transactions, so [no reader can exclude them](C10-C13-H9-limits-of-watching.md).

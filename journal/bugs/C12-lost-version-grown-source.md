@@ -15,3 +15,6 @@ ID and position, or the attempt fails. It runs in the background because the dam
 
 **Rejected.** A replacement, as for an unusable delta, would expire the pieces that relays have of a whole file. Sending an older lost version still makes it the newest:
 the same command is how one reverts, and the station cannot tell the two apart. To repair without reverting, put the bytes back at the unwatched path from which they were sent.
+
+`TestRepairOfAnOlderVersionLeavesTheNewestInPlace` is an expected failure for that. It makes the same calls as `TestRevertToALostVersionRestoresItAndTakesThePath` and expects the opposite, so no rule passes both.
+If only `--again` reverted, the result of a plain `send` would depend on damage of which its user may not know.

@@ -199,6 +199,7 @@ func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *t
 	if kind == manifest.DeltaIncrement || a.IsUnfinished {
 		next.inode = vfs.GetStamp(a.info).Inode
 	}
+	next.inheritRestarts(a.pathTip, delta)
 	s.saveTip(a, next)
 	return src, nil
 }

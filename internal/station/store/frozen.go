@@ -44,6 +44,8 @@ type frozenFile struct {
 	volatile map[int][]byte
 	tail     []byte
 	info     fs.FileInfo
+	// patch, if not nil, completes an SQLite database; see patchedFile.
+	patch *checkpointPatch
 }
 
 // useUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
@@ -81,7 +83,11 @@ func (in *input) useFrozen(use func(*input) error) (err error) {
 		if err := frozen.captureInstant(in); err != nil {
 			return err
 		}
-		err = use(&input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info})
+		captured := &input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info}
+		if patched := (patchedFile{frozen}); frozen.patch != nil {
+			captured.file, captured.info = patched, patched.getInfo()
+		}
+		err = use(captured)
 		if !errors.Is(err, errBlockChanged) {
 			break
 		}
@@ -160,7 +166,7 @@ func (f *frozenFile) captureInstant(in *input) error {
 
 // skipCommit moves the instant of an SQLite database to one between two commits, and reports whether the file still has
 // the captured size. Without a known writer, a journal may stay for ever, and travels as a file of its own.
-func (f *frozenFile) skipCommit(in *input) (hasSameSize bool, _ error) {
+func (f *frozenFile) skipCommit(in *input) (hasSameSize bool, err error) {
 	start := f.volatile[0]
 	if start == nil {
 		start = f.tail
@@ -169,6 +175,11 @@ func (f *frozenFile) skipCommit(in *input) (hasSameSize bool, _ error) {
 		return true, nil
 	}
 	if err := in.waitForCommit(); err != nil {
+		return false, err
+	}
+	if f.patch, err = in.readCheckpointPatch(); errors.Is(err, errLogChanged) {
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	info, err := f.File.Stat()

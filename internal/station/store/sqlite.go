@@ -34,7 +34,7 @@ var errInsideCommit = fmt.Errorf("%w: SQLite has written only a part of a transa
 func (in *input) waitForCommit() error {
 	for range maxCommitPollCount {
 		// SQLite also reports a running checkpoint from a recovery until the next one, while the file does not change.
-		if !in.checkSidecar("-journal", in.differsFromJournal) && (!in.IsGrowing || !in.checkSidecar("-shm", isCheckpointRunning)) {
+		if !in.differsFromJournal() && (!in.IsGrowing || !in.isCheckpointRunning()) {
 			return nil
 		}
 		time.Sleep(commitPollInterval)
@@ -42,22 +42,26 @@ func (in *input) waitForCommit() error {
 	return errInsideCommit
 }
 
-// checkSidecar applies predicate to the file whose name is that of the source plus suffix, if that can be opened.
-func (in *input) checkSidecar(suffix string, predicate func(vfs.File) bool) bool {
+// openSidecar returns the file whose name is that of the source plus suffix, or nil if that cannot be opened.
+func (in *input) openSidecar(suffix string) vfs.File {
 	if info, err := in.FS.Stat(in.SourcePath + suffix); err != nil || !info.Mode().IsRegular() {
-		return false
+		return nil
 	}
 	file, err := in.FS.OpenFile(in.SourcePath+suffix, os.O_RDONLY, 0)
 	if err != nil {
-		return false
+		return nil
 	}
-	defer file.Close()
-	return predicate(file)
+	return file
 }
 
 // differsFromJournal reports whether a rollback may change the input. A journal gets its magic just before the first
 // write to the database. With synchronous=OFF it has that, and no record count, from the start of the transaction.
-func (in *input) differsFromJournal(journal vfs.File) bool {
+func (in *input) differsFromJournal() bool {
+	journal := in.openSidecar("-journal")
+	if journal == nil {
+		return false
+	}
+	defer journal.Close()
 	header := make([]byte, journalHeaderBytes)
 	if _, err := journal.ReadAt(header, 0); err != nil || !bytes.HasPrefix(header, []byte(journalMagic)) {
 		return false
@@ -81,8 +85,7 @@ func (in *input) differsFromJournal(journal vfs.File) bool {
 	}
 }
 
-func isCheckpointRunning(index vfs.File) bool {
-	header := make([]byte, attemptedFramesOffset+4)
-	readBytes, _ := index.ReadAt(header, 0)
-	return readBytes == len(header) && binary.NativeEndian.Uint32(header[attemptedFramesOffset:]) > binary.NativeEndian.Uint32(header[copiedFramesOffset:])
+func (in *input) isCheckpointRunning() bool {
+	index := in.readLogIndex()
+	return index.attemptedCount > index.copiedCount
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"courier/internal/knownbug"
 	"courier/internal/storage/vfs"
 )
 
@@ -52,20 +51,5 @@ func TestSQLiteDatabaseIsNotAcceptedInsideACommit(t *testing.T) {
 				t.Errorf("useFrozen = %v, expected %v", err, test.expected)
 			}
 		})
-	}
-}
-
-func TestSQLiteDatabaseIsNotAcceptedAfterAPartialCheckpoint(t *testing.T) {
-	knownbug.Expect(t, "C10", "accepted after 4 of 9 frames")
-	const frameCountOffset = 16
-	index, disk := make([]byte, 136), vfs.NewMemory()
-	for offset, count := range map[int]uint32{frameCountOffset: 9, copiedFramesOffset: 4, attemptedFramesOffset: 4} {
-		binary.NativeEndian.PutUint32(index[offset:], count)
-	}
-	requireNoError(t, errors.Join(vfs.WriteFileAtomic(disk, "/db", []byte(sqliteMagic), 0o600), vfs.WriteFileAtomic(disk, "/db-shm", index, 0o600)))
-	in, err := openInput(t.Context(), disk, Request{SourcePath: "/db", IsGrowing: true})
-	requireNoError(t, err)
-	if in.useFrozen(func(*input) error { return nil }) == nil {
-		t.Error("the database was accepted after 4 of 9 frames")
 	}
 }

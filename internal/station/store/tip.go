@@ -32,7 +32,7 @@ type tip struct {
 	inode uint64
 	// chainBytes is the payload of the chain, and incrementBytes that of its increments since the last version.
 	chainBytes, incrementBytes int64
-	// restartCount counts the chains that have failed since the path's last version.
+	// restartCount counts the chains that have failed since the path's last version that was no rewrite.
 	restartCount int
 }
 
@@ -51,6 +51,14 @@ func (t *tip) isContinuedBy(inode uint64, c *comparison, delta *manifest.Delta) 
 		return edit.changedBytes <= min(pageBytes, edit.dataBytes/8)
 	}
 	return edit.burstBytes <= pageBytes+2*getBlockBytes(t.sizeBytes) && edit.changedBytes <= max(edit.dataBytes/8, headBlockBytes)
+}
+
+// inheritRestarts keeps the delay between restarts if t is an unfinished version of a source that is still being
+// rewritten. old is the previous tip of the path, or nil.
+func (t *tip) inheritRestarts(old *tip, delta *manifest.Delta) {
+	if t.id.IsFile() && old != nil && t.inode != 0 && t.inode == old.inode && (delta.IsRewrite() || !delta.HasReference()) {
+		t.restartCount = min(old.restartCount, 1)
+	}
 }
 
 // EndTruncatedChain makes the next content of request.Path start a new chain if the source is shorter than its newest
@@ -131,7 +139,7 @@ func (s *Station) saveTip(a *acceptance, t *tip) {
 		err = s.options.FS.Rename(s.getTipPath(name), s.getTipPath(old.basis.String()))
 		s.growing.setFile(old.basis.String(), growingFile{inode: old.inode})
 	}
-	s.growing.setFile(name, growingFile{t.inode, t.sizeBytes})
+	s.growing.setFile(name, growingFile{t.inode, a.getSourceBytes()})
 	if err := errors.Join(err, s.writeTip(s.getTipPath(name), t)); err != nil {
 		s.options.Logger.Warn("the next version of a file may travel whole", "path", a.Path, "error", err)
 	}
