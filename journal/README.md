@@ -242,6 +242,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [E6-full-btrfs](bugs/E6-full-btrfs.md) | E6: a relay on a full Btrfs disk could not start, and forgot acks |
 | [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
 | [E8-F10-L5-open-fleet-limits](bugs/E8-F10-L5-open-fleet-limits.md) | E8, F10 and L5: full relays, stolen relays and inexact reasons (open) |
+| [E8-full-relays-deadlock](bugs/E8-full-relays-deadlock.md) | E8: nearly full relays waited for each other |
 | [E9-bad-sector-in-history](bugs/E9-bad-sector-in-history.md) | E9: A bad sector in a history was said to prevent a start |
 | [F1-F6-manifests-of-earlier-keys](bugs/F1-F6-manifests-of-earlier-keys.md) | F1: Pending files with the signature of an earlier key never arrive (F1, F6) |
 | [F2-revoke-after-fleet-backup](bugs/F2-revoke-after-fleet-backup.md) | F2: `revoke` missed a key that is newer than the fleet directory |

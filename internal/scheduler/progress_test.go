@@ -31,6 +31,9 @@ type randomFleet struct {
 	headers []manifest.Header
 	// losesSources makes stations lose files of which pieces may have left.
 	losesSources bool
+	// stalls is nil if the stations replace no payloads, so that admission and splits alone must deliver every file.
+	stalls           map[*testNode]map[manifest.FileID]scheduler.Stall
+	replacementCount int
 }
 
 func newRandomFleet(f *testFleet, seed uint64, stationCount, stageCount int) *randomFleet {
@@ -170,6 +173,7 @@ func (r *randomFleet) listStuckFiles() []manifest.Header {
 	for idleDays := 0; idleDays < 40 && len(pending) > 0; idleDays++ {
 		r.now += 24 * hour
 		r.runRound()
+		r.replaceStalledPayloads(pending)
 		previousCount := len(pending)
 		if pending = slices.DeleteFunc(pending, r.isResolved); len(pending) < previousCount {
 			idleDays = 0

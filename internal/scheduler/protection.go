@@ -146,9 +146,11 @@ func (s *Scheduler) IsProtected(header manifest.Header) bool {
 	}
 	slices.SortFunc(holders, func(a, b piece.IndexSet) int { return b.Len() - a.Len() })
 	base := s.GetBaseHolding(header.ID)
-	search := lossSearch{requiredCount: int(header.K) + int(base.ExtraCount), remainingSteps: 1 << 14}
+	search := lossSearch{requiredCount: int(header.K) + int(base.ExtraCount), remainingSteps: maxLossSearchSteps}
 	return search.survivesLosses(piece.IndexSet{}, holders, int(header.LossTolerance))
 }
+
+const maxLossSearchSteps = 1 << 14
 
 // lossSearch looks for a set of lost holders that leaves too few indexes. The problem is NP-hard, so
 // a search that exceeds its steps reports the file as unprotected.

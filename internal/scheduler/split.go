@@ -154,7 +154,8 @@ func (s *Scheduler) hasOlderClaim(request custody.Claim, now fleet.Time) bool {
 func (s *Scheduler) listFleetClaims(now fleet.Time) []custody.Claim {
 	claims := s.claims.listClaims()
 	for _, station := range s.getRoutes(now).stations {
-		if other := s.getCurrentClaims(station, now); other != nil && station != s.config.Self {
+		// Until its first scan, this station has only the claims of its previous run.
+		if other := s.getCurrentClaims(station, now); other != nil && (station != s.config.Self || s.claims.byClass == nil) {
 			claims = append(claims, other.Files...)
 		}
 	}

@@ -38,6 +38,7 @@ type Service struct {
 	preparation    preparation
 	rejected       rejectedPayloads
 	unacknowledged unacknowledgedFiles
+	stalls         stallTracker
 	// resendResults maps each file that the base asks for again to the error of its resend, or nil.
 	resendResults sync.Map
 	// resendRetries has an entry for each error in resendResults. Only resendRequestedFiles uses it.
@@ -141,6 +142,7 @@ func (s *Service) Run(ctx context.Context) {
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
+	group.Go(func() { s.runStallReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.attemptResends(ctx) }) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.retryRefusedFiles(ctx) }) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.replaceForeignPayloads(ctx) }) })
