@@ -28,7 +28,7 @@ The count is that of histories among seeds 3,000,000 to 3,002,399 that needed th
 | `forgotten-archival` | 9 | **Deleted.** The simulated operator now runs `recover`, after which the source must go. | |
 | `unnamed-id`, `outdated-inquiry` | 18 | No promise: no listing has shown the ID as accepted, or its content was only inquired about | |
 | `unacked-version` | 1 | No promise: `growing/` showed bytes that had no ack | The backup lacks them. |
-| `lost-push`, `lost-request` | 116, 4 | No promise covers them, and the released check had both. The only copy was in the lost store. | The backup lacks it. |
+| `lost-push`, `lost-request` | 116, 4 | No promise covers them, and the released check had both. The only copy was in the lost store. | The backup lacks it, and [no intact relay has taken it](bugs/T5-lost-push-and-request.md). |
 | `damaged-push` | 28 | One flipped byte lost a push. **Fixed** by a mirror. | Both copies are struck. |
 | `unknown-request` | 7 | An emptied station ignored a request for an ID of its earlier store. **Fixed**, unless a restored base has forgotten the new ID. `request list` then reports the failure. | The base is restored after that loss. |
 | `ambiguous-revert` | 2 | Added, and [necessary](#pairs-of-histories-that-no-node-can-tell-apart) | One repeat for each loss of the station's store |

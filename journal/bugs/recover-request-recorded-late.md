@@ -21,6 +21,7 @@ The third ID of 3113654 looked like another cause. It is the station's own answe
 ## Fix
 
 The event now says when the command sent its first request. It permits the same number of deliveries of the same IDs as before, and none that precedes the request. The three seeds pass, and their events are otherwise identical.
+As a control, I let that run of `recover` decline the resend. All three then pass under the earlier rule too.
 
 Dropping the second ID in the product would also have passed. It would discard bytes that the operator has just asked for, and that the station may no longer have.
 

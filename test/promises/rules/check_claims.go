@@ -155,7 +155,11 @@ func (e WaitEvent) applyTo(c *checker) {
 	}
 }
 
-func (e ContactDoneEvent) applyTo(c *checker) { c.getNode(e.Relay).doneIndex = e.StartIndex }
+func (e ContactDoneEvent) applyTo(c *checker) {
+	relay := c.getNode(e.Relay)
+	relay.doneIndex = e.StartIndex
+	relay.doneContacts = append(relay.doneContacts, doneContact{e.StartIndex, c.index})
+}
 
 // The results of "verify --json".
 const (

@@ -69,8 +69,10 @@ func (c *checker) recordPushDamage(node *nodeState, flippedPaths []string) {
 func (c *checker) checkPushArrivals(v *Verdict) {
 	base := c.getNode(RoleBase)
 	for _, push := range c.pushes {
+		// No relay gets a second stage before the base has the result of the first.
+		canHaveLostStage := push.IsStaged && base.countLosses(push.startIndex, push.confirmationIndex) > 0
 		exemption := cmp.Or(
-			exemptionLostPush.grantIf(base.countLosses(push.startIndex, push.confirmationIndex) > 0),
+			exemptionLostPush.grantIf(canHaveLostStage || c.canHaveLostCommand(push.startIndex, push.confirmationIndex)),
 			exemptionDamagedPush.grantIf(slices.Min(base.pushFlipIndexes[:]) > push.startIndex),
 		)
 		for name, node := range c.nodes {

@@ -157,6 +157,8 @@ type nodeState struct {
 	// restoreIndex is the latest [FaultRestore].
 	restoreIndex int
 	hadFullDisk  bool
+	// fullDiskIndex is the first fault that filled the disk. No event marks its end.
+	fullDiskIndex int
 	// emptiedIndex is the latest fault that took all payload. Each byte that was flipped since then
 	// excuses the loss of one piece.
 	emptiedIndex  int
@@ -167,8 +169,9 @@ type nodeState struct {
 	// clockSetBackIndex is the latest backward step of the node's clock.
 	clockSetBackIndex int
 	// doneIndex is the start of a relay's latest contact with the base that became done.
-	doneIndex int
-	inbox     inboxState
+	doneIndex    int
+	doneContacts []doneContact
+	inbox        inboxState
 }
 
 // checker judges a history, one event at a time.

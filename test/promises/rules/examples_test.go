@@ -81,6 +81,7 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	lateUpload := HookEvent{Station: "north", Path: "1_a", StatedSHA256: first.SHA256, ActualSHA256: first.SHA256}
 	revertAcked := eventList{reverted, newSend(reverted, "3"), listBase(newLine(reverted, "3", StateDelivered))}
 	requested := eventList{ResendEvent{kept.FileKey, false}, ResendEvent{kept.FileKey, true}}
+	baseWiped := newFault(RoleBase, FaultWipe)
 	newWaitingLine := func(file CreationEvent) FileLine {
 		line := newLine(file, "1", StateAccepted)
 		line.PieceIndexes, line.ReasonCode = []int{0, 1}, "awaits_content"
@@ -194,6 +195,8 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"hook ends with an older version": {[]Event{accepted, delivered, second, secondAccepted, newDelivery(second), newHook(first)}, []Rule{ruleHookRuns}},
 		"hook reads another version":      {[]Event{accepted, delivered, HookEvent{Station: "north", Path: "a", StatedSHA256: first.SHA256, ActualSHA256: second.SHA256}}, []Rule{ruleHookHash}},
 		"request is ignored":              {[]Event{kept, newDelivery(kept), requested}, []Rule{ruleResend}},
+		"request is lost with the base":   {[]Event{kept, newDelivery(kept), requested, baseWiped}, nil},
+		"request on a relay is lost":      {[]Event{kept, newDelivery(kept), requested, ContactDoneEvent{4, "r1"}, baseWiped}, []Rule{ruleResend}},
 		"request is served":               {[]Event{kept, newDelivery(kept), requested, newDelivery(kept)}, nil},
 		"request is served twice":         {[]Event{kept, newDelivery(kept), requested, newDelivery(kept), newDelivery(kept)}, []Rule{ruleOnce}},
 
@@ -210,6 +213,9 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"verify succeeds despite a change":       {[]Event{newVerification(ResultChanged, ResultChanged, 0)}, []Rule{ruleVerify}},
 
 		"push arrives":                  {[]Event{listStation(), newPush("p"), newArrival("p", "p"), newArrival(LatestPushName, "p")}, nil},
+		"push is lost with the base":    {[]Event{listStation(), newPush("p"), ContactDoneEvent{2, "r1"}, baseWiped, ContactDoneEvent{5, "r1"}}, nil},
+		"push on a relay is lost":       {[]Event{listStation(), newPush("p"), ContactDoneEvent{3, "r1"}, baseWiped}, []Rule{rulePushArrives}},
+		"push is lost with its relay":   {[]Event{listStation(), newPush("p"), ContactDoneEvent{3, "r1"}, baseWiped, newFault("r1", FaultWipe)}, nil},
 		"push never arrives":            {[]Event{listStation(), newPush("p")}, []Rule{rulePushArrives}},
 		"push is repeated after a wipe": {[]Event{newPush("p"), newArrival("p", "p"), wiped, newArrival("p", "p")}, []Rule{rulePushOnce}},
 		"push is rolled back":           {[]Event{newPush("p"), newPush("q"), newArrival(LatestPushName, "q"), newArrival(LatestPushName, "p")}, []Rule{rulePushOnce}},

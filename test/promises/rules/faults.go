@@ -1,7 +1,9 @@
 package rules
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -94,8 +96,9 @@ func (e FaultEvent) applyTo(c *checker) {
 			path.isRemoved = path.isRemoved || key.station == e.Node
 		}
 		c.loseStore(e, node)
-	case FaultDiskFull:
-		node.hadFullDisk = true
+	case FaultDiskFull, FaultFullRestart:
+		node.hadFullDisk = node.hadFullDisk || e.Kind == FaultDiskFull
+		node.fullDiskIndex = cmp.Or(node.fullDiskIndex, c.index)
 	case FaultDestroy, FaultTheft, FaultWipe, FaultRollback:
 		c.loseStore(e, node)
 	default: // No other fault excuses anything.
@@ -105,14 +108,40 @@ func (e FaultEvent) applyTo(c *checker) {
 // A storeLoss takes what a node stored between two events.
 type storeLoss struct{ snapshotIndex, faultIndex int }
 
+func (l storeLoss) coversRange(startIndex, endIndex int) bool {
+	return l.snapshotIndex < endIndex && l.faultIndex > startIndex
+}
+
 // countLosses returns how many faults can have taken something that the node stored between two events.
 func (n *nodeState) countLosses(startIndex, endIndex int) (count int) {
 	for _, loss := range n.losses {
-		if loss.snapshotIndex < endIndex && loss.faultIndex > startIndex {
+		if loss.coversRange(startIndex, endIndex) {
 			count++
 		}
 	}
 	return count
+}
+
+// A doneContact is a contact of a relay with the base that became done.
+type doneContact struct{ startIndex, endIndex int }
+
+// canHaveLostCommand reports whether faults can have taken every copy of a push or a request that the base stored
+// between two events. A relay has a copy after a contact that became done while the base had one, unless its disk was full.
+func (c *checker) canHaveLostCommand(startIndex, confirmationIndex int) bool {
+	base := c.getNode(RoleBase)
+	index := slices.IndexFunc(base.losses, func(loss storeLoss) bool { return loss.coversRange(startIndex, confirmationIndex) })
+	if index < 0 {
+		return false
+	}
+	for _, relay := range c.nodes {
+		hadSpace := relay.fullDiskIndex == 0 || relay.fullDiskIndex > base.losses[index].faultIndex
+		if hadSpace && slices.ContainsFunc(relay.doneContacts, func(contact doneContact) bool {
+			return contact.startIndex >= max(confirmationIndex, relay.damageIndex) && contact.endIndex < base.losses[index].faultIndex
+		}) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *checker) loseStore(e FaultEvent, node *nodeState) {
