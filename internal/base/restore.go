@@ -77,7 +77,7 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 	}
 	if summary.UnconfirmedFiles > 0 {
 		status.AddWarning("version_unconfirmed",
-			"waiting for a station to confirm that no newer version of %s was delivered before the restore: run 'courier recover'",
+			"waiting for a station to confirm that no newer version of %s was delivered: run 'courier recover'",
 			display.FormatCount(summary.UnconfirmedFiles, "file"))
 	}
 	if count := s.countUnrecorded(); count > 0 {

@@ -149,3 +149,17 @@ func (l *Ledger) CompareRuns(station fleet.NodeID, a, b fleet.Epoch) int {
 	}
 	return 1
 }
+
+// IsRunOrderAwaited reports whether two runs of station are declared, and no run has yet stated that it knows both.
+// The station does so once it has heard of them.
+func (l *Ledger) IsRunOrderAwaited(station fleet.NodeID, a, b fleet.Epoch) bool {
+	var isADeclared, isBDeclared bool
+	for _, order := range l.listRunOrders(station) {
+		hasA, hasB := order.findRun(a) >= 0, order.findRun(b) >= 0
+		if hasA && hasB {
+			return false
+		}
+		isADeclared, isBDeclared = isADeclared || hasA, isBDeclared || hasB
+	}
+	return isADeclared && isBDeclared
+}

@@ -198,3 +198,9 @@ func (n *Node) IsResendRequested(id manifest.FileID) (isRequested bool) {
 	n.WithState(func(s *State) { isRequested = s.Ledger.ResendRequested().Contains(id) })
 	return isRequested
 }
+
+// IsRunOrderAwaited is [custody.Ledger.IsRunOrderAwaited].
+func (n *Node) IsRunOrderAwaited(station fleet.NodeID, a, b fleet.Epoch) (isAwaited bool) {
+	n.WithState(func(s *State) { isAwaited = s.Ledger.IsRunOrderAwaited(station, a, b) })
+	return isAwaited
+}

@@ -17,7 +17,4 @@ Holding the file open and comparing its link count was rejected. It cannot see a
 
 A version whose station can no longer confirm it still waits for the operator. [exemptions.md](../exemptions.md) has the pair of histories that makes this necessary.
 
-The clock still orders the versions of two stores whose runs have no known order. The station declares that order one round trip later, so the base could keep such a
-file unconfirmed until then. I did not build that: the runs of release 0.1.0 and of two dead stores never get an order, so their late versions would
-wait for an operator at a base that was never restored, and such a base could no longer be rolled back to 0.2.0.
-`TestNewerVersionTakesThePathOnceTheOrderOfItsRunIsKnown` shows it, and is expected to fail.
+A version that loses only by its number [now waits for the order of its run](returned-store-loses-path.md). The numbers still decide if the station cannot give one.

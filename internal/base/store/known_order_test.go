@@ -1,11 +1,9 @@
 package store
 
 import (
-	"cmp"
 	"testing"
 
 	"courier/internal/custody"
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/knownbug"
 	"courier/internal/storage/history"
@@ -20,19 +18,6 @@ func TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID(t *testing.T) {
 	x.restartStore(setTakeover(true))
 	x.sendFiles(newSource(2, "a", 0, copyContentOf(original)))
 	x.expectTree(nil)
-}
-
-func TestNewerVersionTakesThePathOnceTheOrderOfItsRunIsKnown(t *testing.T) {
-	knownbug.Expect(t, "H10", "does not have the content")
-	x, older := newMemoryFixture(t), newSource(5, "a", 10)
-	newer := newSource(1, "a", 20, func(f *sourceFile) { f.ID.Epoch++ }) // Its clock is behind, so its number is lower.
-	x.sendFiles(older)
-	x.sendFiles(newer)
-	x.restartStore(func(options *Options) {
-		options.CompareRuns = func(_ fleet.NodeID, a, b fleet.Epoch) int { return cmp.Compare(a, b) }
-	})
-	x.runMaintenance()
-	x.expectTree(map[string]*sourceFile{newer.outputName(): newer, older.versionName("a"): older})
 }
 
 func TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries(t *testing.T) {

@@ -159,8 +159,9 @@ func (p *planner) planDelivery(d *delivery, in placement.Input) (err error) {
 		in.Competitors = append(in.Competitors, copies...)
 	}
 
+	needsOwnNumber := in.AwaitsRunOrder() // It decides if the station cannot order the runs.
 	d.setDecision(placement.Decide(in))
-	if in.Latest != nil && (d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Unconfirmed) {
+	if in.Latest != nil && (d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Unconfirmed && !needsOwnNumber) {
 		d.entry.Version = max(d.entry.Version, in.Latest.Version+1) // the history orders by number alone
 	}
 	if d.decision != placement.TakePath {
@@ -183,6 +184,9 @@ func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err
 	in = placement.Input{
 		Order: s.options.CompareRuns, Candidate: candidate, WasRestored: s.options.Restore.WasRestored(),
 		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
+	}
+	if !s.unconfirmed.accepted.Load().Contains(candidate.ID) {
+		in.IsRunOrderAwaited = s.options.Restore.IsRunOrderAwaited
 	}
 	// No node can ever confirm such a resend, and it would not be archived while it is unconfirmed.
 	if candidate.HasPosition() && in.GapAfterCandidate.NeedsConfirmation() && p.getCompleteness(candidate.ID.Station).HasUnexplainedAcks() {

@@ -26,6 +26,8 @@ type RestoreState interface {
 	ListSettled() custody.IDSet
 	// GetTakeoverAnswer returns the fields Answer and IsAnswerRequired of [placement.Completeness].
 	GetTakeoverAnswer(station fleet.NodeID) (answer custody.TakeoverAnswer, isRequired bool)
+	// IsRunOrderAwaited is [custody.Ledger.IsRunOrderAwaited].
+	IsRunOrderAwaited(station fleet.NodeID, a, b fleet.Epoch) bool
 	// ChangeResendRequests changes the set of files that the stations are asked to send again.
 	ChangeResendRequests(added, withdrawn custody.IDSet)
 	// IsResendRequested reports whether that set has a file.

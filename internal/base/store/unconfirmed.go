@@ -19,7 +19,7 @@ import (
 )
 
 // A delivered file is unconfirmed while a restored base cannot rule out that it has lost the record of a
-// newer version. Such a file waits in the versions directory. A hook may remove it there, so the
+// newer version, or while its station has yet to order its run. Such a file waits in the versions directory. A hook may remove it there, so the
 // unconfirmed directory has a second link, which is the one that takes the path. A copy of the file's history
 // entry lies beside that link, because the next restore may bring a history that lacks it.
 
@@ -201,7 +201,7 @@ func (s *Store) reviewFiles(ids []manifest.FileID) (resolved custody.IDSet, firs
 		case isResolved:
 			resolved = resolved.Union(custody.NewIDSet(id))
 			withdrawn = withdrawn.Union(versionIDs)
-		case !p.getCompleteness(id.Station).IsAnswerAwaited():
+		case s.options.Restore.WasRestored() && !p.getCompleteness(id.Station).IsAnswerAwaited(): // No resend orders two runs.
 			requested = requested.Union(versionIDs)
 		}
 	}

@@ -48,3 +48,11 @@ func (o Order) IsNewer(a, b *history.Entry) bool {
 func followsVersion(increment, version *history.Entry) bool {
 	return increment.Version > version.Version || increment.Version < version.Version && increment.AcceptedAt > version.AcceptedAt
 }
+
+// restoredVersionGap is half the offset that a restored store adds to its version numbers. No clock causes such a difference.
+const restoredVersionGap = 1 << 49
+
+// isFromLaterStore reports whether only a is from a restored store, and the station's clock also says that it follows b.
+func isFromLaterStore(a, b *history.Entry) bool {
+	return a.Version > b.Version+restoredVersionGap && a.AcceptedAt > b.AcceptedAt && !a.IsResend()
+}

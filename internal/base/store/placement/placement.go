@@ -5,6 +5,7 @@ package placement
 import (
 	"slices"
 
+	"courier/internal/fleet"
 	"courier/internal/storage/history"
 )
 
@@ -38,6 +39,8 @@ type Input struct {
 	// IsOldResend reports a resend that the station could not call the newest version. It may still be the newest
 	// delivered one, which its [history.Entry.Position] decides.
 	IsOldResend bool
+	// IsRunOrderAwaited is [custody.Ledger.IsRunOrderAwaited], or nil if the candidate must not wait for its station.
+	IsRunOrderAwaited func(station fleet.NodeID, a, b fleet.Epoch) bool
 
 	// Latest is the recorded version that last took the path, or nil.
 	Latest *history.Entry
@@ -98,6 +101,8 @@ func Decide(in Input) Decision {
 		return DropDuplicate
 	case in.isRepeatedResend() || in.repeatsUnconfirmed() || in.repeatsLatest() && in.isLatestCurrent():
 		return DropDuplicate
+	case in.AwaitsRunOrder():
+		return in.dropIfDelivered(KeepAsUnconfirmed)
 	case in.isSuperseded():
 		return in.dropIfDelivered(KeepAsLate)
 	case !in.mayReplaceOccupant() && !slices.ContainsFunc(in.Copies, in.isRetained):
@@ -153,13 +158,35 @@ func (in Input) mayHaveUnrecordedOccupant() bool {
 }
 
 func (in Input) isSuperseded() bool {
-	return in.GapAfterCandidate == KnownGap || slices.ContainsFunc(in.Competitors, func(other *history.Entry) bool {
-		// A late resend may repeat another, whose ID is not the position of their version.
-		isLateResend := other.Outcome == history.Late && other.IsResend()
-		// A duplicate has written nothing, so it cannot stand in for a requested delivery of the same version.
-		isDroppedCopy := in.IsRequested && other.Outcome == history.Duplicate && other.ContentKey() == in.Candidate.ContentKey()
-		return !isLateResend && !isDroppedCopy && !in.Order.IsNewer(in.Candidate, other)
-	})
+	return in.GapAfterCandidate == KnownGap || slices.ContainsFunc(in.Competitors, in.isSupersededBy)
+}
+
+func (in Input) isSupersededBy(other *history.Entry) bool {
+	// A late resend may repeat another, whose ID is not the position of their version.
+	isLateResend := other.Outcome == history.Late && other.IsResend()
+	// A duplicate has written nothing, so it cannot stand in for a requested delivery of the same version.
+	isDroppedCopy := in.IsRequested && other.Outcome == history.Duplicate && other.ContentKey() == in.Candidate.ContentKey()
+	return !isLateResend && !isDroppedCopy && !in.Order.IsNewer(in.Candidate, other)
+}
+
+// AwaitsRunOrder reports whether the candidate is superseded only by the version numbers of runs that its station has yet to order.
+func (in Input) AwaitsRunOrder() (isAwaited bool) {
+	candidate := in.Candidate
+	if in.IsRunOrderAwaited == nil || in.GapAfterCandidate == KnownGap || candidate.IsResend() || !in.isSuperseded() {
+		return false
+	}
+	for _, other := range in.Competitors {
+		// The order can arrive between these two calls, and must then be seen by the second.
+		isUnordered := candidate.ID.Epoch != other.ID.Epoch && in.IsRunOrderAwaited(candidate.ID.Station, candidate.ID.Epoch, other.GetPosition().Epoch)
+		if !in.isSupersededBy(other) {
+			continue
+		}
+		if !isUnordered || isFromLaterStore(other, candidate) {
+			return false
+		}
+		isAwaited = true
+	}
+	return isAwaited
 }
 
 // mayReplaceOccupant protects the files of other programs. An unknown file may instead be a delivery that
