@@ -45,6 +45,17 @@ dropped if the change time does not show it: the station runs release 0.3.0, its
 After this double loss, an archive that was copied back can travel and be delivered again: always if the copy has new modification times, and otherwise if the history lacks
 later deliveries. `courier confirm --accept-versions` at the base avoids that, and takes the risk of this bug. A base of release 0.3.0 counts too few saved bytes for an inquiry.
 
+## The cost breaks P5
+
+P5 promised that a watched file which predates the new store is a duplicate. The second fix had reworded that to "sent or written again", which hid the cost. The earlier text is back, and the repeat is an open bug.
+`TestArchiveThatWasCopiedBackIsNotDeliveredAgain` shows it in two rows, and is expected to fail.
+
+No rule at the base can both keep that promise and deliver a revert. Each row of that test has exactly the inputs of a row of `TestInquiryIsJudgedByWhetherItsSourceWasWrittenAgain`, and the opposite result.
+An ack names no path, so the base cannot tell a forgotten version of this file from a forgotten file elsewhere. The product keeps the repeat, because a dropped revert leaves wrong data at the uplink for good.
+
+The case `content/revert_of_released_station_is_dropped` is one half of a third pair. Without a change time, that revert equals every untouched file of the archive. Treating the missing time as a change would pass the case,
+and bring back the first fix's repeat of a whole archive that nobody has touched. I left it open. Upgrading the station ends it.
+
 ## Tests
 
 `TestInquiryIsNoDuplicateWhileAForgottenVersionIsPossible` fails without the first fix, and three rows of `TestInquiryIsJudgedByWhetherItsSourceWasWrittenAgain` without the second. There is no case with real processes.

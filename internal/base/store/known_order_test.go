@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -40,4 +41,28 @@ func TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost(t *testing.T) {
 	x.restartStore(newAnsweredState(3, collectIDs(original), &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
 	x.sendFiles(inquiry)
 	x.expectOutcome(inquiry, history.Delivered)
+}
+
+func TestArchiveThatWasCopiedBackIsNotDeliveredAgain(t *testing.T) {
+	original := newSource(1, "day", 100)
+	for name, test := range map[string]struct {
+		modTime time.Time
+		acked   custody.IDSet
+	}{
+		"without its times":                      {original.ModTime.Add(time.Hour), collectIDs(original)},
+		"with its times, after a forgotten file": {original.ModTime, collectIDs(original, newSource(2, "other", 10))},
+	} {
+		t.Run(name, func(t *testing.T) {
+			knownbug.Expect(t, "H8", "expected the outcome")
+			inquiry := newSourceChain(3).addVersion(0).withEdit(func(f *sourceFile) {
+				f.SHA256, f.ModTime, f.Delta.ChangedAt = original.SHA256, test.modTime, original.AcceptedAt+1
+				f.Delta.Kind, f.Delta.KnownBytes, f.Delta.Checksum = manifest.DeltaInquiry, 100, manifest.UpdateChecksum(0, original.content)
+			})
+			x := newChainFixture(t, vfs.NewMemory())
+			x.sendFiles(original)
+			x.restartStore(newAnsweredState(3, test.acked, &custody.VersionList{Epoch: 8, WasRestored: true, SinceRestore: collectIDs(inquiry)}).install)
+			x.sendFiles(inquiry)
+			x.expectOutcome(inquiry, history.Duplicate)
+		})
+	}
 }
