@@ -300,6 +300,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
+| [T5-lost-push-and-request](bugs/T5-lost-push-and-request.md) | T5: The check excused a lost push or request that a relay already had |
 | [abandoned-inquiry-expired](bugs/abandoned-inquiry-expired.md) | A restart turned abandoned inquiries into expired files |
 | [acks-lag-alert-without-news](bugs/acks-lag-alert-without-news.md) | `CourierAcksLag` could not fire before the first ack |
 | [append-only-repeat](bugs/append-only-repeat.md) | An append-only remote never accepted a repeated run |
@@ -349,6 +350,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
+| [returned-store-loses-path](bugs/returned-store-loses-path.md) | A version of a returned store lost its path to the interim store (partly fixed) |
 | [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
 | [rollback-strands-shared-resend](bugs/rollback-strands-shared-resend.md) | A rollback to 0.3.0 stranded a resend that shares its copy |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |

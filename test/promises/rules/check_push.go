@@ -66,17 +66,21 @@ func (c *checker) recordPushDamage(node *nodeState, flippedPaths []string) {
 	}
 }
 
-func (c *checker) checkPushArrivals(v *Verdict) {
+func (c *checker) findPushExemption(push *pushState, recipient *nodeState) Exemption {
 	base := c.getNode(RoleBase)
+	// Only the base keeps a second stage until the first has succeeded, and a push after its recipients have acked it.
+	needsBase := push.IsStaged || recipient.restoreIndex > push.startIndex
+	return cmp.Or(
+		exemptionLostPush.grantIf(needsBase && base.countLosses(push.startIndex, push.confirmationIndex) > 0),
+		exemptionLostPush.grantIf(c.canHaveLostCommand(push.startIndex, push.confirmationIndex)),
+		exemptionDamagedPush.grantIf(slices.Min(base.pushFlipIndexes[:]) > push.startIndex),
+	)
+}
+
+func (c *checker) checkPushArrivals(v *Verdict) {
 	for _, push := range c.pushes {
-		// No relay gets a second stage before the base has the result of the first.
-		canHaveLostStage := push.IsStaged && base.countLosses(push.startIndex, push.confirmationIndex) > 0
-		exemption := cmp.Or(
-			exemptionLostPush.grantIf(canHaveLostStage || c.canHaveLostCommand(push.startIndex, push.confirmationIndex)),
-			exemptionDamagedPush.grantIf(slices.Min(base.pushFlipIndexes[:]) > push.startIndex),
-		)
 		for name, node := range c.nodes {
-			inbox := node.inbox
+			inbox, exemption := node.inbox, c.findPushExemption(push, node)
 			wasEnrolled := inbox.enrollmentIndex < push.startIndex
 			switch {
 			case push.confirmationIndex == 0 || inbox.enrollmentIndex == 0 || !push.isAddressedTo(node.listing.Role):
