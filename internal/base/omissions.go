@@ -30,8 +30,11 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 	var records []*custody.Record
 	s.Node.WithState(func(state *node.State) {
 		known.delivered, known.settled, records = state.Ledger.Delivered(), state.Ledger.Settled(), state.Ledger.ListCatalogueRecords()
-		for id, c := range coverages {
-			if profile := state.Ledger.GetProfile(id); profile != nil && profile.Time == c.futureProfileTime {
+		for id, profile := range state.Ledger.Profiles() {
+			c, exists := coverages[id]
+			if !exists && profile.Role == fleet.RoleStation {
+				coverages[id] = c
+			} else if exists && profile.Time == c.futureProfileTime {
 				omissions[id] = []role.Omission{{Since: c.latest.Until.UTC(), Reason: "the last report of " + s.GetNodeName(id) + " was dated in the future"}}
 			}
 		}
@@ -46,11 +49,11 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 	exceptions := s.listExceptions()
 	for id, c := range coverages {
 		name := s.GetNodeName(id)
-		if !c.hasCoverage {
-			omissions[id] = append(omissions[id], listTruncatedPeriods(exceptions, id, name)...)
-			continue
-		}
 		uncovered := role.Omission{Since: c.latest.Until.UTC(), Reason: name + " has not reported that it has read every watched path and named every file"}
+		if !c.hasCoverage {
+			uncovered.Reason += "; a station of release 0.3.0 or earlier needs an upgrade for that"
+			omissions[id] = append(omissions[id], listTruncatedPeriods(exceptions, id, name)...)
+		}
 		if s.Node.Keyring.IsRevoked(id) { // It will not report again, and must not make all later days unknown.
 			uncovered.Until = uncovered.Since
 		}

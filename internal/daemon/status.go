@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -8,6 +9,7 @@ import (
 	"courier/internal/daemon/version"
 	"courier/internal/node"
 	"courier/internal/role"
+	"courier/internal/transport"
 )
 
 // getStoreStatus returns the part of the status that comes from the store and the contacts. The
@@ -28,7 +30,9 @@ func (d *daemon) getStoreStatus() api.Status {
 
 // addKeyWarnings reports refused and cloned keys.
 func (d *daemon) addKeyWarnings(status *api.Status) {
-	if err := d.transport.GetKeyRefusal(); err != nil {
+	if err := d.transport.GetKeyRefusal(); errors.Is(err, transport.ErrUnconfirmedRefusal) {
+		status.AddWarning("key_refused_by_relay", "%v: run 'courier recover'", err)
+	} else if err != nil {
 		status.AddFault("key_refused", "%v; enroll this machine again", err)
 	}
 	clones := d.transport.ListClones()

@@ -40,12 +40,19 @@ type dayRecord struct {
 	MissedCounts map[string]int `json:"missed_counts"`
 	// GrowingSince has the paths, as bytes in hexadecimal, that have had undelivered data since a day that has closed.
 	GrowingSince map[string]fleet.Time `json:"growing_since"`
+	// DirectoryByPrefix has the present watches, and the removed ones that have left refusals.
+	DirectoryByPrefix map[string]string `json:"directory_by_prefix,omitempty"`
+	// Renames is in the order of acceptance. Its elements are immutable.
+	Renames []rename `json:"renames,omitempty"`
 }
 
 type dayTracker struct {
-	mutex sync.Mutex // No other lock is taken while it is held.
+	saveMutex sync.Mutex // serializes saveDays
+	mutex     sync.Mutex // No other lock is taken while it is held.
 	dayRecord
 	isLoaded, isChanged bool
+	// unwatched is constant after loadUnwatchedRefusals.
+	unwatched []watch.Refusal
 	// scannedUntil is the last result of getLastClosingTime at which every watched path was readable.
 	scannedUntil fleet.Time
 	// timedOutAt is the last closing time whose scans exceeded scanTimeout.
@@ -67,7 +74,7 @@ func (s *Service) withDays(use func(*dayTracker)) {
 	days.mutex.Lock()
 	defer days.mutex.Unlock()
 	if !days.isLoaded {
-		days.isLoaded, days.dayRecord = true, dayRecord{map[string]int{}, map[string]fleet.Time{}}
+		days.isLoaded, days.dayRecord = true, dayRecord{MissedCounts: map[string]int{}, GrowingSince: map[string]fleet.Time{}}
 		body, err := dayRecordFormat.Read(s.FS, s.getDayRecordPath())
 		if err == nil {
 			err = json.Unmarshal(body, &days.dayRecord)
@@ -81,6 +88,8 @@ func (s *Service) withDays(use func(*dayTracker)) {
 
 // saveDays writes the record if it has changed. After a failure the next call tries again.
 func (s *Service) saveDays() {
+	s.publisher.days.saveMutex.Lock()
+	defer s.publisher.days.saveMutex.Unlock()
 	var body []byte
 	var err error
 	s.withDays(func(days *dayTracker) {
@@ -166,7 +175,7 @@ func (s *Service) listWaitingFiles(closedAt fleet.Time) (files []watch.File, sca
 		}
 		scannedUntil = min(scannedUntil, days.scannedUntil)
 	})
-	return files, scannedUntil
+	return append(files, s.listUnwatchedRefusals()...), scannedUntil
 }
 
 // dayGaps collects a [catalogue.Coverage].
@@ -256,11 +265,16 @@ func (s *Service) ListOmissions(ctx context.Context) map[fleet.NodeID][]role.Omi
 	for date, ids := range gaps.idsByDate {
 		omissions = append(omissions, role.Omission{Date: date, IsCertain: true, IsNamed: true, Reason: display.FormatCount(len(ids), "file") + " not delivered yet"})
 	}
-	s.withDays(func(days *dayTracker) {
-		for date, count := range days.MissedCounts {
-			omissions = append(omissions, role.Omission{Date: date, IsCertain: true, Reason: display.FormatCount(count, "file") + " refused and then lost or no longer tracked"})
+	missedCounts := map[string]int{}
+	s.withDays(func(days *dayTracker) { maps.Copy(missedCounts, days.MissedCounts) })
+	for _, file := range s.listUnwatchedRefusals() {
+		for _, date := range listDates(0, fleet.ConvertTime(file.ModTime), file.UnacceptedSince) {
+			missedCounts[date]++
 		}
-	})
+	}
+	for date, count := range missedCounts {
+		omissions = append(omissions, role.Omission{Date: date, IsCertain: true, Reason: display.FormatCount(count, "file") + " refused and then lost or no longer tracked"})
+	}
 	return map[fleet.NodeID][]role.Omission{s.Identity.ID: omissions}
 }
 
@@ -271,7 +285,11 @@ func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err err
 		return nil, err
 	}
 	entries, err := s.store.ListUnfinished()
+	successorIDs, delivered := s.listRenames(), s.Node.ListDelivered()
 	for _, entry := range entries {
+		if successor, isRenamed := successorIDs[entry.ID]; isRenamed && delivered.Contains(successor) {
+			continue
+		}
 		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
 			files = append(files, s.DescribeEntry(entry, fleet.FileDelivered))
 		}

@@ -3,6 +3,7 @@ package station
 import (
 	"context"
 	"path/filepath"
+	"slices"
 
 	"courier/internal/api"
 	"courier/internal/config"
@@ -27,12 +28,17 @@ func (s *Service) createWatchers() error {
 			StateDirectory: role.LocateStore(s.Directory, fleet.RoleStation), GetRestoredAt: s.Node.Lineage.GetRestoredAt,
 			PrecedesRestore: s.precedesRestore, IsConnected: s.isConnected, GetArchivedAt: s.getArchivedAt, Removals: &s.removals,
 			Station: watchedStore{s.store}, FS: s.FS, Clock: s.Clock, Logger: s.Logger, ReportMissed: s.addMissedFile,
+			ReportRenamed: s.addRename, SaveReports: s.saveDays,
 		})
 		if err != nil {
 			return err
 		}
 		s.watchers = append(s.watchers, watcher)
 	}
+	s.loadUnwatchedRefusals()
+	s.store.SetUrgencyCheck(func(sourcePath string) bool {
+		return slices.ContainsFunc(s.watchers, func(watcher *watch.Watcher) bool { return watcher.IsUrgent(sourcePath) })
+	})
 	return nil
 }
 

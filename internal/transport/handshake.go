@@ -62,9 +62,7 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 	}
 	if err := decodeVerdict(reply.Code); err != nil {
 		err = fmt.Errorf("%q refused this node: %w", conn.Peer.Name, err)
-		if conn.Peer.Role != fleet.RoleRelay && (errors.Is(err, identity.ErrRevoked) || errors.Is(err, identity.ErrSuperseded)) {
-			t.keyRefusal.Store(&err)
-		}
+		t.recordKeyRefusal(conn.Peer, err)
 		return err
 	}
 	admitted := &contact{conn: conn, instance: reply.Instance, isOutgoing: true, isExplicit: dialCode == dialExplicit}
@@ -80,10 +78,23 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 	}
 }
 
-// GetKeyRefusal returns why a station or the base has refused this node's key, or nil. A relay's
-// refusal does not count, because a stolen relay could invent it.
+// ErrUnconfirmedRefusal marks a relay's refusal of this node's key, which a stolen relay could invent.
+var ErrUnconfirmedRefusal = errors.New("no contact has succeeded since")
+
+func (t *Transport) recordKeyRefusal(peer *identity.Certificate, err error) {
+	switch {
+	case !errors.Is(err, identity.ErrRevoked) && !errors.Is(err, identity.ErrSuperseded):
+	case peer.Role == fleet.RoleRelay:
+		t.relayRefusal.Store(new(fmt.Errorf("%w, and %w", err, ErrUnconfirmedRefusal)))
+	default:
+		t.keyRefusal.Store(&err)
+	}
+}
+
+// GetKeyRefusal returns why a peer has refused this node's key, or nil. A relay's refusal wraps
+// [ErrUnconfirmedRefusal], and lasts only until the next contact.
 func (t *Transport) GetKeyRefusal() error {
-	if err := t.keyRefusal.Load(); err != nil {
+	if err := cmp.Or(t.keyRefusal.Load(), t.relayRefusal.Load()); err != nil {
 		return *err
 	}
 	return nil

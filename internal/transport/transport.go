@@ -65,6 +65,8 @@ type Transport struct {
 	contacts   *contactTable
 	failures   *failureLog
 	keyRefusal atomic.Pointer[error]
+	// relayRefusal is the last refusal of this node's key by a relay since the last contact.
+	relayRefusal atomic.Pointer[error]
 
 	// lifetime is canceled when the transport stops.
 	lifetime context.Context
@@ -158,6 +160,7 @@ func (t *Transport) acceptConnections() {
 func (t *Transport) runContact(current *contact) {
 	defer t.contacts.remove(current)
 	defer current.cancel(nil)
+	t.relayRefusal.Store(nil)
 	go t.closeWhenInvalid(current)
 	if current.previousDone != nil {
 		<-current.previousDone

@@ -9,6 +9,9 @@
 **Fix.** `revoke` leaves a marker in the fleet directory, and `recover` offers a new key if the node's key has one, whether the node runs or not.
 Letting `--approve new-key` always issue a key was rejected: scripts approve every step, and would replace healthy keys.
 
-**Left.** Without `--fleet`, with another copy of the fleet directory, or after a revocation by release 0.3.0, `recover` still cannot tell.
+**Without the marker.** That missed a revocation without `--fleet`, with another copy of the fleet directory, or by release 0.3.0. A relay's refusal proves too little for a new key, but enough to withhold `done`.
+It now raises the warning `key_refused_by_relay` until the next contact, and `recover` stays unfinished meanwhile. The cost is that a stolen relay can cause that warning.
 
-**Tests.** `TestRecoverReplacesARevokedKey`, and the entry's case.
+**Left.** A relay that dials a revoked node closes the connection without a reason, so a node that has dialed no relay since its start still cannot tell. Sending the reason needs a new handshake message, which a released node would take for a request.
+
+**Tests.** `TestRecoverReplacesARevokedKey`, `TestRecoverWithoutTheFleetIsUnfinishedAfterARelayRefusesTheKey`, and the entry's case.

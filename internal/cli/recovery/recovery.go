@@ -126,6 +126,9 @@ func (r *recovery) recoverRunningNode(ctx context.Context) (err error) {
 	if r.hasWarning("store_error") || r.hasWarning("spool_unreadable") || r.hasWarning("growing_file_damaged") {
 		r.deferWork("check the disk and the files named above; to replace the disk, stop the node and repeat this command")
 	}
+	if r.hasWarning("key_refused_by_relay") && !r.isUnfinished {
+		r.deferWork("if the key is revoked, repeat this command with --fleet and the directory that has revoked it; otherwise let another relay call")
+	}
 	if r.hasWarning("push_blocked") {
 		r.deferWork("the node applies no push; correct the cause above, or delete a damaged %s and restart the node", push.StateFileName)
 	}

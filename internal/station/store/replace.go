@@ -35,7 +35,7 @@ func isContentLost(err error) bool {
 // content, the version is lost.
 func (s *Station) replaceVersion(ctx context.Context, old *source) error {
 	file := old.describeFile()
-	request := Request{FS: s.options.SourceFS, SourcePath: file.GetSourcePath(), Path: file.Path, Priority: old.Priority, LossTolerance: old.LossTolerance}
+	request := Request{FS: s.options.SourceFS, SourcePath: file.GetSourcePath(), Path: file.Path, Priority: s.getReplacementPriority(old), LossTolerance: old.LossTolerance}
 	unlockPath, err := s.lockPath(ctx, file.Path)
 	if err != nil {
 		return err
@@ -81,7 +81,7 @@ func (s *Station) replaceFromSource(ctx context.Context, request Request, old *s
 // storeReplacement stores in as the whole content of the version that old carries.
 func (s *Station) storeReplacement(in *input, old *source) (*source, error) {
 	a := &acceptance{input: new(*in), replaced: old, contentDigest: old.secret.SHA256}
-	a.Priority, a.LossTolerance = old.Priority, old.LossTolerance
+	a.Priority, a.LossTolerance = s.getReplacementPriority(old), old.LossTolerance
 	if delta := old.secret.Delta; delta != nil && delta.IsChained {
 		a.delta = &manifest.Delta{Kind: manifest.DeltaVersion, IsChained: true, Basis: delta.Basis}
 	}

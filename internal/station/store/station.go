@@ -83,6 +83,8 @@ type Options struct {
 
 // Station is an open store. It is safe for concurrent use.
 type Station struct {
+	isUrgent atomic.Pointer[func(sourcePath string) bool] // see SetUrgencyCheck
+
 	options Options
 	epoch   fleet.Epoch
 	index   *recordlog.Log

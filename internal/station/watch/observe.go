@@ -64,6 +64,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	now := s.getTime()
 	s.updateTimers(tracked, &o, now)
 	s.updateAttributes(tracked, &o)
+	s.noteUnfinished(&o)
 	tracked.volumeID = parent.volumeID
 	if verified.digest != 0 { // The verification may be one of an earlier release.
 		s.annotateVolume(o.fingerprint, verified.digest, tracked.volumeID)

@@ -1,7 +1,9 @@
 package watch
 
 import (
+	"context"
 	"path"
+	"path/filepath"
 	"time"
 
 	"courier/internal/fleet"
@@ -92,4 +94,51 @@ func (w *Watcher) wasAccepted(content *trackedFile) bool {
 	latest, err := w.options.Station.GetLatest(w.getDeliveredPath(content.relativePath))
 	return err == nil && latest != nil && latest.State != fleet.FileSourceLost && latest.AcceptedAt != content.latestAcceptedAt &&
 		latest.SizeBytes == content.sizeBytes && latest.ModTime.Equal(content.modTime)
+}
+
+// Refusal is a refused file in the state of a watch.
+type Refusal struct {
+	File
+	SourcePath string
+	// LatestAcceptedAt is the time of the path's newest version at the refusal, or 0.
+	LatestAcceptedAt fleet.Time
+}
+
+// LoadRefusals reads the state of a watch that has no watcher. It needs the options Watch, StateDirectory, FS, Clock and Logger.
+func LoadRefusals(options Options) (refusals []Refusal) {
+	w := &Watcher{options: options}
+	w.loadState()
+	w.closeLog()
+	w.timeOffset = w.savedAt + options.Clock.Now().Sub(w.savedWallTime) - options.Clock.Uptime() // maxDowntime would move the dates.
+	for _, tracked := range w.files {
+		if tracked.savedRefusalMinute != 0 {
+			refusals = append(refusals, Refusal{w.describeFile(tracked), w.getSourcePath(tracked.relativePath), tracked.latestAcceptedAt})
+		}
+	}
+	return refusals
+}
+
+// ConvertSourcePath returns the path under which the watcher would deliver sourcePath, which is absolute.
+func (w *Watcher) ConvertSourcePath(sourcePath string) (deliveredPath string, isWatched bool) {
+	relativePath, err := filepath.Rel(w.options.Directory, sourcePath)
+	return w.getDeliveredPath(relativePath), err == nil && filepath.IsLocal(relativePath)
+}
+
+// runRefusalSaves saves new refusals without waiting for the next scan, until ctx ends.
+func (w *Watcher) runRefusalSaves(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-w.saveRequest:
+		}
+		w.scanMutex.Lock()
+		start := time.Now()
+		w.syncState()
+		w.scanMutex.Unlock()
+		select {
+		case <-ctx.Done():
+		case <-time.After(min(scanPauseFactor*time.Since(start), maxScanInterval)):
+		}
+	}
 }

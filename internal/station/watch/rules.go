@@ -2,6 +2,7 @@ package watch
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 
 	"courier/internal/config"
@@ -45,4 +46,14 @@ func applyRules(rules []rule, relativePath string) (priority manifest.Priority, 
 		}
 	}
 	return priority, lossTolerance
+}
+
+// IsUrgent reports whether the watch gives the file at sourcePath the priority urgent.
+func (w *Watcher) IsUrgent(sourcePath string) bool {
+	relativePath, err := filepath.Rel(w.options.Directory, sourcePath)
+	if err != nil || !filepath.IsLocal(relativePath) {
+		return false
+	}
+	priority, _ := applyRules(w.rules, relativePath)
+	return priority == manifest.PriorityUrgent
 }

@@ -83,6 +83,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	s.observeClock()
 	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()
+	w.forgetUnusedInodes()
 	w.startTasks(ctx, s.due)
 }
 

@@ -61,6 +61,7 @@ type state struct {
 	timeOffset, startedAt time.Duration
 	savedAt               time.Duration
 	savedMissedCount      int
+	savedWallTime         time.Time // that of savedAt at loadState
 
 	log         *recordlog.Log // nil until the file is rewritten
 	recordCount int
@@ -99,9 +100,9 @@ func (w *Watcher) applyRecord(record []byte) error {
 	readDuration := func() time.Duration { return time.Duration(d.ReadVarint()) }
 	switch kind := d.ReadUint8(); kind {
 	case recordTotals:
-		w.savedAt = readDuration()
+		w.savedAt, w.savedWallTime = readDuration(), d.ReadTime()
 		// A restart counts as one scan at least, so time advances without a clock and however short the runs are.
-		w.startedAt = w.savedAt + min(max(w.options.Clock.Now().Sub(d.ReadTime()), w.getScanInterval()), maxDowntime)
+		w.startedAt = w.savedAt + min(max(w.options.Clock.Now().Sub(w.savedWallTime), w.getScanInterval()), maxDowntime)
 		w.totals = totals{newDataAt: readDuration(), missedCount: d.ReadInt(), missedAt: readDuration(), missedPath: d.ReadString()}
 		w.savedMissedCount = w.totals.missedCount
 	case recordVerification:
@@ -232,6 +233,9 @@ func (w *Watcher) saveVolume(relativePath string, v volume) {
 // syncState makes the queued records durable. While a file waits it also saves the time, less often as
 // the run goes on. With no file waiting it writes nothing. It requires w.scanMutex.
 func (w *Watcher) syncState() {
+	if w.options.SaveReports != nil {
+		w.options.SaveReports()
+	}
 	w.mutex.Lock()
 	w.saveRefusals()
 	now := w.getTime()

@@ -201,6 +201,7 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 	result, err := t.options.Station.Accept(ctx, request)
 	if err == nil {
 		t.version, t.isNew = &result.File, true
+		t.reportRename(ctx, request)
 		t.options.Logger.Debug("accepted a watched file", "path", request.Path, "file_id", result.ID, "size_bytes", result.SizeBytes)
 	}
 	return err
@@ -315,5 +316,8 @@ func (t *task) recordFailure(tracked *trackedFile, err error) {
 		}
 		tracked.state, tracked.reason = fleet.FileFailed, err.Error()
 		tracked.retryAt = t.getTime() + failureRetryDelay
+	}
+	if tracked.isRefused() && tracked.savedRefusalMinute == 0 {
+		t.saveRequest.Notify()
 	}
 }

@@ -70,6 +70,10 @@ type Options struct {
 	IsConnected func() bool
 	// ReportMissed, unless nil, receives each refused content that is gone. It must not call the watcher.
 	ReportMissed func(File)
+	// ReportRenamed, unless nil, receives each unfinished version that is the start of a successor with another path.
+	ReportRenamed func(unfinished, successor manifest.FileID)
+	// SaveReports, unless nil, makes those reports durable, before the state file forgets their files.
+	SaveReports func()
 	// Removals is shared by the watchers of a station, whose directories may be nested.
 	Removals *Removals
 
@@ -96,6 +100,8 @@ type Watcher struct {
 	scanNumber uint32
 	// superseded has the version of each unchanged file whose path has a later version from another source.
 	superseded map[fingerprint]*stationstore.File
+	// unfinishedByInode has the newest version of each file, if that is unfinished.
+	unfinishedByInode map[uint64]*stationstore.File
 	// unmounted has the relative paths of the mount points that the previous scan found unmounted.
 	unmounted  map[string]bool
 	clockSteps clockSteps
@@ -106,7 +112,7 @@ type Watcher struct {
 	// scanWallTime is the wall time at which the last scan began, and scannedUntil that of the last one that ended.
 	scanWallTime, scannedUntil time.Time
 	wasIncomplete              bool // scan.isIncomplete of the last one that ended
-	scanRequest                concurrency.Signal
+	scanRequest, saveRequest   concurrency.Signal
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
 	// Each queue has its own workers, so that less important files cannot occupy them all.
@@ -127,12 +133,12 @@ func New(options Options) (*Watcher, error) {
 	}
 	w := &Watcher{
 		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS), closes: options.FS.MonitorCloses(),
-		superseded: map[fingerprint]*stationstore.File{}, unmounted: map[string]bool{},
+		superseded: map[fingerprint]*stationstore.File{}, unmounted: map[string]bool{}, unfinishedByInode: map[uint64]*stationstore.File{},
 		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
 		queue:        workQueue{maxWorkerCount: maxWorkerCount},
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
 	}
-	w.increments.signal, w.scanRequest = concurrency.NewSignal(), concurrency.NewSignal()
+	w.increments.signal, w.scanRequest, w.saveRequest = concurrency.NewSignal(), concurrency.NewSignal(), concurrency.NewSignal()
 	w.loadState()
 	w.observeClock()
 	return w, nil
@@ -145,6 +151,7 @@ func (w *Watcher) Run(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	group.Go(func() { w.runIncrements(ctx) })
+	group.Go(func() { w.runRefusalSaves(ctx) })
 	context.AfterFunc(ctx, w.source.StopWaiting)
 	var previousDuration time.Duration
 	for {
@@ -173,6 +180,11 @@ func (w *Watcher) ScanNow(ctx context.Context) {
 	w.scanMutex.Lock()
 	w.scanTree(ctx)
 	w.workers.Wait()
+	select {
+	case <-w.saveRequest:
+		w.syncState()
+	default:
+	}
 	w.scanMutex.Unlock()
 	if w.isIncrementDue() {
 		w.FlushIncrements(ctx)
