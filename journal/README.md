@@ -277,8 +277,10 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [I7-requests-erased](bugs/I7-requests-erased.md) | I7: A short ack or a restore of the base erases requests (I7) |
 | [I9-request-for-forgotten-id](bugs/I9-request-for-forgotten-id.md) | I9: a request for a forgotten ID was not answered |
 | [J1-days-complete-without-evidence](bugs/J1-days-complete-without-evidence.md) | J1, J2, J3 and J5: days were complete although files were missing |
+| [J2-forgotten-refusals](bugs/J2-forgotten-refusals.md) | J2, J3: days were complete after a removed watch, a kill, or without a coverage |
 | [J3-coverage-gaps](bugs/J3-coverage-gaps.md) | J3: Days that the coverage still called complete |
 | [J4-unfinished-or-lost-file](bugs/J4-unfinished-or-lost-file.md) | J4: a day was complete with an unfinished file, or one that was lost before its upload |
+| [J6-renamed-unfinished-file](bugs/J6-renamed-unfinished-file.md) | J6: a renamed unfinished file kept its day incomplete |
 | [K1-push-overtakes-hook](bugs/K1-push-overtakes-hook.md) | K1, K2: later pushes did not wait for a hook |
 | [K2-pushes-out-of-order](bugs/K2-pushes-out-of-order.md) | K2: a push overtook a held one, and delayed settings were refused |
 | [K3-old-fleet-push-state](bugs/K3-old-fleet-push-state.md) | K3, K1: an old fleet's pushes blocked new ones |
@@ -327,6 +329,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [minimum-contact-timeout](bugs/minimum-contact-timeout.md) | The smallest contact timeout ended idle contacts |
 | [new-key-belongs-to-root](bugs/new-key-belongs-to-root.md) | `recover --approve new-key` left a key that the service could not read |
 | [new-store-erases-catalogue](bugs/new-store-erases-catalogue.md) | A station's new store erased the names of its lost files |
+| [new-store-sends-urgent-file-as-bulk](bugs/new-store-sends-urgent-file-as-bulk.md) | A new store sent an urgent watched file as bulk |
 | [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
 | [obsolete-settings-after-restore-or-refusal](bugs/obsolete-settings-after-restore-or-refusal.md) | Obsolete settings still took effect after a restore or a refusal |
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
