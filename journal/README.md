@@ -351,6 +351,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
 | [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
+| [restored-base-loses-pending-upload](bugs/restored-base-loses-pending-upload.md) | A restored base never uploaded a pending file as current |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
 | [returned-store-loses-path](bugs/returned-store-loses-path.md) | A version of a returned store lost its path to the interim store (partly fixed) |

@@ -41,6 +41,9 @@ type Notification struct {
 	// IsMissing reports that Destination did not exist just before the notification. Otherwise, a notification
 	// that succeeds archives the file.
 	IsMissing bool
+
+	// awaitsConfirmation reports an unconfirmed file that has its path, and so has no second link for its next run.
+	awaitsConfirmation bool
 }
 
 // ListVariables returns the environment of the delivery hook. A file that is not current gets its unique
@@ -229,10 +232,10 @@ func (n *notifier) notifyPending(ctx context.Context) (lastErr error) {
 			n.provisional = n.provisional.Union(custody.NewIDSet(id))
 		default:
 			n.notified = n.notified.Union(custody.NewIDSet(id))
+			n.releaseUploadCopy(id)
 		}
 		n.isSaved = false
 		n.retries.recordSuccess(id)
-		n.releaseUploadCopy(id)
 		if n.hasUnsavedRemoval || time.Since(savedAt) >= saveInterval {
 			lastErr, savedAt = cmp.Or(n.saveProgress(), lastErr), time.Now()
 		}
@@ -249,16 +252,17 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 			return n.archival.recordResult(entry, wasUploaded)
 		}
 		location, isIntact, err := s.findDelivered(entry)
-		source, stamp := location.String(), vfs.Stamp{}
-		if err == nil && (!isIntact || s.isAbsent(source)) {
-			source, err = s.selectUploadSource(entry, source)
-			isIntact = isIntact || source != location.String()
+		if err == nil && wasUploaded && s.hasUploadCopy(id) { // The copy is of use only for a run as current.
+			var isCurrent bool
+			if isCurrent, isUnconfirmed, err = s.checkCurrent(entry, location); err == nil && !isCurrent {
+				return n.archival.recordResult(entry, !isUnconfirmed)
+			}
 		}
-		if err == nil && isIntact {
-			n.monitor.StartWatch(s.fs, source)
-			defer n.monitor.StopWatch()
-			stamp, isIntact, err = s.verifyUpload(entry, source, vfs.Stamp{})
+		if err != nil {
+			return err
 		}
+		defer n.monitor.StopWatch()
+		source, stamp, isIntact, err := n.watchUploadSource(entry, location.String(), isIntact)
 		if err != nil {
 			return err
 		}
@@ -273,6 +277,7 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		} else if !notification.IsCurrent && n.provisional.Contains(id) && (wasUploaded || notification.IsMissing) {
 			return n.archival.recordResult(entry, wasUploaded && !isUnconfirmed)
 		}
+		notification.awaitsConfirmation = isUnconfirmed && entry.Outcome == history.Delivered
 		if err := n.uploadFile(ctx, notification, location.String(), stamp); err != nil {
 			return err
 		}
@@ -285,6 +290,19 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		return n.archival.recordResult(entry, true)
 	})
 	return isUnconfirmed, err
+}
+
+// watchUploadSource selects the file for the hook, starts n.monitor and verifies that file. isIntactOrAbsent describes location.
+func (n *notifier) watchUploadSource(entry *history.Entry, location string, isIntactOrAbsent bool) (source string, stamp vfs.Stamp, isIntact bool, err error) {
+	s := n.store
+	if source = location; !isIntactOrAbsent || s.isAbsent(location) {
+		source, err = s.selectUploadSource(entry, location)
+	}
+	if err == nil && (isIntactOrAbsent || source != location) {
+		n.monitor.StartWatch(s.fs, source)
+		stamp, isIntact, err = s.verifyUpload(entry, source, vfs.Stamp{})
+	}
+	return source, stamp, isIntact, err
 }
 
 // uploadFile runs the hook and checks what it has read. file.Destination is location or an upload copy.

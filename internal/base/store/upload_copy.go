@@ -182,7 +182,7 @@ func isInterruption(ctx context.Context, runErr error) bool {
 }
 
 // reviewUploadCopy follows a run with the result runErr, and closes original, the result of prepareUploadCopy.
-// It keeps or makes a copy for the retries of an interrupted run.
+// It keeps or makes a copy for the retries of an interrupted run, and for the run that follows a confirmation.
 func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, location string, original vfs.File, runErr error) {
 	s, c := n.store, &n.copies
 	if original != nil {
@@ -194,8 +194,13 @@ func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, loca
 	isKept, checkErr := s.hasContent(location, file.Entry, false)
 	c.hasKeptFile = c.hasKeptFile || runErr == nil && isKept
 	c.hasRemovedFile = c.hasRemovedFile || !isKept && !file.IsMissing
+	needsRepeat := isInterruption(ctx, runErr)
+	if runErr == nil && file.awaitsConfirmation {
+		availableBytes, _ := s.getAvailableSpace() // The confirmation may be a resend, which needs room.
+		needsRepeat = file.SizeBytes <= availableBytes/uploadCopySpaceFactor
+	}
 	switch {
-	case isKept || errors.Is(runErr, ErrChanged) || file.Destination == location && !isInterruption(ctx, runErr):
+	case isKept || errors.Is(runErr, ErrChanged) || file.Destination == location && !needsRepeat:
 		n.releaseUploadCopy(file.ID)
 	case file.Destination == location && !file.IsMissing:
 		s.recordInterruptedStub(file.Entry, location)

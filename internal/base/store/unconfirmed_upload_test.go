@@ -1,0 +1,43 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+
+	"courier/internal/storage/vfs"
+)
+
+func TestFileThatWasPendingAtARestoreIsUploadedAsCurrentAfterItsRemoval(t *testing.T) {
+	for _, leavesStub := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			x, f := newMemoryFixture(t), newSource(1, "a", 10)
+			x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+			x.sendFiles(f)
+			var wasCurrent []bool
+			hook := setHook(func(n Notification) error {
+				if content, _ := vfs.ReadFile(x.fs, n.Destination); !bytes.Equal(content, f.content) {
+					return nil
+				}
+				wasCurrent = append(wasCurrent, n.IsCurrent)
+				return x.fs.Remove(n.Destination)
+			})
+			for _, isAnswerAwaited := range []bool{true, true, false} {
+				x.restartStore(hook, setTakeover(isAnswerAwaited))
+				synctest.Wait()
+				copies := requireValue(readTree(x.fs, "/uploading"))
+				if expected := map[bool]int{true: 1}[isAnswerAwaited]; len(copies) != expected {
+					t.Errorf("uploading/ has %d files, expected %d", len(copies), expected)
+				}
+				if leavesStub {
+					x.writeFile(f.outputName(), []byte("stub"))
+				}
+			}
+			if !slices.Equal(wasCurrent, []bool{false, true}) || !x.isDurablyArchived(f) {
+				t.Errorf("leavesStub=%t: the uploads had IsCurrent=%v, expected false, true and an archived file", leavesStub, wasCurrent)
+			}
+		})
+	}
+}
