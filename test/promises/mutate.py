@@ -129,7 +129,7 @@ MUTATIONS = {
     "lost-increment-stays-pending": Mutation(
         "base", "marks = append(marks, manifest.MarkUnusable(file.ID))", "", "a node serves.*still awaits", scenario="AnnouncedIncrementIsLostWithTheStore"),
     "full-station-replaces-nothing": Mutation(
-        "station/store", "s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)", "s.diskReserveBytes.Load(), false", "P3 an accepted",
+        "station/store", "s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)", "s.diskReserveBytes.Load(), ownBytes < 0", "P3 an accepted",
         scenario="UnusableDeltasFillTheStation"),
     "checksum-selects-the-basis": Mutation(
         "base/store", "!errors.Is(err, errUnusable) && !errors.Is(err, errReadBack) &&", "!errors.Is(err, errUnusable) &&", "P3 an accepted",
