@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -12,16 +13,22 @@ import (
 )
 
 // A kept copy is a delivered version that stays in the spool, with its layers, until the base has archived it.
-// Its space counts as free: the oldest copies are dropped before a file would be refused.
+// Its space counts as free: the oldest copies are dropped before a file would be refused. A copy that the base asks
+// for may be the last one, and is never dropped.
 
 // minDropDivisor makes each drop free 1% of the copies, so that a full station does not sort them for every file.
 const minDropDivisor = 100
+
+// minSpoolOverheadBytes is one page of parity and one of checksums.
+const minSpoolOverheadBytes = 2 * spool.PageBytes
 
 // copyTable is guarded by Station.mutex. collectLayers maintains it.
 type copyTable struct {
 	versions []*source
 	// sizeBytes is the size of the layers that only kept copies need.
 	sizeBytes int64
+	// overheadBytes is the least that their spool files take beyond sizeBytes.
+	overheadBytes int64
 	// dropped has the unarchived files whose copies this run has dropped.
 	dropped map[manifest.FileID]bool
 	// resent maps each file whose resend has taken the place of its copy to that resend.
@@ -33,6 +40,10 @@ type copyTable struct {
 	resendIDs []manifest.FileID
 	// recordedDeliveries caches the results of listRecordedDeliveries.
 	recordedDeliveries map[manifest.FileID][]manifest.FileID
+
+	// These need no Station.mutex. dropMutex keeps two callers from dropping copies for the same shortage.
+	freedSpace freedSpace
+	dropMutex  sync.Mutex
 }
 
 func newCopyTable() copyTable {
@@ -55,7 +66,43 @@ func (s *Station) noteResends(sources []*source) {
 func (s *Station) countRetainedBytes() int64 { return s.totals.retainedBytes - s.copies.sizeBytes }
 
 // countReclaimableBytes returns the disk space that gives way to a new file. The caller holds s.mutex.
-func (s *Station) countReclaimableBytes() int64 { return s.cache.sizeBytes.Load() + s.copies.sizeBytes }
+func (s *Station) countReclaimableBytes() int64 {
+	return s.cache.sizeBytes.Load() + s.copies.sizeBytes + s.copies.overheadBytes
+}
+
+// estimateDroppableBytes returns the disk space of the kept copies that the base does not ask for.
+func (s *Station) estimateDroppableBytes() int64 {
+	requestedBytes := s.countRequestedBytes()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return spool.EstimateFileBytes(max(s.copies.sizeBytes-requestedBytes, 0)) + s.copies.overheadBytes
+}
+
+// countRequestedBytes returns the size of the kept copies that the base asks for.
+func (s *Station) countRequestedBytes() (sizeBytes int64) {
+	if !s.hasRequestedCopy() {
+		return 0
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, src := range s.copies.versions {
+		if s.isRequested(src) {
+			sizeBytes += src.SizeBytes
+		}
+	}
+	return min(sizeBytes, s.copies.sizeBytes)
+}
+
+func (s *Station) isRequested(src *source) bool {
+	return s.options.IsResendRequested != nil && s.options.IsResendRequested(src.getFileID())
+}
+
+// hasCopies is also true if the files are empty.
+func (s *Station) hasCopies() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.copies.overheadBytes > 0
+}
 
 func (s *Station) getCopyBytes() int64 {
 	s.mutex.Lock()
@@ -76,7 +123,8 @@ func (s *Station) isKeptCopy(archival custody.Archival, src *source) bool {
 func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
 	c, archival := &s.copies, s.getArchival()
 	c.versions, c.resendIDs = nil, nil
-	c.sizeBytes = 0
+	c.sizeBytes, c.hasRequested = 0, nil
+	spools := map[*spoolFile]bool{}
 	isObsolete := func(id manifest.FileID) bool {
 		return isReleased(archival, id) || !archival.IsRequired && s.findSource(id) == nil
 	}
@@ -94,36 +142,35 @@ func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
 		for layer := range s.iterateLayers(src) {
 			if !isNeeded[layer] && layer.status == statusRetained {
 				c.sizeBytes += layer.SizeBytes
+				spools[layer.spool] = true
 			}
 			isNeeded[layer] = true
 		}
 	}
+	c.overheadBytes = int64(len(spools)) * minSpoolOverheadBytes
 }
 
 // dropCopies drops the oldest kept copies until they have missingBytes, and reports whether it dropped any.
-// That can free less, because copies share layers and spool files. A copy that the base asks for may be the last one,
-// so it goes only if mayDropRequested and no other is left.
-func (s *Station) dropCopies(missingBytes int64, mayDropRequested bool) (hasDropped bool) {
+// That can free less, because copies share layers and spool files.
+func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 	if missingBytes <= 0 {
 		return false
 	}
 	s.mutex.Lock()
-	c := &s.copies
+	c, spareBytes := &s.copies, s.spareDiskBytes.Load()
 	missingBytes = max(missingBytes, c.sizeBytes/minDropDivisor)
-	candidates := slices.DeleteFunc(slices.Clone(c.versions), func(src *source) bool {
-		return s.options.IsResendRequested != nil && s.options.IsResendRequested(src.getFileID())
-	})
-	if len(candidates) == 0 && mayDropRequested {
-		candidates = c.versions
-	}
+	candidates := slices.DeleteFunc(slices.Clone(c.versions), s.isRequested)
 	slices.SortFunc(candidates, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
-	droppedCount := 0
+	droppedCount, spools := 0, map[*spoolFile]bool{}
 	for ; droppedCount < len(candidates) && missingBytes > 0; droppedCount++ {
 		file := candidates[droppedCount].describeFile()
 		s.options.Logger.Debug("dropped a kept copy", "path", file.Path, "file_id", file.ID)
 		c.dropped[file.ID] = true
 		missingBytes -= file.GetPayloadBytes()
 		s.deltas.revision++
+		for layer := range s.iterateLayers(candidates[droppedCount]) {
+			spools[layer.spool] = true
+		}
 	}
 	s.mutex.Unlock()
 	if droppedCount == 0 {
@@ -131,13 +178,32 @@ func (s *Station) dropCopies(missingBytes int64, mayDropRequested bool) (hasDrop
 	}
 	s.options.Logger.Warn("dropped copies of delivered files that are not archived, to make room", "file_count", droppedCount)
 	s.collectLayers()
-	_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
+	if s.removeObsoleteSpools() == nil { // Maintain retries and reports a failure.
+		s.noteFreedSpace(spools, spareBytes)
+	}
 	return true
+}
+
+// noteFreedSpace records the payloads of the removed spools, as far as the disk has not gained them since it had earlierSpareBytes.
+func (s *Station) noteFreedSpace(spools map[*spoolFile]bool, earlierSpareBytes int64) {
+	expectedBytes := earlierSpareBytes
+	s.mutex.Lock()
+	for file := range spools {
+		if len(file.sources) == 0 {
+			expectedBytes += file.payloadBytes + minSpoolOverheadBytes
+		}
+	}
+	s.mutex.Unlock()
+	if spareBytes, err := s.measureSpareDisk(); err == nil {
+		s.copies.freedSpace.addBytes(expectedBytes - max(spareBytes, earlierSpareBytes))
+	}
 }
 
 // enforceCopyLimits drops the kept copies that leave less than requiredBytes of the disk. If a new file requires
 // any bytes, it also drops those that exceed the quota.
 func (s *Station) enforceCopyLimits(requiredBytes int64) {
+	s.copies.dropMutex.Lock()
+	defer s.copies.dropMutex.Unlock()
 	hasCollected := false
 	for {
 		s.mutex.Lock()
@@ -153,7 +219,7 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 			hasCollected = true
 			s.collectLayers()
 			_ = s.removeObsoleteSpools() // Maintain retries and reports a failure.
-		} else if !s.dropCopies(excessBytes, requiredBytes > 0) {
+		} else if !s.dropCopies(excessBytes) {
 			return
 		}
 	}

@@ -54,13 +54,18 @@ func (s *Station) measureSpareDisk() (int64, error) {
 		reserveBytes = min(space.TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes)
 	}
 	s.diskReserveBytes.Store(reserveBytes)
-	s.spareDiskBytes.Store(space.FreeBytes - reserveBytes)
-	return space.FreeBytes - reserveBytes, nil
+	spareBytes := s.copies.freedSpace.adjustFreeBytes(space.FreeBytes) - reserveBytes
+	s.spareDiskBytes.Store(spareBytes)
+	return spareBytes, nil
 }
 
 // reserveSpace admits sizeBytes for a until release is called. A copy that replaces a lost
 // one is already counted in the quota, and only needs disk space.
 func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), err error) {
+	var requestedBytes int64
+	if !a.sparesCopies {
+		requestedBytes = s.countRequestedBytes()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	claimedBytes := s.countClaimedBytes(a.input)
@@ -87,7 +92,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 			s.reservationEnded = nil
 		}
 	})
-	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes); sizeBytes > availableBytes && !isCounted {
+	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes+requestedBytes); sizeBytes > availableBytes && !isCounted {
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
@@ -103,6 +108,9 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	s.reservedBytes -= sizeBytes // A refusal wakes no acceptance, or it would repeat at once.
 	if claimedBytes > 0 {
 		err = fmt.Errorf("%w; %s are kept for watched files that were refused earlier", err, display.FormatBytes(claimedBytes))
+	}
+	if requestedBytes > 0 {
+		err = fmt.Errorf("%w; %s are copies of files that the base has requested again", err, display.FormatBytes(requestedBytes))
 	}
 	return nil, err
 }
@@ -137,7 +145,7 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies bool
 		return err
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
-	if copyBytes := s.getCopyBytes(); mayDropCopies && copyBytes > 0 && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+spool.EstimateFileBytes(copyBytes) {
+	if mayDropCopies && s.hasCopies() && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+s.estimateDroppableBytes() {
 		s.enforceCopyLimits(requiredBytes)
 		spareBytes = s.spareDiskBytes.Load()
 	}

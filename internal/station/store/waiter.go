@@ -29,6 +29,7 @@ type waiter struct {
 type waiterTable struct {
 	byPriority   [manifest.PriorityBulk + 1]*waiter
 	stalledBytes int64
+	hasNonBulk   bool // a pending file that is not stalled has another priority
 	measuredAt   time.Time
 }
 
@@ -65,13 +66,19 @@ func (s *Station) updateWaiter(in *input, sizeBytes int64, isRefused bool) {
 func (s *Station) canEventuallyFit(sizeBytes int64, priority manifest.Priority) bool {
 	table := &s.waiters
 	if now := s.options.Now(); now.Sub(table.measuredAt).Abs() >= time.Minute {
-		table.stalledBytes, table.measuredAt = 0, now
+		table.stalledBytes, table.hasNonBulk, table.measuredAt = 0, false, now
 		for _, src := range s.sources.All {
 			if src.isUnsettled() && (src.getLoss() != nil || now.Sub(src.AcceptedAt.UTC()).Abs() > stalledAge) {
 				table.stalledBytes += src.SizeBytes
+			} else if src.isUnsettled() && src.Priority != manifest.PriorityBulk {
+				table.hasNonBulk = true
 			}
 		}
 	}
-	diskBytes := s.spareDiskBytes.Load() + s.cache.sizeBytes.Load() + s.totals.pendingBytes - table.stalledBytes
-	return sizeBytes <= s.countAvailableBytes(priority, table.stalledBytes) && spool.EstimateFileBytes(sizeBytes) <= diskBytes
+	diskBytes := s.spareDiskBytes.Load() + s.countReclaimableBytes() + s.totals.pendingBytes - table.stalledBytes
+	usedBytes := table.stalledBytes
+	if priority == manifest.PriorityBulk && table.hasNonBulk { // Those files ignore the claim, so the station may never be empty.
+		usedBytes++
+	}
+	return sizeBytes <= s.countAvailableBytes(priority, usedBytes) && spool.EstimateFileBytes(sizeBytes) <= diskBytes
 }

@@ -1,0 +1,14 @@
+# A3: a file of 1 kB drops the last copies of requested versions
+
+An independent tester, a model, found two ways in which `recover` still lost files. In
+`small_file_drops_requested_copies_after_delta_resend`, a resend exceeded the quota and the next new file was charged with the
+whole excess. In `small_file_during_resend_drops_requested_copies`, a resend counted twice, as a reservation and as written bytes.
+
+Both rested on [the earlier fix](A3-reserve-drops-requested-copies.md), which let a new file drop a requested copy if no other was left.
+Correcting the two sums would have left that rule, which gives up the only copy of a confirmed file for one that is not
+yet accepted. A requested copy is now never dropped, and counts against the quota of new files.
+
+Cost: after the loss of the base's disk, a station that is full of requested copies refuses new files until resends are acked
+or the request is cancelled.
+
+Tests: `TestNewFileNeverDropsARequestedCopy` and the two cases.
