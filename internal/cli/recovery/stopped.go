@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"courier/internal/api"
@@ -193,6 +194,8 @@ func (r *recovery) recoverStore(nodeRole fleet.Role, settings config.Config) err
 	switch {
 	case err == nil || errors.Is(err, fs.ErrPermission) || errors.Is(err, api.ErrWrongRole):
 		return err
+	case vfs.IsNoSpace(err) || errors.Is(err, syscall.EROFS): // Neither is evidence of damage.
+		return fmt.Errorf("cannot check the store until its disk is writable and has free space: %w", err)
 	case errors.Is(err, fs.ErrNotExist):
 		r.printLine("found", "a disk is new, emptied or not mounted: %v", err)
 		r.printLine("lost", "%s", lossesByRole[nodeRole])
