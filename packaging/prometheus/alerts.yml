@@ -18,29 +18,39 @@ groups:
         annotations: {summary: "{{ $labels.node }} reports {{ $labels.code }}."}
 
       - alert: CourierStationRefusesFiles
-        expr: courier_refused_files > 0
+        expr: >
+          courier_refused_files > 0
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.node }} has no space for {{ $value }} files."}
 
       - alert: CourierStationFillsUp
         # The forecast is as old as the report that carried it.
-        expr: courier_time_until_full_seconds - courier_report_age_seconds < 2 * 86400
+        expr: >
+          courier_time_until_full_seconds - courier_report_age_seconds < 2 * 86400
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is full within 2 days unless an ack reaches it."}
 
       - alert: CourierInstrumentIsSilent
         # Add a copy with a prefix label and a shorter time for an instrument that writes continuously.
-        expr: courier_newest_file_age_seconds - ignoring (prefix) group_left courier_report_age_seconds > 26 * 3600
+        expr: >
+          courier_newest_file_age_seconds - ignoring (prefix) group_left courier_report_age_seconds > 26 * 3600
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.prefix }} at {{ $labels.node }} has had no new data for over 26 hours."}
 
       - alert: CourierFileIsLate
-        expr: courier_oldest_pending_age_seconds{role="station"} - courier_report_age_seconds > 7 * 86400
+        expr: >
+          courier_oldest_pending_age_seconds{role="station"} - courier_report_age_seconds > 7 * 86400
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         labels: {severity: warning}
         annotations: {summary: "A file at {{ $labels.node }} has had no ack for over 7 days."}
 
       - alert: CourierDataExistsOnlyAtStation
-        expr: courier_exposed_bytes > 0.25 * courier_quota_bytes
+        expr: >
+          courier_exposed_bytes > 0.25 * courier_quota_bytes
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         for: 12h
         labels: {severity: warning}
         annotations: {summary: "Relays are not keeping up with {{ $labels.node }}."}
@@ -50,11 +60,14 @@ groups:
         expr: >
           (courier_base_news_age_seconds or courier_oldest_pending_age_seconds{role="station"})
           - courier_report_age_seconds > 5 * 86400
+          unless on (job, instance, node) courier_node_info{state=~"lost|retired|revoked"}
         labels: {severity: warning}
         annotations: {summary: "Acks take over 5 days to reach {{ $labels.node }}."}
 
       - alert: CourierNodeOverdue
-        # Vehicles are often parked for a few days.
-        expr: courier_last_seen_age_seconds > 7 * 86400 and on (job, instance, node) courier_node_info{state="overdue"}
+        # Vehicles are often parked for a few days. The other rules of a station stand still while it sends no report.
+        expr: >
+          courier_last_seen_age_seconds > 7 * 86400 and on (job, instance, node)
+          (courier_node_info{state="overdue"} or courier_node_info{role="station", state!~"lost|retired|revoked"})
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} has been silent for over 7 days."}

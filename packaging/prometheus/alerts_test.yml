@@ -46,3 +46,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, node: bad, role: station}
             exp_annotations: {summary: "Acks take over 5 days to reach bad."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'courier_node_info{node="bad", role="station", state="active"}', values: 1x5}
+      - {series: 'courier_node_info{node="stolen", role="station", state="revoked"}', values: 1x5}
+      - {series: 'courier_last_seen_age_seconds{node="bad", role="station"}', values: 700000x5}
+      - {series: 'courier_last_seen_age_seconds{node="stolen", role="station"}', values: 700000x5}
+      - {series: 'courier_refused_files{node="stolen", role="station"}', values: 3x5}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{node="bad"}', value: 1}
