@@ -112,6 +112,7 @@ func (t *trial) requestResend(ctx context.Context, file rules.CreationEvent) {
 	result := t.base.runCommand(ctx, "request", "resend", "--json", "--station", file.Station, file.Path)
 	lines, _ := decodeLines[rules.FileLine](result.stdout)
 	if len(lines) != 1 || lines[0].GetKey() != file.FileKey {
+		_ = t.uplink.collectFiles() // The event covers only the versions that have appeared. The next collection reports an error.
 		t.history.RecordEvent(rules.EarlierResendEvent{FileKey: file.FileKey})
 	}
 	if slices.ContainsFunc(lines, func(line rules.FileLine) bool { return line.GetKey() == file.FileKey }) {
