@@ -180,6 +180,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [A1-missing-statement-frees-copies](bugs/A1-missing-statement-frees-copies.md) | A1: A station frees its second copies when it lacks the base's statement (A1, A5, A7) |
 | [A2-revoked-base-deliveries-forgotten](bugs/A2-revoked-base-deliveries-forgotten.md) | A2: A new base never hears of the deliveries of a revoked one (A2) |
 | [A3-A4-fixes-wait-too-long](bugs/A3-A4-fixes-wait-too-long.md) | A3: The fixes of A3 and A4 wait too long |
+| [A3-new-file-drops-requested-copies](bugs/A3-new-file-drops-requested-copies.md) | A3: a file of 1 kB drops the last copies of requested versions |
 | [A3-resend-drops-copies](bugs/A3-resend-drops-copies.md) | A3: Resends drop the copies that the base asks for (A3) |
 | [A3-reserve-drops-requested-copies](bugs/A3-reserve-drops-requested-copies.md) | A3: the disk's reserve still cost requested copies |
 | [A4-reservation-drops-copies](bugs/A4-reservation-drops-copies.md) | A4: Reservations of uncompressed sizes drop copies and refuse files (A4, E12) |
@@ -299,6 +300,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |
 | [L9-status-pages](bugs/L9-status-pages.md) | L9 and L10: the status pages understated what was missing |
 | [T-cases-fail-on-two-cores](bugs/T-cases-fail-on-two-cores.md) | Five cases fail at times on two cores |
+| [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | Three rules of the checks misjudged correct histories |
+| [T-race-detector-crash](bugs/T-race-detector-crash.md) | The race detector crashes in a synctest bubble |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
@@ -315,6 +318,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [copied-base-shares-work-directory](bugs/copied-base-shares-work-directory.md) | A copy of a base shared the work directory of its running original |
 | [copied-directory-reaches-original](bugs/copied-directory-reaches-original.md) | Commands for a copied node directory reached the original |
+| [copies-dropped-for-unreported-space](bugs/copies-dropped-for-unreported-space.md) | A station on Btrfs drops all of its second copies |
+| [dead-station-raises-no-alert](bugs/dead-station-raises-no-alert.md) | A dead station raises no alert for two weeks |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [demo-leaves-directory](bugs/demo-leaves-directory.md) | `demo` left its nodes on disk after a hangup or a closed pipe |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
@@ -341,6 +346,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [recover-ignores-new-fleet](bugs/recover-ignores-new-fleet.md) | `recover` accepted a key of the previous fleet |
 | [recover-moves-foreign-directories](bugs/recover-moves-foreign-directories.md) | `recover` moved an instrument's directory along with a damaged store |
+| [recover-replaces-store-on-full-disk](bugs/recover-replaces-store-on-full-disk.md) | `recover` offers to replace an intact store on a full disk |
 | [recover-request-recorded-late](bugs/recover-request-recorded-late.md) | The simulation reported a requested delivery as a repeat |
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
