@@ -39,7 +39,9 @@ func (s *Service) installFiles(push content) error {
 		return err
 	}
 	install := &arrival{origin: push.getOrigin(), NeedsBinary: push.kind == bundle.KindUpgrade}
-	install.IsInitial = s.findInitialPush(install.origin) >= 0
+	var isReplayed bool
+	s.core.Node.WithState(func(state *node.State) { isReplayed = state.Ledger.GetSettledPushes().Contains(push.id) })
+	install.IsInitial = isReplayed || s.findInitialPush(install.origin) >= 0
 	var unpackedBytes int64
 	err := push.readFiles(func(entry bundle.Entry, content io.Reader) error {
 		if s.state.get().isSuperseded(entry.Path, install.origin) {

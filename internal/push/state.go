@@ -90,7 +90,7 @@ type arrival struct {
 	Paths [][]byte `json:"paths"`
 	// NeedsBinary is set until the hook has taken a binary from a push that must bring one.
 	NeedsBinary bool `json:"needs_binary,omitempty"`
-	// IsInitial is set for a push from the enrollment, which may be older than the installed release.
+	// IsInitial is set for a push from the enrollment or a replay, which may be older than the installed release.
 	IsInitial bool `json:"is_initial,omitempty"`
 	// HookStartCount counts the interrupted attempts of the hook, and is maxHookStarts after a complete one.
 	HookStartCount int `json:"hook_start_count,omitempty"`

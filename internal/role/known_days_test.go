@@ -71,3 +71,20 @@ func TestFileThatGrewDuringADowntimeCountsOnEachDayWithoutBirthTimes(t *testing.
 	f.scanRepeatedly(1, "")
 	f.expectDay(f.station, 2, api.DayIncomplete)
 }
+
+func TestRenameDuringADowntimeCompletesAnUnfinishedVersion(t *testing.T) {
+	knownbug.Expect(t, "J6", "delivered only unfinished")
+	f := newCompleteFleet(t)
+	f.scanRepeatedly(1, "active")
+	writer, err := f.station.Disk.OpenFile("/sds/active", os.O_RDWR, 0o600)
+	f.requireSuccess(err)
+	f.scanRepeatedly(4, "")
+	f.station.RestartWith(func(*config.Config) {
+		f.requireSuccess(writer.Close(), f.station.Disk.Rename("/sds/active", "/sds/closed"))
+	})
+	f.scanRepeatedly(4, "")
+	f.Clock.Advance(24 * time.Hour)
+	f.scanRepeatedly(1, "")
+	f.truck.Visit(f.station, f.base, f.station)
+	f.expectDay(f.station, 1, api.DayComplete)
+}
