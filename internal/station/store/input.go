@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 	"time"
 
 	"courier/internal/storage/buffer"
@@ -52,16 +53,23 @@ func (s *Station) useSource(ctx context.Context, request Request, use func(*inpu
 	return attempt(request.FS)
 }
 
+// A missingSourceError reports that a path has no regular file. It matches [fs.ErrNotExist], like a deleted source.
+type missingSourceError struct{ error }
+
+func (e missingSourceError) Unwrap() []error { return []error{e.error, fs.ErrNotExist} }
+
 func openInput(ctx context.Context, fileSystem vfs.FS, request Request) (*input, error) {
 	if request.FS != nil {
 		fileSystem = request.FS
 	}
 	request.FS = fileSystem
 	// Opening a FIFO would block, so the type is checked first.
-	if info, err := fileSystem.Stat(request.SourcePath); err != nil {
+	if info, err := fileSystem.Stat(request.SourcePath); errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP) {
+		return nil, missingSourceError{err}
+	} else if err != nil {
 		return nil, err
 	} else if !info.Mode().IsRegular() {
-		return nil, fmt.Errorf("%q is not a regular file: its mode is %s", request.SourcePath, info.Mode())
+		return nil, missingSourceError{fmt.Errorf("%q is not a regular file: its mode is %s", request.SourcePath, info.Mode())}
 	}
 	file, err := fileSystem.OpenFile(request.SourcePath, os.O_RDONLY, 0)
 	if err != nil {
