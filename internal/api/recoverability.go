@@ -4,6 +4,7 @@ package api
 type Recoverability struct {
 	File File `json:"file"`
 	// IsUnrecoverable states that the base and every relay in service have answered two queries, with too few pieces in total.
+	// It is also true for a delta whose earlier bytes are lost in that way, or with the copies of the base.
 	IsUnrecoverable bool `json:"unrecoverable,omitempty"`
 	// RecoveryNote says why any other file may still be delivered.
 	RecoveryNote string `json:"recovery_note,omitempty"`

@@ -13,11 +13,19 @@ import (
 // MaxQueriedFileCount keeps a [PieceReport] within [MaxRecordBytes].
 const MaxQueriedFileCount = 50_000
 
+// maxWaitingDeltaCount does the same for [PieceReport.Waiting].
+const maxWaitingDeltaCount = 20_000
+
 // PieceQuery asks every relay and the base which pieces it stores of some files of the author.
 type PieceQuery struct {
 	// Token is random, so a [PieceReport] that repeats it is later than the query. 0 withdraws the query.
 	Token uint64
 	Files IDSet
+}
+
+// Covers reports whether the base lists delta in its answer. A queried version may need any increment.
+func (q *PieceQuery) Covers(delta WaitingDelta) bool {
+	return q.Files.Contains(delta.ID) || q.Files.Contains(delta.Needed) || q.Token != 0 && !delta.ID.IsFile()
 }
 
 // Kind implements [Body].
@@ -95,6 +103,16 @@ type PieceReport struct {
 	// Relays are those whose reports the base has included. A station gets no hints from the relays of other stations.
 	Relays []fleet.NodeID
 	Pieces PieceTable
+	// Waiting has the base's deltas that the query covers.
+	Waiting []WaitingDelta
+}
+
+// A WaitingDelta is complete at the base, which lacks the bytes that it refers to.
+type WaitingDelta struct {
+	// Needed is the version or increment before it. It can be zero if IsUnusable.
+	ID, Needed manifest.FileID
+	// IsUnusable reports that the base does not expect Needed, and has found no other copy of the bytes.
+	IsUnusable bool
 }
 
 // Kind implements [Body].
@@ -102,7 +120,7 @@ func (*PieceReport) Kind() Kind { return KindPieceReport }
 
 // IsAuthorized implements [Body].
 func (r *PieceReport) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool {
-	return role == fleet.RoleBase || role == fleet.RoleRelay && len(r.Relays) == 0
+	return role == fleet.RoleBase || role == fleet.RoleRelay && len(r.Relays)+len(r.Waiting) == 0
 }
 
 // Subject implements [Hint].
@@ -112,11 +130,27 @@ func (*PieceReport) isObsolete(IDSet) bool { return false }
 
 func (r *PieceReport) appendTo(b []byte) []byte {
 	b = wire.AppendUint64(wire.AppendUint32(b, r.Station), r.Token)
-	return AppendPieceTable(wire.AppendList(b, r.Relays, wire.AppendUint32), r.Pieces)
+	b = AppendPieceTable(wire.AppendList(b, r.Relays, wire.AppendUint32), r.Pieces)
+	if len(r.Waiting) == 0 {
+		return b
+	}
+	return wire.AppendList(b, r.Waiting, func(b []byte, delta WaitingDelta) []byte {
+		return wire.AppendBool(manifest.AppendFileID(manifest.AppendFileID(b, delta.ID), delta.Needed), delta.IsUnusable)
+	})
 }
 
 func readPieceReport(d *wire.Decoder) Body {
-	return &PieceReport{readNodeID(d), d.ReadUint64(), wire.ReadBoundedList(d, maxAuthorCount, readNodeID), ReadPieceTable(d)}
+	r := &PieceReport{readNodeID(d), d.ReadUint64(), wire.ReadBoundedList(d, maxAuthorCount, readNodeID), ReadPieceTable(d), nil}
+	if d.Len() <= manifest.SignatureBytes { // Only the signature of the record is left.
+		return r
+	}
+	r.Waiting = wire.ReadBoundedList(d, maxWaitingDeltaCount, func(d *wire.Decoder) WaitingDelta {
+		return WaitingDelta{manifest.ReadFileID(d), manifest.ReadFileID(d), d.ReadBool()}
+	})
+	if len(r.Waiting) == 0 {
+		d.Failf("piece report lists 0 waiting deltas, expected at least 1 or no list")
+	}
+	return r
 }
 
 // GetPieceQuery returns the query of station, which is zero if there is none.
@@ -156,6 +190,16 @@ func (l *Ledger) CollectReportedPieces(station fleet.NodeID, query PieceQuery) P
 	return table
 }
 
+// ListWaitingDeltas returns [PieceReport.Waiting] of the base's answer to the query of station with token.
+func (l *Ledger) ListWaitingDeltas(station fleet.NodeID, token uint64) (deltas []WaitingDelta) {
+	for _, a := range l.authors {
+		if report := l.getPieceReport(a.id, station); report.Token == token {
+			deltas = append(deltas, report.Waiting...)
+		}
+	}
+	return deltas
+}
+
 // ListUnansweredStations returns the stations for which this relay or base must call [Ledger.AnswerPieceQuery].
 func (l *Ledger) ListUnansweredStations() (stations []fleet.NodeID) {
 	for _, a := range l.authors {
@@ -169,7 +213,7 @@ func (l *Ledger) ListUnansweredStations() (stations []fleet.NodeID) {
 }
 
 // AnswerPieceQuery publishes what this node stores of the files in the query of station.
-func (l *Ledger) AnswerPieceQuery(station fleet.NodeID, findPieces func(manifest.FileID) StoredPieces) {
+func (l *Ledger) AnswerPieceQuery(station fleet.NodeID, waiting []WaitingDelta, findPieces func(manifest.FileID) StoredPieces) {
 	query, own := l.GetPieceQuery(station), PieceTable{}
 	for id := range query.Files.All() {
 		if pieces := findPieces(id); !pieces.Indexes.IsEmpty() {
@@ -180,6 +224,11 @@ func (l *Ledger) AnswerPieceQuery(station fleet.NodeID, findPieces func(manifest
 	if l.self.hasRole(fleet.RoleBase) {
 		report.Relays = slices.DeleteFunc(l.ListPieceReporters(station, query.Token), func(id fleet.NodeID) bool { return id == l.self.id })
 		own.AddPieces(l.CollectReportedPieces(station, query), query.Files)
+	}
+	for _, delta := range waiting {
+		if query.Covers(delta) && delta.ID.Station == station && len(report.Waiting) < maxWaitingDeltaCount {
+			report.Waiting = append(report.Waiting, delta)
+		}
 	}
 	l.Publish(report)
 }

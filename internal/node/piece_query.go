@@ -12,6 +12,11 @@ type checkedStore interface {
 	CountSuspects() int
 }
 
+// deltaStore is the store of a base.
+type deltaStore interface {
+	ListWaitingDeltas() []custody.WaitingDelta
+}
+
 // answerPieceQueries answers each new [custody.PieceQuery], unless the inventory may be incomplete. The caller
 // must not hold the mutex.
 func (n *Node) answerPieceQueries() {
@@ -26,9 +31,13 @@ func (n *Node) answerPieceQueries() {
 	if store, isChecked := n.Store.(checkedStore); isChecked && (store.IsRebuilding() || store.CountSuspects() > 0) {
 		return
 	}
+	var waiting []custody.WaitingDelta
+	if store, isBase := n.Store.(deltaStore); isBase {
+		waiting = store.ListWaitingDeltas()
+	}
 	n.WithState(func(s *State) {
 		for _, station := range stations {
-			s.Ledger.AnswerPieceQuery(station, func(id manifest.FileID) custody.StoredPieces {
+			s.Ledger.AnswerPieceQuery(station, waiting, func(id manifest.FileID) custody.StoredPieces {
 				if file := s.Scheduler.FindFile(id); file != nil {
 					return custody.StoredPieces{K: file.K, Indexes: file.Indexes}
 				}

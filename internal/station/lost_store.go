@@ -71,7 +71,7 @@ func (s *Service) listCompleteUnknownVersions() []manifest.FileID {
 // checkLostSuccessors fails if the relays can deliver both a payload in ids and a later version that is not in ids,
 // and that the store has lost. The station cannot replace that version, so it cannot defer the expiry either.
 func (s *Service) checkLostSuccessors(ids []manifest.FileID) (err error) {
-	expired := custody.NewIDSet(ids...)
+	expired, unusable := custody.NewIDSet(ids...), s.getUnusableDeltas()
 	versions := slices.DeleteFunc(s.listCompleteUnknownVersions(), expired.Contains)
 	s.Node.WithState(func(state *node.State) {
 		for _, id := range ids {
@@ -81,7 +81,7 @@ func (s *Service) checkLostSuccessors(ids []manifest.FileID) (err error) {
 				}
 				return state.Ledger.CompareRuns(id.Station, later.Epoch, id.Epoch) >= 0
 			})
-			if index >= 0 && id.Epoch != s.Node.Epoch && hasEnoughPieces(state.Scheduler, id) {
+			if index >= 0 && id.Epoch != s.Node.Epoch && !unusable.Contains(id) && hasEnoughPieces(state.Scheduler, id) {
 				err = fmt.Errorf("%w: nothing was expired: the later file %s, which only relays have, may need the pieces of %s; wait for its delivery, or expire it too",
 					api.ErrInvalidRequest, versions[index], id)
 				return

@@ -35,6 +35,10 @@ type pieceQueryState struct {
 	incomplete custody.IDSet
 	// counted has the nodes that were in service when the last query ended. repeated and incomplete hold for no others.
 	counted []fleet.NodeID
+	// waiting has the base's latest statement on each delta, and unusable the last result of selectUnusableDeltas.
+	// Neither is saved, because a delta is queried for as long as it is lost.
+	waiting  []custody.WaitingDelta
+	unusable custody.IDSet
 }
 
 // queryPieces makes the fleet count the pieces of candidates. It returns those that are known to have too few, and the
@@ -98,6 +102,7 @@ func (s *Service) finishPieceQuery(state *node.State) {
 		return
 	}
 	q.counted = memberIDs
+	q.waiting = append(slices.DeleteFunc(q.waiting, q.query.Covers), state.Ledger.ListWaitingDeltas(s.Identity.ID, q.query.Token)...)
 	pieces := state.Ledger.CollectReportedPieces(s.Identity.ID, q.query)
 	pieces.AddPieces(q.earlierPieces, q.repeated)
 	var incomplete []manifest.FileID

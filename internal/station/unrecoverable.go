@@ -53,12 +53,19 @@ func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func
 		isComplete := func(id manifest.FileID) bool { return hasEnoughPieces(state.Scheduler, id) }
 		candidates = custody.NewIDSet(slices.DeleteFunc(slices.Concat(payloadIDs, partIDs), isComplete)...)
 	})
-	incomplete, awaitedNames := s.queryPieces(candidates.Subtract(retried))
-	parts := custody.NewIDSet(partIDs...)
+	lost := custody.NewIDSet(slices.Concat(payloadIDs, partIDs)...)
+	waiting := s.findWaitingDeltas(lost)
+	incomplete, awaitedNames := s.queryPieces(candidates.Union(s.selectCompleteAtBase(lost)).Union(s.listNeededPayloads(waiting)).Subtract(retried))
+	parts := custody.NewIDSet(slices.DeleteFunc(partIDs, waiting.containsID)...) // A replacement waits for nothing.
 	hasCompletePart, hasUncountedPart := !parts.Subtract(candidates).IsEmpty(), !parts.Subtract(incomplete).IsEmpty()
+	// Any payload that is still to arrive may have the bytes that a delta lacks, as a resend or a replacement.
+	isArriving := func(id manifest.FileID) bool { return !candidates.Contains(id) && !waiting.containsID(id) }
+	unusable := s.selectUnusableDeltas(waiting, incomplete, hasUnreadableSpool || hasUncountedPart || slices.ContainsFunc(payloadIDs, isArriving))
 	for index, file := range files {
 		result := api.Recoverability{File: file}
 		switch isUnknown := file.Path == ""; {
+		case unusable.Contains(payloadIDs[index]) && !retried.Contains(payloadIDs[index]):
+			result.IsUnrecoverable = true
 		case !candidates.Contains(payloadIDs[index]):
 			result.RecoveryNote = "other nodes have enough pieces"
 		case retried.Contains(payloadIDs[index]):

@@ -22,3 +22,6 @@ Cost: after the loss of a station's store, its unarchived watched files travel a
 The station frees an increment at its ack. If the file is then deleted or truncated, the base delivers those bytes to `versions/` and has their only copy until the hook
 succeeds (row b 10). Keeping the increments is not enough: requests, archival statements and the list of lost files all cover only the IDs of versions, and an increment has
 no entry in the station's history. I did not build that. `TestAbandonedGrowingFileHasASecondCopy` shows the gap.
+
+A second design was rejected by argument. The station could keep the acked increments and turn an ended chain into an unfinished version, which has an ID and a second copy like any other. But the base delivers the
+same bytes as abandoned without being asked, so they would arrive twice. The version would also take the path of a file that its owner has deleted, or compete with the recording that has replaced it.

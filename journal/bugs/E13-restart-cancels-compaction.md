@@ -10,3 +10,6 @@ deliver them (E1), and it does the former.
 
 Tests: `TestCompactionResumesAfterRestart` and the case `content/restart_stops_spool_compaction`.
 `TestReplacementKeepsToTheQuota` shows the open half.
+
+Reserving the largest replacement in the quota, as on the disk, was rejected by argument. A file above half of the quota could then never be a delta, and a quota that is lowered
+afterwards, as in that test, would still be exceeded.

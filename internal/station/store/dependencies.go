@@ -78,3 +78,15 @@ func (s *Station) fitsAllowance(report custody.BasisReport) bool {
 	}
 	return t.chainBytes <= report.AllowanceBytes
 }
+
+// MaySupplyContent reports whether the store may still send the content of a version or an increment, or resend it from a kept copy.
+func (s *Station) MaySupplyContent(id manifest.FileID) bool {
+	archival, mayRecover := s.getArchival(), s.MayRecoverFile(id)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if resendID, wasResent := s.copies.resent[id]; wasResent {
+		id = resendID
+	}
+	src := s.findSource(id)
+	return mayRecover || src != nil && (src.isUnsettled() && src.getLoss() == nil || s.isKeptCopy(archival, src))
+}
