@@ -18,3 +18,6 @@ Tests: `TestResendsOfADisplacedFileLeaveTheDirectory`, and the cases `uplink/sec
 
 I tried to remove that cost by ignoring expired files once the source is back. Another tester, a model, showed that a source from a second root never leaves, so `recover` made the
 older file current (`uplink/expired_version_makes_displaced_file_current`). That is worse than an empty path, and I undid it. `uplink/resend_after_expired_directory_leaves_path_empty` stays open.
+
+One fix is left to try, and was not built. An expired file that the station has offered to nobody cannot have been delivered. Ignoring it needs a scan of the history for the files that it hides, and a durable record,
+because a restart drops the settled files from the set of unoffered ones.
