@@ -34,14 +34,16 @@ type deltaProgress struct {
 	abandonedBasis manifest.FileID // constant; zero unless the content comes from that basis instead of pieces
 
 	// Guarded by Store.mutex.
-	lacksContent bool // an assembly has found no copy of the known bytes, and none has arrived since
-	needsRetry   bool // one may have arrived during the assembly
-	isOvertaken  bool // a newer version of the path, which may have the known bytes, has not been tried
-	wasReported  bool
+	lacksContent   bool // an assembly has found no copy of the known bytes, and none has arrived since
+	needsRetry     bool // one may have arrived during the assembly
+	isOvertaken    bool // a newer version of the path, which may have the known bytes, has not been tried
+	wasReported    bool
+	isReportedHeld bool // the last argument of [Observer.SetHeld]
 
 	// Set by the assembly.
 	known             io.ReaderAt // has the referenced bytes; valid only during the assembly
 	basisBytes        int64       // by which a guaranteed basis must grow after the expansion
+	expansionBytes    int64       // the space that the file needs in all, if its last expansion had no room
 	isPayloadConsumed bool        // the expansion has freed the payload
 	hasOnlyLiterals   bool        // the staged content omits the referenced bytes
 	isDuplicate       bool        // an inquiry that is answered, and has no staged content

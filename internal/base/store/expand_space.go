@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"syscall"
 
 	"courier/internal/format/display"
+	"courier/internal/format/manifest"
 )
 
 var errNoExpansionSpace = fmt.Errorf("no room to expand the file: %w", syscall.ENOSPC)
@@ -23,8 +25,10 @@ func (e *expansion) reserveSpace() error {
 		requiredBytes -= e.file.SizeBytes
 	}
 	if err := s.makeRoom(e.file, requiredBytes+e.file.basisBytes); err != nil {
+		e.file.expansionBytes = requiredBytes + e.file.basisBytes + e.file.SizeBytes
 		return err
 	}
+	e.file.expansionBytes = 0
 	e.reservedBytes = requiredBytes
 	s.expandingBytes.Add(requiredBytes)
 	return nil
@@ -77,6 +81,38 @@ func (s *Store) chooseVictims(forFile *stagedFile, missingBytes int64) []*staged
 		}
 	}
 	return nil
+}
+
+// awaitsExpansionSpace reports a complete file that admission may evict as if it were held. An unusable delta
+// stays, because its station is replacing it. It requires mutex.
+func (s *Store) awaitsExpansionSpace(file *stagedFile) bool {
+	return file.state == statePostponed && errors.Is(file.err, errNoExpansionSpace) && file.expansionBytes > 0 &&
+		!s.intents[file.ID] && s.dependencies.unusable[file.ID] == nil
+}
+
+// checkExpansionHold keeps such a file held after its eviction until it could be expanded. Two of them would
+// otherwise evict each other for as long as a contact lasts. It requires mutex.
+func (s *Store) checkExpansionHold(file *stagedFile) error {
+	if file.state != stateHeld || !errors.Is(file.err, errNoExpansionSpace) || file.isDecodable() {
+		return nil
+	}
+	availableBytes, _ := s.getAvailableSpace()
+	missingBytes := file.expansionBytes - file.countStagedBytes() - availableBytes - s.GetSpareBytes()
+	if missingBytes <= 0 || missingBytes <= s.dataBytes+s.parityBytes && s.chooseVictims(file, missingBytes) != nil {
+		return nil
+	}
+	return file.err
+}
+
+// retryEvictedExpansions ends the holds of checkExpansionHold for which the disk now has room.
+func (s *Store) retryEvictedExpansions() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	waiting := maps.Clone(s.filesByState[stateHeld])
+	maps.DeleteFunc(waiting, func(_ manifest.FileID, file *stagedFile) bool { return !errors.Is(file.err, errNoExpansionSpace) })
+	for _, file := range waiting.listSorted() {
+		s.startAssemblyIfReady(file)
+	}
 }
 
 // countStagedBytes requires Store.mutex.

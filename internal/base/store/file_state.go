@@ -71,7 +71,6 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 		s.releaseBlocks(file)
 	}
 	if isHeld := state == stateHeld; isHeld != (file.state == stateHeld) {
-		s.options.Observer.SetHeld(file.ID, isHeld)
 		if isHeld {
 			s.dependencies.heldBytes += file.countStagedBytes()
 		} else {
@@ -80,6 +79,10 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	}
 	delete(s.filesByState[file.state], file.ID)
 	file.state = state
+	if isHeld := state == stateHeld || s.awaitsExpansionSpace(file); isHeld != file.isReportedHeld {
+		file.isReportedHeld = isHeld
+		s.options.Observer.SetHeld(file.ID, isHeld)
+	}
 	s.chains.updateDependents(file)
 	if state == stateRemoved {
 		delete(s.files, file.ID)

@@ -38,6 +38,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	defer m.mutex.Unlock()
 	s.codec.Maintain()
 	s.retryCutOffFiles()
+	s.retryEvictedExpansions()
 	s.dependencies.retryIncrements()
 	s.dependencies.reportUnusable()
 	s.reportHook()

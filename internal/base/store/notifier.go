@@ -309,6 +309,9 @@ func (n *notifier) watchUploadSource(entry *history.Entry, location string, isIn
 func (n *notifier) uploadFile(ctx context.Context, file Notification, location string, verifiedStamp vfs.Stamp) (err error) {
 	original := n.prepareUploadCopy(file)
 	defer func() { n.reviewUploadCopy(ctx, file, location, original, err) }()
+	if original != nil && file.Outcome == history.Unconfirmed && n.mayLeaveStubs() {
+		return errNoUploadCopy
+	}
 	if err := n.runHook(ctx, file); err != nil || file.IsMissing {
 		return err
 	}

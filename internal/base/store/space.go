@@ -184,15 +184,19 @@ func (s *Store) EvictFiles(eviction piece.Eviction) (err error) {
 	for _, file := range s.files {
 		isSelected := selected.Contains(file.ID) || file.ID != eviction.ForFile && file.state != stateHeld && file.findCompletePieces(blockWritten).IsEmpty()
 		if isSelected && s.isEvictable(file) {
+			if file.state == statePostponed {
+				s.setState(file, stateHeld) // See checkExpansionHold.
+			}
 			err = cmp.Or(err, s.evictFile(file, eviction.ForFile))
 		}
 	}
 	return err
 }
 
-// isEvictable reports whether file is incomplete or held, and nothing is using its payloads. It requires mutex.
+// isEvictable reports whether file is incomplete, held or without room to expand, and nothing is using its payloads.
+// It requires mutex.
 func (s *Store) isEvictable(file *stagedFile) bool {
-	return file.state <= stateHeld && !file.hasWriter() && file.accessCount == 0 && s.uncommitted[file.ID] == nil && !s.intents[file.ID]
+	return (file.state <= stateHeld || s.awaitsExpansionSpace(file)) && !file.hasWriter() && file.accessCount == 0 && s.uncommitted[file.ID] == nil && !s.intents[file.ID]
 }
 
 // evictFile keeps a held file without its blocks, so that the base declines it until the hold ends. It requires mutex.

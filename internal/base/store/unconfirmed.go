@@ -352,6 +352,11 @@ func (s *Store) prepareRevision(d *delivery) error {
 			isIntact, err = s.hasContent(d.sourcePath, &d.entry, true)
 		}
 	}
+	if !isIntact && (err == nil || errors.Is(err, fs.ErrNotExist)) && s.hasUploadCopy(d.entry.ID) { // A hook has overwritten both links with its stub.
+		if err = s.copyContent(&d.entry, s.layout.joinUploadingPath(d.entry.ID, "copy"), d.sourcePath); err == nil {
+			isIntact, err = s.hasContent(d.sourcePath, &d.entry, true)
+		}
+	}
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err

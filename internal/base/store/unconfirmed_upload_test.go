@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -40,4 +41,23 @@ func TestFileThatWasPendingAtARestoreIsUploadedAsCurrentAfterItsRemoval(t *testi
 			}
 		})
 	}
+}
+
+func TestUnconfirmedVersionSurvivesAHookThatTruncatesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f := newMemoryFixture(t), newSource(1, "a", 10)
+		var wasCurrent []bool
+		hook := setHook(func(n Notification) error {
+			wasCurrent = append(wasCurrent, n.IsCurrent)
+			return errors.Join(requireValue(x.fs.OpenFile(n.Destination, os.O_WRONLY|os.O_TRUNC, 0)).Close(), x.fs.Remove(n.Destination))
+		})
+		x.restartStore(hook, setTakeover(true))
+		x.sendFiles(f)
+		synctest.Wait()
+		x.restartStore(hook, setTakeover(false))
+		x.runMaintenance()
+		if synctest.Wait(); !slices.Equal(wasCurrent, []bool{false, true}) || !x.isDurablyArchived(f) {
+			t.Errorf("the uploads had IsCurrent=%v, expected false, true and an archived file", wasCurrent)
+		}
+	})
 }

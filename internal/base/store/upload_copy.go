@@ -33,6 +33,8 @@ const (
 // A shell whose child is killed exits with the number of the signal plus signalStatusOffset.
 const signalStatusOffset = 128
 
+var errNoUploadCopy = errors.New("the file waits for its confirmation, because the hook may overwrite its only copy with a stub")
+
 // uploadCopyState belongs to the notifier.
 type uploadCopyState struct {
 	// hasKeptFile and hasRemovedFile describe the runs since the start.
@@ -158,6 +160,10 @@ func (n *notifier) prepareUploadCopy(file Notification) vfs.File {
 	return original
 }
 
+func (n *notifier) mayLeaveStubs() bool {
+	return len(n.store.stubs.markers) > 0 && (!n.copies.hasKeptFile || n.copies.hasRemovedFile)
+}
+
 // tryUploadCopy saves a copy of entry if the free space is spaceFactor times its size, and reports its success.
 func (n *notifier) tryUploadCopy(entry *history.Entry, source io.ReaderAt, spaceFactor int64) bool {
 	s := n.store
@@ -198,6 +204,9 @@ func (n *notifier) reviewUploadCopy(ctx context.Context, file Notification, loca
 	if runErr == nil && file.awaitsConfirmation {
 		availableBytes, _ := s.getAvailableSpace() // The confirmation may be a resend, which needs room.
 		needsRepeat = file.SizeBytes <= availableBytes/uploadCopySpaceFactor
+	}
+	if file.Outcome == history.Unconfirmed && !isKept && !s.hasUnconfirmedLink(file.Entry) { // A write changes both links.
+		return
 	}
 	switch {
 	case isKept || errors.Is(runErr, ErrChanged) || file.Destination == location && !needsRepeat:

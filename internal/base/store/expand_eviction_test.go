@@ -1,0 +1,33 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/vfs"
+)
+
+func TestAdmissionCanEvictAFileWithoutRoomToExpand(t *testing.T) {
+	memory := vfs.NewMemory()
+	memory.SetCapacity(430_000)
+	x, f := newFixture(t, memory, "/"), newSource(1, "large", 400_000, makeCompressible)
+	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, errNoExpansionSpace) {
+		t.Fatalf("error = %v, expected a lack of room", err)
+	}
+	requireSuccess(t, x.store.Commit())
+	wasHeld := x.observed.isHeld[f.ID]
+	requireSuccess(t, x.store.EvictFiles(piece.Eviction{Files: []manifest.FileID{f.ID}}))
+	x.expectPieces(f)
+	x.runMaintenance()
+	if isHeld := x.observed.isHeld[f.ID]; !wasHeld || !isHeld {
+		t.Errorf("isHeld is %t before the eviction and %t after it, expected true", wasHeld, isHeld)
+	}
+	memory.SetCapacity(1 << 30)
+	if x.runMaintenance(); x.observed.isHeld[f.ID] {
+		t.Error("the file stays held although the disk has room")
+	}
+	x.sendFiles(f)
+	x.expectAcks(f)
+}
