@@ -329,6 +329,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
 | [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
 | [former-fleet-and-blackout-fail-pushes](bugs/former-fleet-and-blackout-fail-pushes.md) | A former fleet hid results, and a blackout ended the wait for space |
+| [growing-file-blocked-by-its-start](bugs/growing-file-blocked-by-its-start.md) | A growing file is blocked by its own acked start (open) |
 | [inquiry-of-replaced-directory](bugs/inquiry-of-replaced-directory.md) | An inquiry stayed pending after its source had changed type |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ended a contact on a very slow link |
@@ -378,6 +379,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
+| [stub-destroys-unconfirmed-version](bugs/stub-destroys-unconfirmed-version.md) | A hook's stub destroyed an unconfirmed version |
+| [unexpandable-file-blocks-base](bugs/unexpandable-file-blocks-base.md) | A file that the base could not expand blocked files that fit |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |

@@ -24,6 +24,9 @@ func TestAdmissionCanEvictAFileWithoutRoomToExpand(t *testing.T) {
 	if isHeld := x.observed.isHeld[f.ID]; !wasHeld || !isHeld {
 		t.Errorf("isHeld is %t before the eviction and %t after it, expected true", wasHeld, isHeld)
 	}
+	if err := x.store.findDeliveryError(); !errors.Is(err, errNoExpansionSpace) {
+		t.Errorf("the warning has the error %v, expected a lack of room", err)
+	}
 	memory.SetCapacity(1 << 30)
 	if x.runMaintenance(); x.observed.isHeld[f.ID] {
 		t.Error("the file stays held although the disk has room")

@@ -58,9 +58,9 @@ func (s *Store) GetSummary() Summary {
 
 // findDeliveryError returns the error of a file whose latest delivery failed, or nil. It requires mutex.
 func (s *Store) findDeliveryError() error {
-	for _, state := range []fileState{stateRenamed, statePostponed, stateVerified, stateAssembling} {
+	for _, state := range []fileState{stateRenamed, statePostponed, stateVerified, stateAssembling, stateHeld} {
 		for _, file := range s.filesByState[state] {
-			if file.err != nil {
+			if file.err != nil && (state != stateHeld || errors.Is(file.err, errNoExpansionSpace)) {
 				return file.err
 			}
 		}
