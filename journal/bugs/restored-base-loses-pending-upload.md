@@ -17,4 +17,5 @@ the first run deleted the only copy. With a hook that leaves stubs, the base ski
 **The other violations of those seeds.** The rule `id-written-once` compared the inodes of all runs for one ID, so it took the repeat of an interrupted run with an upload copy for a second delivery. It now leaves out a file in `uploading/ID/run/`.
 Seven of the ten repeats in 91303 were no resends: a station that had lost its store accepted the files again, and the restored base delivered them under their new IDs.
 
-Another tester, a model, found the bug independently (`restored_base_never_uploads_moved_file_as_current`).
+Another tester, a model, found the bug independently (`restored_base_never_uploads_moved_file_as_current` and `restored_base_archives_stubbed_backlog_as_not_current`).
+The second script made me notice that a stub without a kept copy was still archived without a run as current. It now stays unarchived, so `recover` fetches it (`TestStubWithoutAnUploadAsCurrentIsNotArchived`).

@@ -268,6 +268,11 @@ func (n *notifier) notifyFile(ctx context.Context, id manifest.FileID) (isUnconf
 		}
 		if !isIntact {
 			s.options.Logger.Warn("delivery hook skipped, because the file was changed after its delivery", "file", id, "destination", location.String())
+			if wasUploaded && s.isStub(entry, location.String()) { // Only a resend can supply the run as current.
+				if isCurrent, isUndecided, err := s.checkCurrent(entry, location); isCurrent || isUndecided || err != nil {
+					return err
+				}
+			}
 			return n.archival.recordResult(entry, wasUploaded)
 		}
 		notification := Notification{Entry: entry, Destination: source, IsMissing: stamp == vfs.Stamp{}}

@@ -61,3 +61,19 @@ func TestUnconfirmedVersionSurvivesAHookThatTruncatesIt(t *testing.T) {
 		}
 	})
 }
+
+func TestStubWithoutAnUploadAsCurrentIsNotArchived(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f, hook := newMemoryFixture(t), newSource(1, "a", 10), setHook(func(Notification) error { return nil })
+		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.sendFiles(f)
+		x.restartStore(hook, setTakeover(true))
+		synctest.Wait()
+		x.writeFile(f.outputName(), nil) // as after a run that had no room for a copy
+		x.store.recordStub(requireValue(x.store.history.GetEntry(f.ID)), "/"+f.outputName())
+		x.restartStore(hook, setTakeover(false))
+		if synctest.Wait(); x.isDurablyArchived(f) {
+			t.Error("the file is archived, expected its station to keep it")
+		}
+	})
+}
