@@ -354,6 +354,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
 | [replayed-upgrade-downgrades-node](bugs/replayed-upgrade-downgrades-node.md) | A replayed upgrade downgraded a restored node |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
+| [resends-fill-station-disk](bugs/resends-fill-station-disk.md) | Resends of small copies fill the station's disk |
 | [reset-clock-blocks-pushes](bugs/reset-clock-blocks-pushes.md) | Clock steps blocked later pushes, or ended a wait or a trial |
 | [restart-revives-acked-increments](bugs/restart-revives-acked-increments.md) | A restart made acked increments pending again |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |

@@ -12,3 +12,7 @@ Cost: after the loss of the base's disk, a station that is full of requested cop
 or the request is cancelled.
 
 Tests: `TestNewFileNeverDropsARequestedCopy` and the two cases.
+
+A third case, `increment_drops_requested_copy`, still failed after that. The contact that brings the request first stores an increment, before
+the station knows of the request. An increment accepts no file, so it now drops no copy at all (`TestIncrementDropsNoCopy`). A station that is
+full of copies therefore sends a growing file only as versions.

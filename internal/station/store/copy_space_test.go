@@ -120,3 +120,14 @@ func TestBulkFileAboveItsLimitClaimsNothingBesideNormalFiles(t *testing.T) {
 	f.requireQuotaError(f.offerWatchedFile("large", manifest.PriorityBulk))
 	requireNoError(t, f.offerWatchedFile("later", manifest.PriorityBulk))
 }
+
+func TestIncrementDropsNoCopy(t *testing.T) {
+	f := newFixture(t)
+	f.storeOnlyCopy("copy", 800e3)
+	f.options.QuotaBytes = 1e6
+	requireNoError(t, writeSource(f.memory, "log", generateContent("log", 300e3)))
+	_ = f.AcceptIncrement(context.Background(), newRequest("log")) // It waits for space.
+	if copyBytes, usedBytes := f.getCopyBytes(), f.GetUsage().UsedBytes; copyBytes != 800e3 || usedBytes != 0 {
+		t.Errorf("the copies have %d bytes and the backlog %d, expected 800000 and 0", copyBytes, usedBytes)
+	}
+}

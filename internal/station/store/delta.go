@@ -313,5 +313,5 @@ func (a *acceptance) deriveAcceptance(extents ...manifest.Extent) *acceptance {
 		content.appendSegment(a.file, extent)
 	}
 	in := newDerivedInput(a.ctx, a.Request, &content, content.sizeBytes, a.info.ModTime())
-	return &acceptance{input: in, latest: a.latest, checkContent: func([sha256.Size]byte) error { return a.finishReading() }}
+	return &acceptance{input: in, latest: a.latest, sparesCopies: a.sparesCopies, checkContent: func([sha256.Size]byte) error { return a.finishReading() }}
 }

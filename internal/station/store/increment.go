@@ -87,7 +87,7 @@ func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
 	request.IsGrowing = true
 	info, err := cmp.Or(request.FS, s.options.FS).Stat(request.SourcePath)
 	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) && !s.isBaseOutdated() {
-		err = s.useInput(ctx, request, func(in *input) error { return s.storeIncrement(&acceptance{input: in}) })
+		err = s.useInput(ctx, request, func(in *input) error { return s.storeIncrement(&acceptance{input: in, sparesCopies: true}) })
 	}
 	if err != nil && !isDeltaRefused(err) && !errors.Is(err, ErrChanged) {
 		return fmt.Errorf("store an increment of %q: %w", request.Path, err)

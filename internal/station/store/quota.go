@@ -62,9 +62,11 @@ func (s *Station) measureSpareDisk() (int64, error) {
 // reserveSpace admits sizeBytes for a until release is called. A copy that replaces a lost
 // one is already counted in the quota, and only needs disk space.
 func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), err error) {
-	var requestedBytes int64
+	var sparedBytes int64 // of the copies that do not give way; a resend takes the place of its copy
 	if !a.sparesCopies {
-		requestedBytes = s.countRequestedBytes()
+		sparedBytes = s.countRequestedBytes()
+	} else if a.ResendOf == (manifest.FileID{}) {
+		sparedBytes = s.getCopyBytes()
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -79,7 +81,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		// Other programs may have taken the space that was kept for it, so it may borrow from their reserve.
 		otherDiskBytes, isCounted = s.reservedBytes-s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)
 	} else if a.isKeptCopy {
-		otherDiskBytes = s.reservedBytes - s.diskReserveBytes.Load()
+		otherDiskBytes = s.reservedBytes - s.getBorrowableBytes()
 	} else if keptBytes := max(s.deltas.replacementBytes, a.replacementBytes); keptBytes > 0 {
 		otherDiskBytes += keptBytes + replacementSlackBytes
 	}
@@ -92,7 +94,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 			s.reservationEnded = nil
 		}
 	})
-	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes+requestedBytes); sizeBytes > availableBytes && !isCounted {
+	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes+sparedBytes); sizeBytes > availableBytes && !isCounted {
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
@@ -109,11 +111,15 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 	if claimedBytes > 0 {
 		err = fmt.Errorf("%w; %s are kept for watched files that were refused earlier", err, display.FormatBytes(claimedBytes))
 	}
-	if requestedBytes > 0 {
-		err = fmt.Errorf("%w; %s are copies of files that the base has requested again", err, display.FormatBytes(requestedBytes))
+	if sparedBytes > 0 {
+		err = fmt.Errorf("%w; %s are second copies that are requested again or give way only to finished files", err, display.FormatBytes(sparedBytes))
 	}
 	return nil, err
 }
+
+// getBorrowableBytes returns the part of the disk's reserve that resends may take. The logs need the rest to record the
+// acks that free them.
+func (s *Station) getBorrowableBytes() int64 { return s.diskReserveBytes.Load() / 2 }
 
 // mayExceedQuota reports whether a replacement may do so. It usually frees as much as it takes, but not if later
 // versions share its layers. The caller holds s.mutex.

@@ -273,12 +273,16 @@ func (s *Station) resendInPlace(ctx context.Context, request Request, plan *rese
 	if s.sources.Get(kept.ID) != kept {
 		return nil, ErrPending // It was moved or dropped meanwhile.
 	}
+	if s.totals.resendCount > 0 && s.spareDiskBytes.Load() < -s.getBorrowableBytes() {
+		return nil, fmt.Errorf("disk %w", piece.ErrQuotaExceeded)
+	}
 	extended := *kept.spool
 	extended.sources = append(slices.Clone(extended.sources), src)
 	_, err = s.index.Append(encodeIndexRecord(&extended))
 	if err = cmp.Or(err, s.index.Sync()); err != nil {
 		return nil, err
 	}
+	s.obsoleteIndexFiles += len(kept.spool.sources)
 	kept.spool.sources = extended.sources
 	s.addSource(src)
 	s.newestSources.addSources([]*source{src})
