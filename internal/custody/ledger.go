@@ -164,7 +164,7 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 		case known.Author != record.Author:
 		case known.factID == record.factID || known.Body.(Fact).implies(fact):
 			return
-		case fact.implies(known.Body):
+		case fact.implies(known.Body) && !l.isOriginalMark(known, record):
 			redundant = append(redundant, known)
 		}
 	}

@@ -45,7 +45,7 @@ type Mark struct {
 	// Sequence exceeds the Sequence and Time of every mark of Relay that the author had seen. It is at least Time, which
 	// orders the marks of authors that have not heard from each other. Releases up to 0.3.0 only count marks.
 	Sequence uint64
-	// Time is the author's clock. It orders only marks with equal sequences.
+	// Time orders only marks with equal sequences. It equals Sequence, except in a copy and up to release 0.3.0.
 	Time fleet.Time
 }
 
@@ -95,31 +95,91 @@ func (l *Ledger) GetMark(relay fleet.NodeID) Mark { return l.marks[relay] }
 
 // MarkRelay publishes a mark that overrides every mark of relay that this node knows.
 func (l *Ledger) MarkRelay(relay fleet.NodeID, state RelayState, now, until fleet.Time) {
+	sequence := l.chooseMarkSequence(relay, now)
+	l.Merge(NewFact(l.self.id, &Mark{relay, state, until, sequence, fleet.Time(sequence)}, l.signer))
+}
+
+func (l *Ledger) chooseMarkSequence(relay fleet.NodeID, now fleet.Time) uint64 {
 	sequence := uint64(max(now, 1))
 	for _, record := range l.listFacts(KindMark) {
 		if known := record.Body.(*Mark); known.Relay == relay {
 			sequence = max(sequence, known.Sequence+1, uint64(max(known.Time, 0))+1)
 		}
 	}
-	l.Merge(NewFact(l.self.id, &Mark{relay, state, until, min(sequence, math.MaxInt64), now}, l.signer))
+	return min(sequence, math.MaxInt64)
 }
 
-// republishLaterMark replaces this node's mark of relay if it overrides a later one that it was made without
-// knowledge of. The author of that one counts marks, and the copy gives it a sequence that every release obeys.
-func (l *Ledger) republishLaterMark(relay fleet.NodeID) {
-	current, isOwn := l.marks[relay], false
-	var later *Mark
+// publishCopy makes mark apply at every release, under this node's key.
+func (l *Ledger) publishCopy(mark Mark) {
+	mark.Sequence = l.chooseMarkSequence(mark.Relay, mark.Time)
+	l.Merge(NewFact(l.self.id, &mark, l.signer))
+}
+
+// listMarks returns the marks of relay. own has this node's original mark, and then its copy of another, if any.
+func (l *Ledger) listMarks(relay fleet.NodeID) (own, others []*Mark) {
 	for _, record := range l.listFacts(KindMark) {
 		switch mark := record.Body.(*Mark); {
 		case mark.Relay != relay:
 		case record.Author == l.self.id:
-			isOwn = *mark == current
-		case mark.Time > fleet.Time(current.Sequence) && (later == nil || mark.isLaterThan(*later)):
-			later = mark
+			own = append(own, mark)
+		default:
+			others = append(others, mark)
 		}
 	}
-	if isCounted := fleet.Time(current.Sequence) < current.Time; isOwn && !isCounted && later != nil {
-		l.MarkRelay(relay, later.State, later.Time, later.Until)
+	return own, others
+}
+
+// isOriginalMark reports whether known is the mark that this node keeps beside added, its copy of another mark.
+func (l *Ledger) isOriginalMark(known, added *Record) bool {
+	mark, isMark := added.Body.(*Mark)
+	if !isMark || added.Author != l.self.id || fleet.Time(mark.Sequence) <= mark.Time {
+		return false
+	}
+	own, _ := l.listMarks(mark.Relay)
+	return len(own) > 0 && known.Body == Body(own[0])
+}
+
+// findUnseenMark returns the last of marks that current overrides although it was made earlier, or nil.
+// The author of such a mark counts marks.
+func findUnseenMark(current *Mark, marks []*Mark) (unseen *Mark) {
+	if isCounted := fleet.Time(current.Sequence) < current.Time; isCounted {
+		return nil
+	}
+	for _, mark := range marks {
+		// The sequence of a copy must exceed its time.
+		if mark.Time > fleet.Time(current.Sequence) && mark.Time < math.MaxInt64-1 && (unseen == nil || mark.isLaterThan(*unseen)) {
+			unseen = mark
+		}
+	}
+	return unseen
+}
+
+// republishLaterMark copies the mark of relay that this node's own mark overrides without knowledge of it.
+func (l *Ledger) republishLaterMark(relay fleet.NodeID) {
+	current := l.marks[relay]
+	own, others := l.listMarks(relay)
+	if unseen := findUnseenMark(&current, others); unseen != nil && len(own) > 0 && *own[len(own)-1] == current {
+		l.publishCopy(*unseen)
+	}
+}
+
+// correctCopiedMark is called after a mark of relay was purged. If this node's copy applies, it copies the
+// mark that would apply without that.
+func (l *Ledger) correctCopiedMark(relay fleet.NodeID) {
+	current := l.marks[relay]
+	own, others := l.listMarks(relay)
+	if len(own) < 2 || *own[1] != current {
+		return
+	}
+	expected := own[0]
+	for _, mark := range others {
+		if mark.isLaterThan(*expected) {
+			expected = mark
+		}
+	}
+	expected = cmp.Or(findUnseenMark(expected, others), expected)
+	if expected.State != current.State || expected.Until != current.Until {
+		l.publishCopy(*expected)
 	}
 }
 

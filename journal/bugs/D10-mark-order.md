@@ -20,6 +20,6 @@ their own order, so that the very station that marked a relay lost would count i
 own mark overrides one with a later time, it publishes that mark again with a higher sequence. Every release obeys the copy. A new mark's sequence now also exceeds the time of every
 known mark, so a time above it proves that its author had not seen that mark.
 
-The copy takes a round trip to reach the old node, and survives a revocation of the mark's first author.
+The copy takes a round trip to reach the old node. At first it [survived a revocation](revoked-mark-survives-as-copy.md) of the mark's first author.
 
 Tests: `TestLaterMarkOfAnEarlierReleaseApplies`. `TestMarkOverridesAKnownMarkOfAnEarlierReleaseWithAClockAhead` guards the opposite case.
