@@ -58,8 +58,8 @@ type BasisReport struct {
 // GetBasisReport returns what the base has told station about its basis files.
 func (l *Ledger) GetBasisReport(station fleet.NodeID) BasisReport {
 	for _, a := range l.authors {
-		if allowance, exists := l.GetHint(a.id, KindBasisAllowance, Chunk{}).(*BasisAllowance); exists {
-			return BasisReport{true, allowance.SizeBytes, findBaseRequest[BasisList](l, station).Contents}
+		if l.GetHint(a.id, KindBasisAllowance, Chunk{}) != nil {
+			return BasisReport{true, findBaseRequest[BasisAllowance](l, 0).SizeBytes, findBaseRequest[BasisList](l, station).Contents}
 		}
 	}
 	return BasisReport{}

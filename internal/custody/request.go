@@ -17,14 +17,24 @@ func (baseRequest) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return r
 // isObsolete is false even for an empty request, which withdraws the previous one.
 func (baseRequest) isObsolete(IDSet) bool { return false }
 
-// findBaseRequest returns the base's hint of type T for recipient, or the zero value.
+// findBaseRequest returns the base's hint of type T for recipient, or the zero value. The hint of a
+// replaced base applies only until its successor has published one.
 func findBaseRequest[T any, P interface {
 	*T
 	Hint
 }](l *Ledger, recipient fleet.NodeID) (request T) {
+	var latest TakeoverID
+	isFound := false
 	for _, a := range l.authors {
-		if hint, exists := l.GetHint(a.id, P(nil).Kind(), Chunk{Station: recipient}).(P); exists {
+		hint, exists := l.GetHint(a.id, P(nil).Kind(), Chunk{Station: recipient}).(P)
+		if !exists {
+			continue
+		}
+		if a == l.self {
 			return *hint
+		}
+		if takeover := l.findTakeoverID(a.id); !isFound || takeover.isLaterThan(latest) {
+			request, latest, isFound = *hint, takeover, true
 		}
 	}
 	return request

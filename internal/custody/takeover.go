@@ -98,6 +98,16 @@ func (l *Ledger) GetTakeover() (latest *Takeover) {
 	return latest
 }
 
+// findTakeoverID returns the ID of the latest takeover by base, or the zero value.
+func (l *Ledger) findTakeoverID(base fleet.NodeID) (latest TakeoverID) {
+	for _, record := range l.listFacts(KindTakeover) {
+		if id := record.Body.(*Takeover).ID(); record.Author == base && id.isLaterThan(latest) {
+			latest = id
+		}
+	}
+	return latest
+}
+
 // PublishTakeover makes a takeover with token the latest.
 func (l *Ledger) PublishTakeover(token uint64) {
 	var replaced []uint64
