@@ -29,6 +29,8 @@ type Direction struct {
 	// stationFiles and stationBytes describe the pending files if the sender is a station.
 	stationFiles iter.Seq[manifest.FileID]
 	stationBytes int64
+	// claims tell the sizes of the oldest and the largest of those files, to within an eighth.
+	claims []custody.Claim
 }
 
 // CaptureDirection takes time proportional to the chunks, not to the files. freeBytes is the free
@@ -51,6 +53,9 @@ func CaptureDirection(s *scheduler.Scheduler, sender, receiver fleet.NodeID, fre
 		d.stationFiles = ledger.IterateMentionedFiles(sender)
 		// PendingBytes ignores compression, and UsedBytes includes the spool's parity.
 		d.stationBytes = min(health.Backlog.PendingBytes, profile.Usage.UsedBytes)
+	}
+	if claims := ledger.GetClaims(sender); claims != nil {
+		d.claims = claims.Files
 	}
 	return d
 }
@@ -173,7 +178,12 @@ func (d *Direction) measureStationRemainder() (left remainder) {
 			left.exposedCount++
 		}
 	}
-	// The sizes of the files that nobody holds are sealed. Their mean is a lower bound of the largest.
+	for _, claim := range d.claims {
+		if file := d.findCustody(claim.ID); file.outline.K == 0 && !d.settled.Contains(claim.ID) {
+			left.maxFileBytes = max(left.maxFileBytes, claim.SizeBytes-claim.SizeBytes/9)
+		}
+	}
+	// The sizes of the other files that nobody holds are sealed. Their mean is a lower bound of the largest.
 	left.maxFileBytes = max(left.maxFileBytes, remainingBytes/int64(max(left.fileCount, 1)))
 	return left
 }
