@@ -112,10 +112,12 @@ type Contact struct {
 	sender      sender
 	receiver    receiver
 	pushSender  pushSender
+	catalogues  catalogueQueue
 	backoff     writeBackoff
 
+	peerKnewNode, peerKnewEarlierStore bool // before this contact
+
 	nodeChanged     <-chan struct{}
-	peerKnewNode    bool // before this contact
 	isNodeFlushed   bool
 	hasConflict     bool // the result of [scheduler.Contact.HasConflict] at updatedAt
 	needsUpdate     bool
@@ -266,6 +268,7 @@ func (c *Contact) advanceProtocol() {
 	if c.needsUpdate && c.plan != nil {
 		c.updatePeer()
 	}
+	c.sendRecords(nil, c.takeDueCatalogues(), false)
 	if c.isCommitDue() {
 		c.startCommit()
 	}
@@ -314,6 +317,9 @@ func (c *Contact) updatePeer() {
 		c.reportStoreResult(nil)
 	}
 
+	if other = c.queueCatalogues(other); isFirst {
+		other = append(c.takeDueCatalogues(), other...)
+	}
 	c.sendRecords(urgent, other, isFirst)
 	c.confirmCommitted()
 	if c.receiver.sink != nil && needsCapacity {

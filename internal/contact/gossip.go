@@ -22,11 +22,22 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
-	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.KnowsAuthor(c.node.Identity.ID)
+	self := c.node.Identity.ID
+	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.KnowsAuthor(self)
+	c.peerKnewEarlierStore = c.peerSummary.KnowsAuthor(self) && !c.node.Lineage.GetState().HasRun(c.peerSummary.GetEpoch(self))
 	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
 	c.node.WithState(func(s *node.State) { c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage) })
 	c.node.RequestFlush() // a vehicle may lose its power before the contact ends
 	return nil
+}
+
+// isPeerInformed reports whether the peer can know what this node has lost. One that has heard only from
+// the present store, and not from the base, cannot.
+func (c *Contact) isPeerInformed() (isInformed bool) {
+	c.node.WithState(func(s *node.State) {
+		isInformed = c.peerKnewEarlierStore || c.peerKnewNode && (c.peer.Role == fleet.RoleBase || s.Scheduler.GetHopCount(c.peer.ID) > 0)
+	})
+	return isInformed
 }
 
 // handleRecords skips invalid records without ending the contact: an honest peer may be forwarding

@@ -10,7 +10,6 @@ import (
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
-	"courier/internal/knownbug"
 	"courier/internal/node"
 	"courier/internal/role/roletest"
 )
@@ -27,7 +26,6 @@ func countCatalogueBytes(n *roletest.Node) (sizeBytes int) {
 }
 
 func TestLargeCatalogueLeavesRoomForPayload(t *testing.T) {
-	knownbug.Expect(t, "catalogue-starves-payload", "preceded the first block")
 	runWithFleet(t, func(t *testing.T, station, relay, _ *roletest.Node) {
 		for index := range 100 {
 			var components []string

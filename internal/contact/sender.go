@@ -17,6 +17,8 @@ const (
 	maxOpenOffers = 4096
 	// maxUnansweredOffers lets payload start while later offers are still being planned.
 	maxUnansweredOffers = 256
+	// initialUnansweredOffers is that limit at the start of a contact, which may be too short for more. Each answer raises it by 1.
+	initialUnansweredOffers = 32
 )
 
 // sender is the state of the pieces that leave this node.
@@ -29,6 +31,8 @@ type sender struct {
 	// offers await confirmation, oldest first. The first answeredCount have had their request.
 	offers        []sentOffer
 	answeredCount int
+	// totalAnsweredCount includes the confirmed offers.
+	totalAnsweredCount int64
 
 	announcedRank, peerRank rankMessage
 }
@@ -91,7 +95,7 @@ func (c *Contact) sendOffers() {
 func (c *Contact) isWindowOpen() bool {
 	s := &c.sender
 	openCount := len(s.offers)
-	if openCount >= maxOpenOffers || openCount-s.answeredCount >= maxUnansweredOffers {
+	if openCount >= maxOpenOffers || int64(openCount-s.answeredCount) >= min(initialUnansweredOffers+s.totalAnsweredCount, maxUnansweredOffers) {
 		return false
 	}
 	if openCount > 0 && s.next.isUrgent && !s.offers[openCount-1].isUrgent && !s.offers[openCount-1].precedesUrgent {
@@ -150,6 +154,7 @@ func (c *Contact) handleRequest(ranges requestMessage) error {
 	}
 	offer := &s.offers[s.answeredCount]
 	s.answeredCount++
+	s.totalAnsweredCount++
 	transfer := offer.transfer
 	var admitted piece.IndexSet
 	for i, r := range ranges {

@@ -36,6 +36,7 @@ func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64
 
 func (c *Contact) checkProgress(now time.Time) error {
 	progress := c.inbound.countUsefulBytes() + c.inbound.countRepairPackets()
+	c.catalogues.invitationDelay = c.catalogues.invitationStall.measureStall(now, !c.sender.isInvited, progress)
 	// While the reader is busy with this node's disk, the peer is not at fault.
 	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload() && !c.payload.isWriting.Load(), progress)
 	if stall > payloadStallFactor*c.options.Timeout {

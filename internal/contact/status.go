@@ -64,7 +64,7 @@ func (c *Contact) publishStatus() {
 	if isDone {
 		c.node.WithState(c.resetShortContactsIfSamePeer)
 	}
-	if isDone && c.peerKnewNode {
+	if isDone && c.node.IsCatchingUp() && c.isPeerInformed() {
 		c.node.MarkCaughtUp()
 	}
 	c.snapshot.Store(&snapshot{isDone, isDrained, awaitsReservation, c.handledEventCount, c.nodeChanged})

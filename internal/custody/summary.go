@@ -64,6 +64,9 @@ func (l *Ledger) Summarize() *Summary {
 // KnowsAuthor reports whether the peer has, or has been sent, a hint of node.
 func (s *Summary) KnowsAuthor(node fleet.NodeID) bool { return s.authors[node] != nil }
 
+// GetEpoch returns the run of node whose hints the peer has. It requires [Summary.KnowsAuthor].
+func (s *Summary) GetEpoch(node fleet.NodeID) fleet.Epoch { return s.authors[node].incarnation.Epoch }
+
 // Add notes that the peer has record, because it sent it.
 func (s *Summary) Add(record *Record) {
 	hint, isHint := record.Body.(Hint)

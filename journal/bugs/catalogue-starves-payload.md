@@ -6,9 +6,7 @@
 
 **Cause.** Each start is a new incarnation, whose hints all travel again. Up to 1 MiB of them preceded the first offer.
 
-**State.** Open. The fix below was undone.
-
-**The attempt.** While a node may have payload to send, the stations' own hints ran at most 32 KiB ahead of the payload. The rest followed before the contact was done, and a queued
+**The first attempt.** While a node may have payload to send, the stations' own hints ran at most 32 KiB ahead of the payload. The rest followed before the contact was done, and a queued
 record gave way to its newer version. Sending the catalogue last would have starved it wherever contacts are always cut, and it alone names the files of a destroyed station.
 
 **What failed.** The first version released the queue between the peer's capacity message and the first offer, when the sender looks idle.
@@ -21,6 +19,10 @@ carried no file, against two before. By the byte counts, about 110 kB of offers 
 A false `complete` was also suspected, because payload and facts could overtake a station's catalogue and exceptions; nobody reproduced it.
 The old bug only delays files, and needs a restart before each very short contact.
 
-**Left to try.** Pace only `KindCatalogue`, and bound the offers that precede the first block. First check what relies on the catalogue arriving before the payload.
+**Fix.** The same queue, with both causes of those regressions removed. It takes only records of `KindCatalogue`, so matches and exceptions keep their position. And a sender starts with 32
+unanswered offers instead of 256, and each answer allows one more, so about 14 kB of offers precede the first block. The suspected false `complete` has no mechanism that reading could find: the coverage
+in the exceptions lists the IDs of a day's pending files itself, and a catalogue above 1 MiB was overtaken before too.
 
-**Tests.** `TestLargeCatalogueLeavesRoomForPayload` and the case, both expected to fail.
+**Cost.** A contact needs three more round trips to reach its full window of offers. One that is cut early carries fewer names of pending files.
+
+**Tests.** `TestLargeCatalogueLeavesRoomForPayload` and the case. The regressions have the cases `expedite_waits_behind_catalogue` and `paced_catalogue_starves_short_contacts`.
