@@ -324,6 +324,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [demo-leaves-directory](bugs/demo-leaves-directory.md) | `demo` left its nodes on disk after a hangup or a closed pipe |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
 | [duplicate-of-lost-file](bugs/duplicate-of-lost-file.md) | The base discarded the last copy of a file as a duplicate |
+| [empty-relay-ended-a-catch-up](bugs/empty-relay-ended-a-catch-up.md) | The second visit of an empty relay ended a station's catch-up |
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
@@ -342,6 +343,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
 | [orphaned-delta-blocks-recover](bugs/orphaned-delta-blocks-recover.md) | A delta without its earlier bytes kept `recover` from finishing |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
+| [patterns-of-a-replaced-base-applied](bugs/patterns-of-a-replaced-base-applied.md) | The standing patterns of a replaced base still applied |
 | [postponed-check-of-bad-sector](bugs/postponed-check-of-bad-sector.md) | Retries of a contact postponed the check of a bad sector |
 | [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
@@ -382,6 +384,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |
 | [stub-destroys-unconfirmed-version](bugs/stub-destroys-unconfirmed-version.md) | A hook's stub destroyed an unconfirmed version |
 | [unexpandable-file-blocks-base](bugs/unexpandable-file-blocks-base.md) | A file that the base could not expand blocked files that fit |
+| [unexpandable-file-blocks-relays](bugs/unexpandable-file-blocks-relays.md) | A file that the base cannot expand blocks relays (open) |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |
