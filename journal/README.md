@@ -390,3 +390,4 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |
 | [watch-idle-restart](bugs/watch-idle-restart.md) | A restart cleared `watch_idle` |
 | [watchdog-leaves-stopped-processes](bugs/watchdog-leaves-stopped-processes.md) | A slow watchdog left a hook's descendants stopped |
+| [whole-successor-deletes-version](bugs/whole-successor-deletes-version.md) | A version that travelled whole deleted its finished predecessor |

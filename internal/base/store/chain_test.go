@@ -229,12 +229,17 @@ func TestDeltaThatDoesNotDescendFromAckedBytesLeavesThemAsAVersion(t *testing.T)
 			delta := addDelta(source, &fork)
 			x.sendFiles(delta)
 			x.runMaintenance()
+			expected := map[string]*sourceFile{increment.versionName("day"): increment}
+			if !delta.Delta.HasReference() {
+				expected[version.versionName("day")] = version
+			}
 			if delta.Delta.IsSpliced() {
 				version = delta
 			} else {
 				x.expectGrowing(delta.content)
 			}
-			x.expectTree(map[string]*sourceFile{version.outputName(): version, increment.versionName("day"): increment})
+			expected[version.outputName()] = version
+			x.expectTree(expected)
 		})
 	}
 }

@@ -26,7 +26,7 @@ func (s *Store) retirePrefixes(d *delivery) {
 }
 
 func (d *delivery) mayDropSuperseded() bool {
-	return d.superseded != nil && (d.file.secret.Delta != nil || d.superseded.IsUnfinished)
+	return d.superseded != nil && (d.file.secret.Delta.HasReference() || d.superseded.IsUnfinished)
 }
 
 // dropRepeatedVersions removes the superseded versions that files repeat. It precedes their ack.
