@@ -300,7 +300,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |
 | [L9-status-pages](bugs/L9-status-pages.md) | L9 and L10: the status pages understated what was missing |
 | [T-cases-fail-on-two-cores](bugs/T-cases-fail-on-two-cores.md) | Five cases fail at times on two cores |
-| [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | Three rules of the checks misjudged correct histories |
+| [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | Four rules of the checks misjudged correct histories |
 | [T-race-detector-crash](bugs/T-race-detector-crash.md) | The race detector crashes in a synctest bubble |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |

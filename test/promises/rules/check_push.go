@@ -77,6 +77,17 @@ func (c *checker) findPushExemption(push *pushState, recipient *nodeState) Exemp
 	)
 }
 
+// isSettingCurrent reports whether node has the setting of push or of a later one. After a restore of the fleet
+// directory, a later push can have a lower value.
+func (c *checker) isSettingCurrent(node *nodeState, push *pushState) bool {
+	for _, other := range c.pushes {
+		if other.Setting != 0 && other.Setting == node.inbox.setting && other.startIndex >= push.startIndex && other.isAddressedTo(node.listing.Role) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *checker) checkPushArrivals(v *Verdict) {
 	for _, push := range c.pushes {
 		for name, node := range c.nodes {
@@ -85,10 +96,10 @@ func (c *checker) checkPushArrivals(v *Verdict) {
 			switch {
 			case push.confirmationIndex == 0 || inbox.enrollmentIndex == 0 || !push.isAddressedTo(node.listing.Role):
 			case !wasEnrolled && push.Setting != 0: // Only a second stage depends on the base.
-				v.checkRuleUnless(exemption.grantIf(push.IsStaged), ruleConvergence, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
+				v.checkRuleUnless(exemption.grantIf(push.IsStaged), ruleConvergence, c.isSettingCurrent(node, push), "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
 			case !wasEnrolled:
 			case push.Setting != 0:
-				v.checkRuleUnless(exemption, rulePushNewest, inbox.setting >= push.Setting, "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
+				v.checkRuleUnless(exemption, rulePushNewest, c.isSettingCurrent(node, push), "%s has the setting %d, expected %d", name, inbox.setting, push.Setting)
 			default:
 				isReceived := inbox.receiptIndexes[push] != 0
 				v.checkRuleUnless(exemption, rulePushArrives, isReceived, "%s did not receive %s", name, push.Name)
