@@ -11,7 +11,7 @@ import (
 func TestDiskThatReturnsIsMountedAgain(t *testing.T) {
 	directory := t.TempDir()
 	for name, script := range map[string]string{
-		"findmnt":        `if [ "$1" = --fstab ]; then printf '%s\n' "$FSTAB"; else [ "$SOURCE" ] && echo "$SOURCE"; fi`,
+		"findmnt":        `if [ "$2" = --raw ]; then echo "/mnt/bound/a /srv bind"; elif [ "$1" = --fstab ]; then printf '%s\n' "$FSTAB"; else [ "$SOURCE" ] && echo "$SOURCE"; fi`,
 		"systemd-escape": `echo "$4.mount"`,
 		"systemctl":      `echo "$*"`,
 		"umount":         `echo "umount $*"`,
@@ -22,6 +22,7 @@ func TestDiskThatReturnsIsMountedAgain(t *testing.T) {
 		"unmounted":           {`/mnt/data\x20disk nofail`, "", "start -- /mnt/data disk.mount\n"},
 		"vanished device":     {"/mnt/data nofail", "/dev/absent", "umount --lazy -- /mnt/data\nstart -- /mnt/data.mount\n"},
 		"other file system":   {"/mnt/data nofail", "tmpfs", ""},
+		"bind mount":          {"/mnt/bound nofail", "", "start -- /mnt/bound.mount\nstart -- /srv.mount\n"},
 		"root":                {"/ defaults", "/dev/absent", ""},
 		"not mounted at boot": {"/mnt/data nofail,noauto", "", ""},
 	} {
