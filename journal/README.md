@@ -325,6 +325,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
 | [duplicate-of-lost-file](bugs/duplicate-of-lost-file.md) | The base discarded the last copy of a file as a duplicate |
 | [empty-relay-ended-a-catch-up](bugs/empty-relay-ended-a-catch-up.md) | The second visit of an empty relay ended a station's catch-up |
+| [emulator-retry-ignores-compression](bugs/emulator-retry-ignores-compression.md) | The emulator never retried a compressible file |
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
@@ -355,11 +356,13 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [recover-replaces-store-on-full-disk](bugs/recover-replaces-store-on-full-disk.md) | `recover` offers to replace an intact store on a full disk |
 | [recover-request-recorded-late](bugs/recover-request-recorded-late.md) | The simulation reported a requested delivery as a repeat |
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
+| [remount-misses-automount-and-bind](bugs/remount-misses-automount-and-bind.md) | A returned disk stayed dead under an automount or a bind mount |
 | [replayed-upgrade-downgrades-node](bugs/replayed-upgrade-downgrades-node.md) | A replayed upgrade downgraded a restored node |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
 | [resends-fill-station-disk](bugs/resends-fill-station-disk.md) | Resends of small copies fill the station's disk |
 | [reset-clock-blocks-pushes](bugs/reset-clock-blocks-pushes.md) | Clock steps blocked later pushes, or ended a wait or a trial |
 | [restart-revives-acked-increments](bugs/restart-revives-acked-increments.md) | A restart made acked increments pending again |
+| [restore-into-mount-point](bugs/restore-into-mount-point.md) | The runbook nested a backup in a node directory that is a mount point |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |
 | [restore-reverts-watched-subdirectory](bugs/restore-reverts-watched-subdirectory.md) | A restore reverted a watched directory inside the node directory |
 | [restore-with-earlier-output-disk](bugs/restore-with-earlier-output-disk.md) | A restored base trusts the lineage of an output disk that it has left |

@@ -116,9 +116,9 @@ func (n *node) retryRefusedFiles(ctx context.Context) error {
 	var fitting []*offer
 	freeBytes := status.QuotaBytes - status.UsedBytes
 	for _, refused := range queue.refused {
-		if refused.SizeBytes <= freeBytes {
+		if payloadBytes := scenario.ScaleBytes(refused.SizeBytes, 1/max(refused.CompressionRatio, 1)); payloadBytes <= freeBytes {
 			fitting = append(fitting, refused)
-			freeBytes -= refused.SizeBytes
+			freeBytes -= payloadBytes
 		}
 	}
 	if err := n.sendOffers(ctx, fitting); err != nil {
