@@ -46,11 +46,16 @@ for index in range(FILE_COUNT):
 truck.visit_nodes(station)
 require_condition(lambda: [file["state"] for file in station.list_files()] == FILE_COUNT * ["protected"], "the files are protected", 10)
 station.stop_daemon(signal.SIGKILL)
-truck.stop_daemon()
-(truck.directory / "store/relay/index.log").unlink()
-truck.start_daemon()
-assert truck.process
-truck.process.send_signal(signal.SIGSTOP)  # Only so that a small store is still being searched when the outage starts.
+for _ in range(30):  # The rebuild can end before the signal. Only the setup repeats; the outage occurs once.
+    truck.stop_daemon()
+    (truck.directory / "store/relay/index.log").unlink()
+    (WORK_DIRECTORY / "truck.log").unlink()
+    truck.start_daemon()
+    assert truck.process
+    truck.process.send_signal(signal.SIGSTOP)  # Only so that a small store is still being searched when the outage starts.
+    if not is_rebuilt():
+        break
+    truck.process.send_signal(signal.SIGCONT)
 require_condition(lambda: not is_rebuilt(), "the rebuild is still running", 0)
 subprocess.run(["sync", "-f", truck.directory], check=True)
 for pack in (truck.directory / "store/relay/packs").iterdir():
