@@ -325,6 +325,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
 | [duplicate-of-lost-file](bugs/duplicate-of-lost-file.md) | The base discarded the last copy of a file as a duplicate |
 | [empty-relay-ended-a-catch-up](bugs/empty-relay-ended-a-catch-up.md) | The second visit of an empty relay ended a station's catch-up |
+| [empty-selection-selects-everything](bugs/empty-selection-selects-everything.md) | An empty pattern made prune select every version |
 | [emulator-retry-ignores-compression](bugs/emulator-retry-ignores-compression.md) | The emulator never retried a compressible file |
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |

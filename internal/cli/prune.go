@@ -29,7 +29,7 @@ reporting the superseded versions that another program has removed.
 Exit codes: 0 success, also if nothing matches, 1 failure, 2 invalid usage.`,
 		Example: `  courier prune -d base
   courier prune -d base --until 30d --yes 'sds/2027'`,
-		Args: cobra.MaximumNArgs(1),
+		Args: validateSelection,
 		RunE: runWithClient(func(command *cobra.Command, client *api.Client, arguments []string) error {
 			var err error
 			if query.Pattern, err = preferLiteralPattern(command.Context(), client, getPatternArgument(arguments)); err != nil {

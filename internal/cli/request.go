@@ -43,7 +43,7 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 		Short:   summary,
 		Long:    summary + ".\nRun it at the base. PATTERN is as in 'courier files'.",
 		Example: "  courier request " + string(action) + " -d base '*.2027.005'",
-		Args:    cobra.MaximumNArgs(1),
+		Args:    validateSelection,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Pattern = getPatternArgument(arguments)
 			if request.FileQuery == (api.FileQuery{}) && action != api.RequestList && !request.IsUnarchived {
