@@ -315,6 +315,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [catalogue-starves-payload](bugs/catalogue-starves-payload.md) | The catalogue filled every short contact |
 | [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
 | [checksums-unknown-station](bugs/checksums-unknown-station.md) | `checksums --station` with a wrong name printed nothing and succeeded |
+| [confirmation-displaces-edited-file](bugs/confirmation-displaces-edited-file.md) | A confirmed version displaced a user's edited file |
+| [confirmation-during-hook-conflicts](bugs/confirmation-during-hook-conflicts.md) | A version that was confirmed during a hook run became a conflict |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [copied-base-shares-work-directory](bugs/copied-base-shares-work-directory.md) | A copy of a base shared the work directory of its running original |
 | [copied-directory-reaches-original](bugs/copied-directory-reaches-original.md) | Commands for a copied node directory reached the original |
@@ -328,6 +330,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [empty-selection-selects-everything](bugs/empty-selection-selects-everything.md) | An empty pattern made prune select every version |
 | [emulator-retry-ignores-compression](bugs/emulator-retry-ignores-compression.md) | The emulator never retried a compressible file |
 | [enrollment-replays-obsolete-pushes](bugs/enrollment-replays-obsolete-pushes.md) | A new node lived through every obsolete push |
+| [evicted-delta-stays-held](bugs/evicted-delta-stays-held.md) | An evicted delta was never pulled again |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
 | [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
@@ -345,6 +348,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [obsolete-settings-after-restore-or-refusal](bugs/obsolete-settings-after-restore-or-refusal.md) | Obsolete settings still took effect after a restore or a refusal |
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
 | [orphaned-delta-blocks-recover](bugs/orphaned-delta-blocks-recover.md) | A delta without its earlier bytes kept `recover` from finishing |
+| [outage-stops-unconfirmed-uploads](bugs/outage-stops-unconfirmed-uploads.md) | An outage stopped the uploads of unconfirmed files for good |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
 | [patterns-of-a-replaced-base-applied](bugs/patterns-of-a-replaced-base-applied.md) | The standing patterns of a replaced base still applied |
 | [postponed-check-of-bad-sector](bugs/postponed-check-of-bad-sector.md) | Retries of a contact postponed the check of a bad sector |
@@ -370,6 +374,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restore-with-linked-disks](bugs/restore-with-linked-disks.md) | Backup and recovery mishandled links to other disks |
 | [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
 | [restored-base-loses-pending-upload](bugs/restored-base-loses-pending-upload.md) | A restored base never uploaded a pending file as current |
+| [restored-base-reads-stub-during-hook](bugs/restored-base-reads-stub-during-hook.md) | A restored base took its own read of a stub for an upload |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
 | [returned-store-loses-path](bugs/returned-store-loses-path.md) | A version of a returned store lost its path to the interim store (partly fixed) |
@@ -390,6 +395,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [stub-destroys-unconfirmed-version](bugs/stub-destroys-unconfirmed-version.md) | A hook's stub destroyed an unconfirmed version |
 | [unexpandable-file-blocks-base](bugs/unexpandable-file-blocks-base.md) | A file that the base could not expand blocked files that fit |
 | [unexpandable-file-blocks-relays](bugs/unexpandable-file-blocks-relays.md) | A file that the base cannot expand blocks relays (open) |
+| [upload-copy-displaces-directory](bugs/upload-copy-displaces-directory.md) | The repeat of a hook run displaced a newer directory at the remote |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |
 | [waiting-push-blocks-log-or-ends-early](bugs/waiting-push-blocks-log-or-ends-early.md) | The wait for an earlier push blocked logs, and a clock correction ended it |

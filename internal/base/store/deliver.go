@@ -221,10 +221,15 @@ func (s *Store) markRenamed(d *delivery) {
 	if d.entry.Outcome == history.Unconfirmed {
 		s.markUnconfirmed(d.entry.ID)
 	}
-	if d.entry.Outcome == history.Conflict {
+	s.reportIfConflict(&d.entry)
+}
+
+// reportIfConflict requires mutex.
+func (s *Store) reportIfConflict(entry *history.Entry) {
+	if entry.Outcome == history.Conflict {
 		s.conflictCount++
 		s.options.Logger.Warn("path is unavailable, file delivered to the versions directory",
-			"path", d.entry.Path, "destination", s.LocateFile(&d.entry))
+			"path", entry.Path, "destination", s.LocateFile(entry))
 	}
 }
 

@@ -196,6 +196,9 @@ func (a *deltaAssembly) spliceVersion(known io.ReaderAt, isBasis bool) error {
 		return a.assembleInPlace()
 	}
 	if err := a.store.assembleFile(a.file); err != nil {
+		if errors.Is(err, errNoExpansionSpace) && isBasis && !a.isGuaranteed() && a.canReuseBasis() { // Assembly in place will fit first.
+			a.file.expansionBytes -= a.delta.CountReferencedBytes()
+		}
 		return err
 	}
 	// Release 0.2.0 names a basis also for a mere copy of another file, and never refers to it.

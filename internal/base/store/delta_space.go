@@ -98,12 +98,17 @@ func (a *deltaAssembly) mustAssembleInPlace() bool {
 	if a.isGuaranteed() {
 		return false
 	}
-	state, requiredBytes := a.chain.basis.GetState(), a.entry.SizeBytes
+	requiredBytes := a.entry.SizeBytes
 	if a.store.space.canPunchHoles { // the expansion can consume the payload
 		requiredBytes -= a.file.SizeBytes
 	}
 	missingBytes := requiredBytes - a.store.chains.reclaimSpace(requiredBytes, a.chain.id)
-	return missingBytes > 0 && missingBytes <= a.delta.CountReferencedBytes() && !state.IsShared && (!a.isApplied() || state.Entry.ID == a.entry.ID)
+	return missingBytes > 0 && missingBytes <= a.delta.CountReferencedBytes() && a.canReuseBasis()
+}
+
+func (a *deltaAssembly) canReuseBasis() bool {
+	state := a.chain.basis.GetState()
+	return !state.IsShared && (!a.isApplied() || state.Entry.ID == a.entry.ID)
 }
 
 // assembleInPlace applies the version to its basis like an increment, and delivers the basis.

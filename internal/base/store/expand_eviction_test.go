@@ -34,3 +34,29 @@ func TestAdmissionCanEvictAFileWithoutRoomToExpand(t *testing.T) {
 	x.sendFiles(f)
 	x.expectAcks(f)
 }
+
+func TestEvictedDeltaIsReleasedOnceItsLiteralsFit(t *testing.T) {
+	disk, source := newSparseFS(1_000_000), newSourceChain(0)
+	x, increment, version := newChainFixture(t, disk), source.addIncrement(200_000), source.addVersion(50_000)
+	x.sendFiles(increment)
+	x.store.space.canPunchHoles = false
+	x.store.space.reserveMutex.Lock() // delays the expansion until the disk is full
+	locked := x.store.chains.lockChain(source.basisID)
+	err := writePieces(x.store, version, 0)
+	x.store.runs.waitForStarted()
+	disk.addCapacity(-requireValue(disk.GetSpace("/")).FreeBytes + 10_000)
+	x.store.chains.unlockChain(locked)
+	x.store.space.reserveMutex.Unlock()
+	if err := errors.Join(err, commitAll(x.store)); !errors.Is(err, errNoExpansionSpace) {
+		t.Fatalf("error = %v, expected a lack of room", err)
+	}
+	requireSuccess(t, x.store.Commit())
+	requireSuccess(t, x.store.EvictFiles(piece.Eviction{Files: []manifest.FileID{version.ID}}))
+	x.expectPieces(version)
+	disk.addCapacity(150_000)
+	if x.runMaintenance(); x.observed.isHeld[version.ID] {
+		t.Fatal("the delta stays held although the disk has room to assemble it in place")
+	}
+	x.sendFiles(version)
+	x.expectTree(map[string]*sourceFile{version.outputName(): version})
+}

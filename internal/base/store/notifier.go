@@ -314,7 +314,7 @@ func (n *notifier) watchUploadSource(entry *history.Entry, location string, isIn
 func (n *notifier) uploadFile(ctx context.Context, file Notification, location string, verifiedStamp vfs.Stamp) (err error) {
 	original := n.prepareUploadCopy(file)
 	defer func() { n.reviewUploadCopy(ctx, file, location, original, err) }()
-	if original != nil && file.Outcome == history.Unconfirmed && n.mayLeaveStubs() {
+	if original != nil && n.requiresUploadCopy(file) {
 		return errNoUploadCopy
 	}
 	if err := n.runHook(ctx, file); err != nil || file.IsMissing {
@@ -396,7 +396,8 @@ func (s *Store) verifyUpload(entry *history.Entry, location string, verifiedStam
 // hook was pending in a backup, and a newer version was delivered before the restore.
 func (s *Store) checkCurrent(entry *history.Entry, location treePath) (isCurrent, isUnconfirmed bool, err error) {
 	gap, hasPath := placement.NoGap, location.root == s.layout.OutputDirectory
-	if hasPath && s.isAbsent(location.String()) { // No delivery displaces an absent file, which may have an upload copy.
+	// No delivery displaces a file that has left its path, and that may have an upload copy.
+	if isPresent, _ := s.hasContent(location.String(), entry, false); hasPath && !isPresent {
 		isDisplaced, err := s.IsDisplaced(entry)
 		if err != nil {
 			return false, false, err

@@ -92,6 +92,9 @@ func (s *Store) identifyFile(in *placement.Input, info fs.FileInfo) (placement.O
 func (s *Store) hasForeignFile(candidate *history.Entry, stationPaths []string) (bool, error) {
 	for _, stationPath := range stationPaths {
 		file := history.Entry{ID: candidate.ID, StationName: candidate.StationName, Path: stationPath}
+		if s.isPathPinned(file.PathKey()) { // A read would count as an upload of the hook's stub. The pin defers the conflict.
+			return true, nil
+		}
 		if isRecorded, err := s.isRecordedVersion(&file); !isRecorded || err != nil {
 			return true, err
 		}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"courier/internal/format/manifest"
@@ -20,13 +21,26 @@ type pin struct {
 	isUploading bool // the hook has got the file, and may move it
 }
 
+// hasPath reports whether the pinned file is the latest delivery to its path. It accepts a nil pin.
+func (p *pin) hasPath() bool {
+	return p != nil && p.entry.Outcome == history.Delivered && !p.entry.IsSuperseded
+}
+
+func (s *Store) isPathPinned(key history.PathKey) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.pin.hasPath() && s.pin.entry.PathKey() == key
+}
+
 // blocksDelivery accepts a nil pin.
 func (p *pin) blocksDelivery(d *delivery) bool {
 	needsPath := d.entry.Outcome == history.Delivered || d.entry.Outcome == history.Conflict // The hook's stub may cause the conflict.
-	if p == nil || !needsPath || p.entry.Outcome != history.Delivered || p.entry.IsSuperseded {
+	if !needsPath || !p.hasPath() {
 		return false
 	}
-	return p.entry.PathKey() == d.entry.PathKey() ||
+	isNested := strings.HasPrefix(p.entry.Path, d.entry.Path+"/") || strings.HasPrefix(d.entry.Path, p.entry.Path+"/")
+	isInWay := isNested && p.entry.ID.Station == d.entry.ID.Station && (d.entry.Outcome == history.Conflict || d.obstacles.hasUnknownFile)
+	return isInWay || p.entry.PathKey() == d.entry.PathKey() ||
 		slices.ContainsFunc(d.obstacles.files, func(entry *history.Entry) bool { return entry.ID == p.entry.ID })
 }
 

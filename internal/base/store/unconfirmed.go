@@ -285,6 +285,9 @@ func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) 
 	if err := p.planDelivery(d, in); err != nil {
 		return false, err
 	}
+	if d.decision == placement.KeepAsConflict && s.isPinned(d) {
+		return false, errReviewDeferred
+	}
 	if d.decision == placement.TakePath {
 		if wasRenamed, err := s.wasRenamedByEarlierBase(d); err != nil {
 			return false, err
@@ -298,6 +301,9 @@ func (p *planner) reviseEntry(entry *history.Entry) (isRevised bool, err error) 
 		}
 		p.hashedBytes += entry.SizeBytes
 	}
+	s.mutex.Lock()
+	s.reportIfConflict(&d.entry)
+	s.mutex.Unlock()
 	if err := s.history.Append(d.entry); err != nil || d.decision != placement.TakePath {
 		return true, err
 	}
@@ -312,6 +318,7 @@ func (p *planner) readHistoryForReview(entry *history.Entry) (placement.Input, e
 	}
 	in, err := p.readHistory(newest)
 	in.IsRequested = true
+	in.KeepsUnknownFile = !in.WasRestored && !entry.IsResend()
 	in.Copies = nil
 	in.UnconfirmedCopy = nil
 	return in, err

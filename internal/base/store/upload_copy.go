@@ -152,7 +152,7 @@ func (n *notifier) prepareUploadCopy(file Notification) vfs.File {
 	if err != nil {
 		return nil
 	}
-	isUseful := c.failedBytes < maxFailedBytes && (!c.hasKeptFile || c.hasRemovedFile)
+	isUseful := n.requiresUploadCopy(file) || c.failedBytes < maxFailedBytes && (!c.hasKeptFile || c.hasRemovedFile)
 	if isUseful && n.tryUploadCopy(file.Entry, basis.Reader{Context: s.lifetime, Source: original}, uploadCopySpaceFactor) {
 		_ = original.Close()
 		return nil
@@ -160,8 +160,9 @@ func (n *notifier) prepareUploadCopy(file Notification) vfs.File {
 	return original
 }
 
-func (n *notifier) mayLeaveStubs() bool {
-	return len(n.store.stubs.markers) > 0 && (!n.copies.hasKeptFile || n.copies.hasRemovedFile)
+// requiresUploadCopy reports whether a stub could overwrite both links of file.
+func (n *notifier) requiresUploadCopy(file Notification) bool {
+	return file.Outcome == history.Unconfirmed && len(n.store.stubs.markers) > 0 && (!n.copies.hasKeptFile || n.copies.hasRemovedFile)
 }
 
 // tryUploadCopy saves a copy of entry if the free space is spaceFactor times its size, and reports its success.

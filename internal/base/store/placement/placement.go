@@ -36,6 +36,8 @@ type Input struct {
 	Candidate *history.Entry
 	// IsRequested reports that the candidate must be written even if its content was delivered before.
 	IsRequested bool
+	// KeepsUnknownFile reports that IsRequested is no reason to replace a file that the history does not describe.
+	KeepsUnknownFile bool
 	// IsOldResend reports a resend that the station could not call the newest version. It may still be the newest
 	// delivered one, which its [history.Entry.Position] decides.
 	IsOldResend bool
@@ -193,7 +195,7 @@ func (in Input) AwaitsRunOrder() (isAwaited bool) {
 // the history lacks, or a damaged one that the operator has asked for again.
 func (in Input) mayReplaceOccupant() bool {
 	if in.hasUnknownOccupant() {
-		return in.mayHaveUnrecordedOccupant() || in.IsRequested && in.Latest != nil && in.Occupant != UnknownTree
+		return in.mayHaveUnrecordedOccupant() || in.IsRequested && !in.KeepsUnknownFile && in.Latest != nil && in.Occupant != UnknownTree
 	}
 	return in.Occupant != Unusable
 }

@@ -1,0 +1,133 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+)
+
+func TestUploadCopyOfAFileThatBecameADirectoryIsNotCurrent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, older := newMemoryFixture(t), newSource(1, "survey", 10)
+		x.interruptHook(older, x.fs.Remove)
+		x.restartStore()
+		x.sendFiles(newSource(2, "survey/part", 10))
+		x.restartStore(setHook(func(n Notification) error {
+			if n.IsCurrent == (n.ID == older.ID) || n.IsMissing {
+				t.Errorf("%s has IsCurrent=%t and IsMissing=%t", n.Path, n.IsCurrent, n.IsMissing)
+			}
+			return nil
+		}))
+		if synctest.Wait(); !x.isDurablyArchived(older) {
+			t.Error("the older file is not archived")
+		}
+	})
+}
+
+func TestStubHookGetsAnUnconfirmedFileAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, f, outageEnd := newMemoryFixture(t), newSource(2, "b", 10), time.Now().Add(3*time.Hour)
+		x.interruptHook(newSource(1, "a", 10), x.buildStubWriter(""))
+		x.restartStore(setHook(func(Notification) error { return nil }))
+		synctest.Wait()
+		x.restartStore(setTakeover(true), setHook(func(Notification) error {
+			if time.Now().Before(outageEnd) {
+				return errors.New("exit status 1")
+			}
+			return nil
+		}))
+		x.sendFiles(f)
+		time.Sleep(4 * time.Hour)
+		if synctest.Wait(); x.store.unnotifiedCount != 0 {
+			t.Errorf("the file is still pending: %v", x.store.notifyErr)
+		}
+	})
+}
+
+func TestRestoredBaseDoesNotReadAStubDuringItsRun(t *testing.T) {
+	for _, path := range []string{"d/a", "d/a/b", "d"} {
+		synctest.Test(t, func(t *testing.T) {
+			older, newer := newSource(1, "d/a", 10), newSource(2, path, 20)
+			var hasStub atomic.Bool
+			x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, name string) error {
+				if hasStub.Load() && op == vfs.OpOpen && name == "/"+older.outputName() {
+					t.Errorf("the plan for %s has opened the stub", path)
+				}
+				return nil
+			}), "/")
+			release := make(chan struct{})
+			x.restartStore(newAnsweredState(1, custody.IDSet{}, &custody.VersionList{}).install, setHook(func(n Notification) error {
+				if n.ID != older.ID {
+					return nil
+				}
+				err := x.buildStubWriter("stub")(n.Destination)
+				hasStub.Store(true)
+				<-release
+				hasStub.Store(false)
+				return errors.Join(err, x.fs.Remove(n.Destination))
+			}))
+			x.sendFiles(older)
+			synctest.Wait()
+			x.sendFiles(newer)
+			close(release)
+			synctest.Wait()
+			x.expectOutcome(newer, history.Delivered)
+		})
+	}
+}
+
+func setEpochOrder(options *Options) {
+	options.CompareRuns = func(_ fleet.NodeID, a, b fleet.Epoch) int { return cmp.Compare(a, b) }
+}
+
+// sendUnorderedVersions leaves newer unconfirmed until setEpochOrder.
+func (x *fixture) sendUnorderedVersions() (older, newer *sourceFile) {
+	older, newer = newSource(5, "a", 10), newSource(1, "a", 20, func(f *sourceFile) { f.ID.Epoch++ })
+	x.restartStore(setAwaitedOrder)
+	x.sendFiles(older)
+	x.sendFiles(newer)
+	x.expectOutcome(newer, history.Unconfirmed)
+	return older, newer
+}
+
+func TestConfirmedVersionLeavesAnEditedFileAtItsPath(t *testing.T) {
+	x := newMemoryFixture(t)
+	older, newer := x.sendUnorderedVersions()
+	x.writeFile(older.outputName(), []byte("a file of a user"))
+	x.restartStore(setEpochOrder)
+	x.runMaintenance()
+	x.expectOutcome(newer, history.Conflict)
+	if x.store.conflictCount != 1 {
+		t.Errorf("conflictCount = %d, expected 1", x.store.conflictCount)
+	}
+}
+
+func TestConfirmationWaitsForTheHookThatOccupiesItsPath(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, release := newMemoryFixture(t), make(chan struct{})
+		x.restartStore(setHook(func(Notification) error { return nil }))
+		older, newer := x.sendUnorderedVersions()
+		x.restartStore(setEpochOrder, setHook(func(n Notification) error {
+			if n.ID != older.ID {
+				return nil
+			}
+			err := x.buildStubWriter("stub")(n.Destination)
+			<-release
+			return errors.Join(err, x.fs.Remove(n.Destination))
+		}))
+		synctest.Wait()
+		x.runMaintenance()
+		close(release)
+		synctest.Wait()
+		x.runMaintenance()
+		x.expectOutcome(newer, history.Delivered)
+	})
+}
