@@ -107,6 +107,9 @@ func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tip) (*
 	if t == nil || t.sizeBytes == 0 || t.sizeBytes > a.info.Size() || a.PrecedesRestore != nil && a.PrecedesRestore(t.id) {
 		return nil, errNoDelta
 	}
+	if t.isRewound() && (kind == manifest.DeltaIncrement || !s.exceedsAllowance(a.info.Size())) {
+		return nil, errNoDelta
+	}
 	s.mutex.Lock()
 	isWorthwhile := kind == manifest.DeltaIncrement || t.chainBytes >= minDeltaBytes || len(s.listIncrements(t.id)) > 0
 	s.mutex.Unlock()

@@ -56,7 +56,7 @@ func (s *Station) describePayload(src *source, report custody.BasisReport, descr
 	p.Previous = s.describePayload(previous, report, described)
 	isPreviousExpired := previous != nil && p.Previous == nil && !s.options.IsDelivered(delta.Previous)
 	lacksBasis := report.IsKnown && (!s.fitsAllowance(report) || p.Previous == nil && !report.Contents.Contains(delta.Previous))
-	if !delta.IsChained || lacksBasis || isPreviousExpired || src.status == statusWithdrawn || src.replacementLoss != nil {
+	if !delta.IsChained || lacksBasis || isPreviousExpired || src.status == statusWithdrawn || src.replacementLoss != nil || src.followsRewoundTip() {
 		p.UnassuredBytes = delta.KnownBytes
 	}
 	return p

@@ -132,6 +132,9 @@ func (s *Station) storeIncrement(a *acceptance) error {
 	if _, err := s.continueChain(a, manifest.DeltaIncrement); !errors.Is(err, errNoDelta) {
 		return err
 	}
+	if s.isChainSuspended(a) {
+		return nil
+	}
 	// A source that is rewritten again and again, or that the base has no room for, would travel whole each time.
 	var first tip
 	if old := a.pathTip; old != nil && old.sizeBytes <= a.info.Size() {

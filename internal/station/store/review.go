@@ -46,6 +46,9 @@ type News struct {
 	HasUnheardRelays bool
 	// LacksBasis reports the basis ID of a delta that the base has tried and failed to apply.
 	LacksBasis func(manifest.FileID) bool
+
+	// hasBasisReport reports a base of release 0.3.0 or later, which takes a refused increment together with its version.
+	hasBasisReport bool
 }
 
 // Review is the result of [Station.ReviewDeltas].
@@ -60,10 +63,12 @@ type Review struct {
 // ReviewDeltas replaces the versions whose deltas are unusable, and lists what should no longer travel.
 // Calls must not overlap.
 func (s *Station) ReviewDeltas(ctx context.Context, news News) Review {
+	news.hasBasisReport = s.options.GetBasisReport().IsKnown
 	hasLostVersions := s.restoreOlderVersions(ctx)
 	review := s.replaceUnusable(ctx, news)
 	review.HasWorkLeft = review.HasWorkLeft || hasLostVersions || news.IsCatchingUp || news.HasUnheardRelays && len(review.Expired) > 0
 	review.Expired = s.SelectExpirable(review.Expired, news)
+	s.rewindTips(ctx, review.Expired, news)
 	return review
 }
 
@@ -112,7 +117,8 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 		if isKnown {
 			return result
 		}
-		result = src.status == statusWithdrawn || news.IsUnusable(src.ID) || !src.isVersion() && src.loss != nil && !s.precedesVersion(src)
+		result = src.status == statusWithdrawn || news.IsUnusable(src.ID) && !s.awaitsVersion(src, news) ||
+			!src.isVersion() && src.loss != nil && !s.precedesVersion(src)
 		if !result && src.hasPrevious() && !src.isInquiry() && !news.IsDelivered(src.secret.Delta.Previous) {
 			previous := s.findPrevious(src)
 			result = !previous.isUnsettled() || !previous.isVersion() && isUnusable(previous)
@@ -147,11 +153,14 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 }
 
 // precedesVersion reports whether an unsettled version needs the increment src. The caller holds s.mutex.
-func (s *Station) precedesVersion(src *source) bool {
+func (s *Station) precedesVersion(src *source) bool { return s.findNextVersion(src).isUnsettled() }
+
+// findNextVersion returns the first version of the chain from src on, or nil. The caller holds s.mutex.
+func (s *Station) findNextVersion(src *source) *source {
 	for src != nil && !src.isVersion() {
 		src = s.deltas.successors[src.ID]
 	}
-	return src.isUnsettled()
+	return src
 }
 
 // selectReplaceable returns the versions to attempt now, the most urgent and oldest first. Of those that

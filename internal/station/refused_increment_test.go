@@ -1,0 +1,59 @@
+package station_test
+
+import (
+	"testing"
+	"time"
+
+	"courier/internal/config"
+	"courier/internal/format/manifest"
+	"courier/internal/node"
+	"courier/internal/role/roletest"
+)
+
+// refuseIncrement gives the base a pinned basis beside which the whole file does not fit, and an increment that it
+// refuses for lack of space. The first relay has that report, and the station does not.
+func (r *route) refuseIncrement() {
+	space, err := r.base.Disk.GetSpace("/")
+	r.requireNoError(err)
+	r.base.RestartWith(func(*config.Config) { r.base.Disk.SetCapacity(space.TotalBytes - space.FreeBytes + 2_150_000) })
+	r.growFile("day", 950_000)
+	r.deliverAll()
+	r.growFile("day", 200_000)
+	r.writeRandom("day", 0, 100)
+	r.scanAfter(40 * time.Second)
+	r.visitStation(r.relays[0])
+	roletest.WaitUntil(r.t, "the base reports the increment", func() (isReported bool) {
+		r.relays[0].Visit(r.base)
+		r.relays[0].GetCore().Node.WithState(func(state *node.State) {
+			for id := range state.Ledger.GetRequest(r.getStationService().Identity.ID).Resend.All() {
+				_, isReported = manifest.ParseUnusable(id)
+			}
+		})
+		return isReported
+	})
+}
+
+func TestVersionRefersToTheIncrementBeforeARefusedOne(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.refuseIncrement()
+	r.deliverAll()
+	r.station.Restart()
+	r.growFile("day", 150_000)
+	r.deliverAll()
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("day")
+}
+
+func TestRefusedIncrementStaysForItsVersion(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.refuseIncrement()
+	r.growFile("day", 150_000)
+	r.settleFiles()
+	r.relays[1].Visit(r.base, r.station)
+	r.getStationService().ReviewDeltas(t.Context())
+	r.relays[1].Visit(r.station, r.base)
+	r.base.Restart() // It retries the increment without a wait for its maintenance.
+	r.deliverAll()
+	r.expectFinished("day")
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+)
+
+// A base that refuses an increment for lack of space may have no room for the whole file beside the increments that it
+// has acked. It can still complete those in place, so the next version must refer to them.
+
+// isRewound reports whether t is the result of rewindTip. Every other tip of an increment counts that payload.
+func (t *tip) isRewound() bool { return !t.id.IsFile() && t.incrementBytes == 0 }
+
+// followsRewoundTip reports whether src is a version that may refer to an increment after its [manifest.BasisLease].
+func (src *source) followsRewoundTip() bool {
+	return src.isVersion() && src.hasPrevious() && !src.secret.Delta.Previous.IsFile() && src.secret.Delta.PartBytes == 0
+}
+
+// isRefusedForSpace reports whether src is an unusable increment whose predecessor is an increment that the base has.
+func (news News) isRefusedForSpace(src *source) bool {
+	if src.isVersion() || !src.hasPrevious() || !news.IsUnusable(src.ID) || news.LacksBasis == nil {
+		return false
+	}
+	delta := src.secret.Delta
+	return delta.IsChained && !delta.Previous.IsFile() && news.IsDelivered(delta.Previous) && !news.LacksBasis(delta.Basis)
+}
+
+// awaitsVersion reports whether the base will take the refused increment src together with a pending version, for
+// which the relays have room. The caller holds s.mutex.
+func (s *Station) awaitsVersion(src *source, news News) bool {
+	if !news.hasBasisReport || !news.isRefusedForSpace(src) {
+		return false
+	}
+	version := s.findNextVersion(src)
+	if version == nil || version.status != statusPending {
+		return false
+	}
+	return !news.HasFullHolder(manifest.Header{ID: src.ID, SizeBytes: version.getContentBytes()}, version.getContentBytes())
+}
+
+// exceedsAllowance reports whether the base has said that it cannot guarantee another basis of sizeBytes.
+func (s *Station) exceedsAllowance(sizeBytes int64) bool {
+	report := s.options.GetBasisReport()
+	return report.IsKnown && sizeBytes > report.AllowanceBytes
+}
+
+// rewindTips calls rewindTip for each increment in expired that the base has refused for lack of space.
+func (s *Station) rewindTips(ctx context.Context, expired []manifest.FileID, news News) {
+	for _, id := range expired {
+		s.mutex.Lock()
+		src := s.sources.Get(id)
+		isRefused := src != nil && news.isRefusedForSpace(src)
+		s.mutex.Unlock()
+		if !isRefused {
+			continue
+		}
+		if err := s.rewindTip(ctx, src); err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("the next version of a file may travel whole", "path", src.secret.Path, "error", err)
+		}
+	}
+}
+
+// rewindTip moves the tip of the path of refused back to its predecessor, if only increments lie in between.
+func (s *Station) rewindTip(ctx context.Context, refused *source) error {
+	unlockPath, err := s.lockPath(ctx, refused.secret.Path)
+	if err != nil {
+		return err
+	}
+	defer unlockPath()
+	name := getTipName(refused.secret.Path)
+	t := s.readTip(name)
+	if t == nil {
+		return nil
+	}
+	var patches []manifest.Extent
+	s.mutex.Lock()
+	ids := s.listIncrements(t.id)
+	for _, id := range ids {
+		patches = append(patches, s.sources.Get(id).secret.Delta.ListPatches()...)
+	}
+	s.mutex.Unlock()
+	if !slices.Contains(ids, refused.ID) {
+		return nil
+	}
+	t.id, t.incrementBytes = refused.secret.Delta.Previous, 0
+	t.blockHashes = t.selectPrefix(refused.secret.Delta.KnownBytes, patches)
+	return s.writeTip(s.getTipPath(name), t)
+}
+
+// selectPrefix returns the hashes of the first sizeBytes. Those of the blocks in patches, and of a last block that was
+// longer, match no content.
+func (h blockHashes) selectPrefix(sizeBytes int64, patches []manifest.Extent) blockHashes {
+	prefix := blockHashes{sizeBytes: sizeBytes}
+	for offset := int64(0); offset < sizeBytes && len(prefix.hashes) < len(h.hashes); offset += getBlockBytes(offset) {
+		hash, end := h.hashes[len(prefix.hashes)], offset+getBlockBytes(offset)
+		if slices.ContainsFunc(patches, func(patch manifest.Extent) bool { return patch.Start < end && offset < patch.End }) {
+			hash = 0
+		}
+		prefix.hashes = append(prefix.hashes, hash)
+	}
+	return prefix
+}
+
+// isChainSuspended reports whether the input gets no increment, because its next version will refer to a rewound tip.
+func (s *Station) isChainSuspended(a *acceptance) bool {
+	t := a.pathTip
+	return t != nil && t.isRewound() && t.inode == vfs.GetStamp(a.info).Inode && t.sizeBytes <= a.info.Size() && s.exceedsAllowance(a.info.Size())
+}
