@@ -335,7 +335,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
 | [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
 | [former-fleet-and-blackout-fail-pushes](bugs/former-fleet-and-blackout-fail-pushes.md) | A former fleet hid results, and a blackout ended the wait for space |
-| [growing-file-blocked-by-its-start](bugs/growing-file-blocked-by-its-start.md) | A growing file is blocked by its own acked start (open) |
+| [growing-file-blocked-by-its-start](bugs/growing-file-blocked-by-its-start.md) | A growing file is blocked by its own acked start |
 | [increment-after-lost-version-blocks-recover](bugs/increment-after-lost-version-blocks-recover.md) | An increment after a lost version kept `recover` from expiring any file |
 | [inquiry-of-replaced-directory](bugs/inquiry-of-replaced-directory.md) | An inquiry stayed pending after its source had changed type |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |

@@ -25,3 +25,8 @@ no entry in the station's history. I did not build that. `TestAbandonedGrowingFi
 
 A second design was rejected by argument. The station could keep the acked increments and turn an ended chain into an unfinished version, which has an ID and a second copy like any other. But the base delivers the
 same bytes as abandoned without being asked, so they would arrive twice. The version would also take the path of a file that its owner has deleted, or compete with the recording that has replaced it.
+
+A later trial built only the first half: `collectLayers` kept every acked increment that no archival statement had released. `TestAbandonedGrowingFileHasASecondCopy` then passed, with three round trips
+in place of its wait for an empty store. I left that out, because the test only looks for a spool file. By the code, nobody could get those bytes back: the base skips a part's ID in `request`, the station
+selects only versions from a request, and `Resend` needs a history entry. Nothing would release the increments of a file that finishes normally either. I measured neither of these, and did not build
+the resend. A fix needs all of that, and a test that recovers the bytes after the loss of the base's disk.
