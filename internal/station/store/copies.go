@@ -78,6 +78,17 @@ func (s *Station) estimateDroppableBytes() int64 {
 	return spool.EstimateFileBytes(max(s.copies.sizeBytes-requestedBytes, 0)) + s.copies.overheadBytes
 }
 
+// countSparedBytes returns the size of the kept copies that do not give way to a. A resend takes the place of its own.
+func (s *Station) countSparedBytes(a *acceptance) int64 {
+	switch {
+	case !a.sparesCopies:
+		return s.countRequestedBytes()
+	case a.ResendOf == manifest.FileID{}:
+		return s.getCopyBytes()
+	}
+	return 0
+}
+
 // countRequestedBytes returns the size of the kept copies that the base asks for.
 func (s *Station) countRequestedBytes() (sizeBytes int64) {
 	if !s.hasRequestedCopy() {
@@ -85,9 +96,16 @@ func (s *Station) countRequestedBytes() (sizeBytes int64) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	isCounted := map[*source]bool{}
 	for _, src := range s.copies.versions {
-		if s.isRequested(src) {
-			sizeBytes += src.SizeBytes
+		if !s.isRequested(src) {
+			continue
+		}
+		for layer := range s.iterateLayers(src) {
+			if !isCounted[layer] && layer.status == statusRetained {
+				sizeBytes += layer.SizeBytes
+			}
+			isCounted[layer] = true
 		}
 	}
 	return min(sizeBytes, s.copies.sizeBytes)

@@ -61,9 +61,10 @@ func TestDelayedFreeSpaceCostsNoFurtherCopies(t *testing.T) {
 	f.options.FS = &delayedSpaceFS{FS: f.options.FS, lastFreeBytes: f.limitSpareDisk(100e3)}
 	f.acceptRequest(newRequest("a"))
 	f.runIdleMaintenance(1)
-	f.acceptRequest(newRequest("b"))
-	if copyBytes := f.getCopyBytes(); copyBytes != 8*200e3 {
-		t.Errorf("the copies have %d bytes, expected 8 files of 200 kB", copyBytes)
+	_, err := f.Accept(context.Background(), newRequest("b"))
+	f.requireQuotaError(err)
+	if copyBytes := f.getCopyBytes(); copyBytes != 9*200e3 {
+		t.Errorf("the copies have %d bytes, expected 9 files of 200 kB", copyBytes)
 	}
 }
 

@@ -185,10 +185,11 @@ func (w *quotaWriter) Write(chunk []byte) (int, error) {
 
 func (s *Station) extendReservation(a *acceptance, totalBytes int64) error {
 	releaseExtension, err := s.reserveSpace(a, totalBytes-a.reservedBytes)
+	sparedBytes := s.countSparedBytes(a)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
-		s.updateWaiter(a.input, totalBytes, errors.Is(err, piece.ErrQuotaExceeded))
+		s.updateWaiter(a.input, totalBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
 		return err
 	}
 	releaseEarlier := a.releaseSpace

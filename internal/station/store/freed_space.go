@@ -36,3 +36,9 @@ func (f *freedSpace) adjustFreeBytes(freeBytes int64) int64 {
 	f.lastFreeBytes = freeBytes
 	return freeBytes + f.unreportedBytes
 }
+
+func (f *freedSpace) getUnreportedBytes() int64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.unreportedBytes
+}

@@ -19,6 +19,8 @@ const (
 	maxDefaultReserveBytes = 1e9
 	// replacementSlackBytes covers the directories and index records that no reservation counts.
 	replacementSlackBytes = 256 << 10
+	// resendLogBytes covers the records of one resend's ack.
+	resendLogBytes = 1 << 10
 )
 
 // GetUsage implements [piece.Store]. The used bytes are the payloads of the pending files. Retained layers
@@ -62,12 +64,7 @@ func (s *Station) measureSpareDisk() (int64, error) {
 // reserveSpace admits sizeBytes for a until release is called. A copy that replaces a lost
 // one is already counted in the quota, and only needs disk space.
 func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), err error) {
-	var sparedBytes int64 // of the copies that do not give way; a resend takes the place of its copy
-	if !a.sparesCopies {
-		sparedBytes = s.countRequestedBytes()
-	} else if a.ResendOf == (manifest.FileID{}) {
-		sparedBytes = s.getCopyBytes()
-	}
+	sparedBytes := s.countSparedBytes(a)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	claimedBytes := s.countClaimedBytes(a.input)
@@ -102,7 +99,7 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.sparesCopies)
 		s.mutex.Lock()
 	}
-	s.updateWaiter(a.input, sizeBytes, errors.Is(err, piece.ErrQuotaExceeded))
+	s.updateWaiter(a.input, sizeBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
 	if err == nil {
 		s.deltas.replacementBytes = max(s.deltas.replacementBytes, a.replacementBytes)
 		return release, nil
@@ -118,8 +115,14 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 }
 
 // getBorrowableBytes returns the part of the disk's reserve that resends may take. The logs need the rest to record the
-// acks that free them.
-func (s *Station) getBorrowableBytes() int64 { return s.diskReserveBytes.Load() / 2 }
+// acks that free the pending ones. The caller holds s.mutex.
+func (s *Station) getBorrowableBytes() int64 {
+	reserveBytes := s.diskReserveBytes.Load()
+	if s.totals.resendCount == 0 {
+		return reserveBytes
+	}
+	return reserveBytes - min(reserveBytes/2, replacementSlackBytes+resendLogBytes*int64(s.totals.resendCount))
+}
 
 // mayExceedQuota reports whether a replacement may do so. It usually frees as much as it takes, but not if later
 // versions share its layers. The caller holds s.mutex.
@@ -149,6 +152,10 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies bool
 	spareBytes, err := s.measureSpareDisk()
 	if err != nil {
 		return err
+	}
+	// Writes can hide the report of freed space, which then counts twice. So only one file at a time relies on it.
+	if unreportedBytes := s.copies.freedSpace.getUnreportedBytes(); unreportedBytes > 0 && spareBytes < unreportedBytes {
+		spareBytes, mayDropCopies = spareBytes-unreportedBytes, false
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
 	if mayDropCopies && s.hasCopies() && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+s.estimateDroppableBytes() {

@@ -49,14 +49,14 @@ func (s *Station) countClaimedBytes(in *input) (claimedBytes int64) {
 	return claimedBytes
 }
 
-// updateWaiter records the result of reserving sizeBytes for in. The caller holds s.mutex.
-func (s *Station) updateWaiter(in *input, sizeBytes int64, isRefused bool) {
+// updateWaiter records the result of reserving sizeBytes for in beside sparedBytes of kept copies. The caller holds s.mutex.
+func (s *Station) updateWaiter(in *input, sizeBytes, sparedBytes int64, isRefused bool) {
 	slot := &s.waiters.byPriority[in.Priority]
 	if *slot != nil && (*slot).path == in.Path {
 		*slot = nil
 	}
 	isOldest := *slot == nil || in.info.ModTime().Before((*slot).modTime)
-	if isRefused && in.Expected != nil && isOldest && s.canEventuallyFit(sizeBytes, in.Priority) {
+	if isRefused && in.Expected != nil && isOldest && s.canEventuallyFit(sizeBytes+sparedBytes, in.Priority) {
 		*slot = &waiter{in.Path, sizeBytes, in.info.ModTime(), s.options.Now()}
 	}
 }

@@ -1,0 +1,43 @@
+#!/usr/bin/env python3
+"""The copy of an open SQLite database with auto_vacuum is malformed after a partial checkpoint. Uses the harness of test/cases/answers.
+
+Promise (docs/station.md#sqlite-databases): the copy of a database that a program has open for writing has only whole transactions.
+Steps: in WAL mode, a logger inserts rows, a query starts, the logger deletes old rows, and a passive checkpoint runs. Then `send`.
+Got: `send` exits 0, and the delivered database is malformed, although a plain copy of the source is intact. VACUUM does the same.
+Cause: a checkpoint also skips every page beyond the size of the database at the newest commit, although such a page has no later
+frame. checkpointPatch.locateFrames takes those pages for copied, so patchedFile has zeros or old bytes there.
+CONTROL=1: no auto_vacuum, so the deletion does not shrink the database.
+"""
+
+import sqlite3
+
+from answers_harness import *
+
+base, station = Node("base", "base"), Node("volcano", "station")
+database = sqlite3.connect("log.db")
+database.executescript(f"pragma auto_vacuum = {'none' if IS_CONTROL else 'full'}; pragma journal_mode = wal; create table samples(data);")
+
+
+def insert_rows(row_count: int) -> None:
+    database.executemany("insert into samples values (?)", [(os.urandom(500),) for _ in range(row_count)])
+    database.commit()
+
+
+def check_integrity(path: str) -> str:
+    try:
+        copy = sqlite3.connect(shutil.copy(path, "copy.db"))
+        return f"{copy.execute('pragma integrity_check').fetchone()[0][:80]}, {copy.execute('select count(*) from samples').fetchone()[0]} rows"
+    except sqlite3.DatabaseError as error:
+        return str(error)
+
+
+insert_rows(1000)
+database.execute("pragma wal_checkpoint(truncate)").fetchall()
+insert_rows(100)
+reader = sqlite3.connect("log.db")
+reader.executescript("begin; select count(*) from samples;")
+database.executescript("delete from samples where rowid <= 100; pragma wal_checkpoint(passive);")
+station.send("log.db")
+require_condition(lambda: meet(station, base) and base.out(), "the delivery")
+result: str = check_integrity("base/delivered/volcano/log.db")
+verdict(result.startswith("ok"), f"integrity_check of the delivered database: {result!r}")
