@@ -300,7 +300,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [L8-refusal-outlives-delivery](bugs/L8-refusal-outlives-delivery.md) | L8: a refused `send` stayed listed after its delivery |
 | [L9-status-pages](bugs/L9-status-pages.md) | L9 and L10: the status pages understated what was missing |
 | [T-cases-fail-on-two-cores](bugs/T-cases-fail-on-two-cores.md) | Five cases fail at times on two cores |
-| [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | Four rules of the checks misjudged correct histories |
+| [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | The checks misjudged correct histories |
 | [T-race-detector-crash](bugs/T-race-detector-crash.md) | The race detector crashes in a synctest bubble |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
@@ -347,6 +347,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
 | [obsolete-settings-after-restore-or-refusal](bugs/obsolete-settings-after-restore-or-refusal.md) | Obsolete settings still took effect after a restore or a refusal |
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
+| [open-finds-in-catch-up-and-second-bases](bugs/open-finds-in-catch-up-and-second-bases.md) | Open finds in a restored station's catch-up, and with a second base |
 | [orphaned-delta-blocks-recover](bugs/orphaned-delta-blocks-recover.md) | A delta without its earlier bytes kept `recover` from finishing |
 | [outage-stops-unconfirmed-uploads](bugs/outage-stops-unconfirmed-uploads.md) | An outage stopped the uploads of unconfirmed files for good |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |

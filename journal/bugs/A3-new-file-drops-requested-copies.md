@@ -16,3 +16,7 @@ Tests: `TestNewFileNeverDropsARequestedCopy` and the two cases.
 A third case, `increment_drops_requested_copy`, still failed after that. The contact that brings the request first stores an increment, before
 the station knows of the request. An increment accepts no file, so it now drops no copy at all (`TestIncrementDropsNoCopy`). A station that is
 full of copies therefore sends a growing file only as versions.
+
+A second tester reported that as a regression (`second_copies_stop_increments`). It stays open, because the loss was worse. Two more of its finds are fixed: a refused
+file claimed the space of requested copies (`claim_on_requested_copy_blocks_station`), and the size of a requested delta omitted its layers, so that a file dropped
+the other copies and was then refused (`refused_file_drops_all_other_copies`).

@@ -11,7 +11,9 @@ it has seen since, for at most a minute. I considered `syncfs` after each drop a
 an open file. Stopping the loop by arithmetic alone would have let maintenance drop the same amount again every second.
 One lock also keeps maintenance and an acceptance from dropping copies for the same shortage.
 
-Cost: if other writes hide the increase, or a snapshot keeps the file, the station can use that much of `min_free_space`.
+I had accepted as a cost that writes can hide the increase, so that the space counts twice. A second tester showed that this adds up: 40 sends ended 53 MB below
+`min_free_space` (`btrfs_station_fills_min_free_space`). A file may now rely on unreported space only while the reported space is above the reserve.
+Cost: a full station on Btrfs refuses further files until the next commit, and one file can reach into the reserve.
 
 The same tester found three smaller mistakes in this accounting:
 

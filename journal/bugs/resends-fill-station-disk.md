@@ -10,4 +10,8 @@ not compacted. The logs had no room left for the acks.
 Resends now borrow at most half of the reserve. Below that, only one is pending at a time, and replaced index records count as obsolete.
 I changed the three together, and did not measure which of them the case needs.
 
-Cost: a version that is kept as a delta waits for its whole size above half of the reserve. Test: the case.
+Half of the reserve was far too much. A second tester showed that a recovery then moved 2 of 150 files per round trip once an instrument had used that half
+(`resends_leave_one_per_round_trip`), and that the only resend waited although it fit (`delta_resend_waits_with_room_on_disk`). Resends now leave 256 KiB and 1 KiB for each
+pending one, at most half of the reserve, and the first leaves nothing.
+
+Tests: the three cases.

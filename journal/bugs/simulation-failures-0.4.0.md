@@ -12,3 +12,12 @@ Three of 15,965 histories at 82af0bb failed for reasons that nobody has fixed. I
 `backup` refuses a new base whose disk filled before it had written `index.log`.
 
 `TestPromisesHoldUnderFaults/seed_2` saw one file three times in 1 of 8 runs at 747c193. That commit had an automatic resend for B11, which caused the traced ones of 31 repeats in that sweep and is undone. The run itself was not traced.
+
+At 364869d, 4 of the seeds 4100000 to 4114999 failed. I read only excerpts of their traces.
+
+| Seed | Rule | What the trace shows |
+| --- | --- | --- |
+| 4103022 | `recover` finishes | The base loses its disk and is then restored. A resend was expired at the station, and one version stays unconfirmed. |
+| 4103959 | A file is delivered once | The station loses its store four times, and accepts one watched version under two IDs. |
+| 4104655 | A push reaches each recipient | The only relay with the push has a flipped byte in it, and the base is restored. The narrowed `lost-push` probably counts that relay's later contact as a new copy. |
+| 4111742 | The hook gets every file | The hook fails, and the base is restored twice. It resembles [B11](B11-hook-for-unrecorded-delivery.md). |

@@ -206,6 +206,7 @@ func (n *node) restoreSnapshot(kind rules.FaultKind) (err error) {
 func (n *node) injectWhileDown(ctx context.Context, random *rand.Rand, kind rules.FaultKind) error {
 	switch kind {
 	case rules.FaultDestroy:
+		n.destroyedNames = append(n.destroyedNames, n.name)
 		return n.replaceMachine(ctx)
 	case rules.FaultTheft:
 		return errors.Join(n.stealMachine(ctx), n.replaceMachine(ctx))

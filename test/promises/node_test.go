@@ -67,6 +67,7 @@ type node struct {
 
 	name             string // as enrolled; a relay's replacement has a new one
 	replacementCount int
+	destroyedNames   []string
 	clockOffset      time.Duration
 	daemon           *daemon
 	startDuration    time.Duration // of the latest start

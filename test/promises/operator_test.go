@@ -226,6 +226,7 @@ func (t *trial) settleLostFiles(ctx context.Context) error {
 			t.history.RecordEvent(rules.ExpiryEvent{IDs: ids, AreLost: true})
 			t.abortOnError(station.runCommand(ctx, append([]string{"expire"}, ids...)...).err)
 		}
+		t.markDestroyedRelays(ctx, station)
 		t.abortOnError(station.recordListing(ctx))
 	}
 	t.history.RecordEvent(rules.CleanupEvent{})
@@ -234,6 +235,15 @@ func (t *trial) settleLostFiles(ctx context.Context) error {
 		err = errors.Join(err, station.recordWait(ctx, rules.WaitEvent{IsFinal: true}))
 	}
 	return err
+}
+
+// markDestroyedRelays ends the station's wait for the pieces that those relays may have.
+func (t *trial) markDestroyedRelays(ctx context.Context, station *node) {
+	for _, relay := range slices.Concat(t.listNodes(rules.RoleRelay), t.listNodes(rules.RoleDisk)) {
+		for _, name := range relay.destroyedNames {
+			station.runCommand(ctx, "relay", "mark", name, "lost") // It fails for a relay that the station never knew.
+		}
+	}
 }
 
 // verifyArchive damages a file in versions/ without changing its size or time, and compares "courier verify" with the disk.
