@@ -2,7 +2,6 @@ package base
 
 import (
 	"courier/internal/api"
-	"courier/internal/custody"
 	"courier/internal/role"
 )
 
@@ -13,22 +12,10 @@ func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err err
 		return nil, err
 	}
 	entries, err := s.store.History().ListUnfinished()
-	renamed := s.listRenamedVersions()
 	for _, entry := range entries {
-		if !renamed.Contains(entry.ID) && filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
+		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
 			files = append(files, s.describeDelivery(entry))
 		}
 	}
 	return files, err
-}
-
-// listRenamedVersions returns the unfinished versions that a delivered file of another path continues.
-func (s *Service) listRenamedVersions() (renamed custody.IDSet) {
-	delivered := s.Node.ListDelivered()
-	for _, entry := range s.listExceptions() {
-		if unfinished, successors := entry.DecodeRenames(); !successors.IsEmpty() && successors.Subtract(delivered).IsEmpty() {
-			renamed = renamed.Union(unfinished)
-		}
-	}
-	return renamed
 }

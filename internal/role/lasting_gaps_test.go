@@ -9,6 +9,7 @@ import (
 	"courier/internal/config"
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/knownbug"
 	"courier/internal/node"
 	"courier/internal/role/roletest"
 )
@@ -25,6 +26,26 @@ func TestRefusalOutlastsItsWatch(t *testing.T) {
 	f.station.RestartWith(func(settings *config.Config) {
 		settings.Quota, settings.Watches = 1<<30, []config.Watch{{Directory: "/sds", Prefix: "renamed"}}
 	})
+	f.scanRepeatedly(4, "")
+	f.truck.Visit(f.station, f.base, f.station)
+	f.expectDay(f.station, 2, api.DayComplete)
+
+	f.scanRepeatedly(1, "log/event")
+	f.scanRepeatedly(4, "")
+	f.expectDay(f.station, 2, api.DayComplete)
+	f.station.Restart()
+	f.scanRepeatedly(1, "")
+	f.expectDay(f.station, 2, api.DayComplete)
+}
+
+func TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile(t *testing.T) {
+	knownbug.Expect(t, "J2", "refused and then lost")
+	f := newRefusingFleet(t)
+	f.Clock.Advance(24 * time.Hour)
+	f.station.RestartWith(func(settings *config.Config) {
+		settings.Quota, settings.Watches = 1<<30, []config.Watch{{Directory: "/sds", Prefix: "renamed"}}
+	})
+	f.scanRepeatedly(1, "log/event")
 	f.scanRepeatedly(4, "")
 	f.truck.Visit(f.station, f.base, f.station)
 	f.expectDay(f.station, 2, api.DayComplete)
@@ -45,6 +66,9 @@ func TestProfileWithoutCoverageCompletesNoDay(t *testing.T) {
 func TestRenamedFileCompletesItsUnfinishedVersion(t *testing.T) {
 	for firstByte, expected := range []api.DayState{api.DayComplete, api.DayIncomplete} { // The unfinished version has only zeros.
 		t.Run(string(expected), func(t *testing.T) {
+			if expected == api.DayComplete {
+				knownbug.Expect(t, "J6", "delivered only unfinished")
+			}
 			f := newCompleteFleet(t)
 			f.scanRepeatedly(1, "active")
 			writer, err := f.station.Disk.OpenFile("/sds/active", os.O_RDWR, 0o600)

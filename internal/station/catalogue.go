@@ -149,8 +149,6 @@ type exceptionReport struct {
 	coveredUntil atomic.Int64
 	// closedAt is the result of getScannedClosingTime at the last search.
 	closedAt fleet.Time
-	// hasNewRename ends the pause, so that the rename travels with its successor.
-	hasNewRename atomic.Bool
 }
 
 // publishExceptions tells the base about the files that are not on their way, if they have changed.
@@ -165,14 +163,14 @@ func (s *Service) publishExceptions(ctx context.Context) {
 			return
 		}
 		report.expired, report.expiredByDate, report.expiredCount = expired, expiredByDate, count
-	} else if !report.hasNewRename.Swap(false) && start.Before(report.nextSearchAt) && closedAt == report.closedAt {
+	} else if start.Before(report.nextSearchAt) && closedAt == report.closedAt {
 		return
 	}
 	hasScanned := s.hasScannedWatches()
 	detailed, abridged := abridgeReasons(s.listUnavailableEntries())
 	// A full record omits the last entries.
 	entries := slices.Concat(s.listUnacknowledgedEntries(), s.listResentEntries(), catalogue.SummarizeUnavailable(abridged),
-		detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged, s.listRenamedEntries())
+		detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
 	coverage := s.computeCoverage(entries[:catalogue.CountFittingEntries(entries)], report.expiredByDate)
 	if s.store.GetStatistics().Expired.FileCount != report.expiredCount { // A file may be neither pending nor in expiredByDate.
 		return

@@ -42,8 +42,8 @@ type dayRecord struct {
 	GrowingSince map[string]fleet.Time `json:"growing_since"`
 	// DirectoryByPrefix has the present watches, and the removed ones that have left refusals.
 	DirectoryByPrefix map[string]string `json:"directory_by_prefix,omitempty"`
-	// Renames is in the order of acceptance. Its elements are immutable.
-	Renames []rename `json:"renames,omitempty"`
+	// AcceptedRefusals has the refusals of removed watches that a version has matched; see hasAcceptedRefusal.
+	AcceptedRefusals map[string]bool `json:"accepted_refusals,omitempty"`
 }
 
 type dayTracker struct {
@@ -74,7 +74,9 @@ func (s *Service) withDays(use func(*dayTracker)) {
 	days.mutex.Lock()
 	defer days.mutex.Unlock()
 	if !days.isLoaded {
-		days.isLoaded, days.dayRecord = true, dayRecord{MissedCounts: map[string]int{}, GrowingSince: map[string]fleet.Time{}}
+		days.isLoaded, days.dayRecord = true, dayRecord{
+			MissedCounts: map[string]int{}, GrowingSince: map[string]fleet.Time{}, AcceptedRefusals: map[string]bool{},
+		}
 		body, err := dayRecordFormat.Read(s.FS, s.getDayRecordPath())
 		if err == nil {
 			err = json.Unmarshal(body, &days.dayRecord)
@@ -285,11 +287,7 @@ func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err err
 		return nil, err
 	}
 	entries, err := s.store.ListUnfinished()
-	successorIDs, delivered := s.listRenames(), s.Node.ListDelivered()
 	for _, entry := range entries {
-		if successor, isRenamed := successorIDs[entry.ID]; isRenamed && delivered.Contains(successor) {
-			continue
-		}
 		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
 			files = append(files, s.DescribeEntry(entry, fleet.FileDelivered))
 		}

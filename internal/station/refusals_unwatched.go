@@ -1,6 +1,7 @@
 package station
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -34,12 +35,26 @@ func (s *Service) loadUnwatchedRefusals() {
 	}
 	s.withDays(func(days *dayTracker) {
 		days.DirectoryByPrefix, days.unwatched = current, unwatched
+		if len(unwatched) == 0 {
+			clear(days.AcceptedRefusals)
+		}
 		days.isChanged = days.isChanged || !maps.Equal(current, previous)
 	})
 }
 
-// hasAcceptedRefusal reports whether a version has the time and size of r, under its path or that of a present watch.
-func (s *Service) hasAcceptedRefusal(r watch.Refusal) bool {
+// hasAcceptedRefusal reports whether matchesLatestVersion is or has been true for r.
+func (s *Service) hasAcceptedRefusal(r watch.Refusal) (isAccepted bool) {
+	key := fmt.Sprintf("%x %d %d", r.Path, r.SizeBytes, r.ModTime.UnixNano())
+	s.withDays(func(days *dayTracker) { isAccepted = days.AcceptedRefusals[key] })
+	if isAccepted || !s.matchesLatestVersion(r) {
+		return isAccepted
+	}
+	s.withDays(func(days *dayTracker) { days.AcceptedRefusals[key], days.isChanged = true, true })
+	return true
+}
+
+// matchesLatestVersion reports whether the newest version has the time and size of r, under its path or that of a present watch.
+func (s *Service) matchesLatestVersion(r watch.Refusal) bool {
 	paths := []string{r.Path}
 	for _, watcher := range s.watchers {
 		if path, isWatched := watcher.ConvertSourcePath(r.SourcePath); isWatched {

@@ -19,3 +19,7 @@ station whose profile arrived before its first exceptions, and a rollback hid th
 A file that grew unobserved on a file system without birth times marks only its last day. The last three are in `internal/role/known_days_test.go`.
 
 **Tests.** `TestRefusalOutlastsItsWatch`, `TestRefusalIsSavedBeforeTheNextScan` and `TestProfileWithoutCoverageCompletesNoDay`. No test covers the order of the two saves.
+
+**A regression.** A tester (a model) appended to a file that had been refused under one prefix and delivered under another, and its complete day became incomplete. Every report compared the refusal with the newest version only.
+The station now saves each match, which the end of `TestRefusalOutlastsItsWatch` checks. A file that grows before its acceptance still leaves the day incomplete, because a longer version may be a replacement
+(`TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile`, an expected failure).

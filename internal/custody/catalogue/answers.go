@@ -14,8 +14,6 @@ import (
 const (
 	// reasonResent has some files, and then the delivered resends of their versions.
 	reasonResent = "resent"
-	// reasonRenamed has some unfinished versions, and then the files of other paths that start with their contents.
-	reasonRenamed = "renamed"
 	// reasonUnavailableSet has the requested files that the station cannot send again. Their own entries may not fit.
 	reasonUnavailableSet = "unavailable files"
 )
@@ -24,30 +22,13 @@ const (
 const maxResentPerEntry = 100
 
 // EncodeResends returns the entries that report a delivered resend for each key of resendIDs. All are of one station.
-func EncodeResends(resendIDs map[manifest.FileID]manifest.FileID) []Entry {
-	return encodeSuccessors(reasonResent, resendIDs)
-}
-
-// EncodeRenames returns the entries that report the successor of each unfinished version in successorIDs.
-func EncodeRenames(successorIDs map[manifest.FileID]manifest.FileID) []Entry {
-	return encodeSuccessors(reasonRenamed, successorIDs)
-}
-
-// DecodeRenames reverses [EncodeRenames]. It returns empty sets for any other entry.
-func (e *Entry) DecodeRenames() (unfinished, successors custody.IDSet) {
-	if !e.decodeSets(reasonRenamed, &unfinished, &successors) {
-		return custody.IDSet{}, custody.IDSet{}
-	}
-	return unfinished, successors
-}
-
-func encodeSuccessors(reason string, successorIDs map[manifest.FileID]manifest.FileID) (entries []Entry) {
-	for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(successorIDs), manifest.FileID.Compare), maxResentPerEntry) {
-		var successors []manifest.FileID
+func EncodeResends(resendIDs map[manifest.FileID]manifest.FileID) (entries []Entry) {
+	for ids := range slices.Chunk(slices.SortedFunc(maps.Keys(resendIDs), manifest.FileID.Compare), maxResentPerEntry) {
+		var resends []manifest.FileID
 		for _, id := range ids {
-			successors = append(successors, successorIDs[id])
+			resends = append(resends, resendIDs[id])
 		}
-		entries = append(entries, encodeSets(reason, ids, successors))
+		entries = append(entries, encodeSets(reasonResent, ids, resends))
 	}
 	return entries
 }

@@ -44,8 +44,6 @@ type frozenFile struct {
 	volatile map[int][]byte
 	tail     []byte
 	info     fs.FileInfo
-	// patch, if not nil, completes an SQLite database; see patchedFile.
-	patch *checkpointPatch
 }
 
 // useUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
@@ -83,11 +81,7 @@ func (in *input) useFrozen(use func(*input) error) (err error) {
 		if err := frozen.captureInstant(in); err != nil {
 			return err
 		}
-		captured := &input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info}
-		if patched := (patchedFile{frozen}); frozen.patch != nil {
-			captured.file, captured.info = patched, patched.getInfo()
-		}
-		err = use(captured)
+		err = use(&input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info})
 		if !errors.Is(err, errBlockChanged) {
 			break
 		}
@@ -177,7 +171,7 @@ func (f *frozenFile) skipCommit(in *input) (hasSameSize bool, err error) {
 	if err := in.waitForCommit(); err != nil {
 		return false, err
 	}
-	if f.patch, err = in.readCheckpointPatch(); errors.Is(err, errLogChanged) {
+	if err = in.checkCheckpoint(); errors.Is(err, errLogChanged) {
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -6,13 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"courier/internal/storage/vfs"
 )
 
 // A checkpoint copies the frames of a write-ahead log to the database, up to some commit. It skips each page that also
-// has a later frame, so the database alone can stay torn for as long as queries overlap. The copy takes those pages from the log.
+// has a later frame, so the database alone can stay torn for as long as queries overlap.
 const (
 	frameCountOffset = 16
 	indexSaltOffset  = 32
@@ -22,14 +21,12 @@ const (
 	logSaltOffset      = 16
 	frameHeaderBytes   = 24
 	frameSaltOffset    = 8
-
-	// maxSkippedBytes limits the pages that one copy takes from a log, which stay in memory.
-	maxSkippedBytes = 32 << 20
 )
 
 var (
-	errLogChanged       = fmt.Errorf("%w: SQLite has restarted its write-ahead log", errBlockChanged)
-	errCheckpointBehind = fmt.Errorf("%w: SQLite has yet to copy over %d bytes of a checkpoint", ErrChanged, maxSkippedBytes)
+	errLogChanged = fmt.Errorf("%w: SQLite has restarted its write-ahead log", errBlockChanged)
+	// ErrPartialCheckpoint wraps [ErrChanged]. It lasts until the next checkpoint, even if the file does not change.
+	ErrPartialCheckpoint = fmt.Errorf("%w: the last SQLite checkpoint has copied only a part of a transaction", ErrChanged)
 )
 
 // logIndex is the header of the index of a write-ahead log. The salt changes whenever the log restarts.
@@ -56,126 +53,70 @@ func (in *input) readLogIndex() logIndex {
 	}
 }
 
-// A checkpointPatch is what a database lacks of the state at the end of its last checkpoint.
-type checkpointPatch struct {
-	pagesByOffset        map[int64][]byte
-	pageBytes, sizeBytes int64
-}
-
-// readCheckpointPatch returns nil if the input lacks nothing. It must be called between the two reads of a [frozenFile].
-func (in *input) readCheckpointPatch() (*checkpointPatch, error) {
+// checkCheckpoint returns [ErrPartialCheckpoint] if the input is torn. It must be called between the two reads of a [frozenFile].
+func (in *input) checkCheckpoint() error {
 	index := in.readLogIndex()
-	if index.attemptedCount == 0 || index.attemptedCount > index.frameCount || index.copiedCount == index.frameCount {
-		return nil, nil
+	// A recovery counts every frame as attempted and none as copied. A running checkpoint would not let the file settle.
+	isRecovered := index.copiedCount == 0 && in.IsUnfinished && !in.IsGrowing
+	if isRecovered || index.attemptedCount == 0 || index.attemptedCount > index.frameCount || index.copiedCount == index.frameCount {
+		return nil
 	}
 	log := in.openSidecar("-wal")
 	if log == nil {
-		return nil, nil
+		return nil
 	}
 	defer log.Close()
 	header := make([]byte, logHeaderBytes)
 	if _, err := log.ReadAt(header, 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return err
 	}
-	patch := &checkpointPatch{pagesByOffset: map[int64][]byte{}, pageBytes: int64(binary.BigEndian.Uint32(header[logPageBytesOffset:]))}
+	sizeBytes := int64(binary.BigEndian.Uint32(header[logPageBytesOffset:]))
 	// Another salt shows an obsolete index, or a restart. That follows a complete checkpoint, which the second read detects.
-	if !bytes.HasPrefix(header[logSaltOffset:], index.salt[:]) || patch.pageBytes < headBlockBytes || patch.pageBytes > maxSQLitePageBytes {
-		return nil, nil
+	if !bytes.HasPrefix(header[logSaltOffset:], index.salt[:]) || sizeBytes < headBlockBytes || sizeBytes > maxSQLitePageBytes {
+		return nil
 	}
-	logOffsets, err := patch.locateFrames(log, index)
-	if err == nil {
-		err = patch.readPages(log, in.file, logOffsets)
-	}
+	err := in.compareFrames(log, index, sizeBytes)
 	if errors.Is(err, io.EOF) || in.readLogIndex().salt != index.salt {
-		return nil, errLogChanged
+		return errLogChanged
 	}
-	if err != nil || len(patch.pagesByOffset) == 0 {
-		return nil, err
-	}
-	return patch, nil
+	return err
 }
 
-// locateFrames sets p.sizeBytes, and maps the offset of each page that the checkpoint may not have copied to its offset in log.
-func (p *checkpointPatch) locateFrames(log vfs.File, index logIndex) (map[int64]int64, error) {
-	copied, skipped := map[int64]int64{}, map[int64]int64{}
-	header := make([]byte, frameHeaderBytes)
-	for frameIndex := range index.frameCount {
-		frameOffset := logHeaderBytes + frameIndex*(frameHeaderBytes+p.pageBytes)
-		if _, err := log.ReadAt(header, frameOffset); err != nil {
-			return nil, err
+// compareFrames returns nil if the input is in the state before log or after one of its commits: it has the
+// newest frame of each page up to there, and no later one. sizeBytes is the page size.
+func (in *input) compareFrames(log vfs.File, index logIndex, sizeBytes int64) (result error) {
+	frame, page := make([]byte, frameHeaderBytes+sizeBytes), make([]byte, sizeBytes)
+	matchedPages, missingPages := map[uint32]bool{}, map[uint32]bool{}
+	for frameIndex := range index.attemptedCount {
+		if readBytes, err := log.ReadAt(frame, logHeaderBytes+frameIndex*int64(len(frame))); readBytes < len(frame) || in.ctx.Err() != nil {
+			return errors.Join(err, in.ctx.Err())
 		}
-		offset := (int64(binary.BigEndian.Uint32(header)) - 1) * p.pageBytes
-		switch {
-		case offset < 0 || !bytes.HasPrefix(header[frameSaltOffset:], index.salt[:]):
-			return nil, errLogChanged
-		case frameIndex < index.copiedCount:
-			copied[offset] = frameOffset + frameHeaderBytes
-		case frameIndex < index.attemptedCount:
-			skipped[offset] = frameOffset + frameHeaderBytes
-		case skipped[offset] == 0 && copied[offset] != 0:
-			skipped[offset] = copied[offset]
+		// Only the frame of a commit has the page count of the database.
+		pageNumber, pageCount := binary.BigEndian.Uint32(frame), binary.BigEndian.Uint32(frame[4:])
+		if pageNumber == 0 || !bytes.HasPrefix(frame[frameSaltOffset:], index.salt[:]) {
+			return errLogChanged
 		}
-		if frameIndex == index.attemptedCount-1 { // The frame of a commit has the page count of the database.
-			p.sizeBytes = int64(binary.BigEndian.Uint32(header[4:])) * p.pageBytes
-		}
-	}
-	return skipped, nil
-}
-
-// readPages adds the pages of logOffsets that differ from database.
-func (p *checkpointPatch) readPages(log, database vfs.File, logOffsets map[int64]int64) error {
-	page, present := make([]byte, p.pageBytes), make([]byte, p.pageBytes)
-	for offset, logOffset := range logOffsets {
-		if readBytes, err := log.ReadAt(page, logOffset); readBytes < len(page) {
-			return err
-		}
-		switch readBytes, err := database.ReadAt(present, offset); {
+		delete(missingPages, pageNumber)
+		switch readBytes, err := in.file.ReadAt(page, int64(pageNumber-1)*sizeBytes); {
 		case err != nil && !errors.Is(err, io.EOF):
 			return err
-		case offset >= p.sizeBytes || bytes.Equal(page, present[:readBytes]):
-		case int64(len(p.pagesByOffset))*p.pageBytes >= maxSkippedBytes:
-			return errCheckpointBehind
-		default:
-			p.pagesByOffset[offset] = bytes.Clone(page)
+		case !bytes.Equal(page[:readBytes], frame[frameHeaderBytes:]):
+			missingPages[pageNumber] = true
+		case !matchedPages[pageNumber]:
+			matchedPages[pageNumber], result = true, ErrPartialCheckpoint
+		}
+		if pageCount > 0 && !containsPageUpTo(missingPages, pageCount) {
+			result = nil
 		}
 	}
-	return nil
+	return result
 }
 
-// A patchedFile is a database with its checkpointPatch, which can make it longer.
-type patchedFile struct{ *frozenFile }
-
-func (f patchedFile) getInfo() fs.FileInfo {
-	return patchedInfo{resizedInfo{f.info, max(f.info.Size(), f.patch.sizeBytes)}}
-}
-
-func (f patchedFile) Stat() (fs.FileInfo, error) { return f.getInfo(), nil }
-
-func (f patchedFile) ReadAt(data []byte, offset int64) (int, error) {
-	readBytes, err := f.frozenFile.ReadAt(data, offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
-	}
-	end := max(min(offset+int64(len(data)), f.getInfo().Size()), offset)
-	clear(data[readBytes : end-offset])
-	for start := offset - offset%f.patch.pageBytes; start < end; start += f.patch.pageBytes {
-		if page := f.patch.pagesByOffset[start]; page != nil {
-			copy(data[max(start-offset, 0):], page[max(offset-start, 0):])
+func containsPageUpTo(pages map[uint32]bool, maxPageNumber uint32) bool {
+	for pageNumber := range pages {
+		if pageNumber <= maxPageNumber {
+			return true
 		}
 	}
-	if end-offset < int64(len(data)) {
-		return int(end - offset), io.EOF
-	}
-	return len(data), nil
-}
-
-// patchedInfo describes a patchedFile.
-type patchedInfo struct{ resizedInfo }
-
-// getSourceBytes returns the size that the source had on its disk.
-func (in *input) getSourceBytes() int64 {
-	if info, isPatched := in.info.(patchedInfo); isPatched {
-		return info.FileInfo.Size()
-	}
-	return in.info.Size()
+	return false
 }

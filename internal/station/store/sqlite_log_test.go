@@ -3,10 +3,11 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"os"
+	"errors"
 	"slices"
 	"testing"
 
+	"courier/internal/knownbug"
 	"courier/internal/storage/vfs"
 )
 
@@ -48,49 +49,53 @@ func (f *fixture) writeDatabase(database []byte, copiedCount, attemptedCount uin
 	requireNoError(f.t, writeSource(f.memory, "db-wal", log))
 }
 
-func TestCopyOfADatabaseCompletesItsCheckpoint(t *testing.T) {
+func TestDatabaseIsCopiedUnchangedUnlessItsCheckpointIsPartial(t *testing.T) {
 	before, after := encodePages("a0", "b0"), encodePages("a1", "b1", "c1")
 	for name, test := range map[string]struct {
 		database                    []byte
 		copiedCount, attemptedCount uint32
 		logSalt                     string
-		expected                    []byte
+		expected                    error
 	}{
-		"no checkpoint":       {before, 0, 0, "the salt", before},
-		"limited by a reader": {encodePages("a1", "b0"), 3, 3, "the salt", after},
-		"running":             {encodePages("a1", "b0"), 0, 3, "the salt", after},
-		"followed by frames":  {after, 3, 3, "the salt", after},
-		"obsolete index":      {before, 3, 3, "new salt", before},
+		"no checkpoint":       {before, 0, 0, "the salt", nil},
+		"limited by a reader": {encodePages("a1", "b0"), 3, 3, "the salt", ErrChanged},
+		"second one running":  {encodePages("a1", "b2", "c1"), 3, 5, "the salt", ErrChanged},
+		"second one starting": {after, 3, 5, "the salt", nil},
+		"every page skipped":  {before, 3, 3, "the salt", nil},
+		"recovered":           {before, 0, 5, "the salt", nil},
+		"followed by frames":  {after, 3, 3, "the salt", nil},
+		"obsolete index":      {before, 3, 3, "new salt", nil},
 	} {
 		for _, isUnfinished := range []bool{false, true} {
 			f := newFixture(t)
 			f.writeDatabase(test.database, test.copiedCount, test.attemptedCount, test.logSalt)
 			request := newRequest("db")
 			request.FS, request.IsUnfinished = writerFS{f.memory}, isUnfinished
-			if version := f.acceptRequest(request); version.SHA256 != sha256.Sum256(test.expected) {
-				t.Errorf("%s, IsUnfinished = %t: the version is not the state after a transaction", name, isUnfinished)
-			}
-			if !f.acceptRequest(request).IsDuplicate {
-				t.Errorf("%s, IsUnfinished = %t: a repeated request created a second version", name, isUnfinished)
+			if version, err := f.Accept(t.Context(), request); !errors.Is(err, test.expected) {
+				t.Errorf("%s, IsUnfinished = %t: Accept = %v, expected %v", name, isUnfinished, err, test.expected)
+			} else if err == nil && (version.SHA256 != sha256.Sum256(test.database) || !f.acceptRequest(request).IsDuplicate) {
+				t.Errorf("%s, IsUnfinished = %t: expected one version with the source's bytes", name, isUnfinished)
 			}
 		}
 	}
 }
 
-func TestCompletedCheckpointIsNotTakenForATruncation(t *testing.T) {
+func requireFirstCheckpointRefused(t *testing.T, isUnfinished bool) {
+	t.Helper()
 	f := newFixture(t)
-	f.writeDatabase(encodePages("a1", "b0"), 3, 3, "the salt")
+	f.writeDatabase(encodePages("a1", "b0"), 0, 3, "the salt")
 	request := newRequest("db")
-	request.FS = f.memory
-	requireNoError(t, f.AcceptIncrement(t.Context(), request))
-	source, err := f.memory.OpenFile(request.SourcePath, os.O_WRONLY, 0)
-	requireNoError(t, err)
-	defer source.Close()
-	for _, step := range []struct{ sourceBytes, expectedBytes int64 }{{2 * pageBytes, 3 * pageBytes}, {pageBytes, 0}} {
-		requireNoError(t, source.Truncate(step.sourceBytes))
-		requireNoError(t, f.EndTruncatedChain(t.Context(), request, vfs.Stamp{SizeBytes: step.sourceBytes}, false))
-		if actual := f.readTip(getTipName("db")).sizeBytes; actual != step.expectedBytes {
-			t.Errorf("the tip has %d bytes for a source of %d, expected %d", actual, step.sourceBytes, step.expectedBytes)
-		}
+	request.FS, request.IsUnfinished = writerFS{f.memory}, isUnfinished
+	if _, err := f.Accept(t.Context(), request); !errors.Is(err, ErrChanged) {
+		t.Errorf("Accept = %v, expected ErrChanged", err)
 	}
+}
+
+func TestDatabaseIsNotSentInsideItsFirstCheckpoint(t *testing.T) {
+	requireFirstCheckpointRefused(t, false)
+}
+
+func TestSettledDatabaseIsNotAcceptedAfterAnInterruptedCheckpoint(t *testing.T) {
+	knownbug.Expect(t, "C10", "Accept = <nil>")
+	requireFirstCheckpointRefused(t, true)
 }

@@ -139,7 +139,7 @@ func (s *Station) saveTip(a *acceptance, t *tip) {
 		err = s.options.FS.Rename(s.getTipPath(name), s.getTipPath(old.basis.String()))
 		s.growing.setFile(old.basis.String(), growingFile{inode: old.inode})
 	}
-	s.growing.setFile(name, growingFile{t.inode, a.getSourceBytes()})
+	s.growing.setFile(name, growingFile{t.inode, t.sizeBytes})
 	if err := errors.Join(err, s.writeTip(s.getTipPath(name), t)); err != nil {
 		s.options.Logger.Warn("the next version of a file may travel whole", "path", a.Path, "error", err)
 	}

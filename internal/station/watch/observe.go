@@ -64,7 +64,6 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	now := s.getTime()
 	s.updateTimers(tracked, &o, now)
 	s.updateAttributes(tracked, &o)
-	s.noteUnfinished(&o)
 	tracked.volumeID = parent.volumeID
 	if verified.digest != 0 { // The verification may be one of an earlier release.
 		s.annotateVolume(o.fingerprint, verified.digest, tracked.volumeID)
@@ -166,7 +165,7 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	}
 	hasSettled := o.isAccepted && tracked.fingerprint == 0 // A watcher forgets only the files that have.
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
-	tracked.predatesState = s.isStateLost
+	tracked.predatesState, tracked.hasPartialCheckpoint = s.isStateLost, false
 	if hasSettled {
 		tracked.changedAt -= s.options.GetSettleTime()
 	}

@@ -83,7 +83,6 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	s.observeClock()
 	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()
-	w.forgetUnusedInodes()
 	w.startTasks(ctx, s.due)
 }
 

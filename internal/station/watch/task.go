@@ -201,7 +201,6 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 	result, err := t.options.Station.Accept(ctx, request)
 	if err == nil {
 		t.version, t.isNew = &result.File, true
-		t.reportRename(ctx, request)
 		t.options.Logger.Debug("accepted a watched file", "path", request.Path, "file_id", result.ID, "size_bytes", result.SizeBytes)
 	}
 	return err
@@ -291,10 +290,10 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 
 // recordFailure requires w.mutex.
 func (t *task) recordFailure(tracked *trackedFile, err error) {
-	tracked.tornCount = 0
+	tracked.tornCount, tracked.hasPartialCheckpoint = 0, errors.Is(err, stationstore.ErrPartialCheckpoint)
 	switch {
 	case errors.Is(err, errVanished): // the next scan forgets it
-	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot:
+	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot, errors.Is(err, stationstore.ErrPartialCheckpoint):
 		tracked.tornCount = min(t.file.tornCount+1, maxSettleDoublings)
 		pause := min(scanPauseFactor*(t.getTime()-t.startedAt), maxCopyPause)
 		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, pause)

@@ -128,10 +128,12 @@ type trackedFile struct {
 	// latestAcceptedAt is the time of the path's newest version, or 0.
 	latestAcceptedAt fleet.Time
 	retryAt          time.Duration
-	overwrittenAt    time.Duration
-	sample           sample
-	lastScan         uint32
-	volumeID         uint64 // [directory.volumeID]
+	// hasPartialCheckpoint is the result of the last attempt on this fingerprint.
+	hasPartialCheckpoint bool
+	overwrittenAt        time.Duration
+	sample               sample
+	lastScan             uint32
+	volumeID             uint64 // [directory.volumeID]
 	// createdAt is the birth time of a file without a version that may have grown between two distant scans, or 0.
 	createdAt fleet.Time
 	// savedRefusalMinute is the minute of modTime in the state file's refusal, or 0 if it has none.
@@ -199,7 +201,7 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 	isStable := w.isStable(tracked, now)
 	exceedsMaxDelay := tracked.isWaiting() && now-tracked.waitingSince >= w.options.GetMaxDelay()
 	switch {
-	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable):
+	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable || tracked.hasPartialCheckpoint):
 		return actionNone
 	case tracked.isWaiting() && (isStable || tracked.isFrameComplete(now)):
 		return actionAccept

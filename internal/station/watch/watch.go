@@ -70,8 +70,6 @@ type Options struct {
 	IsConnected func() bool
 	// ReportMissed, unless nil, receives each refused content that is gone. It must not call the watcher.
 	ReportMissed func(File)
-	// ReportRenamed, unless nil, receives each unfinished version that is the start of a successor with another path.
-	ReportRenamed func(unfinished, successor manifest.FileID)
 	// SaveReports, unless nil, makes those reports durable, before the state file forgets their files.
 	SaveReports func()
 	// Removals is shared by the watchers of a station, whose directories may be nested.
@@ -100,8 +98,6 @@ type Watcher struct {
 	scanNumber uint32
 	// superseded has the version of each unchanged file whose path has a later version from another source.
 	superseded map[fingerprint]*stationstore.File
-	// unfinishedByInode has the newest version of each file, if that is unfinished.
-	unfinishedByInode map[uint64]*stationstore.File
 	// unmounted has the relative paths of the mount points that the previous scan found unmounted.
 	unmounted  map[string]bool
 	clockSteps clockSteps
@@ -133,7 +129,7 @@ func New(options Options) (*Watcher, error) {
 	}
 	w := &Watcher{
 		options: options, rules: rules, ignoreRules: ignoreRules, source: NewTimeoutFS(options.FS), closes: options.FS.MonitorCloses(),
-		superseded: map[fingerprint]*stationstore.File{}, unmounted: map[string]bool{}, unfinishedByInode: map[uint64]*stationstore.File{},
+		superseded: map[fingerprint]*stationstore.File{}, unmounted: map[string]bool{},
 		urgentQueue:  workQueue{maxWorkerCount: maxWorkerCount},
 		queue:        workQueue{maxWorkerCount: maxWorkerCount},
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
