@@ -91,7 +91,9 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 			s.reservationEnded = nil
 		}
 	})
-	if availableBytes := s.countAvailableBytes(a.Priority, s.totals.pendingBytes+otherBytes+sparedBytes); sizeBytes > availableBytes && !isCounted {
+	// A pending resend may exceed the quota, which must not cost a new file its room.
+	usedBytes := s.totals.pendingBytes + otherBytes + max(sparedBytes-s.totals.resendBytes, 0)
+	if availableBytes := s.countAvailableBytes(a.Priority, usedBytes); sizeBytes > availableBytes && !isCounted {
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
