@@ -5,15 +5,38 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/monitor/diagnosis"
+	"courier/internal/node"
 )
 
-// requireRelayedDelta requires that the delta id, and every payload that it needs, can arrive without the station.
+// requireRelayedDelta requires that the delta id, and every payload that it needs, can arrive without the station
+// and as many holders as the loss tolerance.
 func (r *route) requireRelayedDelta(id string) {
 	r.t.Helper()
 	r.requireState(id, fleet.FileAccepted)
 	if count := r.station.Monitor.GetStatus().ExposedFiles; count > 0 {
 		r.t.Fatalf("%d files are exposed, expected none", count)
 	}
+	var headers []manifest.Header
+	r.getStationService().ScanPendingFiles(func(file diagnosis.File, _ diagnosis.Result) {
+		if file.ID.String() != id {
+			return
+		}
+		for payload := &file; payload != nil; payload = payload.Previous {
+			headers = append(headers, payload.Header)
+		}
+	})
+	if len(headers) == 0 {
+		r.t.Fatalf("%s has no pending payload", id)
+	}
+	r.station.GetCore().Node.WithState(func(state *node.State) {
+		for _, header := range headers {
+			if !state.Scheduler.IsProtected(header) {
+				r.t.Errorf("payload %s of %s has fewer than k = %d pieces after the loss of %d holders", header.ID, id, header.K, header.LossTolerance)
+			}
+		}
+	})
 }
 
 func TestOnlyAVersionThatSurvivesBothEndsIsProtected(t *testing.T) {
