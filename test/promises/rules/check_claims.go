@@ -40,6 +40,7 @@ func (AuditEvent) applyTo(c *checker) {
 	for _, station := range c.nodes {
 		for text, id := range station.held {
 			line := station.lines[text]
+			c.recordSpread(station, id, line)
 			// A holder that has lost its pieces counts until the station hears of that.
 			isDamaged := func(relay Holder) bool { return c.getNode(relay.Name).damageIndex > id.file.creationIndex }
 			if line.State != StateProtected || id.isSettledBefore(c.index) {

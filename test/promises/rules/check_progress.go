@@ -194,8 +194,8 @@ func (c *checker) classifyFile(file *fileState, pieces map[string]*survivingPiec
 	return outcome
 }
 
-// isWithinTolerance reports whether id was protected, and faults have struck no more of its holders
-// than it tolerates.
+// isWithinTolerance reports whether id was protected or is a delta that spread as far, and faults have
+// struck no more of its holders than it tolerates.
 func (c *checker) isWithinTolerance(id *idState) bool {
 	damagedCount := 0
 	for _, relay := range id.protectedBy {
@@ -203,7 +203,7 @@ func (c *checker) isWithinTolerance(id *idState) bool {
 			damagedCount++
 		}
 	}
-	return id.protectedBy != nil && damagedCount <= id.lossTolerance
+	return id.protectedBy != nil && damagedCount <= id.lossTolerance || c.isChainWithinTolerance(id)
 }
 
 // checkPaths compares the last occupant of each path with its newest acked version and with the hook's last run.

@@ -121,6 +121,9 @@ type idState struct {
 	expiryIndex         int
 	wasLostBeforeExpiry bool
 	protectedBy         []Holder // the holders when the station last called the file protected
+	// spreadIndex starts the latest audit in which spreadHolders met lossTolerance for the ID and all possible predecessors.
+	spreadIndex   int
+	spreadHolders map[string]bool
 	// lostUndelivered reports that the station lost its store before the file had appeared.
 	lostUndelivered bool
 	// inquiredFile is the content for which the station has listed the ID as reconciling, or nil.
