@@ -347,7 +347,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
 | [obsolete-settings-after-restore-or-refusal](bugs/obsolete-settings-after-restore-or-refusal.md) | Obsolete settings still took effect after a restore or a refusal |
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
-| [open-finds-in-catch-up-and-second-bases](bugs/open-finds-in-catch-up-and-second-bases.md) | Open finds in a restored station's catch-up, and with a second base |
+| [open-finds-in-catch-up-and-second-bases](bugs/open-finds-in-catch-up-and-second-bases.md) | Open finds in a restored station's catch-up, with a second base, and on full nodes |
 | [orphaned-delta-blocks-recover](bugs/orphaned-delta-blocks-recover.md) | A delta without its earlier bytes kept `recover` from finishing |
 | [outage-stops-unconfirmed-uploads](bugs/outage-stops-unconfirmed-uploads.md) | An outage stopped the uploads of unconfirmed files for good |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |

@@ -28,3 +28,6 @@ their station. In return `lost-basis` excuses no `protected` file any more.
 
 **Tests.** `TestOnlyAVersionThatSurvivesBothEndsIsProtected` fails without the fix for both kinds of delta, and delivers a whole file and a replacement to a base that has lost its copies. It replaces the expected failure
 `TestProtectedDeltaSurvivesTheLossOfTheStationAndTheBaseDisk`. The tests that began with a `protected` delta now begin with one that is not exposed, and assert the same deliveries.
+
+A reviewer called the checks weaker after this change. The route tests now require the loss tolerance of a delta and its predecessors again. The survival rule covers
+a delta again, but only after an audit, so it applied in `TestScenarioSpreadDeltaSurvivesItsStation` and in none of 240 random histories.

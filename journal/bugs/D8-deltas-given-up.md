@@ -22,3 +22,6 @@ otherwise nothing can move, and an expiry cannot spare one relay. A damaged basi
 [basis budget](../basis-budget.md) are unchanged. `TestOverdueDeltaThatBlocksItsReplacementIsKept` is an expected failure for the first.
 
 Since [only a whole payload is `protected`](D7-delta-needs-base-disk.md#only-a-whole-payload-is-protected), these expiries affect only `accepted` versions, of which the station has every byte.
+
+A further cost of freeing parts on evidence: a lost store's increment can keep its space until a destroyed relay is marked lost. The real trials
+[now set that mark](T-checks-misjudge-histories.md) at their cleanup. A reviewer accepted that, but noted that it weakens their check of freed space, and does not show that an operator would be told.

@@ -1,4 +1,4 @@
-# Open finds in a restored station's catch-up, and with a second base
+# Open finds in a restored station's catch-up, with a second base, and on full nodes
 
 Independent testers, which are models, found these while they tried other fixes. Each has a case that is expected to fail. The causes come from reading, and no fix was tried.
 
@@ -13,3 +13,7 @@ Independent testers, which are models, found these while they tried other fixes.
 | `returning_base_revives_cancelled_pattern` | A cancelled standing pattern returns with the first base. | `findBaseRequest` prefers the node's own hint. |
 | `replaceable_file_still_deadlocks_relays` | With a loss tolerance of 0, full relays still wait for each other. | Probably `findStrandedBlockers` omits the older file. |
 | `forecast_ignores_sources_on_store_disk` | The forecast is 3.5 days one day before the first refusal. | It ignores sources that fill the store's disk. |
+| `renamed_growing_file_is_blocked_by_its_start` | A small base holds the start of a renamed file, and has no room for its new chain. | `rewindTip` reads the old path's tip, which is gone. |
+| `rewritten_header_is_blocked_by_acked_start` | The same after a rewrite of the first 200 kB. | Probably the replacement does not fit beside the abandoned basis. |
+
+`request cancel /` and `request expedite --standing /` accept the pattern that `prune` refuses. A tester saw that once, and it has no case.

@@ -21,3 +21,5 @@ At 364869d, 4 of the seeds 4100000 to 4114999 failed. I read only excerpts of th
 | 4103959 | A file is delivered once | The station loses its store four times, and accepts one watched version under two IDs. |
 | 4104655 | A push reaches each recipient | The only relay with the push has a flipped byte in it, and the base is restored. The narrowed `lost-push` probably counts that relay's later contact as a new copy. |
 | 4111742 | The hook gets every file | The hook fails, and the base is restored twice. It resembles [B11](B11-hook-for-unrecorded-delivery.md). |
+
+At e2945d9, 2 of the seeds 4200000 to 4208999 repeated a file: 4204281 and 4207331. I did not read their traces.
