@@ -356,6 +356,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [pushes-blocked-or-reordered](bugs/pushes-blocked-or-reordered.md) | Pushes that blocked a node, overtook others, or were wrongly `applied` |
+| [random-check-failures-522b87e](bugs/random-check-failures-522b87e.md) | Random checks that fail at 522b87e (open) |
 | [recover-expires-unreadable-file](bugs/recover-expires-unreadable-file.md) | `recover` expired an intact file after a short disk outage |
 | [recover-ignores-new-fleet](bugs/recover-ignores-new-fleet.md) | `recover` accepted a key of the previous fleet |
 | [recover-moves-foreign-directories](bugs/recover-moves-foreign-directories.md) | `recover` moved an instrument's directory along with a damaged store |

@@ -21,8 +21,7 @@ the delta's holders stay intact. The base loses its disk (this row), a restored 
 predecessor's ack turns it into the first case, possibly after the station is gone. A replacement can become `protected`. This corrects an answer and saves no byte, so everything that keeps a delta deliverable stays:
 it spreads as far, the base guarantees its basis, expiries are deferred, and it counts as exposed under the same rule.
 
-**Cost.** Pending versions of edited and grown files count in `unprotected_files` until their ack. The promise check no longer applies its survival rule to deltas, so only the route tests assert that those arrive without
-their station. In return `lost-basis` excuses no `protected` file any more.
+**Cost.** Pending versions of edited and grown files count in `unprotected_files` until their ack. `lost-basis` excuses no `protected` file any more.
 
 **Rejected, by argument.** The station could store a replacement for each delta that is still pending after the basis lease of 2 days. With the brief's ack lag of 5 days, every growing file would then travel twice, mostly after its delivery.
 
