@@ -58,18 +58,50 @@ func (n *notifier) loadUploadCopies() error {
 		return nil
 	}
 	defer n.recordInterruptedStubs()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	for _, child := range children {
-		switch id, err := manifest.ParseFileID(child.Name()); {
-		case err != nil:
-		case n.notified.Contains(id) || !s.delivered.Contains(id) || s.isAbsent(s.layout.joinUploadingPath(id, "copy")):
+		id, err := manifest.ParseFileID(child.Name())
+		if err != nil {
+			continue
+		}
+		isObsolete := n.notified.Contains(id) || s.isUploadCopyAbsent(id)
+		s.mutex.Lock()
+		if isObsolete || !s.delivered.Contains(id) {
 			n.copies.obsolete = n.copies.obsolete.Union(custody.NewIDSet(id))
-		default:
+		} else {
 			s.uploadCopies = s.uploadCopies.Union(custody.NewIDSet(id))
 		}
+		s.mutex.Unlock()
 	}
 	return err
+}
+
+// isUploadCopyAbsent is false if an error prevents the check.
+func (s *Store) isUploadCopyAbsent(id manifest.FileID) bool {
+	if !s.isAbsent(s.layout.joinUploadingPath(id, "copy")) {
+		return false
+	}
+	entry, err := s.history.GetEntry(id)
+	if entry == nil {
+		return err == nil
+	}
+	movedPath, err := s.findMovedCopy(entry)
+	return movedPath == "" && err == nil
+}
+
+// listRunNames returns the names that the file of a repeated run can have in the directory of its upload copy.
+func (l Layout) listRunNames(entry *history.Entry) []string {
+	return []string{"run/" + filepath.Base(l.deliveryPath(entry).String()), "run/" + filepath.Base(l.versionPath(entry).String())}
+}
+
+// findMovedCopy returns the path to which selectUploadSource has moved the upload copy on a full disk, or "".
+func (s *Store) findMovedCopy(entry *history.Entry) (string, error) {
+	for _, name := range s.layout.listRunNames(entry) {
+		path := s.layout.joinUploadingPath(entry.ID, name)
+		if hasContent, err := s.hasContent(path, entry, false); hasContent || err != nil && !s.isAbsent(path) {
+			return path, err
+		}
+	}
+	return "", nil
 }
 
 // recordInterruptedStubs precedes the first delivery, which may need the path of such a stub.
@@ -129,7 +161,13 @@ func (s *Store) selectUploadSource(entry *history.Entry, location string) (strin
 	if isIntact, _ := s.hasContent(runPath, entry, true); isIntact { // An unreadable one is replaced.
 		return runPath, nil
 	} else if s.isAbsent(copyPath) {
-		return location, nil
+		movedPath, err := s.findMovedCopy(entry)
+		if movedPath == "" || err != nil {
+			return location, err
+		} else if movedPath == runPath { // The caller verifies it again.
+			return runPath, nil
+		}
+		return runPath, s.fs.Rename(movedPath, runPath)
 	}
 	err := cmp.Or(vfs.MkdirAllSynced(s.fs, filepath.Dir(runPath), 0o700), s.copyContent(entry, copyPath, nextPath))
 	if vfs.IsNoSpace(err) { // Only the upload frees the space.
@@ -238,7 +276,7 @@ func (n *notifier) removeObsoleteCopies() {
 	for id := range obsolete.All() {
 		names := []string{"copy", "copy" + vfs.TemporarySuffix, "next", "next" + vfs.TemporarySuffix}
 		if entry, _ := s.history.GetEntry(id); entry != nil {
-			names = append(names, "run/"+filepath.Base(s.layout.deliveryPath(entry).String()), "run/"+filepath.Base(s.layout.versionPath(entry).String()))
+			names = append(names, s.layout.listRunNames(entry)...)
 		}
 		for _, name := range append(names, "run", "") {
 			_ = s.fs.Remove(s.layout.joinUploadingPath(id, name))

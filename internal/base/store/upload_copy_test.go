@@ -6,8 +6,11 @@ import (
 	"errors"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"courier/internal/storage/vfs"
 )
@@ -118,4 +121,44 @@ func TestInterruptedHookThatHasLeftAStubRunsAgain(t *testing.T) {
 			t.Error("the file is not archived")
 		}
 	})
+}
+
+func TestUploadCopyThatWasMovedOnAFullDiskIsUploaded(t *testing.T) {
+	for _, trigger := range []string{"restart", "newer version"} {
+		t.Run(trigger, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				x, f := newMemoryFixture(t), newSource(1, "a", 10)
+				x.interruptHook(f, x.fs.Remove)
+				x.closeStore()
+				x.fs = vfs.Inject(x.fs, func(op vfs.Op, path string) error {
+					if op == vfs.OpWrite && filepath.Base(path) == "next"+vfs.TemporarySuffix {
+						return syscall.ENOSPC
+					}
+					return nil
+				})
+				var isUplinkAvailable atomic.Bool
+				hook := setHook(func(Notification) error {
+					if !isUplinkAvailable.Load() {
+						return errors.New("exit status 1")
+					}
+					return nil
+				})
+				x.restartStore(hook)
+				synctest.Wait()
+				if trigger == "restart" {
+					x.restartStore(hook)
+				} else {
+					x.sendFiles(newSource(2, "a", 20))
+				}
+				isUplinkAvailable.Store(true)
+				time.Sleep(2 * maxNotificationRetry)
+				if synctest.Wait(); !x.store.uploaded.Contains(f.ID) {
+					t.Error("the file is not archived")
+				}
+				if children, _ := x.fs.ReadDir("/uploading"); len(children) > 0 {
+					t.Errorf("%d copies remain, expected none", len(children))
+				}
+			})
+		})
+	}
 }
