@@ -58,13 +58,19 @@ func TestDelayedFreeSpaceCostsNoFurtherCopies(t *testing.T) {
 	for _, path := range []string{"a", "b"} {
 		requireNoError(t, writeSource(f.memory, path, generateContent(path, 150e3)))
 	}
-	f.options.FS = &delayedSpaceFS{FS: f.options.FS, lastFreeBytes: f.limitSpareDisk(100e3)}
+	disk := &delayedSpaceFS{FS: f.options.FS, lastFreeBytes: f.limitSpareDisk(100e3)}
+	f.options.FS = disk
 	f.acceptRequest(newRequest("a"))
 	f.runIdleMaintenance(1)
 	_, err := f.Accept(context.Background(), newRequest("b"))
 	f.requireQuotaError(err)
 	if copyBytes := f.getCopyBytes(); copyBytes != 9*200e3 {
 		t.Errorf("the copies have %d bytes, expected 9 files of 200 kB", copyBytes)
+	}
+	disk.hiddenBytes = 0 // The file system commits.
+	f.acceptRequest(newRequest("b"))
+	if copyBytes := f.getCopyBytes(); copyBytes != 8*200e3 {
+		t.Errorf("the copies have %d bytes after the retry, expected 8 files of 200 kB", copyBytes)
 	}
 }
 

@@ -315,7 +315,8 @@ type VerificationEvent struct {
 // PushEvent precedes a "courier push" to every node of Role, and is repeated with IsConfirmed if that succeeds.
 type PushEvent struct {
 	Name, Role, SHA256 string
-	// Setting is the value of a pushed setting, which is higher in each push, or 0 in a push of files.
+	// Setting is the value of a pushed setting, or 0 in a push of files. After a restore of the fleet directory, a
+	// later push can have a lower value.
 	Setting     int64 `json:",omitempty"`
 	IsStaged    bool  `json:",omitempty"` // one relay must apply it first
 	IsConfirmed bool
