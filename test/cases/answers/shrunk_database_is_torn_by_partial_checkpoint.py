@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
-"""The copy of an open SQLite database with auto_vacuum is malformed after a partial checkpoint. Uses the harness of test/cases/answers.
+"""An open SQLite database with auto_vacuum must arrive intact after a partial checkpoint. Uses the harness of test/cases/answers.
 
 Promise (docs/station.md#sqlite-databases): the copy of a database that a program has open for writing has only whole transactions.
 Steps: in WAL mode, a logger inserts rows, a query starts, the logger deletes old rows, and a passive checkpoint runs. Then `send`.
-Got: `send` exits 0, and the delivered database is malformed, although a plain copy of the source is intact. VACUUM does the same.
-Cause: a checkpoint also skips every page beyond the size of the database at the newest commit, although such a page has no later
-frame. checkpointPatch.locateFrames takes those pages for copied, so patchedFile has zeros or old bytes there.
-CONTROL=1: no auto_vacuum, so the deletion does not shrink the database.
+Got: `send` refuses the database as still changing for as long as its last checkpoint is partial.
+A copy that takes the skipped pages from the log must include those beyond the size of the database at the newest commit. A
+checkpoint skips them too, although they have no later frame.
+CONTROL=1: no query is open, so the checkpoint is complete.
 """
 
 import sqlite3
@@ -15,7 +15,7 @@ from answers_harness import *
 
 base, station = Node("base", "base"), Node("volcano", "station")
 database = sqlite3.connect("log.db")
-database.executescript(f"pragma auto_vacuum = {'none' if IS_CONTROL else 'full'}; pragma journal_mode = wal; create table samples(data);")
+database.executescript("pragma auto_vacuum = full; pragma journal_mode = wal; create table samples(data);")
 
 
 def insert_rows(row_count: int) -> None:
@@ -35,9 +35,15 @@ insert_rows(1000)
 database.execute("pragma wal_checkpoint(truncate)").fetchall()
 insert_rows(100)
 reader = sqlite3.connect("log.db")
-reader.executescript("begin; select count(*) from samples;")
+if not IS_CONTROL:
+    reader.executescript("begin; select count(*) from samples;")
 database.executescript("delete from samples where rowid <= 100; pragma wal_checkpoint(passive);")
-station.send("log.db")
+try:
+    station.send("log.db")
+except RuntimeError as error:
+    if "the last SQLite checkpoint" not in str(error):
+        raise
+    verdict(False, f"the database is refused: {error}")
 require_condition(lambda: meet(station, base) and base.out(), "the delivery")
 result: str = check_integrity("base/delivered/volcano/log.db")
 verdict(result.startswith("ok"), f"integrity_check of the delivered database: {result!r}")

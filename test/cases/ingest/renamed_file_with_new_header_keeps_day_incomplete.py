@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Three ordinary renames of an unfinished file still leave its day incomplete. Uses the harness of test/cases/ingest.
 
-Promise (docs/base.md, docs/formats/station.md): once its successor under another path is delivered, an unfinished version makes no day incomplete.
+Expected: once its successor under another path is delivered, an unfinished version makes no day incomplete.
 Steps: three open files are delivered unfinished, appended to, closed and renamed. The first gets its length written into its header,
 as a WAV file does. The second moves to another watched directory. The third is renamed while the daemon is stopped.
 Got: every byte is delivered, and the day stays incomplete with "3 files delivered only unfinished".
-Cause: watch.task.reportRename needs an equal prefix, and unfinishedByInode belongs to one watcher and is not saved.
-CONTROL=1: all three are only appended to, and renamed within their directory while the daemon runs.
+Cause: only a later version of the same path ends the state of an unfinished version.
+CONTROL=1: the three files get the same writes, but keep their paths.
 """
 
 from ingest_harness import *
@@ -18,6 +18,8 @@ files = {name: open(f"data/{name}.active", "wb", buffering=0) for name in ("head
 def finish_file(name: str, directory: str = "data") -> str:
     files[name].write(os.urandom(5000))
     files[name].close()
+    if IS_CONTROL:
+        return f"data/{name}.active"
     os.rename(f"data/{name}.active", f"{directory}/{name}.wav")
     return f"{directory}/{name}.wav"
 
@@ -34,14 +36,11 @@ for file in files.values():
     file.write(os.urandom(100_000))
 for name in files:
     wait_for_delivery(f"data/{name}.active")
-if not IS_CONTROL:
-    os.pwrite(files["header"].fileno(), b"size", 4)
+os.pwrite(files["header"].fileno(), b"size", 4)
 wait_for_delivery(finish_file("header"))
-wait_for_delivery(finish_file("moved", "data" if IS_CONTROL else "done"))
-if not IS_CONTROL:
-    station.stop_daemon()
+wait_for_delivery(finish_file("moved", "done"))
+station.stop_daemon()
 last_path: str = finish_file("stopped")
-if not IS_CONTROL:
-    station.start_daemon()
+station.start_daemon()
 wait_for_delivery(last_path)
 report_verdict(wait_until(lambda: not list_incomplete_days(), 15), f"incomplete days: {list_incomplete_days()}")
