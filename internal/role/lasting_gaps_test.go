@@ -51,15 +51,20 @@ func TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile(t *testing.T) {
 	f.expectDay(f.station, 2, api.DayComplete)
 }
 
-func TestProfileWithoutCoverageCompletesNoDay(t *testing.T) {
-	f := newCompleteFleet(t)
+// mergeProfileWithoutCoverage gives the base the report of a station of release 0.3.0.
+func (f *recorderFleet) mergeProfileWithoutCoverage(id fleet.NodeID) {
 	f.base.GetCore().Node.WithState(func(state *node.State) {
-		released := custody.NewLedger(fleet.ComputeNodeID("south"), 1, nil)
+		released := custody.NewLedger(id, 1, nil)
 		released.Publish(&custody.Profile{Role: fleet.RoleStation, Time: fleet.ConvertTime(f.Clock.Now())})
 		for record := range released.Records() {
 			state.Ledger.Merge(record)
 		}
 	})
+}
+
+func TestProfileWithoutCoverageCompletesNoDay(t *testing.T) {
+	f := newCompleteFleet(t)
+	f.mergeProfileWithoutCoverage(fleet.ComputeNodeID("south"))
 	f.expectDay(f.base, 1, api.DayUnknown)
 }
 

@@ -27,6 +27,7 @@ const (
 
 // route is a station with a watched directory, a base and two relays.
 type route struct {
+	nodes         *roletest.Fleet
 	t             *testing.T
 	clock         *roletest.Clock
 	base, station *roletest.Node
@@ -39,7 +40,7 @@ type route struct {
 func newRoute(t *testing.T) *route {
 	t.Parallel()
 	nodes := roletest.NewFleet(t)
-	r := &route{t: t, clock: nodes.Clock, random: rand.NewChaCha8([32]byte{}), payloadBytes: map[manifest.FileID]int64{}}
+	r := &route{t: t, nodes: nodes, clock: nodes.Clock, random: rand.NewChaCha8([32]byte{}), payloadBytes: map[manifest.FileID]int64{}}
 	r.base, r.station = nodes.StartNode("base", fleet.RoleBase, 1e9), nodes.StartNode("station", fleet.RoleStation, 1e9)
 	r.relays = [2]*roletest.Node{nodes.StartNode("first", fleet.RoleRelay, 1e9), nodes.StartNode("second", fleet.RoleRelay, 1e9)}
 	r.requireNoError(r.station.Disk.Mkdir(watchedDirectory, 0o700))

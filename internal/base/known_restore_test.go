@@ -1,0 +1,59 @@
+package base_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"courier/internal/base"
+	"courier/internal/config"
+	"courier/internal/fleet"
+	"courier/internal/knownbug"
+	"courier/internal/role/roletest"
+	"courier/internal/storage/vfs"
+)
+
+func TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk(t *testing.T) {
+	knownbug.Expect(t, "duplicate-of-lost-file", "acked without a copy")
+	runRestoreTest(t, func(x restoreFleet) {
+		x.sendText("day/trace", "1")
+		x.slow.Visit(x.station, x.base)
+		x.base.RestartWith(func(settings *config.Config) {
+			x.base.RemoveTree("/node/delivered")
+			x.base.RemoveTree("/node/delivery-log")
+			x.requireSuccess(base.Initialize(x.base.Disk, "/node", *settings, false))
+			x.requireSuccess(vfs.WriteFileAtomic(x.base.Disk, "/filler", make([]byte, 46e6), 0o600))
+			x.base.Disk.SetCapacity(50e6)
+		})
+		x.station.ReplaceStationStore()
+		x.base.GetCore().Clock.(*roletest.Clock).Advance(time.Hour)
+		id := x.sendText("day/trace", "1")
+		x.slow.Visit(x.station, x.base, x.station)
+		_, outputErr := x.base.Disk.Stat("/node/delivered/station/day/trace")
+		_, copyErr := x.base.Disk.Stat("/node/duplicates/station/day/trace")
+		if x.station.GetFile(id).State == fleet.FileDelivered && outputErr != nil && copyErr != nil {
+			x.Error("the file is acked without a copy at the base")
+		}
+	})
+}
+
+func TestResendAfterAnExpiredSuccessorTakesItsPathAtARestoredBase(t *testing.T) {
+	knownbug.Expect(t, "H2", `table has ""`)
+	runRestoreTest(t, func(x restoreFleet) {
+		x.base.SetDeliveryHook(func(map[string]string) error { return errors.New("the uplink is down") })
+		restore := x.backUpNode(x.base)
+		id := x.sendText("table", "1")
+		x.slow.Visit(x.base, x.station, x.base, x.station)
+		successorID := x.sendText("table", "2")
+		x.fast.Visit(x.station)
+		x.expireFiles(successorID)
+		restore()
+		x.slow.Visit(x.base, x.station, x.base)
+		x.requireSuccess(x.base.Service.(*base.Service).RequestResendByID(x.Context(), id))
+		for range 3 {
+			x.slow.Visit(x.base, x.station, x.base)
+			time.Sleep(2 * time.Second)
+		}
+		x.expectOutput("table", "1")
+	})
+}
