@@ -54,3 +54,17 @@ func TestBackupAcceptsANewBaseWhoseStoreDiskWasFull(t *testing.T) {
 	requireNoErrors(t, err)
 	requireExitCode(t, 0, "backup backup -d node")
 }
+
+func TestEnrollmentDoesNotFailTheRemovalOfTheBaseDirectory(t *testing.T) {
+	knownbug.Expect(t, "F9", "directory not empty")
+	t.Chdir(t.TempDir())
+	enrollTestNode(t, "base", "")
+	requireNoErrors(t, os.Remove("node/roster.pem")) // "rm -r" has begun.
+	remaining, err := os.ReadDir("node")
+	requireNoErrors(t, err)
+	requireExitCode(t, 0, "init node truck --fleet fleet --name truck --role relay")
+	for _, child := range remaining {
+		requireNoErrors(t, os.RemoveAll("node/"+child.Name()))
+	}
+	requireNoErrors(t, os.Remove("node"))
+}
