@@ -1,0 +1,178 @@
+# The test of each open bug
+
+A model compared the README's known issues with the tests. Each `Test` calls `knownbug.Expect`, and fails if `COURIER_SHOW_KNOWN_BUGS=1` is set.
+Each other name is a case in `test/cases/expected_failures.txt`. An ID is that of the related fault of release 0.3.0.
+
+## A file on relays is lost with its station
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A delta, and the base's disk fails | D7 | `TestRelayedDeltaSurvivesTheLossOfTheStationAndTheBaseDisk` | [D7-delta-needs-base-disk](D7-delta-needs-base-disk.md) |
+| It blocks its replacement | D8 | `TestOverdueDeltaThatBlocksItsReplacementIsKept` | [D8-deltas-given-up](D8-deltas-given-up.md) |
+| A restored station expires its predecessor | D4 | `TestRestoredStationRefusesAnExpiryThatAnOverdueRelaysDeltaNeeds` | [D4-expired-predecessor](D4-expired-predecessor.md) |
+| `expire --fleet` does | D4 | `TestRelayedDeltaSurvivesAFleetExpiryAtAnUninformedBase` | [D4-expired-predecessor](D4-expired-predecessor.md) |
+| A stolen relay counts as a holder | F10 | `TestInventedHoldingsProtectNoFile` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
+
+## Bytes are lost or torn
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A database is copied inside a commit | C10 | `TestSnapshotIsNotTakenInsideADatabaseCommit` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
+| SQLite after a crash in its first checkpoint | C10 | `TestSettledDatabaseIsNotAcceptedAfterAnInterruptedCheckpoint` | [C10-sqlite-commit](C10-sqlite-commit.md) |
+| A closed file is overwritten | C13 | `TestClosedFrameThatAScanHasSeenIsDelivered` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
+| A small rewrite of a growing file | C1 | `TestSmallUnscannedRewriteOfAGrowingFileKeepsItsAckedBytes` | [C1-rewritten-growing-file](C1-rewritten-growing-file.md) |
+| The new output disk is 90% full |  | `TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk` | [duplicate-of-lost-file](duplicate-of-lost-file.md) |
+
+## No second copy is left
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| An abandoned growing file | A6 | `TestAbandonedGrowingFileHasASecondCopy` | [A6-inquiry-leaves-no-copy](A6-inquiry-leaves-no-copy.md) |
+| Only a relay of 0.2.0 | A5 | `TestStationKeepsItsCopyIfOnlyAcksFollowAnAddedHook` | [A5-added-hook](A5-added-hook.md) |
+
+## A file never arrives
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| Relays are full of a lost file | E8 | `TestStrandedPiecesBlockNoOtherFile` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
+| Or of one that the base cannot expand |  | `content/unexpandable_file_blocks_relays` | [unexpandable-file-blocks-relays](unexpandable-file-blocks-relays.md) |
+| They block each other | E8 | `content/replaceable_file_still_deadlocks_relays` | [E8-full-relays-deadlock](E8-full-relays-deadlock.md) |
+| The base holds the file's own start |  | `content/renamed_growing_file_is_blocked_by_its_start`, `content/rewritten_header_is_blocked_by_acked_start` | [growing-file-blocked-by-its-start](growing-file-blocked-by-its-start.md) |
+| Every checkpoint is partial | C10 | `answers/database_torn_by_partial_checkpoint`, `answers/shrunk_database_is_torn_by_partial_checkpoint` | [C10-sqlite-commit](C10-sqlite-commit.md) |
+
+## Contacts carry nothing
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A restored station restarts between short contacts |  | `custody/restored_station_gets_catalogue_back_in_every_contact` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| Second copies fill the station | A3 | `content/second_copies_stop_increments` | [A3-new-file-drops-requested-copies](A3-new-file-drops-requested-copies.md) |
+
+## A growing database travels whole
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| It changes more than a few pages | C1 | `answers/database_without_table_pages_travels_whole`, `answers/growing_database_travels_whole_and_stalls`, `content/growing_database_restarts_after_each_version` | [C1-growing-database-stalls](C1-growing-database-stalls.md) |
+
+## A node does not exit or answer
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A hung FUSE share | E5 | `ingest/send_from_hung_share_blocks_station` | [E5-hung-share](E5-hung-share.md) |
+| A full ZFS or Btrfs disk | E6 | `TestNodePublishesItsAPIOnADiskThatRefusesOverwrites` | [E6-full-btrfs](E6-full-btrfs.md) |
+
+## An older version has the path, or none
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| An older lost version is sent again | C12 | `TestRepairOfAnOlderVersionLeavesTheNewestInPlace` | [C12-lost-version-grown-source](C12-lost-version-grown-source.md) |
+| Both ends were restored: a revert | H8 | `TestInquiryIsNoDuplicateIfTheAckOfAForgottenVersionIsLost`, `content/revert_of_released_station_is_dropped` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
+| Both ends were restored: a resend | H2 | `TestResendTakesItsPathAfterARestoreOfBothEnds` | [H2-old-resend-leaves-path-empty](H2-old-resend-leaves-path-empty.md) |
+| A station returns to an earlier store | H10 | `TestVersionOfAReturnedStoreTakesThePathIfItsRunEndsUnordered`, `TestLateFileOfAnInterimStoreLeavesThePathToTheReturnedStore` | [returned-store-loses-path](returned-store-loses-path.md) |
+| It loses its store after a `send` of a watched path | C7 | `TestCorrectionOutlastsTheLossOfTheStationStore` | [C7-correction-reverted](C7-correction-reverted.md) |
+| A non-empty stub of a killed run |  | `TestNonEmptyStubOfAKilledRunBlocksNoVersion` | [stub-blocks-later-versions](stub-blocks-later-versions.md) |
+| A stub is newer than the backup |  | `TestStubThatIsNewerThanTheBackupBlocksNoVersion` | [restored-base-forgets-stubs](restored-base-forgets-stubs.md) |
+| A resend follows an expired directory | H2 | `uplink/resend_after_expired_directory_leaves_path_empty` | [resend-of-displaced-file](resend-of-displaced-file.md) |
+| Or an expired successor, at a restored base | H2 | `TestResendAfterAnExpiredSuccessorTakesItsPathAtARestoredBase` | [H2-old-resend-leaves-path-empty](H2-old-resend-leaves-path-empty.md) |
+
+## A file arrives twice, or a user's file is moved
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A restored base repeats a file | H7 | `TestRestoredBaseDoesNotRepeatAMovedFileUnderASecondID` | [H7-repeat-under-second-id](H7-repeat-under-second-id.md) |
+| It moves a user's new file | H11 | `TestForeignFileAtANewPathSurvivesARestoreThatLostDeliveries` | [H11-foreign-files-after-restore](H11-foreign-files-after-restore.md) |
+| Its confirmation moves an edited file | H11 | `TestConfirmedVersionLeavesAnEditedFileAtARestoredBase` | [confirmation-displaces-edited-file](confirmation-displaces-edited-file.md) |
+| A watched archive was copied back | H8 | `TestArchiveThatWasCopiedBackIsNotDeliveredAgain` | [H8-revert-taken-for-duplicate](H8-revert-taken-for-duplicate.md) |
+| A log pauses | H12 | `TestPausedLogIsNotDeliveredAsFinished` | [H12-unfinished-files](H12-unfinished-files.md) |
+| It is delivered unfinished and then finished | H9 | `TestFinishedVersionDoesNotRepeatTheBytesOfAnUnfinishedOne` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
+
+## An upload is missing or in doubt
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A delivery is known only by its ack | B11 | `TestRestoredBaseRunsTheHookForAnUnrecordedDelivery` | [B11-hook-for-unrecorded-delivery](B11-hook-for-unrecorded-delivery.md) |
+| A crash after a long outage | B4 | `TestRunThatACrashInterruptsAfterALongOutageIsRepeated` | [shutdown-after-failed-hook-run](shutdown-after-failed-hook-run.md) |
+| A restore on a nearly full disk |  | `TestFileThatWasPendingAtARestoreIsArchivedOnANearlyFullDisk` | [restored-base-loses-pending-upload](restored-base-loses-pending-upload.md) |
+| An uploader detaches | B2 | `TestDetachedUploaderEndsWithACanceledRun` | [B2-orphaned-hook](B2-orphaned-hook.md) |
+
+## A request is lost, or cannot be cancelled
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| The base was restored | I9 | `TestRestoredBaseKeepsARequestThatNoRelayHas` | [I9-request-for-forgotten-id](I9-request-for-forgotten-id.md) |
+| Another base has taken over |  | `custody/second_base_cannot_cancel_inherited_request`, `custody/returning_base_revives_cancelled_pattern` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+
+## `recover` is wrong, or does not finish
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| Another station's relay |  | `custody/relay_of_other_station_ends_catch_up` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| A cut first contact |  | `custody/cut_contact_keeps_restored_station_behind` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| A restart before each command |  | `history/restart_forgets_waiting_deltas` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| `expire` erases the names |  | `history/recover_expiry_erases_names_of_lost_files` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| A revoked key of a node that never dials | F7 | `TestStationThatIsDialedLearnsOfARelaysRefusal` | [F7-recover-with-revoked-key](F7-recover-with-revoked-key.md) |
+| Uploads of 0.2.0 | I6 | `TestFileThatLeftBeforeTwoUpgradesMayBeUploaded`, `upgrade/recover_reports_uploads_lost_after_two_upgrades` | [I6-verify-false-changes](I6-verify-false-changes.md) |
+
+## A day has the wrong state
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A disk image | J2 | `TestRefusalOutlastsAnUndetectedRestore` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
+| A revoked station of 0.3.0 | J2 | `TestRevokedStationWithoutCoverageCompletesNoDay` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
+| A clock that is slightly ahead | J3 | `TestClockThatIsSlightlyAheadClosesNoDay` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
+| No birth times | J5 | `TestFileThatGrewDuringADowntimeCountsOnEachDayWithoutBirthTimes` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
+| A kill after a refused `send` | J2 | `TestRefusalIsDurableWhenSendReturns` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
+| An unfinished file is renamed | J6 | `TestRenamedFileCompletesItsUnfinishedVersion`, `TestRenameDuringADowntimeCompletesAnUnfinishedVersion`, `ingest/renamed_open_file_keeps_day_incomplete`, `ingest/renamed_file_with_new_header_keeps_day_incomplete` | [J6-renamed-unfinished-file](J6-renamed-unfinished-file.md) |
+| A refused file has grown | J2 | `TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile`, `TestRefusalOfALostStoreEndsWithTheDeliveryOfItsGrownFile` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
+
+## A push is wrong
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| A binary converts the store | K5 | `TestBinaryThatConvertsTheStoreIsRolledBack` | [K5-trial-rollbacks](K5-trial-rollbacks.md) |
+| A clock step ends a trial |  | `TestForwardClockStepDoesNotEndATrial` | [reset-clock-blocks-pushes](reset-clock-blocks-pushes.md) |
+| Or shortens a wait |  | `TestForwardClockStepDoesNotShortenAWait` | [reset-clock-blocks-pushes](reset-clock-blocks-pushes.md) |
+| A new node lacks `peers` |  | `TestEnrolledUpgradeHasPeersForItsTrial`, `TestEnrolledPeersDoNotWaitForAStagedProgram` | [obsolete-settings-after-restore-or-refusal](obsolete-settings-after-restore-or-refusal.md) |
+
+## A wait is too long
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| Basis files block a full base | E10 | `TestBasisFilesDoNotBlockAFullBaseForTwoWeeks` | [E10-basis-budget-restart](E10-basis-budget-restart.md) |
+| A dead station keeps its claims | E10 | `TestClaimsOfADeadStationExpireIfItsLastVisitorIsLost` | [E10-late-timeouts](E10-late-timeouts.md) |
+
+## A key or an enrollment is exposed to a rare fault
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| The fleet directory is restored | F9 | `TestEnrollmentSurvivesARestoreOfTheFleetDirectory` | [F9-partial-enrollment](F9-partial-enrollment.md) |
+| The base's directory is restored | F9 | `TestRecoverUpdatesTheRosterOfARestoredBase` | [F9-partial-enrollment](F9-partial-enrollment.md) |
+| The base's directory is removed | F9 | `TestEnrollmentDoesNotFailTheRemovalOfTheBaseDirectory` | [F9-partial-enrollment](F9-partial-enrollment.md) |
+| Blocks travel outside TLS | F11 | `TestEavesdropperCannotFollowABlock` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
+
+## A smaller answer is wrong
+
+| When | ID | Test | Journal |
+| --- | --- | --- | --- |
+| The forecast |  | `custody/forecast_ignores_sources_on_store_disk` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| A replacement exceeds the quota | E13 | `TestReplacementKeepsToTheQuota` | [E13-restart-cancels-compaction](E13-restart-cancels-compaction.md) |
+| A delivered file is `refused` | L8 | `recovery/restored_station_revives_refusal` | [restored-station-revives-refusal](restored-station-revives-refusal.md) |
+| `backup` refuses a new base | I2 | `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` | [backup-incomplete-history](backup-incomplete-history.md) |
+| A relay has the wrong reason | L5 | `TestRelayIsFullForOneLargeFileAmongSmallOnes` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
+
+## Without a test that fails
+
+| Known issue | ID | Why |
+| --- | --- | --- |
+| The simulator is 42% off on `circuit` | L6 | It takes [an emulation of 70,000 files](../week-long-emulations.md#the-circuits-tail-differs). A smaller fleet did not show the difference. |
+| Relays block each other with deltas | E8 | None was written. The case has only whole files. |
+| A stolen relay floods hints | F10 | The flood is bounded, which `TestFloodOfHintsFitsInARelaysMemory` checks. No other result is specified. |
+| Relays see file sizes | F11 | The format [has no padding](../../docs/security.md#what-sizes-reveal), so there is no expected size. |
+| A relay is unlisted | L5 | No message can reach a base on another machine from a relay that was enrolled alone and never ran. |
+| A random check fails | | [The causes](random-check-failures-522b87e.md) must be found first. |
+
+## Limits of these tests
+
+- `TestRelayedDeltaSurvivesAFleetExpiryAtAnUninformedBase` publishes the expiry itself, so it would miss a fix inside the command.
+- `TestEnrollmentSurvivesARestoreOfTheFleetDirectory` restores after the command, not during it.
+- `TestResendTakesItsPathAfterARestoreOfBothEnds` has the input of a row of `TestOldResendAtARestoredBaseIsJudgedByItsOriginal`, which expects the opposite. The base cannot
+  tell whether the forgotten file had this path. `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` likewise has the files of `TestBackupRefusesTheStoreUnderAMountPoint`. A fix of either needs more evidence.
