@@ -71,3 +71,12 @@ groups:
           (courier_node_info{state="overdue"} or courier_node_info{role="station", state!~"lost|retired|revoked"})
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} has been silent for over 7 days."}
+
+      - alert: CourierStationNeverReported
+        # Such a station has no age metric. Unlike "for: 7d", the offset is not reset by a failed scrape.
+        expr: >
+          courier_node_info{role="station", state!~"lost|retired|revoked"}
+          and on (job, instance, node) count_over_time(courier_node_info{role="station"}[7d] offset 7d)
+          unless on (job, instance, node) courier_report_age_seconds
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} has been enrolled for over 7 days and has never reported."}

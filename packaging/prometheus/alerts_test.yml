@@ -59,3 +59,19 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{node="bad"}', value: 1}
+
+  # "new" was enrolled 2 days ago. The base was down for 2 hours, 7 days ago and yesterday.
+  - interval: 1h
+    input_series:
+      - {series: 'courier_node_info{node="bad", role="station", state="never-seen"}', values: 1x22 _x2 1x140 _x2 1x30}
+      - {series: 'courier_node_info{node="new", role="station", state="never-seen"}', values: _x144 1x50}
+      - {series: 'courier_node_info{node="stolen", role="station", state="revoked"}', values: 1x200}
+      - {series: 'courier_node_info{node="spare", role="relay", state="never-seen"}', values: 1x200}
+      - {series: 'courier_node_info{node="good", role="station", state="active"}', values: 1x200}
+      - {series: 'courier_report_age_seconds{node="good", role="station"}', values: 100x200}
+    alert_rule_test:
+      - eval_time: 8d
+        alertname: CourierStationNeverReported
+        exp_alerts:
+          - exp_labels: {severity: warning, node: bad, role: station, state: never-seen}
+            exp_annotations: {summary: "bad has been enrolled for over 7 days and has never reported."}
