@@ -11,12 +11,19 @@ import (
 
 var globCharacterPattern = regexp.MustCompile(`[*?\[\]{}\\]`)
 
+// validatePatternName rejects a pattern such as "$UNSET/", which would select every file.
+func validatePatternName(pattern api.Path) error {
+	if pattern != "" && strings.Trim(strings.TrimPrefix(string(pattern), "./"), "/") == "" {
+		return newUsageError("PATTERN %q has no name; '*' selects all files", string(pattern))
+	}
+	return nil
+}
+
 // preferLiteralPattern is for the commands that delete or repeat files. If pattern is the exact name or path of a known
 // file or directory, it returns a pattern that matches only that, although the name also reads as a glob.
 func preferLiteralPattern(ctx context.Context, client *api.Client, pattern api.Path) (api.Path, error) {
-	// "$UNSET/" must not select every file.
-	if pattern != "" && strings.Trim(strings.TrimPrefix(string(pattern), "./"), "/") == "" {
-		return "", newUsageError("PATTERN %q has no name; '*' selects all files", string(pattern))
+	if err := validatePatternName(pattern); err != nil {
+		return "", err
 	}
 	literal := api.Path(globCharacterPattern.ReplaceAllString(string(pattern), `\$0`))
 	if literal == pattern {

@@ -49,6 +49,9 @@ func newRequestActionCommand(action api.RequestAction, summary, subject string) 
 			if request.FileQuery == (api.FileQuery{}) && action != api.RequestList && !request.IsUnarchived {
 				return newUsageError("select files with a PATTERN, --station, --since or --until; '*' selects all")
 			}
+			if err := validatePatternName(request.Pattern); err != nil && action != api.RequestList {
+				return err
+			}
 			client, err := newClient(command)
 			if err == nil && action == api.RequestResend {
 				request.Pattern, err = preferLiteralPattern(command.Context(), client, request.Pattern)
