@@ -9,6 +9,7 @@
 package custody
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sort"
@@ -58,6 +59,7 @@ type Ledger struct {
 func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
 	l.inherited = map[hintKey]*Record{}
+	l.requests.byRecipient = map[fleet.NodeID]Request{}
 	l.marks = map[fleet.NodeID]Mark{}
 	l.certificateCounts = map[fleet.NodeID]int{}
 	l.self = l.ensureAuthor(self)
@@ -76,6 +78,7 @@ func (l *Ledger) Watch(watcher func(removed, added *Record)) {
 
 func (l *Ledger) notifyWatchers(removed, added *Record) {
 	l.revision++
+	l.indexBaseRequests(cmp.Or(added, removed))
 	for _, watcher := range l.watchers {
 		watcher(removed, added)
 	}

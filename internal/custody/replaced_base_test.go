@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 )
 
 func TestPatternsOfTheLatestBaseApply(t *testing.T) {
@@ -28,5 +29,41 @@ func TestPatternsOfTheLatestBaseApply(t *testing.T) {
 				t.Errorf("bases %v: digest = %q at node %s, expected new", ids, digest, l.self.id)
 			}
 		}
+	}
+}
+
+func mergeAllRecords(source *Ledger, merge func(*Record) bool) {
+	for record := range source.Records() {
+		merge(record)
+	}
+}
+
+func TestSecondBaseCancelsAnInheritedRequest(t *testing.T) {
+	const station = 9
+	cancelled := NewIDSet(manifest.FileID{Station: station, Epoch: 1, Sequence: 1})
+	kept := NewIDSet(manifest.FileID{Station: station, Epoch: 1, Sequence: 2})
+	added := NewIDSet(manifest.FileID{Station: station, Epoch: 1, Sequence: 3})
+	for _, ids := range [][2]fleet.NodeID{{1, 2}, {2, 1}} {
+		replaced, spare, ledger := NewLedger(ids[0], 1, nil), NewLedger(ids[1], 1, nil), NewLedger(station, 1, nil)
+		checkRequests := func(base *Ledger, expected IDSet) {
+			t.Helper()
+			mergeAllRecords(base, ledger.Merge)
+			for _, l := range []*Ledger{base, ledger} {
+				if actual := l.ResendRequested(); !actual.Equal(expected) {
+					t.Errorf("bases %v: requests = %v at node %s, expected %v", ids, actual, l.self.id, expected)
+				}
+			}
+		}
+		replaced.ChangeRequests(func(all *Request) { all.Resend = cancelled.Union(kept) })
+		mergeAllRecords(replaced, spare.MergeAtBase)
+		spare.ChangeRequests(func(all *Request) { all.Resend = all.Resend.Subtract(cancelled).Union(added) })
+		mergeAllRecords(spare, ledger.Merge)
+		spare.PublishTakeover(3)
+		checkRequests(spare, kept.Union(added))
+
+		// The first base returns. Its disk still lacks the files that it requested.
+		mergeAllRecords(spare, replaced.MergeAtBase)
+		replaced.PublishTakeover(7)
+		checkRequests(replaced, cancelled.Union(kept).Union(added))
 	}
 }

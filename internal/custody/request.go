@@ -1,6 +1,9 @@
 package custody
 
 import (
+	"maps"
+	"slices"
+
 	"courier/internal/fleet"
 	"courier/internal/format/wire"
 )
@@ -100,17 +103,19 @@ func readPatternMatches(d *wire.Decoder) Body { return &PatternMatches{readNodeI
 type requestIndex struct {
 	byBase, byStations Request
 	expedited          IDSet // by either
+	// byRecipient has the parts of byBase.
+	byRecipient map[fleet.NodeID]Request
 }
 
-// replaceRecord replaces removed with added, either of which may be nil. It ignores the kinds that list no IDs.
+// replaceRecord replaces removed with added, either of which may be nil. It ignores all kinds but [PatternMatches].
 func (i *requestIndex) replaceRecord(kind Kind, removed, added *Record) {
-	union := &i.byBase
 	if kind == KindPatternMatches {
-		union = &i.byStations
-	} else if kind != KindRequest {
-		return
+		i.replaceRequest(&i.byStations, convertToRequest(removed), convertToRequest(added))
 	}
-	previous, next := convertToRequest(removed), convertToRequest(added)
+}
+
+// replaceRequest replaces previous with next in union, which is a field of i.
+func (i *requestIndex) replaceRequest(union *Request, previous, next Request) {
 	union.Expedite = union.Expedite.Subtract(previous.Expedite).Union(next.Expedite)
 	union.Resend = union.Resend.Subtract(previous.Resend).Union(next.Resend)
 	i.expedited = i.byBase.Expedite.Union(i.byStations.Expedite)
@@ -120,10 +125,23 @@ func convertToRequest(record *Record) Request {
 	if record == nil {
 		return Request{}
 	}
-	if matches, isMatches := record.Body.(*PatternMatches); isMatches {
-		return Request{Expedite: matches.Files}
+	return Request{Expedite: record.Body.(*PatternMatches).Files}
+}
+
+// indexBaseRequests updates the index after changed has entered or left the ledger.
+func (l *Ledger) indexBaseRequests(changed *Record) {
+	var stations []fleet.NodeID
+	switch body := changed.Body.(type) {
+	case *Request:
+		stations = []fleet.NodeID{body.Station}
+	case *Takeover: // It decides which base's hints apply.
+		stations = slices.Sorted(maps.Keys(l.requests.byRecipient))
 	}
-	return *record.Body.(*Request)
+	for _, station := range stations {
+		request := findBaseRequest[Request](l, station)
+		l.requests.replaceRequest(&l.requests.byBase, l.requests.byRecipient[station], request)
+		l.requests.byRecipient[station] = request
+	}
 }
 
 // ChangeRequests calls change with the union of the base's requests, and publishes the request to each

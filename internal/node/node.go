@@ -233,7 +233,11 @@ func (n *Node) mergeRecord(record *custody.Record) {
 	} else if n.Identity.Role == fleet.RoleBase {
 		n.checkForOtherBase(record)
 	}
-	isNew := n.state.Ledger.Merge(record)
+	merge := n.state.Ledger.Merge
+	if n.Identity.Role == fleet.RoleBase {
+		merge = n.state.Ledger.MergeAtBase
+	}
+	isNew := merge(record)
 	if isNew && n.isPrerequisite(record) {
 		n.state.prerequisiteCount++
 	}
