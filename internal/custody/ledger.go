@@ -38,6 +38,7 @@ type Ledger struct {
 	holders    map[Chunk][]*Record
 	inherited  map[hintKey]*Record // the hints of earlier runs that this run has published again
 	requests   requestIndex
+	successor  successorBase
 	usage      hintUsage // of the other nodes' hints
 
 	// IsEarlierRun, if not nil, reports whether this node's run a is known to precede its run b. Generations do

@@ -67,3 +67,38 @@ func TestSecondBaseCancelsAnInheritedRequest(t *testing.T) {
 		checkRequests(replaced, cancelled.Union(kept).Union(added))
 	}
 }
+
+func TestReturningBaseAdoptsThePatternsOfItsSuccessor(t *testing.T) {
+	for name, test := range map[string]struct {
+		isNew, hasTakeover, isChangedLater bool
+		expectedDigest                     string
+	}{
+		"first base returns":           {expectedDigest: "other"},
+		"spare has its first contact":  {isNew: true, expectedDigest: "own"},
+		"spare hears of the first one": {hasTakeover: true, expectedDigest: "own"},
+		"operator changes the list":    {isChangedLater: true, expectedDigest: "later"},
+	} {
+		base, other, station := NewLedger(1, 1, nil), NewLedger(2, 1, nil), NewLedger(9, 1, nil)
+		base.Publish(&StandingPatterns{SourceDigest: []byte("own")})
+		if !test.isNew {
+			station.Publish(&Profile{Role: fleet.RoleStation})
+			mergeAllRecords(station, base.MergeAtBase)
+		}
+		if test.hasTakeover {
+			base.PublishTakeover(3)
+		}
+		other.PublishTakeover(7)
+		mergeAllRecords(other, base.MergeAtBase)
+		base.PublishTakeover(5)
+		if test.isChangedLater {
+			base.Publish(&StandingPatterns{SourceDigest: []byte("later")})
+		}
+		for _, digest := range []string{"intermediate", "other"} {
+			other.Publish(&StandingPatterns{SourceDigest: []byte(digest)})
+			mergeAllRecords(other, base.MergeAtBase)
+		}
+		if digest := string(base.GetStandingPatterns(0).SourceDigest); digest != test.expectedDigest {
+			t.Errorf("%s: digest = %q, expected %q", name, digest, test.expectedDigest)
+		}
+	}
+}
