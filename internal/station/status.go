@@ -18,7 +18,11 @@ func (s *Service) AddStatus(status *api.Status) {
 	s.addRevocationStatus(status)
 	s.addArchivalStatus(status, statistics)
 	if statistics.IntakeBytesPerDay > 0 {
-		status.DaysUntilFull = new(float64(statistics.BytesUntilRefusal) / statistics.IntakeBytesPerDay)
+		diskBytesPerDay := statistics.IntakeBytesPerDay
+		for _, watcher := range s.watchers {
+			diskBytesPerDay += watcher.GetStoreDiskGrowth()
+		}
+		status.DaysUntilFull = new(min(float64(statistics.BytesUntilRefusal)/statistics.IntakeBytesPerDay, float64(statistics.FreeDiskBytes)/diskBytesPerDay))
 	}
 	if count := statistics.LostFileCount + int(s.unknownFileCount.Load()); count > 0 {
 		status.AddWarning("source_lost", "the station has lost its copy of %s; see 'courier files --state source-lost'",

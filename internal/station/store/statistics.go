@@ -33,6 +33,8 @@ type Statistics struct {
 	AvailableBytes int64
 	// BytesUntilRefusal is AvailableBytes, or the lower share of bulk files if the last 7 days had any.
 	BytesUntilRefusal int64
+	// FreeDiskBytes is the disk space that new files may take, whatever the quota.
+	FreeDiskBytes int64
 	// IntakeBytesPerDay is the mean rate of acceptance over the last 7 days.
 	IntakeBytesPerDay float64
 }
@@ -56,6 +58,7 @@ func (s *Station) GetStatistics() Statistics {
 		usage.QuotaBytes = min(usage.QuotaBytes, s.options.QuotaBytes-s.options.QuotaBytes/nonBulkShareDivisor-s.countRetainedBytes())
 	}
 	statistics.BytesUntilRefusal = usage.FreeBytes()
+	statistics.FreeDiskBytes = max(s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0)
 	statistics.RetainedBytes = s.countRetainedBytes()
 	if s.hook.isRequired.Load() {
 		statistics.DroppedCopyCount = len(s.copies.dropped)

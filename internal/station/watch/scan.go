@@ -48,6 +48,7 @@ type scan struct {
 	isIncomplete bool
 	// followsGap reports that the previous scan is missing, was incomplete, or began over maxScanTime earlier.
 	followsGap bool
+	growth     growthMeter
 }
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
@@ -63,6 +64,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 		defer w.mutex.Unlock()
 		w.scanStartedAt = time.Time{}
 	}()
+	s.startGrowthMeter()
 	err := s.scanRoot()
 	if ctx.Err() != nil {
 		return
@@ -81,6 +83,7 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	defer w.mutex.Unlock()
 	w.scannedUntil, w.wasIncomplete = w.scanWallTime, s.isIncomplete
 	s.observeClock()
+	s.finishGrowthMeter()
 	s.countMissedFiles(missed)
 	s.forgetUnseenFiles()
 	w.startTasks(ctx, s.due)
@@ -183,6 +186,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case err != nil:
 		return err
 	case info.Mode().IsRegular():
+		s.countGrowth(relativePath, info)
 		return s.scanFile(relativePath, info, parent)
 	case info.Mode()&fs.ModeSymlink != 0:
 		return s.scanLink(relativePath)

@@ -109,6 +109,9 @@ type Watcher struct {
 	scanWallTime, scannedUntil time.Time
 	wasIncomplete              bool // scan.isIncomplete of the last one that ended
 	scanRequest, saveRequest   concurrency.Signal
+	// growthBytesPerDay is the result of the growthMeter of the scan that began at growthMeasuredAt.
+	growthBytesPerDay float64
+	growthMeasuredAt  time.Time
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
 	// Each queue has its own workers, so that less important files cannot occupy them all.
