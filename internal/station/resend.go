@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"courier/internal/custody"
@@ -71,21 +72,33 @@ func (s *Service) resendRequestedFiles(ctx context.Context) {
 func (s *Service) resolveQueries(ctx context.Context) (selected custody.IDSet) {
 	var queries []custody.ResendQuery
 	s.Node.WithState(func(state *node.State) { queries = state.Ledger.ListResendQueries(s.Identity.ID) })
-	previous := s.queryMatches
-	s.queryMatches = map[string]custody.IDSet{}
+	previous, current := *s.queryMatches.Load(), map[string]custody.IDSet{}
 	for _, query := range queries {
 		matches, isResolved := previous[string(query.SealedToStation)]
 		if !isResolved {
 			ids, err := s.findMatches(ctx, query)
-			if err != nil {
+			if ctx.Err() != nil {
+				return selected
+			} else if err != nil {
 				s.Logger.Warn("cannot resolve a query of the base", "error", err)
 			}
 			matches = custody.NewIDSet(ids...)
 		}
-		s.queryMatches[string(query.SealedToStation)] = matches
+		current[string(query.SealedToStation)] = matches
 		selected = selected.Union(matches)
 	}
+	s.queryMatches.Store(&current)
 	return selected
+}
+
+// mayMatchQuery reports whether an open query selects id. One that is not resolved yet may select any of its files.
+func (s *Service) mayMatchQuery(self *node.Node, id manifest.FileID) bool {
+	var queries []custody.ResendQuery
+	self.WithState(func(state *node.State) { queries = state.Ledger.ListResendQueries(s.Identity.ID) })
+	return slices.ContainsFunc(queries, func(query custody.ResendQuery) bool {
+		matches, isResolved := (*s.queryMatches.Load())[string(query.SealedToStation)]
+		return matches.Contains(id) || !isResolved && query.Files.Contains(id)
+	})
 }
 
 func (s *Service) findMatches(ctx context.Context, query custody.ResendQuery) (ids []manifest.FileID, err error) {

@@ -45,8 +45,8 @@ type Service struct {
 	resendRetries map[manifest.FileID]resendRetry
 	// expiredAtResend is the store's total at the last call of resendRequestedFiles.
 	expiredAtResend history.Total
-	// queryMatches has the files of each open query, by its sealed selector. Only resolveQueries uses it.
-	queryMatches map[string]custody.IDSet
+	// queryMatches has the files of each open query, by its sealed selector. resolveQueries replaces the immutable map.
+	queryMatches atomic.Pointer[map[string]custody.IDSet]
 	// unknownFileCount is the length of the last result of listUnknownFiles.
 	unknownFileCount atomic.Int64
 	// exemptReportEnd is the uptime until which a watched file counts as one that will never be archived.
@@ -71,6 +71,7 @@ func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
 // Open restores a station from its node directory.
 func Open(options role.Options) (*Service, error) {
 	s := &Service{Core: role.Core{Options: options}, resendRetries: map[manifest.FileID]resendRetry{}, sourceFS: watch.NewTimeoutFS(options.FS)}
+	s.queryMatches.Store(&map[string]custody.IDSet{})
 	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {
 		return nil, err
 	}
@@ -108,7 +109,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 			self.WithState(func(state *node.State) { report = state.Ledger.GetBasisReport(s.Identity.ID) })
 			return report
 		},
-		IsResendRequested:     self.IsResendRequested,
+		IsResendRequested:     func(id manifest.FileID) bool { return self.IsResendRequested(id) || s.mayMatchQuery(self, id) },
 		GetArchival:           func() custody.Archival { return collectArchival(self) },
 		GetRecodingConditions: s.getRecodingConditions,
 
