@@ -217,9 +217,9 @@ func (s *Station) noteFreedSpace(spools map[*spoolFile]bool, earlierSpareBytes i
 	}
 }
 
-// enforceCopyLimits drops the kept copies that leave less than requiredBytes of the disk. If a new file requires
-// any bytes, it also drops those that exceed the quota.
-func (s *Station) enforceCopyLimits(requiredBytes int64) {
+// enforceCopyLimits drops the kept copies that leave less than requiredBytes of the disk. If needsQuota, it also
+// drops those that exceed the quota.
+func (s *Station) enforceCopyLimits(requiredBytes int64, needsQuota bool) {
 	s.copies.dropMutex.Lock()
 	defer s.copies.dropMutex.Unlock()
 	hasCollected := false
@@ -227,7 +227,7 @@ func (s *Station) enforceCopyLimits(requiredBytes int64) {
 		s.mutex.Lock()
 		excessBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes - s.options.QuotaBytes
 		s.mutex.Unlock()
-		if requiredBytes <= 0 {
+		if !needsQuota {
 			excessBytes = 0
 		}
 		if spareBytes, err := s.measureSpareDisk(); err == nil {

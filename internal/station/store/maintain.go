@@ -61,7 +61,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.removeExpiredTips()
 	}
 	if s.getCopyBytes() > 0 && s.resendCount.Load() == 0 {
-		s.enforceCopyLimits(-s.getBorrowedBytes())
+		s.enforceCopyLimits(-s.getBorrowedBytes(), false)
 	}
 	_, err := s.measureSpareDisk()
 	s.cache.evictBytes(-s.measureCacheRoom())

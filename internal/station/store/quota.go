@@ -97,8 +97,10 @@ func (s *Station) reserveSpace(a *acceptance, sizeBytes int64) (release func(), 
 		err = fmt.Errorf("backlog %w: %s required, %s available",
 			piece.ErrQuotaExceeded, display.FormatBytes(sizeBytes), display.FormatBytes(max(availableBytes, 0)))
 	} else {
+		// The replacement of a whole payload frees as much of the quota as it takes.
+		needsQuota := a.replaced == nil || a.replaced.isInquiry() || a.replaced.secret.Delta.HasReference()
 		s.mutex.Unlock()
-		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.sparesCopies)
+		err = s.checkDiskSpace(sizeBytes, otherDiskBytes, !a.sparesCopies, needsQuota)
 		s.mutex.Lock()
 	}
 	s.updateWaiter(a.input, sizeBytes, sparedBytes, errors.Is(err, piece.ErrQuotaExceeded))
@@ -149,8 +151,8 @@ func (s *Station) mayFit(a *acceptance, sizeBytes int64) bool {
 }
 
 // checkDiskSpace makes room on the disk for sizeBytes beside otherBytes, at the expense of the parity cache
-// and then, if mayDropCopies, of the kept copies.
-func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies bool) error {
+// and then, if mayDropCopies, of the kept copies. needsQuota is passed to enforceCopyLimits.
+func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies, needsQuota bool) error {
 	spareBytes, err := s.measureSpareDisk()
 	if err != nil {
 		return err
@@ -161,7 +163,7 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies bool
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
 	if mayDropCopies && s.hasCopies() && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+s.estimateDroppableBytes() {
-		s.enforceCopyLimits(requiredBytes)
+		s.enforceCopyLimits(requiredBytes, needsQuota)
 		spareBytes = s.spareDiskBytes.Load()
 	}
 	missingBytes := requiredBytes - spareBytes

@@ -118,7 +118,7 @@ func (s *Station) salvageSource(ctx context.Context, lost *source) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkDiskSpace(lost.SizeBytes, 0, true); err != nil {
+	if err := s.checkDiskSpace(lost.SizeBytes, 0, true, false); err != nil {
 		return err
 	}
 	file, writer, err := s.createSpool()

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"testing"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+)
+
+func TestReplacementDropsCopiesOnlyForDiskSpace(t *testing.T) {
+	for limit, expectedBytes := range map[string]int64{"quota": 500e3, "disk": 0} {
+		t.Run(limit, func(t *testing.T) {
+			f := newFixture(t)
+			f.storeOnlyCopy("copy", 500e3)
+			ids := []manifest.FileID{f.acceptContent("blocking", generateContent("blocking", 400e3)).ID}
+			f.options.QuotaBytes = 1e6
+			if limit == "disk" {
+				f.limitFreeDisk(100e3)
+			}
+			f.ReplacePayloads(t.Context(), ids)
+			if payload := f.GetPayload(ids[0]); payload.ID == ids[0] {
+				t.Error("the payload was not replaced")
+			}
+			if copyBytes := f.getCopyBytes(); copyBytes != expectedBytes {
+				t.Errorf("the copies have %d bytes, expected %d", copyBytes, expectedBytes)
+			}
+		})
+	}
+}
+
+// limitFreeDisk hides all but freeBytes of the free space, and leaves no reserve that a replacement could borrow.
+func (f *fixture) limitFreeDisk(freeBytes int64) {
+	f.options.FS = reducedSpaceFS{f.options.FS, f.limitSpareDisk(0) - freeBytes}
+	f.options.ReserveBytes = 1
+}
+
+// reducedSpaceFS reports hiddenBytes less free space.
+type reducedSpaceFS struct {
+	vfs.FS
+	hiddenBytes int64
+}
+
+func (r reducedSpaceFS) GetSpace(path string) (vfs.Space, error) {
+	space, err := r.FS.GetSpace(path)
+	space.FreeBytes -= r.hiddenBytes
+	return space, err
+}
