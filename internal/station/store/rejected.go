@@ -60,10 +60,14 @@ func (s *Station) listPendingSources(ids []manifest.FileID) (versions []*source,
 // Calls must not overlap with each other or with [Station.ReviewDeltas].
 func (s *Station) ReplacePayloads(ctx context.Context, ids []manifest.FileID) Review {
 	versions, incrementIDs := s.listPendingSources(ids)
+	var refused *source
 	for _, version := range s.selectReplaceable(versions) {
-		if err := s.replaceVersion(ctx, version); ctx.Err() != nil || errors.Is(err, piece.ErrQuotaExceeded) {
-			break
-		} else if err != nil {
+		if ctx.Err() != nil || refused != nil && version.SizeBytes >= refused.SizeBytes {
+			continue
+		}
+		if err := s.replaceVersion(ctx, version); errors.Is(err, piece.ErrQuotaExceeded) {
+			refused = version
+		} else if err != nil && ctx.Err() == nil {
 			s.options.Logger.Warn("cannot store a file again under the station's new key", "path", version.secret.Path, "error", err)
 		}
 	}

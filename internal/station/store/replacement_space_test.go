@@ -28,6 +28,16 @@ func TestReplacementDropsCopiesOnlyForDiskSpace(t *testing.T) {
 	}
 }
 
+func TestPayloadWithoutRoomBlocksNoSmallerReplacement(t *testing.T) {
+	f := newFixture(t)
+	large, small := f.acceptContent("large", generateContent("large", 900e3)), f.acceptContent("small", generateContent("small", 100e3))
+	f.limitFreeDisk(400e3)
+	f.ReplacePayloads(t.Context(), []manifest.FileID{large.ID, small.ID})
+	if f.GetPayload(large.ID).ID != large.ID || f.GetPayload(small.ID).ID == small.ID {
+		t.Error("expected the replacement of only the small payload")
+	}
+}
+
 // limitFreeDisk hides all but freeBytes of the free space, and leaves no reserve that a replacement could borrow.
 func (f *fixture) limitFreeDisk(freeBytes int64) {
 	f.options.FS = reducedSpaceFS{f.options.FS, f.limitSpareDisk(0) - freeBytes}
