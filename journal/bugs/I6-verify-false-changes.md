@@ -24,6 +24,7 @@ converted, or that is stopped during the scan.
 That false alarm stays, because the store has nothing to decide it with. Take two bases of 0.2.0 that have each delivered one file. At the first, a hook uploads and moves it. The second has no hook until 0.3.0, and someone deletes the file.
 Release 0.3.0 gives both the same `notified` and `archive-exempt` sets, and its history entries do not say which release wrote them. It rewrites those sets at each start, so their times tell nothing either.
 Any rule that makes `recover` print `done` for the first base hides a real loss at the second.
+I built both bases with the released binaries, and let each upload one more file under 0.3.0. Their directories had the same names, and the same sizes except for the settings and the logs of contacts and gossip.
 
 I considered excusing the files only if no later one is present, since a moving hook takes them all. A deleted tree or a lost disk looks just the same, and those are what `recover` is for.
 `TestFileThatLeftBeforeTwoUpgradesMayBeUploaded` is still expected to fail, and `--ignore-missing` is the remedy.

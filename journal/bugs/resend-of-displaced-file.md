@@ -19,5 +19,10 @@ Tests: `TestResendsOfADisplacedFileLeaveTheDirectory`, and the cases `uplink/sec
 I tried to remove that cost by ignoring expired files once the source is back. Another tester, a model, showed that a source from a second root never leaves, so `recover` made the
 older file current (`uplink/expired_version_makes_displaced_file_current`). That is worse than an empty path, and I undid it. `uplink/resend_after_expired_directory_leaves_path_empty` stays open.
 
-One fix is left to try, and was not built. An expired file that the station has offered to nobody cannot have been delivered. Ignoring it needs a scan of the history for the files that it hides, and a durable record,
-because a restart drops the settled files from the set of unoffered ones.
+A second attempt ignored the expired files that the station had offered to nobody, after a scan of the history for the files that they hide. The case passed, but failed again
+once the station restarted before the resend, because a start drops the settled files from the set of unoffered ones. I did not keep it, for two reasons that come from reading:
+
+- The set could keep those files, but it proves nothing after a restore from a disk image, or a failed removal of its file. An error there makes the older file current at a restored base.
+- Each such resend scans the whole history.
+
+Every fleet would bear that, while only one that upgrades a station before its base has the bug. With a base of this release, the case passes unchanged.
