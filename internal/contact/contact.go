@@ -116,6 +116,7 @@ type Contact struct {
 	backoff     writeBackoff
 
 	peerKnewNode, peerKnewEarlierStore bool // before this contact
+	hasReceivedBaseProfile             bool // The peer sends only one that this node lacks.
 
 	nodeChanged     <-chan struct{}
 	isNodeFlushed   bool

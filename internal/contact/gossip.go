@@ -23,19 +23,19 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	self := c.node.Identity.ID
-	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.KnowsAuthor(self)
-	c.peerKnewEarlierStore = c.peerSummary.KnowsAuthor(self) && !c.node.Lineage.GetState().HasRun(c.peerSummary.GetEpoch(self))
+	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.HasCatalogueFeed(self)
+	c.peerKnewEarlierStore = c.peerSummary.HasCatalogueFeed(self) && !c.node.Lineage.GetState().HasRun(c.peerSummary.GetEpoch(self))
 	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
 	c.node.WithState(func(s *node.State) { c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage) })
 	c.node.RequestFlush() // a vehicle may lose its power before the contact ends
 	return nil
 }
 
-// isPeerInformed reports whether the peer can know what this node has lost. One that has heard only from
-// the present store, and not from the base, cannot.
+// isPeerInformed reports whether the peer can know what this node has lost. A relay that has only the catalogue
+// of the present store must have heard from the base since it began to serve this station.
 func (c *Contact) isPeerInformed() (isInformed bool) {
 	c.node.WithState(func(s *node.State) {
-		isInformed = c.peerKnewEarlierStore || c.peerKnewNode && (c.peer.Role == fleet.RoleBase || s.Scheduler.GetHopCount(c.peer.ID) > 0)
+		isInformed = c.peerKnewEarlierStore || c.peerKnewNode && (c.peer.Role == fleet.RoleBase || c.hasReceivedBaseProfile && s.Scheduler.GetHopCount(c.peer.ID) > 0)
 	})
 	return isInformed
 }
@@ -57,6 +57,9 @@ func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 	}
 	for _, record := range records {
 		c.peerSummary.Add(record)
+		if profile, isProfile := record.Body.(*custody.Profile); isProfile && profile.Role == fleet.RoleBase {
+			c.hasReceivedBaseProfile = true
+		}
 	}
 }
 

@@ -145,3 +145,9 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 		}
 	}
 }
+
+// HasCatalogueFeed reports whether the peer has, or has been sent, a hint of station about its files. Every
+// node gets the station's other hints.
+func (s *Summary) HasCatalogueFeed(station fleet.NodeID) bool {
+	return s.KnowsAuthor(station) && slices.ContainsFunc(s.authors[station].feeds, func(f feedCursor) bool { return f.station == station })
+}
