@@ -134,9 +134,17 @@ func (r *PieceReport) appendTo(b []byte) []byte {
 	if len(r.Waiting) == 0 {
 		return b
 	}
-	return wire.AppendList(b, r.Waiting, func(b []byte, delta WaitingDelta) []byte {
-		return wire.AppendBool(manifest.AppendFileID(manifest.AppendFileID(b, delta.ID), delta.Needed), delta.IsUnusable)
-	})
+	return wire.AppendList(b, r.Waiting, AppendWaitingDelta)
+}
+
+// AppendWaitingDelta appends the encoding of delta.
+func AppendWaitingDelta(b []byte, delta WaitingDelta) []byte {
+	return wire.AppendBool(manifest.AppendFileID(manifest.AppendFileID(b, delta.ID), delta.Needed), delta.IsUnusable)
+}
+
+// ReadWaitingDelta reverses [AppendWaitingDelta].
+func ReadWaitingDelta(d *wire.Decoder) WaitingDelta {
+	return WaitingDelta{manifest.ReadFileID(d), manifest.ReadFileID(d), d.ReadBool()}
 }
 
 func readPieceReport(d *wire.Decoder) Body {
@@ -144,9 +152,7 @@ func readPieceReport(d *wire.Decoder) Body {
 	if d.Len() <= manifest.SignatureBytes { // Only the signature of the record is left.
 		return r
 	}
-	r.Waiting = wire.ReadBoundedList(d, maxWaitingDeltaCount, func(d *wire.Decoder) WaitingDelta {
-		return WaitingDelta{manifest.ReadFileID(d), manifest.ReadFileID(d), d.ReadBool()}
-	})
+	r.Waiting = wire.ReadBoundedList(d, maxWaitingDeltaCount, ReadWaitingDelta)
 	if len(r.Waiting) == 0 {
 		d.Failf("piece report lists 0 waiting deltas, expected at least 1 or no list")
 	}

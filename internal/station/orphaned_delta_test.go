@@ -96,3 +96,16 @@ func TestDeltaWhosePredecessorIsInTheBackupIsRecoverable(t *testing.T) {
 		return r.base.GetFile(id).State == fleet.FileDelivered
 	})
 }
+
+func TestRestartKeepsTheWaitingDeltas(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.startChain()
+	r.relays[1].Visit(r.station)
+	r.loseStoreWithDeltas()
+	r.station.MarkRelay(r.relays[1], custody.RelayLost)
+	roletest.WaitUntil(t, "every version is unrecoverable", func() bool { return len(r.listUnrecoverable(r.relays[0])) == 3 })
+	r.station.Restart()
+	if ids := r.listUnrecoverable(); len(ids) != 3 {
+		t.Errorf("%v are unrecoverable after a restart, expected 3 versions", ids)
+	}
+}

@@ -16,7 +16,7 @@ import (
 	"courier/internal/storage/statefile"
 )
 
-const pieceQueryFormat statefile.Format = "courier piece query 1"
+const pieceQueryFormat statefile.Format = "courier piece query 2"
 
 // pieceQueryState finds out, without a clock, which lost payloads have too few pieces in the fleet.
 //
@@ -36,7 +36,7 @@ type pieceQueryState struct {
 	// counted has the nodes that were in service when the last query ended. repeated and incomplete hold for no others.
 	counted []fleet.NodeID
 	// waiting has the base's latest statement on each delta, and unusable the last result of selectUnusableDeltas.
-	// Neither is saved, because a delta is queried for as long as it is lost.
+	// Only waiting is saved.
 	waiting  []custody.WaitingDelta
 	unusable custody.IDSet
 }
@@ -168,6 +168,7 @@ func (s *Service) savePieceQuery() {
 		body = custody.AppendIDSet(body, ids)
 	}
 	body = wire.AppendList(custody.AppendPieceTable(body, q.earlierPieces), q.counted, wire.AppendUint32)
+	body = wire.AppendList(body, q.waiting, custody.AppendWaitingDelta)
 	if err := pieceQueryFormat.Write(s.FS, s.getPieceQueryPath(), body); err != nil {
 		s.Logger.Warn("cannot save the query for the pieces of lost files", "error", err)
 	}
@@ -185,7 +186,9 @@ func (s *Service) loadPieceQuery() {
 	epoch, query := fleet.Epoch(d.ReadBounded(uint64(fleet.MaxEpoch))), custody.PieceQuery{Token: d.ReadUint64(), Files: custody.ReadIDSet(d)}
 	repeated, queued, incomplete, pieces := custody.ReadIDSet(d), custody.ReadIDSet(d), custody.ReadIDSet(d), custody.ReadPieceTable(d)
 	q.counted = wire.ReadList(d, func(d *wire.Decoder) fleet.NodeID { return fleet.NodeID(d.ReadUint32()) })
+	waiting := wire.ReadList(d, custody.ReadWaitingDelta)
 	if d.Finish() == nil && s.Node.Lineage.GetState().HasRun(epoch) {
+		q.waiting = waiting
 		q.query, q.repeated, q.queued, q.incomplete, q.earlierPieces = query, repeated, queued, incomplete, pieces
 	}
 }
