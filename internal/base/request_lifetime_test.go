@@ -132,6 +132,42 @@ func TestRestoredBaseKeepsARequestThatARelayHas(t *testing.T) {
 	runRestoreTest(t, func(x restoreFleet) { x.restoreAfterRequest(x.fast) })
 }
 
+// restoreBehindCarrier restores the base while only x.slow has its request. x.slow hears of the new run from x.fast,
+// and meets the base after beforeReturn.
+func (x restoreFleet) restoreBehindCarrier(beforeReturn func()) {
+	x.expireFiles(x.sendText("event", "1"), x.sendText("other", "2"))
+	x.fast.Visit(x.station, x.base)
+	restore := x.backUpNode(x.base)
+	x.changeRequests(api.RequestResend, "event")
+	x.slow.Visit(x.base)
+	restore()
+	x.base.Restart()
+	x.fast.Visit(x.base, x.slow)
+	beforeReturn()
+	x.slow.Visit(x.base)
+	x.answerRequests()
+	x.confirmBase(api.Confirmation{})
+	x.answerRequests()
+	x.expectOutput("event", "1")
+}
+
+func TestRelayReturnsARequestAfterItHasHeardOfTheRestoredBase(t *testing.T) {
+	runBothCases(t, "isRelayRestarted", func(x restoreFleet, isRelayRestarted bool) {
+		x.restoreBehindCarrier(func() {
+			if isRelayRestarted {
+				x.slow.Restart()
+			}
+		})
+	})
+}
+
+func TestRestoredBaseAddsAReturnedRequestToItsOwn(t *testing.T) {
+	knownbug.Expect(t, "I9", `expected "1"`)
+	runRestoreTest(t, func(x restoreFleet) {
+		x.restoreBehindCarrier(func() { x.changeRequests(api.RequestResend, "other") })
+	})
+}
+
 func TestRestoredBaseKeepsARequestThatNoRelayHas(t *testing.T) {
 	knownbug.Expect(t, "I9", `expected "1"`)
 	runRestoreTest(t, func(x restoreFleet) { x.restoreAfterRequest() })

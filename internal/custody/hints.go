@@ -21,6 +21,8 @@ type author struct {
 	usage       hintUsage // zero for this node, whose hints have no limit
 	// formerCatalogue has the catalogue records of earlier incarnations, oldest first. Only their station gets them.
 	formerCatalogue []*Record
+	// formerRequests has the operator's requests from earlier incarnations. Only their base gets them.
+	formerRequests []*Record
 }
 
 type hintKey struct {
@@ -136,6 +138,7 @@ func (l *Ledger) mergeHint(record *Record, hint Hint) {
 		return
 	case 1:
 		l.retainCatalogue(a)
+		a.retainRequests()
 		l.resetAuthor(a, record.Version.Incarnation)
 	}
 	l.storeHint(a, record, hint)
@@ -173,8 +176,7 @@ func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	switch hint := hint.(type) {
 	case *Profile, *Request, *ResendQueries, *StandingPatterns, *Claims:
 		previous := l.inherited[getHintKey(record)]
-		isRequest := hint.Kind() != KindProfile && hint.Kind() != KindClaims
-		if isRequest && previous != nil && l.IsEarlierRun != nil && l.IsEarlierRun(record.Version.Epoch, previous.Version.Epoch) {
+		if isOperatorRequest(hint.Kind()) && previous != nil && l.IsEarlierRun != nil && l.IsEarlierRun(record.Version.Epoch, previous.Version.Epoch) {
 			return false
 		}
 		// The archive replays every saved version, oldest first.

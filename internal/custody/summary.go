@@ -156,6 +156,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	}
 	if !peer.IsBacklogged {
 		other = append(other, l.listForgottenCatalogue(peer)...)
+		other = append(other, l.listForgottenRequests(peer)...)
 		peer.listedRevision = l.revision
 	}
 	return urgent, other

@@ -1,0 +1,41 @@
+package custody
+
+import "slices"
+
+// maxFormerRequestBytes limits author.formerRequests.
+const maxFormerRequestBytes = 1 << 20
+
+// isOperatorRequest reports whether the hints of kind have the operator's requests, which no store can derive again.
+func isOperatorRequest(kind Kind) bool {
+	return kind == KindRequest || kind == KindResendQueries || kind == KindStandingPatterns
+}
+
+// retainRequests keeps the requests of a before a newer incarnation replaces it, because that one may have lost its store.
+func (a *author) retainRequests() {
+	sizeBytes := 0
+	for _, record := range a.listFormerRequests() {
+		sizeBytes += len(record.Encoded)
+	}
+	for _, f := range a.feeds {
+		for _, record := range f.records {
+			if isOperatorRequest(record.Body.Kind()) && sizeBytes+len(record.Encoded) <= maxFormerRequestBytes {
+				a.formerRequests, sizeBytes = append(a.formerRequests, record), sizeBytes+len(record.Encoded)
+			}
+		}
+	}
+}
+
+// listFormerRequests returns a.formerRequests, after removing the records that the newest incarnation has replaced.
+func (a *author) listFormerRequests() []*Record {
+	a.formerRequests = slices.DeleteFunc(a.formerRequests, func(record *Record) bool { return a.hints[getHintKey(record)] != nil })
+	return a.formerRequests
+}
+
+// listForgottenRequests returns the former requests of peer at the start of a contact.
+func (l *Ledger) listForgottenRequests(peer *Summary) []*Record {
+	a := l.authorByID[peer.node]
+	if a == nil || peer.listedRevision != 0 {
+		return nil
+	}
+	return a.listFormerRequests()
+}
