@@ -133,6 +133,7 @@ func (c *checker) forgetDeliveries(snapshotIndex int) {
 			file.isForgotten, file.isUnrecorded, file.isAckLost = true, true, true
 			c.Counts["deliveries that a restored base forgot"]++
 		}
+		file.isAckLost = file.isAckLost || file.ackReturnIndex > snapshotIndex
 	}
 }
 
@@ -204,7 +205,9 @@ func (c *checker) checkAck(e ListingEvent, line FileLine) {
 	}
 	if id.file != nil {
 		id.file.hasUnrecordedID = id.file.hasUnrecordedID || e.Role == RoleBase && line.SHA256 == ""
-		id.file.isAckLost = id.file.isAckLost && e.Role != RoleBase
+		if id.file.isAckLost && e.Role == RoleBase {
+			id.file.isAckLost, id.file.ackReturnIndex = false, c.index
+		}
 		c.creditEquivalentDelivery(id.file)
 		c.checkRule(ruleAck, id.file.appearanceIndex != 0, "%s lists %s as delivered, but %s has not appeared", e.Node, id, id.file)
 	}

@@ -103,7 +103,7 @@ func (c *checker) checkOutcome(v *Verdict, file *fileState, pieces map[string]*s
 	request := file.resend
 	if request != nil && request.confirmationIndex != 0 && file.isWatchedNow() && file.path.newestIndex < request.index && !file.wasExpiredAfter(request.index) {
 		exemption := cmp.Or(
-			exemptionLostRequest.grantIf(c.canHaveLostCommand(request.index, request.confirmationIndex)),
+			exemptionLostRequest.grantIf(c.canHaveLostCommand(request.index, request.confirmationIndex, false)),
 			// The base may have forgotten the only ID under which the station's new store knows the file.
 			exemptionUnknownRequest.grantIf(slices.ContainsFunc(c.getNode(file.Station).losses, func(loss storeLoss) bool {
 				return loss.faultIndex > file.creationIndex && loss.faultIndex < c.getNode(RoleBase).restoreIndex

@@ -72,7 +72,7 @@ func (c *checker) findPushExemption(push *pushState, recipient *nodeState) Exemp
 	needsBase := push.IsStaged || recipient.restoreIndex > push.startIndex
 	return cmp.Or(
 		exemptionLostPush.grantIf(needsBase && base.countLosses(push.startIndex, push.confirmationIndex) > 0),
-		exemptionLostPush.grantIf(c.canHaveLostCommand(push.startIndex, push.confirmationIndex)),
+		exemptionLostPush.grantIf(c.canHaveLostCommand(push.startIndex, push.confirmationIndex, true)),
 		exemptionDamagedPush.grantIf(slices.Min(base.pushFlipIndexes[:]) > push.startIndex),
 	)
 }

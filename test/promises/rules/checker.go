@@ -72,6 +72,8 @@ type fileState struct {
 	hasUnrecordedID bool
 	// isAckLost reports that the base has not listed any of the IDs as delivered since then.
 	isAckLost bool
+	// ackReturnIndex is the listing that last cleared isAckLost. The restore of an earlier backup loses the ack again.
+	ackReturnIndex int
 	// wasLostUnconfirmed reports a loss of the base's disk that had the file in versions/, while the base
 	// awaited a confirmation. The next delivery clears it.
 	wasLostUnconfirmed bool

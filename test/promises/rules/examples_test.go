@@ -108,6 +108,11 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 	inquiredWithSpace := ListingEvent{StartIndex: late, Node: "north", Role: RoleStation, QuotaBytes: LargeQuotaBytes, Lines: []FileLine{newLine(kept, "1", StateReconciling)}}
 	pieceDropped := eventList{listRelay("r1", 0), listRelay("r1")}
 	secondWithoutHook := eventList{accepted, second, secondAccepted, newAppearance(second, false, 1)}
+	flipPush := func(node string) Event {
+		return FaultEvent{Node: node, Kind: FaultCorrupt, FlippedPaths: []string{"/node/store/push/packs/1.pack"}}
+	}
+	baseFull := newFault(RoleBase, FaultDiskFull)
+	ackReturned := listBase(FileLine{ID: "1", State: StateDelivered})
 	northRestored := newFault("north", FaultRestore)
 	bothPushed := []Event{listStation(), newPush("p"), newPush("q"), newArrival("p", "p"), newArrival("q", "q"), newArrival(LatestPushName, "q")}
 
@@ -258,6 +263,15 @@ func TestCheckerJudgesExampleHistories(t *testing.T) {
 		"unreplaced inquiry loses a piece":   {[]Event{kept, pieceDropped, inquiredWithSpace, newDelivery(kept)}, []Rule{rulePiece}},
 
 		"forgotten delivery into versions/ excuses no other hook": {[]Event{secondWithoutHook, newAppearance(first, true, 2), FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 2}}, []Rule{ruleHookRuns, ruleHookRuns}},
+
+		"second restore loses the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 4}}, nil},
+		"second restore keeps the returned ack": {[]Event{accepted, newAppearance(first, false, 1), restored, ackReturned, FaultEvent{Node: RoleBase, Kind: FaultRestore, SnapshotIndex: 5}}, []Rule{ruleHookRuns}},
+
+		"push is damaged on its relay":        {[]Event{listStation(), newPush("p"), flipPush("r1"), ContactDoneEvent{late, "r1"}, baseWiped}, nil},
+		"relay was damaged before the push":   {[]Event{flipPush("r1"), listStation(), newPush("p"), ContactDoneEvent{late, "r1"}, baseWiped}, []Rule{rulePushArrives}},
+		"full base cannot repair a push":      {[]Event{listStation(), newPush("p"), flipPush(RoleBase), baseFull, ContactDoneEvent{late, "r1"}, baseWiped}, nil},
+		"base with space repairs a push":      {[]Event{listStation(), newPush("p"), flipPush(RoleBase), ContactDoneEvent{late, "r1"}, baseFull, baseWiped}, []Rule{rulePushArrives}},
+		"full base hands over an intact push": {[]Event{listStation(), newPush("p"), baseFull, ContactDoneEvent{late, "r1"}, flipPush(RoleBase), baseWiped}, []Rule{rulePushArrives}},
 
 		"increment is not expedited": {[]Event{listChain(FileLine{ID: "1", IsExpedited: true})}, []Rule{ruleChain}},
 		"increment is not expired":   {[]Event{listChain(FileLine{ID: "1", State: StateExpired})}, []Rule{ruleChain}},

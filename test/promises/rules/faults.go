@@ -127,16 +127,22 @@ type doneContact struct{ startIndex, endIndex int }
 
 // canHaveLostCommand reports whether faults can have taken every copy of a push or a request that the base stored
 // between two events. A relay has a copy after a contact that became done while the base had one, unless its disk was full.
-func (c *checker) canHaveLostCommand(startIndex, confirmationIndex int) bool {
+// A flipped byte in a push shows only when the push is read, so a later contact need not replace it.
+func (c *checker) canHaveLostCommand(startIndex, confirmationIndex int, isPush bool) bool {
 	base := c.getNode(RoleBase)
 	index := slices.IndexFunc(base.losses, func(loss storeLoss) bool { return loss.coversRange(startIndex, confirmationIndex) })
 	if index < 0 {
 		return false
 	}
+	offerEndIndex := base.losses[index].faultIndex
+	if flipIndex := base.pushFlipIndexes[0]; isPush && flipIndex > startIndex && base.fullDiskIndex != 0 {
+		offerEndIndex = min(offerEndIndex, max(flipIndex, base.fullDiskIndex)) // The repair from the mirror needs space.
+	}
 	for _, relay := range c.nodes {
 		hadSpace := relay.fullDiskIndex == 0 || relay.fullDiskIndex > base.losses[index].faultIndex
-		if hadSpace && slices.ContainsFunc(relay.doneContacts, func(contact doneContact) bool {
-			return contact.startIndex >= max(confirmationIndex, relay.damageIndex) && contact.endIndex < base.losses[index].faultIndex
+		isDamaged := isPush && relay.pushFlipIndexes[0] > max(startIndex, relay.emptiedIndex)
+		if hadSpace && !isDamaged && slices.ContainsFunc(relay.doneContacts, func(contact doneContact) bool {
+			return contact.startIndex >= max(confirmationIndex, relay.damageIndex) && contact.endIndex < offerEndIndex
 		}) {
 			return false
 		}
