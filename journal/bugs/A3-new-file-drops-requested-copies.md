@@ -20,3 +20,7 @@ full of copies therefore sends a growing file only as versions.
 A second tester reported that as a regression (`second_copies_stop_increments`). It stays open, because the loss was worse. Two more of its finds are fixed: a refused
 file claimed the space of requested copies (`claim_on_requested_copy_blocks_station`), and the size of a requested delta omitted its layers, so that a file dropped
 the other copies and was then refused (`refused_file_drops_all_other_copies`).
+
+A second review of `second_copies_stop_increments` changed no code. Once copies fill the quota, an increment must drop one, exceed the quota, or wait. Dropping only after a contact
+has brought its records would pass both cases, but a request that is still on another relay would lose its file to bytes that are not accepted. Exceeding the quota does not help where the disk
+is the limit, and the next small file would drop copies for the whole excess. Only the wait loses no delivered file.
