@@ -114,13 +114,24 @@ func (s *Scheduler) findStrandedBlockers(now fleet.Time) map[*File]fleet.Time {
 		}
 		for f := range s.inventory.all {
 			isSplit := f.ID == split.ID && split.State != custody.SplitRequested
-			if s.countStrandedBytes(relay, f) > reserveBytes && !isSplit && !s.hasWholeClaim(f, now) && !s.expectsNewRelays(f) &&
+			if s.countStrandedBytes(relay, f) > reserveBytes && !isSplit && !s.hasWholeClaim(f, now) && !s.mayBeSplitAmongNewRelays(f) &&
 				!s.maySurviveLosses(f, f.LossTolerance, now) && s.mayExcludeFile(relay, f, now) {
 				blockers[f] = f.AcceptedAt
 			}
 		}
 	}
 	return blockers
+}
+
+// mayBeSplitAmongNewRelays reports whether relays that have visited once may still bring the rest of f. If a relay
+// has taken all of f, no split has placed its pieces.
+func (s *Scheduler) mayBeSplitAmongNewRelays(f *File) bool {
+	for holder := range s.publishedHolders(f.ID) {
+		if holder.Indexes.Len() >= int(f.K) {
+			return false
+		}
+	}
+	return s.expectsNewRelays(f)
 }
 
 // mayExcludeFile reports whether a file other than stranded may fit relay only without the stranded pieces. Such a

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/scheduler"
@@ -131,4 +132,28 @@ func TestReplacementFreesStrandedPiecesOfAnIntactFile(t *testing.T) {
 			t.Errorf("isDelivered = %t after %d replacements, expected true and 1%s", f.isDelivered(blocked), r.replacementCount, r.describeState())
 		}
 	})
+}
+
+func TestFileIsReplacedAfterItsRelayWasLostOnItsFirstTrip(t *testing.T) {
+	f := newTestFleet(t, "first")
+	older, newer := f.station, f.addNode(fleet.RoleStation)
+	lostFeeder, carrier := f.addSmallRelay(10), f.addSmallRelay(10)
+	r := &randomFleet{testFleet: f, random: rand.New(rand.NewPCG(0, 0)), stations: []*testNode{older, newer}, stages: [][]*testNode{nil, {carrier}}}
+	for range manifest.DefaultLossTolerance + 1 {
+		r.stages[0] = append(r.stages[0], f.addSmallRelay(10))
+	}
+	for range 6 {
+		r.runRound()
+	}
+	r.runLink([2]*testNode{lostFeeder, carrier}, unlimited)
+	r.headers = append(r.headers, f.acceptFile(8, manifest.PriorityNormal))
+	r.runLink([2]*testNode{older, lostFeeder}, unlimited)
+	r.runLink([2]*testNode{lostFeeder, carrier}, 4)
+	f.station = newer
+	r.headers = append(r.headers, f.acceptFile(8, manifest.PriorityNormal))
+	for _, feeder := range r.stages[0] { // The newer file is protected.
+		feeder.AddPieces(r.headers[1], piece.NewIndexRange(0, 8))
+	}
+	r.now += 14 * 24 * hour
+	r.requireDeliveryByReplacement()
 }
