@@ -244,6 +244,8 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
 | [E8-F10-L5-open-fleet-limits](bugs/E8-F10-L5-open-fleet-limits.md) | E8, F10 and L5: full relays, stolen relays and inexact reasons (open) |
 | [E8-full-relays-deadlock](bugs/E8-full-relays-deadlock.md) | E8: nearly full relays waited for each other |
+| [E8-replacement-drops-second-copies](bugs/E8-replacement-drops-second-copies.md) | E8: the replacement of a blocking payload dropped second copies |
+| [E8-replacements-stop-at-a-large-file](bugs/E8-replacements-stop-at-a-large-file.md) | E8: replacements stopped at the first file without room |
 | [E9-bad-sector-in-history](bugs/E9-bad-sector-in-history.md) | E9: A bad sector in a history was said to prevent a start |
 | [F1-F6-manifests-of-earlier-keys](bugs/F1-F6-manifests-of-earlier-keys.md) | F1: Pending files with the signature of an earlier key never arrive (F1, F6) |
 | [F2-revoke-after-fleet-backup](bugs/F2-revoke-after-fleet-backup.md) | F2: `revoke` missed a key that is newer than the fleet directory |
@@ -334,19 +336,24 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
 | [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
+| [forecast-ignores-sources](bugs/forecast-ignores-sources.md) | The fill forecast ignored sources on the store's disk |
 | [former-fleet-and-blackout-fail-pushes](bugs/former-fleet-and-blackout-fail-pushes.md) | A former fleet hid results, and a blackout ended the wait for space |
 | [growing-file-blocked-by-its-start](bugs/growing-file-blocked-by-its-start.md) | A growing file is blocked by its own acked start |
 | [increment-after-lost-version-blocks-recover](bugs/increment-after-lost-version-blocks-recover.md) | An increment after a lost version kept `recover` from expiring any file |
+| [inherited-request-not-cancelled](bugs/inherited-request-not-cancelled.md) | A second base could not cancel a request of the first |
 | [inquiry-of-replaced-directory](bugs/inquiry-of-replaced-directory.md) | An inquiry stayed pending after its source had changed type |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ended a contact on a very slow link |
 | [minimum-contact-timeout](bugs/minimum-contact-timeout.md) | The smallest contact timeout ended idle contacts |
+| [moved-upload-copy-is-deleted](bugs/moved-upload-copy-is-deleted.md) | The base deleted an upload copy that it had moved on a full disk |
+| [new-file-drops-copies-of-a-query](bugs/new-file-drops-copies-of-a-query.md) | A new file dropped the second copies that a pattern requested |
 | [new-key-belongs-to-root](bugs/new-key-belongs-to-root.md) | `recover --approve new-key` left a key that the service could not read |
 | [new-store-erases-catalogue](bugs/new-store-erases-catalogue.md) | A station's new store erased the names of its lost files |
 | [new-store-sends-urgent-file-as-bulk](bugs/new-store-sends-urgent-file-as-bulk.md) | A new store sent an urgent watched file as bulk |
 | [non-utf8-pattern](bugs/non-utf8-pattern.md) | A name that is not UTF-8 selected other files |
 | [obsolete-settings-after-restore-or-refusal](bugs/obsolete-settings-after-restore-or-refusal.md) | Obsolete settings still took effect after a restore or a refusal |
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
+| [open-bugs](bugs/open-bugs.md) | The test of each open bug |
 | [open-finds-in-catch-up-and-second-bases](bugs/open-finds-in-catch-up-and-second-bases.md) | Open finds in a restored station's catch-up, with a second base, and on full nodes |
 | [orphaned-delta-blocks-recover](bugs/orphaned-delta-blocks-recover.md) | A delta without its earlier bytes kept `recover` from finishing |
 | [outage-stops-unconfirmed-uploads](bugs/outage-stops-unconfirmed-uploads.md) | An outage stopped the uploads of unconfirmed files for good |
@@ -363,11 +370,14 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [recover-replaces-store-on-full-disk](bugs/recover-replaces-store-on-full-disk.md) | `recover` offers to replace an intact store on a full disk |
 | [recover-request-recorded-late](bugs/recover-request-recorded-late.md) | The simulation reported a requested delivery as a repeat |
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
+| [relay-of-other-station-ends-catch-up](bugs/relay-of-other-station-ends-catch-up.md) | Another station's relay ended a station's catch-up |
 | [remount-misses-automount-and-bind](bugs/remount-misses-automount-and-bind.md) | A returned disk stayed dead under an automount or a bind mount |
 | [replayed-upgrade-downgrades-node](bugs/replayed-upgrade-downgrades-node.md) | A replayed upgrade downgraded a restored node |
+| [request-cancel-of-slash](bugs/request-cancel-of-slash.md) | `request cancel /` cancelled every request |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
 | [resends-fill-station-disk](bugs/resends-fill-station-disk.md) | Resends of small copies fill the station's disk |
 | [reset-clock-blocks-pushes](bugs/reset-clock-blocks-pushes.md) | Clock steps blocked later pushes, or ended a wait or a trial |
+| [restart-forgets-waiting-deltas](bugs/restart-forgets-waiting-deltas.md) | A restart made a station forget the base's waiting deltas |
 | [restart-revives-acked-increments](bugs/restart-revives-acked-increments.md) | A restart made acked increments pending again |
 | [restore-into-mount-point](bugs/restore-into-mount-point.md) | The runbook nested a backup in a node directory that is a mount point |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |
@@ -380,6 +390,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
 | [returned-store-loses-path](bugs/returned-store-loses-path.md) | A version of a returned store lost its path to the interim store (partly fixed) |
+| [returning-base-revives-pattern](bugs/returning-base-revives-pattern.md) | A returning base revived a cancelled pattern |
 | [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
 | [rollback-strands-shared-resend](bugs/rollback-strands-shared-resend.md) | A rollback to 0.3.0 stranded a resend that shares its copy |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
@@ -397,6 +408,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [stub-destroys-unconfirmed-version](bugs/stub-destroys-unconfirmed-version.md) | A hook's stub destroyed an unconfirmed version |
 | [unexpandable-file-blocks-base](bugs/unexpandable-file-blocks-base.md) | A file that the base could not expand blocked files that fit |
 | [unexpandable-file-blocks-relays](bugs/unexpandable-file-blocks-relays.md) | A file that the base cannot expand blocks relays (open) |
+| [unreported-station-raises-no-alert](bugs/unreported-station-raises-no-alert.md) | A station that never reported raised no alert |
 | [upload-copy-displaces-directory](bugs/upload-copy-displaces-directory.md) | The repeat of a hook run displaced a newer directory at the remote |
 | [urgent-file-sent-as-bulk](bugs/urgent-file-sent-as-bulk.md) | A new store sends an urgent watched file as bulk (open) |
 | [usage-compared-before-trim](bugs/usage-compared-before-trim.md) | A test compared a relay's usage before its packs were trimmed |

@@ -166,7 +166,7 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	} else if start.Before(report.nextSearchAt) && closedAt == report.closedAt {
 		return
 	}
-	hasScanned := s.hasScannedWatches()
+	hasScanned := s.HasScannedWatches()
 	detailed, abridged := abridgeReasons(s.listUnavailableEntries())
 	// A full record omits the last entries.
 	entries := slices.Concat(s.listUnacknowledgedEntries(), s.listResentEntries(), catalogue.SummarizeUnavailable(abridged),
@@ -186,7 +186,8 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	report.nextSearchAt = start.Add(min(exceptionPauseFactor*time.Since(start), time.Minute))
 }
 
-func (s *Service) hasScannedWatches() bool {
+// HasScannedWatches reports whether every watcher has ended a scan since the start.
+func (s *Service) HasScannedWatches() bool {
 	return !slices.ContainsFunc(s.watchers, func(watcher *watch.Watcher) bool { return !watcher.HasScanned() })
 }
 

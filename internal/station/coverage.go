@@ -146,7 +146,7 @@ func (s *Service) awaitClosingScans(ctx context.Context) {
 		watcher.RequestScan(closedAt.UTC())
 	}
 	deadline := time.Now().Add(scanTimeout)
-	for ctx.Err() == nil && timedOutAt.Load() != int64(closedAt) && s.hasScannedWatches() && s.getScannedClosingTime(closedAt) < closedAt {
+	for ctx.Err() == nil && timedOutAt.Load() != int64(closedAt) && s.HasScannedWatches() && s.getScannedClosingTime(closedAt) < closedAt {
 		if time.Sleep(scanPollInterval); time.Now().After(deadline) {
 			timedOutAt.Store(int64(closedAt))
 		}
@@ -222,7 +222,7 @@ func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt f
 // computeCoverage counts the files that named omits. It reads the watchers before the store, so that a file that
 // is accepted meanwhile occurs at least once.
 func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[string][]manifest.FileID) catalogue.Coverage {
-	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.hasScannedWatches()
+	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.HasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
 	gaps := dayGaps{map[string][]manifest.FileID{}, map[string]int{}}
 	s.withDays(func(days *dayTracker) { maps.Copy(gaps.countsByDate, days.MissedCounts) })
@@ -259,7 +259,7 @@ func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[str
 // ListOmissions implements [role.OmissionLister].
 func (s *Service) ListOmissions(ctx context.Context) map[fleet.NodeID][]role.Omission {
 	s.awaitClosingScans(ctx)
-	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.hasScannedWatches()
+	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.HasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
 	omissions := []role.Omission{{Since: scannedUntil.UTC(), Reason: s.Identity.Name + " has not read every watched path"}}
 	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}

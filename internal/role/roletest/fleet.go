@@ -136,6 +136,10 @@ func (n *Node) startService() {
 		group.Wait()
 		n.requireSuccess(self.Close())
 	}
+	// The first scan would otherwise run at an arbitrary step of the test.
+	if stationService, isStation := service.(*station.Service); isStation {
+		WaitUntil(n.test, "the first scan has ended", stationService.HasScannedWatches)
+	}
 }
 
 func (n *Node) getStoreStatus() api.Status {

@@ -58,6 +58,10 @@ func TestEmptiedDirectoryIsHealthy(t *testing.T) {
 }
 
 func TestHungFileSystemIsReportedAndRecovers(t *testing.T) {
+	synctest.Test(t, testHungFileSystem) // In real time, an operation that does not hang can exceed the timeout too.
+}
+
+func testHungFileSystem(t *testing.T) {
 	for _, hungOp := range []vfs.Op{vfs.OpStat, vfs.OpReadDir, vfs.OpOpen, vfs.OpRead} {
 		f := newFixture(t, "")
 		f.writeFile("a", "1")
