@@ -244,6 +244,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [E7-closed-log-pipe](bugs/E7-closed-log-pipe.md) | E7: a node died with the reader of its log |
 | [E8-F10-L5-open-fleet-limits](bugs/E8-F10-L5-open-fleet-limits.md) | E8, F10 and L5: full relays, stolen relays and inexact reasons (open) |
 | [E8-full-relays-deadlock](bugs/E8-full-relays-deadlock.md) | E8: nearly full relays waited for each other |
+| [E8-lost-relay-prevents-replacement](bugs/E8-lost-relay-prevents-replacement.md) | E8: a relay that was lost on its first trip prevented a replacement |
 | [E8-replacement-drops-second-copies](bugs/E8-replacement-drops-second-copies.md) | E8: the replacement of a blocking payload dropped second copies |
 | [E8-replacements-stop-at-a-large-file](bugs/E8-replacements-stop-at-a-large-file.md) | E8: replacements stopped at the first file without room |
 | [E9-bad-sector-in-history](bugs/E9-bad-sector-in-history.md) | E9: A bad sector in a history was said to prevent a start |
@@ -304,6 +305,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T-cases-fail-on-two-cores](bugs/T-cases-fail-on-two-cores.md) | Five cases fail at times on two cores |
 | [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | The checks misjudged correct histories |
 | [T-race-detector-crash](bugs/T-race-detector-crash.md) | The race detector crashes in a synctest bubble |
+| [T-tests-race-with-first-scan](bugs/T-tests-race-with-first-scan.md) | Tests raced with a station's background work |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
 | [T4-emulator-cut-too-early](bugs/T4-emulator-cut-too-early.md) | T4: the emulator cut a link before its receiver had read it |
@@ -370,6 +372,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [recover-replaces-store-on-full-disk](bugs/recover-replaces-store-on-full-disk.md) | `recover` offers to replace an intact store on a full disk |
 | [recover-request-recorded-late](bugs/recover-request-recorded-late.md) | The simulation reported a requested delivery as a repeat |
 | [refusals-during-contact](bugs/refusals-during-contact.md) | Refusals during a contact missed the base's metrics |
+| [relay-drops-request-of-lost-base](bugs/relay-drops-request-of-lost-base.md) | A relay drops a request when it hears of the restored base from another node (partly fixed) |
 | [relay-of-other-station-ends-catch-up](bugs/relay-of-other-station-ends-catch-up.md) | Another station's relay ended a station's catch-up |
 | [remount-misses-automount-and-bind](bugs/remount-misses-automount-and-bind.md) | A returned disk stayed dead under an automount or a bind mount |
 | [replayed-upgrade-downgrades-node](bugs/replayed-upgrade-downgrades-node.md) | A replayed upgrade downgraded a restored node |

@@ -45,6 +45,7 @@ func TestNewContentWithTheSameSizeAndTimeIsSent(t *testing.T) {
 }
 
 func TestUnchangedFileIsReadAgainOnlyWithoutTheStateFile(t *testing.T) {
+	requireDiskBackedDirectory(t)
 	f := newFixture(t, "")
 	path := f.writeFile("a", "old")
 	f.advanceMinutes(2)

@@ -169,3 +169,12 @@ func (f *fixture) AcceptIncrement(_ context.Context, request stationstore.Reques
 	f.incrementPaths = append(f.incrementPaths, request.Path)
 	return nil
 }
+
+// requireDiskBackedDirectory skips t on tmpfs, whose files the watcher keeps tracking and comparing.
+func requireDiskBackedDirectory(t *testing.T) {
+	space, err := vfs.OS.GetSpace(t.TempDir())
+	requireNoError(t, err)
+	if space.IsMemoryBacked {
+		t.Skip("the temporary directory is memory-backed")
+	}
+}

@@ -19,6 +19,7 @@ func measureLiveHeap() int64 {
 }
 
 func TestMemoryPerFileIsBounded(t *testing.T) {
+	requireDiskBackedDirectory(t)
 	const fileCount, maxWaitingBytes, maxAcceptedBytes = 2000, 400, 80
 	f := newFixture(t, "")
 	for index := range fileCount {
