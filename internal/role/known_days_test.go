@@ -29,7 +29,7 @@ func TestRefusalOutlastsAnUndetectedRestore(t *testing.T) {
 	knownbug.Expect(t, "J2", "State:complete")
 	f := newRefusingFleet(t)
 	f.requireSuccess(f.station.Disk.Remove("/sds/log/event"))
-	f.scanRepeatedly(2, "") // The first scan skips the file if a retry of its acceptance is running.
+	f.scanRepeatedly(2, "")                      // The first scan skips the file if a retry of its acceptance is running.
 	f.station.RestartWith(func(*config.Config) { // A disk image from before the refusal lacks its date.
 		f.requireSuccess(f.station.Disk.Remove("/node/store/station/missing-days"))
 	})
