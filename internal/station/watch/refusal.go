@@ -18,6 +18,16 @@ func (tracked *trackedFile) isRefused() bool {
 	return tracked.state == fleet.FileRefused && tracked.novelty != noveltyPredatesStore
 }
 
+// isOverdue reports whether a waiting file that is not refused has had a torn copy, or has grown for minGrowthTime.
+// Any other may be temporary.
+func (tracked *trackedFile) isOverdue() bool {
+	if !tracked.isWaiting() || tracked.isRefused() || tracked.state == fleet.FileIgnored || tracked.novelty != noveltyNew || tracked.sizeBytes == 0 {
+		return false
+	}
+	hasGrown := tracked.pattern == patternLog && tracked.changedAt-tracked.waitingSince >= minGrowthTime
+	return (hasGrown || tracked.tornCount > 0) && !hasSidecarSuffix(tracked.relativePath)
+}
+
 // saveRefusals queues each refusal that has begun or ended, and that of a growing file once a minute. It requires w.mutex.
 func (w *Watcher) saveRefusals() {
 	for _, tracked := range w.files {

@@ -242,13 +242,13 @@ func (s *scan) hasCopy(log trackedFile) bool {
 }
 
 // listMissedFiles returns the contents that are gone and were never accepted: those that were overwritten, and those
-// that were deleted after their acceptance had failed, unless they only have another name now.
+// that were deleted while refused or overdue, unless they only have another name now.
 func (s *scan) listMissedFiles() []trackedFile {
 	missed := slices.DeleteFunc(s.overwritten, s.hasCopy)
 	filesByInode := map[uint64][]File{} // with relative paths
 	s.mutex.Lock()
 	for _, tracked := range s.files {
-		if tracked.lastScan != s.scanNumber && tracked.isRefused() && !tracked.isBusy && s.getAncestorState(tracked) == "" {
+		if tracked.lastScan != s.scanNumber && (tracked.isRefused() || tracked.isOverdue()) && !tracked.isBusy && s.getAncestorState(tracked) == "" {
 			missed = append(missed, *tracked)
 		}
 	}
@@ -259,6 +259,9 @@ func (s *scan) listMissedFiles() []trackedFile {
 	}
 	s.mutex.Unlock()
 	return slices.DeleteFunc(missed, func(content trackedFile) bool {
+		if content.isOverdue() && s.hasCopy(content) {
+			return true
+		}
 		return content.isRefused() && s.wasAccepted(&content) || slices.ContainsFunc(filesByInode[content.inode], func(other File) bool {
 			isComparable := content.sample.isValid || !content.isRefused() || other.ModTime.Equal(content.modTime)
 			return other.Path != content.relativePath && isComparable && s.continuesSample(other.Path, &content) // A new file can reuse the inode.
@@ -271,7 +274,10 @@ func (s *scan) countMissedFiles(missed []trackedFile) {
 	for _, content := range missed {
 		relativePath := content.relativePath
 		s.options.Logger.Warn("a watched file was overwritten or deleted before it was accepted", "path", s.getSourcePath(relativePath))
-		if content.isRefused() && s.options.ReportMissed != nil {
+		current := s.files[relativePath]
+		// An edit of a database also counts as an overwrite, but its next version has the data.
+		mayBeEdited := current != nil && current.lastScan == s.scanNumber && 2*current.sizeBytes >= content.sizeBytes
+		if (content.isRefused() || content.isOverdue() && !mayBeEdited) && s.options.ReportMissed != nil {
 			s.options.ReportMissed(s.describeFile(&content))
 		}
 		s.totals.missedCount++
