@@ -89,3 +89,15 @@ func (in *input) isCheckpointRunning() bool {
 	index := in.readLogIndex()
 	return index.attemptedCount > index.copiedCount
 }
+
+// IsSQLiteDatabase reports whether path is readable and starts with SQLite's magic.
+func IsSQLiteDatabase(fileSystem vfs.FS, path string) bool {
+	file, err := fileSystem.OpenFile(path, os.O_RDONLY, 0)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	magic := make([]byte, len(sqliteMagic))
+	readBytes, _ := file.ReadAt(magic, 0)
+	return string(magic[:readBytes]) == sqliteMagic
+}

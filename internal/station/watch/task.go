@@ -198,6 +198,9 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 		t.version = latest
 		return nil
 	}
+	if err := t.clearDeletedSidecars(ctx); err != nil {
+		return err
+	}
 	result, err := t.options.Station.Accept(ctx, request)
 	if err == nil {
 		t.version, t.isNew = &result.File, true
