@@ -63,9 +63,14 @@ func (t *tip) inheritRestarts(old *tip, delta *manifest.Delta) {
 
 // EndTruncatedChain makes the next content of request.Path start a new chain if the source is shorter than its newest
 // increment, so that the base keeps that increment's bytes however similar the new ones are. Unless hasShrunk, it
-// considers only the increments of this run, which needs no I/O.
+// considers only the increments of this run, which needs no I/O unless the source was renamed.
 func (s *Station) EndTruncatedChain(ctx context.Context, request Request, stamp vfs.Stamp, hasShrunk bool) error {
 	name := getTipName(request.Path)
+	if renamed := s.growing.findTipName(stamp.Inode); renamed != "" && renamed != name {
+		if t := s.readTip(renamed); t != nil && !t.id.IsFile() && t.inode == stamp.Inode && t.sizeBytes > stamp.SizeBytes {
+			s.growing.setFile(renamed, growingFile{}) // continueChain finds the tip of another path only by this entry.
+		}
+	}
 	if !hasShrunk && s.growing.getFile(name).sizeBytes <= stamp.SizeBytes || s.readTip(name) == nil {
 		return nil
 	}

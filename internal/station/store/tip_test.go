@@ -28,3 +28,18 @@ func TestOnlyATruncatedSourceResetsItsTip(t *testing.T) {
 		}
 	}
 }
+
+func TestRenamedSourceLosesItsTipOnlyIfItIsTruncated(t *testing.T) {
+	f := newFixture(t)
+	requireNoError(t, writeSource(f.memory, "log", generateContent("log", 3*pageBytes)))
+	request := newRequest("log")
+	request.FS = f.memory
+	requireNoError(t, f.AcceptIncrement(t.Context(), request))
+	inode := f.readTip(getTipName("log")).inode
+	for _, sizeBytes := range []int64{3 * pageBytes, 2 * pageBytes} {
+		requireNoError(t, f.EndTruncatedChain(t.Context(), newRequest("log.1"), vfs.Stamp{Inode: inode, SizeBytes: sizeBytes}, false))
+		if hasTip := f.growing.findTipName(inode) != ""; hasTip != (sizeBytes == 3*pageBytes) {
+			t.Errorf("hasTip = %t at %d bytes", hasTip, sizeBytes)
+		}
+	}
+}
