@@ -21,6 +21,13 @@ const (
 	logSaltOffset      = 16
 	frameHeaderBytes   = 24
 	frameSaltOffset    = 8
+
+	databaseHeaderBytes     = 100
+	databasePageBytesOffset = 16
+	changeCounterOffset     = 24
+	pageCountOffset         = 28
+	// The page count is valid if this offset repeats the change counter.
+	validCounterOffset = 92
 )
 
 var (
@@ -57,7 +64,7 @@ func (in *input) readLogIndex() logIndex {
 func (in *input) checkCheckpoint() error {
 	index := in.readLogIndex()
 	// A recovery counts every frame as attempted and none as copied. A running checkpoint would not let the file settle.
-	isRecovered := index.copiedCount == 0 && in.IsUnfinished && !in.IsGrowing
+	isRecovered := index.copiedCount == 0 && in.IsUnfinished && !in.IsGrowing && !in.isShorterThanPageCount()
 	if isRecovered || index.attemptedCount == 0 || index.attemptedCount > index.frameCount || index.copiedCount == index.frameCount {
 		return nil
 	}
@@ -80,6 +87,20 @@ func (in *input) checkCheckpoint() error {
 		return errLogChanged
 	}
 	return err
+}
+
+// isShorterThanPageCount reports whether the input lacks pages that its header counts, as after a checkpoint on a full disk.
+func (in *input) isShorterThanPageCount() bool {
+	header := make([]byte, databaseHeaderBytes)
+	if _, err := in.file.ReadAt(header, 0); err != nil || !bytes.Equal(header[changeCounterOffset:][:4], header[validCounterOffset:][:4]) {
+		return false
+	}
+	sizeBytes := int64(binary.BigEndian.Uint16(header[databasePageBytesOffset:]))
+	if sizeBytes == 1 {
+		sizeBytes = maxSQLitePageBytes
+	}
+	info, err := in.file.Stat()
+	return err == nil && info.Size() < sizeBytes*int64(binary.BigEndian.Uint32(header[pageCountOffset:]))
 }
 
 // compareFrames returns nil if the input is in the state before log or after one of its commits: it has the

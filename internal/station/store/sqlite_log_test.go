@@ -99,3 +99,19 @@ func TestSettledDatabaseIsNotAcceptedAfterAnInterruptedCheckpoint(t *testing.T) 
 	knownbug.Expect(t, "C10", "Accept = <nil>")
 	requireFirstCheckpointRefused(t, true)
 }
+
+func TestSettledDatabaseIsNotAcceptedIfACheckpointCouldNotExtendIt(t *testing.T) {
+	for pageCount, expected := range map[uint32]error{2: nil, 3: ErrPartialCheckpoint} {
+		f := newFixture(t)
+		database := encodePages("a1", "b1")
+		clear(database[16:100])
+		binary.BigEndian.PutUint16(database[16:], pageBytes)
+		binary.BigEndian.PutUint32(database[28:], pageCount)
+		f.writeDatabase(database, 0, 3, "the salt")
+		request := newRequest("db")
+		request.FS, request.IsUnfinished = writerFS{f.memory}, true
+		if _, err := f.Accept(t.Context(), request); !errors.Is(err, expected) {
+			t.Errorf("pageCount = %d: Accept = %v, expected %v", pageCount, err, expected)
+		}
+	}
+}
