@@ -33,6 +33,8 @@ const (
 	maxRefusalCount = 10_000
 	// refusalLifetime is how long a refusal is reported if its path is not sent again.
 	refusalLifetime = 30 * 24 * time.Hour
+	// refusalRenewalInterval limits the writes of the table that repeats cause.
+	refusalRenewalInterval = time.Hour
 )
 
 // refusal is a file that "courier send" offered while the station had no space.
@@ -71,6 +73,9 @@ func (s *Service) addRefusal(source api.Source) {
 			modTime: fleet.ConvertTime(info.ModTime()), refusedAt: fleet.ConvertTime(s.Clock.Now()),
 		}
 		table.isChanged = true
+	} else if now := s.Clock.Now(); err == nil && isRepeat && now.Sub(earlier.refusedAt.UTC()) >= refusalRenewalInterval {
+		earlier.refusedAt = fleet.ConvertTime(now)
+		table.byPath[path], table.isChanged = earlier, true
 	} else if err == nil && !exists {
 		s.addMissedFile(watch.File{ModTime: info.ModTime()})
 	}
