@@ -2,8 +2,10 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"path/filepath"
 	"slices"
+	"syscall"
 
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -98,7 +100,11 @@ func (t *chainTable) hideChain(c *chain) {
 func (t *chainTable) createLink(basisPath string, link treePath) (location string) {
 	s := t.store
 	target, err := s.fs.Lstat(basisPath)
-	if occupant, linkErr := s.fs.Lstat(link.String()); err == nil && linkErr == nil && vfs.GetStamp(occupant).Inode == vfs.GetStamp(target).Inode {
+	occupant, linkErr := s.fs.Lstat(link.String())
+	if errors.Is(linkErr, syscall.ENAMETOOLONG) { // Link would succeed, but removeLink would fail.
+		return basisPath
+	}
+	if err == nil && linkErr == nil && vfs.GetStamp(occupant).Inode == vfs.GetStamp(target).Inode {
 		return link.String()
 	}
 	err = walkDirectories(link.parent(), directorySet{}, s.createDirectory)
