@@ -17,7 +17,7 @@ const (
 	// its payload, so that settings reach a node whose contacts are always full.
 	pushAllowanceBytes = 64 << 10
 	pushShareDivisor   = 200
-	// pushRetryInterval separates the offers of a push that the peer has declined or failed to store.
+	// pushRetryInterval separates the offers of pieces that the peer has declined or failed to store.
 	pushRetryInterval = time.Minute
 )
 
@@ -57,6 +57,8 @@ type pushSender struct {
 	// offerCounts counts the offers of each push since countedSince.
 	offerCounts  map[manifest.FileID]int
 	countedSince time.Time
+	// declinedIndexes has the pieces of each push's last offer that the peer has declined since countedSince.
+	declinedIndexes map[manifest.FileID]piece.IndexSet
 }
 
 // getSource returns the store that sends a file.
@@ -104,11 +106,13 @@ func (c *Contact) offerPush() {
 	}
 	if time.Since(p.countedSince) >= pushRetryInterval {
 		p.offerCounts, p.countedSince = map[manifest.FileID]int{}, time.Now()
+		p.declinedIndexes = map[manifest.FileID]piece.IndexSet{}
 	}
 	shareBytes := pushAllowanceBytes + (c.payload.byteCount.Load()+c.streamer.sentBytes.Load())/pushShareDivisor
 	for _, transfer := range p.offers {
 		id := transfer.Header.ID
-		if p.offerCounts[id] >= maxPushOffers(transfer) || c.isDataWaiting() && p.sentBytes+countOfferedBytes(transfer) > shareBytes {
+		isSuspended := p.offerCounts[id] >= maxPushOffers(transfer) || transfer.Indexes.Subtract(p.declinedIndexes[id]).IsEmpty()
+		if isSuspended || c.isDataWaiting() && p.sentBytes+countOfferedBytes(transfer) > shareBytes {
 			continue
 		}
 		p.offerCounts[id]++
@@ -147,6 +151,8 @@ func (c *Contact) admitPush(offer offerMessage) (admitted piece.IndexSet, ranges
 func (p *pushSender) finishOffer(offer sentOffer) {
 	p.isOfferOpen, p.offers = false, nil
 	if offer.request == nil {
-		p.offerCounts[offer.transfer.Header.ID] = maxPushOffers(offer.transfer)
+		id := offer.transfer.Header.ID
+		p.declinedIndexes[id] = offer.transfer.Indexes
+		p.offerCounts[id]-- // It was no attempt to send a piece.
 	}
 }

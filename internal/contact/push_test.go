@@ -2,6 +2,7 @@ package contact_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -16,6 +17,24 @@ import (
 	"courier/internal/role/roletest"
 )
 
+func openPushes(n *roletest.Node) *push.Service {
+	return push.Open(n.GetCore(), push.LoadState(n.Disk, n.GetCore().Directory))
+}
+
+// announcePush gives relay the record of a push of pushBytes to station, and passes its pieces to addPiece.
+func announcePush(t *testing.T, f *roletest.Fleet, relay, station *roletest.Node, pushBytes int64, addPiece func(bundle.Piece) error) {
+	announced, err := bundle.Seal(bundle.Draft{
+		Sequence: 1, Recipients: []*identity.Certificate{&station.GetCore().Identity.Certificate},
+		Payload: io.NewSectionReader(bytes.NewReader(make([]byte, pushBytes)), 0, pushBytes),
+	}, f.GetFleetKey(), addPiece)
+	if err == nil {
+		_, err = relay.GetCore().Node.MergeRecords(custody.NewFact(fleet.Authority, announced, f.GetFleetKey()))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // measureDataTime returns how long a station's 8 MB take to reach a relay that brings it a push of
 // pushBytes, and how much of the push crosses meanwhile and in the end.
 func measureDataTime(t *testing.T, pushBytes int64) (duration time.Duration, earlyBytes, finalBytes int64) {
@@ -23,20 +42,8 @@ func measureDataTime(t *testing.T, pushBytes int64) (duration time.Duration, ear
 		f := roletest.NewFleet(t)
 		f.StartNode("base", fleet.RoleBase, megabyte)
 		station, relay := f.StartNode("station", fleet.RoleStation, 100*megabyte), f.StartNode("relay", fleet.RoleRelay, 100*megabyte)
-		openPushes := func(n *roletest.Node) *push.Service {
-			return push.Open(n.GetCore(), push.LoadState(n.Disk, n.GetCore().Directory))
-		}
 		carrier := openPushes(relay)
-		announced, err := bundle.Seal(bundle.Draft{
-			Sequence: 1, Recipients: []*identity.Certificate{&station.GetCore().Identity.Certificate},
-			Payload: io.NewSectionReader(bytes.NewReader(make([]byte, pushBytes)), 0, pushBytes),
-		}, f.GetFleetKey(), carrier.AddPiece)
-		if err == nil {
-			_, err = relay.GetCore().Node.MergeRecords(custody.NewFact(fleet.Authority, announced, f.GetFleetKey()))
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
+		announcePush(t, f, relay, station, pushBytes, carrier.AddPiece)
 		station.Send("data", 8*megabyte, api.SendOptions{})
 
 		start, pair := time.Now(), connectNodes(t, relay, station, megabyte, carrier, openPushes(station))
@@ -61,4 +68,30 @@ func TestPushWaitsForData(t *testing.T) {
 	if duration > smallDuration*101/100 || earlyBytes > 200_000 || finalBytes < 4*megabyte {
 		t.Errorf("%d bytes of a push of 4 MB crossed in the end, expected all, and nearly all after the data", finalBytes)
 	}
+}
+
+func TestDeclinedPushIsOfferedAgainWithNewPieces(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pushBytes = 2 * megabyte
+		f := roletest.NewFleet(t)
+		f.StartNode("base", fleet.RoleBase, megabyte)
+		station, relay := f.StartNode("station", fleet.RoleStation, 100*megabyte), f.StartNode("relay", fleet.RoleRelay, 100*megabyte)
+		var pieces []bundle.Piece
+		announcePush(t, f, relay, station, pushBytes, func(sealed bundle.Piece) error {
+			pieces = append(pieces, sealed)
+			return nil
+		})
+		carrier := openPushes(relay)
+		pair := connectNodes(t, relay, station, 10*megabyte, carrier, openPushes(station))
+		for _, sealed := range pieces {
+			if err := errors.Join(carrier.AddPiece(sealed), carrier.Commit()); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+		}
+		pair.requireDoneAfter(t, 10*time.Second)
+		if sentBytes := pair.sides[0].GetStatus().SentPayloadBytes; sentBytes < pushBytes {
+			t.Errorf("the contact is done after %d bytes of %d pieces, expected at least %d", sentBytes, len(pieces), int64(pushBytes))
+		}
+	})
 }
