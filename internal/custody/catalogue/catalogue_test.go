@@ -142,3 +142,18 @@ func BenchmarkRangeSize(b *testing.B) {
 		}
 	}
 }
+
+func TestUnavailableEntryDoesNotHideTheOldestFile(t *testing.T) {
+	station, entries := custody.NewLedger(stationID, 1, nil), generateEntries(1)
+	publishEntries(t, station, entries)
+	expected := []Entry{{ID: entries[0].ID, State: StateUnavailable}, entries[0]}
+	exceptions, err := SealExceptions(stationID, expected[:1], baseKey.PublicKey())
+	if err != nil {
+		t.Fatal(err)
+	}
+	station.Publish(exceptions)
+	reader := Reader{BaseKey: baseKey, Logger: slog.Default()}
+	if actual := reader.ListEntries(station.ListCatalogueRecords(), history.Filter{}); !slices.Equal(actual, expected) {
+		t.Errorf("ListEntries() = %v, expected %v", actual, expected)
+	}
+}

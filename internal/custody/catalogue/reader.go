@@ -58,7 +58,9 @@ func (r *Reader) ListEntries(records []*custody.Record, filter history.Filter) [
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID),
 			CompareStates(b.State, a.State), strings.Compare(a.Path, b.Path))
 	})
-	return slices.CompactFunc(matches, func(a, b Entry) bool { return a.ID == b.ID && a.HasID() && b.HasID() })
+	return slices.CompactFunc(matches, func(a, b Entry) bool {
+		return a.ID == b.ID && a.HasID() && b.HasID() && (a.State == StateUnavailable) == (b.State == StateUnavailable)
+	})
 }
 
 // ListLostIDs returns the files that their stations report as lost. The catalogue may lack their names.
