@@ -1,0 +1,11 @@
+# Three failed upgrades evict the working one for later nodes
+
+**Found by.** An independent tester (a model), with the case `upgrade/failed_upgrades_evict_upgrade_for_later_nodes`.
+
+**How it showed.** After three upgrades had failed their trials, a new relay got no upgrade.
+
+**Cause.** `desired.Store.AddPush` keeps the newest three pushes of the same paths, and counts second stages that are held or expired.
+
+**Open.** No fix was tried. The fleet directory does not record which second stages the base has released.
+
+**Tests.** The case, which is expected to fail.
