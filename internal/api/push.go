@@ -87,6 +87,7 @@ const (
 	PushApplied     PushState = "applied"
 	PushFailed      PushState = "failed"
 	PushAbandoned   PushState = "abandoned" // the node lacks it, and the base no longer sends it
+	PushRevoked     PushState = "revoked"   // the node is revoked, and its result is unknown
 )
 
 // PushResult is the result of a push at one node.

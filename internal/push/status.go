@@ -99,7 +99,7 @@ func (s *Service) describeHistory(ledger *custody.Ledger, members []api.Member) 
 		memberResults[index] = ledger.GetPushResults(fleet.ComputeNodeID(member.Name))
 	}
 	isUnresolved := func(result api.PushResult) bool {
-		return result.State != api.PushApplied && result.State != api.PushReceived && result.State != api.PushAbandoned
+		return result.State != api.PushApplied && result.State != api.PushReceived && result.State != api.PushAbandoned && result.State != api.PushRevoked
 	}
 	for position, sent := range s.history {
 		isSent := func(push *custody.Push) bool { return push.ID == sent.push.ID }
@@ -170,6 +170,8 @@ func (s *Service) getResult(ledger *custody.Ledger, sent *sentPush, index int) (
 	switch {
 	case report.FailedSequence == id.Sequence:
 		return api.PushFailed, report.Failure
+	case s.core.Node.Keyring.IsRevoked(recipient):
+		return api.PushRevoked, ""
 	case results != nil && results.LacksPush(id), !s.isActive(ledger, recipient), ledger.GetExpiredPushes().Contains(id):
 		return api.PushAbandoned, ""
 	}
