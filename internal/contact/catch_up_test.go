@@ -1,9 +1,16 @@
 package contact_test
 
 import (
+	"context"
+	"net"
+	"sync"
 	"testing"
+	"time"
 
+	"courier/internal/contact"
+	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/node"
 	"courier/internal/role/roletest"
 )
 
@@ -40,5 +47,51 @@ func TestRelayOfAnotherStationEndsCatchUpOnlyAfterARoundTrip(t *testing.T) {
 	drone.Visit(base, station)
 	if station.GetCore().Node.IsCatchingUp() {
 		t.Error("IsCatchingUp() = true after the relay's round trip to the base, expected false")
+	}
+}
+
+type unencryptedConn struct{ net.Conn }
+
+func (c unencryptedConn) ReadRaw(buffer []byte) (int, error) { return c.Read(buffer) }
+func (c unencryptedConn) WriteRaw(data []byte) (int, error)  { return c.Write(data) }
+
+// cutContactAfterRecords ends a contact before it is done, once each side has the other's hints about the station.
+func cutContactAfterRecords(t *testing.T, station, relay *node.Node) {
+	t.Helper()
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options := contact.Options{Timeout: time.Minute, IsPreparingFiles: func() bool { return true }}
+	stationConn, relayConn := net.Pipe()
+	group.Go(func() {
+		_ = contact.New(station, &relay.Identity.Certificate, unencryptedConn{stationConn}, options).Run(ctx)
+	})
+	group.Go(func() {
+		_ = contact.New(relay, &station.Identity.Certificate, unencryptedConn{relayConn}, options).Run(ctx)
+	})
+	roletest.WaitUntil(t, "the records have arrived", func() (isMet bool) {
+		station.WithState(func(s *node.State) { isMet = len(s.InformedPeers) > 0 })
+		relay.WithState(func(s *node.State) {
+			isMet = isMet && s.Ledger.GetHint(station.Identity.ID, custody.KindRestoredRuns, custody.Chunk{}) != nil
+		})
+		return isMet
+	})
+}
+
+func TestCatchUpResumesAfterACutContactWithTheSameRunOfARelay(t *testing.T) {
+	for _, isRelayRestarted := range []bool{false, true} {
+		nodes := roletest.NewFleet(t)
+		station, relay := nodes.StartNode("station", fleet.RoleStation, 1e9), nodes.StartNode("relay", fleet.RoleRelay, 1e9)
+		relay.Visit(station)
+		station.ReplaceStationStore()
+		cutContactAfterRecords(t, station.GetCore().Node, relay.GetCore().Node)
+		if isRelayRestarted {
+			relay.Restart()
+		}
+		relay.Visit(station)
+		if actual := station.GetCore().Node.IsCatchingUp(); actual != isRelayRestarted {
+			t.Errorf("IsCatchingUp() = %t with isRelayRestarted = %t, expected equal values", actual, isRelayRestarted)
+		}
 	}
 }

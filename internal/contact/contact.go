@@ -33,6 +33,7 @@ import (
 	"time"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/piece"
 	"courier/internal/identity"
 	"courier/internal/node"
@@ -117,6 +118,10 @@ type Contact struct {
 
 	peerKnewNode, peerKnewEarlierStore bool // before this contact
 	hasReceivedBaseProfile             bool // The peer sends only one that this node lacks.
+
+	peerEpoch fleet.Epoch
+	// lostFeedVersion is that of the last record that the peer returns of a lost store, or zero.
+	lostFeedVersion custody.Version
 
 	nodeChanged     <-chan struct{}
 	isNodeFlushed   bool

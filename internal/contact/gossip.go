@@ -25,10 +25,33 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 	self := c.node.Identity.ID
 	c.peerKnewNode = c.peer.Role == fleet.RoleBase || c.peerSummary.HasCatalogueFeed(self)
 	c.peerKnewEarlierStore = c.peerSummary.HasCatalogueFeed(self) && !c.node.Lineage.GetState().HasRun(c.peerSummary.GetEpoch(self))
+	if c.peerSummary.KnowsAuthor(c.peer.ID) {
+		c.resumeCatchUp()
+	}
 	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
 	c.node.WithState(func(s *node.State) { c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage) })
 	c.node.RequestFlush() // a vehicle may lose its power before the contact ends
 	return nil
+}
+
+// resumeCatchUp recognizes a peer that replaced the lost store's hints with those of this run in a cut contact.
+func (c *Contact) resumeCatchUp() {
+	c.peerEpoch = c.peerSummary.GetEpoch(c.peer.ID)
+	if c.peerKnewEarlierStore {
+		c.lostFeedVersion = c.peerSummary.GetCatalogueVersion(c.node.Identity.ID)
+		return
+	}
+	c.node.WithState(func(s *node.State) {
+		epoch, exists := s.InformedPeers[c.peer.ID]
+		c.peerKnewEarlierStore = exists && epoch == c.peerEpoch // Another run may have lost its disk.
+	})
+}
+
+func (c *Contact) addInformedPeer(s *node.State) {
+	if s.InformedPeers == nil {
+		s.InformedPeers = map[fleet.NodeID]fleet.Epoch{}
+	}
+	s.InformedPeers[c.peer.ID] = c.peerEpoch
 }
 
 // isPeerInformed reports whether the peer can know what this node has lost. A relay that has only the catalogue
@@ -59,6 +82,9 @@ func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 		c.peerSummary.Add(record)
 		if profile, isProfile := record.Body.(*custody.Profile); isProfile && profile.Role == fleet.RoleBase {
 			c.hasReceivedBaseProfile = true
+		}
+		if !record.IsFact() && record.Author == c.node.Identity.ID && record.Version == c.lostFeedVersion {
+			c.node.WithState(c.addInformedPeer)
 		}
 	}
 }

@@ -151,3 +151,9 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 func (s *Summary) HasCatalogueFeed(station fleet.NodeID) bool {
 	return s.KnowsAuthor(station) && slices.ContainsFunc(s.authors[station].feeds, func(f feedCursor) bool { return f.station == station })
 }
+
+// GetCatalogueVersion returns the newest version in that feed. It requires [Summary.HasCatalogueFeed].
+func (s *Summary) GetCatalogueVersion(station fleet.NodeID) Version {
+	incarnation := s.authors[station].incarnation
+	return Version{incarnation, s.ensureCursor(station, incarnation, station).counter}
+}

@@ -80,6 +80,8 @@ type State struct {
 	ShortContactCount int
 	// ShortContactPeers lists the most recent distinct peers of those contacts, oldest first.
 	ShortContactPeers []fleet.NodeID
+	// InformedPeers has the run of each peer that has returned the whole catalogue of this station's lost store.
+	InformedPeers map[fleet.NodeID]fleet.Epoch
 
 	changed           chan struct{} // nil while nobody waits
 	factCount         uint64        // facts merged so far
