@@ -1,6 +1,11 @@
 package custody
 
-import "slices"
+import (
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+)
 
 // maxFormerCatalogueBytes limits author.formerCatalogue, to about 170,000 files.
 const maxFormerCatalogueBytes = 4 << 20
@@ -45,4 +50,17 @@ func (l *Ledger) ListFormerCatalogues() (records []*Record) {
 		records = append(records, l.listFormerCatalogue(a)...)
 	}
 	return records
+}
+
+// listLostStoreFiles returns the unsettled files in the former catalogue records that station published before its restore.
+func (l *Ledger) listLostStoreFiles(station fleet.NodeID) IDSet {
+	var ids []manifest.FileID
+	if l.GetHint(station, KindRestoredRuns, Chunk{}) != nil {
+		for _, record := range l.listFormerCatalogue(l.authorByID[station]) {
+			if _, isLost := l.FindRestoreAfter(station, record.Version.Epoch); isLost {
+				ids = slices.AppendSeq(ids, record.Body.(*Catalogue).Files.All())
+			}
+		}
+	}
+	return NewIDSet(slices.DeleteFunc(ids, l.settled.Contains)...)
 }

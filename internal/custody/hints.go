@@ -142,6 +142,9 @@ func (l *Ledger) mergeHint(record *Record, hint Hint) {
 		l.resetAuthor(a, record.Version.Incarnation)
 	}
 	l.storeHint(a, record, hint)
+	if hint.Kind() == KindRestoredRuns && l.self.hasRole(fleet.RoleBase) { // The relay that reports a restore takes the answer.
+		l.publishStationFiles(a.id, findBaseRequest[StagedFiles](l, a.id).Files)
+	}
 }
 
 // supersedeOwnHint handles a hint from another run of this node by publishing above it.

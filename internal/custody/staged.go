@@ -8,7 +8,7 @@ import (
 )
 
 // StagedFiles lists the files in the base's staging directory that neither its [Holdings] nor a [Catalogue]
-// names. It is how a station that has lost them learns that they exist.
+// names, and those that only the catalogue of a lost store names. It is how a station that has lost them learns that they exist.
 type StagedFiles struct {
 	baseRequest
 	Station fleet.NodeID
@@ -29,7 +29,7 @@ func readStagedFiles(d *wire.Decoder) Body {
 	return &StagedFiles{Station: readNodeID(d), Files: ReadIDSet(d)}
 }
 
-// PublishStagedFiles gives each station its part of files, unless that is unchanged.
+// PublishStagedFiles gives each station its part of files, and the files of its lost stores, unless that is unchanged.
 func (l *Ledger) PublishStagedFiles(files IDSet) {
 	stations := files.ListStations()
 	for id, profile := range l.Profiles() {
@@ -38,8 +38,12 @@ func (l *Ledger) PublishStagedFiles(files IDSet) {
 		}
 	}
 	for _, station := range stations {
-		if selected := files.SelectStation(station); !selected.Equal(findBaseRequest[StagedFiles](l, station).Files) {
-			l.Publish(&StagedFiles{Station: station, Files: selected})
-		}
+		l.publishStationFiles(station, files.SelectStation(station))
+	}
+}
+
+func (l *Ledger) publishStationFiles(station fleet.NodeID, files IDSet) {
+	if files = files.Union(l.listLostStoreFiles(station)); !files.Equal(findBaseRequest[StagedFiles](l, station).Files) {
+		l.Publish(&StagedFiles{Station: station, Files: files})
 	}
 }

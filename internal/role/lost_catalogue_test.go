@@ -27,3 +27,24 @@ func TestNewStoreLearnsOfLostFilesFromARelayThatHasHeardOfIt(t *testing.T) {
 		t.Errorf("the station's lost files are %+v, expected one", files)
 	}
 }
+
+// loseCataloguedFile replaces the store of a station with the file "event", of which the base has only the name.
+func loseCataloguedFile(nodes *roletest.Fleet) (base, station, truck *roletest.Node) {
+	base, station = nodes.StartNode("base", fleet.RoleBase, 1e6), nodes.StartNode("station", fleet.RoleStation, 1e6)
+	truck = nodes.StartNode("truck", fleet.RoleRelay, 1e6)
+	station.MarkRelay(truck, custody.RelayRetired) // It carries only gossip.
+	station.Send("event", 1000, api.SendOptions{})
+	truck.Visit(station, base)
+	station.ReplaceStationStore()
+	return base, station, truck
+}
+
+func TestNewStoreLearnsOfLostFilesFromTheBase(t *testing.T) {
+	t.Parallel()
+	nodes := roletest.NewFleet(t)
+	base, station, _ := loseCataloguedFile(nodes)
+	nodes.StartNode("drone", fleet.RoleRelay, 1e6).Visit(station, base, station)
+	if files := station.QueryFiles(api.FileQuery{State: fleet.FileSourceLost}); len(files) != 1 {
+		t.Errorf("the station's lost files are %+v, expected one", files)
+	}
+}
