@@ -30,7 +30,7 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.store.History().
 // listFiles lists the delivered files and those that are staged or in a station's catalogue. A file
 // that is delivered meanwhile occurs once.
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
-	undelivered, growing := s.mergeGrowingFiles(s.collectUndelivered(filter), filter)
+	undelivered, growing := s.mergeGrowingFiles(s.addExpiredLostFiles(s.collectUndelivered(filter), filter), filter)
 	baseFreeBytes, resent := s.GetBaseFreeBytes(), s.listResentFiles()
 	if filter.IsNewestFirst {
 		slices.Reverse(undelivered)

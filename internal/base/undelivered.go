@@ -96,7 +96,41 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		}
 		files = append(files, undeliveredFile{Entry: entry, state: state, isInCatalogue: true})
 	}
-	files = applyReplacements(files, settled.Subtract(acked))
+	return sortByAcceptance(applyReplacements(files, settled.Subtract(acked)))
+}
+
+// addExpiredLostFiles adds to files the expired files of lost stores that match filter. Their stations cannot name them.
+func (s *Service) addExpiredLostFiles(files []undeliveredFile, filter history.Filter) []undeliveredFile {
+	var records []*custody.Record
+	var acked, settled custody.IDSet
+	s.Node.WithState(func(state *node.State) {
+		acked, settled = state.Ledger.Delivered(), state.Ledger.Settled()
+		for _, record := range state.Ledger.ListExpiredCatalogues() {
+			if _, isLost := state.Ledger.FindRestoreAfter(record.Author, record.Body.(*custody.Catalogue).First.Epoch); isLost {
+				records = append(records, record)
+			}
+		}
+	})
+	entries := s.expiredCatalogue.ListEntries(records, filter)
+	if len(entries) == 0 {
+		return files
+	}
+	isListed := make(map[manifest.FileID]bool, len(files))
+	for _, file := range files {
+		isListed[cmp.Or(file.Replaces, file.ID)] = true
+	}
+	for index := range entries {
+		entry := &entries[index]
+		isExpired := settled.Contains(entry.ID) && !acked.Contains(entry.ID) && !settled.Contains(manifest.MarkUnusable(entry.ID))
+		file := undeliveredFile{Entry: entry, state: fleet.FileExpired}
+		if isExpired && entry.ID.IsFile() && !file.isInquiry() && !isListed[entry.ID] && !s.store.History().Contains(entry.ID) {
+			files = append(files, file)
+		}
+	}
+	return sortByAcceptance(files)
+}
+
+func sortByAcceptance(files []undeliveredFile) []undeliveredFile {
 	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
 		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 	})

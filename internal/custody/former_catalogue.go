@@ -28,6 +28,7 @@ func (l *Ledger) retainCatalogue(a *author) {
 // listFormerCatalogue returns a.formerCatalogue, after removing the records that are settled or published again.
 func (l *Ledger) listFormerCatalogue(a *author) []*Record {
 	a.formerCatalogue = slices.DeleteFunc(a.formerCatalogue, func(record *Record) bool {
+		l.retainExpiredCatalogue(a, record)
 		former := record.Body.(*Catalogue)
 		current, exists := l.GetHint(a.id, KindCatalogue, former.Subject()).(*Catalogue)
 		return former.isObsolete(l.settled) || exists && current.getLastID().Compare(former.getLastID()) >= 0

@@ -21,6 +21,8 @@ type author struct {
 	usage       hintUsage // zero for this node, whose hints have no limit
 	// formerCatalogue has the catalogue records of earlier incarnations, oldest first. Only their station gets them.
 	formerCatalogue []*Record
+	// expiredCatalogue has the results of retainExpiredCatalogue, oldest first. No peer gets them.
+	expiredCatalogue []*Record
 	// formerRequests has the operator's requests from earlier incarnations. Only their base gets them.
 	formerRequests []*Record
 }
@@ -133,6 +135,7 @@ func (l *Ledger) mergeHint(record *Record, hint Hint) {
 		l.supersedeOwnHint(record, hint)
 		return
 	}
+	l.retainExpiredCatalogue(a, record)
 	switch record.Version.compare(a.incarnation) {
 	case -1:
 		return
@@ -232,6 +235,7 @@ func (l *Ledger) removeHints(a *author, f *feed, isRemoved func(Hint) bool) {
 		if !isRemoved(record.Body.(Hint)) {
 			return false
 		}
+		l.retainExpiredCatalogue(a, record)
 		l.indexHint(a, getHintKey(record), record, nil)
 		return true
 	})

@@ -21,6 +21,7 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 	}
 	if a := l.authorByID[node]; a != nil {
 		a.formerCatalogue = slices.DeleteFunc(a.formerCatalogue, isRevoked)
+		a.expiredCatalogue = slices.DeleteFunc(a.expiredCatalogue, isRevoked)
 		a.formerRequests = slices.DeleteFunc(a.formerRequests, isRevoked)
 	}
 	l.removeFacts(func(record *Record) bool { return record.Author == node && isRevoked(record) })

@@ -48,3 +48,21 @@ func TestNewStoreLearnsOfLostFilesFromTheBase(t *testing.T) {
 		t.Errorf("the station's lost files are %+v, expected one", files)
 	}
 }
+
+func TestBaseNamesTheExpiredFilesOfALostStore(t *testing.T) {
+	t.Parallel()
+	base, station, truck := loseCataloguedFile(roletest.NewFleet(t))
+	truck.Visit(station, base)
+	for _, file := range station.QueryFiles(api.FileQuery{State: fleet.FileSourceLost}) {
+		if _, err := station.ExpireFiles(t.Context(), []string{file.ID}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	truck.Visit(station, base)
+	for restartCount := range 2 {
+		if files := base.QueryFiles(api.FileQuery{State: fleet.FileExpired}); len(files) != 1 || files[0].Path != "event" {
+			t.Errorf("the base's expired files after %d restarts are %+v, expected only \"event\"", restartCount, files)
+		}
+		base.Restart()
+	}
+}

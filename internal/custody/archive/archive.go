@@ -74,6 +74,7 @@ func (a *Archive) CollectChanges(ledger *custody.Ledger) Batch {
 	urgent, other := ledger.ListMissing(a.saved)
 	if isSnapshot {
 		urgent = append(ledger.ListFormerCatalogues(), urgent...)
+		other = append(other, ledger.ListExpiredCatalogues()...)
 	}
 	return Batch{append(urgent, other...), isSnapshot}
 }
