@@ -36,12 +36,30 @@ func (l *Ledger) listFormerCatalogue(a *author) []*Record {
 	return a.formerCatalogue
 }
 
-// listForgottenCatalogue returns the former catalogue of peer at the start of a contact, if its store was restored or replaced.
-func (l *Ledger) listForgottenCatalogue(peer *Summary) []*Record {
-	if peer.listedRevision != 0 || l.GetHint(peer.node, KindRestoredRuns, Chunk{}) == nil {
+// listForgottenCatalogue returns the former catalogue records of the files that peer accepted before its store was restored
+// or replaced, each once in a contact. The hint about the latest restore may arrive during that contact.
+func (l *Ledger) listForgottenCatalogue(peer *Summary) (records []*Record) {
+	runs := l.GetHint(peer.node, KindRestoredRuns, Chunk{})
+	if runs == nil || runs == peer.answeredRuns {
 		return nil
 	}
-	return l.listFormerCatalogue(l.authorByID[peer.node])
+	peer.answeredRuns = runs
+	for _, record := range l.listFormerCatalogue(l.authorByID[peer.node]) {
+		if _, isLost := l.FindRestoreAfter(peer.node, record.Body.(*Catalogue).First.Epoch); isLost && !peer.isReturned[record] {
+			records = append(records, record)
+		}
+	}
+	peer.markReturned(records)
+	return records
+}
+
+func (s *Summary) markReturned(records []*Record) {
+	if s.isReturned == nil {
+		s.isReturned = map[*Record]bool{}
+	}
+	for _, record := range records {
+		s.isReturned[record] = true
+	}
 }
 
 // ListFormerCatalogues returns the catalogue records that [Ledger.Records] omits. A ledger retains them again if

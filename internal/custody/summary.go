@@ -25,6 +25,10 @@ type Summary struct {
 	// listedRevision is the ledger's revision at the last ListMissing for the present stations. What
 	// has not changed since is not examined again.
 	listedRevision uint64
+	// isReturned has the records of the peer's earlier runs that it has been sent, and answeredRuns is
+	// its [RestoredRuns] at the last listForgottenCatalogue.
+	isReturned   map[*Record]bool
+	answeredRuns Body
 	// IsBacklogged makes ListMissing postpone the hints of third nodes. A slow peer then gets their
 	// newest versions later, instead of a queue of all versions.
 	IsBacklogged bool
@@ -149,6 +153,7 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 			}
 			if peer.listedRevision == 0 && peer.mayHaveForgotten(a, f) {
 				*list = append(*list, f.records...)
+				peer.markReturned(f.records)
 			} else if cursor := peer.ensureCursor(a.id, a.incarnation, f.station); cursor != nil {
 				*list = cursor.appendMissing(*list, f)
 			}
