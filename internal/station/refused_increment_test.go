@@ -57,3 +57,16 @@ func TestRefusedIncrementStaysForItsVersion(t *testing.T) {
 	r.deliverAll()
 	r.expectFinished("day")
 }
+
+func TestRenamedVersionRefersToTheIncrementBeforeARefusedOne(t *testing.T) {
+	r := newProtectedRoute(t)
+	r.refuseIncrement()
+	r.requireNoError(r.station.Disk.Rename(watchedDirectory+"day", watchedDirectory+"day.1"))
+	r.growFile("day.1", 50_000)
+	r.deliverAll()
+	r.growFile("day.1", 100_000)
+	r.deliverAll()
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("day.1")
+}

@@ -20,3 +20,7 @@ Deleting the start was rejected. It would give up acked bytes, of which the base
 **What failed, and what remains.** My first tests filled a large disk with another file, and failed with the fix. The base lowers its allowance only a day after its space has shrunk, so the station started a new chain,
 and a version within the old budget is not completed in place. The fix does not cover that. Nor does it cover a file that travels whole for another reason, such as a lost or expired tip, a rename or a full relay.
 Those files wait at the station until the base has more space. A test that let the file grow for three more days also timed out. I did not find out why, and removed the renewal of the tip that it was written for.
+
+**A rename before the refusal arrives.** A tester (a model) found it, with the case `renamed_growing_file_is_blocked_by_its_start`. The station looked for the tip at the refused increment's path,
+but a later increment had moved it to the new one. It now follows the chain to its last increment (`TestRenamedVersionRefersToTheIncrementBeforeARefusedOne`). The case passes.
+By reading, a file that is renamed after the rewind and keeps growing still starts a new chain.

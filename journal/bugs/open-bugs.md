@@ -37,7 +37,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | Relays are full of a lost file | E8 | `TestStrandedPiecesBlockNoOtherFile` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
 | Or of one that the base cannot expand |  | `content/unexpandable_file_blocks_relays` | [unexpandable-file-blocks-relays](unexpandable-file-blocks-relays.md) |
 | They block each other | E8 | `content/replaceable_file_still_deadlocks_relays` | [E8-full-relays-deadlock](E8-full-relays-deadlock.md) |
-| The base holds the file's own start |  | `content/renamed_growing_file_is_blocked_by_its_start`, `content/rewritten_header_is_blocked_by_acked_start` | [growing-file-blocked-by-its-start](growing-file-blocked-by-its-start.md) |
+| The base holds the file's own start |  | `content/rewritten_header_is_blocked_by_acked_start` | [growing-file-blocked-by-its-start](growing-file-blocked-by-its-start.md) |
 | Every checkpoint is partial | C10 | `answers/database_torn_by_partial_checkpoint`, `answers/shrunk_database_is_torn_by_partial_checkpoint` | [C10-sqlite-commit](C10-sqlite-commit.md) |
 
 ## Contacts carry nothing

@@ -12,7 +12,6 @@ Independent testers, which are models, found these while they tried other fixes.
 | `second_base_cannot_cancel_inherited_request` | `request cancel` exits 0 and changes nothing. | The requests of all bases are united. |
 | `returning_base_revives_cancelled_pattern` | A cancelled standing pattern returns with the first base. | `findBaseRequest` prefers the node's own hint. |
 | `forecast_ignores_sources_on_store_disk` | The forecast is 3.5 days one day before the first refusal. | It ignores sources that fill the store's disk. |
-| `renamed_growing_file_is_blocked_by_its_start` | A small base holds the start of a renamed file, and has no room for its new chain. | `rewindTip` reads the old path's tip, which is gone. |
 | `rewritten_header_is_blocked_by_acked_start` | The same after a rewrite of the first 200 kB. | Probably the replacement does not fit beside the abandoned basis. |
 
 `request cancel /` and `request expedite --standing /` accept the pattern that `prune` refuses. A tester saw that once, and it has no case.

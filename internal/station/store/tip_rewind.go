@@ -63,14 +63,25 @@ func (s *Station) rewindTips(ctx context.Context, expired []manifest.FileID, new
 	}
 }
 
-// rewindTip moves the tip of the path of refused back to its predecessor, if only increments lie in between.
+// findLatestPath returns the path of the last increment that follows increment, which differs after a rename.
+func (s *Station) findLatestPath(increment *source) (path string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for src := increment; src != nil && !src.isVersion(); src = s.deltas.successors[src.ID] {
+		path = src.secret.Path
+	}
+	return path
+}
+
+// rewindTip moves the tip of the chain of refused back to its predecessor, if only increments lie in between.
 func (s *Station) rewindTip(ctx context.Context, refused *source) error {
-	unlockPath, err := s.lockPath(ctx, refused.secret.Path)
+	path := s.findLatestPath(refused)
+	unlockPath, err := s.lockPath(ctx, path)
 	if err != nil {
 		return err
 	}
 	defer unlockPath()
-	name := getTipName(refused.secret.Path)
+	name := getTipName(path)
 	t := s.readTip(name)
 	if t == nil {
 		return nil
