@@ -17,7 +17,6 @@ import (
 )
 
 func TestEnrollmentSurvivesARestoreOfTheFleetDirectory(t *testing.T) {
-	knownbug.Expect(t, "F9", "has lost the certificate")
 	t.Chdir(t.TempDir())
 	enrollTestNode(t, "base", "")
 	requireNoErrors(t, exec.CommandContext(t.Context(), "cp", "-a", "fleet", "backup").Run())

@@ -2,10 +2,13 @@ package identity
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"encoding/pem"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"courier/internal/fleet"
@@ -17,6 +20,8 @@ const (
 	RosterFileName = "roster.pem"
 	// baseDirectoryFileName is the file in a fleet directory that has the path at which the base was enrolled.
 	baseDirectoryFileName = "base-directory"
+	// maxRosterBytes limits the read of a roster, which a less privileged user may have written.
+	maxRosterBytes = 64 << 20
 )
 
 // WriteRosters writes the roster to each of nodeDirectories that holds a node of this fleet, and to the
@@ -37,10 +42,31 @@ func (f *Fleet) WriteRosters(nodeDirectories []string) error {
 	}
 	for _, directory := range nodeDirectories {
 		if node, loadErr := Load(directory); loadErr == nil && node.GetFleetFingerprint() == f.GetFingerprint() {
-			err = cmp.Or(err, writeRoster(directory, roster))
+			err = cmp.Or(err, writeRoster(directory, slices.Concat(roster, f.readUnregisteredCertificates(directory, node.fleetKey))))
 		}
 	}
 	return err
+}
+
+// readUnregisteredCertificates returns the valid entries of the roster in directory whose names the fleet directory
+// lacks, as it does after a restore. It ignores a roster that is unreadable or a symbolic link.
+func (f *Fleet) readUnregisteredCertificates(directory string, fleetKey ed25519.PublicKey) (entries []byte) {
+	file, err := os.OpenFile(filepath.Join(directory, RosterFileName), os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	names, err := f.ListNames()
+	if info, statErr := file.Stat(); err != nil || statErr != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	text, _ := io.ReadAll(io.LimitReader(file, maxRosterBytes))
+	for _, block := range decodePEM(text) {
+		if certificate, err := verifyCertificate(fleetKey, block.Bytes); err == nil && !slices.Contains(names, certificate.Name) {
+			entries = append(entries, pem.EncodeToMemory(&pem.Block{Type: blockCertificate, Bytes: certificate.DER})...)
+		}
+	}
+	return entries
 }
 
 // writeRoster follows no symbolic link in directory, which may belong to a less privileged user.

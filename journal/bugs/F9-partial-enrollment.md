@@ -14,3 +14,6 @@ delays the listing of a node until its first contact or the next enrollment. A r
 that coincides with the write can fail and must be repeated. No lock can order those programs, so the harness keeps its mutex.
 
 Tests: `cli.TestNumberedEnrollmentCanBeRepeatedAfterADiskError`, `identity.TestRosterUpdateChangesNoDirectoryEntry`.
+
+**A restored fleet directory.** A model that compared the known issues with the tests showed that the next enrollment dropped from the base's roster each node that the backup lacked, because the roster was written from the registry alone.
+It now keeps the entries that the fleet key has signed and whose names the registry lacks (`TestEnrollmentSurvivesARestoreOfTheFleetDirectory`). The registry itself still lacks those names.

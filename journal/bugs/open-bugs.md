@@ -144,7 +144,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| The fleet directory is restored | F9 | `TestEnrollmentSurvivesARestoreOfTheFleetDirectory` | [F9-partial-enrollment](F9-partial-enrollment.md) |
 | The base's directory is restored | F9 | `TestRecoverUpdatesTheRosterOfARestoredBase` | [F9-partial-enrollment](F9-partial-enrollment.md) |
 | The base's directory is removed | F9 | `TestEnrollmentDoesNotFailTheRemovalOfTheBaseDirectory` | [F9-partial-enrollment](F9-partial-enrollment.md) |
 | Blocks travel outside TLS | F11 | `TestEavesdropperCannotFollowABlock` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
@@ -173,6 +172,5 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 ## Limits of these tests
 
 - `TestRelayedDeltaSurvivesAFleetExpiryAtAnUninformedBase` publishes the expiry itself, so it would miss a fix inside the command.
-- `TestEnrollmentSurvivesARestoreOfTheFleetDirectory` restores after the command, not during it.
 - `TestResendTakesItsPathAfterARestoreOfBothEnds` has the input of a row of `TestOldResendAtARestoredBaseIsJudgedByItsOriginal`, which expects the opposite. The base cannot
   tell whether the forgotten file had this path. `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` likewise has the files of `TestBackupRefusesTheStoreUnderAMountPoint`. A fix of either needs more evidence.
