@@ -27,7 +27,6 @@ func TestRevokedStationWithoutCoverageCompletesNoDay(t *testing.T) {
 }
 
 func TestRefusalIsDurableWhenSendReturns(t *testing.T) {
-	knownbug.Expect(t, "J2", "a crash loses the refusal")
 	synctest.Test(t, func(t *testing.T) {
 		nodes := roletest.NewFleet(t)
 		nodes.StartNode("base", fleet.RoleBase, 1<<30)

@@ -13,6 +13,16 @@ import (
 	"courier/internal/station/store"
 )
 
+// maxSynchronousRefusalCount is the largest refusal table that AcceptFile saves before it returns. Each save rewrites
+// the table, so a larger one waits for the periodic save.
+const maxSynchronousRefusalCount = 500
+
+func (t *refusalTable) countPaths() int {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byPath)
+}
+
 // AcceptFile implements [role.Service].
 func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api.SendOptions, reportProgress func(int64)) (api.File, error) {
 	priority, err := manifest.ParsePriority(options.Priority)
@@ -39,6 +49,9 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	}
 	if errors.Is(err, piece.ErrQuotaExceeded) {
 		s.addRefusal(source)
+		if s.refusals.countPaths() <= maxSynchronousRefusalCount {
+			s.saveRefusals()
+		}
 		err = api.MarkError(err, api.ErrQuotaExceeded)
 	} else if errors.Is(err, os.ErrPermission) {
 		err = fmt.Errorf("%w for the daemon's user ID %d", err, os.Getuid())

@@ -14,7 +14,7 @@ station whose profile arrived before its first exceptions, and a rollback hid th
 
 **Cost.** Between the upgrade of the base and that of its last station, days are `unknown`, except under `--station`. The station's first report then covers all earlier days.
 
-**Left.** What release 0.3.0 forgot before the upgrade is beyond recovery, and a revoked station of that release is judged as before. A refused `send` is saved within a second, though its caller has the error at once. Restored from a disk image without
+**Left.** What release 0.3.0 forgot before the upgrade is beyond recovery, and a revoked station of that release is judged as before. Restored from a disk image without
 `recover --disk-image`, a station may forget refusals. A clock that is ahead by less than the report's travel time closes a day early, and relays cannot tell, since they adopt the station's time.
 A file that grew unobserved on a file system without birth times marks only its last day. The last three are in `internal/role/known_days_test.go`.
 
@@ -23,3 +23,6 @@ A file that grew unobserved on a file system without birth times marks only its 
 **A regression.** A tester (a model) appended to a file that had been refused under one prefix and delivered under another, and its complete day became incomplete. Every report compared the refusal with the newest version only.
 The station now saves each match, which the end of `TestRefusalOutlastsItsWatch` checks. A file that grows before its acceptance still leaves the day incomplete, because a longer version may be a replacement
 (`TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile`, an expected failure).
+
+**A kill after a refused `send`.** The caller had the error up to a second before the refusal was saved. `send` now saves it first (`TestRefusalIsDurableWhenSendReturns`), at the cost of a synced write for each new refusal.
+My first version did so always, but each save rewrites the table, so a refused directory of 10,000 files would write 50 million entries. Above 500 refusals the window of one second therefore remains. A disk that refuses the write still loses the refusal to a kill.

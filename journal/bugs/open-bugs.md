@@ -120,7 +120,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | A revoked station of 0.3.0 | J2 | `TestRevokedStationWithoutCoverageCompletesNoDay` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 | A clock that is slightly ahead | J3 | `TestClockThatIsSlightlyAheadClosesNoDay` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 | No birth times | J5 | `TestFileThatGrewDuringADowntimeCountsOnEachDayWithoutBirthTimes` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
-| A kill after a refused `send` | J2 | `TestRefusalIsDurableWhenSendReturns` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 | An unfinished file is renamed | J6 | `TestRenamedFileCompletesItsUnfinishedVersion`, `TestRenameDuringADowntimeCompletesAnUnfinishedVersion`, `ingest/renamed_open_file_keeps_day_incomplete`, `ingest/renamed_file_with_new_header_keeps_day_incomplete` | [J6-renamed-unfinished-file](J6-renamed-unfinished-file.md) |
 | A refused file has grown | J2 | `TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile`, `TestRefusalOfALostStoreEndsWithTheDeliveryOfItsGrownFile` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 
@@ -166,6 +165,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | Relays block each other with deltas | E8 | None was written. The case has only whole files. |
 | A stolen relay floods hints | F10 | The flood is bounded, which `TestFloodOfHintsFitsInARelaysMemory` checks. No other result is specified. |
 | Relays see file sizes | F11 | The format [has no padding](../../docs/security.md#what-sizes-reveal), so there is no expected size. |
+| A kill within a second of a refused `send`, with over 500 refusals | J2 | None was written. |
 | A relay is unlisted | L5 | No message can reach a base on another machine from a relay that was enrolled alone and never ran. |
 | A random check fails | | [The causes](random-check-failures-522b87e.md) must be found first. |
 
