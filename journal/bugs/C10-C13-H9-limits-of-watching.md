@@ -12,3 +12,6 @@ finished version at every scan. A trial that accepted a file after two equal sca
 
 **H9: the same bytes unfinished and then finished.** `TestFinishedVersionDoesNotRepeatTheBytesOfAnUnfinishedOne` is an expected failure. The hook must get the finished file, and a hook that moves files has taken the
 unfinished one away, so for it the second delivery is necessary. Where the file is still there, the base could revise its history entry instead. The tree already ends with one copy, and the second version carries at most 512 bytes if it is a delta.
+
+A second look at H9, also by argument only: when `max_delay` ends, a file that gets no more bytes looks like one whose writer pauses, so the unfinished version must be sent. Without the second delivery, the file
+would stay unfinished for the hook and for its day. Revising a delivered entry instead touches the history, the hook's queue and restores, which is no small change.

@@ -12,6 +12,7 @@ That delays the file and does not stop it. No fix was tried.
 
 **F10.** Until its revocation arrives, a stolen relay's key is valid, so its holdings count (`TestInventedHoldingsProtectNoFile`). A station could refuse indexes that it never
 issued, but the thief can ask for the pieces and discard them. Its flood of hints is bounded by the limit for each author.
+No fix is possible for the holdings: with the key, a thief can send exactly the messages of an honest relay, including any proof of storage, and delete the pieces after the contact.
 
 **L5.** Nothing can tell a base on another machine about a relay that was enrolled alone and never ran. A relay can say `withheld` for `relay_full`, because the sealed catalogue
 hides the size of a file that nobody holds (`TestRelayIsFullForOneLargeFileAmongSmallOnes`). The relay now takes the size from the station's claims
@@ -19,6 +20,11 @@ hides the size of a file that nobody holds (`TestRelayIsFullForOneLargeFileAmong
 Comparing the sum of the remaining files with the free space was rejected, because it says `relay_full` for files that are withheld for another reason.
 
 **F11.** A sealed block crosses each link outside TLS, so an eavesdropper on two links can recognize it (`TestEavesdropperCannotFollowABlock`). Every release also reads blocks inside TLS, so
-a fix is one constant, but it gives up the gain of [payload-beside-tls.md](../payload-beside-tls.md) to hide what sizes and timing reveal anyway. The other parts of F11 were not tried.
+a fix is one constant, but it gives up the gain of [payload-beside-tls.md](../payload-beside-tls.md) to hide what sizes and timing reveal anyway.
+
+The nonce repeats for two blocks of one position with the same CRC-32C (`TestBlocksWithEqualChecksumsHaveDifferentNonces`). A trial that hashed the whole plaintext into the nonce passed that test and the
+package's others, and readers need no change, because the nonce travels with the block. It was not kept: every copy of a piece must have the same bytes, and a relay resumes a cut piece from its stored digest.
+By reading, a prefix from before the upgrade and a rest from after it would fail the station's signature. A safe fix needs a version in the manifest that released nodes, and a station that is rolled back, accept.
+Padding and the skipped trial were not tried. The latter takes a compromised base, which the promises exclude.
 
 **L6.** Not tried, and without a test, because both parts take minutes to show: an emulation of `circuit` with seed 201, and `TestIntervalCoverage` with the preset `blackout` and seed 405.

@@ -145,6 +145,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- | --- | --- |
 | The base's directory is restored | F9 | `TestRecoverUpdatesTheRosterOfARestoredBase` | [F9-partial-enrollment](F9-partial-enrollment.md) |
 | The base's directory is removed | F9 | `TestEnrollmentDoesNotFailTheRemovalOfTheBaseDirectory` | [F9-partial-enrollment](F9-partial-enrollment.md) |
+| A corrupt block keeps its CRC and its nonce | F11 | `TestBlocksWithEqualChecksumsHaveDifferentNonces` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
 | Blocks travel outside TLS | F11 | `TestEavesdropperCannotFollowABlock` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
 
 ## A smaller answer is wrong
