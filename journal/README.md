@@ -305,6 +305,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [T-cases-fail-on-two-cores](bugs/T-cases-fail-on-two-cores.md) | Five cases fail at times on two cores |
 | [T-checks-misjudge-histories](bugs/T-checks-misjudge-histories.md) | The checks misjudged correct histories |
 | [T-race-detector-crash](bugs/T-race-detector-crash.md) | The race detector crashes in a synctest bubble |
+| [T-resend-overtakes-its-event](bugs/T-resend-overtakes-its-event.md) | A requested repeat appeared before the trial had recorded its request |
 | [T-tests-race-with-first-scan](bugs/T-tests-race-with-first-scan.md) | Tests raced with a station's background work |
 | [T1-unconfirmed-under-forgotten-id](bugs/T1-unconfirmed-under-forgotten-id.md) | T1: A restored base never confirmed a file that its station knew under a forgotten ID |
 | [T2-contact-log-written-after-start](bugs/T2-contact-log-written-after-start.md) | T2: an idle base wrote its contact log after a start |
@@ -316,19 +317,28 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [backup-incomplete-history](bugs/backup-incomplete-history.md) | A backup lacked the history that an external delivery log had |
 | [backup-modes](bugs/backup-modes.md) | A restore left the key public, or the delivered files unreadable |
 | [base-test-waits-for-the-catalogue](bugs/base-test-waits-for-the-catalogue.md) | A test took the catalogue for the piece |
+| [base-withholds-lost-catalogue](bugs/base-withholds-lost-catalogue.md) | A new relay ended a catch-up without the files that the base knew |
 | [catalogue-starves-payload](bugs/catalogue-starves-payload.md) | The catalogue filled every short contact |
 | [checksums-after-restore](bugs/checksums-after-restore.md) | `checksums` exported an outdated list after a restore |
 | [checksums-unknown-station](bugs/checksums-unknown-station.md) | `checksums --station` with a wrong name printed nothing and succeeded |
+| [closed-wal-database-keeps-day-incomplete](bugs/closed-wal-database-keeps-day-incomplete.md) | A closed database kept its day incomplete |
 | [confirmation-displaces-edited-file](bugs/confirmation-displaces-edited-file.md) | A confirmed version displaced a user's edited file |
 | [confirmation-during-hook-conflicts](bugs/confirmation-during-hook-conflicts.md) | A version that was confirmed during a hook run became a conflict |
+| [contact-done-with-push-unsent](bugs/contact-done-with-push-unsent.md) | A contact was done with most of a push unsent |
 | [contact-hook-at-shutdown](bugs/contact-hook-at-shutdown.md) | A shutdown killed the last run of the contact hook |
 | [copied-base-shares-work-directory](bugs/copied-base-shares-work-directory.md) | A copy of a base shared the work directory of its running original |
 | [copied-directory-reaches-original](bugs/copied-directory-reaches-original.md) | Commands for a copied node directory reached the original |
 | [copies-dropped-for-unreported-space](bugs/copies-dropped-for-unreported-space.md) | A station on Btrfs drops all of its second copies |
+| [cut-contact-keeps-station-behind](bugs/cut-contact-keeps-station-behind.md) | A cut contact kept a restored station behind |
+| [daily-retry-does-not-extend-refusal](bugs/daily-retry-does-not-extend-refusal.md) | A repeated send did not renew its refusal |
+| [database-with-memory-journal-is-torn](bugs/database-with-memory-journal-is-torn.md) | A database with a journal in memory is copied inside a transaction |
+| [day-complete-after-failed-database-is-purged](bugs/day-complete-after-failed-database-is-purged.md) | A day was complete after a failed database was deleted |
+| [day-complete-after-growing-file-is-lost](bugs/day-complete-after-growing-file-is-lost.md) | A day was complete after its growing file was lost |
 | [dead-station-raises-no-alert](bugs/dead-station-raises-no-alert.md) | A dead station raises no alert for two weeks |
 | [decomposed-names](bugs/decomposed-names.md) | Watch patterns missed names in Unicode's decomposed form |
 | [demo-leaves-directory](bugs/demo-leaves-directory.md) | `demo` left its nodes on disk after a hangup or a closed pipe |
 | [disk-sync-absent-address](bugs/disk-sync-absent-address.md) | `disk sync` failed when the radio was down |
+| [disk-sync-keeps-unreachable-peers](bugs/disk-sync-keeps-unreachable-peers.md) | A disk sync passes the trial of wrong network settings |
 | [duplicate-of-lost-file](bugs/duplicate-of-lost-file.md) | The base discarded the last copy of a file as a duplicate |
 | [empty-relay-ended-a-catch-up](bugs/empty-relay-ended-a-catch-up.md) | The second visit of an empty relay ended a station's catch-up |
 | [empty-selection-selects-everything](bugs/empty-selection-selects-everything.md) | An empty pattern made prune select every version |
@@ -337,14 +347,23 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [evicted-delta-stays-held](bugs/evicted-delta-stays-held.md) | An evicted delta was never pulled again |
 | [exact-path-read-as-glob](bugs/exact-path-read-as-glob.md) | `expire` of an exact path also expires another file |
 | [expire-of-slash](bugs/expire-of-slash.md) | `expire /` selected every file |
+| [expiry-erases-names-of-lost-files](bugs/expiry-erases-names-of-lost-files.md) | The expiry of lost files erased their names |
+| [failed-resend-hides-expired-file-and-request](bugs/failed-resend-hides-expired-file-and-request.md) | A failed resend hid an expired file and its request |
+| [failed-upgrades-evict-upgrade-for-later-nodes](bugs/failed-upgrades-evict-upgrade-for-later-nodes.md) | Three failed upgrades evict the working one for later nodes |
 | [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
 | [forecast-ignores-sources](bugs/forecast-ignores-sources.md) | The fill forecast ignored sources on the store's disk |
+| [former-catalogue-fills-contacts](bugs/former-catalogue-fills-contacts.md) | A station that was once restored got its catalogue back in every contact |
 | [former-fleet-and-blackout-fail-pushes](bugs/former-fleet-and-blackout-fail-pushes.md) | A former fleet hid results, and a blackout ended the wait for space |
+| [full-disk-checkpoint-tears-watched-database](bugs/full-disk-checkpoint-tears-watched-database.md) | A checkpoint on a full disk tore a delivered database |
 | [growing-file-blocked-by-its-start](bugs/growing-file-blocked-by-its-start.md) | A growing file is blocked by its own acked start |
 | [increment-after-lost-version-blocks-recover](bugs/increment-after-lost-version-blocks-recover.md) | An increment after a lost version kept `recover` from expiring any file |
 | [inherited-request-not-cancelled](bugs/inherited-request-not-cancelled.md) | A second base could not cancel a request of the first |
 | [inquiry-of-replaced-directory](bugs/inquiry-of-replaced-directory.md) | An inquiry stayed pending after its source had changed type |
+| [intact-recovered-database-is-refused](bugs/intact-recovered-database-is-refused.md) | An intact database is refused for a partial checkpoint |
+| [later-node-gets-superseded-file](bugs/later-node-gets-superseded-file.md) | A later node gets a superseded file |
+| [later-node-runs-staged-program-last](bugs/later-node-runs-staged-program-last.md) | A later node runs a staged program after newer ones |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
+| [long-growing-path-is-never-removed](bugs/long-growing-path-is-never-removed.md) | The link of a growing file with a long path stayed |
 | [lost-packet-on-slow-link](bugs/lost-packet-on-slow-link.md) | One lost packet ended a contact on a very slow link |
 | [minimum-contact-timeout](bugs/minimum-contact-timeout.md) | The smallest contact timeout ended idle contacts |
 | [moved-upload-copy-is-deleted](bugs/moved-upload-copy-is-deleted.md) | The base deleted an upload copy that it had moved on a full disk |
@@ -375,6 +394,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [relay-drops-request-of-lost-base](bugs/relay-drops-request-of-lost-base.md) | A relay drops a request when it hears of the restored base from another node (partly fixed) |
 | [relay-of-other-station-ends-catch-up](bugs/relay-of-other-station-ends-catch-up.md) | Another station's relay ended a station's catch-up |
 | [remount-misses-automount-and-bind](bugs/remount-misses-automount-and-bind.md) | A returned disk stayed dead under an automount or a bind mount |
+| [renamed-truncated-file-overwrites-acked-bytes](bugs/renamed-truncated-file-overwrites-acked-bytes.md) | A renamed and truncated file overwrote its acked bytes |
 | [replayed-upgrade-downgrades-node](bugs/replayed-upgrade-downgrades-node.md) | A replayed upgrade downgraded a restored node |
 | [request-cancel-of-slash](bugs/request-cancel-of-slash.md) | `request cancel /` cancelled every request |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
@@ -390,11 +410,15 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [restored-base-forgets-stubs](bugs/restored-base-forgets-stubs.md) | A restored base took the stubs of its hook for edited files |
 | [restored-base-loses-pending-upload](bugs/restored-base-loses-pending-upload.md) | A restored base never uploaded a pending file as current |
 | [restored-base-reads-stub-during-hook](bugs/restored-base-reads-stub-during-hook.md) | A restored base took its own read of a stub for an upload |
+| [restored-station-revives-ended-watch](bugs/restored-station-revives-ended-watch.md) | A restored station refused an unwatch and then applied the watch |
 | [restored-station-revives-refusal](bugs/restored-station-revives-refusal.md) | A restored station revives the refusal of a delivered file (open) |
+| [restored-station-runs-obsolete-removal-of-pending-push](bugs/restored-station-runs-obsolete-removal-of-pending-push.md) | A restored station removed sources by a replaced watch that was still pending |
 | [retained-duplicate-overwrites-other-file](bugs/retained-duplicate-overwrites-other-file.md) | Retaining a duplicate destroyed the one named like its temporary file |
+| [returned-relay-refuses-settings-before-their-program](bugs/returned-relay-refuses-settings-before-their-program.md) | A returned relay refuses settings that precede their program |
 | [returned-store-loses-path](bugs/returned-store-loses-path.md) | A version of a returned store lost its path to the interim store (partly fixed) |
 | [returning-base-revives-pattern](bugs/returning-base-revives-pattern.md) | A returning base revived a cancelled pattern |
 | [revoked-mark-survives-as-copy](bugs/revoked-mark-survives-as-copy.md) | A revoked station's mark survives as a copy |
+| [revoked-relay-is-listed-as-lacking-applied-push](bugs/revoked-relay-is-listed-as-lacking-applied-push.md) | A revoked relay was listed as lacking a push that it had applied |
 | [rollback-strands-shared-resend](bugs/rollback-strands-shared-resend.md) | A rollback to 0.3.0 stranded a resend that shares its copy |
 | [runbook-quota-edit](bugs/runbook-quota-edit.md) | The runbook's quota edit broke valid settings |
 | [runbook-second-restore](bugs/runbook-second-restore.md) | The runbook's second restore salvaged the wrong directory |
@@ -405,6 +429,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [simulation-order-failures](bugs/simulation-order-failures.md) | A torn sync marker made a base with a complete history count as restored |
 | [simulation-release-failures](bugs/simulation-release-failures.md) | Payloads of a lost store stayed for ever without the 30-day expiry |
 | [slow-commit-drops-copy](bugs/slow-commit-drops-copy.md) | A slow commit cost a second copy |
+| [stale-wal-corrupts-finished-database](bugs/stale-wal-corrupts-finished-database.md) | An obsolete write-ahead log corrupted a delivered database |
 | [station-disk-outage-deletes-copies](bugs/station-disk-outage-deletes-copies.md) | A short outage of the station's disk deletes its second copies |
 | [station-kill-on-full-disk-loses-ack](bugs/station-kill-on-full-disk-loses-ack.md) | A station that is killed on a full disk lists a delivered file as lost |
 | [stub-blocks-later-versions](bugs/stub-blocks-later-versions.md) | A hook's stub kept every later version from its path |

@@ -246,9 +246,16 @@ func (e ResendEvent) applyTo(c *checker) {
 }
 
 func (e EarlierResendEvent) applyTo(c *checker) {
-	for _, file := range c.files[e.FileKey].path.appeared {
-		if file.FileKey != e.FileKey {
-			file.repeatCount++
+	requested := c.files[e.FileKey]
+	for _, file := range requested.path.appeared {
+		if file == requested {
+			continue
+		}
+		file.repeatCount++
+		for index := range file.deliveries { // The repeat can appear between the ResendEvent and this event.
+			if d := &file.deliveries[index]; requested.resend != nil && d.index > requested.resend.index {
+				d.permittedCount++
+			}
 		}
 	}
 }
