@@ -78,16 +78,17 @@ probe_remote() {
     done
 }
 
-# Sets remote_type to "tree", to "bucket" if a file and a directory can have one name, or to "append-only".
+# Sets remote_type to "tree", to "local" for a mounted disk, to "bucket" if a file and a directory can have one name, or to "append-only".
 # The last is not cached, because the remote's permissions may change.
 identify_remote() {
     remote_type=$(cat -- "$cache_path" 2>/dev/null) || true
-    case $remote_type in tree | bucket) return ;; esac
+    case $remote_type in tree | local | bucket) return ;; esac
     remote_type=append-only
     probe_remote || return 0
     features=$(rclone backend features -- "$prefix")
     case $features in
     *'"BucketBased": true'*) remote_type=bucket ;;
+    *'"IsLocal": true'*) remote_type=local ;;
     *) remote_type=tree ;;
     esac
     { echo "$remote_type" >"$cache_path"; } 2>/dev/null || true
@@ -163,6 +164,14 @@ move_conflicting_keys() {
     [ -z "$conflicts" ] || move_conflicting_entry || [ $? = "$no_conflict_code" ]
 }
 
+# rclone's local backend calls no fsync. One syncfs covers the upload, the replaced version and their directories.
+sync_local_remote() {
+    features=$(rclone backend features -- "$root")
+    directory=$(printf '%s\n' "$features" | sed -n 's/^[[:space:]]*"Root": "\(.*\)",$/\1/p')
+    # JSON or rclone may have escaped a character of the path.
+    if [ -d "$directory" ]; then sync -f "$directory"; else sync; fi
+}
+
 cache_path=rclone-hook.$(printf %s "$prefix" | cksum | cut -d ' ' -f 1).cache
 identify_remote
 if [ "$remote_type" != append-only ]; then
@@ -175,6 +184,7 @@ if ! publish_upload && ! { move_conflicting_entry && publish_upload; }; then
     [ "$remote_type" = append-only ] || ! rclone lsjson --stat --retries 1 -- "$partial_copy" >/dev/null 2>&1 || rm -f -- "$cache_path"
     exit 1
 fi
+[ "$remote_type" != local ] || sync_local_remote
 
 # The deletion is retried only after an outage. If the remote answers, the copy is absent or may not be deleted.
 [ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" ||
