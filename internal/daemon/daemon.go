@@ -17,6 +17,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/identity"
 	"courier/internal/node"
+	"courier/internal/node/lineage"
 	"courier/internal/push"
 	"courier/internal/role"
 	"courier/internal/storage/vfs"
@@ -138,6 +139,11 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 			return err
 		}
 		defer unlock()
+	}
+	if d.FS == vfs.OS && lineage.IsCopy(d.FS, role.LocateStore(d.Directory, d.identity.Role)) {
+		if err := SyncNodeDirectory(d.Directory); err != nil {
+			return err
+		}
 	}
 	d.Service, err = openService(options)
 	if err != nil {

@@ -82,6 +82,9 @@ func (r *recovery) recoverStoppedNode() error {
 	if err := r.recoverStore(self.Role, settings); err != nil {
 		return err
 	}
+	if err := daemon.SyncNodeDirectory(r.Directory); err != nil {
+		return err
+	}
 	r.printLine("next", "the store opens; give the node's user its directories, start the node and repeat this command")
 	return nil
 }
