@@ -1,9 +1,11 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"courier/internal/format/piece"
@@ -38,9 +40,24 @@ func (s *Store) recordStub(entry *history.Entry, location string) {
 	if err != nil || entry.SizeBytes > 0 && s.startsWith(location, entry) {
 		return
 	}
-	if err := s.stubs.addMarker(stubMarker{entry.ID, checksum}); err != nil {
+	// The marker comes first: after a crash between the two, the stub either matches it or is empty.
+	if err := errors.Join(s.stubs.addMarker(stubMarker{entry.ID, checksum}), s.syncStub(location)); err != nil {
 		s.options.Logger.Warn("the stub of the delivery hook may count as an edited file", "file", entry.ID, "error", err)
 	}
+}
+
+// syncStub makes the stub at location durable, which a hook need not do.
+func (s *Store) syncStub(location string) error {
+	if info, err := s.fs.Lstat(location); err == nil && info.Mode().IsRegular() {
+		file, err := s.fs.OpenFile(location, os.O_RDONLY, 0)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return s.fs.SyncDirectory(filepath.Dir(location))
 }
 
 // recordInterruptedStub follows a run that has no result. Another program may have written location, so it accepts only
