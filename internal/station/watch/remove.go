@@ -86,6 +86,7 @@ func (w *Watcher) removeSource(ctx context.Context, relativePath string, version
 		return cmp.Or(err, stationstore.ErrChanged)
 	}
 	defer release()
+	defer w.syncSourceDirectory(path.Dir(relativePath))
 	if aside != asideFile {
 		if err := w.source.Mkdir(w.getSourcePath(aside), 0o700); err != nil {
 			return err
@@ -103,6 +104,15 @@ func (w *Watcher) removeSource(ctx context.Context, relativePath string, version
 	}
 	defer held.Close()
 	return w.source.Remove(w.getSourcePath(asideFile))
+}
+
+// syncSourceDirectory makes a removal durable. Otherwise a power loss can restore the name without the data, which
+// would count as a newer version. A failure cannot undo the removal, and some file systems cannot sync a directory.
+func (w *Watcher) syncSourceDirectory(relativePath string) {
+	directory := w.getSourcePath(relativePath)
+	if _, err := callWithTimeout(w.source, directory, func() (struct{}, error) { return struct{}{}, w.source.SyncDirectory(directory) }); err != nil {
+		w.options.Logger.Debug("cannot sync a watched directory after a removal", "directory", directory, "error", err)
+	}
 }
 
 // leaseVerified returns a lease under which the file at sourcePath was found equal to version.
