@@ -40,10 +40,10 @@ func (a *archivalProgress) openSets(s *Store, notified custody.IDSet, hadHook bo
 	a.exempt = *a.savedExempt.Load()
 	if !hasResults {
 		a.exempt = a.exempt.Union(notified.Subtract(a.archived))
-		err = exemptFile.repairReplicas(a.exempt)
-		if exempt := a.exempt; hadHook {
-			s.workers.Go(func() { s.recordMovedBeforeUpgrade(exempt) })
+		if hadHook { // first, because no start repeats it once exemptFile exists
+			s.recordMovedBeforeUpgrade(a.exempt)
 		}
+		err = exemptFile.repairReplicas(a.exempt)
 	}
 	a.reportSets()
 	a.shareUploaded(notified)

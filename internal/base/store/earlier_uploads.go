@@ -16,7 +16,7 @@ func (s *Store) loadMovedBeforeUpgrade() error {
 	return s.movedBeforeUpgrade.openFile(idSetFile{s.fs, []string{filepath.Join(s.layout.logDirectory(), "moved-before-upgrade")}})
 }
 
-// recordMovedBeforeUpgrade runs once. If it is interrupted, the absent files of notified count as lost.
+// recordMovedBeforeUpgrade runs once. If it fails, the absent files of notified count as lost.
 func (s *Store) recordMovedBeforeUpgrade(notified custody.IDSet) {
 	if notified = notified.Subtract(*s.onEarlierDisk.Load()); notified.IsEmpty() {
 		return

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"courier/internal/knownbug"
+	"courier/internal/storage/vfs"
 )
 
 func TestOnlyAFileThatLeftUnderAnEarlierReleasesHookMayBeUploaded(t *testing.T) {
@@ -61,5 +63,23 @@ func TestFileOfADiskThatIsLostAtTheUpgradeIsNotUploaded(t *testing.T) {
 		if synctest.Wait(); x.store.MayBeUploadedByEarlierRelease(lost.ID) {
 			t.Error("the file counts as uploaded")
 		}
+	})
+}
+
+func TestMovedFilesAreSavedBeforeTheUpgradeIsComplete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, moved := newMemoryFixture(t), newSource(1, "moved", 10)
+		x.sendFiles(moved)
+		requireSuccess(t, x.fs.Remove("/"+moved.outputName()), x.store.newIDSetFile(notifiedFileName).saveIDs(collectIDs(moved)))
+		disk := x.fs
+		x.fs = vfs.Inject(disk, func(op vfs.Op, path string) error {
+			if op == vfs.OpSync && strings.Contains(path, exemptFileName) {
+				if _, err := disk.Stat("/delivery-log/moved-before-upgrade"); err != nil {
+					t.Errorf("%s is saved before the moved files: %v", path, err)
+				}
+			}
+			return nil
+		})
+		x.restartStore(setHook(func(Notification) error { return nil }))
 	})
 }
