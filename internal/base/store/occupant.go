@@ -165,7 +165,10 @@ func (s *Store) findObstacles(found *obstacles, candidate *history.Entry, statio
 	case isRecorded:
 	case !info.Mode().IsRegular():
 		return fs.ErrExist
-	case entry != nil:
+	case entry == nil:
+	case s.options.Restore.WasRestored() && !s.isAbsent(s.layout.versionPath(entry).String()):
+		// The file of entry has left its path, so even equal content there belongs to another delivery.
+	default:
 		isRecorded, err = s.hasContent(location, entry, s.options.Restore.WasRestored())
 	}
 	if isRecorded {
