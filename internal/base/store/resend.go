@@ -108,10 +108,12 @@ func (s *Store) ListAlternativeIDs(id manifest.FileID) (ids []manifest.FileID, e
 	return ids, err
 }
 
+// listCopiesByID omits abandoned growing files, for which no station answers a request.
 func (s *Store) listCopiesByID(id manifest.FileID) ([]*history.Entry, error) {
 	entry, err := s.history.GetEntry(id)
 	if entry == nil {
 		return nil, err
 	}
-	return s.history.ListCopies(entry.ContentKey())
+	copies, err := s.history.ListCopies(entry.ContentKey())
+	return slices.DeleteFunc(copies, func(other *history.Entry) bool { return !other.ID.IsFile() }), err
 }

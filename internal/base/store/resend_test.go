@@ -82,3 +82,15 @@ func TestRestoredBaseKeepsAnOccupantOnceAfterAnInterruptedDelivery(t *testing.T)
 	x.sendFiles(newer)
 	x.expectTree(map[string]*sourceFile{unrecorded.versionName("a"): unrecorded, newer.outputName(): newer})
 }
+
+func TestAbandonedFileIsNoAlternativeIDOfAVersion(t *testing.T) {
+	x, increment := newChainFixture(t, vfs.NewMemory()), newSourceChain(0).addIncrement(100)
+	x.sendFiles(increment)
+	x.advanceClock(8 * day)
+	version := *requireValue(x.store.history.GetEntry(increment.ID))
+	version.ID.Sequence = 1
+	requireSuccess(t, x.store.history.Append(version), x.store.RecordResendRequest(custody.NewIDSet(version.ID)))
+	if ids := requireValue(x.store.ListAlternativeIDs(version.ID)); len(ids) > 0 {
+		t.Errorf("ListAlternativeIDs = %v, expected none, because no station answers for an increment", ids)
+	}
+}
