@@ -66,6 +66,7 @@ type durableIDSet struct {
 	atomic.Pointer[custody.IDSet]
 	file       idSetFile
 	writeMutex sync.Mutex
+	isUnsaved  atomic.Bool
 }
 
 func (s *durableIDSet) openFile(file idSetFile) error {
@@ -80,11 +81,31 @@ func (s *durableIDSet) openFile(file idSetFile) error {
 
 // addEntries changes the set once the change is durable.
 func (s *durableIDSet) addEntries(entries []*history.Entry) error {
-	var added []manifest.FileID
-	for _, entry := range entries {
-		added = append(added, entry.ID)
+	return s.addIDs(collectEntryIDs(entries))
+}
+
+// addUnsaved changes the set without I/O. The change is durable after the next successful addIDs or saveChanges.
+func (s *durableIDSet) addUnsaved(entries []*history.Entry) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.Store(new(s.Load().Union(collectEntryIDs(entries))))
+	s.isUnsaved.Store(true)
+}
+
+// saveChanges does no I/O unless a change of addUnsaved is pending.
+func (s *durableIDSet) saveChanges() error {
+	if !s.isUnsaved.Load() {
+		return nil
 	}
-	return s.addIDs(custody.NewIDSet(added...))
+	return s.addIDs(custody.IDSet{})
+}
+
+func collectEntryIDs(entries []*history.Entry) custody.IDSet {
+	var ids []manifest.FileID
+	for _, entry := range entries {
+		ids = append(ids, entry.ID)
+	}
+	return custody.NewIDSet(ids...)
 }
 
 func (s *durableIDSet) addIDs(added custody.IDSet) error {
@@ -95,6 +116,7 @@ func (s *durableIDSet) addIDs(added custody.IDSet) error {
 		return err
 	}
 	s.Store(&ids)
+	s.isUnsaved.Store(false)
 	return nil
 }
 

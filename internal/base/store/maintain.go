@@ -43,7 +43,7 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	s.dependencies.reportUnusable()
 	s.reportHook()
 	s.removeRedundantVersions()
-	err := errors.Join(s.history.Maintain(), s.chains.updateBudget(), s.reviewUnconfirmed())
+	err := errors.Join(s.history.Maintain(), s.pruned.saveChanges(), s.chains.updateBudget(), s.reviewUnconfirmed())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction

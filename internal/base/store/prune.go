@@ -132,8 +132,9 @@ func (s *Store) removeVersions(entries []*history.Entry, report func(*history.En
 			return err
 		}
 	}
-	if recordErr != nil { // the removals have made room
-		return s.pruned.addEntries(entries)
+	if recordErr != nil { // If the removals have made no room, Maintain repeats the save.
+		s.pruned.addUnsaved(entries)
+		return s.pruned.saveChanges()
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"errors"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"courier/internal/storage/history"
@@ -61,4 +63,24 @@ func TestVersionThatWasAbsentDuringPruningIsLocatedAfterItsReturn(t *testing.T) 
 	if location, expected := x.store.LocateFile(entry), "/"+older.versionName("a"); location != expected {
 		t.Errorf("LocateFile = %q, expected %q", location, expected)
 	}
+}
+
+func TestVersionPrunedOnADiskThatStaysFullIsNotMissing(t *testing.T) {
+	var isFull atomic.Bool
+	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error {
+		if isFull.Load() && op.NeedsSpace() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}), "/")
+	x.sendFiles(newSource(1, "a", 10), newSource(2, "a", 20))
+	isFull.Store(true)
+	if err := x.store.PruneVersions(t.Context(), history.Filter{}, PruneOptions{}, func(*history.Entry) error { return nil }); !vfs.IsNoSpace(err) {
+		t.Errorf("PruneVersions = %v, expected ENOSPC", err)
+	}
+	isFull.Store(false)
+	requireSuccess(t, verifyDeliveries(t, x.store))
+	x.runMaintenance()
+	x.restartStore()
+	requireSuccess(t, verifyDeliveries(t, x.store))
 }
