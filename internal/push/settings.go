@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"courier/internal/config"
-	"courier/internal/custody"
-	"courier/internal/format/manifest"
-	"courier/internal/node"
 	"courier/internal/push/bundle"
 	"courier/internal/storage/vfs"
 )
@@ -92,7 +89,7 @@ func (s *Service) stageConfig(push content) error {
 	}
 	obsolete, err := s.splitObsoleteKeys(push.id, staged)
 	if err == nil && staged.Patch != nil {
-		err = s.checkSettings(staged, s.findInitialPush(staged.origin) >= 0 || len(s.state.get().FallbackSettings) > 0 || s.mayPrecedeReplay(push.id))
+		err = s.checkSettings(staged, s.findInitialPush(staged.origin) >= 0 || len(s.state.get().FallbackSettings) > 0)
 	}
 	if err != nil {
 		return err
@@ -108,23 +105,8 @@ func (s *Service) stageConfig(push content) error {
 	})
 }
 
-// mayPrecedeReplay reports whether a push before id is acked and not processed. Its settlement names no recipients,
-// so the base may replay it to this node.
-func (s *Service) mayPrecedeReplay(id manifest.FileID) bool {
-	var acked custody.IDSet
-	s.core.Node.WithState(func(state *node.State) {
-		acked = state.Ledger.GetSettledPushes().Subtract(state.Ledger.GetExpiredPushes())
-	})
-	for other := range acked.All() {
-		if custody.ComparePushIDs(other, id) < 0 && !s.state.get().hasProcessed(other) {
-			return true
-		}
-	}
-	return false
-}
-
 // checkSettings returns a refusal of settings that cannot work, and sets what their trial requires. If isCatchingUp, they
-// may end a watch that the node has skipped or has yet to receive.
+// may end a watch that the node has skipped.
 func (s *Service) checkSettings(staged *trial, isCatchingUp bool) error {
 	current, patched, err := s.state.patchConfig(staged.Patch)
 	if err != nil {
