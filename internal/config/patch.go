@@ -51,11 +51,6 @@ func (p *Patch) GetDocument() []byte { return p.document }
 // EditsWatches reports whether the patch adds, changes or ends individual watches.
 func (p *Patch) EditsWatches() bool { return len(p.values.Watches) > 0 || len(p.values.Unwatch) > 0 }
 
-// RemovesSources reports whether the patch has a watch whose remove_when is not "never".
-func (p *Patch) RemovesSources() bool {
-	return slices.ContainsFunc(p.values.Watches, func(watch Watch) bool { return watch.RemoveWhen != "" && watch.RemoveWhen != RemoveNever })
-}
-
 // CheckUnwatch returns a [*KeyError] if the patch ends a watch that current does not have.
 func (p *Patch) CheckUnwatch(current Config) error {
 	for _, directory := range p.values.Unwatch {

@@ -135,14 +135,14 @@ func (s *Service) listUnprocessed(ledger *custody.Ledger) []*custody.Push {
 }
 
 // findNextPush returns the oldest unprocessed push for this node that is complete or too large, unless an
-// earlier one blocks it. Settings that are replayed or remove sources also wait for the later ones, which may make them
-// obsolete. Nothing follows a push that still awaits its result.
+// earlier one blocks it. Replayed settings also wait for the later ones, which may make them obsolete. Nothing
+// follows a push that still awaits its result.
 func (s *Service) findNextPush() (next *custody.Push) {
 	if s.awaitsResult(s.state.get()) {
 		return nil
 	}
 	var now fleet.Time
-	var expected, laterSettings []*custody.Push
+	var expected []*custody.Push
 	s.core.Node.WithState(func(state *node.State) {
 		now = state.Now()
 		// The base stores all pieces before it announces a push, so it has lost any that it misses.
@@ -151,23 +151,16 @@ func (s *Service) findNextPush() (next *custody.Push) {
 		mayBeReplayedSettings := func(push *custody.Push) bool {
 			return settled.Contains(push.ID) && push.SizeBytes <= maxSettingsPushBytes
 		}
-		announced := state.Ledger.ListPendingPushes() // without the held pushes
 		for _, push := range s.listUnprocessed(state.Ledger) {
-			isAnnounced := slices.ContainsFunc(announced, func(other *custody.Push) bool { return other.ID == push.ID })
 			switch {
 			case s.isComplete(push) || push.SizeBytes > s.maxPushBytes:
 				next = cmp.Or(next, push)
 			case lost.Contains(push.ID):
 			case next == nil, mayBeReplayedSettings(next) && mayBeReplayedSettings(push):
 				expected = append(expected, push)
-			case push.SizeBytes <= maxSettingsPushBytes && (isAnnounced || settled.Contains(push.ID)):
-				laterSettings = append(laterSettings, push)
 			}
 		}
 	})
-	if len(laterSettings) > 0 && s.enablesRemoval(next) {
-		expected = append(expected, laterSettings...)
-	}
 	if next == nil || s.blocksLaterPushes(expected, now) {
 		return nil
 	}

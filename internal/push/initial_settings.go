@@ -34,15 +34,13 @@ func (s *Service) listQueuedPushes() (queued []*custody.Push) {
 	return queued
 }
 
-// isReplayedOrInitial reports whether push id is settled or is from the enrollment.
-func (s *Service) isReplayedOrInitial(id manifest.FileID) bool {
+// listLaterSettings returns the valid settings that follow push id, if that is from the enrollment or is replayed.
+func (s *Service) listLaterSettings(id manifest.FileID) (later []*trial, err error) {
 	var isReplayed bool
 	s.core.Node.WithState(func(state *node.State) { isReplayed = state.Ledger.GetSettledPushes().Contains(id) })
-	return isReplayed || s.findInitialPush(origin{Push: id.String()}) >= 0
-}
-
-// listLaterSettings returns the valid settings that follow push id.
-func (s *Service) listLaterSettings(id manifest.FileID) (later []*trial, err error) {
+	if !isReplayed && s.findInitialPush(origin{Push: id.String()}) < 0 {
+		return nil, nil
+	}
 	addSettings := func(push *custody.Push, source pieceSource) {
 		if custody.ComparePushIDs(push.ID, id) <= 0 || push.SizeBytes > maxSettingsPushBytes {
 			return
@@ -87,21 +85,6 @@ func predictWatches(settings config.Config, patch []byte, later []*trial) []conf
 		}
 	}
 	return settings.Watches
-}
-
-// hasRemovingWatch reports whether patch has a watch that removes sources.
-func hasRemovingWatch(patch []byte) bool {
-	parsed, err := config.ParsePatch(patchName, patch)
-	return err == nil && parsed.RemovesSources()
-}
-
-// enablesRemoval reports whether push, which is complete, has a watch that removes sources. applyPush reports any error.
-func (s *Service) enablesRemoval(push *custody.Push) bool {
-	if push.SizeBytes > maxSettingsPushBytes {
-		return false
-	}
-	settings, err := s.openSettings(push, s)
-	return err == nil && settings != nil && hasRemovingWatch(settings.Patch)
 }
 
 func isSameWatch(a, b config.Watch) bool { return reflect.DeepEqual(a, b) }
@@ -163,12 +146,7 @@ func (s *Service) listFallbackKeys(current config.Config, staged *trial, later [
 
 // splitObsoleteKeys keeps a new or restored node from running with the obsolete part of staged, the settings of push id.
 // It removes that part from staged and returns it, or nil. staged.Patch becomes nil if nothing remains.
-// A pending push, which a restored node cannot tell from a new one, loses only an obsolete removal of sources.
 func (s *Service) splitObsoleteKeys(id manifest.FileID, staged *trial) (obsolete *trial, err error) {
-	skipsKeys := s.isReplayedOrInitial(id)
-	if !skipsKeys && !hasRemovingWatch(staged.Patch) {
-		return nil, nil
-	}
 	later, err := s.listLaterSettings(id)
 	if err != nil || len(later) == 0 {
 		return nil, err
@@ -178,10 +156,7 @@ func (s *Service) splitObsoleteKeys(id manifest.FileID, staged *trial) (obsolete
 		return nil, err
 	}
 	patch, final := staged.Patch, predictWatches(current, staged.Patch, later)
-	fallback := &trial{origin: staged.origin}
-	if skipsKeys {
-		fallback.Keys = s.listFallbackKeys(current, staged, later)
-	}
+	fallback := &trial{origin: staged.origin, Keys: s.listFallbackKeys(current, staged, later)}
 	staged.Keys = slices.DeleteFunc(staged.Keys, func(key string) bool { return slices.Contains(fallback.Keys, key) })
 	for _, part := range []*trial{staged, fallback} {
 		if part.Patch, err = filterPatch(patch, func(key string) bool { return slices.Contains(part.Keys, key) }); err == nil {
