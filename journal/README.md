@@ -352,6 +352,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [failed-upgrades-evict-upgrade-for-later-nodes](bugs/failed-upgrades-evict-upgrade-for-later-nodes.md) | Three failed upgrades evict the working one for later nodes |
 | [forecast-ignores-bulk](bugs/forecast-ignores-bulk.md) | The fill forecast ignored the limit of bulk files |
 | [forecast-ignores-sources](bugs/forecast-ignores-sources.md) | The fill forecast ignored sources on the store's disk |
+| [forgotten-return-blocks-directory](bugs/forgotten-return-blocks-directory.md) | A forgotten return of a displaced file keeps a directory from its path |
 | [former-catalogue-fills-contacts](bugs/former-catalogue-fills-contacts.md) | A station that was once restored got its catalogue back in every contact |
 | [former-fleet-and-blackout-fail-pushes](bugs/former-fleet-and-blackout-fail-pushes.md) | A former fleet hid results, and a blackout ended the wait for space |
 | [full-disk-checkpoint-tears-watched-database](bugs/full-disk-checkpoint-tears-watched-database.md) | A checkpoint on a full disk tore a delivered database |
@@ -360,6 +361,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [inherited-request-not-cancelled](bugs/inherited-request-not-cancelled.md) | A second base could not cancel a request of the first |
 | [inquiry-of-replaced-directory](bugs/inquiry-of-replaced-directory.md) | An inquiry stayed pending after its source had changed type |
 | [intact-recovered-database-is-refused](bugs/intact-recovered-database-is-refused.md) | An intact database is refused for a partial checkpoint |
+| [interrupted-upgrade-from-0-2-0-reports-uploads-lost](bugs/interrupted-upgrade-from-0-2-0-reports-uploads-lost.md) | A crash in the first start after 0.2.0 makes moved uploads count as lost |
 | [later-node-gets-superseded-file](bugs/later-node-gets-superseded-file.md) | A later node gets a superseded file |
 | [later-node-runs-staged-program-last](bugs/later-node-runs-staged-program-last.md) | A later node runs a staged program after newer ones |
 | [layout-that-cannot-start](bugs/layout-that-cannot-start.md) | `config check` and `recover` accepted a base that cannot start |
@@ -381,7 +383,12 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |
 | [patterns-of-a-replaced-base-applied](bugs/patterns-of-a-replaced-base-applied.md) | The standing patterns of a replaced base still applied |
 | [postponed-check-of-bad-sector](bugs/postponed-check-of-bad-sector.md) | Retries of a contact postponed the check of a bad sector |
+| [power-cut-after-restore-empties-key-and-spool](bugs/power-cut-after-restore-empties-key-and-spool.md) | A power cut after a restore empties the key, the settings and the spool |
+| [power-cut-empties-recorded-stub-and-blocks-path](bugs/power-cut-empties-recorded-stub-and-blocks-path.md) | A power cut empties a recorded stub |
+| [power-cut-loses-file-archived-to-local-disk](bugs/power-cut-loses-file-archived-to-local-disk.md) | A power cut loses a file that the rclone hook archived to a local disk |
+| [power-cut-revives-removed-source-as-empty-version](bugs/power-cut-revives-removed-source-as-empty-version.md) | A power cut undoes the removal of a source |
 | [prune-forgets-absent-version](bugs/prune-forgets-absent-version.md) | `prune` forgot a version that was absent for a while |
+| [prune-on-full-disk-unrecorded](bugs/prune-on-full-disk-unrecorded.md) | `verify` reports versions as missing that `prune` deleted on a full disk |
 | [prune-without-evidence](bugs/prune-without-evidence.md) | `prune` deleted versions without a newer or an uploaded copy |
 | [pushes-blocked-or-reordered](bugs/pushes-blocked-or-reordered.md) | Pushes that blocked a node, overtook others, or were wrongly `applied` |
 | [random-check-failures-522b87e](bugs/random-check-failures-522b87e.md) | Random checks that fail at 522b87e (open) |
@@ -397,10 +404,12 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [renamed-truncated-file-overwrites-acked-bytes](bugs/renamed-truncated-file-overwrites-acked-bytes.md) | A renamed and truncated file overwrote its acked bytes |
 | [replayed-upgrade-downgrades-node](bugs/replayed-upgrade-downgrades-node.md) | A replayed upgrade downgraded a restored node |
 | [request-cancel-of-slash](bugs/request-cancel-of-slash.md) | `request cancel /` cancelled every request |
+| [request-waits-for-abandoned-file](bugs/request-waits-for-abandoned-file.md) | `recover` waits for an answer about an abandoned growing file |
 | [resend-of-displaced-file](bugs/resend-of-displaced-file.md) | The resend of a file displaced the directory that had replaced it |
 | [resends-fill-station-disk](bugs/resends-fill-station-disk.md) | Resends of small copies fill the station's disk |
 | [reset-clock-blocks-pushes](bugs/reset-clock-blocks-pushes.md) | Clock steps blocked later pushes, or ended a wait or a trial |
 | [restart-forgets-waiting-deltas](bugs/restart-forgets-waiting-deltas.md) | A restart made a station forget the base's waiting deltas |
+| [restart-loop-makes-base-hold-files](bugs/restart-loop-makes-base-hold-files.md) | After 4,096 failed starts the base takes itself for restored (open) |
 | [restart-revives-acked-increments](bugs/restart-revives-acked-increments.md) | A restart made acked increments pending again |
 | [restore-into-mount-point](bugs/restore-into-mount-point.md) | The runbook nested a backup in a node directory that is a mount point |
 | [restore-on-fat-unnoticed](bugs/restore-on-fat-unnoticed.md) | A station on exFAT did not notice its restore |

@@ -7,4 +7,4 @@ older version was delivered. The trial records that fact after the command and a
 The repeat arrived after 5.6 s, and the checker counted only the requests that were recorded before it.
 
 The request now counts from the event that precedes the command. It still permits one repeat of each earlier version, and none before
-the command. `TestRequestOfAnEarlierVersionCountsFromItsCommand` checks both.
+the command. `TestCheckerJudgesExampleHistories` has both orders.
