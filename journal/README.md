@@ -361,6 +361,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [inherited-request-not-cancelled](bugs/inherited-request-not-cancelled.md) | A second base could not cancel a request of the first |
 | [inquiry-of-replaced-directory](bugs/inquiry-of-replaced-directory.md) | An inquiry stayed pending after its source had changed type |
 | [intact-recovered-database-is-refused](bugs/intact-recovered-database-is-refused.md) | An intact database is refused for a partial checkpoint |
+| [interrupted-upgrade-from-0-1-0-stops-delivery](bugs/interrupted-upgrade-from-0-1-0-stops-delivery.md) | A crash in the first start after 0.1.0 makes the base take itself for restored (open) |
 | [interrupted-upgrade-from-0-2-0-reports-uploads-lost](bugs/interrupted-upgrade-from-0-2-0-reports-uploads-lost.md) | A crash in the first start after 0.2.0 makes moved uploads count as lost |
 | [later-node-gets-superseded-file](bugs/later-node-gets-superseded-file.md) | A later node gets a superseded file |
 | [later-node-runs-staged-program-last](bugs/later-node-runs-staged-program-last.md) | A later node runs a staged program after newer ones |
@@ -378,6 +379,7 @@ Each entry records who found a bug, its cause, its fix and its test. The reports
 | [old-command-expires-protected-file](bugs/old-command-expires-protected-file.md) | After a pushed upgrade, the old `recover` expired a protected file |
 | [open-bugs](bugs/open-bugs.md) | The test of each open bug |
 | [open-finds-in-catch-up-and-second-bases](bugs/open-finds-in-catch-up-and-second-bases.md) | Open finds in a restored station's catch-up, with a second base, and on full nodes |
+| [open-finds-in-days-and-sidecars](bugs/open-finds-in-days-and-sidecars.md) | Open finds in day states and SQLite sidecars |
 | [orphaned-delta-blocks-recover](bugs/orphaned-delta-blocks-recover.md) | A delta without its earlier bytes kept `recover` from finishing |
 | [outage-stops-unconfirmed-uploads](bugs/outage-stops-unconfirmed-uploads.md) | An outage stopped the uploads of unconfirmed files for good |
 | [outdated-replica-of-the-history](bugs/outdated-replica-of-the-history.md) | An index from a backup vouched for a damaged delivery log |

@@ -36,7 +36,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | --- | --- | --- | --- |
 | Relays are full of a lost file | E8 | `TestStrandedPiecesBlockNoOtherFile` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
 | Or of one that the base cannot expand |  | `content/unexpandable_file_blocks_relays` | [unexpandable-file-blocks-relays](unexpandable-file-blocks-relays.md) |
-| They block each other | E8 | `content/replaceable_file_still_deadlocks_relays` | [E8-full-relays-deadlock](E8-full-relays-deadlock.md) |
 | The base holds the file's own start |  | `content/rewritten_header_is_blocked_by_acked_start` | [growing-file-blocked-by-its-start](growing-file-blocked-by-its-start.md) |
 | Every checkpoint is partial | C10 | `answers/database_torn_by_partial_checkpoint`, `answers/shrunk_database_is_torn_by_partial_checkpoint` | [C10-sqlite-commit](C10-sqlite-commit.md) |
 
@@ -44,7 +43,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| A restored station restarts between short contacts |  | `custody/restored_station_gets_catalogue_back_in_every_contact` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | Second copies fill the station | A3 | `content/second_copies_stop_increments` | [A3-new-file-drops-requested-copies](A3-new-file-drops-requested-copies.md) |
 
 ## A growing database travels whole
@@ -99,16 +97,13 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
 | The base was restored | I9 | `TestRestoredBaseKeepsARequestThatNoRelayHas` | [I9-request-for-forgotten-id](I9-request-for-forgotten-id.md) |
-| Another base has taken over |  | `custody/second_base_cannot_cancel_inherited_request`, `custody/returning_base_revives_cancelled_pattern` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| Another base has taken over |  | `custody/late_relay_revives_request_cancelled_at_spare`, `custody/returning_base_keeps_request_cancelled_at_spare` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 
 ## `recover` is wrong, or does not finish
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| Another station's relay |  | `custody/relay_of_other_station_ends_catch_up` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
-| A cut first contact |  | `custody/cut_contact_keeps_restored_station_behind` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
-| A restart before each command |  | `history/restart_forgets_waiting_deltas` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
-| `expire` erases the names |  | `history/recover_expiry_erases_names_of_lost_files` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| Another station's relay |  | `custody/second_visit_of_other_relay_ends_catch_up` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | A revoked key of a node that never dials | F7 | `TestStationThatIsDialedLearnsOfARelaysRefusal` | [F7-recover-with-revoked-key](F7-recover-with-revoked-key.md) |
 | Uploads of 0.2.0 | I6 | `TestFileThatLeftBeforeTwoUpgradesMayBeUploaded`, `upgrade/recover_reports_uploads_lost_after_two_upgrades` | [I6-verify-false-changes](I6-verify-false-changes.md) |
 
@@ -152,21 +147,42 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| The forecast |  | `custody/forecast_ignores_sources_on_store_disk` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| The forecast |  | `custody/forecast_omits_sources_removed_after_ack` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | A replacement exceeds the quota | E13 | `TestReplacementKeepsToTheQuota` | [E13-restart-cancels-compaction](E13-restart-cancels-compaction.md) |
 | A delivered file is `refused` | L8 | `recovery/restored_station_revives_refusal` | [restored-station-revives-refusal](restored-station-revives-refusal.md) |
 | `backup` refuses a new base | I2 | `TestBackupAcceptsANewBaseWhoseStoreDiskWasFull` | [backup-incomplete-history](backup-incomplete-history.md) |
 | A relay has the wrong reason | L5 | `TestRelayIsFullForOneLargeFileAmongSmallOnes` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
+
+## Cases whose names state their bugs
+
+| Test | Journal |
+| --- | --- |
+| `content/database_with_memory_journal_is_torn` | [database-with-memory-journal-is-torn](database-with-memory-journal-is-torn.md) |
+| `content/intact_recovered_database_is_refused` | [intact-recovered-database-is-refused](intact-recovered-database-is-refused.md) |
+| `recovery/standing_slash_pattern_cannot_be_cancelled` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| `upgrade/disk_sync_keeps_unreachable_peers` | [disk-sync-keeps-unreachable-peers](disk-sync-keeps-unreachable-peers.md) |
+| `upgrade/failed_upgrades_evict_upgrade_for_later_nodes` | [failed-upgrades-evict-upgrade-for-later-nodes](failed-upgrades-evict-upgrade-for-later-nodes.md) |
+| `upgrade/interrupted_upgrade_from_0_1_0_stops_delivery` | [interrupted-upgrade-from-0-1-0-stops-delivery](interrupted-upgrade-from-0-1-0-stops-delivery.md) |
+| `upgrade/later_node_gets_superseded_file` | [later-node-gets-superseded-file](later-node-gets-superseded-file.md) |
+| `upgrade/later_node_runs_staged_program_last` | [later-node-runs-staged-program-last](later-node-runs-staged-program-last.md) |
+| `upgrade/restored_station_revives_ended_watch` | [restored-station-revives-ended-watch](restored-station-revives-ended-watch.md) |
+| `upgrade/restored_station_runs_obsolete_removal_of_pending_push` | [restored-station-runs-obsolete-removal-of-pending-push](restored-station-runs-obsolete-removal-of-pending-push.md) |
+| `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
+| `upgrade/small_file_during_replacement_drops_second_copies` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
+| `content/empty_wal_without_database_erases_delivered_rows` | [open-finds-in-days-and-sidecars](open-finds-in-days-and-sidecars.md) |
+| `content/obsolete_wal_corrupts_checkpointed_database` | [open-finds-in-days-and-sidecars](open-finds-in-days-and-sidecars.md) |
 
 ## Without a test that fails
 
 | Known issue | ID | Why |
 | --- | --- | --- |
 | The simulator is 42% off on `circuit` | L6 | It takes [an emulation of 70,000 files](../week-long-emulations.md#the-circuits-tail-differs). A smaller fleet did not show the difference. |
-| Relays block each other with deltas | E8 | None was written. The case has only whole files. |
+| Relays block each other with deltas or protected files | E8 | None was written. |
 | A stolen relay floods hints | F10 | The flood is bounded, which `TestFloodOfHintsFitsInARelaysMemory` checks. No other result is specified. |
 | Relays see file sizes | F11 | The format [has no padding](../../docs/security.md#what-sizes-reveal), so there is no expected size. |
 | A kill within a second of a refused `send`, with over 500 refusals | J2 | None was written. |
+| A restored station with thousands of pending files; a power cut with an unsynced source or a `crypt` remote; omitted recipients of a push | | These remainders of fixes were found by reading or in single probes. |
+| A node that is killed on a full disk | | `roletest` requires a clean shutdown, and no script was written. |
 | A relay is unlisted | L5 | No message can reach a base on another machine from a relay that was enrolled alone and never ran. |
 | A random check fails | | [The causes](random-check-failures-522b87e.md) must be found first. |
 

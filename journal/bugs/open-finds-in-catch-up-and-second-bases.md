@@ -1,17 +1,15 @@
 # Open finds in a restored station's catch-up, with a second base, and on full nodes
 
-Independent testers, which are models, found these while they tried other fixes. Each has a case that is expected to fail. The causes come from reading, and no fix was tried.
+Independent testers, which are models, found these while they tried other fixes. Each has a case that is expected to fail. The causes come from reading.
+Each is what remains of a first fix, which has its own entry, and no second fix was tried.
 
 | Case | What happens | Cause |
 | --- | --- | --- |
-| `relay_of_other_station_ends_catch_up` | `wait` and `recover` succeed although a file is lost. | `isPeerInformed` accepts a relay from which this station's catalogue was withheld. |
-| `cut_contact_keeps_restored_station_behind` | `store_behind` stays after a cut first contact. | The relay has learned the new run, so its next hello no longer shows that it knew the old one. The stricter catch-up caused this, and stays because a false `done` is worse. |
-| `restored_station_gets_catalogue_back_in_every_contact` | Short contacts carry no file. | `listForgottenCatalogue` is sent unpaced in every contact. |
-| `restart_forgets_waiting_deltas` | `recover` does not finish if the station restarts before each command. | `pieceQueryState.waiting` is not saved. |
-| `recover_expiry_erases_names_of_lost_files` | After the step `expire`, no node names the lost files. | The lost store's catalogue is dropped once its files are settled. |
-| `second_base_cannot_cancel_inherited_request` | `request cancel` exits 0 and changes nothing. | The requests of all bases are united. |
-| `returning_base_revives_cancelled_pattern` | A cancelled standing pattern returns with the first base. | `findBaseRequest` prefers the node's own hint. |
-| `forecast_ignores_sources_on_store_disk` | The forecast is 3.5 days one day before the first refusal. | It ignores sources that fill the store's disk. |
-| `rewritten_header_is_blocked_by_acked_start` | The same after a rewrite of the first 200 kB. | Probably the replacement does not fit beside the abandoned basis. |
+| `second_visit_of_other_relay_ends_catch_up` | `wait` and `recover` succeed although a file is lost. | The first visit gives the relay this store's catalogue, and `hasReceivedBaseProfile` accepts a profile from before the restore. |
+| `small_file_during_replacement_drops_second_copies` | Files of 100 bytes drop 7 of 8 second copies. | `enforceCopyLimits` counts both a payload and its replacement for any other acceptance. |
+| `late_relay_revives_request_cancelled_at_spare` | A cancelled request returns. | `mergeOtherRequest` compares with the other base's previous hint, which that base's restart has removed. |
+| `returning_base_keeps_request_cancelled_at_spare` | The same at the first base. | `mergeOtherRequest` copies the additions of an outdated hint, and never their withdrawal. |
+| `forecast_omits_sources_removed_after_ack` | The forecast is 12.6 days, 5 days before the first refusal. | `countGrowth` sums only the files that still exist. |
+| `standing_slash_pattern_cannot_be_cancelled` | `request cancel /` refuses a pattern that 0.3.0 stored. | The command validates the pattern before it looks for a stored one. |
 
-`request cancel /` and `request expedite --standing /` accept the pattern that `prune` refuses. A tester saw that once, and it has no case.
+The fourth and the last are regressions. Their fixes stay because the old bugs were worse: a spare base could cancel no inherited request, and `request cancel /` cancelled all.

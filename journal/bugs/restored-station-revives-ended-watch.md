@@ -12,3 +12,8 @@ I considered recording the key and keeping the refusal, but the rest of that pus
 **Cost.** A settlement names no recipients, so a push to another node counts too. A mistyped `unwatch` is then `applied` instead of `failed`, and only `config push` warns of it.
 
 **Tests.** `TestUnwatchThatOvertakesAReplayEndsItsWatch`, `TestUnwatchOfAnUnknownDirectoryIsRefused`, and the case.
+
+## Undone
+
+The fix and its Go test are removed, so the bug is open and its case is expected to fail. A tester, which is a model, showed in one run that a mistyped
+`unwatch` was reported as `applied` while the real watch went on. That needs no fault, and the old bug needs a restore.

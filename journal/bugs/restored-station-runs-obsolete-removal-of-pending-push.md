@@ -13,3 +13,8 @@ It does not wait for held pushes, which are never settings. I did not extend the
 A restored station that first meets a relay with no record of the later push still runs the earlier one: it cannot know better.
 
 **Tests.** `TestObsoleteWatchOfAPendingPushRemovesNoSource`, and the case.
+
+## Undone
+
+The fix and its Go test are removed, so the bug is open and its case is expected to fail. A tester, which is a model, showed two regressions in one run each.
+A refused push disabled the removal that an applied one had set, without any fault. After one cut contact, a push of a file delayed the end of a removal.
