@@ -1,5 +1,7 @@
 # The base keeps what it has acked
 
+Superseded by in part: [basis-budget](basis-budget.md).
+
 This supersedes the base's side of [growing-files.md](growing-files.md), and answers the first open finding of
 [wider-promise-check.md](wider-promise-check.md).
 

@@ -1,5 +1,7 @@
 # Admit a piece only if its whole file fits
 
+Superseded by [claims-and-splits](claims-and-splits.md), for the relay's rule.
+
 ## Problem
 Relays never evict. A fleet whose disks hold k - 1 pieces of everything gets no ack, and stops.
 

@@ -1,5 +1,7 @@
 # Drain a backlog by age only with spare capacity
 
+Superseded by [path-booking](path-booking.md).
+
 ## Problem
 After the 14 days of `blackout`, the excess of `utility` over the bound is more than half that of
 `custody`. On `three`, the plain policy `first` is faster. After an outage the time scale is long, so the

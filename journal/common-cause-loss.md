@@ -1,5 +1,7 @@
 # Forecast the loss of several relays from one cause
 
+Superseded by [replay-forecast](replay-forecast.md).
+
 ## Problem
 `TestDeadOrAwayRelays` passed on one seed, and failed when padding changed piece sizes by 0.07%: the files
 that ten vanished relays held took 63.7 h, against 31.7 h with the death oracle. Over 12 seeds the ratio

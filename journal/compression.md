@@ -1,5 +1,7 @@
 # Compressing files at the station
 
+Superseded by [jpeg-recoding](jpeg-recoding.md), for JPEG files.
+
 ## Problem
 
 Contact time is the scarce resource, and every byte travelled raw. In the simulator, 30% fewer bytes took `govan` from 25.3

@@ -1,5 +1,7 @@
 # Forecast in operational time
 
+Superseded by [replay-forecast](replay-forecast.md).
+
 ## Problem
 The forecast knew neither the time of day nor weather, and about half of the late bytes of some `govan` seeds are from the
 first days, while it learns. A latency run costs 30 CPU seconds and has 3% of noise, so variants were first scored alone:

@@ -1,5 +1,7 @@
 # A delta is only an optimization
 
+Superseded by in part: [basis-budget](basis-budget.md).
+
 This supersedes the station's part of [growing-files.md](growing-files.md): the plain copies, the refills, and references between paths.
 
 Release 0.2.0 failed about twenty cases that 0.1.0, which sent every version whole, could not fail. They had three causes.

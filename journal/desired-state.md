@@ -1,5 +1,7 @@
 # Reading nodes back, staged upgrades and replacement relays
 
+Superseded by [signed-enrollment](signed-enrollment.md), for the copies; [upgrade-by-platform](upgrade-by-platform.md), for the single trial.
+
 [signed-enrollment.md](signed-enrollment.md) supersedes the unsigned copies, and [upgrade-by-platform.md](upgrade-by-platform.md) the
 single trial.
 

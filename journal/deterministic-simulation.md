@@ -1,5 +1,7 @@
 # A whole fleet in one deterministic test
 
+Superseded by [exemptions](exemptions.md), for the exemptions and the mutants.
+
 This supersedes the exemptions for a restored base in [the wider promise check](wider-promise-check.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # One mechanism for growing files and known content
 
+Superseded by [deltas-as-an-optimization](deltas-as-an-optimization.md), [acked-bytes](acked-bytes.md), [consistent-snapshots](consistent-snapshots.md).
+
 Every version travelled whole. A day file either left after midnight, or cost 12.5 times its size in hourly snapshots. Twenty
 clips whose times moved by an hour, and which were then uploaded again, crossed the relays three times.
 

@@ -1,5 +1,7 @@
 # Today's data on the uplink
 
+Superseded by [thirty-day-run](thirty-day-run.md), for outdated copies.
+
 A day file reached the remote only after midnight, although the base could read most of it hours earlier. The workaround was a cron
 job that copies `growing/`.
 

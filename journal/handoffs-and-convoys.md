@@ -1,5 +1,7 @@
 # Decide which holders compete with a transfer
 
+Superseded by [path-booking](path-booking.md).
+
 `utility` lost to `prophet` on `convoy`, took 2.9 times the bound on `chain`, and missed its target on `funnel`.
 
 ## Method

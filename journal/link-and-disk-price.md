@@ -1,5 +1,7 @@
 # Put a price on link bytes and relay disks
 
+Superseded by [arrival-curves](arrival-curves.md).
+
 Figures are geometric means of `byte_p99`; method and noise as in [the ranking entry](utility-ranking.md).
 
 ## Link bytes

@@ -1,5 +1,7 @@
 # One command for every recovery
 
+Superseded by [thirty-day-run](thirty-day-run.md), for lost uploads.
+
 ## Problem
 
 The runbook had four procedures: replaced disk, restored backup, replaced base and lost key. They referred to each other, and used

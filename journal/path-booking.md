@@ -1,5 +1,7 @@
 # Book whole paths in sampled futures, and rank by prices
 
+Superseded by [arrival-curves](arrival-curves.md).
+
 ## Problem
 The old `utility` simulated only the last hop. On random fleets it was 1.74 times the bound, and with late acks it
 collapsed: backups of old files made the queue that made files old. One copy booked along whole paths of the true plan

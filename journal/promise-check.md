@@ -1,5 +1,7 @@
 # The independent promise check
 
+Superseded by [wider-promise-check](wider-promise-check.md), for the workload and the rules.
+
 ## Problem
 
 The store tests and the emulator were written with the code, and share its assumptions. The emulator also strikes only

@@ -1,5 +1,7 @@
 # Pushes are files that the fleet key signs
 
+Superseded by [push-trials](push-trials.md), for the upgrade hook; [push-after-restore](push-after-restore.md), for the order.
+
 [push-trials.md](push-trials.md) supersedes the upgrade hook, and [push-after-restore.md](push-after-restore.md) the order by
 sequence numbers alone.
 

@@ -1,5 +1,7 @@
 # Favor first copies while a station has a queue
 
+Superseded by [path-booking](path-booking.md).
+
 ## Problem
 `utility` sustained 73% of the bound's load on `govan`. A trace of seed 1 at 1.8 times the load showed why.
 Every station contact was full and files waited 10 to 45 h for their first copy, yet 30% of the bytes given

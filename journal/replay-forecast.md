@@ -1,5 +1,7 @@
 # Forecast the fleet by replaying its history
 
+Superseded by [silent-vehicles](silent-vehicles.md), for silent vehicles.
+
 ## Problem
 The old forecast gave each vehicle three windows, and assumed one arrival and one departure per stay. On random fleets
 with up to eight windows per stop it saw a fraction of the capacity. [Booking whole paths](path-booking.md) also needs

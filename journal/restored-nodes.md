@@ -1,5 +1,7 @@
 # A node that may be behind
 
+Superseded by [delivery-decision](delivery-decision.md), for files already at a path.
+
 ## Problem
 
 A base restored with `cp -a` delivered 20 of 20 files a second time, and said nothing even when the original's ack returned: by then

@@ -1,5 +1,7 @@
 # Route around pieces that no ack will free
 
+Superseded by [deadlock-recovery](deadlock-recovery.md), for blocked files.
+
 This continues [claims-and-splits.md](claims-and-splits.md).
 
 ## Problem

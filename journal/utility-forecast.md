@@ -1,5 +1,7 @@
 # Forecast relays as competing hazards
 
+Superseded by [replay-forecast](replay-forecast.md).
+
 ## Problem
 The ranking needs samples of when each relay reaches the base, and with what capacity. The prototype was
 handed true delays. A real node has only gossiped visits, in which the long trips are still open, and

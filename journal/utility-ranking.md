@@ -1,5 +1,7 @@
 # Rank transfers by rollouts of the base's windows
 
+Superseded by [path-booking](path-booking.md).
+
 ## Problem
 The prototype ranked a file by the arrival times of its holders alone. But in `govan` the windows in
 which relays arrive at the base add up to about 400 GB a day, which is the load. A relay that is loaded

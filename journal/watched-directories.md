@@ -1,5 +1,7 @@
 # When a watched file is complete
 
+Superseded by [detecting-writers](detecting-writers.md), for leases.
+
 Seismic archivers append to a day file, close it when idle, and reopen it. Neither a close event nor a quiet period proves
 completion, and every version travels whole. Cameras do the opposite: they overwrite one name, and each content matters.
 

@@ -1,5 +1,7 @@
 # Widening the promise check
 
+Superseded by [deterministic-simulation](deterministic-simulation.md), for the exemptions.
+
 ## Problem
 
 The [first check](promise-check.md) passed release 0.1.0 on over 100,000 files, and a review then reproduced dozens of faults

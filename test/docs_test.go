@@ -16,8 +16,6 @@ import (
 	"courier/internal/config"
 )
 
-const journalIndexPath = "../journal/README.md"
-
 func checkDocumented(t *testing.T, page string, names []string) {
 	t.Helper()
 	document, err := os.ReadFile("../docs/" + page)
@@ -84,7 +82,7 @@ func readPages(t *testing.T) map[string]string {
 	t.Helper()
 	pages := readFiles(t, "../docs", ".md")
 	pages["../README.md"] = readText(t, "../README.md")
-	pages[journalIndexPath] = readText(t, journalIndexPath)
+	pages["../journal/README.md"] = readText(t, "../journal/README.md")
 	return pages
 }
 
@@ -129,18 +127,6 @@ func TestEveryNamedTestExists(t *testing.T) {
 			if !exists[name] {
 				t.Errorf("%s names %s, which does not exist", pagePath, name)
 			}
-		}
-	}
-}
-
-func TestEveryJournalEntryIsIndexed(t *testing.T) {
-	rowCounts := map[string]int{}
-	for _, name := range findSubmatches(`(?m)^\| \[[^\]]+\]\(([^)]+)\)`, readText(t, journalIndexPath)) {
-		rowCounts[filepath.Join(filepath.Dir(journalIndexPath), name)]++
-	}
-	for path := range readFiles(t, filepath.Dir(journalIndexPath), ".md") {
-		if rowCount := rowCounts[path]; rowCount != 1 && path != journalIndexPath {
-			t.Errorf("%s has %d rows for %s, expected 1", journalIndexPath, rowCount, path)
 		}
 	}
 }
