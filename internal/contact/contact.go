@@ -23,6 +23,7 @@ package contact
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,6 +67,8 @@ const (
 
 // Options configures a [Contact].
 type Options struct {
+	// Version is the protocol version that both nodes have agreed on. The default is the newest.
+	Version int
 	// Timeout ends the contact when the link has been silent for this long.
 	Timeout time.Duration
 	// MinPieceBytes is the fleet's smallest piece size, which scales the offer window.
@@ -150,6 +153,7 @@ type event struct {
 
 // New returns the contact of self with the authenticated peer at the other end of conn.
 func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options) *Contact {
+	options.Version = cmp.Or(options.Version, Version3)
 	source, _ := self.Store.(piece.Source)
 	sink, _ := self.Store.(piece.Sink)
 	logger := self.Logger.With("peer", peer.Name)

@@ -30,6 +30,7 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 	d.PrepareContact(ctx)
 	c := &openContact{link: link, startedAt: d.Clock.Now(), ended: make(chan struct{})}
 	c.Contact = contact.New(d.node, link.Peer, link.Conn, contact.Options{
+		Version:          link.Version,
 		Timeout:          d.Config.ContactTimeout.Duration,
 		MinPieceBytes:    int64(d.Config.MinPieceBytes),
 		Pushes:           d.pushes,

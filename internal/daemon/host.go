@@ -36,6 +36,8 @@ type Network interface {
 type Link struct {
 	Conn contact.Conn
 	Peer *identity.Certificate
+	// Version is the contact protocol version that both nodes have agreed on. The default is the newest.
+	Version int
 	// CloseRead makes Conn return what has already arrived, and then EOF.
 	CloseRead func() error
 	// HasUnreadBytes, unless nil, reports whether bytes have arrived that Conn has yet to read.
@@ -54,10 +56,12 @@ func (d *daemon) listenForPeers() (Network, error) {
 		return d.Host.Listen(d.runContact), nil
 	}
 	return transport.Listen(transport.Options{
-		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery,
+		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery, Versions: contact.ListVersions(),
 		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger,
 		Handle: func(ctx context.Context, conn *transport.Conn) {
-			d.runContact(ctx, Link{Conn: conn, Peer: conn.Peer, CloseRead: conn.TCP.CloseRead, HasUnreadBytes: conn.HasUnreadBytes})
+			d.runContact(ctx, Link{
+				Conn: conn, Peer: conn.Peer, Version: conn.Version, CloseRead: conn.TCP.CloseRead, HasUnreadBytes: conn.HasUnreadBytes,
+			})
 		},
 	})
 }
