@@ -14,6 +14,12 @@ import (
 // ReadSlackBytes is how much longer than the requested content a read buffer must be.
 const ReadSlackBytes = 2 * PageBytes
 
+// ChooseReadLength returns maxLength, or less if a segment ends before that. A read that ends with its segment finds
+// its checksums without a seek.
+func ChooseReadLength(offset int64, maxLength int) int {
+	return min(maxLength, SegmentDataBytes-int(offset%SegmentDataBytes))
+}
+
 // RepairObserver learns that pageCount pages of a file were rebuilt. If writeErr is not nil, the
 // disk may still have the damaged pages, and the next read rebuilds them again.
 type RepairObserver func(path string, pageCount int, writeErr error)

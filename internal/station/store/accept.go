@@ -96,7 +96,7 @@ func (a *acceptance) isReplacement() bool { return a.replaced != nil && !a.isRei
 func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 	result, err := s.acceptFile(ctx, request)
 	if vfs.IsNoSpace(err) {
-		s.cache.evictBytes(s.cache.sizeBytes.Load())
+		s.producer.EvictCache(s.producer.GetCacheBytes())
 		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
 	}
 	if err != nil {

@@ -167,7 +167,7 @@ func (l *layerReader) closeFile() {
 func (r *sourceReader) ReadAt(data []byte, offset int64) (int, error) {
 	scratch := acquireScratch(len(data))
 	defer buffer.Release(scratch)
-	payload, err := r.readPadded(scratch, offset, len(data))
+	payload, err := r.ReadBytes(scratch, offset, len(data))
 	return copy(data, payload), err
 }
 

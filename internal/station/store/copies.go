@@ -67,7 +67,7 @@ func (s *Station) countRetainedBytes() int64 { return s.totals.retainedBytes - s
 
 // countReclaimableBytes returns the disk space that gives way to a new file. The caller holds s.mutex.
 func (s *Station) countReclaimableBytes() int64 {
-	return s.cache.sizeBytes.Load() + s.copies.sizeBytes + s.copies.overheadBytes
+	return s.producer.GetCacheBytes() + s.copies.sizeBytes + s.copies.overheadBytes
 }
 
 // estimateDroppableBytes returns the disk space of the kept copies that the base does not ask for.
@@ -231,7 +231,7 @@ func (s *Station) enforceCopyLimits(requiredBytes int64, needsQuota bool) {
 			excessBytes = 0
 		}
 		if spareBytes, err := s.measureSpareDisk(); err == nil {
-			excessBytes = max(excessBytes, requiredBytes-spareBytes-s.cache.sizeBytes.Load())
+			excessBytes = max(excessBytes, requiredBytes-spareBytes-s.producer.GetCacheBytes())
 		}
 		if excessBytes > 0 && !hasCollected { // The copies that were resent go first.
 			hasCollected = true

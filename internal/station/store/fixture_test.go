@@ -162,18 +162,16 @@ func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []b
 	content := make([]byte, m.BlockOffset(m.K, 0))
 	digests := make([]piece.Digest, m.K)
 	for stripe := range m.StripeCount() {
-		blocks, data := make([][]byte, m.K), make([]byte, int(m.K)*m.BlockSize(stripe))
+		blocks, dataBlocks := make([][]byte, m.K), make([][]byte, m.K)
 		for i, index := range indexes {
+			dataBlocks[i] = content[m.BlockOffset(uint8(i), stripe):][:m.BlockSize(stripe)]
 			digests[i].AddBlock(pieces[i].blocks[stripe])
 			if blocks[i], err = cipher.Open(nil, index, stripe, pieces[i].blocks[stripe]); err != nil {
 				return err
 			}
 		}
-		if err := decoder.Apply(blocks, splitBlocks(data, int(m.K))); err != nil {
+		if err := decoder.Apply(blocks, dataBlocks); err != nil {
 			return err
-		}
-		for index, block := range splitBlocks(data, int(m.K)) {
-			copy(content[m.BlockOffset(uint8(index), stripe):], block)
 		}
 	}
 	for i, index := range indexes {

@@ -13,6 +13,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/production"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
@@ -127,7 +128,7 @@ func (s *Station) listSpoolNames() ([]string, error) {
 		switch filepath.Ext(entry.Name()) {
 		case spoolSuffix:
 			names = append(names, entry.Name())
-		case vfs.TemporarySuffix, paritySuffix:
+		case vfs.TemporarySuffix, production.CacheSuffix:
 			if err := s.options.FS.Remove(s.getSpoolPath(entry.Name())); err != nil {
 				return nil, err
 			}

@@ -110,7 +110,7 @@ func (s *Station) addSource(src *source) {
 		s.options.Observer.RemoveSource(src.ID)
 	case !wasOffered && src.isOffered():
 		s.options.Observer.AddSource(src.Header)
-		s.cache.addFile(src.Header)
+		s.producer.AddPayload(src.Header)
 	}
 }
 
@@ -237,7 +237,7 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 		}
 		settledIDs = append(settledIDs, src.ID)
 	}
-	s.cache.removeFiles(settledIDs)
+	s.producer.RemovePayloads(settledIDs)
 	s.collectLayers()
 	err := s.removeObsoleteSpools()
 	if slices.ContainsFunc(settled, func(src *source) bool {

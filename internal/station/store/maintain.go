@@ -15,9 +15,8 @@ import (
 // Maintain is called about once a second, so its amounts per call are also rates.
 const (
 	// minIdleCalls delays disk-heavy work until a burst of sends or contacts has ended.
-	minIdleCalls        = 10
-	prefillBytesPerCall = 64 << 20
-	scrubBytesPerCall   = 32 << 20
+	minIdleCalls      = 10
+	scrubBytesPerCall = 32 << 20
 	// seekBytes is the scrub budget that opening a file costs.
 	seekBytes = 256 << 10
 	// scrubInterval is the minimum time between the starts of two passes over the backlog.
@@ -32,9 +31,6 @@ const (
 type maintenance struct {
 	callCount     int
 	tipsCheckedAt time.Time
-
-	prefillGroup  *parityGroup
-	prefillStripe int
 
 	scrubStart  time.Time
 	scrubQueue  []manifest.FileID
@@ -53,7 +49,6 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	s.mutex.Lock()
 	s.sourcesByPath, s.copies.hasRequested = nil, nil
 	s.mutex.Unlock()
-	s.saveChains()
 	s.codec.Maintain()
 	s.collectLayers()
 	if now := s.options.Now(); now.Sub(s.maintenance.tipsCheckedAt).Abs() >= time.Hour {
@@ -64,16 +59,13 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 		s.enforceCopyLimits(-s.getBorrowedBytes(), false)
 	}
 	_, err := s.measureSpareDisk()
-	s.cache.evictBytes(-s.measureCacheRoom())
-	if group := s.maintenance.prefillGroup; group != nil && s.cache.isGroupEvicted(group) {
-		s.stopPrefill()
-	}
+	s.producer.Maintain()
 	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex(), s.saveHookRecord(), s.removeLegacyBasisFiles())
 	if !isIdle {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {
 		err = errors.Join(err, s.compactSpool(), s.scrubSources(ctx))
-		s.prefillCache(ctx)
+		s.producer.PrefillCache(ctx)
 	}
 	return errors.Join(err, s.compactIndex())
 }
@@ -92,7 +84,7 @@ func (s *Station) retryLostSources() {
 			s.indexLoss(src)
 			if src.isOffered() {
 				s.options.Observer.AddSource(src.Header)
-				s.cache.addFile(src.Header)
+				s.producer.AddPayload(src.Header)
 			}
 			s.maintenance.scrubQueue = append(s.maintenance.scrubQueue, id)
 		}
@@ -127,7 +119,7 @@ func (s *Station) compactSpool() error {
 		if err != nil {
 			return ignoreNotFound(err)
 		}
-		data, err := reader.readPadded(nil, 0, int(src.SizeBytes))
+		data, err := reader.ReadBytes(nil, 0, int(src.SizeBytes))
 		if err := errors.Join(err, reader.content.Close()); err != nil {
 			return ignoreNotFound(err)
 		}
@@ -194,36 +186,4 @@ func (s *Station) scrubRange(id manifest.FileID, offset int64) (checkedBytes int
 		return 0, s.handleReadError(reader.source, err)
 	}
 	return checkedBytes, nil
-}
-
-// prefillCache computes the parity pieces that the next contacts will probably ask for. It leaves
-// three quarters of the cache's room to the passes of those contacts.
-func (s *Station) prefillCache(ctx context.Context) {
-	m := &s.maintenance
-	for budgetBytes := int64(prefillBytesPerCall); budgetBytes > 0 && ctx.Err() == nil; {
-		if m.prefillGroup == nil {
-			cacheBytes := s.cache.sizeBytes.Load()
-			roomBytes := (s.measureCacheRoom()+cacheBytes)/4 - cacheBytes
-			if m.prefillGroup = s.cache.acquirePrefillGroup(roomBytes); m.prefillGroup == nil {
-				return
-			}
-		}
-		header := m.prefillGroup.header
-		isFilled := false
-		if reader, err := s.openSource(header.ID); err == nil {
-			isFilled = m.prefillGroup.fillStripe(reader, m.prefillStripe)
-			s.cache.logError(reader.content.Close())
-		}
-		if m.prefillStripe++; !isFilled || m.prefillStripe == header.StripeCount() {
-			s.stopPrefill()
-		}
-		budgetBytes -= header.StripeBytes()
-	}
-}
-
-func (s *Station) stopPrefill() {
-	if group := s.maintenance.prefillGroup; group != nil {
-		s.cache.releaseGroups([]*parityGroup{group})
-	}
-	s.maintenance.prefillGroup, s.maintenance.prefillStripe = nil, 0
 }

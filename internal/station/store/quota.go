@@ -162,16 +162,16 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies, nee
 		spareBytes, mayDropCopies = spareBytes-unreportedBytes, false
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)
-	if mayDropCopies && s.hasCopies() && requiredBytes <= spareBytes+s.cache.sizeBytes.Load()+s.estimateDroppableBytes() {
+	if mayDropCopies && s.hasCopies() && requiredBytes <= spareBytes+s.producer.GetCacheBytes()+s.estimateDroppableBytes() {
 		s.enforceCopyLimits(requiredBytes, needsQuota)
 		spareBytes = s.spareDiskBytes.Load()
 	}
 	missingBytes := requiredBytes - spareBytes
-	if missingBytes > s.cache.sizeBytes.Load() {
+	if missingBytes > s.producer.GetCacheBytes() {
 		return fmt.Errorf("disk %w: %s required, %s free above min_free_space in %s", piece.ErrQuotaExceeded,
 			display.FormatBytes(spool.EstimateFileBytes(sizeBytes)), display.FormatBytes(spareBytes-otherBytes), s.options.Directory)
 	}
-	s.cache.evictBytes(missingBytes)
+	s.producer.EvictCache(missingBytes)
 	return nil
 }
 
@@ -179,7 +179,7 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies, nee
 // cache takes at most half of the quota and of the disk that the backlog leaves. It may always borrow
 // the urgent share, so that a full station, which needs its contacts most, still computes rows in groups.
 func (s *Station) measureCacheRoom() int64 {
-	quotaBytes, cacheBytes := s.options.QuotaBytes, s.cache.sizeBytes.Load()
+	quotaBytes, cacheBytes := s.options.QuotaBytes, s.producer.GetCacheBytes()
 	limitBytes := max((quotaBytes-s.GetUsage().UsedBytes-s.getCopyBytes())/2, manifest.ComputeUrgentReserve(quotaBytes))
 	return min(limitBytes, (s.spareDiskBytes.Load()+cacheBytes)/2) - cacheBytes
 }

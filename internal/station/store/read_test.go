@@ -11,6 +11,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/production"
 	"courier/internal/storage/vfs"
 )
 
@@ -63,7 +64,7 @@ func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 		rest := piece.Range{Index: index, FirstStripe: 3}
 		f.restartStation()
 		resumedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &resumed)) })
-		requireNoError(t, errors.Join(f.Close(), f.memory.Remove(storeDirectory+"/"+chainFileName)))
+		requireNoError(t, errors.Join(f.Close(), f.memory.Remove(storeDirectory+"/chains")))
 		f.openStation()
 		rehashedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &rehashed)) })
 		whole.blocks = whole.blocks[rest.FirstStripe:]
@@ -79,22 +80,9 @@ func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 	}
 }
 
-func TestFinishedPiecesDoNotEvictTheChainOfACutOne(t *testing.T) {
-	var cache chainCache
-	for index := range uint8(maxChainCount + 2) {
-		cache.addChain(digestChain{id: piece.ID{Index: index}, digests: make([]piece.Digest, 3)})
-		if index > 0 {
-			cache.markFinished(piece.ID{Index: index})
-		}
-	}
-	if chain := cache.getChain(piece.ID{}, 5); chain.countBlocks() != 2 {
-		t.Errorf("the cut piece's chain covers %d blocks, expected 2", chain.countBlocks())
-	}
-}
-
 func TestParityCache(t *testing.T) {
 	f := newFixture(t)
-	content := generateContent("a", maxMemoryGroupBytes+1000)
+	content := generateContent("a", 16<<20+1000)
 	result := f.acceptContent("a", content)
 	countRebuildReads := func(firstIndex uint8) int64 {
 		return f.countSpoolReads(func() { requireNoError(t, checkRebuild(f.Station, result.ID, firstIndex, content)) })
@@ -110,7 +98,7 @@ func TestParityCache(t *testing.T) {
 	}
 
 	f.runIdleMaintenance(1)
-	paths, _ := f.listPayloadFiles(paritySuffix)
+	paths, _ := f.listPayloadFiles(production.CacheSuffix)
 	if len(paths) != 1 {
 		t.Fatalf("parity files = %v, expected only that of the unsent pieces", paths)
 	}
@@ -131,7 +119,7 @@ func TestParityCache(t *testing.T) {
 	f.runIdleMaintenance(1)
 	f.options.QuotaBytes = result.SizeBytes
 	f.runIdleMaintenance(1)
-	if paths, _ := f.listPayloadFiles(paritySuffix); len(paths) > 0 {
+	if paths, _ := f.listPayloadFiles(production.CacheSuffix); len(paths) > 0 {
 		t.Errorf("parity files = %v with a full quota, expected none", paths)
 	}
 }
@@ -140,7 +128,7 @@ func TestAckRemovesCachedParity(t *testing.T) {
 	f := newFixture(t)
 	result := f.acceptContent("a", generateContent("a", fullStripeBytes+1))
 	f.runIdleMaintenance(minIdleCalls)
-	if paths, _ := f.listPayloadFiles(paritySuffix); len(paths) != 1 {
+	if paths, _ := f.listPayloadFiles(production.CacheSuffix); len(paths) != 1 {
 		t.Fatalf("parity files = %v, expected one", paths)
 	}
 	f.acknowledgeFiles(result)

@@ -85,7 +85,7 @@ func (s *Station) Resend(ctx context.Context, id manifest.FileID, lossTolerance 
 		src, err = s.resendFromSource(ctx, request, plan)
 	}
 	if vfs.IsNoSpace(err) {
-		s.cache.evictBytes(s.cache.sizeBytes.Load())
+		s.producer.EvictCache(s.producer.GetCacheBytes())
 		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
 	}
 	if errors.Is(err, piece.ErrQuotaExceeded) { // The copies that were resent make room for the next call.

@@ -26,6 +26,7 @@ import (
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/production"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
@@ -111,11 +112,7 @@ type Station struct {
 	batchMutex        sync.Mutex
 	openBatch         *batch
 
-	// Piece production.
-	cache         parityCache
-	encoders      encoderCache
-	encodingSlots concurrency.Semaphore
-	chains        chainCache
+	producer *production.Producer
 
 	// Background work.
 	maintenanceMutex  sync.Mutex
@@ -204,13 +201,6 @@ func Open(options Options) (*Station, error) {
 		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
 		salvageRequests:   concurrency.NewSignal(),
 		batchSlots:        concurrency.NewSemaphore(maxConcurrentBatches),
-		encodingSlots:     concurrency.NewSemaphore(maxEncodingStripes),
-		cache: parityCache{
-			fileSystem: options.FS,
-			directory:  filepath.Join(options.Directory, spoolDirectoryName),
-			logger:     options.Logger,
-			files:      map[manifest.FileID]*cachedFile{},
-		},
 		abandonedVersions: map[string]uint64{},
 		directoryCounts:   directoryCounts{},
 		lostSources:       map[manifest.FileID]*source{},
@@ -221,10 +211,10 @@ func Open(options Options) (*Station, error) {
 		copies:            newCopyTable(),
 		growing:           growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
 	}
+	s.producer = s.newProducer()
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
 	}
-	s.loadChains()
 	s.noteBorrowedSpace()
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopSalvage = cancel
@@ -255,8 +245,7 @@ func (s *Station) Epoch() fleet.Epoch { return s.epoch }
 func (s *Station) Close() error {
 	s.stopSalvage()
 	s.salvageWorker.Wait()
-	s.stopPrefill()
-	s.saveChains()
+	s.producer.Close()
 	err := errors.Join(s.history.Sync(), s.index.Sync())
 	if vfs.IsNoSpace(err) {
 		s.options.Logger.Warn("disk is full; the next start reads the newest spool files instead of the index", "error", err)

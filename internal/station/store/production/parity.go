@@ -1,4 +1,4 @@
-package store
+package production
 
 import (
 	"slices"
@@ -54,15 +54,15 @@ func (c *encoderCache) getEncoder(key encoderKey) (*erasure.Transform, error) {
 // encodeStripe reads a stripe once and passes its blocks at indexes to consume, which must not
 // retain them.
 func (r *sourceReader) encodeStripe(stripe int, indexes piece.IndexSet, consume func(rows []byte)) error {
-	r.station.encodingSlots.Acquire()
-	defer r.station.encodingSlots.Release()
+	r.producer.encodingSlots.Acquire()
+	defer r.producer.encodingSlots.Release()
 	dataBlocks, scratch, err := r.readStripe(stripe)
 	if err != nil {
 		return err
 	}
 	rows := buffer.Acquire(indexes.Len() * r.BlockSize(stripe))
 	defer buffer.Release(rows)
-	err = r.station.encoders.computeRows(dataBlocks, indexes, rows)
+	err = r.producer.encoders.computeRows(dataBlocks, indexes, rows)
 	buffer.Release(scratch)
 	if err == nil {
 		consume(rows)

@@ -1,4 +1,4 @@
-package store
+package production
 
 import (
 	"fmt"
@@ -16,8 +16,10 @@ import (
 	"courier/internal/storage/vfs"
 )
 
+// CacheSuffix ends the names of the files of the parity cache.
+const CacheSuffix = ".parity"
+
 const (
-	paritySuffix = ".parity"
 	// maxMemoryGroupBytes limits the parity that one ReadPieces call keeps in memory.
 	maxMemoryGroupBytes = 16 << 20
 	maxGroupRowCount    = 16
@@ -190,7 +192,7 @@ func (c *parityCache) releaseGroups(groups []*parityGroup) {
 // storeGroup creates and opens the file of a new group.
 func (c *parityCache) storeGroup(file *cachedFile, group *parityGroup) bool {
 	c.groupCount++
-	group.path = filepath.Join(c.directory, fmt.Sprintf("%s.%d%s", file.header.ID, c.groupCount, paritySuffix))
+	group.path = filepath.Join(c.directory, fmt.Sprintf("%s.%d%s", file.header.ID, c.groupCount, CacheSuffix))
 	if !c.openGroup(group, os.O_CREATE) {
 		return false
 	}

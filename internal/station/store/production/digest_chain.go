@@ -1,4 +1,4 @@
-package store
+package production
 
 import (
 	"path/filepath"
@@ -88,8 +88,8 @@ func (c *chainCache) getChain(id piece.ID, maxBlockCount int) digestChain {
 }
 
 // saveChains writes the cache if it has changed. A failure costs only time, and is not retried.
-func (s *Station) saveChains() {
-	c := &s.chains
+func (p *Producer) saveChains() {
+	c := &p.chains
 	c.mutex.Lock()
 	chains, isChanged := slices.Clone(c.chains), c.isChanged
 	c.isChanged = false
@@ -101,14 +101,14 @@ func (s *Station) saveChains() {
 		b = wire.AppendUvarint(append(manifest.AppendFileID(b, chain.id.File), chain.id.Index), chain.firstBlockCount)
 		return wire.AppendList(b, chain.digests, func(b []byte, digest piece.Digest) []byte { return append(b, digest[:]...) })
 	})
-	if err := chainFormat.Write(s.options.FS, filepath.Join(s.options.Directory, chainFileName), body); err != nil {
-		s.options.Logger.Debug("digest chains are not saved", "error", err)
+	if err := chainFormat.Write(p.options.FS, filepath.Join(p.options.StateDirectory, chainFileName), body); err != nil {
+		p.options.Logger.Debug("digest chains are not saved", "error", err)
 	}
 }
 
 // loadChains leaves the cache empty if its file is missing or damaged.
-func (s *Station) loadChains() {
-	body, _ := chainFormat.Read(s.options.FS, filepath.Join(s.options.Directory, chainFileName))
+func (p *Producer) loadChains() {
+	body, _ := chainFormat.Read(p.options.FS, filepath.Join(p.options.StateDirectory, chainFileName))
 	d := wire.NewDecoder(body)
 	chains := wire.ReadBoundedList(d, maxChainCount, func(d *wire.Decoder) digestChain {
 		chain := digestChain{id: piece.ID{File: manifest.ReadFileID(d), Index: d.ReadUint8()}, firstBlockCount: d.ReadInt()}
@@ -121,6 +121,6 @@ func (s *Station) loadChains() {
 		return chain
 	})
 	if d.Finish() == nil {
-		s.chains.chains = chains
+		p.chains.chains = chains
 	}
 }
