@@ -1,0 +1,95 @@
+// Package bundling decides which files of a station share a bundle, and when a bundle closes. It does no I/O, so the
+// station and the simulator apply the same rule. journal/station-bundles.md has the alternatives.
+//
+// An accepted file either travels alone or becomes a member. Members wait in one [Queue] for each [Class], and a
+// closed bundle takes the oldest of them.
+package bundling
+
+import (
+	"time"
+
+	"courier/internal/format/manifest"
+)
+
+const (
+	// relayShareDivisor keeps a bundle to a small part of a relay, or the deadlock rules would become the normal case.
+	relayShareDivisor = 8
+	// MinRelayBytes is the capacity below which a relay has no influence on bundles, because it carries next to nothing.
+	MinRelayBytes = 64 << 10
+)
+
+// Policy has the limits of the rule.
+type Policy struct {
+	// MaxSingleCount is the number of pending files that travel alone before any becomes a member. A short backlog
+	// costs little, and each of its files keeps its own custody and its own name at the base.
+	MaxSingleCount int
+	// MaxMemberBytes is the size above which a file always travels alone.
+	MaxMemberBytes int64
+	// MaxBundleBytes and MaxMemberCount limit the payloads of a bundle's members, and their number.
+	MaxBundleBytes int64
+	MaxMemberCount int
+	// MinInterval and MinUrgentInterval separate the bundles of one class that close during a contact before they are full.
+	MinInterval, MinUrgentInterval time.Duration
+}
+
+// NewPolicy returns the policy of a station whose relays are large.
+func NewPolicy() Policy {
+	return Policy{
+		MaxSingleCount: 256, MaxMemberBytes: 4 << 20, MaxBundleBytes: 64 << 20, MaxMemberCount: 1 << 14,
+		MinInterval: 3 * time.Second, MinUrgentInterval: 100 * time.Millisecond,
+	}
+}
+
+// LimitToRelay returns p for a station that has a relay of capacityBytes. It may be applied for each relay in any order.
+func (p Policy) LimitToRelay(capacityBytes int64) Policy {
+	if capacityBytes >= MinRelayBytes {
+		p.MaxBundleBytes = min(p.MaxBundleBytes, capacityBytes/relayShareDivisor)
+		p.MaxMemberBytes = min(p.MaxMemberBytes, p.MaxBundleBytes/2)
+	}
+	return p
+}
+
+// IsMember reports whether a file of sizeBytes becomes a member at a station that has pendingCount pending files.
+func (p Policy) IsMember(sizeBytes int64, pendingCount int) bool {
+	return sizeBytes <= p.MaxMemberBytes && pendingCount >= p.MaxSingleCount
+}
+
+// IsOversize reports whether a closed bundle must give way to smaller ones, because one of its pieces would take
+// half of the smallest relay.
+func (p Policy) IsOversize(bundle manifest.Header) bool {
+	return bundle.PlainPieceBytes() > p.MaxBundleBytes*relayShareDivisor/2
+}
+
+// Class is what the members of a bundle have in common.
+type Class struct {
+	Priority      manifest.Priority
+	LossTolerance uint8
+}
+
+// Queue sums members of one class.
+type Queue struct {
+	MemberCount  int
+	PayloadBytes int64
+}
+
+// HasRoom reports whether a bundle with the members in bundle may take another of payloadBytes. An empty one takes any.
+func (p Policy) HasRoom(bundle Queue, payloadBytes int64) bool {
+	return bundle.MemberCount == 0 || bundle.MemberCount < p.MaxMemberCount && bundle.PayloadBytes+payloadBytes <= p.MaxBundleBytes
+}
+
+// Contact is what the rule knows about the station's links.
+type Contact struct {
+	// IsOpen reports that a peer could take a bundle now, and IsStarting that it has just arrived.
+	IsOpen, IsStarting bool
+}
+
+// IsDue reports whether a bundle of the members in waiting closes now. sinceLastClose is the time since the previous
+// bundle of class. The caller repeats the question with the members that found no room.
+func (p Policy) IsDue(class Class, waiting Queue, contact Contact, sinceLastClose time.Duration) bool {
+	interval := p.MinInterval
+	if class.Priority == manifest.PriorityUrgent {
+		interval = p.MinUrgentInterval
+	}
+	isFull := waiting.MemberCount >= p.MaxMemberCount || waiting.PayloadBytes >= p.MaxBundleBytes
+	return waiting.MemberCount > 0 && (isFull || contact.IsStarting || contact.IsOpen && sinceLastClose >= interval)
+}

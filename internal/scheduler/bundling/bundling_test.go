@@ -1,0 +1,55 @@
+package bundling
+
+import (
+	"testing"
+	"time"
+
+	"courier/internal/format/manifest"
+)
+
+func TestIsDue(t *testing.T) {
+	policy, few := NewPolicy(), Queue{MemberCount: 10, PayloadBytes: 1e4}
+	for name, test := range map[string]struct {
+		priority       manifest.Priority
+		waiting        Queue
+		contact        Contact
+		sinceLastClose time.Duration
+		expected       bool
+	}{
+		"an empty queue":                   {contact: Contact{IsOpen: true, IsStarting: true}, sinceLastClose: time.Hour},
+		"no contact":                       {waiting: few, sinceLastClose: time.Hour},
+		"urgent files without a contact":   {priority: manifest.PriorityUrgent, waiting: few, sinceLastClose: time.Hour},
+		"full by count without a contact":  {waiting: Queue{MemberCount: policy.MaxMemberCount}, expected: true},
+		"full by size without a contact":   {waiting: Queue{MemberCount: 17, PayloadBytes: policy.MaxBundleBytes}, expected: true},
+		"a contact starts":                 {waiting: few, contact: Contact{IsOpen: true, IsStarting: true}, expected: true},
+		"a trickle within the interval":    {waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: time.Second},
+		"a trickle after the interval":     {waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: policy.MinInterval, expected: true},
+		"urgent files within the interval": {priority: manifest.PriorityUrgent, waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: time.Second, expected: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if isDue := policy.IsDue(Class{Priority: test.priority}, test.waiting, test.contact, test.sinceLastClose); isDue != test.expected {
+				t.Errorf("IsDue(%+v) = %t, expected %t", test, isDue, test.expected)
+			}
+		})
+	}
+}
+
+func TestSmallestRelayLimitsBundlesAndMembers(t *testing.T) {
+	policy := NewPolicy().LimitToRelay(2e12).LimitToRelay(8 << 20).LimitToRelay(1).LimitToRelay(1e9)
+	if policy.MaxBundleBytes != 1<<20 {
+		t.Fatalf("MaxBundleBytes = %d, expected an eighth of 8 MiB", policy.MaxBundleBytes)
+	}
+	if !policy.IsMember(512<<10, policy.MaxSingleCount) || policy.IsMember(512<<10+1, policy.MaxSingleCount) {
+		t.Errorf("MaxMemberBytes = %d, expected half of a bundle", policy.MaxMemberBytes)
+	}
+	if policy.IsMember(1, policy.MaxSingleCount-1) {
+		t.Error("a file of a short backlog is a member")
+	}
+	if !policy.HasRoom(Queue{}, 4<<20) || !policy.HasRoom(Queue{1, 1 << 19}, 1<<19) || policy.HasRoom(Queue{1, 1 << 19}, 1<<19+1) {
+		t.Error("HasRoom must admit any first member, and others up to MaxBundleBytes")
+	}
+	fitting := manifest.Header{SizeBytes: 64 << 20, K: 16, BlockBytes: manifest.DefaultBlockBytes}
+	if policy.IsOversize(fitting) || !policy.LimitToRelay(7<<20).IsOversize(fitting) {
+		t.Error("pieces of 4 MiB must be oversize exactly for relays below 8 MiB")
+	}
+}
