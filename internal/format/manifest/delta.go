@@ -8,11 +8,13 @@ import (
 	"courier/internal/format/wire"
 )
 
-// The sequence numbers of an epoch are divided among files, parts and chains.
+// The sequence numbers of an epoch are divided among files, parts, bundles and chains.
 const (
 	// FirstPartSequence starts the IDs of parts. A part is an increment or a replacement. It travels like
 	// a file, but its ID names no version.
 	FirstPartSequence = 1 << 30
+	// FirstBundleSequence starts the IDs of bundles. A bundle carries versions, and its own ID names none.
+	FirstBundleSequence = FirstPartSequence + 1<<28
 	// FirstBasisSequence starts the IDs of chains of deltas. A chain's basis is the base's copy of its
 	// newest content.
 	FirstBasisSequence = FirstPartSequence + 1<<29
@@ -26,7 +28,7 @@ const (
 	chainedFlag  = 0x80    // of the byte of a DeltaKind
 )
 
-// MarkUnusable returns the ID by which the base reports that it cannot use the delta id.
+// MarkUnusable returns the ID by which the base reports that it cannot use the delta id, or a member of the bundle id.
 func MarkUnusable(id FileID) FileID {
 	id.Sequence |= unusableFlag
 	return id
@@ -39,8 +41,13 @@ func ParseUnusable(mark FileID) (id FileID, isMark bool) {
 	return id, id != mark
 }
 
-// IsFile reports whether id names a version of a path, as opposed to a part or a basis.
+// IsFile reports whether id names a version of a path, as opposed to a part, a bundle or a basis.
 func (id FileID) IsFile() bool { return id.Sequence < FirstPartSequence }
+
+// IsBundle reports whether id names a bundle.
+func (id FileID) IsBundle() bool {
+	return FirstBundleSequence <= id.Sequence && id.Sequence < FirstBasisSequence
+}
 
 // DeltaKind says what the base does with a [Delta]. The values are part of the format.
 type DeltaKind uint8

@@ -37,7 +37,13 @@ type Secret struct {
 	Replaces FileID
 	// HasSuccessor reports that a delta refers to this version, which has no delta of its own.
 	HasSuccessor bool
+	// MemberTableBytes is the size of the member table that starts the payload of a bundle, and 0 for any other
+	// payload. SHA256 is then the hash of that table, and only Key is also set.
+	MemberTableBytes int64
 }
+
+// IsBundle reports whether the payload is a bundle, which package bundle describes.
+func (s *Secret) IsBundle() bool { return s.MemberTableBytes != 0 }
 
 // GetFileID returns the ID under which the content is listed and delivered.
 func (s *Secret) GetFileID(header Header) FileID { return cmp.Or(s.Replaces, header.ID) }
@@ -128,6 +134,11 @@ var secretExtensions = []secretExtension{
 		appendTo:  func(b []byte, _ *Secret) []byte { return b },
 		readFrom:  func(_ *wire.Decoder, s *Secret) { s.HasSuccessor = true },
 	},
+	{
+		isPresent: (*Secret).IsBundle,
+		appendTo:  func(b []byte, s *Secret) []byte { return wire.AppendSize(b, s.MemberTableBytes) },
+		readFrom:  func(d *wire.Decoder, s *Secret) { s.MemberTableBytes = d.ReadSize() },
+	},
 }
 
 // getFlags returns a bit for each entry of secretExtensions that is present.
@@ -148,10 +159,15 @@ func AppendSecret(b []byte, secret Secret) []byte {
 	b = append(b, secret.SHA256[:]...)
 	b = wire.AppendBytes(b, secret.Checkpoints)
 	b = append(b, secret.Key[:]...)
+	return AppendOptionalFields(b, &secret)
+}
+
+// AppendOptionalFields appends the flags of secret, and the fields that they announce.
+func AppendOptionalFields(b []byte, secret *Secret) []byte {
 	b = wire.AppendUvarint(b, secret.getFlags())
 	for _, extension := range secretExtensions {
-		if extension.isPresent(&secret) {
-			b = extension.appendTo(b, &secret)
+		if extension.isPresent(secret) {
+			b = extension.appendTo(b, secret)
 		}
 	}
 	return b
@@ -167,17 +183,22 @@ func ReadSecret(d *wire.Decoder) Secret {
 		Checkpoints: d.ReadString(),
 		Key:         [KeyBytes]byte(d.ReadFixed(KeyBytes)),
 	}
+	ReadOptionalFields(d, &secret)
+	return secret
+}
+
+// ReadOptionalFields reverses [AppendOptionalFields] into a secret that has no optional field yet.
+func ReadOptionalFields(d *wire.Decoder, secret *Secret) {
 	flags := d.ReadUvarint()
 	if flags>>len(secretExtensions) != 0 {
 		d.Failf("flags %#x announce a field of a newer version of courier: upgrade this node", flags)
 	}
 	for bit, extension := range secretExtensions {
 		if flags&(1<<bit) != 0 {
-			extension.readFrom(d, &secret)
+			extension.readFrom(d, secret)
 		}
 	}
 	if secret.getFlags() != flags {
 		d.Failf("flags %#x announce an empty field", flags)
 	}
-	return secret
 }

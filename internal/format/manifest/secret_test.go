@@ -25,6 +25,8 @@ var extendedSecret = Secret{
 	IsUnfinished: true,
 	HasSuccessor: true,
 	Delta:        &Delta{Kind: DeltaVersion, IsChained: true, Basis: FileID{Sequence: math.MaxUint32}, KnownBytes: 1 << 56, PartBytes: 1 << 56, Patches: encodeLongestPatches()},
+
+	MemberTableBytes: 1 << 56,
 }
 
 func encodeLongestPatches() string {
