@@ -175,12 +175,12 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 }
 
 // shouldInherit reports whether a hint from another run of this node says something that this run
-// cannot derive from its store: contact history, the operator's requests, a split under way, or the
+// cannot derive from its store: contact history, routing hints, the operator's requests, a split under way, or the
 // names of lost files.
 func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 	own := l.GetHint(l.self.id, hint.Kind(), hint.Subject())
 	switch hint := hint.(type) {
-	case *Profile, *Request, *ResendQueries, *StandingPatterns, *Claims:
+	case *Profile, *Request, *ResendQueries, *StandingPatterns, *Claims, *Trips, *Plan, *StayAccount, *BacklogOrder, *Uplink:
 		previous := l.inherited[getHintKey(record)]
 		if isOperatorRequest(hint.Kind()) && previous != nil && l.IsEarlierRun != nil && l.IsEarlierRun(record.Version.Epoch, previous.Version.Epoch) {
 			return false

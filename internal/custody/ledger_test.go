@@ -268,6 +268,7 @@ func FuzzDecodeRecord(f *testing.F) {
 		&StandingPatterns{Recipient: 1, SourceDigest: []byte("digest")},
 		&PatternMatches{1, files},
 		&Stranded{SizeBytes: 9, ExceedsBase: true},
+		&Trips{[]Trip{{Next: 7}}}, &Plan{Nodes: []fleet.NodeID{1, 2}, Contacts: []PlannedContact{{Ends: [2]uint16{1, 0}}}}, &StayAccount{}, &BacklogOrder{}, &Uplink{},
 		&RestoredRuns{9, []fleet.Epoch{3, 1}},
 		&PieceQuery{7, NewIDSet(manifest.FileID{Station: 1, Epoch: 2, Sequence: 3})},
 		&PieceReport{1, 7, []fleet.NodeID{4}, PieceTable{{Station: 1, Epoch: 2, Sequence: 3}: {4, piece.NewIndexRange(1, 3)}}, nil},

@@ -59,6 +59,11 @@ const (
 	KindLog              Kind = 43
 	KindPieceQuery       Kind = 50
 	KindPieceReport      Kind = 51
+	KindTrips            Kind = 60
+	KindPlan             Kind = 61
+	KindStayAccount      Kind = 62
+	KindBacklogOrder     Kind = 63
+	KindUplink           Kind = 64
 )
 
 var bodyReaders = map[Kind]func(*wire.Decoder) Body{
@@ -97,6 +102,11 @@ var bodyReaders = map[Kind]func(*wire.Decoder) Body{
 	KindLog:              newReadbackReader(KindLog),
 	KindPieceQuery:       readPieceQuery,
 	KindPieceReport:      readPieceReport,
+	KindTrips:            readTrips,
+	KindPlan:             readPlan,
+	KindStayAccount:      readStayAccount,
+	KindBacklogOrder:     readBacklogOrder,
+	KindUplink:           readUplink,
 }
 
 // Body is the immutable content of a record: a [Fact] or a [Hint].

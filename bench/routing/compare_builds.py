@@ -1,0 +1,157 @@
+#!/usr/bin/env python3
+"""Simulate the same fleets with several builds or options, and compare each with the first.
+
+    compare_builds.py SUITE SEEDS 'BINARY [OPTION...]'...
+    compare_builds.py mixed 11-12 courier-0.4.0 'bin/courier --stays 0.1' 'bin/courier --blind-stays {stay_share}'
+
+A variant is a courier binary and options of its command "simulate". An option may name a key of the previous variant's
+result on the same fleet in braces. Fleets and results are kept in the work directory, the results by the hash of the
+binary. Seeds 1 to 10 are for tuning, and those from 11 for reporting.
+"""
+
+from __future__ import annotations
+
+import argparse
+import functools
+import hashlib
+import json
+import math
+import os
+import shlex
+import shutil
+import statistics
+import subprocess
+import sys
+import tempfile
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, NamedTuple
+
+Result = dict[str, Any]
+
+
+class Family(NamedTuple):
+    name: str
+    script: str | None = None  # None: "courier scenario generate" knows the name.
+
+
+def list_families(script: str | None, names: str) -> list[Family]:
+    return [Family(name, script) for name in names.split()]
+
+
+FIELD_NAMES = "polar-mixed mass-dropout slow-acks mine-funnel crew-rotation midway-hut volcano-attrition"
+DISPATCHED_NAMES = "late-acks dispatched-shuttle dispatched-funnel dispatched-handoffs dispatched-reassigned"
+
+SUITES = {
+    "mixed": list_families("field_fleets.py", FIELD_NAMES)
+    + list_families("dispatched_fleets.py", DISPATCHED_NAMES)
+    + list_families(None, "govan weather funnel acklag chain route-change"),
+    "planned": list_families("planned_fleets.py", " ".join("planned-" + name for name in FIELD_NAMES.split() if name != "mass-dropout"))
+    + list_families(None, "timetable satellites"),
+}
+
+
+def parse_seeds(text: str) -> range:
+    first, _, last = text.partition("-")
+    return range(int(first), int(last or first) + 1)
+
+
+def select_families(suite: str) -> list[Family]:
+    """Return the families of a suite, or of a comma-separated list of names."""
+    known = {family.name: family for families in SUITES.values() for family in families}
+    return SUITES.get(suite) or [known.get(name, Family(name)) for name in suite.split(",")]
+
+
+def generate_fleet(family: Family, seed: int, binary: str, work_directory: Path) -> Path:
+    directory = work_directory / "fleets" / f"{Path(family.name).stem}-{seed}"
+    if not directory.exists():
+        directory.parent.mkdir(parents=True, exist_ok=True)
+        program = [sys.executable, str(Path(__file__).with_name(family.script))] if family.script else [binary, "scenario", "generate"]
+        with tempfile.TemporaryDirectory(dir=work_directory) as temporary_directory:
+            output = Path(temporary_directory, "fleet")
+            subprocess.run([*program, family.name, output, "--seed", str(seed)], check=True, stdout=subprocess.DEVNULL)
+            output.rename(directory)
+    return directory
+
+
+@functools.cache
+def hash_binary(binary: str) -> str:
+    return hashlib.sha256(Path(shutil.which(binary) or binary).read_bytes()).hexdigest()
+
+
+def run_simulation(command: Sequence[str], fleet: Path, work_directory: Path) -> Result:
+    """Return the output of "simulate", with its CPU time as "cpu_s"."""
+    binary, *options = command
+    key = hashlib.sha256(json.dumps([hash_binary(binary), options]).encode()).hexdigest()[:16]
+    path = work_directory / "results" / f"{fleet.name}.{key}.json"
+    if not path.exists():
+        environment = {**os.environ, "GOMAXPROCS": "1", "GOGC": "400"}
+        with subprocess.Popen([binary, "simulate", fleet, "--json", *options], stdout=subprocess.PIPE, env=environment) as process:
+            output = process.stdout.read() if process.stdout else b""
+            _, status, usage = os.wait4(process.pid, 0)
+            process.returncode = os.waitstatus_to_exitcode(status)
+        if process.returncode:
+            raise SystemExit(f"{shlex.join(command)} exited with {process.returncode} on {fleet}")
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(json.dumps({**json.loads(output), "cpu_s": usage.ru_utime + usage.ru_stime}))
+    return json.loads(path.read_text())
+
+
+def run_variants(family: Family, seed: int, arguments: argparse.Namespace) -> list[Result]:
+    commands = [shlex.split(variant) for variant in arguments.variants]
+    fleet = generate_fleet(family, seed, commands[-1][0], arguments.work_directory)
+    results: list[Result] = []
+    for binary, *options in commands:
+        options = [option.format_map(results[-1] if results else {}) for option in options]
+        results.append(run_simulation([binary, "--merge-below", arguments.merge_below, *options], fleet, arguments.work_directory))
+    return results
+
+
+def describe_change(key: str, pairs: dict[str, tuple[Result, Result]]) -> str:
+    """Describe the geometric mean of a measure's ratio to the reference, its standard error, and its range."""
+    logs = {fleet: math.log(b[key] / a[key]) for fleet, (a, b) in pairs.items() if a.get(key) and b.get(key)}
+    if not logs:
+        values = [result[key] for _, result in pairs.values() if result.get(key) is not None]
+        return f"{key}: mean {statistics.mean(values):.4g}, up to {max(values):.4g}" if values else f"{key}: not reported"
+    error = statistics.stdev(logs.values()) / math.sqrt(len(logs)) if len(logs) > 1 else math.nan
+    lowest, highest = min(logs, key=logs.__getitem__), max(logs, key=logs.__getitem__)
+    omitted = sorted(pairs.keys() - logs.keys())
+    return (
+        f"{key}: {math.expm1(statistics.mean(logs.values())):+.1%} ± {error:.1%} on {len(logs)} fleets,"
+        f" from {math.expm1(logs[lowest]):+.0%} ({lowest}) to {math.expm1(logs[highest]):+.0%} ({highest})"
+        + (f"; ZERO OR INFINITE on {', '.join(omitted)}" if omitted else "")
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("suite", help=f"{', '.join(SUITES)}, or a comma-separated list of families and presets")
+    parser.add_argument("seeds", type=parse_seeds, help="FIRST or FIRST-LAST")
+    parser.add_argument("variants", nargs="+", metavar="variant")
+    parser.add_argument("--keys", default="byte_p99_s,byte_p50_s,cpu_s", help="the measures to compare")
+    parser.add_argument("--merge-below", default="1GB")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count())
+    parser.add_argument("--work-directory", type=Path, default=Path("routing-results"))
+    parser.add_argument("--verbose", action="store_true", help="also print each fleet's first measure")
+    arguments = parser.parse_args()
+
+    with ThreadPoolExecutor(arguments.jobs) as pool:
+        futures = {
+            f"{family.name}-{seed}": pool.submit(run_variants, family, seed, arguments)
+            for seed in arguments.seeds
+            for family in select_families(arguments.suite)
+        }
+        results = {fleet: future.result() for fleet, future in futures.items()}
+    keys = arguments.keys.split(",")
+    if arguments.verbose:
+        for fleet, row in results.items():
+            print(f"{fleet:32}", *(f"{result.get(keys[0]) or math.inf:10.6g}" for result in row))
+    for index, variant in enumerate(arguments.variants[1:], 1):
+        print(variant)
+        for key in keys:
+            print("   ", describe_change(key, {fleet: (row[0], row[index]) for fleet, row in results.items()}))
+
+
+if __name__ == "__main__":
+    main()
