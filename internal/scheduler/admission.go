@@ -63,7 +63,7 @@ func (s *Scheduler) SetManifestBytes(id manifest.FileID, manifestBytes int) {
 // or [Contact.End], but see [Contact.AgeConflicts].
 func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 	s, header, count := c.scheduler, offer.Header, offer.Count
-	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.settled.Contains(header.ID) {
+	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.settled.Contains(header.ID) || !c.permitsFile(header) {
 		return piece.IndexSet{}
 	}
 	f, own, conflicting := s.inventory.find(header.ID), c.admitted[header.ID].indexes, c.getConflictingIndexes(header.ID)

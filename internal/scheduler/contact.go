@@ -13,6 +13,8 @@ type Peer struct {
 	ID   fleet.NodeID
 	Role fleet.Role
 	Kind string
+	// Limit is nil unless the link is metered or reserved for some priorities.
+	Limit *LinkLimit
 }
 
 // PeerState is what a receiver tells the sender about its store.
@@ -66,8 +68,12 @@ func (s *Scheduler) BeginContact(now fleet.Time, peer Peer) *Contact {
 		conflictAges: map[manifest.FileID]int{},
 	}
 	s.noteRole(peer.ID, peer.Role)
-	c.earlierLinkBytes = s.beginVisit(now, peer)
-	c.planner = s.policy.NewPlanner(c)
+	if c.isLimited() {
+		c.planner, s.isProfileDirty = RankFunc(rankLimited).NewPlanner(c), true
+	} else {
+		c.earlierLinkBytes = s.beginVisit(now, peer)
+		c.planner = s.policy.NewPlanner(c)
+	}
 	s.contacts = append(s.contacts, c)
 	s.Publish(now)
 	return c
@@ -104,7 +110,9 @@ func (c *Contact) End(now fleet.Time, linkBytes int64) {
 	s := c.scheduler
 	c.now, c.hasPlan = now, false
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *Contact) bool { return other == c })
-	s.endVisit(now, c.peer, c.earlierLinkBytes+linkBytes, len(c.offered)+len(c.admitted) > 0)
+	if !c.isLimited() {
+		s.endVisit(now, c.peer, c.earlierLinkBytes+linkBytes, len(c.offered)+len(c.admitted) > 0)
+	}
 	for _, id := range sortFileIDs(c.offered) {
 		s.reconsiderFile(s.inventory.find(id))
 	}
@@ -112,7 +120,7 @@ func (c *Contact) End(now fleet.Time, linkBytes int64) {
 	for _, admitted := range c.admitted {
 		c.Release(admitted.header, admitted.indexes)
 	}
-	if observer, ok := s.policy.(Observer); ok {
+	if observer, ok := s.policy.(Observer); ok && !c.isLimited() {
 		observer.ObserveEnd(c, linkBytes)
 	}
 	s.Publish(now)

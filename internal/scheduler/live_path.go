@@ -8,7 +8,11 @@ import (
 )
 
 // IsLivePath reports whether the peer is the base, or a relay whose latest visit of the base has not ended.
+// A contact with a [LinkLimit] is none.
 func (c *Contact) IsLivePath() bool {
+	if c.isLimited() {
+		return false
+	}
 	if profile := c.scheduler.ledger.GetProfile(c.peer.ID); profile != nil && c.peer.Role == fleet.RoleRelay {
 		for _, visit := range slices.Backward(profile.Visits) {
 			if isBaseVisit(visit) {

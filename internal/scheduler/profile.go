@@ -15,12 +15,14 @@ const (
 	profileRenewalSeconds = 3600
 )
 
-// HasContacts reports whether this node has any contact.
-func (s *Scheduler) HasContacts() bool { return len(s.contacts) > 0 }
+// HasContacts reports whether this node has any contact without a [LinkLimit].
+func (s *Scheduler) HasContacts() bool {
+	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return !c.isLimited() })
+}
 
-// IsConnected reports whether this node has a contact with node.
+// IsConnected reports whether this node has a contact with node that has no [LinkLimit].
 func (s *Scheduler) IsConnected(node fleet.NodeID) bool {
-	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node })
+	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node && !c.isLimited() })
 }
 
 // GetLastReportTime returns the time up to which the contacts of node are known, or 0 if it is unknown.
@@ -61,7 +63,7 @@ func cloneProfile(profile *custody.Profile) custody.Profile {
 // A quota that follows the free space of a file system counts when it has changed by an eighth.
 func (s *Scheduler) isProfileOutdated(now fleet.Time) bool {
 	ageSeconds, addedBytes := now-s.profile.Time, s.usage.QuotaBytes-s.profile.Usage.QuotaBytes
-	return s.HasContacts() &&
+	return len(s.contacts) > 0 &&
 		(max(ageSeconds, -ageSeconds) >= profileRenewalSeconds || max(addedBytes, -addedBytes) > s.profile.Usage.QuotaBytes/8)
 }
 

@@ -78,7 +78,7 @@ func (s *Scheduler) Holders(id manifest.FileID) iter.Seq[Holder] {
 		}
 		for _, c := range s.contacts {
 			transfer, isOffered := c.offered[id]
-			if isOffered && c.peer.Role == fleet.RoleRelay && !yield(Holder{c.peer.ID, transfer.Indexes}) {
+			if isOffered && c.peer.Role == fleet.RoleRelay && !c.isLimited() && !yield(Holder{c.peer.ID, transfer.Indexes}) {
 				return
 			}
 		}

@@ -99,7 +99,7 @@ func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 		f.issued = f.issued.Subtract(transfer.Indexes.Subtract(admitted))
 	}
 	stored := c.GetPeerIndexes(f).Intersect(admitted)
-	if observer, ok := s.policy.(Observer); ok {
+	if observer, ok := s.policy.(Observer); ok && !c.isLimited() {
 		observer.ObserveTransfer(c, f, stored)
 	}
 	// A newer PeerState may have overtaken the confirmation, and then permits one more offer. So does
@@ -135,12 +135,12 @@ func (c *Contact) IsOffered(f *File) bool {
 	return isOffered
 }
 
-// Offers iterates, in no fixed order, over the unconfirmed transfers of every contact.
+// Offers iterates, in no fixed order, over the unconfirmed transfers of every contact without a [LinkLimit].
 func (s *Scheduler) Offers() iter.Seq2[Peer, Transfer] {
 	return func(yield func(Peer, Transfer) bool) {
 		for _, c := range s.contacts {
 			for _, transfer := range c.offered {
-				if !yield(c.peer, transfer) {
+				if !c.isLimited() && !yield(c.peer, transfer) {
 					return
 				}
 			}
