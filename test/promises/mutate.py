@@ -143,7 +143,7 @@ MUTATIONS = {
     "torn-snapshot": Mutation(
         "station/store", "|| maphash.Bytes(f.seed, data[start:end]) != f.hashes[index]", "", "station/store.TestChangingFileIsAcceptedAsItWasAtOneTime"),
     "correction-missed": Mutation(
-        "station/store", "|| c.digest.Sum64() != c.old.hashes[", "|| c.blockStart < headBytes && c.digest.Sum64() != c.old.hashes[",
+        "station/store/blockdiff", "|| c.digest.Sum64() != c.old.Blocks[", "|| c.blockStart < headBytes && c.digest.Sum64() != c.old.Blocks[",
         "P2 growing/|P3 an accepted", "growth,rewrite,large-files,station-death"),
 
     # And these the fixes for restored nodes.

@@ -14,6 +14,7 @@ import (
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
 
@@ -64,9 +65,9 @@ type Result struct {
 // acceptance is one call of Accept that has to store a copy.
 type acceptance struct {
 	*input
-	latest        File    // the previous version of the path, or the zero value
-	lost          *source // a lost copy with the input's size and modification time, or nil
-	pathTip       *tip    // set by continueChain; nil if the path has none
+	latest        File      // the previous version of the path, or the zero value
+	lost          *source   // a lost copy with the input's size and modification time, or nil
+	pathTip       *tips.Tip // set by continueChain; nil if the path has none
 	reservedBytes int64
 	encoded       compression.Result // set by encodeInput
 	releaseSpace  func()             // requires Station.mutex

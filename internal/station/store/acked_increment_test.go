@@ -1,6 +1,10 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"courier/internal/station/store/tips"
+)
 
 func TestVersionContinuesItsChainRightAfterARestart(t *testing.T) {
 	f := newFixture(t)
@@ -10,7 +14,7 @@ func TestVersionContinuesItsChainRightAfterARestart(t *testing.T) {
 		requireNoError(t, f.AcceptIncrement(t.Context(), newRequest("day")))
 		if index == 0 {
 			var increment Result
-			increment.ID = f.readTip(getTipName("day")).id
+			increment.ID = f.tips.ReadTip(tips.GetName("day")).ID
 			f.acknowledgeFiles(increment)
 		}
 	}

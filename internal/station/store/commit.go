@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/directory"
 	"courier/internal/storage/buffer"
 )
 
@@ -18,7 +19,6 @@ const (
 	smallFileMemoryBytes = 32 << 20
 
 	maxBatchBytes        = 8 << 20
-	maxBatchFileCount    = 1024
 	maxConcurrentBatches = 3
 
 	// maxStreamCount limits the large files that are copied at once. Urgent files have streams of
@@ -112,7 +112,7 @@ func (s *Station) markCommitting(a *acceptance) {
 func (s *Station) joinBatch(p payload) error {
 	s.batchMutex.Lock()
 	b := s.openBatch
-	isFirst := b == nil || b.sizeBytes+len(p.data) > maxBatchBytes || len(b.payloads) == maxBatchFileCount
+	isFirst := b == nil || b.sizeBytes+len(p.data) > maxBatchBytes || len(b.payloads) == directory.MaxEntryCount
 	if isFirst {
 		b = &batch{done: make(chan struct{})}
 		s.openBatch = b
@@ -153,6 +153,19 @@ func (s *Station) writeSpool(payloads []payload) error {
 	return s.commitSpool(file, writer, payloads)
 }
 
+func encodeLeadingDirectory(payloads []payload) []byte {
+	var leading directory.Directory
+	var offset int64
+	for _, p := range payloads {
+		entry := p.source.describeEntry()
+		entry.Offset = offset
+		offset += entry.SizeBytes + int64(entry.ManifestBytes)
+		leading.PayloadBytes += entry.SizeBytes
+		leading.Entries = append(leading.Entries, entry)
+	}
+	return directory.EncodeLeading(leading)
+}
+
 // commitSpool makes a spool file durable, which is the moment of acceptance, and registers its sources.
 func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []payload) error {
 	for _, p := range payloads {
@@ -160,7 +173,7 @@ func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []
 		file.payloadBytes += p.source.SizeBytes
 		file.sources = append(file.sources, p.source)
 	}
-	if err := writer.Commit(appendDirectory(nil, file)); err != nil {
+	if err := writer.Commit(directory.Append(nil, file.describeDirectory())); err != nil {
 		return err
 	}
 

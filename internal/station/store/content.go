@@ -10,6 +10,7 @@ import (
 	"sort"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/blockdiff"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
@@ -171,14 +172,14 @@ func (r *sourceReader) ReadAt(data []byte, offset int64) (int, error) {
 	return copy(data, payload), err
 }
 
-func (s *Station) hashStoredContent(ctx context.Context, id manifest.FileID) (blockHashes, error) {
+func (s *Station) hashStoredContent(ctx context.Context, id manifest.FileID) (blockdiff.Hashes, error) {
 	content, err := s.openContent(id)
 	if err != nil {
-		return blockHashes{}, err
+		return blockdiff.Hashes{}, err
 	}
 	defer content.closeFiles()
-	c := newComparison(blockHashes{})
+	c := blockdiff.NewComparison(blockdiff.Hashes{})
 	err = newDerivedInput(ctx, Request{}, content, content.sizeBytes, s.options.Now()).copyRange(c, 0, content.sizeBytes)
-	c.finishBlock()
-	return c.current, err
+	c.FinishBlock()
+	return c.Current, err
 }

@@ -9,6 +9,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/quota"
 	"courier/internal/storage/history"
 )
 
@@ -42,7 +43,7 @@ type copyTable struct {
 	recordedDeliveries map[manifest.FileID][]manifest.FileID
 
 	// These need no Station.mutex. dropMutex keeps two callers from dropping copies for the same shortage.
-	freedSpace freedSpace
+	freedSpace quota.FreedSpace
 	dropMutex  sync.Mutex
 }
 
@@ -213,7 +214,7 @@ func (s *Station) noteFreedSpace(spools map[*spoolFile]bool, earlierSpareBytes i
 	}
 	s.mutex.Unlock()
 	if spareBytes, err := s.measureSpareDisk(); err == nil {
-		s.copies.freedSpace.addBytes(expectedBytes - max(spareBytes, earlierSpareBytes))
+		s.copies.freedSpace.AddBytes(expectedBytes - max(spareBytes, earlierSpareBytes))
 	}
 }
 

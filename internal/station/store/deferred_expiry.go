@@ -19,7 +19,7 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	defer s.mutex.Unlock()
 	var deltaBytes int64
 	for _, src := range s.deltas.sources {
-		if src.secret.Delta != nil && !src.isReplacement() && (src.status != statusRetained || src.isGivenUp) {
+		if src.secret.Delta != nil && !src.isReplacement() && (src.status != statusRetained || src.isExpiryRequested) {
 			deltaBytes += src.SizeBytes + int64(src.manifestBytes)
 		}
 	}
@@ -32,7 +32,7 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 	isKept, isAffected := map[manifest.FileID]bool{}, s.findDependents(ids)
 	for id := range isAffected {
 		switch src := s.sources.Get(id); {
-		case news.IsCatchingUp && id.Epoch != s.epoch && src.status != statusRetained && !src.isInquiry() && !src.isGivenUp:
+		case news.IsCatchingUp && id.Epoch != s.epoch && src.status != statusRetained && !src.isInquiry() && !src.isExpiryRequested:
 			isKept[id] = true
 		case s.mayPrecedeLostVersion(src, hasLostSuccessor, news) && unrefuted.isDeliverable(src) && !unrefuted.blocksReplacement(src):
 			unrefuted.markPayloads(src, isKept)
@@ -43,7 +43,7 @@ func (s *Station) SelectExpirable(ids []manifest.FileID, news News) []manifest.F
 		isReplaced := carrier != version
 		switch {
 		case !isAffected[id] || !id.IsFile() || !version.hasPrevious() || version.status == statusRetained || !carrier.isUnsettled():
-		case carrier.isGivenUp || news.IsDelivered(id) || isReplaced && news.IsProtected(carrier.Header):
+		case carrier.isExpiryRequested || news.IsDelivered(id) || isReplaced && news.IsProtected(carrier.Header):
 		case s.fitsAllowance(report) && expected.isDeliverable(version):
 			expected.markPayloads(version, isKept)
 		case s.fitsAllowance(report) && possible.isDeliverable(version) && !possible.blocksReplacement(version):
@@ -69,7 +69,7 @@ func (s *Station) mayPrecedeLostVersion(src *source, hasLostSuccessor bool, news
 		return false
 	}
 	carrier := s.findSource(id)
-	return carrier.isUnsettled() && !carrier.isGivenUp && (carrier == src || !news.IsProtected(carrier.Header))
+	return carrier.isUnsettled() && !carrier.isExpiryRequested && (carrier == src || !news.IsProtected(carrier.Header))
 }
 
 // findDependents returns ids and the later deltas of their chains. It requires s.mutex.
@@ -145,10 +145,10 @@ func (d deliverySearch) findPrevious(src *source) *source {
 // shouldDeferExpiry reports whether the expiry of a file must wait for its replacement to spread. It must not while
 // the store exceeds its quota. The caller holds s.mutex.
 func (s *Station) shouldDeferExpiry(replacement *source, news News) bool {
-	return !replacement.isGivenUp && s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes && news.IsSpreading(replacement.Header)
+	return !replacement.isExpiryRequested && s.totals.pendingBytes+s.totals.retainedBytes <= s.options.QuotaBytes && news.IsSpreading(replacement.Header)
 }
 
 // awaitsExpiry reports whether an operator has expired src, and the ledger lacks that expiry. It requires s.mutex.
 func (s *Station) awaitsExpiry(src *source) bool {
-	return src.isGivenUp && !s.options.HasExpiry(src.ID)
+	return src.isExpiryRequested && !s.options.HasExpiry(src.ID)
 }

@@ -11,6 +11,8 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/blockdiff"
+	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
 
@@ -56,7 +58,7 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 	case a.PredatesStore && !a.IsUnfinished:
 		return s.storeInquiry(a)
 	case (a.IsUnfinished || mayBeEdited) && s.mayFit(a, a.info.Size()) && !s.isBaseOutdated():
-		return s.storeDelta(a, manifest.DeltaVersion, &tip{})
+		return s.storeDelta(a, manifest.DeltaVersion, &tips.Tip{})
 	default:
 		return s.storeFile(a)
 	}
@@ -64,19 +66,18 @@ func (s *Station) storeVersion(a *acceptance) (*source, error) {
 
 // continueChain stores the input as the successor of the first tip that it resembles.
 func (s *Station) continueChain(a *acceptance, kind manifest.DeltaKind) (*source, error) {
-	name := getTipName(a.Path)
-	a.pathTip = s.readTip(name)
-	if renamed := s.growing.findTipName(vfs.GetStamp(a.info).Inode); renamed != "" && renamed != name {
-		src, err := s.continueTip(a, kind, s.readTip(renamed))
+	name := tips.GetName(a.Path)
+	a.pathTip = s.tips.ReadTip(name)
+	if renamed := s.tips.FindName(vfs.GetStamp(a.info).Inode); renamed != "" && renamed != name {
+		src, err := s.continueTip(a, kind, s.tips.ReadTip(renamed))
 		if err == nil {
-			_ = s.options.FS.Remove(s.getTipPath(renamed)) // see writeTip
-			s.growing.setFile(renamed, growingFile{})
+			s.tips.RemoveTip(renamed)
 		}
 		if !errors.Is(err, errNoDelta) {
 			return src, err
 		}
 	}
-	if a.pathTip != nil && a.pathTip.version >= a.latest.Version {
+	if a.pathTip != nil && a.pathTip.Version >= a.latest.Version {
 		return s.continueTip(a, kind, a.pathTip)
 	}
 	return s.continueTip(a, kind, s.findUnsentTip(a))
@@ -84,40 +85,40 @@ func (s *Station) continueChain(a *acceptance, kind manifest.DeltaKind) (*source
 
 // findUnsentTip returns the latest version, without its hashes, if none of it has left the station. Its manifest
 // can then still ask the base to keep its content.
-func (s *Station) findUnsentTip(a *acceptance) *tip {
+func (s *Station) findUnsentTip(a *acceptance) *tips.Tip {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	src := s.findSource(a.latest.ID)
 	if src == nil || src.ID.Epoch != s.epoch || src.wasSent || src.wasOfferedAlone || src.secret.Delta != nil && !src.secret.Delta.IsChained {
 		return nil
 	}
-	t := &tip{id: a.latest.ID, version: a.latest.Version, blockHashes: blockHashes{sizeBytes: a.latest.SizeBytes}}
+	t := &tips.Tip{ID: a.latest.ID, Version: a.latest.Version, Hashes: blockdiff.Hashes{SizeBytes: a.latest.SizeBytes}}
 	for layer := range s.iterateLayers(src) {
-		t.chainBytes += layer.SizeBytes
+		t.ChainBytes += layer.SizeBytes
 	}
 	if src.secret.Delta != nil {
-		t.basis = src.secret.Delta.Basis
+		t.Basis = src.secret.Delta.Basis
 	}
 	return t
 }
 
 // continueTip accepts a nil tip. A tip from a backup may have a protected successor that the store has lost, whose
 // basis a second successor would overwrite.
-func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tip) (*source, error) {
-	if t == nil || t.sizeBytes == 0 || t.sizeBytes > a.info.Size() || a.PrecedesRestore != nil && a.PrecedesRestore(t.id) {
+func (s *Station) continueTip(a *acceptance, kind manifest.DeltaKind, t *tips.Tip) (*source, error) {
+	if t == nil || t.SizeBytes == 0 || t.SizeBytes > a.info.Size() || a.PrecedesRestore != nil && a.PrecedesRestore(t.ID) {
 		return nil, errNoDelta
 	}
-	if t.isRewound() && (kind == manifest.DeltaIncrement || !s.exceedsAllowance(a.info.Size())) {
+	if t.IsRewound() && (kind == manifest.DeltaIncrement || !s.exceedsAllowance(a.info.Size())) {
 		return nil, errNoDelta
 	}
 	s.mutex.Lock()
-	isWorthwhile := kind == manifest.DeltaIncrement || t.chainBytes >= minDeltaBytes || len(s.listIncrements(t.id)) > 0
+	isWorthwhile := kind == manifest.DeltaIncrement || t.ChainBytes >= minDeltaBytes || len(s.listIncrements(t.ID)) > 0
 	s.mutex.Unlock()
-	if !isWorthwhile || !s.claimTip(a, t.id) {
+	if !isWorthwhile || !s.claimTip(a, t.ID) {
 		return nil, errNoDelta
 	}
-	defer s.releaseTip(t.id)
-	if t.hashes == nil && s.findUnsentTip(a) == nil { // It was offered before the claim.
+	defer s.releaseTip(t.ID)
+	if t.Blocks == nil && s.findUnsentTip(a) == nil { // It was offered before the claim.
 		return nil, errNoDelta
 	}
 	return s.storeDelta(a, kind, t)
@@ -154,85 +155,85 @@ func (s *Station) releaseTip(id manifest.FileID) {
 }
 
 // storeDelta stores the input as the successor of previous, or starts a chain if previous has no ID.
-func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *tip) (*source, error) {
+func (s *Station) storeDelta(a *acceptance, kind manifest.DeltaKind, previous *tips.Tip) (*source, error) {
 	var prefixBytes int64
 	if kind == manifest.DeltaVersion {
 		prefixBytes = s.choosePrefixBytes(previous)
 	}
-	if !s.mayFit(a, prefixBytes+a.info.Size()-previous.sizeBytes) {
+	if !s.mayFit(a, prefixBytes+a.info.Size()-previous.SizeBytes) {
 		return nil, piece.ErrQuotaExceeded
 	}
-	delta := &manifest.Delta{Kind: kind, IsChained: true, Basis: previous.basis, Previous: previous.id}
+	delta := &manifest.Delta{Kind: kind, IsChained: true, Basis: previous.Basis, Previous: previous.ID}
 	hashes, digest, err := s.compareInput(a, previous, delta)
 	if err != nil {
 		return nil, err
 	}
-	if kind == manifest.DeltaVersion && s.countIncrements() >= maxIncrementTotal && s.supersedeIncrements(previous.id) {
+	if kind == manifest.DeltaVersion && s.countIncrements() >= maxIncrementTotal && s.supersedeIncrements(previous.ID) {
 		return nil, errNoDelta
 	}
 	if delta.Basis == (manifest.FileID{}) {
 		delta.Basis = s.issueBasisID()
 	}
 	if kind == manifest.DeltaVersion {
-		delta.PartBytes = previous.incrementBytes
+		delta.PartBytes = previous.IncrementBytes
 	}
 	if prefixBytes > 0 {
-		if _, err := s.storePrefix(a, previous.id, prefixBytes); err != nil {
+		if _, err := s.storePrefix(a, previous.ID, prefixBytes); err != nil {
 			return nil, err
 		}
 	}
 	literals := a.deriveAcceptance(delta.ListLiterals(a.info.Size())...)
 	literals.delta, literals.contentDigest = delta, digest
-	literals.latest.Version = max(a.latest.Version+1, previous.version) - 1 // versions do not decrease along a chain
+	literals.latest.Version = max(a.latest.Version+1, previous.Version) - 1 // versions do not decrease along a chain
 	if kind == manifest.DeltaVersion && delta.HasReference() {
-		literals.replacementBytes = min(previous.chainBytes+literals.info.Size(), a.info.Size())
+		literals.replacementBytes = min(previous.ChainBytes+literals.info.Size(), a.info.Size())
 	}
 	src, err := s.storeFile(literals)
 	if err != nil {
 		return nil, err
 	}
 
-	next := &tip{
-		blockHashes: hashes, id: src.ID, basis: delta.Basis, version: src.secret.Version, storedAt: s.options.Now(),
-		modTime: src.secret.ModTime, chainBytes: previous.chainBytes + src.SizeBytes,
+	next := &tips.Tip{
+		Hashes: hashes, ID: src.ID, Basis: delta.Basis, Version: src.secret.Version, StoredAt: s.options.Now(),
+		ModTime: src.secret.ModTime, ChainBytes: previous.ChainBytes + src.SizeBytes,
 	}
 	if kind == manifest.DeltaIncrement {
-		next.incrementBytes, next.restartCount = previous.incrementBytes+src.SizeBytes, previous.restartCount
+		next.IncrementBytes, next.RestartCount = previous.IncrementBytes+src.SizeBytes, previous.RestartCount
 	}
 	if kind == manifest.DeltaIncrement || a.IsUnfinished {
-		next.inode = vfs.GetStamp(a.info).Inode
+		next.Inode = vfs.GetStamp(a.info).Inode
 	}
-	next.inheritRestarts(a.pathTip, delta)
+	next.InheritRestarts(a.pathTip, delta)
 	s.saveTip(a, next)
 	return src, nil
 }
 
 // compareInput reads the input, and describes in delta how it differs from previous. It computes the
 // SHA-256 only for a version.
-func (s *Station) compareInput(a *acceptance, previous *tip, delta *manifest.Delta) (_ blockHashes, digest [sha256.Size]byte, err error) {
-	if previous.sizeBytes > 0 && previous.hashes == nil {
-		if previous.blockHashes, err = s.hashStoredContent(a.ctx, previous.id); err != nil {
-			return blockHashes{}, digest, errors.Join(errNoDelta, err)
+func (s *Station) compareInput(a *acceptance, previous *tips.Tip, delta *manifest.Delta) (_ blockdiff.Hashes, digest [sha256.Size]byte, err error) {
+	if previous.SizeBytes > 0 && previous.Blocks == nil {
+		if previous.Hashes, err = s.hashStoredContent(a.ctx, previous.ID); err != nil {
+			return blockdiff.Hashes{}, digest, errors.Join(errNoDelta, err)
 		}
 	}
-	c := newComparison(previous.blockHashes)
+	c := blockdiff.NewComparison(previous.Hashes)
 	if delta.Kind == manifest.DeltaVersion {
 		digest, err = a.hashPrefix(a.info.Size(), c)
 	} else {
 		err = a.copyRange(c, 0, a.info.Size())
 	}
 	if err != nil {
-		return blockHashes{}, digest, err
+		return blockdiff.Hashes{}, digest, err
 	}
-	c.finishBlock()
-	c.describeChanges(delta)
+	c.FinishBlock()
+	c.DescribeChanges(delta)
 	switch referencedBytes := delta.CountReferencedBytes(); {
-	case !previous.isContinuedBy(vfs.GetStamp(a.info).Inode, c, delta):
+	case !previous.IsContinuedBy(vfs.GetStamp(a.info).Inode, c, delta):
 		err = errUnrelated
 	case referencedBytes == a.info.Size():
 		err = a.describeUnchanged(delta)
 	}
-	return c.current, digest, err
+	return c.Current, digest, err
 }
 
 // describeUnchanged leaves a few bytes to the payload, because an empty one would tell a relay that nothing has changed.

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -253,38 +252,6 @@ func TestVersionSupersedesItsIncrementsAtThePartLimit(t *testing.T) {
 		}
 		requireNoError(t, checkRebuild(f.Station, version.ID, 0, content[:sizeBytes]))
 	}
-}
-
-func FuzzComparison(f *testing.F) {
-	f.Add(make([]byte, 2000), append(make([]byte, 1000), bytes.Repeat([]byte{1}, 1500)...))
-	f.Fuzz(func(t *testing.T, old, current []byte) {
-		old = old[:min(len(old), len(current))]
-		c := newComparison(blockHashes{})
-		for _, content := range [][]byte{old, current} {
-			c = newComparison(c.current)
-			_, _ = c.Write(content)
-			c.finishBlock()
-		}
-		var delta manifest.Delta
-		c.describeChanges(&delta)
-		rebuilt := slices.Concat(old, make([]byte, len(current)-len(old)))
-		for _, literal := range delta.ListLiterals(int64(len(current))) {
-			copy(rebuilt[literal.Start:], current[literal.Start:literal.End])
-		}
-		checksum, err := new(manifest.ReferenceHasher).ComputeChecksum(&delta, bytes.NewReader(old))
-		if err != nil || checksum != delta.Checksum || !bytes.Equal(rebuilt, current) {
-			t.Errorf("%+v does not turn %x into %x: checksum %x, error %v", delta, old, current, checksum, err)
-		}
-	})
-}
-
-func FuzzDecodeTip(f *testing.F) {
-	f.Add(appendTip(nil, &tip{blockHashes: blockHashes{600, []uint64{1, 2}}, storedAt: testTime}))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if decoded, err := decodeTip(encoded); err == nil && !bytes.Equal(appendTip(nil, decoded), encoded) {
-			t.Errorf("%x decodes to %+v, which encodes differently", encoded, decoded)
-		}
-	})
 }
 
 // BenchmarkReplaceInquiries measures a station with a new disk whose base has none of its archive.

@@ -11,6 +11,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/quota"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
 )
@@ -56,8 +57,8 @@ func (s *Station) openHistory() (err error) {
 	if err != nil {
 		return err
 	}
-	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-intakeWindow), SkipsVersionLookup: true}, func(entry *history.Entry) error {
-		s.recordIntake(entry.AcceptedAt, entry.GetPayloadBytes(), entry.Priority)
+	err = s.history.Scan(context.Background(), history.Filter{Since: s.options.Now().Add(-quota.IntakeWindow), SkipsVersionLookup: true}, func(entry *history.Entry) error {
+		s.intake.AddBytes(entry.AcceptedAt, entry.GetPayloadBytes(), entry.Priority)
 		return nil
 	})
 	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it

@@ -24,12 +24,14 @@ import (
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/blockdiff"
 	"courier/internal/storage/vfs"
 )
 
 const (
 	storeDirectory  = "/store"
 	sourceDirectory = "/input"
+	pageBytes       = blockdiff.PageBytes
 )
 
 var (

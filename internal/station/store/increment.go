@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/tips"
 )
 
 // Each pending increment costs memory at the station and on relays, so increments become rarer while
@@ -29,56 +29,8 @@ const (
 	compareBytesPerSecond = 64 << 20
 )
 
-// growingFile is the source of a tip that is still being written.
-type growingFile struct {
-	inode     uint64
-	sizeBytes int64
-}
-
-// growingTable has the growing files that this run has seen. It is safe for concurrent use.
-type growingTable struct {
-	mutex            sync.Mutex
-	byTipName        map[string]growingFile
-	tipNameByInode   map[uint64]string
-	sizeBytes        int64
-	contactStartedAt time.Time
-}
-
-// setFile removes the entry if file.inode is zero.
-func (t *growingTable) setFile(tipName string, file growingFile) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	old := t.byTipName[tipName]
-	t.sizeBytes -= old.sizeBytes
-	delete(t.byTipName, tipName)
-	if t.tipNameByInode[old.inode] == tipName {
-		delete(t.tipNameByInode, old.inode)
-	}
-	if file.inode != 0 {
-		t.sizeBytes += file.sizeBytes
-		t.byTipName[tipName] = file
-		t.tipNameByInode[file.inode] = tipName
-	}
-}
-
-func (t *growingTable) getFile(tipName string) growingFile {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.byTipName[tipName]
-}
-
-func (t *growingTable) findTipName(inode uint64) string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.tipNameByInode[inode]
-}
-
 // NoteContactStart lets each growing file have one increment for the peer that has just arrived.
-func (s *Station) NoteContactStart() {
-	s.growing.mutex.Lock()
-	defer s.growing.mutex.Unlock()
-	s.growing.contactStartedAt = s.options.Now()
-}
+func (s *Station) NoteContactStart() { s.contactStartedAt.Store(new(s.options.Now())) }
 
 // AcceptIncrement stores what has changed in a growing file since its last increment or version, which lets
 // the base show the file so far. It accepts no version. It does nothing if the file has not changed, if its
@@ -96,28 +48,26 @@ func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
 }
 
 func (s *Station) isIncrementDue(path string, info fs.FileInfo) bool {
-	t := s.readTip(getTipName(path))
+	t := s.tips.ReadTip(tips.GetName(path))
 	if t == nil {
 		return true
 	}
 	s.mutex.Lock()
-	pendingCount, totalCount := len(s.listIncrements(t.id)), s.totals.incrementCount
-	isTipPending := s.findSource(t.id).isUnsettled()
+	pendingCount, totalCount := len(s.listIncrements(t.ID)), s.totals.incrementCount
+	isTipPending := s.findSource(t.ID).isUnsettled()
 	s.mutex.Unlock()
-	if t.sizeBytes == info.Size() && t.modTime.Equal(info.ModTime()) && (isTipPending || t.id.IsFile() || s.options.IsDelivered(t.id)) {
+	if t.SizeBytes == info.Size() && t.ModTime.Equal(info.ModTime()) && (isTipPending || t.ID.IsFile() || s.options.IsDelivered(t.ID)) {
 		return false
 	}
-	s.growing.mutex.Lock()
-	defer s.growing.mutex.Unlock()
-	switch age := s.options.Now().Sub(t.storedAt).Abs(); {
+	switch age := s.options.Now().Sub(t.StoredAt).Abs(); {
 	case age >= slowIncrementInterval:
 		return true
 	case totalCount >= maxPromptTotal:
 		return false
-	case !t.storedAt.After(s.growing.contactStartedAt):
+	case !t.StoredAt.After(*s.contactStartedAt.Load()):
 		return pendingCount < maxContactIncrements
 	default:
-		return pendingCount < maxPromptIncrements && age >= time.Duration(s.growing.sizeBytes/compareBytesPerSecond)*time.Second
+		return pendingCount < maxPromptIncrements && age >= time.Duration(s.tips.GetGrowingBytes()/compareBytesPerSecond)*time.Second
 	}
 }
 
@@ -136,15 +86,15 @@ func (s *Station) storeIncrement(a *acceptance) error {
 		return nil
 	}
 	// A source that is rewritten again and again, or that the base has no room for, would travel whole each time.
-	var first tip
-	if old := a.pathTip; old != nil && old.sizeBytes <= a.info.Size() {
-		if s.options.IsDelivered(old.id) { // Only a chain that did not arrive doubles the delay.
-			old.restartCount = min(old.restartCount, 1)
+	var first tips.Tip
+	if old := a.pathTip; old != nil && old.SizeBytes <= a.info.Size() {
+		if s.options.IsDelivered(old.ID) { // Only a chain that did not arrive doubles the delay.
+			old.RestartCount = min(old.RestartCount, 1)
 		}
-		if old.restartCount > 0 && s.options.Now().Sub(old.storedAt).Abs() < slowIncrementInterval<<(old.restartCount-1) {
+		if old.RestartCount > 0 && s.options.Now().Sub(old.StoredAt).Abs() < slowIncrementInterval<<(old.RestartCount-1) {
 			return nil
 		}
-		first.restartCount = old.restartCount + 1
+		first.RestartCount = old.RestartCount + 1
 	}
 	_, err = s.storeDelta(a, manifest.DeltaIncrement, &first)
 	return err

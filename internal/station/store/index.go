@@ -13,6 +13,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/directory"
 	"courier/internal/station/store/production"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
@@ -25,7 +26,7 @@ import (
 var indexFormat = recordlog.Format{Name: "station index", Version: 2}
 
 func encodeIndexRecord(file *spoolFile) []byte {
-	return appendDirectory(wire.AppendBytes(nil, file.name), file)
+	return directory.Append(wire.AppendBytes(nil, file.name), file.describeDirectory())
 }
 
 // loadSpools opens the index and reconciles it with the names of the existing spool files.
@@ -84,7 +85,7 @@ func (s *Station) fillInventory(files []*spoolFile) {
 				src.status = statusRetained
 				if hasSuccessor[src.getFileID()] {
 					entry, _ := s.history.GetEntry(src.getFileID()) // After an error, the operator can repeat the expiry.
-					src.isGivenUp = entry != nil && entry.Outcome == history.Expired
+					src.isExpiryRequested = entry != nil && entry.Outcome == history.Expired
 				}
 			} else if src.isVersion() {
 				sources = append(sources, src)
@@ -157,11 +158,13 @@ func (s *Station) replayIndex(path string) (map[string]*spoolFile, error) {
 	files := map[string]*spoolFile{}
 	index, recovery, err := recordlog.Open(s.options.FS, path, indexFormat, func(_ int64, record []byte) error {
 		d := wire.NewDecoder(record)
-		file, err := decodeDirectory(d.ReadString(), d.ReadRest())
-		if err == nil {
-			files[file.name] = file
+		name := d.ReadString()
+		described, err := directory.Decode(d.ReadRest())
+		if err != nil {
+			return fmt.Errorf("spool %s: %w", name, err)
 		}
-		return err
+		files[name] = newSpoolFile(name, described)
+		return nil
 	})
 	if recovery.DamagedBytes > 0 {
 		s.options.Logger.Warn("rebuilding the damaged index from the spool files",
@@ -177,16 +180,8 @@ func (s *Station) readDirectory(name string) (*spoolFile, error) {
 		return nil, err
 	}
 	defer reader.Close()
-	directory, err := reader.ReadDirectory()
-	if errors.Is(err, spool.ErrDamaged) || vfs.IsUnreadable(err) {
-		if file := salvageDirectory(name, reader); file != nil {
-			return file, nil
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return decodeDirectory(name, directory)
+	described, err := directory.Read(name, reader)
+	return newSpoolFile(name, described), err
 }
 
 // appendIndexRecord queues the record of file. The caller holds s.mutex.

@@ -89,7 +89,7 @@ func (s *Station) addSource(src *source) {
 	case src.status == statusRetained || src.isPrefix():
 		src.status = statusRetained
 	case carrier == nil:
-		s.recordIntake(src.AcceptedAt, src.SizeBytes, src.Priority)
+		s.intake.AddBytes(src.AcceptedAt, src.SizeBytes, src.Priority)
 	case !src.isReplacement():
 		src.status = statusObsolete
 	case carrier.status == statusPending:
@@ -257,10 +257,10 @@ func (s *Station) settleSource(src *source) error {
 	}
 	isMarked := entry.Outcome == history.Expired && src.secret.Delta != nil && s.options.HasExpiry(manifest.MarkUnusable(src.ID))
 	s.mutex.Lock()
-	isWithdrawn := isMarked && !src.isGivenUp
+	isWithdrawn := isMarked && !src.isExpiryRequested
 	// The file of an inquiry that has failed must be offered again. A restart forgets that failure, but the history
 	// already has each inquiry that an operator expired in an earlier run.
-	mayHaveFailed := src.getLoss() != nil || src.ID.Epoch != s.epoch && !src.isGivenUp && !isMarked
+	mayHaveFailed := src.getLoss() != nil || src.ID.Epoch != s.epoch && !src.isExpiryRequested && !isMarked
 	isAbandoned := src.isInquiry() && mayHaveFailed && entry.Outcome == history.Expired
 	isRecorded := src.isListed() && !isWithdrawn && !isAbandoned
 	if isAbandoned {

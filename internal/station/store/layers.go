@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/tips"
 )
 
 // The layers of a version are the sources that together have its content: its own delta, those before it, and
@@ -110,12 +111,12 @@ func (s *Station) iterateLayers(newest *source) iter.Seq2[*source, int64] {
 
 // choosePrefixBytes returns the size of the prefix of the version that follows t. Settled layers serve
 // instead, if they are complete and intact, and are neither many nor much larger than their content.
-func (s *Station) choosePrefixBytes(t *tip) int64 {
+func (s *Station) choosePrefixBytes(t *tips.Tip) int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	prefixBytes, missingBytes := t.sizeBytes, t.sizeBytes
+	prefixBytes, missingBytes := t.SizeBytes, t.SizeBytes
 	var retainedBytes, layerCount int64
-	for layer, remainingBytes := range s.iterateLayers(s.findSource(t.id)) {
+	for layer, remainingBytes := range s.iterateLayers(s.findSource(t.ID)) {
 		if layer.isUnsettled() && retainedBytes == 0 {
 			prefixBytes = remainingBytes
 		} else {
@@ -123,7 +124,7 @@ func (s *Station) choosePrefixBytes(t *tip) int64 {
 		}
 		missingBytes = remainingBytes
 		layerCount++
-		if layer.loss != nil || layerCount == maxLayerCount || retainedBytes > t.sizeBytes+t.sizeBytes/2 {
+		if layer.loss != nil || layerCount == maxLayerCount || retainedBytes > t.SizeBytes+t.SizeBytes/2 {
 			return prefixBytes
 		}
 	}

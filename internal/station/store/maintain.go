@@ -53,7 +53,7 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	s.collectLayers()
 	if now := s.options.Now(); now.Sub(s.maintenance.tipsCheckedAt).Abs() >= time.Hour {
 		s.maintenance.tipsCheckedAt = now
-		s.removeExpiredTips()
+		s.tips.RemoveExpired()
 	}
 	if s.getCopyBytes() > 0 && s.resendCount.Load() == 0 {
 		s.enforceCopyLimits(-s.getBorrowedBytes(), false)

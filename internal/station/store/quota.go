@@ -56,7 +56,7 @@ func (s *Station) measureSpareDisk() (int64, error) {
 		reserveBytes = min(space.TotalBytes/defaultReserveDivisor, maxDefaultReserveBytes)
 	}
 	s.diskReserveBytes.Store(reserveBytes)
-	spareBytes := s.copies.freedSpace.adjustFreeBytes(space.FreeBytes) - reserveBytes
+	spareBytes := s.copies.freedSpace.AdjustFreeBytes(space.FreeBytes) - reserveBytes
 	s.spareDiskBytes.Store(spareBytes)
 	return spareBytes, nil
 }
@@ -158,7 +158,7 @@ func (s *Station) checkDiskSpace(sizeBytes, otherBytes int64, mayDropCopies, nee
 		return err
 	}
 	// Writes can hide the report of freed space, which then counts twice. So only one file at a time relies on it.
-	if unreportedBytes := s.copies.freedSpace.getUnreportedBytes(); unreportedBytes > 0 && spareBytes < unreportedBytes {
+	if unreportedBytes := s.copies.freedSpace.GetUnreportedBytes(); unreportedBytes > 0 && spareBytes < unreportedBytes {
 		spareBytes, mayDropCopies = spareBytes-unreportedBytes, false
 	}
 	requiredBytes := spool.EstimateFileBytes(otherBytes + sizeBytes)

@@ -92,8 +92,6 @@ func (s *Station) chooseRecodingDelay(a *acceptance) time.Duration {
 	case a.Priority == manifest.PriorityUrgent:
 		return 0
 	}
-	s.growing.mutex.Lock()
-	defer s.growing.mutex.Unlock()
-	contactAge := s.options.Now().Sub(s.growing.contactStartedAt).Abs()
+	contactAge := s.options.Now().Sub(*s.contactStartedAt.Load()).Abs()
 	return min(contactRecodingDelay+contactAge/contactAgeDivisor, maxRecodingDelay)
 }

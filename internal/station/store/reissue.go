@@ -61,7 +61,7 @@ func (s *Station) classifyRecoded(news News) (versions []*source, expired []mani
 	for _, src := range s.sources.All {
 		reissued := copies[src.ID] // The successor that required it may have expired first.
 		if src.isOffered() && (s.needsNewBase(src) || reissued != nil && reissued.AcceptedAt == src.AcceptedAt) &&
-			!news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isGivenUp {
+			!news.IsDelivered(src.getFileID()) && !news.IsGivenUp(src.getFileID()) && !src.isExpiryRequested {
 			recoded = append(recoded, src)
 		}
 	}

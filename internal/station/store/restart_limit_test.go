@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"testing"
+
+	"courier/internal/station/store/tips"
 )
 
 func TestRewrittenVersionDoesNotResetTheDelayBetweenRestarts(t *testing.T) {
@@ -39,7 +41,7 @@ func TestRewrittenVersionDoesNotResetTheDelayBetweenRestarts(t *testing.T) {
 		} else {
 			requireNoError(t, f.AcceptIncrement(t.Context(), request))
 		}
-		if isStored := f.readTip(getTipName("db")).sizeBytes == sizeBytes; isStored != step.isStored {
+		if isStored := f.tips.ReadTip(tips.GetName("db")).SizeBytes == sizeBytes; isStored != step.isStored {
 			t.Fatalf("step %d: isStored = %t, expected %t", index, isStored, step.isStored)
 		}
 	}

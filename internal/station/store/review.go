@@ -139,8 +139,8 @@ func (s *Station) classifyDeltas(news News) (unusable []*source, expired []manif
 			expired = append(expired, src.ID, manifest.MarkUnusable(src.ID))
 		case src.status == statusObsolete || news.IsDelivered(src.getFileID()):
 			expired = append(expired, src.ID)
-		case src.isGivenUp || news.IsGivenUp(src.getFileID()):
-			src.isGivenUp = true
+		case src.isExpiryRequested || news.IsGivenUp(src.getFileID()):
+			src.isExpiryRequested = true
 			expired = append(expired, src.ID)
 		case !isUnusable(src):
 		case !src.isVersion():
@@ -191,7 +191,7 @@ func (s *Station) GiveUp(id manifest.FileID) []manifest.FileID {
 	defer s.mutex.Unlock()
 	ids := []manifest.FileID{id}
 	if src := s.findSource(id); src != nil {
-		src.isGivenUp = true
+		src.isExpiryRequested = true
 		ids = append(ids, src.ID)
 		if src.isVersion() && src.hasPrevious() {
 			ids = append(ids, s.listIncrements(src.secret.Delta.Previous)...)

@@ -8,53 +8,9 @@ import (
 
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
-	"courier/internal/storage/statefile"
-)
-
-// A spool file of several files starts with a copy of its directory, so that damage to its end and
-// to the index costs only the files that it hits.
-const (
-	leadingDirectoryFormat statefile.Format = "courier spool directory 1"
-	// maxDirectoryBytes allows for a manifest and a source path of each file.
-	maxDirectoryBytes = maxBatchFileCount * 2 * manifest.MaxEncodedBytes
 )
 
 var errPayloadDamaged = errors.New("the payload does not have its hash")
-
-// encodeLeadingDirectory returns the directory of payloads, with offsets that count from its own end.
-func encodeLeadingDirectory(payloads []payload) []byte {
-	var file spoolFile
-	var offset int64
-	for _, p := range payloads {
-		src := *p.source
-		src.offset = offset
-		offset += src.SizeBytes + int64(src.manifestBytes)
-		file.payloadBytes += src.SizeBytes
-		file.sources = append(file.sources, &src)
-	}
-	return leadingDirectoryFormat.Encode(appendDirectory(nil, &file))
-}
-
-// salvageDirectory returns the files of a spool file whose directory fails its checksums, or nil.
-func salvageDirectory(name string, reader *spool.Reader) *spoolFile {
-	start, _ := io.ReadAll(io.NewSectionReader(reader.Unverified(), 0, maxDirectoryBytes)) // the checksum decides
-	directory, hasLeadingCopy := leadingDirectoryFormat.Decode(start)
-	var firstOffset int64
-	if hasLeadingCopy {
-		firstOffset = int64(len(leadingDirectoryFormat.Encode(directory)))
-	} else {
-		directory = reader.FindDirectory()
-	}
-	file, err := decodeDirectory(name, directory)
-	if err != nil {
-		return nil
-	}
-	for _, src := range file.sources {
-		src.offset += firstOffset
-		src.loss = &loss{reason: "the end of spool file " + name + " is damaged", isPermanent: true}
-	}
-	return file
-}
 
 // runSalvage stores each damaged source again whose payload still has its hash, until ctx ends.
 func (s *Station) runSalvage(ctx context.Context) {

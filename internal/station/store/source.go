@@ -8,8 +8,8 @@ import (
 	"unique"
 
 	"courier/internal/format/manifest"
-	"courier/internal/format/wire"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/directory"
 )
 
 const (
@@ -54,8 +54,8 @@ type sourceState struct {
 	status  sourceStatus
 	wasSent bool
 	// wasOfferedAlone reports that a manifest has left without [manifest.Secret.HasSuccessor].
-	wasOfferedAlone bool
-	isGivenUp       bool
+	wasOfferedAlone   bool
+	isExpiryRequested bool
 	// layerLoss is the loss of another layer, and replacementLoss the failure of the last replacement.
 	layerLoss, replacementLoss *loss
 	retryAt                    time.Time // of the replacement
@@ -122,35 +122,35 @@ func (s *Station) openSpool(name string) (*spool.Reader, error) {
 	})
 }
 
-// appendDirectory appends the description of a spool's files, which both the spool and the index store.
-func appendDirectory(b []byte, file *spoolFile) []byte {
-	b = wire.AppendSize(b, file.payloadBytes)
-	return wire.AppendList(b, file.sources, func(b []byte, src *source) []byte {
-		b = wire.AppendUvarint(wire.AppendSize(manifest.AppendHeader(b, src.Header), src.offset), src.manifestBytes)
-		b = wire.AppendBytes(manifest.AppendSecret(b, src.secret), src.origin.Value())
-		if src.loss == nil || !src.loss.isPermanent {
-			return wire.AppendBytes(b, "")
-		}
-		return wire.AppendBytes(b, src.loss.reason)
-	})
+// describeEntry returns what the spool file and the index record of src.
+func (src *source) describeEntry() directory.Entry {
+	entry := directory.Entry{Header: src.Header, Offset: src.offset, ManifestBytes: src.manifestBytes, Secret: src.secret, Origin: src.origin.Value()}
+	if src.loss != nil && src.loss.isPermanent {
+		entry.LossReason = src.loss.reason
+	}
+	return entry
 }
 
-// decodeDirectory reverses [appendDirectory].
-func decodeDirectory(name string, directory []byte) (*spoolFile, error) {
-	d := wire.NewDecoder(directory)
-	file := &spoolFile{name: name, payloadBytes: d.ReadSize()}
-	file.sources = wire.ReadList(d, func(d *wire.Decoder) *source {
-		src := &source{
-			Header: manifest.ReadHeader(d), offset: d.ReadSize(), manifestBytes: int(d.ReadBounded(manifest.MaxEncodedBytes)),
-			secret: manifest.ReadSecret(d), origin: unique.Make(string(d.ReadBytes())), spool: file,
-		}
-		if reason := d.ReadString(); reason != "" {
-			src.loss = &loss{reason: reason, isPermanent: true}
-		}
-		return src
-	})
-	if err := d.Finish(); err != nil {
-		return nil, fmt.Errorf("decode the directory of spool %s: %w", name, err)
+func (file *spoolFile) describeDirectory() directory.Directory {
+	described := directory.Directory{PayloadBytes: file.payloadBytes, Entries: make([]directory.Entry, len(file.sources))}
+	for index, src := range file.sources {
+		described.Entries[index] = src.describeEntry()
 	}
-	return file, nil
+	return described
+}
+
+// newSpoolFile reverses describeDirectory.
+func newSpoolFile(name string, described directory.Directory) *spoolFile {
+	file := &spoolFile{name: name, payloadBytes: described.PayloadBytes, sources: make([]*source, len(described.Entries))}
+	for index, entry := range described.Entries {
+		src := &source{
+			Header: entry.Header, offset: entry.Offset, manifestBytes: entry.ManifestBytes,
+			secret: entry.Secret, origin: unique.Make(entry.Origin), spool: file,
+		}
+		if entry.LossReason != "" {
+			src.loss = &loss{reason: entry.LossReason, isPermanent: true}
+		}
+		file.sources[index] = src
+	}
+	return file
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/format/wire"
+	"courier/internal/station/store/blockdiff"
 	"courier/internal/storage/vfs"
 )
 
@@ -70,7 +71,7 @@ func (in *input) differsFromJournal() bool {
 	recordCount, _, oldPageCount := d.ReadUint32(), d.ReadUint32(), int64(d.ReadUint32())
 	offset, sizeBytes := int64(d.ReadUint32()), int64(d.ReadUint32())
 	info, err := in.file.Stat()
-	if err != nil || recordCount != math.MaxUint32 || sizeBytes < headBlockBytes || sizeBytes > maxSQLitePageBytes || info.Size() != oldPageCount*sizeBytes {
+	if err != nil || recordCount != math.MaxUint32 || sizeBytes < blockdiff.HeadBlockBytes || sizeBytes > maxSQLitePageBytes || info.Size() != oldPageCount*sizeBytes {
 		return true
 	}
 	// A record is the number of a page, its old content and a checksum.

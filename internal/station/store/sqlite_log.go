@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"courier/internal/station/store/blockdiff"
 	"courier/internal/storage/vfs"
 )
 
@@ -79,7 +80,7 @@ func (in *input) checkCheckpoint() error {
 	}
 	sizeBytes := int64(binary.BigEndian.Uint32(header[logPageBytesOffset:]))
 	// Another salt shows an obsolete index, or a restart. That follows a complete checkpoint, which the second read detects.
-	if !bytes.HasPrefix(header[logSaltOffset:], index.salt[:]) || sizeBytes < headBlockBytes || sizeBytes > maxSQLitePageBytes {
+	if !bytes.HasPrefix(header[logSaltOffset:], index.salt[:]) || sizeBytes < blockdiff.HeadBlockBytes || sizeBytes > maxSQLitePageBytes {
 		return nil
 	}
 	err := in.compareFrames(log, index, sizeBytes)

@@ -27,6 +27,8 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/store/production"
+	"courier/internal/station/store/quota"
+	"courier/internal/station/store/tips"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
@@ -35,6 +37,7 @@ import (
 
 const (
 	spoolDirectoryName = "spool"
+	tipDirectoryName   = "tips"
 	indexFileName      = "index.log"
 	historyFileName    = "history.log"
 )
@@ -97,11 +100,12 @@ type Station struct {
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	partCount         atomic.Uint32
 	basisCount        atomic.Uint32
-	growing           growingTable
-	spoolNumber       atomic.Int64 // of the newest spool file
-	spareDiskBytes    atomic.Int64 // the last result of measureSpareDisk
-	diskReserveBytes  atomic.Int64 // the reserve that measureSpareDisk has applied
-	lockedPaths       sync.Map     // from a path to a channel that is closed when it is unlocked
+	tips              *tips.Cache
+	contactStartedAt  atomic.Pointer[time.Time] // of the last contact, or the zero time
+	spoolNumber       atomic.Int64              // of the newest spool file
+	spareDiskBytes    atomic.Int64              // the last result of measureSpareDisk
+	diskReserveBytes  atomic.Int64              // the reserve that measureSpareDisk has applied
+	lockedPaths       sync.Map                  // from a path to a channel that is closed when it is unlocked
 	smallFileMemory   *semaphore.Weighted
 	streams           *semaphore.Weighted
 	urgentStreams     *semaphore.Weighted
@@ -146,8 +150,7 @@ type Station struct {
 	reservationEnded   chan struct{} // nil while no acceptance waits
 	obsoleteIndexFiles int
 	isIndexDamaged     bool
-	intake             intakeMeter
-	lastBulkAt         fleet.Time // the latest acceptance of a bulk file
+	intake             quota.IntakeMeter
 	// committingCount counts the reservations of the small files that are read and not yet durable.
 	committingCount int
 	// unpublishedExpiries has the files that the history has as expired and the ledger did not.
@@ -206,11 +209,11 @@ func Open(options Options) (*Station, error) {
 		lostSources:       map[manifest.FileID]*source{},
 		shrunkSpools:      map[string]*spoolFile{},
 		unindexedSpools:   map[string]bool{},
-		intake:            intakeMeter{},
 		deltas:            newDeltaTable(),
 		copies:            newCopyTable(),
-		growing:           growingTable{byTipName: map[string]growingFile{}, tipNameByInode: map[uint64]string{}},
+		tips:              tips.NewCache(options.FS, filepath.Join(options.Directory, tipDirectoryName), options.Now),
 	}
+	s.contactStartedAt.Store(&time.Time{})
 	s.producer = s.newProducer()
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())

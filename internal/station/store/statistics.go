@@ -1,18 +1,8 @@
 package store
 
 import (
-	"time"
-
-	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
-)
-
-const (
-	// intakeWindow is the period over which the intake rate is averaged.
-	intakeWindow = 7 * 24 * time.Hour
-	// minIntakePeriod keeps the first burst of files from being extrapolated.
-	minIntakePeriod = 24 * time.Hour
 )
 
 // Statistics summarizes a store.
@@ -54,7 +44,7 @@ func (s *Station) GetStatistics() Statistics {
 	statistics.Pending = history.Total{FileCount: s.totals.fileCount, SizeBytes: s.totals.pendingBytes, SavedBytes: s.totals.savedBytes}
 	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics.AvailableBytes = usage.FreeBytes()
-	if s.lastBulkAt != 0 && now.Sub(s.lastBulkAt.UTC()).Abs() <= intakeWindow {
+	if s.intake.HasBulk(now) {
 		usage.QuotaBytes = min(usage.QuotaBytes, s.options.QuotaBytes-s.options.QuotaBytes/nonBulkShareDivisor-s.countRetainedBytes())
 	}
 	statistics.BytesUntilRefusal = usage.FreeBytes()
@@ -68,36 +58,6 @@ func (s *Station) GetStatistics() Statistics {
 			statistics.LostFileCount++
 		}
 	}
-	statistics.IntakeBytesPerDay = s.intake.computeDailyRate(now)
+	statistics.IntakeBytesPerDay = s.intake.ComputeDailyRate(now)
 	return statistics
-}
-
-// recordIntake requires s.mutex.
-func (s *Station) recordIntake(acceptedAt fleet.Time, sizeBytes int64, priority manifest.Priority) {
-	s.intake.addFile(acceptedAt, sizeBytes)
-	if priority == manifest.PriorityBulk && sizeBytes > 0 { // An inquiry has no payload.
-		s.lastBulkAt = max(s.lastBulkAt, acceptedAt)
-	}
-}
-
-// intakeMeter sums the accepted bytes of each hour.
-type intakeMeter map[time.Time]int64
-
-func (m intakeMeter) addFile(acceptedAt fleet.Time, sizeBytes int64) {
-	m[acceptedAt.UTC().Truncate(time.Hour)] += sizeBytes
-}
-
-// computeDailyRate averages from the first acceptance in the window, and forgets earlier hours.
-func (m intakeMeter) computeDailyRate(now time.Time) float64 {
-	var totalBytes int64
-	period := minIntakePeriod
-	for hour, sizeBytes := range m {
-		if age := now.Sub(hour); age > intakeWindow {
-			delete(m, hour)
-		} else {
-			totalBytes += sizeBytes
-			period = max(period, age)
-		}
-	}
-	return float64(totalBytes) / period.Hours() * 24
 }

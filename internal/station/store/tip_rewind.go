@@ -5,14 +5,12 @@ import (
 	"slices"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
 
 // A base that refuses an increment for lack of space may have no room for the whole file beside the increments that it
 // has acked. It can still complete those in place, so the next version must refer to them.
-
-// isRewound reports whether t is the result of rewindTip. Every other tip of an increment counts that payload.
-func (t *tip) isRewound() bool { return !t.id.IsFile() && t.incrementBytes == 0 }
 
 // followsRewoundTip reports whether src is a version that may refer to an increment after its [manifest.BasisLease].
 func (src *source) followsRewoundTip() bool {
@@ -81,14 +79,14 @@ func (s *Station) rewindTip(ctx context.Context, refused *source) error {
 		return err
 	}
 	defer unlockPath()
-	name := getTipName(path)
-	t := s.readTip(name)
+	name := tips.GetName(path)
+	t := s.tips.ReadTip(name)
 	if t == nil {
 		return nil
 	}
 	var patches []manifest.Extent
 	s.mutex.Lock()
-	ids := s.listIncrements(t.id)
+	ids := s.listIncrements(t.ID)
 	for _, id := range ids {
 		patches = append(patches, s.sources.Get(id).secret.Delta.ListPatches()...)
 	}
@@ -96,27 +94,13 @@ func (s *Station) rewindTip(ctx context.Context, refused *source) error {
 	if !slices.Contains(ids, refused.ID) {
 		return nil
 	}
-	t.id, t.incrementBytes = refused.secret.Delta.Previous, 0
-	t.blockHashes = t.selectPrefix(refused.secret.Delta.KnownBytes, patches)
-	return s.writeTip(s.getTipPath(name), t)
-}
-
-// selectPrefix returns the hashes of the first sizeBytes. Those of the blocks in patches, and of a last block that was
-// longer, match no content.
-func (h blockHashes) selectPrefix(sizeBytes int64, patches []manifest.Extent) blockHashes {
-	prefix := blockHashes{sizeBytes: sizeBytes}
-	for offset := int64(0); offset < sizeBytes && len(prefix.hashes) < len(h.hashes); offset += getBlockBytes(offset) {
-		hash, end := h.hashes[len(prefix.hashes)], offset+getBlockBytes(offset)
-		if slices.ContainsFunc(patches, func(patch manifest.Extent) bool { return patch.Start < end && offset < patch.End }) {
-			hash = 0
-		}
-		prefix.hashes = append(prefix.hashes, hash)
-	}
-	return prefix
+	t.ID, t.IncrementBytes = refused.secret.Delta.Previous, 0
+	t.Hashes = t.SelectPrefix(refused.secret.Delta.KnownBytes, patches)
+	return s.tips.WriteTip(name, t)
 }
 
 // isChainSuspended reports whether the input gets no increment, because its next version will refer to a rewound tip.
 func (s *Station) isChainSuspended(a *acceptance) bool {
 	t := a.pathTip
-	return t != nil && t.isRewound() && t.inode == vfs.GetStamp(a.info).Inode && t.sizeBytes <= a.info.Size() && s.exceedsAllowance(a.info.Size())
+	return t != nil && t.IsRewound() && t.Inode == vfs.GetStamp(a.info).Inode && t.SizeBytes <= a.info.Size() && s.exceedsAllowance(a.info.Size())
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"testing"
 
+	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
 
@@ -23,7 +24,7 @@ func TestOnlyATruncatedSourceResetsItsTip(t *testing.T) {
 	} {
 		requireNoError(t, source.Truncate(step.sourceBytes))
 		requireNoError(t, f.EndTruncatedChain(t.Context(), request, vfs.Stamp{SizeBytes: step.scannedBytes}, false))
-		if actual := f.readTip(getTipName("log")).sizeBytes; actual != step.expectedBytes {
+		if actual := f.tips.ReadTip(tips.GetName("log")).SizeBytes; actual != step.expectedBytes {
 			t.Errorf("the tip has %d bytes after the step %+v", actual, step)
 		}
 	}
@@ -35,10 +36,10 @@ func TestRenamedSourceLosesItsTipOnlyIfItIsTruncated(t *testing.T) {
 	request := newRequest("log")
 	request.FS = f.memory
 	requireNoError(t, f.AcceptIncrement(t.Context(), request))
-	inode := f.readTip(getTipName("log")).inode
+	inode := f.tips.ReadTip(tips.GetName("log")).Inode
 	for _, sizeBytes := range []int64{3 * pageBytes, 2 * pageBytes} {
 		requireNoError(t, f.EndTruncatedChain(t.Context(), newRequest("log.1"), vfs.Stamp{Inode: inode, SizeBytes: sizeBytes}, false))
-		if hasTip := f.growing.findTipName(inode) != ""; hasTip != (sizeBytes == 3*pageBytes) {
+		if hasTip := f.tips.FindName(inode) != ""; hasTip != (sizeBytes == 3*pageBytes) {
 			t.Errorf("hasTip = %t at %d bytes", hasTip, sizeBytes)
 		}
 	}

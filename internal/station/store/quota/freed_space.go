@@ -1,4 +1,5 @@
-package store
+// Package quota has the measurements from which a station decides whether a file has room.
+package quota
 
 import (
 	"sync"
@@ -8,16 +9,17 @@ import (
 // freedSpaceTimeout is twice the commit interval of Btrfs.
 const freedSpaceTimeout = time.Minute
 
-// freedSpace is the space of dropped copies that the file system does not report yet. Btrfs, XFS and ZFS free a deleted
+// FreedSpace is the space of dropped copies that the file system does not report yet. Btrfs, XFS and ZFS free a deleted
 // file later, and every file system keeps an open one. The station would drop further copies for that space.
-type freedSpace struct {
+type FreedSpace struct {
 	mutex           sync.Mutex
 	unreportedBytes int64
 	lastFreeBytes   int64
 	freedAt         time.Time
 }
 
-func (f *freedSpace) addBytes(sizeBytes int64) {
+// AddBytes records the removal of sizeBytes that the free space does not show.
+func (f *FreedSpace) AddBytes(sizeBytes int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if sizeBytes > 0 {
@@ -25,8 +27,8 @@ func (f *freedSpace) addBytes(sizeBytes int64) {
 	}
 }
 
-// adjustFreeBytes adds the unreported space to a measurement. Each increase of freeBytes counts as a report.
-func (f *freedSpace) adjustFreeBytes(freeBytes int64) int64 {
+// AdjustFreeBytes adds the unreported space to a measurement. Each increase of freeBytes counts as a report.
+func (f *FreedSpace) AdjustFreeBytes(freeBytes int64) int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.unreportedBytes = max(f.unreportedBytes-max(freeBytes-f.lastFreeBytes, 0), 0)
@@ -37,7 +39,8 @@ func (f *freedSpace) adjustFreeBytes(freeBytes int64) int64 {
 	return freeBytes + f.unreportedBytes
 }
 
-func (f *freedSpace) getUnreportedBytes() int64 {
+// GetUnreportedBytes returns the freed space that no measurement has shown yet.
+func (f *FreedSpace) GetUnreportedBytes() int64 {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.unreportedBytes

@@ -1,15 +1,19 @@
-package store
+package tips
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/blockdiff"
 )
 
 func TestIncrementContinuesItsChainOnlyAfterAnEditInPlace(t *testing.T) {
-	const pageCount = 250
+	const pageCount, pageBytes = 250, blockdiff.PageBytes
 	listPages := func(first, end, step int) (indexes []int) {
 		for index := first; index < end; index += step {
 			indexes = append(indexes, index)
@@ -37,20 +41,35 @@ func TestIncrementContinuesItsChainOnlyAfterAnEditInPlace(t *testing.T) {
 		"new rows after a template":   {database, listPages(pageCount-40, pageCount, 1), 1, false},
 		"recreated database":          {database, listPages(100, pageCount, 1), 1, false},
 	} {
-		old := newComparison(blockHashes{})
+		old := blockdiff.NewComparison(blockdiff.Hashes{})
 		_, _ = old.Write(test.old) // It cannot fail.
-		old.finishBlock()
+		old.FinishBlock()
 		content := slices.Concat(test.old, []byte("appended"))
 		for _, index := range test.changedPages {
 			copy(content[index*pageBytes+16:], generateContent("new", pageBytes-16))
 		}
-		c, delta := newComparison(old.current), &manifest.Delta{Kind: manifest.DeltaIncrement}
+		c, delta := blockdiff.NewComparison(old.Current), &manifest.Delta{Kind: manifest.DeltaIncrement}
 		_, _ = c.Write(content)
-		c.finishBlock()
-		c.describeChanges(delta)
-		previous := tip{blockHashes: old.current, id: manifest.FileID{Sequence: manifest.FirstPartSequence}, inode: 1}
-		if actual := previous.isContinuedBy(test.inode, c, delta); actual != test.isContinued {
-			t.Errorf("%s: isContinuedBy = %t, expected %t", name, actual, test.isContinued)
+		c.FinishBlock()
+		c.DescribeChanges(delta)
+		previous := Tip{Hashes: old.Current, ID: manifest.FileID{Sequence: manifest.FirstPartSequence}, Inode: 1}
+		if actual := previous.IsContinuedBy(test.inode, c, delta); actual != test.isContinued {
+			t.Errorf("%s: IsContinuedBy = %t, expected %t", name, actual, test.isContinued)
 		}
 	}
+}
+
+func FuzzDecodeTip(f *testing.F) {
+	f.Add(appendTip(nil, &Tip{Hashes: blockdiff.Hashes{SizeBytes: 600, Blocks: []uint64{1, 2}}, StoredAt: time.Unix(1e9, 0)}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if decoded, err := decodeTip(encoded); err == nil && !bytes.Equal(appendTip(nil, decoded), encoded) {
+			t.Errorf("%x decodes to %+v, which encodes differently", encoded, decoded)
+		}
+	})
+}
+
+func generateContent(seed string, sizeBytes int) []byte {
+	content := make([]byte, sizeBytes)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte(seed))).Read(content)
+	return content
 }
