@@ -79,7 +79,7 @@ func TestRcloneHookFailsOnlyIfAnOutagePreventsTheDeletionOfAGrowingCopy(t *testi
 	script, directory := findRcloneHook(t), t.TempDir()
 	requireSuccess(t, os.Symlink("/bin/sh", filepath.Join(directory, "rclone"))) // Each subcommand is then a script.
 	for _, expectedCode := range []int{0, 5} {
-		for subcommand, exitCode := range map[string]int{"copyto": 0, "moveto": 0, "deletefile": 1, "lsjson": expectedCode} {
+		for subcommand, exitCode := range map[string]int{"backend": 0, "copyto": 0, "moveto": 0, "deletefile": 1, "lsjson": expectedCode} {
 			requireSuccess(t, os.WriteFile(filepath.Join(directory, subcommand), fmt.Append(nil, "exit ", exitCode), 0o644))
 		}
 		command := exec.Command(script, "copy", "remote")

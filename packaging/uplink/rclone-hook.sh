@@ -60,8 +60,10 @@ root=${prefix}versions/late/$COURIER_STATION
 [ "$COURIER_IS_CURRENT" = false ] || root=${prefix}files/$COURIER_STATION
 
 # rclone replaces a file in the backup directory without a backup, so each attempt has its own directory.
+backup_names=
 choose_backup_directory() {
-    backup_directory=${prefix}versions/replaced-by-$COURIER_FILE_ID-$(od -An -N4 -tx4 /dev/urandom | tr -d ' \n')
+    backup_name=replaced-by-$COURIER_FILE_ID-$(od -An -N4 -tx4 /dev/urandom | tr -d ' \n')
+    backup_directory=${prefix}versions/$backup_name backup_names="$backup_names $backup_name"
 }
 
 # Tries what publish_upload does on an empty file. A remote that forbids it keeps that one file.
@@ -164,12 +166,41 @@ move_conflicting_keys() {
     [ -z "$conflicts" ] || move_conflicting_entry || [ $? = "$no_conflict_code" ]
 }
 
-# rclone's local backend calls no fsync. One syncfs covers the upload, the replaced version and their directories.
+# Fsyncs the absolute path $1, everything below it, and its parents. A parent of local_root may be unreadable or lack fsync.
+sync_entry() {
+    find "$1" \( -type f -o -type d \) -exec sync -- {} +
+    parent=$1
+    while parent=${parent%/*} && [ -n "$parent" ]; do
+        case $parent/ in
+        "$local_root"/*) sync -- "$parent" ;;
+        *) sync -- "$parent" 2>/dev/null || true ;;
+        esac
+    done
+}
+
+# Makes the upload and the entries that it has replaced durable, if the remote is a mounted file system.
+# rclone's local backend calls no fsync, and syncfs does not reach the server of a FUSE mount.
 sync_local_remote() {
-    features=$(rclone backend features -- "$root")
-    directory=$(printf '%s\n' "$features" | sed -n 's/^[[:space:]]*"Root": "\(.*\)",$/\1/p')
-    # JSON or rclone may have escaped a character of the path.
-    if [ -d "$directory" ]; then sync -f "$directory"; else sync; fi
+    features=$(rclone backend features -- "$prefix")
+    case $features in *'"IsLocal": true'*) ;; *) return 0 ;; esac
+    local_root=$(printf '%s\n' "$features" | sed -n 's/^[[:space:]]*"Root": "\(.*\)",$/\1/p' |
+        sed -e 's/\\u0026/\&/g' -e 's/\\u003c/</g' -e 's/\\u003e/>/g' -e 's/\\\(["\\]\)/\1/g')
+    if [ ! -d "$local_root" ]; then
+        echo "$0: cannot sync $prefix, because rclone encodes a character of its directory $local_root" >&2
+        return 1
+    fi
+    local_root=${local_root%/}
+    sync -f "$local_root/" # for the renames of an interrupted run
+    for name in $backup_names; do
+        [ ! -d "$local_root/versions/$name" ] || sync_entry "$local_root/versions/$name"
+    done
+    # rclone may encode a name on the disk. The nearest directory above that name then stands for the upload.
+    upload_path=${root#"$prefix"}/$COURIER_PATH
+    while escape_path "$upload_path" && { [ "$escaped_path" != "$upload_path" ] || [ ! -e "$local_root/$upload_path" ]; }; do
+        [ "$upload_path" != "${upload_path%/*}" ] || return 1
+        upload_path=${upload_path%/*}
+    done
+    sync_entry "$local_root/$upload_path"
 }
 
 cache_path=rclone-hook.$(printf %s "$prefix" | cksum | cut -d ' ' -f 1).cache
@@ -184,7 +215,7 @@ if ! publish_upload && ! { move_conflicting_entry && publish_upload; }; then
     [ "$remote_type" = append-only ] || ! rclone lsjson --stat --retries 1 -- "$partial_copy" >/dev/null 2>&1 || rm -f -- "$cache_path"
     exit 1
 fi
-[ "$remote_type" != local ] || sync_local_remote
+case $remote_type in local | append-only) sync_local_remote ;; esac
 
 # The deletion is retried only after an outage. If the remote answers, the copy is absent or may not be deleted.
 [ "${COURIER_REPLACES_GROWING-}" != true ] || rclone deletefile --retries 1 -- "$growing_copy" ||

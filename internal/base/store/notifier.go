@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"path"
 	"strconv"
@@ -351,7 +353,15 @@ func (n *notifier) runHook(ctx context.Context, notification Notification) error
 // checkUploadedContent returns [ErrChanged] if the hook, which has succeeded, may have read other bytes than the
 // verified ones. A hook may delete the file, or leave a symbolic link or a stub in its place.
 func (n *notifier) checkUploadedContent(file Notification, location string, verifiedStamp vfs.Stamp) error {
-	evidence := n.monitor.StopWatch()
+	evidence := n.monitor.FinishWatch(func(original io.ReaderAt) bool {
+		digest := sha256.New()
+		// The hook has succeeded, so a shutdown waits for this hash instead of discarding that result.
+		_, err := io.Copy(digest, io.NewSectionReader(original, 0, file.SizeBytes))
+		return err == nil && [sha256.Size]byte(digest.Sum(nil)) == file.SHA256
+	})
+	if evidence == vfs.ChangeRead { // A write through a mapping can leave the stamp unchanged.
+		verifiedStamp = vfs.Stamp{}
+	}
 	stamp, isIntact, err := n.store.verifyUpload(file.Entry, file.Destination, verifiedStamp)
 	isPresent := isIntact && stamp != vfs.Stamp{}
 	switch {

@@ -1,13 +1,18 @@
 package vfs
 
+import "io"
+
 // A ChangeMonitor sees nothing: macOS has no inotify.
 type ChangeMonitor struct{}
 
 // StartWatch does nothing.
 func (*ChangeMonitor) StartWatch(FS, string) {}
 
-// StopWatch returns [ChangeUnknown].
-func (*ChangeMonitor) StopWatch() ChangeEvidence { return ChangeUnknown }
+// FinishWatch returns [ChangeUnknown].
+func (*ChangeMonitor) FinishWatch(func(io.ReaderAt) bool) ChangeEvidence { return ChangeUnknown }
+
+// StopWatch does nothing.
+func (*ChangeMonitor) StopWatch() {}
 
 // Close does nothing.
 func (*ChangeMonitor) Close() error { return nil }

@@ -3,6 +3,7 @@ package vfs
 import (
 	"encoding/binary"
 	"errors"
+	"io"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -14,6 +15,8 @@ import (
 const (
 	changingEvents = unix.IN_CREATE | unix.IN_MODIFY | unix.IN_MOVED_TO
 	readingEvents  = unix.IN_ACCESS | unix.IN_CLOSE_NOWRITE // A read through a mapping causes only the second.
+	// The directory's copy of IN_CLOSE_WRITE keeps the kernel from merging the closes of two writers.
+	writerEvents = unix.IN_CLOSE_WRITE | unix.IN_ATTRIB
 	// changePollInterval keeps the reads of other files in the directory from filling the kernel's queue.
 	changePollInterval = 50 * time.Millisecond
 )
@@ -31,6 +34,7 @@ type ChangeMonitor struct {
 	// isInodeChanged has the watch descriptor of each inode that the path has had. The watch of the
 	// directory reports no access through another hard link.
 	isInodeChanged map[int]bool
+	original       originalFile
 
 	evidence      ChangeEvidence
 	hasLostEvents bool
@@ -53,13 +57,13 @@ func (m *ChangeMonitor) StartWatch(fileSystem FS, path string) {
 		m.isOpen = true
 	}
 	m.readEvents() // those of the previous path
-	if m.watch, err = unix.InotifyAddWatch(m.descriptor, directory, changingEvents|readingEvents|unix.IN_EXCL_UNLINK); err != nil {
+	if m.watch, err = unix.InotifyAddWatch(m.descriptor, directory, changingEvents|readingEvents|writerEvents|unix.IN_EXCL_UNLINK); err != nil {
 		return
 	}
 	stop := make(chan struct{})
 	m.path, m.stop, m.evidence, m.hasLostEvents = path, stop, ChangeUnknown, false
 	m.isInodeChanged = map[int]bool{}
-	m.watchInode(false)
+	m.original = openOriginal(path, m.watchInode(false))
 	m.poller.Go(func() {
 		for {
 			select {
@@ -72,24 +76,48 @@ func (m *ChangeMonitor) StartWatch(fileSystem FS, path string) {
 	})
 }
 
-// watchInode watches the inode that is at the path now.
-func (m *ChangeMonitor) watchInode(isChanged bool) {
-	mask := uint32(unix.IN_MODIFY | unix.IN_CLOSE_NOWRITE | unix.IN_DONT_FOLLOW)
+// watchInode watches the inode that is at the path now, and returns the watch descriptor or -1.
+func (m *ChangeMonitor) watchInode(isChanged bool) int {
+	mask := uint32(unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_CLOSE_NOWRITE | unix.IN_DONT_FOLLOW)
 	if isChanged { // The kernel does not merge the IN_ACCESS events of two watches, so an ordinary upload would fill its queue.
 		mask |= readingEvents
 	}
-	if watch, err := unix.InotifyAddWatch(m.descriptor, m.path, mask); err == nil {
-		m.isInodeChanged[watch] = isChanged
-	} else if !errors.Is(err, unix.ENOENT) {
-		m.hasLostEvents = true
+	watch, err := unix.InotifyAddWatch(m.descriptor, m.path, mask)
+	if err != nil {
+		m.hasLostEvents = m.hasLostEvents || !errors.Is(err, unix.ENOENT)
+		return -1
 	}
+	m.isInodeChanged[watch] = isChanged
+	return watch
 }
 
-// StopWatch returns what has happened since StartWatch. A second call returns [ChangeUnknown].
-func (m *ChangeMonitor) StopWatch() ChangeEvidence {
+// FinishWatch stops the watch and returns what has happened since StartWatch. If a process may have written to the
+// file through a mapping, it calls hasContent with that file, which may have been deleted meanwhile.
+func (m *ChangeMonitor) FinishWatch(hasContent func(io.ReaderAt) bool) ChangeEvidence {
 	if m.stop == nil {
 		return ChangeUnknown
 	}
+	writerErr := m.original.probeWriter() // A writer that closes the file after this probe causes an event.
+	m.removeWatches()
+	defer m.original.closeFile()
+	switch {
+	case m.evidence == ChangeRead || m.original.hasUnreportedChange(writerErr, m.hasLostEvents, hasContent):
+		return ChangeRead
+	case m.hasLostEvents:
+		return ChangeUnknown
+	}
+	return m.evidence
+}
+
+// StopWatch discards the watch, if there is one.
+func (m *ChangeMonitor) StopWatch() {
+	if m.stop != nil {
+		m.removeWatches()
+		m.original.closeFile()
+	}
+}
+
+func (m *ChangeMonitor) removeWatches() {
 	close(m.stop)
 	m.poller.Wait()
 	m.stop = nil
@@ -99,10 +127,6 @@ func (m *ChangeMonitor) StopWatch() ChangeEvidence {
 		_, _ = unix.InotifyRmWatch(m.descriptor, uint32(watch)) // It fails if the inode was deleted.
 	}
 	m.watch, m.isInodeChanged = -1, nil
-	if m.hasLostEvents && m.evidence != ChangeRead {
-		return ChangeUnknown
-	}
-	return m.evidence
 }
 
 // readEvents applies the events that are queued at the time of the call.
@@ -125,6 +149,10 @@ func (m *ChangeMonitor) readEvents() {
 
 func (m *ChangeMonitor) applyEvent(watch int, mask uint32, name string) {
 	isChanged, isInode := m.isInodeChanged[watch]
+	isPath := watch == m.watch && name == filepath.Base(m.path)
+	if watch == m.original.watch || isPath && mask&unix.IN_ATTRIB != 0 { // The inode also gets IN_ATTRIB at its deletion.
+		m.original.applyEvent(mask)
+	}
 	switch {
 	case mask&unix.IN_Q_OVERFLOW != 0:
 		m.hasLostEvents = true
@@ -132,7 +160,7 @@ func (m *ChangeMonitor) applyEvent(watch int, mask uint32, name string) {
 		m.isInodeChanged[watch] = true
 	case isChanged && mask&readingEvents != 0:
 		m.evidence = ChangeRead
-	case watch != m.watch || name != filepath.Base(m.path):
+	case !isPath || mask&writerEvents != 0:
 	case mask&changingEvents != 0:
 		m.evidence = max(m.evidence, ChangeUnread)
 		m.watchInode(true)

@@ -1,0 +1,77 @@
+package store
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"courier/internal/storage/vfs"
+)
+
+func mapFile(path string) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+}
+
+func TestFileThatIsChangedThroughAMappingDuringTheHookIsNotArchived(t *testing.T) {
+	const upload, remove, truncate = `cat "$1" >/dev/null`, `rm "$1"`, `: >"$1"`
+	for name, test := range map[string]struct {
+		steps      []string // "map", "flip", "restore", "unmap" or a shell command
+		isArchived bool
+	}{
+		"change before a move":                  {[]string{"map", "flip", "unmap", upload, remove}, false},
+		"mapping outlasts a move":               {[]string{"map", "flip", upload, remove}, false},
+		"mapping ends after a move":             {[]string{"map", "flip", upload, remove, "unmap"}, false},
+		"change before a link":                  {[]string{"map", "flip", "unmap", upload, `ln -sf /remote/a "$1"`}, false},
+		"change before a truncation":            {[]string{"map", "flip", "unmap", upload, truncate}, false},
+		"mapping ends after a truncation":       {[]string{"map", "flip", upload, truncate, "unmap"}, false},
+		"mapping outlasts a truncation":         {[]string{"map", "flip", upload, truncate}, false},
+		"change with a restored time":           {[]string{`touch -r "$1" "$1.time"`, "map", "flip", `touch -r "$1.time" "$1"`, "unmap", upload, remove}, false},
+		"change that is undone after the read":  {[]string{"map", "flip", upload, "restore", "unmap", remove}, false},
+		"unused mapping before a move":          {[]string{"map", upload, "unmap", remove}, true},
+		"unused mapping outlasts a move":        {[]string{"map", upload, remove}, true},
+		"touch before a move":                   {[]string{upload, `touch "$1"`, remove}, true},
+		"truncation that restores the old time": {[]string{upload, truncate, `touch -d 2020-01-01 "$1"`}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x, f := newFixture(t, vfs.OS, t.TempDir()), newSource(1, "a", 100)
+			x.restartStore(setHook(func(n Notification) (err error) {
+				var mapping []byte
+				for _, step := range test.steps {
+					switch {
+					case n.IsMissing || err != nil:
+					case step == "map":
+						mapping, err = mapFile(n.Destination)
+						t.Cleanup(func() { _ = unix.Munmap(mapping) })
+					case step == "flip": // A read before the first write would keep tmpfs from updating the modification time.
+						mapping[0] = ^f.content[0]
+					case step == "restore":
+						mapping[0] = f.content[0]
+					case step == "unmap":
+						err, mapping = unix.Munmap(mapping), nil
+					default:
+						err = exec.Command("sh", "-c", step, "sh", n.Destination).Run()
+					}
+				}
+				return err
+			}))
+			x.sendFiles(f)
+			for deadline := time.Now().Add(time.Minute); !x.store.ListNotified().Contains(f.ID); time.Sleep(10 * time.Millisecond) {
+				if time.Now().After(deadline) {
+					t.Fatal(errors.Join(errors.New("the hook stays pending"), x.store.GetSummary().NotifyErr))
+				}
+			}
+			if isArchived := x.isDurablyArchived(f); isArchived != test.isArchived {
+				t.Errorf("isArchived = %t, expected %t", isArchived, test.isArchived)
+			}
+		})
+	}
+}
