@@ -16,7 +16,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from field_fleets import BASE, DAY, HOUR, STATION, Family, Node, Site, World, run_command
+from field_fleets import BASE, DAY, HOUR, STATION, Family, Node, Site, Visit, World, run_command
 
 
 class Zone(NamedTuple):
@@ -52,6 +52,7 @@ class Dispatcher:
             day = math.ceil((vehicle.time - first_hour * HOUR) / DAY)
             vehicle.time = day * DAY + (first_hour + self.rng.uniform(0, 2)) * HOUR
         vehicle.time = self.world.find_departure(vehicle.kind, vehicle.time)
+        vehicle.announce_visits(vehicle.time, [Visit(site, (0, 0))])  # A driver knows only the present job.
         vehicle.add_leg(site, vehicle.speed_km_h * self.rng.uniform(0.85, 1.1))
 
     def run_job(self, vehicle: Node, zone: Zone) -> None:

@@ -60,8 +60,12 @@ func Load(directory string) (*Scenario, error) {
 	if err := read(filesSchema, l.parseFile); err != nil {
 		return nil, err
 	}
-	if err := read(faultsSchema, l.parseFault); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	var planErr error
+	l.Plan, planErr = ReadPlan(filepath.Join(directory, planSchema.fileName))
+	for _, err := range []error{read(faultsSchema, l.parseFault), planErr, read(tripsSchema, l.parseTrip)} {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
 	}
 	loaded := l.Scenario
 	loaded.Sort()
@@ -109,25 +113,27 @@ func (l *loader) getNodeIndex(r *row, column string) int {
 }
 
 func (l *loader) parseContact(r *row) {
-	contact := Contact{
-		StartSeconds:    r.getNumber("start_s", 0, MaxSeconds),
-		EndSeconds:      r.getNumber("end_s", 0, MaxSeconds),
-		NodeA:           l.getNodeIndex(r, "node_a"),
-		NodeB:           l.getNodeIndex(r, "node_b"),
-		MbitPerSecond:   r.getNumber("mbit_s", 0, MaxMbitPerSecond),
-		RTTMilliseconds: r.getOptionalNumber("rtt_ms", 0, MaxRTTMilliseconds, DefaultRTTMilliseconds),
-		LossPercent:     r.getOptionalNumber("loss_percent", 0, 100, 0),
-	}
-	if contact.EndSeconds < contact.StartSeconds {
+	contact := Contact{NodeA: l.getNodeIndex(r, "node_a"), NodeB: l.getNodeIndex(r, "node_b")}
+	contact.StartSeconds, contact.EndSeconds, contact.MbitPerSecond = r.getWindow(contact.NodeA == contact.NodeB)
+	contact.RTTMilliseconds = r.getOptionalNumber("rtt_ms", 0, MaxRTTMilliseconds, DefaultRTTMilliseconds)
+	contact.LossPercent = r.getOptionalNumber("loss_percent", 0, 100, 0)
+	l.Contacts = append(l.Contacts, contact)
+}
+
+// getWindow returns the columns that contacts.csv and plan.csv share.
+func (r *row) getWindow(hasEqualEnds bool) (startSeconds, endSeconds, mbitPerSecond float64) {
+	startSeconds, endSeconds = r.getNumber("start_s", 0, MaxSeconds), r.getNumber("end_s", 0, MaxSeconds)
+	mbitPerSecond = r.getNumber("mbit_s", 0, MaxMbitPerSecond)
+	if endSeconds < startSeconds {
 		r.setError("end_s %s is before start_s %s", r.getText("end_s"), r.getText("start_s"))
 	}
-	if contact.NodeA == contact.NodeB {
+	if hasEqualEnds {
 		r.setError("node_a and node_b are both %q", r.getText("node_a"))
 	}
-	if contact.MbitPerSecond == 0 {
+	if mbitPerSecond == 0 {
 		r.setError("mbit_s is 0, expected a rate above 0")
 	}
-	l.Contacts = append(l.Contacts, contact)
+	return startSeconds, endSeconds, mbitPerSecond
 }
 
 func (l *loader) parseFile(r *row) {

@@ -11,13 +11,24 @@ import (
 	"strconv"
 )
 
-// Save writes the four CSV files of s into directory, which it creates if necessary.
+// Save writes the CSV files of s into directory, which it creates if necessary. It omits an empty plan.csv or trips.csv.
 func (s *Scenario) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	getName := func(index int) string { return s.Nodes[index].Name }
-	return errors.Join(
+	var planErr, tripsErr error
+	if len(s.Plan) > 0 {
+		planErr = writeTable(directory, planSchema, s.Plan, func(c PlannedContact) []string {
+			return []string{formatNumber(c.StartSeconds), formatNumber(c.EndSeconds), c.NameA, c.NameB, formatNumber(c.MbitPerSecond)}
+		})
+	}
+	if len(s.Trips) > 0 {
+		tripsErr = writeTable(directory, tripsSchema, s.Trips, func(t Trip) []string {
+			return []string{formatNumber(t.TimeSeconds), getName(t.Node), getName(t.Next), formatNumber(t.DepartureSeconds), formatNumber(t.ArrivalSeconds)}
+		})
+	}
+	return errors.Join(planErr, tripsErr,
 		writeTable(directory, nodesSchema, s.Nodes, func(n Node) []string {
 			return []string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}
 		}),

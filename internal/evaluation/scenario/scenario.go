@@ -1,6 +1,6 @@
 // Package scenario reads, writes and transforms scenarios, and defines the measures of a run.
 //
-// A scenario is a directory of four CSV files that describe a fleet's nodes, contacts, offered
+// A scenario is a directory of CSV files that describe a fleet's nodes, contacts, offered
 // files and faults; docs/formats/scenario.md specifies them. Only the emulator and the simulator read
 // one. A node never does.
 package scenario
@@ -26,13 +26,16 @@ const (
 	DefaultLossTolerance   = 2
 )
 
-// Scenario is a validated scenario. Contacts, Files and Faults are sorted by time and refer to
+// Scenario is a validated scenario. All rows but Nodes are sorted by time and refer to
 // nodes by their index in Nodes. Methods never modify a Scenario, except Sort.
 type Scenario struct {
 	Nodes    []Node
 	Contacts []Contact
 	Files    []File
 	Faults   []Fault
+	// Plan and Trips are what operators can tell the nodes. Either may be wrong.
+	Plan  []PlannedContact
+	Trips []Trip
 }
 
 // Role is the role column of nodes.csv.
@@ -51,6 +54,19 @@ type Node struct {
 	Role      Role
 	Kind      string
 	DiskBytes int64
+}
+
+// The kinds of relay that have no driver.
+const (
+	KindDepot     = "depot"
+	KindGateway   = "gateway"
+	KindHut       = "hut"
+	KindSatellite = "satellite"
+)
+
+// IsVehicle reports whether n is a relay that can stay longer at a stop.
+func (n Node) IsVehicle() bool {
+	return n.Role == RoleRelay && !slices.Contains([]string{KindDepot, KindGateway, KindHut, KindSatellite}, n.Kind)
 }
 
 // Contact is a row of contacts.csv: a half-duplex link that is cut without warning at EndSeconds.
@@ -166,9 +182,11 @@ func (s *Scenario) CountNodes(role Role) int {
 	return nodeCount
 }
 
-// Sort orders Contacts, Files and Faults by time, in place. Rows with equal times keep their order.
+// Sort orders all rows but Nodes by time, in place. Rows with equal times keep their order.
 func (s *Scenario) Sort() {
 	slices.SortStableFunc(s.Contacts, func(a, b Contact) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	slices.SortStableFunc(s.Files, func(a, b File) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
+	sortPlan(s.Plan)
+	slices.SortStableFunc(s.Trips, func(a, b Trip) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 }

@@ -32,6 +32,10 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 	for i := range scaled.Contacts {
 		scaled.Contacts[i].MbitPerSecond *= factor
 	}
+	scaled.Plan = slices.Clone(s.Plan)
+	for i := range scaled.Plan {
+		scaled.Plan[i].MbitPerSecond *= factor
+	}
 	return scaled
 }
 

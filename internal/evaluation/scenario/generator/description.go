@@ -55,6 +55,8 @@ type Description struct {
 	Groups         []Group            `toml:"groups"`
 	Depots         []Depot            `toml:"depots"`
 	Weather        []Weather          `toml:"weather"`
+	// Network, unless nil, replaces the sites, groups, depots and weather.
+	Network *Network `toml:"network"`
 }
 
 // Vehicle describes the relays of one kind. Each slice is a low and a high value.

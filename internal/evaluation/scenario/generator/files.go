@@ -55,7 +55,8 @@ func (r *random) drawFile(station int, seconds, sizeBytes float64, directory str
 	}
 }
 
-func (g *generator) generateFiles(station int, r *random) {
+// generateFiles offers a station loadFactor times the files and the bytes of the description.
+func (g *generator) generateFiles(station int, r *random, loadFactor float64) {
 	addFile := func(file scenario.File) {
 		file.CompressionRatio = g.CompressionRatio
 		g.scenario.Files = append(g.scenario.Files, file)
@@ -68,7 +69,7 @@ func (g *generator) generateFiles(station int, r *random) {
 				Content: scenario.ContentRandom, Priority: scenario.PriorityNormal, LossTolerance: scenario.DefaultLossTolerance,
 			})
 		}
-		sizes := r.drawSizes(g.FilesPerDay, fileSizeSigma, float64(g.BytesPerDay), float64(g.MinFileBytes), float64(g.MaxFileBytes))
+		sizes := r.drawSizes(int(math.Ceil(loadFactor*float64(g.FilesPerDay))), fileSizeSigma, loadFactor*float64(g.BytesPerDay), float64(g.MinFileBytes), float64(g.MaxFileBytes))
 		burstSeconds, directory := r.drawUniform(0, scenario.Day-scenario.Hour), fmt.Sprintf("day-%03d", day)
 		for index, sizeBytes := range sizes {
 			startSeconds, spanSeconds := 0.0, scenario.Day

@@ -17,7 +17,7 @@ const (
 	baseName, stationName = "kessock", "govan"
 	baseSite, stationSite = "base", "station"
 	baseIndex             = 0
-	depotKind             = "depot"
+	depotKind             = scenario.KindDepot
 
 	// Relays start this many days before time 0, so that the fleet is dispersed by then.
 	minWarmUpDays, maxWarmUpDays = 10, 17
@@ -44,6 +44,9 @@ func Generate(d *Description, seed uint32) *scenario.Scenario {
 		silences:    map[int]interval{},
 	}
 	g.addNode(baseName, scenario.RoleBase, "", int64(d.BaseBytes))
+	if d.Network != nil {
+		return g.generateNetwork()
+	}
 	g.generateStorms()
 	for region := range d.StationCount {
 		g.generateRelays(region, true) // first, because they also visit the next region
@@ -60,7 +63,8 @@ func Generate(d *Description, seed uint32) *scenario.Scenario {
 			fixedNodes[depot.Site] = g.addNode("at-"+depot.Site+getRegionSuffix(region), scenario.RoleRelay, depotKind, int64(cmp.Or(depot.DiskBytes, d.RelayBytes)))
 		}
 		g.generateContacts(fixedNodes, g.visits[region])
-		g.generateFiles(station, g.random.deriveStream("files", region))
+		g.announceTrips(fixedNodes, g.visits[region])
+		g.generateFiles(station, g.random.deriveStream("files", region), 1)
 	}
 	g.sortContacts()
 	g.applyDropout()

@@ -8,11 +8,13 @@ import (
 )
 
 const (
-	layoverProbability    = 1.0 / 25 // of a stop of 2 to 7 days at either end of a route
-	breakdownProbability  = 0.015    // of a delay of 1 to 5 days between two sites
-	nightEndHour          = 5
-	minTerminalDwellHours = 0.5
-	meanLatenessSeconds   = 15 * scenario.Minute // of a departure by timetable
+	layoverProbability         = 1.0 / 25 // of a stop of 2 to 7 days at either end of a route
+	breakdownProbability       = 0.015    // of a delay of 1 to 5 days between two sites
+	nightEndHour               = 5
+	minTerminalDwellHours      = 0.5
+	meanLatenessSeconds        = 15 * scenario.Minute // of a departure by timetable
+	minStopHours, maxStopHours = 0.35, 0.8            // at an intermediate site
+	maxTravelFactor            = 1.5                  // of the time at full speed
 )
 
 // interval is a period in seconds, without its end.
@@ -29,6 +31,10 @@ type visit struct {
 	site          string
 	// random determines the contacts of the visit.
 	random *random
+	// cycle is the sites that the vehicle visits after this one, in order, up to this one again.
+	cycle []string
+	// intendedDeparture is the departure without a layover or a storm, neither of which the driver foresees.
+	intendedDeparture float64
 }
 
 // listRoundTrip returns the sites of route, out and back.
@@ -58,21 +64,23 @@ func (g *generator) generateVisits(r *random, group Group, homeRegion int, life 
 			route, group.NewRoute = group.NewRoute, nil
 			cycle, index = group.listCycle(route), slices.Index(route, site)
 		}
-		var departure float64
+		var departure, layoverSeconds float64
 		switch {
 		case index == 0 && len(group.DepartureHours) > 0:
 			departure = r.drawScheduledDeparture(arrival+minTerminalDwellHours*scenario.Hour, group.DepartureHours)
 		case site == route[0] || site == route[len(route)-1]:
-			departure = r.drawTerminalDeparture(arrival, medianDwellHours)
+			departure, layoverSeconds = r.drawTerminalDeparture(arrival, medianDwellHours)
 		default:
-			departure = arrival + r.drawUniform(0.35, 0.8)*scenario.Hour
+			departure = arrival + r.drawUniform(minStopHours, maxStopHours)*scenario.Hour
 		}
+		v := visit{region: region, site: site, cycle: slices.Concat(cycle[index+1:], cycle[:index+1]), intendedDeparture: departure - layoverSeconds}
 		departure = r.delayDeparture(departure, g.storms[group.Kind], vehicle.OperatingHours)
-		visits = append(visits, visit{interval: interval{arrival, min(departure, life.end)}, region: region, site: site})
+		v.interval = interval{arrival, min(departure, life.end)}
+		visits = append(visits, v)
 
 		index = (index + 1) % len(cycle)
 		kilometres := math.Abs(g.SiteKilometres[cycle[index]] - g.SiteKilometres[site])
-		arrival = departure + kilometres/vehicle.KilometresPerHour*r.drawUniform(1, 1.5)*scenario.Hour
+		arrival = departure + kilometres/vehicle.KilometresPerHour*r.drawUniform(1, maxTravelFactor)*scenario.Hour
 		if r.drawEvent(breakdownProbability) {
 			arrival += r.drawUniform(1, 5) * scenario.Day
 		}
@@ -105,15 +113,17 @@ func (r *random) drawScheduledDeparture(readySeconds float64, hours []float64) f
 	return departure + r.drawExponential(meanLatenessSeconds)
 }
 
-func (r *random) drawTerminalDeparture(arrival, medianDwellHours float64) float64 {
-	departure := arrival + max(minTerminalDwellHours, medianDwellHours*r.drawLogNormal(0.7))*scenario.Hour
+// drawTerminalDeparture also returns the length of the layover that the departure includes.
+func (r *random) drawTerminalDeparture(arrival, medianDwellHours float64) (departure, layoverSeconds float64) {
+	departure = arrival + max(minTerminalDwellHours, medianDwellHours*r.drawLogNormal(0.7))*scenario.Hour
 	if r.drawEvent(layoverProbability) {
-		departure += r.drawUniform(2, 7) * scenario.Day
+		layoverSeconds = r.drawUniform(2, 7) * scenario.Day
 	}
+	departure += layoverSeconds
 	if departure-getLastOccurrence(0, departure) < nightEndHour*scenario.Hour {
 		departure += r.drawUniform(5, 8) * scenario.Hour
 	}
-	return departure
+	return departure, layoverSeconds
 }
 
 // delayDeparture postpones a departure until it is within the operating hours and outside every

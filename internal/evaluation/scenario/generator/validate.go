@@ -79,6 +79,10 @@ func (d *Description) validate() error {
 	for _, kind := range slices.Sorted(maps.Keys(d.Vehicles)) {
 		v.checkVehicle(kind, d.Vehicles[kind])
 	}
+	if d.Network != nil {
+		v.checkNetwork(d)
+		return errors.Join(v.errors...)
+	}
 	relayDays := 0.0
 	for index, group := range d.Groups {
 		v.checkGroup(d, fmt.Sprintf("group %d: ", index+1), group)
@@ -169,4 +173,32 @@ func (v *validator) checkGroup(d *Description, prefix string, group Group) {
 	v.require(len(group.NewRoute) == 0 || hasCommonSite, "%snew_route has no site in common with route", prefix)
 	visitsBase := slices.Contains(group.Route, baseSite) && (len(group.NewRoute) == 0 || slices.Contains(group.NewRoute, baseSite))
 	v.require(!group.IsShared || d.StationCount > 1 && visitsBase, "%sshared needs a station_count above 1 and a route to the base", prefix)
+}
+
+func (v *validator) checkNetwork(d *Description) {
+	n, dayCount := d.Network, d.OfferedDays+d.DrainDays
+	v.require(len(d.Groups)+len(d.Depots)+len(d.Weather)+len(d.BlackoutDays) == 0 && d.DropoutDay == 0 && d.ReturnSilenceDays == 0,
+		"network excludes groups, depots, weather, blackout_days, dropout_day and return_silence_days; set groups = []")
+	v.requireInterval("network.gateway_count", n.GatewayCount, 0, 100)
+	requireWithin(v, "network.depot_count", n.DepotCount, 0, 100)
+	v.require(n.DepotCount == 0 || n.Orbiting == "", "network.depot_count is %d, expected 0 in a fleet that orbits", n.DepotCount)
+	v.require(slices.Contains([]string{"", orbitingRelays, orbitingStations}, n.Orbiting),
+		"network.orbiting is %q, expected %q or %q", n.Orbiting, orbitingRelays, orbitingStations)
+	minVehicleCount := 1
+	switch n.Orbiting {
+	case orbitingStations:
+		minVehicleCount = 0
+	case "": // Each station needs a line, and each depot one towards the base.
+		minVehicleCount = d.StationCount + n.DepotCount
+	}
+	requireWithin(v, "network.vehicle_count", n.VehicleCount, minVehicleCount, maxRelayDays/max(dayCount, 1))
+	requireWithin(v, "network.skew", n.Skew, 1, 1000)
+	v.requireInterval("network.uplink_mbit_s", n.UplinkMbitPerSecond, minMbitPerSecond, 1e6)
+	v.requireInterval("network.uplink_up_days", n.UplinkUpDays, 0.01, maxDays)
+	v.requireInterval("network.uplink_outage_hours", n.UplinkOutageHours, 0.01, 24*maxDays)
+	requireWithin(v, "network.link_utilization", n.LinkUtilization, 0, 10)
+	requireWithin(v, "network.utilization", n.Utilization, 0, 10)
+	v.require(n.Utilization == 0 || n.Utilization > n.LinkUtilization, "network.utilization is %v, expected 0 or more than link_utilization %v", n.Utilization, n.LinkUtilization)
+	requireWithin(v, "network.cancelled_share", n.CancelledShare, 0, 0.9)
+	requireWithin(v, "network.mean_delay_minutes", n.MeanDelayMinutes, 0, 24*60)
 }

@@ -1,0 +1,71 @@
+package scenario
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+var (
+	planSchema  = schema{"plan.csv", contactsSchema.required, nil}
+	tripsSchema = schema{"trips.csv", []string{"time_s", "node", "next", "depart_s", "arrive_s"}, nil}
+)
+
+// PlannedContact is a row of plan.csv. It names its ends, because a wrong plan may have nodes that do not exist.
+type PlannedContact struct {
+	StartSeconds, EndSeconds float64
+	NameA, NameB             string
+	MbitPerSecond            float64
+}
+
+// Trip is a row of trips.csv: what the driver of Node believes at TimeSeconds about the next call at a fixed node.
+type Trip struct {
+	TimeSeconds                      float64
+	Node, Next                       int
+	DepartureSeconds, ArrivalSeconds float64
+}
+
+// ReadPlan reads a file with the columns of plan.csv, and returns its rows in ascending order of their starts.
+// An error names the file, and the line and value if one row is the cause.
+func ReadPlan(path string) (plan []PlannedContact, err error) {
+	getName := func(r *row, column string) string {
+		name := strings.ToLower(r.getText(column))
+		if !IsValidName(name) {
+			r.setError("%s is %q, expected only a-z, 0-9 and -", column, name)
+		}
+		return strings.Clone(name)
+	}
+	err = readTable(path, planSchema, func(r *row) {
+		c := PlannedContact{NameA: getName(r, "node_a"), NameB: getName(r, "node_b")}
+		c.StartSeconds, c.EndSeconds, c.MbitPerSecond = r.getWindow(c.NameA == c.NameB)
+		plan = append(plan, c)
+	})
+	sortPlan(plan)
+	return plan, err
+}
+
+func sortPlan(plan []PlannedContact) {
+	slices.SortStableFunc(plan, func(a, b PlannedContact) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
+}
+
+// ConvertToPlan returns contacts, whose ends are indexes into s.Nodes, as a plan.
+func (s *Scenario) ConvertToPlan(contacts []Contact) []PlannedContact {
+	plan := make([]PlannedContact, len(contacts))
+	for i, c := range contacts {
+		plan[i] = PlannedContact{c.StartSeconds, c.EndSeconds, s.Nodes[c.NodeA].Name, s.Nodes[c.NodeB].Name, c.MbitPerSecond}
+	}
+	return plan
+}
+
+func (l *loader) parseTrip(r *row) {
+	trip := Trip{TimeSeconds: r.getNumber("time_s", 0, MaxSeconds), Node: l.getNodeIndex(r, "node"), Next: l.getNodeIndex(r, "next")}
+	trip.DepartureSeconds = r.getNumber("depart_s", 0, MaxSeconds)
+	trip.ArrivalSeconds = r.getNumber("arrive_s", trip.DepartureSeconds, MaxSeconds)
+	if node := l.Nodes[trip.Node]; node.Role != RoleRelay {
+		r.setError("node %q has the role %s", node.Name, node.Role)
+	}
+	if trip.Node == trip.Next {
+		r.setError("node and next are both %q", r.getText("node"))
+	}
+	l.Trips = append(l.Trips, trip)
+}
