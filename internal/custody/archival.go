@@ -34,7 +34,7 @@ func (a *Archival) implies(other Body) bool {
 }
 
 func (a *Archival) containsFiles(other *Archival) bool {
-	return other.Archived.Subtract(a.Archived).IsEmpty() && other.Exempt.Subtract(a.Exempt).IsEmpty()
+	return a.Archived.ContainsAll(other.Archived) && a.Exempt.ContainsAll(other.Exempt)
 }
 
 func (a *Archival) appendTo(b []byte) []byte {

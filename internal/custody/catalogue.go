@@ -9,6 +9,10 @@ import (
 	"courier/internal/format/wire"
 )
 
+// CatalogueRangeSize is the number of consecutive file IDs that one [Catalogue] covers. A record is sent again
+// whenever its range gains a file, which outweighs the better compression of larger ranges.
+const CatalogueRangeSize = 64
+
 // Catalogue tells the base the names of pending files ahead of their data.
 type Catalogue struct {
 	// First is the first ID of the range that the record covers.
@@ -31,12 +35,7 @@ func (c *Catalogue) IsAuthorized(author fleet.NodeID, role fleet.Role) bool {
 func (c *Catalogue) Subject() Chunk { return Chunk(c.First) }
 
 func (c *Catalogue) isObsolete(settled IDSet) bool {
-	for id := range c.Files.All() {
-		if !settled.Contains(id) {
-			return false
-		}
-	}
-	return true
+	return settled.ContainsAll(c.Files)
 }
 
 // getLastID orders the versions of a range, since files only join it at the end.
@@ -109,7 +108,7 @@ func (l *Ledger) ListCatalogueRecords() []*Record {
 // base's hints list, with repetitions and in no particular order. It ignores relays, which could
 // invent files. The iterator is a snapshot, which may be used concurrently with the ledger.
 func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.FileID] {
-	records, settled := l.ListCatalogueRecords(), l.settled
+	records, settled := l.ListCatalogueRecords(), l.Settled()
 	staged := findBaseRequest[StagedFiles](l, station).Files.SelectStation(station).Subtract(settled)
 	for node, profile := range l.Profiles() {
 		if profile.Role != fleet.RoleBase {

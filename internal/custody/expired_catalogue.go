@@ -13,10 +13,10 @@ const maxExpiredRecordCount = 1000
 // A station that has lost its store cannot name that file in its [Exceptions].
 func (l *Ledger) retainExpiredCatalogue(a *author, record *Record) {
 	added, isCatalogue := record.Body.(*Catalogue)
-	if !isCatalogue || !l.self.hasRole(fleet.RoleBase) || !added.isObsolete(l.settled) {
+	if !isCatalogue || !l.self.hasRole(fleet.RoleBase) || !added.isObsolete(l.settled.IDSet) {
 		return
 	}
-	unnamed, sizeBytes := added.Files.SelectFiles().Subtract(l.delivered), len(record.Encoded)
+	unnamed, sizeBytes := added.Files.SelectFiles().Subtract(l.delivered.IDSet), len(record.Encoded)
 	for _, retained := range a.expiredCatalogue {
 		if body := retained.Body.(*Catalogue); body.First == added.First {
 			unnamed = unnamed.Subtract(body.Files)

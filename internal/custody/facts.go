@@ -67,7 +67,7 @@ func (*Ack) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == 
 
 func (a *Ack) implies(other Body) bool {
 	ack, ok := other.(*Ack)
-	return ok && ack.Files.Subtract(a.Files).IsEmpty()
+	return ok && a.Files.ContainsAll(ack.Files)
 }
 
 func (a *Ack) appendTo(b []byte) []byte { return AppendIDSet(b, a.Files) }
@@ -88,7 +88,7 @@ func (e *Expiry) IsAuthorized(author fleet.NodeID, role fleet.Role) bool {
 
 func (e *Expiry) implies(other Body) bool {
 	expiry, ok := other.(*Expiry)
-	return ok && expiry.Files.Subtract(e.Files).IsEmpty()
+	return ok && e.Files.ContainsAll(expiry.Files)
 }
 
 func (e *Expiry) appendTo(b []byte) []byte { return AppendIDSet(b, e.Files) }

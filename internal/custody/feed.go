@@ -17,16 +17,22 @@ type feed struct {
 	counters []uint64  // of records; immutable, and nil until listCounters is called
 }
 
-func (f *feed) insertRecord(record *Record) {
-	index := sort.Search(len(f.records), func(i int) bool { return f.records[i].Version.Counter > record.Version.Counter })
-	f.records, f.counters = slices.Insert(f.records, index, record), nil
+// findCounter returns the index of the first record whose counter is at least counter.
+func (f *feed) findCounter(counter uint64) int {
+	return sort.Search(len(f.records), func(i int) bool { return f.records[i].Version.Counter >= counter })
 }
 
-func (f *feed) removeRecords(isRemoved func(*Record) bool) {
-	if kept := slices.DeleteFunc(f.records, isRemoved); len(kept) < len(f.records) {
-		f.records, f.counters = kept, nil
-	}
+func (f *feed) insertRecord(record *Record) {
+	f.records, f.counters = slices.Insert(f.records, f.findCounter(record.Version.Counter), record), nil
 }
+
+func (f *feed) removeRecord(record *Record) {
+	index := f.findCounter(record.Version.Counter)
+	index += slices.Index(f.records[index:], record) // A faulty author may repeat a counter.
+	f.records, f.counters = slices.Delete(f.records, index, index+1), nil
+}
+
+func (f *feed) iterateRecords(yield func(*Record) bool) { slices.Values(f.records)(yield) }
 
 func (f *feed) listCounters() []uint64 {
 	if f.counters == nil {

@@ -31,7 +31,7 @@ func (l *Ledger) listFormerCatalogue(a *author) []*Record {
 		l.retainExpiredCatalogue(a, record)
 		former := record.Body.(*Catalogue)
 		current, exists := l.GetHint(a.id, KindCatalogue, former.Subject()).(*Catalogue)
-		return former.isObsolete(l.settled) || exists && current.getLastID().Compare(former.getLastID()) >= 0
+		return former.isObsolete(l.settled.IDSet) || exists && current.getLastID().Compare(former.getLastID()) >= 0
 	})
 	return a.formerCatalogue
 }

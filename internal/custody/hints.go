@@ -38,10 +38,22 @@ func getHintKey(record *Record) hintKey {
 
 func (a *author) hasRole(role fleet.Role) bool { return a.profile != nil && a.profile.Role == role }
 
+func (a *author) searchFeed(station fleet.NodeID) (index int, isFound bool) {
+	return slices.BinarySearchFunc(a.feeds, station, func(f *feed, station fleet.NodeID) int { return cmp.Compare(f.station, station) })
+}
+
+// findFeed returns nil if there is none.
+func (a *author) findFeed(station fleet.NodeID) *feed {
+	if index, isFound := a.searchFeed(station); isFound {
+		return a.feeds[index]
+	}
+	return nil
+}
+
 // ensureFeed returns nil if the feed is new and a already has maxFeedCount.
 func (a *author) ensureFeed(station fleet.NodeID) *feed {
-	i := sort.Search(len(a.feeds), func(i int) bool { return a.feeds[i].station >= station })
-	if i == len(a.feeds) || a.feeds[i].station != station {
+	i, isFound := a.searchFeed(station)
+	if !isFound {
 		if len(a.feeds) == maxFeedCount {
 			return nil
 		}
@@ -197,7 +209,9 @@ func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 	l.membershipRevision = l.revision
 	for _, f := range a.feeds {
-		l.removeHints(a, f, func(Hint) bool { return true })
+		for _, record := range slices.Backward(slices.Collect(f.iterateRecords)) {
+			l.removeHint(a, record)
+		}
 	}
 	a.incarnation, a.feeds = incarnation, nil
 }
@@ -218,9 +232,9 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	}
 	f.counter = max(f.counter, record.Version.Counter)
 	if previous != nil {
-		f.removeRecords(func(r *Record) bool { return r == previous })
+		f.removeRecord(previous)
 	}
-	if hint.isObsolete(l.settled) {
+	if hint.isObsolete(l.settled.IDSet) {
 		record = nil
 	} else {
 		f.insertRecord(record)
@@ -230,15 +244,11 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	}
 }
 
-func (l *Ledger) removeHints(a *author, f *feed, isRemoved func(Hint) bool) {
-	f.removeRecords(func(record *Record) bool {
-		if !isRemoved(record.Body.(Hint)) {
-			return false
-		}
-		l.retainExpiredCatalogue(a, record)
-		l.indexHint(a, getHintKey(record), record, nil)
-		return true
-	})
+func (l *Ledger) removeHint(a *author, record *Record) {
+	key := getHintKey(record)
+	a.findFeed(key.subject.Station).removeRecord(record)
+	l.retainExpiredCatalogue(a, record)
+	l.indexHint(a, key, record, nil)
 }
 
 // indexHint replaces removed with added, either of which may be nil, in the lookup tables.

@@ -13,34 +13,19 @@ import (
 )
 
 // IDSet is an immutable set of file IDs, stored as ranges of consecutive sequence numbers. Its size
-// follows the number of gaps, not the number of files. The zero value is empty.
+// follows the number of gaps, not the number of files. A set shares the ranges of each unchanged station with
+// the sets that it was derived from, and operations skip shared ranges. The zero value is empty.
 type IDSet struct {
-	ranges []idRange // ascending, neither overlapping nor adjacent
+	stations []rangeList // ascending, and none is empty
 }
 
-type idRange struct {
-	first        manifest.FileID
-	lastSequence uint32
-}
-
-func (r idRange) last() manifest.FileID {
-	id := r.first
-	id.Sequence = r.lastSequence
-	return id
-}
-
-func isSameEpoch(a, b manifest.FileID) bool { return a.Station == b.Station && a.Epoch == b.Epoch }
-
-// appendRange appends a range that starts no earlier than the last of ranges, and joins them if they touch.
-func appendRange(ranges []idRange, r idRange) []idRange {
-	if len(ranges) > 0 {
-		previous := &ranges[len(ranges)-1]
-		if isSameEpoch(previous.first, r.first) && uint64(r.first.Sequence) <= uint64(previous.lastSequence)+1 {
-			previous.lastSequence = max(previous.lastSequence, r.lastSequence)
-			return ranges
-		}
+// groupRanges returns the set of ranges, which may belong to several stations.
+func groupRanges(ranges rangeList) (s IDSet) {
+	for len(ranges) > 0 {
+		count := sort.Search(len(ranges), func(i int) bool { return ranges[i].first.Station > ranges.getStation() })
+		s.stations, ranges = append(s.stations, ranges[:count:count]), ranges[count:]
 	}
-	return append(ranges, r)
+	return s
 }
 
 // NewIDSet returns the set of ids.
@@ -48,28 +33,59 @@ func NewIDSet(ids ...manifest.FileID) IDSet {
 	if !slices.IsSortedFunc(ids, manifest.FileID.Compare) {
 		ids = slices.SortedFunc(slices.Values(ids), manifest.FileID.Compare)
 	}
-	var ranges []idRange
+	var ranges rangeList
 	for _, id := range ids {
 		ranges = appendRange(ranges, idRange{id, id.Sequence})
 	}
-	return IDSet{ranges}
+	return groupRanges(ranges)
 }
 
 // NewEpochSet returns every ID that a station can issue in one run.
 func NewEpochSet(station fleet.NodeID, epoch fleet.Epoch) IDSet {
-	return IDSet{[]idRange{{manifest.FileID{Station: station, Epoch: epoch}, math.MaxUint32}}}
+	return groupRanges(rangeList{{manifest.FileID{Station: station, Epoch: epoch}, math.MaxUint32}})
+}
+
+func (s IDSet) findStation(station fleet.NodeID) (index int, isFound bool) {
+	index = sort.Search(len(s.stations), func(i int) bool { return s.stations[i].getStation() >= station })
+	return index, index < len(s.stations) && s.stations[index].getStation() == station
+}
+
+func (s IDSet) getRanges(station fleet.NodeID) rangeList {
+	if index, isFound := s.findStation(station); isFound {
+		return s.stations[index]
+	}
+	return nil
+}
+
+func (s IDSet) iterateRanges(yield func(idRange) bool) {
+	for _, ranges := range s.stations {
+		for _, r := range ranges {
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+func (s IDSet) countRanges() (count int) {
+	for _, ranges := range s.stations {
+		count += len(ranges)
+	}
+	return count
 }
 
 // IsEmpty reports whether s has no ID.
-func (s IDSet) IsEmpty() bool { return len(s.ranges) == 0 }
+func (s IDSet) IsEmpty() bool { return len(s.stations) == 0 }
 
 // Equal reports whether s and other have the same IDs.
-func (s IDSet) Equal(other IDSet) bool { return s.Len() == other.Len() && s.Subtract(other).IsEmpty() }
+func (s IDSet) Equal(other IDSet) bool {
+	return slices.EqualFunc(s.stations, other.stations, func(a, b rangeList) bool { return a.isIdentical(b) || slices.Equal(a, b) })
+}
 
 // Len returns the number of IDs.
 func (s IDSet) Len() int64 {
 	var count int64
-	for _, r := range s.ranges {
+	for r := range s.iterateRanges {
 		count += int64(r.lastSequence-r.first.Sequence) + 1
 	}
 	return count
@@ -80,16 +96,20 @@ func (s IDSet) Contains(id manifest.FileID) bool { return s.ContainsRange(id, 1)
 
 // ContainsRange reports whether s has count consecutive IDs from first. count is at least 1.
 func (s IDSet) ContainsRange(first manifest.FileID, count int) bool {
-	i := sort.Search(len(s.ranges), func(i int) bool { return s.ranges[i].first.Compare(first) > 0 }) - 1
-	return i >= 0 && isSameEpoch(s.ranges[i].first, first) &&
-		int64(s.ranges[i].lastSequence) >= int64(first.Sequence)+int64(count)-1
+	ranges := s.getRanges(first.Station)
+	i := sort.Search(len(ranges), func(i int) bool { return ranges[i].first.Compare(first) > 0 }) - 1
+	return i >= 0 && isSameEpoch(ranges[i].first, first) && int64(ranges[i].lastSequence) >= int64(first.Sequence)+int64(count)-1
+}
+
+// ContainsAll reports whether s has every ID of other.
+func (s IDSet) ContainsAll(other IDSet) bool {
+	return !slices.ContainsFunc(other.stations, func(ranges rangeList) bool { return !s.getRanges(ranges.getStation()).containsAll(ranges) })
 }
 
 // SelectChunk returns the offsets of the IDs of s that are in chunk.
 func (s IDSet) SelectChunk(chunk Chunk) (offsets piece.IndexSet) {
 	first, last := chunk.FileID(0), chunk.FileID(ChunkSize-1)
-	start := sort.Search(len(s.ranges), func(i int) bool { return s.ranges[i].last().Compare(first) >= 0 })
-	for _, r := range s.ranges[start:] {
+	for _, r := range s.getRanges(chunk.Station).skipBefore(first) {
 		if r.first.Compare(last) > 0 {
 			break
 		}
@@ -101,66 +121,50 @@ func (s IDSet) SelectChunk(chunk Chunk) (offsets piece.IndexSet) {
 
 // Union returns the IDs that are in s or in other.
 func (s IDSet) Union(other IDSet) IDSet {
-	a, b := s.ranges, other.ranges
-	ranges := make([]idRange, 0, max(len(a), len(b)))
-	for len(a) > 0 || len(b) > 0 {
-		if len(a) == 0 || len(b) > 0 && b[0].first.Compare(a[0].first) < 0 {
-			a, b = b, a
-		}
-		ranges, a = appendRange(ranges, a[0]), a[1:]
+	if len(s.stations) < len(other.stations) {
+		s, other = other, s
 	}
-	return IDSet{ranges}
+	union := growingSet{IDSet: s, isShared: true}
+	union.addAll(other)
+	return union.IDSet
 }
 
 // Intersect returns the IDs that are in both s and other.
 func (s IDSet) Intersect(other IDSet) IDSet { return s.Subtract(s.Subtract(other)) }
 
 // Subtract returns the IDs that are in s and not in other.
-func (s IDSet) Subtract(other IDSet) IDSet {
-	var ranges []idRange
-	removed := other.ranges
-nextRange:
-	for _, r := range s.ranges {
-		for ; len(removed) > 0 && removed[0].first.Compare(r.last()) <= 0; removed = removed[1:] {
-			if removed[0].last().Compare(r.first) < 0 {
-				continue
-			}
-			if removed[0].first.Sequence > r.first.Sequence {
-				ranges = append(ranges, idRange{r.first, removed[0].first.Sequence - 1})
-			}
-			if removed[0].lastSequence >= r.lastSequence {
-				continue nextRange
-			}
-			r.first.Sequence = removed[0].lastSequence + 1
+func (s IDSet) Subtract(other IDSet) (difference IDSet) {
+	for _, ranges := range s.stations {
+		if kept := ranges.subtract(other.getRanges(ranges.getStation())); len(kept) > 0 {
+			difference.stations = append(difference.stations, kept)
 		}
-		ranges = append(ranges, r)
 	}
-	return IDSet{ranges}
+	return difference
 }
 
 // SelectStation returns the IDs of one station.
 func (s IDSet) SelectStation(station fleet.NodeID) IDSet {
-	start := sort.Search(len(s.ranges), func(i int) bool { return s.ranges[i].first.Station >= station })
-	end := sort.Search(len(s.ranges), func(i int) bool { return s.ranges[i].first.Station > station })
-	return IDSet{s.ranges[start:end]}
+	if ranges := s.getRanges(station); ranges != nil {
+		return IDSet{[]rangeList{ranges}}
+	}
+	return IDSet{}
 }
 
 // SelectFiles returns s with only the IDs of versions.
 func (s IDSet) SelectFiles() IDSet {
-	var ranges []idRange
-	for _, r := range s.ranges {
+	var ranges rangeList
+	for r := range s.iterateRanges {
 		if r.first.IsFile() {
 			ranges = append(ranges, idRange{r.first, min(r.lastSequence, manifest.FirstPartSequence-1)})
 		}
 	}
-	return IDSet{ranges}
+	return groupRanges(ranges)
 }
 
 // ListStations returns the stations that have an ID in s, in ascending order.
-func (s IDSet) ListStations() []fleet.NodeID {
-	var stations []fleet.NodeID
-	for i := 0; i < len(s.ranges); i += len(s.SelectStation(s.ranges[i].first.Station).ranges) {
-		stations = append(stations, s.ranges[i].first.Station)
+func (s IDSet) ListStations() (stations []fleet.NodeID) {
+	for _, ranges := range s.stations {
+		stations = append(stations, ranges.getStation())
 	}
 	return stations
 }
@@ -168,18 +172,14 @@ func (s IDSet) ListStations() []fleet.NodeID {
 // Ranges iterates over the first and the last ID of each range of consecutive IDs.
 func (s IDSet) Ranges() iter.Seq2[manifest.FileID, manifest.FileID] {
 	return func(yield func(first, last manifest.FileID) bool) {
-		for _, r := range s.ranges {
-			if !yield(r.first, r.last()) {
-				return
-			}
-		}
+		s.iterateRanges(func(r idRange) bool { return yield(r.first, r.last()) })
 	}
 }
 
 // All iterates over the IDs in ascending order.
 func (s IDSet) All() iter.Seq[manifest.FileID] {
 	return func(yield func(manifest.FileID) bool) {
-		for _, r := range s.ranges {
+		for r := range s.iterateRanges {
 			for id := r.first; ; id.Sequence++ {
 				if !yield(id) {
 					return
@@ -188,6 +188,36 @@ func (s IDSet) All() iter.Seq[manifest.FileID] {
 					break
 				}
 			}
+		}
+	}
+}
+
+// growingSet is a set that changes in place, and is copied only at the first change after a snapshot.
+type growingSet struct {
+	IDSet    // must not be retained
+	isShared bool
+}
+
+func (g *growingSet) takeSnapshot() IDSet {
+	g.isShared = true
+	return g.IDSet
+}
+
+func (g *growingSet) addAll(files IDSet) {
+	for _, added := range files.stations {
+		index, isFound := g.findStation(added.getStation())
+		if isFound {
+			if added = g.stations[index].union(added); added.isIdentical(g.stations[index]) {
+				continue
+			}
+		}
+		if g.isShared {
+			g.stations, g.isShared = slices.Clone(g.stations), false
+		}
+		if isFound {
+			g.stations[index] = added
+		} else {
+			g.stations = slices.Insert(g.stations, index, added)
 		}
 	}
 }
@@ -203,7 +233,8 @@ const (
 // AppendIDSet appends the encoding of s. An epoch without gaps takes about 7 bytes.
 func AppendIDSet(b []byte, s IDSet) []byte {
 	var previous manifest.FileID
-	return wire.AppendList(b, s.ranges, func(b []byte, r idRange) []byte {
+	b = wire.AppendUvarint(b, s.countRanges())
+	for r := range s.iterateRanges {
 		length := uint64(r.lastSequence-r.first.Sequence) << rangeFormBits
 		switch {
 		case isSameEpoch(previous, r.first):
@@ -214,13 +245,13 @@ func AppendIDSet(b []byte, s IDSet) []byte {
 			b = manifest.AppendFileID(wire.AppendUvarint(b, length+rangeAtID), r.first)
 		}
 		previous = r.last()
-		return b
-	})
+	}
+	return b
 }
 
 // ReadIDSet reverses [AppendIDSet].
 func ReadIDSet(d *wire.Decoder) IDSet {
-	var ranges []idRange
+	var ranges rangeList
 	var previous manifest.FileID
 	for count := d.ReadCount(); count > 0 && d.Err() == nil; count-- {
 		head, first := d.ReadUvarint(), previous
@@ -241,5 +272,5 @@ func ReadIDSet(d *wire.Decoder) IDSet {
 		r := idRange{first, uint32(lastSequence)}
 		ranges, previous = appendRange(ranges, r), r.last()
 	}
-	return IDSet{ranges}
+	return groupRanges(ranges)
 }

@@ -3,6 +3,7 @@ package custody
 import (
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -33,9 +34,12 @@ func TestIDSetMatchesAList(t *testing.T) {
 			"encoding":   {ReadIDSet(wire.NewDecoder(AppendIDSet(nil, a))), a},
 			"selection":  {a.SelectStation(1), a.Subtract(a.SelectStation(2))},
 		} {
-			if !slices.Equal(sets[0].ranges, sets[1].ranges) {
+			if !reflect.DeepEqual(sets[0], sets[1]) {
 				t.Fatalf("%s of %v and %v = %v, expected %v", operation, a, b, sets[0], sets[1])
 			}
+		}
+		if !a.Union(b).ContainsAll(a) || b.ContainsAll(a) != (len(difference) == 0) {
+			t.Fatalf("%v contains all of %v: %t", b, a, b.ContainsAll(a))
 		}
 		for _, id := range second {
 			if a.Contains(id) != slices.Contains(first, id) {
@@ -50,7 +54,7 @@ func TestAckOfAThousandEpochsIsUnder8kB(t *testing.T) {
 	var files IDSet
 	for range 1000 {
 		first := manifest.FileID{Station: 7, Epoch: fleet.Epoch(random.Uint64()) & fleet.MaxEpoch}
-		files = files.Union(IDSet{[]idRange{{first, random.Uint32N(7300)}}}) // a year's files in total
+		files = files.Union(groupRanges(rangeList{{first, random.Uint32N(7300)}})) // a year's files in total
 	}
 	size := len(NewFact(1, &Ack{files}, nil).Encoded)
 	if t.Logf("%d files in %d bytes", files.Len(), size); size >= 8000 {
@@ -63,7 +67,7 @@ func FuzzReadIDSet(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		d := wire.NewDecoder(input)
 		s := ReadIDSet(d)
-		if again := ReadIDSet(wire.NewDecoder(AppendIDSet(nil, s.Union(s)))); d.Finish() == nil && !slices.Equal(again.ranges, s.ranges) {
+		if again := ReadIDSet(wire.NewDecoder(AppendIDSet(nil, s.Union(s)))); d.Finish() == nil && !reflect.DeepEqual(again, s) {
 			t.Errorf("%v is not in normal form: %v", s, again)
 		}
 	})

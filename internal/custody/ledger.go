@@ -24,12 +24,11 @@ type Ledger struct {
 	self   *author
 	signer manifest.Signer
 
-	facts             []*Record // ascending by kind; none implies another
-	delivered         IDSet
-	settled           IDSet
-	marks             map[fleet.NodeID]Mark
-	certificateCounts map[fleet.NodeID]int
-	ownRuns           []Run // the published RunOrder of this run; nil until DeclareRun
+	facts              []*Record // ascending by kind; none implies another
+	delivered, settled growingSet
+	marks              map[fleet.NodeID]Mark
+	certificateCounts  map[fleet.NodeID]int
+	ownRuns            []Run // the published RunOrder of this run; nil until DeclareRun
 	// restoredEpochs is the argument of DeclareRun.
 	restoredEpochs []fleet.Epoch
 
@@ -49,6 +48,8 @@ type Ledger struct {
 	revision  uint64
 	conflicts conflictCounter
 	watchers  []func(removed, added *Record)
+
+	settledWatchers []func(added IDSet)
 
 	// membershipRevision is the revision before the last change of the certificates, or of the
 	// stations that some node serves.
@@ -85,12 +86,6 @@ func (l *Ledger) notifyWatchers(removed, added *Record) {
 	}
 }
 
-// Delivered returns the files that have an ack.
-func (l *Ledger) Delivered() IDSet { return l.delivered }
-
-// Settled returns the files that have an ack or an expiry.
-func (l *Ledger) Settled() IDSet { return l.settled }
-
 // HasExpiry reports whether an expiry names id, even if an ack does too.
 func (l *Ledger) HasExpiry(id manifest.FileID) bool {
 	return slices.ContainsFunc(l.listFacts(KindExpiry), func(record *Record) bool { return record.Body.(*Expiry).Files.Contains(id) })
@@ -103,7 +98,7 @@ func (l *Ledger) ListOvertakenExpiries() (files IDSet) {
 			files = files.Union(expiry.Files)
 		}
 	}
-	return files.Intersect(l.delivered)
+	return files.Intersect(l.delivered.IDSet)
 }
 
 // Facts returns the facts in the order of their kinds. The slice is valid until the next change.
@@ -140,7 +135,7 @@ func (l *Ledger) Merge(record *Record) bool {
 
 // Acknowledge publishes, for each station in files, an ack of everything delivered so far.
 func (l *Ledger) Acknowledge(files IDSet) {
-	for _, station := range files.Subtract(l.delivered).ListStations() {
+	for _, station := range files.Subtract(l.delivered.IDSet).ListStations() {
 		l.Merge(NewFact(l.self.id, &Ack{l.delivered.SelectStation(station).Union(files.SelectStation(station))}, l.signer))
 	}
 }
@@ -181,7 +176,7 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 		l.certificateCounts[fact.Node]++
 		l.membershipRevision = l.revision
 	case *Ack:
-		l.delivered = l.delivered.Union(fact.Files)
+		l.delivered.addAll(fact.Files)
 		l.settleFiles(fact.Files)
 	case *Mark:
 		l.applyMark(fact)
@@ -197,17 +192,5 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	}
 	if mark, isMark := fact.(*Mark); isMark {
 		l.republishLaterMark(mark.Relay)
-	}
-}
-
-func (l *Ledger) settleFiles(files IDSet) {
-	l.settled = l.settled.Union(files)
-	stations := files.ListStations()
-	for _, a := range l.authors {
-		for _, f := range a.feeds {
-			if slices.Contains(stations, f.station) {
-				l.removeHints(a, f, func(hint Hint) bool { return hint.isObsolete(l.settled) })
-			}
-		}
 	}
 }

@@ -76,8 +76,7 @@ func (l *Ledger) reserveSpace(a *author, removed, added *Record) bool {
 func (l *Ledger) dropLastHint(a *author) {
 	for _, f := range slices.Backward(a.feeds) {
 		if len(f.records) > 0 {
-			last := f.records[len(f.records)-1].Body
-			l.removeHints(a, f, func(hint Hint) bool { return hint == last })
+			l.removeHint(a, f.records[len(f.records)-1])
 			return
 		}
 	}

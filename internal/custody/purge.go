@@ -31,7 +31,7 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 	var kept, removed []*Record
 	clear(l.marks)
-	l.settled = l.delivered
+	l.settled = growingSet{l.delivered.takeSnapshot(), true}
 	for _, record := range l.facts {
 		if isRemoved(record) {
 			removed = append(removed, record)
@@ -42,7 +42,7 @@ func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 		case *Mark:
 			l.applyMark(fact)
 		case *Expiry:
-			l.settled = l.settled.Union(fact.Files)
+			l.settled.addAll(fact.Files)
 		}
 	}
 	l.facts = kept

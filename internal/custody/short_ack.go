@@ -56,11 +56,11 @@ func (l *Ledger) selectDelivered(station fleet.NodeID, maxBytes int) IDSet {
 		age := float64(1 + laterRunCounts[r.first.Epoch])
 		return (1 + float64(r.lastSequence-r.first.Sequence)) / (age * age)
 	}
-	ranked := slices.SortedStableFunc(slices.Values(l.delivered.SelectStation(station).ranges), func(a, b idRange) int {
+	ranked := slices.SortedStableFunc(slices.Values(l.delivered.getRanges(station)), func(a, b idRange) int {
 		return cmp.Compare(computeScore(b), computeScore(a))
 	})
 	selectRanges := func(count int) IDSet {
-		return IDSet{slices.SortedFunc(slices.Values(ranked[:count]), func(a, b idRange) int { return a.first.Compare(b.first) })}
+		return groupRanges(slices.SortedFunc(slices.Values(ranked[:count]), func(a, b idRange) int { return a.first.Compare(b.first) }))
 	}
 	return selectRanges(sort.Search(len(ranked), func(count int) bool { return len(AppendIDSet(nil, selectRanges(count+1))) > maxBytes }))
 }

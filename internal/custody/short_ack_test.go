@@ -39,7 +39,7 @@ func FuzzShortAckFitsAndClaimsOnlyDeliveredFiles(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		t.Logf("%d bytes hold %d ranges", len(message), len(records[0].Body.(*Ack).Files.ranges))
+		t.Logf("%d bytes hold %d ranges", len(message), records[0].Body.(*Ack).Files.countRanges())
 		if files := records[0].Body.(*Ack).Files; !files.Contains(id) || !files.Subtract(base.Delivered()).IsEmpty() {
 			t.Errorf("the ack has %v, expected only delivered files, with the longest range", files)
 		}

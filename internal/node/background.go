@@ -10,6 +10,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
 
@@ -134,6 +135,7 @@ func (n *Node) Flush() error {
 	var (
 		batch        archive.Batch
 		settled      custody.IDSet
+		overtaken    []manifest.FileID
 		factCount    uint64
 		needsRemoval bool
 
@@ -142,6 +144,7 @@ func (n *Node) Flush() error {
 	n.WithState(func(s *State) {
 		batch, settled, factCount = n.archive.CollectChanges(s.Ledger), s.Ledger.Settled(), s.factCount
 		needsRemoval, s.needsRemoval = s.needsRemoval, false
+		overtaken, s.overtaken = s.overtaken, nil
 		prerequisiteCount, savedPrerequisiteCount = s.prerequisiteCount, s.savedPrerequisiteCount
 	})
 	err := errors.Join(n.Lineage.Save(), n.saveBatch(batch))
@@ -154,7 +157,7 @@ func (n *Node) Flush() error {
 		err = errors.Join(err, n.archiveTimes.addStatement(n.GetArchival()))
 	}
 	if needsRemoval {
-		err = errors.Join(err, n.Store.RemoveSettled(settled.Contains))
+		err = errors.Join(err, n.removeSettled(settled, overtaken))
 	}
 	n.ReportResult(OperationFlush, err)
 	n.WithState(func(s *State) {

@@ -17,6 +17,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/identity"
 	"courier/internal/node/lineage"
@@ -62,7 +63,8 @@ type Node struct {
 	mutex sync.Mutex
 	state State
 
-	flushMutex    sync.Mutex // guards archive and factReplica; taken before mutex
+	flushMutex    sync.Mutex    // guards archive, factReplica and removed; taken before mutex
+	removed       custody.IDSet // the settled files that a [SettledRemover] has removed
 	archive       *archive.Archive
 	reserve       *archive.Reserve // nil at the base, which derives its acks from its history
 	factReplica   factReplica
@@ -86,7 +88,8 @@ type State struct {
 	changed           chan struct{} // nil while nobody waits
 	factCount         uint64        // facts merged so far
 	flushedFactCount  uint64
-	needsRemoval      bool // the store may hold settled files
+	needsRemoval      bool              // the store may hold settled files
+	overtaken         []manifest.FileID // those that it has reported since the last flush
 	errorsByOperation map[string]error
 	unoffered         unofferedSet
 	hasAccepted       bool // a file in this run

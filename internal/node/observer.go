@@ -76,14 +76,3 @@ func (n *Node) RequireExtraPieces(id manifest.FileID, count int) {
 func (n *Node) MarkDelivered(files custody.IDSet) {
 	n.WithState(func(s *State) { s.Ledger.Acknowledge(files) })
 }
-
-// scheduleRemovalIfSettled reports whether an ack or an expiry has overtaken a file that the store has
-// just reported, and if so asks the store to remove it. The caller holds the mutex.
-func (n *Node) scheduleRemovalIfSettled(id manifest.FileID) bool {
-	isSettled := n.state.Ledger.Settled().Contains(id)
-	if isSettled {
-		n.state.needsRemoval = true
-		n.RequestFlush()
-	}
-	return isSettled
-}

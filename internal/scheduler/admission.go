@@ -63,7 +63,7 @@ func (s *Scheduler) SetManifestBytes(id manifest.FileID, manifestBytes int) {
 // or [Contact.End], but see [Contact.AgeConflicts].
 func (c *Contact) Admit(offer Offer, resumable []piece.Range) piece.IndexSet {
 	s, header, count := c.scheduler, offer.Header, offer.Count
-	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.settled.Contains(header.ID) || !c.permitsFile(header) {
+	if s.config.Role == fleet.RoleStation || !s.isInService(s.config.Self) || s.ledger.IsSettled(header.ID) || !c.permitsFile(header) {
 		return piece.IndexSet{}
 	}
 	f, own, conflicting := s.inventory.find(header.ID), c.admitted[header.ID].indexes, c.getConflictingIndexes(header.ID)
@@ -187,7 +187,7 @@ func (c *Contact) Release(header manifest.Header, admitted piece.IndexSet) {
 	}
 	r.indexes = r.indexes.Subtract(admitted)
 	c.setReservation(r)
-	if f := s.inventory.find(header.ID); f != nil && admitted.Subtract(f.Indexes).IsEmpty() || s.settled.Contains(header.ID) {
+	if f := s.inventory.find(header.ID); f != nil && admitted.Subtract(f.Indexes).IsEmpty() || s.ledger.IsSettled(header.ID) {
 		s.allowRetries(nil)
 	} else {
 		s.allowRetries(c) // an immediate retry of a failed write would never end

@@ -155,7 +155,7 @@ func (s *Scheduler) takeReservation(id manifest.FileID) (otherBytes int64) {
 	for _, c := range s.contacts {
 		switch round := c.baseRound; {
 		case round == nil:
-		case round.reservedFile == id || s.settled.Contains(round.reservedFile):
+		case round.reservedFile == id || s.ledger.IsSettled(round.reservedFile):
 			round.reservedBytes = 0
 		default:
 			otherBytes += round.reservedBytes
@@ -193,7 +193,7 @@ func (c *Contact) startRound() {
 	c.baseRound = &baseRound{isEvicted: map[manifest.FileID]bool{}, unavailableBytes: map[bool]int64{}}
 	s, b := c.scheduler, &c.scheduler.baseSpace
 	b.round++
-	maps.DeleteFunc(b.competitors, func(id manifest.FileID, _ *competitor) bool { return s.settled.Contains(id) })
+	maps.DeleteFunc(b.competitors, func(id manifest.FileID, _ *competitor) bool { return s.ledger.IsSettled(id) })
 	for f := range s.inventory.all {
 		b.observeProgress(f)
 	}

@@ -16,7 +16,7 @@ func (c *Contact) AgeConflicts() {
 	c.ageBaseRound()
 	for id, age := range c.conflictAges {
 		switch {
-		case c.scheduler.settled.Contains(id):
+		case c.scheduler.ledger.IsSettled(id):
 			delete(c.conflictAges, id)
 		case age < maxConflictAge:
 			c.conflictAges[id] = age + 1
@@ -28,7 +28,7 @@ func (c *Contact) AgeConflicts() {
 // HasConflict reports whether an offer of the peer waits for the reservation of another contact, which may yet fail.
 func (c *Contact) HasConflict() bool {
 	for id := range c.conflictAges {
-		if !c.scheduler.settled.Contains(id) && !c.getConflictingIndexes(id).IsEmpty() {
+		if !c.scheduler.ledger.IsSettled(id) && !c.getConflictingIndexes(id).IsEmpty() {
 			return true
 		}
 	}

@@ -40,7 +40,7 @@ func (s *Scheduler) RemoveSource(id manifest.FileID) { s.RemovePieces(id, allInd
 func (s *Scheduler) AddPieces(header manifest.Header, indexes piece.IndexSet) {
 	f := s.inventory.find(header.ID)
 	if f == nil {
-		if indexes.IsEmpty() || s.settled.Contains(header.ID) {
+		if indexes.IsEmpty() || s.ledger.IsSettled(header.ID) {
 			return
 		}
 		f = s.inventory.add(header)

@@ -37,9 +37,7 @@ type Scheduler struct {
 	inventory inventory
 	usage     piece.Usage
 	// minQuotaBytes is the smallest quota that a peer may have been told last.
-	minQuotaBytes int64
-	// settled is the ledger's settled set as of the last removal from the inventory.
-	settled            custody.IDSet
+	minQuotaBytes      int64
 	baseID             fleet.NodeID
 	directiveCount     int
 	urgentArrivalCount int
@@ -69,7 +67,6 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 		ledger:    ledger,
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
-		settled:   ledger.Settled(),
 	}
 	for id, profile := range ledger.Profiles() {
 		s.noteRole(id, profile.Role)
@@ -78,6 +75,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 	s.restoreProfile()
 	s.restoreSplit()
 	ledger.Watch(s.handleRecord)
+	ledger.WatchSettled(s.removeSettled)
 	s.policy = config.NewPolicy(s)
 	return s
 }
@@ -129,8 +127,6 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		record = removed
 	}
 	switch body := record.Body.(type) {
-	case *custody.Ack, *custody.Expiry:
-		s.removeSettled() // A revocation can remove an expiry.
 	case *custody.Mark, *custody.Request, *custody.PatternMatches:
 		s.directiveCount++
 		s.overdue = overdueCache{now: s.overdue.now}
@@ -156,11 +152,9 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 	}
 }
 
-func (s *Scheduler) removeSettled() {
-	previous := s.settled
-	s.settled = s.ledger.Settled()
+func (s *Scheduler) removeSettled(files custody.IDSet) {
 	previousCount := s.inventory.fileCount
-	s.inventory.removeFiles(s.settled.Subtract(previous))
+	s.inventory.removeFiles(files)
 	s.scan.changeCount += previousCount - s.inventory.fileCount
 }
 

@@ -8,9 +8,8 @@ import (
 	"courier/internal/format/manifest"
 )
 
-// RangeSize is the number of consecutive file IDs that one record covers. A record is sent again
-// whenever its range gains a file, which outweighs the better compression of larger ranges.
-const RangeSize = 64
+// RangeSize is the number of consecutive file IDs that one record covers.
+const RangeSize = custody.CatalogueRangeSize
 
 // LocateRange returns the first ID of the range of id.
 func LocateRange(id manifest.FileID) manifest.FileID {

@@ -3,7 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/relay/pack"
 	"courier/internal/storage/vfs"
@@ -12,7 +15,21 @@ import (
 // RemoveSettled implements [piece.Store]. It copies no payload, and needs no free space: on a full
 // disk the index records the removal later.
 func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
-	extents := s.forgetSettled(isSettled)
+	return s.releaseExtents(s.forgetSettled(isSettled, func() iter.Seq[manifest.FileID] { return maps.Keys(s.index.files) }))
+}
+
+// RemoveNewlySettled is [Store.RemoveSettled] if the store has no settled file outside files. It takes time
+// proportional to the smaller of files and the index.
+func (s *Store) RemoveNewlySettled(files custody.IDSet, isSettled func(manifest.FileID) bool) error {
+	return s.releaseExtents(s.forgetSettled(isSettled, func() iter.Seq[manifest.FileID] {
+		if files.Len() > int64(len(s.index.files)) {
+			return maps.Keys(s.index.files)
+		}
+		return files.All()
+	}))
+}
+
+func (s *Store) releaseExtents(extents []pack.Extent) error {
 	// The space is freed even if this sync fails. A crash can then leave index entries for
 	// overwritten pieces, but only of settled files, and their checksums keep them from being sent.
 	// reclaimSpace repeats the sync once there is room, and reports its error.
@@ -24,13 +41,14 @@ func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	return nil
 }
 
-// forgetSettled removes settled files from the index, and returns the extents of their pieces.
-func (s *Store) forgetSettled(isSettled func(manifest.FileID) bool) (extents []pack.Extent) {
+// forgetSettled removes settled files from the index, and returns the extents of their pieces. It
+// calls iterateCandidates under the mutex.
+func (s *Store) forgetSettled(isSettled func(manifest.FileID) bool, iterateCandidates func() iter.Seq[manifest.FileID]) (extents []pack.Extent) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isSettled = isSettled
-	for id := range s.index.files {
-		if isSettled(id) {
+	for id := range iterateCandidates() {
+		if s.index.files[id] != nil && isSettled(id) {
 			entry := s.index.getFile(id)
 			extents = append(extents, s.index.removePieces(entry, entry.getIndexes())...)
 		}

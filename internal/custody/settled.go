@@ -1,0 +1,89 @@
+package custody
+
+import (
+	"slices"
+
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+)
+
+// Delivered returns the files that have an ack.
+func (l *Ledger) Delivered() IDSet { return l.delivered.takeSnapshot() }
+
+// Settled returns the files that have an ack or an expiry.
+func (l *Ledger) Settled() IDSet { return l.settled.takeSnapshot() }
+
+// IsSettled reports whether id has an ack or an expiry.
+func (l *Ledger) IsSettled(id manifest.FileID) bool { return l.settled.Contains(id) }
+
+// WatchSettled calls watcher with the files that each ack or expiry adds to [Ledger.Settled], before
+// the watchers of [Ledger.Watch]. watcher must not modify the ledger.
+func (l *Ledger) WatchSettled(watcher func(added IDSet)) {
+	l.settledWatchers = append(l.settledWatchers, watcher)
+}
+
+// settleFiles removes the hints that files make obsolete. It examines only those about the new IDs.
+func (l *Ledger) settleFiles(files IDSet) {
+	added := files.Subtract(l.settled.IDSet)
+	if added.IsEmpty() {
+		return
+	}
+	l.settled.addAll(files)
+	for _, watcher := range l.settledWatchers {
+		watcher(added)
+	}
+	for _, ranges := range added.stations {
+		for _, record := range l.listHintsAbout(ranges) {
+			if record.Body.(Hint).isObsolete(l.settled.IDSet) {
+				l.removeHint(l.authorByID[record.Author], record)
+			}
+		}
+	}
+}
+
+// listHintsAbout returns, each once, at least the holdings and catalogues that name a file in ranges.
+func (l *Ledger) listHintsAbout(ranges rangeList) (records []*Record) {
+	station := ranges.getStation()
+	maxChunkCount := len(l.holders)
+	if a := l.authorByID[station]; a != nil {
+		maxChunkCount += len(a.hints)
+	}
+	if maxChunkCount == 0 {
+		return nil
+	}
+	var chunks []Chunk
+	for _, r := range ranges {
+		chunk, _ := LocateFile(r.first)
+		for index := r.first.Sequence / ChunkSize; index <= r.lastSequence/ChunkSize; index++ {
+			if chunk.Sequence = index * ChunkSize; len(chunks) == 0 || chunks[len(chunks)-1] != chunk {
+				chunks = append(chunks, chunk)
+			}
+			if len(chunks) > maxChunkCount {
+				return l.listStationHints(station)
+			}
+		}
+	}
+	for _, chunk := range chunks {
+		records = l.appendCatalogues(append(records, l.holders[chunk]...), chunk)
+	}
+	return records
+}
+
+func (l *Ledger) appendCatalogues(records []*Record, chunk Chunk) []*Record {
+	a := l.authorByID[chunk.Station]
+	for offset := 0; a != nil && offset < ChunkSize; offset += CatalogueRangeSize {
+		if record := a.hints[hintKey{Chunk(chunk.FileID(uint8(offset))), KindCatalogue}]; record != nil {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+func (l *Ledger) listStationHints(station fleet.NodeID) (records []*Record) {
+	for _, a := range l.authors {
+		if f := a.findFeed(station); f != nil {
+			records = slices.AppendSeq(records, f.iterateRecords)
+		}
+	}
+	return records
+}
