@@ -207,7 +207,7 @@ func findSettledTimes(state *node.State, pending []undeliveredFile) map[fleet.No
 	heldTimes := map[fleet.NodeID]fleet.Time{}
 	for chunk := range ledger.HeldChunks() {
 		for _, record := range ledger.ListHolders(chunk) {
-			for _, holding := range record.Body.(*custody.Holdings).Files {
+			for holding := range record.Body.(*custody.Holdings).All() {
 				if !ledger.Settled().Contains(chunk.FileID(holding.Offset)) {
 					heldTimes[chunk.Station] = min(cmp.Or(heldTimes[chunk.Station], relayTime), holding.Outline.AcceptedAt())
 				}

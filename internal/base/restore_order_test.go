@@ -143,7 +143,7 @@ func TestStationAnswersAgainIfAPowerLossTookItsClearance(t *testing.T) {
 		var clearance []byte
 		x.station.GetCore().Node.WithState(func(state *node.State) {
 			facts := state.Ledger.Facts()
-			clearance = facts[slices.IndexFunc(facts, func(fact *custody.Record) bool { return fact.Body.Kind() == custody.KindClearance })].Encoded
+			clearance = facts[slices.IndexFunc(facts, func(fact *custody.Record) bool { return fact.Body.Kind() == custody.KindClearance })].Encode()
 		})
 		x.station.RestartWith(func(*config.Config) {
 			ledger, err := vfs.ReadFile(x.station.Disk, ledgerPath)

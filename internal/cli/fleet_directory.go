@@ -35,6 +35,6 @@ func openFleet(command *cobra.Command) (*identity.Fleet, error) {
 
 // publishFact signs fact with the fleet key and returns once the client's node has saved it.
 func publishFact(ctx context.Context, client *api.Client, authority *identity.Fleet, fact custody.Fact) error {
-	_, err := api.PublishEndpoint.Call(ctx, client, custody.NewFact(fleet.Authority, fact, authority).Encoded)
+	_, err := api.PublishEndpoint.Call(ctx, client, custody.NewFact(fleet.Authority, fact, authority).Encode())
 	return err
 }

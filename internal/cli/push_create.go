@@ -114,8 +114,8 @@ func (p *pushPlan) announcePush(push *custody.Push, label string, recipients []*
 		created.FirstStageSequence = firstStage.ID.Sequence
 		_, err = api.HoldPushEndpoint.Call(ctx, p.client, api.SecondStage{
 			FirstStage:   firstStage.ID,
-			Announcement: custody.NewFact(fleet.Authority, push, p.authority).Encoded,
-			Expiry:       custody.NewFact(fleet.Authority, &custody.PushSettlement{Pushes: custody.NewIDSet(push.ID)}, p.authority).Encoded,
+			Announcement: custody.NewFact(fleet.Authority, push, p.authority).Encode(),
+			Expiry:       custody.NewFact(fleet.Authority, &custody.PushSettlement{Pushes: custody.NewIDSet(push.ID)}, p.authority).Encode(),
 		})
 	}
 	if err != nil {

@@ -130,7 +130,7 @@ func (o *revokeOptions) resolveCutOff(ctx context.Context, client *api.Client, c
 		return nil, newUsageError("%q is a station: pass either --last-valid-file ID or --keep-known-files", certificate.Name)
 	}
 	// The node may never have heard of the station, and refuses a query for an unknown one.
-	if _, err := api.PublishEndpoint.Call(ctx, client, archive.NewCertificateRecord(certificate).Encoded); err != nil {
+	if _, err := api.PublishEndpoint.Call(ctx, client, archive.NewCertificateRecord(certificate).Encode()); err != nil {
 		return nil, err
 	}
 	query := api.FileQuery{Station: certificate.Name}

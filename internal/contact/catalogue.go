@@ -56,7 +56,7 @@ func (c *Contact) takeDueCatalogues() []*custody.Record {
 	maxBytes := creditBytes + c.streamer.sentBytes.Load() + c.payload.byteCount.Load()
 	count := 0
 	for ; count < len(q.records); count++ {
-		totalBytes := q.sentBytes + int64(len(q.records[count].Encoded))
+		totalBytes := q.sentBytes + int64(q.records[count].SizeBytes())
 		if mayHavePayload && totalBytes > maxBytes {
 			break
 		}

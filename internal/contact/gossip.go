@@ -106,10 +106,10 @@ func groupRecords(records []*custody.Record) []message {
 	for len(records) > 0 {
 		var group recordsMessage
 		for size := 0; len(records) > 0; records = records[1:] {
-			if size += len(records[0].Encoded); size > gossipFrameBytes && len(group) > 0 {
+			if size += records[0].SizeBytes(); size > gossipFrameBytes && len(group) > 0 {
 				break
 			}
-			group = append(group, records[0].Encoded)
+			group = append(group, records[0].Encode())
 		}
 		messages = append(messages, group)
 	}

@@ -18,7 +18,7 @@ func countCatalogueBytes(n *roletest.Node) (sizeBytes int) {
 	n.GetCore().Node.WithState(func(s *node.State) {
 		for record := range s.Ledger.Records() {
 			if record.Body.Kind() == custody.KindCatalogue {
-				sizeBytes += len(record.Encoded)
+				sizeBytes += record.SizeBytes()
 			}
 		}
 	})

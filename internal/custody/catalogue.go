@@ -132,7 +132,7 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 			case *Catalogue:
 				ids = slices.AppendSeq(ids, body.Files.SelectStation(station).All())
 			case *Holdings:
-				for _, holding := range body.Files {
+				for holding := range body.All() {
 					ids = append(ids, body.Chunk.FileID(holding.Offset))
 				}
 			}

@@ -16,19 +16,19 @@ func (l *Ledger) retainExpiredCatalogue(a *author, record *Record) {
 	if !isCatalogue || !l.self.hasRole(fleet.RoleBase) || !added.isObsolete(l.settled.IDSet) {
 		return
 	}
-	unnamed, sizeBytes := added.Files.SelectFiles().Subtract(l.delivered.IDSet), len(record.Encoded)
+	unnamed, sizeBytes := added.Files.SelectFiles().Subtract(l.delivered.IDSet), record.SizeBytes()
 	for _, retained := range a.expiredCatalogue {
 		if body := retained.Body.(*Catalogue); body.First == added.First {
 			unnamed = unnamed.Subtract(body.Files)
 		}
-		sizeBytes += len(retained.Encoded)
+		sizeBytes += retained.SizeBytes()
 	}
 	if unnamed.IsEmpty() {
 		return
 	}
 	a.expiredCatalogue = append(a.expiredCatalogue, record)
 	for len(a.expiredCatalogue) > maxExpiredRecordCount || sizeBytes > maxFormerCatalogueBytes {
-		sizeBytes -= len(a.expiredCatalogue[0].Encoded)
+		sizeBytes -= a.expiredCatalogue[0].SizeBytes()
 		a.expiredCatalogue = slices.Delete(a.expiredCatalogue, 0, 1)
 	}
 }

@@ -14,12 +14,12 @@ const maxFormerCatalogueBytes = 4 << 20
 func (l *Ledger) retainCatalogue(a *author) {
 	sizeBytes := 0
 	for _, record := range l.listFormerCatalogue(a) {
-		sizeBytes += len(record.Encoded)
+		sizeBytes += record.SizeBytes()
 	}
 	for _, f := range a.feeds {
 		for _, record := range f.records {
-			if record.Body.Kind() == KindCatalogue && sizeBytes+len(record.Encoded) <= maxFormerCatalogueBytes {
-				a.formerCatalogue, sizeBytes = append(a.formerCatalogue, record), sizeBytes+len(record.Encoded)
+			if record.Body.Kind() == KindCatalogue && sizeBytes+record.SizeBytes() <= maxFormerCatalogueBytes {
+				a.formerCatalogue, sizeBytes = append(a.formerCatalogue, record), sizeBytes+record.SizeBytes()
 			}
 		}
 	}

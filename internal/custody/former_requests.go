@@ -14,12 +14,12 @@ func isOperatorRequest(kind Kind) bool {
 func (a *author) retainRequests() {
 	sizeBytes := 0
 	for _, record := range a.listFormerRequests() {
-		sizeBytes += len(record.Encoded)
+		sizeBytes += record.SizeBytes()
 	}
 	for _, f := range a.feeds {
 		for _, record := range f.records {
-			if isOperatorRequest(record.Body.Kind()) && sizeBytes+len(record.Encoded) <= maxFormerRequestBytes {
-				a.formerRequests, sizeBytes = append(a.formerRequests, record), sizeBytes+len(record.Encoded)
+			if isOperatorRequest(record.Body.Kind()) && sizeBytes+record.SizeBytes() <= maxFormerRequestBytes {
+				a.formerRequests, sizeBytes = append(a.formerRequests, record), sizeBytes+record.SizeBytes()
 			}
 		}
 	}

@@ -123,22 +123,38 @@ func (l *Ledger) Publish(hint Hint) {
 	l.storeHint(l.self, newRecord(l.self.id, Version{l.self.incarnation, l.counter}, hint, l.signer), hint)
 }
 
-// PublishHoldings publishes what this node stores of a chunk, unless that is unchanged. It retains
-// files, which ascend by offset.
+// PublishHoldings publishes what this node stores of a chunk, unless that is unchanged. files ascend by offset.
 func (l *Ledger) PublishHoldings(chunk Chunk, files []Holding) {
-	var holdings Holdings
-	if previous := l.GetHoldings(l.self.id, chunk); previous != nil {
-		holdings = *previous
-	}
-	if slices.Equal(holdings.Files, files) {
+	previous := l.GetHoldings(l.self.id, chunk)
+	if previous.hasFiles(files) {
 		return
 	}
-	if len(files) > 0 {
-		holdings.maxOffset = max(holdings.maxOffset, files[len(files)-1].Offset)
+	holdings := NewHoldings(chunk, files)
+	if previous != nil {
+		holdings.maxOffset = max(holdings.maxOffset, previous.maxOffset)
 	}
-	holdings.Chunk, holdings.Files = chunk, files
-	holdings.computeLevels()
-	l.Publish(&holdings)
+	l.Publish(holdings)
+}
+
+// compactHoldings returns the form in which the ledger keeps record: holdings lose their encoding, and share their outlines.
+func (l *Ledger) compactHoldings(record *Record) *Record {
+	holdings, isHoldings := record.Body.(*Holdings)
+	if !isHoldings || record.isCompact() {
+		return record
+	}
+	table := l.outlines[holdings.Chunk]
+	if table == nil {
+		table = &outlineTable{}
+		l.outlines[holdings.Chunk] = table
+	}
+	return record.compact(table.shareOutlines(holdings))
+}
+
+// releaseOutlines forgets the table of a chunk that has no holder.
+func (l *Ledger) releaseOutlines(chunk Chunk) {
+	if l.holders[chunk] == nil {
+		delete(l.outlines, chunk)
+	}
 }
 
 func (l *Ledger) mergeHint(record *Record, hint Hint) {
@@ -222,6 +238,9 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	if previous != nil && previous.Version.Counter >= record.Version.Counter {
 		return
 	}
+	if record = l.compactHoldings(record); key.kind == KindHoldings {
+		defer l.releaseOutlines(key.subject)
+	}
 	f := a.ensureFeed(key.subject.Station)
 	if f == nil || a != l.self && !l.reserveSpace(a, previous, record) {
 		return
@@ -270,6 +289,7 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 		}
 		if l.holders[key.subject] = holders; len(holders) == 0 {
 			delete(l.holders, key.subject)
+			l.releaseOutlines(key.subject)
 		}
 	}
 	l.notifyWatchers(removed, added)

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"iter"
 	"slices"
 
 	"courier/internal/fleet"
@@ -39,17 +40,70 @@ func readChunk(d *wire.Decoder) Chunk {
 
 // Holdings lists the complete pieces that the author stores of the files in one chunk: the custody
 // of a relay, or the progress of the base. It may list files that have since been settled.
+//
+// A relay has this record from each other holder of its files, so it takes at most two bytes for a file with
+// consecutive indexes. [Record.Encode] derives the signed bytes from it again.
 type Holdings struct {
 	Chunk Chunk
-	// Files ascend by offset.
-	Files []Holding
 
 	// maxOffset is the highest offset in this or any earlier version. Once every file up to it is
 	// settled, all versions are obsolete, so the record can be dropped without a tombstone.
 	maxOffset uint8
-	// offsets and levels are derived from Files.
-	offsets piece.IndexSet
-	levels  [LevelCount]piece.IndexSet
+	// sharesOutlines is true if outlines belongs to a ledger.
+	sharesOutlines bool
+	offsets        piece.IndexSet
+	levels         [LevelCount]piece.IndexSet
+	// entries has an element for each of offsets, or a single one that applies to all.
+	entries   []holdingEntry
+	irregular []irregularHolding
+	outlines  *[ChunkSize]Outline // by offset
+}
+
+// holdingEntry is count consecutive indexes from first. If count is 0, first is an index into Holdings.irregular.
+type holdingEntry struct{ first, count uint8 }
+
+type irregularHolding struct {
+	indexes    piece.IndexSet
+	extraCount uint8
+}
+
+// NewHoldings returns the holdings of files, which ascend by offset.
+func NewHoldings(chunk Chunk, files []Holding) *Holdings {
+	h := &Holdings{Chunk: chunk, outlines: new([ChunkSize]Outline)}
+	entries, isUniform := make([]holdingEntry, 0, ChunkSize), true
+	for i := range files {
+		file := &files[i]
+		h.offsets.Add(file.Offset)
+		h.maxOffset, h.outlines[file.Offset] = file.Offset, file.Outline
+		if i > 0 && file.Indexes == files[i-1].Indexes && file.ExtraCount == files[i-1].ExtraCount {
+			entries = append(entries, entries[i-1])
+		} else {
+			entries, isUniform = append(entries, h.addEntry(file)), i == 0
+		}
+		if !file.Indexes.IsEmpty() {
+			level := (LevelCount - 1) * file.Indexes.Len() / max(int(file.Outline.K), 1)
+			h.levels[min(level, LevelCount-1)].Add(file.Offset)
+		}
+	}
+	for level := LevelCount - 1; level > 0; level-- {
+		h.levels[level-1] = h.levels[level-1].Union(h.levels[level])
+	}
+	if isUniform {
+		entries = entries[:min(len(entries), 1)]
+	}
+	h.entries = append(h.entries, entries...)
+	return h
+}
+
+func (h *Holdings) addEntry(file *Holding) holdingEntry {
+	for first := range file.Indexes.All() {
+		if count := uint8(file.Indexes.Len()); file.ExtraCount == 0 && file.Indexes == piece.NewIndexRange(first, int(count)) {
+			return holdingEntry{first, count}
+		}
+		break
+	}
+	h.irregular = append(h.irregular, irregularHolding{file.Indexes, file.ExtraCount})
+	return holdingEntry{first: uint8(len(h.irregular) - 1)}
 }
 
 // Holding is what one node stores of one file.
@@ -68,34 +122,55 @@ const LevelCount = 5
 // piece and at least n quarters of k pieces.
 func (h *Holdings) Levels() *[LevelCount]piece.IndexSet { return &h.levels }
 
-func (h *Holdings) computeLevels() {
-	h.offsets, h.levels = piece.IndexSet{}, [LevelCount]piece.IndexSet{}
-	for i := range h.Files {
-		h.offsets.Add(h.Files[i].Offset)
-		if file := &h.Files[i]; !file.Indexes.IsEmpty() {
-			level := (LevelCount - 1) * file.Indexes.Len() / max(int(file.Outline.K), 1)
-			h.levels[min(level, LevelCount-1)].Add(file.Offset)
+// All iterates over the files in ascending order of offset. h may be nil.
+func (h *Holdings) All() iter.Seq[Holding] {
+	return func(yield func(Holding) bool) {
+		if h == nil {
+			return
+		}
+		index := 0
+		for offset := range h.offsets.All() {
+			if !yield(h.getHolding(index, offset)) {
+				return
+			}
+			index++
 		}
 	}
-	for level := LevelCount - 1; level > 0; level-- {
-		h.levels[level-1] = h.levels[level-1].Union(h.levels[level])
+}
+
+// GetOutline returns the outline of a file that h lists.
+func (h *Holdings) GetOutline(offset uint8) Outline { return h.outlines[offset] }
+
+// getHolding returns the file at offset, which index others precede.
+func (h *Holdings) getHolding(index int, offset uint8) Holding {
+	file, entry := Holding{Offset: offset, Outline: h.outlines[offset]}, h.entries[min(index, len(h.entries)-1)]
+	if entry.count > 0 {
+		file.Indexes = piece.NewIndexRange(entry.first, int(entry.count))
+	} else {
+		file.Indexes, file.ExtraCount = h.irregular[entry.first].indexes, h.irregular[entry.first].extraCount
 	}
+	return file
+}
+
+func (h *Holdings) hasFiles(files []Holding) bool {
+	if h == nil || h.offsets.Len() != len(files) {
+		return h == nil && len(files) == 0
+	}
+	return !slices.ContainsFunc(files, func(file Holding) bool { return !h.offsets.Contains(file.Offset) || h.Find(file.Offset) != file })
 }
 
 // AddHoldings returns a copy of h that also has the indexes in files. h may be nil.
 func (h *Holdings) AddHoldings(files []Holding) *Holdings {
 	var byOffset [ChunkSize]Holding
-	var merged Holdings
+	var chunk Chunk
 	if h != nil {
-		files = slices.Concat(files, h.Files)
+		chunk, files = h.Chunk, slices.AppendSeq(slices.Clip(files), h.All())
 	}
 	for _, file := range files {
 		file.Indexes = file.Indexes.Union(byOffset[file.Offset].Indexes)
 		byOffset[file.Offset] = file
 	}
-	merged.Files = slices.Clone(slices.DeleteFunc(byOffset[:], func(file Holding) bool { return file.Indexes.IsEmpty() }))
-	merged.computeLevels()
-	return &merged
+	return NewHoldings(chunk, slices.DeleteFunc(byOffset[:], func(file Holding) bool { return file.Indexes.IsEmpty() }))
 }
 
 // CountMissing returns how many more pieces the base, whose holding h is, needs of a file with k data
@@ -109,7 +184,7 @@ func (h *Holdings) Find(offset uint8) Holding {
 	if h == nil || !h.offsets.Contains(offset) {
 		return Holding{Offset: offset}
 	}
-	return h.Files[h.offsets.CountBelow(offset)]
+	return h.getHolding(h.offsets.CountBelow(offset), offset)
 }
 
 // Kind implements [Body].
@@ -130,28 +205,32 @@ func (h *Holdings) isObsolete(settled IDSet) bool {
 func (h *Holdings) appendTo(b []byte) []byte {
 	b = append(manifest.AppendFileID(b, h.Chunk.FileID(0)), h.maxOffset)
 	var previousTick uint32
-	return wire.AppendList(b, h.Files, func(b []byte, file Holding) []byte {
+	b = wire.AppendUvarint(b, h.offsets.Len())
+	for file := range h.All() {
 		b = append(b, file.Offset, file.ExtraCount, file.Outline.K, file.Outline.sizeClass)
 		b = wire.AppendVarint(b, int64(int32(file.Outline.getTick()-previousTick)))
 		previousTick = file.Outline.getTick()
-		return piece.AppendIndexSet(b, file.Indexes)
-	})
+		b = piece.AppendIndexSet(b, file.Indexes)
+	}
+	return b
 }
 
+// readHoldings accepts only what appendTo writes, because the signed bytes are not kept.
 func readHoldings(d *wire.Decoder) Body {
-	h := &Holdings{Chunk: readChunk(d), maxOffset: d.ReadUint8()}
-	previous, tick := -1, uint32(0)
-	h.Files = wire.ReadList(d, func(d *wire.Decoder) Holding {
+	chunk, maxOffset := readChunk(d), d.ReadUint8()
+	files, previous, tick := make([]Holding, 0, ChunkSize), -1, uint32(0)
+	for count := d.ReadBoundedCount(ChunkSize); count > 0 && d.Err() == nil; count-- {
 		file := Holding{Offset: d.ReadUint8(), ExtraCount: d.ReadUint8(), Outline: Outline{K: d.ReadUint8(), sizeClass: d.ReadUint8()}}
-		tick += uint32(d.ReadVarint())
+		tickChange := d.ReadVarint()
+		tick += uint32(tickChange)
 		file.Outline.setTick(tick)
 		file.Indexes = piece.ReadIndexSet(d)
-		if int(file.Offset) <= previous || file.Offset > h.maxOffset {
-			d.Failf("file offset %d follows %d, with the maximum %d", file.Offset, previous, h.maxOffset)
+		if int(file.Offset) <= previous || file.Offset > maxOffset || tickChange != int64(int32(tickChange)) {
+			d.Failf("file offset %d follows %d, with the maximum %d and a time change of %d", file.Offset, previous, maxOffset, tickChange)
 		}
-		previous = int(file.Offset)
-		return file
-	})
-	h.computeLevels()
+		files, previous = append(files, file), int(file.Offset)
+	}
+	h := NewHoldings(chunk, files)
+	h.maxOffset = maxOffset
 	return h
 }

@@ -56,7 +56,7 @@ func TestAckOfAThousandEpochsIsUnder8kB(t *testing.T) {
 		first := manifest.FileID{Station: 7, Epoch: fleet.Epoch(random.Uint64()) & fleet.MaxEpoch}
 		files = files.Union(groupRanges(rangeList{{first, random.Uint32N(7300)}})) // a year's files in total
 	}
-	size := len(NewFact(1, &Ack{files}, nil).Encoded)
+	size := NewFact(1, &Ack{files}, nil).SizeBytes()
 	if t.Logf("%d files in %d bytes", files.Len(), size); size >= 8000 {
 		t.Error("the ack exceeds 8000 bytes")
 	}

@@ -35,6 +35,7 @@ type Ledger struct {
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
 	holders    map[Chunk][]*Record
+	outlines   map[Chunk]*outlineTable
 	inherited  map[hintKey]*Record // the hints of earlier runs that this run has published again
 	requests   requestIndex
 	successor  successorBase
@@ -60,6 +61,7 @@ type Ledger struct {
 // have zero signatures.
 func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Ledger {
 	l := &Ledger{signer: signer, authorByID: map[fleet.NodeID]*author{}, holders: map[Chunk][]*Record{}}
+	l.outlines = map[Chunk]*outlineTable{}
 	l.inherited = map[hintKey]*Record{}
 	l.requests.byRecipient = map[fleet.NodeID]Request{}
 	l.marks = map[fleet.NodeID]Mark{}

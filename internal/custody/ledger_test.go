@@ -21,7 +21,7 @@ func sendGossip(t *testing.T, from, to *Ledger, limit int) int {
 	records := slices.Concat(from.ListMissing(summary))
 	records = records[:min(len(records), limit)]
 	for _, record := range records {
-		decoded, err := DecodeRecord(record.Encoded)
+		decoded, err := DecodeRecord(record.Encode())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -35,7 +35,7 @@ const noLimit = 1 << 20
 func listEncoded(l *Ledger) []string {
 	var encoded []string
 	for record := range l.Records() {
-		encoded = append(encoded, string(record.Encoded))
+		encoded = append(encoded, string(record.Encode()))
 	}
 	slices.Sort(encoded)
 	return encoded
@@ -282,7 +282,7 @@ func FuzzDecodeRecord(f *testing.F) {
 	}
 	kinds := map[Kind]bool{}
 	for record := range seeds.Records() {
-		f.Add(record.Encoded)
+		f.Add(record.Encode())
 		kinds[record.Body.Kind()] = true
 	}
 	if len(kinds) != len(bodyReaders) {
@@ -293,11 +293,14 @@ func FuzzDecodeRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := DecodeRecord(newRecord(record.Author, record.Version, record.Body, nil).Encoded)
+		again, err := DecodeRecord(newRecord(record.Author, record.Version, record.Body, nil).Encode())
 		if err != nil || !bytes.Equal(again.Body.appendTo(nil), record.Body.appendTo(nil)) {
 			t.Fatalf("%+v does not survive encoding: %v", record.Body, err)
 		}
 		l := generateLedger()
+		if stored := l.compactHoldings(record); !bytes.Equal(stored.Encode(), encoded) {
+			t.Errorf("a ledger changes the signed bytes of %+v", record.Body)
+		}
 		if l.Merge(record); l.Merge(record) {
 			t.Errorf("merging %+v is not idempotent", record.Body)
 		}

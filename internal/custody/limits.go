@@ -36,13 +36,28 @@ func (u hintUsage) replaceRecord(removed, added *Record) hintUsage {
 	return u
 }
 
-// estimateMemory returns the bytes that a record occupies, encoded and decoded.
+// estimateMemory returns the bytes that a record occupies with its index entries, apart from a shared outlineTable.
 func estimateMemory(record *Record) int {
 	const fixedBytes = 256
-	if holdings, ok := record.Body.(*Holdings); ok {
-		return fixedBytes + len(record.Encoded) + len(holdings.Files)*int(unsafe.Sizeof(Holding{}))
+	switch body := record.Body.(type) {
+	case *Holdings:
+		sizeBytes := fixedBytes + int(unsafe.Sizeof(*body)) + cap(body.entries)*int(unsafe.Sizeof(holdingEntry{})) +
+			cap(body.irregular)*int(unsafe.Sizeof(irregularHolding{}))
+		if !body.sharesOutlines {
+			sizeBytes += int(unsafe.Sizeof(*body.outlines))
+		}
+		return sizeBytes
+	case *Catalogue: // Its sealed part is not copied.
+		return fixedBytes + record.SizeBytes() + body.Files.countRanges()*int(unsafe.Sizeof(idRange{}))
 	}
-	return fixedBytes + 2*len(record.Encoded)
+	return fixedBytes + 2*record.SizeBytes()
+}
+
+// getTotalUsage returns the usage of all other nodes' hints after added has replaced removed.
+func (l *Ledger) getTotalUsage(removed, added *Record) hintUsage {
+	usage := l.usage.replaceRecord(removed, added)
+	usage.memoryBytes += len(l.outlines) * int(unsafe.Sizeof(outlineTable{}))
+	return usage
 }
 
 // computeShare returns the fraction of this node's limits that usage occupies.
@@ -62,7 +77,7 @@ func (l *Ledger) reserveSpace(a *author, removed, added *Record) bool {
 	if usage.memoryBytes > MaxAuthorBytes {
 		return false
 	}
-	for l.computeShare(l.usage.replaceRecord(removed, added)) > 1 {
+	for l.computeShare(l.getTotalUsage(removed, added)) > 1 {
 		largest := slices.MaxFunc(l.authors, func(x, y *author) int { return cmp.Compare(l.computeShare(x.usage), l.computeShare(y.usage)) })
 		if l.computeShare(largest.usage) <= l.computeShare(usage) {
 			return false

@@ -16,7 +16,7 @@ func TestProfileLimits(t *testing.T) {
 		"vehicle kind": func(excess int) *Profile { return &Profile{VehicleKind: strings.Repeat("x", 64+excess)} },
 	} {
 		for excess := range 2 {
-			_, err := DecodeRecord(newRecord(1, Version{Counter: 1}, newProfile(excess), nil).Encoded)
+			_, err := DecodeRecord(newRecord(1, Version{Counter: 1}, newProfile(excess), nil).Encode())
 			if (err != nil) != (excess > 0) {
 				t.Errorf("%s, %d beyond the limit: DecodeRecord = %v", name, excess, err)
 			}
@@ -45,11 +45,20 @@ func TestInventedStationsDoNotGrowSummaries(t *testing.T) {
 	}
 }
 
+// listIrregularFiles returns the holdings that take the most memory.
+func listIrregularFiles(count int) []Holding {
+	files := make([]Holding, count)
+	for offset := range files {
+		files[offset] = Holding{Offset: uint8(offset), Indexes: piece.NewIndexSet(uint8(offset), uint8(offset+2))}
+	}
+	return files
+}
+
 func TestHintsBeyondTheMemoryLimitAreSkipped(t *testing.T) {
-	l, files := NewLedger(2, 1, nil), make([]Holding, ChunkSize)
+	l, files := NewLedger(2, 1, nil), listIrregularFiles(ChunkSize)
 	mergeChunk := func(author fleet.NodeID, index int) (memoryBytes int, isMerged bool) {
-		record := &Record{Author: author, Version: Version{Counter: uint64(1 + index)}, Body: &Holdings{Chunk: Chunk{Epoch: fleet.Epoch(index)}, Files: files}}
-		return estimateMemory(record), l.Merge(record)
+		record := &Record{Author: author, Version: Version{Counter: uint64(1 + index)}, Body: NewHoldings(Chunk{Epoch: fleet.Epoch(index)}, files)}
+		return estimateMemory(l.compactHoldings(record)), l.Merge(record)
 	}
 	for index := range 10_000 {
 		if memoryBytes, isMerged := mergeChunk(1, index); isMerged != ((1+index)*memoryBytes <= 64<<20) {
@@ -69,15 +78,15 @@ func TestFloodsShareTheLimitsOfANode(t *testing.T) {
 		"memory of a relay": {fleet.RoleRelay, ChunkSize, 5000},
 		"count at the base": {fleet.RoleBase, 1, maxHintCount/3 + 1000},
 	} {
-		l, files := NewLedger(9, 1, nil), make([]Holding, test.fileCount)
+		l, files := NewLedger(9, 1, nil), listIrregularFiles(test.fileCount)
 		l.Publish(&Profile{Role: test.role})
 		for author, count := range []int{test.hintCount, test.hintCount, test.hintCount, 100} {
 			for index := range count {
 				chunk := Chunk{Station: fleet.NodeID(1 + index/1000), Epoch: fleet.Epoch(index)}
-				l.Merge(&Record{Author: fleet.NodeID(1 + author), Version: Version{Counter: uint64(1 + index)}, Body: &Holdings{Chunk: chunk, Files: files}})
+				l.Merge(&Record{Author: fleet.NodeID(1 + author), Version: Version{Counter: uint64(1 + index)}, Body: NewHoldings(chunk, files)})
 			}
 		}
-		var total hintUsage
+		total := hintUsage{memoryBytes: l.getTotalUsage(nil, nil).memoryBytes - l.usage.memoryBytes}
 		counts := make([]int, 4)
 		for record := range l.Records() {
 			if record.Author != l.self.id {

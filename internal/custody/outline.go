@@ -5,6 +5,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
 )
 
 const (
@@ -45,3 +46,26 @@ func (o Outline) AcceptedAt() fleet.Time { return fleet.Time(o.getTick()) * seco
 func (o Outline) getTick() uint32 { return uint32(o.acceptedTick[0])<<16 | uint32(o.acceptedTick[1]) }
 
 func (o *Outline) setTick(tick uint32) { o.acceptedTick = [2]uint16{uint16(tick >> 16), uint16(tick)} }
+
+// outlineTable has the outlines of one chunk, once for all its holders. An element never changes once it is known, so the
+// holdings that refer to the table stay immutable.
+type outlineTable struct {
+	outlines [ChunkSize]Outline
+	known    piece.IndexSet
+}
+
+// shareOutlines returns a copy of h that refers to the table, or h if the two disagree on a file.
+func (t *outlineTable) shareOutlines(h *Holdings) *Holdings {
+	for offset := range h.offsets.Intersect(t.known).All() {
+		if t.outlines[offset] != h.outlines[offset] {
+			return h
+		}
+	}
+	for offset := range h.offsets.Subtract(t.known).All() {
+		t.outlines[offset] = h.outlines[offset]
+	}
+	t.known = t.known.Union(h.offsets)
+	shared := *h
+	shared.outlines, shared.sharesOutlines = &t.outlines, true
+	return &shared
+}

@@ -1,6 +1,7 @@
 package custody
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -169,10 +170,11 @@ type Record struct {
 	Author  fleet.NodeID
 	Version Version
 	Body    Body
-	// Encoded is the form that is stored and sent. It ends with the signature.
-	Encoded []byte
 
-	factID factID
+	// encoded ends with the signature. In the holdings of a ledger it has nothing else.
+	encoded   []byte
+	sizeBytes int
+	factID    factID
 }
 
 // factID is a hash of a fact without its signature.
@@ -184,10 +186,9 @@ func NewFact(author fleet.NodeID, fact Fact, signer manifest.Signer) *Record {
 }
 
 func newRecord(author fleet.NodeID, version Version, body Body, signer manifest.Signer) *Record {
-	encoded := wire.AppendUint32([]byte{recordFormatVersion, byte(body.Kind())}, author)
-	encoded = wire.AppendUvarint(appendIncarnation(encoded, version.Incarnation), version.Counter)
-	encoded = append(body.appendTo(encoded), make([]byte, manifest.SignatureBytes)...)
-	record := &Record{Author: author, Version: version, Body: body, Encoded: encoded}
+	record := &Record{Author: author, Version: version, Body: body}
+	record.encoded = append(record.appendUnsigned(nil), make([]byte, manifest.SignatureBytes)...)
+	record.sizeBytes = len(record.encoded)
 	if signer != nil {
 		message, signature := record.SplitSignature()
 		copy(signature, signer.Sign(message))
@@ -209,7 +210,7 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 		Author:  fleet.NodeID(d.ReadUint32()),
 		Version: Version{readIncarnation(d), d.ReadUvarint()},
 		Body:    readBody(d),
-		Encoded: encoded,
+		encoded: encoded, sizeBytes: len(encoded),
 	}
 	d.ReadFixed(manifest.SignatureBytes)
 	if record.IsFact() != (record.Version == Version{}) {
@@ -222,6 +223,31 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 	return record, nil
 }
 
+func (r *Record) appendUnsigned(b []byte) []byte {
+	b = wire.AppendUint32(append(b, recordFormatVersion, byte(r.Body.Kind())), r.Author)
+	return r.Body.appendTo(wire.AppendUvarint(appendIncarnation(b, r.Version.Incarnation), r.Version.Counter))
+}
+
+// Encode returns the form that is stored and sent, which the caller must not modify.
+func (r *Record) Encode() []byte {
+	if r.isCompact() {
+		return append(r.appendUnsigned(make([]byte, 0, r.sizeBytes)), r.encoded...)
+	}
+	return r.encoded
+}
+
+// SizeBytes returns the length of [Record.Encode].
+func (r *Record) SizeBytes() int { return r.sizeBytes }
+
+func (r *Record) isCompact() bool { return len(r.encoded) < r.sizeBytes }
+
+// compact returns a copy of r that keeps only the signature of its encoding. body equals r.Body.
+func (r *Record) compact(body Body) *Record {
+	compacted := *r
+	compacted.Body, compacted.encoded = body, bytes.Clone(r.encoded[len(r.encoded)-manifest.SignatureBytes:])
+	return &compacted
+}
+
 // IsFact reports whether the body is a [Fact].
 func (r *Record) IsFact() bool {
 	_, isFact := r.Body.(Fact)
@@ -230,13 +256,14 @@ func (r *Record) IsFact() bool {
 
 // SplitSignature returns the message that the author signs, and the signature.
 func (r *Record) SplitSignature() (message, signature []byte) {
-	offset := len(r.Encoded) - manifest.SignatureBytes
-	return append([]byte("courier record\x00"), r.Encoded[:offset]...), r.Encoded[offset:]
+	encoded := r.Encode()
+	offset := len(encoded) - manifest.SignatureBytes
+	return append([]byte("courier record\x00"), encoded[:offset]...), encoded[offset:]
 }
 
 func (r *Record) setFactID() {
 	if r.IsFact() {
-		digest := sha256.Sum256(r.Encoded[:len(r.Encoded)-manifest.SignatureBytes])
+		digest := sha256.Sum256(r.encoded[:len(r.encoded)-manifest.SignatureBytes])
 		r.factID = factID(binary.BigEndian.Uint64(digest[:]))
 	}
 }

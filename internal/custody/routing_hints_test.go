@@ -19,7 +19,7 @@ func TestRoutingHintsSurviveEncodingAndARestart(t *testing.T) {
 		"plan":          &Plan{5, -3, []fleet.NodeID{1, 2, 3}, []PlannedContact{{0, 60, [2]uint16{0, 2}, 1e6}, {40, 0, [2]uint16{2, 1}, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			record, err := DecodeRecord(newRecord(1, Version{Incarnation{1, 1}, 1}, hint, nil).Encoded)
+			record, err := DecodeRecord(newRecord(1, Version{Incarnation{1, 1}, 1}, hint, nil).Encode())
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -37,7 +37,7 @@ func TestLargestPlanFitsARecord(t *testing.T) {
 	for index := range int32(MaxPlannedContactCount) {
 		plan.Contacts = append(plan.Contacts, PlannedContact{index * 200, 1 << 28, [2]uint16{MaxPlannedNodeCount - 1, 200}, math.MaxUint32})
 	}
-	if _, err := DecodeRecord(newRecord(1, Version{Incarnation{1, 1}, 1}, plan, nil).Encoded); err != nil {
+	if _, err := DecodeRecord(newRecord(1, Version{Incarnation{1, 1}, 1}, plan, nil).Encode()); err != nil {
 		t.Error(err)
 	}
 }
@@ -45,7 +45,7 @@ func TestLargestPlanFitsARecord(t *testing.T) {
 func TestPlanWithInvalidEndsIsRefused(t *testing.T) {
 	for _, ends := range [][2]uint16{{0, 0}, {0, 2}} {
 		plan := &Plan{Nodes: []fleet.NodeID{1, 2}, Contacts: []PlannedContact{{Ends: ends}}}
-		if _, err := DecodeRecord(newRecord(1, Version{Incarnation{1, 1}, 1}, plan, nil).Encoded); !errors.Is(err, wire.ErrMalformed) {
+		if _, err := DecodeRecord(newRecord(1, Version{Incarnation{1, 1}, 1}, plan, nil).Encode()); !errors.Is(err, wire.ErrMalformed) {
 			t.Errorf("decoding the ends %v returned %v, expected %v", ends, err, wire.ErrMalformed)
 		}
 	}

@@ -55,7 +55,7 @@ func TestRestartsLeaveOneRunOrder(t *testing.T) {
 	for index := range fleet.Epoch(1000) {
 		saved = startRun(saved, fleet.MaxEpoch-index).Facts()
 	}
-	if sizeBytes := len(saved[0].Encoded); len(saved) != 1 || sizeBytes > 7100 {
+	if sizeBytes := saved[0].SizeBytes(); len(saved) != 1 || sizeBytes > 7100 {
 		t.Errorf("1,000 runs leave %d facts, the first of %d bytes, expected 1 with 7 bytes per run", len(saved), sizeBytes)
 	}
 }

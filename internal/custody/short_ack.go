@@ -31,12 +31,12 @@ func (l *Ledger) ExportShortAck(station fleet.NodeID, now fleet.Time, maxBytes i
 		short.Stations = []fleet.NodeID{station}
 	}
 	l.PublishProfile(short)
-	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.hints[hintKey{kind: KindProfile}].Encoded)
+	message := wire.AppendBytes([]byte{shortAckVersion}, l.self.hints[hintKey{kind: KindProfile}].Encode())
 	l.Publish(&profile) // Relays still get the visits.
 
-	emptyAckBytes := len(NewFact(l.self.id, &Ack{}, nil).Encoded)
+	emptyAckBytes := NewFact(l.self.id, &Ack{}, nil).SizeBytes()
 	files := l.selectDelivered(station, min(maxBytes, MaxShortAckBytes)-len(message)-emptyAckBytes)
-	message = append(message, NewFact(l.self.id, &Ack{files}, l.signer).Encoded...)
+	message = append(message, NewFact(l.self.id, &Ack{files}, l.signer).Encode()...)
 	if len(message) > maxBytes || files.IsEmpty() && !l.delivered.SelectStation(station).IsEmpty() {
 		return nil, fmt.Errorf("a short ack of %d bytes has no room for a file ID, because the rest takes %d bytes", maxBytes, len(message))
 	}

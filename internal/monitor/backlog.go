@@ -152,7 +152,7 @@ func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
 	for _, record := range records {
 		holdings, load := record.Body.(*custody.Holdings), loadByRelay[record.Author]
 		settledOffsets := settled.SelectChunk(holdings.Chunk)
-		for _, file := range holdings.Files {
+		for file := range holdings.All() {
 			if !settledOffsets.Contains(file.Offset) {
 				if holdings.Chunk.FileID(file.Offset).IsFile() {
 					load.fileCount++

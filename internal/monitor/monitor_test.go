@@ -31,7 +31,7 @@ func transmitHealth(health *custody.Health) (record *custody.Record, err error) 
 	ledger := custody.NewLedger(1, 1, zeroSigner{})
 	ledger.Publish(health)
 	for published := range ledger.Records() {
-		record, err = custody.DecodeRecord(published.Encoded)
+		record, err = custody.DecodeRecord(published.Encode())
 	}
 	return record, err
 }
@@ -52,7 +52,7 @@ func TestBacklogSurvivesGossip(t *testing.T) {
 	if actual := decodeBacklog(record.Body.(*custody.Health).Backlog); !reflect.DeepEqual(*actual, expected) {
 		t.Errorf("backlog = %+v, expected %+v", actual, expected)
 	}
-	t.Logf("a station's report has %d bytes", len(record.Encoded))
+	t.Logf("a station's report has %d bytes", record.SizeBytes())
 }
 
 func TestHealthWithUnsafeLabelsIsRejected(t *testing.T) {

@@ -75,7 +75,7 @@ func (n *Node) saveFactReplica() error {
 	n.WithState(func(s *State) {
 		for _, fact := range s.Ledger.Facts() {
 			if n.isPrerequisite(fact) {
-				body = wire.AppendBytes(body, fact.Encoded)
+				body = wire.AppendBytes(body, fact.Encode())
 			}
 		}
 	})

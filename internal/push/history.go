@@ -47,7 +47,7 @@ type encodedSentPush struct {
 }
 
 func (p *sentPush) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encoded, p.generations, p.stage, p.announcement, p.label, p.isAcked})
+	return json.Marshal(encodedSentPush{custody.NewFact(fleet.Authority, p.push, nil).Encode(), p.generations, p.stage, p.announcement, p.label, p.isAcked})
 }
 
 func (p *sentPush) UnmarshalJSON(data []byte) error {
@@ -90,7 +90,7 @@ func (s *Service) extendHistory(ledger *custody.Ledger, pending []*custody.Push)
 func findAnnouncement(ledger *custody.Ledger, id manifest.FileID) []byte {
 	for record := range ledger.Records() {
 		if push, isPush := record.Body.(*custody.Push); isPush && push.ID == id {
-			return record.Encoded
+			return record.Encode()
 		}
 	}
 	return nil

@@ -43,7 +43,7 @@ func TestLaterPushWaitsForAHeldOne(t *testing.T) {
 		firstPush, heldID := first.record.Body.(*custody.Push), held.record.Body.(*custody.Push).ID
 		expiry := custody.NewFact(fleet.Authority, &custody.PushSettlement{Pushes: custody.NewIDSet(heldID)}, authority)
 		requireSuccess(t, createNodeDirectory(disk), base.receivePush(first), base.AddPiece(held.pieces[0]))
-		_, err := base.holdPush(t.Context(), api.SecondStage{FirstStage: firstPush.ID, Announcement: held.record.Encoded, Expiry: expiry.Encoded})
+		_, err := base.holdPush(t.Context(), api.SecondStage{FirstStage: firstPush.ID, Announcement: held.record.Encode(), Expiry: expiry.Encode()})
 		base.mergeResult(firstPush, result)
 		base.maintainStore(t.Context())
 

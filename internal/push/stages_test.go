@@ -39,7 +39,7 @@ func addStages(t *testing.T, authority identitytest.Fleet, s *Service) []*custod
 			continue
 		}
 		expiry := custody.NewFact(fleet.Authority, &custody.PushSettlement{Pushes: custody.NewIDSet(pushes[index].ID)}, authority)
-		_, err := s.holdPush(t.Context(), api.SecondStage{FirstStage: pushes[index-1].ID, Announcement: sealed.record.Encoded, Expiry: expiry.Encoded})
+		_, err := s.holdPush(t.Context(), api.SecondStage{FirstStage: pushes[index-1].ID, Announcement: sealed.record.Encode(), Expiry: expiry.Encode()})
 		requireSuccess(t, err, s.AddPiece(sealed.pieces[0]))
 	}
 	return pushes

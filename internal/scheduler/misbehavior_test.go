@@ -73,7 +73,7 @@ func FuzzPlanWithRelayHints(f *testing.F) {
 	for _, start := range []fleet.Time{math.MinInt64, 0, 1_799_990_000, math.MaxInt64} {
 		var records [][]byte
 		ledger := custody.NewLedger(author, 1, nil)
-		ledger.Watch(func(_, added *custody.Record) { records = append(records, added.Encoded) })
+		ledger.Watch(func(_, added *custody.Record) { records = append(records, added.Encode()) })
 		ledger.Publish(&custody.Profile{Role: fleet.RoleRelay, Time: start, Visits: []custody.Visit{
 			{Peer: 1, PeerRole: fleet.RoleStation, Start: start, LinkBytes: 1, IsCut: true},
 			{Peer: 3, PeerRole: fleet.RoleRelay, Start: start + 1, DurationSeconds: math.MaxInt32},

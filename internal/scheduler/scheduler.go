@@ -166,7 +166,7 @@ func (s *Scheduler) reconsiderWithdrawn(removed, added *custody.Record) {
 	if added != nil {
 		current = added.Body.(*custody.Holdings)
 	}
-	for _, before := range previous.Files {
+	for before := range previous.All() {
 		after := current.Find(before.Offset)
 		if after.ExtraCount > before.ExtraCount || !before.Indexes.Subtract(after.Indexes).IsEmpty() {
 			s.reconsiderFile(s.inventory.find(previous.Chunk.FileID(before.Offset)))

@@ -156,7 +156,7 @@ func (c *mockContact) sendHello(reading clock.Reading) {
 }
 
 func encodeRecordsBody(record *custody.Record) []byte {
-	return wire.AppendBytes([]byte{1}, record.Encoded)
+	return wire.AppendBytes([]byte{1}, record.Encode())
 }
 
 func (c *mockContact) sendRecords(records ...*custody.Record) {

@@ -36,6 +36,11 @@ func claimChunk(header manifest.Header) custody.Hint {
 	return ledger.GetHoldings(relayID, custody.Chunk(header.ID))
 }
 
+// unknownFact has a kind that no node can decode.
+type unknownFact struct{ custody.Fact }
+
+func (unknownFact) Kind() custody.Kind { return 0 }
+
 func TestForgedRecordsAreSkipped(t *testing.T) {
 	r := newRoute(t, mebibyte).startNodes()
 	r.sendFiles(1000)
@@ -62,9 +67,9 @@ func TestForgedRecordsAreSkipped(t *testing.T) {
 		}
 	}
 	for _, node := range []*clitest.Node{r.station, r.relay, r.base} {
-		mock.spreadRecords(node, append(forged, &custody.Record{Encoded: make([]byte, 100)})...)
+		mock.spreadRecords(node, append(forged, custody.NewFact(mock.ID, unknownFact{&custody.Ack{Files: files}}, mock))...)
 		for _, record := range mock.fetchRecords(node) {
-			if slices.ContainsFunc(forged, func(other *custody.Record) bool { return slices.Equal(other.Encoded, record.Encoded) }) {
+			if slices.ContainsFunc(forged, func(other *custody.Record) bool { return slices.Equal(other.Encode(), record.Encode()) }) {
 				t.Errorf("%s gossips the forged %T of author %s", node.Name, record.Body, record.Author)
 			}
 		}
@@ -170,9 +175,13 @@ func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
 	r := newRoute(t, mebibyte).startNodes()
 	r.sendFiles(1000)
 	hints := make([]custody.Hint, custody.MaxAuthorBytes/(10*kibibyte))
+	files := make([]custody.Holding, custody.ChunkSize) // with the indexes that take the most memory
+	for offset := range files {
+		files[offset] = custody.Holding{Offset: uint8(offset), Indexes: piece.NewIndexSet(uint8(offset), uint8(offset+2))}
+	}
 	for index := range hints {
 		id := manifest.FileID{Station: stationID, Epoch: fleet.Epoch(index)}
-		hints[index] = claimChunk(manifest.Header{ID: id, SizeBytes: 1 << 35, BlockBytes: manifest.DefaultBlockBytes, K: 16})
+		hints[index] = custody.NewHoldings(custody.Chunk(id), files)
 	}
 	for index := range authorCount {
 		mock := r.enrollMockRelay(fmt.Sprint("mock-", index))

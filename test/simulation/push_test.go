@@ -111,7 +111,7 @@ func (t *trial) publishPush(kind bundle.Kind, payload []byte, recipients []*mach
 		return nil, err
 	}
 	signFact := func(fact custody.Fact) []byte {
-		return custody.NewFact(fleet.Authority, fact, t.keys.authority).Encoded
+		return custody.NewFact(fleet.Authority, fact, t.keys.authority).Encode()
 	}
 	if firstStage == nil {
 		_, err = api.PublishEndpoint.Call(ctx, client, signFact(announcement))

@@ -108,11 +108,7 @@ func (f absentFleet) publishHints(author *identity.Identity, hints []custody.Hin
 	ledger := custody.NewLedger(author.ID, absentEpoch, author)
 	ledger.Merge(archive.NewCertificateRecord(&author.Certificate))
 	for _, hint := range hints {
-		if holdings, ok := hint.(*custody.Holdings); ok {
-			ledger.PublishHoldings(holdings.Chunk, holdings.Files)
-		} else {
-			ledger.Publish(hint)
-		}
+		ledger.Publish(hint)
 	}
 	for record := range ledger.Records() {
 		f.baseLedger.Merge(record)
@@ -151,7 +147,7 @@ func buildRelayHints(station fleet.NodeID) []custody.Hint {
 	}
 	for index := range uint32(heldChunkCount) {
 		chunk := custody.Chunk{Station: station, Epoch: absentEpoch, Sequence: index * custody.ChunkSize}
-		hints = append(hints, &custody.Holdings{Chunk: chunk, Files: files})
+		hints = append(hints, custody.NewHoldings(chunk, files))
 	}
 	return hints
 }

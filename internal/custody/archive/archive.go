@@ -59,7 +59,7 @@ func Open(fileSystem vfs.FS, directory string, ledger *custody.Ledger, keyring *
 		a.saved = saved
 	}
 	for record := range ledger.Records() {
-		a.liveBytes += int64(len(record.Encoded))
+		a.liveBytes += int64(record.SizeBytes())
 	}
 	return a, nil
 }
@@ -105,7 +105,7 @@ func (a *Archive) writeBatch(batch Batch) error {
 
 func (b Batch) appendRecords(appendRecord recordlog.AppendFunc) error {
 	for _, record := range b.records {
-		if _, err := appendRecord(record.Encoded); err != nil {
+		if _, err := appendRecord(record.Encode()); err != nil {
 			return err
 		}
 	}

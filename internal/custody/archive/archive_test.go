@@ -79,7 +79,7 @@ func (f fixture) catchUp(fileSystem vfs.FS, source *custody.Ledger) (custody.IDS
 	mergeMissing(source, ledger)
 	actual := slices.Collect(ledger.Records())
 	for expected := range source.Records() {
-		if !slices.ContainsFunc(actual, func(record *custody.Record) bool { return bytes.Equal(record.Encoded, expected.Encoded) }) {
+		if !slices.ContainsFunc(actual, func(record *custody.Record) bool { return bytes.Equal(record.Encode(), expected.Encode()) }) {
 			err = fmt.Errorf("after a contact the ledger lacks the %T of version %+v", expected.Body, expected.Version)
 		}
 	}
@@ -162,12 +162,16 @@ func FuzzOpen(f *testing.F) {
 	source := nodes.newBaseLedger()
 	source.Acknowledge(custody.NewIDSet(getFileID(9)))
 	for record := range source.Records() {
-		f.Add(record.Encoded)
+		f.Add(record.Encode())
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		memory := vfs.NewMemory()
-		batch := Batch{records: []*custody.Record{NewCertificateRecord(&nodes.base.Certificate), {Encoded: encoded}}}
-		requireSuccess(t, memory.Mkdir(testDirectory, 0o700), recordlog.Write(memory, testPath, archiveFormat, batch.appendRecords))
+		appendRecords := func(appendRecord recordlog.AppendFunc) error {
+			_, certificateErr := appendRecord(NewCertificateRecord(&nodes.base.Certificate).Encode())
+			_, err := appendRecord(encoded)
+			return errors.Join(certificateErr, err)
+		}
+		requireSuccess(t, memory.Mkdir(testDirectory, 0o700), recordlog.Write(memory, testPath, archiveFormat, appendRecords))
 		archive, ledger, err := nodes.openArchive(memory)
 		requireSuccess(t, err)
 		requireSuccess(t, archive.Close())

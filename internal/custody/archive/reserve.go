@@ -93,7 +93,7 @@ func ListReserved(ledger *custody.Ledger) []*custody.Record {
 func (r *Reserve) SaveRecords(records []*custody.Record) error {
 	encoded := []byte(reserveHeader)
 	for _, record := range records {
-		encoded = wire.AppendBytes(encoded, record.Encoded)
+		encoded = wire.AppendBytes(encoded, record.Encode())
 	}
 	encoded = append(encoded, 0) // an empty record, which ends the list
 	encoded = encoded[:min(len(encoded), reserveSlotBytes)]

@@ -50,12 +50,12 @@ func publishEntries(t testing.TB, ledger *custody.Ledger, entries []Entry) {
 // copyRecords merges the encoded records of one ledger into another, and returns their size.
 func copyRecords(t testing.TB, destination, origin *custody.Ledger) (sizeBytes int) {
 	for record := range origin.Records() {
-		decoded, err := custody.DecodeRecord(record.Encoded)
+		decoded, err := custody.DecodeRecord(record.Encode())
 		if err != nil {
 			t.Fatal(err)
 		}
 		destination.Merge(decoded)
-		sizeBytes += len(record.Encoded)
+		sizeBytes += record.SizeBytes()
 	}
 	return sizeBytes
 }

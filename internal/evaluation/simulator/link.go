@@ -140,7 +140,7 @@ func (l *link) exchangeGossip() {
 	for _, lists := range [][2][]*custody.Record{urgent, other} {
 		for i, e := range l.listEnds() {
 			for _, record := range lists[i] {
-				if l.sendControl(frameBytes + len(record.Encoded)) {
+				if l.sendControl(frameBytes + record.SizeBytes()) {
 					e.peer.peerSummary.Add(record)
 					e.peer.ledger.Merge(record)
 				}

@@ -74,7 +74,7 @@ func (r *recorder) recordContact(a, b *node, nowSeconds float64) {
 func (r *recorder) recordAcks(ledger *custody.Ledger) {
 	for _, record := range ledger.Facts() {
 		if record.Body.Kind() == custody.KindAck {
-			r.MaxAckBytes = max(r.MaxAckBytes, len(record.Encoded))
+			r.MaxAckBytes = max(r.MaxAckBytes, record.SizeBytes())
 		}
 	}
 }

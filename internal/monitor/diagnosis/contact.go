@@ -143,7 +143,7 @@ func (d *Direction) iterateSenderHoldings(yield func(manifest.FileID, piece.Inde
 		if index < 0 {
 			continue
 		}
-		for _, holding := range records[index].Body.(*custody.Holdings).Files {
+		for holding := range records[index].Body.(*custody.Holdings).All() {
 			if id := chunk.FileID(holding.Offset); !d.settled.Contains(id) && !yield(id, holding.Indexes) {
 				return
 			}

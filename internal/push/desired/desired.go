@@ -161,7 +161,7 @@ func (s Store) SignPush(push Push, recipient *identity.Certificate, fleetKey man
 	if err != nil {
 		return err
 	}
-	announcement := custody.NewFact(fleet.Authority, record, fleetKey).Encoded
+	announcement := custody.NewFact(fleet.Authority, record, fleetKey).Encode()
 	return s.writeDescription(Push{ID: push.ID, Manifest: push.Manifest, IsSecondStage: push.IsSecondStage, Announcement: announcement})
 }
 

@@ -243,10 +243,8 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 	known := own.Union(settled)
 	for _, relay := range b.relays {
 		if unknown := relay.holdings.Levels()[0].Subtract(known); !unknown.IsEmpty() {
-			for i := range relay.holdings.Files {
-				if file := &relay.holdings.Files[i]; unknown.Contains(file.Offset) {
-					b.outlines[file.Offset] = file.Outline
-				}
+			for offset := range unknown.All() {
+				b.outlines[offset] = relay.holdings.GetOutline(offset)
 			}
 			known = known.Union(unknown)
 		}
