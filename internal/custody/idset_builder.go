@@ -20,7 +20,7 @@ func (b *IDSetBuilder) AddRange(first manifest.FileID, count int) {
 }
 
 // AddSet adds the IDs of set.
-func (b *IDSetBuilder) AddSet(set IDSet) { b.ranges = append(b.ranges, set.ranges...) }
+func (b *IDSetBuilder) AddSet(set IDSet) { b.ranges = slices.AppendSeq(b.ranges, set.iterateRanges) }
 
 // Build returns the set of the IDs that were added.
 func (b *IDSetBuilder) Build() IDSet {
@@ -29,10 +29,10 @@ func (b *IDSetBuilder) Build() IDSet {
 	for _, r := range b.ranges {
 		merged = appendRange(merged, r)
 	}
-	return IDSet{merged}
+	return groupRanges(merged)
 }
 
 // NewIDRange returns the set of count consecutive IDs from first. count is at least 1.
 func NewIDRange(first manifest.FileID, count int) IDSet {
-	return IDSet{[]idRange{{first, first.Sequence + uint32(count-1)}}}
+	return groupRanges(rangeList{{first, first.Sequence + uint32(count-1)}})
 }

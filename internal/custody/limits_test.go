@@ -57,7 +57,7 @@ func listIrregularFiles(count int) []Holding {
 func TestHintsBeyondTheMemoryLimitAreSkipped(t *testing.T) {
 	l, files := NewLedger(2, 1, nil), listIrregularFiles(ChunkSize)
 	mergeChunk := func(author fleet.NodeID, index int) (memoryBytes int, isMerged bool) {
-		record := &Record{Author: author, Version: Version{Counter: uint64(1 + index)}, Body: NewHoldings(Chunk{Epoch: fleet.Epoch(index)}, files)}
+		record := newRecord(author, Version{Counter: uint64(1 + index)}, NewHoldings(Chunk{Epoch: fleet.Epoch(index)}, files), nil)
 		return estimateMemory(l.compactHoldings(record)), l.Merge(record)
 	}
 	for index := range 10_000 {
@@ -83,7 +83,7 @@ func TestFloodsShareTheLimitsOfANode(t *testing.T) {
 		for author, count := range []int{test.hintCount, test.hintCount, test.hintCount, 100} {
 			for index := range count {
 				chunk := Chunk{Station: fleet.NodeID(1 + index/1000), Epoch: fleet.Epoch(index)}
-				l.Merge(&Record{Author: fleet.NodeID(1 + author), Version: Version{Counter: uint64(1 + index)}, Body: NewHoldings(chunk, files)})
+				l.Merge(newRecord(fleet.NodeID(1+author), Version{Counter: uint64(1 + index)}, NewHoldings(chunk, files), nil))
 			}
 		}
 		total := hintUsage{memoryBytes: l.getTotalUsage(nil, nil).memoryBytes - l.usage.memoryBytes}
