@@ -13,7 +13,7 @@ import (
 	"strings"
 
 	"courier/internal/api"
-	"courier/internal/base/store"
+	"courier/internal/base/store/tree"
 	"courier/internal/config"
 	"courier/internal/identity"
 	"courier/internal/node/lineage"
@@ -64,7 +64,7 @@ func WriteBackup(fileSystem vfs.FS, directory string, settings config.Config, de
 
 type backup struct {
 	fileSystem vfs.FS
-	layout     store.Layout // of the original
+	layout     tree.Layout // of the original
 	lockPath   string
 	excluded   []fs.FileInfo // also the directories that were entered, so that a cycle of links ends
 	sizeBytes  int64
@@ -90,7 +90,7 @@ func (b *backup) checkCopy(directory, partial string, settings config.Config) er
 
 // completeHistory verifies the history of the copy, and gives it the entries of the delivery log, which is otherwise
 // not copied from outside the node directory. It also makes sure that a base which starts from the copy counts as restored.
-func (b *backup) completeHistory(copied store.Layout) error {
+func (b *backup) completeHistory(copied tree.Layout) error {
 	paths := []string{copied.GetIndexPath(), filepath.Join(copied.IndexDirectory, "deliveries"+vfs.TemporarySuffix)}
 	if _, err := b.copyFile(b.layout.GetDeliveryLogPath(), paths[1], 0o600); errors.Is(err, fs.ErrNotExist) {
 		paths = paths[:1]

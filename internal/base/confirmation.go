@@ -30,9 +30,9 @@ func (s *Service) refreshConfirmationQueries() {
 	}
 	s.requestMutex.Lock()
 	defer s.requestMutex.Unlock()
-	digestsByStation, err := s.store.ListConfirmationDigests()
+	digestsByStation, err := s.deliveries.ListConfirmationDigests()
 	if err == nil {
-		unrecorded := s.store.ListUnrecorded()
+		unrecorded := s.deliveries.ListUnrecorded()
 		for _, station := range s.Node.ListSettled().ListStations() {
 			err = errors.Join(err, s.publishConfirmationQuery(station, strings.Join(digestsByStation[station], ""), unrecorded.SelectStation(station)))
 		}

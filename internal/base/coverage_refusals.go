@@ -57,7 +57,7 @@ func (s *Service) removeDeliveredRefusals(station fleet.NodeID, c *stationCovera
 // hasDeliveredContent reports whether the newest version of a path has the time and size of entry.
 // A later and larger version is no evidence, because another file may have got the name.
 func (s *Service) hasDeliveredContent(station fleet.NodeID, entry *catalogue.Entry) bool {
-	latest, err := s.store.History().GetLatest(history.PathKey{Station: station, Path: entry.Path})
+	latest, err := s.history.GetLatest(history.PathKey{Station: station, Path: entry.Path})
 	if err != nil || latest == nil {
 		return false
 	}

@@ -242,7 +242,7 @@ func (s *Service) findOrphanedIncrements(pending []undeliveredFile) custody.IDSe
 		if file.isVersion() {
 			continue
 		}
-		latest, _ := s.store.History().GetLatest(getPathKey(file.Entry)) // After an error the increment stays.
+		latest, _ := s.history.GetLatest(getPathKey(file.Entry)) // After an error the increment stays.
 		if latest == nil || latest.ID.Epoch == file.ID.Epoch {
 			continue
 		}

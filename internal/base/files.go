@@ -25,7 +25,7 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 }
 
 // ListDayTotals implements [role.Service].
-func (s *Service) ListDayTotals() []history.DayTotal { return s.store.History().ListDayTotals() }
+func (s *Service) ListDayTotals() []history.DayTotal { return s.history.ListDayTotals() }
 
 // listFiles lists the delivered files and those that are staged or in a station's catalogue. A file
 // that is delivered meanwhile occurs once.
@@ -59,7 +59,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		return s.listUnrecorded(filter, resent, func(id manifest.FileID) bool { return isUndelivered[id] }, emit)
 	}
 	listHistory := func() error {
-		return s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
+		return s.history.Scan(ctx, filter, func(entry *history.Entry) error {
 			if isUndelivered[entry.ID] {
 				return nil
 			}
@@ -72,7 +72,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	file := s.DescribeEntry(entry, fleet.FileDelivered)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
-	file.Destination, file.Duplicate = api.Path(s.store.LocateFile(entry)), entry.Outcome == history.Duplicate
+	file.Destination, file.Duplicate = api.Path(s.deliveries.LocateFile(entry)), entry.Outcome == history.Duplicate
 	if entry.GetPosition() != entry.ID {
 		file.ResendOf = entry.ResendOf.String()
 	}

@@ -55,7 +55,7 @@ func (s *Service) mergeGrowingFiles(files []undeliveredFile, filter history.Filt
 	})
 	for _, readable := range readableFiles {
 		path, station := table[readable.PathKey()], manifest.FileID{Station: readable.ID.Station}
-		isListed := path.changing != nil || path.version != nil || s.store.History().Contains(readable.ID)
+		isListed := path.changing != nil || path.version != nil || s.history.Contains(readable.ID)
 		if !isListed && filter.Matches(station, readable.AcceptedAt, readable.Path) {
 			path.changing = &catalogue.Entry{ID: station, Path: readable.Path, State: fleet.FileChanging}
 			files = append(files, undeliveredFile{Entry: path.changing, state: fleet.FileChanging})
@@ -73,7 +73,7 @@ func (s *Service) dropOutdatedReport(path *growth) bool {
 		return modTime > path.changing.ModTime || modTime == path.changing.ModTime && sizeBytes >= path.changing.SizeBytes
 	}
 	// After a read error the report stays, and the scan of the history returns the error.
-	latest, _ := s.store.History().GetLatest(getPathKey(path.changing))
+	latest, _ := s.history.GetLatest(getPathKey(path.changing))
 	isPending := path.version != nil && isCoveredBy(path.version.ModTime, path.version.SizeBytes)
 	if isPending || latest != nil && !latest.IsUnfinished && isCoveredBy(fleet.ConvertTime(latest.ModTime), latest.SizeBytes) {
 		path.changing = nil

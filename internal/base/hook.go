@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"courier/internal/base/store"
+	"courier/internal/base/store/upload"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/hook"
 	"courier/internal/storage/history"
@@ -43,7 +44,7 @@ func newDeliveryHook(command hook.Command) *deliveryHook {
 	return &deliveryHook{command: command, timeouts: map[timeoutKey]time.Duration{}, announcedGrowth: map[history.PathKey]manifest.FileID{}}
 }
 
-func (h *deliveryHook) announceFile(ctx context.Context, file store.Notification) error {
+func (h *deliveryHook) announceFile(ctx context.Context, file upload.Notification) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	_, wasAnnounced := h.announcedGrowth[file.PathKey()]
@@ -67,7 +68,7 @@ func (h *deliveryHook) announceGrowth(ctx context.Context, file store.GrowingFil
 		return nil
 	}
 	file.IsUnfinished = true
-	variables := store.Notification{Entry: &file.Entry, Destination: file.Location}.ListVariables()
+	variables := upload.Notification{Entry: &file.Entry, Destination: file.Location}.ListVariables()
 	variables["COURIER_IS_GROWING"] = "true"
 	variables["COURIER_REPLACES_GROWING"] = "false"
 	variables["COURIER_SHA256"] = ""

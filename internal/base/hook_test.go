@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"courier/internal/base/store"
+	"courier/internal/base/store/upload"
 	"courier/internal/format/manifest"
 	"courier/internal/monitor/hook"
 	"courier/internal/storage/history"
@@ -20,7 +21,7 @@ func TestOnlyTheFirstDeliveryAfterAGrowingFileReplacesIt(t *testing.T) {
 		return nil
 	}})
 	entry := history.Entry{ID: manifest.FileID{Sequence: 1}, Path: "day", ModTime: time.Now()}
-	delivery := store.Notification{Entry: &entry, IsCurrent: true}
+	delivery := upload.Notification{Entry: &entry, IsCurrent: true}
 	err := errors.Join(h.announceGrowth(t.Context(), store.GrowingFile{Entry: entry}, func() bool { return true }),
 		h.announceFile(t.Context(), delivery), h.announceFile(t.Context(), delivery))
 	if expected := []string{"false", "true", "false"}; err != nil || !slices.Equal(values, expected) {
@@ -33,7 +34,7 @@ func TestHookTimeoutGrowsOnlyForALargeFile(t *testing.T) {
 	const timeout = 20 * time.Millisecond
 	for _, sizeBytes := range []int64{100, 4e9} {
 		h := newDeliveryHook(hook.Command{Arguments: []string{"sleep", "0.2"}, Timeout: timeout})
-		file := store.Notification{Entry: &history.Entry{SizeBytes: sizeBytes}}
+		file := upload.Notification{Entry: &history.Entry{SizeBytes: sizeBytes}}
 		err := hook.ErrTimeout
 		for attempt := 0; attempt < 10 && err != nil; attempt++ {
 			err = h.announceFile(t.Context(), file)

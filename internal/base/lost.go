@@ -21,7 +21,7 @@ const (
 func (s *Service) checkBacklog(ctx context.Context) {
 	for ctx.Err() == nil {
 		start := time.Now()
-		if lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived()); err == nil {
+		if lost, err := s.deliveries.SelectLost(ctx, s.Node.ListUnarchived()); err == nil {
 			s.possiblyLost.Store(&lost)
 			s.hasCheckedBacklog.Store(true)
 		}
@@ -40,13 +40,13 @@ func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []ap
 		return nil, err
 	}
 	unarchived := s.Node.ListUnarchived()
-	presumedPresent := unarchived.Subtract(*s.possiblyLost.Load()).Subtract(s.store.ListNotified())
-	lost, err := s.store.SelectLost(ctx, unarchived.Subtract(presumedPresent))
+	presumedPresent := unarchived.Subtract(*s.possiblyLost.Load()).Subtract(s.deliveries.ListNotified())
+	lost, err := s.deliveries.SelectLost(ctx, unarchived.Subtract(presumedPresent))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The files of an unmounted disk are missing too.
 		return nil, err
 	}
 	for id := range lost.All() {
-		entry, err := s.store.History().GetEntry(id)
+		entry, err := s.history.GetEntry(id)
 		if err != nil {
 			return nil, err
 		} else if entry != nil && entry.Outcome != history.Duplicate && filter.Matches(id, entry.AcceptedAt, entry.Path) {
@@ -58,7 +58,7 @@ func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []ap
 
 // listLostIDs implements [api.LostFilesEndpoint].
 func (s *Service) listLostIDs(ctx context.Context, _ api.Empty, emit func(string) error) error {
-	lost, err := s.store.SelectLost(ctx, s.Node.ListUnarchived())
+	lost, err := s.deliveries.SelectLost(ctx, s.Node.ListUnarchived())
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 			namedIDs = append(namedIDs, cmp.Or(entry.Replaces, entry.ID))
 		}
 	}
-	known.named, known.delivered = custody.NewIDSet(namedIDs...), known.delivered.Union(s.store.History().CollectIDs()).Union(s.listResentFiles())
+	known.named, known.delivered = custody.NewIDSet(namedIDs...), known.delivered.Union(s.history.CollectIDs()).Union(s.listResentFiles())
 	exceptions := s.listExceptions()
 	for id, c := range coverages {
 		name := s.GetNodeName(id)

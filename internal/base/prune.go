@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"courier/internal/api"
-	"courier/internal/base/store"
+	"courier/internal/base/store/delivery"
 	"courier/internal/storage/history"
 )
 
@@ -14,8 +14,8 @@ func (s *Service) pruneVersions(ctx context.Context, query api.PruneQuery, emit 
 	if err != nil {
 		return err
 	}
-	options := store.PruneOptions{IsDryRun: !query.Delete, IgnoresMissing: query.IgnoresMissing, Archival: s.Node.GetArchival()}
-	return s.store.PruneVersions(ctx, filter, options, func(entry *history.Entry) error {
+	options := delivery.PruneOptions{IsDryRun: !query.Delete, IgnoresMissing: query.IgnoresMissing, Archival: s.Node.GetArchival()}
+	return s.deliveries.PruneVersions(ctx, filter, options, func(entry *history.Entry) error {
 		return emit(api.PrunedVersion{
 			ID: entry.ID.String(), Station: entry.StationName, Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, Deleted: query.Delete,
 		})

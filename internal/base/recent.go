@@ -30,10 +30,10 @@ type recentDeliveries struct {
 func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File) (recent recentDeliveries) {
 	now := s.Clock.Now()
 	filter := history.Filter{Since: now.Add(-arrival.Window), SkipsVersionLookup: true}
-	maxCount := s.store.History().CountCandidates(filter)
+	maxCount := s.history.CountCandidates(filter)
 	files = slices.Grow(files, maxCount)
 	latencies := make([]time.Duration, 0, maxCount)
-	err := s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
+	err := s.history.Scan(ctx, filter, func(entry *history.Entry) error {
 		files = append(files, arrival.File{Station: entry.ID.Station, AcceptedAt: entry.AcceptedAt, DeliveredAt: entry.SettledAt, Priority: entry.Priority})
 		latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
 		if entry.Outcome != history.Duplicate && now.Sub(entry.SettledAt.UTC()) < minTimeUntilFull {

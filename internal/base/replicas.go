@@ -3,7 +3,7 @@ package base
 import (
 	"time"
 
-	"courier/internal/base/store"
+	"courier/internal/base/store/tree"
 	"courier/internal/node/lineage"
 	"courier/internal/storage/vfs"
 )
@@ -11,7 +11,7 @@ import (
 // checkHistoryReplicas marks the base as restored if one replica of its history may be from a backup and the other is
 // damaged. The history would take the first for complete. It must precede the start of the node, which makes every
 // replica of the lineage current and repairs the damage.
-func checkHistoryReplicas(fileSystem vfs.FS, layout store.Layout, now time.Time) error {
+func checkHistoryReplicas(fileSystem vfs.FS, layout tree.Layout, now time.Time) error {
 	directories := layout.ListHistoryDirectories()
 	current := lineage.SelectCurrent(fileSystem, directories)
 	if len(current) != 1 {

@@ -35,7 +35,7 @@ func (s *Service) changeRequests(ctx context.Context, request api.FileRequest) (
 		return nil, err
 	}
 	if request.Action == api.RequestResend {
-		if err := s.store.RecordResendRequest(ids); err != nil {
+		if err := s.deliveries.RecordResendRequest(ids); err != nil {
 			return nil, fmt.Errorf("save the request: %w", err)
 		}
 	}
@@ -75,7 +75,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 	replacements, unarchived := s.listReplacements(), s.Node.ListUnarchived()
 	var lost custody.IDSet
 	if request.IsUnarchived {
-		if lost, err = s.store.SelectLost(ctx, unarchived); err != nil {
+		if lost, err = s.deliveries.SelectLost(ctx, unarchived); err != nil {
 			return nil, custody.IDSet{}, err
 		}
 	}
@@ -114,7 +114,7 @@ func (s *Service) selectRequestedFiles(ctx context.Context, request api.FileRequ
 		case request.IsUnarchived:
 			canApply = lost.Contains(id)
 		default:
-			canApply, err = s.store.IsNewestVersion(id)
+			canApply, err = s.deliveries.IsNewestVersion(id)
 			canApply = canApply || selectsOpenRequests && unarchived.Contains(id)
 		}
 		if canApply {
@@ -138,7 +138,7 @@ func (s *Service) findFulfilledResends() (custody.IDSet, error) {
 	})
 	var ids []manifest.FileID
 	for id := range open.Subtract(unarchived).All() { // The request for an unarchived file ends when its resend is archived.
-		if isFulfilled, err := s.store.IsRequestFulfilled(id); err != nil {
+		if isFulfilled, err := s.deliveries.IsRequestFulfilled(id); err != nil {
 			return custody.IDSet{}, err
 		} else if isFulfilled {
 			ids = append(ids, id)

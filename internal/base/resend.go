@@ -34,7 +34,7 @@ func (s *Service) renewResendRequests() {
 		return
 	}
 	unknown := s.selectUnknownToStations(open.Subtract(s.withdrawFulfilledRequests()))
-	renewed, err := s.findExpiredResends(open, s.store.ListRepeatedRequests().Union(unknown))
+	renewed, err := s.findExpiredResends(open, s.deliveries.ListRepeatedRequests().Union(unknown))
 	s.Node.ChangeResendRequests(renewed, custody.IDSet{})
 	if err := errors.Join(err, s.redirectRequests(unknown)); err != nil {
 		s.Logger.Warn("cannot renew the requests for resends", "error", err)
@@ -49,7 +49,7 @@ func (s *Service) withdrawFulfilledRequests() (withdrawn custody.IDSet) {
 		s.Logger.Warn("cannot find the fulfilled requests", "error", err)
 		return withdrawn
 	}
-	ids := slices.DeleteFunc(slices.Collect(fulfilled.All()), func(id manifest.FileID) bool { return !s.store.WasRequested(id) })
+	ids := slices.DeleteFunc(slices.Collect(fulfilled.All()), func(id manifest.FileID) bool { return !s.deliveries.WasRequested(id) })
 	withdrawn = custody.NewIDSet(ids...)
 	s.Node.ChangeResendRequests(custody.IDSet{}, withdrawn)
 	return withdrawn
@@ -58,7 +58,7 @@ func (s *Service) withdrawFulfilledRequests() (withdrawn custody.IDSet) {
 // isExpiredFileResent reports whether the newest delivery of the path of an expired file is a resend of its version.
 // It stands in for listResentFiles, which a station of release 0.3.0 does not supply.
 func (s *Service) isExpiredFileResent(id manifest.FileID, file *api.File) (bool, error) {
-	latest, err := s.store.History().GetLatest(history.PathKey{Station: id.Station, Path: string(file.Path)})
+	latest, err := s.history.GetLatest(history.PathKey{Station: id.Station, Path: string(file.Path)})
 	if latest == nil || !latest.IsResend() {
 		return false, err
 	}
@@ -75,8 +75,8 @@ func (s *Service) redirectRequests(unknown custody.IDSet) error {
 	}
 	added := custody.NewIDSet(alternativeIDs...)
 	// A second record of an ID would count as a repeated request.
-	if newIDs := slices.DeleteFunc(alternativeIDs, s.store.WasRequested); len(newIDs) > 0 {
-		if err := s.store.RecordResendRequest(custody.NewIDSet(newIDs...)); err != nil {
+	if newIDs := slices.DeleteFunc(alternativeIDs, s.deliveries.WasRequested); len(newIDs) > 0 {
+		if err := s.deliveries.RecordResendRequest(custody.NewIDSet(newIDs...)); err != nil {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func (s *Service) redirectRequests(unknown custody.IDSet) error {
 
 func (s *Service) listAlternativeIDs(unknown custody.IDSet) (alternativeIDs []manifest.FileID, _ error) {
 	for id := range unknown.All() {
-		ids, err := s.store.ListAlternativeIDs(id)
+		ids, err := s.deliveries.ListAlternativeIDs(id)
 		if err != nil {
 			return nil, err
 		}
@@ -98,7 +98,7 @@ func (s *Service) listAlternativeIDs(unknown custody.IDSet) (alternativeIDs []ma
 // listResentFiles returns the files whose versions, according to their stations, have a resend that the history records.
 // It omits the unarchived ones, because the base archives only the file that a resend names.
 func (s *Service) listResentFiles() (resent custody.IDSet) {
-	listRecorded := sync.OnceValue(s.store.History().CollectIDs)
+	listRecorded := sync.OnceValue(s.history.CollectIDs)
 	for _, entry := range s.listExceptions() {
 		if files, resends := entry.DecodeResends(); !files.IsEmpty() && resends.Subtract(listRecorded()).IsEmpty() {
 			resent = resent.Union(files)
@@ -122,12 +122,12 @@ func (s *Service) listFailures() (map[manifest.FileID]string, error) {
 		if entry.State == catalogue.StateUnavailable {
 			failures[entry.ID] = "unavailable: " + entry.Reason
 		}
-		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && s.store.WasRequested(entry.ID) {
+		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && s.deliveries.WasRequested(entry.ID) {
 			unknownIDs = append(unknownIDs, entry.ID)
 		}
 	}
 	for _, id := range unknownIDs {
-		ids, err := s.store.ListAlternativeIDs(id)
+		ids, err := s.deliveries.ListAlternativeIDs(id)
 		if err != nil {
 			return nil, err
 		} else if slices.ContainsFunc(ids, func(other manifest.FileID) bool { return failures[other] == "" && !resent.Contains(other) }) {
@@ -144,7 +144,7 @@ func (s *Service) listFailures() (map[manifest.FileID]string, error) {
 func (s *Service) selectUnknownToStations(open custody.IDSet) custody.IDSet {
 	var ids []manifest.FileID
 	for _, entry := range s.listExceptions() {
-		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && open.Contains(entry.ID) && s.store.WasRequested(entry.ID) {
+		if strings.HasPrefix(entry.Reason, catalogue.ReasonUnknownFile) && open.Contains(entry.ID) && s.deliveries.WasRequested(entry.ID) {
 			ids = append(ids, entry.ID)
 		}
 	}
@@ -169,7 +169,7 @@ func (s *Service) findExpiredResends(open, renewable custody.IDSet) (renewed cus
 	}
 	for id := range renewable.All() {
 		key := keysByID[id]
-		if entry, err := s.store.History().GetEntry(id); err != nil {
+		if entry, err := s.history.GetEntry(id); err != nil {
 			return renewed, err
 		} else if entry != nil && (entry.Outcome != history.Delivered || !entry.IsSuperseded) {
 			key = versionKey{entry.PathKey(), entry.SizeBytes, fleet.ConvertTime(entry.ModTime)}

@@ -20,7 +20,7 @@ const unrecordedReason = "acked before the history was lost"
 // confirmBase implements [api.ConfirmEndpoint].
 func (s *Service) confirmBase(_ context.Context, confirmation api.Confirmation) (bool, error) {
 	if confirmation.AcceptsHistory {
-		count := s.store.ListUnrecorded().Len()
+		count := s.deliveries.ListUnrecorded().Len()
 		s.Node.Lineage.Update(func(own *lineage.State) { own.DismissedCount = count })
 	}
 	if confirmation.AcceptsVersions {
@@ -34,7 +34,7 @@ func (s *Service) confirmBase(_ context.Context, confirmation api.Confirmation) 
 
 // countUnrecorded returns the number of deliveries that the history lacks, or 0 if the operator has accepted that.
 func (s *Service) countUnrecorded() int {
-	if count := s.store.ListUnrecorded().Len(); count > s.Node.Lineage.GetState().DismissedCount {
+	if count := s.deliveries.ListUnrecorded().Len(); count > s.Node.Lineage.GetState().DismissedCount {
 		return int(count)
 	}
 	return 0
@@ -42,7 +42,7 @@ func (s *Service) countUnrecorded() int {
 
 // GetHistoryGap implements [role.Service].
 func (s *Service) GetHistoryGap() role.HistoryGap {
-	switch unrecorded := s.store.ListUnrecorded(); {
+	switch unrecorded := s.deliveries.ListUnrecorded(); {
 	case unrecorded.IsEmpty():
 		return role.HistoryGap{}
 	case s.countUnrecorded() > 0: // Another copy of this base may still be delivering.
@@ -59,7 +59,7 @@ func (s *Service) addRestoreStatus(status *api.Status, summary store.Summary) {
 		status.AddWarning("not_archived", "delivery_hook is not set, and an earlier one has not archived %s: set it again",
 			display.FormatCount(status.UnarchivedFiles, "file"))
 	}
-	unrequested := s.store.SelectSkipped(s.Node.ListUnarchived)
+	unrequested := s.deliveries.SelectSkipped(s.Node.ListUnarchived)
 	s.Node.WithState(func(state *node.State) { unrequested = unrequested.Subtract(state.Ledger.ResendRequested()) })
 	if !unrequested.IsEmpty() {
 		status.AddWarning("backlog_lost", "the base lacks %s that the delivery hook has not archived: run 'courier recover'",
@@ -92,7 +92,7 @@ func (s *Service) listUnrecorded(filter history.Filter, resent custody.IDSet, is
 	if !filter.Since.IsZero() || !filter.Until.IsZero() {
 		return nil
 	}
-	for id := range s.store.ListUnrecorded().All() {
+	for id := range s.deliveries.ListUnrecorded().All() {
 		if !filter.Matches(id, 0, "") || isListed(id) {
 			continue
 		}
@@ -114,7 +114,7 @@ func (s *Service) reportUnverifiable(filter history.Filter, emit func(api.Verifi
 	if s.countUnrecorded() == 0 {
 		return nil
 	}
-	unrecorded := s.store.ListUnrecorded()
+	unrecorded := s.deliveries.ListUnrecorded()
 	for _, station := range unrecorded.ListStations() {
 		if err == nil && (filter.Station == 0 || filter.Station == station) {
 			count := display.FormatCount(int(unrecorded.SelectStation(station).Len()), "delivered file")

@@ -127,7 +127,7 @@ func (s *Service) createSelectors(request api.FileRequest) (selectors []selector
 
 // createQueries returns a copy of query for each of its stations of which the base cannot name every settled file.
 func (s *Service) createQueries(query selectorRequest) (queries []selectorRequest, err error) {
-	unrecorded := s.store.ListUnrecorded().Union(s.listUnnamedExpiries())
+	unrecorded := s.deliveries.ListUnrecorded().Union(s.listUnnamedExpiries())
 	if query.station != 0 {
 		unrecorded = unrecorded.SelectStation(query.station)
 	}

@@ -9,7 +9,7 @@ import (
 func (s *Service) AddStatus(status *api.Status) {
 	summary := s.store.GetSummary()
 	// Only the history has an abandoned growing file, or a delivery whose ack waits for the history's fsync.
-	status.DeliveredFiles = int(s.store.History().CollectIDs().Union(s.Node.ListDelivered().SelectFiles()).Len())
+	status.DeliveredFiles = int(s.history.CollectIDs().Union(s.Node.ListDelivered().SelectFiles()).Len())
 	status.DeliveredBytes = summary.DeliveredBytes
 	status.SavedBytes = summary.SavedBytes
 	status.ExpiredFiles = s.countExpiredFiles()

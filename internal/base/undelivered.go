@@ -86,7 +86,7 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		}
 		state, isListed := entry.State, slices.Contains(api.ListedStates, entry.State)
 		isSettledPart := !entry.ID.IsFile() && (settled.Contains(entry.ID) || acked.Contains(entry.Replaces))
-		if !isListed || isSettledPart || s.store.History().Contains(cmp.Or(entry.Replaces, entry.ID)) {
+		if !isListed || isSettledPart || s.history.Contains(cmp.Or(entry.Replaces, entry.ID)) {
 			continue
 		}
 		if acked.Contains(entry.ID) {
@@ -123,7 +123,7 @@ func (s *Service) addExpiredLostFiles(files []undeliveredFile, filter history.Fi
 		entry := &entries[index]
 		isExpired := settled.Contains(entry.ID) && !acked.Contains(entry.ID) && !settled.Contains(manifest.MarkUnusable(entry.ID))
 		file := undeliveredFile{Entry: entry, state: fleet.FileExpired}
-		if isExpired && entry.ID.IsFile() && !file.isInquiry() && !isListed[entry.ID] && !s.store.History().Contains(entry.ID) {
+		if isExpired && entry.ID.IsFile() && !file.isInquiry() && !isListed[entry.ID] && !s.history.Contains(entry.ID) {
 			files = append(files, file)
 		}
 	}

@@ -11,7 +11,7 @@ func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err err
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.store.History().ListUnfinished()
+	entries, err := s.history.ListUnfinished()
 	for _, entry := range entries {
 		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
 			files = append(files, s.describeDelivery(entry))

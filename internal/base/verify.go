@@ -8,7 +8,7 @@ import (
 	"io/fs"
 
 	"courier/internal/api"
-	"courier/internal/base/store"
+	"courier/internal/base/store/delivery"
 	"courier/internal/storage/history"
 )
 
@@ -17,12 +17,12 @@ func (s *Service) exportChecksums(ctx context.Context, query api.ChecksumQuery, 
 	if err != nil {
 		return err
 	}
-	err = s.store.History().Scan(ctx, filter, func(entry *history.Entry) error {
-		path, isVersion := s.store.LocateRelative(entry)
-		if !s.store.HasFile(entry) || isVersion != query.Versions {
+	err = s.history.Scan(ctx, filter, func(entry *history.Entry) error {
+		path, isVersion := s.deliveries.LocateRelative(entry)
+		if !s.deliveries.HasFile(entry) || isVersion != query.Versions {
 			return nil
 		}
-		if isDisplaced, err := s.store.IsDisplaced(entry); isDisplaced && !isVersion || err != nil {
+		if isDisplaced, err := s.deliveries.IsDisplaced(entry); isDisplaced && !isVersion || err != nil {
 			return err
 		}
 		return emit(api.Checksum{Path: api.Path(path), SHA256: hex.EncodeToString(entry.SHA256[:])})
@@ -43,26 +43,26 @@ func (s *Service) verifyDelivered(ctx context.Context, query api.FileQuery, emit
 	if err := s.reportUnverifiable(filter, emit); err != nil {
 		return err
 	}
-	return s.store.VerifyDelivered(ctx, filter, func(entry *history.Entry, err error) error {
-		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(s.store.LocateFile(entry)), Result: api.VerifyIntact}
+	return s.deliveries.VerifyDelivered(ctx, filter, func(entry *history.Entry, err error) error {
+		file := api.Verification{ID: entry.ID.String(), Destination: api.Path(s.deliveries.LocateFile(entry)), Result: api.VerifyIntact}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
 		case errors.Is(err, fs.ErrNotExist) && entry.IsSuperseded:
-			if isRepeated, err := s.store.HasLaterCopy(entry); isRepeated || err != nil {
+			if isRepeated, err := s.deliveries.HasLaterCopy(entry); isRepeated || err != nil {
 				return err
 			}
 			file.Result, file.IsSuperseded = api.VerifyMissing, true
 		case errors.Is(err, fs.ErrNotExist):
 			file.Result = api.VerifyMissing
-		case errors.Is(err, store.ErrChanged):
+		case errors.Is(err, delivery.ErrChanged):
 			file.Result, file.Reason = api.VerifyChanged, err.Error()
 		case err != nil:
 			file.Result, file.Reason = api.VerifyUnreadable, err.Error()
 		}
-		file.MayBeUploaded = file.Result == api.VerifyMissing && s.store.MayBeUploadedByEarlierRelease(entry.ID)
+		file.MayBeUploaded = file.Result == api.VerifyMissing && s.deliveries.MayBeUploadedByEarlierRelease(entry.ID)
 		if file.Result == api.VerifyMissing {
-			file.RetainedCopy = api.Path(s.store.LocateRetainedDuplicate(entry))
+			file.RetainedCopy = api.Path(s.deliveries.LocateRetainedDuplicate(entry))
 		}
 		return emit(file)
 	})

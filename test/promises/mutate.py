@@ -47,9 +47,9 @@ MUTATIONS = {
     "piece-fsync": Mutation(
         "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "relay/store.TestFaultsLoseNoConfirmedPiece"),
     "delivery-fsync": Mutation(
-        "base/store", "return file.Sync()", "_ = file; return nil", "base/store.TestFaultAtEveryOperationDeliversExactlyOnce"),
+        "base/store/staging", "return file.Sync()", "_ = file; return nil", "base/store.TestFaultAtEveryOperationDeliversExactlyOnce"),
     "read-back": Mutation(
-        "base/store", "judgeReadBack(err, check.Matches())", "judgeReadBack(err, true)",
+        "base/store/tree", "err == nil && !hasExpectedHash", "false",
         "base/store.TestWriteThatOnlyThePageCacheHoldsIsNotDelivered"),
     "checkpoint-check": Mutation(
         "format/manifest", "range c.segments[:last]", "range c.segments[:0]",
@@ -62,11 +62,11 @@ MUTATIONS = {
         "base/store/placement", "recorded.ContentKey() == candidate.ContentKey() &&", "false &&", "P2 a file is delivered once"),
     "restored-base": Mutation("base/store/restore.go", "s.options.Restore.IsHeld(id)", "false", "P2 a file is delivered once"),
     "early-ack": Mutation(
-        "base/store", "s.reportDelivered(custody.NewIDSet(ids...))",
-        "for _, id := range ids { next := id; next.Sequence++; s.reportDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
+        "base/store", "s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))",
+        "for _, id := range ids { next := id; next.Sequence++; s.options.Observer.MarkDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
     "hook-destination": Mutation(
-        "base/store", "Destination: source,", "Destination: source[:0] + s.layout.outputPath(entry).String(),", "P2 the hook's file"),
-    "hook-order": Mutation("base/store", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
+        "base/store/upload", "Destination: source,", "Destination: source[:0] + n.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
+    "hook-order": Mutation("base/store/upload", "if !n.IsCurrent {", "if false {", "P3 the hook gets"),
     "loss-tolerance": Mutation("scheduler", "holders, int(header.LossTolerance))", "holders, 0)", "P3 protected meets"),
     "false-protection": Mutation(
         "scheduler", "return search.survivesLosses(", "return len(holders) > 0 || search.survivesLosses(", "P3 a protected file survives"),
@@ -84,15 +84,15 @@ MUTATIONS = {
     "reverted-version": Mutation(
         "base/store/placement", "\tdefault:\n\t\treturn TakePath", "\tdefault:\n\t\treturn in.dropIfDelivered(TakePath)", "P5 the newest"),
     "growing-path": Mutation(
-        "base/store", "filepath.Join(growingDirectoryName, entry.StationName, entry.Path)",
-        'filepath.Join(growingDirectoryName, entry.StationName, entry.Path[:len(entry.Path)-1]+"0")', "P2 growing/"),
+        "base/store/tree", "filepath.Join(GrowingDirectoryName, entry.StationName, entry.Path)",
+        'filepath.Join(GrowingDirectoryName, entry.StationName, entry.Path[:len(entry.Path)-1]+"0")', "P2 growing/"),
     "push-state-in-store": Mutation("push", 'StateFileName = "push.state"', 'StateFileName = "store/push.state"', "a push is applied"),
     "skipped-push": Mutation("push", "s.state.get().isSuperseded(entry.Path, install.origin)", "len(entry.Path)%2 == 1", "a push reaches"),
     "wait-while-behind": Mutation("station", "!isMet || s.Node.IsCatchingUp()", "!isMet", "wait --until delivered"),
     "relay-ignores-acks": Mutation("node", "if needsRemoval {", 'if needsRemoval && n.Identity.Role.String() != "relay" {', "a done contact"),
     "status-count": Mutation(
         "station", "status.ExpiredFiles = statistics.Expired.FileCount", "status.DeliveredFiles += statistics.Expired.FileCount", "status agrees"),
-    "verify-without-hash": Mutation("base/store", "if err == nil && digest != entry.SHA256 {", "if false {", "verify agrees"),
+    "verify-without-hash": Mutation("base/store/delivery", "if err == nil && digest != entry.SHA256 {", "if false {", "verify agrees"),
 
     # Only the simulation loses power.
     "simulated-spool-fsync": Mutation("station/spool", "err = w.file.Sync()", "err = nil", "P4 the station|P3 an accepted", "crash"),
@@ -100,7 +100,7 @@ MUTATIONS = {
         "station/spool", "w.fileSystem.SyncDirectory(", "func(string) error { return nil }(", "P4 the station|P3 an accepted", "crash"),
     "simulated-piece-fsync": Mutation(
         "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "P4 a node keeps its pieces", "crash"),
-    "simulated-delivery-fsync": Mutation("base/store", "return file.Sync()", "_ = file; return nil", "P2 ", "crash"),
+    "simulated-delivery-fsync": Mutation("base/store/staging", "return file.Sync()", "_ = file; return nil", "P2 ", "crash"),
     "simulated-basis-fsync": Mutation("base/store/basis/apply.go", "content.Sync()", "error(nil)", "P4 the base keeps|P2 growing/", "crash,growth"),
     "simulated-log-fsync": Mutation("storage/recordlog", "err := l.file.Sync();", "err := error(nil);", "P[234] ", "crash,moving-hook"),
 
@@ -117,7 +117,7 @@ MUTATIONS = {
         "if file.err == errAwaitsPrevious { return } else if file.err = s.checkHold(file); file.err != nil {", "a node serves.*not delivered",
         scenario="IncrementArrivesAWeekAfterItsVersion"),
     "held-files-not-evicted": Mutation(
-        "base/store", "return file.state <= stateHeld &&", "return file.state < stateHeld &&", "a node serves", scenario="HeldFilesFillARestoredBase"),
+        "base/store", "(file.state <= stateHeld ||", "(file.state < stateHeld ||", "a node serves", scenario="HeldFilesFillARestoredBase"),
     "increments-not-protected": Mutation(
         "station/pending.go", "\tif p.Previous != nil {", "\tif file.HasReference = false; false {", "P3 a protected file",
         scenario="VersionSpreadsWithoutItsIncrement"),
@@ -132,10 +132,10 @@ MUTATIONS = {
         "station/store", "s.diskReserveBytes.Load(), s.mayExceedQuotaBeside(s.reservedBytes-ownBytes)", "s.diskReserveBytes.Load(), ownBytes < 0", "P3 an accepted",
         scenario="UnusableDeltasFillTheStation"),
     "checksum-selects-the-basis": Mutation(
-        "base/store", "!errors.Is(err, errUnusable) && !errors.Is(err, errReadBack) &&", "!errors.Is(err, errUnusable) &&", "P3 an accepted",
+        "base/store", "!errors.Is(err, errUnusable) && !errors.Is(err, tree.ErrReadBack) &&", "!errors.Is(err, errUnusable) &&", "P3 an accepted",
         scenario="BasisHasOtherContentWithTheSameChecksum"),
     "freed-parity-stays-reported": Mutation(
-        "base/store", "if !file.reported.Subtract(file.findCompletePieces(blockWritten)).IsEmpty() {", "if false {", "P3 an accepted",
+        "base/store", "if !file.reported.Subtract(file.FindCompletePieces(staging.BlockWritten)).IsEmpty() {", "if false {", "P3 an accepted",
         scenario="DiskFillsAfterDecodingInPlace"),
     "parts-without-limit": Mutation(
         "station/store", "< maxPromptIncrements", "< 20*maxPromptIncrements", "growing files make few parts", scenario="RelayParkedAtGrowingFiles"),
@@ -174,15 +174,15 @@ MUTATIONS = {
     "kept-copy-dropped-with-space": Mutation(
         "station/store", "s.reservedBytes - s.options.QuotaBytes\n", "s.reservedBytes\n", "P4 the station keeps", "hook-failure"),
     "missing-file-archived": Mutation(
-        "base/store", "recordResult(entry, false)", "recordResult(entry, true)", "P4 an unarchived file",
+        "base/store/upload", "recordResult(entry, false)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
     "unconfirmed-upload-archived": Mutation(
-        "base/store", "if isUnconfirmed {\n\t\t\treturn n.archival", "if false {\n\t\t\treturn n.archival", "P5 the newest version is current",
+        "base/store/upload", "if isUnconfirmed {\n\t\t\treturn n.archival", "if false {\n\t\t\treturn n.archival", "P5 the newest version is current",
         scenario="DiskLossAfterTheUploadOfAnUnconfirmedVersion"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
     "lost-resend-unreported": Mutation(
         "station/catalogue.go", "failed.Contains(id)", "false && failed.Contains(id)", "recover finishes", scenario="RecoverGivesUpAFileWhoseResendIsLost"),
-    "hook-reported-once": Mutation("base/store/maintain.go", "s.reportHook()", "", "a missing hook", scenario="ReplacedBaseReportsThatItHasNoHook"),
+    "hook-reported-once": Mutation("base/store/maintain.go", "s.notifier.ReportHook()", "", "a missing hook", scenario="ReplacedBaseReportsThatItHasNoHook"),
     "default-settings-reported": Mutation(
         "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),
     "enrollment-pushes-ignored": Mutation(

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -31,7 +32,7 @@ func (t *chainTable) recordVersion(file *stagedFile) {
 		}
 		_ = t.useChain(c.id, func(c *chain) error { // After an error the basis stays pinned.
 			state := c.basis.GetState()
-			if !t.hasUndeliveredBytes(state) || state.IsShared || state.VersionID == file.getFileID() || !t.isPrefix(c, file.getDeliverable().path) {
+			if !t.hasUndeliveredBytes(state) || state.IsShared || state.VersionID == file.getFileID() || !t.isPrefix(c, file.getDeliverable().Path) {
 				return nil
 			}
 			state.VersionID = file.getFileID()
@@ -42,8 +43,8 @@ func (t *chainTable) recordVersion(file *stagedFile) {
 
 // isPrefix reports whether the file at path starts with the basis of c, which is locked.
 func (t *chainTable) isPrefix(c *chain, path string) (isPrefix bool) {
-	err := t.store.readRegularFile(c.basis.Path, func(prefix basis.Reader) error {
-		return t.store.readRegularFile(path, func(content basis.Reader) error {
+	err := t.store.tree.ReadRegularFile(c.basis.Path, func(prefix basis.Reader) error {
+		return t.store.tree.ReadRegularFile(path, func(content basis.Reader) error {
 			isPrefix = basis.HaveEqualBytes(prefix, content, manifest.Extent{End: c.basis.GetState().Entry.SizeBytes})
 			return nil
 		})
@@ -63,7 +64,7 @@ func (t *chainTable) noteDelivery(entry *history.Entry) (prefixes []*history.Ent
 		if state.VersionID != entry.ID && state.IncrementID != entry.ID {
 			continue
 		}
-		if prefix, _ := t.store.history.GetEntry(state.PrefixID); prefix != nil && t.store.HasFile(prefix) {
+		if prefix, _ := t.store.history.GetEntry(state.PrefixID); prefix != nil && t.store.deliveries.HasFile(prefix) {
 			prefixes = append(prefixes, prefix)
 		}
 	}
@@ -140,7 +141,7 @@ func (t *chainTable) isKeptElsewhere(c *chain, file *stagedFile) bool {
 		return true
 	}
 	latest, _ := t.store.history.GetLatest(file.getPathKey()) // After an error the bytes are delivered.
-	return latest != nil && (latest.SHA256 == file.secret.SHA256 || t.isPrefix(c, t.store.LocateFile(latest)))
+	return latest != nil && (latest.SHA256 == file.secret.SHA256 || t.isPrefix(c, t.store.deliveries.LocateFile(latest)))
 }
 
 // stageBasis copies the basis of c to the deliverable of file, or shares it if it blocks a replacement.
@@ -149,8 +150,8 @@ func (t *chainTable) stageBasis(c *chain, file *stagedFile) error {
 	if c.basis.GetState().IsShared || t.getView(c.id).isBlocking {
 		return shareBasis(c, file)
 	}
-	return s.readRegularFile(c.basis.Path, func(content basis.Reader) error {
-		return file.data.write(func(data vfs.File) error {
+	return s.tree.ReadRegularFile(c.basis.Path, func(content basis.Reader) error {
+		return file.Data.Write(func(data vfs.File) error {
 			err := manifest.CopyExtent(io.NewOffsetWriter(data, 0), content, manifest.Extent{End: file.SizeBytes})
 			if err != nil {
 				return errors.Join(err, data.Truncate(0))
@@ -163,11 +164,11 @@ func (t *chainTable) stageBasis(c *chain, file *stagedFile) error {
 // shareBasis makes the basis of c, which is locked, the deliverable of file. It is removed after that delivery.
 func shareBasis(c *chain, file *stagedFile) error {
 	deliverable := file.getDeliverable()
-	if err := deliverable.sync(); err != nil { // It closes the file that is being replaced.
+	if err := deliverable.Sync(); err != nil { // It closes the file that is being replaced.
 		return err
 	}
-	deliverable.markExisting()
-	return c.basis.Share(deliverable.path, file.getFileID())
+	deliverable.MarkExisting()
+	return c.basis.Share(deliverable.Path, file.getFileID())
 }
 
 // setAside leaves a damaged basis to the operator, because most of its bytes may be intact.
@@ -188,7 +189,7 @@ func (t *chainTable) listDamagedPaths() []string {
 	paths := slices.Clone(t.damagedPaths)
 	t.mutex.Unlock()
 	return slices.DeleteFunc(paths, func(path string) bool {
-		exists, err := existsAny(t.store.fs, path)
+		exists, err := tree.ExistsAny(t.store.fs, path)
 		return !exists && err == nil
 	})
 }

@@ -1,13 +1,12 @@
 package store
 
 import (
-	"cmp"
 	"errors"
-	"io/fs"
-	"iter"
-	"math/rand/v2"
 	"slices"
 
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
 )
@@ -18,10 +17,7 @@ const (
 	maxRandomSubsetBytes = 4 << 30
 )
 
-var (
-	errHashMismatch = errors.New("the pieces do not decode to the file's SHA-256")
-	errTooFewBlocks = errors.New("a stripe has fewer than k intact blocks")
-)
+var errHashMismatch = errors.New("the pieces do not decode to the file's SHA-256")
 
 // assembleFile makes the deliverable the complete file: durable, with its final attributes, and read
 // back from the device. Only a file that fails the read-back is examined block by block.
@@ -29,7 +25,7 @@ func (s *Store) assembleFile(file *stagedFile) error {
 	if err := s.decodeMissingData(file); err != nil {
 		return err
 	}
-	if err := s.finishFile(file); !errors.Is(err, errReadBack) {
+	if err := s.finishFile(file); !errors.Is(err, tree.ErrReadBack) {
 		return err
 	}
 	pieces, err := s.findMatchingOrder(file)
@@ -48,7 +44,7 @@ func (s *Store) assembleFile(file *stagedFile) error {
 
 func (s *Store) decodeMissingData(file *stagedFile) error {
 	s.mutex.Lock()
-	missing := piece.NewIndexRange(0, int(file.K)).Subtract(file.findCompletePieces(blockWritten))
+	missing := piece.NewIndexRange(0, int(file.K)).Subtract(file.FindCompletePieces(staging.BlockWritten))
 	s.mutex.Unlock()
 	if missing.IsEmpty() {
 		return nil
@@ -56,10 +52,10 @@ func (s *Store) decodeMissingData(file *stagedFile) error {
 	if s.mustDecodeInPlace() {
 		return s.decodeInPlace(file)
 	}
-	return s.rebuildData(file, sortDataFirst(s.listPieces(file)))
+	return s.rebuildData(file, staging.SortDataFirst(s.listPieces(file)))
 }
 
-// finishFile follows the last write to the content of file.data.
+// finishFile follows the last write to the content of file.Data.
 func (s *Store) finishFile(file *stagedFile) error {
 	if !file.isEncoded() {
 		return s.finishDeliverable(file)
@@ -71,7 +67,7 @@ func (s *Store) finishFile(file *stagedFile) error {
 }
 
 func (s *Store) syncData(file *stagedFile) error {
-	err := file.data.sync()
+	err := file.Data.Sync()
 	if err != nil {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -83,13 +79,13 @@ func (s *Store) syncData(file *stagedFile) error {
 // finishDeliverable sets the attributes of the deliverable, syncs it and reads it back.
 func (s *Store) finishDeliverable(file *stagedFile) error {
 	deliverable := file.getDeliverable()
-	if err := deliverable.write(func(data vfs.File) error { return s.setAttributes(file, data) }); err != nil {
+	if err := deliverable.Write(func(data vfs.File) error { return s.setAttributes(file, data) }); err != nil {
 		return err
 	}
 	// The payload stays open from here on, because opening it again would reset a read-only mode.
-	return deliverable.read(func(data vfs.File) error {
+	return deliverable.Read(func(data vfs.File) error {
 		if file.isEncoded() {
-			if err := deliverable.sync(); err != nil {
+			if err := deliverable.Sync(); err != nil {
 				return err
 			}
 			return file.verifyStamped(data, s.readBackContent)
@@ -112,56 +108,27 @@ func (f *stagedFile) verifyStamped(data vfs.File, readBack func(*stagedFile, vfs
 }
 
 // listPieces returns the pieces in the order of their arrival.
-func (s *Store) listPieces(file *stagedFile) []*stagedPiece {
+func (s *Store) listPieces(file *stagedFile) []*staging.Piece {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.Clone(file.pieces)
-}
-
-func sortDataFirst(pieces []*stagedPiece) []*stagedPiece {
-	return slices.SortedFunc(slices.Values(pieces), func(a, b *stagedPiece) int { return cmp.Compare(a.index, b.index) })
+	return slices.Clone(file.Pieces)
 }
 
 // findMatchingOrder discards damaged blocks, and returns an order of the pieces that decodes to the
 // file's SHA-256.
-func (s *Store) findMatchingOrder(file *stagedFile) ([]*stagedPiece, error) {
+func (s *Store) findMatchingOrder(file *stagedFile) ([]*staging.Piece, error) {
 	pieces := s.listPieces(file)
-	dataFirst := sortDataFirst(pieces)
+	dataFirst := staging.SortDataFirst(pieces)
 	if err := s.checkDecodedHash(file, dataFirst); !errors.Is(err, errHashMismatch) || len(pieces) == int(file.K) {
 		return dataFirst, err
 	}
 	randomCount := int(min(maxRandomSubsets, maxRandomSubsetBytes/(file.SizeBytes+1)))
-	for order := range generateOrders(pieces, int(file.K), randomCount) {
+	for order := range staging.GenerateOrders(pieces, int(file.K), randomCount) {
 		if err := s.checkDecodedHash(file, order); !errors.Is(err, errHashMismatch) {
 			return order, err
 		}
 	}
 	return nil, errHashMismatch
-}
-
-// generateOrders yields permutations of pieces whose first k elements are distinct subsets. The
-// rotations come first: one of them omits any single wrong piece, or any run of pieces that arrived
-// together. Random permutations follow.
-func generateOrders(pieces []*stagedPiece, k, randomCount int) iter.Seq[[]*stagedPiece] {
-	return func(yield func([]*stagedPiece) bool) {
-		random := rand.New(rand.NewPCG(uint64(len(pieces)), uint64(k)))
-		isTried := map[piece.IndexSet]bool{}
-		for attempt := range len(pieces) + randomCount {
-			first := (len(pieces) - k + attempt) % len(pieces)
-			order := slices.Concat(pieces[first:], pieces[:first])
-			if attempt >= len(pieces) {
-				random.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
-			}
-			var subset piece.IndexSet
-			for _, p := range order[:k] {
-				subset.Add(p.index)
-			}
-			if !isTried[subset] && !yield(order) {
-				return
-			}
-			isTried[subset] = true
-		}
-	}
 }
 
 func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
@@ -172,16 +139,34 @@ func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
 	if err != nil {
 		return err
 	}
-	if err := ignoreUnsupportedMode(s.fs.Chmod(file.getDeliverable().path, s.options.FileMode)); err != nil {
+	if err := tree.IgnoreUnsupportedMode(s.fs.Chmod(file.getDeliverable().Path, s.options.FileMode)); err != nil {
 		return err
 	}
-	return s.fs.Chtimes(file.getDeliverable().path, file.secret.ModTime)
+	return s.fs.Chtimes(file.getDeliverable().Path, file.secret.ModTime)
 }
 
-// ignoreUnsupportedMode drops the error of Chmod on a file system that has no modes.
-func ignoreUnsupportedMode(err error) error {
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
+func (s *Store) newDecoder(file *stagedFile, pieces []*staging.Piece) *staging.Decoder {
+	return &staging.Decoder{
+		File: &file.File, Pieces: pieces, Memory: s.selectPool(file).memory,
+		LoadBlock: func(p *staging.Piece, stripe int) ([]byte, error) { return s.loadBlock(file, p, stripe) },
+	}
+}
+
+// rebuildData writes the data blocks that are not among the first k of pieces.
+func (s *Store) rebuildData(file *stagedFile, pieces []*staging.Piece) error {
+	decoder := s.newDecoder(file, pieces)
+	decoder.SyncData = func() error { return s.syncData(file) }
+	return decoder.ProcessStripes(s.lifetime, 0, file.StripeCount())
+}
+
+// checkDecodedHash returns [errHashMismatch] unless pieces decode to the file. It writes nothing.
+func (s *Store) checkDecodedHash(file *stagedFile, pieces []*staging.Piece) (err error) {
+	decoder := s.newDecoder(file, pieces)
+	if decoder.Check, err = manifest.NewHashCheck(file.Header, &file.secret); err == nil {
+		err = decoder.ProcessStripes(s.lifetime, 0, file.StripeCount())
+	}
+	if err == nil && !decoder.Check.Matches() {
+		return errHashMismatch
 	}
 	return err
 }

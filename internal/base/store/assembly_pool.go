@@ -6,7 +6,8 @@ import (
 	"runtime"
 	"syscall"
 
-	"golang.org/x/sync/semaphore"
+	"courier/internal/base/store/staging"
+	"courier/internal/storage/vfs"
 )
 
 const (
@@ -21,8 +22,7 @@ const (
 // own, so that they never wait for a large file.
 type assemblyPool struct {
 	maxWorkerCount int
-	memoryBytes    int64
-	memory         *semaphore.Weighted
+	memory         staging.Memory
 
 	// Guarded by Store.mutex.
 	queue       []*stagedFile
@@ -31,11 +31,11 @@ type assemblyPool struct {
 
 func newAssemblyPools() (small, large *assemblyPool) {
 	newPool := func(maxWorkerCount int, memoryBytes int64) *assemblyPool {
-		return &assemblyPool{maxWorkerCount: maxWorkerCount, memoryBytes: memoryBytes, memory: semaphore.NewWeighted(memoryBytes)}
+		return &assemblyPool{maxWorkerCount: maxWorkerCount, memory: staging.NewMemory(memoryBytes)}
 	}
 	largeBytes := min(int64(runtime.GOMAXPROCS(0))*largePoolBytesPerCore, maxLargePoolBytes)
 	// Small files mostly wait for their fsync, which many can share.
-	return newPool(maxConcurrentOperations, smallPoolBytes), newPool(largePoolWorkers, largeBytes)
+	return newPool(vfs.MaxConcurrentSyncs, smallPoolBytes), newPool(largePoolWorkers, largeBytes)
 }
 
 func (s *Store) selectPool(file *stagedFile) *assemblyPool {
@@ -136,7 +136,7 @@ func (s *Store) finishAssembly(file *stagedFile, err error) {
 		s.dependencies.holdUnusable(file)
 	case errors.Is(err, errNotAbandoned):
 		s.setState(file, stateRemoved) // The next start removes what an earlier attempt has staged.
-	case errors.Is(err, errTooFewBlocks):
+	case errors.Is(err, staging.ErrTooFewBlocks):
 		s.stopDelivery(file, stateReceiving, nil)
 	case errors.Is(err, errHashMismatch):
 		s.options.Logger.Warn("hash mismatch, pulling another piece", "file", file.ID)

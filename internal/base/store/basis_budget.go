@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"path/filepath"
 	"slices"
 
 	"courier/internal/fleet"
@@ -38,11 +37,9 @@ func (s shortage) isOver(budgetBytes int64) bool {
 	return s.supportedBytes >= budgetBytes-budgetBytes/4
 }
 
-func (l Layout) budgetPath() string { return filepath.Join(l.logDirectory(), "basis-budget") }
-
 // loadBudget starts from the present space if the file is missing or damaged.
 func (t *chainTable) loadBudget() {
-	if body, err := budgetFormat.Read(t.store.fs, t.store.layout.budgetPath()); err == nil {
+	if body, err := budgetFormat.Read(t.store.fs, t.store.layout.GetBudgetPath()); err == nil {
 		d := wire.NewDecoder(body)
 		if t.budgetBytes = d.ReadSize(); d.Len() > 0 {
 			t.shortage = shortage{d.ReadInt(), d.ReadSize()}
@@ -57,13 +54,13 @@ func (t *chainTable) saveBudget(budgetBytes int64) error {
 	if !t.shortage.isOver(budgetBytes) {
 		body = wire.AppendSize(wire.AppendUvarint(body, t.shortage.callCount), t.shortage.supportedBytes)
 	}
-	return budgetFormat.Write(t.store.fs, t.store.layout.budgetPath(), body)
+	return budgetFormat.Write(t.store.fs, t.store.layout.GetBudgetPath(), body)
 }
 
 // updateBudget saves a budget before it offers it.
 func (t *chainTable) updateBudget() error {
 	s := t.store
-	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
+	space, err := s.fs.GetSpace(s.layout.GetStagingDirectory())
 	if err != nil {
 		return nil // GetSummary reports a missing disk.
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
@@ -19,18 +20,18 @@ const (
 // A blockRun is authenticated blocks that are adjacent in a payload, and so share one write.
 type blockRun struct {
 	file    *stagedFile
-	target  *payload
+	target  *staging.Payload
 	offset  int64
 	content []byte // from package buffer
 	blocks  []runBlock
 	// endedPieces have a writer that has no block after this run.
-	endedPieces []*stagedPiece
+	endedPieces []*staging.Piece
 	// isSequential reports that the offer has brought all of the file up to this run.
 	isSequential bool
 }
 
 type runBlock struct {
-	piece    *stagedPiece
+	piece    *staging.Piece
 	stripe   int
 	checksum uint32
 }
@@ -40,7 +41,7 @@ type runBlock struct {
 func (s *Store) startRun(run *blockRun, previous <-chan struct{}, reportError func(error)) <-chan struct{} {
 	stored := make(chan struct{})
 	_ = s.queueMemory.Acquire(context.Background(), int64(cap(run.content))) // fails only if its context ends
-	s.runs.startTask(func() {
+	s.runs.StartTask(func() {
 		defer close(stored)
 		if err := s.storeRun(run); err != nil {
 			reportError(err)
@@ -69,7 +70,7 @@ func (s *Store) storeRun(run *blockRun) error {
 	if !isRequired {
 		return nil
 	}
-	err := run.target.write(run.writeContent)
+	err := run.target.Write(run.writeContent)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -81,7 +82,7 @@ func (s *Store) storeRun(run *blockRun) error {
 		return fmt.Errorf("stage file %s: %w", file.ID, err)
 	case file.syncFailureCount == syncFailureCount:
 		for _, b := range run.blocks {
-			s.setBlock(file, b.piece, b.stripe, block{b.checksum, blockWritten})
+			s.setBlock(file, b.piece, b.stripe, staging.Block{Checksum: b.checksum, State: staging.BlockWritten})
 		}
 	}
 	return nil
@@ -101,7 +102,7 @@ func (s *Store) closePieces(run *blockRun) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range run.endedPieces {
-		p.writerCount--
+		p.WriterCount--
 		s.incomingBytes -= run.file.PlainPieceBytes()
 	}
 	s.markUncommitted(run.file)

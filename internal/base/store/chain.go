@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -60,8 +62,6 @@ type chainTable struct {
 	damagedPaths               []string
 }
 
-func (l Layout) basisDirectory() string { return l.joinWorkPath("basis") }
-
 // getBasisID keeps a station from naming the basis of another. A file without a delta has its own basis.
 func (f *stagedFile) getBasisID() manifest.FileID {
 	if f.secret.Delta == nil {
@@ -92,7 +92,7 @@ func (t *chainTable) findChainID(file *stagedFile) manifest.FileID {
 
 func newChainTable(s *Store) *chainTable {
 	return &chainTable{
-		store: s, directory: basis.Directory{FS: s.fs, Path: s.layout.basisDirectory(), FileMode: s.options.FileMode&0o444 | stagedMode},
+		store: s, directory: basis.Directory{FS: s.fs, Path: s.layout.GetBasisDirectory(), FileMode: s.options.FileMode&0o444 | staging.Mode},
 		byID: map[manifest.FileID]*chain{}, byPath: map[history.PathKey][]*chain{}, dependents: fileIndex[manifest.FileID]{},
 	}
 }
@@ -124,7 +124,7 @@ func (t *chainTable) adoptBasis(c *chain) error {
 		return nil
 	}
 	latest, err := s.history.GetLatest(state.Entry.PathKey())
-	hasLink, linkErr := existsAny(s.fs, s.layout.growingPath(&state.Entry).String())
+	hasLink, linkErr := tree.ExistsAny(s.fs, s.layout.GetGrowingPath(&state.Entry).String())
 	if latest == nil || hasLink || linkErr != nil || latest.SizeBytes != state.Entry.SizeBytes || latest.Version < state.Entry.Version ||
 		(latest.SettledAt.UTC().Sub(state.Entry.ModTime)).Abs() > maxAssemblyTime {
 		return errors.Join(err, linkErr)

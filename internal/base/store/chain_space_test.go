@@ -68,7 +68,7 @@ func TestBasisOfAPostponedDeltaIsKeptUntilItIsDeliveredOrReplaced(t *testing.T) 
 		for _, f := range []*sourceFile{version, other} {
 			x.store.space.reserveMutex.Lock() // delays the expansion until the disk is full
 			err := writePieces(x.store, f, 0)
-			x.store.runs.waitForStarted()
+			x.store.runs.WaitForStarted()
 			freeBytes := requireValue(disk.GetSpace("/")).FreeBytes
 			disk.addCapacity(-freeBytes)
 			x.store.space.reserveMutex.Unlock()
@@ -102,7 +102,7 @@ func TestVersionsThatWaitForTheSpaceOfTheirBasisFilesYieldToEachOther(t *testing
 		versions = append(versions, newSourceChain(index).addVersion(100_000).withEdit(func(f *sourceFile) { f.Path = fmt.Sprint(index) }))
 		requireSuccess(t, writePieces(x.store, versions[index], 0))
 	}
-	x.store.runs.waitForStarted()
+	x.store.runs.WaitForStarted()
 	x.store.space.reserveMutex.Unlock()
 	for range versions {
 		x.waitForDeliveries()

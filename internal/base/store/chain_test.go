@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -21,9 +22,9 @@ import (
 )
 
 func TestAbandonedGrowingFileBecomesAnUnfinishedVersionAndStaysUsable(t *testing.T) {
-	notifications := make(chan Notification, 2)
+	notifications := make(chan upload.Notification, 2)
 	x := newChainFixture(t, vfs.NewMemory(), func(options *Options) {
-		options.Notify = func(_ context.Context, n Notification) error {
+		options.Notify = func(_ context.Context, n upload.Notification) error {
 			err := options.FS.Rename(n.Destination, "/uploaded")
 			notifications <- n
 			return err
@@ -97,7 +98,9 @@ func TestVersionRemovesTheAbandonedFileThatItExtends(t *testing.T) {
 
 func TestExtendedVersionIsRemovedAfterAHookThatSucceedsOnlyAfterARestart(t *testing.T) {
 	setHook := func(err error) func(*Options) {
-		return func(options *Options) { options.Notify = func(context.Context, Notification) error { return err } }
+		return func(options *Options) {
+			options.Notify = func(context.Context, upload.Notification) error { return err }
+		}
 	}
 	synctest.Test(t, func(t *testing.T) {
 		x, source := newChainFixture(t, vfs.NewMemory(), setHook(errors.New("host is down"))), newSourceChain(0)

@@ -4,15 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/concurrency"
+	"courier/internal/storage/vfs"
 )
 
 // Commit implements [piece.Sink]. A file whose delivery fails stays staged, and Maintain retries it.
 func (s *Store) Commit(awaitedFiles ...manifest.FileID) error {
 	s.flushWriters()
-	s.runs.waitForStarted()
+	s.runs.WaitForStarted()
 	commitErr := s.commitChanges()
 	hasUncommitted, deliveryErr := s.waitForDeliveries(awaitedFiles)
 	s.dependencies.reportUnusable()
@@ -52,7 +54,8 @@ func (s *Store) isDeliveryRunning(file *stagedFile) bool {
 	case stateAssembling, stateVerified, stateDelivered:
 		return true
 	case stateDeferred:
-		return !s.pin.hasTimedOut
+		_, hasTimedOut := s.deliveries.IsBlocked(file.delivery)
+		return !hasTimedOut
 	case stateRenamed:
 		return file.err == nil
 	default:
@@ -81,9 +84,9 @@ func (s *Store) commitFiles(isSelected func(*stagedFile) bool) error {
 	if len(files) == 0 {
 		return nil
 	}
-	directoryErr := s.fs.SyncDirectory(s.layout.stagingDirectory())
-	err := cmp.Or(runConcurrently(files, func(file *stagedFile) error {
-		return s.finishSync(file, errors.Join(directoryErr, file.data.sync(), file.parity.sync()))
+	directoryErr := s.fs.SyncDirectory(s.layout.GetStagingDirectory())
+	err := cmp.Or(concurrency.RunEach(vfs.MaxConcurrentSyncs, files, func(file *stagedFile) error {
+		return s.finishSync(file, errors.Join(directoryErr, file.Data.Sync(), file.Parity.Sync()))
 	})...)
 	journalErr := s.journal.Sync()
 
@@ -92,7 +95,7 @@ func (s *Store) commitFiles(isSelected func(*stagedFile) bool) error {
 	for _, file := range files {
 		switch {
 		case !file.state.hasBlocks():
-		case file.state.acceptsWrites() && file.state != stateHeld && !file.isAbandoned() && file.isEmpty() && !s.intents[file.ID]:
+		case file.state.acceptsWrites() && file.state != stateHeld && !file.isAbandoned() && file.IsEmpty() && !s.intents[file.ID]:
 			// Removed under mutex, because a new piece would create payloads with the same names.
 			s.setState(file, stateRemoved)
 			err = cmp.Or(err, file.removePayloads())
@@ -116,10 +119,10 @@ func (s *Store) takeUncommitted(isSelected func(*stagedFile) bool) (files []*sta
 		}
 		delete(s.uncommitted, file.ID)
 		file.accessCount++
-		for _, p := range file.pieces {
-			for stripe, b := range p.blocks {
-				if b.state == blockWritten {
-					p.blocks[stripe].state = blockSyncing
+		for _, p := range file.Pieces {
+			for stripe, b := range p.Blocks {
+				if b.State == staging.BlockWritten {
+					p.Blocks[stripe].State = staging.BlockSyncing
 				}
 			}
 		}
@@ -134,7 +137,7 @@ func (s *Store) finishSync(file *stagedFile, err error) error {
 	defer s.mutex.Unlock()
 	s.endAccess(file)
 	if err == nil {
-		err = s.journalBlocks(file, file.pieces, blockSyncing)
+		err = s.journalBlocks(file, file.Pieces, staging.BlockSyncing)
 	}
 	if err != nil {
 		s.discardUnsynced(file)
@@ -147,9 +150,9 @@ func (s *Store) finishSync(file *stagedFile, err error) error {
 // from the page cache, so their checksums would not show it. It requires mutex.
 func (s *Store) discardUnsynced(file *stagedFile) {
 	file.syncFailureCount++
-	for _, p := range file.pieces {
-		for stripe, b := range p.blocks {
-			if b.state == blockWritten || b.state == blockSyncing {
+	for _, p := range file.Pieces {
+		for stripe, b := range p.Blocks {
+			if b.State == staging.BlockWritten || b.State == staging.BlockSyncing {
 				s.discardBlock(file, p, stripe)
 			}
 		}
@@ -158,23 +161,11 @@ func (s *Store) discardUnsynced(file *stagedFile) {
 
 // reportPieces requires mutex.
 func (s *Store) reportPieces(file *stagedFile) {
-	if added := file.findCompletePieces(blockDurable).Subtract(file.reported); !added.IsEmpty() {
+	if added := file.FindCompletePieces(staging.BlockDurable).Subtract(file.reported); !added.IsEmpty() {
 		file.reported = file.reported.Union(added)
 		s.options.Observer.AddPieces(file.Header, added)
 	}
 	if file.state == stateMismatched { // after AddPieces, because the observer ignores an unknown file
 		s.options.Observer.RequireExtraPieces(file.ID, max(file.reported.Len()-int(file.K), 0)+1)
 	}
-}
-
-// isEmpty reports whether a file has neither a block nor a writer. It requires Store.mutex.
-func (f *stagedFile) isEmpty() bool {
-	return !f.hasWriter() && !slices.ContainsFunc(f.pieces, func(p *stagedPiece) bool {
-		return slices.ContainsFunc(p.blocks, func(b block) bool { return b.state != blockMissing })
-	})
-}
-
-// hasWriter requires Store.mutex.
-func (f *stagedFile) hasWriter() bool {
-	return slices.ContainsFunc(f.pieces, func(p *stagedPiece) bool { return p.writerCount > 0 })
 }

@@ -5,13 +5,15 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/vfs"
 )
 
 func TestDamageAfterTheReadBackIsNotDelivered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, resume := newMemoryFixture(t), make(chan struct{})
-		x.restartStore(setHook(func(Notification) error {
+		x.restartStore(setHook(func(upload.Notification) error {
 			<-resume
 			return nil
 		}))
@@ -19,7 +21,7 @@ func TestDamageAfterTheReadBackIsNotDelivered(t *testing.T) {
 		x.sendFiles(older)
 		synctest.Wait()
 		x.sendFiles(newer) // It is verified, and waits for the hook of older.
-		x.flipBit(memoryLayout.stagedPath(newer.ID, dataSuffix), 0)
+		x.flipBit(getStagedPath(newer.ID, staging.DataSuffix), 0)
 		close(resume)
 		synctest.Wait()
 		if content := requireValue(vfs.ReadFile(x.fs, "/"+newer.outputName())); !bytes.Equal(content, older.content) && !bytes.Equal(content, newer.content) {

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -76,7 +78,7 @@ func TestUnavailablePathsGoToVersions(t *testing.T) {
 		"foreign": "foreign", "edited": "edited", "foreign/b": "b", "directory": "directory",
 		"link/x": "x", "link/deep/x": "x", "dangling": "dangling",
 		"../../escape": "escape", outside + "/absolute": "absolute", "..": "", "": "", "nul\x00": "nul_",
-		strings.Repeat("n", 300): strings.Repeat("n", maxVersionNameBytes), "new/" + strings.Repeat("n", 300) + "/y": "y",
+		strings.Repeat("n", 300): strings.Repeat("n", tree.MaxVersionNameBytes), "new/" + strings.Repeat("n", 300) + "/y": "y",
 	} {
 		f := newSource(uint32(len(expected)), path, 10)
 		x.sendFiles(f)
@@ -190,10 +192,10 @@ func TestLogAndIndexRestoreEachOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			x := newMemoryFixture(t)
 			x.sendFiles(first)
-			backup := requireValue(vfs.ReadFile(x.fs, memoryLayout.historyPaths()[0]))
+			backup := requireValue(vfs.ReadFile(x.fs, memoryLayout.ListHistoryPaths()[0]))
 			x.sendFiles(second)
 			requireSuccess(t, x.store.compactJournal(), x.fs.Rename("/delivered/north", "/uplink"))
-			for _, path := range memoryLayout.historyPaths() {
+			for _, path := range memoryLayout.ListHistoryPaths() {
 				damage(x, path, backup)
 				x.restartStore()
 				x.expectAcks(first, second)
@@ -208,7 +210,7 @@ func TestLogAndIndexRestoreEachOther(t *testing.T) {
 func TestIndexDamagedWhileRunningIsRepaired(t *testing.T) {
 	x, first, second := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
 	x.sendFiles(first)
-	x.flipBit(memoryLayout.historyPaths()[0], 70)
+	x.flipBit(memoryLayout.ListHistoryPaths()[0], 70)
 	if err := errors.Join(writePieces(x.store, second, 0, 1, 2), commitAll(x.store)); err == nil {
 		t.Error("Commit succeeded although the previous version's entry is unreadable")
 	}
@@ -225,14 +227,14 @@ func TestInterruptedDeliveryIsLoggedDespiteASummarizedDamagedEntry(t *testing.T)
 		requireSuccess(t, x.store.history.Append(history.Entry{ID: manifest.FileID{Sequence: sequence}, Outcome: history.Duplicate}))
 	}
 	x.runMaintenance()
-	requireValue(x.fs.Stat(memoryLayout.historyPaths()[0] + ".table0"))
-	withoutSecond := requireValue(vfs.ReadFile(x.fs, memoryLayout.historyPaths()[0]))
+	requireValue(x.fs.Stat(memoryLayout.ListHistoryPaths()[0] + ".table0"))
+	withoutSecond := requireValue(vfs.ReadFile(x.fs, memoryLayout.ListHistoryPaths()[0]))
 	x.sendFiles(second)
 	x.closeStore()
-	for _, path := range memoryLayout.historyPaths() {
+	for _, path := range memoryLayout.ListHistoryPaths() {
 		x.writeFile(path, withoutSecond)
 	}
-	x.flipBit(memoryLayout.historyPaths()[0], 70)
+	x.flipBit(memoryLayout.ListHistoryPaths()[0], 70)
 	store, observed, err := openStore(x.fs, memoryLayout)
 	requireSuccess(t, err)
 	x.store = store
@@ -245,7 +247,7 @@ func TestInterruptedDeliveryIsLoggedDespiteASummarizedDamagedEntry(t *testing.T)
 
 func TestLossOfLogAndIndexWaitsForConfirmation(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 2000)
-	for _, path := range memoryLayout.historyPaths() {
+	for _, path := range memoryLayout.ListHistoryPaths() {
 		requireSuccess(t, x.fs.Remove(path))
 	}
 	requireSuccess(t, Initialize(x.fs, memoryLayout, false))
@@ -264,7 +266,7 @@ func TestLossOfLogAndIndexWaitsForConfirmation(t *testing.T) {
 
 func TestSuspensionOfTheFirstReleaseIsKept(t *testing.T) {
 	x := newMemoryFixture(t)
-	requireSuccess(t, vfs.WriteFileAtomic(x.fs, memoryLayout.logDirectory()+"/unconfirmed", nil, 0o600))
+	requireSuccess(t, vfs.WriteFileAtomic(x.fs, memoryLayout.GetLogDirectory()+"/unconfirmed", nil, 0o600))
 	x.restartStore()
 	x.sendFiles(newSource(1, "a", 2000))
 	x.expectTree(nil)
@@ -278,14 +280,14 @@ func TestUnmountedDirectoryIsAnError(t *testing.T) {
 			requireSuccess(t, memory.Rename(directory, directory+"-unmounted"))
 		}
 		_, _, err := openStore(memory, memoryLayout)
-		if !errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), directories[0]) || requireValue(existsAny(memory, directories...)) {
+		if !errors.Is(err, fs.ErrNotExist) || !strings.Contains(err.Error(), directories[0]) || requireValue(tree.ExistsAny(memory, directories...)) {
 			t.Errorf("Open without %v returned %v, expected an error that names it, and no new directory", directories, err)
 		}
 	}
 }
 
 func TestUnsafeLayoutIsRefused(t *testing.T) {
-	nested := Layout{IndexDirectory: "/store", OutputDirectory: "/data", WorkDirectory: "/data/work"}
+	nested := tree.Layout{IndexDirectory: "/store", OutputDirectory: "/data", WorkDirectory: "/data/work"}
 	if err := Initialize(vfs.NewMemory(), nested, true); err == nil {
 		t.Error("Initialize accepted a work directory inside the output directory")
 	}
@@ -335,7 +337,7 @@ func TestRenameThatTakesEffectAndFailsIsADelivery(t *testing.T) {
 		memory, f := vfs.NewMemory(), newSource(1, "a", 10)
 		x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
 			if op == vfs.OpRename && path == "/delivered/north/a" {
-				return errors.Join(errno, memory.Rename(memoryLayout.stagedPath(f.ID, dataSuffix), path))
+				return errors.Join(errno, memory.Rename(getStagedPath(f.ID, staging.DataSuffix), path))
 			}
 			return nil
 		}), "/")

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	"courier/internal/base/store/basis"
-	"courier/internal/custody"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -87,7 +87,7 @@ func (a *deltaAssembly) assembleVersion() error {
 		return wrapIfUnreadable(err)
 	}
 	if state := a.chain.basis.GetState(); state.IsShared && state.VersionID == a.entry.ID {
-		if err := a.deliverBasis(); !errors.Is(err, errReadBack) {
+		if err := a.deliverBasis(); !errors.Is(err, tree.ErrReadBack) {
 			return err
 		}
 	}
@@ -95,7 +95,7 @@ func (a *deltaAssembly) assembleVersion() error {
 		return a.spliceVersion(nil, false)
 	}
 	err := a.tryCopies(func(path string) error {
-		return a.store.readRegularFile(path, func(known basis.Reader) error {
+		return a.store.tree.ReadRegularFile(path, func(known basis.Reader) error {
 			if checksum, err := new(manifest.ReferenceHasher).ComputeChecksum(a.delta, known); err != nil || checksum != a.delta.Checksum {
 				return cmp.Or(err, errUnusable)
 			}
@@ -115,12 +115,12 @@ func (a *deltaAssembly) answerInquiry() (isDelivered bool, err error) {
 	}
 	latest, err := a.store.history.GetLatest(a.entry.PathKey())
 	if latest != nil && latest.SHA256 == a.entry.SHA256 && !latest.IsUnfinished {
-		isDelivered, err = a.store.hasKeptPath(latest, &a.file.secret)
+		isDelivered, err = a.store.deliveries.HasKeptPath(latest, &a.file.secret)
 	}
 	// An ack would leave an unarchived file without a second copy. The station stores the replacement that it sends instead.
 	if archival := a.store.options.Restore.GetArchival(); err == nil && archival.IsRequired && (!isDelivered || archival.IsAwaited(latest.ID)) {
-		if duplicates := &a.store.resends.duplicates; isDelivered && !duplicates.Load().Contains(a.entry.ID) {
-			err = duplicates.addIDs(custody.NewIDSet(a.entry.ID))
+		if isDelivered {
+			err = a.store.deliveries.RecordDuplicateInquiry(a.entry.ID)
 		}
 		return false, cmp.Or(err, a.makeRoomForReplacement(), errUnusable)
 	}
@@ -137,14 +137,14 @@ func (a *deltaAssembly) tryCopies(use func(path string) error) error {
 		switch err := use(paths[0]); {
 		case vfs.IsUnreadable(err):
 			readErr = err
-		case !errors.Is(err, errUnusable) && !errors.Is(err, errReadBack) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.ErrUnexpectedEOF):
+		case !errors.Is(err, errUnusable) && !errors.Is(err, tree.ErrReadBack) && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.ErrUnexpectedEOF):
 			return err
 		}
 		tried = append(tried, paths[0])
 		// A delivery may have moved a copy meanwhile.
 		paths = slices.DeleteFunc(a.listOtherCopies(), func(path string) bool { return slices.Contains(tried, path) })
 	}
-	return cmp.Or(a.store.layout.checkMounted(a.store.fs), wrapIfUnreadable(readErr), errUnusable)
+	return cmp.Or(a.store.layout.CheckMounted(a.store.fs), wrapIfUnreadable(readErr), errUnusable)
 }
 
 // listOtherCopies ignores errors of the history, which at worst make the file travel whole.
@@ -153,8 +153,8 @@ func (a *deltaAssembly) listOtherCopies() (paths []string) {
 	if a.delta.Previous.Station == a.file.ID.Station {
 		paths = append(paths, s.chains.directory.GetFile(a.delta.Previous).Path)
 	}
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
+	s.deliveries.LockTree()
+	defer s.deliveries.UnlockTree()
 	latest, _ := s.history.GetLatest(a.entry.PathKey())
 	var entries []*history.Entry
 	if previous := a.getPreviousEntry(); previous != nil {
@@ -163,8 +163,8 @@ func (a *deltaAssembly) listOtherCopies() (paths []string) {
 		entries = append(entries, occupant)
 	}
 	for _, entry := range append(entries, latest) {
-		if entry != nil && s.HasFile(entry) {
-			paths = append(paths, s.LocateFile(entry))
+		if entry != nil && s.deliveries.HasFile(entry) {
+			paths = append(paths, s.deliveries.LocateFile(entry))
 		}
 	}
 	for _, other := range s.chains.listByPath(a.entry.PathKey()) {
@@ -229,7 +229,7 @@ func (a *deltaAssembly) keepContent(hasKnownBytes bool) error {
 		err = a.store.makeRoom(a.file, addedBytes)
 	}
 	if err == nil {
-		err = a.store.readRegularFile(a.file.getDeliverable().path, func(content basis.Reader) error {
+		err = a.store.tree.ReadRegularFile(a.file.getDeliverable().Path, func(content basis.Reader) error {
 			return a.applyChange(a.describeState(a.entry), changed, content)
 		})
 	}
@@ -258,7 +258,7 @@ func (a *deltaAssembly) isApplied() bool {
 	case newest.ID == a.entry.ID:
 		return true
 	case a.delta.IsChained:
-		return newest.ID != a.delta.Previous && a.store.isNewer(&newest, &a.entry)
+		return newest.ID != a.delta.Previous && a.store.deliveries.IsNewer(&newest, &a.entry)
 	default:
 		return newest.SizeBytes > a.entry.SizeBytes
 	}
@@ -309,7 +309,7 @@ func (a *deltaAssembly) forkBasis() error {
 	isAcked := !state.Entry.ID.IsFile() || a.store.history.Contains(state.Entry.ID) || a.store.options.Restore.ListDelivered().Contains(state.Entry.ID)
 	mayHaveDependents := (!isInOrder || !isAcked) && !state.IsShared && a.isGuaranteed() && chains.getView(forkID).entry.SizeBytes == 0
 	if !mayHaveDependents && (!isPinned || isInOrder && !a.isRewrite() ||
-		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().path)) {
+		!a.file.isIncrement() && chains.isPrefix(a.chain, a.file.getDeliverable().Path)) {
 		return nil
 	}
 	if _, err := a.chain.basis.Verify(a.store.lifetime); errors.Is(err, basis.ErrDamaged) {
@@ -317,7 +317,7 @@ func (a *deltaAssembly) forkBasis() error {
 	}
 	return chains.useChain(forkID, func(fork *chain) error {
 		chains.reclaimSpace(state.Entry.SizeBytes, a.chain.id)
-		return a.store.readRegularFile(a.chain.basis.Path, func(content basis.Reader) error {
+		return a.store.tree.ReadRegularFile(a.chain.basis.Path, func(content basis.Reader) error {
 			return fork.basis.Apply(basis.Change{Next: state, Content: content, BeforeRewrite: func() {}})
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 )
@@ -85,7 +86,7 @@ func (x *dependencyIndex) canKeepIncrement(increment *stagedFile) bool {
 		if !version.wasReported || !version.secret.Delta.IsChained { // Otherwise the station may replace it.
 			missingBytes = max(missingBytes-increment.getChainBytes(), version.SizeBytes)
 		}
-		if !version.isIncrement() && s.space.countRequiredBytes(missingBytes)-version.countStagedBytes() <= availableBytes {
+		if !version.isIncrement() && s.space.countRequiredBytes(missingBytes)-version.CountStagedBytes() <= availableBytes {
 			return true
 		}
 	}
@@ -131,13 +132,13 @@ func (a *deltaAssembly) deliverBasis() error {
 		return err
 	}
 	err := a.store.finishDeliverable(a.file)
-	if !errors.Is(err, errReadBack) {
+	if !errors.Is(err, tree.ErrReadBack) {
 		return err
 	}
 	if _, verifyErr := a.chain.basis.Verify(a.store.lifetime); !errors.Is(verifyErr, basis.ErrDamaged) {
 		return errors.Join(errUnreadableBasis, verifyErr)
 	}
-	return cmp.Or(a.store.chains.setAside(a.chain), errReadBack)
+	return cmp.Or(a.store.chains.setAside(a.chain), tree.ErrReadBack)
 }
 
 // makeRoomForReplacement gives up the basis of an unusable version if the whole version would not fit beside it.

@@ -126,7 +126,7 @@ func (x *dependencyIndex) checkHold(file *stagedFile) error {
 	delta := file.secret.Delta
 	if file.state == stateReceiving && delta.IsSpliced() && x.isPreviousExpected(file) {
 		latest, _ := x.store.history.GetLatest(file.getPathKey()) // After an error the file waits.
-		file.isOvertaken = latest != nil && x.store.isNewer(latest, new(history.NewEntry(file.Header, file.secret)))
+		file.isOvertaken = latest != nil && x.store.deliveries.IsNewer(latest, new(history.NewEntry(file.Header, file.secret)))
 	}
 	switch {
 	case x.hasOtherCopy(file):
@@ -149,7 +149,7 @@ func (x *dependencyIndex) checkHold(file *stagedFile) error {
 func (x *dependencyIndex) hasOtherCopy(file *stagedFile) bool {
 	id := file.getFileID()
 	isRunning := func(other *stagedFile) bool { return other != nil && other != file && !other.state.acceptsWrites() }
-	return isRunning(x.store.files[id]) || slices.ContainsFunc(x.byReplaced[id].listSorted(), isRunning) || id.IsFile() && x.store.delivered.Contains(id)
+	return isRunning(x.store.files[id]) || slices.ContainsFunc(x.byReplaced[id].listSorted(), isRunning) || id.IsFile() && x.store.deliveries.ListDelivered().Contains(id)
 }
 
 // acknowledgeIfReplaced acks the replacement id, and returns true, if its version fileID has an ack.
@@ -162,7 +162,7 @@ func (x *dependencyIndex) acknowledgeIfReplaced(id, fileID manifest.FileID) bool
 }
 
 func (x *dependencyIndex) isAcked(id manifest.FileID) bool {
-	return x.store.delivered.Contains(id) || x.ackedIncrements.Contains(id) || x.store.options.Restore.ListDelivered().Contains(id)
+	return x.store.deliveries.ListDelivered().Contains(id) || x.ackedIncrements.Contains(id) || x.store.options.Restore.ListDelivered().Contains(id)
 }
 
 // isPreviousExpected reports whether the predecessor of file may still arrive without an operator. A station
@@ -212,7 +212,7 @@ func (x *dependencyIndex) wakeDependents(file *stagedFile) {
 		}
 	}
 	for _, dependent := range dependents.listSorted() {
-		if !dependent.isIncrement() && x.store.isNewer(new(history.NewEntry(file.Header, file.secret)), new(history.NewEntry(dependent.Header, dependent.secret))) {
+		if !dependent.isIncrement() && x.store.deliveries.IsNewer(new(history.NewEntry(file.Header, file.secret)), new(history.NewEntry(dependent.Header, dependent.secret))) {
 			dependent.isOvertaken = true
 		}
 		x.wakeFile(dependent)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/upload"
 	"courier/internal/knownbug"
 	"courier/internal/storage/vfs"
 )
@@ -16,20 +18,20 @@ func TestOnlyAFileThatLeftUnderAnEarlierReleasesHookMayBeUploaded(t *testing.T) 
 			x.sendFiles(moved, deleted)
 			requireSuccess(t, x.fs.Remove("/"+moved.outputName()))
 			if hadHook {
-				requireSuccess(t, x.store.newIDSetFile(notifiedFileName).saveIDs(collectIDs(moved, deleted)))
+				requireSuccess(t, x.store.deliveries.LocateIDFile(delivery.NotifiedFileName).SaveIDs(collectIDs(moved, deleted)))
 			}
-			hook := setHook(func(Notification) error { return nil })
+			hook := setHook(func(upload.Notification) error { return nil })
 			x.restartStore(hook)
 			synctest.Wait()
 			requireSuccess(t, x.fs.Remove("/"+deleted.outputName()))
 			x.restartStore(hook)
 			synctest.Wait()
 			for f, expected := range map[*sourceFile]bool{moved: hadHook, deleted: false} {
-				if actual := x.store.MayBeUploadedByEarlierRelease(f.ID); actual != expected {
+				if actual := x.store.deliveries.MayBeUploadedByEarlierRelease(f.ID); actual != expected {
 					t.Errorf("hadHook=%t: the result for %q is %t, expected %t", hadHook, f.Path, actual, expected)
 				}
 			}
-			if x.restartStore(hook, setTakeover(false)); x.store.MayBeUploadedByEarlierRelease(moved.ID) {
+			if x.restartStore(hook, setTakeover(false)); x.store.deliveries.MayBeUploadedByEarlierRelease(moved.ID) {
 				t.Error("a restored base presumes an upload")
 			}
 		})
@@ -41,12 +43,12 @@ func TestFileThatLeftBeforeTwoUpgradesMayBeUploaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, moved := newMemoryFixture(t), newSource(1, "moved", 10)
 		x.sendFiles(moved)
-		for _, name := range []string{notifiedFileName, exemptFileName} { // as release 0.3.0 converts a store of 0.2.0
-			requireSuccess(t, x.store.newIDSetFile(name).saveIDs(collectIDs(moved)))
+		for _, name := range []string{delivery.NotifiedFileName, upload.ExemptFileName} { // as release 0.3.0 converts a store of 0.2.0
+			requireSuccess(t, x.store.deliveries.LocateIDFile(name).SaveIDs(collectIDs(moved)))
 		}
 		requireSuccess(t, x.fs.Remove("/"+moved.outputName()))
-		x.restartStore(setHook(func(Notification) error { return nil }))
-		if synctest.Wait(); !x.store.MayBeUploadedByEarlierRelease(moved.ID) {
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		if synctest.Wait(); !x.store.deliveries.MayBeUploadedByEarlierRelease(moved.ID) {
 			t.Error("the file counts as lost")
 		}
 	})
@@ -56,11 +58,11 @@ func TestFileOfADiskThatIsLostAtTheUpgradeIsNotUploaded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, lost := newMemoryFixture(t), newSource(1, "lost", 10)
 		x.sendFiles(lost)
-		requireSuccess(t, x.store.newIDSetFile(notifiedFileName).saveIDs(collectIDs(lost)))
+		requireSuccess(t, x.store.deliveries.LocateIDFile(delivery.NotifiedFileName).SaveIDs(collectIDs(lost)))
 		x.closeStore()
 		requireSuccess(t, x.fs.Remove("/"+lost.outputName()), x.fs.Rename("/delivery-log", "/lost-log"))
-		x.restartStore(setHook(func(Notification) error { return nil }))
-		if synctest.Wait(); x.store.MayBeUploadedByEarlierRelease(lost.ID) {
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		if synctest.Wait(); x.store.deliveries.MayBeUploadedByEarlierRelease(lost.ID) {
 			t.Error("the file counts as uploaded")
 		}
 	})
@@ -70,16 +72,16 @@ func TestMovedFilesAreSavedBeforeTheUpgradeIsComplete(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, moved := newMemoryFixture(t), newSource(1, "moved", 10)
 		x.sendFiles(moved)
-		requireSuccess(t, x.fs.Remove("/"+moved.outputName()), x.store.newIDSetFile(notifiedFileName).saveIDs(collectIDs(moved)))
+		requireSuccess(t, x.fs.Remove("/"+moved.outputName()), x.store.deliveries.LocateIDFile(delivery.NotifiedFileName).SaveIDs(collectIDs(moved)))
 		disk := x.fs
 		x.fs = vfs.Inject(disk, func(op vfs.Op, path string) error {
-			if op == vfs.OpSync && strings.Contains(path, exemptFileName) {
+			if op == vfs.OpSync && strings.Contains(path, upload.ExemptFileName) {
 				if _, err := disk.Stat("/delivery-log/moved-before-upgrade"); err != nil {
 					t.Errorf("%s is saved before the moved files: %v", path, err)
 				}
 			}
 			return nil
 		})
-		x.restartStore(setHook(func(Notification) error { return nil }))
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
 	})
 }

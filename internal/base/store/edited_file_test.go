@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/history"
 )
 
@@ -16,7 +18,7 @@ func (x *fixture) editInPlace(path string, f *sourceFile) {
 }
 
 func (x *fixture) isDurablyArchived(f *sourceFile) bool {
-	ids, _, err := x.store.newIDSetFile(archivedFileName).loadIDs()
+	ids, _, err := x.store.deliveries.LocateIDFile(upload.ArchivedFileName).LoadIDs()
 	requireSuccess(x.t, err)
 	return ids.Contains(f.ID)
 }
@@ -25,13 +27,13 @@ func TestEditedFileIsNotArchived(t *testing.T) {
 	for _, isDuringHook := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			x, f := newMemoryFixture(t), newSource(1, "a", 100)
-			x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+			x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 			x.sendFiles(f)
 			x.closeStore()
 			if !isDuringHook {
 				x.editInPlace(f.outputName(), f)
 			}
-			x.restartStore(setHook(func(Notification) error {
+			x.restartStore(setHook(func(upload.Notification) error {
 				if isDuringHook {
 					x.writeFile(f.outputName(), []byte("thumbnail"))
 				}
@@ -49,9 +51,9 @@ func TestMovedFileIsDurablyArchivedBeforeTheNextHook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, first, resume := newMemoryFixture(t), newSource(1, "a", 100), make(chan struct{})
 		defer close(resume)
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(first, newSource(2, "b", 100))
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			if n.ID != first.ID {
 				<-resume
 			}
@@ -69,7 +71,7 @@ func TestEditedVersionWithItsOriginalTimeIsNotPruned(t *testing.T) {
 	x.sendFiles(older)
 	x.sendFiles(newSource(2, "a", 100))
 	x.editInPlace(older.versionName("a"), older)
-	requireSuccess(t, x.store.PruneVersions(t.Context(), history.Filter{}, PruneOptions{}, func(*history.Entry) error {
+	requireSuccess(t, x.store.deliveries.PruneVersions(t.Context(), history.Filter{}, delivery.PruneOptions{}, func(*history.Entry) error {
 		return errors.New("the edited version was pruned")
 	}))
 }
@@ -90,7 +92,7 @@ func TestMovedFileIsMissingAfterItsPathChangesType(t *testing.T) {
 		x.sendFiles(moved)
 		requireSuccess(t, x.fs.Rename("/delivered/north/a", "/uploaded"))
 		x.sendFiles(newSource(2, newPath, 100))
-		requireSuccess(t, x.store.VerifyDelivered(t.Context(), history.Filter{}, func(entry *history.Entry, err error) error {
+		requireSuccess(t, x.store.deliveries.VerifyDelivered(t.Context(), history.Filter{}, func(entry *history.Entry, err error) error {
 			if errors.Is(err, fs.ErrNotExist) != (entry.ID == moved.ID) {
 				t.Errorf("%s has the result %v, expected only %s to be missing", entry.Path, err, oldPath)
 			}
@@ -104,7 +106,7 @@ func TestEditedRedundantVersionIsKept(t *testing.T) {
 	x.sendFiles(older)
 	x.sendFiles(newSource(2, "a", 100))
 	x.editInPlace(older.versionName("a"), older)
-	x.store.removeRedundantVersions(requireValue(x.store.history.GetEntry(older.ID)))
+	x.store.deliveries.RemoveRedundantVersions(requireValue(x.store.history.GetEntry(older.ID)))
 	_, err := x.fs.Lstat("/" + older.versionName("a"))
 	requireSuccess(t, err)
 }

@@ -8,21 +8,23 @@ import (
 	"io"
 	"io/fs"
 
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
 
-// isEncoded reports whether the pieces carry something else than the file's content. file.data is then
+// isEncoded reports whether the pieces carry something else than the file's content. file.Data is then
 // expanded into file.content.
 func (f *stagedFile) isEncoded() bool { return f.secret.IsEncoded() }
 
-// getDeliverable returns the staged file that delivery renames. Its name always ends in dataSuffix.
-func (f *stagedFile) getDeliverable() *payload {
+// getDeliverable returns the staged file that delivery renames. Its name always ends in staging.DataSuffix.
+func (f *stagedFile) getDeliverable() *staging.Payload {
 	if f.isEncoded() {
 		return &f.content
 	}
-	return &f.data
+	return &f.Data
 }
 
 // getContentBytes returns the size of the deliverable.
@@ -36,12 +38,12 @@ func (f *stagedFile) getContentBytes() int64 {
 // expandFile is finishFile for an encoded file.
 func (s *Store) expandFile(file *stagedFile) error {
 	// A delivery that was interrupted after its expansion may have consumed the payload.
-	if info, err := s.fs.Stat(file.content.path); err == nil && info.Size() == file.getContentBytes() {
-		if err := s.finishDeliverable(file); !errors.Is(err, errReadBack) {
+	if info, err := s.fs.Stat(file.content.Path); err == nil && info.Size() == file.getContentBytes() {
+		if err := s.finishDeliverable(file); !errors.Is(err, tree.ErrReadBack) {
 			return err
 		}
 	}
-	err := file.content.write(func(content vfs.File) error { return s.writeContent(file, content) })
+	err := file.content.Write(func(content vfs.File) error { return s.writeContent(file, content) })
 	if err == nil {
 		err = s.finishDeliverable(file)
 	}
@@ -60,17 +62,17 @@ func (s *Store) discardContent(file *stagedFile) error {
 		s.mutex.Unlock()
 	}
 	// The name stays, because recovery would take an earlier intent without it for a delivery.
-	return file.content.truncateFile(0)
+	return file.content.TruncateFile(0)
 }
 
-// writeContent decodes file.data. If that is not the file's payload, the error wraps [errReadBack].
+// writeContent decodes file.Data. If that is not the file's payload, the error wraps [tree.ErrReadBack].
 func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 	if err := content.Truncate(0); err != nil {
 		return err
 	}
 	e := &expansion{store: s, file: file, content: content}
 	defer func() { s.expandingBytes.Add(-e.reservedBytes) }()
-	err := file.data.read(func(data vfs.File) error {
+	err := file.Data.Read(func(data vfs.File) error {
 		e.data = data
 		if err := e.reserveSpace(); err != nil {
 			return err
@@ -79,8 +81,8 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 			if err := s.readBack(file, data); err != nil {
 				return err
 			}
-			consumer := newConsumingReader(data, 0)
-			defer func() { file.isPayloadConsumed = consumer.holeEnd > 0 }()
+			consumer := staging.NewConsumingReader(data, 0)
+			defer func() { file.isPayloadConsumed = consumer.HasFreedBlocks() }()
 			e.data = consumer
 		}
 		if !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
@@ -94,7 +96,7 @@ func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
 	})
 	if errors.Is(err, compression.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
 		errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(e.readErr) {
-		return fmt.Errorf("%w: %w", errReadBack, err)
+		return fmt.Errorf("%w: %w", tree.ErrReadBack, err)
 	}
 	return err
 }
@@ -138,8 +140,8 @@ func (s *Store) readBackContent(file *stagedFile, content vfs.File) error {
 	if file.hasOnlyLiterals {
 		splicer := manifest.NewSplicer(digest, file.known, file.secret.Delta)
 		err := cmp.Or(manifest.CopyExtent(splicer, content, manifest.Extent{End: file.getContentBytes()}), splicer.Flush())
-		return judgeReadBack(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
+		return tree.ClassifyReadBackError(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
 	}
 	err := s.selectPool(file).hashRange(s.lifetime, content, 0, file.getContentBytes(), func(data []byte, _ int64) { digest.Write(data) })
-	return judgeReadBack(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
+	return tree.ClassifyReadBackError(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
 }

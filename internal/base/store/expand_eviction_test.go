@@ -43,7 +43,7 @@ func TestEvictedDeltaIsReleasedOnceItsLiteralsFit(t *testing.T) {
 	x.store.space.reserveMutex.Lock() // delays the expansion until the disk is full
 	locked := x.store.chains.lockChain(source.basisID)
 	err := writePieces(x.store, version, 0)
-	x.store.runs.waitForStarted()
+	x.store.runs.WaitForStarted()
 	disk.addCapacity(-requireValue(disk.GetSpace("/")).FreeBytes + 10_000)
 	x.store.chains.unlockChain(locked)
 	x.store.space.reserveMutex.Unlock()

@@ -67,9 +67,9 @@ func (s *Store) chooseVictims(forFile *stagedFile, missingBytes int64) []*staged
 	stagedBytes := map[*stagedFile]int64{}
 	for _, file := range s.files {
 		isWaiting := (file.state == statePostponed || file.state == stateAssembling) && errors.Is(file.err, errNoExpansionSpace)
-		if file != forFile && (s.isEvictable(file) || isWaiting && !file.hasWriter() && !s.intents[file.ID]) && !file.isEmpty() {
+		if file != forFile && (s.isEvictable(file) || isWaiting && !file.HasWriter() && !s.intents[file.ID]) && !file.IsEmpty() {
 			candidates = append(candidates, file)
-			stagedBytes[file] = file.countStagedBytes()
+			stagedBytes[file] = file.CountStagedBytes()
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *stagedFile) int {
@@ -97,7 +97,7 @@ func (s *Store) checkExpansionHold(file *stagedFile) error {
 		return nil
 	}
 	availableBytes, _ := s.getAvailableSpace()
-	missingBytes := file.expansionBytes - file.countStagedBytes() - availableBytes - s.GetSpareBytes()
+	missingBytes := file.expansionBytes - file.CountStagedBytes() - availableBytes - s.GetSpareBytes()
 	if missingBytes <= 0 || missingBytes <= s.dataBytes+s.parityBytes && s.chooseVictims(file, missingBytes) != nil {
 		return nil
 	}
@@ -113,17 +113,4 @@ func (s *Store) retryEvictedExpansions() {
 	for _, file := range waiting.listSorted() {
 		s.startAssemblyIfReady(file)
 	}
-}
-
-// countStagedBytes requires Store.mutex.
-func (f *stagedFile) countStagedBytes() (stagedBytes int64) {
-	for _, p := range f.pieces {
-		for stripe, b := range p.blocks {
-			if b.state != blockMissing {
-				_, _, sizeBytes := f.locateBlock(p, stripe)
-				stagedBytes += int64(sizeBytes)
-			}
-		}
-	}
-	return stagedBytes
 }

@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
@@ -55,7 +57,7 @@ func TestCompressedFileSurvivesAWrongPieceAndAFlippedBit(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 9000, makeCompressible)
 	x.sendPieces(f.withFlippedBits(), 7)
 	x.sendPieces(f, 0)
-	x.flipBit(memoryLayout.stagedPath(f.ID, encodedSuffix), 700)
+	x.flipBit(getStagedPath(f.ID, staging.EncodedSuffix), 700)
 	x.sendPieces(f, 8)
 	x.expectTree(nil)
 	x.sendPieces(f, 9, 10)
@@ -70,7 +72,7 @@ func TestExpandedFileIsReadBackFromTheDevice(t *testing.T) {
 	memory, f := vfs.NewMemory(), newSource(1, "a", 9000, makeCompressible)
 	var hasFailed atomic.Bool
 	x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
-		if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && !hasFailed.Swap(true) {
+		if op == vfs.OpSync && strings.HasSuffix(path, staging.DataSuffix) && !hasFailed.Swap(true) {
 			memory.FailWriteback(path) // and the device reports success
 		}
 		return nil
@@ -84,8 +86,8 @@ func TestPayloadThatExpandsToAnotherHashIsNotDelivered(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 9000, makeCompressible)
 	f.SHA256[0] ^= 1
 	f.manifest = requireValue(manifest.Seal(f.Header, f.Secret, baseKey.PublicKey(), zeroSigner{}))
-	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, errReadBack) {
-		t.Errorf("error = %v, expected %v", err, errReadBack)
+	if err := errors.Join(writePieces(x.store, f, 0, 1, 2), commitAll(x.store)); !errors.Is(err, tree.ErrReadBack) {
+		t.Errorf("error = %v, expected %v", err, tree.ErrReadBack)
 	}
 	x.expectTree(nil)
 	x.expectAcks()

@@ -85,7 +85,7 @@ func (w *faultWorkload) runSteps(store *Store) error {
 
 // checkAppearances requires that every acked file has appeared once, any other at most once, and nothing else.
 func (w *faultWorkload) checkAppearances(fileSystem vfs.FS, acks map[manifest.FileID]bool) error {
-	files, err := readTree(fileSystem, memoryLayout.OutputDirectory, memoryLayout.versionsDirectory(), uplinkDirectory)
+	files, err := readTree(fileSystem, memoryLayout.OutputDirectory, memoryLayout.GetVersionsDirectory(), uplinkDirectory)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 )
@@ -49,14 +50,12 @@ func (set fileSet) listSorted() []*stagedFile {
 // addFile returns a new file in stateReceiving. It requires mutex.
 func (s *Store) addFile(header manifest.Header, secret manifest.Secret) *stagedFile {
 	file := &stagedFile{
-		Header: header,
+		File:   staging.File{Header: header, Data: s.staging.NewPayload(header.ID, staging.DataSuffix), Parity: s.staging.NewPayload(header.ID, staging.ParitySuffix)},
 		secret: secret,
-		data:   s.newPayload(header.ID, dataSuffix),
-		parity: s.newPayload(header.ID, paritySuffix),
 	}
 	if file.isEncoded() {
-		file.data = s.newPayload(header.ID, encodedSuffix)
-		file.content = s.newPayload(header.ID, dataSuffix)
+		file.Data = s.staging.NewPayload(header.ID, staging.EncodedSuffix)
+		file.content = s.staging.NewPayload(header.ID, staging.DataSuffix)
 	}
 	s.files[file.ID] = file
 	s.dependencies.setStaged(file, true)
@@ -72,9 +71,9 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 	}
 	if isHeld := state == stateHeld; isHeld != (file.state == stateHeld) {
 		if isHeld {
-			s.dependencies.heldBytes += file.countStagedBytes()
+			s.dependencies.heldBytes += file.CountStagedBytes()
 		} else {
-			s.dependencies.heldBytes -= file.countStagedBytes()
+			s.dependencies.heldBytes -= file.CountStagedBytes()
 		}
 	}
 	delete(s.filesByState[file.state], file.ID)
@@ -97,18 +96,18 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 }
 
 func (s *Store) forgetBlocks(file *stagedFile) {
-	for _, p := range file.pieces {
-		for stripe := range p.blocks {
-			s.setBlock(file, p, stripe, block{})
+	for _, p := range file.Pieces {
+		for stripe := range p.Blocks {
+			s.setBlock(file, p, stripe, staging.Block{})
 		}
 	}
 }
 
 func (s *Store) releaseBlocks(file *stagedFile) {
 	s.forgetBlocks(file)
-	file.data.close()
-	file.parity.close()
-	file.content.close()
+	file.Data.Close()
+	file.Parity.Close()
+	file.content.Close()
 	delete(s.uncommitted, file.ID)
 }
 
@@ -116,7 +115,7 @@ func (s *Store) releaseBlocks(file *stagedFile) {
 // pieces. reason is nil for stateReceiving. It requires mutex.
 func (s *Store) stopDelivery(file *stagedFile, state fileState, reason error) {
 	// Decoding in place frees parity pieces, which are not damaged. The commit reports the remaining pieces.
-	if !file.reported.Subtract(file.findCompletePieces(blockWritten)).IsEmpty() {
+	if !file.reported.Subtract(file.FindCompletePieces(staging.BlockWritten)).IsEmpty() {
 		file.reported = piece.IndexSet{}
 		s.options.Observer.EvictFile(file.ID)
 	}

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/base/store/tree"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/erasure"
@@ -157,13 +158,17 @@ func (r *recorder) MarkDelivered(ids custody.IDSet) {
 	}
 }
 
-func newLayout(root string) Layout {
-	return Layout{IndexDirectory: filepath.Join(root, "store"), OutputDirectory: filepath.Join(root, "delivered")}
+func newLayout(root string) tree.Layout {
+	return tree.Layout{IndexDirectory: filepath.Join(root, "store"), OutputDirectory: filepath.Join(root, "delivered")}
 }
 
 var memoryLayout = newLayout("/")
 
-func openStore(fileSystem vfs.FS, layout Layout, edits ...func(*Options)) (*Store, *recorder, error) {
+func getStagedPath(id manifest.FileID, suffix string) string {
+	return filepath.Join(memoryLayout.GetStagingDirectory(), id.String()+suffix)
+}
+
+func openStore(fileSystem vfs.FS, layout tree.Layout, edits ...func(*Options)) (*Store, *recorder, error) {
 	observed := &recorder{
 		pieces: map[manifest.FileID]piece.IndexSet{}, extraCounts: map[manifest.FileID]int{},
 		delivered: map[manifest.FileID]bool{}, isHeld: map[manifest.FileID]bool{},
@@ -209,7 +214,7 @@ func writePieces(store *Store, f *sourceFile, indexes ...uint8) (err error) {
 	createPiece := store.PrepareFile(f.manifest)
 	for i, index := range indexes {
 		if i > 0 { // a piece that arrives during an assembly is dropped, and no test offers it again
-			store.runs.waitForStarted()
+			store.runs.WaitForStarted()
 			_, _ = store.waitForDeliveries([]manifest.FileID{f.ID})
 		}
 		err = errors.Join(err, writeRange(createPiece, f, piece.Range{Index: index}, f.sealPiece(index)))
@@ -356,7 +361,7 @@ func (x *fixture) expectPieces(f *sourceFile, indexes ...uint8) {
 
 func (x *fixture) expectEmptyStaging() {
 	x.t.Helper()
-	entries := requireValue(x.fs.ReadDir(x.store.layout.stagingDirectory()))
+	entries := requireValue(x.fs.ReadDir(x.store.layout.GetStagingDirectory()))
 	if usage := x.store.GetUsage(); len(entries) != 1 || usage.UsedBytes != 0 {
 		x.t.Errorf("staging has %v and uses %d bytes, expected only the journal", entries, usage.UsedBytes)
 	}

@@ -3,22 +3,16 @@ package store
 import (
 	"cmp"
 	"errors"
-	"path/filepath"
 	"slices"
 	"syscall"
 
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
 
 // The growing tree has a hard link to the basis of each path whose newest bytes are in no delivered version.
-
-const growingDirectoryName = "growing"
-
-func (l Layout) growingPath(entry *history.Entry) treePath {
-	return treePath{l.joinWorkPath(), filepath.Join(growingDirectoryName, entry.StationName, entry.Path)}
-}
 
 // GrowingFile describes the readable start of a file whose newest bytes are in no delivered version.
 type GrowingFile struct {
@@ -41,7 +35,7 @@ func (s *Store) ListGrowing(filter history.Filter) (files []GrowingFile) {
 // findNewestChain returns nil if the path has no chain.
 func (t *chainTable) findNewestChain(key history.PathKey) (newest *chain, newestView chainView) {
 	for _, c := range t.listByPath(key) {
-		if view := t.getView(c.id); newest == nil || t.store.isNewer(&view.entry, &newestView.entry) {
+		if view := t.getView(c.id); newest == nil || t.store.deliveries.IsNewer(&view.entry, &newestView.entry) {
 			newest, newestView = c, view
 		}
 	}
@@ -61,7 +55,7 @@ func (t *chainTable) updateLink(entry *history.Entry) {
 			newest = nil
 		}
 	}
-	link, location := t.store.layout.growingPath(entry), ""
+	link, location := t.store.layout.GetGrowingPath(entry), ""
 	switch {
 	case newest == nil || !view.isPinned:
 		t.removeLink(link)
@@ -85,8 +79,8 @@ func (t *chainTable) updateLink(entry *history.Entry) {
 // isOvertaken reports whether latest is newer than increment, or was accepted again since, as after a revert.
 func (t *chainTable) isOvertaken(increment, latest *history.Entry) bool {
 	copies, _ := t.store.history.ListCopies(latest.ContentKey()) // After an error the file stays growing.
-	return !t.store.isNewer(increment, latest) || slices.ContainsFunc(copies, func(entry *history.Entry) bool {
-		return entry.Outcome == history.Duplicate && !entry.IsResend() && t.store.isNewer(entry, increment)
+	return !t.store.deliveries.IsNewer(increment, latest) || slices.ContainsFunc(copies, func(entry *history.Entry) bool {
+		return entry.Outcome == history.Duplicate && !entry.IsResend() && t.store.deliveries.IsNewer(entry, increment)
 	})
 }
 
@@ -97,7 +91,7 @@ func (t *chainTable) hideChain(c *chain) {
 }
 
 // createLink returns link, or basisPath if the file system refuses the link.
-func (t *chainTable) createLink(basisPath string, link treePath) (location string) {
+func (t *chainTable) createLink(basisPath string, link tree.Path) (location string) {
 	s := t.store
 	target, err := s.fs.Lstat(basisPath)
 	occupant, linkErr := s.fs.Lstat(link.String())
@@ -107,9 +101,9 @@ func (t *chainTable) createLink(basisPath string, link treePath) (location strin
 	if err == nil && linkErr == nil && vfs.GetStamp(occupant).Inode == vfs.GetStamp(target).Inode {
 		return link.String()
 	}
-	err = walkDirectories(link.parent(), directorySet{}, s.createDirectory)
+	err = tree.WalkDirectories(link.GetParent(), tree.DirectorySet{}, s.tree.CreateDirectory)
 	if err == nil {
-		err = cmp.Or(vfs.RemoveIfExists(s.fs, link.String()), s.fs.Confine(link.root).Link(basisPath, link.String()))
+		err = cmp.Or(vfs.RemoveIfExists(s.fs, link.String()), s.fs.Confine(link.Root).Link(basisPath, link.String()))
 	}
 	if err != nil {
 		s.options.Logger.Debug("cannot link a growing file", "path", link.String(), "error", err)
@@ -120,13 +114,13 @@ func (t *chainTable) createLink(basisPath string, link treePath) (location strin
 
 // removeLink also removes the directories that become empty. The removal of the link is durable, because
 // nothing would remove a link that outlasts its basis.
-func (t *chainTable) removeLink(link treePath) {
-	err := walkDirectories(link.parent(), directorySet{}, t.store.checkDirectory)
+func (t *chainTable) removeLink(link tree.Path) {
+	err := tree.WalkDirectories(link.GetParent(), tree.DirectorySet{}, t.store.tree.CheckDirectory)
 	if err == nil && t.store.fs.Remove(link.String()) == nil {
-		link = link.parent()
+		link = link.GetParent()
 		err = t.store.fs.SyncDirectory(link.String())
 	}
-	for ; err == nil && link.relative != growingDirectoryName; link = link.parent() {
+	for ; err == nil && link.Relative != tree.GrowingDirectoryName; link = link.GetParent() {
 		err = vfs.RemoveIfExists(t.store.fs, link.String())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/storage/history"
@@ -20,7 +21,7 @@ func TestUploadCopyOfAFileThatBecameADirectoryIsNotCurrent(t *testing.T) {
 		x.interruptHook(older, x.fs.Remove)
 		x.restartStore()
 		x.sendFiles(newSource(2, "survey/part", 10))
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			if n.IsCurrent == (n.ID == older.ID) || n.IsMissing {
 				t.Errorf("%s has IsCurrent=%t and IsMissing=%t", n.Path, n.IsCurrent, n.IsMissing)
 			}
@@ -36,9 +37,9 @@ func TestStubHookGetsAnUnconfirmedFileAfterAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f, outageEnd := newMemoryFixture(t), newSource(2, "b", 10), time.Now().Add(3*time.Hour)
 		x.interruptHook(newSource(1, "a", 10), x.buildStubWriter(""))
-		x.restartStore(setHook(func(Notification) error { return nil }))
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
 		synctest.Wait()
-		x.restartStore(setTakeover(true), setHook(func(Notification) error {
+		x.restartStore(setTakeover(true), setHook(func(upload.Notification) error {
 			if time.Now().Before(outageEnd) {
 				return errors.New("exit status 1")
 			}
@@ -46,8 +47,8 @@ func TestStubHookGetsAnUnconfirmedFileAfterAnOutage(t *testing.T) {
 		}))
 		x.sendFiles(f)
 		time.Sleep(4 * time.Hour)
-		if synctest.Wait(); x.store.unnotifiedCount != 0 {
-			t.Errorf("the file is still pending: %v", x.store.notifyErr)
+		if synctest.Wait(); x.store.GetSummary().UnnotifiedFiles != 0 {
+			t.Errorf("the file is still pending: %v", x.store.GetSummary().NotifyErr)
 		}
 	})
 }
@@ -64,7 +65,7 @@ func TestRestoredBaseDoesNotReadAStubDuringItsRun(t *testing.T) {
 				return nil
 			}), "/")
 			release := make(chan struct{})
-			x.restartStore(newAnsweredState(1, custody.IDSet{}, &custody.VersionList{}).install, setHook(func(n Notification) error {
+			x.restartStore(newAnsweredState(1, custody.IDSet{}, &custody.VersionList{}).install, setHook(func(n upload.Notification) error {
 				if n.ID != older.ID {
 					return nil
 				}
@@ -105,17 +106,17 @@ func TestConfirmedVersionLeavesAnEditedFileAtItsPath(t *testing.T) {
 	x.restartStore(setEpochOrder)
 	x.runMaintenance()
 	x.expectOutcome(newer, history.Conflict)
-	if x.store.conflictCount != 1 {
-		t.Errorf("conflictCount = %d, expected 1", x.store.conflictCount)
+	if x.store.GetSummary().ConflictFiles != 1 {
+		t.Errorf("conflictCount = %d, expected 1", x.store.GetSummary().ConflictFiles)
 	}
 }
 
 func TestConfirmationWaitsForTheHookThatOccupiesItsPath(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, release := newMemoryFixture(t), make(chan struct{})
-		x.restartStore(setHook(func(Notification) error { return nil }))
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
 		older, newer := x.sendUnorderedVersions()
-		x.restartStore(setEpochOrder, setHook(func(n Notification) error {
+		x.restartStore(setEpochOrder, setHook(func(n upload.Notification) error {
 			if n.ID != older.ID {
 				return nil
 			}

@@ -9,12 +9,13 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/vfs"
 )
 
-func setHook(notify func(Notification) error) func(*Options) {
+func setHook(notify func(upload.Notification) error) func(*Options) {
 	return func(options *Options) {
-		options.Notify = func(_ context.Context, n Notification) error { return notify(n) }
+		options.Notify = func(_ context.Context, n upload.Notification) error { return notify(n) }
 	}
 }
 
@@ -24,7 +25,7 @@ func TestPlainUploadHookEndsWithTheNewestVersion(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			x, remote := newMemoryFixture(t), map[string][]byte{}
 			runCount := 0
-			x.restartStore(setHook(func(n Notification) (err error) {
+			x.restartStore(setHook(func(n upload.Notification) (err error) {
 				runCount++
 				variables := n.ListVariables()
 				remote[variables["COURIER_PATH"]], err = vfs.ReadFile(x.fs, variables["COURIER_DESTINATION"])
@@ -45,7 +46,7 @@ func TestDestinationKeepsItsHashWhileTheHookRuns(t *testing.T) {
 	for _, newerPath := range []string{"a", "a/child"} {
 		synctest.Test(t, func(t *testing.T) {
 			x, resume := newMemoryFixture(t), make(chan struct{})
-			x.restartStore(setHook(func(n Notification) error {
+			x.restartStore(setHook(func(n upload.Notification) error {
 				<-resume
 				if content, err := vfs.ReadFile(x.fs, n.Destination); sha256.Sum256(content) != n.SHA256 {
 					t.Errorf("%s does not have the hash of file %s (error %v)", n.Destination, n.ID, err)
@@ -73,7 +74,7 @@ func TestPendingHooksSurviveTheLossOfEitherDirectory(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			x := newMemoryFixture(t)
-			x.restartStore(setHook(func(n Notification) error {
+			x.restartStore(setHook(func(n upload.Notification) error {
 				if n.Path == "pending" {
 					return errors.New("exit status 1")
 				}
@@ -86,7 +87,7 @@ func TestPendingHooksSurviveTheLossOfEitherDirectory(t *testing.T) {
 				requireSuccess(t, x.fs.Rename(path, path+"-lost"))
 			}
 			var paths []string
-			x.restartStore(setHook(func(n Notification) error {
+			x.restartStore(setHook(func(n upload.Notification) error {
 				paths = append(paths, n.Path)
 				return nil
 			}))
@@ -101,18 +102,18 @@ func TestPendingHooksSurviveTheLossOfEitherDirectory(t *testing.T) {
 func TestHookOfARestoredBaseNeverGetsAnotherContent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, older, edited := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "b", 10)
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(older, edited)
-		backup := requireValue(vfs.ReadFile(x.fs, memoryLayout.deliveryLogPath()))
+		backup := requireValue(vfs.ReadFile(x.fs, memoryLayout.GetDeliveryLogPath()))
 		x.sendFiles(newSource(3, "a", 10, func(f *sourceFile) { f.ModTime = older.ModTime }))
 		requireSuccess(t, x.store.compactJournal())
 		x.closeStore()
 		x.writeFile(edited.outputName(), older.content)
-		for _, path := range memoryLayout.historyPaths() {
+		for _, path := range memoryLayout.ListHistoryPaths() {
 			x.writeFile(path, backup)
 		}
 		var destinations []string
-		x.restartStore(setTakeover(false), setHook(func(n Notification) error {
+		x.restartStore(setTakeover(false), setHook(func(n upload.Notification) error {
 			destinations = append(destinations, n.Destination)
 			return nil
 		}))

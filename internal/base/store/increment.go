@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"courier/internal/base/store/basis"
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -42,11 +43,11 @@ func (a *deltaAssembly) describeIncrement() basis.State {
 func (a *deltaAssembly) prepareBasis(path string) error {
 	if path != a.chain.basis.Path {
 		previous := a.getPreviousEntry()
-		if previous == nil || !a.store.startsWith(path, previous) {
+		if previous == nil || !a.store.tree.StartsWith(path, previous) {
 			return errUnusable
 		}
 		a.store.chains.reclaimSpace(previous.SizeBytes, a.chain.id)
-		err := a.store.readRegularFile(path, func(content basis.Reader) error {
+		err := a.store.tree.ReadRegularFile(path, func(content basis.Reader) error {
 			return a.applyChange(a.describeState(*previous), &manifest.Delta{}, content)
 		})
 		if err != nil {
@@ -98,11 +99,11 @@ func (a *deltaAssembly) applyRefill() error {
 // ones meanwhile if the disk cannot hold them twice.
 func (a *deltaAssembly) applyLiterals(next basis.State, changed *manifest.Delta) error {
 	s, literalBytes := a.store, a.file.getContentBytes()
-	return a.file.getDeliverable().read(func(file vfs.File) error {
+	return a.file.getDeliverable().Read(func(file vfs.File) error {
 		var literals io.ReaderAt = file
 		if s.chains.reclaimSpace(literalBytes, a.chain.id) < 2*literalBytes && s.space.canPunchHoles {
 			appendedBytes := max(next.Entry.SizeBytes-a.chain.basis.GetState().Entry.SizeBytes, 0)
-			literals = newConsumingReader(file, literalBytes-appendedBytes)
+			literals = staging.NewConsumingReader(file, literalBytes-appendedBytes)
 		}
 		extents := append(changed.ListPatches(), manifest.Extent{Start: changed.KnownBytes, End: next.Entry.SizeBytes})
 		return a.applyChange(next, changed, basis.Reader{Context: s.lifetime, Source: literalReader{literals, extents}})

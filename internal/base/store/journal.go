@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/storage/history"
@@ -42,11 +45,11 @@ func hasOnlyBasicFields(secret manifest.Secret) bool {
 
 const maxBlocksPerRecord = 1 << 16
 
-func createJournalIfMissing(fileSystem vfs.FS, layout Layout) error {
-	if exists, err := existsAny(fileSystem, layout.journalPath()); exists || err != nil {
+func createJournalIfMissing(fileSystem vfs.FS, layout tree.Layout) error {
+	if exists, err := tree.ExistsAny(fileSystem, layout.GetJournalPath()); exists || err != nil {
 		return err
 	}
-	return recordlog.Create(fileSystem, layout.journalPath(), journalFormat)
+	return recordlog.Create(fileSystem, layout.GetJournalPath(), journalFormat)
 }
 
 func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
@@ -61,28 +64,28 @@ func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error
 	return err
 }
 
-func appendIntentRecord(appendRecord recordlog.AppendFunc, d *delivery) error {
+func appendIntentRecord(appendRecord recordlog.AppendFunc, d *delivery.Delivery) error {
 	record := []byte{recordIntent}
-	if d.file.ID != d.entry.ID {
-		record = manifest.AppendFileID([]byte{recordReplacementIntent}, d.file.ID)
+	if d.StagedID != d.Entry.ID {
+		record = manifest.AppendFileID([]byte{recordReplacementIntent}, d.StagedID)
 	}
-	_, err := appendRecord(history.AppendEntry(record, d.entry))
+	_, err := appendRecord(history.AppendEntry(record, d.Entry))
 	return err
 }
 
 // appendBlockRecords records the blocks that are in state, and marks them durable.
-func appendBlockRecords(appendRecord recordlog.AppendFunc, id manifest.FileID, pieces []*stagedPiece, state blockState) error {
+func appendBlockRecords(appendRecord recordlog.AppendFunc, id manifest.FileID, pieces []*staging.Piece, state staging.BlockState) error {
 	for _, p := range pieces {
-		for stripe := 0; stripe < len(p.blocks); {
-			if p.blocks[stripe].state != state {
+		for stripe := 0; stripe < len(p.Blocks); {
+			if p.Blocks[stripe].State != state {
 				stripe++
 				continue
 			}
-			record := append(manifest.AppendFileID([]byte{recordBlocks}, id), p.index, p.slot)
+			record := append(manifest.AppendFileID([]byte{recordBlocks}, id), p.Index, p.Slot)
 			record = wire.AppendUvarint(record, stripe)
-			for end := min(len(p.blocks), stripe+maxBlocksPerRecord); stripe < end && p.blocks[stripe].state == state; stripe++ {
-				record = wire.AppendUint32(record, p.blocks[stripe].checksum)
-				p.blocks[stripe].state = blockDurable
+			for end := min(len(p.Blocks), stripe+maxBlocksPerRecord); stripe < end && p.Blocks[stripe].State == state; stripe++ {
+				record = wire.AppendUint32(record, p.Blocks[stripe].Checksum)
+				p.Blocks[stripe].State = staging.BlockDurable
 			}
 			if _, err := appendRecord(record); err != nil {
 				return err
@@ -93,8 +96,8 @@ func appendBlockRecords(appendRecord recordlog.AppendFunc, id manifest.FileID, p
 }
 
 // journalBlocks queues the records of the blocks in state, which must be synced. It requires mutex.
-func (s *Store) journalBlocks(file *stagedFile, pieces []*stagedPiece, state blockState) error {
-	if !file.isJournaled && file.state.hasBlocks() && !file.isEmpty() {
+func (s *Store) journalBlocks(file *stagedFile, pieces []*staging.Piece, state staging.BlockState) error {
+	if !file.isJournaled && file.state.hasBlocks() && !file.IsEmpty() {
 		if err := appendFileRecord(s.journal.Append, file); err != nil {
 			return err
 		}
@@ -162,18 +165,18 @@ func (s *Store) replayBlocks(d *wire.Decoder) {
 		d.ReadRest()
 		return
 	}
-	p := file.getOrAddPiece(index)
-	p.slot = slot
-	for ; d.Len() > 0 && stripe < len(p.blocks); stripe++ {
-		s.setBlock(file, p, stripe, block{d.ReadUint32(), blockDurable})
+	p := file.GetOrAddPiece(index)
+	p.Slot = slot
+	for ; d.Len() > 0 && stripe < len(p.Blocks); stripe++ {
+		s.setBlock(file, p, stripe, staging.Block{Checksum: d.ReadUint32(), State: staging.BlockDurable})
 	}
 }
 
 // compactJournal rewrites the journal without the delivered files and without the intents whose
 // rename did not happen.
 func (s *Store) compactJournal() error {
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
+	s.deliveries.LockTree()
+	defer s.deliveries.UnlockTree()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	err := s.journal.Rewrite(s.appendLiveRecords)
@@ -199,7 +202,7 @@ func (s *Store) appendLiveRecords(appendRecord recordlog.AppendFunc) error {
 		case file.state == stateRenamed:
 			err = appendIntentRecord(appendRecord, file.delivery)
 		case file.state.hasBlocks():
-			err = errors.Join(appendFileRecord(appendRecord, file), appendBlockRecords(appendRecord, file.ID, file.pieces, blockDurable))
+			err = errors.Join(appendFileRecord(appendRecord, file), appendBlockRecords(appendRecord, file.ID, file.Pieces, staging.BlockDurable))
 		}
 		if err != nil {
 			return err

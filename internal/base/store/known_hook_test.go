@@ -5,6 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/knownbug"
@@ -43,7 +44,7 @@ func TestNonEmptyStubOfAKilledRunBlocksNoVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
 		x.interruptHook(older, x.buildStubWriter("uploaded"))
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(newer)
 		x.expectOutcome(newer, history.Delivered)
 	})
@@ -54,7 +55,7 @@ func TestStubThatIsNewerThanTheBackupBlocksNoVersion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
 		x.interruptHook(older, x.buildStubWriter(""))
-		x.restartStore(setHook(func(Notification) error { return nil }))
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
 		synctest.Wait()
 		x.closeStore()
 		requireSuccess(t, x.fs.Remove("/delivery-log/stubs.log"), x.fs.Remove("/store/stubs.log"))
@@ -70,7 +71,7 @@ func TestRunThatACrashInterruptsAfterALongOutageIsRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f, runCount := newMemoryFixture(t), newSource(1, "a", 10), 0
 		images := make(chan *vfs.Memory, 1)
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			if runCount++; runCount <= 100 {
 				return errors.New("exit status 1")
 			}
@@ -82,7 +83,7 @@ func TestRunThatACrashInterruptsAfterALongOutageIsRepeated(t *testing.T) {
 		image := <-images
 		x.closeStore()
 		x.fs = image
-		x.restartStore(setHook(func(Notification) error { return nil }))
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
 		if synctest.Wait(); !x.isDurablyArchived(f) {
 			t.Error("the file is not archived")
 		}
@@ -93,13 +94,13 @@ func TestFileThatWasPendingAtARestoreIsArchivedOnANearlyFullDisk(t *testing.T) {
 	knownbug.Expect(t, "restored-base-loses-pending-upload", "the file is not archived")
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 100_000)
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(f)
 		x.closeStore()
 		space := requireValue(x.fs.GetSpace("/"))
 		x.fs.(*vfs.Memory).SetCapacity(space.TotalBytes - space.FreeBytes + 300_000)
 		for _, isAnswerAwaited := range []bool{true, false} {
-			x.restartStore(setHook(func(n Notification) error { return x.fs.Remove(n.Destination) }), setTakeover(isAnswerAwaited))
+			x.restartStore(setHook(func(n upload.Notification) error { return x.fs.Remove(n.Destination) }), setTakeover(isAnswerAwaited))
 			synctest.Wait()
 		}
 		if !x.isDurablyArchived(f) {

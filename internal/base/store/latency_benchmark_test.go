@@ -23,14 +23,14 @@ func BenchmarkAckBesideAssembly(b *testing.B) {
 		maxSyncLatency := watchSyncLatency(x.root + "/probe")
 		var maxLatency, maxLatencyBeforeAck time.Duration
 		for sequence := uint32(1); len(largeResult) == 0; sequence++ {
-			wasPending := !x.store.History().Contains(large.ID)
+			wasPending := !x.store.history.Contains(large.ID)
 			small, start := newSource(sequence, fmt.Sprint(sequence), 100), time.Now()
 			requireSuccess(b, writePieces(x.store, small, 0, 1, 2), x.store.Commit(small.ID))
 			maxLatency = max(maxLatency, time.Since(start))
 			if wasPending {
 				maxLatencyBeforeAck = maxLatency
 			}
-			if !x.store.History().Contains(small.ID) {
+			if !x.store.history.Contains(small.ID) {
 				b.Fatalf("file %s is not delivered after its commit", small.ID)
 			}
 		}

@@ -19,8 +19,6 @@ const (
 )
 
 type maintenanceState struct {
-	editedVersions sync.Map // the IDs for which [Store.mayBeEdited] was true; needs no mutex
-
 	mutex              sync.Mutex
 	retryIntervalCalls int
 	callsUntilRetry    int
@@ -41,9 +39,8 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 	s.retryEvictedExpansions()
 	s.dependencies.retryIncrements()
 	s.dependencies.reportUnusable()
-	s.reportHook()
-	s.removeRedundantVersions()
-	err := errors.Join(s.history.Maintain(), s.pruned.saveChanges(), s.chains.updateBudget(), s.reviewUnconfirmed())
+	s.notifier.ReportHook()
+	err := errors.Join(s.deliveries.Maintain(), s.chains.updateBudget())
 
 	s.mutex.Lock()
 	hasFailures, needsCompaction := s.findDeliveryError() != nil, s.needsCompaction
@@ -68,9 +65,9 @@ func (s *Store) Maintain(ctx context.Context, isIdle bool) error {
 }
 
 func (s *Store) retryFailures() {
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
-	if s.logDeliveries() == nil { // otherwise no file can be delivered, and GetSummary reports why
+	s.deliveries.LockTree()
+	defer s.deliveries.UnlockTree()
+	if s.deliveries.LogRenamed() == nil { // otherwise no file can be delivered, and GetSummary reports why
 		s.retryFiles(statePostponed)
 	}
 }

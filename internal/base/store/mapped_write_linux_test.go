@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/vfs"
 )
 
@@ -22,28 +23,28 @@ func mapFile(path string) ([]byte, error) {
 }
 
 func TestFileThatIsChangedThroughAMappingDuringTheHookIsNotArchived(t *testing.T) {
-	const upload, remove, truncate = `cat "$1" >/dev/null`, `rm "$1"`, `: >"$1"`
+	const read, remove, truncate = `cat "$1" >/dev/null`, `rm "$1"`, `: >"$1"`
 	for name, test := range map[string]struct {
 		steps      []string // "map", "flip", "restore", "unmap" or a shell command
 		isArchived bool
 	}{
-		"change before a move":                  {[]string{"map", "flip", "unmap", upload, remove}, false},
-		"mapping outlasts a move":               {[]string{"map", "flip", upload, remove}, false},
-		"mapping ends after a move":             {[]string{"map", "flip", upload, remove, "unmap"}, false},
-		"change before a link":                  {[]string{"map", "flip", "unmap", upload, `ln -sf /remote/a "$1"`}, false},
-		"change before a truncation":            {[]string{"map", "flip", "unmap", upload, truncate}, false},
-		"mapping ends after a truncation":       {[]string{"map", "flip", upload, truncate, "unmap"}, false},
-		"mapping outlasts a truncation":         {[]string{"map", "flip", upload, truncate}, false},
-		"change with a restored time":           {[]string{`touch -r "$1" "$1.time"`, "map", "flip", `touch -r "$1.time" "$1"`, "unmap", upload, remove}, false},
-		"change that is undone after the read":  {[]string{"map", "flip", upload, "restore", "unmap", remove}, false},
-		"unused mapping before a move":          {[]string{"map", upload, "unmap", remove}, true},
-		"unused mapping outlasts a move":        {[]string{"map", upload, remove}, true},
-		"touch before a move":                   {[]string{upload, `touch "$1"`, remove}, true},
-		"truncation that restores the old time": {[]string{upload, truncate, `touch -d 2020-01-01 "$1"`}, true},
+		"change before a move":                  {[]string{"map", "flip", "unmap", read, remove}, false},
+		"mapping outlasts a move":               {[]string{"map", "flip", read, remove}, false},
+		"mapping ends after a move":             {[]string{"map", "flip", read, remove, "unmap"}, false},
+		"change before a link":                  {[]string{"map", "flip", "unmap", read, `ln -sf /remote/a "$1"`}, false},
+		"change before a truncation":            {[]string{"map", "flip", "unmap", read, truncate}, false},
+		"mapping ends after a truncation":       {[]string{"map", "flip", read, truncate, "unmap"}, false},
+		"mapping outlasts a truncation":         {[]string{"map", "flip", read, truncate}, false},
+		"change with a restored time":           {[]string{`touch -r "$1" "$1.time"`, "map", "flip", `touch -r "$1.time" "$1"`, "unmap", read, remove}, false},
+		"change that is undone after the read":  {[]string{"map", "flip", read, "restore", "unmap", remove}, false},
+		"unused mapping before a move":          {[]string{"map", read, "unmap", remove}, true},
+		"unused mapping outlasts a move":        {[]string{"map", read, remove}, true},
+		"touch before a move":                   {[]string{read, `touch "$1"`, remove}, true},
+		"truncation that restores the old time": {[]string{read, truncate, `touch -d 2020-01-01 "$1"`}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x, f := newFixture(t, vfs.OS, t.TempDir()), newSource(1, "a", 100)
-			x.restartStore(setHook(func(n Notification) (err error) {
+			x.restartStore(setHook(func(n upload.Notification) (err error) {
 				var mapping []byte
 				for _, step := range test.steps {
 					switch {
@@ -64,7 +65,7 @@ func TestFileThatIsChangedThroughAMappingDuringTheHookIsNotArchived(t *testing.T
 				return err
 			}))
 			x.sendFiles(f)
-			for deadline := time.Now().Add(time.Minute); !x.store.ListNotified().Contains(f.ID); time.Sleep(10 * time.Millisecond) {
+			for deadline := time.Now().Add(time.Minute); !x.store.deliveries.ListNotified().Contains(f.ID); time.Sleep(10 * time.Millisecond) {
 				if time.Now().After(deadline) {
 					t.Fatal(errors.Join(errors.New("the hook stays pending"), x.store.GetSummary().NotifyErr))
 				}

@@ -9,18 +9,18 @@ import (
 	"testing/synctest"
 	"time"
 
-	"courier/internal/custody"
+	"courier/internal/base/store/upload"
 )
 
 func TestNotifierRetriesAcrossRestartsWithoutBlockingOtherFiles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const failingCount = 3 * maxConsecutiveFailures
+		const failingCount = 3 * upload.MaxConsecutiveFailures
 		x := newMemoryFixture(t)
 		x.sendFiles(newSource(100, "before the hook was configured", 10))
 		var successCount atomic.Int32
 		recoveryTime := time.Now().Add(150 * time.Minute)
 		addHook := func(options *Options) {
-			options.Notify = func(_ context.Context, entry Notification) error {
+			options.Notify = func(_ context.Context, entry upload.Notification) error {
 				if entry.Path != "accepted" && time.Now().Before(recoveryTime) {
 					return errors.New("exit status 1")
 				}
@@ -48,14 +48,5 @@ func TestNotifierRetriesAcrossRestartsWithoutBlockingOtherFiles(t *testing.T) {
 
 		x.restartStore(addHook)
 		expectAfterAnHour(1+failingCount, 0)
-	})
-}
-
-func FuzzDecodeIDSetFile(f *testing.F) {
-	f.Add(encodeIDSetFile(custody.NewIDSet(newSource(1, "a", 0).ID)))
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if ids, err := decodeIDSetFile(encoded); err == nil && requireValue(decodeIDSetFile(encodeIDSetFile(ids))).Len() != ids.Len() {
-			t.Errorf("%x does not survive a round trip", encoded)
-		}
 	})
 }

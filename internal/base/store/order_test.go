@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
@@ -57,7 +58,7 @@ func TestFileThatChangesAfterItsHashIsNotDelivered(t *testing.T) {
 	x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) (err error) {
 		if op == vfs.OpMkdir && path == "/delivered/north" { // after the intent, and before the rename
 			damage.Do(func() {
-				file := requireValue(memory.OpenFile(memoryLayout.stagedPath(f.ID, dataSuffix), os.O_RDWR, 0))
+				file := requireValue(memory.OpenFile(getStagedPath(f.ID, staging.DataSuffix), os.O_RDWR, 0))
 				_, err = file.WriteAt([]byte{^f.content[0]}, 0)
 				err = errors.Join(err, file.Close())
 			})
@@ -78,7 +79,7 @@ func TestFailedRenameWhoseFileAnUplinkHasTakenIsADelivery(t *testing.T) {
 		memory, f := vfs.NewMemory(), newSource(1, "a", 10)
 		x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
 			if op == vfs.OpRename && path == "/delivered/north/a" {
-				return errors.Join(errno, memory.Rename(memoryLayout.stagedPath(f.ID, dataSuffix), "/uploaded"))
+				return errors.Join(errno, memory.Rename(getStagedPath(f.ID, staging.DataSuffix), "/uploaded"))
 			}
 			return nil
 		}), "/")
@@ -91,7 +92,7 @@ func TestStagedFileThatIsDeletedAfterItsHashIsNotAcked(t *testing.T) {
 	memory, f := vfs.NewMemory(), newSource(1, "a", 10)
 	x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
 		if op == vfs.OpMkdir && path == "/delivered/north" {
-			return vfs.RemoveIfExists(memory, memoryLayout.stagedPath(f.ID, dataSuffix))
+			return vfs.RemoveIfExists(memory, getStagedPath(f.ID, staging.DataSuffix))
 		}
 		return nil
 	}), "/")
@@ -155,7 +156,7 @@ func TestOldResendTakesThePathUntilANewerVersionArrives(t *testing.T) {
 	resend := older
 	for _, sequence := range []uint32{3, 4} { // The second resend repeats the first, whose ID follows that of newer.
 		x.removeOutput()
-		requireSuccess(t, x.store.RecordResendRequest(collectIDs(resend)))
+		requireSuccess(t, x.store.deliveries.RecordResendRequest(collectIDs(resend)))
 		resend = newOldResend(sequence, resend)
 		x.sendFiles(resend)
 		x.expectTree(map[string]*sourceFile{resend.outputName(): resend})
@@ -165,7 +166,7 @@ func TestOldResendTakesThePathUntilANewerVersionArrives(t *testing.T) {
 	x.expectOutcome(newer, history.Delivered)
 
 	x.removeOutput()
-	requireSuccess(t, x.store.RecordResendRequest(collectIDs(resend)))
+	requireSuccess(t, x.store.deliveries.RecordResendRequest(collectIDs(resend)))
 	resend = newOldResend(5, resend)
 	x.sendFiles(resend)
 	x.expectOutcome(resend, history.Late)

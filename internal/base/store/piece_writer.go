@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/piece"
 	"courier/internal/storage/buffer"
 )
@@ -26,19 +27,19 @@ type offerWriter struct {
 }
 
 // openRun returns a run that has room for a block at the block's position. It requires mutex.
-func (o *offerWriter) openRun(file *stagedFile, p *stagedPiece, stripe int) *blockRun {
-	target, offset, _ := file.locateBlock(p, stripe)
+func (o *offerWriter) openRun(file *stagedFile, p *staging.Piece, stripe int) *blockRun {
+	target, offset, _ := file.LocateBlock(p, stripe)
 	if run := o.run; run != nil && run.target == target && run.offset+int64(len(run.content)) == offset &&
 		len(run.content)+file.BlockSize(stripe) <= cap(run.content) {
 		return run
 	}
 	o.flushRun()
-	if p.index >= file.K || offset != o.flushedBytes {
+	if p.Index >= file.K || offset != o.flushedBytes {
 		o.isSequential = false
 	}
 	pieceCount := int64(1)
 	if o.isSequential {
-		pieceCount = int64(file.K - p.index)
+		pieceCount = int64(file.K - p.Index)
 	}
 	content := buffer.Acquire(int(min(pieceCount*file.PlainPieceBytes()-file.PlainOffset(stripe), maxRunBytes)))
 	o.run = &blockRun{file: file, target: target, offset: offset, content: content[:0], isSequential: o.isSequential}
@@ -77,7 +78,7 @@ func (s *Store) flushWriters() {
 type pieceWriter struct {
 	*offerWriter
 	file       *stagedFile
-	piece      *stagedPiece
+	piece      *staging.Piece
 	nextStripe int
 }
 
@@ -92,11 +93,11 @@ func (w *pieceWriter) WriteBlock(sealed []byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	run := w.openRun(w.file, w.piece, stripe)
-	content, err := w.cipher.Open(run.content[len(run.content):], w.piece.index, stripe, sealed)
+	content, err := w.cipher.Open(run.content[len(run.content):], w.piece.Index, stripe, sealed)
 	if err != nil {
 		return fmt.Errorf("receive file %s: %w", w.file.ID, err)
 	}
-	_, _, sizeBytes := w.file.locateBlock(w.piece, stripe)
+	_, _, sizeBytes := w.file.LocateBlock(w.piece, stripe)
 	run.content = run.content[:len(run.content)+sizeBytes]
 	run.blocks = append(run.blocks, runBlock{w.piece, stripe, piece.ComputeChecksum(content[:sizeBytes])})
 	w.nextStripe++
@@ -108,7 +109,7 @@ func (w *pieceWriter) Finish([]byte) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.endPiece()
-	if isContinued := w.isSequential && w.piece.index+1 < w.file.K; !isContinued {
+	if isContinued := w.isSequential && w.piece.Index+1 < w.file.K; !isContinued {
 		w.flushRun()
 	}
 	return nil
@@ -126,7 +127,7 @@ func (w *pieceWriter) Abort() {
 
 func (w *pieceWriter) endPiece() {
 	if w.run == nil {
-		w.run = &blockRun{file: w.file, endedPieces: []*stagedPiece{w.piece}}
+		w.run = &blockRun{file: w.file, endedPieces: []*staging.Piece{w.piece}}
 		w.flushRun()
 	} else {
 		w.run.endedPieces = append(w.run.endedPieces, w.piece)

@@ -15,7 +15,7 @@ var ordersOfThree = [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1
 
 // verifyDeliveries fails unless every delivered file is where the store locates it.
 func verifyDeliveries(t testing.TB, store *Store) error {
-	return store.VerifyDelivered(t.Context(), history.Filter{}, func(_ *history.Entry, err error) error { return err })
+	return store.deliveries.VerifyDelivered(t.Context(), history.Filter{}, func(_ *history.Entry, err error) error { return err })
 }
 
 func TestRestoredVersionTakesThePathInAnyOrder(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -13,7 +15,7 @@ import (
 func (x *fixture) pruneVersions(isDryRun bool, expectedCount int) {
 	x.t.Helper()
 	count := 0
-	requireSuccess(x.t, x.store.PruneVersions(x.t.Context(), history.Filter{}, PruneOptions{IsDryRun: isDryRun}, func(*history.Entry) error { count++; return nil }))
+	requireSuccess(x.t, x.store.deliveries.PruneVersions(x.t.Context(), history.Filter{}, delivery.PruneOptions{IsDryRun: isDryRun}, func(*history.Entry) error { count++; return nil }))
 	if count != expectedCount {
 		x.t.Errorf("PruneVersions(isDryRun=%t) reported %d files, expected %d", isDryRun, count, expectedCount)
 	}
@@ -46,7 +48,7 @@ func TestPruningRemovesOnlySupersededVersions(t *testing.T) {
 
 func TestPruningKeepsAVersionWhoseHookIsPending(t *testing.T) {
 	x := newMemoryFixture(t)
-	x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+	x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 	x.sendFiles(newSource(1, "a", 10), newSource(2, "a", 20))
 	x.pruneVersions(false, 0)
 }
@@ -60,7 +62,7 @@ func TestVersionThatWasAbsentDuringPruningIsLocatedAfterItsReturn(t *testing.T) 
 	x.pruneVersions(false, 0)
 	x.restartStore()
 	requireSuccess(t, verifyDeliveries(t, x.store), x.fs.Rename("/moved", "/versions/north"))
-	if location, expected := x.store.LocateFile(entry), "/"+older.versionName("a"); location != expected {
+	if location, expected := x.store.deliveries.LocateFile(entry), "/"+older.versionName("a"); location != expected {
 		t.Errorf("LocateFile = %q, expected %q", location, expected)
 	}
 }
@@ -75,7 +77,7 @@ func TestVersionPrunedOnADiskThatStaysFullIsNotMissing(t *testing.T) {
 	}), "/")
 	x.sendFiles(newSource(1, "a", 10), newSource(2, "a", 20))
 	isFull.Store(true)
-	if err := x.store.PruneVersions(t.Context(), history.Filter{}, PruneOptions{}, func(*history.Entry) error { return nil }); !vfs.IsNoSpace(err) {
+	if err := x.store.deliveries.PruneVersions(t.Context(), history.Filter{}, delivery.PruneOptions{}, func(*history.Entry) error { return nil }); !vfs.IsNoSpace(err) {
 		t.Errorf("PruneVersions = %v, expected ENOSPC", err)
 	}
 	isFull.Store(false)

@@ -3,12 +3,10 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io"
 
 	"golang.org/x/sync/errgroup"
 
+	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
@@ -20,10 +18,8 @@ const (
 	maxConcurrentSegments = 8
 )
 
-var errReadBack = errors.New("the staged file does not read back with its SHA-256")
-
 // readBack hashes what the device holds of data, which is synced and takes no more writes. If that
-// is not the file's payload, the error wraps [errReadBack].
+// is not the file's payload, the error wraps [tree.ErrReadBack].
 func (s *Store) readBack(file *stagedFile, data vfs.File) error {
 	check, err := manifest.NewHashCheck(file.Header, &file.secret)
 	if err := cmp.Or(err, data.DropCache()); err != nil {
@@ -41,18 +37,7 @@ func (s *Store) readBack(file *stagedFile, data vfs.File) error {
 		})
 	}
 	err = group.Wait()
-	return judgeReadBack(err, check.Matches())
-}
-
-func judgeReadBack(err error, hasExpectedHash bool) error {
-	switch {
-	case errors.Is(err, io.EOF) || vfs.IsUnreadable(err):
-		return fmt.Errorf("%w: %w", errReadBack, err)
-	case err == nil && !hasExpectedHash:
-		return errReadBack
-	default:
-		return err
-	}
+	return tree.ClassifyReadBackError(err, check.Matches())
 }
 
 // hashRange reserves memory for one chunk at a time, so that the files of the pool take turns.

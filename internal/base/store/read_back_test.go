@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
 )
@@ -24,7 +25,7 @@ func TestWriteThatOnlyThePageCacheHoldsIsNotDelivered(t *testing.T) {
 			memory, f := vfs.NewMemory(), newSource(1, "a", 7000)
 			var hasFailed atomic.Bool
 			x := newFixture(t, vfs.Inject(memory, func(op vfs.Op, path string) error {
-				if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && !hasFailed.Swap(true) {
+				if op == vfs.OpSync && strings.HasSuffix(path, staging.DataSuffix) && !hasFailed.Swap(true) {
 					memory.FailWriteback(path) // and the device reports success
 				}
 				return nil
@@ -72,10 +73,10 @@ func TestDisturbedArrivalIsNotDelivered(t *testing.T) {
 	f := newSource(1, "a", 7000)
 	for name, disturb := range map[string]func(*fixture){
 		"another contact writes wrong blocks": func(x *fixture) { x.sendPieces(f.withFlippedBits(), 0) },
-		"another program removes the file":    func(x *fixture) { requireSuccess(t, x.fs.Remove(memoryLayout.stagedPath(f.ID, dataSuffix))) },
-		"a bit flips":                         func(x *fixture) { x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 100) },
+		"another program removes the file":    func(x *fixture) { requireSuccess(t, x.fs.Remove(getStagedPath(f.ID, staging.DataSuffix))) },
+		"a bit flips":                         func(x *fixture) { x.flipBit(getStagedPath(f.ID, staging.DataSuffix), 100) },
 		"the scrub finds damage": func(x *fixture) {
-			x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 0)
+			x.flipBit(getStagedPath(f.ID, staging.DataSuffix), 0)
 			x.runMaintenance()
 		},
 	} {
@@ -99,7 +100,7 @@ func TestDisturbedArrivalIsNotDelivered(t *testing.T) {
 func TestFailedFsyncDuringArrivalDeliversNothing(t *testing.T) {
 	var hasFailed atomic.Bool
 	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
-		if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && !hasFailed.Swap(true) {
+		if op == vfs.OpSync && strings.HasSuffix(path, staging.DataSuffix) && !hasFailed.Swap(true) {
 			return syscall.EIO
 		}
 		return nil
@@ -120,7 +121,7 @@ func TestFailedFsyncDuringArrivalDeliversNothing(t *testing.T) {
 func TestFsyncThatFailsDuringAssemblyDeliversNothing(t *testing.T) {
 	var mustFail atomic.Bool
 	x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, path string) error {
-		if op == vfs.OpSync && strings.HasSuffix(path, dataSuffix) && mustFail.Swap(false) {
+		if op == vfs.OpSync && strings.HasSuffix(path, staging.DataSuffix) && mustFail.Swap(false) {
 			return syscall.EIO
 		}
 		return nil
@@ -153,7 +154,7 @@ func TestWrongFileThatArrivesInOrderIsNotDelivered(t *testing.T) {
 func TestPiecesOfAnEarlierOfferAreReadBack(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 1)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), 0)
+	x.flipBit(getStagedPath(f.ID, staging.DataSuffix), 0)
 	x.sendPieces(f, 2)
 	x.expectTree(nil)
 	x.expectPieces(f, 1, 2)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
@@ -57,11 +58,11 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	if file.Header != m.Header {
 		return nil, fmt.Errorf("receive file %s: header %+v differs from the staged header %+v", m.ID, m.Header, file.Header)
 	}
-	if r == (piece.Range{}) && file.isEmpty() {
+	if r == (piece.Range{}) && file.IsEmpty() {
 		offer.isSequential = true
 	}
-	p := file.getOrAddPiece(r.Index)
-	p.writerCount++
+	p := file.GetOrAddPiece(r.Index)
+	p.WriterCount++
 	s.incomingBytes += file.PlainPieceBytes()
 	return &pieceWriter{offerWriter: offer, file: file, piece: p, nextStripe: r.FirstStripe}, nil
 }
@@ -106,12 +107,12 @@ func (s *Store) ListResumable(id manifest.FileID) []piece.Range {
 
 func (f *stagedFile) listResumable() []piece.Range {
 	var ranges []piece.Range
-	for _, p := range f.pieces {
-		if p.writerCount > 0 || f.reported.Contains(p.index) {
+	for _, p := range f.Pieces {
+		if p.WriterCount > 0 || f.reported.Contains(p.Index) {
 			continue
 		}
-		if blockCount := p.countPrefixBlocks(blockWritten); blockCount > 0 && blockCount < len(p.blocks) {
-			ranges = append(ranges, piece.Range{Index: p.index, FirstStripe: blockCount})
+		if blockCount := p.CountPrefixBlocks(staging.BlockWritten); blockCount > 0 && blockCount < len(p.Blocks) {
+			ranges = append(ranges, piece.Range{Index: p.Index, FirstStripe: blockCount})
 		}
 	}
 	return ranges

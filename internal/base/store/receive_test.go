@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
@@ -65,8 +66,8 @@ func TestForgedBlockLeavesADurablePrefix(t *testing.T) {
 func TestStagedBitRotCostsOnlyTheBlock(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 50)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), f.BlockOffset(0, 1))
-	x.flipBit(memoryLayout.stagedPath(f.ID, paritySuffix), 0) // piece 50, stripe 0
+	x.flipBit(getStagedPath(f.ID, staging.DataSuffix), f.BlockOffset(0, 1))
+	x.flipBit(getStagedPath(f.ID, staging.ParitySuffix), 0) // piece 50, stripe 0
 	x.sendPieces(f, 1)
 	x.expectTree(nil)
 	x.expectPieces(f, 1)
@@ -79,7 +80,7 @@ func TestStagedBitRotCostsOnlyTheBlock(t *testing.T) {
 func TestScrubWithdrawsADamagedPiece(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 1)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), f.BlockOffset(1, 3))
+	x.flipBit(getStagedPath(f.ID, staging.DataSuffix), f.BlockOffset(1, 3))
 	x.runMaintenance()
 	x.expectPieces(f, 0)
 	if ranges, expected := x.store.ListResumable(f.ID), []piece.Range{{Index: 1, FirstStripe: 3}}; !slices.Equal(ranges, expected) {
@@ -90,7 +91,7 @@ func TestScrubWithdrawsADamagedPiece(t *testing.T) {
 func TestWithdrawnPieceStaysWithdrawnAfterARestart(t *testing.T) {
 	x, f := newMemoryFixture(t), newSource(1, "a", 7000)
 	x.sendPieces(f, 0, 1)
-	x.flipBit(memoryLayout.stagedPath(f.ID, dataSuffix), f.BlockOffset(1, 3))
+	x.flipBit(getStagedPath(f.ID, staging.DataSuffix), f.BlockOffset(1, 3))
 	x.runMaintenance() // finds the damage
 	x.runMaintenance() // rewrites the journal
 	x.restartStore()
@@ -176,9 +177,9 @@ func TestExpiryFreesStagingAndRefusesLaterPieces(t *testing.T) {
 func TestLostPayloadOrJournalIsPulledAgain(t *testing.T) {
 	f := newSource(1, "a", 7000)
 	for name, damage := range map[string]func(*fixture){
-		"payload removed": func(x *fixture) { requireSuccess(t, x.fs.Remove(memoryLayout.stagedPath(f.ID, dataSuffix))) },
-		"journal removed": func(x *fixture) { requireSuccess(t, x.fs.Remove(memoryLayout.journalPath())) },
-		"journal damaged": func(x *fixture) { x.flipBit(memoryLayout.journalPath(), 70) },
+		"payload removed": func(x *fixture) { requireSuccess(t, x.fs.Remove(getStagedPath(f.ID, staging.DataSuffix))) },
+		"journal removed": func(x *fixture) { requireSuccess(t, x.fs.Remove(memoryLayout.GetJournalPath())) },
+		"journal damaged": func(x *fixture) { x.flipBit(memoryLayout.GetJournalPath(), 70) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			x := newMemoryFixture(t)

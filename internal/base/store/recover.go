@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/recordlog"
@@ -13,32 +15,27 @@ import (
 
 // recoverState accesses staged files without locks, because nothing else can until its last step.
 func (s *Store) recoverState() error {
-	if err := errors.Join(s.layout.checkSeparation(), s.layout.checkMounted(s.fs)); err != nil {
+	if err := errors.Join(s.layout.CheckSeparation(), s.layout.CheckMounted(s.fs)); err != nil {
 		return err
 	}
-	if err := s.resetLostHookProgress(); err != nil {
+	if err := s.notifier.ResetLostProgress(); err != nil {
 		return err
 	}
-	if err := s.layout.createWorkDirectories(s.fs); err != nil {
+	if err := s.layout.CreateWorkDirectories(s.fs); err != nil {
 		return err
 	}
-	if err := errors.Join(s.layout.checkAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
+	if err := errors.Join(s.layout.CheckAtomicRename(s.fs), createJournalIfMissing(s.fs, s.layout)); err != nil {
 		return err
 	}
-	hadDeliveryLog := !s.isAbsent(s.layout.deliveryLogPath())
-	if err := errors.Join(s.openHistory(), s.loadLocations(), s.loadResendRequests()); err != nil {
+	if err := s.deliveries.Load(); err != nil {
 		return err
 	}
-	if !hadDeliveryLog {
-		if err := s.recordNewOutputDisk(); err != nil {
-			return err
-		}
-	}
-	if err := errors.Join(s.chains.loadChains(), s.loadUnconfirmed()); err != nil {
+	s.history = s.deliveries.History()
+	if err := s.chains.loadChains(); err != nil {
 		return err
 	}
 	intents := map[manifest.FileID]history.Entry{}
-	journal, recovery, err := recordlog.Open(s.fs, s.layout.journalPath(), journalFormat, func(_ int64, record []byte) error {
+	journal, recovery, err := recordlog.Open(s.fs, s.layout.GetJournalPath(), journalFormat, func(_ int64, record []byte) error {
 		return s.replayRecord(record, intents)
 	})
 	if err != nil {
@@ -56,8 +53,8 @@ func (s *Store) recoverState() error {
 	}
 	s.chains.loadBudget()
 	s.needsCompaction = s.needsCompaction || recovery.DamagedBytes > 0 || len(s.intents) > 0
-	if ids := s.history.CollectIDs(); !ids.IsEmpty() {
-		s.reportDelivered(ids)
+	if ids := s.deliveries.ListDelivered(); !ids.IsEmpty() {
+		s.options.Observer.MarkDelivered(ids)
 	}
 	for _, file := range s.files {
 		s.reportPieces(file)
@@ -66,13 +63,13 @@ func (s *Store) recoverState() error {
 }
 
 func (s *Store) startWorkers() error {
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
-	if err := s.startNotifier(); err != nil {
+	s.deliveries.LockTree()
+	defer s.deliveries.UnlockTree()
+	if err := s.notifier.Start(&s.workers); err != nil {
 		return err
 	}
 	// Maintain logs them once there is space, or once it has repaired the history.
-	if err := s.logDeliveries(); err != nil && !vfs.IsNoSpace(err) && !errors.Is(err, recordlog.ErrDamaged) {
+	if err := s.deliveries.LogRenamed(); err != nil && !vfs.IsNoSpace(err) && !errors.Is(err, recordlog.ErrDamaged) {
 		return err
 	}
 	s.workers.Go(s.runDeliverer)
@@ -80,42 +77,33 @@ func (s *Store) startWorkers() error {
 	return nil
 }
 
-func (s *Store) openHistory() error {
-	err := s.migrateSuspension()
-	if err != nil {
-		return err
-	}
-	s.history, err = history.Open(history.Options{FS: s.fs, Paths: s.layout.historyPaths(), ReportLoss: s.options.Restore.ReportHistoryLoss, Logger: s.options.Logger})
-	return err
-}
-
 // reconcileStaging compares the journal with the staging directory. A data file leaves that
 // directory only by the rename that delivers it, so its absence proves that an intent was carried
 // out, wherever the file is now.
 func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) error {
-	entries, err := s.fs.ReadDir(s.layout.stagingDirectory())
+	entries, err := s.fs.ReadDir(s.layout.GetStagingDirectory())
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		suffix := filepath.Ext(entry.Name())
 		id, err := manifest.ParseFileID(strings.TrimSuffix(entry.Name(), suffix))
-		if err != nil || suffix != dataSuffix && suffix != encodedSuffix && suffix != paritySuffix {
+		if err != nil || suffix != staging.DataSuffix && suffix != staging.EncodedSuffix && suffix != staging.ParitySuffix {
 			continue
 		}
-		if _, hasIntent := intents[id]; hasIntent && suffix == dataSuffix {
+		if _, hasIntent := intents[id]; hasIntent && suffix == staging.DataSuffix {
 			s.intents[id] = true
 			delete(intents, id)
 		}
 		switch file := s.files[id]; {
-		case file != nil && suffix == dataSuffix:
-			file.getDeliverable().mayExist = true
-		case file != nil && suffix == encodedSuffix:
-			file.data.mayExist = true
+		case file != nil && suffix == staging.DataSuffix:
+			file.getDeliverable().MayExist = true
+		case file != nil && suffix == staging.EncodedSuffix:
+			file.Data.MayExist = true
 		case file != nil:
-			file.parity.mayExist = true
+			file.Parity.MayExist = true
 		case !s.intents[id]:
-			if err := s.fs.Remove(filepath.Join(s.layout.stagingDirectory(), entry.Name())); err != nil {
+			if err := s.fs.Remove(filepath.Join(s.layout.GetStagingDirectory(), entry.Name())); err != nil {
 				return err
 			}
 		}
@@ -124,7 +112,7 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 		if s.files[id] == nil { // delivered before its first commit
 			s.addFile(manifest.Header{ID: id, K: 1, BlockBytes: manifest.DefaultBlockBytes}, manifest.Secret{})
 		}
-		s.markRenamed(&delivery{file: s.files[id], entry: entry})
+		s.markRenamed(&delivery.Delivery{StagedID: id, Entry: entry})
 	}
 	for _, file := range s.filesByState[stateReceiving] {
 		s.discardAbsentBlocks(file)
@@ -134,14 +122,14 @@ func (s *Store) reconcileStaging(intents map[manifest.FileID]history.Entry) erro
 
 // discardAbsentBlocks forgets the blocks of payloads that were removed, as after an expiry.
 func (s *Store) discardAbsentBlocks(file *stagedFile) {
-	for _, p := range file.pieces {
-		if target, _, _ := file.locateBlock(p, 0); !target.mayExist {
-			for stripe := range p.blocks {
+	for _, p := range file.Pieces {
+		if target, _, _ := file.LocateBlock(p, 0); !target.MayExist {
+			for stripe := range p.Blocks {
 				s.discardBlock(file, p, stripe)
 			}
 		}
 	}
-	if !file.data.mayExist && !file.parity.mayExist && !file.content.mayExist {
+	if !file.Data.MayExist && !file.Parity.MayExist && !file.content.MayExist {
 		s.setState(file, stateRemoved)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 
+	"courier/internal/base/store/delivery"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/history"
@@ -21,13 +22,13 @@ type Summary struct {
 	MismatchedFiles int
 	// DeliveryErr is a reason why the base currently cannot deliver, or nil.
 	DeliveryErr error
-	// HeldFiles counts the complete files that the [RestoreState] holds back.
+	// HeldFiles counts the complete files that the [delivery.RestoreState] holds back.
 	HeldFiles int
 	// UnconfirmedFiles counts the delivered files of which the base cannot tell whether they are the newest versions.
 	UnconfirmedFiles int
 	// DamagedGrowingFiles are the paths of the abandoned growing files that failed their checksums.
 	DamagedGrowingFiles []string
-	// NotifyErr is the latest unresolved error of [Options.Notify], or nil, and UnnotifiedFiles
+	// NotifyErr is the latest unresolved error of [upload.Hook.Notify], or nil, and UnnotifiedFiles
 	// counts the deliveries that were pending after the latest attempt.
 	NotifyErr       error
 	UnnotifiedFiles int
@@ -39,12 +40,13 @@ func (s *Store) GetSummary() Summary {
 	summary := Summary{
 		DeliveredBytes: total.SizeBytes,
 		SavedBytes:     total.SavedBytes,
-		DeliveryErr:    s.layout.checkMounted(s.fs),
+		DeliveryErr:    s.layout.CheckMounted(s.fs),
 	}
 	summary.DamagedGrowingFiles = s.chains.listDamagedPaths()
+	hook := s.notifier.GetStatus()
+	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.deliveries.CountConflicts(), hook.Err, hook.PendingCount
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	summary.ConflictFiles, summary.NotifyErr, summary.UnnotifiedFiles = s.conflictCount, s.notifyErr, s.unnotifiedCount
 	summary.DeliveryErr = cmp.Or(summary.DeliveryErr, s.findDeliveryError())
 	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
 	for _, file := range s.filesByState[stateHeld] {
@@ -52,7 +54,7 @@ func (s *Store) GetSummary() Summary {
 			summary.HeldFiles++
 		}
 	}
-	summary.UnconfirmedFiles = int(s.unconfirmed.files.Len())
+	summary.UnconfirmedFiles = int(s.deliveries.ListUnconfirmed().Len())
 	return summary
 }
 
@@ -102,5 +104,8 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 	return pending
 }
 
-// History returns the record of deliveries, for reading.
-func (s *Store) History() *history.History { return s.history }
+// Deliveries returns the delivered files.
+func (s *Store) Deliveries() *delivery.Registry { return s.deliveries }
+
+// GetStagingDirectory returns the directory of the undelivered files, which is on the output disk.
+func (s *Store) GetStagingDirectory() string { return s.layout.GetStagingDirectory() }

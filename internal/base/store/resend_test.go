@@ -39,7 +39,7 @@ func TestKeptCopyThatAnswersTheBasesOwnRequestIsNeitherWrittenNorAConfirmation(t
 func TestOperatorGetsAnUnconfirmedVersionAgain(t *testing.T) {
 	for _, isNewest := range []bool{false, true} {
 		x, unconfirmed, state := newUnconfirmedFixture(t)
-		requireSuccess(t, x.store.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)))
+		requireSuccess(t, x.store.deliveries.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)))
 		x.restartStore(state.install)
 		x.runMaintenance()
 		resend := newResend(3, unconfirmed, isNewest)
@@ -52,7 +52,7 @@ func TestOperatorGetsAnUnconfirmedVersionAgain(t *testing.T) {
 
 func TestConfirmationLeavesAnOperatorsRequestOpen(t *testing.T) {
 	x, unconfirmed, state := newUnconfirmedFixture(t)
-	requireSuccess(t, x.store.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)), x.store.AcceptVersions())
+	requireSuccess(t, x.store.deliveries.RecordResendRequest(custody.NewIDSet(unconfirmed.ID)), x.store.AcceptVersions())
 	requireSuccess(t, x.store.RemoveSettled(custody.IDSet{}.Contains))
 	x.expectTree(map[string]*sourceFile{unconfirmed.outputName(): unconfirmed})
 	if !state.IsResendRequested(unconfirmed.ID) {
@@ -65,7 +65,7 @@ func TestEachRequestDeliversAVersionWithTwoIDsOnce(t *testing.T) {
 	answers := []*sourceFile{original, newSource(2, "a", 0, copyContentOf(original))}
 	x.sendFiles(answers...)
 	for _, sequence := range []uint32{3, 5} {
-		requireSuccess(t, vfs.RemoveIfExists(x.fs, "/"+original.outputName()), x.store.RecordResendRequest(custody.NewIDSet(answers[1].ID)))
+		requireSuccess(t, vfs.RemoveIfExists(x.fs, "/"+original.outputName()), x.store.deliveries.RecordResendRequest(custody.NewIDSet(answers[1].ID)))
 		answers = []*sourceFile{newResend(sequence, answers[0], true), newResend(sequence+1, answers[1], true)}
 		x.sendFiles(answers[0])
 		x.sendFiles(answers[1])
@@ -89,8 +89,8 @@ func TestAbandonedFileIsNoAlternativeIDOfAVersion(t *testing.T) {
 	x.advanceClock(8 * day)
 	version := *requireValue(x.store.history.GetEntry(increment.ID))
 	version.ID.Sequence = 1
-	requireSuccess(t, x.store.history.Append(version), x.store.RecordResendRequest(custody.NewIDSet(version.ID)))
-	if ids := requireValue(x.store.ListAlternativeIDs(version.ID)); len(ids) > 0 {
+	requireSuccess(t, x.store.history.Append(version), x.store.deliveries.RecordResendRequest(custody.NewIDSet(version.ID)))
+	if ids := requireValue(x.store.deliveries.ListAlternativeIDs(version.ID)); len(ids) > 0 {
 		t.Errorf("ListAlternativeIDs = %v, expected none, because no station answers for an increment", ids)
 	}
 }

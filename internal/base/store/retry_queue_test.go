@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"courier/internal/base/store/upload"
 )
 
 // A runLog has the start times of the hook's runs, by path.
@@ -48,7 +50,7 @@ func TestFailingFilesDelayNeitherANewFileNorItsRetry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const failingCount = 100
 		x, log := newMemoryFixture(t), &runLog{}
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			if log.addRun(n.Path) == 1 || n.Path != "new" {
 				return errors.New("exit status 1")
 			}
@@ -56,11 +58,11 @@ func TestFailingFilesDelayNeitherANewFileNorItsRetry(t *testing.T) {
 		}))
 		x.sendFiles(newSources(0, failingCount, "rejected")...)
 		time.Sleep(time.Hour)
-		if count, limit := len(log.listRuns("rejected")), failingCount+70*maxConsecutiveFailures; count > limit {
+		if count, limit := len(log.listRuns("rejected")), failingCount+70*upload.MaxConsecutiveFailures; count > limit {
 			t.Errorf("the failing hook ran %d times in an hour, expected at most %d", count, limit)
 		}
 		x.sendFiles(newSource(failingCount, "new", 10))
-		time.Sleep(maxNotificationRetry + 2*time.Second)
+		time.Sleep(upload.MaxNotificationRetry + 2*time.Second)
 		if count := len(log.listRuns("new")); count != 2 {
 			t.Errorf("the hook ran %d times for the new file within a minute, expected a failure and its retry", count)
 		}
@@ -71,7 +73,7 @@ func TestRetriesAndABacklogShareTheHook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const backlogCount, failureDuration = 100, 50 * time.Second
 		x, log := newMemoryFixture(t), &runLog{}
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			if log.addRun(n.Path); n.Path == "hanging" {
 				time.Sleep(failureDuration)
 				return errors.New("timeout")
@@ -81,7 +83,7 @@ func TestRetriesAndABacklogShareTheHook(t *testing.T) {
 		}))
 		x.sendFiles(newSource(0, "hanging", 10))
 		x.sendFiles(newSources(1, backlogCount, "backlog")...)
-		time.Sleep(failureDuration + maxNotificationRetry)
+		time.Sleep(failureDuration + upload.MaxNotificationRetry)
 		if count := len(log.listRuns("hanging")); count < 2 {
 			t.Errorf("the hook ran %d times for the failing file, expected a retry within a minute", count)
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"testing"
 
+	"courier/internal/base/store/delivery"
 	"courier/internal/fleet"
 	"courier/internal/knownbug"
 	"courier/internal/storage/history"
@@ -14,7 +15,7 @@ func (markerRestoreState) IsRunOrderAwaited(fleet.NodeID, fleet.Epoch, fleet.Epo
 }
 
 // awaitedOrderState has runs that have not heard of each other.
-type awaitedOrderState struct{ RestoreState }
+type awaitedOrderState struct{ delivery.RestoreState }
 
 func (awaitedOrderState) IsRunOrderAwaited(_ fleet.NodeID, a, b fleet.Epoch) bool { return a != b }
 

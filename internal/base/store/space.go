@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -33,7 +34,7 @@ type diskSpace struct {
 
 // probeHolePunching changes nothing, because the hole is beyond the end of the journal.
 func (s *Store) probeHolePunching() error {
-	file, err := s.fs.OpenFile(s.layout.journalPath(), os.O_RDWR, 0)
+	file, err := s.fs.OpenFile(s.layout.GetJournalPath(), os.O_RDWR, 0)
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ func (s *Store) probeHolePunching() error {
 
 // getAvailableSpace returns the free space of the output disk beyond the reserves.
 func (s *Store) getAvailableSpace() (availableBytes int64, availableInodes uint64) {
-	space, err := s.fs.GetSpace(s.layout.stagingDirectory())
+	space, err := s.fs.GetSpace(s.layout.GetStagingDirectory())
 	if err != nil {
 		return 0, math.MaxUint64 // the next write reports the cause
 	}
@@ -57,7 +58,7 @@ func (s *Store) getAvailableSpace() (availableBytes int64, availableInodes uint6
 // checkInodes fails if staging id as a new file could leave a delivery without inodes for its directories.
 func (s *Store) checkInodes(id manifest.FileID) error {
 	s.mutex.Lock()
-	isStaged, unwrittenCount := s.files[id] != nil, len(s.unflushed)+s.runs.countRunning() // each may create a payload
+	isStaged, unwrittenCount := s.files[id] != nil, len(s.unflushed)+s.runs.CountRunning() // each may create a payload
 	s.mutex.Unlock()
 	if isStaged {
 		return nil
@@ -106,7 +107,7 @@ func (s *Store) mustDecodeInPlace() bool {
 func (s *Store) decodeInPlace(file *stagedFile) error {
 	for first := 0; first < file.StripeCount(); {
 		end, err := s.decodeWindow(file, first)
-		if errors.Is(err, errTooFewBlocks) && first > 0 {
+		if errors.Is(err, staging.ErrTooFewBlocks) && first > 0 {
 			s.discardAllBlocks(file) // its parity pieces are now partial, and leave no room for others
 		}
 		if err != nil {
@@ -125,17 +126,17 @@ func (s *Store) decodeWindow(file *stagedFile, first int) (end int, err error) {
 	windowStripes := min(max(1, availableBytes/2/file.StripeBytes()), maxWindowStripes)
 	end = min(first+int(windowStripes), file.StripeCount())
 
-	pieces := sortDataFirst(s.listPieces(file))
-	decoder := s.newDecoder(file, pieces, nil)
-	decoder.isInPlace = true
-	if err := decoder.processStripes(first, end); err != nil {
+	pieces := staging.SortDataFirst(s.listPieces(file))
+	decoder := s.newDecoder(file, pieces)
+	decoder.AddBlock = func(index uint8, stripe int, content []byte) { s.addDecodedBlock(file, index, stripe, content) }
+	if err := decoder.ProcessStripes(s.lifetime, first, end); err != nil {
 		return 0, err
 	}
 	if err := s.commitFiles(func(other *stagedFile) bool { return other == file }); err != nil {
 		return 0, err
 	}
 	for _, p := range pieces {
-		if p.index >= file.K {
+		if p.Index >= file.K {
 			err = cmp.Or(err, s.freeParity(file, p, first, end))
 		}
 	}
@@ -144,24 +145,24 @@ func (s *Store) decodeWindow(file *stagedFile, first int) (end int, err error) {
 
 // addDecodedBlock records a written block as if it had been received.
 func (s *Store) addDecodedBlock(file *stagedFile, index uint8, stripe int, content []byte) {
-	_, sizeBytes := file.locateData(index, stripe)
+	_, sizeBytes := file.LocateData(index, stripe)
 	checksum := piece.ComputeChecksum(content[:sizeBytes])
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if file.state.hasBlocks() {
-		s.setBlock(file, file.getOrAddPiece(index), stripe, block{checksum, blockWritten})
+		s.setBlock(file, file.GetOrAddPiece(index), stripe, staging.Block{Checksum: checksum, State: staging.BlockWritten})
 		s.markUncommitted(file)
 	}
 }
 
-func (s *Store) freeParity(file *stagedFile, p *stagedPiece, first, end int) error {
+func (s *Store) freeParity(file *stagedFile, p *staging.Piece, first, end int) error {
 	s.mutex.Lock()
 	for stripe := first; stripe < end; stripe++ {
-		s.setBlock(file, p, stripe, block{})
+		s.setBlock(file, p, stripe, staging.Block{})
 	}
 	s.mutex.Unlock()
-	_, offset, _ := file.locateBlock(p, first)
-	return file.parity.write(func(parity vfs.File) error {
+	_, offset, _ := file.LocateBlock(p, first)
+	return file.Parity.Write(func(parity vfs.File) error {
 		return parity.PunchHole(offset, max(1, file.PlainOffset(end)-file.PlainOffset(first))) // 0 is invalid
 	})
 }
@@ -169,8 +170,8 @@ func (s *Store) freeParity(file *stagedFile, p *stagedPiece, first, end int) err
 func (s *Store) discardAllBlocks(file *stagedFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, p := range file.pieces {
-		for stripe := range p.blocks {
+	for _, p := range file.Pieces {
+		for stripe := range p.Blocks {
 			s.discardBlock(file, p, stripe)
 		}
 	}
@@ -182,7 +183,7 @@ func (s *Store) EvictFiles(eviction piece.Eviction) (err error) {
 	s.mutex.Lock() // also during the removals, because a new piece would create payloads with the same names
 	defer s.mutex.Unlock()
 	for _, file := range s.files {
-		isSelected := selected.Contains(file.ID) || file.ID != eviction.ForFile && file.state != stateHeld && file.findCompletePieces(blockWritten).IsEmpty()
+		isSelected := selected.Contains(file.ID) || file.ID != eviction.ForFile && file.state != stateHeld && file.FindCompletePieces(staging.BlockWritten).IsEmpty()
 		if isSelected && s.isEvictable(file) {
 			if file.state == statePostponed {
 				s.setState(file, stateHeld) // See checkExpansionHold.
@@ -196,7 +197,7 @@ func (s *Store) EvictFiles(eviction piece.Eviction) (err error) {
 // isEvictable reports whether file is incomplete, held or without room to expand, and nothing is using its payloads.
 // It requires mutex.
 func (s *Store) isEvictable(file *stagedFile) bool {
-	return (file.state <= stateHeld || s.awaitsExpansionSpace(file)) && !file.hasWriter() && file.accessCount == 0 && s.uncommitted[file.ID] == nil && !s.intents[file.ID]
+	return (file.state <= stateHeld || s.awaitsExpansionSpace(file)) && !file.HasWriter() && file.accessCount == 0 && s.uncommitted[file.ID] == nil && !s.intents[file.ID]
 }
 
 // evictFile keeps a held file without its blocks, so that the base declines it until the hold ends. It requires mutex.
@@ -205,7 +206,7 @@ func (s *Store) evictFile(file *stagedFile, forFile manifest.FileID) error {
 		"file", file.ID, "pieces", file.reported.Len(), "for_file", forFile)
 	if file.state == stateHeld {
 		s.forgetBlocks(file)
-		file.pieces = nil
+		file.Pieces = nil
 		file.reported = piece.IndexSet{}
 		file.isJournaled = false
 		if errors.Is(file.err, errAwaitsPrevious) { // Its pieces may keep the predecessor off the relays.

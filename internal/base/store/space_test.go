@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"courier/internal/base/store/staging"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/vfs"
@@ -116,7 +117,7 @@ func TestParityThatDecodingHasFreedIsWithdrawnAfterAFailure(t *testing.T) {
 	disk := lowSpaceFS{newSparseFS(1 << 30), 5_000_000}
 	f := newSource(1, "a", 4_500_000, makeCompressible, func(f *sourceFile) { f.BlockBytes = manifest.DefaultBlockBytes })
 	x := newFixture(t, vfs.Inject(disk, func(op vfs.Op, path string) error {
-		if op == vfs.OpWrite && filepath.Ext(path) == dataSuffix {
+		if op == vfs.OpWrite && filepath.Ext(path) == staging.DataSuffix {
 			return syscall.ENOSPC
 		}
 		return nil

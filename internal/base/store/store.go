@@ -1,6 +1,6 @@
 // Package store rebuilds files from their pieces and delivers each exactly once.
 //
-// A file passes through these steps, each in a source file of its own:
+// A file passes through these steps:
 //
 //	receive    authenticate each block and write it to staging, a data block at its final offset
 //	commit     fsync the blocks of incomplete files, record them in the journal, report their pieces
@@ -8,6 +8,9 @@
 //	read back  check the SHA-256 of what the device holds
 //	deliver    log an intent, rename into the output tree, log the delivery, report it
 //	notify     run the delivery hook
+//
+// This package has the life cycle of a staged file, its journal, the disk space and the deltas. Package staging has the
+// blocks, delivery the last but one step and all delivered files, upload the hook, and tree the directories.
 //
 // Contacts drive the first two steps. Each of the others has its own goroutines, and a [fileState]
 // says which of them owns a file.
@@ -29,6 +32,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
+	"courier/internal/base/store/upload"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/compression"
@@ -54,7 +61,7 @@ type Observer interface {
 // Options configures [Open].
 type Options struct {
 	FS     vfs.FS
-	Layout Layout
+	Layout tree.Layout
 	// QuotaBytes is reported by GetUsage. Admission enforces it, since it may exceed it to complete a file.
 	QuotaBytes int64
 	// FileMode is the mode of delivered files; zero selects 0644. Directories add search permission.
@@ -68,7 +75,7 @@ type Options struct {
 	// CompareRuns is [custody.Ledger.CompareRuns].
 	CompareRuns func(station fleet.NodeID, a, b fleet.Epoch) int
 	Now         func() fleet.Time
-	Restore     RestoreState
+	Restore     delivery.RestoreState
 	Observer    Observer
 	Logger      *slog.Logger
 	// GetRestoredAt, if not nil, returns when the base last noticed a restore.
@@ -81,56 +88,41 @@ type Options struct {
 	ReportBasisFiles func(station fleet.NodeID, contents custody.IDSet, unusedBytes int64)
 	// IsReferenced, if not nil, reports whether a pending delta may refer to a version of a path.
 	IsReferenced func(history.PathKey) bool
-	// ReportArchival, if not nil, receives the results of Notify at the start and whenever they may have changed.
-	ReportArchival func(custody.Archival)
-	// IsArchivalRequired is [custody.Archival.IsRequired], which a replaced base learns from the fleet.
-	IsArchivalRequired bool
-	// Notify, if not nil, is called for one durably delivered file at a time, and for each until it
-	// succeeds, also across restarts. It delays only a delivery that would move or replace that file.
-	Notify func(context.Context, Notification) error
+	upload.Hook
 }
 
 // Store is the base's [piece.Sink].
 type Store struct {
-	options Options
-	fs      vfs.FS
-	output  vfs.Tree // fs, confined to the output directory
-	layout  Layout
-	history *history.History
-	journal *recordlog.Log
-	codec   *compression.Codec
-	chains  *chainTable
+	options    Options
+	fs         vfs.FS
+	layout     tree.Layout
+	staging    *staging.Directory
+	tree       *tree.Tree
+	deliveries *delivery.Registry
+	notifier   *upload.Notifier
+	history    *history.History // that of deliveries
+	journal    *recordlog.Log
+	codec      *compression.Codec
+	chains     *chainTable
 
 	lifetime             context.Context // ends at Close
 	endLifetime          context.CancelFunc
-	runs                 *taskGroup     // the writes of received blocks
-	workers              sync.WaitGroup // all other goroutines
+	runs                 *concurrency.TaskGroup // the writes of received blocks
+	workers              sync.WaitGroup         // all other goroutines
 	queueMemory          *semaphore.Weighted
-	creationSlots        concurrency.Semaphore
 	smallPool, largePool *assemblyPool
 	deliveryRequests     concurrency.Signal // wakes the deliverer
-	deliveryEvents       concurrency.Signal // wakes the notifier
 
-	maintenance        maintenanceState
-	space              diskSpace
-	writeErr           atomic.Pointer[error] // of a run, for the next Commit to return
-	displaced          durableIDSet
-	pruned             durableIDSet
-	prunedAbsent       durableIDSet // versions that were absent during a pruning
-	redundant          durableIDSet // files that a newer one contained before their hook had run
-	movedBeforeUpgrade durableIDSet // see [Store.MayBeUploadedByEarlierRelease]
-	onEarlierDisk      durableIDSet // files that were delivered before the present output disk was installed
-	stubs              stubLog
-	unconfirmed        unconfirmedState
-	resends            resendRequests
+	maintenance maintenanceState
+	space       diskSpace
+	writeErr    atomic.Pointer[error] // of a run, for the next Commit to return
 
 	expandingBytes atomic.Int64 // the disk space that running expansions have yet to take
 
-	// Locks are taken in the order of their declaration, after offerWriter.mutex. Appending to the
-	// journal requires either of the first two, and rewriting it requires both.
-	deliveryMutex sync.Mutex // held while the output tree, the history or the intents change
-	commitMutex   sync.Mutex // held during a commit
-	mutex         sync.Mutex // guards the fields below and the metadata of every staged file
+	// Locks are taken in the order of their declaration, after offerWriter.mutex and the lock of the output tree.
+	// Appending to the journal requires that lock or commitMutex, and rewriting it requires both.
+	commitMutex sync.Mutex // held during a commit
+	mutex       sync.Mutex // guards the fields below and the metadata of every staged file
 
 	stateChanged sync.Cond // on mutex; also signalled when an access to an assembling file ends
 	files        fileSet
@@ -141,18 +133,10 @@ type Store struct {
 	// has their blocks. Recovery takes an intent without a data file as proof of delivery, so their
 	// data files must not be removed.
 	intents         map[manifest.FileID]bool
-	delivered       custody.IDSet // what the observer has been told
-	pin             *pin          // nil unless the hook is running
 	dataBytes       int64
 	parityBytes     int64
 	dependencies    *dependencyIndex
-	incomingBytes   int64         // of the pieces that have a writer
-	notified        custody.IDSet // a copy of the notifier's
-	uploaded        custody.IDSet // the files that the hook has taken, including those not yet reported as archived
-	uploadCopies    custody.IDSet // the files that have an upload copy
-	conflictCount   int
-	unnotifiedCount int
-	notifyErr       error
+	incomingBytes   int64 // of the pieces that have a writer
 	isSettled       func(manifest.FileID) bool
 	needsCompaction bool
 }
@@ -166,14 +150,12 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:          options,
 		fs:               options.FS,
-		output:           options.FS.Confine(options.Layout.OutputDirectory),
 		codec:            compression.NewCodec(),
 		layout:           options.Layout,
-		runs:             newTaskGroup(maxRunCount),
+		runs:             concurrency.NewTaskGroup(maxRunCount),
 		queueMemory:      semaphore.NewWeighted(maxQueuedBytes),
-		creationSlots:    concurrency.NewSemaphore(maxConcurrentCreations),
+		staging:          staging.NewDirectory(options.FS, options.Layout.GetStagingDirectory()),
 		deliveryRequests: concurrency.NewSignal(),
-		deliveryEvents:   concurrency.NewSignal(),
 		files:            fileSet{},
 		uncommitted:      fileSet{},
 		unflushed:        map[*offerWriter]bool{},
@@ -188,6 +170,18 @@ func Open(options Options) (*Store, error) {
 	}
 	s.smallPool, s.largePool = newAssemblyPools()
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.tree = tree.New(s.lifetime, s.fs, s.layout, options.FileMode)
+	s.deliveries = delivery.New(s.lifetime, delivery.Options{
+		FS: s.fs, Layout: s.layout, Tree: s.tree, Staging: deliverer{s},
+		CompareRuns: options.CompareRuns, Restore: options.Restore, GetRestoredAt: options.GetRestoredAt, Logger: options.Logger,
+	})
+	s.notifier = upload.New(s.lifetime, upload.Options{
+		FS: s.fs, Layout: s.layout, Tree: s.tree, Deliveries: s.deliveries, Restore: options.Restore, Now: options.Now, Logger: options.Logger, Hook: options.Hook,
+		GetAvailableBytes: func() int64 {
+			availableBytes, _ := s.getAvailableSpace()
+			return availableBytes
+		},
+	})
 	if err := s.recoverState(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the base store: %w", err), s.Close())
 	}
@@ -198,16 +192,16 @@ func Open(options Options) (*Store, error) {
 func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.mutex.Lock()
 	s.isSettled = isSettled
-	s.unconfirmed.needsReview = true
 	s.mutex.Unlock()
-	_ = s.reviewUnconfirmed() // Maintain retries and reports a failure.
-	s.deliveryMutex.Lock()
-	defer s.deliveryMutex.Unlock()
+	s.deliveries.RequestReview()
+	_ = s.deliveries.ReviewUnconfirmed() // Maintain retries and reports a failure.
+	s.deliveries.LockTree()
+	defer s.deliveries.UnlockTree()
 	defer s.retryFiles(stateHeld)
 	return s.removeSettledFiles()
 }
 
-// removeSettledFiles requires deliveryMutex.
+// removeSettledFiles requires the lock of the output tree.
 func (s *Store) removeSettledFiles() error {
 	var settled []*stagedFile
 	s.mutex.Lock()
@@ -228,7 +222,7 @@ func (s *Store) removeSettledFiles() error {
 // Close implements [piece.Store]. It abandons what was not committed. Every writer must have ended.
 func (s *Store) Close() (err error) {
 	s.endLifetime()
-	s.runs.waitForStarted()
+	s.runs.WaitForStarted()
 	s.workers.Wait()
 	s.mutex.Lock()
 	for _, file := range s.files {
@@ -238,8 +232,5 @@ func (s *Store) Close() (err error) {
 	if s.journal != nil {
 		err = s.journal.Close()
 	}
-	if s.history != nil {
-		err = errors.Join(err, s.history.Close())
-	}
-	return errors.Join(err, s.stubs.closeReplicas())
+	return errors.Join(err, s.deliveries.Close())
 }

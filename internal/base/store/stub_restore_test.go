@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/custody"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -35,12 +36,12 @@ func TestFileThatChangedDuringACrashIsUploadedFromItsCopy(t *testing.T) {
 	for occupant, expected := range map[string]history.Outcome{"": history.Delivered, "notes of a user": history.Conflict} {
 		synctest.Test(t, func(t *testing.T) {
 			x, older, newer := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
-			x.restartStore(setHook(func(Notification) error { return nil }))
+			x.restartStore(setHook(func(upload.Notification) error { return nil }))
 			x.restartStore()
 			x.sendFiles(older)
-			requireSuccess(t, x.store.saveUploadCopy(requireValue(x.store.history.GetEntry(older.ID)), x.openFile(older)))
+			requireSuccess(t, x.store.notifier.SaveUploadCopy(requireValue(x.store.history.GetEntry(older.ID)), x.openFile(older)))
 			x.writeFile(older.outputName(), []byte(occupant))
-			x.restartStore(setHook(func(Notification) error { return nil }))
+			x.restartStore(setHook(func(upload.Notification) error { return nil }))
 			if synctest.Wait(); !x.isDurablyArchived(older) {
 				t.Errorf("occupant %q: the file is not archived", occupant)
 			}
@@ -61,11 +62,11 @@ func TestRunThatIsInterruptedAfterAnOutageIsRepeated(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			x, f, runCount := newMemoryFixture(t), newSource(1, "a", 10), 0
 			x.restartStore(func(options *Options) {
-				options.Notify = func(ctx context.Context, n Notification) error {
+				options.Notify = func(ctx context.Context, n upload.Notification) error {
 					if runCount++; runCount <= failureCount {
 						return errors.New("exit status 1")
 					}
-					if _, err := x.fs.Stat(memoryLayout.joinUploadingPath(n.ID, "copy")); (err == nil) != (failureCount == 1) {
+					if _, err := x.fs.Stat(memoryLayout.JoinUploadingPath(n.ID, "copy")); (err == nil) != (failureCount == 1) {
 						t.Errorf("after %d failures, Stat of the copy returned %v", failureCount, err)
 					}
 					err := x.fs.Remove(n.Destination)
@@ -75,7 +76,7 @@ func TestRunThatIsInterruptedAfterAnOutageIsRepeated(t *testing.T) {
 			})
 			x.sendFiles(f)
 			time.Sleep(3 * time.Hour)
-			x.restartStore(setHook(func(Notification) error { return nil }))
+			x.restartStore(setHook(func(upload.Notification) error { return nil }))
 			if synctest.Wait(); !x.isDurablyArchived(f) {
 				t.Errorf("after %d failures, the file is not archived", failureCount)
 			}

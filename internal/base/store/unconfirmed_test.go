@@ -10,6 +10,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/delivery"
+	"courier/internal/base/store/tree"
+	"courier/internal/base/store/upload"
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -68,7 +71,7 @@ func TestMovingHookGetsAnUnconfirmedVersionAgainWhenItIsCurrent(t *testing.T) {
 			x := newFixture(t, vfs.Inject(vfs.NewMemory(), func(op vfs.Op, _ string) error { return map[vfs.Op]error{vfs.OpLink: linkErr}[op] }), "/")
 			older, newer := newSource(1, "a", 10), newSource(2, "a", 20)
 			var uploads []string
-			moveFile := setHook(func(n Notification) error {
+			moveFile := setHook(func(n upload.Notification) error {
 				content, err := vfs.ReadFile(x.fs, n.Destination)
 				uploads = append(uploads, fmt.Sprint(n.ListVariables()["COURIER_PATH"], " ", n.IsCurrent, " ", len(content)))
 				return errors.Join(err, x.fs.Remove(n.Destination))
@@ -85,7 +88,7 @@ func TestMovingHookGetsAnUnconfirmedVersionAgainWhenItIsCurrent(t *testing.T) {
 			if expected := []string{older.ID.String() + "-a false 10", newer.ID.String() + "-a false 20", "a true 20"}; !slices.Equal(uploads, expected) {
 				t.Errorf("link error %v: uploads are %q, expected %q", linkErr, uploads, expected)
 			}
-			if links := requireValue(readTree(x.fs, memoryLayout.unconfirmedDirectory())); len(links) > 0 {
+			if links := requireValue(readTree(x.fs, memoryLayout.GetUnconfirmedDirectory())); len(links) > 0 {
 				t.Errorf("%d links remain, expected none", len(links))
 			}
 			x.expectTree(nil)
@@ -96,11 +99,11 @@ func TestMovingHookGetsAnUnconfirmedVersionAgainWhenItIsCurrent(t *testing.T) {
 func TestHookThatWasPendingInABackupIsNotCurrentUntilConfirmed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(f)
 		var paths []string
 		for _, isAnswerAwaited := range []bool{true, true, false, false} {
-			x.restartStore(setTakeover(isAnswerAwaited), setHook(func(n Notification) error {
+			x.restartStore(setTakeover(isAnswerAwaited), setHook(func(n upload.Notification) error {
 				paths = append(paths, n.ListVariables()["COURIER_PATH"])
 				return nil
 			}))
@@ -124,7 +127,7 @@ func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *test
 		resend := newSource(3, "a", 10, copyContentOf(older), func(f *sourceFile) { f.Again, f.ResendOf = true, older.ID })
 		expected := map[string]*sourceFile{newer.outputName(): newer, older.versionName("a"): older}
 		if isRequested {
-			requireSuccess(t, x.store.RecordResendRequest(custody.NewIDSet(older.ID)))
+			requireSuccess(t, x.store.deliveries.RecordResendRequest(custody.NewIDSet(older.ID)))
 			expected[resend.versionName("a")] = resend
 		}
 		x.sendFiles(resend)
@@ -135,14 +138,14 @@ func TestResendThatArrivesAfterTheConfirmationIsWrittenOnlyForAnOperator(t *test
 func TestRestoredStationConfirmsAPendingHookByAResend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(f)
 		var paths []string
 		state := &confirmedRestoreState{
 			acked:  custody.NewIDSet(f.ID),
 			answer: custody.TakeoverAnswer{HasClearance: true, FirstNewIDs: []manifest.FileID{newResend(2, f, true).ID}, VersionLists: []*custody.VersionList{{WasRestored: true}}},
 		}
-		x.restartStore(state.install, setHook(func(n Notification) error {
+		x.restartStore(state.install, setHook(func(n upload.Notification) error {
 			paths = append(paths, n.ListVariables()["COURIER_PATH"])
 			return nil
 		}))
@@ -206,8 +209,8 @@ func TestVersionThatWasDamagedWhileUnconfirmedDoesNotTakeThePath(t *testing.T) {
 	requireSuccess(t, x.fs.Chtimes("/"+f.versionName("a"), f.ModTime))
 	x.restartStore(setTakeover(false))
 	x.runMaintenance()
-	if err := verifyDeliveries(t, x.store); !errors.Is(err, ErrChanged) || requireValue(existsAny(x.fs, "/"+f.outputName())) {
-		t.Errorf("the verification returned %v, expected ErrChanged and no file at the path", err)
+	if err := verifyDeliveries(t, x.store); !errors.Is(err, delivery.ErrChanged) || requireValue(tree.ExistsAny(x.fs, "/"+f.outputName())) {
+		t.Errorf("the verification returned %v, expected delivery.ErrChanged and no file at the path", err)
 	}
 }
 
@@ -233,7 +236,7 @@ func TestFaultsDuringConfirmationGiveThePathExactlyOnce(t *testing.T) {
 		for _, f := range files {
 			err = errors.Join(err, writePieces(store, f, 0), commitAll(store))
 		}
-		return errors.Join(err, store.reviewUnconfirmed(), store.reviewUnconfirmed(), store.Close())
+		return errors.Join(err, store.deliveries.ReviewUnconfirmed(), store.deliveries.ReviewUnconfirmed(), store.Close())
 	}
 	for _, hasUplink := range []bool{false, true} {
 		confirmFile := func(fileSystem vfs.FS) error {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/vfs"
 )
 
@@ -15,10 +16,10 @@ func TestFileThatWasPendingAtARestoreIsUploadedAsCurrentAfterItsRemoval(t *testi
 	for _, leavesStub := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			x, f := newMemoryFixture(t), newSource(1, "a", 10)
-			x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+			x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 			x.sendFiles(f)
 			var wasCurrent []bool
-			hook := setHook(func(n Notification) error {
+			hook := setHook(func(n upload.Notification) error {
 				if content, _ := vfs.ReadFile(x.fs, n.Destination); !bytes.Equal(content, f.content) {
 					return nil
 				}
@@ -47,7 +48,7 @@ func TestUnconfirmedVersionSurvivesAHookThatTruncatesIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
 		var wasCurrent []bool
-		hook := setHook(func(n Notification) error {
+		hook := setHook(func(n upload.Notification) error {
 			wasCurrent = append(wasCurrent, n.IsCurrent)
 			return errors.Join(requireValue(x.fs.OpenFile(n.Destination, os.O_WRONLY|os.O_TRUNC, 0)).Close(), x.fs.Remove(n.Destination))
 		})
@@ -64,13 +65,13 @@ func TestUnconfirmedVersionSurvivesAHookThatTruncatesIt(t *testing.T) {
 
 func TestStubWithoutAnUploadAsCurrentIsNotArchived(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		x, f, hook := newMemoryFixture(t), newSource(1, "a", 10), setHook(func(Notification) error { return nil })
-		x.restartStore(setHook(func(Notification) error { return errors.New("exit status 1") }))
+		x, f, hook := newMemoryFixture(t), newSource(1, "a", 10), setHook(func(upload.Notification) error { return nil })
+		x.restartStore(setHook(func(upload.Notification) error { return errors.New("exit status 1") }))
 		x.sendFiles(f)
 		x.restartStore(hook, setTakeover(true))
 		synctest.Wait()
 		x.writeFile(f.outputName(), nil) // as after a run that had no room for a copy
-		x.store.recordStub(requireValue(x.store.history.GetEntry(f.ID)), "/"+f.outputName())
+		x.store.deliveries.RecordStub(requireValue(x.store.history.GetEntry(f.ID)), "/"+f.outputName())
 		x.restartStore(hook, setTakeover(false))
 		if synctest.Wait(); x.isDurablyArchived(f) {
 			t.Error("the file is archived, expected its station to keep it")

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"courier/internal/base/store/upload"
 	"courier/internal/storage/vfs"
 )
 
@@ -20,7 +21,7 @@ func TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "d/trace", 3000)
 		runCount := 0
 		installHook := func(options *Options) {
-			options.Notify = func(ctx context.Context, n Notification) error {
+			options.Notify = func(ctx context.Context, n upload.Notification) error {
 				content, err := vfs.ReadFile(x.fs, n.Destination)
 				if !bytes.Equal(content, f.content) || !n.IsCurrent || n.IsMissing || filepath.Base(n.Destination) != "trace" {
 					t.Errorf("run %d got %+v with %d bytes, expected the current file", runCount, n, len(content))
@@ -37,7 +38,7 @@ func TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy(t *testing.T) {
 			x.sendFiles(f)
 			synctest.Wait()
 		}
-		if !x.store.uploaded.Contains(f.ID) {
+		if !x.store.deliveries.ListUploaded().Contains(f.ID) {
 			t.Error("the file is not archived")
 		}
 		if children, _ := x.fs.ReadDir("/uploading"); len(children) > 0 {
@@ -50,12 +51,12 @@ func TestInterruptedHookThatHasDeletedItsFileRunsAgainForACopy(t *testing.T) {
 func TestFileThatVanishesDuringAFailedRunIsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			return errors.Join(x.fs.Remove(n.Destination), errors.New("exit status 1"))
 		}))
 		x.sendFiles(f)
 		synctest.Wait()
-		if lost := requireValue(x.store.SelectLost(t.Context(), collectIDs(f))); lost.IsEmpty() {
+		if lost := requireValue(x.store.deliveries.SelectLost(t.Context(), collectIDs(f))); lost.IsEmpty() {
 			t.Error("no file is lost, expected the same result as for a file that vanishes between two runs")
 		}
 	})
@@ -65,11 +66,11 @@ func TestHookWhoseChildIsKilledKeepsItsCopy(t *testing.T) {
 	exitErr := exec.CommandContext(t.Context(), "sh", "-c", "exit 137").Run()
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
-		x.restartStore(setHook(func(n Notification) error { return errors.Join(x.fs.Remove(n.Destination), exitErr) }))
+		x.restartStore(setHook(func(n upload.Notification) error { return errors.Join(x.fs.Remove(n.Destination), exitErr) }))
 		x.sendFiles(f)
 		synctest.Wait()
-		x.restartStore(setHook(func(Notification) error { return nil }))
-		if synctest.Wait(); !x.store.uploaded.Contains(f.ID) {
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		if synctest.Wait(); !x.store.deliveries.ListUploaded().Contains(f.ID) {
 			t.Error("the file is not archived")
 		}
 	})
@@ -78,7 +79,7 @@ func TestHookWhoseChildIsKilledKeepsItsCopy(t *testing.T) {
 // interruptHook delivers f to a hook that calls act and then runs until the store is closed.
 func (x *fixture) interruptHook(f *sourceFile, act func(path string) error) {
 	x.restartStore(func(options *Options) {
-		options.Notify = func(ctx context.Context, n Notification) error {
+		options.Notify = func(ctx context.Context, n upload.Notification) error {
 			err := act(n.Destination)
 			<-ctx.Done()
 			return errors.Join(err, ctx.Err())
@@ -93,7 +94,7 @@ func TestUploadCopyOfADisplacedFileIsNotCurrent(t *testing.T) {
 		x, child := newMemoryFixture(t), newSource(1, "survey/part", 10)
 		x.interruptHook(child, x.fs.Remove)
 		x.sendFiles(newSource(2, "survey", 10))
-		x.restartStore(setHook(func(n Notification) error {
+		x.restartStore(setHook(func(n upload.Notification) error {
 			if n.IsCurrent == (n.ID == child.ID) || n.IsMissing {
 				t.Errorf("%s has IsCurrent=%t and IsMissing=%t", n.Path, n.IsCurrent, n.IsMissing)
 			}
@@ -116,8 +117,8 @@ func TestInterruptedHookThatHasLeftAStubRunsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		x, f := newMemoryFixture(t), newSource(1, "a", 10)
 		x.interruptHook(f, func(path string) error { return vfs.WriteFileAtomic(x.fs, path, nil, 0o644) })
-		x.restartStore(setHook(func(Notification) error { return nil }))
-		if synctest.Wait(); !x.store.uploaded.Contains(f.ID) {
+		x.restartStore(setHook(func(upload.Notification) error { return nil }))
+		if synctest.Wait(); !x.store.deliveries.ListUploaded().Contains(f.ID) {
 			t.Error("the file is not archived")
 		}
 	})
@@ -137,7 +138,7 @@ func TestUploadCopyThatWasMovedOnAFullDiskIsUploaded(t *testing.T) {
 					return nil
 				})
 				var isUplinkAvailable atomic.Bool
-				hook := setHook(func(Notification) error {
+				hook := setHook(func(upload.Notification) error {
 					if !isUplinkAvailable.Load() {
 						return errors.New("exit status 1")
 					}
@@ -151,8 +152,8 @@ func TestUploadCopyThatWasMovedOnAFullDiskIsUploaded(t *testing.T) {
 					x.sendFiles(newSource(2, "a", 20))
 				}
 				isUplinkAvailable.Store(true)
-				time.Sleep(2 * maxNotificationRetry)
-				if synctest.Wait(); !x.store.uploaded.Contains(f.ID) {
+				time.Sleep(2 * upload.MaxNotificationRetry)
+				if synctest.Wait(); !x.store.deliveries.ListUploaded().Contains(f.ID) {
 					t.Error("the file is not archived")
 				}
 				if children, _ := x.fs.ReadDir("/uploading"); len(children) > 0 {

@@ -1,4 +1,4 @@
-// Package concurrency names the two uses of a buffered channel that stores and contacts share.
+// Package concurrency has the semaphores, signals and bounded groups of goroutines that stores and contacts share.
 package concurrency
 
 // Semaphore is a counting semaphore for waits that need neither weights nor cancellation.

@@ -1,0 +1,120 @@
+package delivery
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"courier/internal/base/store/placement"
+	"courier/internal/base/store/tree"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+	"courier/internal/storage/vfs"
+)
+
+const (
+	// Other programs change the output tree at any time, so a delivery whose plan turns out to be
+	// outdated is planned again. After maxNameConflicts it goes to the versions directory.
+	maxDeliveryAttempts = 32
+	maxNameConflicts    = 3
+)
+
+// A Delivery is one verified file and the plan for it.
+type Delivery struct {
+	// StagedID differs from Entry.ID for a replacement, and is zero for the revision of an unconfirmed file.
+	StagedID   manifest.FileID
+	SourcePath string
+	// VerifiedStamp is that of the file at SourcePath before its read-back, or zero.
+	VerifiedStamp vfs.Stamp
+	// Entry gets its outcome and its final version from the plan.
+	Entry history.Entry
+	// IsAgain is [manifest.Secret.Again], and HasReference is [manifest.Delta.HasReference].
+	IsAgain, HasReference bool
+	// IsAnsweredInquiry reports a duplicate that has no content at SourcePath.
+	IsAnsweredInquiry bool
+	Err               error
+
+	decision      placement.Decision
+	mayBeLastCopy bool // see [Registry.mayBeLastCopy]
+	// superseded is the earlier version that occupies the destination, if any.
+	superseded       *history.Entry
+	conflictingPaths conflictingPaths
+	attemptCount     int
+	conflictCount    int
+}
+
+// setDecision discards the previous plan.
+func (d *Delivery) setDecision(decision placement.Decision) {
+	d.decision = decision
+	d.Entry.Outcome = decision.GetOutcome()
+	d.superseded = nil
+	d.conflictingPaths = conflictingPaths{}
+}
+
+// NeedsRename reports whether the plan takes the file at SourcePath.
+func (d *Delivery) NeedsRename() bool {
+	return d.decision != placement.DropDuplicate && d.decision != placement.AdoptOccupant
+}
+
+// CountAttempt reports whether a new plan may succeed where this one failed.
+func (d *Delivery) CountAttempt() bool {
+	d.attemptCount++
+	if tree.IsNameConflict(d.Err) {
+		d.conflictCount++
+		return d.conflictCount <= maxNameConflicts
+	}
+	return errors.Is(d.Err, fs.ErrNotExist) && d.attemptCount < maxDeliveryAttempts
+}
+
+// PublishBatch renames the files of batch into place, or sets their errors. Before the first rename,
+// the intents and all ancestors of the destinations are durable.
+func (r *Registry) PublishBatch(batch []*Delivery) {
+	for _, d := range batch {
+		if d.Err == nil && d.mayBeLastCopy {
+			d.Err = r.retainDuplicate(d)
+		} else if d.Err == nil && d.decision == placement.AdoptOccupant {
+			d.Err = r.syncOccupant(&d.Entry)
+		}
+	}
+	batch = slices.DeleteFunc(slices.Clone(batch), func(d *Delivery) bool { return d.Err != nil || !d.NeedsRename() })
+	runStep := func(step func(*Delivery) error) {
+		for _, d := range batch {
+			if d.Err == nil {
+				d.Err = step(d)
+			}
+		}
+	}
+	if len(batch) == 0 {
+		return
+	}
+	r.options.Staging.LogIntents(batch)
+
+	directories := tree.DirectorySet{}
+	runStep(func(d *Delivery) error { return r.prepareDestination(d, directories) })
+	directoryErr := r.tree.SyncDirectories(directories)
+	runStep(func(*Delivery) error { return directoryErr })
+
+	runStep(r.publishFile)
+}
+
+// checkSource is the last step before the rename of d. It hashes a staged file again unless that has its VerifiedStamp,
+// and returns an error wrapping [tree.ErrReadBack] if the content has changed.
+func (r *Registry) checkSource(d *Delivery) error {
+	info, err := r.fs.Lstat(d.SourcePath)
+	if err != nil || d.Entry.IsRevision || vfs.GetStamp(info) == d.VerifiedStamp {
+		return err
+	}
+	source, err := r.fs.OpenFile(d.SourcePath, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(source.DropCache(), source.Close()); err != nil {
+		return err
+	}
+	digest, err := tree.HashFile(r.lifetime, r.fs, d.SourcePath)
+	if err := tree.ClassifyReadBackError(err, digest == d.Entry.SHA256); err != nil {
+		return err
+	}
+	return r.fs.Chtimes(d.SourcePath, d.Entry.ModTime) // A write of equal bytes has changed it.
+}

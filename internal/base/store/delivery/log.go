@@ -1,0 +1,81 @@
+package delivery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"courier/internal/base/store/tree"
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// reportIfConflict requires mutex.
+func (r *Registry) reportIfConflict(entry *history.Entry) {
+	if entry.Outcome == history.Conflict {
+		r.conflictCount++
+		r.options.Logger.Warn("path is unavailable, file delivered to the versions directory",
+			"path", entry.Path, "destination", r.LocateFile(entry))
+	}
+}
+
+// MarkRenamed records that the file of d has left staging, and must never be delivered again. It requires [Registry.LockTree].
+func (r *Registry) MarkRenamed(d *Delivery) {
+	r.renamed = append(r.renamed, d)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if d.Entry.Outcome == history.Unconfirmed {
+		r.markUnconfirmed(d.Entry.ID)
+	}
+	r.reportIfConflict(&d.Entry)
+}
+
+// LogRenamed makes the renames durable, records them in the history and only then reports them.
+// It requires [Registry.LockTree].
+func (r *Registry) LogRenamed() error {
+	batch := r.renamed
+	if len(batch) == 0 {
+		return nil
+	}
+	slices.SortFunc(batch, func(a, b *Delivery) int { return a.StagedID.Compare(b.StagedID) })
+	ids, err := r.writeHistory(batch)
+	if err == nil {
+		r.renamed = nil
+		r.dropRepeatedVersions(batch)
+		r.reportDelivered(custody.NewIDSet(ids...))
+	} else {
+		err = fmt.Errorf("log %d deliveries: %w", len(batch), err)
+	}
+	r.options.Staging.FinishLogging(batch, err)
+	r.Events.Notify()
+	return err
+}
+
+func (r *Registry) writeHistory(batch []*Delivery) (ids []manifest.FileID, err error) {
+	directories := tree.DirectorySet{}
+	for _, d := range batch {
+		if d.Entry.Outcome != history.Duplicate {
+			directories[r.layout.GetDeliveryPath(&d.Entry).GetParent()] = true
+		}
+	}
+	if err := errors.Join(r.tree.SyncDirectories(directories), r.fs.SyncDirectory(r.layout.GetStagingDirectory())); err != nil {
+		return nil, err
+	}
+	for _, d := range batch {
+		if err := r.saveUnconfirmedEntry(&d.Entry); err != nil {
+			return nil, err
+		}
+		if err := r.history.Append(d.Entry); err != nil {
+			return nil, err
+		}
+		ids = append(ids, d.Entry.ID)
+	}
+	return ids, r.history.Sync()
+}
+
+func (r *Registry) reportDelivered(ids custody.IDSet) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.delivered = r.delivered.Union(ids)
+}

@@ -1,0 +1,134 @@
+package delivery
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"courier/internal/base/store/placement"
+	"courier/internal/base/store/tree"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// maxPinWait is how long a contact waits for a hook that defers one of its files.
+const maxPinWait = 10 * time.Second
+
+// A pin keeps the deliverer from moving or replacing the file that the hook is reading.
+type pin struct {
+	entry *history.Entry
+	// Registry.mutex guards the remaining fields.
+	hasTimedOut bool
+	isUploading bool // the hook has got the file, and may move it
+}
+
+// hasPath reports whether the pinned file is the latest delivery to its path. It accepts a nil pin.
+func (p *pin) hasPath() bool {
+	return p != nil && p.entry.Outcome == history.Delivered && !p.entry.IsSuperseded
+}
+
+func (r *Registry) isPathPinned(key history.PathKey) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.pin.hasPath() && r.pin.entry.PathKey() == key
+}
+
+// blocksDelivery accepts a nil pin.
+func (p *pin) blocksDelivery(d *Delivery) bool {
+	needsPath := d.Entry.Outcome == history.Delivered || d.Entry.Outcome == history.Conflict // The hook's stub may cause the conflict.
+	if !needsPath || !p.hasPath() {
+		return false
+	}
+	isNested := strings.HasPrefix(p.entry.Path, d.Entry.Path+"/") || strings.HasPrefix(d.Entry.Path, p.entry.Path+"/")
+	isInWay := isNested && p.entry.ID.Station == d.Entry.ID.Station && (d.Entry.Outcome == history.Conflict || d.conflictingPaths.hasUnknownFile)
+	return isInWay || p.entry.PathKey() == d.Entry.PathKey() ||
+		slices.ContainsFunc(d.conflictingPaths.files, func(entry *history.Entry) bool { return entry.ID == p.entry.ID })
+}
+
+// UsePinned calls use with the entry of a delivered file, which stays where [Registry.LocateFile] says
+// until use returns. Calls must not overlap.
+func (r *Registry) UsePinned(id manifest.FileID, use func(*history.Entry) error) error {
+	p, err := r.pinFile(id)
+	if p == nil {
+		return err
+	}
+	defer r.unpinFile()
+	timer := time.AfterFunc(maxPinWait, func() {
+		r.mutex.Lock()
+		p.hasTimedOut = true
+		r.mutex.Unlock()
+		r.options.Staging.ResumeDeferred(false)
+	})
+	defer timer.Stop()
+	return use(p.entry)
+}
+
+// pinFile returns nil if the history lacks id.
+func (r *Registry) pinFile(id manifest.FileID) (*pin, error) {
+	r.treeMutex.Lock()
+	defer r.treeMutex.Unlock()
+	if err := r.layout.CheckMounted(r.fs); err != nil { // a hook takes a missing file for one that it has moved
+		return nil, err
+	}
+	entry, err := r.history.GetEntry(id)
+	if entry == nil {
+		return nil, err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	p := &pin{entry: entry}
+	if slices.ContainsFunc(r.renamed, p.blocksDelivery) {
+		return nil, errors.New("a newer version has the file's path and is not yet in the history")
+	}
+	r.pin = p
+	return p, nil
+}
+
+func (r *Registry) unpinFile() {
+	r.treeMutex.Lock() // A plan that was made during the run must still find the pin.
+	defer r.treeMutex.Unlock()
+	r.mutex.Lock()
+	r.pin = nil
+	r.mutex.Unlock()
+	r.options.Staging.ResumeDeferred(true)
+}
+
+// IsBlocked reports whether d must wait for the hook, and if so whether a contact should stop waiting for it.
+func (r *Registry) IsBlocked(d *Delivery) (isBlocked, hasTimedOut bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	isBlocked = r.pin.blocksDelivery(d)
+	return isBlocked, isBlocked && r.pin.hasTimedOut
+}
+
+// SetUploading records whether the hook has got the pinned file, and may move it.
+func (r *Registry) SetUploading(isUploading bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pin.isUploading = isUploading
+}
+
+// CheckCurrent classifies the pinned file at location. Even one that has its path is not current if its
+// hook was pending in a backup, and a newer version was delivered before the restore.
+func (r *Registry) CheckCurrent(entry *history.Entry, location tree.Path) (isCurrent, isUnconfirmed bool, err error) {
+	gap, hasPath := placement.NoGap, location.Root == r.layout.OutputDirectory
+	// No delivery displaces a file that has left its path, and that may have an upload copy.
+	if isPresent, _ := r.tree.HasContent(location.String(), entry, false); hasPath && !isPresent {
+		isDisplaced, err := r.IsDisplaced(entry)
+		if err != nil {
+			return false, false, err
+		}
+		hasPath = !isDisplaced
+	}
+	if hasPath {
+		gap, err = r.newPlanner().findGapAfterDelivery(entry, entry.ID)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if gap.NeedsConfirmation() {
+		r.markUnconfirmed(entry.ID)
+	}
+	isUnconfirmed = r.unconfirmed.files.Contains(entry.ID)
+	return hasPath && gap == placement.NoGap && !isUnconfirmed, isUnconfirmed, err
+}

@@ -1,0 +1,275 @@
+package delivery
+
+import (
+	"slices"
+
+	"courier/internal/base/store/placement"
+	"courier/internal/base/store/tree"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// A planner collects the input of [placement.Decide] for the files of one batch. The history does not
+// have the batch yet, so a file whose plan depends on another file of the batch waits for the next.
+type planner struct {
+	registry       *Registry
+	newestVersions map[history.PathKey]*history.Entry
+	hasContent     map[history.ContentKey]bool
+	directories    tree.DirectorySet // found to be directories, not symbolic links
+	completeness   map[fleet.NodeID]*placement.Completeness
+	hashedBytes    int64 // by the revisions of unconfirmed files
+}
+
+func (r *Registry) newPlanner() *planner {
+	return &planner{
+		registry: r, newestVersions: map[history.PathKey]*history.Entry{}, hasContent: map[history.ContentKey]bool{},
+		directories: tree.DirectorySet{}, completeness: map[fleet.NodeID]*placement.Completeness{},
+	}
+}
+
+func (r *Registry) IsNewer(a, b *history.Entry) bool {
+	return placement.Order(r.options.CompareRuns).IsNewer(a, b)
+}
+
+// PlanBatch splits queue into the deliveries that have a plan or an error, and those that must wait.
+func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
+	p := r.newPlanner()
+	for _, d := range queue {
+		if newest := p.newestVersions[d.Entry.PathKey()]; d.Entry.ID.IsFile() && (newest == nil || r.IsNewer(&d.Entry, newest)) {
+			p.newestVersions[d.Entry.PathKey()] = &d.Entry
+		}
+	}
+	for i, d := range queue {
+		if d.Err == nil {
+			d.Err = p.planStagedFile(d)
+		}
+		switch {
+		case d.Err == nil && !d.conflictingPaths.isEmpty(): // changes the tree that the other plans rely on
+			return []*Delivery{d}, slices.Concat(queue[:i], queue[i+1:])
+		case d.Err != nil || p.claimDestination(&d.Entry):
+			batch = append(batch, d)
+		default:
+			waiting = append(waiting, d)
+		}
+	}
+	return batch, waiting
+}
+
+// claimDestination reports whether entry is independent of the batch so far, and if so adds it.
+// The newest version of a path goes first, so that all others are late and share the next batch.
+func (p *planner) claimDestination(entry *history.Entry) bool {
+	if entry.Outcome == history.Duplicate {
+		return true
+	}
+	if p.hasContent[entry.ContentKey()] || entry.Outcome == history.Delivered && entry != p.newestVersions[entry.PathKey()] {
+		return false
+	}
+	p.hasContent[entry.ContentKey()] = true
+	return true
+}
+
+func (p *planner) planStagedFile(d *Delivery) error {
+	// An answered inquiry has no content to place. Its replacement gets the same answer, although its time may differ.
+	if d.IsAnsweredInquiry || p.registry.resends.duplicates.Load().Contains(d.Entry.ID) {
+		latest, err := p.registry.history.GetLatest(d.Entry.PathKey())
+		repeatsLatest := latest != nil && latest.SHA256 == d.Entry.SHA256
+		if repeatsLatest {
+			d.Entry.ModTime = latest.ModTime // so that it is listed among the copies of latest
+		}
+		if repeatsLatest || d.IsAnsweredInquiry {
+			d.setDecision(placement.DropDuplicate)
+			return err
+		}
+	}
+	return p.planContent(d)
+}
+
+func (p *planner) planContent(d *Delivery) error {
+	isOldResend := d.Entry.IsResend() && !d.IsAgain
+	if isOldResend {
+		if err := p.resolvePosition(&d.Entry); err != nil {
+			return err
+		}
+	}
+	in, err := p.readHistory(&d.Entry)
+	if err != nil {
+		return err
+	}
+	in.IsRequested = placement.IsRequested(in, d.IsAgain, *p.registry.resends.requested.Load(), *p.registry.resends.confirming.Load())
+	in.IsOldResend = isOldResend
+	in.IsRequested = in.IsRequested || p.registry.answersOpenRequest(in)
+	err = p.planDelivery(d, in)
+	d.mayBeLastCopy = d.decision == placement.DropDuplicate && p.registry.mayBeLastCopy(in.Copies)
+	if in.IsOldResend && d.decision == placement.DropDuplicate {
+		d.Entry.Version = 0 // see [history.Entry.IsOldDuplicate]
+	}
+	return err
+}
+
+// resolvePosition sets [history.Entry.Position] of a resend that its station could not call the newest version.
+func (p *planner) resolvePosition(resend *history.Entry) error {
+	r, position := p.registry, resend.ResendOf
+	for isVisited := map[manifest.FileID]bool{}; !isVisited[position]; {
+		isVisited[position] = true
+		repeated, err := r.history.GetEntry(position)
+		if err != nil {
+			return err
+		} else if repeated != nil && repeated.IsResend() {
+			position = repeated.ResendOf
+		}
+	}
+	resend.Position = p.getCompleteness(resend.ID.Station).SkipRepeats(position)
+	// After a revert, the same version has a later position too.
+	latest, err := r.history.GetLatest(resend.PathKey())
+	if latest != nil && latest.ContentKey() == resend.ContentKey() && placement.Order(r.options.CompareRuns).HasLaterPosition(latest, resend) {
+		resend.Position = latest.GetPosition()
+	}
+	return err
+}
+
+// planDelivery sets the decision of d, and what must leave the output tree for it. in comes from readHistory.
+func (p *planner) planDelivery(d *Delivery, in placement.Input) (err error) {
+	var found conflictingPaths
+	if d.conflictCount >= maxNameConflicts {
+		in.Occupant = placement.Unusable
+	} else if in.Occupant, found, err = p.inspectPath(&in); err != nil {
+		return err
+	}
+	for _, file := range found.files {
+		copies, err := p.listCopies(file, d.Entry.ID)
+		if err != nil {
+			return err
+		}
+		in.Competitors = append(in.Competitors, copies...)
+	}
+
+	needsOwnNumber := in.AwaitsRunOrder() // It decides if the station cannot order the runs.
+	d.setDecision(placement.Decide(in))
+	if in.Latest != nil && (d.Entry.Outcome == history.Delivered || d.Entry.Outcome == history.Unconfirmed && !needsOwnNumber) {
+		d.Entry.Version = max(d.Entry.Version, in.Latest.Version+1) // the history orders by number alone
+	}
+	if d.decision != placement.TakePath {
+		return nil
+	}
+	switch in.Occupant {
+	case placement.LatestFile:
+		d.superseded = in.Latest
+	case placement.IdenticalFile, placement.UnknownFile:
+		d.superseded = describeUnknownOccupant(&d.Entry, d.Entry.Path)
+	default:
+		d.conflictingPaths = found
+	}
+	return nil
+}
+
+// readHistory returns the input for candidate as if its path were vacant.
+func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err error) {
+	r := p.registry
+	in = placement.Input{
+		Order: r.options.CompareRuns, Candidate: candidate, WasRestored: r.options.Restore.WasRestored(),
+		GapAfterCandidate: p.getCompleteness(candidate.ID.Station).FindGap(candidate, candidate.ID),
+	}
+	if !r.unconfirmed.accepted.Load().Contains(candidate.ID) {
+		in.IsRunOrderAwaited = r.options.Restore.IsRunOrderAwaited
+	}
+	// No node can ever confirm such a resend, and it would not be archived while it is unconfirmed.
+	if candidate.HasPosition() && in.GapAfterCandidate.NeedsConfirmation() && p.getCompleteness(candidate.ID.Station).HasUnexplainedAcks() {
+		in.GapAfterCandidate = placement.KnownGap
+	}
+	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
+		return in, err
+	}
+	for _, other := range in.Copies {
+		if other.Outcome == history.Unconfirmed && r.HasUnconfirmedLink(other) {
+			in.UnconfirmedCopy = other
+		}
+	}
+	if in.Competitors, err = p.listRivals(candidate); err != nil {
+		return in, err
+	}
+	in.Latest, err = r.history.GetLatest(candidate.PathKey())
+	in.IsPathRecorded = in.WasRestored && p.getCompleteness(candidate.ID.Station).IsPathRecorded(in.Latest, candidate)
+	if in.Latest == nil {
+		return in, err
+	}
+	versions, err := p.listCopies(in.Latest, candidate.ID)
+	if err != nil {
+		return in, err
+	}
+	in.IsLatestDisplaced = r.isDisplaced(in.Latest, versions, in.Competitors)
+	in.Competitors = append(in.Competitors, versions...)
+	in.GapAfterLatest, err = p.findSmallestGap(in.Latest, candidate.ID, (*placement.Completeness).FindGapUntil)
+	return in, err
+}
+
+// listRivals returns the result of [history.History.ListRivals] with the duplicates of each entry, and without candidate.
+// The output tree cannot replace it, because an uplink may have emptied that.
+func (p *planner) listRivals(candidate *history.Entry) (rivals []*history.Entry, err error) {
+	entries, err := p.registry.history.ListRivals(candidate.PathKey())
+	for _, entry := range entries {
+		if len(entry.Path) > len(candidate.Path) { // The duplicates below a path are among entries.
+			rivals = append(rivals, entry)
+			continue
+		}
+		copies, err := p.listCopies(entry, candidate.ID)
+		if err != nil {
+			return nil, err
+		}
+		rivals = append(rivals, copies...)
+	}
+	return rivals, err
+}
+
+// isDisplaced returns [placement.Input.IsLatestDisplaced]. copies are those of latest, and rivals those of its path.
+func (r *Registry) isDisplaced(latest *history.Entry, copies, rivals []*history.Entry) bool {
+	return r.displaced.Load().Contains(latest.ID) || slices.ContainsFunc(rivals, func(rival *history.Entry) bool {
+		return rival.Path != latest.Path && r.IsNewer(rival, latest) &&
+			!slices.ContainsFunc(copies, func(other *history.Entry) bool { return other.Outcome == history.Duplicate && r.IsNewer(other, rival) })
+	})
+}
+
+// listCopies returns the recorded files with the content of entry, except ignoredID.
+func (p *planner) listCopies(entry *history.Entry, ignoredID manifest.FileID) ([]*history.Entry, error) {
+	copies, err := p.registry.history.ListCopies(entry.ContentKey())
+	return slices.DeleteFunc(copies, func(other *history.Entry) bool {
+		return other.ID == ignoredID || !other.ID.IsFile() || other.IsOldDuplicate()
+	}), err
+}
+
+// findGapAfterDelivery returns the gap after a recorded file or after its newest duplicate.
+func (p *planner) findGapAfterDelivery(entry *history.Entry, ignoredID manifest.FileID) (placement.Gap, error) {
+	return p.findSmallestGap(entry, ignoredID, (*placement.Completeness).FindGap)
+}
+
+type gapFinder func(*placement.Completeness, *history.Entry, manifest.FileID) placement.Gap
+
+// findSmallestGap applies findGap to entry and to its duplicates.
+func (p *planner) findSmallestGap(entry *history.Entry, ignoredID manifest.FileID, findGap gapFinder) (placement.Gap, error) {
+	completeness := p.getCompleteness(entry.ID.Station)
+	gap := findGap(completeness, entry, ignoredID)
+	if gap == placement.NoGap {
+		return gap, nil
+	}
+	copies, err := p.listCopies(entry, ignoredID)
+	for _, other := range copies {
+		if other.Outcome == history.Duplicate {
+			gap = min(gap, findGap(completeness, other, ignoredID))
+		}
+	}
+	return gap, err
+}
+
+func (p *planner) getCompleteness(station fleet.NodeID) *placement.Completeness {
+	if p.completeness[station] == nil {
+		r := p.registry
+		c := &placement.Completeness{Order: r.options.CompareRuns, Accepted: *r.unconfirmed.accepted.Load()}
+		// In this order, Unrecorded covers every ack that the other values depend on.
+		c.Answer, c.IsAnswerRequired = r.options.Restore.GetTakeoverAnswer(station)
+		c.Settled = r.options.Restore.ListSettled()
+		c.Acked = r.options.Restore.ListDelivered()
+		c.Unrecorded = r.ListUnrecorded().SelectStation(station)
+		p.completeness[station] = c
+	}
+	return p.completeness[station]
+}

@@ -1,0 +1,96 @@
+package delivery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"runtime"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/base/store/tree"
+	"courier/internal/storage/history"
+)
+
+// maxVerifiedFiles bounds concurrent reads, beyond which a disk only seeks more.
+const maxVerifiedFiles = 8
+
+// ErrChanged is wrapped by errors that report a delivered file that no longer has its content.
+var ErrChanged = errors.New("content differs from the delivery")
+
+// VerifyDelivered hashes the delivered files that match filter, and calls report, concurrently,
+// with the result for each: nil, an error wrapping [ErrChanged], or the error of the file system.
+func (r *Registry) VerifyDelivered(ctx context.Context, filter history.Filter, report func(*history.Entry, error) error) error {
+	if err := r.layout.CheckMounted(r.fs); err != nil {
+		return err
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiedFiles))
+	scanErr := r.history.Scan(groupContext, filter, func(entry *history.Entry) error {
+		if r.HasFile(entry) {
+			group.Go(func() error { return r.verifyEntry(groupContext, entry, report) })
+		}
+		return groupContext.Err()
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return scanErr
+}
+
+// verifyEntry reports a failure only if it occurs twice at one location, with no delivery in progress in between.
+// A delivery can move or prune the file after the scan has read entry.
+func (r *Registry) verifyEntry(ctx context.Context, entry *history.Entry, report func(*history.Entry, error) error) error {
+	for path, failedPath := r.LocateFile(entry), ""; path != ""; path, failedPath = r.LocateFile(entry), path {
+		result := r.verifyFile(ctx, entry, path)
+		if errors.Is(result, ErrChanged) && r.IsStub(entry, path) {
+			result = fmt.Errorf("%s is a stub of the delivery hook: %w", path, fs.ErrNotExist)
+		}
+		if result == nil || ctx.Err() != nil {
+			return report(entry, result)
+		}
+		r.treeMutex.Lock()
+		current, err := r.history.GetEntry(entry.ID)
+		r.treeMutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if entry = cmp.Or(current, entry); path == failedPath && path == r.LocateFile(entry) {
+			return report(entry, result)
+		}
+	}
+	return nil
+}
+
+// HasLaterCopy reports whether the base has delivered the content of entry again, as for a resend. That delivery
+// stands for entry, which may have left no file in the versions directory.
+func (r *Registry) HasLaterCopy(entry *history.Entry) (bool, error) {
+	copies, err := r.history.ListCopies(entry.ContentKey())
+	return slices.ContainsFunc(copies, func(other *history.Entry) bool {
+		isLater := other.Version > entry.Version || other.ResendOf == entry.ID || other.Outcome == history.Delivered && !other.IsSuperseded
+		return other.ID != entry.ID && other.Outcome != history.Duplicate && isLater
+	}), err
+}
+
+func (r *Registry) verifyFile(ctx context.Context, entry *history.Entry, path string) error {
+	info, err := r.fs.Lstat(path)
+	switch {
+	case errors.Is(err, syscall.ENOTDIR) || err == nil && info.IsDir(): // The file was moved away before its path changed type.
+		return &fs.PathError{Op: "lstat", Path: path, Err: fs.ErrNotExist}
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("%w: mode is %s, expected a regular file", ErrChanged, info.Mode())
+	case info.Size() != entry.SizeBytes:
+		return fmt.Errorf("%w: size is %d bytes, expected %d", ErrChanged, info.Size(), entry.SizeBytes)
+	}
+	digest, err := tree.HashFile(ctx, r.fs, path)
+	if err == nil && digest != entry.SHA256 {
+		return fmt.Errorf("%w: SHA-256 is %x, expected %x", ErrChanged, digest, entry.SHA256)
+	}
+	return err
+}

@@ -1,0 +1,127 @@
+package upload
+
+import (
+	"errors"
+
+	"courier/internal/base/store/idfile"
+	"courier/internal/base/store/tree"
+	"courier/internal/custody"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// A file is archived once the hook has succeeded for it or for a file with the same content, while the
+// base had that file. A hook may succeed without an upload only if [Notification.IsMissing] is set, because
+// another program can take the file between the base's check and the hook'n.
+
+const (
+	ArchivedFileName = "archived"
+	ExemptFileName   = "archive-exempt"
+	uploadedFileName = "uploaded-unconfirmed"
+)
+
+// archivalProgress has the sets of [custody.Archival]. It belongs to the notifier.
+type archivalProgress struct {
+	notifier                   *Notifier
+	archived, exempt           custody.IDSet
+	savedArchived, savedExempt idfile.Set
+	// uploadedUnconfirmed are archived only once it is known that the hook need not upload them as current.
+	uploadedUnconfirmed idfile.Set
+}
+
+// openSets exempts the files for which the hook will not run again, unless the base has recorded its results.
+func (a *archivalProgress) openSets(n *Notifier, notified custody.IDSet, hadHook bool) error {
+	a.notifier = n
+	exemptFile := n.deliveries.LocateIDFile(ExemptFileName)
+	hasResults, err := tree.ExistsAny(n.fs, exemptFile.Paths...)
+	err = errors.Join(err, a.uploadedUnconfirmed.OpenFile(n.deliveries.LocateIDFile(uploadedFileName)))
+	if err := errors.Join(err, a.savedArchived.OpenFile(n.deliveries.LocateIDFile(ArchivedFileName)), a.savedExempt.OpenFile(exemptFile)); err != nil {
+		return err
+	}
+	a.archived = *a.savedArchived.Load()
+	a.exempt = *a.savedExempt.Load()
+	if !hasResults {
+		a.exempt = a.exempt.Union(notified.Subtract(a.archived))
+		if hadHook { // first, because no start repeats it once exemptFile exists
+			n.deliveries.RecordMovedBeforeUpgrade(a.exempt)
+		}
+		err = exemptFile.RepairReplicas(a.exempt)
+	}
+	a.reportSets()
+	a.shareUploaded(notified)
+	return err
+}
+
+// shareUploaded must be called while the file that the hook has moved is still pinned.
+func (a *archivalProgress) shareUploaded(notified custody.IDSet) {
+	a.notifier.deliveries.SetUploaded(a.archived.Union(a.uploadedUnconfirmed.Load().Subtract(notified)))
+}
+
+func (a *archivalProgress) saveSets() (err error) {
+	a.reportSets()
+	if !a.archived.Equal(*a.savedArchived.Load()) {
+		err = a.savedArchived.AddIDs(a.archived)
+	}
+	if !a.exempt.Equal(*a.savedExempt.Load()) {
+		err = errors.Join(err, a.savedExempt.AddIDs(a.exempt))
+	}
+	return err
+}
+
+func (a *archivalProgress) reportSets() {
+	a.notifier.reportArchival(custody.Archival{HasHook: true, Archived: a.archived, Exempt: a.exempt})
+}
+
+// ReportHook must be repeated, because a replaced base can receive a later statement of its predecessor.
+func (n *Notifier) ReportHook() { n.reportArchival(custody.Archival{HasHook: n.options.Notify != nil}) }
+
+// reportMissingHook also restores the record that the base has had a hook, which its store may have lost.
+func (n *Notifier) reportMissingHook() error {
+	defer n.ReportHook()
+	if n.options.IsArchivalRequired {
+		n.deliveries.RequireHook()
+	}
+	file := n.deliveries.LocateIDFile(ExemptFileName)
+	exempt, hadHook, err := file.LoadIDs()
+	if !hadHook || err != nil {
+		return err
+	}
+	if !n.options.IsArchivalRequired {
+		n.deliveries.RequireHook()
+		n.reportArchival(custody.Archival{HasHook: true, Exempt: exempt})
+	}
+	return file.RepairReplicas(exempt)
+}
+
+func (n *Notifier) reportArchival(statement custody.Archival) {
+	if n.options.ReportArchival != nil {
+		statement.Time = n.options.Now()
+		n.options.ReportArchival(statement)
+	}
+}
+
+// recordResult archives entry if isUploaded, together with its duplicates, its earlier copies and the files that those repeat.
+// A duplicate gets the result of the file that has its content.
+func (a *archivalProgress) recordResult(entry *history.Entry, isUploaded bool) error {
+	copies, err := a.notifier.history.ListCopies(entry.ContentKey())
+	var ids, repeatedIDs []manifest.FileID
+	isArchived, isExempt := isUploaded, false
+	for _, other := range copies {
+		isArchived = isArchived || a.archived.Contains(other.ID) && entry.Outcome == history.Duplicate
+		isExempt = isExempt || a.exempt.Contains(other.ID)
+		isEarlierCopy := entry.Outcome == history.Delivered && other.Version < entry.Version
+		if other.ID == entry.ID || other.Outcome == history.Duplicate || isEarlierCopy {
+			ids = append(ids, other.ID)
+			if other.GetPosition() != other.ID {
+				repeatedIDs = append(repeatedIDs, other.ResendOf)
+			}
+		}
+	}
+	if isArchived {
+		a.archived = a.archived.Union(custody.NewIDSet(append(ids, repeatedIDs...)...))
+		a.notifier.options.Restore.ChangeResendRequests(custody.IDSet{}, custody.NewIDSet(repeatedIDs...))
+	} else if isExempt && entry.Outcome == history.Duplicate {
+		a.exempt = a.exempt.Union(custody.NewIDSet(entry.ID))
+	}
+	return err
+}
