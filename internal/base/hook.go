@@ -26,7 +26,7 @@ type timeoutKey struct {
 	path history.PathKey
 }
 
-// A deliveryHook runs the operator's program for one file at a time. It doubles a file's timeout whenever
+// A deliveryHook runs the operator's program for one file of a path at a time. It doubles a file's timeout whenever
 // that expires, so that the upload of a large file is not killed for ever.
 type deliveryHook struct {
 	command hook.Command
@@ -34,22 +34,51 @@ type deliveryHook struct {
 	// file as growing.
 	earlierGrowthEnd time.Time
 
-	mutex    sync.Mutex // held while the program runs
+	slots chan int // the free values of COURIER_SLOT
+
+	mutex    sync.Mutex                        // guards the fields below, and is free while the program runs
+	running  map[history.PathKey]chan struct{} // closed when the run for a path ends
 	timeouts map[timeoutKey]time.Duration
 	// announcedGrowth has the newest increment that the program has got of each path since its last delivery.
 	announcedGrowth map[history.PathKey]manifest.FileID
 }
 
-func newDeliveryHook(command hook.Command) *deliveryHook {
-	return &deliveryHook{command: command, timeouts: map[timeoutKey]time.Duration{}, announcedGrowth: map[history.PathKey]manifest.FileID{}}
+func newDeliveryHook(command hook.Command, maxRunCount int) *deliveryHook {
+	slots := make(chan int, maxRunCount)
+	for slot := range maxRunCount {
+		slots <- slot
+	}
+	return &deliveryHook{
+		command: command, slots: slots, running: map[history.PathKey]chan struct{}{},
+		timeouts: map[timeoutKey]time.Duration{}, announcedGrowth: map[history.PathKey]manifest.FileID{},
+	}
+}
+
+// lockPath waits until no other run has path and a slot is free. It returns with h.mutex held.
+func (h *deliveryHook) lockPath(path history.PathKey) (slot int, unlock func()) {
+	slot = <-h.slots
+	h.mutex.Lock()
+	for other := h.running[path]; other != nil; other = h.running[path] {
+		h.mutex.Unlock()
+		<-other
+		h.mutex.Lock()
+	}
+	h.running[path] = make(chan struct{})
+	return slot, func() {
+		close(h.running[path])
+		delete(h.running, path)
+		h.mutex.Unlock()
+		h.slots <- slot
+	}
 }
 
 func (h *deliveryHook) announceFile(ctx context.Context, file upload.Notification) error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	slot, unlock := h.lockPath(file.PathKey())
+	defer unlock()
 	_, wasAnnounced := h.announcedGrowth[file.PathKey()]
 	replacesGrowing := file.IsCurrent && (wasAnnounced || file.ModTime.Before(h.earlierGrowthEnd))
 	variables := file.ListVariables()
+	variables["COURIER_SLOT"] = strconv.Itoa(slot)
 	variables["COURIER_IS_GROWING"] = "false"
 	variables["COURIER_REPLACES_GROWING"] = strconv.FormatBool(replacesGrowing)
 	err := h.runProgram(ctx, timeoutKey{id: file.ID}, file.SizeBytes, variables)
@@ -60,15 +89,16 @@ func (h *deliveryHook) announceFile(ctx context.Context, file upload.Notificatio
 }
 
 // announceGrowth runs the program for file, unless that has succeeded before or isGrowing returns false.
-// No delivery is announced between that call and the end of the program.
+// No delivery of its path is announced between that call and the end of the program.
 func (h *deliveryHook) announceGrowth(ctx context.Context, file store.GrowingFile, isGrowing func() bool) error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	slot, unlock := h.lockPath(file.PathKey())
+	defer unlock()
 	if h.announcedGrowth[file.PathKey()] == file.ID || !isGrowing() {
 		return nil
 	}
 	file.IsUnfinished = true
 	variables := upload.Notification{Entry: &file.Entry, Destination: file.Location}.ListVariables()
+	variables["COURIER_SLOT"] = strconv.Itoa(slot)
 	variables["COURIER_IS_GROWING"] = "true"
 	variables["COURIER_REPLACES_GROWING"] = "false"
 	variables["COURIER_SHA256"] = ""
@@ -80,12 +110,14 @@ func (h *deliveryHook) announceGrowth(ctx context.Context, file store.GrowingFil
 	return nil
 }
 
-// runProgram requires h.mutex.
+// runProgram requires h.mutex, and releases it meanwhile.
 func (h *deliveryHook) runProgram(ctx context.Context, key timeoutKey, sizeBytes int64, variables map[string]string) error {
 	command := h.command
 	command.EndsWithParent = true // An orphaned run could overwrite or delete a newer version.
 	command.Timeout = max(command.Timeout, h.timeouts[key])
+	h.mutex.Unlock()
 	err := command.Run(ctx, variables)
+	h.mutex.Lock()
 	switch {
 	case err == nil:
 		delete(h.timeouts, key)

@@ -19,7 +19,7 @@ func TestOnlyTheFirstDeliveryAfterAGrowingFileReplacesIt(t *testing.T) {
 	h := newDeliveryHook(hook.Command{Arguments: []string{"upload"}, Timeout: time.Minute, Substitute: func(_ context.Context, _ []string, variables map[string]string) error {
 		values = append(values, variables["COURIER_REPLACES_GROWING"])
 		return nil
-	}})
+	}}, 1)
 	entry := history.Entry{ID: manifest.FileID{Sequence: 1}, Path: "day", ModTime: time.Now()}
 	delivery := upload.Notification{Entry: &entry, IsCurrent: true}
 	err := errors.Join(h.announceGrowth(t.Context(), store.GrowingFile{Entry: entry}, func() bool { return true }),
@@ -33,7 +33,7 @@ func TestHookTimeoutGrowsOnlyForALargeFile(t *testing.T) {
 	t.Parallel()
 	const timeout = 20 * time.Millisecond
 	for _, sizeBytes := range []int64{100, 4e9} {
-		h := newDeliveryHook(hook.Command{Arguments: []string{"sleep", "0.2"}, Timeout: timeout})
+		h := newDeliveryHook(hook.Command{Arguments: []string{"sleep", "0.2"}, Timeout: timeout}, 1)
 		file := upload.Notification{Entry: &history.Entry{SizeBytes: sizeBytes}}
 		err := hook.ErrTimeout
 		for attempt := 0; attempt < 10 && err != nil; attempt++ {

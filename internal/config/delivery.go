@@ -26,6 +26,9 @@ func (m *FileMode) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// maxHookConcurrency is half of the inotify instances that Linux gives a user by default. Each run takes one.
+const maxHookConcurrency = 64
+
 func (c *Config) validateDelivery() error {
 	switch {
 	case c.OutputDirectory == "":
@@ -34,6 +37,8 @@ func (c *Config) validateDelivery() error {
 		return newKeyError("delivery_hook", "the program is empty")
 	case c.DeliveryHookTimeout.Duration <= 0:
 		return newKeyError("delivery_hook_timeout", "%s is not positive", c.DeliveryHookTimeout)
+	case c.DeliveryHookConcurrency < 0 || c.DeliveryHookConcurrency > maxHookConcurrency:
+		return newKeyError("delivery_hook_concurrency", "%d is not between 1 and %d", c.DeliveryHookConcurrency, maxHookConcurrency)
 	case c.GrowingUploadInterval.Duration != 0 && c.GrowingUploadInterval.Duration < time.Second:
 		return newKeyError("growing_upload_interval", "%s is neither 0s nor at least 1s", c.GrowingUploadInterval)
 	}

@@ -66,16 +66,18 @@ choose_backup_directory() {
     backup_directory=${prefix}versions/$backup_name backup_names="$backup_names $backup_name"
 }
 
-# Tries what publish_upload does on an empty file. A remote that forbids it keeps that one file.
+# Tries what publish_upload does on an empty file. A remote that forbids it keeps one such file for each slot.
 # It fails only after 3 refusals, each between two commands that have succeeded. Any other failure ends the hook.
 probe_remote() {
     : >"$link_directory/probe"
     set -- --retries 1 --low-level-retries 3
     refusal_count=0
-    while rclone copyto "$@" --ignore-existing -- "$link_directory/probe" "${prefix}partial/probe" || exit; do
+    probe=${prefix}partial/probe
+    [ "${COURIER_SLOT:-0}" = 0 ] || probe=$probe-$COURIER_SLOT
+    while rclone copyto "$@" --ignore-existing -- "$link_directory/probe" "$probe" || exit; do
         [ "$refusal_count" -lt 3 ] || return 1
-        rclone moveto "$@" --ignore-times -- "${prefix}partial/probe" "${prefix}partial/probe-moved" 2>/dev/null &&
-            rclone deletefile "$@" -- "${prefix}partial/probe-moved" 2>/dev/null && return
+        rclone moveto "$@" --ignore-times -- "$probe" "$probe-moved" 2>/dev/null &&
+            rclone deletefile "$@" -- "$probe-moved" 2>/dev/null && return
         refusal_count=$((refusal_count + 1))
     done
 }

@@ -179,7 +179,9 @@ func (s deliverer) ResumeDeferred(isUnpinned bool) {
 	defer s.mutex.Unlock()
 	if isUnpinned {
 		for _, file := range s.filesByState[stateDeferred] {
-			s.setState(file, stateVerified)
+			if isBlocked, _ := s.deliveries.IsBlocked(file.delivery); !isBlocked {
+				s.setState(file, stateVerified)
+			}
 		}
 	}
 	s.stateChanged.Broadcast()

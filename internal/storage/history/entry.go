@@ -229,6 +229,11 @@ type PathKey struct {
 	Path    string
 }
 
+// Overlaps reports whether k and other are the same path, or one is an ancestor of the other.
+func (k PathKey) Overlaps(other PathKey) bool {
+	return k.Station == other.Station && (strings.HasPrefix(k.Path+"/", other.Path+"/") || strings.HasPrefix(other.Path, k.Path+"/"))
+}
+
 // ContentKey is equal for files that are duplicates of each other.
 type ContentKey struct {
 	PathKey

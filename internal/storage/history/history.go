@@ -136,6 +136,19 @@ func (h *History) ListCopies(key ContentKey) ([]*Entry, error) {
 	return h.findEntries(key.computeKey(), func(entry *Entry) bool { return entry.ContentKey() == key })
 }
 
+// SelectUrgent returns those of ids whose entries have [manifest.PriorityUrgent].
+func (h *History) SelectUrgent(ids custody.IDSet) (custody.IDSet, error) {
+	var urgent []manifest.FileID
+	for id := range ids.All() {
+		if entry, err := h.GetEntry(id); err != nil {
+			return custody.IDSet{}, err
+		} else if entry != nil && entry.Priority == manifest.PriorityUrgent {
+			urgent = append(urgent, id)
+		}
+	}
+	return custody.NewIDSet(urgent...), nil
+}
+
 // CollectIDs returns the IDs of all entries. It does no I/O.
 func (h *History) CollectIDs() custody.IDSet {
 	h.mutex.RLock()

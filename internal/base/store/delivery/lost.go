@@ -64,5 +64,6 @@ func (r *Registry) hasCopy(entry *history.Entry) (bool, error) {
 func (r *Registry) isUploading(id manifest.FileID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pin != nil && r.pin.isUploading && r.pin.entry.ID == id
+	p := r.findPin(id)
+	return p != nil && p.isUploading
 }

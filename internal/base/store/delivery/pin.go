@@ -23,18 +23,17 @@ type pin struct {
 	isUploading bool // the hook has got the file, and may move it
 }
 
-// hasPath reports whether the pinned file is the latest delivery to its path. It accepts a nil pin.
+// hasPath reports whether the pinned file is the latest delivery to its path.
 func (p *pin) hasPath() bool {
-	return p != nil && p.entry.Outcome == history.Delivered && !p.entry.IsSuperseded
+	return p.entry.Outcome == history.Delivered && !p.entry.IsSuperseded
 }
 
 func (r *Registry) isPathPinned(key history.PathKey) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pin.hasPath() && r.pin.entry.PathKey() == key
+	return slices.ContainsFunc(r.pins, func(p *pin) bool { return p.hasPath() && p.entry.PathKey() == key })
 }
 
-// blocksDelivery accepts a nil pin.
 func (p *pin) blocksDelivery(d *Delivery) bool {
 	needsPath := d.Entry.Outcome == history.Delivered || d.Entry.Outcome == history.Conflict // The hook's stub may cause the conflict.
 	if !needsPath || !p.hasPath() {
@@ -47,13 +46,13 @@ func (p *pin) blocksDelivery(d *Delivery) bool {
 }
 
 // UsePinned calls use with the entry of a delivered file, which stays where [Registry.LocateFile] says
-// until use returns. Calls must not overlap.
+// until use returns. Calls for one file must not overlap.
 func (r *Registry) UsePinned(id manifest.FileID, use func(*history.Entry) error) error {
 	p, err := r.pinFile(id)
 	if p == nil {
 		return err
 	}
-	defer r.unpinFile()
+	defer r.unpinFile(p)
 	timer := time.AfterFunc(maxPinWait, func() {
 		r.mutex.Lock()
 		p.hasTimedOut = true
@@ -81,15 +80,15 @@ func (r *Registry) pinFile(id manifest.FileID) (*pin, error) {
 	if slices.ContainsFunc(r.renamed, p.blocksDelivery) {
 		return nil, errors.New("a newer version has the file's path and is not yet in the history")
 	}
-	r.pin = p
+	r.pins = append(r.pins, p)
 	return p, nil
 }
 
-func (r *Registry) unpinFile() {
+func (r *Registry) unpinFile(p *pin) {
 	r.treeMutex.Lock() // A plan that was made during the run must still find the pin.
 	defer r.treeMutex.Unlock()
 	r.mutex.Lock()
-	r.pin = nil
+	r.pins = slices.DeleteFunc(r.pins, func(other *pin) bool { return other == p })
 	r.mutex.Unlock()
 	r.options.Staging.ResumeDeferred(true)
 }
@@ -98,15 +97,19 @@ func (r *Registry) unpinFile() {
 func (r *Registry) IsBlocked(d *Delivery) (isBlocked, hasTimedOut bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	isBlocked = r.pin.blocksDelivery(d)
-	return isBlocked, isBlocked && r.pin.hasTimedOut
+	for _, p := range r.pins {
+		if p.blocksDelivery(d) {
+			isBlocked, hasTimedOut = true, hasTimedOut || p.hasTimedOut
+		}
+	}
+	return isBlocked, hasTimedOut
 }
 
-// SetUploading records whether the hook has got the pinned file, and may move it.
-func (r *Registry) SetUploading(isUploading bool) {
+// MarkUploading records whether the hook has got the pinned file id, and may move it.
+func (r *Registry) MarkUploading(id manifest.FileID, isUploading bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.pin.isUploading = isUploading
+	r.findPin(id).isUploading = isUploading
 }
 
 // CheckCurrent classifies the pinned file at location. Even one that has its path is not current if its
@@ -131,4 +134,12 @@ func (r *Registry) CheckCurrent(entry *history.Entry, location tree.Path) (isCur
 	}
 	isUnconfirmed = r.unconfirmed.files.Contains(entry.ID)
 	return hasPath && gap == placement.NoGap && !isUnconfirmed, isUnconfirmed, err
+}
+
+// findPin returns nil unless id is pinned. It requires mutex.
+func (r *Registry) findPin(id manifest.FileID) *pin {
+	if index := slices.IndexFunc(r.pins, func(p *pin) bool { return p.entry.ID == id }); index >= 0 {
+		return r.pins[index]
+	}
+	return nil
 }

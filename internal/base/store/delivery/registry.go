@@ -27,7 +27,7 @@ type Staging interface {
 	LogIntents(batch []*Delivery)
 	// FinishLogging reports the result of [Registry.LogRenamed] for batch. Without an error, it may be acked.
 	FinishLogging(batch []*Delivery, err error)
-	// ResumeDeferred reports that a pin has ended, or else that it has timed out.
+	// ResumeDeferred reports that a pin has ended, or else that one has timed out.
 	ResumeDeferred(isUnpinned bool)
 }
 
@@ -72,7 +72,7 @@ type Registry struct {
 
 	mutex         sync.Mutex    // guards the fields below; taken after every other lock
 	delivered     custody.IDSet // the durable part of the history
-	pin           *pin          // nil unless the hook is running
+	pins          []*pin        // one for each run of the hook
 	hook          hookProgress
 	conflictCount int
 }

@@ -382,7 +382,7 @@ func (r *Registry) prepareRevision(d *Delivery) error {
 func (r *Registry) isPinned(d *Delivery) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.pin.blocksDelivery(d) || r.pin != nil && r.pin.entry.ID == d.Entry.ID
+	return slices.ContainsFunc(r.pins, func(p *pin) bool { return p.blocksDelivery(d) || p.entry.ID == d.Entry.ID })
 }
 
 func (r *Registry) publishRevision(d *Delivery) error {

@@ -53,7 +53,6 @@ func (n *Notifier) rescanSkipped() {
 	}
 	if len(found) > 0 {
 		n.notified, n.isSaved = n.notified.Subtract(custody.NewIDSet(found...)), false
-		n.updateStatus(nil)
 	}
 }
 

@@ -14,8 +14,6 @@ type retryQueue struct {
 	files custody.IDSet
 	// queues has the files that have failed once, which go first, and those that have failed again.
 	queues [2][]scheduledRetry
-	// running is the result of takeDueFile until its outcome is recorded. Its delay is zero otherwise.
-	running scheduledRetry
 
 	failureCount int // since the last success or pause
 	pause        time.Duration
@@ -33,7 +31,7 @@ func doubleRetryDelay(delay time.Duration) time.Duration {
 	return min(max(2*delay, minNotificationRetry), MaxNotificationRetry)
 }
 
-// getDueTime returns when takeDueFile(false) next returns a file.
+// getDueTime returns when takeDueFile next returns a file if no other awaits its first run.
 func (q *retryQueue) getDueTime() (dueAt time.Time, hasFailures bool) {
 	for _, queue := range q.queues {
 		if len(queue) > 0 && (!hasFailures || queue[0].dueAt.Before(dueAt)) {
@@ -47,38 +45,36 @@ func (q *retryQueue) getDueTime() (dueAt time.Time, hasFailures bool) {
 }
 
 // takeDueFile returns the next file to retry now. hasOtherFiles reports files that await their first run.
-func (q *retryQueue) takeDueFile(hasOtherFiles bool) (id manifest.FileID, isDue bool) {
+func (q *retryQueue) takeDueFile(hasOtherFiles bool) (retry scheduledRetry, isDue bool) {
 	now := time.Now()
 	if now.Before(q.pausedUntil) || hasOtherFiles && now.Before(q.yieldsUntil) {
-		return id, false
+		return retry, false
 	}
 	for index, queue := range q.queues {
 		if len(queue) > 0 && !now.Before(queue[0].dueAt) {
-			q.running, q.queues[index] = queue[0], queue[1:]
-			return q.running.id, true
+			q.queues[index] = queue[1:]
+			return queue[0], true
 		}
 	}
-	return id, false
+	return retry, false
 }
 
-// recordFailure schedules a file whose run has failed after runTime.
-func (q *retryQueue) recordFailure(id manifest.FileID, runTime time.Duration) {
-	now, delay, queueIndex := time.Now(), doubleRetryDelay(q.running.delay), 0
-	if q.running.delay > 0 {
+// recordFailure schedules a file whose run has failed after runTime. previousDelay is 0 for a first run.
+func (q *retryQueue) recordFailure(id manifest.FileID, previousDelay, runTime time.Duration) {
+	now, delay, queueIndex := time.Now(), doubleRetryDelay(previousDelay), 0
+	if previousDelay > 0 {
 		queueIndex, q.yieldsUntil = 1, now.Add(runTime)
 		if q.failureCount++; q.failureCount == MaxConsecutiveFailures {
 			q.failureCount, q.pause = 0, doubleRetryDelay(q.pause)
 			q.pausedUntil = now.Add(q.pause)
 		}
 	}
-	q.files, q.running = q.files.Union(custody.NewIDSet(id)), scheduledRetry{}
+	q.files = q.files.Union(custody.NewIDSet(id))
 	q.queues[queueIndex] = append(q.queues[queueIndex], scheduledRetry{id, delay, now.Add(delay)})
 }
 
 // recordSuccess also ends a pause, because the hook works.
 func (q *retryQueue) recordSuccess(id manifest.FileID) {
-	if q.running.delay > 0 {
-		q.files = q.files.Subtract(custody.NewIDSet(id))
-	}
-	q.running, q.failureCount, q.pause, q.pausedUntil = scheduledRetry{}, 0, 0, time.Time{}
+	q.files = q.files.Subtract(custody.NewIDSet(id))
+	q.failureCount, q.pause, q.pausedUntil = 0, 0, time.Time{}
 }

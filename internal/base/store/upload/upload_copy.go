@@ -163,7 +163,8 @@ func (n *Notifier) tryUploadCopy(entry *history.Entry, source io.ReaderAt, space
 	if space, err := n.fs.GetSpace(n.layout.OutputDirectory); err != nil || entry.SizeBytes > space.FreeBytes/spaceFactor {
 		return false
 	}
-	err := n.SaveUploadCopy(entry, source)
+	var err error
+	n.withoutLock(func() { err = n.SaveUploadCopy(entry, source) })
 	if err != nil {
 		n.copies.obsolete = n.copies.obsolete.Union(custody.NewIDSet(entry.ID))
 		n.logger.Debug("delivery hook has no copy of its file", "file", entry.ID, "error", err)
@@ -220,12 +221,12 @@ func (n *Notifier) releaseUploadCopy(id manifest.FileID) {
 
 // removeObsoleteCopies leaves any other file that a hook has created. The next start repeats a failed removal.
 func (n *Notifier) removeObsoleteCopies() {
-	obsolete := n.copies.obsolete
+	obsolete := n.copies.obsolete.Subtract(n.listRunning())
 	if n.hasUnsavedRemoval || obsolete.IsEmpty() {
 		return
 	}
 	n.deliveries.ChangeUploadCopies(custody.IDSet{}, obsolete)
-	n.copies.obsolete = custody.IDSet{}
+	n.copies.obsolete = n.copies.obsolete.Subtract(obsolete)
 	for id := range obsolete.All() {
 		names := []string{"copy", "copy" + vfs.TemporarySuffix, "next", "next" + vfs.TemporarySuffix}
 		if entry, _ := n.history.GetEntry(id); entry != nil {
