@@ -23,10 +23,12 @@ const (
 
 func newEmulateCommand() *cobra.Command {
 	var (
-		options       = emulator.Options{Network: link.Loopback{}, InventoryIntervalSeconds: 12 * scenario.Hour}
-		offeredDays   float64
-		isJSON        bool
-		isPacketLevel bool
+		options           = emulator.Options{Network: link.Loopback{}, InventoryIntervalSeconds: 12 * scenario.Hour}
+		share             shareFlags
+		offeredDays, days float64
+		isRealTime        bool
+		isJSON            bool
+		isPacketLevel     bool
 	)
 	command := &cobra.Command{
 		Use:   "emulate SCENARIO --output-directory DIR",
@@ -36,6 +38,10 @@ files, inject the faults and verify each delivered byte. The run ends when every
 file is acked at its station or the contacts end.
 
 DIR receives each node's directory and log in nodes/NAME, and history.jsonl.
+
+With --machines, play only this machine's share until the contacts end, and write
+a part for 'courier merge-parts'. The same command resumes an interrupted share.
+
 Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`,
 		Example: "  courier emulate govan --output-directory run --offered-days 2 --scale 0.002",
 		Args:    cobra.ExactArgs(1),
@@ -46,11 +52,23 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 			if command.Flags().Changed("offered-days") && !(offeredDays > 0) {
 				return newUsageError("--offered-days %v is not positive", offeredDays)
 			}
+			if command.Flags().Changed("days") && !(days > 0) {
+				return newUsageError("--days %v is not positive", days)
+			}
+			if isRealTime || isPacketLevel {
+				options.Speed = 1
+			}
+			if err := share.parseInto(command, &options); err != nil {
+				return err
+			}
 			loaded, err := scenario.Load(arguments[0])
 			if err != nil {
 				return err
 			}
 			options.Scenario = loaded.LimitOfferedDays(offeredDays)
+			if days > 0 {
+				options.Scenario = emulator.LimitScenario(options.Scenario, days*scenario.Day)
+			}
 			if err := options.Scenario.CheckFactor("--scale", options.Scale); err != nil {
 				return usageError{err}
 			}
@@ -62,7 +80,10 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 			if isPacketLevel {
 				network := new(link.PacketNetwork)
 				defer network.Close()
-				options.Network, options.RealTime = network, true
+				options.Network = network
+			}
+			if len(options.Machines) > 0 {
+				return playShare(command, options)
 			}
 			return emulateScenario(command, options, isJSON)
 		},
@@ -72,7 +93,11 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 	flags.Float64Var(&options.Scale, "scale", 1, "multiply sizes, quotas and rates by `X`")
 	flags.Float64Var(&offeredDays, "offered-days", 0, "offer only the files of the first `N` days")
 	flags.StringVar(&options.SourceDirectory, "corpus", "", "offer each file below `DIR` once, unscaled, instead of the scenario's files")
-	flags.BoolVar(&options.RealTime, "real-time", false, "pace links and scenario time by the host's clock")
+	flags.StringVar(&options.ContentDirectory, "content", "", "cut the content of the scenario's files from the samples below `DIR`")
+	flags.StringVar(&options.OffersDirectory, "offers-directory", "", "generate the offered files below `DIR` instead of the output directory")
+	flags.Float64Var(&days, "days", 0, "end the scenario after `N` days")
+	flags.Float64Var(&options.Speed, "speed", 0, "play `X` seconds of the scenario in each second of the host's clock")
+	flags.BoolVar(&isRealTime, "real-time", false, "the same as --speed 1")
 	flags.BoolVar(&isPacketLevel, "packet-level", false, "--real-time in network namespaces, with packet loss and discovery (Linux; root or 'unshare --map-root-user')")
 	flags.BoolVar(&options.KeepDelivered, "keep-delivered", false, "leave verified files at the base (default: if at most 1,000 files and 1 GB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed `N` of the file contents and the corrupted offsets")
@@ -80,6 +105,10 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 	flags.StringVar(&options.Executable, "executable", "", "`PATH` of the courier binary that the nodes run (default: this one)")
 	flags.BoolVar(&isJSON, "json", false, "print the result as one JSON object")
 	addEmulatedNodeFlags(command, &options)
+	share.addTo(command, &options)
+	command.MarkFlagsMutuallyExclusive("speed", "real-time")
+	command.MarkFlagsMutuallyExclusive("speed", "packet-level")
+	command.MarkFlagsMutuallyExclusive("corpus", "content")
 	return command
 }
 
@@ -96,6 +125,11 @@ func emulateScenario(command *cobra.Command, options emulator.Options, isJSON bo
 	if err != nil {
 		return err
 	}
+	return reportEmulation(command, result, isJSON)
+}
+
+// reportEmulation prints result, and returns an error if it has a violation.
+func reportEmulation(command *cobra.Command, result emulator.Result, isJSON bool) (err error) {
 	if isJSON {
 		err = printJSON(command.OutOrStdout(), result)
 	} else {
@@ -109,12 +143,20 @@ func emulateScenario(command *cobra.Command, options emulator.Options, isJSON bo
 
 // runEmulator runs the nodes with this binary unless options names another.
 func runEmulator(ctx context.Context, options emulator.Options) (result emulator.Result, err error) {
-	if options.Executable == "" {
-		if options.Executable, err = os.Executable(); err != nil {
-			return result, fmt.Errorf("find the courier binary: %w", err)
-		}
+	if options.Executable, err = findNodeExecutable(options.Executable); err != nil {
+		return result, err
 	}
 	return emulator.Run(ctx, options)
+}
+
+// findNodeExecutable returns path or, if that is empty, this binary.
+func findNodeExecutable(path string) (_ string, err error) {
+	if path == "" {
+		if path, err = os.Executable(); err != nil {
+			return "", fmt.Errorf("find the courier binary: %w", err)
+		}
+	}
+	return path, nil
 }
 
 // reportViolations prints each violation, and returns an error if there is any.

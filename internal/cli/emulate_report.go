@@ -33,9 +33,12 @@ func (p *emulationProgress) update(event audit.Event, progress emulator.Progress
 		return
 	}
 	p.drawnAt = time.Now()
-	line := fmt.Sprintf("day %.2f: %d accepted and %d delivered of %s; %s on relays",
+	line := fmt.Sprintf("day %.2f: %d accepted and %d delivered of %s",
 		event.TimeSeconds/scenario.Day, progress.AcceptedFiles, progress.DeliveredFiles,
-		display.FormatCount(progress.OfferedFiles, "file"), display.FormatCount(progress.PiecesInFlight, "piece"))
+		display.FormatCount(progress.OfferedFiles, "file"))
+	if progress.PeakPiecesInFlight > 0 {
+		line += "; " + display.FormatCount(progress.PiecesInFlight, "piece") + " on relays"
+	}
 	if p.terminalWidth == 0 {
 		fmt.Fprintln(p.output, line)
 	} else {
@@ -62,7 +65,11 @@ func printEmulationResult(output io.Writer, result emulator.Result) error {
 			fmt.Fprintf(table, "Largest %s:\t%s RSS, %d descriptors\n", role, display.FormatBytes(used.PeakRSSBytes), used.PeakDescriptors)
 		}
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil || result.Table == nil {
+		return err
+	}
+	_, err := io.WriteString(output, result.Table.FormatMarkdown(result.ByteP99))
+	return err
 }
 
 // printMeasures writes the rows that an emulation and a simulation have in common.

@@ -61,6 +61,7 @@ Exit codes: 0 success, 1 failure, 2 invalid usage, 3 quota full.`,
 	addCommandGroup(root, "Emulate with real processes:",
 		newDemoCommand(),
 		newEmulateCommand(),
+		newMergePartsCommand(),
 	)
 	addCommandGroup(root, "Plan with the simulator:",
 		newScenarioCommand(),

@@ -36,13 +36,13 @@ type preloadingNetwork struct {
 }
 
 // AttachNode implements [link.Network].
-func (n preloadingNetwork) AttachNode(name string, command *exec.Cmd) error {
+func (n preloadingNetwork) AttachNode(name, listenAddress string, command *exec.Cmd) error {
 	if name == baseName {
 		if err := preloadGossip(n.outputDirectory); err != nil {
 			return fmt.Errorf("preload the gossip of the base: %w", err)
 		}
 	}
-	return n.Loopback.AttachNode(name, command)
+	return n.Loopback.AttachNode(name, listenAddress, command)
 }
 
 // absentFleet enrolls nodes that never run, and gives their signed records to the base.

@@ -37,7 +37,7 @@ func main() {
 		Executable:      *executable,
 		OutputDirectory: *outputDirectory,
 		Network:         preloadingNetwork{outputDirectory: *outputDirectory},
-		RealTime:        true,
+		Speed:           1,
 		Observe:         meter.observeEvent,
 	})
 	if err != nil {

@@ -22,7 +22,6 @@ type connection struct {
 	contact                  scenario.Contact
 	ends                     [2]*node
 	link                     link.Link
-	isRealTime               bool
 	startSeconds, cutSeconds float64
 	fractionBytes            float64 // capacity that was too small to grant
 
@@ -36,30 +35,21 @@ type connection struct {
 func (e *emulation) openConnection(ctx context.Context, contact scenario.Contact, nowSeconds float64) (*connection, error) {
 	dialer, listener := e.nodes[contact.NodeA], e.nodes[contact.NodeB]
 	opened, err := e.Network.OpenLink(ctx, link.Spec{
-		Nodes:          [2]string{dialer.Name, listener.Name},
-		ListenAddress:  listener.listenAddress,
-		RealTime:       e.RealTime,
-		BytesPerSecond: contact.BytesPerSecond(),
-		RoundTripTime:  convertSeconds(contact.RTTMilliseconds / 1000),
-		LossPercent:    contact.LossPercent,
+		Nodes: [2]string{dialer.Name, listener.Name}, GetListenAddress: listener.getListenAddress, BytesPerSecond: contact.BytesPerSecond(),
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &connection{
-		contact: contact, ends: [2]*node{dialer, listener}, link: opened, isRealTime: e.RealTime, startSeconds: nowSeconds,
-	}, nil
+	return &connection{contact: contact, ends: [2]*node{dialer, listener}, link: opened, startSeconds: nowSeconds}, nil
 }
 
 // beginSlice grants the slice's budget and, unless the daemons are connected, starts a dial. The
 // handshake spends budget like any other traffic, so a dial may last for several slices.
 func (c *connection) beginSlice(ctx context.Context, sliceSeconds float64) {
-	if !c.isRealTime {
-		var budgetBytes float64
-		budgetBytes, c.fractionBytes = math.Modf(c.fractionBytes + sliceSeconds*c.contact.BytesPerSecond())
-		c.link.Grant(int64(budgetBytes))
-	}
-	if c.link.Address() == "" || c.isDialing.Load() || c.link.GetState().Connected {
+	var budgetBytes float64
+	budgetBytes, c.fractionBytes = math.Modf(c.fractionBytes + sliceSeconds*c.contact.BytesPerSecond())
+	c.link.Grant(int64(budgetBytes))
+	if c.isDialing.Load() || c.link.GetState().Connected {
 		return
 	}
 	c.dialCount++

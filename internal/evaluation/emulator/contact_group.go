@@ -54,7 +54,7 @@ func (p *contactGroup) borrowNodes(ctx context.Context) error {
 		}
 		p.sessions, p.future.sessions = append(p.sessions, next), p.future.sessions[1:]
 	}
-	return p.timeline.waitForHostClock(ctx, p.nowSeconds)
+	return p.timeline.checkRunning(ctx)
 }
 
 // playStep applies all that is due now, plays one slice, and moves nowSeconds to the next step.
@@ -221,9 +221,6 @@ func (p *contactGroup) getNextOfferSeconds() float64 {
 }
 
 func (p *contactGroup) getSliceSeconds() float64 {
-	if p.RealTime {
-		return minSliceSeconds + p.timeline.measureLagSeconds(p.nowSeconds)
-	}
 	seconds := maxSliceSeconds
 	for _, w := range p.windows {
 		seconds = min(seconds, (w.EndSeconds-w.StartSeconds)/minSlicesPerContact)

@@ -69,8 +69,18 @@ func (r *dilutingReader) Read(data []byte) (int, error) {
 	return length, err
 }
 
-// newContentReader returns the content of file, drawn from source.
-func newContentReader(file scenario.File, source *rand.ChaCha8) (io.Reader, error) {
+// contentSource generates the same content for a file on every machine.
+type contentSource struct {
+	seed    uint64
+	samples *sampleSet // nil selects the content that the scenario names
+}
+
+// newReader returns the content of the file at outputPath.
+func (c contentSource) newReader(file scenario.File, outputPath string) (io.Reader, error) {
+	source := newRandomSource(c.seed, outputPath)
+	if c.samples != nil {
+		return c.samples.newReader(file.SizeBytes, source), nil
+	}
 	if file.Content == scenario.ContentTrace {
 		return io.LimitReader(&traceReader{source: source}, file.SizeBytes), nil
 	}
@@ -89,8 +99,8 @@ func newContentReader(file scenario.File, source *rand.ChaCha8) (io.Reader, erro
 
 // generateFile writes the content of file at path, with its offer time as mtime, and describes it
 // under outputPath.
-func generateFile(path, outputPath string, file scenario.File, seed uint64) (audit.File, error) {
-	content, err := newContentReader(file, newRandomSource(seed, outputPath))
+func (c contentSource) generateFile(path, outputPath string, file scenario.File) (audit.File, error) {
+	content, err := c.newReader(file, outputPath)
 	if err != nil {
 		return audit.File{}, err
 	}

@@ -1,27 +1,32 @@
 // Package emulator runs a scenario on real courier processes and checks what they do.
 //
-// Each node has its own scenario clock. Contacts that overlap at a node form a contact group, whose
+// With a speed, scenario time follows the host's clock, and each of any number of machines plays a share of the
+// nodes: see share.go. Without one, there is one machine, and each node has its own scenario clock.
+// Contacts that overlap at a node form a contact group, whose
 // nodes advance together in slices: a slice ends when every link has spent its byte budget or has
 // nothing left to carry. Contact groups that share no node at the same time cannot influence each other,
 // so they run in parallel. Between its contact groups a node applies its own faults and offers.
 package emulator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/evaluation/emulator/audit"
 	"courier/internal/evaluation/emulator/link"
+	"courier/internal/evaluation/emulator/report"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/identity"
 )
 
 // Options configures [Run].
@@ -34,8 +39,11 @@ type Options struct {
 	// OutputDirectory must be empty or absent. It receives fleet/, nodes/NAME/ and history.jsonl.
 	OutputDirectory string
 	Network         link.Network
-	// RealTime makes scenario time follow the host's clock.
-	RealTime bool
+	// Speed, unless 0, is how many seconds of the scenario pass in one second of the host's clock.
+	Speed float64
+	// FleetDirectory, unless empty, is a fleet directory that is copied. All machines of a run need the same one.
+	FleetDirectory string
+	ShareOptions
 	// Policy is the nodes' scheduling policy; empty selects the default.
 	Policy string
 	// StatusListen is the address of the base's status page; empty disables it.
@@ -45,7 +53,11 @@ type Options struct {
 	SourceDirectory string
 	// IsCorpus offers all files of SourceDirectory, at their own size, instead of those that Scenario names.
 	IsCorpus bool
-	Seed     uint64
+	// ContentDirectory, unless empty, holds samples from which the content of the generated files is cut.
+	ContentDirectory string
+	// OffersDirectory, unless empty, replaces OutputDirectory as the parent of the generated files.
+	OffersDirectory string
+	Seed            uint64
 	// KeepDelivered leaves verified files in the base's output tree instead of removing them.
 	KeepDelivered bool
 	// InventoryIntervalSeconds is the least scenario time between two listings of a relay's pieces
@@ -54,7 +66,8 @@ type Options struct {
 	// Cooldown is how long, in real time, the daemons are idle before their final footprint is measured.
 	Cooldown time.Duration
 
-	// Observe, unless nil, receives each event of the history in order, one call at a time.
+	// Observe, unless nil, receives each event of the history in order, one call at a time. With a speed, it
+	// receives those of this machine as they are recorded, and Progress counts only accepted and delivered files.
 	Observe func(audit.Event, Progress)
 }
 
@@ -68,59 +81,66 @@ type Progress struct {
 type Result struct {
 	scenario.Result
 	audit.Totals
-	NodeCount       int                         `json:"node_count"`
-	ScenarioSeconds float64                     `json:"scenario_s"`
-	WallSeconds     float64                     `json:"wall_s"`
-	Resources       map[scenario.Role]Resources `json:"resources"`
+	NodeCount       int                               `json:"node_count"`
+	ScenarioSeconds float64                           `json:"scenario_s"`
+	WallSeconds     float64                           `json:"wall_s"`
+	Resources       map[scenario.Role]audit.Resources `json:"resources"`
+	// Table is set for a run with a speed.
+	Table *report.Table `json:"table,omitempty"`
 }
 
-// emulation is the state that the nodes and contact groups of one run share.
+// historyWriter receives the events of a run. It is safe for concurrent use.
+type historyWriter interface {
+	addEvent(audit.Event)
+	// sync makes the events so far durable.
+	sync() error
+}
+
+// emulation is the state that the nodes of one machine share.
 type emulation struct {
-	Options  // with Scenario scaled and the directories absolute
-	nodes    []*node
-	timeline *timeline
-	recorder *recorder
-	uplink   *uplink
+	Options             // with Scenario scaled and the directories absolute
+	nodes       []*node // by index in Scenario; nil for the nodes of other machines
+	localNodes  []*node
+	fileIndexes map[string]int // by STATION/PATH, of the files that this machine offers or receives
+	content     contentSource
+	history     historyWriter
+	uplink      *uplink // nil unless the base is on this machine
 
-	outputPathsByID sync.Map // the STATION/PATH of each accepted file
+	timeline *timeline // without a speed
+	share    *share    // with a speed
 }
 
-// Run emulates a scenario until every file is acked at its station or the contacts end. A broken
+// Run emulates a scenario on one machine until every file is acked at its station or the contacts end. A broken
 // promise is reported in the result; an error means that the run could not be completed, for
-// example because a daemon exited by itself. No process outlives the call.
+// example because a daemon did not start. No process outlives the call.
 func Run(ctx context.Context, options Options) (Result, error) {
 	start := time.Now()
 	e, err := newEmulation(options)
 	if err != nil {
 		return Result{}, err
 	}
-	err = e.runPhases(ctx)
-	if ctx.Err() != nil {
-		err = context.Cause(ctx)
+	var result Result
+	historyPath := filepath.Join(e.OutputDirectory, "history.jsonl")
+	if e.Speed == 0 {
+		result, err = e.runInSlices(ctx, historyPath)
+	} else if err = e.runShare(ctx); err == nil {
+		result, err = mergeParts(e.Scenario, MergeOptions{PartPaths: []string{e.PartPath}, HistoryPath: historyPath})
 	}
-	resources := map[scenario.Role]Resources{}
-	for _, n := range e.nodes {
-		err = errors.Join(err, n.close())
-		resources[n.Role] = resources[n.Role].merge(n.resources)
-	}
-	if err := errors.Join(err, e.recorder.close(), os.RemoveAll(e.getOffersDirectory())); err != nil {
-		return Result{}, err
-	}
-	result := e.recorder.getResult()
-	result.NodeCount, result.Resources, result.WallSeconds = len(e.nodes), resources, time.Since(start).Seconds()
-	return result, nil
+	result.WallSeconds = time.Since(start).Seconds()
+	return result, err
 }
 
-func newEmulation(options Options) (*emulation, error) {
+func newEmulation(options Options) (_ *emulation, err error) {
 	if err := options.Scenario.CheckFactor("scale", options.Scale); err != nil {
 		return nil, err
 	}
-	e := &emulation{Options: options}
+	e := &emulation{Options: options, content: contentSource{seed: options.Seed}}
 	e.Scenario = options.Scenario.Scale(options.Scale)
-	var err error
-	if e.SourceDirectory != "" {
-		if e.SourceDirectory, err = filepath.Abs(e.SourceDirectory); err != nil {
-			return nil, err
+	for _, directory := range []*string{&e.OutputDirectory, &e.SourceDirectory, &e.OffersDirectory} {
+		if *directory != "" {
+			if *directory, err = filepath.Abs(*directory); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if e.IsCorpus {
@@ -128,50 +148,125 @@ func newEmulation(options Options) (*emulation, error) {
 			return nil, err
 		}
 	}
-	if e.OutputDirectory, err = createEmptyDirectory(e.OutputDirectory); err != nil {
-		return nil, err
+	if e.ContentDirectory != "" {
+		e.content.samples, err = loadSamples(e.ContentDirectory)
 	}
-	if e.recorder, err = newRecorder(filepath.Join(e.OutputDirectory, "history.jsonl"), e.Scenario, e.Observe); err != nil {
-		return nil, err
-	}
-	for index := range e.Scenario.Nodes {
-		e.nodes = append(e.nodes, newNode(e, index))
-	}
-	e.uplink = &uplink{base: e.nodes[e.Scenario.BaseIndex()], keptPaths: map[string]bool{}, prefixReaders: map[string]*prefixReader{}}
-	return e, nil
+	return e, err
 }
 
-// createEmptyDirectory creates the directory if necessary and returns its absolute path.
-func createEmptyDirectory(path string) (string, error) {
+// createNodes creates the nodes that isLocal accepts.
+func (e *emulation) createNodes(isLocal func(nodeIndex int) bool) {
+	e.nodes = make([]*node, len(e.Scenario.Nodes))
+	for index := range e.nodes {
+		if isLocal(index) {
+			e.nodes[index] = newNode(e, index)
+			e.localNodes = append(e.localNodes, e.nodes[index])
+		}
+	}
+	if base := e.nodes[e.Scenario.BaseIndex()]; base != nil {
+		e.uplink = &uplink{base: base, keptPaths: map[string]bool{}, prefixReaders: map[string]*prefixReader{}}
+	}
+}
+
+// closeNodes stops the daemons, and returns what they have used.
+func (e *emulation) closeNodes() (resources map[scenario.Role]audit.Resources, err error) {
+	resources = map[scenario.Role]audit.Resources{}
+	for _, n := range e.localNodes {
+		err = errors.Join(err, n.close())
+		resources[n.Role] = resources[n.Role].Merge(n.resources)
+	}
+	return resources, errors.Join(err, os.RemoveAll(e.getOffersDirectory()))
+}
+
+func (e *emulation) runInSlices(ctx context.Context, historyPath string) (Result, error) {
+	if err := createEmptyDirectory(e.OutputDirectory); err != nil {
+		return Result{}, err
+	}
+	recorder, err := newRecorder(historyPath, e.Scenario, e.Observe)
+	if err != nil {
+		return Result{}, err
+	}
+	e.history, e.fileIndexes = recorder, recorder.fileIndexes
+	e.createNodes(func(int) bool { return true })
+	e.timeline = newTimeline(len(e.nodes), recorder.releaseEvents)
+	err = runSteps(ctx, e.startFleet, e.playContactGroups, e.recordFinalStates)
+	resources, closeErr := e.closeNodes()
+	if err := errors.Join(err, closeErr, recorder.close()); err != nil {
+		return Result{}, err
+	}
+	result := recorder.getResult()
+	result.Resources = resources
+	return result, nil
+}
+
+// runSteps calls each step until one fails. If ctx has ended, it returns the cause of that.
+func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
+	for _, step := range steps {
+		if err := step(ctx); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// createEmptyDirectory creates the directory if necessary.
+func createEmptyDirectory(path string) error {
 	entries, err := os.ReadDir(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = os.MkdirAll(path, 0o755)
 	}
 	if err != nil {
-		return "", fmt.Errorf("create output directory: %w", err)
+		return fmt.Errorf("create output directory: %w", err)
 	}
 	if len(entries) > 0 {
-		return "", fmt.Errorf("output directory %q is not empty", path)
+		return fmt.Errorf("output directory %q is not empty", path)
 	}
-	return filepath.Abs(path)
+	return nil
 }
 
-func (e *emulation) getFleetDirectory() string  { return filepath.Join(e.OutputDirectory, "fleet") }
-func (e *emulation) getOffersDirectory() string { return filepath.Join(e.OutputDirectory, "offers") }
+func (e *emulation) getFleetDirectory() string { return filepath.Join(e.OutputDirectory, "fleet") }
 
-func (e *emulation) runPhases(ctx context.Context) error {
-	if err := e.startFleet(ctx); err != nil {
+// getOffersDirectory returns a directory that only this machine's emulator uses, and removes at the end.
+func (e *emulation) getOffersDirectory() string {
+	if e.OffersDirectory == "" {
+		return filepath.Join(e.OutputDirectory, "offers")
+	}
+	return filepath.Join(e.OffersDirectory, fmt.Sprintf("offers-%08x", crc32.ChecksumIEEE([]byte(e.OutputDirectory))))
+}
+
+func (e *emulation) createFleet(ctx context.Context) error {
+	if e.FleetDirectory == "" {
+		return runCommand(ctx, e.Executable, "init", "fleet", e.getFleetDirectory())
+	}
+	if _, err := identity.OpenFleet(e.FleetDirectory); err != nil {
 		return err
 	}
-	if err := e.forEachNode(ctx, (*node).recordInitialFootprint); err != nil {
+	// A transfer between machines may have omitted the empty registry.
+	if err := os.MkdirAll(filepath.Join(e.getFleetDirectory(), "certificates"), 0o700); err != nil {
 		return err
 	}
-	if err := e.playScenario(ctx); err != nil {
+	return os.CopyFS(e.getFleetDirectory(), os.DirFS(e.FleetDirectory))
+}
+
+func (e *emulation) startFleet(ctx context.Context) error {
+	if err := e.createFleet(ctx); err != nil {
 		return err
 	}
+	err := e.forEachNode(ctx, func(n *node, ctx context.Context) error { return runSteps(ctx, n.enroll, n.startDaemon) })
+	if err != nil {
+		return err
+	}
+	return e.forEachNode(ctx, (*node).recordInitialFootprint)
+}
+
+func (e *emulation) recordFinalStates(ctx context.Context) error {
 	if err := e.forEachNode(ctx, (*node).recordFinalState); err != nil {
 		return err
 	}
+	return e.recordFinalFootprints(ctx)
+}
+
+func (e *emulation) recordFinalFootprints(ctx context.Context) error {
 	select {
 	case <-time.After(e.Cooldown):
 		return e.forEachNode(ctx, (*node).recordFinalFootprint)
@@ -180,27 +275,17 @@ func (e *emulation) runPhases(ctx context.Context) error {
 	}
 }
 
-func (e *emulation) startFleet(ctx context.Context) error {
-	if err := runCommand(ctx, e.Executable, "init", "fleet", e.getFleetDirectory()); err != nil {
-		return err
-	}
-	return e.forEachNode(ctx, func(n *node, ctx context.Context) error {
-		if err := n.enroll(ctx); err != nil {
-			return err
-		}
-		return n.startDaemon(ctx)
-	})
-}
-
-// forEachNode calls visit for the base and then, in parallel, for the other nodes.
+// forEachNode calls visit for the base and then, in parallel, for the other nodes of this machine.
 func (e *emulation) forEachNode(ctx context.Context, visit func(*node, context.Context) error) error {
 	base := e.nodes[e.Scenario.BaseIndex()]
-	if err := visit(base, ctx); err != nil {
-		return err
+	if base != nil {
+		if err := visit(base, ctx); err != nil {
+			return err
+		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(countWorkers())
-	for _, n := range e.nodes {
+	for _, n := range e.localNodes {
 		if n != base {
 			group.Go(func() error { return visit(n, ctx) })
 		}
@@ -212,8 +297,7 @@ func (e *emulation) forEachNode(ctx context.Context, visit func(*node, context.C
 // enough that no daemon starves past one of its real timeouts.
 func countWorkers() int { return 2 * runtime.GOMAXPROCS(0) }
 
-func (e *emulation) playScenario(ctx context.Context) error {
-	e.timeline = newTimeline(len(e.nodes), e.RealTime, e.recorder.releaseEvents)
+func (e *emulation) playContactGroups(ctx context.Context) error {
 	sessions := planSessions(e.Scenario)
 	group, ctx := errgroup.WithContext(ctx)
 	spawn := func(activity func() error) {

@@ -14,6 +14,7 @@ import (
 
 	"courier/internal/evaluation/emulator/audit"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/storage/vfs"
 )
 
 type faultPhase int
@@ -113,22 +114,35 @@ func (n *node) beginFault(ctx context.Context, action faultAction) error {
 		return err
 	}
 	n.recordEvent(audit.Event{Fault: &audit.Fault{Kind: fault.Kind}})
+	if err := n.emulation.history.sync(); err != nil { // No damage may outlive its event.
+		return err
+	}
 
+	n.applyLastingEffects(fault)
 	switch fault.Kind {
 	case scenario.FaultDestroy:
-		n.faults.actions, n.offers = nil, newOfferQueue(nil, n.index)
-		n.instrument = instrument{}
 		return removeAllExcept(n.directory, logFileName, n.settings.OutputDirectory)
 	case scenario.FaultWipe, scenario.FaultRollback:
 		return errors.Join(os.RemoveAll(n.getStoreDirectory()), os.Rename(n.getSnapshotDirectory(action), n.getStoreDirectory()))
 	case scenario.FaultCorrupt:
 		source := newRandomSource(n.emulation.Seed, fmt.Sprint("fault ", action.faultIndex))
 		return corruptPayload(n.directory, int(fault.Value), rand.New(source))
+	default: // The fault changes no file.
+		return nil
+	}
+}
+
+// applyLastingEffects makes the changes of a fault that are not on the node's disk, and do not end.
+func (n *node) applyLastingEffects(fault scenario.Fault) {
+	switch fault.Kind {
+	case scenario.FaultDestroy:
+		n.faults.actions, n.offers, n.instrument = nil, newOfferQueue(nil, n.index), instrument{}
+	case scenario.FaultWipe, scenario.FaultRollback:
+		n.acks.removePending(n.acks.listPending())
 	case scenario.FaultClockSkew:
 		n.control.StepWallClock(convertSeconds(fault.Value))
-	default: // The fault has only the lasting effect that enforceFaults applied.
+	default:
 	}
-	return nil
 }
 
 func (n *node) endFault(ctx context.Context, kind scenario.FaultKind) error {
@@ -184,7 +198,20 @@ func (n *node) copyStore(destination string) (err error) {
 		}
 		defer func() { err = errors.Join(err, n.setPaused(false)) }()
 	}
-	return os.CopyFS(destination, os.DirFS(n.getStoreDirectory()))
+	// A share that resumes must find all of the copy or none.
+	partial := destination + vfs.TemporarySuffix
+	if err := errors.Join(os.RemoveAll(partial), os.CopyFS(partial, os.DirFS(n.getStoreDirectory())), walkFiles(partial, syncFile)); err != nil {
+		return err
+	}
+	return os.Rename(partial, destination)
+}
+
+func syncFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // copyEmptyStore takes the snapshot that each wipe restores. It must precede the first start.

@@ -39,9 +39,9 @@ type instrument struct {
 
 func newInstrument(e *emulation, stationIndex int) instrument {
 	i := instrument{directory: filepath.Join(e.getOffersDirectory(), e.Scenario.Nodes[stationIndex].Name+".watched")}
-	for index, file := range e.Scenario.Files {
-		if file.Station == stationIndex && file.GrowthSeconds > 0 {
-			i.future = append(i.future, &growingFile{File: file, outputPath: getOutputPath(e.Scenario, index)})
+	for index := range e.Scenario.Files {
+		if file := &e.Scenario.Files[index]; file.Station == stationIndex && file.GrowthSeconds > 0 {
+			i.future = append(i.future, &growingFile{File: *file, outputPath: audit.GetOutputPath(e.Scenario, index)})
 		}
 	}
 	slices.SortStableFunc(i.future, func(a, b *growingFile) int { return cmp.Compare(a.GetStartSeconds(), b.GetStartSeconds()) })
@@ -112,8 +112,13 @@ func (n *node) growFiles(ctx context.Context) error {
 func (n *node) growFile(f *growingFile) (err error) {
 	path := filepath.Join(n.instrument.directory, filepath.FromSlash(f.Path))
 	if f.content == nil {
-		if f.content, err = newContentReader(f.File, newRandomSource(n.emulation.Seed, f.outputPath)); err != nil {
+		if f.content, err = n.emulation.content.newReader(f.File, f.outputPath); err != nil {
 			return err
+		}
+		if info, err := os.Stat(path); err == nil { // The share has resumed.
+			if f.writtenBytes, err = io.CopyN(io.Discard, f.content, info.Size()); err != nil {
+				return err
+			}
 		}
 		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"courier/internal/api"
@@ -41,18 +42,21 @@ type node struct {
 	client    *api.Client
 	settings  config.Config
 	control   *control.Page
+	// Other goroutines may read these two. processID is 0 while the node is down.
+	listenAddress atomic.Pointer[string]
+	processID     atomic.Int64
 
 	nowSeconds                 float64
 	process                    *process // nil while the node is down
 	isPaused                   bool
-	listenAddress              string
-	resources                  Resources
+	resources                  audit.Resources
 	sharesContactGroupWithBase bool
 
 	faults           faultState
 	offers           offerQueue // of a station
 	instrument       instrument // of a station
 	inventorySeconds float64    // of a relay: when its pieces were last listed
+	acks             ackSampler // of a station, with a speed
 }
 
 func newNode(e *emulation, index int) *node {
@@ -94,17 +98,27 @@ func (n *node) enroll(ctx context.Context) error {
 	if n.Role == scenario.RoleBase {
 		n.settings.StatusListen = e.StatusListen
 	}
-	if !e.RealTime {
+	if e.Speed == 0 {
 		// A link that waits for the next slice is silent in real time but not in scenario time.
 		n.settings.ContactTimeout = config.Duration{Duration: time.Hour}
 	}
 	if err := config.Write(n.directory, n.settings); err != nil {
 		return fmt.Errorf("configure %s: %w", n.Name, err)
 	}
-	if n.control, err = control.Create(filepath.Join(n.directory, controlFileName), scenarioOrigin); err != nil {
-		return err
+	return errors.Join(n.createControlPage(), n.copyEmptyStore())
+}
+
+func (n *node) createControlPage() (err error) {
+	n.control, err = control.Create(filepath.Join(n.directory, controlFileName), scenarioOrigin)
+	return err
+}
+
+// getListenAddress returns where the daemon listens, or last did. It is safe for concurrent use.
+func (n *node) getListenAddress() string {
+	if address := n.listenAddress.Load(); address != nil {
+		return *address
 	}
-	return n.copyEmptyStore()
+	return ""
 }
 
 // startDaemon returns once the daemon serves requests. After an error the node is down.
@@ -114,19 +128,20 @@ func (n *node) startDaemon(ctx context.Context) error {
 	if n.Role == scenario.RoleRelay {
 		command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", min(relayCoreCount, runtime.GOMAXPROCS(0))))
 	}
-	err := n.emulation.Network.AttachNode(n.Name, command)
+	err := n.emulation.Network.AttachNode(n.Name, n.emulation.getBindAddress(n.index), command)
 	if err == nil {
 		n.process, err = startProcess(command, filepath.Join(n.directory, logFileName))
 	}
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
+	n.processID.Store(int64(n.process.command.Process.Pid))
 	err = n.callDaemon(ctx, "start", func(ctx context.Context) error {
 		if err := n.client.Wait(ctx, api.ConditionReady); err != nil {
 			return err
 		}
-		status, err := n.client.GetStatus(ctx)
-		n.listenAddress = status.ListenAddress
+		status, err := n.client.GetLocalStatus(ctx)
+		n.listenAddress.Store(&status.ListenAddress)
 		return err
 	})
 	if err != nil {
@@ -157,7 +172,8 @@ func (n *node) wrapError(operation string, err error) error {
 
 func (n *node) killDaemon() {
 	if n.process != nil {
-		n.resources = n.resources.merge(n.process.kill())
+		n.processID.Store(0)
+		n.resources = n.resources.Merge(n.process.kill())
 		n.process, n.isPaused = nil, false
 	}
 }
@@ -174,7 +190,10 @@ func (n *node) isUp() bool { return n.process != nil && !n.isPaused }
 
 func (n *node) recordEvent(event audit.Event) {
 	event.TimeSeconds, event.Node = n.nowSeconds, n.Name
-	n.emulation.recorder.addEvent(event)
+	if s := n.emulation.share; s != nil {
+		event.TimeSeconds = s.getSeconds()
+	}
+	n.emulation.history.addEvent(event)
 }
 
 func (n *node) setTime(seconds float64) {
@@ -208,7 +227,7 @@ func (n *node) playSessions(ctx context.Context, sessions []*session, startConta
 func (n *node) playAlone(ctx context.Context, endSeconds float64) error {
 	timeline := n.emulation.timeline
 	for {
-		seconds := min(endSeconds, n.faults.getNextSeconds(), n.getNextBatchSeconds(), n.instrument.getNextSeconds(batchSeconds))
+		seconds := min(endSeconds, n.faults.getNextSeconds(), n.offers.getNextBatchSeconds(batchSeconds), n.instrument.getNextSeconds(batchSeconds))
 		if err := timeline.waitUntil(ctx, n.index, seconds); err != nil {
 			return err
 		}
@@ -223,6 +242,10 @@ func (n *node) playAlone(ctx context.Context, endSeconds float64) error {
 // due. Offers come first, because batching has delayed them.
 func (n *node) advanceTo(ctx context.Context, seconds float64) error {
 	n.setTime(seconds)
+	return n.applyDueActions(ctx)
+}
+
+func (n *node) applyDueActions(ctx context.Context) error {
 	if err := n.offerDueFiles(ctx); err != nil {
 		return err
 	}

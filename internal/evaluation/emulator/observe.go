@@ -43,14 +43,20 @@ func (n *node) getContacts(ctx context.Context) ([]api.Contact, error) {
 // recordStatus records status. The caller has collected the deliveries since fetching it.
 func (n *node) recordStatus(status api.Status) {
 	footprint, peakRSSBytes := n.process.readUsage()
-	n.resources = n.resources.merge(Resources{PeakRSSBytes: peakRSSBytes, PeakDescriptors: footprint.Descriptors})
-	n.recordEvent(audit.Event{Status: &audit.Status{
+	n.resources = n.resources.Merge(audit.Resources{PeakRSSBytes: peakRSSBytes, PeakDescriptors: footprint.Descriptors})
+	counts := convertStatus(status)
+	counts.RSSBytes = footprint.RSSBytes
+	n.recordEvent(audit.Event{Status: &counts})
+}
+
+func convertStatus(status api.Status) audit.Status {
+	return audit.Status{
 		UsedBytes:      status.UsedBytes,
 		PieceCount:     status.PieceCount,
 		PendingFiles:   status.PendingFiles,
 		DeliveredFiles: status.DeliveredFiles,
-		RSSBytes:       footprint.RSSBytes,
-	}})
+		SavedBytes:     status.SavedBytes,
+	}
 }
 
 // recordState records the status of a node that is up and, if withInventory, a relay's pieces.
@@ -75,7 +81,7 @@ func (n *node) recordState(ctx context.Context, withInventory bool) error {
 func (n *node) recordInventory(ctx context.Context) error {
 	pieceCounts := map[string]int{}
 	err := n.client.ListFiles(ctx, api.FileQuery{}, func(file api.File) error {
-		if file.PieceCount > 0 {
+		if s := n.emulation.share; file.PieceCount > 0 && (s == nil || s.isSampled(file.ID)) {
 			pieceCounts[file.ID] = file.PieceCount
 		}
 		return nil
@@ -88,9 +94,10 @@ func (n *node) recordInventory(ctx context.Context) error {
 }
 
 // collectDeliveries records the deliveries whose acks the node may have. A base can deliver at any
-// moment of a contact, so this comes between reading a node's state and recording it.
+// moment of a contact, so this comes between reading a node's state and recording it. With a speed, the
+// share collects them instead, and dates each one.
 func (n *node) collectDeliveries() error {
-	if n.Role != scenario.RoleBase && !n.sharesContactGroupWithBase {
+	if n.emulation.Speed > 0 || (n.Role != scenario.RoleBase && !n.sharesContactGroupWithBase) {
 		return nil
 	}
 	return n.emulation.uplink.collectDeliveries(n.nowSeconds)

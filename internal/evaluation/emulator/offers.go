@@ -47,9 +47,9 @@ type offerQueue struct {
 
 func newOfferQueue(files []scenario.File, stationIndex int) offerQueue {
 	queue := offerQueue{retrySeconds: math.Inf(1)}
-	for index, file := range files {
-		if file.Station == stationIndex && file.GrowthSeconds == 0 {
-			queue.future = append(queue.future, &offer{File: file, fileIndex: index})
+	for index := range files {
+		if file := &files[index]; file.Station == stationIndex && file.GrowthSeconds == 0 {
+			queue.future = append(queue.future, &offer{File: *file, fileIndex: index})
 		}
 	}
 	return queue
@@ -63,40 +63,43 @@ func (q *offerQueue) getNextSeconds() float64 {
 	return min(q.retrySeconds, q.future[0].TimeSeconds)
 }
 
-// getNextBatchSeconds returns when a node without a contact next makes offers, or +Inf. A batch is
+// getNextBatchSeconds returns when a node that collects offers for windowSeconds next makes some, or +Inf. A batch is
 // offered at the time of its last file.
-func (n *node) getNextBatchSeconds() float64 {
-	future := n.offers.future
-	if n.emulation.RealTime || len(future) == 0 {
-		return n.offers.getNextSeconds()
+func (q *offerQueue) getNextBatchSeconds(windowSeconds float64) float64 {
+	if len(q.future) == 0 {
+		return q.retrySeconds
 	}
-	count := sort.Search(len(future), func(i int) bool { return future[i].TimeSeconds > future[0].TimeSeconds+batchSeconds })
-	return min(n.offers.retrySeconds, future[count-1].TimeSeconds)
+	return min(q.retrySeconds, q.future[q.countDue(q.future[0].TimeSeconds+windowSeconds)-1].TimeSeconds)
 }
 
-// offerDueFiles retries the refused files if that is due, and then offers the new ones.
-func (n *node) offerDueFiles(ctx context.Context) error {
+// countDue returns how many of the future offers are due by seconds.
+func (q *offerQueue) countDue(seconds float64) int {
+	return sort.Search(len(q.future), func(i int) bool { return q.future[i].TimeSeconds > seconds })
+}
+
+// offerDueFiles retries the refused files if that is due, and then offers the new ones. After an error, those that
+// are not accepted count as refused.
+func (n *node) offerDueFiles(ctx context.Context) (err error) {
 	queue := &n.offers
 	if queue.retrySeconds <= n.nowSeconds {
 		queue.retrySeconds = math.Inf(1)
-		if err := n.retryRefusedFiles(ctx); err != nil {
-			return err
-		}
+		err = n.retryRefusedFiles(ctx)
 	}
-	var due []*offer
-	for ; len(queue.future) > 0 && queue.future[0].TimeSeconds <= n.nowSeconds; queue.future = queue.future[1:] {
-		due = append(due, queue.future[0])
+	due := queue.future[:queue.countDue(n.nowSeconds)]
+	// With a speed, time passes meanwhile. So one call offers one batch, and generates nothing for a full station.
+	isDeferred := n.emulation.Speed > 0 && len(queue.refused) > 0
+	if n.emulation.Speed > 0 && !isDeferred {
+		due = due[:countBatchFiles(due)]
 	}
-	if n.isUp() {
-		if err := n.sendOffers(ctx, due); err != nil {
-			return err
-		}
+	queue.future = queue.future[len(due):]
+	if n.isUp() && !isDeferred && err == nil {
+		err = n.sendOffers(ctx, due)
 	}
 	queue.refused = append(queue.refused, removeAccepted(due)...)
 	if len(queue.refused) > 0 {
 		queue.retrySeconds = min(queue.retrySeconds, n.nowSeconds+scenario.RetryIntervalSeconds)
 	}
-	return nil
+	return err
 }
 
 func removeAccepted(offers []*offer) []*offer {
@@ -109,7 +112,7 @@ func (n *node) retryRefusedFiles(ctx context.Context) error {
 		return nil
 	}
 	queue := &n.offers
-	status, err := n.getStatus(ctx)
+	status, err := n.getLocalStatus(ctx)
 	if err != nil || (queue.fullBytes > 0 && status.UsedBytes >= queue.fullBytes) {
 		return err
 	}
@@ -121,12 +124,10 @@ func (n *node) retryRefusedFiles(ctx context.Context) error {
 			freeBytes -= payloadBytes
 		}
 	}
-	if err := n.sendOffers(ctx, fitting); err != nil {
-		return err
-	}
+	err = n.sendOffers(ctx, fitting)
 	queue.refused, queue.fullBytes = removeAccepted(queue.refused), 0
-	if len(removeAccepted(fitting)) > 0 {
-		status, err = n.getStatus(ctx)
+	if err == nil && len(removeAccepted(fitting)) > 0 {
+		status, err = n.getLocalStatus(ctx)
 		queue.fullBytes = status.UsedBytes
 	}
 	return err
@@ -135,16 +136,21 @@ func (n *node) retryRefusedFiles(ctx context.Context) error {
 // sendOffers offers files in order, in batches, and marks those that the station accepts.
 func (n *node) sendOffers(ctx context.Context, offers []*offer) error {
 	for len(offers) > 0 {
-		fileCount, batchBytes := 0, int64(0)
-		for ; fileCount < min(len(offers), maxBatchFiles) && batchBytes < maxBatchBytes; fileCount++ {
-			batchBytes += offers[fileCount].SizeBytes
-		}
+		fileCount := countBatchFiles(offers)
 		if err := n.sendBatch(ctx, offers[:fileCount]); err != nil {
 			return err
 		}
 		offers = offers[fileCount:]
 	}
 	return nil
+}
+
+// countBatchFiles returns how many of offers form the next batch.
+func countBatchFiles(offers []*offer) (fileCount int) {
+	for batchBytes := int64(0); fileCount < min(len(offers), maxBatchFiles) && batchBytes < maxBatchBytes; fileCount++ {
+		batchBytes += offers[fileCount].SizeBytes
+	}
+	return fileCount
 }
 
 func (n *node) sendBatch(ctx context.Context, batch []*offer) error {
@@ -176,11 +182,11 @@ func (n *node) sendBatch(ctx context.Context, batch []*offer) error {
 // prepareSource provides the file at o.sourcePath, generating it in directory if necessary.
 func (n *node) prepareSource(o *offer, directory string) (err error) {
 	e := n.emulation
-	isFirstAttempt, outputPath := o.sourcePath == "", getOutputPath(e.Scenario, o.fileIndex)
+	isFirstAttempt, outputPath := o.sourcePath == "", audit.GetOutputPath(e.Scenario, o.fileIndex)
 	var offered audit.File
 	if e.SourceDirectory == "" {
 		o.sourcePath = filepath.Join(directory, strconv.Itoa(o.fileIndex))
-		offered, err = generateFile(o.sourcePath, outputPath, o.File, e.Seed)
+		offered, err = e.content.generateFile(o.sourcePath, outputPath, o.File)
 	} else if isFirstAttempt {
 		o.sourcePath = filepath.Join(e.SourceDirectory, filepath.FromSlash(o.Path))
 		offered, err = describeFile(o.sourcePath, outputPath)
@@ -201,7 +207,7 @@ func (n *node) sendRequest(ctx context.Context, offers []*offer) error {
 	}
 	return n.client.SendFiles(ctx, request, func(event api.SendEvent) error {
 		o := offers[event.Index]
-		outputPath := getOutputPath(n.emulation.Scenario, o.fileIndex)
+		outputPath := audit.GetOutputPath(n.emulation.Scenario, o.fileIndex)
 		switch {
 		case event.File != nil:
 			o.isAccepted = true
@@ -217,6 +223,6 @@ func (n *node) sendRequest(ctx context.Context, offers []*offer) error {
 }
 
 func (n *node) recordAcceptance(outputPath string, file api.File) {
-	n.emulation.outputPathsByID.Store(file.ID, outputPath)
 	n.recordEvent(audit.Event{Accepted: &audit.File{Path: outputPath, ID: file.ID, SizeBytes: file.SizeBytes, SHA256: file.SHA256}})
+	n.followAck(file.ID)
 }

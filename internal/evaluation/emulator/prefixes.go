@@ -30,7 +30,7 @@ func (u *uplink) collectPrefixes(nowSeconds float64) error {
 		isIntact, err := reader.compareNewBytes(path)
 		if err == nil && reader.readBytes > previousBytes {
 			prefix := &audit.Prefix{Path: outputPath, SizeBytes: reader.readBytes, IsIntact: isIntact}
-			u.base.emulation.recorder.addEvent(audit.Event{TimeSeconds: nowSeconds, Node: u.base.Name, Readable: prefix})
+			u.base.emulation.history.addEvent(audit.Event{TimeSeconds: nowSeconds, Node: u.base.Name, Readable: prefix})
 		}
 		return err
 	})
@@ -44,8 +44,8 @@ func (u *uplink) ensurePrefixReader(outputPath string) (reader *prefixReader, er
 	e := u.base.emulation
 	reader = &prefixReader{expected: bytes.NewReader(nil)}
 	u.prefixReaders[outputPath] = reader
-	if index, exists := e.recorder.fileIndexes[outputPath]; exists {
-		reader.expected, err = newContentReader(e.Scenario.Files[index], newRandomSource(e.Seed, outputPath))
+	if index, exists := e.fileIndexes[outputPath]; exists {
+		reader.expected, err = e.content.newReader(e.Scenario.Files[index], outputPath)
 	}
 	return reader, err
 }

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"courier/internal/evaluation/emulator/audit"
 )
 
 // logTailBytes is how much of a daemon's log an error quotes.
@@ -62,8 +64,8 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 }
 
 // kill sends SIGKILL, waits for the exit and returns what the process used.
-func (p *process) kill() Resources {
-	var resources Resources
+func (p *process) kill() audit.Resources {
+	var resources audit.Resources
 	_, resources.PeakRSSBytes = p.readUsage()
 	_ = p.command.Process.Kill() // It fails only if the process has already exited.
 	<-p.lifetime.Done()

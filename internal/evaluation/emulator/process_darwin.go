@@ -3,6 +3,8 @@ package emulator
 import (
 	"os"
 	"syscall"
+
+	"courier/internal/evaluation/emulator/audit"
 )
 
 // setParentDeathSignal does nothing: macOS has no such signal. A paused daemon gets SIGHUP and
@@ -10,7 +12,9 @@ import (
 func setParentDeathSignal(*syscall.SysProcAttr) {}
 
 // readUsage returns zeros: macOS has no /proc.
-func (*process) readUsage() (footprint Footprint, peakRSSBytes int64) { return Footprint{}, 0 }
+func (*process) readUsage() (footprint audit.Footprint, peakRSSBytes int64) {
+	return audit.Footprint{}, 0
+}
 
 // countWrittenBytes returns 0: macOS counts operations in ru_oublock.
 func countWrittenBytes(*os.ProcessState) int64 { return 0 }

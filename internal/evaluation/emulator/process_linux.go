@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"syscall"
+
+	"courier/internal/evaluation/emulator/audit"
 )
 
 // setParentDeathSignal covers a paused daemon, which cannot notice that its standard input closed.
@@ -12,9 +14,9 @@ func setParentDeathSignal(attributes *syscall.SysProcAttr) { attributes.Pdeathsi
 
 // readUsage returns the memory, the open descriptors and the peak RSS, or zeros after the exit. It reads
 // /proc because the ru_maxrss of a child starts at the RSS of its parent.
-func (p *process) readUsage() (footprint Footprint, peakRSSBytes int64) {
+func (p *process) readUsage() (footprint audit.Footprint, peakRSSBytes int64) {
 	if p.lifetime.Err() != nil {
-		return Footprint{}, 0
+		return audit.Footprint{}, 0
 	}
 	directory := fmt.Sprintf("/proc/%d/", p.command.Process.Pid)
 	if status, err := os.ReadFile(directory + "status"); err == nil {

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 
 	"courier/internal/evaluation/emulator/audit"
@@ -25,7 +27,8 @@ type recorder struct {
 	fileIndexes map[string]int // by STATION/PATH
 
 	mutex           sync.Mutex
-	pending         []audit.Event // sorted by time, then by arrival
+	outputPathsByID map[string]string // the STATION/PATH of each accepted file
+	pending         []audit.Event     // sorted by time, then by arrival
 	file            *os.File
 	writer          *bufio.Writer
 	writeErr        error
@@ -37,18 +40,14 @@ type recorder struct {
 	endSeconds      float64 // when that happened, or else the end of the scenario
 }
 
+// newRecorder writes the history to path, unless that is empty.
 func newRecorder(path string, s *scenario.Scenario, observe func(audit.Event, Progress)) (*recorder, error) {
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, fmt.Errorf("create history: %w", err)
-	}
 	r := &recorder{
 		scenario:        s,
 		observe:         observe,
 		roles:           map[string]scenario.Role{},
-		fileIndexes:     map[string]int{},
-		file:            file,
-		writer:          bufio.NewWriter(file),
+		fileIndexes:     indexFiles(s, func(int) bool { return true }),
+		outputPathsByID: map[string]string{},
 		checker:         audit.NewChecker(s.Nodes),
 		deliverySeconds: scenario.NewDeliveryTimes(len(s.Files)),
 		endSeconds:      s.EndSeconds(),
@@ -56,21 +55,54 @@ func newRecorder(path string, s *scenario.Scenario, observe func(audit.Event, Pr
 	for _, node := range s.Nodes {
 		r.roles[node.Name] = node.Role
 	}
-	for index := range s.Files {
-		r.fileIndexes[getOutputPath(s, index)] = index
+	if path != "" {
+		var err error
+		if r.file, err = os.Create(path); err != nil {
+			return nil, fmt.Errorf("create history: %w", err)
+		}
+		r.writer = bufio.NewWriter(r.file)
 	}
 	return r, nil
 }
 
-// getOutputPath returns the path of a file in the base's output tree.
-func getOutputPath(s *scenario.Scenario, fileIndex int) string {
-	file := s.Files[fileIndex]
-	return s.Nodes[file.Station].Name + "/" + file.Path
+// indexFiles returns the index in s.Files, by STATION/PATH, of the files of the stations that includesStation accepts.
+func indexFiles(s *scenario.Scenario, includesStation func(nodeIndex int) bool) map[string]int {
+	fileIndexes := map[string]int{}
+	for index := range s.Files {
+		if includesStation(s.Files[index].Station) {
+			fileIndexes[audit.GetOutputPath(s, index)] = index
+		}
+	}
+	return fileIndexes
+}
+
+// sync does nothing, because a run without a speed cannot resume.
+func (*recorder) sync() error { return nil }
+
+// noteAcceptance lets [recorder.resolveVersion] find the file that event accepts, if any.
+func (r *recorder) noteAcceptance(event audit.Event) {
+	if event.Accepted != nil {
+		r.outputPathsByID[event.Accepted.ID] = event.Accepted.Path
+	}
+}
+
+// resolveVersion gives a delivery with the absolute path of a version, whose name is ID-NAME, the STATION/PATH of that ID.
+func (r *recorder) resolveVersion(delivered *audit.File) {
+	if delivered == nil || !filepath.IsAbs(delivered.Path) {
+		return
+	}
+	for name := filepath.Base(delivered.Path); name != ""; name = name[:max(0, strings.LastIndex(name, "-"))] {
+		if outputPath, ok := r.outputPathsByID[name]; ok {
+			delivered.Path = outputPath
+			return
+		}
+	}
 }
 
 func (r *recorder) addEvent(event audit.Event) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.noteAcceptance(event)
 	index := sort.Search(len(r.pending), func(i int) bool { return r.pending[i].TimeSeconds > event.TimeSeconds })
 	r.pending = slices.Insert(r.pending, index, event)
 }
@@ -87,7 +119,10 @@ func (r *recorder) releaseEvents(watermarkSeconds float64) bool {
 }
 
 func (r *recorder) appendEvent(event audit.Event) {
-	r.writeErr = cmp.Or(r.writeErr, json.NewEncoder(r.writer).Encode(event))
+	r.resolveVersion(event.Delivered)
+	if r.file != nil {
+		r.writeErr = cmp.Or(r.writeErr, json.NewEncoder(r.writer).Encode(event))
+	}
 	r.checker.CheckEvent(event)
 	r.measureEvent(event)
 	deliveredCount := r.checker.CountDeliveries()
@@ -124,6 +159,9 @@ func (r *recorder) measurePrefix(outputPath string, sizeBytes int64, seconds flo
 
 func (r *recorder) close() error {
 	r.releaseEvents(math.Inf(1))
+	if r.file == nil {
+		return nil
+	}
 	if err := errors.Join(cmp.Or(r.writeErr, r.writer.Flush()), r.file.Close()); err != nil {
 		return fmt.Errorf("write history: %w", err)
 	}
@@ -135,5 +173,5 @@ func (r *recorder) getResult() Result {
 	measures := scenario.MeasureDeliveries(r.scenario.Files, r.deliverySeconds)
 	measures.ReadableP99 = scenario.MeasureReadableP99(r.scenario.Files, r.readable)
 	measures.Traffic, measures.Violations = r.traffic, r.checker.ListViolations()
-	return Result{Result: measures, Totals: r.checker.GetTotals(), ScenarioSeconds: r.endSeconds}
+	return Result{Result: measures, Totals: r.checker.GetTotals(), NodeCount: len(r.scenario.Nodes), ScenarioSeconds: r.endSeconds}
 }

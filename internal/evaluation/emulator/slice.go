@@ -33,25 +33,16 @@ func (e *emulation) playSlice(ctx context.Context, connections []*connection, st
 	for _, c := range connections {
 		c.beginSlice(ctx, endSeconds-startSeconds)
 	}
-	var reports contactReports
-	if e.RealTime {
-		reports, err = queryEnds(ctx, connections, (*node).getContacts)
-	} else {
-		reports, err = waitUntilSettled(ctx, connections)
-	}
+	reports, err := waitUntilSettled(ctx, connections)
 	if err != nil {
 		return false, err
 	}
 	statuses, err := queryEnds(ctx, connections, (*node).getLocalStatus)
-	if err == nil && e.RealTime {
-		// Waiting comes last, so that a slow daemon does not delay a cut at endSeconds.
-		err = e.timeline.waitForHostClock(ctx, endSeconds)
-	}
 	if err != nil {
 		return false, err
 	}
 
-	isIdle = !e.RealTime
+	isIdle = true
 	for _, c := range connections {
 		c.countPayload(reports)
 		isIdle = isIdle && c.isDone(reports)

@@ -19,10 +19,8 @@ const lookaheadSeconds = 6 * scenario.Hour
 // errFinished stops the nodes and contact groups of a run whose files are all acked.
 var errFinished = errors.New("the emulation has finished")
 
-// timeline paces the nodes' clocks. It is safe for concurrent use.
+// timeline paces the nodes' clocks in a run without a speed. It is safe for concurrent use.
 type timeline struct {
-	realTime bool
-	start    time.Time
 	workers  *semaphore.Weighted
 	finished chan struct{}
 	finish   func()
@@ -35,10 +33,8 @@ type timeline struct {
 	watermark float64         // the lowest position
 }
 
-func newTimeline(nodeCount int, realTime bool, onWatermark func(float64) bool) *timeline {
+func newTimeline(nodeCount int, onWatermark func(float64) bool) *timeline {
 	t := &timeline{
-		realTime:    realTime,
-		start:       time.Now(),
 		workers:     semaphore.NewWeighted(int64(countWorkers())),
 		finished:    make(chan struct{}),
 		onWatermark: onWatermark,
@@ -74,21 +70,7 @@ func (t *timeline) setPosition(nodeIndex int, seconds float64) <-chan struct{} {
 
 // waitUntil blocks until a node that is in no contact group may advance to seconds.
 func (t *timeline) waitUntil(ctx context.Context, nodeIndex int, seconds float64) error {
-	if err := t.waitForSignal(ctx, t.setPosition(nodeIndex, seconds)); err != nil {
-		return err
-	}
-	return t.waitForHostClock(ctx, seconds)
-}
-
-// waitForHostClock blocks a real-time run until seconds have passed since its start.
-func (t *timeline) waitForHostClock(ctx context.Context, seconds float64) error {
-	due := make(chan struct{})
-	if t.realTime {
-		defer time.AfterFunc(time.Until(t.start.Add(convertSeconds(seconds))), func() { close(due) }).Stop()
-	} else {
-		close(due)
-	}
-	return t.waitForSignal(ctx, due)
+	return t.waitForSignal(ctx, t.setPosition(nodeIndex, seconds))
 }
 
 // waitForSignal blocks until signal is closed. It returns [errFinished] if the run is over.
@@ -98,6 +80,11 @@ func (t *timeline) waitForSignal(ctx context.Context, signal <-chan struct{}) er
 	case <-t.finished:
 	case <-ctx.Done():
 	}
+	return t.checkRunning(ctx)
+}
+
+// checkRunning returns [errFinished] if the run is over.
+func (t *timeline) checkRunning(ctx context.Context) error {
 	select {
 	case <-t.finished:
 		return errFinished
@@ -107,22 +94,14 @@ func (t *timeline) waitForSignal(ctx context.Context, signal <-chan struct{}) er
 }
 
 // runWork calls work, which must not wait for another node, once a worker is free.
-// In real time nothing can be postponed, so it does not wait.
 func (t *timeline) runWork(ctx context.Context, work func() error) error {
-	if !t.realTime {
-		if err := t.workers.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer t.workers.Release(1)
+	if err := t.workers.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer t.workers.Release(1)
 	return work()
 }
 
 func convertSeconds(seconds float64) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
-}
-
-// measureLagSeconds returns how far the host's clock is past seconds of a real-time run.
-func (t *timeline) measureLagSeconds(seconds float64) float64 {
-	return max(0, time.Since(t.start).Seconds()-seconds)
 }

@@ -6,13 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"courier/internal/config"
 	"courier/internal/evaluation/emulator/audit"
+	"courier/internal/storage/vfs"
 )
 
 // uplink takes the files out of the base's output tree. It is safe for concurrent use.
@@ -23,57 +23,58 @@ type uplink struct {
 	prefixReaders map[string]*prefixReader // by STATION/PATH
 }
 
-// collectDeliveries records each new file as delivered at nowSeconds. It also reads the versions
-// directory, which receives the files whose path is taken, such as a second delivery.
+// collectDeliveries records each new file as delivered: at nowSeconds or, with a speed, when it was renamed. It also
+// reads the versions directory, which receives the files whose path is taken, such as a second delivery.
+// It removes the files, unless they are kept, once their events are durable.
 func (u *uplink) collectDeliveries(nowSeconds float64) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	e := u.base.emulation
 	root := config.ResolvePath(u.base.directory, u.base.settings.OutputDirectory)
 	var collections errgroup.Group
+	var collectedPaths []string
 	collections.SetLimit(runtime.GOMAXPROCS(0))
 	startCollection := func(path, outputPath string) error {
 		if !u.keptPaths[path] {
-			collections.Go(func() error { return u.collectFile(path, outputPath, nowSeconds) })
-		}
-		if u.base.emulation.KeepDelivered {
-			u.keptPaths[path] = true
+			collectedPaths = append(collectedPaths, path)
+			collections.Go(func() error { return u.recordDelivery(path, outputPath, nowSeconds) })
 		}
 		return nil
 	}
 	err := errors.Join(
 		u.collectPrefixes(nowSeconds),
 		walkFiles(root, func(path string) error { return startCollection(path, filepath.ToSlash(path[len(root)+1:])) }),
-		walkFiles(filepath.Join(u.base.directory, "versions"), func(path string) error {
-			return startCollection(path, u.base.emulation.resolveVersion(path))
-		}),
+		walkFiles(filepath.Join(u.base.directory, "versions"), func(path string) error { return startCollection(path, path) }),
 		collections.Wait(),
 	)
+	if err == nil && len(collectedPaths) > 0 {
+		err = e.history.sync()
+	}
+	for _, path := range collectedPaths {
+		if e.KeepDelivered {
+			u.keptPaths[path] = true
+		} else if err == nil {
+			err = os.Remove(path)
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("collect deliveries: %w", err)
 	}
 	return nil
 }
 
-// collectFile records a file as the delivery of outputPath, and removes it unless files are kept.
-func (u *uplink) collectFile(path, outputPath string, nowSeconds float64) error {
-	delivered, err := describeFile(path, outputPath)
-	if err != nil {
-		return err
-	}
-	u.base.emulation.recorder.addEvent(audit.Event{TimeSeconds: nowSeconds, Node: u.base.Name, Delivered: &delivered})
-	if u.base.emulation.KeepDelivered {
-		return nil
-	}
-	return os.Remove(path)
-}
-
-// resolveVersion returns the STATION/PATH of the version named ID-NAME at path, or path if no
-// accepted file has that ID.
-func (e *emulation) resolveVersion(path string) string {
-	for name := filepath.Base(path); name != ""; name = name[:max(0, strings.LastIndex(name, "-"))] {
-		if outputPath, ok := e.outputPathsByID.Load(name); ok {
-			return outputPath.(string)
+func (u *uplink) recordDelivery(path, outputPath string, seconds float64) error {
+	e := u.base.emulation
+	if e.share != nil {
+		info, err := os.Lstat(path)
+		if err != nil {
+			return err
 		}
+		seconds = e.share.convertTime(vfs.GetStamp(info).ChangeTime)
 	}
-	return path
+	delivered, err := describeFile(path, outputPath)
+	if err == nil {
+		e.history.addEvent(audit.Event{TimeSeconds: seconds, Node: u.base.Name, Delivered: &delivered})
+	}
+	return err
 }

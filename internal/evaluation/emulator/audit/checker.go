@@ -84,6 +84,12 @@ func (c *Checker) CheckEvent(event Event) {
 		c.checkDelivery(*event.Delivered)
 	case event.Readable != nil && !event.Readable.IsIntact:
 		c.addViolation("delivery", "the first %d bytes of the growing %q differ from those written", event.Readable.SizeBytes, event.Readable.Path)
+	case event.Acked != nil:
+		if file := c.filesByID[event.Acked.ID]; file != nil && !file.delivered && !node.corrupted {
+			c.addViolation("retention", "the undelivered %q is no longer pending", file.offered.Path)
+		}
+	case event.Failure != nil:
+		c.addViolation("availability", "%s", event.Failure.Message)
 	case event.Contact != nil:
 		c.totals.ContactCount++
 		c.totals.RedialCount += event.Contact.RedialCount

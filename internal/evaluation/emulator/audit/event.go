@@ -14,12 +14,20 @@ type Event struct {
 	Refused   *Refusal   `json:"refused,omitempty"`   // the file will be offered again
 	Delivered *File      `json:"delivered,omitempty"` // as the emulator read it in the output tree
 	Readable  *Prefix    `json:"readable,omitempty"`  // as the emulator read it in the growing tree
+	Acked     *Ack       `json:"acked,omitempty"`     // only with a speed, and only for a sample of the files
+	Failure   *Failure   `json:"failure,omitempty"`   // only with a speed; otherwise a failure ends the run
 	Contact   *Contact   `json:"contact,omitempty"`   // recorded when the link is cut
 	Fault     *Fault     `json:"fault,omitempty"`
 	Recovery  *Fault     `json:"recovery,omitempty"` // the fault's duration has ended
 	Status    *Status    `json:"status,omitempty"`
 	Inventory *Inventory `json:"inventory,omitempty"`
 	Disk      *Disk      `json:"disk,omitempty"` // follows the node's last Status
+}
+
+// GetOutputPath returns the path of a file of s in the base's output tree.
+func GetOutputPath(s *scenario.Scenario, fileIndex int) string {
+	file := s.Files[fileIndex]
+	return s.Nodes[file.Station].Name + "/" + file.Path
 }
 
 // File identifies a file and its content.
@@ -39,6 +47,16 @@ type Prefix struct {
 	IsIntact bool `json:"intact"`
 }
 
+// Ack says that the station no longer lists a file as pending.
+type Ack struct {
+	ID string `json:"id"`
+}
+
+// Failure is an exit of a daemon, or a failed request to it, that no fault explains.
+type Failure struct {
+	Message string `json:"message"`
+}
+
 // Refusal is an offer that the station did not accept.
 type Refusal struct {
 	Path   string `json:"path"`
@@ -53,6 +71,10 @@ type Contact struct {
 	PayloadBytes int64   `json:"payload_bytes"`
 	// RedialCount counts the connections that failed while the link was up.
 	RedialCount int `json:"redial_count,omitempty"`
+	// AirtimeSeconds is the time that LinkBytes take at the link's rate, and IsUnfinished reports that the
+	// daemons had more to send at the cut. Both are set only with a speed.
+	AirtimeSeconds float32 `json:"airtime_s,omitempty"`
+	IsUnfinished   bool    `json:"unfinished,omitempty"`
 }
 
 // Fault is an injected fault.
@@ -66,6 +88,8 @@ type Status struct {
 	PieceCount     int   `json:"piece_count"`
 	PendingFiles   int   `json:"pending_files"`
 	DeliveredFiles int   `json:"delivered_files"`
+	// SavedBytes is, at a station or the base, the part of its files that did not have to travel.
+	SavedBytes int64 `json:"saved_bytes,omitempty"`
 	// RSSBytes is what the kernel reported about the daemon, on Linux only.
 	RSSBytes int64 `json:"rss_bytes,omitempty"`
 }

@@ -11,8 +11,8 @@ import (
 // Network connects the daemons of one emulation. It is safe for concurrent use.
 type Network interface {
 	// AttachNode adds to command, an unstarted "courier run", whatever makes the daemon of the named
-	// node listen on this network. It is called again for each restart.
-	AttachNode(name string, command *exec.Cmd) error
+	// node listen on this network: at listenAddress, unless that is empty. It is called again for each restart.
+	AttachNode(name, listenAddress string, command *exec.Cmd) error
 	// DialNode connects to a loopback address of the named node, such as that of its local API.
 	DialNode(ctx context.Context, name, address string) (net.Conn, error)
 	// OpenLink brings up a link.
@@ -21,8 +21,9 @@ type Network interface {
 
 // Spec describes a link. End 0 dials and end 1 listens.
 type Spec struct {
-	Nodes         [2]string
-	ListenAddress string // where the daemon at end 1 listens
+	Nodes [2]string
+	// GetListenAddress returns where the daemon at end 1 listens now, which may be on another machine.
+	GetListenAddress func() string
 
 	// RealTime selects pacing by the fields below. Otherwise [Link.Grant] alone limits the link.
 	RealTime       bool

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,16 +25,19 @@ const (
 	bufferSeconds  = 0.05
 	// maxFramesInFlight bounds the delay line of a real-time link.
 	maxFramesInFlight = 8192
+	// A real-time link with a shorter round trip than minDelayedRoundTrip has no delay line, because timers and the
+	// network add that much anyway.
+	minDelayedRoundTrip = time.Millisecond
 )
 
 var errSilenced = errors.New("link is silenced")
 
-// Loopback is the [Network] that needs no privileges: each link is a TCP proxy on 127.0.0.1.
+// Loopback is the [Network] that needs no privileges: each link is a TCP proxy on 127.0.0.1 of the dialer's machine.
 type Loopback struct{}
 
 // AttachNode implements [Network].
-func (Loopback) AttachNode(_ string, command *exec.Cmd) error {
-	command.Args = append(command.Args, "--listen", anyLoopbackPort, "--no-discovery")
+func (Loopback) AttachNode(_, listenAddress string, command *exec.Cmd) error {
+	command.Args = append(command.Args, "--listen", cmp.Or(listenAddress, anyLoopbackPort), "--no-discovery")
 	return nil
 }
 
@@ -112,7 +116,7 @@ func (p *proxy) serveConnection(ctx context.Context, accepted net.Conn) {
 	p.connectionCount.Add(1)
 	defer p.connectionCount.Add(-1)
 	defer accepted.Close()
-	dialed, err := (&net.Dialer{Control: p.limitReceiveBuffer}).DialContext(ctx, "tcp", p.spec.ListenAddress)
+	dialed, err := (&net.Dialer{Control: p.limitReceiveBuffer}).DialContext(ctx, "tcp", p.spec.GetListenAddress())
 	if err != nil {
 		return
 	}
@@ -132,12 +136,19 @@ func (p *proxy) serveConnection(ctx context.Context, accepted net.Conn) {
 	case <-p.silenced:
 	}
 	if p.isSilenced() {
+		for _, end := range ends {
+			_ = end.SetDeadline(time.Now()) // It interrupts a splice, and fails only on a closed socket.
+		}
 		<-ctx.Done()
 	}
 }
 
 // forwardStream copies until either socket fails or the link is silenced.
 func (p *proxy) forwardStream(sender int, source io.Reader, destination io.Writer) {
+	if p.spec.RealTime && p.spec.RoundTripTime < minDelayedRoundTrip {
+		p.spliceStream(sender, source, destination)
+		return
+	}
 	var shaped io.Writer = budgetWriter{p.medium, sender, destination}
 	if p.spec.RealTime {
 		paced := startPacedWriter(p.medium, sender, destination)
@@ -146,6 +157,16 @@ func (p *proxy) forwardStream(sender int, source io.Reader, destination io.Write
 	}
 	// The wrapper hides the socket's WriteTo, which would ignore the buffer.
 	_, _ = io.CopyBuffer(shaped, struct{ io.Reader }{source}, make([]byte, p.bufferBytes))
+}
+
+// spliceStream forwards one frame at a time and then waits for its airtime. On Linux, the bytes stay in the kernel.
+func (p *proxy) spliceStream(sender int, source io.Reader, destination io.Writer) {
+	for !p.isSilenced() {
+		copiedBytes, err := io.CopyN(destination, source, int64(p.getFrameBytes()))
+		if _, end := p.reserveAirtime(sender, int(copiedBytes)); err != nil || !p.sleepUntil(end) {
+			return
+		}
+	}
 }
 
 // budgetWriter forwards bytes as fast as the medium's budget allows.

@@ -19,7 +19,7 @@ func openConnectedLink(t *testing.T, spec Spec) (Link, [2]net.Conn) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	spec.ListenAddress = listener.Addr().String()
+	spec.GetListenAddress = listener.Addr().String
 	link, err := Loopback{}.OpenLink(t.Context(), spec)
 	if err != nil {
 		t.Fatal(err)
@@ -104,5 +104,22 @@ func TestRealTimeLinkIsNeverFasterThanItsSpec(t *testing.T) {
 	transferBytes(t, ends[1], ends[0], 50_000)
 	if elapsed, minimum := time.Since(start), 200*time.Millisecond-2*timerSlack; elapsed < minimum {
 		t.Errorf("50 kB each way took %v, expected at least %v", elapsed, minimum)
+	}
+}
+
+func TestSplicedLinkIsNeverFasterThanItsSpecAndStopsWhenSilenced(t *testing.T) {
+	start := time.Now()
+	link, ends := openConnectedLink(t, Spec{RealTime: true, BytesPerSecond: 1e6})
+	transferBytes(t, ends[0], ends[1], 50_000)
+	transferBytes(t, ends[1], ends[0], 50_000)
+	if elapsed, minimum := time.Since(start), 100*time.Millisecond-3*frameDuration; elapsed < minimum {
+		t.Errorf("50 kB each way took %v, expected at least %v", elapsed, minimum)
+	}
+	link.Silence()
+	_, _ = ends[0].Write(make([]byte, 20_000))
+	ends[0].Close()
+	_ = ends[1].SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if lateBytes, err := io.Copy(io.Discard, ends[1]); lateBytes > 2001 || !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the silenced link carried %d bytes and ended with %v, expected at most one frame and a timeout", lateBytes, err)
 	}
 }

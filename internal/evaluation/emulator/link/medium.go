@@ -1,6 +1,7 @@
 package link
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -32,7 +33,7 @@ type medium struct {
 }
 
 func newMedium(spec Spec) *medium {
-	m := &medium{spec: spec, silenced: make(chan struct{}), granted: make(chan struct{})}
+	m := &medium{spec: spec, silenced: make(chan struct{}), granted: make(chan struct{}), busyUntil: time.Now()}
 	m.silence = sync.OnceFunc(func() { close(m.silenced) })
 	return m
 }
@@ -100,12 +101,16 @@ func (m *medium) trySpendBudget(sender, sizeBytes int) (int, <-chan struct{}) {
 	return int(allowedBytes), m.granted
 }
 
+func (m *medium) getFrameBytes() int {
+	return int(min(1+m.spec.BytesPerSecond*frameDuration.Seconds(), math.MaxInt32))
+}
+
 // reserveAirtime books a real-time medium for a frame of at most sizeBytes, and returns the frame's
 // size and the end of its transmission.
 func (m *medium) reserveAirtime(sender, sizeBytes int) (int, time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	frameBytes := int(min(float64(sizeBytes), 1+m.spec.BytesPerSecond*frameDuration.Seconds()))
+	frameBytes := min(sizeBytes, m.getFrameBytes())
 	if earliest := time.Now().Add(-timerSlack); m.busyUntil.Before(earliest) {
 		m.busyUntil = earliest
 	}

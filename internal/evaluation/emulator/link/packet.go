@@ -38,7 +38,7 @@ func (n *PacketNetwork) ensureNamespace(name string) (*netlab.Namespace, error) 
 }
 
 // AttachNode implements [Network]. The daemon keeps its default listen address and discovery.
-func (n *PacketNetwork) AttachNode(name string, command *exec.Cmd) error {
+func (n *PacketNetwork) AttachNode(name, _ string, command *exec.Cmd) error {
 	namespace, err := n.ensureNamespace(name)
 	if err != nil {
 		return err

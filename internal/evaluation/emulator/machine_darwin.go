@@ -1,0 +1,9 @@
+package emulator
+
+import "courier/internal/evaluation/emulator/part"
+
+// readMachineUsage returns zeros: macOS has no /proc.
+func readMachineUsage(string) part.Usage { return part.Usage{} }
+
+// readProcessCPUSeconds returns 0: macOS has no /proc.
+func readProcessCPUSeconds(int64) float64 { return 0 }
