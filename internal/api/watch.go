@@ -24,6 +24,10 @@ type Instrument struct {
 	NewestFileAt time.Time `json:"newest_file_at"`
 }
 
+// AnnounceSendEndpoint tells a station that the caller is about to offer files, for as long as the call lasts.
+// It returns only when the station stops, so the caller cancels it.
+var AnnounceSendEndpoint = Endpoint[Empty, Empty]{Name: "announce-send"}
+
 // ScanEndpoint makes a station scan its watched directories now. It returns once the versions that are due
 // are accepted and, if a peer is connected, the increments are stored. The emulator uses it when its clock jumps.
 var ScanEndpoint = Endpoint[Empty, Empty]{Name: "scan"}

@@ -62,6 +62,7 @@ func (f *sendFlags) runSend(command *cobra.Command, arguments []string) error {
 	}
 	ctx, client := command.Context(), api.NewClient(directory)
 	if !f.isDryRun {
+		defer announceSend(ctx, client)()
 		// Report a stopped daemon before walking a large tree.
 		if _, err := client.GetContacts(ctx); err != nil {
 			return err
@@ -81,6 +82,13 @@ func (f *sendFlags) runSend(command *cobra.Command, arguments []string) error {
 		return previewSources(list, report)
 	}
 	return sendSources(ctx, client, f.SendOptions, list, report)
+}
+
+// announceSend keeps the station's contacts from being done while the command lists its sources, and between two batches.
+func announceSend(ctx context.Context, client *api.Client) (finish func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() { _, _ = api.AnnounceSendEndpoint.Call(ctx, client, api.Empty{}) }() // The other requests report a failure.
+	return cancel
 }
 
 func sendSources(ctx context.Context, client *api.Client, options api.SendOptions, list *sourceList, report *sendReport) error {

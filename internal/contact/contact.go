@@ -79,6 +79,8 @@ type Options struct {
 	OnDone func()
 	// IsPreparingFiles, unless nil, reports whether the node is about to have more to send.
 	IsPreparingFiles func() bool
+	// GetAcceptance, unless nil, describes the files that the node takes in. The node signals a change of the result.
+	GetAcceptance func() Acceptance
 	// OnStoreError, unless nil, is called after a write has failed, and before the contact can be done.
 	OnStoreError func()
 }
@@ -132,8 +134,7 @@ type Contact struct {
 	needsUpdate     bool
 	updatedAt       time.Time
 	conflictsAgedAt time.Time
-	// preparingSince is when the idle link began to wait for [Options.IsPreparingFiles], or zero.
-	preparingSince time.Time
+	sourceWait      sourceWait
 
 	sentCount, receivedCount   uint64
 	sentIdle                   idleMessage

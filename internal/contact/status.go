@@ -51,47 +51,38 @@ func (c *Contact) publishStatus() {
 	isDrained := awaitsHello || c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
 	isIdle := isDrained && !awaitsHello && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged
 	if len(c.sender.offers) > 0 {
-		c.preparingSince = time.Time{}
+		c.sourceWait = sourceWait{}
 	}
-	isIdle = isIdle && !c.awaitsPreparedFiles()
-	awaitsReservation := isIdle && c.hasConflict
-	isIdle = isIdle && !awaitsReservation
-	if isIdle && c.sentIdle != counts {
-		c.sentIdle = counts
-		c.outbound.queueControl(counts)
+	var awaitsPreparation, awaitsAcceptance bool
+	if isIdle {
+		awaitsPreparation, awaitsAcceptance = c.checkSourceWait(time.Now())
 	}
-	isDone := isIdle && c.peerIdle != nil && *c.peerIdle == idleMessage{c.receivedCount, c.sentCount}
-	if isDone {
+	isIdle = isIdle && !awaitsPreparation && !c.hasUnplannedChange()
+	awaitsReservation := isIdle && c.hasConflict && !awaitsAcceptance
+	isIdle = isIdle && !c.hasConflict
+	// An acceptance can take hours, and adds nothing to what the peer knows.
+	isExchanged := isIdle && c.peerIdle != nil && *c.peerIdle == idleMessage{c.receivedCount, c.sentCount}
+	if isIdle && !awaitsAcceptance {
+		c.sendIdle(counts)
+	} else if (awaitsPreparation || awaitsAcceptance) && c.sentIdle == counts {
+		c.sendIdle(idleMessage{}) // No peer has these counts after the hello, so it stops being done.
+	}
+	if isExchanged {
 		c.node.WithState(c.resetShortContactsIfSamePeer)
 	}
-	if isDone && c.node.IsCatchingUp() && c.isPeerInformed() {
+	if isExchanged && c.node.IsCatchingUp() && c.isPeerInformed() {
 		c.node.MarkCaughtUp()
 	}
+	isDone := isExchanged && !awaitsAcceptance
 	c.snapshot.Store(&snapshot{isDone, isDrained, awaitsReservation, c.handledEventCount, c.nodeChanged})
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()
 	}
 }
 
-// maxPreparationDelay keeps a node that prepares files which the peer does not take from holding that peer.
-const maxPreparationDelay = time.Minute
-
-// awaitsPreparedFiles reports whether an idle link should wait for files that the node is about to add.
-func (c *Contact) awaitsPreparedFiles() bool {
-	if c.options.IsPreparingFiles == nil {
-		return false
-	}
-	if c.options.IsPreparingFiles() {
-		if c.preparingSince.IsZero() {
-			c.preparingSince = time.Now()
-		}
-		return time.Since(c.preparingSince) < maxPreparationDelay
-	}
-	c.preparingSince = time.Time{}
-	select {
-	case <-c.nodeChanged: // The work may have ended with files that are not planned yet.
-		return true
-	default:
-		return false
+func (c *Contact) sendIdle(counts idleMessage) {
+	if c.sentIdle != counts {
+		c.sentIdle = counts
+		c.outbound.queueControl(counts)
 	}
 }

@@ -36,6 +36,7 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 		Pushes:           d.pushes,
 		OnDone:           d.contacts.notifyChange,
 		IsPreparingFiles: d.IsPreparingFiles,
+		GetAcceptance:    d.GetAcceptance,
 		OnStoreError:     d.monitor.PublishHealth,
 	})
 	d.contacts.add(c)

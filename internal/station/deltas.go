@@ -35,6 +35,9 @@ func (s *Service) prepareIncrements(ctx context.Context) {
 	s.store.NoteContactStart()
 	s.review.needsPartQuery.Store(true)
 	s.noteRefusingWatchers()
+	for _, watcher := range s.watchers {
+		watcher.NoteContactStart()
+	}
 	s.preparation.flushCount.Add(1)
 	flushed := make(chan struct{})
 	go func() {

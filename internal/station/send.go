@@ -37,6 +37,7 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 		return api.File{}, fmt.Errorf("%w: loss tolerance %d is outside the range 0 to %d",
 			api.ErrInvalidRequest, lossTolerance, config.MaxLossTolerance)
 	}
+	defer s.startActivity(&s.sends.acceptingCount)()
 	for _, watcher := range s.watchers {
 		watcher.PrepareSend(string(source.Path))
 	}
@@ -58,6 +59,9 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	}
 	if err != nil {
 		return api.File{}, err
+	}
+	if !result.IsDuplicate {
+		s.sends.newFileCount.Add(1)
 	}
 	s.refusals.removePath(result.Path)
 	file := s.describeFile(&result.File)

@@ -36,6 +36,7 @@ type Service struct {
 	overtaken      overtakenExpiries
 	review         deltaReview
 	preparation    preparation
+	sends          sendActivity
 	rejected       rejectedPayloads
 	unacknowledged unacknowledgedFiles
 	stalls         stallTracker
@@ -125,6 +126,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 // RegisterEndpoints implements [role.Service].
 func (s *Service) RegisterEndpoints(server *api.Server) {
 	s.Core.RegisterEndpoints(server)
+	api.AnnounceSendEndpoint.Handle(server, s.announceSend)
 	api.ScanEndpoint.Handle(server, s.ScanWatches)
 	api.RecoverabilityEndpoint.HandleStream(server, s.ListRecoverability)
 	api.ReissueEndpoint.Handle(server, s.ReissueRevoked)

@@ -216,7 +216,7 @@ func (n *Node) Connect(peer *Node) (disconnect func()) {
 		certificate := &other.options.Identity.Certificate
 		self.contacts = []api.Contact{{Peer: certificate.Name, PeerRole: certificate.Role.String(), Done: true}}
 		side := contact.New(self.GetCore().Node, certificate, pipeConn{conn}, contact.Options{
-			Timeout: timeout, IsPreparingFiles: self.IsPreparingFiles, OnStoreError: self.Monitor.PublishHealth,
+			Timeout: timeout, IsPreparingFiles: self.IsPreparingFiles, GetAcceptance: self.GetAcceptance, OnStoreError: self.Monitor.PublishHealth,
 		})
 		group.Go(func() { _ = side.Run(ctx) }) // It always returns the reason for its end.
 		return side

@@ -87,15 +87,21 @@ func (w *Watcher) storeIncrements(ctx context.Context) {
 	}
 }
 
-// listGrowingFiles omits a new or overwritten file within its first minute or settle time, in which it is
-// probably just being copied.
+// hasIncrements is false for a new or overwritten file within its first minute or settle time, in which it is
+// probably just being copied. The caller holds w.mutex.
+func (w *Watcher) hasIncrements(tracked *trackedFile) bool {
+	if tracked.state != fleet.FileChanging {
+		return false
+	}
+	isGrowing := tracked.isGrowing() && max(tracked.waitingSince, tracked.overwrittenAt) <= w.getTime()-min(w.options.GetSettleTime(), time.Minute)
+	return isGrowing || tracked.appendCount > 0 && !tracked.isFrame()
+}
+
 func (w *Watcher) listGrowingFiles() (relativePaths []string) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	lateSince := w.getTime() - min(w.options.GetSettleTime(), time.Minute)
 	for _, tracked := range w.files {
-		isGrowing := tracked.isGrowing() && max(tracked.waitingSince, tracked.overwrittenAt) <= lateSince
-		if tracked.state == fleet.FileChanging && (isGrowing || tracked.appendCount > 0 && !tracked.isFrame()) {
+		if w.hasIncrements(tracked) {
 			relativePaths = append(relativePaths, tracked.relativePath)
 		}
 	}

@@ -70,7 +70,9 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	}
 	isInGracePeriod := o.isAccepted && s.isInGracePeriod(o.fingerprint, o.latest)
 	isRemovable := o.isAccepted && s.isRemovable(o.latest) && !isInGracePeriod
-	if tracked.action = s.chooseAction(tracked, isRemovable, now); tracked.action != actionNone {
+	tracked.action = s.chooseAction(tracked, isRemovable, now)
+	s.noteActivity(tracked, now)
+	if tracked.action != actionNone {
 		s.due = append(s.due, tracked)
 	} else if !isRemovable && !tracked.needsTracking() && !tracked.isMemoryBacked {
 		s.forgetFile(tracked)

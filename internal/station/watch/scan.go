@@ -49,6 +49,8 @@ type scan struct {
 	// followsGap reports that the previous scan is missing, was incomplete, or began over maxScanTime earlier.
 	followsGap bool
 	growth     growthMeter
+	// hasSettlingFiles reports a file that [Activity.ExpectsFiles] waits for.
+	hasSettlingFiles bool
 }
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
@@ -58,11 +60,14 @@ func (w *Watcher) scanTree(ctx context.Context) {
 	w.scanNumber++
 	w.scanStartedAt, w.scanWallTime = time.Now(), w.options.Clock.Now().Round(0)
 	s.followsGap = w.wasIncomplete || w.scanWallTime.Sub(w.scannedUntil) > maxScanTime
+	w.activity.isScanning = w.activity.queuedCount > 0
 	w.mutex.Unlock()
+	defer w.reportActivity()
 	defer func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.scanStartedAt = time.Time{}
+		s.finishActivity()
 	}()
 	s.startGrowthMeter()
 	err := s.scanRoot()

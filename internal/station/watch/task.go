@@ -32,8 +32,14 @@ const (
 var errVanished = errors.New("the file has been removed since the scan")
 
 type workQueue struct {
-	files                       []*trackedFile
+	files                       []queuedFile
 	workerCount, maxWorkerCount int
+}
+
+type queuedFile struct {
+	*trackedFile
+	// isCounted reports that the entry is part of [activityState.queuedCount].
+	isCounted bool
 }
 
 // startTasks replaces the queued files. When space is short, it goes to the higher priority and then
@@ -43,10 +49,13 @@ func (w *Watcher) startTasks(ctx context.Context, due []*trackedFile) {
 		return cmp.Or(cmp.Compare(a.priority, b.priority), a.modTime.Compare(b.modTime))
 	})
 	w.urgentQueue.files, w.queue.files, w.archiveQueue.files = nil, nil, nil
-	w.reasonCount = 0
+	w.reasonCount, w.activity.queuedCount = 0, 0
 	for _, tracked := range due {
 		queue := w.chooseQueue(tracked)
-		queue.files = append(queue.files, tracked)
+		queue.files = append(queue.files, queuedFile{tracked, tracked.isAwaited})
+		if tracked.isAwaited {
+			w.activity.queuedCount++
+		}
 		if queue.workerCount < queue.maxWorkerCount {
 			queue.workerCount++
 			w.workers.Go(func() { w.drainQueue(ctx, queue) })
@@ -66,21 +75,28 @@ func (w *Watcher) chooseQueue(tracked *trackedFile) *workQueue {
 }
 
 func (w *Watcher) drainQueue(ctx context.Context, queue *workQueue) {
+	defer w.reportActivity()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for len(queue.files) > 0 && ctx.Err() == nil {
-		tracked := queue.files[0]
-		queue.files[0] = nil
+		tracked, awaitedCount := queue.files[0].trackedFile, 0
+		if queue.files[0].isCounted {
+			awaitedCount = 1
+		}
+		queue.files[0] = queuedFile{}
 		queue.files = queue.files[1:]
+		w.activity.queuedCount -= awaitedCount
 		if tracked.isBusy || tracked.action == actionNone {
 			continue
 		}
 		tracked.isBusy = true
+		w.activity.runningCount += awaitedCount
 		t := task{Watcher: w, file: *tracked, startedAt: w.getTime()}
 		w.mutex.Unlock()
 		err := t.runAction(ctx)
 		w.mutex.Lock()
 		tracked.isBusy, tracked.action = false, actionNone
+		w.activity.runningCount -= awaitedCount
 		if t.compared != nil {
 			t.recordComparison(tracked)
 		}
@@ -273,6 +289,7 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 		tracked.waitingSince, tracked.tornCount, tracked.comparedDigest = t.startedAt, 0, 0
 	}
 	if t.isNew {
+		t.activity.newFileCount++
 		t.totals.newDataAt = max(t.totals.newDataAt, tracked.changedAt)
 		tracked.appendCount = 0
 		if t.isAppend {

@@ -150,6 +150,7 @@ type trackedFile struct {
 	isMemoryBacked bool
 	comparedAt     time.Duration
 	isSaved        bool // the state file has the present timers
+	isAwaited      bool // action counts for [Activity.IsAccepting]
 	isBusy         bool // a worker or the scan is accessing the file
 }
 

@@ -72,6 +72,8 @@ type Options struct {
 	ReportMissed func(File)
 	// SaveReports, unless nil, makes those reports durable, before the state file forgets their files.
 	SaveReports func()
+	// NotifyActivity, unless nil, is called after a flag of [Activity] has changed.
+	NotifyActivity func()
 	// Removals is shared by the watchers of a station, whose directories may be nested.
 	Removals *Removals
 
@@ -114,6 +116,7 @@ type Watcher struct {
 	growthMeasuredAt  time.Time
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
+	activity    activityState
 	// Each queue has its own workers, so that less important files cannot occupy them all.
 	urgentQueue, queue, archiveQueue workQueue
 }
@@ -164,6 +167,9 @@ func (w *Watcher) Run(ctx context.Context) {
 		}
 		// Nor does one slow scan: the process may have been paused, or have waited for a disk.
 		pause := min(max(scanPauseFactor*min(duration, previousDuration), w.getScanInterval()), maxPauseIntervals*w.getScanInterval())
+		w.mutex.Lock()
+		w.activity.scanDuration = min(duration, previousDuration)
+		w.mutex.Unlock()
 		previousDuration = duration
 		select {
 		case <-ctx.Done():
