@@ -18,6 +18,9 @@ import (
 // one is filled.
 const maxSegmentsInFlight = 3
 
+// maxPreallocatedSegments limits the disk space that a writer holds ahead of its content to 128 MiB.
+const maxPreallocatedSegments = 32
+
 // segmentSlots limits the buffers of all writers to 40 MiB. A writer waits for a slot only after it
 // has passed its last buffer to a write, so waiting writers hold nothing that they need to continue.
 var segmentSlots = concurrency.NewSemaphore(10)
@@ -31,6 +34,8 @@ type Writer struct {
 
 	buffer       []byte // the segment being filled, or nil
 	contentBytes int64
+	// expectedSegmentCount full segments may follow, and the first preallocatedCount have their disk blocks.
+	expectedSegmentCount, preallocatedCount int64
 	// The content from holeStart to holeEnd is whole pages of padding, which are not written.
 	holeStart, holeEnd int64
 	writes             *errgroup.Group
@@ -47,6 +52,11 @@ func Create(fileSystem vfs.FS, path string) (*Writer, error) {
 	w.writes, w.writeContext = errgroup.WithContext(context.Background())
 	w.writes.SetLimit(maxSegmentsInFlight)
 	return w, nil
+}
+
+// ExpectBytes announces up to contentBytes. The file then stays contiguous on the disk while others are written.
+func (w *Writer) ExpectBytes(contentBytes int64) {
+	w.expectedSegmentCount = contentBytes / SegmentDataBytes
 }
 
 // Offset returns the content offset of the next byte.
@@ -91,6 +101,10 @@ func (w *Writer) flushSegment() {
 	segmentIndex := (w.contentBytes - 1) / SegmentDataBytes
 	data := w.buffer[:w.contentBytes-segmentIndex*SegmentDataBytes]
 	w.buffer = nil
+	if count := min(w.expectedSegmentCount-segmentIndex, maxPreallocatedSegments); segmentIndex == w.preallocatedCount && count > 0 {
+		w.file.Preallocate(segmentIndex*segmentBytes, count*segmentBytes)
+		w.preallocatedCount += count
+	}
 	contentOffset := segmentIndex * SegmentDataBytes
 	holeStart, holeEnd := max(w.holeStart-contentOffset, 0), min(w.holeEnd-contentOffset, int64(len(data)))
 	if holeStart >= holeEnd {
@@ -114,9 +128,24 @@ func releaseSegment(data []byte) {
 	segmentSlots.Release()
 }
 
+// trimPreallocation frees the blocks after the full segments, which the padding must not keep.
+func (w *Writer) trimPreallocation() error {
+	segmentCount := w.contentBytes / SegmentDataBytes
+	if w.expectedSegmentCount = 0; w.preallocatedCount <= segmentCount {
+		return nil
+	}
+	if err := w.writes.Wait(); err != nil {
+		return err
+	}
+	return w.file.Truncate(segmentCount * segmentBytes)
+}
+
 // Commit ends the content with directory, and returns once the file and its name are durable.
 // After an error the file is removed, but it may reappear, complete, after a crash.
 func (w *Writer) Commit(directory []byte) error {
+	if err := w.trimPreallocation(); err != nil {
+		return errors.Join(err, w.Abort())
+	}
 	totalBytes, unitBytes := w.contentBytes+int64(len(directory))+trailerBytes, int64(PageBytes)
 	if totalBytes > SegmentDataBytes {
 		unitBytes = SegmentDataBytes

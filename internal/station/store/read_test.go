@@ -49,19 +49,19 @@ func (f *fixture) countSpoolReads(action func()) int64 {
 
 func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 	f := newFixture(t)
-	f.options.MinPieceBytes = 2 << 20
-	id := f.acceptContent("a", generateContent("a", 5_000_000)).ID // k = 2, 10 stripes in 2 spans
+	f.options.MinPieceBytes = 8 << 20
+	id := f.acceptContent("a", generateContent("a", 20_000_000)).ID // k = 2, 39 stripes in 3 runs
 	readRange := func(pieceRange piece.Range, received *receivedPiece) error {
 		return f.ReadPieces(id, []piece.Range{pieceRange}, func(piece.Range) piece.Writer { return received })
 	}
 	for _, index := range []uint8{1, 200} {
 		var whole, resumed, rehashed receivedPiece
 		requireNoError(t, readRange(piece.Range{Index: index}, &whole))
-		cut := receivedPiece{maxBlockCount: 4}
+		cut := receivedPiece{maxBlockCount: 34}
 		if err := readRange(piece.Range{Index: index}, &cut); !errors.Is(err, errLinkCut) || !cut.isAborted {
 			t.Fatalf("index %d: error %v, aborted %t, expected an aborted writer", index, err, cut.isAborted)
 		}
-		rest := piece.Range{Index: index, FirstStripe: 3}
+		rest := piece.Range{Index: index, FirstStripe: 33}
 		f.restartStation()
 		resumedReads := f.countSpoolReads(func() { requireNoError(t, readRange(rest, &resumed)) })
 		requireNoError(t, errors.Join(f.Close(), f.memory.Remove(storeDirectory+"/chains")))
@@ -75,35 +75,36 @@ func TestResumedPieceEqualsTheWholePiece(t *testing.T) {
 			t.Errorf("index %d: %d reads with the saved chain, expected fewer than %d", index, resumedReads, rehashedReads)
 		}
 	}
-	if err := readRange(piece.Range{FirstStripe: 10}, nil); err == nil {
-		t.Error("a range from stripe 10 of 10 was read, expected an error")
+	if err := readRange(piece.Range{FirstStripe: 39}, nil); err == nil {
+		t.Error("a range from stripe 39 of 39 was read, expected an error")
 	}
 }
 
 func TestParityCache(t *testing.T) {
 	f := newFixture(t)
-	content := generateContent("a", 16<<20+1000)
+	f.options.MinPieceBytes = 14 << 20
+	content := generateContent("a", 28<<20+1000) // k = 2, and only one piece fits in the cache's memory
 	result := f.acceptContent("a", content)
 	countRebuildReads := func(firstIndex uint8) int64 {
 		return f.countSpoolReads(func() { requireNoError(t, checkRebuild(f.Station, result.ID, firstIndex, content)) })
 	}
 
-	// One pass reads each block of the 5 stripes with its checksums. At most 4 blocks span two segments.
-	if readCount := countRebuildReads(16); readCount > (5*16+4)*2 {
-		t.Errorf("16 parity pieces took %d reads, expected one pass", readCount)
+	// One pass reads each of the 8 segments with its checksums. One has parts of both data pieces.
+	if readCount := countRebuildReads(2); readCount > (8+1)*2 {
+		t.Errorf("2 parity pieces took %d reads, expected one pass", readCount)
 	}
-	f.runIdleMaintenance(minIdleCalls)
-	if readCount := countRebuildReads(32); readCount != 0 {
-		t.Errorf("the next 16 pieces took %d reads after an idle period, expected 0", readCount)
+	f.runIdleMaintenance(minIdleCalls + 1)
+	if readCount := countRebuildReads(4); readCount != 0 {
+		t.Errorf("the next 2 pieces took %d reads after an idle period, expected 0", readCount)
 	}
 
-	f.runIdleMaintenance(1)
+	f.runIdleMaintenance(2)
 	paths, _ := f.listPayloadFiles(production.CacheSuffix)
-	if len(paths) != 1 {
-		t.Fatalf("parity files = %v, expected only that of the unsent pieces", paths)
+	if len(paths) != 2 {
+		t.Fatalf("parity files = %v, expected only those of the unsent pieces", paths)
 	}
 	f.flipBytes(paths[0], 300_000)
-	if readCount := countRebuildReads(48); readCount == 0 {
+	if readCount := countRebuildReads(6); readCount == 0 {
 		t.Error("a damaged cached block was not computed again")
 	}
 
@@ -113,7 +114,7 @@ func TestParityCache(t *testing.T) {
 		}
 		return nil
 	}
-	requireNoError(t, checkRebuild(f.Station, result.ID, 2, content))
+	requireNoError(t, checkRebuild(f.Station, result.ID, 100, content))
 	f.hook = nil
 
 	f.runIdleMaintenance(1)
@@ -126,10 +127,11 @@ func TestParityCache(t *testing.T) {
 
 func TestAckRemovesCachedParity(t *testing.T) {
 	f := newFixture(t)
-	result := f.acceptContent("a", generateContent("a", fullStripeBytes+1))
+	f.options.MinPieceBytes = 5 << 20
+	result := f.acceptContent("a", generateContent("a", 10<<20)) // k = 2
 	f.runIdleMaintenance(minIdleCalls)
-	if paths, _ := f.listPayloadFiles(production.CacheSuffix); len(paths) != 1 {
-		t.Fatalf("parity files = %v, expected one", paths)
+	if paths, _ := f.listPayloadFiles(production.CacheSuffix); len(paths) != 2 {
+		t.Fatalf("parity files = %v, expected two", paths)
 	}
 	f.acknowledgeFiles(result)
 	f.requireEmptyStore()

@@ -186,6 +186,8 @@ func (f *injectedFile) StartWriteback(offset, length int64) error {
 	return f.inner.StartWriteback(offset, length)
 }
 
+func (f *injectedFile) Preallocate(offset, length int64) { f.inner.Preallocate(offset, length) }
+
 func (f *injectedFile) DropCache() error { return f.inner.DropCache() }
 
 func (f *injectedFile) PunchHole(offset, length int64) error {

@@ -29,6 +29,8 @@ func (f *osFile) PunchHole(_, _ int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), errors.ErrUnsupported)
 }
 
+func (f *osFile) Preallocate(_, _ int64) {}
+
 // StartWriteback does nothing, because macOS has no sync_file_range.
 func (f *osFile) StartWriteback(_, _ int64) error { return nil }
 

@@ -57,6 +57,13 @@ func (f *osFile) PunchHole(offset, length int64) error {
 	return wrapPathError(OpPunchHole, f.Name(), err)
 }
 
+func (f *osFile) Preallocate(offset, length int64) {
+	// A full disk fails the later write too, and some file systems have no fallocate.
+	_ = f.useDescriptor(func(descriptor int) error {
+		return unix.Fallocate(descriptor, unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
 // StartWriteback does not wait, so it leaves any write error for fsync to report.
 func (f *osFile) StartWriteback(offset, length int64) error {
 	err := f.useDescriptor(func(descriptor int) error {

@@ -85,6 +85,9 @@ type File interface {
 	// StartWriteback begins to write a range to the disk, which shortens the next Sync. It makes
 	// nothing durable.
 	StartWriteback(offset, length int64) error
+	// Preallocate asks for adjacent disk blocks for a range that will be written, so that files which grow at the same
+	// time do not interleave. It is a hint that changes neither size nor content. Truncate frees the blocks past the end.
+	Preallocate(offset, length int64)
 	// DropCache evicts the file's synced bytes from the page cache, so that the next read of each
 	// comes from the device.
 	DropCache() error

@@ -3,7 +3,6 @@ package production
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/buffer"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -20,63 +20,99 @@ import (
 const CacheSuffix = ".parity"
 
 const (
-	// maxMemoryGroupBytes limits the parity that one ReadPieces call keeps in memory.
-	maxMemoryGroupBytes = 16 << 20
-	maxGroupRowCount    = 16
-	maxGroupsPerFile    = 4
+	// cacheMemoryBytes limits the pieces that all requests together keep in memory.
+	cacheMemoryBytes = 24 << 20
+	// maxUnusedPieceCount limits what cut contacts leave of one payload.
+	maxUnusedPieceCount = 64
 )
 
-// parityCache owns the parity groups that are stored in files. It is an optimization: whenever it
-// fails, blocks are computed directly. It is safe for concurrent use, and never calls the station.
-type parityCache struct {
-	fileSystem vfs.FS
-	directory  string
-	logger     *slog.Logger
-	sizeBytes  atomic.Int64
+// A parityPiece holds the plaintext of a parity piece from the pass that computes it until it is sent. A piece is sent
+// from start to end before the next, but one pass computes many. Its file is never synced: the checksums exist only in
+// memory, and a block that fails them is computed again.
+type parityPiece struct {
+	index uint8
+	path  string // empty if the content is in blocks
+	// isPrefilled marks a file that is read long after it was written. Any other need never leave the page cache.
+	isPrefilled bool
+	// An element of blocks or checksums is constant once that of isFilled is set.
+	blocks    [][]byte
+	checksums []uint32
 
-	mutex        sync.Mutex
-	files        map[manifest.FileID]*cachedFile // every pending file of more than one stripe
-	prefillQueue []manifest.FileID
-	groupCount   int
+	// These fields are guarded by parityCache.mutex.
+	isFilled  []bool
+	hasFailed bool // a block could not be stored
+	useCount  int
+	isKept    bool // it stays while it is unused; only kept files count in parityCache.keptBytes
 }
 
-type cachedFile struct {
-	header    manifest.Header
-	groups    []*parityGroup // oldest first
+// A paritySet has the parity pieces of one payload, at most one for each index.
+type paritySet struct {
+	header   manifest.Header
+	passSlot concurrency.Semaphore // one pass at a time fills the pieces of all requests
+
+	// These fields are guarded by parityCache.mutex.
+	pieces    []*parityPiece // in the order of their indexes
 	nextIndex int            // above every parity index that was sent or cached in this run
 	isQueued  bool
 }
 
-func (c *parityCache) addFile(header manifest.Header) {
-	if header.StripeCount() == 1 {
+func newParitySet(header manifest.Header) *paritySet {
+	return &paritySet{header: header, passSlot: concurrency.NewSemaphore(1), nextIndex: int(header.K)}
+}
+
+func (set *paritySet) findPiece(index uint8) (position int, isFound bool) {
+	return slices.BinarySearchFunc(set.pieces, index, func(p *parityPiece, index uint8) int { return int(p.index) - int(index) })
+}
+
+// parityCache owns the parity pieces. It is an optimization: whenever it fails, blocks are computed one by one. It is safe
+// for concurrent use, and never calls the station.
+type parityCache struct {
+	fileSystem vfs.FS
+	directory  string
+	logger     *slog.Logger
+	keptBytes  atomic.Int64
+
+	mutex sync.Mutex
+	// changed is broadcast when a stripe is filled or a filler ends.
+	changed sync.Cond
+	// sets has the pending payloads that one window cannot hold. The pieces of any other cost one sequential read, so they
+	// last only as long as their request.
+	sets                        map[manifest.FileID]*paritySet
+	prefillQueue                []manifest.FileID
+	memoryBytes, transientBytes int64 // transientBytes counts the files that are not kept
+	fileCount                   int
+}
+
+func (c *parityCache) addPayload(header manifest.Header) {
+	if header.StripeCount() <= maxWindowStripeCount {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.files[header.ID] == nil {
-		c.files[header.ID] = &cachedFile{header: header, nextIndex: int(header.K)}
-		c.queuePrefill(c.files[header.ID])
+	if c.sets[header.ID] == nil {
+		c.sets[header.ID] = newParitySet(header)
+		c.queuePrefill(c.sets[header.ID])
 	}
 }
 
-func (c *parityCache) queuePrefill(file *cachedFile) {
-	if !file.isQueued {
-		file.isQueued = true
-		c.prefillQueue = append(c.prefillQueue, file.header.ID)
+func (c *parityCache) queuePrefill(set *paritySet) {
+	if !set.isQueued {
+		set.isQueued = true
+		c.prefillQueue = append(c.prefillQueue, set.header.ID)
 	}
 }
 
-func (c *parityCache) removeFiles(ids []manifest.FileID) {
+func (c *parityCache) removePayloads(ids []manifest.FileID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, id := range ids {
-		if file := c.files[id]; file != nil {
-			c.evictGroups(file, func(*parityGroup) bool { return true })
-			delete(c.files, id)
+		if set := c.sets[id]; set != nil {
+			c.evictPieces(set, set.pieces...)
+			delete(c.sets, id)
 		}
 	}
-	if len(c.prefillQueue) > 2*len(c.files) {
-		c.prefillQueue = slices.DeleteFunc(c.prefillQueue, func(id manifest.FileID) bool { return c.files[id] == nil })
+	if len(c.prefillQueue) > 2*len(c.sets) {
+		c.prefillQueue = slices.DeleteFunc(c.prefillQueue, func(id manifest.FileID) bool { return c.sets[id] == nil })
 	}
 }
 
@@ -87,160 +123,165 @@ func (c *parityCache) evictBytes(sizeBytes int64) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	targetBytes := max(c.sizeBytes.Load()-sizeBytes, 0)
-	for _, file := range c.files {
-		if c.sizeBytes.Load() <= targetBytes {
+	targetBytes := max(c.keptBytes.Load()-sizeBytes, 0)
+	for _, set := range c.sets {
+		if c.keptBytes.Load() <= targetBytes {
 			return
 		}
-		c.evictGroups(file, func(*parityGroup) bool { return true })
+		c.evictPieces(set, set.pieces...)
 	}
 }
 
-// markSent evicts a group once all of its pieces have been sent, since each index is issued once.
+// markSent evicts a piece that has been sent, since each index is issued once.
 func (c *parityCache) markSent(id piece.ID) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	file := c.files[id.File]
-	if file == nil {
+	set := c.sets[id.File]
+	if set == nil {
 		return
 	}
-	file.nextIndex = max(file.nextIndex, int(id.Index)+1)
-	for _, group := range file.groups {
-		group.unsent.Remove(id.Index)
+	set.nextIndex = max(set.nextIndex, int(id.Index)+1)
+	if position, isFound := set.findPiece(id.Index); isFound {
+		c.evictPieces(set, set.pieces[position])
 	}
-	c.evictGroups(file, func(group *parityGroup) bool { return group.unsent.IsEmpty() })
-	c.queuePrefill(file)
+	c.queuePrefill(set)
 }
 
-// acquireGroups returns groups that hold as many of indexes as is worthwhile: the cached ones, and
-// new ones that add at most roomBytes to the cache. The caller passes them to releaseGroups.
-func (c *parityCache) acquireGroups(header manifest.Header, indexes piece.IndexSet, roomBytes int64) []*parityGroup {
+// acquirePieces returns pieces for as many of the first indexes as possible: the existing ones, and new ones in memory or
+// in files of at most roomBytes. The caller passes them to releasePieces.
+func (c *parityCache) acquirePieces(header manifest.Header, indexes []uint8, roomBytes int64) (set *paritySet, pieces []*parityPiece) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	file := c.files[header.ID]
-	if file == nil {
-		return nil
+	if set = c.sets[header.ID]; set == nil {
+		set = newParitySet(header)
 	}
-	var groups []*parityGroup
-	for _, group := range file.groups {
-		if !group.indexes.Intersect(indexes).IsEmpty() && c.openGroup(group, 0) {
-			groups = append(groups, group)
-			indexes = indexes.Subtract(group.indexes)
-		}
-	}
-	for memoryBytes := int64(maxMemoryGroupBytes); indexes.Len() > 1; {
-		rowCount := min(max(max(memoryBytes, roomBytes)/header.PieceBytes(), 2), maxGroupRowCount)
-		group := newParityGroup(header, indexes.TakeLowest(int(rowCount)))
-		switch sizeBytes := group.getSizeBytes(); {
-		case sizeBytes <= memoryBytes:
-			group.memory = buffer.Acquire(int(sizeBytes))
-			memoryBytes -= sizeBytes
-		case sizeBytes <= roomBytes && c.storeGroup(file, group):
-			roomBytes -= sizeBytes
-			group.isTransient = true
+	roomBytes -= c.transientBytes
+	for _, index := range indexes {
+		switch position, isFound := set.findPiece(index); {
+		case isFound:
+			set.pieces[position].useCount++
+			pieces = append(pieces, set.pieces[position])
+		case c.memoryBytes+header.PlainPieceBytes() <= cacheMemoryBytes:
+			pieces = append(pieces, c.addPiece(set, index, false))
+		case header.PlainPieceBytes() <= roomBytes:
+			roomBytes -= header.PlainPieceBytes()
+			pieces = append(pieces, c.addPiece(set, index, true))
 		default:
-			return groups
+			return set, pieces
 		}
-		groups = append(groups, group)
-		indexes = indexes.Subtract(group.indexes)
 	}
-	return groups
+	return set, pieces
 }
 
-// acquirePrefillGroup returns an empty group with the next fresh indexes of the file that has waited
-// longest for them, or nil if no file needs one that fits in roomBytes. The caller fills it and passes
-// it to releaseGroups.
-func (c *parityCache) acquirePrefillGroup(roomBytes int64) *parityGroup {
+// acquirePrefillPieces is acquirePieces for the next fresh indexes of the payload that has waited longest for them. It
+// returns none if no payload needs pieces that fit in roomBytes.
+func (c *parityCache) acquirePrefillPieces(roomBytes int64) (set *paritySet, pieces []*parityPiece) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for len(c.prefillQueue) > 0 {
-		file := c.files[c.prefillQueue[0]]
-		c.prefillQueue = c.prefillQueue[1:]
-		if file == nil {
+	for len(c.prefillQueue) > 0 && len(pieces) == 0 {
+		set, c.prefillQueue = c.sets[c.prefillQueue[0]], c.prefillQueue[1:]
+		if set == nil {
 			continue
 		}
-		file.isQueued = false
-		k := int(file.header.K)
-		rowCount := min(k, erasure.IndexCount-file.nextIndex)
-		if len(file.groups) > 0 {
-			rowCount -= file.groups[len(file.groups)-1].unsent.Len()
+		set.isQueued = false
+		k := int(set.header.K)
+		rowCount := min(k, erasure.IndexCount-set.nextIndex)
+		for _, p := range set.pieces {
+			if p.isPrefilled {
+				rowCount--
+			}
 		}
-		if rowCount <= k/2 { // a pass for so few rows reads more than twice what it stores
+		// A pass for k/2 rows reads twice what it stores.
+		if rowCount <= k/2 || int64(rowCount)*set.header.PlainPieceBytes() > roomBytes {
 			continue
 		}
-		group := newParityGroup(file.header, piece.NewIndexRange(uint8(file.nextIndex), rowCount))
-		if group.getSizeBytes() <= roomBytes && c.storeGroup(file, group) {
-			return group
+		for range rowCount {
+			p := c.addPiece(set, uint8(set.nextIndex), true)
+			p.isPrefilled = true
+			pieces = append(pieces, p)
 		}
 	}
-	return nil
+	return set, pieces
 }
 
-func (c *parityCache) releaseGroups(groups []*parityGroup) {
+// addPiece adds an empty piece that has one user. The first pass creates its file.
+func (c *parityCache) addPiece(set *paritySet, index uint8, isFile bool) *parityPiece {
+	stripeCount, sizeBytes := set.header.StripeCount(), set.header.PlainPieceBytes()
+	p := &parityPiece{index: index, checksums: make([]uint32, stripeCount), isFilled: make([]bool, stripeCount), useCount: 1}
+	if isFile {
+		c.fileCount++
+		p.path = filepath.Join(c.directory, fmt.Sprintf("%s.%d%s", set.header.ID, c.fileCount, CacheSuffix))
+		p.isKept = c.sets[set.header.ID] == set
+	}
+	switch {
+	case p.isKept:
+		c.keptBytes.Add(sizeBytes)
+	case isFile:
+		c.transientBytes += sizeBytes
+	default:
+		p.blocks = make([][]byte, stripeCount)
+		c.memoryBytes += sizeBytes
+	}
+	position, _ := set.findPiece(index)
+	set.pieces, set.nextIndex = slices.Insert(set.pieces, position, p), max(set.nextIndex, int(index)+1)
+	return p
+}
+
+// acquireUsedPieces returns the pieces that any request waits for. The caller passes them to releasePieces.
+func (c *parityCache) acquireUsedPieces(set *paritySet) (pieces []*parityPiece) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, group := range groups {
-		if group.path == "" {
-			buffer.Release(group.memory)
-		} else if group.useCount--; group.useCount == 0 {
-			c.logError(group.file.Close())
-			c.removeIfUnused(group)
+	for _, p := range set.pieces {
+		if p.useCount > 0 && !p.hasFailed && slices.Contains(p.isFilled, false) {
+			p.useCount++
+			pieces = append(pieces, p)
 		}
 	}
+	return pieces
 }
 
-// storeGroup creates and opens the file of a new group.
-func (c *parityCache) storeGroup(file *cachedFile, group *parityGroup) bool {
-	c.groupCount++
-	group.path = filepath.Join(c.directory, fmt.Sprintf("%s.%d%s", file.header.ID, c.groupCount, CacheSuffix))
-	if !c.openGroup(group, os.O_CREATE) {
-		return false
-	}
-	if len(file.groups) == maxGroupsPerFile {
-		oldest := file.groups[0]
-		c.evictGroups(file, func(other *parityGroup) bool { return other == oldest })
-	}
-	file.groups = append(file.groups, group)
-	for index := range group.indexes.All() {
-		file.nextIndex = max(file.nextIndex, int(index)+1)
-	}
-	c.sizeBytes.Add(group.getSizeBytes())
-	return true
-}
-
-func (c *parityCache) openGroup(group *parityGroup, flag int) bool {
-	if group.useCount == 0 {
-		file, err := c.fileSystem.OpenFile(group.path, os.O_RDWR|flag, 0o600)
-		if err != nil {
-			c.logError(err)
-			return false
-		}
-		group.file = file
-	}
-	group.useCount++
-	return true
-}
-
-func (c *parityCache) evictGroups(file *cachedFile, isEvicted func(*parityGroup) bool) {
-	file.groups = slices.DeleteFunc(file.groups, func(group *parityGroup) bool {
-		if group.isEvicted = isEvicted(group); group.isEvicted {
-			c.sizeBytes.Add(-group.getSizeBytes())
-			c.removeIfUnused(group)
-		}
-		return group.isEvicted
-	})
-}
-
-func (c *parityCache) isGroupEvicted(group *parityGroup) bool {
+func (c *parityCache) releasePieces(set *paritySet, pieces ...*parityPiece) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return group.isEvicted
+	for _, p := range pieces {
+		if p.useCount--; !p.isKept || p.hasFailed {
+			c.evictPieces(set, p)
+		}
+	}
+	if unused := slices.DeleteFunc(slices.Clone(set.pieces), func(p *parityPiece) bool { return p.useCount > 0 }); len(unused) > maxUnusedPieceCount {
+		c.evictPieces(set, unused[:len(unused)-maxUnusedPieceCount]...)
+	}
 }
 
-func (c *parityCache) removeIfUnused(group *parityGroup) {
-	if group.isEvicted && group.useCount == 0 {
-		c.logError(c.fileSystem.Remove(group.path))
+// evictPieces frees the unused ones of pieces, and leaves the others to their last user.
+func (c *parityCache) evictPieces(set *paritySet, pieces ...*parityPiece) {
+	sizeBytes := set.header.PlainPieceBytes()
+	for _, p := range slices.Clone(pieces) {
+		if p.isKept {
+			p.isKept = false
+			c.keptBytes.Add(-sizeBytes)
+			c.transientBytes += sizeBytes
+		}
+		if p.useCount > 0 {
+			continue
+		}
+		set.pieces = slices.DeleteFunc(set.pieces, func(other *parityPiece) bool { return other == p })
+		if p.path != "" {
+			c.transientBytes -= sizeBytes
+			c.logError(vfs.RemoveIfExists(c.fileSystem, p.path))
+			continue
+		}
+		c.memoryBytes -= sizeBytes
+		for _, block := range p.blocks {
+			buffer.Release(block)
+		}
 	}
+}
+
+func (c *parityCache) isKept(p *parityPiece) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return p.isKept
 }
 
 func (c *parityCache) logError(err error) {

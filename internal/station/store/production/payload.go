@@ -2,10 +2,12 @@ package production
 
 import (
 	"courier/internal/format/manifest"
-	"courier/internal/format/piece"
 	"courier/internal/station/spool"
 	"courier/internal/storage/buffer"
 )
+
+// maxRunBytes limits one read of a payload. A hard disk needs four times as long for it as for a seek.
+const maxRunBytes = spool.SegmentDataBytes
 
 // ScratchSlackBytes is how much longer than the requested bytes the scratch of [Payload.ReadBytes] is.
 const ScratchSlackBytes = spool.ReadSlackBytes
@@ -44,69 +46,51 @@ func (r *sourceReader) readPadded(scratch []byte, offset int64, length int) ([]b
 	return data[:length], nil
 }
 
-// readStripe returns the k data blocks of a stripe, which are valid until scratch is released.
-func (r *sourceReader) readStripe(stripe int) (blocks [][]byte, scratch []byte, err error) {
-	readCount, readBytes := int(r.K), r.BlockSize(stripe)
-	if r.StripeCount() == 1 { // the blocks are adjacent
-		readCount, readBytes = 1, int(r.K)*readBytes
-	}
-	strideBytes := buffer.AlignUp(readBytes) + ScratchSlackBytes
-	scratch = buffer.Acquire(readCount * strideBytes)
-	for i := range readCount {
-		data, err := r.readPadded(scratch[i*strideBytes:], r.BlockOffset(uint8(i), stripe), readBytes)
-		if err != nil {
-			buffer.Release(scratch)
-			return nil, nil, err
+// chooseRunBytes returns the length, from minBytes to maxBytes, of the cheapest read from offset in the padded payload.
+func (r *sourceReader) chooseRunBytes(offset int64, minBytes, maxBytes int) (runBytes int) {
+	for runBytes < minBytes {
+		remainingBytes := r.SizeBytes - offset - int64(runBytes)
+		if remainingBytes <= 0 {
+			break
 		}
-		blocks = append(blocks, splitBlocks(data, int(r.K)/readCount)...)
+		runBytes += r.payload.ChooseReadLength(offset+int64(runBytes), int(min(int64(maxBytes-runBytes), remainingBytes)))
 	}
-	return blocks, scratch, nil
+	if offset+int64(runBytes) >= r.SizeBytes { // the padding costs nothing
+		return maxBytes
+	}
+	return runBytes
 }
 
-func splitBlocks(data []byte, blockCount int) [][]byte {
-	blocks := make([][]byte, blockCount)
-	for i := range blocks {
-		blocks[i] = data[i*(len(data)/blockCount):][:len(data)/blockCount]
-	}
-	return blocks
+// A runReader reads a range of the padded payload in long runs, and hands it out in blocks.
+type runReader struct {
+	source            *sourceReader
+	offset, endOffset int64 // of the bytes that are not read yet
+	unused, memory    []byte
 }
 
-// parityReader fills block with the parity at index and stripe. It is safe for concurrent use.
-type parityReader func(block []byte, index uint8, stripe int) error
-
-// newParityReader returns the cheapest way to produce the parity of ranges, and a function that frees
-// its resources.
-func (r *sourceReader) newParityReader(ranges []piece.Range) (readParity parityReader, release func(), err error) {
-	indexes := piece.CollectIndexes(ranges).Subtract(piece.NewIndexRange(0, int(r.K)))
-	if r.StripeCount() == 1 && !indexes.IsEmpty() {
-		blocks, stripeBuffer, err := r.readStripe(0)
-		return func(block []byte, index uint8, _ int) error {
-			return r.producer.encoders.computeRows(blocks, piece.NewIndexSet(index), block)
-		}, func() { buffer.Release(stripeBuffer) }, err
-	}
-
-	groups := r.producer.cache.acquireGroups(r.Header, indexes, r.producer.options.MeasureCacheRoom())
-	return func(block []byte, index uint8, stripe int) error {
-		for _, group := range groups {
-			if group.indexes.Contains(index) && group.readBlock(r, block, index, stripe) {
-				return nil
+// copyBytes fills destination, which must not extend past the range.
+func (r *runReader) copyBytes(destination []byte) (err error) {
+	for len(destination) > 0 {
+		if len(r.unused) == 0 {
+			maxBytes := int(min(r.endOffset-r.offset, maxRunBytes))
+			if r.memory == nil {
+				r.memory = acquireScratch(maxBytes)
 			}
+			if r.unused, err = r.source.readPadded(r.memory, r.offset, r.source.chooseRunBytes(r.offset, 1, maxBytes)); err != nil {
+				return err
+			}
+			r.offset += int64(len(r.unused))
 		}
-		return r.encodeStripe(stripe, piece.NewIndexSet(index), func(rows []byte) { copy(block, rows) })
-	}, func() { r.producer.cache.releaseGroups(groups) }, nil
+		copiedBytes := copy(destination, r.unused)
+		destination, r.unused = destination[copiedBytes:], r.unused[copiedBytes:]
+	}
+	if r.offset == r.endOffset && len(r.unused) == 0 {
+		r.releaseMemory()
+	}
+	return nil
 }
 
-func (r *sourceReader) newSpanReader(readParity parityReader) spanReader {
-	return func(scratch []byte, span *blockSpan) ([]byte, error) {
-		if span.blocks[0].index < r.K {
-			return r.readPadded(scratch, span.offset, span.plainBytes)
-		}
-		for _, b := range span.blocks {
-			block := scratch[r.BlockOffset(b.index, b.stripe)-span.offset:][:r.BlockSize(b.stripe)]
-			if err := readParity(block, b.index, b.stripe); err != nil {
-				return nil, err
-			}
-		}
-		return scratch, nil
-	}
+func (r *runReader) releaseMemory() {
+	buffer.Release(r.memory)
+	r.memory = nil
 }

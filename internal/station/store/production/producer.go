@@ -5,6 +5,7 @@ package production
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -12,8 +13,8 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// prefillBytesPerCall is the payload that one call of [Producer.PrefillCache] reads.
-const prefillBytesPerCall = 64 << 20
+// prefillStripeCount is the pass of one call of [Producer.PrefillCache]. It makes writes of 8 MiB to each piece.
+const prefillStripeCount = 32
 
 // Options configures [New]. Every field is required.
 type Options struct {
@@ -32,40 +33,46 @@ type Options struct {
 // Producer produces the pieces of all payloads of one station. It is safe for concurrent use, except that calls of
 // Maintain, PrefillCache and Close must not overlap.
 type Producer struct {
-	options       Options
-	cache         parityCache
-	encoders      encoderCache
-	encodingSlots concurrency.Semaphore
-	chains        chainCache
+	options Options
+	disk    diskQueue
+	spans   spanMemory
+	passes  *passResources
+	cache   parityCache
+	chains  chainCache
 
-	prefillGroup  *parityGroup
-	prefillStripe int
+	prefillSet    *paritySet
+	prefillPieces []*parityPiece
 }
 
 // New returns a producer with an empty parity cache.
 func New(options Options) *Producer {
 	p := &Producer{
-		options:       options,
-		encodingSlots: concurrency.NewSemaphore(maxEncodingStripes),
+		options: options,
+		disk:    diskQueue{turn: concurrency.NewSemaphore(1)},
+		passes:  newPassResources(),
 		cache: parityCache{
 			fileSystem: options.FS,
 			directory:  options.CacheDirectory,
 			logger:     options.Logger,
-			files:      map[manifest.FileID]*cachedFile{},
+			sets:       map[manifest.FileID]*paritySet{},
 		},
 	}
+	p.cache.changed.L = &p.cache.mutex
 	p.loadChains()
 	return p
 }
 
+// GetReadTime returns for how long the disk has been busy with reads for pieces since New.
+func (p *Producer) GetReadTime() time.Duration { return time.Duration(p.disk.busyNanos.Load()) }
+
 // AddPayload allows the parity of a pending payload to be cached. It calls no function of [Options].
-func (p *Producer) AddPayload(header manifest.Header) { p.cache.addFile(header) }
+func (p *Producer) AddPayload(header manifest.Header) { p.cache.addPayload(header) }
 
 // RemovePayloads reverses AddPayload and frees the cached parity.
-func (p *Producer) RemovePayloads(ids []manifest.FileID) { p.cache.removeFiles(ids) }
+func (p *Producer) RemovePayloads(ids []manifest.FileID) { p.cache.removePayloads(ids) }
 
 // GetCacheBytes returns the disk space of the parity cache.
-func (p *Producer) GetCacheBytes() int64 { return p.cache.sizeBytes.Load() }
+func (p *Producer) GetCacheBytes() int64 { return p.cache.keptBytes.Load() }
 
 // EvictCache shrinks the parity cache by at least sizeBytes, or empties it.
 func (p *Producer) EvictCache(sizeBytes int64) { p.cache.evictBytes(sizeBytes) }
@@ -74,7 +81,7 @@ func (p *Producer) EvictCache(sizeBytes int64) { p.cache.evictBytes(sizeBytes) }
 func (p *Producer) Maintain() {
 	p.saveChains()
 	p.cache.evictBytes(-p.options.MeasureCacheRoom())
-	if p.prefillGroup != nil && p.cache.isGroupEvicted(p.prefillGroup) {
+	if len(p.prefillPieces) > 0 && !p.cache.isKept(p.prefillPieces[len(p.prefillPieces)-1]) {
 		p.stopPrefill()
 	}
 }
@@ -88,32 +95,32 @@ func (p *Producer) Close() {
 // PrefillCache computes some of the parity pieces that the next contacts will probably ask for. It leaves
 // three quarters of the cache's room to the passes of those contacts.
 func (p *Producer) PrefillCache(ctx context.Context) {
-	for budgetBytes := int64(prefillBytesPerCall); budgetBytes > 0 && ctx.Err() == nil; {
-		if p.prefillGroup == nil {
-			cacheBytes := p.GetCacheBytes()
-			roomBytes := (p.options.MeasureCacheRoom()+cacheBytes)/4 - cacheBytes
-			if p.prefillGroup = p.cache.acquirePrefillGroup(roomBytes); p.prefillGroup == nil {
-				return
-			}
-		}
-		header := p.prefillGroup.header
-		isFilled := false
-		if payload, err := p.options.OpenPayload(header.ID); err == nil {
-			isFilled = p.prefillGroup.fillStripe(&sourceReader{header, payload, p}, p.prefillStripe)
-			p.cache.logError(payload.Close())
-		}
-		if p.prefillStripe++; !isFilled || p.prefillStripe == header.StripeCount() {
-			p.stopPrefill()
-		}
-		budgetBytes -= header.StripeBytes()
+	if len(p.prefillPieces) == 0 {
+		cacheBytes := p.GetCacheBytes()
+		p.prefillSet, p.prefillPieces = p.cache.acquirePrefillPieces((p.options.MeasureCacheRoom()+cacheBytes)/4 - cacheBytes)
+	}
+	if len(p.prefillPieces) == 0 {
+		return
+	}
+	header, isDone := p.prefillSet.header, false
+	payload, err := p.options.OpenPayload(header.ID)
+	if err == nil {
+		reader, last := &sourceReader{header, payload, p}, p.prefillPieces[len(p.prefillPieces)-1]
+		_, err = reader.fillStripes(ctx, p.prefillSet, last, 0, prefillStripeCount)
+		p.cache.logError(payload.Close())
+		_, missingCount := p.cache.findMissingStripes(last, 0)
+		isDone = missingCount == 0
+	}
+	if isDone || err != nil && ctx.Err() == nil { // The payload reports its own errors, and a request fills the rest.
+		p.stopPrefill()
 	}
 }
 
 func (p *Producer) stopPrefill() {
-	if p.prefillGroup != nil {
-		p.cache.releaseGroups([]*parityGroup{p.prefillGroup})
+	if len(p.prefillPieces) > 0 {
+		p.cache.releasePieces(p.prefillSet, p.prefillPieces...)
 	}
-	p.prefillGroup, p.prefillStripe = nil, 0
+	p.prefillSet, p.prefillPieces = nil, nil
 }
 
 // ReadPieces is [piece.Source.ReadPieces] for an open payload, whose blocks it encrypts with key. It produces any of
@@ -134,14 +141,9 @@ func (p *Producer) ReadPieces(header manifest.Header, key [manifest.KeyBytes]byt
 		chains[i] = p.chains.getChain(piece.ID{File: id, Index: pieceRange.Index}, pieceRange.FirstStripe)
 		computedRanges[i] = piece.Range{Index: pieceRange.Index, FirstStripe: chains[i].countBlocks()}
 	}
-	readParity, release, err := reader.newParityReader(ranges)
-	if err != nil {
-		return err
-	}
-	defer release()
 
 	var writer piece.Writer
-	for b, err := range sealRanges(reader.Header, computedRanges, reader.newSpanReader(readParity), cipher) {
+	for b, err := range reader.sealRanges(computedRanges, cipher) {
 		pieceID := piece.ID{File: id, Index: ranges[0].Index}
 		if writer == nil {
 			writer = open(ranges[0])

@@ -1,6 +1,7 @@
 package production
 
 import (
+	"context"
 	"iter"
 	"slices"
 	"sync"
@@ -10,24 +11,14 @@ import (
 	"courier/internal/storage/buffer"
 )
 
-const (
-	// maxSpanBytes is large enough to amortize a disk request and a thread's wake-up.
-	maxSpanBytes = 2 << 20
-	// One ReadPieces call prepares at most this much while it sends a span.
-	maxSpansAhead = 8
-	maxBytesAhead = 3 * maxSpanBytes
-)
-
-// A blockSpan is blocks that follow each other in the order of [manifest.Header.BlockOffset] and are all
-// data or all parity. One goroutine reads, encrypts and hashes them.
+// A blockSpan is blocks that are read together. One goroutine encrypts and hashes them.
 type blockSpan struct {
 	blocks     []sealedBlock
-	offset     int64
 	plainBytes int
-
-	sealing sync.WaitGroup // ends once err or the contents of blocks are set
-	memory  []byte
-	err     error
+	// plaintext is a part of memory, after enough room for one block and the overhead of all.
+	plaintext, memory []byte
+	err               error
+	sealing           sync.WaitGroup
 }
 
 type sealedBlock struct {
@@ -37,52 +28,17 @@ type sealedBlock struct {
 	hash   [32]byte
 }
 
-// spanReader returns the plaintext of a span as a part of scratch, which is like a result of
-// acquireScratch(span.plainBytes). It is safe for concurrent use.
-type spanReader func(scratch []byte, span *blockSpan) ([]byte, error)
-
-// splitSpans groups the blocks of ranges. Those of the first parity piece stay single, because each costs
-// the encoding of a stripe.
-func splitSpans(header manifest.Header, ranges []piece.Range) iter.Seq[*blockSpan] {
-	return func(yield func(*blockSpan) bool) {
-		var span *blockSpan
-		for i, r := range ranges {
-			limitBytes := maxSpanBytes
-			if header.StripeCount() > 1 && r.Index >= header.K && (i == 0 || ranges[i-1].Index < header.K) {
-				limitBytes = 0
-			}
-			for stripe := r.FirstStripe; stripe < header.StripeCount(); stripe++ {
-				offset := header.BlockOffset(r.Index, stripe)
-				if span != nil && (offset != span.offset+int64(span.plainBytes) || r.Index == header.K && stripe == 0 ||
-					span.plainBytes+header.BlockSize(stripe) > limitBytes) {
-					if !yield(span) {
-						return
-					}
-					span = nil
-				}
-				if span == nil {
-					span = &blockSpan{offset: offset}
-				}
-				span.blocks = append(span.blocks, sealedBlock{index: r.Index, stripe: stripe})
-				span.plainBytes += header.BlockSize(stripe)
-			}
-		}
-		if span != nil {
-			yield(span)
-		}
-	}
+// acquireMemory returns scratch for readBytes, before which memory has room for the sealed blocks to start, and for carryBytes.
+func (span *blockSpan) acquireMemory(header manifest.Header, carryBytes, readBytes int) (scratch []byte) {
+	leadBytes := buffer.AlignUp(header.BlockSize(0) + len(span.blocks)*manifest.SealOverheadBytes + carryBytes)
+	span.memory = acquireScratch(leadBytes + readBytes)
+	return span.memory[leadBytes:]
 }
 
-// sealBlocks reads the plaintext to the end of one buffer and encrypts it towards the start. Each block
-// thus overwrites the plaintext of its predecessor, which is still in the core's cache.
-func (span *blockSpan) sealBlocks(header manifest.Header, readSpan spanReader, cipher *piece.Cipher) {
-	leadBytes := buffer.AlignUp(header.BlockSize(0) + len(span.blocks)*manifest.SealOverheadBytes)
-	span.memory = acquireScratch(leadBytes + span.plainBytes)
-	var plaintext []byte
-	if plaintext, span.err = readSpan(span.memory[leadBytes:], span); span.err != nil {
-		return
-	}
-	free := span.memory
+// sealBlocks encrypts towards the start of the memory. Each block thus overwrites the plaintext of its predecessor, which
+// is still in the core's cache.
+func (span *blockSpan) sealBlocks(header manifest.Header, cipher *piece.Cipher) {
+	plaintext, free := span.plaintext, span.memory
 	for i := range span.blocks {
 		b := &span.blocks[i]
 		b.sealed = cipher.Seal(free[:0], b.index, b.stripe, plaintext[:header.BlockSize(b.stripe)])
@@ -91,34 +47,121 @@ func (span *blockSpan) sealBlocks(header manifest.Header, readSpan spanReader, c
 	}
 }
 
-// sealRanges iterates over the blocks of ranges in order, while later ones are prepared on other
-// cores. A block is valid until the iteration continues. One that comes with an error has no content.
-func sealRanges(header manifest.Header, ranges []piece.Range, readSpan spanReader, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
+// A spanReader reads the plaintext of a request in order. It is not safe for concurrent use.
+type spanReader struct {
+	*sourceReader
+	ranges []piece.Range // what no span has yet
+	// carry is the start of the next data block. Reads end where the payload prefers, which is rarely between blocks.
+	carry []byte
+	turn  diskTurn
+	batch *parityBatch // nil unless ranges starts with parity
+}
+
+// takeBlock moves the next block to span.
+func (r *spanReader) takeBlock(span *blockSpan) {
+	next := &r.ranges[0]
+	span.blocks = append(span.blocks, sealedBlock{index: next.Index, stripe: next.FirstStripe})
+	span.plainBytes += r.BlockSize(next.FirstStripe)
+	if next.FirstStripe++; next.FirstStripe == r.StripeCount() {
+		r.ranges = r.ranges[1:]
+	}
+}
+
+// readDataSpan reads at most maxBytes of adjacent data blocks.
+func (r *spanReader) readDataSpan(span *blockSpan, maxBytes int) error {
+	first, adjacentCount := r.ranges[0], 1
+	for int(first.Index)+adjacentCount < int(r.K) && adjacentCount < len(r.ranges) &&
+		r.ranges[adjacentCount] == (piece.Range{Index: first.Index + uint8(adjacentCount)}) {
+		adjacentCount++
+	}
+	offset, laterCount := r.BlockOffset(first.Index, first.FirstStripe)+int64(len(r.carry)), len(r.ranges)-adjacentCount
+	maxBytes = int(min(int64(maxBytes), r.BlockOffset(first.Index+uint8(adjacentCount), 0)-offset))
+	readBytes := r.chooseRunBytes(offset, r.BlockSize(first.FirstStripe)-len(r.carry), maxBytes)
+	for len(r.ranges) > laterCount && span.plainBytes+r.BlockSize(r.ranges[0].FirstStripe) <= len(r.carry)+readBytes {
+		r.takeBlock(span)
+	}
+	scratch := span.acquireMemory(r.Header, len(r.carry), readBytes)
+	return r.turn.runRead(readBytes, func() error {
+		data, err := r.readPadded(scratch, offset, readBytes)
+		if err != nil {
+			return err
+		}
+		dataStart := cap(span.memory) - cap(data)
+		joined := span.memory[dataStart-len(r.carry) : dataStart+readBytes]
+		copy(joined, r.carry)
+		span.plaintext, r.carry = joined[:span.plainBytes], append(r.carry[:0], joined[span.plainBytes:]...)
+		return nil
+	})
+}
+
+// readParitySpan reads at most maxBytes of one parity piece. It waits only for the first block.
+func (r *spanReader) readParitySpan(ctx context.Context, span *blockSpan, maxBytes int) error {
+	r.turn.end()
+	if r.batch == nil {
+		r.batch = r.startParityBatch(ctx, r.ranges)
+	}
+	first, rangeCount := r.ranges[0], len(r.ranges)
+	storedCount := r.batch.waitForBlocks(first.FirstStripe, max(maxBytes/int(r.BlockBytes), 1))
+	for range max(storedCount, 1) {
+		r.takeBlock(span)
+	}
+	span.plaintext = span.acquireMemory(r.Header, 0, span.plainBytes)
+	err := r.batch.readBlocks(ctx, span.plaintext, first.Index, first.FirstStripe, len(span.blocks), storedCount > 0)
+	if len(r.ranges) < rangeCount && !r.batch.finishPiece() {
+		r.batch.close()
+		r.batch = nil
+	}
+	return err
+}
+
+// readSpans sends the spans of the request while they are being sealed, up to the first one with an error. spans has room
+// for all that account allows.
+func (r *spanReader) readSpans(ctx context.Context, spans chan<- *blockSpan, account *spanAccount, cipher *piece.Cipher) {
+	defer close(spans)
+	defer func() { r.batch.close() }()
+	defer r.turn.end()
+	for len(r.ranges) > 0 {
+		span, maxBytes := &blockSpan{}, account.reserveSpan(r.Header, r.turn.end)
+		switch {
+		case ctx.Err() != nil:
+			account.releaseSpan(maxBytes)
+			return
+		case r.ranges[0].Index < r.K:
+			span.err = r.readDataSpan(span, maxBytes)
+		default:
+			span.err = r.readParitySpan(ctx, span, maxBytes)
+		}
+		account.resizeSpan(maxBytes, span.plainBytes)
+		if span.err != nil {
+			spans <- span
+			return
+		}
+		span.sealing.Go(func() { span.sealBlocks(r.Header, cipher) })
+		spans <- span
+	}
+}
+
+// sealRanges iterates over the blocks of ranges in order, while later ones are read and sealed on other cores. A block is
+// valid until the iteration continues. One that comes with an error has no content.
+func (r *sourceReader) sealRanges(ranges []piece.Range, cipher *piece.Cipher) iter.Seq2[sealedBlock, error] {
 	return func(yield func(sealedBlock, error) bool) {
-		var queue []*blockSpan
-		// A request that still waits for its turn on the link holds less memory.
-		queuedBytes, limitBytes, isStopped := 0, maxSpanBytes, false
-		yieldOldestSpan := func() {
-			span := queue[0]
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		account, spans := r.producer.spans.openAccount(), make(chan *blockSpan, maxRequestSpanCount)
+		defer account.close()
+		reader := &spanReader{sourceReader: r, ranges: slices.Clone(ranges), turn: diskTurn{queue: &r.producer.disk}}
+		go reader.readSpans(ctx, spans, account, cipher)
+		for span := range spans {
 			span.sealing.Wait()
-			for _, b := range span.blocks {
-				isStopped = isStopped || !yield(b, span.err)
+			for i, b := range span.blocks {
+				if ctx.Err() == nil && !yield(b, span.err) {
+					stop()
+				} else if i == 0 {
+					account.startSending()
+				}
 			}
 			buffer.Release(span.memory)
-			queue, queuedBytes, limitBytes = slices.Delete(queue, 0, 1), queuedBytes-span.plainBytes, maxBytesAhead
-		}
-		for span := range splitSpans(header, ranges) {
-			span.sealing.Go(func() { span.sealBlocks(header, readSpan, cipher) })
-			queue, queuedBytes = append(queue, span), queuedBytes+span.plainBytes
-			for len(queue) > maxSpansAhead || queuedBytes > limitBytes {
-				yieldOldestSpan()
-			}
-			if isStopped {
-				break
-			}
-		}
-		for len(queue) > 0 {
-			yieldOldestSpan()
+			account.releaseSpan(span.plainBytes)
 		}
 	}
 }

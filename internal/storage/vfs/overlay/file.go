@@ -127,6 +127,7 @@ func (f *file) ReadBulkAt(data []byte, offset int64) (int, error)  { return f.Re
 func (f *file) WriteBulkAt(data []byte, offset int64) (int, error) { return f.WriteAt(data, offset) }
 func (*file) PunchHole(_, _ int64) error                           { return errors.ErrUnsupported }
 func (*file) StartWriteback(_, _ int64) error                      { return nil }
+func (*file) Preallocate(_, _ int64)                               {}
 func (*file) DropCache() error                                     { return nil }
 func (*file) Sync() error                                          { return nil }
 

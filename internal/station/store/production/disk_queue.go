@@ -1,0 +1,60 @@
+package production
+
+import (
+	"sync/atomic"
+	"time"
+
+	"courier/internal/storage/concurrency"
+)
+
+const (
+	// minExclusiveReadBytes is the size from which reads take turns. Shorter ones gain more from the disk's own queue.
+	minExclusiveReadBytes = 512 << 10
+	// maxTurnBytes takes a hard disk a third of a second.
+	maxTurnBytes = 32 << 20
+)
+
+// A diskQueue lets the long reads of all contacts take turns. The kernel splits each into requests of at most 1 MiB,
+// and a hard disk would seek between those of concurrent reads. It is safe for concurrent use.
+type diskQueue struct {
+	turn      concurrency.Semaphore
+	busyNanos atomic.Int64
+}
+
+// runRead calls read, which reads about sizeBytes, in a turn of its own.
+func (q *diskQueue) runRead(sizeBytes int, read func() error) error {
+	turn := diskTurn{queue: q}
+	defer turn.end()
+	return turn.runRead(sizeBytes, read)
+}
+
+// A diskTurn keeps the disk between the sequential reads of one goroutine, which calls end before it waits for anything.
+type diskTurn struct {
+	queue     *diskQueue
+	readBytes int // zero unless it has the disk
+	startTime time.Time
+}
+
+// runRead calls read, which reads about sizeBytes.
+func (t *diskTurn) runRead(sizeBytes int, read func() error) error {
+	if t.readBytes >= maxTurnBytes {
+		t.end()
+	}
+	if t.readBytes == 0 {
+		if sizeBytes < minExclusiveReadBytes {
+			return read()
+		}
+		t.queue.turn.Acquire()
+		t.startTime = time.Now()
+	}
+	t.readBytes += sizeBytes
+	return read()
+}
+
+func (t *diskTurn) end() {
+	if t.readBytes > 0 {
+		t.readBytes = 0
+		t.queue.busyNanos.Add(int64(time.Since(t.startTime)))
+		t.queue.turn.Release()
+	}
+}
