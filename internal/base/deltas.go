@@ -56,21 +56,13 @@ func computeAllowance(ledger *custody.Ledger, unusedBytes int64) int64 {
 	return sizeBytes >> shift << shift
 }
 
-// listPendingDeltas returns the selected catalogue entries that are unsettled, and have a reference or replace a version.
-func (s *Service) listPendingDeltas(self *node.Node, isSelected func(*catalogue.Entry) bool) []catalogue.Entry {
-	var records []*custody.Record
-	var settled custody.IDSet
-	self.WithState(func(state *node.State) {
-		records, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Settled()
-	})
-	return s.catalogue.ListDeltas(records, func(entry *catalogue.Entry) bool { return isSelected(entry) && !settled.Contains(entry.ID) })
-}
-
 // listReplacements returns the ID of the pending replacement of each version that has one.
 func (s *Service) listReplacements() map[manifest.FileID]manifest.FileID {
-	replacements := map[manifest.FileID]manifest.FileID{}
-	for _, entry := range s.listPendingDeltas(s.Node, func(entry *catalogue.Entry) bool { return entry.Replaces != manifest.FileID{} }) {
-		replacements[entry.Replaces] = entry.ID
+	replacements, settled := map[manifest.FileID]manifest.FileID{}, s.Node.ListSettled()
+	for _, entry := range s.backlog.GetView(0).ListDeltas(history.Filter{}) {
+		if entry.Replaces != (manifest.FileID{}) && !settled.Contains(entry.ID) {
+			replacements[entry.Replaces] = entry.ID
+		}
 	}
 	return replacements
 }
@@ -115,7 +107,7 @@ func (s *Service) countExpiredFiles() int {
 	if !slices.ContainsFunc(slices.Collect(files.All()), func(id manifest.FileID) bool { return expired.Contains(manifest.MarkUnusable(id)) }) {
 		return count
 	}
-	for _, file := range s.collectUndelivered(history.Filter{}) {
+	for _, file := range s.readUndelivered(history.Filter{}).listWithExpired() {
 		if file.isPending() && files.Contains(cmp.Or(file.Replaces, file.ID)) {
 			count--
 		}
@@ -129,7 +121,8 @@ func getPathKey(entry *catalogue.Entry) history.PathKey {
 
 // maintainChains acts on the reports that a contact has brought from the stations.
 func (s *Service) maintainChains() {
-	undelivered := s.collectUndelivered(history.Filter{})
+	list := s.readUndelivered(history.Filter{})
+	undelivered := slices.Clone(list.special)
 	orphaned := findOrphanedReplacements(undelivered)
 	undelivered = slices.DeleteFunc(undelivered, func(file undeliveredFile) bool { return !file.isPending() })
 	s.deltaReport.publishChange(s.Node, &s.deltaReport.orphaned, orphaned.Union(s.findOrphanedIncrements(undelivered)))
@@ -146,6 +139,15 @@ func (s *Service) maintainChains() {
 			isResent[getPathKey(file.Entry)] = true
 		}
 	}
+	for _, station := range s.backlog.ListStations() { // findSettledTimes needs the oldest pending file of each.
+		for file := range list.iterateOrdinary(history.Filter{Station: station}) {
+			if file.isPending() {
+				undelivered = append(undelivered, file)
+				break
+			}
+		}
+	}
+	sortByAcceptance(undelivered)
 	var settledTimes map[fleet.NodeID]fleet.Time
 	s.Node.WithState(func(state *node.State) { settledTimes = findSettledTimes(state, undelivered) })
 	now := s.Clock.Now()

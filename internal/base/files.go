@@ -3,11 +3,12 @@ package base
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"courier/internal/api"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/node"
 	"courier/internal/role"
 	"courier/internal/storage/history"
 )
@@ -30,47 +31,57 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.history.ListDayT
 // listFiles lists the delivered files and those that are staged or in a station's catalogue. A file
 // that is delivered meanwhile occurs once.
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
-	undelivered, growing := s.mergeGrowingFiles(s.addExpiredLostFiles(s.collectUndelivered(filter), filter), filter)
-	baseFreeBytes, resent := s.GetBaseFreeBytes(), s.listResentFiles()
-	if filter.IsNewestFirst {
-		slices.Reverse(undelivered)
-	}
+	undelivered := s.readUndelivered(filter)
+	s.addExpiredLostFiles(undelivered)
+	growing := s.mergeGrowingFiles(undelivered)
+	resent, archival := s.listResentFiles(), s.Node.GetArchival()
 	listUndelivered := func() error {
-		for _, file := range undelivered {
-			described := s.describeUndelivered(file, baseFreeBytes)
-			growing.addGrowth(&described, file.Entry)
-			if file.HasID() && !file.isPending() && resent.Contains(file.ID) {
-				described.Reason = api.ResentReason
+		baseFreeBytes, mayBeHeld := s.GetBaseFreeBytes(), s.Node.GetDeliveryScope() != node.DeliverAll
+		var files []undeliveredFile
+		var batch []api.File
+		return s.scanInBatches(undelivered.iterateAll, func(state *node.State, file undeliveredFile) {
+			files, batch = append(files, file), append(batch, s.describeUndelivered(state, archival, file, baseFreeBytes))
+		}, func() error {
+			for index, file := range files {
+				described := &batch[index]
+				growing.addGrowth(described, file.Entry)
+				if id := cmp.Or(file.Replaces, file.ID); file.isPending() {
+					described.IsHeld = undelivered.acked.Contains(id) || mayBeHeld && s.Node.IsHeld(id)
+				} else if file.HasID() && resent.Contains(file.ID) {
+					described.Reason = api.ResentReason
+				}
+				if err := emit(*described); err != nil {
+					return err
+				}
 			}
-			if err := emit(described); err != nil {
-				return err
-			}
-		}
-		return nil
+			files, batch = files[:0], batch[:0]
+			return ctx.Err()
+		})
 	}
 	if !needsHistory {
 		return listUndelivered()
 	}
-	isUndelivered := make(map[manifest.FileID]bool, len(undelivered))
-	for _, file := range undelivered {
-		isUndelivered[cmp.Or(file.Replaces, file.ID)] = true
+	isSpecial := make(map[manifest.FileID]bool, len(undelivered.special))
+	for _, file := range undelivered.special {
+		isSpecial[cmp.Or(file.Replaces, file.ID)] = true
 	}
-	listUnrecorded := func() error {
-		return s.listUnrecorded(filter, resent, func(id manifest.FileID) bool { return isUndelivered[id] }, emit)
+	isListed := func(id manifest.FileID) bool {
+		return isSpecial[id] || !undelivered.recorded.Contains(id) && undelivered.view.HasOrdinary(id)
 	}
+	listUnrecorded := func() error { return s.listUnrecorded(filter, resent, isListed, emit) }
 	listHistory := func() error {
 		return s.history.Scan(ctx, filter, func(entry *history.Entry) error {
-			if isUndelivered[entry.ID] {
+			if isListed(entry.ID) {
 				return nil
 			}
-			return emit(s.describeDelivery(entry))
+			return emit(s.describeDelivery(archival, entry))
 		})
 	}
 	return role.ListInOrder(filter, listUnrecorded, listHistory, listUndelivered)
 }
 
-func (s *Service) describeDelivery(entry *history.Entry) api.File {
-	file := s.DescribeEntry(entry, fleet.FileDelivered)
+func (s *Service) describeDelivery(archival custody.Archival, entry *history.Entry) api.File {
+	file := s.DescribeDelivered(archival, entry)
 	file.Station, file.Reason = entry.StationName, reasonsByOutcome[entry.Outcome]
 	file.Destination, file.Duplicate = api.Path(s.deliveries.LocateFile(entry)), entry.Outcome == history.Duplicate
 	if entry.GetPosition() != entry.ID {
@@ -89,7 +100,7 @@ func (s *Service) describeDelivery(entry *history.Entry) api.File {
 	return file
 }
 
-func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes int64) api.File {
+func (s *Service) describeUndelivered(state *node.State, archival custody.Archival, undelivered undeliveredFile, baseFreeBytes int64) api.File {
 	file := api.File{
 		Path: api.Path(undelivered.Path), SizeBytes: undelivered.SizeBytes, State: undelivered.state,
 		Station: s.GetNodeName(undelivered.ID.Station),
@@ -108,14 +119,13 @@ func (s *Service) describeUndelivered(undelivered undeliveredFile, baseFreeBytes
 	}
 	file.Reason = undelivered.Reason
 	if undelivered.isPending() {
-		s.AddDiagnosis(&file, undelivered.convertToPending(), baseFreeBytes)
+		s.AddDiagnosisLocked(state, &file, undelivered.convertToPending(), baseFreeBytes)
 		s.addOutlook(&file, undelivered)
-		file.IsHeld = s.Node.IsHeld(cmp.Or(undelivered.Replaces, undelivered.ID))
 		if undelivered.isInquiry() && file.State != fleet.FileSourceLost {
 			file.State = fleet.FileReconciling
 		}
 	} else if undelivered.state == fleet.FileDelivered {
-		s.AddArchival(&file, undelivered.ID)
+		s.ApplyArchival(archival, &file, undelivered.ID)
 	}
 	return file
 }

@@ -1,7 +1,7 @@
 package base
 
 import (
-	"cmp"
+	"iter"
 	"slices"
 
 	"courier/internal/api"
@@ -31,9 +31,10 @@ func (t growthTable) addPath(key history.PathKey, since fleet.Time) *growth {
 	return t[key]
 }
 
-// mergeGrowingFiles edits files, which match filter, so that the bytes of a path that are in no version
+// mergeGrowingFiles edits l so that the bytes of a path that are in no version
 // have exactly one row, in [fleet.FileChanging].
-func (s *Service) mergeGrowingFiles(files []undeliveredFile, filter history.Filter) ([]undeliveredFile, growthTable) {
+func (s *Service) mergeGrowingFiles(l *undeliveredList) growthTable {
+	files, filter := l.special, l.filter
 	table, readableFiles := growthTable{}, s.store.ListGrowing(history.Filter{Station: filter.Station})
 	for _, readable := range readableFiles {
 		table.addPath(readable.PathKey(), readable.AcceptedAt).readable = &readable
@@ -45,10 +46,15 @@ func (s *Service) mergeGrowingFiles(files []undeliveredFile, filter history.Filt
 			table.addPath(getPathKey(file.Entry), file.AcceptedAt)
 		}
 	}
-	for _, file := range files {
-		if path := table[getPathKey(file.Entry)]; path != nil && file.isPending() && file.isVersion() {
-			path.version = file.Entry
-		}
+	table.findVersions(slices.Values(files))
+	stations := map[fleet.NodeID]bool{}
+	for key := range table {
+		stations[key.Station] = true
+	}
+	for station := range stations {
+		ofStation := filter
+		ofStation.Station = station
+		table.findVersions(l.iterateOrdinary(ofStation))
 	}
 	files = slices.DeleteFunc(files, func(file undeliveredFile) bool {
 		return file.state == fleet.FileChanging && s.dropOutdatedReport(table[getPathKey(file.Entry)])
@@ -64,7 +70,18 @@ func (s *Service) mergeGrowingFiles(files []undeliveredFile, filter history.Filt
 			path.changing.ModTime, path.changing.SizeBytes = modTime, readable.SizeBytes
 		}
 	}
-	return files, table
+	l.special = sortByAcceptance(files)
+	return table
+}
+
+// findVersions sets the version of each path to the newest pending one, among itself and files.
+func (t growthTable) findVersions(files iter.Seq[undeliveredFile]) {
+	for file := range files {
+		path := t[getPathKey(file.Entry)]
+		if path != nil && file.isPending() && file.isVersion() && (path.version == nil || compareAcceptance(undeliveredFile{Entry: path.version}, file) < 0) {
+			path.version = file.Entry
+		}
+	}
 }
 
 // dropOutdatedReport clears path.changing and returns true if a version has all the data that it describes.
@@ -84,7 +101,7 @@ func (s *Service) dropOutdatedReport(path *growth) bool {
 // addGrowth sets the fields of file, which describes entry, that concern a growing file.
 func (t growthTable) addGrowth(file *api.File, entry *catalogue.Entry) {
 	path := t[getPathKey(entry)]
-	if path == nil || entry != cmp.Or(path.changing, path.version) {
+	if path == nil || entry != path.changing && (path.changing != nil || path.version == nil || entry.ID != path.version.ID) {
 		return
 	}
 	file.GrowingSince = path.since.UTC()

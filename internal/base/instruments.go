@@ -1,12 +1,8 @@
 package base
 
 import (
-	"slices"
-
 	"courier/internal/api"
-	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
-	"courier/internal/node"
 	"courier/internal/storage/history"
 )
 
@@ -21,8 +17,5 @@ func (s *Service) addInstruments(status *api.Status) {
 }
 
 func (s *Service) listExceptions() []catalogue.Entry {
-	var records []*custody.Record
-	s.Node.WithState(func(state *node.State) { records = state.Ledger.ListCatalogueRecords() })
-	records = slices.DeleteFunc(records, func(record *custody.Record) bool { return record.Body.Kind() != custody.KindExceptions })
-	return s.exceptions.ListEntries(records, history.Filter{})
+	return s.exceptions.ListEntries(s.backlog.ListExceptionRecords(), history.Filter{})
 }

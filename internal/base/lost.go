@@ -39,7 +39,7 @@ func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []ap
 	if err != nil {
 		return nil, err
 	}
-	unarchived := s.Node.ListUnarchived()
+	unarchived, archival := s.Node.ListUnarchived(), s.Node.GetArchival()
 	presumedPresent := unarchived.Subtract(*s.possiblyLost.Load()).Subtract(s.deliveries.ListNotified())
 	lost, err := s.deliveries.SelectLost(ctx, unarchived.Subtract(presumedPresent))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // The files of an unmounted disk are missing too.
@@ -50,7 +50,7 @@ func (s *Service) ListLost(ctx context.Context, query api.FileQuery) (files []ap
 		if err != nil {
 			return nil, err
 		} else if entry != nil && entry.Outcome != history.Duplicate && filter.Matches(id, entry.AcceptedAt, entry.Path) {
-			files = append(files, s.describeDelivery(entry))
+			files = append(files, s.describeDelivery(archival, entry))
 		}
 	}
 	return files, nil

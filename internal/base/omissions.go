@@ -27,9 +27,9 @@ type knownFiles struct {
 func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omission {
 	coverages, omissions := s.updateCoverage(), map[fleet.NodeID][]role.Omission{}
 	var known knownFiles
-	var records []*custody.Record
+	view, exceptions := s.backlog.GetView(0), s.listExceptions()
 	s.Node.WithState(func(state *node.State) {
-		known.delivered, known.settled, records = state.Ledger.Delivered(), state.Ledger.Settled(), state.Ledger.ListCatalogueRecords()
+		known.delivered, known.settled = state.Ledger.Delivered(), state.Ledger.Settled()
 		for id, profile := range state.Ledger.Profiles() {
 			c, exists := coverages[id]
 			if !exists && profile.Role == fleet.RoleStation {
@@ -40,13 +40,12 @@ func (s *Service) ListOmissions(context.Context) map[fleet.NodeID][]role.Omissio
 		}
 	})
 	var namedIDs []manifest.FileID
-	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
+	for _, entry := range append(view.ListDeltas(history.Filter{}), exceptions...) {
 		if entry.HasID() && entry.State != catalogue.StateUnavailable {
 			namedIDs = append(namedIDs, cmp.Or(entry.Replaces, entry.ID))
 		}
 	}
-	known.named, known.delivered = custody.NewIDSet(namedIDs...), known.delivered.Union(s.history.CollectIDs()).Union(s.listResentFiles())
-	exceptions := s.listExceptions()
+	known.named, known.delivered = view.CollectOrdinaryIDs().Union(custody.NewIDSet(namedIDs...)), known.delivered.Union(s.history.CollectIDs()).Union(s.listResentFiles())
 	for id, c := range coverages {
 		name := s.GetNodeName(id)
 		uncovered := role.Omission{Since: c.latest.Until.UTC(), Reason: name + " has not reported that it has read every watched path and named every file"}

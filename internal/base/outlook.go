@@ -32,13 +32,13 @@ const (
 	maxStallTimeout    = 14 * 24 * time.Hour
 )
 
-// outlook is what the base concluded about the pending files after its last contact. It is immutable.
-type outlook struct {
+// deliveryForecast is what the base concluded about the pending files after its last contact. It is immutable.
+type deliveryForecast struct {
 	progress *progress.Tracker
 	recent   recentDeliveries
 }
 
-func (o *outlook) findStall(id manifest.FileID) (since fleet.Time, isStalled bool) {
+func (o *deliveryForecast) findStall(id manifest.FileID) (since fleet.Time, isStalled bool) {
 	return o.progress.FindStall(id, min(max(stallLatencyFactor*o.recent.slowLatency, minStallTimeout), maxStallTimeout))
 }
 
@@ -68,7 +68,7 @@ func (s *Service) loadOutlook() {
 	if err != nil {
 		s.Logger.Warn("the waiting times of pending files start again", "error", err)
 	}
-	s.outlook.Store(&outlook{progress: tracker})
+	s.outlook.Store(&deliveryForecast{progress: tracker})
 }
 
 // FinishContact implements [role.Service].
@@ -89,7 +89,7 @@ func (s *Service) observeContacts(ctx context.Context) {
 	}
 	defer saveProgress()
 	_, samples := s.listPendingFiles()
-	s.outlook.Store(&outlook{progress: saved, recent: s.readRecentDeliveries(ctx, samples)})
+	s.outlook.Store(&deliveryForecast{progress: saved, recent: s.readRecentDeliveries(ctx, samples)})
 	for s.waitForContact(ctx) {
 		start := time.Now()
 		s.adoptForgottenAcks()
@@ -126,13 +126,15 @@ func (s *Service) waitForContact(ctx context.Context) (isConnected bool) {
 }
 
 // listPendingFiles returns the pending files in the forms that the two parts of an outlook need.
-func (s *Service) listPendingFiles() (files []progress.File, samples []arrival.File) {
+func (s *Service) listPendingFiles() ([]progress.File, *arrivalSample) {
+	var files progress.FileList
+	sample := s.newArrivalSample()
 	s.ScanPendingFiles(func(file diagnosis.File, result diagnosis.Result) {
 		level := result.BasePieceCount + min(result.DistinctPieceCount, int(file.K))
-		files = append(files, progress.File{ID: file.ID, Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
-		samples = append(samples, arrival.File{Station: file.ID.Station, AcceptedAt: file.AcceptedAt, Priority: file.Priority})
+		files.AddFile(progress.File{ID: file.ID, Level: uint16(level), IsInTransit: result.Reason == api.ReasonInTransit})
+		sample.addFile(file.ID, arrival.File{Station: file.ID.Station, AcceptedAt: file.AcceptedAt, Priority: file.Priority})
 	})
-	return files, samples
+	return files.Files, sample
 }
 
 func (s *Service) updateOutlook(ctx context.Context) {
@@ -147,5 +149,5 @@ func (s *Service) updateOutlook(ctx context.Context) {
 			}
 		}
 	})
-	s.outlook.Store(&outlook{progress: s.outlook.Load().progress.ObserveContact(now, files, stations), recent: s.readRecentDeliveries(ctx, samples)})
+	s.outlook.Store(&deliveryForecast{progress: s.outlook.Load().progress.ObserveContact(now, files, stations), recent: s.readRecentDeliveries(ctx, samples)})
 }

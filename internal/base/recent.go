@@ -2,6 +2,7 @@ package base
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
+	"courier/internal/format/manifest"
 	"courier/internal/node"
 	"courier/internal/storage/history"
 )
@@ -26,16 +28,39 @@ type recentDeliveries struct {
 	arrivals     arrival.Model
 }
 
-// readRecentDeliveries appends the delivered files to files, which has the pending ones.
-func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File) (recent recentDeliveries) {
+// maxSampleSize bounds the memory of an arrival model.
+const maxSampleSize = 500_000
+
+// An arrivalSample has the same fraction of the pending and of the delivered files.
+type arrivalSample struct {
+	files  []arrival.File
+	stride uint32
+}
+
+func (s *Service) newArrivalSample() *arrivalSample {
+	fileCount := s.backlog.GetView(0).CollectOrdinaryIDs().Len() + int64(s.history.CountCandidates(history.Filter{Since: s.Clock.Now().Add(-arrival.Window)}))
+	return &arrivalSample{stride: uint32(fileCount/maxSampleSize + 1)}
+}
+
+// addFile reports whether id belongs to the sample. It scatters the IDs, because instruments write in a fixed rotation.
+func (s *arrivalSample) addFile(id manifest.FileID, file arrival.File) bool {
+	const goldenRatio = 0x9e3779b9
+	isSampled := id.Sequence*goldenRatio <= math.MaxUint32/s.stride
+	if isSampled {
+		s.files = append(s.files, file)
+	}
+	return isSampled
+}
+
+// readRecentDeliveries adds the delivered files to sample, which has the pending ones.
+func (s *Service) readRecentDeliveries(ctx context.Context, sample *arrivalSample) (recent recentDeliveries) {
 	now := s.Clock.Now()
 	filter := history.Filter{Since: now.Add(-arrival.Window), SkipsVersionLookup: true}
-	maxCount := s.history.CountCandidates(filter)
-	files = slices.Grow(files, maxCount)
-	latencies := make([]time.Duration, 0, maxCount)
+	var latencies []time.Duration
 	err := s.history.Scan(ctx, filter, func(entry *history.Entry) error {
-		files = append(files, arrival.File{Station: entry.ID.Station, AcceptedAt: entry.AcceptedAt, DeliveredAt: entry.SettledAt, Priority: entry.Priority})
-		latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
+		if sample.addFile(entry.ID, arrival.File{Station: entry.ID.Station, AcceptedAt: entry.AcceptedAt, DeliveredAt: entry.SettledAt, Priority: entry.Priority}) {
+			latencies = append(latencies, entry.SettledAt.UTC().Sub(entry.AcceptedAt.UTC()))
+		}
 		if entry.Outcome != history.Duplicate && now.Sub(entry.SettledAt.UTC()) < minTimeUntilFull {
 			recent.writtenBytes += entry.SizeBytes
 		}
@@ -50,7 +75,7 @@ func (s *Service) readRecentDeliveries(ctx context.Context, files []arrival.File
 	}
 	var visits []custody.Visit
 	s.Node.WithState(func(state *node.State) { visits = slices.Clone(state.Scheduler.Visits()) })
-	recent.arrivals = arrival.FitModel(fleet.ConvertTime(now), files, visits)
+	recent.arrivals = arrival.FitModel(fleet.ConvertTime(now), sample.files, visits)
 	return recent
 }
 

@@ -160,7 +160,7 @@ func (s *Service) findExpiredResends(open, renewable custody.IDSet) (renewed cus
 		return renewed, nil
 	}
 	keysByID, expiredByKey := map[manifest.FileID]versionKey{}, map[versionKey]custody.IDSet{}
-	for _, file := range s.collectUndelivered(history.Filter{}) {
+	for _, file := range s.readUndelivered(history.Filter{}).listWithExpired() {
 		if file.state == fleet.FileExpired && file.ID.IsFile() {
 			key := versionKey{getPathKey(file.Entry), file.SizeBytes, file.ModTime}
 			keysByID[file.ID] = key

@@ -150,7 +150,7 @@ func (s *Service) listUnnamedExpiries() custody.IDSet {
 	var expired custody.IDSet
 	s.Node.WithState(func(state *node.State) { expired = state.Ledger.Settled().Subtract(state.Ledger.Delivered()) })
 	var omittedIDs []manifest.FileID
-	for _, file := range s.collectUndelivered(history.Filter{}) {
+	for _, file := range s.readUndelivered(history.Filter{}).listWithExpired() {
 		omittedIDs = append(omittedIDs, file.ID, file.Replaces)
 	}
 	for id := range expired.SelectFiles().All() {
@@ -228,12 +228,8 @@ func (s *Service) describeSelector(selector selectorRequest) api.RequestedFile {
 // listUnavailableMatches returns a row for each of the queried files that its station cannot send again.
 // It omits those that are also requested by ID, which have their own rows.
 func (s *Service) listUnavailableMatches(queried custody.IDSet) (rows []api.RequestedFile) {
-	var records []*custody.Record
-	s.Node.WithState(func(state *node.State) {
-		records = state.Ledger.ListCatalogueRecords()
-		queried = queried.Subtract(state.Ledger.ResendRequested())
-	})
-	for _, entry := range s.catalogue.ListEntries(records, history.Filter{}) {
+	s.Node.WithState(func(state *node.State) { queried = queried.Subtract(state.Ledger.ResendRequested()) })
+	for _, entry := range s.listExceptions() {
 		if entry.State == catalogue.StateUnavailable && queried.Contains(entry.ID) {
 			rows = append(rows, api.RequestedFile{Request: api.RequestResend, File: api.File{
 				ID: entry.ID.String(), Path: api.Path(entry.Path), State: fleet.FileDelivered, Station: s.GetNodeName(entry.ID.Station),

@@ -29,7 +29,7 @@ func (s *Service) applyStandingPatterns() (custody.IDSet, error) {
 			return custody.IDSet{}, err
 		}
 		filter.Station = pattern.station
-		for _, file := range s.collectUndelivered(filter) {
+		for file := range s.readUndelivered(filter).iterateAll {
 			if file.isPending() {
 				ids = append(ids, file.ID)
 			}

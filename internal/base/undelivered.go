@@ -2,9 +2,11 @@ package base
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"courier/internal/api"
+	"courier/internal/base/backlog"
 	"courier/internal/base/store"
 	"courier/internal/custody"
 	"courier/internal/custody/catalogue"
@@ -47,16 +49,28 @@ func (f undeliveredFile) convertToPending() diagnosis.File {
 	}
 }
 
-// collectUndelivered returns the undelivered files that match filter, in the order of acceptance.
-func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
-	var files []undeliveredFile
-	var records []*custody.Record
-	var acked, settled custody.IDSet
-	stagedFiles, stagedIndexes := s.store.ListPending(filter), map[manifest.FileID]int{}
-	s.Node.WithState(func(state *node.State) {
-		records, acked, settled = state.Ledger.ListCatalogueRecords(), state.Ledger.Delivered(), state.Ledger.Settled()
-	})
-	isLost := s.catalogue.ListLostIDs(records)
+// An undeliveredList is the undelivered files that match a filter. Nearly all of a large backlog are ordinary entries
+// of the catalogue, which stay sealed until an iteration reaches them.
+type undeliveredList struct {
+	filter history.Filter
+	// special has the staged files, the deltas and the stations' exceptions, in the order of acceptance.
+	special []undeliveredFile
+
+	view                     backlog.View
+	acked, settled, recorded custody.IDSet
+	// omitted are the files whose ordinary entries are outdated by the history or by special.
+	omitted custody.IDSet
+	isLost  map[manifest.FileID]bool
+}
+
+// readUndelivered takes a time that grows with the special files only.
+func (s *Service) readUndelivered(filter history.Filter) *undeliveredList {
+	stagedFiles, exceptions := s.store.ListPending(filter), s.backlog.ListExceptionRecords()
+	l := &undeliveredList{filter: filter, view: s.backlog.GetView(filter.Station), isLost: s.exceptions.ListLostIDs(exceptions)}
+	s.Node.WithState(func(state *node.State) { l.acked, l.settled = state.Ledger.Delivered(), state.Ledger.Settled() })
+	l.recorded = s.history.CollectIDs()
+	indexes := map[manifest.FileID]int{}
+	var specialIDs []manifest.FileID
 	for _, staged := range stagedFiles {
 		entry := &catalogue.Entry{
 			ID: staged.ManifestID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
@@ -69,51 +83,131 @@ func (s *Service) collectUndelivered(filter history.Filter) []undeliveredFile {
 		if staged.Err != nil {
 			entry.Reason = staged.Err.Error()
 		}
-		if isLost[staged.ID] {
-			entry.State = fleet.FileSourceLost
-		}
-		stagedIndexes[entry.ID] = len(files)
-		files = append(files, undeliveredFile{Entry: entry, state: fleet.FileAccepted, staged: &staged})
+		l.markIfLost(entry)
+		indexes[entry.ID], specialIDs = len(l.special), append(specialIDs, entry.ID, staged.ID)
+		l.special = append(l.special, undeliveredFile{Entry: entry, state: fleet.FileAccepted, staged: &staged, isInCatalogue: l.view.HasOrdinary(entry.ID)})
 	}
 
-	entries := s.catalogue.ListEntries(records, filter)
-	for index := range entries {
-		entry := &entries[index]
-		if stagedIndex, isStaged := stagedIndexes[entry.ID]; isStaged {
-			files[stagedIndex].State = entry.State
-			files[stagedIndex].isInCatalogue = true
-			continue
+	for _, entry := range append(s.exceptions.ListEntries(exceptions, filter), l.view.ListDeltas(filter)...) {
+		l.markIfLost(&entry)
+		index, isKnown := indexes[entry.ID]
+		switch {
+		case isKnown && l.special[index].staged != nil:
+			if !l.special[index].isInCatalogue || entry.State != fleet.FileAccepted {
+				l.special[index].State, l.special[index].isInCatalogue = entry.State, true
+			}
+		case isKnown && entry.HasID(): // An exception outdates the entry of its file.
+		default:
+			if file, isListed := l.describeEntry(&entry); isListed {
+				if entry.HasID() {
+					indexes[entry.ID], specialIDs = len(l.special), append(specialIDs, entry.ID, cmp.Or(entry.Replaces, entry.ID))
+				}
+				l.special = append(l.special, file)
+			}
 		}
-		state, isListed := entry.State, slices.Contains(api.ListedStates, entry.State)
-		isSettledPart := !entry.ID.IsFile() && (settled.Contains(entry.ID) || acked.Contains(entry.Replaces))
-		if !isListed || isSettledPart || s.history.Contains(cmp.Or(entry.Replaces, entry.ID)) {
-			continue
-		}
-		if acked.Contains(entry.ID) {
-			state, entry.Reason = fleet.FileDelivered, unrecordedReason
-		} else if settled.Contains(entry.ID) && !settled.Contains(manifest.MarkUnusable(entry.ID)) { // The mark announces a replacement.
-			state = fleet.FileExpired
-		}
-		files = append(files, undeliveredFile{Entry: entry, state: state, isInCatalogue: true})
 	}
-	return sortByAcceptance(applyReplacements(files, settled.Subtract(acked)))
+	l.omitted = l.recorded.Union(custody.NewIDSet(specialIDs...))
+	l.special = applyReplacements(sortByAcceptance(l.special), l.settled.Subtract(l.acked))
+	return l
 }
 
-// addExpiredLostFiles adds to files the expired files of lost stores that match filter. Their stations cannot name them.
-func (s *Service) addExpiredLostFiles(files []undeliveredFile, filter history.Filter) []undeliveredFile {
+func (l *undeliveredList) markIfLost(entry *catalogue.Entry) {
+	if entry.State == fleet.FileAccepted && l.isLost[cmp.Or(entry.Replaces, entry.ID)] {
+		entry.State = fleet.FileSourceLost
+	}
+}
+
+// describeEntry is for an entry whose file is not staged.
+func (l *undeliveredList) describeEntry(entry *catalogue.Entry) (file undeliveredFile, isListed bool) {
+	isSettledPart := !entry.ID.IsFile() && (l.settled.Contains(entry.ID) || l.acked.Contains(entry.Replaces))
+	if !slices.Contains(api.ListedStates, entry.State) || isSettledPart || l.recorded.Contains(cmp.Or(entry.Replaces, entry.ID)) {
+		return file, false
+	}
+	file = undeliveredFile{Entry: entry, state: entry.State, isInCatalogue: true}
+	if l.acked.Contains(entry.ID) {
+		file.state, entry.Reason = fleet.FileDelivered, unrecordedReason
+	} else if l.settled.Contains(entry.ID) && !l.settled.Contains(manifest.MarkUnusable(entry.ID)) { // The mark announces a replacement.
+		file.state = fleet.FileExpired
+	}
+	return file, true
+}
+
+// iterateOrdinary iterates over the files that are not special and match filter, which selects no more than l.filter.
+func (l *undeliveredList) iterateOrdinary(filter history.Filter) iter.Seq[undeliveredFile] {
+	return func(yield func(undeliveredFile) bool) {
+		for entry := range l.view.IterateOrdinary(filter, l.omitted) {
+			l.markIfLost(entry)
+			if file, isListed := l.describeEntry(entry); isListed && !yield(file) {
+				return
+			}
+		}
+	}
+}
+
+// listOrdinary returns those of the ordinary files that are in ids, and opens only their records.
+func (l *undeliveredList) listOrdinary(ids custody.IDSet) []undeliveredFile {
+	selected := *l
+	selected.omitted = l.omitted.Union(l.view.CollectOrdinaryIDs().Subtract(ids))
+	return slices.Collect(selected.iterateOrdinary(l.filter))
+}
+
+// listWithExpired returns the special files, and the ordinary ones that have an expiry and no ack.
+func (l *undeliveredList) listWithExpired() []undeliveredFile {
+	return append(l.listOrdinary(l.settled.Subtract(l.acked)), l.special...)
+}
+
+// iterateAll iterates over all files in the order of acceptance, or its reverse if the filter says so.
+func (l *undeliveredList) iterateAll(yield func(undeliveredFile) bool) {
+	special, sign := slices.Clone(l.special), 1
+	if l.filter.IsNewestFirst {
+		slices.Reverse(special)
+		sign = -1
+	}
+	for file := range l.iterateOrdinary(l.filter) {
+		for ; len(special) > 0 && sign*compareAcceptance(special[0], file) < 0; special = special[1:] {
+			if !yield(special[0]) {
+				return
+			}
+		}
+		if !yield(file) {
+			return
+		}
+	}
+	slices.Values(special)(yield)
+}
+
+// scanInBatches calls visit under the node's mutex for each of files, and then finishBatch without it.
+func (s *Service) scanInBatches(files iter.Seq[undeliveredFile], visit func(*node.State, undeliveredFile), finishBatch func() error) error {
+	batch := make([]undeliveredFile, 0, role.ScanBatchSize)
+	flushBatch := func() error {
+		role.ScanInBatches(s.Node, batch, visit)
+		batch = batch[:0]
+		return finishBatch()
+	}
+	for file := range files {
+		if batch = append(batch, file); len(batch) == cap(batch) {
+			if err := flushBatch(); err != nil {
+				return err
+			}
+		}
+	}
+	return flushBatch()
+}
+
+// addExpiredLostFiles adds the expired files of lost stores to l.special. Their stations cannot name them.
+func (s *Service) addExpiredLostFiles(l *undeliveredList) {
 	var records []*custody.Record
-	var acked, settled custody.IDSet
+	files, acked, settled := l.special, l.acked, l.settled
 	s.Node.WithState(func(state *node.State) {
-		acked, settled = state.Ledger.Delivered(), state.Ledger.Settled()
 		for _, record := range state.Ledger.ListExpiredCatalogues() {
 			if _, isLost := state.Ledger.FindRestoreAfter(record.Author, record.Body.(*custody.Catalogue).First.Epoch); isLost {
 				records = append(records, record)
 			}
 		}
 	})
-	entries := s.expiredCatalogue.ListEntries(records, filter)
+	entries := s.expiredCatalogue.ListEntries(records, l.filter)
 	if len(entries) == 0 {
-		return files
+		return
 	}
 	isListed := make(map[manifest.FileID]bool, len(files))
 	for _, file := range files {
@@ -123,17 +217,19 @@ func (s *Service) addExpiredLostFiles(files []undeliveredFile, filter history.Fi
 		entry := &entries[index]
 		isExpired := settled.Contains(entry.ID) && !acked.Contains(entry.ID) && !settled.Contains(manifest.MarkUnusable(entry.ID))
 		file := undeliveredFile{Entry: entry, state: fleet.FileExpired}
-		if isExpired && entry.ID.IsFile() && !file.isInquiry() && !isListed[entry.ID] && !s.history.Contains(entry.ID) {
+		if isExpired && entry.ID.IsFile() && !file.isInquiry() && !isListed[entry.ID] && !l.view.HasOrdinary(entry.ID) && !l.recorded.Contains(entry.ID) {
 			files = append(files, file)
 		}
 	}
-	return sortByAcceptance(files)
+	l.special = sortByAcceptance(files)
+}
+
+func compareAcceptance(a, b undeliveredFile) int {
+	return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
 }
 
 func sortByAcceptance(files []undeliveredFile) []undeliveredFile {
-	slices.SortStableFunc(files, func(a, b undeliveredFile) int {
-		return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID))
-	})
+	slices.SortStableFunc(files, compareAcceptance)
 	return files
 }
 
@@ -151,7 +247,7 @@ func (s *Service) publishStagedFiles(pending []undeliveredFile) {
 // ScanPendingFiles implements [role.Service]. It includes the files of which the base has no piece.
 func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
 	baseFreeBytes, latest := s.GetBaseFreeBytes(), s.outlook.Load()
-	role.ScanInBatches(s.Node, s.collectUndelivered(history.Filter{}), func(state *node.State, undelivered undeliveredFile) {
+	_ = s.scanInBatches(s.readUndelivered(history.Filter{}).iterateAll, func(state *node.State, undelivered undeliveredFile) {
 		id, settled := undelivered.ID, state.Ledger.Settled()
 		isSettled := state.Ledger.Delivered().Contains(id) || settled.Contains(id) && !settled.Contains(manifest.MarkUnusable(id))
 		if undelivered.isPending() && undelivered.isVersion() && !isSettled {
@@ -159,5 +255,5 @@ func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
 			_, file.IsStalled = latest.findStall(file.ID)
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
 		}
-	})
+	}, func() error { return nil })
 }

@@ -12,9 +12,10 @@ func (s *Service) ListUnfinished(query api.FileQuery) (files []api.File, err err
 		return nil, err
 	}
 	entries, err := s.history.ListUnfinished()
+	archival := s.Node.GetArchival()
 	for _, entry := range entries {
 		if filter.Matches(entry.ID, entry.AcceptedAt, entry.Path) {
-			files = append(files, s.describeDelivery(entry))
+			files = append(files, s.describeDelivery(archival, entry))
 		}
 	}
 	return files, err

@@ -21,6 +21,8 @@ const (
 	sampleInterval = time.Second
 	// healthInterval limits the reports of a station or the base during a lasting contact.
 	healthInterval = time.Minute
+	// refreshPauseFactor times the duration of a diagnosis passes before the next.
+	refreshPauseFactor = 20
 )
 
 // Options configures [New].
@@ -57,7 +59,8 @@ func (m *Monitor) Run(ctx context.Context) {
 	if len(m.ContactHook.Arguments) > 0 {
 		group.Go(func() { m.runContactHook(ctx) })
 	}
-	samples, refreshes, reports := time.Tick(sampleInterval), time.Tick(refreshInterval), time.Tick(healthInterval)
+	group.Go(func() { m.refreshPeriodically(ctx) })
+	samples, reports := time.Tick(sampleInterval), time.Tick(healthInterval)
 	var healthKey string
 	for {
 		select {
@@ -72,13 +75,25 @@ func (m *Monitor) Run(ctx context.Context) {
 			} else if len(contacts) > 0 && m.Node.Identity.Role == fleet.RoleStation {
 				healthKey = m.publishChangedHealth(healthKey)
 			}
-		case <-refreshes:
-			m.refreshBacklogReport()
 		case <-reports:
 			if contacts, _ := m.ListContacts(); len(contacts) > 0 {
 				m.PublishHealth()
 			}
 		}
+	}
+}
+
+// refreshPeriodically keeps the diagnosis of any backlog to a small share of one core.
+func (m *Monitor) refreshPeriodically(ctx context.Context) {
+	for pause := refreshInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+		start := time.Now()
+		m.refreshBacklogReport()
+		pause = min(max(refreshInterval, refreshPauseFactor*time.Since(start)), maxReportAge)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"courier/internal/api"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -100,21 +101,31 @@ func ParseFileQuery(query api.FileQuery) (history.Filter, error) {
 
 // DescribeEntry converts a history entry.
 func (c *Core) DescribeEntry(entry *history.Entry, state fleet.FileState) api.File {
-	file := api.File{
+	if state == fleet.FileDelivered {
+		return c.DescribeDelivered(c.Node.GetArchival(), entry)
+	}
+	return api.File{
 		ID: entry.ID.String(), Path: api.Path(entry.Path), SizeBytes: entry.SizeBytes, SavedBytes: entry.SavedBytes,
 		SHA256: hex.EncodeToString(entry.SHA256[:]), State: state, Station: c.GetNodeName(entry.ID.Station),
 		Unfinished: entry.IsUnfinished, Priority: entry.Priority.String(), ModifiedAt: fleet.ClampTime(entry.ModTime), AcceptedAt: entry.AcceptedAt.UTC(),
 	}
-	if state == fleet.FileDelivered {
-		file.DeliveredAt = entry.SettledAt.UTC()
-		c.AddArchival(&file, entry.ID)
-	}
+}
+
+// DescribeDelivered is [Core.DescribeEntry] for a delivery. archival is a result of [node.Node.GetArchival].
+func (c *Core) DescribeDelivered(archival custody.Archival, entry *history.Entry) api.File {
+	file := c.DescribeEntry(entry, fleet.FileAccepted)
+	file.State, file.DeliveredAt = fleet.FileDelivered, entry.SettledAt.UTC()
+	c.ApplyArchival(archival, &file, entry.ID)
 	return file
 }
 
 // AddArchival states whether file, which was delivered under id, is archived.
 func (c *Core) AddArchival(file *api.File, id manifest.FileID) {
-	archival := c.Node.GetArchival()
+	c.ApplyArchival(c.Node.GetArchival(), file, id)
+}
+
+// ApplyArchival is [Core.AddArchival] without the node's mutex.
+func (c *Core) ApplyArchival(archival custody.Archival, file *api.File, id manifest.FileID) {
 	file.AwaitsArchive = archival.IsAwaited(id)
 	if archivedAt := c.Node.GetArchivedAt(archival, id); archivedAt != 0 {
 		file.ArchivedAt = archivedAt.UTC()

@@ -10,12 +10,12 @@ import (
 	"courier/internal/scheduler"
 )
 
-// scanBatchSize bounds the files that are examined per acquisition of the node's mutex.
-const scanBatchSize = 512
+// ScanBatchSize bounds the files that are examined per acquisition of the node's mutex.
+const ScanBatchSize = 512
 
 // ScanInBatches calls visit for each item under the node's mutex, which it releases between batches.
 func ScanInBatches[Item any](self *node.Node, items []Item, visit func(*node.State, Item)) {
-	for batch := range slices.Chunk(items, scanBatchSize) {
+	for batch := range slices.Chunk(items, ScanBatchSize) {
 		self.WithState(func(state *node.State) {
 			state.Scheduler.SetTime(state.Now())
 			for _, item := range batch {
@@ -61,28 +61,33 @@ func (c *Core) GetBaseFreeBytes() (freeBytes int64) {
 // describes pending. baseFreeBytes is a result of [Core.GetBaseFreeBytes].
 func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeBytes int64) {
 	c.Node.WithState(func(state *node.State) {
-		now := state.Now()
-		state.Scheduler.SetTime(now)
-		result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
-		if !pending.ID.IsFile() && pending.ID.String() != file.ID {
-			file.ReplacementID = pending.ID.String()
-		}
-		if !pending.ID.IsFile() && file.ReplacementID == "" {
-			file.State = fleet.FilePartial
-		} else if result.IsProtected && file.State == fleet.FileAccepted {
-			file.State = fleet.FileProtected
-		}
-		file.ReasonCode, file.RequiredPieces = result.Reason, int(pending.K)
-		file.IsExpedited = state.Ledger.Expedited().Contains(pending.ID)
-		file.BasePieces, file.DistinctPieces = result.BasePieceCount, result.DistinctPieceCount
-		for _, holder := range result.Holders {
-			described := api.Holder{
-				Name: c.GetNodeName(holder.ID), State: diagnosis.GetMemberState(state.Scheduler, holder.ID, now), PieceCount: holder.Indexes.Len(),
-			}
-			if profile := state.Ledger.GetProfile(holder.ID); profile != nil {
-				described.ReportedAt = profile.Time.UTC()
-			}
-			file.Holders = append(file.Holders, described)
-		}
+		state.Scheduler.SetTime(state.Now())
+		c.AddDiagnosisLocked(state, file, pending, baseFreeBytes)
 	})
+}
+
+// AddDiagnosisLocked is [Core.AddDiagnosis] within [ScanInBatches].
+func (c *Core) AddDiagnosisLocked(state *node.State, file *api.File, pending diagnosis.File, baseFreeBytes int64) {
+	now := state.Now()
+	result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
+	if !pending.ID.IsFile() && pending.ID.String() != file.ID {
+		file.ReplacementID = pending.ID.String()
+	}
+	if !pending.ID.IsFile() && file.ReplacementID == "" {
+		file.State = fleet.FilePartial
+	} else if result.IsProtected && file.State == fleet.FileAccepted {
+		file.State = fleet.FileProtected
+	}
+	file.ReasonCode, file.RequiredPieces = result.Reason, int(pending.K)
+	file.IsExpedited = state.Ledger.Expedited().Contains(pending.ID)
+	file.BasePieces, file.DistinctPieces = result.BasePieceCount, result.DistinctPieceCount
+	for _, holder := range result.Holders {
+		described := api.Holder{
+			Name: c.GetNodeName(holder.ID), State: diagnosis.GetMemberState(state.Scheduler, holder.ID, now), PieceCount: holder.Indexes.Len(),
+		}
+		if profile := state.Ledger.GetProfile(holder.ID); profile != nil {
+			described.ReportedAt = profile.Time.UTC()
+		}
+		file.Holders = append(file.Holders, described)
+	}
 }

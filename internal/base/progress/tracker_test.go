@@ -1,13 +1,15 @@
 package progress
 
 import (
-	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
+	"courier/internal/format/wire"
+	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
 
@@ -59,7 +61,42 @@ func TestLoadReversesSave(t *testing.T) {
 		t.Fatal(err)
 	}
 	loaded, err := Load(disk, "/progress")
-	if err != nil || loaded.contactSeconds != expected.contactSeconds || loaded.observedAt != expected.observedAt || !maps.Equal(loaded.files, expected.files) {
+	if err != nil || loaded.contactSeconds != expected.contactSeconds || loaded.observedAt != expected.observedAt || !slices.Equal(loaded.ranges, expected.ranges) {
 		t.Errorf("Load returned %d files and the error %v, expected the %d that were saved", loaded.CountFiles(), err, len(files))
+	}
+}
+
+func TestConsecutiveFilesShareARangeUntilTheirProgressDiffers(t *testing.T) {
+	observe := func(tracker *Tracker, now fleet.Time, getLevel func(sequence uint32) uint16) *Tracker {
+		var list FileList
+		for sequence := range uint32(1000) {
+			for station := range fleet.NodeID(2) {
+				list.AddFile(File{ID: manifest.FileID{Station: station, Sequence: sequence}, Level: getLevel(sequence)})
+			}
+		}
+		return tracker.ObserveContact(now, list.Files, nil)
+	}
+	tracker := observe(new(Tracker), 1000, func(sequence uint32) uint16 { return uint16(sequence / 500) })
+	tracker = observe(tracker, 2000, func(uint32) uint16 { return 1 })
+	if len(tracker.ranges) != 4 || tracker.CountFiles() != 2000 {
+		t.Errorf("%d ranges with %d files, expected 4 with 2000", len(tracker.ranges), tracker.CountFiles())
+	}
+	for sequence, expected := range map[uint32]fleet.Time{0: 2000, 499: 2000, 500: 1000, 999: 1000, 1000: 0} {
+		if since, _ := tracker.FindStall(manifest.FileID{Station: 1, Sequence: sequence}, time.Hour); since != expected {
+			t.Errorf("file %d last progressed at %d, expected %d", sequence, since, expected)
+		}
+	}
+}
+
+func TestLoadReadsTheFormatWithoutCounts(t *testing.T) {
+	disk, id := vfs.NewMemory(), manifest.FileID{Station: 7, Sequence: 3}
+	err := recordlog.Write(disk, "/progress", singleFileFormat, func(appendRecord recordlog.AppendFunc) error {
+		record := manifest.AppendFileID(wire.AppendVarint(wire.AppendSize(nil, 100), int64(5000)), id)
+		_, err := appendRecord(wire.AppendVarint(append(record, 2, 0, 90), int64(700)))
+		return err
+	})
+	tracker, loadErr := Load(disk, "/progress")
+	if since, isStalled := tracker.FindStall(id, time.Minute); err != nil || loadErr != nil || since != 4300 || !isStalled {
+		t.Errorf("FindStall = %d, %t (errors %v, %v), expected 4300, true", since, isStalled, err, loadErr)
 	}
 }

@@ -25,9 +25,10 @@ func (f *Filter) Matches(id manifest.FileID, acceptedAt fleet.Time, path string)
 }
 
 func (f *Filter) matchesHeader(id manifest.FileID, acceptedAt fleet.Time) bool {
-	return (f.Station == 0 || f.Station == id.Station) && f.overlapsPeriod(acceptedAt, acceptedAt)
+	return (f.Station == 0 || f.Station == id.Station) && f.OverlapsPeriod(acceptedAt, acceptedAt)
 }
 
-func (f *Filter) overlapsPeriod(oldest, newest fleet.Time) bool {
+// OverlapsPeriod reports whether f may select a file that was accepted between oldest and newest.
+func (f *Filter) OverlapsPeriod(oldest, newest fleet.Time) bool {
 	return (f.Since.IsZero() || !newest.UTC().Before(f.Since)) && (f.Until.IsZero() || oldest.UTC().Before(f.Until))
 }

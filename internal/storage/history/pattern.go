@@ -106,6 +106,14 @@ func ParseSearch(text string) (Pattern, error) {
 // maxMatcherCount bounds the cost of a search text with many slashes.
 const maxMatcherCount = 16
 
+// GetID returns the ID that p selects, if it is a pattern of that kind.
+func (p Pattern) GetID() (id manifest.FileID, isID bool) {
+	if p.id == nil {
+		return id, false
+	}
+	return *p.id, true
+}
+
 // RestrictToPaths returns p without the interpretation as STATION/PATH.
 func (p Pattern) RestrictToPaths() Pattern {
 	p.matchers = slices.DeleteFunc(slices.Clone(p.matchers), func(m pathMatcher) bool { return m.station != 0 })

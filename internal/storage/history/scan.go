@@ -79,7 +79,7 @@ func (h *History) splitLog(filter *Filter) (x *index, segments []offsetRange) {
 		if i+1 < len(all) {
 			end = all[i+1].startOffset
 		}
-		if filter.overlapsPeriod(s.oldestTime, s.newestTime) {
+		if filter.OverlapsPeriod(s.oldestTime, s.newestTime) {
 			segments = append(segments, offsetRange{s.startOffset, end})
 		}
 	}

@@ -1,0 +1,201 @@
+package backlog
+
+import (
+	"cmp"
+	"container/heap"
+	"iter"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"courier/internal/custody"
+	"courier/internal/custody/catalogue"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/history"
+)
+
+// A stationView is immutable.
+type stationView struct {
+	ranges []*summary // those with ordinary entries, by their first
+	ids    custody.IDSet
+	deltas []catalogue.Entry
+}
+
+func (s *stationIndex) buildView() *stationView {
+	view := &stationView{}
+	var sets []custody.IDSet
+	for _, r := range s.ranges {
+		if view.deltas = append(view.deltas, r.deltas...); !r.ids.IsEmpty() {
+			view.ranges, sets = append(view.ranges, r), append(sets, r.ids)
+		}
+	}
+	slices.SortFunc(view.ranges, func(a, b *summary) int { return a.first.compare(b.first) })
+	view.ids = uniteSets(sets)
+	return view
+}
+
+// uniteSets halves its input, because each union copies both sets.
+func uniteSets(sets []custody.IDSet) custody.IDSet {
+	switch len(sets) {
+	case 0:
+		return custody.IDSet{}
+	case 1:
+		return sets[0]
+	}
+	return uniteSets(sets[:len(sets)/2]).Union(uniteSets(sets[len(sets)/2:]))
+}
+
+// A View is the catalogue at one time. An entry is a delta if it is a part, has a reference or replaces a version, and is
+// ordinary otherwise. Any entry may have been settled since its station described it.
+type View struct {
+	index    *Index
+	stations map[fleet.NodeID]*stationView
+}
+
+// GetView returns the entries of station, or of all stations if that is 0.
+func (x *Index) GetView(station fleet.NodeID) View {
+	ids := []fleet.NodeID{station}
+	if station == 0 {
+		ids = x.ListStations()
+	}
+	views := make([]*stationView, len(ids))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, id := range ids {
+		group.Go(func() error {
+			x.useStation(id, func(station *stationIndex) {
+				if station.view == nil {
+					station.view = station.buildView()
+				}
+				views[index] = station.view
+			})
+			return nil
+		})
+	}
+	_ = group.Wait() // No task fails.
+	view := View{x, map[fleet.NodeID]*stationView{}}
+	for index, id := range ids {
+		if views[index] != nil {
+			view.stations[id] = views[index]
+		}
+	}
+	return view
+}
+
+// ListDeltas returns a copy of the deltas that match filter, in no particular order.
+func (v View) ListDeltas(filter history.Filter) (deltas []catalogue.Entry) {
+	for _, station := range v.stations {
+		for _, entry := range station.deltas {
+			if filter.Matches(cmp.Or(entry.Replaces, entry.ID), entry.AcceptedAt, entry.Path) {
+				deltas = append(deltas, entry)
+			}
+		}
+	}
+	return deltas
+}
+
+// HasOrdinary reports whether id has an ordinary entry.
+func (v View) HasOrdinary(id manifest.FileID) bool {
+	station := v.stations[id.Station]
+	return station != nil && station.ids.Contains(id)
+}
+
+// CollectOrdinaryIDs opens no record.
+func (v View) CollectOrdinaryIDs() custody.IDSet {
+	var sets []custody.IDSet
+	for _, station := range v.stations {
+		sets = append(sets, station.ids)
+	}
+	return uniteSets(sets)
+}
+
+// A cursor is the rest of the entries of one record, which is opened when its turn comes.
+type cursor struct {
+	next    position // a bound while sealed is set
+	sealed  *summary
+	entries []catalogue.Entry
+}
+
+type cursorHeap struct {
+	cursors []*cursor
+	sign    int // -1 reverses the order
+}
+
+func (h *cursorHeap) Len() int { return len(h.cursors) }
+func (h *cursorHeap) Less(i, j int) bool {
+	return h.sign*h.cursors[i].next.compare(h.cursors[j].next) < 0
+}
+func (h *cursorHeap) Swap(i, j int) { h.cursors[i], h.cursors[j] = h.cursors[j], h.cursors[i] }
+func (h *cursorHeap) Push(c any)    { h.cursors = append(h.cursors, c.(*cursor)) }
+
+func (h *cursorHeap) Pop() any {
+	last := h.cursors[len(h.cursors)-1]
+	h.cursors = h.cursors[:len(h.cursors)-1]
+	return last
+}
+
+// IterateOrdinary iterates over the ordinary entries that match filter and are not in omitted, in the order of acceptance
+// or its reverse. The caller may keep and change each entry.
+func (v View) IterateOrdinary(filter history.Filter, omitted custody.IDSet) iter.Seq[*catalogue.Entry] {
+	return func(yield func(*catalogue.Entry) bool) {
+		for h := v.selectRanges(filter, omitted); h.Len() > 0; {
+			c := h.cursors[0]
+			if c.sealed != nil {
+				c.entries = slices.DeleteFunc(v.index.openRecord(c.sealed.record, filter), func(entry catalogue.Entry) bool {
+					return !isOrdinary(&entry) || omitted.Contains(entry.ID)
+				})
+				if c.sealed = nil; filter.IsNewestFirst {
+					slices.Reverse(c.entries)
+				}
+			} else if yield(&c.entries[0]) {
+				c.entries = c.entries[1:]
+			} else {
+				return
+			}
+			if len(c.entries) == 0 {
+				heap.Pop(h)
+			} else {
+				c.next = getPosition(&c.entries[0])
+				heap.Fix(h, 0)
+			}
+		}
+	}
+}
+
+func (v View) selectRanges(filter history.Filter, omitted custody.IDSet) *cursorHeap {
+	h := &cursorHeap{sign: 1}
+	if filter.IsNewestFirst {
+		h.sign = -1
+	}
+	onlyID, hasID := filter.Pattern.GetID()
+	for id, station := range v.stations {
+		if filter.Station != 0 && filter.Station != id {
+			continue
+		}
+		omitted := omitted.SelectStation(id)
+		for _, r := range station.ranges {
+			if !filter.OverlapsPeriod(r.first.acceptedAt, r.last.acceptedAt) || hasID && !r.ids.Contains(onlyID) || containsAll(omitted, r.ids) {
+				continue
+			}
+			c := &cursor{next: r.first, sealed: r}
+			if filter.IsNewestFirst {
+				c.next = r.last
+			}
+			h.cursors = append(h.cursors, c)
+		}
+	}
+	heap.Init(h)
+	return h
+}
+
+// containsAll takes a time that hardly depends on the size of set.
+func containsAll(set, ids custody.IDSet) bool {
+	for first, last := range ids.Ranges() {
+		if !set.ContainsRange(first, int(last.Sequence-first.Sequence)+1) {
+			return false
+		}
+	}
+	return true
+}
