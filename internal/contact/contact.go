@@ -69,8 +69,16 @@ const (
 type Options struct {
 	// Version is the protocol version that both nodes have agreed on. The default is the newest.
 	Version int
-	// Timeout ends the contact when the link has been silent for this long.
+	// Timeout ends the contact when the link has been silent for this long. In version 3, the peer's timeout
+	// or one that follows from the round trip applies if it is longer.
 	Timeout time.Duration
+	// HandshakeDuration, unless 0, is the first estimate of the link's speed.
+	HandshakeDuration time.Duration
+	// PartialBlocks, unless nil, keeps a cut block for the next contact.
+	PartialBlocks *PartialBlocks
+	// OnRelease, unless nil, is called if the ended contact keeps waiting for deliveries. The next contact with the
+	// peer may then start.
+	OnRelease func()
 	// MinPieceBytes is the fleet's smallest piece size, which scales the offer window.
 	MinPieceBytes int64
 	// Pushes is nil at a node that takes no part in them.
@@ -111,6 +119,9 @@ type Contact struct {
 	recordSlots   concurrency.Semaphore
 	commitResults chan commitResult
 	snapshot      atomic.Pointer[snapshot]
+
+	// The reader owns timeouts.
+	timeouts timeoutAgreement
 
 	// The event loop owns the remaining fields. The peer's hello sets the first two.
 	plan        *scheduler.Contact
@@ -159,14 +170,17 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 	sink, _ := self.Store.(piece.Sink)
 	logger := self.Logger.With("peer", peer.Name)
 	output := newOutbound(conn, options.Timeout)
+	if options.Version != Version2 {
+		output.window = newFlightWindow(options.HandshakeDuration)
+	}
 	return &Contact{
 		node: self, peer: peer, conn: conn, options: options, logger: logger,
 		payload:  payloadWriter{expected: make(chan *expectedPayload, maxOpenOffers), progressed: concurrency.NewSignal(), createdAt: time.Now()},
-		inbound:  inbound{conn: conn, timeout: options.Timeout},
+		inbound:  inbound{conn: conn, timeout: options.Timeout, keepsCutBlocks: options.Version != Version2},
 		outbound: output,
 		streamer: streamer{
 			logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output, readAheadSlots: self.ReadAheadSlots,
-			windowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
+			maxWindowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
 		events:        make(chan event, maxQueuedEvents),
@@ -184,13 +198,21 @@ func (c *Contact) Run(ctx context.Context) error {
 	c.node.WithState(func(s *node.State) {
 		c.sendMessage(helloMessage{s.Clock.Read(), custody.AppendSummary(nil, s.Ledger.Summarize())})
 	})
-	c.workers.Go(func() { c.runReader(ctx) })
-	c.workers.Go(func() { cancel(c.outbound.run(ctx)) })
-	c.workers.Go(func() { c.streamer.run(ctx) })
+	c.outbound.promoteControl() // The hello is the first frame.
+	if c.options.Version != Version2 {
+		c.updateTimeout()
+		if c.payload.cutBlocks = c.options.PartialBlocks.take(c.peer.ID); len(c.payload.cutBlocks) > 0 {
+			c.sendMessage(c.payload.cutBlocks.describe())
+		}
+	}
+	var connUsers sync.WaitGroup
+	connUsers.Go(func() { c.runReader(ctx) })
+	connUsers.Go(func() { cancel(c.outbound.run(ctx)) })
+	connUsers.Go(func() { c.streamer.run(ctx) })
 
 	cancel(c.runEventLoop(ctx))
 	c.conn.Close()
-	c.workers.Wait()
+	connUsers.Wait()
 	c.finish()
 	return context.Cause(ctx)
 }
@@ -210,15 +232,23 @@ func (c *Contact) runReader(ctx context.Context) {
 		if _, isHello := m.(helloMessage); isHello != (frameCount == 1) {
 			return fmt.Errorf("%w: frame %d has type %d", ErrProtocol, frameCount, m.appendTo(nil)[0])
 		}
+		if err := c.checkVersion(m); err != nil {
+			return err
+		}
 		switch m := m.(type) {
 		case heartbeatMessage:
-		case blockMessage, signatureMessage, abortMessage:
+		case pingMessage, pongMessage, timeoutMessage:
+			return c.handleLinkMessage(m)
+		case blockMessage, fragmentMessage, signatureMessage, abortMessage:
 			result, err := c.payload.handleMessage(m)
 			if result.hasRequestEnded || result.storeErr != nil {
 				postEvent(event{payload: result})
 			}
 			return err
 		case helloMessage:
+			if c.outbound.window != nil {
+				c.outbound.queuePrompt(pingMessage{}) // The peer is reading, so this measures the link alone.
+			}
 			postEvent(event{message: helloMessage{m.clock, bytes.Clone(m.summary)}})
 		case recordsMessage:
 			select {
@@ -372,6 +402,8 @@ func (c *Contact) handleControl(m message) error {
 		return c.handleHello(m)
 	case capacityMessage:
 		c.handleCapacity(m)
+	case partialBlocksMessage:
+		c.streamer.peerBlocks.Store(&m)
 	case rankMessage:
 		c.sender.peerRank = m
 	case offerMessage:
@@ -390,32 +422,4 @@ func (c *Contact) reportInvalidData(err error) {
 		c.hasReportedInvalidData = true
 		c.logger.Warn("peer sent invalid data", "error", err)
 	}
-}
-
-// finish keeps what arrived before the cut, and returns the contact's reservations.
-func (c *Contact) finish() {
-	c.snapshot.Store(nil)
-	if c.plan == nil {
-		return
-	}
-	for len(c.events) > 0 {
-		if records, isRecords := (<-c.events).message.(recordsMessage); isRecords {
-			c.handleRecords(records)
-		}
-	}
-	c.payload.abortWriter()
-	if len(c.receiver.offers) > 0 {
-		if err := c.commitStores(listOfferedFiles(c.receiver.offers)); err != nil {
-			c.node.ReportResult(node.OperationReceive, err)
-		}
-	}
-	usage, status := c.node.Store.GetUsage(), c.GetStatus()
-	c.node.WithState(func(s *node.State) {
-		c.countShortContact(s)
-		c.plan.End(s.Now(), status.SentBytes+status.ReceivedBytes)
-		s.Scheduler.SetUsage(usage)
-		s.Scheduler.Publish(s.Now())
-		s.NotifyChange()
-	})
-	c.node.RequestFlush()
 }

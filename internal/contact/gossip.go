@@ -10,14 +10,6 @@ import (
 	"courier/internal/scheduler"
 )
 
-const (
-	// gossipFrameBytes is the size at which a frame of records is closed.
-	gossipFrameBytes = 64 << 10
-	// openingFrameCount is how many frames of third nodes' hints precede the peer's first plan, which
-	// they improve. They take 84 ms at 100 Mbit/s.
-	openingFrameCount = 16
-)
-
 func (c *Contact) handleHello(hello helloMessage) (err error) {
 	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
@@ -87,31 +79,4 @@ func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 			c.node.WithState(c.addInformedPeer)
 		}
 	}
-}
-
-func (c *Contact) sendRecords(urgent, other []*custody.Record, isOpening bool) {
-	c.sentCount += uint64(len(urgent) + len(other))
-	control, background := groupRecords(urgent), groupRecords(other)
-	if isOpening {
-		count := min(len(background), openingFrameCount)
-		control, background = append(control, background[:count]...), background[count:]
-	}
-	c.outbound.queueControl(control...)
-	c.outbound.queueBackground(background...)
-}
-
-// groupRecords packs records into messages of about gossipFrameBytes.
-func groupRecords(records []*custody.Record) []message {
-	var messages []message
-	for len(records) > 0 {
-		var group recordsMessage
-		for size := 0; len(records) > 0; records = records[1:] {
-			if size += records[0].SizeBytes(); size > gossipFrameBytes && len(group) > 0 {
-				break
-			}
-			group = append(group, records[0].Encode())
-		}
-		messages = append(messages, group)
-	}
-	return messages
 }

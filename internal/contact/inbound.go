@@ -2,6 +2,7 @@ package contact
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -14,8 +15,12 @@ type inbound struct {
 	conn    Conn
 	timeout time.Duration
 	buffer  []byte
+	// keepsCutBlocks passes on what has arrived of a raw block when the connection fails.
+	keepsCutBlocks bool
+	// agreedTimeout is the [time.Duration] that both nodes apply, or 0 in protocol version 2.
+	agreedTimeout atomic.Int64
 
-	byteCount, heartbeatBytes atomic.Int64
+	byteCount, linkMessageBytes atomic.Int64
 	// eventCount counts what the reader has passed to the event loop.
 	eventCount atomic.Uint64
 	isWaiting  atomic.Bool
@@ -28,7 +33,17 @@ type readTimeoutSetter interface{ SetReadTimeout(time.Duration) }
 type repairPacketCounter interface{ CountRepairPackets() int64 }
 
 // getReadTimeout allows for a peer with a longer timeout, and therefore a longer heartbeat interval.
-func (in *inbound) getReadTimeout() time.Duration { return max(in.timeout, 2*maxHeartbeatInterval) }
+func (in *inbound) getReadTimeout() time.Duration {
+	return max(in.timeout, time.Duration(in.agreedTimeout.Load()), 2*defaultHeartbeatInterval)
+}
+
+// setAgreedTimeout must not be called during a read.
+func (in *inbound) setAgreedTimeout(timeout time.Duration) {
+	in.agreedTimeout.Store(int64(timeout))
+	if conn, ok := in.conn.(readTimeoutSetter); ok {
+		conn.SetReadTimeout(in.getReadTimeout())
+	}
+}
 
 // countRepairPackets returns 0 if the connection does not count them.
 func (in *inbound) countRepairPackets() int64 {
@@ -45,42 +60,55 @@ func (in *inbound) run(ctx context.Context, handleMessage func(message) error) e
 	}
 	for reader := bufio.NewReader(in); ctx.Err() == nil; {
 		m, err := in.receiveMessage(reader)
-		if err != nil {
+		if m == nil {
 			return err
 		}
-		if _, isHeartbeat := m.(heartbeatMessage); isHeartbeat {
-			in.heartbeatBytes.Add(lengthBytes + 1)
+		if isLinkMessage(m) {
+			in.linkMessageBytes.Add(int64(lengthBytes + len(in.buffer)))
 		}
-		if err := handleMessage(m); err != nil {
+		if err := cmp.Or(handleMessage(m), err); err != nil {
 			return err
 		}
 	}
 	return context.Cause(ctx)
 }
 
-// receiveMessage reads and decodes the next frame. It returns a raw block as a [blockMessage].
+// receiveMessage reads and decodes the next frame. It returns raw bytes as a [blockMessage] or a
+// [fragmentMessage]. With an error, the message is nil or the fragment that has arrived before it.
 func (in *inbound) receiveMessage(reader *bufio.Reader) (m message, err error) {
 	if in.buffer, err = readFrame(reader, in.buffer); err != nil {
 		return nil, err
 	}
 	m, err = decodeMessage(in.buffer)
-	rawBytes, isRaw := m.(rawBlockMessage)
-	if !isRaw {
+	raw, isFragment := m.(rawFragmentMessage)
+	if length, isBlock := m.(rawBlockMessage); isBlock {
+		raw.length = int(length)
+	} else if !isFragment {
 		return m, err
 	}
 	if reader.Buffered() > 0 {
 		return nil, fmt.Errorf("%w: %d bytes follow a raw block frame in its TLS record", ErrProtocol, reader.Buffered())
 	}
-	in.buffer = slices.Grow(in.buffer[:0], int(rawBytes))[:rawBytes]
-	var count int
-	for rest := in.buffer; len(rest) > 0 && err == nil; rest = rest[count:] {
-		count, err = in.readWithTimeout(in.conn.ReadRaw, rest)
+	in.buffer = slices.Grow(in.buffer[:0], raw.length)[:raw.length]
+	totalCount := 0
+	for totalCount < raw.length && err == nil {
+		var count int
+		count, err = in.readWithTimeout(in.conn.ReadRaw, in.buffer[totalCount:])
+		totalCount += count
 	}
-	return blockMessage(in.buffer), err
+	switch {
+	case err == nil && !isFragment:
+		return blockMessage(in.buffer), nil
+	case err == nil || in.keepsCutBlocks && totalCount > 0:
+		return fragmentMessage{raw.offset, in.buffer[:totalCount]}, err
+	}
+	return nil, err
 }
 
-// countUsefulBytes returns the bytes that have arrived, without heartbeats.
-func (in *inbound) countUsefulBytes() int64 { return in.byteCount.Load() - in.heartbeatBytes.Load() }
+// countUsefulBytes returns the bytes that have arrived, without those of link messages.
+func (in *inbound) countUsefulBytes() int64 {
+	return in.byteCount.Load() - in.linkMessageBytes.Load()
+}
 
 // Read implements [io.Reader].
 func (in *inbound) Read(buffer []byte) (int, error) { return in.readWithTimeout(in.conn.Read, buffer) }

@@ -46,8 +46,8 @@ func TestEavesdropperCannotFollowABlock(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, station, relay, base *roletest.Node) {
 		station.Send("file", 50_000, api.SendOptions{})
 		first, second := recordRawBytes(t, station, relay), recordRawBytes(t, relay, base)
-		if len(first) > 0 && bytes.Equal(first, second) {
-			t.Errorf("both links carried the same %d bytes outside TLS", len(first))
+		if sample := first[len(first)/2:][:min(len(first)/2, 64)]; len(sample) > 0 && bytes.Contains(second, sample) {
+			t.Errorf("both links carried the same %d bytes outside TLS", len(sample))
 		}
 	})
 }

@@ -27,7 +27,7 @@ func (c plainConn) ReadRaw(buffer []byte) (int, error) { return c.rawInput.Read(
 func (c plainConn) WriteRaw(data []byte) (int, error)  { return c.Write(data) }
 
 func TestWithheldConfirmationEndsTheContact(t *testing.T) {
-	c := &Contact{options: Options{Timeout: time.Second}, sender: sender{offers: make([]sentOffer, 1)}}
+	c := &Contact{options: Options{Timeout: time.Second}, outbound: newOutbound(nil, time.Second), sender: sender{offers: make([]sentOffer, 1)}}
 	start := time.Now()
 	for seconds := range time.Duration(62) {
 		if err := c.checkProgress(start.Add(seconds * time.Second)); errors.Is(err, ErrStalled) != (seconds > 60) {
@@ -39,7 +39,7 @@ func TestWithheldConfirmationEndsTheContact(t *testing.T) {
 func TestPeerThatDoesNotReadEndsTheContact(t *testing.T) {
 	for _, rawBytes := range []int{0, 100} {
 		out := newOutbound(newPlainConn(t, nil, nil), time.Millisecond)
-		if err := out.writeInTurn(make([]byte, 100-rawBytes), make([]byte, rawBytes)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := out.writeInTurn(write{frames: make([]byte, 100-rawBytes), raw: make([]byte, rawBytes)}); !errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("writeInTurn with %d raw bytes = %v, expected a timeout", rawBytes, err)
 		}
 		out.conn = nil // nothing may follow a frame that was cut

@@ -173,7 +173,7 @@ func readMessage(d *wire.Decoder, kind frameType) message {
 	case frameBlock:
 		return blockMessage(d.ReadRest())
 	case frameRawBlock:
-		return rawBlockMessage(d.ReadBounded(manifest.MaxBlockBytes + manifest.SealOverheadBytes))
+		return rawBlockMessage(d.ReadBounded(maxSealedBlockBytes))
 	case frameSignature:
 		return signatureMessage(d.ReadFixed(manifest.SignatureBytes))
 	case frameAbort:
@@ -183,8 +183,7 @@ func readMessage(d *wire.Decoder, kind frameType) message {
 	case frameIdle:
 		return idleMessage{d.ReadUvarint(), d.ReadUvarint()}
 	}
-	d.Failf("unknown type")
-	return nil
+	return readLinkMessage(d, kind)
 }
 
 func readEncodedRecord(d *wire.Decoder) []byte {

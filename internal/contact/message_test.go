@@ -5,6 +5,7 @@ import (
 	"errors"
 	"reflect"
 	"testing"
+	"time"
 
 	"courier/internal/clock"
 	"courier/internal/format/manifest"
@@ -36,6 +37,12 @@ func listSampleMessages(t testing.TB) []message {
 		abortMessage{},
 		confirmMessage(300),
 		idleMessage{1 << 40, 2},
+		pingMessage{},
+		pongMessage{},
+		timeoutMessage{1500 * time.Millisecond, maxAgreedTimeout},
+		fragmentMessage{1300, []byte("fragment")},
+		rawFragmentMessage{1300, minRawBlockBytes},
+		partialBlocksMessage{{blockID{ID: piece.ID{File: header.ID, Index: 3}, StripeCount: 7}, 2600, 0xdeadbeef}},
 	}
 }
 

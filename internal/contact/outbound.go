@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxHeartbeatInterval is the same in every release.
-	maxHeartbeatInterval = time.Second
 	// writeBytes is the size of a write.
 	writeBytes = 64 << 10
 	// writeStallFactor is the multiple of the timeout within which a write must progress. On a slow
@@ -25,51 +23,94 @@ const (
 	maxQueuedMessages = 4 * maxOpenOffers
 	// maxBackgroundMessages is the queue length from which no more hints of third nodes are added.
 	maxBackgroundMessages = 128
+	// maxOpeningDelay is how long control messages wait for the hints that open a contact.
+	maxOpeningDelay = time.Second
 )
 
 // outbound writes frames to a connection. Its own goroutine writes the queued messages, and takes
-// turns with the [stream] that writes payload. Control messages go ahead of background gossip.
+// turns with the [stream] that writes payload. Control messages go ahead of background gossip, and
+// unlike that they do not wait for the window.
 // Queueing a message never blocks, so that two peers that both write always keep reading.
 type outbound struct {
 	conn    Conn
 	timeout time.Duration
+	window  *flightWindow
 	queued  concurrency.Signal
 
 	// writeTurn guards conn and writeErr. Unlike a mutex, it serves its waiters in order.
 	writeTurn concurrency.Semaphore
 	writeErr  error
 
-	mutex      sync.Mutex
-	control    []message
-	background []message
+	mutex sync.Mutex
+	// prompt messages precede the control messages, which wait for the first openingCount background messages.
+	prompt, control []message
+	background      []recordsMessage
+	openingCount    int
+	// heartbeatInterval is the one that the peer has been told, or is about to be told.
+	heartbeatInterval time.Duration
 
 	byteCount atomic.Int64
 }
 
 func newOutbound(conn Conn, timeout time.Duration) *outbound {
-	return &outbound{conn: conn, timeout: timeout, queued: concurrency.NewSignal(), writeTurn: concurrency.NewSemaphore(1)}
+	return &outbound{
+		conn: conn, timeout: timeout, queued: concurrency.NewSignal(), writeTurn: concurrency.NewSemaphore(1),
+		heartbeatInterval: min(timeout/4, defaultHeartbeatInterval),
+	}
 }
 
-func (out *outbound) queueControl(messages ...message) { out.queueMessages(&out.control, messages) }
-
-func (out *outbound) queueBackground(messages ...message) {
-	out.queueMessages(&out.background, messages)
+// updateQueues calls update with the mutex held, and wakes the writer.
+func (out *outbound) updateQueues(update func()) {
+	out.mutex.Lock()
+	defer out.mutex.Unlock()
+	update()
+	out.queued.Notify()
 }
 
-func (out *outbound) queueMessages(queue *[]message, messages []message) {
+func (out *outbound) queuePrompt(m message) {
+	out.updateQueues(func() { out.prompt = append(out.prompt, m) })
+}
+
+func (out *outbound) queueControl(messages ...message) {
+	if len(messages) > 0 {
+		out.updateQueues(func() { out.control = append(out.control, messages...) })
+	}
+}
+
+// promoteControl makes the queued control messages precede all later messages.
+func (out *outbound) promoteControl() {
+	out.updateQueues(func() { out.prompt, out.control = append(out.prompt, out.control...), nil })
+}
+
+func (out *outbound) queueBackground(messages ...recordsMessage) {
+	if len(messages) > 0 {
+		out.updateQueues(func() { out.background = append(out.background, messages...) })
+	}
+}
+
+// queueOpening is queueBackground for messages that also precede later control messages, if the link
+// carries them within maxOpeningDelay.
+func (out *outbound) queueOpening(messages ...recordsMessage) {
 	if len(messages) == 0 {
 		return
 	}
-	out.mutex.Lock()
-	defer out.mutex.Unlock()
-	*queue = append(*queue, messages...)
-	out.queued.Notify()
+	out.promoteControl()
+	out.updateQueues(func() {
+		out.background = append(out.background, messages...)
+		out.openingCount = len(out.background)
+	})
+	time.AfterFunc(maxOpeningDelay, func() { out.updateQueues(func() { out.openingCount = 0 }) })
+}
+
+// announceTimeout tells the peer of a new heartbeat interval, before the first pause of that length.
+func (out *outbound) announceTimeout(m timeoutMessage) {
+	out.updateQueues(func() { out.prompt, out.heartbeatInterval = append(out.prompt, m), computeHeartbeatInterval(m.applied) })
 }
 
 func (out *outbound) checkBacklog() error {
 	out.mutex.Lock()
 	defer out.mutex.Unlock()
-	if count := len(out.control) + len(out.background); count > maxQueuedMessages {
+	if count := len(out.prompt) + len(out.control) + len(out.background); count > maxQueuedMessages {
 		return fmt.Errorf("%w: %d messages are unread", ErrStalled, count)
 	}
 	return nil
@@ -81,50 +122,108 @@ func (out *outbound) isBackgroundFull() bool {
 	return len(out.background) >= maxBackgroundMessages
 }
 
-// takeMessages dequeues all control messages and one background message.
-func (out *outbound) takeMessages() []message {
+// takeMessages dequeues the prompt and control messages that are due, and one fragment of the background
+// if the window is open or mayExceedWindow is set.
+func (out *outbound) takeMessages(mayExceedWindow bool) (messages []message, heartbeatInterval time.Duration) {
 	out.mutex.Lock()
 	defer out.mutex.Unlock()
-	messages := out.control
-	out.control = nil
-	if len(out.background) > 0 {
-		messages = append(messages, out.background[0])
-		out.background = slices.Delete(out.background, 0, 1)
+	messages, out.prompt = out.prompt, nil
+	if out.openingCount == 0 {
+		messages, out.control = append(messages, out.control...), nil
+	}
+	if len(out.background) > 0 && (mayExceedWindow || out.window == nil || out.window.isOpen(out.window.gossipMayProceed)) {
+		taken, rest := out.background[0].split(out.window.getFragmentBytes())
+		if messages, out.background[0] = append(messages, taken), rest; len(rest) == 0 {
+			out.background, out.openingCount = slices.Delete(out.background, 0, 1), max(out.openingCount-1, 0)
+		}
 		out.queued.Notify()
 	}
-	return messages
+	return messages, out.heartbeatInterval
+}
+
+// split returns the first records of m that fit in maxBytes, but at least one, and the others.
+func (m recordsMessage) split(maxBytes int) (first, rest recordsMessage) {
+	count := 1
+	for totalBytes := len(m[0]); count < len(m) && totalBytes+len(m[count]) <= maxBytes; count++ {
+		totalBytes += len(m[count])
+	}
+	return m[:count], m[count:]
 }
 
 // run writes the queued messages until ctx ends or any write fails.
 func (out *outbound) run(ctx context.Context) error {
-	heartbeatInterval := min(out.timeout/4, maxHeartbeatInterval)
-	for heartbeat := time.NewTimer(heartbeatInterval); ; heartbeat.Reset(heartbeatInterval) {
+	var windowOpened concurrency.Signal
+	if out.window != nil {
+		windowOpened = out.window.gossipMayProceed
+	}
+	heartbeat := time.NewTimer(defaultHeartbeatInterval)
+	for {
+		// A pong gives both the payload and the gossip a turn, whichever writes first.
+		hasTurn := false
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-out.queued:
+		case <-windowOpened:
+			hasTurn = true
 		case <-heartbeat.C:
-			out.queueControl(heartbeatMessage{})
+			out.queuePrompt(heartbeatMessage{})
 		}
-		var frames []byte
-		for _, m := range out.takeMessages() {
-			frames = appendFrame(frames, m)
-		}
-		if err := out.writeInTurn(frames, nil); err != nil {
+		messages, heartbeatInterval := out.takeMessages(hasTurn)
+		if err := out.writeMessages(messages); err != nil {
 			return err
+		}
+		if len(messages) > 0 {
+			heartbeat.Reset(heartbeatInterval)
 		}
 	}
 }
 
-// writeInTurn writes frames, and then the rawBlock that the last of them announces, if any. It is safe
-// for concurrent use. The first error is permanent, because it may have cut a frame.
-func (out *outbound) writeInTurn(frames, rawBlock []byte) error {
+func (out *outbound) writeMessages(messages []message) error {
+	var w write
+	for _, m := range messages {
+		if _, isPing := m.(pingMessage); isPing {
+			w.forcesPing = true
+			continue
+		}
+		start := len(w.frames)
+		if w.frames = appendFrame(w.frames, m); isLinkMessage(m) {
+			w.uncountedBytes += len(w.frames) - start
+		}
+	}
+	return out.writeInTurn(w)
+}
+
+// write is one turn on the connection.
+type write struct {
+	// The last of frames announces raw, if that is not empty.
+	frames, raw []byte
+	// uncountedBytes of frames are link messages, which would otherwise cause pings on an idle link.
+	uncountedBytes int
+	forcesPing     bool
+}
+
+// writeInTurn writes w, and a ping if one is due. It is safe for concurrent use. The first error is
+// permanent, because it may have cut a frame.
+func (out *outbound) writeInTurn(w write) error {
 	out.writeTurn.Acquire()
 	defer out.writeTurn.Release()
-	if out.writeErr == nil {
-		if out.writeErr = out.writeFrames(frames, rawBlock); out.writeErr != nil {
-			out.queued.Notify()
+	if out.writeErr != nil {
+		return out.writeErr
+	}
+	var trailer []byte
+	if out.window.noteWrite(time.Now(), len(w.frames)+len(w.raw)-w.uncountedBytes, w.forcesPing) {
+		if len(w.raw) > 0 {
+			trailer = appendFrame(nil, pingMessage{})
+		} else {
+			w.frames = appendFrame(w.frames, pingMessage{})
 		}
+	}
+	if out.writeErr = out.writeFrames(w.frames, w.raw); out.writeErr == nil {
+		out.writeErr = out.writeFrames(trailer, nil)
+	}
+	if out.writeErr != nil {
+		out.queued.Notify()
 	}
 	return out.writeErr
 }

@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -20,10 +21,16 @@ type payloadWriter struct {
 	progressed concurrency.Signal
 
 	current *expectedPayload // nil between requests
-	// writer stores the range that is arriving. It is nil before the range's first block, and after
-	// an error, when the rest of the range is discarded.
-	writer     piece.Writer
-	blockCount int
+	// writer stores the range that is arriving. It is nil before the range's first block, and while
+	// isRangeLost, when the rest of the range is discarded after an error.
+	writer      piece.Writer
+	isRangeLost bool
+	blockCount  int
+	// fragments has the beginning of the arriving block, and cutBlocks that of interrupted ones.
+	fragments []byte
+	cutBlocks partialBlockList
+	// hasProgressed is set once a block has been completed or continued.
+	hasProgressed bool
 
 	createdAt       time.Time
 	byteCount       atomic.Int64
@@ -44,9 +51,11 @@ type payloadResult struct {
 	hasRequestEnded, isAborted bool
 	// storeErr has cost one piece.
 	storeErr error
+	// partialBlocks, unless nil, is the new list for the peer.
+	partialBlocks partialBlocksMessage
 }
 
-// handleMessage applies a block, a signature or an abort to the oldest range that has not ended. The
+// handleMessage applies a block, a fragment, a signature or an abort to the oldest range that has not ended. The
 // error is a violation of the protocol.
 func (p *payloadWriter) handleMessage(m message) (result payloadResult, err error) {
 	p.isWriting.Store(true)
@@ -62,10 +71,17 @@ func (p *payloadWriter) handleMessage(m message) (result payloadResult, err erro
 
 	switch m := m.(type) {
 	case blockMessage:
-		if stripe == header.StripeCount() || len(m) != header.SealedBlockSize(stripe) {
+		if stripe == header.StripeCount() || len(m) != header.SealedBlockSize(stripe) || len(p.fragments) > 0 {
 			return result, fmt.Errorf("%w: block of %d bytes at stripe %d of file %s", ErrProtocol, len(m), stripe, header.ID)
 		}
+		p.countPayload(int64(len(m)))
 		return payloadResult{storeErr: p.writeBlock(m)}, nil
+	case fragmentMessage:
+		isInOrder := len(m.data) > 0 && (len(p.fragments) == 0 || m.offset == len(p.fragments))
+		if stripe == header.StripeCount() || m.offset+len(m.data) > header.SealedBlockSize(stripe) || !isInOrder {
+			return result, fmt.Errorf("%w: fragment of %d bytes at offset %d of stripe %d of file %s", ErrProtocol, len(m.data), m.offset, stripe, header.ID)
+		}
+		return payloadResult{storeErr: p.addFragment(m, header.SealedBlockSize(stripe))}, nil
 	case signatureMessage:
 		if stripe != header.StripeCount() {
 			return result, fmt.Errorf("%w: signature at stripe %d of file %s", ErrProtocol, stripe, header.ID)
@@ -75,10 +91,12 @@ func (p *payloadWriter) handleMessage(m message) (result payloadResult, err erro
 			p.writer = nil
 		}
 	default:
-		p.abortWriter()
+		if p.interruptRange() {
+			result.partialBlocks = p.cutBlocks.describe()
+		}
 		result.isAborted = true
 	}
-	p.blockCount = 0
+	p.blockCount, p.isRangeLost = 0, false
 	p.current.ranges = p.current.ranges[1:]
 	if result.isAborted || len(p.current.ranges) == 0 {
 		p.current = nil
@@ -87,27 +105,67 @@ func (p *payloadWriter) handleMessage(m message) (result payloadResult, err erro
 	return result, nil
 }
 
+func (p *payloadWriter) getBlockID() blockID {
+	r := p.current.ranges[0]
+	return blockID{ID: piece.ID{File: p.current.header.ID, Index: r.Index}, StripeCount: r.FirstStripe + p.blockCount}
+}
+
+// addFragment writes the block once it has blockBytes. A first fragment with an offset continues a cut block.
+func (p *payloadWriter) addFragment(m fragmentMessage, blockBytes int) (err error) {
+	p.countPayload(int64(len(m.data)))
+	if len(p.fragments) == 0 && m.offset > 0 {
+		if kept := p.cutBlocks.take(p.getBlockID()); len(kept) >= m.offset {
+			p.fragments, p.hasProgressed = kept[:m.offset], true
+		} else { // It was dropped while the peer's list was still current.
+			p.fragments = make([]byte, m.offset)
+			err = p.loseRange(fmt.Errorf("beginning of a block of file %s: %w", p.current.header.ID, piece.ErrNotFound))
+		}
+	}
+	if p.fragments = append(p.fragments, m.data...); len(p.fragments) < blockBytes {
+		return err
+	}
+	block := p.fragments
+	p.fragments = p.fragments[:0]
+	return cmp.Or(err, p.writeBlock(block))
+}
+
 func (p *payloadWriter) writeBlock(sealed []byte) error {
-	p.countBlock(int64(len(sealed)))
-	p.blockCount++
-	if p.blockCount == 1 {
+	p.cutBlocks.take(p.getBlockID())
+	p.hasProgressed = true
+	if p.blockCount++; p.isRangeLost {
+		return nil
+	}
+	if p.writer == nil {
 		writer, err := p.current.createPiece(p.current.ranges[0])
 		if err != nil {
-			return err
+			return p.loseRange(err)
 		}
 		p.writer = writer
 	}
-	if p.writer == nil {
-		return nil
+	if err := p.writer.WriteBlock(sealed); err != nil {
+		return p.loseRange(err)
 	}
-	err := p.writer.WriteBlock(sealed)
-	if err != nil {
-		p.abortWriter()
-	}
-	return err
+	return nil
 }
 
-func (p *payloadWriter) countBlock(sizeBytes int64) {
+// loseRange discards the rest of the range, and returns cause.
+func (p *payloadWriter) loseRange(cause error) error {
+	p.abortWriter()
+	p.isRangeLost = true
+	return cause
+}
+
+// interruptRange keeps what has arrived of the range, and reports whether that includes a part of a block.
+func (p *payloadWriter) interruptRange() (hasCutBlock bool) {
+	p.abortWriter()
+	if hasCutBlock = len(p.fragments) > 0 && !p.isRangeLost; hasCutBlock {
+		p.cutBlocks.add(p.getBlockID(), p.fragments)
+	}
+	p.fragments = p.fragments[:0]
+	return hasCutBlock
+}
+
+func (p *payloadWriter) countPayload(sizeBytes int64) {
 	totalBytes := p.byteCount.Add(sizeBytes)
 	if totalBytes == sizeBytes {
 		p.firstBlockNanos.Store(int64(time.Since(p.createdAt)))

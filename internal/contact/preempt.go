@@ -23,16 +23,35 @@ func (c *Contact) replanIfUrgent(s *node.State) {
 	}
 }
 
-// preemptIfDue aborts the requests that keep an urgent offer waiting. The peer keeps their blocks, and
-// its confirmation makes this side plan the rest again.
+// preemptIfDue aborts the requests that have kept an urgent offer waiting.
 func (s *sender) preemptIfDue(now time.Time) {
-	isUrgentWaiting := false
-	for _, offer := range slices.Backward(s.offers[:s.answeredCount]) {
-		switch {
-		case offer.request == nil:
-		case offer.isUrgent:
-			isUrgentWaiting = isUrgentWaiting || now.Sub(offer.offeredAt) >= maxUrgentWait
-		case isUrgentWaiting && !offer.precedesUrgent:
+	for index, offer := range slices.Backward(s.offers[:s.answeredCount]) {
+		if offer.request != nil && offer.isUrgent && now.Sub(offer.offeredAt) >= maxUrgentWait {
+			s.preemptBefore(index)
+			return
+		}
+	}
+}
+
+// preemptIfSlow does so at once for the urgent offer that was just answered, if the payload ahead of it
+// exceeds two flight windows, which take at least maxUrgentWait.
+func (s *sender) preemptIfSlow(flightBytes int64) {
+	var aheadBytes int64
+	for _, offer := range s.offers[:s.answeredCount-1] {
+		if request := offer.request; request != nil {
+			aheadBytes += countRangeBytes(request.header, request.ranges[request.finishedCount.Load():])
+		}
+	}
+	if aheadBytes > 2*flightBytes {
+		s.preemptBefore(s.answeredCount - 1)
+	}
+}
+
+// preemptBefore aborts the requests that precede the urgent offer at index. The peer keeps their blocks and
+// fragments, and its confirmation makes this side plan the rest again.
+func (s *sender) preemptBefore(index int) {
+	for _, offer := range s.offers[:index] {
+		if offer.request != nil && !offer.isUrgent && !offer.precedesUrgent {
 			offer.request.isPreempted.Store(true)
 		}
 	}

@@ -177,11 +177,19 @@ func (c *Contact) handlePayloadResult(result payloadResult) {
 	default:
 		c.reportStoreResult(err)
 	}
-	if r := &c.receiver; result.hasRequestEnded {
-		offer := &r.offers[r.endedCount]
-		offer.isAborted = result.isAborted
-		r.pendingBytes -= offer.requestedBytes
-		r.endedCount++
-		r.skipDeclinedOffers()
+	if result.partialBlocks != nil {
+		c.sendMessage(result.partialBlocks)
 	}
+	if result.hasRequestEnded {
+		c.receiver.endRequest(result.isAborted)
+	}
+}
+
+// endRequest notes that the oldest unfinished request expects no more payload.
+func (r *receiver) endRequest(isAborted bool) {
+	offer := &r.offers[r.endedCount]
+	offer.isAborted = isAborted
+	r.pendingBytes -= offer.requestedBytes
+	r.endedCount++
+	r.skipDeclinedOffers()
 }

@@ -95,13 +95,16 @@ func (c *Contact) sendOffers() {
 func (c *Contact) isWindowOpen() bool {
 	s := &c.sender
 	openCount := len(s.offers)
-	if openCount >= maxOpenOffers || int64(openCount-s.answeredCount) >= min(initialUnansweredOffers+s.totalAnsweredCount, maxUnansweredOffers) {
+	unansweredCount := int64(openCount - s.answeredCount)
+	if openCount >= maxOpenOffers || unansweredCount >= min(initialUnansweredOffers+s.totalAnsweredCount, maxUnansweredOffers) {
 		return false
 	}
 	if openCount > 0 && s.next.isUrgent && !s.offers[openCount-1].isUrgent && !s.offers[openCount-1].precedesUrgent {
 		return true
 	}
-	return c.streamer.unsentBytes.Load() < c.streamer.windowBytes
+	// Offers do not wait for the flight window, so they must leave half of it to the payload.
+	return c.streamer.unsentBytes.Load() < c.streamer.getWindowBytes() &&
+		unansweredCount*scheduler.TypicalManifestBytes <= c.outbound.window.getSizeBytes()/2
 }
 
 // planNext reports whether there is a next transfer, and plans one if necessary.
@@ -144,6 +147,7 @@ func (c *Contact) queueOffer(offer sentOffer, fileManifest *manifest.Manifest) {
 
 func (c *Contact) handleCapacity(capacity capacityMessage) {
 	c.sender.isInvited = true
+	capacity.Prefixes = c.streamer.getPeerBlocks().appendPieces(capacity.Prefixes)
 	c.node.WithState(func(*node.State) { c.plan.UpdatePeer(scheduler.PeerState(capacity)) })
 }
 
@@ -169,6 +173,9 @@ func (c *Contact) handleRequest(ranges requestMessage) error {
 		return nil
 	}
 	offer.request = &streamRequest{source: c.getSource(transfer.Header.ID), header: transfer.Header, ranges: ranges}
+	if offer.isUrgent && c.outbound.window != nil {
+		s.preemptIfSlow(c.outbound.window.getSizeBytes())
+	}
 	select {
 	case c.streamer.requests <- offer.request:
 		return nil

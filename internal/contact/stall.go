@@ -35,23 +35,27 @@ func (t *stallTimer) measureStall(now time.Time, isExpected bool, progress int64
 }
 
 func (c *Contact) checkProgress(now time.Time) error {
+	timeout := c.getTimeout()
 	progress := c.inbound.countUsefulBytes() + c.inbound.countRepairPackets()
 	c.catalogues.invitationDelay = c.catalogues.invitationStall.measureStall(now, !c.sender.isInvited, progress)
 	// While the reader is busy with this node's disk, the peer is not at fault.
 	stall := c.payloadStall.measureStall(now, c.receiver.expectsPayload() && !c.payload.isWriting.Load(), progress)
-	if stall > payloadStallFactor*c.options.Timeout {
+	if stall > payloadStallFactor*timeout {
 		return fmt.Errorf("%w: no payload for %s", ErrStalled, stall.Round(time.Second))
 	}
 	stall = c.confirmStall.measureStall(now, len(c.sender.offers) > 0, progress+c.streamer.sentBytes.Load())
-	if stall > confirmStallFactor*c.options.Timeout {
+	if stall > confirmStallFactor*timeout {
 		return fmt.Errorf("%w: no confirmation for %s", ErrStalled, stall.Round(time.Second))
+	}
+	if stall = c.outbound.window.measurePongDelay(now); stall > confirmStallFactor*timeout {
+		return fmt.Errorf("%w: no pong for %s", ErrStalled, stall.Round(time.Second))
 	}
 	return nil
 }
 
-// countShortContact notes whether the contact has ended before the first block that it requested.
+// countShortContact notes whether the contact has ended without completing or continuing a block that it requested.
 func (c *Contact) countShortContact(s *node.State) {
-	if c.payload.byteCount.Load() > 0 {
+	if c.payload.hasProgressed {
 		s.ShortContactCount, s.ShortContactPeers = 0, nil
 	} else if c.receiver.expectsPayload() {
 		s.ShortContactCount++

@@ -25,11 +25,28 @@ type streamer struct {
 	readAheadSlots concurrency.Semaphore
 
 	// unsentBytes counts the payload that has been offered, and neither declined nor sent yet.
-	unsentBytes atomic.Int64
-	windowBytes int64
-	// windowOpened is notified when unsentBytes falls below windowBytes.
+	unsentBytes    atomic.Int64
+	maxWindowBytes int64
+	// windowOpened is notified when unsentBytes falls below the result of getWindowBytes, and when that may have grown.
 	windowOpened concurrency.Signal
 	sentBytes    atomic.Int64
+	// peerBlocks is the peer's latest list, or nil.
+	peerBlocks atomic.Pointer[partialBlocksMessage]
+}
+
+// flightsPerOfferWindow lets the offers last while the next ones are answered.
+const flightsPerOfferWindow = 8
+
+// getWindowBytes returns the limit of unsentBytes. On a slow link, more offers would only delay the payload.
+func (s *streamer) getWindowBytes() int64 {
+	return min(s.maxWindowBytes, flightsPerOfferWindow*s.output.window.getSizeBytes())
+}
+
+func (s *streamer) getPeerBlocks() partialBlocksMessage {
+	if blocks := s.peerBlocks.Load(); blocks != nil {
+		return *blocks
+	}
+	return nil
 }
 
 // streamRequest is shared by the event loop and one [stream].
@@ -37,7 +54,7 @@ type streamRequest struct {
 	source pieceSource
 	header manifest.Header
 	ranges []piece.Range
-	// isPreempted makes the stream abort before its next block.
+	// isPreempted makes the stream abort before its next block or fragment.
 	isPreempted atomic.Bool
 	// finishedCount is the number of ranges that have been read completely.
 	finishedCount atomic.Int32
@@ -59,7 +76,7 @@ func (s *streamer) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case request := <-s.requests:
-			output := &stream{streamer: s, turn: turn, nextTurn: make(chan struct{}), request: request}
+			output := &stream{streamer: s, ctx: ctx, turn: turn, nextTurn: make(chan struct{}), request: request}
 			// A request is read when its turn has come, or earlier if a slot is free until then.
 			select {
 			case <-output.turn:
@@ -78,7 +95,7 @@ func (s *streamer) run(ctx context.Context) {
 func (s *streamer) streamRanges(request *streamRequest, output *stream) {
 	err := errPreempted
 	if !request.isPreempted.Load() {
-		err = request.source.ReadPieces(request.header.ID, request.ranges, func(piece.Range) piece.Writer { return output })
+		err = request.source.ReadPieces(request.header.ID, request.ranges, output.openRange)
 	}
 	if int(request.finishedCount.Load()) == len(request.ranges) {
 		return
@@ -91,7 +108,8 @@ func (s *streamer) streamRanges(request *streamRequest, output *stream) {
 }
 
 func (s *streamer) releaseWindow(byteCount int64) {
-	if unsent := s.unsentBytes.Add(-byteCount); unsent < s.windowBytes && unsent+byteCount >= s.windowBytes {
+	windowBytes := s.getWindowBytes()
+	if unsent := s.unsentBytes.Add(-byteCount); unsent < windowBytes && unsent+byteCount >= windowBytes {
 		s.windowOpened.Notify()
 	}
 }
@@ -100,12 +118,21 @@ func (s *streamer) releaseWindow(byteCount int64) {
 // the [piece.Writer] of all of them.
 type stream struct {
 	streamer *streamer
+	ctx      context.Context
 	request  *streamRequest
 	// turn is closed when the previous request has been written, and nextTurn when this one has.
 	turn, nextTurn chan struct{}
-	// pending frames share the next write.
-	pending                 []byte
-	payloadBytes, sentBytes int64
+	nextBlock      blockID
+	// pending frames share the next write. They have pendingBytes of payload.
+	pending      []byte
+	pendingBytes int64
+	// payloadBytes are those of the request that are written, pending or already at the peer.
+	payloadBytes int64
+}
+
+func (s *stream) openRange(r piece.Range) piece.Writer {
+	s.nextBlock = blockID{ID: piece.ID{File: s.request.header.ID, Index: r.Index}, StripeCount: r.FirstStripe}
+	return s
 }
 
 // WriteBlock implements [piece.Writer].
@@ -113,15 +140,57 @@ func (s *stream) WriteBlock(sealed []byte) error {
 	if s.request.isPreempted.Load() {
 		return errPreempted
 	}
-	s.payloadBytes += int64(len(sealed))
-	if len(sealed) >= minRawBlockBytes {
-		s.appendMessage(rawBlockMessage(len(sealed)))
-		return s.writePending(sealed)
+	window, offset := s.streamer.output.window, s.streamer.getPeerBlocks().findOffset(s.nextBlock, sealed)
+	s.nextBlock.StripeCount++
+	if offset > 0 {
+		s.payloadBytes += int64(offset)
+		s.streamer.releaseWindow(int64(offset))
+	} else if len(sealed) < minRawBlockBytes && len(s.pending)+len(sealed) < min(writeBytes, window.getFragmentBytes()) {
+		s.appendPayload(sealed, 0, len(sealed))
+		return nil
 	}
-	if s.appendMessage(blockMessage(sealed)); len(s.pending) >= writeBytes {
-		return s.writePending(nil)
+	for offset < len(sealed) {
+		if s.waitForWindow(); s.request.isPreempted.Load() {
+			return errPreempted
+		}
+		length := min(len(sealed)-offset, window.getFragmentBytes())
+		if err := s.writePending(s.appendPayload(sealed, offset, length)); err != nil {
+			return err
+		}
+		offset += length
 	}
 	return nil
+}
+
+// appendPayload appends the frame for length bytes of sealed, and returns them if they must follow it outside TLS.
+func (s *stream) appendPayload(sealed []byte, offset, length int) (raw []byte) {
+	data := sealed[offset : offset+length]
+	s.payloadBytes += int64(length)
+	s.pendingBytes += int64(length)
+	switch isWhole, isRaw := length == len(sealed), length >= minRawBlockBytes; {
+	case isWhole && isRaw:
+		s.appendMessage(rawBlockMessage(length))
+	case isRaw:
+		s.appendMessage(rawFragmentMessage{offset, length})
+	case isWhole:
+		s.appendMessage(blockMessage(data))
+		return nil
+	default:
+		s.appendMessage(fragmentMessage{offset, data})
+		return nil
+	}
+	return data
+}
+
+// waitForWindow returns when the request has its turn and the link has room, or the contact has ended.
+func (s *stream) waitForWindow() {
+	<-s.turn
+	if window := s.streamer.output.window; window != nil && !window.isOpen(window.payloadMayProceed) {
+		select {
+		case <-window.payloadMayProceed:
+		case <-s.ctx.Done():
+		}
+	}
 }
 
 // Finish implements [piece.Writer].
@@ -138,16 +207,19 @@ func (s *stream) Abort() {}
 
 func (s *stream) appendMessage(m message) { s.pending = appendFrame(s.pending, m) }
 
-func (s *stream) writePending(rawBlock []byte) error {
+func (s *stream) writePending(raw []byte) error {
 	<-s.turn
-	s.streamer.sentBytes.Add(s.payloadBytes - s.sentBytes)
-	s.streamer.releaseWindow(s.payloadBytes - s.sentBytes)
-	err := s.streamer.output.writeInTurn(s.pending, rawBlock)
-	s.pending, s.sentBytes = s.pending[:0], s.payloadBytes
+	s.streamer.sentBytes.Add(s.pendingBytes)
+	s.streamer.releaseWindow(s.pendingBytes)
+	err := s.streamer.output.writeInTurn(write{frames: s.pending, raw: raw})
+	s.pending, s.pendingBytes = s.pending[:0], 0
 	return err
 }
 
 func (s *stream) endTurn() error {
 	defer close(s.nextTurn)
+	if s.pendingBytes > 0 {
+		s.waitForWindow()
+	}
 	return s.writePending(nil)
 }

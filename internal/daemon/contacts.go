@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/api"
 	"courier/internal/contact"
+	"courier/internal/fleet"
 )
 
 // contactSet is the open contacts, and the traffic of those that have ended.
@@ -16,6 +17,27 @@ type contactSet struct {
 	open    []*openContact
 	ended   api.Traffic
 	changed chan struct{} // nil while nobody waits
+
+	partialBlocks *contact.PartialBlocks // nil before the first contact
+}
+
+// The memory for the blocks that the ends of contacts have cut: one for each station at the base.
+const (
+	basePartialBlockBytes  = 128 << 20
+	fieldPartialBlockBytes = 8 << 20
+)
+
+func (s *contactSet) getPartialBlocks(role fleet.Role) *contact.PartialBlocks {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.partialBlocks == nil {
+		maxBytes := fieldPartialBlockBytes
+		if role == fleet.RoleBase {
+			maxBytes = basePartialBlockBytes
+		}
+		s.partialBlocks = contact.NewPartialBlocks(maxBytes)
+	}
+	return s.partialBlocks
 }
 
 type openContact struct {
@@ -23,6 +45,8 @@ type openContact struct {
 	link      Link
 	startedAt time.Time
 	ended     chan struct{}
+	// isReplaced is set, under the set's mutex, if a newer contact with the peer has started while this one waits for deliveries.
+	isReplaced bool
 }
 
 func (d *daemon) runContact(ctx context.Context, link Link) {
@@ -30,14 +54,17 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 	d.PrepareContact(ctx)
 	c := &openContact{link: link, startedAt: d.Clock.Now(), ended: make(chan struct{})}
 	c.Contact = contact.New(d.node, link.Peer, link.Conn, contact.Options{
-		Version:          link.Version,
-		Timeout:          d.Config.ContactTimeout.Duration,
-		MinPieceBytes:    int64(d.Config.MinPieceBytes),
-		Pushes:           d.pushes,
-		OnDone:           d.contacts.notifyChange,
-		IsPreparingFiles: d.IsPreparingFiles,
-		GetAcceptance:    d.GetAcceptance,
-		OnStoreError:     d.monitor.PublishHealth,
+		Version:           link.Version,
+		HandshakeDuration: link.HandshakeDuration,
+		PartialBlocks:     d.contacts.getPartialBlocks(d.identity.Role),
+		OnRelease:         link.Release,
+		Timeout:           d.Config.ContactTimeout.Duration,
+		MinPieceBytes:     int64(d.Config.MinPieceBytes),
+		Pushes:            d.pushes,
+		OnDone:            d.contacts.notifyChange,
+		IsPreparingFiles:  d.IsPreparingFiles,
+		OnStoreError:      d.monitor.PublishHealth,
+		GetAcceptance:     d.GetAcceptance,
 	})
 	d.contacts.add(c)
 	defer d.contacts.remove(c)
@@ -79,6 +106,9 @@ func addTraffic(total *api.Traffic, traffic api.Traffic) {
 func (s *contactSet) add(c *openContact) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, other := range s.open {
+		other.isReplaced = other.isReplaced || other.link.Peer.ID == c.link.Peer.ID
+	}
 	s.open = append(s.open, c)
 }
 
@@ -95,10 +125,12 @@ func (s *contactSet) remove(c *openContact) {
 func (s *contactSet) list() ([]api.Contact, api.Traffic) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	contacts, totals := make([]api.Contact, len(s.open)), s.ended
-	for i, c := range s.open {
-		contacts[i] = c.describe()
-		addTraffic(&totals, contacts[i].Traffic)
+	contacts, totals := make([]api.Contact, 0, len(s.open)), s.ended
+	for _, c := range s.open {
+		described := c.describe()
+		if addTraffic(&totals, described.Traffic); !c.isReplaced {
+			contacts = append(contacts, described)
+		}
 	}
 	return contacts, totals
 }
@@ -106,7 +138,7 @@ func (s *contactSet) list() ([]api.Contact, api.Traffic) {
 func (s *contactSet) find(peerName string) *openContact {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, c := range s.open {
+	for _, c := range slices.Backward(s.open) {
 		if c.link.Peer.Name == peerName {
 			return c
 		}

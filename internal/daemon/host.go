@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"courier/internal/contact"
 	"courier/internal/identity"
@@ -38,6 +39,10 @@ type Link struct {
 	Peer *identity.Certificate
 	// Version is the contact protocol version that both nodes have agreed on. The default is the newest.
 	Version int
+	// HandshakeDuration is 0 if it is unknown.
+	HandshakeDuration time.Duration
+	// Release, unless nil, lets the next contact with Peer start before this one has ended.
+	Release func()
 	// CloseRead makes Conn return what has already arrived, and then EOF.
 	CloseRead func() error
 	// HasUnreadBytes, unless nil, reports whether bytes have arrived that Conn has yet to read.
@@ -60,7 +65,8 @@ func (d *daemon) listenForPeers() (Network, error) {
 		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger,
 		Handle: func(ctx context.Context, conn *transport.Conn) {
 			d.runContact(ctx, Link{
-				Conn: conn, Peer: conn.Peer, Version: conn.Version, CloseRead: conn.TCP.CloseRead, HasUnreadBytes: conn.HasUnreadBytes,
+				Conn: conn, Peer: conn.Peer, Version: conn.Version, HandshakeDuration: conn.HandshakeDuration, Release: conn.Release,
+				CloseRead: conn.TCP.CloseRead, HasUnreadBytes: conn.HasUnreadBytes,
 			})
 		},
 	})

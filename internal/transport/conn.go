@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"sync/atomic"
 	"time"
@@ -20,10 +21,26 @@ type Conn struct {
 	// Version is the highest contact protocol version that both nodes implement.
 	Version int
 
+	// HandshakeDuration is the time from the dial or the accept to the admission.
+	HandshakeDuration time.Duration
+
 	monitor *silenceMonitor
-	// reportStart is set once the handshake is over, and may be called repeatedly.
-	reportStart func()
+	// startTime is when the dial began or the connection was accepted, and connectTime when TCP was established.
+	startTime, connectTime time.Time
+	isOutgoing             bool
+	// reportStart and release are set once the handshake is over, and may be called repeatedly.
+	reportStart, release func()
 }
+
+func newConn(socket *net.TCPConn, startTime time.Time, isOutgoing bool) *Conn {
+	return &Conn{
+		TCP: socket, monitor: &silenceMonitor{Conn: socket, readProgress: readTCPProgress},
+		startTime: startTime, connectTime: time.Now(), isOutgoing: isOutgoing,
+	}
+}
+
+// Release lets the next contact with the peer start before this one's Handle call has returned.
+func (c *Conn) Release() { c.release() }
 
 // Write writes to the TLS stream. The first call tells [Transport.Connect] that the contact has started.
 func (c *Conn) Write(data []byte) (int, error) {
@@ -39,14 +56,14 @@ func (c *Conn) WriteRaw(data []byte) (int, error) { return c.TCP.Write(data) }
 func (c *Conn) ReadRaw(buffer []byte) (int, error) { return c.monitor.Read(buffer) }
 
 // SetReadTimeout makes Read and ReadRaw fail once no byte has arrived for timeout. Unlike a deadline,
-// it does not depend on how long a whole TLS record takes on a slow link.
-func (c *Conn) SetReadTimeout(timeout time.Duration) { c.monitor.timeout = timeout }
+// it does not depend on how long a whole TLS record takes on a slow link. After a quarter of it the peer is dialed again.
+func (c *Conn) SetReadTimeout(timeout time.Duration) { c.monitor.timeout.Store(int64(timeout)) }
 
 // CountRepairPackets returns how many packets have arrived out of order or twice while a read waited.
 func (c *Conn) CountRepairPackets() int64 { return c.monitor.repairPacketCount.Load() }
 
 const (
-	// progressCheckInterval is shorter than SilenceTimeout.
+	// progressCheckInterval is shorter than MinSilenceTimeout.
 	progressCheckInterval = 2 * time.Second
 	// minProgressBytes is less than one full packet, and more than the heartbeats of that interval.
 	minProgressBytes = 512
@@ -66,9 +83,10 @@ type tcpProgress struct {
 // application does not read, for example during an fsync, is not silence.
 type silenceMonitor struct {
 	net.Conn
-	timeout    time.Duration // of each Read, or 0; set before the reading starts
-	ackedBytes uint64        // at the latest check
-	readStart  atomic.Int64  // nanoseconds since processStart; 0 while no Read is in progress
+	timeout    atomic.Int64 // the time.Duration of each Read, or 0
+	ackedBytes uint64       // at the latest check
+	readStart  atomic.Int64 // nanoseconds since processStart; 0 while no Read is in progress
+	lastRead   atomic.Int64 // the same for the latest Read that returned bytes
 
 	readProgress      func(net.Conn) tcpProgress
 	repairPacketCount atomic.Int64 // of packets between two checks of one Read
@@ -78,14 +96,21 @@ type silenceMonitor struct {
 // acknowledgements of the peer's heartbeats queue behind that payload, and TCP holds further ones back.
 // Packets that arrive out of order or twice are one too: after a loss, the next readable packet queues behind them.
 func (m *silenceMonitor) Read(buffer []byte) (int, error) {
-	defer m.readStart.Store(0)
+	count, err := m.readWithTimeout(buffer, time.Duration(m.timeout.Load()))
+	if m.readStart.Store(0); count > 0 {
+		m.lastRead.Store(int64(time.Since(processStart)))
+	}
+	return count, err
+}
+
+func (m *silenceMonitor) readWithTimeout(buffer []byte, timeout time.Duration) (int, error) {
 	var previous tcpProgress
 	for start, isFirstCheck := time.Now(), true; ; isFirstCheck = false {
 		m.readStart.Store(int64(start.Sub(processStart)))
-		if m.timeout == 0 {
+		if timeout == 0 {
 			return m.Conn.Read(buffer)
 		}
-		if err := m.SetReadDeadline(time.Now().Add(min(m.timeout-time.Since(start), progressCheckInterval))); err != nil {
+		if err := m.SetReadDeadline(time.Now().Add(min(timeout-time.Since(start), progressCheckInterval))); err != nil {
 			return 0, err
 		}
 		count, err := m.Conn.Read(buffer)
@@ -101,21 +126,32 @@ func (m *silenceMonitor) Read(buffer []byte) (int, error) {
 		m.ackedBytes, previous = progress.ackedBytes, progress
 		if hasProgressed {
 			start = time.Now()
-		} else if time.Since(start) >= m.timeout {
+		} else if time.Since(start) >= timeout {
 			return count, err
 		}
 	}
 }
 
-// isSilent reports whether a Read has been blocked for longer than SilenceTimeout.
-func (m *silenceMonitor) isSilent() bool {
-	readStart := time.Duration(m.readStart.Load())
-	return readStart != 0 && time.Since(processStart)-readStart > SilenceTimeout
+// getLastReadTime returns when bytes have last arrived, or fallback if none have.
+func (m *silenceMonitor) getLastReadTime(fallback time.Time) time.Time {
+	if lastRead := m.lastRead.Load(); lastRead != 0 {
+		return processStart.Add(time.Duration(lastRead))
+	}
+	return fallback
 }
 
-func getRemoteHost(socket net.Conn) string {
-	return socket.RemoteAddr().(*net.TCPAddr).IP.String()
+// isSilent reports whether a Read has been blocked for so long that a new connection is better.
+func (m *silenceMonitor) isSilent() bool {
+	readStart := time.Duration(m.readStart.Load())
+	return readStart != 0 && time.Since(processStart)-readStart > max(MinSilenceTimeout, time.Duration(m.timeout.Load())/4)
 }
+
+func getRemoteAddress(socket net.Conn) netip.AddrPort {
+	address := socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+func getRemoteHost(socket net.Conn) string { return getRemoteAddress(socket).Addr().String() }
 
 // Close closes the socket without a TLS alert, whose write would block on a silent link.
 func (c *Conn) Close() error { return c.TCP.Close() }

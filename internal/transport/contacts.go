@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -17,16 +18,14 @@ var ErrReplaced = errors.New("replaced by a new connection")
 type contact struct {
 	conn       *Conn
 	instance   instanceID
-	isOutgoing bool
 	isExplicit bool
 
 	// The remaining fields are set by [contactTable.admit].
-	admitTime    time.Time
-	ctx          context.Context
-	cancel       context.CancelCauseFunc
-	previousDone <-chan struct{} // done of the contact that this one replaces, or nil
-	started      chan struct{}
-	done         chan struct{}
+	admitTime         time.Time
+	ctx               context.Context
+	cancel            context.CancelCauseFunc
+	previousReleased  <-chan struct{} // of the contact that this one replaces, or nil
+	started, released chan struct{}
 }
 
 func (c *contact) isLive() bool { return c.ctx.Err() == nil && !c.conn.monitor.isSilent() }
@@ -39,7 +38,7 @@ type contactTable struct {
 
 	mutex    sync.Mutex
 	current  map[fleet.NodeID]*contact
-	claims   map[fleet.NodeID]time.Time // start of the outgoing handshake that is in progress
+	claims   map[fleet.NodeID]time.Time // expiry of the outgoing handshake that is in progress
 	isClosed bool
 	running  sync.WaitGroup
 }
@@ -65,15 +64,29 @@ func (t *contactTable) needsContactLocked(peer fleet.NodeID) bool {
 	return len(t.current) < t.limit
 }
 
-// claimPeer selects one of the dial attempts that reach peer at the same time, for example over
-// IPv4 and IPv6. A claim lasts until releasePeer, or SilenceTimeout if its link goes silent.
-func (t *contactTable) claimPeer(peer fleet.NodeID) bool {
+// isConnectedElsewhere reports whether peer has a contact whose other end is not at address. Only on
+// loopback do the ports of one host lead to different machines.
+func (t *contactTable) isConnectedElsewhere(peer fleet.NodeID, address netip.AddrPort) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if !t.needsContactLocked(peer) || time.Since(t.claims[peer]) < SilenceTimeout {
+	current := t.current[peer]
+	if current == nil {
 		return false
 	}
-	t.claims[peer] = time.Now()
+	remote := getRemoteAddress(current.conn.TCP)
+	return remote.Addr() != address.Addr() || current.conn.isOutgoing && remote.Addr().IsLoopback() && remote.Port() != address.Port()
+}
+
+// claimPeer selects one of the dial attempts that reach a peer at the same time, for example over
+// IPv4 and IPv6. A claim lasts until releasePeer, or until it expires because its link has gone silent.
+func (t *contactTable) claimPeer(conn *Conn) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer, now := conn.Peer.ID, time.Now()
+	if !t.needsContactLocked(peer) || now.Before(t.claims[peer]) {
+		return false
+	}
+	t.claims[peer] = now.Add(MinSilenceTimeout + 2*now.Sub(conn.startTime))
 	return true
 }
 
@@ -90,6 +103,7 @@ func (t *contactTable) admit(parent context.Context, candidate *contact) error {
 	defer t.mutex.Unlock()
 	peer := candidate.conn.Peer
 	previous := t.current[peer.ID]
+	candidate.conn.HandshakeDuration = time.Since(candidate.conn.startTime)
 	isClone := t.clones.observeInstance(peer, candidate.instance)
 	switch {
 	case t.isClosed:
@@ -105,10 +119,11 @@ func (t *contactTable) admit(parent context.Context, candidate *contact) error {
 	}
 	candidate.admitTime = time.Now()
 	candidate.ctx, candidate.cancel = context.WithCancelCause(parent)
-	candidate.started, candidate.done = make(chan struct{}), make(chan struct{})
+	candidate.started, candidate.released = make(chan struct{}), make(chan struct{})
+	candidate.conn.release = sync.OnceFunc(func() { t.release(candidate) })
 	if previous != nil {
 		previous.cancel(ErrReplaced)
-		candidate.previousDone = previous.done
+		candidate.previousReleased = previous.released
 	}
 	t.current[peer.ID] = candidate
 	t.running.Add(1)
@@ -118,18 +133,23 @@ func (t *contactTable) admit(parent context.Context, candidate *contact) error {
 // losesTieBreak handles two nodes that dial each other at the same time. They may see the two
 // connections in opposite orders, so both keep the one that the lower node ID dialed.
 func (t *contactTable) losesTieBreak(candidate, previous *contact) bool {
-	isDialedByLowerID := func(c *contact) bool { return c.isOutgoing == (t.self < c.conn.Peer.ID) }
-	return !candidate.isExplicit && time.Since(previous.admitTime) < SilenceTimeout &&
+	isDialedByLowerID := func(c *contact) bool { return c.conn.isOutgoing == (t.self < c.conn.Peer.ID) }
+	return !candidate.isExplicit && time.Since(previous.admitTime) < MinSilenceTimeout+2*candidate.conn.HandshakeDuration &&
 		isDialedByLowerID(previous) && !isDialedByLowerID(candidate)
 }
 
-func (t *contactTable) remove(ended *contact) {
+// release frees the entry of a contact for the next one with its peer.
+func (t *contactTable) release(ended *contact) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if peer := ended.conn.Peer.ID; t.current[peer] == ended {
 		delete(t.current, peer)
 	}
-	close(ended.done)
+	close(ended.released)
+}
+
+func (t *contactTable) remove(ended *contact) {
+	ended.conn.release()
 	t.running.Done()
 }
 

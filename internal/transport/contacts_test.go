@@ -2,6 +2,7 @@ package transport
 
 import (
 	"testing"
+	"time"
 
 	"courier/internal/fleet"
 	"courier/internal/identity"
@@ -12,10 +13,10 @@ func TestSimultaneousDialsKeepLowerIDsConnectionInEitherOrder(t *testing.T) {
 		for _, directions := range [][]bool{{true, false}, {false, true}} {
 			table := newContactTable(self, 1)
 			for _, isOutgoing := range directions {
-				conn := &Conn{Peer: &identity.Certificate{ID: peer}, monitor: &silenceMonitor{}}
-				_ = table.admit(t.Context(), &contact{conn: conn, isOutgoing: isOutgoing})
+				conn := &Conn{Peer: &identity.Certificate{ID: peer}, monitor: &silenceMonitor{}, startTime: time.Now(), isOutgoing: isOutgoing}
+				_ = table.admit(t.Context(), &contact{conn: conn})
 			}
-			if isOutgoing := table.current[peer].isOutgoing; isOutgoing != (self < peer) {
+			if isOutgoing := table.current[peer].conn.isOutgoing; isOutgoing != (self < peer) {
 				t.Errorf("node %d with the order %v kept the connection with isOutgoing = %t", self, directions, isOutgoing)
 			}
 		}

@@ -58,5 +58,5 @@ func isRoutineFailure(err error) bool {
 		return networkError.Op == "dial" || networkError.Op == "read" || networkError.Op == "write"
 	}
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, context.Canceled) ||
-		errors.Is(err, errDuplicate) || errors.Is(err, errStopped) || errors.Is(err, errSelf)
+		errors.Is(err, errDuplicate) || errors.Is(err, errStopped) || errors.Is(err, errSelf) || errors.Is(err, net.ErrClosed)
 }

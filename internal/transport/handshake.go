@@ -3,7 +3,6 @@ package transport
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -18,7 +17,10 @@ import (
 // Connect dials address once and returns the peer's certificate when Handle first writes or returns.
 // The new contact replaces any current one with that peer. ctx covers only the handshake.
 func (t *Transport) Connect(ctx context.Context, address string) (*identity.Certificate, error) {
-	conn, err := t.dialPeer(ctx, address, handshakeTimeout)
+	conn, err := dialSocket(ctx, address, connectTimeout)
+	if err == nil {
+		err = t.authenticatePeer(ctx, conn)
+	}
 	if err == nil {
 		err = t.requestContact(ctx, conn, dialExplicit)
 	}
@@ -28,19 +30,19 @@ func (t *Transport) Connect(ctx context.Context, address string) (*identity.Cert
 	return conn.Peer, nil
 }
 
-// dialPeer opens an authenticated connection to address. Its deadline is that of the handshake.
-func (t *Transport) dialPeer(ctx context.Context, address string, connectTimeout time.Duration) (*Conn, error) {
-	dialer := net.Dialer{Timeout: connectTimeout, Control: tuneSocket}
+// dialSocket opens a TCP connection to address. Heartbeats replace TCP's keepalive packets.
+func dialSocket(ctx context.Context, address string, timeout time.Duration) (*Conn, error) {
+	dialer, startTime := net.Dialer{Timeout: timeout, Control: tuneSocket, KeepAlive: -1}, time.Now()
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return t.authenticatePeer(ctx, socket.(*net.TCPConn), tls.Client)
+	return newConn(socket.(*net.TCPConn), startTime, true), nil
 }
 
 // requestContact is the dialer's half of the handshake messages. It starts the contact or closes conn.
 func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uint8) (err error) {
-	closeSocket := func() { conn.TCP.Close() }
+	closeSocket := func() { conn.Close() }
 	defer context.AfterFunc(ctx, closeSocket)()
 	defer func() {
 		if err != nil {
@@ -65,7 +67,7 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 		t.recordKeyRefusal(conn.Peer, err)
 		return err
 	}
-	admitted := &contact{conn: conn, instance: reply.Instance, isOutgoing: true, isExplicit: dialCode == dialExplicit}
+	admitted := &contact{conn: conn, instance: reply.Instance, isExplicit: dialCode == dialExplicit}
 	if err := t.contacts.admit(t.lifetime, admitted); err != nil {
 		return err
 	}
@@ -104,7 +106,8 @@ func (t *Transport) GetKeyRefusal() error {
 // or closes socket. It calls endHandshake when it no longer waits for the peer.
 func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) error {
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
-	conn, err := t.authenticatePeer(t.lifetime, socket, tls.Server)
+	conn := newConn(socket, time.Now(), false)
+	err := t.authenticatePeer(t.lifetime, conn)
 	var request handshakeMessage
 	if err == nil {
 		request, err = readHandshakeMessage(conn)

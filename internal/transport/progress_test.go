@@ -25,10 +25,11 @@ func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
 				local, _ := net.Pipe()
 				defer local.Close()
 				start := time.Now()
-				monitor := &silenceMonitor{Conn: local, timeout: timeout, readProgress: func(net.Conn) tcpProgress {
+				monitor := &silenceMonitor{Conn: local, readProgress: func(net.Conn) tcpProgress {
 					seconds := min(time.Since(start), repairDuration) / time.Second
 					return tcpProgress{test.perSecond.ackedBytes * uint64(seconds), test.perSecond.dataPacketCount * uint32(seconds)}
 				}}
+				monitor.timeout.Store(int64(timeout))
 				_, err := monitor.Read(make([]byte, 1))
 				if duration := time.Since(start); duration != test.expectedDuration || !errors.Is(err, os.ErrDeadlineExceeded) {
 					t.Errorf("Read returned %v after %s, expected a timeout after %s", err, duration, test.expectedDuration)

@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
+	"net/netip"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"courier/internal/identity"
@@ -14,23 +16,55 @@ import (
 const (
 	minRedialInterval = 125 * time.Millisecond
 	maxRedialInterval = time.Second
-	// redialConnectTimeout ends an attempt whose SYN is unanswered; a newer one is under way by then.
-	redialConnectTimeout = 3 * time.Second
+	// maxStalledInterval separates the attempts at an address that accepts connections, but at which no
+	// handshake has finished yet.
+	maxStalledInterval   = 8 * time.Second
+	maxStalledHandshakes = 10
+	// roundTripsPerHandshake covers the transmission of a handshake, which is 30 times larger than a SYN.
+	roundTripsPerHandshake = 8
+	// An address whose node is connected by another one is checked for a new node after minProbeInterval,
+	// and with no more than 1% of the link's time.
+	minProbeInterval    = 30 * time.Second
+	probeIntervalFactor = 100
 )
 
-// redialAddress dials address whenever its node has no live contact, until ctx is canceled.
-// Attempts overlap, so one that started while the link was down does not delay the next.
+// redialer dials one address whenever the node there has no live contact. Attempts overlap, so that one
+// that started while the link was down does not delay the next. None starts while a handshake is
+// progressing, because the handshakes would fill a slow link.
+type redialer struct {
+	transport *Transport
+	address   string
+
+	mutex sync.Mutex
+	// isPatientDialRunning is set while an attempt waits for the answer to its SYN for connectTimeout.
+	isPatientDialRunning bool
+	handshakes           []*Conn // oldest first
+	lastStart            time.Time
+	// answer is that of the latest attempt, or nil if that has failed.
+	answer *answer
+	// handshakeDuration is that of the latest answer, or 0.
+	handshakeDuration time.Duration
+}
+
+// answer says which node an address has led to.
+type answer struct {
+	peer    *identity.Certificate
+	address netip.AddrPort
+	time    time.Time
+}
+
+// redialAddress runs a [redialer] until ctx is canceled.
 func (t *Transport) redialAddress(ctx context.Context, address string) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var lastPeer atomic.Pointer[identity.Certificate] // the node that last answered at address
+	r := &redialer{transport: t, address: address}
 	backoff := concurrency.Backoff{Min: minRedialInterval, Max: maxRedialInterval}
 	for {
-		if peer := lastPeer.Load(); peer == nil || t.contacts.needsContact(peer.ID) {
+		if timeout, isDue := r.beginAttempt(time.Now()); isDue {
 			attempts.Go(func() {
-				err := t.attemptContact(ctx, address, &lastPeer)
+				err := r.attemptContact(ctx, timeout)
 				if errors.Is(err, errSelf) { // one peer list can serve a whole fleet
 					cancel()
 				} else if err != nil {
@@ -46,17 +80,112 @@ func (t *Transport) redialAddress(ctx context.Context, address string) {
 	}
 }
 
-// attemptContact dials address, stores the node that answers in lastPeer, and starts a contact
-// with it unless another connection has done so.
-func (t *Transport) attemptContact(ctx context.Context, address string, lastPeer *atomic.Pointer[identity.Certificate]) error {
-	conn, err := t.dialPeer(ctx, address, redialConnectTimeout)
-	if err != nil {
+// beginAttempt reports whether to dial now, and with which timeout for the TCP connection. One attempt at a time
+// waits for a long round trip. The others end before they would repeat their SYN.
+func (r *redialer) beginAttempt(now time.Time) (timeout time.Duration, isDue bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.needsContact(now) || r.isHandshakeProgressing(now) {
+		return 0, false
+	}
+	if stalledCount := len(r.handshakes); stalledCount > 0 && r.handshakeDuration == 0 &&
+		now.Sub(r.lastStart) < min(maxRedialInterval<<min(stalledCount, 8), maxStalledInterval) {
+		return 0, false
+	}
+	if r.lastStart = now; r.isPatientDialRunning {
+		return maxRedialInterval * 9 / 10, true
+	}
+	r.isPatientDialRunning = true
+	return connectTimeout, true
+}
+
+// needsContact requires mutex.
+func (r *redialer) needsContact(now time.Time) bool {
+	if r.answer == nil || r.transport.contacts.needsContact(r.answer.peer.ID) {
+		return true
+	}
+	// The node may have moved, and left its address to another.
+	return now.Sub(r.answer.time) >= max(minProbeInterval, probeIntervalFactor*r.handshakeDuration) &&
+		r.transport.contacts.isConnectedElsewhere(r.answer.peer.ID, r.answer.address)
+}
+
+// isHandshakeProgressing reports whether a handshake has received a byte recently, compared with how slow
+// its link has shown itself to be. It requires mutex.
+func (r *redialer) isHandshakeProgressing(now time.Time) bool {
+	for _, conn := range r.handshakes {
+		progressTime := conn.monitor.getLastReadTime(conn.connectTime)
+		timeout := max(
+			maxRedialInterval*9/10, 2*r.handshakeDuration,
+			roundTripsPerHandshake*conn.connectTime.Sub(conn.startTime), 3*progressTime.Sub(conn.startTime))
+		if now.Sub(progressTime) < timeout {
+			return true
+		}
+	}
+	return false
+}
+
+// attemptContact dials the address, and starts a contact with the node that answers unless another connection
+// has done so.
+func (r *redialer) attemptContact(ctx context.Context, timeout time.Duration) error {
+	t := r.transport
+	conn, err := dialSocket(ctx, r.address, timeout)
+	if !r.beginHandshake(conn, timeout, err) {
 		return err
 	}
-	lastPeer.Store(conn.Peer)
-	if !t.contacts.claimPeer(conn.Peer.ID) {
-		return conn.TCP.Close()
+	defer r.endHandshake(conn)
+	if err := t.authenticatePeer(ctx, conn); err != nil {
+		return err
+	}
+	r.noteAnswer(conn)
+	if !t.contacts.claimPeer(conn) {
+		return conn.Close()
 	}
 	defer t.contacts.releasePeer(conn.Peer.ID)
 	return t.requestContact(ctx, conn, dialAutomatic)
+}
+
+// beginHandshake takes the result of a dial, and reports whether to continue with conn. If not, it closes it.
+func (r *redialer) beginHandshake(conn *Conn, timeout time.Duration, dialErr error) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isPatientDialRunning = r.isPatientDialRunning && timeout != connectTimeout
+	if dialErr != nil {
+		// A dial that has started during an outage may fail after a later one has succeeded.
+		if networkErr, _ := errors.AsType[net.Error](dialErr); networkErr == nil || !networkErr.Timeout() || r.isAnswerOlderThan(timeout) {
+			r.answer = nil
+		}
+		return false
+	}
+	if now := time.Now(); r.isHandshakeProgressing(now) || !r.needsContact(now) {
+		conn.Close()
+		return false
+	}
+	if len(r.handshakes) >= maxStalledHandshakes {
+		r.handshakes[1].Close() // On a slow link the oldest is the first to finish.
+	}
+	r.handshakes = append(r.handshakes, conn)
+	return true
+}
+
+// isAnswerOlderThan requires mutex.
+func (r *redialer) isAnswerOlderThan(age time.Duration) bool {
+	return r.answer != nil && time.Since(r.answer.time) > age
+}
+
+// noteAnswer also ends the other handshakes, which have stalled.
+func (r *redialer) noteAnswer(conn *Conn) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.answer, r.handshakeDuration = &answer{conn.Peer, getRemoteAddress(conn.TCP), time.Now()}, time.Since(conn.startTime)
+	for _, other := range r.handshakes {
+		if other != conn {
+			other.Close()
+		}
+	}
+}
+
+func (r *redialer) endHandshake(conn *Conn) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.handshakes = slices.DeleteFunc(r.handshakes, func(other *Conn) bool { return other == conn })
 }

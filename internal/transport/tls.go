@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 	"time"
@@ -27,10 +26,12 @@ func listProtocols(versions []int) []string {
 	return protocols
 }
 
-// authenticatePeer runs the TLS handshake on socket, as the side that newTLSConn ([tls.Client] or
-// [tls.Server]) selects. It sets the handshake deadline, and closes socket on failure.
-func (t *Transport) authenticatePeer(ctx context.Context, socket *net.TCPConn, newTLSConn func(net.Conn, *tls.Config) *tls.Conn) (*Conn, error) {
-	conn := &Conn{TCP: socket, monitor: &silenceMonitor{Conn: socket, readProgress: readTCPProgress}}
+// authenticatePeer runs the TLS handshake. It sets the handshake deadline, and closes conn on failure.
+func (t *Transport) authenticatePeer(ctx context.Context, conn *Conn) error {
+	newTLSConn := tls.Server
+	if conn.isOutgoing {
+		newTLSConn = tls.Client
+	}
 	self := t.options.Identity
 	protocols := listProtocols(t.options.Versions)
 	var offeredProtocols []string
@@ -50,17 +51,17 @@ func (t *Transport) authenticatePeer(ctx context.Context, socket *net.TCPConn, n
 			return nil, nil
 		},
 	})
-	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only on a closed socket, as the handshake then does
+	_ = conn.TCP.SetDeadline(time.Now().Add(handshakeTimeout)) // fails only on a closed socket, as the handshake then does
 	if err := stream.HandshakeContext(ctx); err != nil {
-		socket.Close()
+		conn.Close()
 		isImplemented := func(protocol string) bool { return slices.Contains(protocols, protocol) }
 		if len(offeredProtocols) > 0 && !slices.ContainsFunc(offeredProtocols, isImplemented) {
-			return nil, fmt.Errorf("%w: peer's newest is %q, this node has %q", ErrNoCommonVersion, offeredProtocols[0], protocols)
+			return fmt.Errorf("%w: peer's newest is %q, this node has %q", ErrNoCommonVersion, offeredProtocols[0], protocols)
 		}
-		return nil, fmt.Errorf("TLS handshake with protocols %q: %w", protocols, err)
+		return fmt.Errorf("TLS handshake with protocols %q: %w", protocols, err)
 	}
 	conn.Conn = stream
-	return conn, nil
+	return nil
 }
 
 // verifyConnection sets conn.Peer and conn.Version, or refuses the handshake.

@@ -3,7 +3,7 @@
 //
 // A connection is TCP with mutual TLS 1.3 against the fleet key. Links go silent without a FIN or
 // RST, so a new connection from a peer replaces the current one at once, and a peer is dialed
-// again as soon as its connection has been silent for [SilenceTimeout].
+// again as soon as its connection has been silent for a quarter of its read timeout.
 package transport
 
 import (
@@ -23,15 +23,19 @@ import (
 
 // Limits and timeouts, also listed in docs/formats/protocol.md.
 const (
-	// SilenceTimeout is how long a Read may block before the peer is dialed again.
-	// Handle must make its peer send something at least once a second.
-	SilenceTimeout = 2500 * time.Millisecond
+	// MinSilenceTimeout is how long a Read may block before the peer is dialed again, unless
+	// [Conn.SetReadTimeout] extends that. Handle must make its peer send heartbeats.
+	MinSilenceTimeout = 2500 * time.Millisecond
 	// DefaultMaxContacts is the default of [Options.MaxContacts].
-	DefaultMaxContacts = 256
+	DefaultMaxContacts = 4096
 
-	maxIncomingHandshakes = 128
-	handshakeTimeout      = 10 * time.Second
-	acceptRetryInterval   = 100 * time.Millisecond
+	// maxIncomingHandshakes lets all nodes of a large fleet dial a base that has just started.
+	maxIncomingHandshakes = 1024
+	// connectTimeout exceeds a round trip of 5 s with a lost SYN.
+	connectTimeout = 10 * time.Second
+	// handshakeTimeout is four times what a handshake takes at 2.4 kbit/s and a round trip of 5 s.
+	handshakeTimeout    = 2 * time.Minute
+	acceptRetryInterval = 100 * time.Millisecond
 )
 
 // Options configures a [Transport].
@@ -51,7 +55,8 @@ type Options struct {
 	Keyring  *identity.Keyring
 	Logger   *slog.Logger
 
-	// Handle runs one contact. Calls for the same peer never overlap. ctx is canceled, and conn
+	// Handle runs one contact. Calls for the same peer overlap only after [Conn.Release].
+	// ctx is canceled, and conn
 	// closed, when the peer connects again or is revoked, or the transport stops; [context.Cause]
 	// tells which.
 	Handle func(ctx context.Context, conn *Conn)
@@ -85,7 +90,7 @@ func Listen(options Options) (*Transport, error) {
 	if len(options.Versions) == 0 {
 		options.Versions = []int{2}
 	}
-	config := net.ListenConfig{Control: tuneListener}
+	config := net.ListenConfig{Control: tuneListener, KeepAlive: -1}
 	config.SetMultipathTCP(false) // Go's default for listeners; MPTCP sockets lack some TCP options
 	listener, err := config.Listen(context.Background(), "tcp", options.Address)
 	if err != nil {
@@ -162,8 +167,8 @@ func (t *Transport) runContact(current *contact) {
 	defer current.cancel(nil)
 	t.relayRefusal.Store(nil)
 	go t.closeWhenInvalid(current)
-	if current.previousDone != nil {
-		<-current.previousDone
+	if current.previousReleased != nil {
+		<-current.previousReleased
 	}
 	current.conn.reportStart = sync.OnceFunc(func() { close(current.started) })
 	defer current.conn.reportStart()
@@ -174,8 +179,7 @@ func (t *Transport) runContact(current *contact) {
 
 // closeWhenInvalid closes the contact's socket once it is canceled or the keyring refuses its peer.
 func (t *Transport) closeWhenInvalid(current *contact) {
-	// Closing the TLS connection instead could block on writing an alert to a silent link.
-	defer current.conn.TCP.Close()
+	defer current.conn.Close()
 	for {
 		changed := t.options.Keyring.WatchChanges()
 		if err := t.options.Keyring.CheckPeer(current.conn.Peer); err != nil {

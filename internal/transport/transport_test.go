@@ -161,7 +161,7 @@ func TestSilentContactIsReplacedWhenLinkReturns(t *testing.T) {
 	startNode(t, relay, Options{Peers: []string{link.Addr().String()}})
 	stale := receiveValue(t, listener.started)
 	link.phase.Add(1)
-	time.Sleep(SilenceTimeout + 3*maxRedialInterval/2) // leaves attempts stalled in their handshakes
+	time.Sleep(MinSilenceTimeout + 3*maxRedialInterval/2) // leaves attempts stalled in their handshakes
 	link.phase.Add(1)
 	start := time.Now()
 	receiveValue(t, listener.started)
@@ -184,7 +184,7 @@ func TestMutualDialingSettlesOnOneConnection(t *testing.T) {
 		}
 		nodes = append(nodes, pair...)
 	}
-	time.Sleep(SilenceTimeout + 2*maxRedialInterval)
+	time.Sleep(MinSilenceTimeout + 2*maxRedialInterval)
 	for _, node := range nodes {
 		receiveValue(t, node.started)
 		if count := 1 + len(node.started); count > 2 {

@@ -13,6 +13,8 @@ import re
 from links_harness import *
 from radio_harness import LOCAL_ADDRESS, REMOTE_ADDRESS, Radio, enter_network_namespace
 
+MIN_FULL_PACKET_BYTES = 1300  # On a slow link, a packet has one fragment of a block.
+
 enter_network_namespace()
 station = Node("volcano", "station", start=False).start("--listen", f"{LOCAL_ADDRESS}:7420")
 relay = Node("truck", "relay", start=False)
@@ -23,7 +25,7 @@ arrival_times: list[float] = []
 
 def is_lost(is_from_server: bool, size_bytes: int) -> bool:
     global full_packet_count
-    if is_from_server and size_bytes == 1500:
+    if is_from_server and size_bytes >= MIN_FULL_PACKET_BYTES:
         full_packet_count += 1
         if full_packet_count == 6 and not IS_CONTROL:
             return True

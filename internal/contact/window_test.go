@@ -1,0 +1,92 @@
+package contact
+
+import (
+	"testing"
+	"time"
+)
+
+// modelLink is a FIFO with a rate and a delay, which a writer keeps as full as its window permits.
+type modelLink struct {
+	window         *flightWindow
+	bytesPerSecond float64
+	roundTrip      time.Duration
+
+	now, idleTime time.Time
+	pongTimes     []time.Time
+}
+
+// run returns the share of the link that was used in the second half of duration, and the longest wait in the FIFO then.
+func (l *modelLink) run(t *testing.T, duration time.Duration) (utilization float64, maxWait time.Duration) {
+	var busyTime time.Duration
+	for middle, end := l.now.Add(duration/2), l.now.Add(duration); l.now.Before(end); {
+		for l.window.isOpen(l.window.payloadMayProceed) {
+			sizeBytes := min(l.window.getFragmentBytes(), 256<<10)
+			start, sendTime := l.idleTime, time.Duration(float64(sizeBytes)/l.bytesPerSecond*float64(time.Second))
+			if start.Before(l.now) {
+				start = l.now
+			}
+			if l.idleTime = start.Add(sendTime); l.idleTime.After(middle) && start.Before(end) {
+				busyTime, maxWait = busyTime+sendTime, max(maxWait, start.Sub(l.now))
+			}
+			if l.window.noteWrite(l.now, sizeBytes, false) {
+				l.pongTimes = append(l.pongTimes, l.idleTime.Add(l.roundTrip))
+			}
+		}
+		if l.pongTimes[0].After(l.now) {
+			l.now = l.pongTimes[0]
+		}
+		l.pongTimes = l.pongTimes[1:]
+		if err := l.window.notePong(l.now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return busyTime.Seconds() / (duration / 2).Seconds(), maxWait
+}
+
+func TestWindowFillsEveryLinkWithAShortQueueAndFollowsChanges(t *testing.T) {
+	type conditions struct {
+		bitsPerSecond float64
+		roundTrip     time.Duration
+	}
+	const millisecond = time.Millisecond
+	links := []conditions{
+		{2400, 5000 * millisecond}, {9600, 50 * millisecond}, {64e3, 600 * millisecond}, {2e6, 600 * millisecond},
+		{2e6, 5000 * millisecond}, {2e7, 30 * millisecond},
+	}
+	for _, first := range links {
+		for _, second := range links {
+			l := &modelLink{window: newFlightWindow(0), now: time.Unix(0, 0)}
+			for _, link := range []conditions{first, second} {
+				l.bytesPerSecond, l.roundTrip = link.bitsPerSecond/8, link.roundTrip
+				l.now, l.pongTimes, l.idleTime = l.drain(t), nil, time.Time{}
+				fragmentTime := time.Duration(minFragmentBytes / l.bytesPerSecond * float64(time.Second))
+				// After a drop of the rate, the bytes of the old window must first cross the slow link.
+				duration := 40*time.Minute + 3*time.Duration(float64(l.window.sizeBytes)/l.bytesPerSecond*float64(time.Second))
+				expectedWait := 2*(link.roundTrip+2*fragmentTime) + 2*queueDelay
+				if utilization, wait := l.run(t, duration); utilization < 0.97 || wait > expectedWait {
+					t.Errorf("%v after %v: utilization %.2f and a wait of %s, expected 0.97 and at most %s", link, first, utilization, wait, expectedWait)
+				}
+			}
+		}
+	}
+}
+
+// drain delivers the outstanding pongs, and returns the time of the last.
+func (l *modelLink) drain(t *testing.T) time.Time {
+	for _, l.now = range l.pongTimes {
+		if err := l.window.notePong(l.now); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return l.now
+}
+
+func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
+	for roundTrip, expected := range map[time.Duration]time.Duration{
+		30 * time.Millisecond: 0, 650 * time.Millisecond: 64 * time.Second, 5 * time.Second: 512 * time.Second, time.Minute: 512 * time.Second,
+	} {
+		if timeout := deriveTimeout(roundTrip); timeout != expected {
+			t.Errorf("deriveTimeout(%s) = %s, expected %s", roundTrip, timeout, expected)
+		}
+	}
+}
