@@ -83,7 +83,9 @@ func (s *scan) noteActivity(tracked *trackedFile, now time.Duration) {
 	isNew := tracked.isWaiting() && tracked.state == fleet.FileChanging && tracked.novelty != noveltyLikelyAccepted
 	tracked.isAwaited = isNew && (tracked.action == actionAccept || tracked.action == actionSnapshot)
 	s.activity.isScanning = s.activity.isScanning || tracked.isAwaited
-	isSettling := isNew && !tracked.isAwaited && tracked.tornCount == 0 && !s.hasIncrements(tracked)
+	// A log is probably between two writes.
+	isLog := s.hasIncrements(tracked) || tracked.needsPrefixComparison || tracked.extendsVersion
+	isSettling := isNew && !tracked.isAwaited && tracked.tornCount == 0 && !isLog
 	isClockRunning := now > s.activity.contactStartedAt // The emulator's clock stands still until the contact is done.
 	if isSettling && isClockRunning && tracked.changedAt <= s.activity.contactCutoff && s.isStable(tracked, now+maxSettleWait) {
 		s.hasSettlingFiles = true
