@@ -148,7 +148,7 @@ func (c *chunkCoder) tryArrays(scratch, content, sample []byte, otherBytes int) 
 // encodeDense is encodeChunk for content that is compressed or encrypted already. Its headers and
 // padding may still shrink. The result is empty if nothing suggests that.
 func (c *chunkCoder) encodeDense(b, content, sample []byte) []byte {
-	isUniform := estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor)
+	isUniform := hasUniformBytes(sample)
 	if isUniform && !hasPlainRegion(content) && !hasLongRepeats(content) {
 		return b[:0]
 	}
@@ -161,6 +161,17 @@ func (c *chunkCoder) encodeDense(b, content, sample []byte) []byte {
 	}
 	c.section = append(c.section[:0], b[1:]...)
 	return c.appendHuffman(append(b[:0], methodHuffman), c.section)
+}
+
+func hasUniformBytes(sample []byte) bool {
+	return estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor)
+}
+
+// mayShrink reports whether encodeChunk would try any method on content without scans. It needs no other memory of c than
+// the sample.
+func (c *chunkCoder) mayShrink(content []byte) bool {
+	sample := c.takeSample(content)
+	return hasRecordHeader(content) || !isNoise(sample) || !hasUniformBytes(sample) || hasPlainRegion(content) || hasLongRepeats(content)
 }
 
 // hasPlainRegion looks every KiB for 32 bytes of which nearly all are below 128, as in text, zeros and

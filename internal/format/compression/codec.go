@@ -1,21 +1,26 @@
 package compression
 
 import (
-	"runtime"
 	"sync"
 
 	"courier/internal/storage/concurrency"
 )
 
 const (
-	// maxCoderCount coders outrun any field radio. Each takes 5 to 30 MiB.
-	maxCoderCount = 4
+	// A coder takes 5 to 30 MiB, and its chunks 6 MiB. Each needs memoryBytesPerCoder of the computer, except for the first two.
+	memoryBytesPerCoder = 400 << 20
+	minCoderCount       = 2
 	// maxIdleCallCount calls of [Codec.Maintain] without a chunk free the coders.
 	maxIdleCallCount = 3
 )
 
 // Codec bounds the cores and the memory of concurrent encodings and decodings. It is safe for concurrent use.
 type Codec struct {
+	*coderPool
+	isBackground bool
+}
+
+type coderPool struct {
 	coderSlots concurrency.Semaphore
 	chunkSlots concurrency.Semaphore // a chunk takes 1 or 2 MiB
 
@@ -24,11 +29,17 @@ type Codec struct {
 	idleCallCount int
 }
 
-// NewCodec returns a codec that holds no memory yet.
+// NewCodec returns a codec with one coder for each core, as far as the computer's memory allows. It holds no memory yet.
 func NewCodec() *Codec {
-	coderCount := min(runtime.GOMAXPROCS(0), maxCoderCount)
-	return &Codec{coderSlots: concurrency.NewSemaphore(coderCount), chunkSlots: concurrency.NewSemaphore(8 + 3*coderCount)}
+	coderCount := min(concurrency.CountCores(), max(int(concurrency.GetMemoryBytes()/memoryBytesPerCoder), minCoderCount))
+	return &Codec{coderPool: &coderPool{coderSlots: concurrency.NewSemaphore(coderCount), chunkSlots: concurrency.NewSemaphore(8 + 3*coderCount)}}
 }
+
+// CountCoders returns how many chunks the codec works on at once.
+func (codec *Codec) CountCoders() int { return cap(codec.coderSlots) }
+
+// WithLowPriority returns a codec that shares the coders of this one, and leaves the cores to all other work.
+func (codec *Codec) WithLowPriority() *Codec { return &Codec{codec.coderPool, true} }
 
 // Maintain frees the memory of an idle codec. Call it about once a second.
 func (codec *Codec) Maintain() {
@@ -50,7 +61,11 @@ func (codec *Codec) useCoder(operation func(*chunkCoder) error) (err error) {
 			return err
 		}
 	}
-	err = operation(coder)
+	if codec.isBackground {
+		concurrency.RunAtLowPriority(func() { err = operation(coder) })
+	} else {
+		err = operation(coder)
+	}
 	codec.mutex.Lock()
 	defer codec.mutex.Unlock()
 	codec.idleCoders = append(codec.idleCoders, coder)

@@ -40,6 +40,11 @@ type Result struct {
 	// Encoding is zero if the payload is the content. Otherwise the payload is shorter.
 	Encoding     manifest.Encoding
 	PayloadBytes int64
+	// CompressibleBytes is the content of the chunks that were compressed. After [Codec.Store] it is that of the chunks that
+	// may shrink.
+	CompressibleBytes int64
+	// HasUnrecodedScans reports a chunk that consists mostly of JPEG scans, and that the policy kept from being recoded.
+	HasUnrecodedScans bool
 	// RoundTripErr is not nil if a chunk was stored because its encoding did not decode to it. The
 	// payload is correct all the same.
 	RoundTripErr error
@@ -51,26 +56,54 @@ type Result struct {
 // [manifest.Encoding.RecodedChunkCount] chunks and no others.
 func (codec *Codec) Encode(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64, policy RecodingPolicy) (Result, error) {
 	e := encoder{payload: payload}
-	var finder jpeg.Finder
-	readContent := func(c *chunk) error {
-		c.content = buffer.Acquire(c.contentBytes)
-		if _, err := io.ReadFull(content, c.content); err != nil || policy == nil {
-			return err
-		}
-		if scans := finder.FindScans(c.content); len(scans) == 0 || policy(c.index) {
-			c.scans = scans
-		} else {
-			policy = nil
-		}
-		return nil
-	}
-	err := codec.runPipeline(ctx, contentBytes, readContent, codec.compressContent, writeContentTo(digest), e.writeChunk)
+	reader := chunkReader{content: content, policy: policy}
+	err := codec.runPipeline(ctx, contentBytes, reader.readChunk, codec.compressContent, writeContentTo(digest), e.writeChunk)
+	e.result.HasUnrecodedScans = reader.hasUnrecodedScans
 	if err != nil || len(e.table) == 0 {
 		return e.result, err
 	}
 	err = e.writePayload(e.table)
 	e.result.Encoding = manifest.Encoding{ContentBytes: contentBytes, TableBytes: uint32(len(e.table)), Checksum: e.checksum, RecodedChunkCount: e.recodedCount}
 	return e.result, err
+}
+
+// Store is Encode without compression, at the speed of digest. Its result tells whether a later Encode may be worthwhile.
+func (codec *Codec) Store(ctx context.Context, payload, digest io.Writer, content io.Reader, contentBytes int64) (Result, error) {
+	result, reader := Result{PayloadBytes: contentBytes}, chunkReader{content: content}
+	var sampler chunkCoder
+	inspectChunk := func(c *chunk) error {
+		if sampler.mayShrink(c.content) {
+			result.CompressibleBytes += int64(c.contentBytes)
+		}
+		return nil
+	}
+	keepChunk := func(*chunk) error { return nil }
+	err := codec.runPipeline(ctx, contentBytes, reader.readChunk, keepChunk, writeContentTo(digest), writeContentTo(payload), inspectChunk)
+	result.HasUnrecodedScans = reader.hasUnrecodedScans
+	return result, err
+}
+
+// A chunkReader reads chunks in order, and finds the scans that policy allows to be recoded.
+type chunkReader struct {
+	content           io.Reader
+	policy            RecodingPolicy
+	finder            jpeg.Finder
+	hasUnrecodedScans bool
+}
+
+func (r *chunkReader) readChunk(c *chunk) error {
+	c.content = buffer.Acquire(c.contentBytes)
+	if _, err := io.ReadFull(r.content, c.content); err != nil || r.hasUnrecodedScans {
+		return err
+	}
+	switch scans := r.finder.FindScans(c.content); {
+	case len(scans) == 0:
+	case r.policy != nil && r.policy(c.index):
+		c.scans = scans
+	default:
+		r.policy, r.hasUnrecodedScans = nil, jpeg.CountBytes(scans) > c.contentBytes/2
+	}
+	return nil
 }
 
 // An encoder writes the bodies of chunks in order, and lists the compressed ones in a table.
@@ -101,6 +134,7 @@ func (e *encoder) writeChunk(c *chunk) error {
 	}
 	e.table = wire.AppendUvarint(wire.AppendUvarint(e.table, e.storedCount), c.contentBytes-len(c.body))
 	e.storedCount = 0
+	e.result.CompressibleBytes += int64(c.contentBytes)
 	if isRecoded(c.body) {
 		e.recodedCount = c.index + 1
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"courier/internal/format/compression/jpeg/jpegtest"
 	"courier/internal/format/manifest"
 )
 
@@ -30,6 +31,28 @@ func TestIncompressibleContentIsItsOwnPayload(t *testing.T) {
 		content := generateNoise(random, sizeBytes)
 		if payload, encoding := encodeContent(t, content); !encoding.IsZero() || !bytes.Equal(payload, content) {
 			t.Errorf("%d random bytes become %d, with the encoding %+v", sizeBytes, len(payload), encoding)
+		}
+	}
+}
+
+func TestStoreCopiesContentAndTellsWhatWouldShrink(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	photo := jpegtest.GeneratePhoto(random, 320, 240)
+	for name, test := range map[string]struct {
+		content                   []byte
+		expectedCompressibleBytes int
+		expectsScans              bool
+	}{
+		"noise":            {generateNoise(random, 2*ChunkBytes+5000), 0, false},
+		"text after noise": {slices.Concat(generateNoise(random, ChunkBytes), generateText(random, 50_000)[:50_000]), 50_000, false},
+		"photo":            {photo, len(photo), true},
+		"thumbnail":        {slices.Concat(photo, make([]byte, 500_000)), len(photo) + 500_000, false},
+	} {
+		var payload, hashed bytes.Buffer
+		result, err := testCodec.Store(t.Context(), &payload, &hashed, bytes.NewReader(test.content), int64(len(test.content)))
+		expected := Result{PayloadBytes: int64(len(test.content)), CompressibleBytes: int64(test.expectedCompressibleBytes), HasUnrecodedScans: test.expectsScans}
+		if err != nil || result != expected || !bytes.Equal(payload.Bytes(), test.content) || !bytes.Equal(hashed.Bytes(), test.content) {
+			t.Errorf("%s: Store = %+v, %v, expected %+v and two copies of the content", name, result, err, expected)
 		}
 	}
 }

@@ -43,7 +43,7 @@ func (codec *Codec) runPipeline(ctx context.Context, contentBytes int64, read, t
 	}
 
 	var running sync.WaitGroup
-	ownSlots := semaphore.NewWeighted(int64(cap(codec.coderSlots) + len(writes) + 1))
+	ownSlots := semaphore.NewWeighted(int64(codec.CountCoders()*3/2 + len(writes) + 1))
 	// A chunk sends one value to its successor after each stage of writes.
 	previousTurns := make(chan struct{})
 	close(previousTurns)

@@ -1,4 +1,5 @@
-// Package concurrency has the semaphores, signals and bounded groups of goroutines that stores and contacts share.
+// Package concurrency has the semaphores, signals and bounded groups of goroutines that stores and contacts share. It also
+// divides the cores between computing and the links.
 package concurrency
 
 // Semaphore is a counting semaphore for waits that need neither weights nor cancellation.

@@ -22,6 +22,14 @@ type Scan struct {
 	start, end int
 }
 
+// CountBytes returns the total size of scans.
+func CountBytes(scans []Scan) (sizeBytes int) {
+	for _, scan := range scans {
+		sizeBytes += scan.end - scan.start
+	}
+	return sizeBytes
+}
+
 // A Finder locates the scans of one file. It decodes no Huffman code, so it can see the chunks in order
 // while other goroutines recode them. The zero value is ready for the first chunk.
 type Finder struct {
