@@ -1,0 +1,191 @@
+package effort
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+)
+
+func TestBudgetLimitsABurst(t *testing.T) {
+	const fileBytes, fileCount = 1_000_000, 100_000
+	for name, test := range map[string]struct {
+		method        Method
+		links         Links
+		isFinal       bool
+		expectedCount int
+	}{
+		"no contact":                     {expectedCount: 50},
+		"recoding":                       {method: Recoding, expectedCount: 6},
+		"no later chance":                {method: Recoding, isFinal: true, expectedCount: 1600},
+		"no later chance, a relay waits": {method: Recoding, isFinal: true, links: Links{IsConnected: true}, expectedCount: 6},
+		"parked relay":                   {method: Recoding, links: Links{IsConnected: true, ContactAge: time.Hour}, expectedCount: 1600},
+		"slow leg":                       {links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: fileCount},
+		"slow leg, but no contact":       {links: Links{SlowestRate: 2e6}, expectedCount: 50},
+		"leg that outruns recoding":      {method: Recoding, links: Links{IsConnected: true, SlowestRate: 2e6}, expectedCount: 6},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			budget := NewBudget(2)
+			for burst := range 2 {
+				allowedCount := 0
+				for range fileCount {
+					if _, isAllowed := budget.Spend(test.method, fileBytes, test.links, !test.isFinal); isAllowed {
+						allowedCount++
+					}
+				}
+				if allowedCount != test.expectedCount {
+					t.Errorf("%s: burst %d has %d compressed files, expected %d", name, burst, allowedCount, test.expectedCount)
+				}
+				time.Sleep(time.Hour)
+			}
+		})
+	}
+}
+
+func TestRefundedBytesCostNothing(t *testing.T) {
+	budget := NewBudget(1)
+	for i := range 100 {
+		refund, isAllowed := budget.Spend(Fast, 20_000_000, Links{}, true)
+		if !isAllowed {
+			t.Fatalf("file %d is refused", i)
+		}
+		refund(20_000_000)
+	}
+}
+
+// testStation takes a minute for an improvement.
+type testStation struct {
+	*Backlog
+	options Options
+	stop    func()
+
+	mutex     sync.Mutex
+	mayRecode bool
+	busySince time.Time // of a disk that only reads for contacts, or the zero time
+	improved  []uint32
+}
+
+func getID(sequence uint32) manifest.FileID { return manifest.FileID{Sequence: sequence} }
+
+func newEntry(sequence uint32, method Method) Entry { return Entry{getID(sequence), method, 1 << 30} }
+
+const failingSequence = 99
+
+func startTestStation(t *testing.T) *testStation {
+	s := &testStation{}
+	s.options = Options{
+		FS: vfs.NewMemory(), Path: "/improvements", Logger: slog.New(slog.DiscardHandler), CoderCount: 2,
+		Improve: func(ctx context.Context, entry Entry) ([]Entry, error) {
+			select {
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			case <-time.After(time.Minute):
+			}
+			s.change(func() { s.improved = append(s.improved, entry.ID.Sequence) })
+			if entry.ID.Sequence == failingSequence {
+				return nil, errors.New("disk failure")
+			}
+			return nil, nil
+		},
+		MayRecode: func() (mayRecode bool) {
+			s.change(func() { mayRecode = s.mayRecode })
+			return mayRecode
+		},
+		GetReadTime: func() (readTime time.Duration) {
+			s.change(func() {
+				if !s.busySince.IsZero() {
+					readTime = time.Since(s.busySince)
+				}
+			})
+			return readTime
+		},
+	}
+	s.start()
+	t.Cleanup(func() { s.stop() })
+	return s
+}
+
+func (s *testStation) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	var worker sync.WaitGroup
+	s.Backlog, s.stop = OpenBacklog(s.options), func() { cancel(); worker.Wait() }
+	worker.Go(func() { s.Run(ctx) })
+	synctest.Wait()
+}
+
+func (s *testStation) change(action func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	action()
+}
+
+func (s *testStation) expectImproved(t *testing.T, expected ...uint32) {
+	t.Helper()
+	time.Sleep(10 * time.Minute)
+	s.change(func() {
+		if !slices.Equal(s.improved, expected) {
+			t.Errorf("improved payloads = %v, expected %v", s.improved, expected)
+		}
+		s.improved = nil
+	})
+}
+
+func TestBacklogOrdersByGainAndSurvivesARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestStation(t)
+		resume := s.Pause()
+		s.AddEntries(newEntry(1, Recoding), newEntry(2, Fast), newEntry(3, Recoding), newEntry(failingSequence, Fast), newEntry(5, Fast))
+		s.expectImproved(t)
+		resume()
+		s.expectImproved(t, 2, failingSequence, 5)
+		s.change(func() { s.mayRecode = true })
+		time.Sleep(10 * time.Second)
+		s.stop()
+		s.start()
+		s.expectImproved(t, 3, 1)
+	})
+}
+
+func TestOfferEndsAnImprovement(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestStation(t)
+		s.AddEntries(newEntry(1, Fast), newEntry(2, Fast), newEntry(3, Fast))
+		time.Sleep(time.Second)
+		s.RemoveEntry(getID(1))
+		s.RemoveEntry(getID(2))
+		s.expectImproved(t, 3)
+	})
+}
+
+func TestImprovementGivesWayToContactsOnABusyDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestStation(t)
+		s.AddEntries(newEntry(1, Fast))
+		time.Sleep(time.Second)
+		s.change(func() { s.busySince = time.Now() })
+		s.expectImproved(t)
+		s.change(func() { s.busySince = time.Time{} })
+		s.expectImproved(t, 1)
+	})
+}
+
+func TestWaitForProgressEndsWithTheWorkThatCanRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startTestStation(t)
+		s.AddEntries(newEntry(1, Fast), newEntry(2, Fast), newEntry(3, Recoding))
+		start := time.Now()
+		for s.WaitForProgress(t.Context()) {
+			synctest.Wait()
+		}
+		if elapsed := time.Since(start); elapsed != 2*time.Minute {
+			t.Errorf("the wait took %s, expected the 2m of the fast entries", elapsed)
+		}
+	})
+}
