@@ -24,6 +24,7 @@ def measure_kind(args: argparse.Namespace, kind: str, is_recoding: bool) -> floa
             run_contact(relay, station)
         with PhaseMeter("accept", [station], 1) as accept_meter:
             station.run_cli("send", input_directory)
+            station.wait_until_idle()
         ratio = content_bytes / (content_bytes - station.get_status()["saved_bytes"])
         run_contact(station, relay)
         with PhaseMeter("deliver", [base], 1) as deliver_meter:

@@ -73,6 +73,7 @@ def run_benchmark(args: argparse.Namespace) -> None:
             run_contact(relay, base)
             run_contact(relay, station)
         station.run_cli("send", input_directory)
+        station.wait_until_idle()
         payload_bytes = count_bytes(input_directory) - station.get_status()["saved_bytes"]
         print(f"payload {payload_bytes / 1e6:.0f} MB")
         limit_link_rate(args.rate_mbit)

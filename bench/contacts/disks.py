@@ -76,6 +76,8 @@ def run_benchmark(args: argparse.Namespace) -> None:
             relays = [relay] + [fleet.add_node(f"relay{index}", "relay").start(second_cores) for index in range(1, args.relay_count)]
             with measure_phase("accept (per byte of content)", [station], disks, content_bytes, file_count):
                 station.run_cli("send", input_directory)
+            disks["station"].is_delayed.value = 0
+            station.wait_until_idle()
             payload_bytes = content_bytes - station.get_status()["saved_bytes"]
             print(f"    {file_count} files, payload {payload_bytes / 1e6:.0f} MB")
             if args.idle_s:

@@ -159,6 +159,13 @@ class Node:
         self.call_api("disconnect", peer.name)
         wait_until(lambda: all(contact["peer"] != self.name for contact in peer.get_contacts()))
 
+    def wait_until_idle(self) -> None:
+        """Returns once the node has used almost no CPU time for 2 s, so that it has finished compressing."""
+        previous_s, cpu_s = -1.0, sum(read_cpu_seconds(self.get_process_id()))
+        while cpu_s - previous_s > 0.04:
+            time.sleep(2)
+            previous_s, cpu_s = cpu_s, sum(read_cpu_seconds(self.get_process_id()))
+
     def get_peak_rss_mib(self) -> int:
         return int(Path(f"/proc/{self.get_process_id()}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
 

@@ -338,7 +338,7 @@ class Ion(Tool):
         run_command("sync", "--file-system", self.directory)
 
 
-TOOLS = {
+TOOLS: dict[str, type[Tool]] = {
     "courier": Courier,
     "courier-no-recoding": CourierWithoutRecoding,
     "rsync": Rsync,

@@ -82,6 +82,9 @@ def run_benchmark(args: argparse.Namespace) -> None:
             run_contact(first_relay, station)
         with PhaseMeter("accept", [station]) as meter:
             station.run_cli("send", input_directory)
+        meter.print_report(content_bytes)
+        with PhaseMeter("idle station, and 2 to 4 s more", [station]) as meter:
+            station.wait_until_idle()
         payload_bytes = content_bytes - station.get_status()["saved_bytes"]
         meter.print_report(content_bytes, f"ratio {content_bytes / payload_bytes:.3f}")
         limit_link_rate(args.rate_mbit)
