@@ -46,6 +46,8 @@ type File struct {
 	AwaitsArchive bool `json:"awaits_archive,omitempty"`
 	// ResendOf is, at the base, the ID of the file that this delivery repeats.
 	ResendOf string `json:"resend_of,omitempty"`
+	// BundleID is the ID under which relays carry a pending file together with others. Only the station knows it.
+	BundleID string `json:"bundle_id,omitempty"`
 	// ReplacementID is the ID under which relays carry a pending file whose delta was unusable.
 	ReplacementID string `json:"replacement_id,omitempty"`
 	// GrowingSince is the earliest time at which an undelivered file is known to have had undelivered data,

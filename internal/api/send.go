@@ -11,7 +11,7 @@ import (
 const (
 	// acceptConcurrency is the number of files of one request that are in
 	// acceptance at once, and so can share a group commit.
-	acceptConcurrency = 256
+	acceptConcurrency = 512
 	// progressStepBytes is the distance between the progress events of a file.
 	progressStepBytes = 8 << 20
 )
@@ -55,13 +55,17 @@ func acceptFiles(ctx context.Context, node Node, request SendRequest, emit func(
 		request.Priority = "normal"
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(acceptConcurrency)
-	for index := range request.Sources {
-		group.Go(func() error {
-			if err := groupContext.Err(); err != nil {
-				return err
+	var startedCount atomic.Int64
+	for range min(acceptConcurrency, len(request.Sources)) { // A goroutine for each file would grow a new stack each time.
+		group.Go(func() (err error) {
+			for err == nil {
+				index := int(startedCount.Add(1)) - 1
+				if err = groupContext.Err(); err != nil || index >= len(request.Sources) {
+					break
+				}
+				err = acceptFile(groupContext, node, request, index, emit)
 			}
-			return acceptFile(groupContext, node, request, index, emit)
+			return err
 		})
 	}
 	return group.Wait()

@@ -20,6 +20,7 @@ import (
 	"courier/internal/node/lineage"
 	"courier/internal/push"
 	"courier/internal/role"
+	"courier/internal/scheduler/bundling"
 	"courier/internal/storage/vfs"
 )
 
@@ -42,6 +43,8 @@ type Options struct {
 	Launcher push.Launcher
 	// Host is nil except in a simulation.
 	Host Host
+	// BundlingPolicy is [role.Options.BundlingPolicy].
+	BundlingPolicy *bundling.Policy
 }
 
 // daemon implements [api.Node].
@@ -131,6 +134,7 @@ func (d *daemon) serveWithTrial(ctx context.Context, pushState *push.StateFile) 
 // serve opens the node, and runs it until ctx ends or a service fails.
 func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err error) {
 	options := role.Options{Directory: d.Directory, Identity: d.identity, Config: d.Config, FS: d.FS, Clock: d.Clock, Logger: d.Logger}
+	options.IsOnTrial, options.BundlingPolicy = pushState.HasBinaryTrial, d.BundlingPolicy
 	if d.Host != nil {
 		options.HookSubstitute = d.Host.RunHook
 	} else if d.identity.Role == fleet.RoleBase {

@@ -40,6 +40,12 @@ type unofferedFile struct {
 	isRemoved bool
 }
 
+// MemberLister is implemented by the store of a station.
+type MemberLister interface {
+	// GetMemberIDs returns the pending files that travel in bundles, which the scheduler does not know.
+	GetMemberIDs() custody.IDSet
+}
+
 // loadUnoffered runs once the store has reported its sources.
 func (n *Node) loadUnoffered() {
 	var saved custody.IDSet
@@ -47,9 +53,16 @@ func (n *Node) loadUnoffered() {
 	if body, isOriginal, _ := unofferedFormat.ReadOriginal(file.fileSystem, file.path); isOriginal {
 		saved = custody.ReadIDSet(wire.NewDecoder(body))
 	}
+	var members custody.IDSet
+	if lister, isLister := n.Store.(MemberLister); isLister {
+		members = lister.GetMemberIDs()
+	}
 	n.WithState(func(s *State) {
 		var ids []manifest.FileID
 		hasPendingFile := map[fleet.Epoch]bool{}
+		for first := range members.Ranges() {
+			hasPendingFile[first.Epoch] = true
+		}
 		for pending := range s.Scheduler.Files() {
 			hasPendingFile[pending.ID.Epoch] = true
 			if saved.Contains(pending.ID) {
@@ -62,7 +75,7 @@ func (n *Node) loadUnoffered() {
 				s.Ledger.DeclareEarlierRun(epochs, index)
 			}
 		}
-		s.unoffered.files = custody.NewIDSet(ids...).Union(custody.NewEpochSet(n.Identity.ID, n.Epoch))
+		s.unoffered.files = custody.NewIDSet(ids...).Union(members.Intersect(saved)).Union(custody.NewEpochSet(n.Identity.ID, n.Epoch))
 	})
 }
 
@@ -76,6 +89,16 @@ func (n *Node) MarkOffered(id manifest.FileID) {
 			s.unoffered.getFiles()
 		}
 	})
+	n.removeUnofferedFile()
+}
+
+// MarkMembersOffered is [Node.MarkOffered] for the members of a bundle.
+func (n *Node) MarkMembersOffered(members custody.IDSet) {
+	n.WithState(func(s *State) { s.unoffered.files, s.unoffered.isChanged = s.unoffered.files.Subtract(members), true })
+	n.removeUnofferedFile()
+}
+
+func (n *Node) removeUnofferedFile() {
 	file := &n.unofferedFile
 	file.mutex.Lock()
 	defer file.mutex.Unlock()

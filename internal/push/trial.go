@@ -126,6 +126,12 @@ func (f *StateFile) BeginStart(ctx context.Context, settings *config.Config) (is
 // HasTrial reports whether pushed settings or a pushed binary await their result.
 func (f *StateFile) HasTrial() bool { return f.get().Trial != nil }
 
+// HasBinaryTrial is [StateFile.HasTrial] for a binary.
+func (f *StateFile) HasBinaryTrial() bool {
+	current := f.get().Trial
+	return current != nil && current.IsBinary
+}
+
 func (f *StateFile) countStart() error { return f.updateTrial(func(t *trial) { t.StartCount++ }) }
 
 // ReportFailedStart fails the trial with which the node cannot start.

@@ -70,10 +70,13 @@ func (c *Core) AddDiagnosis(file *api.File, pending diagnosis.File, baseFreeByte
 func (c *Core) AddDiagnosisLocked(state *node.State, file *api.File, pending diagnosis.File, baseFreeBytes int64) {
 	now := state.Now()
 	result := diagnosis.DiagnoseFile(state.Scheduler, pending, baseFreeBytes)
-	if !pending.ID.IsFile() && pending.ID.String() != file.ID {
+	isCarrier := !pending.ID.IsFile() && pending.ID.String() != file.ID
+	if isCarrier && pending.ID.IsBundle() {
+		file.BundleID = pending.ID.String()
+	} else if isCarrier {
 		file.ReplacementID = pending.ID.String()
 	}
-	if !pending.ID.IsFile() && file.ReplacementID == "" {
+	if !pending.ID.IsFile() && !isCarrier {
 		file.State = fleet.FilePartial
 	} else if result.IsProtected && file.State == fleet.FileAccepted {
 		file.State = fleet.FileProtected

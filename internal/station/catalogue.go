@@ -16,7 +16,6 @@ import (
 	"courier/internal/node"
 	"courier/internal/station/store"
 	"courier/internal/station/watch"
-	"courier/internal/storage/history"
 )
 
 const (
@@ -24,6 +23,8 @@ const (
 	exceptionPauseFactor = 200
 	// catalogueTimeout limits how long a contact waits for the catalogue. The rest follows during it.
 	catalogueTimeout = 100 * time.Millisecond
+	// maxCataloguedMembers limits the pending members that the catalogue names. Every node that serves the station stores it.
+	maxCataloguedMembers = 1 << 14
 )
 
 // cataloguePublisher is the store's observer. It notes the files that the catalogue may lack.
@@ -33,10 +34,13 @@ type cataloguePublisher struct {
 	matchMutex   sync.Mutex // does the same for publishMatches
 	mutex        sync.Mutex
 	addedIDs     []manifest.FileID
-	exceptions   exceptionReport
-	watches      watchReport
-	pieceQuery   pieceQueryState
-	days         dayTracker
+	// members has the pending members that have entered addedIDs.
+	members       custody.IDSet
+	memberMatches memberMatches
+	exceptions    exceptionReport
+	watches       watchReport
+	pieceQuery    pieceQueryState
+	days          dayTracker
 }
 
 func (p *cataloguePublisher) AddSource(header manifest.Header) {
@@ -44,6 +48,22 @@ func (p *cataloguePublisher) AddSource(header manifest.Header) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.addedIDs = append(p.addedIDs, header.ID)
+}
+
+// addMembers notes as many of the pending members as the catalogue has room for.
+func (p *cataloguePublisher) addMembers(pending custody.IDSet) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.members = p.members.Intersect(pending)
+	var added []manifest.FileID
+	roomCount := maxCataloguedMembers - int(p.members.Len())
+	for id := range pending.Subtract(p.members).All() {
+		if len(added) >= roomCount {
+			break
+		}
+		added = append(added, id)
+	}
+	p.addedIDs, p.members = append(p.addedIDs, added...), p.members.Union(custody.NewIDSet(added...))
 }
 
 func (p *cataloguePublisher) countAddedIDs() int {
@@ -65,6 +85,7 @@ func (p *cataloguePublisher) takeAddedID() (id manifest.FileID, isFound bool) {
 
 // PrepareContact implements [role.Service].
 func (s *Service) PrepareContact(ctx context.Context) {
+	s.prepareBundles(ctx)
 	s.prepareIncrements(ctx)
 	s.advancePieceQuery()
 	s.awaitClosingScans(ctx)
@@ -78,6 +99,7 @@ func (s *Service) PrepareContact(ctx context.Context) {
 
 // publishCatalogue adds the files accepted so far to the catalogue, until ctx ends.
 func (s *Service) publishCatalogue(ctx context.Context) {
+	s.publisher.addMembers(s.store.GetMemberIDs())
 	// Files that arrive meanwhile wait for the next call, so that a range is not sealed for each.
 	for range s.publisher.countAddedIDs() + 1 { // One more awaits a range that another call is sealing.
 		if ctx.Err() != nil || !s.publishNextRange() {
@@ -100,7 +122,11 @@ func (s *Service) publishNextRange() bool {
 		return true
 	}
 	var entries []catalogue.Entry
-	for _, file := range s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize) {
+	files, err := s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize)
+	if err != nil {
+		s.Logger.Warn("the base may not learn the name of every pending file", "error", err)
+	}
+	for _, file := range files {
 		entry := newCatalogueEntry(file, fleet.FileAccepted, "")
 		if file.IsInquiry {
 			entry.Reason = catalogue.ReasonInquiry
@@ -141,7 +167,7 @@ type exceptionReport struct {
 	expired      []catalogue.Entry
 	expiredCount int
 	// expiredByDate has all of them.
-	expiredByDate map[string][]manifest.FileID
+	expiredByDate map[string]custody.IDSet
 	// resendsOfExpired has the delivered resend of each expired file that has one.
 	resendsOfExpired map[manifest.FileID]manifest.FileID
 	// coverage is the encoding of the published coverage, and coveredUntil its Until.
@@ -171,7 +197,10 @@ func (s *Service) publishExceptions(ctx context.Context) {
 	// A full record omits the last entries.
 	entries := slices.Concat(s.listUnacknowledgedEntries(), s.listResentEntries(), catalogue.SummarizeUnavailable(abridged),
 		detailed, s.listWatchEntries(), s.listRefusedEntries(), report.expired, s.listLostEntries(), abridged)
-	coverage := s.computeCoverage(entries[:catalogue.CountFittingEntries(entries)], report.expiredByDate)
+	coverage, err := s.computeCoverage(ctx, entries[:catalogue.CountFittingEntries(entries)], report.expiredByDate)
+	if err != nil { // The earlier report stays, which covers fewer days.
+		return
+	}
 	if s.store.GetStatistics().Expired.FileCount != report.expiredCount { // A file may be neither pending nor in expiredByDate.
 		return
 	}
@@ -191,24 +220,24 @@ func (s *Service) HasScannedWatches() bool {
 	return !slices.ContainsFunc(s.watchers, func(watcher *watch.Watcher) bool { return !watcher.HasScanned() })
 }
 
-func (s *Service) listExpiredEntries(ctx context.Context) (entries []catalogue.Entry, idsByDate map[string][]manifest.FileID) {
-	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}
+func (s *Service) listExpiredEntries(ctx context.Context) (entries []catalogue.Entry, _ map[string]custody.IDSet) {
+	expired := idsByDate{}
 	resendIDs := map[manifest.FileID]manifest.FileID{}
 	s.publisher.exceptions.resendsOfExpired = resendIDs
-	err := s.store.ListFiles(ctx, history.Filter{}, func(file *store.File) error {
+	err := s.store.ListSettled(ctx, func(file *store.File) error {
 		if file.State == fleet.FileExpired {
 			if resendID, isResent := s.store.FindResend(file.ID); isResent {
 				resendIDs[file.ID] = resendID
 			}
 			entries = append(entries[len(entries)/catalogue.MaxExceptionsPerList:], newCatalogueEntry(file, fleet.FileExpired, ""))
-			gaps.addID(file.ID, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), 0))
+			expired.addRange(file.ID, 1, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), 0))
 		}
 		return nil
 	})
 	if err != nil && ctx.Err() == nil {
 		s.Logger.Warn("the base may not learn the name of every expired file", "error", err)
 	}
-	return entries, gaps.idsByDate
+	return entries, expired.build()
 }
 
 func (s *Service) listUnavailableEntries() []catalogue.Entry {

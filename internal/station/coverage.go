@@ -21,6 +21,7 @@ import (
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 	"courier/internal/role"
+	"courier/internal/station/store"
 	"courier/internal/station/watch"
 	"courier/internal/storage/history"
 	"courier/internal/storage/statefile"
@@ -180,21 +181,56 @@ func (s *Service) listWaitingFiles(closedAt fleet.Time) (files []watch.File, sca
 	return append(files, s.listUnwatchedRefusals()...), scannedUntil
 }
 
-// dayGaps collects a [catalogue.Coverage].
-type dayGaps struct {
-	idsByDate    map[string][]manifest.FileID
-	countsByDate map[string]int
+// idsByDate collects the files that count on each date.
+type idsByDate map[string]*custody.IDSetBuilder
+
+func (d idsByDate) getBuilder(date string) *custody.IDSetBuilder {
+	if d[date] == nil {
+		d[date] = &custody.IDSetBuilder{}
+	}
+	return d[date]
 }
 
-func (g dayGaps) addID(id manifest.FileID, dates []string) {
+func (d idsByDate) addRange(first manifest.FileID, count int, dates []string) {
 	for _, date := range dates {
-		g.idsByDate[date] = append(g.idsByDate[date], id)
+		d.getBuilder(date).AddRange(first, count)
 	}
 }
 
-// addPendingFiles also keeps the earlier dates of a file that grew until its acceptance, which its manifest lacks.
-func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt fleet.Time, hasScanned bool) {
-	pending := s.store.ListPending(history.Filter{})
+// build omits the dates without a file.
+func (d idsByDate) build() map[string]custody.IDSet {
+	sets := make(map[string]custody.IDSet, len(d))
+	for date, builder := range d {
+		if ids := builder.Build(); !ids.IsEmpty() {
+			sets[date] = ids
+		}
+	}
+	return sets
+}
+
+// listPendingDays returns the pending files by date. It also keeps the earlier dates of a file that grew until its
+// acceptance, which its manifest lacks.
+func (s *Service) listPendingDays(ctx context.Context, waiting []watch.File, closedAt fleet.Time, hasScanned bool) (map[string]custody.IDSet, error) {
+	members, err := s.listMemberDays(ctx) // before the other files, which members can become
+	if err != nil {
+		return nil, err
+	}
+	var growingKeys []string
+	s.withDays(func(days *dayTracker) { growingKeys = slices.Collect(maps.Keys(days.GrowingSince)) })
+	var pending []*store.File
+	for _, key := range growingKeys {
+		path, _ := hex.DecodeString(key) // A damaged key matches no file.
+		versions, err := s.store.ListPendingVersions(string(path))
+		if err != nil {
+			return nil, err
+		}
+		pending = append(pending, versions...)
+	}
+	pending = append(pending, s.store.ListSingles(history.Filter{})...)
+	gaps := idsByDate{}
+	for date, ids := range members {
+		gaps.getBuilder(date).AddSet(ids)
+	}
 	s.withDays(func(days *dayTracker) {
 		growingSince := map[string]fleet.Time{}
 		if !hasScanned { // waiting may lack any path.
@@ -212,21 +248,25 @@ func (s *Service) addPendingFiles(gaps dayGaps, waiting []watch.File, closedAt f
 			if wasGrowing {
 				growingSince[key] = since
 			}
-			gaps.addID(file.ID, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), since))
+			gaps.addRange(file.ID, 1, listDates(file.AcceptedAt, fleet.ConvertTime(file.ModTime), since))
 		}
 		days.isChanged = days.isChanged || !maps.Equal(growingSince, days.GrowingSince)
 		days.GrowingSince = growingSince
 	})
+	return gaps.build(), nil
 }
 
 // computeCoverage counts the files that named omits. It reads the watchers before the store, so that a file that
 // is accepted meanwhile occurs at least once.
-func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[string][]manifest.FileID) catalogue.Coverage {
+func (s *Service) computeCoverage(ctx context.Context, named []catalogue.Entry, expiredByDate map[string]custody.IDSet) (catalogue.Coverage, error) {
 	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.HasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
-	gaps := dayGaps{map[string][]manifest.FileID{}, map[string]int{}}
-	s.withDays(func(days *dayTracker) { maps.Copy(gaps.countsByDate, days.MissedCounts) })
-	s.addPendingFiles(gaps, waiting, closedAt, hasScanned)
+	countsByDate := map[string]int{}
+	s.withDays(func(days *dayTracker) { maps.Copy(countsByDate, days.MissedCounts) })
+	pendingByDate, err := s.listPendingDays(ctx, waiting, closedAt, hasScanned)
+	if err != nil {
+		return catalogue.Coverage{}, err
+	}
 	namedDates := map[string][]string{} // An entry can be older than the last scan.
 	for _, entry := range named {
 		namedDates[entry.Path] = append(namedDates[entry.Path], role.ListUnacceptedDates(&entry)...)
@@ -237,7 +277,7 @@ func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[str
 	for _, file := range waiting {
 		for _, date := range listDates(0, fleet.ConvertTime(file.ModTime), file.UnacceptedSince) {
 			if !slices.Contains(namedDates[file.Path], date) {
-				gaps.countsByDate[date]++
+				countsByDate[date]++
 			}
 		}
 	}
@@ -245,15 +285,15 @@ func (s *Service) computeCoverage(named []catalogue.Entry, expiredByDate map[str
 	if restoredAt := s.Node.Lineage.GetRestoredAt(); !restoredAt.IsZero() {
 		coverage.RestoredAt = fleet.ConvertTime(restoredAt)
 	}
-	dates := slices.Concat(slices.Collect(maps.Keys(gaps.idsByDate)), slices.Collect(maps.Keys(gaps.countsByDate)), slices.Collect(maps.Keys(expiredByDate)))
+	dates := slices.Concat(slices.Collect(maps.Keys(pendingByDate)), slices.Collect(maps.Keys(countsByDate)), slices.Collect(maps.Keys(expiredByDate)))
 	slices.Sort(dates)
 	firstOpenDate := api.FormatDate(closedAt.UTC())
 	dates = slices.DeleteFunc(slices.Compact(dates), func(date string) bool { return date >= firstOpenDate })
 	for _, date := range dates[max(len(dates)-catalogue.MaxDayCount, 0):] {
-		ids := custody.NewIDSet(slices.Concat(gaps.idsByDate[date], expiredByDate[date])...)
-		coverage.Days = append(coverage.Days, catalogue.DayGap{Date: date, Undelivered: ids, UnnamedCount: gaps.countsByDate[date]})
+		ids := pendingByDate[date].Union(expiredByDate[date])
+		coverage.Days = append(coverage.Days, catalogue.DayGap{Date: date, Undelivered: ids, UnnamedCount: countsByDate[date]})
 	}
-	return coverage
+	return coverage, nil
 }
 
 // ListOmissions implements [role.OmissionLister].
@@ -262,10 +302,12 @@ func (s *Service) ListOmissions(ctx context.Context) map[fleet.NodeID][]role.Omi
 	closedAt, hasScanned := getLastClosingTime(s.Clock.Now()), s.HasScannedWatches()
 	waiting, scannedUntil := s.listWaitingFiles(closedAt)
 	omissions := []role.Omission{{Since: scannedUntil.UTC(), Reason: s.Identity.Name + " has not read every watched path"}}
-	gaps := dayGaps{idsByDate: map[string][]manifest.FileID{}}
-	s.addPendingFiles(gaps, waiting, closedAt, hasScanned)
-	for date, ids := range gaps.idsByDate {
-		omissions = append(omissions, role.Omission{Date: date, IsCertain: true, IsNamed: true, Reason: display.FormatCount(len(ids), "file") + " not delivered yet"})
+	pendingByDate, err := s.listPendingDays(ctx, waiting, closedAt, hasScanned)
+	if err != nil { // No day is known to be complete.
+		omissions = append(omissions, role.Omission{Since: fleet.Time(0).UTC(), Reason: s.Identity.Name + " cannot list its pending files"})
+	}
+	for date, ids := range pendingByDate {
+		omissions = append(omissions, role.Omission{Date: date, IsCertain: true, IsNamed: true, Reason: display.FormatCount(int(ids.Len()), "file") + " not delivered yet"})
 	}
 	missedCounts := map[string]int{}
 	s.withDays(func(days *dayTracker) { maps.Copy(missedCounts, days.MissedCounts) })

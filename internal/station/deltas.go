@@ -89,15 +89,15 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 	var expired []manifest.FileID
 	if current := s.getRevisions(); current != s.review.revisions || s.review.hasWorkLeft {
 		news, reported := s.collectNews()
-		var support recodingSupport
-		s.Node.WithState(func(state *node.State) { support = getRecodingSupport(state) })
+		var support baseSupport
+		s.Node.WithState(func(state *node.State) { support = getBaseSupport(state, firstRecodingRelease) })
 		review := s.store.ReviewDeltas(ctx, news)
-		if support == recodingUnsupported {
+		if support == baseUnsupported {
 			reissue := s.store.ReissueRecoded(ctx, news)
 			review.Expired = append(review.Expired, reissue.Expired...)
 			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft
 		}
-		expired = slices.Concat(review.Expired, s.selectOrphanedParts(reported), s.listIncompleteParts())
+		expired = slices.Concat(review.Expired, s.store.ListExpirableBundles(news), s.selectOrphanedParts(reported), s.listIncompleteParts())
 		s.review.revisions, s.review.hasWorkLeft = current, review.HasWorkLeft
 	}
 	if len(expired) == 0 {

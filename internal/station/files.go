@@ -2,11 +2,12 @@ package station
 
 import (
 	"context"
-	"slices"
 
 	"courier/internal/api"
 	"courier/internal/fleet"
+	"courier/internal/format/display"
 	"courier/internal/format/manifest"
+	"courier/internal/monitor/diagnosis"
 	"courier/internal/role"
 	"courier/internal/station/store"
 	"courier/internal/storage/history"
@@ -20,12 +21,25 @@ func (s *Service) ListFiles(ctx context.Context, query api.FileQuery, emit func(
 	return s.QueryFiles(ctx, query, s.listFiles, emit)
 }
 
-// listParts lists the IDs under which increments and replacements travel, which a revocation must name.
+// listParts lists the IDs under which increments, replacements and bundles travel, which a revocation must name.
 func (s *Service) listParts(_ context.Context, filter history.Filter, _ bool, emit func(api.File) error) error {
 	for _, part := range s.store.ListParts(filter) {
 		described := s.describeFile(part)
 		described.ID, described.State = part.PayloadID.String(), fleet.FilePartial
 		described.ReplacementID = ""
+		if err := emit(described); err != nil {
+			return err
+		}
+	}
+	for _, bundle := range s.store.ListBundles() {
+		if !filter.Matches(bundle.ID, bundle.AcceptedAt, "") {
+			continue
+		}
+		described := api.File{
+			ID: bundle.ID.String(), Station: s.Identity.Name, SizeBytes: bundle.SizeBytes, AcceptedAt: bundle.AcceptedAt.UTC(),
+			Priority: bundle.Priority.String(), Reason: "a bundle of " + display.FormatCount(int(bundle.Members.Len()), "file"),
+		}
+		s.AddDiagnosis(&described, diagnosis.File{Header: bundle.Header}, s.GetBaseFreeBytes())
 		if err := emit(described); err != nil {
 			return err
 		}
@@ -38,24 +52,15 @@ func (s *Service) ListDayTotals() []history.DayTotal { return s.store.ListDayTot
 
 func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHistory bool, emit func(api.File) error) error {
 	filter.SkipsVersionLookup = true // describeFile does not read Entry.IsSuperseded.
-	pending := s.store.ListPending(filter)
-	if filter.IsNewestFirst {
-		slices.Reverse(pending)
-	}
+	listing := s.store.StartListing(filter)
+	emitFile := func(file *store.File) error { return emit(s.describeFile(file)) }
 	listSettled := func() error {
 		if !needsHistory {
 			return nil
 		}
-		return s.store.ListSettled(ctx, filter, pending, func(file *store.File) error { return emit(s.describeFile(file)) })
+		return listing.VisitSettled(ctx, emitFile)
 	}
-	listPending := func() error {
-		for _, file := range pending {
-			if err := emit(s.describeFile(file)); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+	listPending := func() error { return listing.VisitPending(ctx, emitFile) }
 	return role.ListInOrder(filter, listSettled, listPending, func() error { return s.listUnstoredFiles(filter, emit) })
 }
 
@@ -64,8 +69,11 @@ func (s *Service) listUnstoredFiles(filter history.Filter, emit func(api.File) e
 	err := s.listRefusedFiles(filter, emit)
 	for _, id := range s.listUnknownFiles() {
 		if err == nil && filter.Matches(id, 0, "") {
-			err = emit(api.File{ID: id.String(), State: fleet.FileSourceLost, Station: s.Identity.Name,
-				Reason: "other nodes know the file, and this store does not; the base may have its name"})
+			reason := "other nodes know the file, and this store does not; the base may have its name"
+			if id.IsBundle() {
+				reason = "other nodes know this bundle of files, and this store does not"
+			}
+			err = emit(api.File{ID: id.String(), State: fleet.FileSourceLost, Station: s.Identity.Name, Reason: reason})
 		}
 	}
 	for _, watcher := range s.watchers {

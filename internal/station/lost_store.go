@@ -28,7 +28,8 @@ func (s *Service) listUnknownIDs() (versions, parts []manifest.FileID) {
 	return versions, parts
 }
 
-// listUnknownFiles returns the versions of listUnknownIDs, and those that one of its parts may replace.
+// listUnknownFiles returns the versions of listUnknownIDs, those that one of its parts may replace, and its bundles.
+// Those stand for their members, which no other node need know by name.
 func (s *Service) listUnknownFiles() []manifest.FileID {
 	ids, parts := s.listUnknownIDs()
 	if len(parts) > 0 {
@@ -39,10 +40,13 @@ func (s *Service) listUnknownFiles() []manifest.FileID {
 		ids = append(ids, slices.DeleteFunc(s.store.SelectUnknown(expired.SelectFiles().All()), func(id manifest.FileID) bool {
 			return !expired.Contains(manifest.MarkUnusable(id))
 		})...)
+		ids = append(ids, slices.DeleteFunc(parts, isNotBundle)...)
 	}
 	s.unknownFileCount.Store(int64(len(ids)))
 	return ids
 }
+
+func isNotBundle(id manifest.FileID) bool { return !id.IsBundle() }
 
 // giveUpUnknownFiles returns the unknown parts once an operator has expired every unknown file. Only the
 // base can read which part replaces which version.

@@ -11,6 +11,7 @@ import (
 	"courier/internal/role"
 	"courier/internal/scheduler"
 	"courier/internal/station/store"
+	"courier/internal/station/store/backlog"
 )
 
 // ScanPendingFiles implements [role.Service]. The scheduler's inventory knows no dependencies, and lacks
@@ -27,6 +28,12 @@ func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result))
 			file := diagnosis.File{Header: stored.Header}
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
 		}
+	})
+	role.ScanInBatches(s.Node, s.store.ListMemberGroups(), func(state *node.State, group backlog.Group) {
+		file := diagnosis.File{Header: group.Header, MemberCount: group.FileCount}
+		result := diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes)
+		file.ID, file.SizeBytes = group.OldestID, group.PayloadBytes
+		visit(file, result)
 	})
 	role.ScanInBatches(s.Node, slices.Collect(maps.Values(payloads)), func(state *node.State, payload *store.Payload) {
 		if payload.FileID.IsFile() {
@@ -47,7 +54,7 @@ func countNeededBytes(version *store.Payload) int64 {
 	return max(sizeBytes, version.UnassuredBytes)
 }
 
-// getPayload also accepts a file that has just been settled.
+// getPayload also accepts a member that waits for its bundle, and a file that has just been settled.
 func (s *Service) getPayload(file *store.File) *store.Payload {
 	if payload := s.store.GetPayload(file.ID); payload != nil {
 		return payload

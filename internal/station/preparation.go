@@ -45,7 +45,7 @@ func (s *Service) IsPreparingFiles() bool {
 	p := &s.preparation
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return s.store.IsSalvaging() || p.flushCount.Load() > 0 || !resends.files.Equal(p.attemptedResends.files) ||
+	return s.store.IsSalvaging() || s.store.HasWaitingMembers() || p.flushCount.Load() > 0 || !resends.files.Equal(p.attemptedResends.files) ||
 		!reflect.DeepEqual(resends.queries, p.attemptedResends.queries) || p.hasRefusedFiles && !settled.Equal(p.scannedSettled)
 }
 
@@ -103,5 +103,5 @@ func (s *Service) flushIncrements(ctx context.Context) {
 		group.Go(func() { watcher.FlushIncrements(ctx) })
 	}
 	group.Wait()
-	s.publishMatches() // The contact would otherwise plan the increments at their own priority.
+	s.publishMatches(ctx) // The contact would otherwise plan the increments at their own priority.
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"courier/internal/api"
+	"courier/internal/custody"
 	"courier/internal/format/display"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -99,13 +100,22 @@ func (s *Service) listRevokedFiles(ctx context.Context) []store.File {
 	if s.hasFirstKey() {
 		return nil
 	}
-	files := s.store.ListPendingPayloads(s.listRejectedPayloads(ctx))
+	s.updateBundling(ctx)
+	files, err := s.store.ListHeldMembers()
+	if err != nil {
+		s.Logger.Warn("cannot list the files of rejected bundles", "error", err)
+	}
+	files = append(files, s.store.ListPendingPayloads(s.listRejectedPayloads(ctx))...)
 	slices.SortFunc(files, func(a, b store.File) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
 	return files
 }
 
 func (s *Service) addRevocationStatus(status *api.Status) {
-	if count := len(s.listRevokedFiles(context.Background())); count > 0 {
+	if s.hasFirstKey() {
+		return
+	}
+	s.updateBundling(context.Background())
+	if count := len(s.store.ListPendingPayloads(s.listRejectedPayloads(context.Background()))) + int(s.store.GetHeldIDs().Len()); count > 0 {
 		status.AddWarning("files_revoked", "no node accepts %s that an earlier key of this station has signed: run 'courier recover'",
 			display.FormatCount(count, "file"))
 	}
@@ -117,8 +127,15 @@ func (s *Service) ReissueRevoked(ctx context.Context, request api.ReissueRequest
 	defer s.rejected.reissueMutex.Unlock()
 	selectedIDs := slices.Sorted(slices.Values(request.IDs))
 	var selected []store.File
+	var members custody.IDSetBuilder
+	defer func() { s.store.ApproveMembers(members.Build()) }()
+	s.updateBundling(ctx)
+	held := s.store.GetHeldIDs()
 	for _, file := range s.listRevokedFiles(ctx) {
-		if _, isSelected := slices.BinarySearch(selectedIDs, file.ID.String()); isSelected {
+		if _, isSelected := slices.BinarySearch(selectedIDs, file.ID.String()); isSelected && held.Contains(file.ID) {
+			members.AddRange(file.ID, 1) // No signature has its ID, so it keeps that.
+			described = append(described, s.describeFile(&file))
+		} else if isSelected {
 			selected = append(selected, file)
 		}
 		if len(selectedIDs) == 0 {
@@ -146,7 +163,13 @@ func (s *Service) ReissueRevoked(ctx context.Context, request api.ReissueRequest
 
 // reissueIfRevoked replaces result if it names a file that no node accepts. The send is the operator's approval.
 func (s *Service) reissueIfRevoked(ctx context.Context, result *store.Result) error {
-	if !result.IsDuplicate || result.IsSettled() || s.hasFirstKey() || !slices.Contains(s.listRejectedPayloads(ctx), result.PayloadID) {
+	if !result.IsDuplicate || result.IsSettled() || s.hasFirstKey() {
+		return nil
+	}
+	if s.updateBundling(ctx); s.store.GetHeldIDs().Contains(result.ID) {
+		s.store.ApproveMembers(custody.NewIDSet(result.ID))
+	}
+	if !slices.Contains(s.listRejectedPayloads(ctx), result.PayloadID) {
 		return nil
 	}
 	if _, err := s.ReissueRevoked(ctx, api.ReissueRequest{IDs: []string{result.ID.String()}}); err != nil {

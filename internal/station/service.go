@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"courier/internal/api"
 	"courier/internal/custody"
 	"courier/internal/fleet"
@@ -18,6 +20,7 @@ import (
 	"courier/internal/node/lineage"
 	"courier/internal/role"
 	"courier/internal/station/store"
+	"courier/internal/station/store/backlog"
 	"courier/internal/station/watch"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
@@ -33,6 +36,7 @@ type Service struct {
 	publisher      cataloguePublisher
 	refusals       refusalTable
 	gaps           gapCache
+	memberDays     memberDays
 	overtaken      overtakenExpiries
 	review         deltaReview
 	preparation    preparation
@@ -73,6 +77,7 @@ func Initialize(fileSystem vfs.FS, directory string, isNewNode bool) error {
 func Open(options role.Options) (*Service, error) {
 	s := &Service{Core: role.Core{Options: options}, resendRetries: map[manifest.FileID]resendRetry{}, sourceFS: watch.NewTimeoutFS(options.FS)}
 	s.queryMatches.Store(&map[string]custody.IDSet{})
+	s.memberDays.lock = semaphore.NewWeighted(1)
 	if err := s.OpenNode(s.openStore, role.LocateStore(s.Directory, fleet.RoleStation)); err != nil {
 		return nil, err
 	}
@@ -83,6 +88,7 @@ func Open(options role.Options) (*Service, error) {
 	s.RequireArchival = s.store.RequireArchival
 	s.loadRefusals()
 	s.restoreExpiries()
+	s.updateBundling(context.Background())
 	if err := s.createWatchers(); err != nil {
 		return nil, errors.Join(err, s.Node.Close())
 	}
@@ -101,6 +107,12 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 		CompareRuns: func(a, b fleet.Epoch) (order int) {
 			self.WithState(func(state *node.State) { order = state.Ledger.CompareRuns(s.Identity.ID, a, b) })
 			return order
+		},
+		GetSettlement: func() (settlement backlog.Settlement) {
+			self.WithState(func(state *node.State) {
+				settlement = backlog.Settlement{Settled: state.Ledger.Settled(), Delivered: state.Ledger.Delivered()}
+			})
+			return settlement
 		},
 		HasExpiry: func(id manifest.FileID) (hasExpiry bool) {
 			self.WithState(func(state *node.State) { hasExpiry = state.Ledger.HasExpiry(id) })
@@ -144,6 +156,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { s.publishExpeditedFiles(ctx) })
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })
+	group.Go(func() { s.runBundling(ctx) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { s.runStallReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.attemptResends(ctx) }) })
@@ -151,6 +164,7 @@ func (s *Service) Run(ctx context.Context) {
 	group.Go(func() { repeatEverySecond(ctx, func() { s.replaceForeignPayloads(ctx) }) })
 	repeatEverySecond(ctx, func() {
 		s.publishCatalogue(ctx)
+		_, _ = s.listMemberDays(ctx) // A contact must not wait for this. publishExceptions handles an error.
 		s.publishExceptions(ctx)
 		s.saveRefusals()
 	})

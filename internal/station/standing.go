@@ -35,29 +35,37 @@ func (s *Service) publishExpeditedFiles(ctx context.Context) {
 		if isUnchanged || start.Before(nextMatchAt) {
 			return
 		}
-		s.publishMatches()
+		s.publishMatches(ctx)
 		matchedDigest, matchedRequest, matchedRevision = standing.SourceDigest, requested, revision
 		nextMatchAt = start.Add(min(matchPauseFactor*time.Since(start), time.Minute))
 	})
 }
 
 // publishMatches lists every payload that a requested file or a match of patterns needs.
-func (s *Service) publishMatches() {
+func (s *Service) publishMatches(ctx context.Context) {
 	s.publisher.matchMutex.Lock()
 	defer s.publisher.matchMutex.Unlock()
-	var patterns []custody.StandingPattern
+	var standing custody.StandingPatterns
 	var requested custody.IDSet
 	s.Node.WithState(func(state *node.State) {
-		patterns, requested = state.Ledger.GetStandingPatterns(s.Identity.ID).Patterns, state.Ledger.GetRequest(s.Identity.ID).Expedite
+		standing, requested = state.Ledger.GetStandingPatterns(s.Identity.ID), state.Ledger.GetRequest(s.Identity.ID).Expedite
 	})
 	var ids []manifest.FileID
-	for _, pattern := range patterns {
+	var filters []history.Filter
+	for _, pattern := range standing.Patterns {
 		filter, err := s.openFilter(pattern.Sealed)
 		if err != nil { // The base seals it again when it learns of this station's new key.
 			s.Logger.Debug("cannot open a standing pattern", "error", err)
 			continue
 		}
-		for _, file := range slices.Concat(s.store.ListPending(filter), s.store.ListParts(filter)) {
+		filters = append(filters, filter)
+	}
+	bundleIDs, err := s.store.ExpediteMembers(s.matchMembers(ctx, standing.SourceDigest, filters).Union(requested))
+	if err != nil {
+		s.Logger.Warn("expedited files stay in their bundles", "error", err)
+	}
+	for _, filter := range filters {
+		for _, file := range slices.Concat(s.store.ListSingles(filter), s.store.ListParts(filter)) {
 			ids = append(ids, file.ID)
 		}
 	}
@@ -69,13 +77,37 @@ func (s *Service) publishMatches() {
 			}
 		}
 	}
-	matches := custody.NewIDSet(ids...)
+	matches := custody.NewIDSet(append(ids, bundleIDs...)...)
 	s.Node.WithState(func(state *node.State) {
 		published := state.Ledger.GetPatternMatches(s.Identity.ID)
 		if !matches.Equal(published) {
 			state.Ledger.Publish(&custody.PatternMatches{Station: s.Identity.ID, Files: matches})
 		}
 	})
+}
+
+// memberMatches has the members that match the patterns of digest, so that each member is read once.
+type memberMatches struct {
+	digest           []byte
+	filterCount      int
+	scanned, matched custody.IDSet
+}
+
+// matchMembers returns the pending members that match any of filters. It requires matchMutex.
+func (s *Service) matchMembers(ctx context.Context, digest []byte, filters []history.Filter) custody.IDSet {
+	cache, pending := &s.publisher.memberMatches, s.store.GetMemberIDs()
+	if !bytes.Equal(digest, cache.digest) || len(filters) != cache.filterCount {
+		*cache = memberMatches{digest: digest, filterCount: len(filters)}
+	}
+	cache.matched = cache.matched.Intersect(pending)
+	for _, filter := range filters {
+		matched, err := s.store.MatchMembers(ctx, pending.Subtract(cache.scanned), filter)
+		if cache.matched = cache.matched.Union(matched); err != nil { // The next call scans them again.
+			return cache.matched
+		}
+	}
+	cache.scanned = pending
+	return cache.matched
 }
 
 // openFilter returns the filter of a selector that the base has sealed to this station.

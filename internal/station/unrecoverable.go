@@ -30,12 +30,20 @@ func hasEnoughPieces(s *scheduler.Scheduler, id manifest.FileID) bool {
 // payload of which they show too few pieces.
 func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func(api.Recoverability) error) error {
 	var files []api.File
-	var payloadIDs, retriedIDs []manifest.FileID
+	var payloadIDs, retriedIDs, allCarrierIDs []manifest.FileID
+	// A file that has left its bundle can still arrive in it.
+	bundles, carrierIDs := s.store.ListBundles(), map[manifest.FileID][]manifest.FileID{}
 	hasUnreadableSpool := len(s.store.GetStatistics().UnreadableSpools) > 0 // It may contain any unknown file.
 	err := s.ListFiles(ctx, api.FileQuery{State: fleet.FileSourceLost}, func(file api.File) error {
 		payloadID, err := manifest.ParseFileID(cmp.Or(file.ReplacementID, file.ID))
 		files, payloadIDs = append(files, file), append(payloadIDs, payloadID)
 		id, idErr := manifest.ParseFileID(file.ID)
+		for _, bundle := range bundles {
+			if bundle.Members.Contains(id) {
+				carrierIDs[payloadID] = append(carrierIDs[payloadID], bundle.ID)
+				allCarrierIDs = append(allCarrierIDs, bundle.ID)
+			}
+		}
 		if s.store.MayRecoverFile(id) || hasUnreadableSpool && file.Path == "" {
 			retriedIDs = append(retriedIDs, payloadID)
 		}
@@ -51,7 +59,7 @@ func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func
 		// The base reports only increments, and the replacements of expired versions.
 		partIDs = slices.DeleteFunc(partIDs, custody.NewIDSet(listReportedDeltas(state.Ledger, s.Identity.ID)...).Contains)
 		isComplete := func(id manifest.FileID) bool { return hasEnoughPieces(state.Scheduler, id) }
-		candidates = custody.NewIDSet(slices.DeleteFunc(slices.Concat(payloadIDs, partIDs), isComplete)...)
+		candidates = custody.NewIDSet(slices.DeleteFunc(slices.Concat(payloadIDs, partIDs, allCarrierIDs), isComplete)...)
 	})
 	lost := custody.NewIDSet(slices.Concat(payloadIDs, partIDs)...)
 	waiting := s.findWaitingDeltas(lost)
@@ -63,16 +71,17 @@ func (s *Service) ListRecoverability(ctx context.Context, _ api.Empty, emit func
 	unusable := s.selectUnusableDeltas(waiting, incomplete, hasUnreadableSpool || hasUncountedPart || slices.ContainsFunc(payloadIDs, isArriving))
 	for index, file := range files {
 		result := api.Recoverability{File: file}
-		switch isUnknown := file.Path == ""; {
+		carriers := custody.NewIDSet(carrierIDs[payloadIDs[index]]...)
+		switch isUnknown := file.Path == "" && !payloadIDs[index].IsBundle(); {
 		case unusable.Contains(payloadIDs[index]) && !retried.Contains(payloadIDs[index]):
 			result.IsUnrecoverable = true
-		case !candidates.Contains(payloadIDs[index]):
+		case !candidates.Contains(payloadIDs[index]) || !carriers.Subtract(candidates).IsEmpty():
 			result.RecoveryNote = "other nodes have enough pieces"
 		case retried.Contains(payloadIDs[index]):
 			result.RecoveryNote = "the station may still read or repair its copy; check the disk and restart the station"
 		case isUnknown && hasCompletePart:
 			result.RecoveryNote = "other nodes have enough pieces of a payload that may replace it"
-		case !incomplete.Contains(payloadIDs[index]) || isUnknown && hasUncountedPart:
+		case !incomplete.Contains(payloadIDs[index]) || !carriers.Subtract(incomplete).IsEmpty() || isUnknown && hasUncountedPart:
 			result.RecoveryNote = "its pieces may be on nodes that have not answered the station's query: " + strings.Join(awaitedNames, ", ")
 		default:
 			result.IsUnrecoverable = true

@@ -27,7 +27,14 @@ type listedVersion struct {
 func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 	var known []manifest.FileID
 	versionsByPath, oldestNumbers := map[string][]listedVersion{}, map[string]uint64{}
-	pending := r.ListPending(history.Filter{})
+	listing := r.StartListing(history.Filter{IsNewestFirst: true, SkipsVersionLookup: true})
+	var pending []*store.File
+	if err := listing.VisitPending(context.Background(), func(file *store.File) error {
+		pending = append(pending, file)
+		return nil
+	}); err != nil {
+		return nil, err
+	}
 	addFile := func(file *store.File) {
 		known = append(known, file.ID)
 		oldestNumber, hasPath := oldestNumbers[file.Path]
@@ -39,10 +46,10 @@ func (r offerReporter) ListVersions() (*custody.VersionList, error) {
 		}
 		versionsByPath[file.Path] = append(versionsByPath[file.Path], listedVersion{file.ID, file.ResendOf, file.Version, file.ContentKey()})
 	}
-	for _, file := range pending {
+	for _, file := range slices.Backward(pending) {
 		addFile(file)
 	}
-	err := r.ListSettled(context.Background(), history.Filter{IsNewestFirst: true, SkipsVersionLookup: true}, pending, func(file *store.File) error {
+	err := listing.VisitSettled(context.Background(), func(file *store.File) error {
 		addFile(file)
 		return nil
 	})

@@ -15,6 +15,8 @@ import (
 type File struct {
 	// Header needs only ID, SizeBytes, AcceptedAt, Priority, K and LossTolerance.
 	manifest.Header
+	// MemberCount, unless it is 0, is the number of files that share this diagnosis. SizeBytes is then their total.
+	MemberCount  int
 	IsSourceLost bool
 	// HasReference reports that the pieces alone do not rebuild the file.
 	HasReference bool

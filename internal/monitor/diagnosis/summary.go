@@ -22,7 +22,7 @@ func (g Group) addFile(file File) Group {
 	if g.FileCount == 0 || file.AcceptedAt < g.OldestAcceptedAt {
 		g.OldestID, g.OldestAcceptedAt = file.ID, file.AcceptedAt
 	}
-	g.FileCount++
+	g.FileCount += max(file.MemberCount, 1)
 	g.SizeBytes += file.SizeBytes
 	return g
 }

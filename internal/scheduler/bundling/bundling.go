@@ -36,7 +36,7 @@ type Policy struct {
 func NewPolicy() Policy {
 	return Policy{
 		MaxSingleCount: 256, MaxMemberBytes: 4 << 20, MaxBundleBytes: 64 << 20, MaxMemberCount: 1 << 14,
-		MinInterval: 3 * time.Second, MinUrgentInterval: 100 * time.Millisecond,
+		MinInterval: time.Second, MinUrgentInterval: 100 * time.Millisecond,
 	}
 }
 

@@ -22,9 +22,9 @@ func TestIsDue(t *testing.T) {
 		"full by count without a contact":  {waiting: Queue{MemberCount: policy.MaxMemberCount}, expected: true},
 		"full by size without a contact":   {waiting: Queue{MemberCount: 17, PayloadBytes: policy.MaxBundleBytes}, expected: true},
 		"a contact starts":                 {waiting: few, contact: Contact{IsOpen: true, IsStarting: true}, expected: true},
-		"a trickle within the interval":    {waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: time.Second},
+		"a trickle within the interval":    {waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: policy.MinUrgentInterval},
 		"a trickle after the interval":     {waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: policy.MinInterval, expected: true},
-		"urgent files within the interval": {priority: manifest.PriorityUrgent, waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: time.Second, expected: true},
+		"urgent files within the interval": {priority: manifest.PriorityUrgent, waiting: few, contact: Contact{IsOpen: true}, sinceLastClose: policy.MinUrgentInterval, expected: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if isDue := policy.IsDue(Class{Priority: test.priority}, test.waiting, test.contact, test.sinceLastClose); isDue != test.expected {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"unique"
 
 	"courier/internal/fleet"
 	"courier/internal/format/compression"
@@ -79,6 +80,7 @@ type acceptance struct {
 	version      uint64  // if not zero, replaces the next number of the path
 	sparesCopies bool    // no kept copy may be dropped for the input
 	isKeptCopy   bool
+	isMember     bool            // it gets no manifest, and its ID only at its commit
 	prefixID     manifest.FileID // set if the input is a prefix
 	// replacementBytes is the disk space that must stay free for a replacement of the input's version.
 	replacementBytes int64
@@ -89,7 +91,7 @@ type acceptance struct {
 
 func (a *acceptance) isReplacement() bool { return a.replaced != nil && !a.isReissue }
 
-// Accept copies a file into the spool and returns once the copy and its manifest are durable. If
+// Accept copies a file into the spool and returns once the copy and its description are durable. If
 // the newest version of request.Path has the same modification time and content, Accept
 // returns that version instead, after restoring its copy if that was lost. The error wraps
 // [piece.ErrQuotaExceeded], [ErrChanged], [ErrTooLarge] or [manifest.ErrInvalidPath] where one
@@ -127,6 +129,12 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 	releaseDescriptor, err := s.acquireDescriptor(ctx, request.Priority)
 	if err != nil {
 		return err
+	}
+	if in, err := s.readShortInput(ctx, request); in != nil || err != nil {
+		if releaseDescriptor(); err != nil {
+			return err
+		}
+		return use(in)
 	}
 	defer releaseDescriptor()
 	return s.useSource(ctx, request, func(in *input) error {
@@ -310,6 +318,9 @@ func (s *Station) createSource(a *acceptance, hasher *manifest.Hasher) (*source,
 	if !secret.IsEncoded() {
 		secret.Checkpoints = checkpoints
 	}
+	if a.isMember {
+		return &source{Header: header, secret: secret, origin: unique.Make(encodeOrigin(a.Request))}, nil
+	}
 	m, err := manifest.Seal(header, secret, s.options.BaseKey, s.options.Signer)
 	if err != nil {
 		return nil, err
@@ -347,6 +358,8 @@ func (s *Station) identifyFile(a *acceptance, digest [sha256.Size]byte) (manifes
 func (s *Station) issueID(a *acceptance) manifest.FileID {
 	id := manifest.FileID{Station: s.options.Self, Epoch: s.epoch}
 	switch {
+	case a.isMember:
+		return manifest.FileID{}
 	case a.prefixID != manifest.FileID{}:
 		return a.prefixID
 	case !a.isReplacement() && (a.delta == nil || a.delta.IsSpliced()):

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -223,4 +224,18 @@ func TestSendThatRestoresALostCopyAlsoRaisesTheLossTolerance(t *testing.T) {
 		t.Errorf("result = %+v, expected a later version with the loss tolerance 2", raised)
 	}
 	f.requireState(lost.ID, fleet.FileAccepted)
+}
+
+func TestAckVisitsOnlyItsOwnFiles(t *testing.T) {
+	f := newFixture(t)
+	results, askedCount := f.acceptBatch(10, "a", "b", "c"), 0
+	f.node.acks.Store(results[1].ID, true)
+	requireNoError(t, f.RemoveNewlySettled(custody.NewIDSet(results[1].ID), func(id manifest.FileID) bool {
+		askedCount++
+		return f.node.hasAck(id)
+	}))
+	f.requireState(results[1].ID, fleet.FileDelivered)
+	if f.requireState(results[0].ID, fleet.FileAccepted); askedCount != 1 {
+		t.Errorf("the ack of one file tested %d", askedCount)
+	}
 }

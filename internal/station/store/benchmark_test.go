@@ -73,7 +73,7 @@ func benchmarkWorkload(b *testing.B, fileCount int, sizeBytes int64) {
 			return err
 		})
 	})
-	files := s.ListPending(history.Filter{})
+	files := s.ListSingles(history.Filter{})
 	for round, name := range []string{"read-data", "read-parity"} {
 		measureStage(b, name, totalBytes, func() error {
 			return runConcurrently(len(files), 1, func(i int) error {

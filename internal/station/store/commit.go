@@ -5,8 +5,10 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/scheduler/bundling"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/directory"
 	"courier/internal/storage/buffer"
@@ -20,6 +22,10 @@ const (
 
 	maxBatchBytes        = 8 << 20
 	maxConcurrentBatches = 3
+	// A batch of members stays open while each memberJoinInterval adds one, up to minMemberBatchCount. On a disk with a fast
+	// fsync, it would otherwise have a file or two, and memory and disk space follow the number of batches.
+	memberJoinInterval  = time.Millisecond
+	minMemberBatchCount = 256
 
 	// maxStreamCount limits the large files that are copied at once. Urgent files have streams of
 	// their own.
@@ -33,6 +39,12 @@ type payload struct {
 	data         []byte  // the payload of a small file
 	replaced     *source // an earlier copy of the same file, or nil
 	releaseSpace func()
+}
+
+// A batchKey is equal for the files that may share a group commit. It is zero for those that travel alone.
+type batchKey struct {
+	isMember bool
+	class    bundling.Class
 }
 
 // batch is the small files of one group commit.
@@ -84,15 +96,25 @@ func (s *Station) storeSmallFile(a *acceptance) (*source, error) {
 		return nil, err
 	}
 	defer s.smallFileMemory.Release(a.info.Size())
-	data := buffer.Acquire(int(a.info.Size()))
-	defer buffer.Release(data)
+	var data []byte
+	if a.info.Size() < buffer.AlignmentBytes { // The pool costs more than so short an allocation.
+		data = make([]byte, a.info.Size())
+	} else {
+		data = buffer.Acquire(int(a.info.Size()))
+		defer buffer.Release(data)
+	}
 	encoded := bytes.NewBuffer(data[:0]) // a payload is never longer than its content
+	a.isMember = s.isMember(a)
 	src, err := s.encodeInput(a, encoded)
 	if err != nil {
 		return nil, err
 	}
 	s.markCommitting(a)
-	return src, s.joinBatch(a.newPayload(src, encoded.Bytes()))
+	var key batchKey
+	if a.isMember {
+		key = batchKey{true, bundling.Class{Priority: src.Priority, LossTolerance: src.LossTolerance}}
+	}
+	return src, s.joinBatch(key, a.newPayload(src, encoded.Bytes()))
 }
 
 // markCommitting counts a in s.committingCount until its reservation ends.
@@ -107,28 +129,33 @@ func (s *Station) markCommitting(a *acceptance) {
 	})
 }
 
-// joinBatch returns once p is durable. The first member of a batch commits it, and others join for
-// as long as it waits for its turn, so a lone file is never delayed.
-func (s *Station) joinBatch(p payload) error {
+// joinBatch returns once p is durable. The first file of a batch commits it, and others join for
+// as long as it waits for its turn, so a lone file that travels alone is never delayed.
+func (s *Station) joinBatch(key batchKey, p payload) error {
 	s.batchMutex.Lock()
-	b := s.openBatch
+	b := s.openBatches[key]
 	isFirst := b == nil || b.sizeBytes+len(p.data) > maxBatchBytes || len(b.payloads) == directory.MaxEntryCount
 	if isFirst {
 		b = &batch{done: make(chan struct{})}
-		s.openBatch = b
+		s.openBatches[key] = b
 	}
 	b.payloads = append(b.payloads, p)
 	b.sizeBytes += len(p.data)
 	s.batchMutex.Unlock()
 
 	if isFirst {
+		commit := s.writeSpool
+		if key.isMember {
+			commit = s.commitMembers
+			s.waitForMembers(b)
+		}
 		s.batchSlots.Acquire()
 		s.batchMutex.Lock()
-		if s.openBatch == b {
-			s.openBatch = nil
+		if s.openBatches[key] == b {
+			delete(s.openBatches, key)
 		}
 		s.batchMutex.Unlock()
-		b.err = s.writeSpool(b.payloads)
+		b.err = commit(b.payloads)
 		s.batchSlots.Release()
 		close(b.done)
 	}
@@ -136,11 +163,28 @@ func (s *Station) joinBatch(p payload) error {
 	return b.err
 }
 
+func (s *Station) waitForMembers(b *batch) {
+	for previousCount, count := 0, 1; count > previousCount && count < minMemberBatchCount; {
+		time.Sleep(memberJoinInterval)
+		s.batchMutex.Lock()
+		previousCount, count = count, len(b.payloads)
+		s.batchMutex.Unlock()
+	}
+}
+
 // writeSpool stores small files in a new spool file.
 func (s *Station) writeSpool(payloads []payload) error {
-	file, writer, err := s.createSpool()
+	file, writer, err := s.fillSpool(payloads)
 	if err != nil {
 		return err
+	}
+	return s.commitSpool(file, writer, payloads)
+}
+
+func (s *Station) fillSpool(payloads []payload) (*spoolFile, *spool.Writer, error) {
+	file, writer, err := s.createSpool()
+	if err != nil {
+		return nil, nil, err
 	}
 	if len(payloads) > 1 {
 		writer.Append(encodeLeadingDirectory(payloads))
@@ -148,13 +192,15 @@ func (s *Station) writeSpool(payloads []payload) error {
 	for _, p := range payloads {
 		p.source.offset = writer.Offset()
 		writer.Append(p.data)
-		writer.Append(p.source.cachedManifest.Encoded)
+		if m := p.source.cachedManifest; m != nil {
+			writer.Append(m.Encoded)
+		}
 	}
-	return s.commitSpool(file, writer, payloads)
+	return file, writer, nil
 }
 
 func encodeLeadingDirectory(payloads []payload) []byte {
-	var leading directory.Directory
+	leading := directory.Directory{Entries: make([]directory.Entry, 0, len(payloads))}
 	var offset int64
 	for _, p := range payloads {
 		entry := p.source.describeEntry()
@@ -166,17 +212,27 @@ func encodeLeadingDirectory(payloads []payload) []byte {
 	return directory.EncodeLeading(leading)
 }
 
-// commitSpool makes a spool file durable, which is the moment of acceptance, and registers its sources.
+// commitSpool makes a spool file durable and registers its sources.
 func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []payload) error {
+	if _, err := sealSpool(file, writer, payloads); err != nil {
+		return err
+	}
+	s.registerSpool(file, payloads)
+	return nil
+}
+
+// sealSpool makes a spool file durable, which is the moment of acceptance.
+func sealSpool(file *spoolFile, writer *spool.Writer, payloads []payload) (directory.Directory, error) {
 	for _, p := range payloads {
 		p.source.spool = file
 		file.payloadBytes += p.source.SizeBytes
 		file.sources = append(file.sources, p.source)
 	}
-	if err := writer.Commit(directory.Append(nil, file.describeDirectory())); err != nil {
-		return err
-	}
+	described := file.describeDirectory()
+	return described, writer.Commit(directory.Append(nil, described))
+}
 
+func (s *Station) registerSpool(file *spoolFile, payloads []payload) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, p := range payloads {
@@ -192,5 +248,4 @@ func (s *Station) commitSpool(file *spoolFile, writer *spool.Writer, payloads []
 	s.indexNewSpool(file)
 	s.addSpool(file)
 	s.newestSources.addSources(slices.DeleteFunc(slices.Clone(file.sources), func(src *source) bool { return !src.isListed() }))
-	return nil
 }

@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
 	"courier/internal/custody"
+	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/station/spool"
 	"courier/internal/station/store/quota"
@@ -112,8 +114,10 @@ func (s *Station) countRequestedBytes() (sizeBytes int64) {
 	return min(sizeBytes, s.copies.sizeBytes)
 }
 
-func (s *Station) isRequested(src *source) bool {
-	return s.options.IsResendRequested != nil && s.options.IsResendRequested(src.getFileID())
+func (s *Station) isRequested(src *source) bool { return s.isIDRequested(src.getFileID()) }
+
+func (s *Station) isIDRequested(id manifest.FileID) bool {
+	return s.options.IsResendRequested != nil && s.options.IsResendRequested(id)
 }
 
 // hasCopies is also true if the files are empty.
@@ -142,7 +146,7 @@ func (s *Station) isKeptCopy(archival custody.Archival, src *source) bool {
 func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
 	c, archival := &s.copies, s.getArchival()
 	c.versions, c.resendIDs = nil, nil
-	c.sizeBytes, c.hasRequested = 0, nil
+	c.sizeBytes, c.hasRequested = s.members.totals.KeptBytes, nil
 	spools := map[*spoolFile]bool{}
 	isObsolete := func(id manifest.FileID) bool {
 		return isReleased(archival, id) || !archival.IsRequired && s.findSource(id) == nil
@@ -166,7 +170,7 @@ func (s *Station) markKeptCopies(isNeeded map[*source]bool) {
 			isNeeded[layer] = true
 		}
 	}
-	c.overheadBytes = int64(len(spools)) * minSpoolOverheadBytes
+	c.overheadBytes = int64(len(spools)+s.members.totals.KeptBatchCount) * minSpoolOverheadBytes
 }
 
 // dropCopies drops the oldest kept copies until they have missingBytes, and reports whether it dropped any.
@@ -180,6 +184,11 @@ func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 	missingBytes = max(missingBytes, c.sizeBytes/minDropDivisor)
 	candidates := slices.DeleteFunc(slices.Clone(c.versions), s.isRequested)
 	slices.SortFunc(candidates, func(a, b *source) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
+	s.mutex.Unlock()
+	if s.dropMembers(missingBytes, candidates, spareBytes) {
+		return true
+	}
+	s.mutex.Lock()
 	droppedCount, spools := 0, map[*spoolFile]bool{}
 	for ; droppedCount < len(candidates) && missingBytes > 0; droppedCount++ {
 		file := candidates[droppedCount].describeFile()
@@ -195,26 +204,50 @@ func (s *Station) dropCopies(missingBytes int64) (hasDropped bool) {
 	if droppedCount == 0 {
 		return false
 	}
-	s.options.Logger.Warn("dropped copies of delivered files that are not archived, to make room", "file_count", droppedCount)
+	s.options.Logger.Warn(droppedCopiesMessage, "file_count", droppedCount)
 	s.collectLayers()
 	if s.removeObsoleteSpools() == nil { // Maintain retries and reports a failure.
-		s.noteFreedSpace(spools, spareBytes)
+		s.noteFreedSpace(spareBytes, s.countRemovedBytes(spools))
 	}
 	return true
 }
 
-// noteFreedSpace records the payloads of the removed spools, as far as the disk has not gained them since it had earlierSpareBytes.
-func (s *Station) noteFreedSpace(spools map[*spoolFile]bool, earlierSpareBytes int64) {
-	expectedBytes := earlierSpareBytes
+const droppedCopiesMessage = "dropped copies of delivered files that are not archived, to make room"
+
+// dropMembers is dropCopies for the members that are older than candidates.
+func (s *Station) dropMembers(missingBytes int64, candidates []*source, spareBytes int64) (hasDropped bool) {
+	until := fleet.Time(math.MaxInt64)
+	if len(candidates) > 0 {
+		until = candidates[0].AcceptedAt
+	}
+	drop, _ := s.backlog.DropCopies(missingBytes, until, s.isIDRequested) // The caller finds no room after a failure.
+	if drop.BatchCount == 0 {
+		return false
+	}
+	s.options.Logger.Warn(droppedCopiesMessage, "file_count", drop.Files.Len())
 	s.mutex.Lock()
+	s.members.dropped = s.members.dropped.Union(drop.Files)
+	s.mutex.Unlock()
+	s.noteFreedSpace(spareBytes, drop.PayloadBytes+int64(drop.BatchCount)*minSpoolOverheadBytes)
+	return true
+}
+
+// countRemovedBytes returns the least disk space that the removed ones among spools have had.
+func (s *Station) countRemovedBytes(spools map[*spoolFile]bool) (sizeBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	for file := range spools {
 		if len(file.sources) == 0 {
-			expectedBytes += file.payloadBytes + minSpoolOverheadBytes
+			sizeBytes += file.payloadBytes + minSpoolOverheadBytes
 		}
 	}
-	s.mutex.Unlock()
+	return sizeBytes
+}
+
+// noteFreedSpace records the freedBytes of removed spool files, as far as the disk has not gained them since it had earlierSpareBytes.
+func (s *Station) noteFreedSpace(earlierSpareBytes, freedBytes int64) {
 	if spareBytes, err := s.measureSpareDisk(); err == nil {
-		s.copies.freedSpace.AddBytes(expectedBytes - max(spareBytes, earlierSpareBytes))
+		s.copies.freedSpace.AddBytes(earlierSpareBytes + freedBytes - max(spareBytes, earlierSpareBytes))
 	}
 }
 

@@ -2,13 +2,13 @@ package store
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"testing"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
-	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 	"courier/internal/storage/vfs/vfstest"
 )
@@ -18,6 +18,8 @@ type faultTrial struct {
 	node     testNode
 	contents map[string][]byte          // by path
 	accepted map[string]manifest.FileID // by path
+	// payloads has the hash of each bundle that could have been offered.
+	payloads map[manifest.FileID][sha256.Size]byte
 }
 
 // acceptFiles offers paths as one batch, and retries each that fails, as a user would.
@@ -63,10 +65,14 @@ func (trial *faultTrial) checkPromises(s *Station) error {
 			return errors.Join(fmt.Errorf("accepted file %q (%s) is lost: a retry gave ID %s", path, id, retry.ID), err)
 		}
 	}
-	for _, file := range s.ListPending(history.Filter{}) { // includes unconfirmed files that survived
-		if err := checkRebuild(s, file.ID, 0, trial.contents[file.Path]); err != nil {
-			return err
-		}
+	if err := checkCarried(s, trial.contents, trial.payloads); err != nil { // includes unconfirmed files that survived
+		return err
+	}
+	for id := range s.GetMemberIDs().All() {
+		trial.node.acks.Store(id, true)
+	}
+	for _, bundle := range s.ListBundles() {
+		trial.node.acks.Store(bundle.ID, true)
 	}
 	if err := s.RemoveSettled(func(manifest.FileID) bool { return true }); err != nil {
 		return err
@@ -84,7 +90,7 @@ func runFaultTrials(t *testing.T, sizes map[string]int, runWorkload func(*faultT
 		contents[path] = generateContent(path, sizeBytes)
 	}
 	vfstest.Run(t, func() vfstest.Trial {
-		trial := &faultTrial{contents: contents, accepted: map[string]manifest.FileID{}}
+		trial := &faultTrial{contents: contents, accepted: map[string]manifest.FileID{}, payloads: map[manifest.FileID][sha256.Size]byte{}}
 		return vfstest.Trial{
 			Prepare: func(fileSystem vfs.FS) error {
 				err := prepareDirectories(fileSystem)

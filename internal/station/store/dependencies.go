@@ -8,7 +8,7 @@ import (
 // A Payload is what travels for an unsettled version or increment.
 type Payload struct {
 	manifest.Header
-	// FileID differs from ID for a replacement.
+	// FileID differs from ID for a replacement and for a member of a bundle.
 	FileID manifest.FileID
 	// Previous is the unsettled payload that the base needs first, or nil.
 	Previous *Payload
@@ -31,8 +31,14 @@ func (s *Station) ListDeltaPayloads() map[manifest.FileID]*Payload {
 	return payloads
 }
 
-// GetPayload returns the payload of an unsettled file, or nil.
+// GetPayload returns the payload of an unsettled file. It is nil for any other, and for a member that waits for its bundle.
 func (s *Station) GetPayload(id manifest.FileID) *Payload {
+	if s.backlog.GetPendingIDs().Contains(id) {
+		if header, isFound := s.backlog.FindCarrier(id); isFound {
+			return &Payload{Header: header, FileID: id}
+		}
+		return nil
+	}
 	report := s.options.GetBasisReport()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -81,7 +87,7 @@ func (s *Station) fitsAllowance(report custody.BasisReport) bool {
 
 // MaySupplyContent reports whether the store may still send the content of a version or an increment, or resend it from a kept copy.
 func (s *Station) MaySupplyContent(id manifest.FileID) bool {
-	archival, mayRecover := s.getArchival(), s.MayRecoverFile(id)
+	archival, mayRecover := s.getArchival(), s.backlog.Contains(id) || s.MayRecoverFile(id)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if resendID, wasResent := s.copies.resent[id]; wasResent {

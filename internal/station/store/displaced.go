@@ -35,7 +35,11 @@ func (c directoryCounts) countPath(path string, sign int) {
 
 // listDisplacing returns files that have displaced file. An expired one counts, because it may have been delivered.
 func (s *Station) listDisplacing(file *File) ([]*File, error) {
-	rivals := s.listPendingRivals(file.Path) // first, because a file enters the history before it leaves the inventory
+	members, err := s.backlog.ListConflicting(file.Path) // The order is that of GetFile.
+	if err != nil {
+		return nil, err
+	}
+	rivals := append(describeMembers(members), s.listPendingRivals(file.Path)...)
 	entries, err := s.history.ListRivals(history.PathKey{Station: s.options.Self, Path: file.Path})
 	if errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports it.
 		err = nil

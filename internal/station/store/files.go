@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/station/store/quota"
@@ -100,8 +100,15 @@ func (s *Station) describeSettled(entry *history.Entry) *File {
 	return &File{Entry: *entry, State: fleet.FileDelivered}
 }
 
+// A file moves from the backlog to the sources, and from either to the history. Lookups follow that order, so they miss none.
+
 // GetFile returns the file of id, or nil.
 func (s *Station) GetFile(id manifest.FileID) (*File, error) {
+	if members, err := s.backlog.ListMembers(custody.NewIDSet(id)); err != nil {
+		return nil, err
+	} else if len(members) > 0 {
+		return describeMember(&members[0]), nil
+	}
 	s.mutex.Lock()
 	pending := s.findSource(id).describeState()
 	s.mutex.Unlock()
@@ -114,9 +121,16 @@ func (s *Station) GetFile(id manifest.FileID) (*File, error) {
 
 // GetLatest returns the newest version of path, or nil.
 func (s *Station) GetLatest(path string) (*File, error) {
+	member, err := s.backlog.GetLatest(path)
+	if err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	pending := s.newestSources[path].describeState()
 	s.mutex.Unlock()
+	if member != nil && (pending == nil || member.Secret.Version > pending.Version) {
+		pending = describeMember(member)
+	}
 	entry, err := s.history.GetLatest(history.PathKey{Station: s.options.Self, Path: path})
 	if errors.Is(err, recordlog.ErrDamaged) { // at worst the file is accepted again
 		entry, err = nil, nil
@@ -125,29 +139,6 @@ func (s *Station) GetLatest(path string) (*File, error) {
 		return pending, err
 	}
 	return s.describeSettled(entry), err
-}
-
-// ListPending returns the files that are not settled and match filter, in the order of acceptance.
-func (s *Station) ListPending(filter history.Filter) []*File {
-	return s.listSources(filter, (*source).isListed)
-}
-
-// ListParts is [Station.ListPending] for the increments and replacements.
-func (s *Station) ListParts(filter history.Filter) []*File {
-	return s.listSources(filter, func(src *source) bool { return src.isUnsettled() && !src.ID.IsFile() })
-}
-
-func (s *Station) listSources(filter history.Filter, isSelected func(*source) bool) []*File {
-	var files []*File
-	s.mutex.Lock()
-	for _, src := range s.sources.All {
-		if isSelected(src) && filter.Matches(src.getFileID(), src.AcceptedAt, src.secret.Path) {
-			files = append(files, src.describeState())
-		}
-	}
-	s.mutex.Unlock()
-	slices.SortFunc(files, func(a, b *File) int { return cmp.Or(cmp.Compare(a.AcceptedAt, b.AcceptedAt), a.ID.Compare(b.ID)) })
-	return files
 }
 
 // ListLost returns the files in fleet.FileSourceLost, in the order of their IDs.
@@ -164,35 +155,11 @@ func (s *Station) ListLost() []*File {
 	return files
 }
 
-// ListFiles visits each file that matches filter once: the settled files, then the others. It holds
-// no lock during visit, and stops at visit's first error.
-func (s *Station) ListFiles(ctx context.Context, filter history.Filter, visit func(*File) error) error {
-	pending := s.ListPending(filter)
-	err := s.ListSettled(ctx, filter, pending, visit)
-	for ; err == nil && len(pending) > 0; pending = pending[1:] {
-		err = visit(pending[0])
-	}
-	return err
-}
-
-// ListRange returns the files among count consecutive IDs from first that are not settled.
-func (s *Station) ListRange(first manifest.FileID, count int) []*File {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var files []*File
-	for id := first; int(id.Sequence-first.Sequence) < count; id.Sequence++ {
-		if src := s.sources.Get(id); src.isUnsettled() {
-			files = append(files, src.describeState())
-		}
-	}
-	return files
-}
-
 // SelectUnknown returns the distinct IDs, in ascending order, of which the store has no record.
 func (s *Station) SelectUnknown(ids iter.Seq[manifest.FileID]) []manifest.FileID {
 	var unknown []manifest.FileID
 	for id := range ids {
-		if id.Epoch == s.epoch {
+		if id.Epoch == s.epoch || s.backlog.Contains(id) {
 			continue
 		}
 		s.mutex.Lock()

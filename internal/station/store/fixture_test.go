@@ -24,6 +24,7 @@ import (
 	"courier/internal/format/erasure"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/blockdiff"
 	"courier/internal/storage/vfs"
 )
@@ -76,6 +77,18 @@ func (n *testNode) isSettled(id manifest.FileID) bool {
 	return isExpired || n.hasAck(id)
 }
 
+func (n *testNode) getSettlement() backlog.Settlement {
+	collectIDs := func(ids *sync.Map) custody.IDSet {
+		var builder custody.IDSetBuilder
+		for id := range ids.Range {
+			builder.AddRange(id.(manifest.FileID), 1)
+		}
+		return builder.Build()
+	}
+	delivered := collectIDs(&n.acks)
+	return backlog.Settlement{Settled: delivered.Union(collectIDs(&n.expiries)), Delivered: delivered}
+}
+
 func (n *testNode) newOptions(fileSystem vfs.FS) Options {
 	return Options{
 		GetBasisReport: func() custody.BasisReport { return custody.BasisReport{} },
@@ -83,7 +96,7 @@ func (n *testNode) newOptions(fileSystem vfs.FS) Options {
 		FS: fileSystem, Directory: storeDirectory, Logger: slog.New(slog.DiscardHandler),
 		Now:  func() time.Time { return testTime },
 		Self: 7, Signer: testKey, BaseKey: testBaseKey.PublicKey(), Observer: n, IsDelivered: n.hasAck,
-		HasExpiry:  n.isSettled,
+		HasExpiry: n.isSettled, GetSettlement: n.getSettlement,
 		QuotaBytes: 1e12, ReserveBytes: 1, MaxFileBytes: 64e9, MinPieceBytes: manifest.DefaultMinPieceBytes,
 	}
 }
@@ -139,11 +152,11 @@ func (p *receivedPiece) WriteBlock(sealed []byte) error {
 func (p *receivedPiece) Finish(signature []byte) error { p.signature = signature; return nil }
 func (p *receivedPiece) Abort()                        { p.isAborted = true }
 
-// checkRebuild does the base's work on the k pieces from firstIndex, and compares the result with expected.
-func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []byte) error {
+// rebuildPayload does the base's work on the k pieces from firstIndex.
+func rebuildPayload(s *Station, id manifest.FileID, firstIndex uint8) (payload []byte, secret manifest.Secret, _ error) {
 	m, err := s.GetManifest(id)
 	if err != nil {
-		return err
+		return nil, secret, err
 	}
 	var ranges []piece.Range
 	indexes := slices.Collect(piece.NewIndexRange(firstIndex, int(m.K)).All())
@@ -159,7 +172,7 @@ func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []b
 	cipher, cipherErr := piece.NewCipher(m.Cipher, secret.Key)
 	decoder, decoderErr := erasure.NewTransform(indexes, slices.Collect(piece.NewIndexRange(0, int(m.K)).All()))
 	if err := errors.Join(readErr, m.Verify(testKey), openErr, cipherErr, decoderErr); err != nil {
-		return err
+		return nil, secret, err
 	}
 	content := make([]byte, m.BlockOffset(m.K, 0))
 	digests := make([]piece.Digest, m.K)
@@ -169,25 +182,36 @@ func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []b
 			dataBlocks[i] = content[m.BlockOffset(uint8(i), stripe):][:m.BlockSize(stripe)]
 			digests[i].AddBlock(pieces[i].blocks[stripe])
 			if blocks[i], err = cipher.Open(nil, index, stripe, pieces[i].blocks[stripe]); err != nil {
-				return err
+				return nil, secret, err
 			}
 		}
 		if err := decoder.Apply(blocks, dataBlocks); err != nil {
-			return err
+			return nil, secret, err
 		}
 	}
 	for i, index := range indexes {
 		if err := digests[i].Verify(piece.ID{File: id, Index: index}, pieces[i].signature, testKey); err != nil {
-			return err
+			return nil, secret, err
 		}
 	}
-	if content, err = decodePayload(content[:m.SizeBytes], secret.Encoding); err != nil {
+	return content[:m.SizeBytes], secret, nil
+}
+
+// checkRebuild compares the file that the k pieces from firstIndex rebuild with expected.
+func checkRebuild(s *Station, id manifest.FileID, firstIndex uint8, expected []byte) error {
+	payload, secret, err := rebuildPayload(s, id, firstIndex)
+	if err != nil {
 		return err
 	}
-	if !bytes.Equal(content, expected) || secret.SHA256 != sha256.Sum256(expected) {
-		return fmt.Errorf("pieces %v of %q rebuild different content", indexes, secret.Path)
+	return checkPayload(payload, secret, expected)
+}
+
+func checkPayload(payload []byte, secret manifest.Secret, expected []byte) error {
+	content, err := decodePayload(payload, secret.Encoding)
+	if err == nil && (!bytes.Equal(content, expected) || secret.SHA256 != sha256.Sum256(expected)) {
+		err = fmt.Errorf("the pieces of %q rebuild different content", secret.Path)
 	}
-	return nil
+	return err
 }
 
 // fixture is an open station on an in-memory file system. Its methods fail the test on an error.
@@ -265,7 +289,9 @@ func acceptTogether(s *Station, paths []string) ([]Result, []error) {
 		})
 		for hasJoined := false; !hasJoined && ctx.Err() == nil; time.Sleep(10 * time.Microsecond) {
 			s.batchMutex.Lock()
-			hasJoined = s.openBatch != nil && s.openBatch.payloads[len(s.openBatch.payloads)-1].source.secret.Path == path
+			for _, b := range s.openBatches {
+				hasJoined = hasJoined || b.payloads[len(b.payloads)-1].source.secret.Path == path
+			}
 			s.batchMutex.Unlock()
 		}
 	}

@@ -7,12 +7,12 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
 	"courier/internal/station/spool"
+	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/directory"
 	"courier/internal/station/store/production"
 	"courier/internal/storage/history"
@@ -29,33 +29,37 @@ func encodeIndexRecord(file *spoolFile) []byte {
 	return directory.Append(wire.AppendBytes(nil, file.name), file.describeDirectory())
 }
 
-// loadSpools opens the index and reconciles it with the names of the existing spool files.
-func (s *Station) loadSpools(names []string) error {
+// loadSpools opens the index, and reconciles it and the version table with the names of the existing files.
+func (s *Station) loadSpools(names spoolNames) error {
 	files, err := s.openIndex()
 	if err != nil {
 		return err
 	}
+	batchNames := s.backlog.ListSpoolNames()
+	for _, name := range names.spools {
+		if _, isBatch := slices.BinarySearch(batchNames, name); isBatch || files[name] != nil {
+			continue
+		}
+		described, err := s.readDirectory(name)
+		if errors.Is(err, spool.ErrFormat) {
+			return err
+		} else if err != nil {
+			s.unreadableSpools = append(s.unreadableSpools, s.getSpoolPath(name))
+			s.options.Logger.Error("spool file is unreadable and is kept", "error", err)
+		} else if _, isBatch := s.backlog.AddBatch(name, described.Entries); !isBatch {
+			files[name] = newSpoolFile(name, described)
+			s.indexNewSpool(files[name])
+		}
+	}
+	if err := s.recoverBacklog(files, names); err != nil {
+		return err
+	}
 	for name, file := range files {
-		if _, exists := slices.BinarySearch(names, name); !exists {
+		if !names.hasSpool(name) {
 			missing := &loss{reason: fmt.Sprintf("spool file %s is missing", s.getSpoolPath(name)), isDeleted: true}
 			for _, src := range file.sources {
 				src.loss = missing
 			}
-		}
-	}
-	for _, name := range names {
-		if files[name] != nil {
-			continue
-		}
-		switch file, err := s.readDirectory(name); {
-		case errors.Is(err, spool.ErrFormat):
-			return err
-		case err != nil:
-			s.unreadableSpools = append(s.unreadableSpools, s.getSpoolPath(name))
-			s.options.Logger.Error("spool file is unreadable and is kept", "error", err)
-		default:
-			files[name] = file
-			s.indexNewSpool(file)
 		}
 	}
 	s.fillInventory(slices.SortedFunc(maps.Values(files), func(a, b *spoolFile) int { return strings.Compare(a.name, b.name) }))
@@ -75,10 +79,7 @@ func (s *Station) fillInventory(files []*spoolFile) {
 	var sources []*source
 	archival := s.getArchival()
 	for _, file := range files {
-		numberText, _, _ := strings.Cut(file.name, "-")
-		if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
-			s.spoolNumber.Store(number)
-		}
+		s.noteSpoolName(file.name)
 		indexedCount := len(file.sources)
 		for _, src := range file.sources {
 			if s.history.Contains(src.getFileID()) {
@@ -117,21 +118,29 @@ func (s *Station) fillInventory(files []*spoolFile) {
 	s.collectLayers()
 }
 
-// listSpoolNames returns the sorted names of the complete spool files. It removes incomplete ones
-// and the parity cache of the previous run.
-func (s *Station) listSpoolNames() ([]string, error) {
+// spoolNames has the sorted names of the complete spool files and bundle files.
+type spoolNames struct{ spools, bundles []string }
+
+func (n spoolNames) hasSpool(name string) bool {
+	_, exists := slices.BinarySearch(n.spools, name)
+	return exists
+}
+
+// listSpoolNames also removes the incomplete files and the parity cache of the previous run.
+func (s *Station) listSpoolNames() (names spoolNames, _ error) {
 	entries, err := s.options.FS.ReadDir(s.getSpoolPath(""))
 	if err != nil {
-		return nil, err
+		return names, err
 	}
-	var names []string
 	for _, entry := range entries {
 		switch filepath.Ext(entry.Name()) {
 		case spoolSuffix:
-			names = append(names, entry.Name())
+			names.spools = append(names.spools, entry.Name())
+		case backlog.BundleSuffix:
+			names.bundles = append(names.bundles, entry.Name())
 		case vfs.TemporarySuffix, production.CacheSuffix:
 			if err := s.options.FS.Remove(s.getSpoolPath(entry.Name())); err != nil {
-				return nil, err
+				return names, err
 			}
 		}
 	}
@@ -174,14 +183,13 @@ func (s *Station) replayIndex(path string) (map[string]*spoolFile, error) {
 	return files, err
 }
 
-func (s *Station) readDirectory(name string) (*spoolFile, error) {
+func (s *Station) readDirectory(name string) (directory.Directory, error) {
 	reader, err := s.openSpool(name)
 	if err != nil {
-		return nil, err
+		return directory.Directory{}, err
 	}
 	defer reader.Close()
-	described, err := directory.Read(name, reader)
-	return newSpoolFile(name, described), err
+	return directory.Read(name, reader)
 }
 
 // appendIndexRecord queues the record of file. The caller holds s.mutex.

@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
+	"maps"
 	"slices"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -173,6 +176,9 @@ func (s *Station) getSource(id manifest.FileID) (*source, error) {
 
 // GetManifest implements [piece.Source]. It adds [manifest.Secret.HasSuccessor] to the stored manifest.
 func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
+	if id.IsBundle() {
+		return s.backlog.GetManifest(id)
+	}
 	src, err := s.getSource(id)
 	if err != nil {
 		return nil, err
@@ -196,7 +202,7 @@ func (s *Station) getStoredManifest(src *source) (*manifest.Manifest, error) {
 	if src.cachedManifest != nil {
 		return src.cachedManifest, nil
 	}
-	if src.manifestBytes == 0 { // See resendInPlace.
+	if src.manifestBytes == 0 { // It was a member, or see resendInPlace.
 		secret := src.secret
 		secret.HasSuccessor = false
 		return manifest.Seal(src.Header, secret, s.options.BaseKey, s.options.Signer)
@@ -212,8 +218,39 @@ func (s *Station) getStoredManifest(src *source) (*manifest.Manifest, error) {
 // RemoveSettled implements [piece.Store]. After a crash, the files of the last call may be pending
 // again until the next.
 func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
+	return s.removeSettledAmong(s.sources.All, isSettled)
+}
+
+// RemoveNewlySettled is [Station.RemoveSettled] for a caller that knows which files have been settled since its last
+// successful call. It visits no other file that is on its way.
+func (s *Station) RemoveNewlySettled(files custody.IDSet, isSettled func(manifest.FileID) bool) error {
+	files = files.SelectStation(s.options.Self)
+	return s.removeSettledAmong(func(yield func(manifest.FileID, *source) bool) {
+		if files.Len() >= int64(s.sources.Len()) {
+			s.sources.All(yield)
+			return
+		}
+		// A source that is not offered may have been settled before, or change its outcome.
+		candidates := maps.Clone(s.lostSources)
+		for id, src := range s.deltas.sources {
+			if src.status != statusRetained {
+				candidates[id] = src
+			}
+		}
+		for id := range files.All() {
+			if src := s.sources.Get(id); src != nil {
+				candidates[id] = src
+			}
+		}
+		maps.All(candidates)(yield)
+	}, isSettled)
+}
+
+// removeSettledAmong iterates over candidates with s.mutex held.
+func (s *Station) removeSettledAmong(candidates iter.Seq2[manifest.FileID, *source], isSettled func(manifest.FileID) bool) error {
 	s.settlingMutex.Lock()
 	defer s.settlingMutex.Unlock()
+	memberErr := s.settleMembers(isSettled) // first, because it may add sources
 	var settled []*source
 	s.mutex.Lock()
 	if len(s.copies.versions)+len(s.copies.dropped) > 0 { // Some may have been archived.
@@ -222,7 +259,7 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	if s.deltas.awaitsExpiry {
 		s.deltas.revision++
 	}
-	for id, src := range s.sources.All {
+	for id, src := range candidates {
 		if src.status != statusRetained && isSettled(id) {
 			settled = append(settled, src)
 		}
@@ -239,7 +276,7 @@ func (s *Station) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	}
 	s.producer.RemovePayloads(settledIDs)
 	s.collectLayers()
-	err := s.removeObsoleteSpools()
+	err := errors.Join(memberErr, s.removeObsoleteSpools())
 	if slices.ContainsFunc(settled, func(src *source) bool {
 		return !s.options.IsDelivered(src.ID) && (!s.options.HasExpiry(src.ID) || src.isInquiry())
 	}) {

@@ -8,6 +8,9 @@ import (
 
 // MayRecoverFile reports whether the store has the unsettled file id and may still read, salvage or replace it.
 func (s *Station) MayRecoverFile(id manifest.FileID) bool {
+	if s.backlog.GetPendingIDs().Contains(id) {
+		return true
+	}
 	candidates := s.listSalvageCandidates()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -37,7 +37,7 @@ type maintenance struct {
 	scrubOffset int64 // in scrubQueue[0]
 }
 
-// Maintain implements [piece.Store]. It syncs the index and the history. When the station has been
+// Maintain implements [piece.Store]. It syncs the index, the history and the version table. When the station has been
 // idle for a while it also compacts spool files, fills the parity cache and scrubs.
 func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	s.maintenanceMutex.Lock()
@@ -60,15 +60,18 @@ func (s *Station) Maintain(ctx context.Context, isIdle bool) error {
 	}
 	_, err := s.measureSpareDisk()
 	s.producer.Maintain()
-	err = errors.Join(err, s.removeObsoleteSpools(), s.history.Maintain(), s.history.Sync(), s.syncIndex(), s.saveHookRecord(), s.removeLegacyBasisFiles())
+	err = errors.Join(err, s.removeObsoleteSpools(), s.releaseMembers(), s.history.Maintain(), s.syncRecords(), s.backlog.Maintain(s.syncRecords))
+	err = errors.Join(err, s.saveHookRecord(), s.removeLegacyBasisFiles())
 	if !isIdle {
 		s.idleCallCount.Store(0)
 	} else if s.idleCallCount.Add(1) >= minIdleCalls {
-		err = errors.Join(err, s.compactSpool(), s.scrubSources(ctx))
+		err = errors.Join(err, s.compactSpool(), s.scrubMembers(ctx), s.scrubSources(ctx))
 		s.producer.PrefillCache(ctx)
 	}
 	return errors.Join(err, s.compactIndex())
 }
+
+func (s *Station) syncRecords() error { return errors.Join(s.history.Sync(), s.syncIndex()) }
 
 // retryLostSources offers the sources again whose spool file was unreadable and now exists. If one
 // is still unreadable, the next read withdraws it again.

@@ -22,7 +22,11 @@ func (s *Station) FindVersion(ctx context.Context, request Request) (*File, erro
 		return nil, err
 	}
 	found := &File{State: fleet.FileExpired, Entry: history.Entry{Path: request.Path, SizeBytes: in.info.Size(), ModTime: in.info.ModTime(), SHA256: digest}}
-	versions, key := s.listPendingCopies(found), found.ContentKey()
+	versions, err := s.listPendingCopies(found)
+	if err != nil {
+		return nil, err
+	}
+	key := found.ContentKey()
 	key.Station = s.options.Self
 	entries, err := s.history.ListCopies(key)
 	if err != nil && !errors.Is(err, recordlog.ErrDamaged) { // Maintain repairs and reports damage.

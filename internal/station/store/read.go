@@ -70,13 +70,25 @@ func (s *Station) newProducer() *production.Producer {
 	return production.New(production.Options{
 		FS: s.options.FS, StateDirectory: s.options.Directory, CacheDirectory: s.getSpoolPath(""),
 		Logger: s.options.Logger, Signer: s.options.Signer, MeasureCacheRoom: s.measureCacheRoom,
-		OpenPayload: func(id manifest.FileID) (production.Payload, error) { return s.openSource(id) },
+		OpenPayload: func(id manifest.FileID) (production.Payload, error) {
+			if id.IsBundle() {
+				return s.backlog.OpenPayload(id)
+			}
+			return s.openSource(id)
+		},
 	})
 }
 
 // ReadPieces implements [piece.Source]. It produces any of the 256 indexes. If the stored copy is
 // beyond repair, it tells the observer and returns an error wrapping [piece.ErrNotFound].
 func (s *Station) ReadPieces(id manifest.FileID, ranges []piece.Range, open func(piece.Range) piece.Writer) error {
+	if id.IsBundle() {
+		payload, err := s.backlog.OpenPayload(id)
+		if err != nil {
+			return err
+		}
+		return s.producer.ReadPieces(payload.Header, payload.Key, payload, ranges, open)
+	}
 	reader, err := s.openSource(id)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
@@ -36,6 +37,16 @@ func (s *Station) VisitEarlierManifests(ctx context.Context, isCurrentKey func(*
 			hasCurrentKey[src.ID.Epoch] = true
 		}
 	}
+	for _, bundle := range s.backlog.ListBundles() {
+		if bundle.ID.Epoch == s.epoch || hasCurrentKey[bundle.ID.Epoch] || ctx.Err() != nil {
+			continue
+		}
+		if m, readErr := s.backlog.ReadManifest(bundle.ID); readErr != nil {
+			err = readErr
+		} else if hasCurrentKey[bundle.ID.Epoch] = isCurrentKey(m); !hasCurrentKey[bundle.ID.Epoch] {
+			visit(m)
+		}
+	}
 	return errors.Join(err, ctx.Err())
 }
 
@@ -56,9 +67,12 @@ func (s *Station) listPendingSources(ids []manifest.FileID) (versions []*source,
 }
 
 // ReplacePayloads stores the versions among the payloads ids again, whole and under the present keys. They keep their
-// file IDs, and [Station.ReviewDeltas] expires the old payloads. The result lists the increments among ids.
+// file IDs, and [Station.ReviewDeltas] expires the old payloads. The members of a bundle enter a new one.
+// The result lists the increments among ids.
 // Calls must not overlap with each other or with [Station.ReviewDeltas].
 func (s *Station) ReplacePayloads(ctx context.Context, ids []manifest.FileID) Review {
+	selected := custody.NewIDSet(ids...)
+	s.backlog.RetireBundles(func(bundle manifest.Header) bool { return selected.Contains(bundle.ID) })
 	versions, incrementIDs := s.listPendingSources(ids)
 	var refused *source
 	for _, version := range s.selectReplaceable(versions) {

@@ -129,6 +129,9 @@ type resendPlan struct {
 // planResend returns nil if no resend is due. Several IDs can have one version, so it compares contents.
 // The caller has locked the path.
 func (s *Station) planResend(file *File) (*resendPlan, error) {
+	if err := s.unbundleFile(file.ID); err != nil { // Its kept copy needs a source.
+		return nil, err
+	}
 	plan := &resendPlan{File: *file, isNewest: true, isUnarchived: s.isUnarchived(file), latestPosition: file.GetPosition()}
 	latest, err := s.GetLatest(file.Path)
 	if err != nil {
@@ -147,8 +150,8 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 		return nil, fmt.Errorf("file %s followed it and was expired at the station; request that one", answers[0].ID)
 	case latest.ContentKey() != file.ContentKey() || plan.isUnarchived && latest.State == fleet.FileExpired:
 		// Another ID of the version that is on its way may make the resend redundant.
-		if slices.ContainsFunc(s.listPendingCopies(file), func(other *File) bool { return other.State != fleet.FileSourceLost }) {
-			return nil, ErrPending
+		if copies, err := s.listPendingCopies(file); err != nil || slices.ContainsFunc(copies, func(other *File) bool { return other.State != fleet.FileSourceLost }) {
+			return nil, cmp.Or(err, ErrPending)
 		}
 		plan.isNewest = false
 	case !latest.IsSettled():
@@ -157,6 +160,9 @@ func (s *Station) planResend(file *File) (*resendPlan, error) {
 		plan.Version = latest.Version
 		plan.IsUnfinished = latest.IsUnfinished
 	default:
+		if err := s.unbundleFile(latest.ID); err != nil {
+			return nil, err
+		}
 		plan.File = *latest
 		plan.isUnarchived = s.isUnarchived(latest)
 	}
@@ -175,21 +181,9 @@ func (s *Station) checkDisplacement(plan *resendPlan) error {
 }
 
 // listPendingCopies returns the unsettled files with the [history.ContentKey] of file.
-func (s *Station) listPendingCopies(file *File) (copies []*File) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.sourcesByPath == nil {
-		s.sourcesByPath = map[string][]*source{}
-		for _, src := range s.sources.All {
-			s.sourcesByPath[src.secret.Path] = append(s.sourcesByPath[src.secret.Path], src)
-		}
-	}
-	for _, src := range s.sourcesByPath[file.Path] {
-		if src.secret.SHA256 == file.SHA256 && src.secret.ModTime.Equal(file.ModTime) && src.isListed() && s.sources.Get(src.ID) == src {
-			copies = append(copies, src.describeState())
-		}
-	}
-	return copies
+func (s *Station) listPendingCopies(file *File) ([]*File, error) {
+	versions, err := s.ListPendingVersions(file.Path)
+	return slices.DeleteFunc(versions, func(other *File) bool { return other.SHA256 != file.SHA256 || !other.ModTime.Equal(file.ModTime) }), err
 }
 
 // listAnswers returns files that answer the request for plan.File. It includes one that has not expired, if any.
@@ -200,7 +194,11 @@ func (s *Station) listAnswers(plan *resendPlan, latest *File) ([]*File, error) {
 	if isAnswer(latest) && latest.State != fleet.FileExpired || !plan.isUnarchived && latest.ContentKey() != plan.ContentKey() {
 		return []*File{latest}, nil
 	}
-	answers := slices.DeleteFunc(s.listPendingCopies(&plan.File), func(other *File) bool { return !isAnswer(other) })
+	answers, err := s.listPendingCopies(&plan.File)
+	if err != nil {
+		return nil, err
+	}
+	answers = slices.DeleteFunc(answers, func(other *File) bool { return !isAnswer(other) })
 	if isAnswer(latest) { // ListCopies omits the expired files.
 		answers = append(answers, latest)
 	}

@@ -200,9 +200,9 @@ func (s *Station) GiveUp(id manifest.FileID) []manifest.FileID {
 	return ids
 }
 
-// GetRevision returns a number that changes whenever a source is added, settled or lost.
+// GetRevision returns a number that changes whenever a source, a member or a bundle is added, settled or lost.
 func (s *Station) GetRevision() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.deltas.revision
+	return s.deltas.revision + s.backlog.GetRevision()
 }

@@ -11,19 +11,9 @@ import (
 // ListDayTotals sums the settled files by day.
 func (s *Station) ListDayTotals() []history.DayTotal { return s.history.ListDayTotals() }
 
-// ListSettled visits the settled files that match filter, except those in pending, an earlier result of
-// [Station.ListPending]. It holds no lock during visit, and stops at visit's first error.
-func (s *Station) ListSettled(ctx context.Context, filter history.Filter, pending []*File, visit func(*File) error) error {
-	isPending := make(map[manifest.FileID]bool, len(pending))
-	for _, file := range pending {
-		isPending[file.ID] = true
-	}
-	return s.history.Scan(ctx, filter, func(entry *history.Entry) error {
-		if isPending[entry.ID] {
-			return nil
-		}
-		return visit(s.describeSettled(entry))
-	})
+// ListSettled visits every settled file. It holds no lock during visit, and stops at visit's first error.
+func (s *Station) ListSettled(ctx context.Context, visit func(*File) error) error {
+	return s.history.Scan(ctx, history.Filter{SkipsVersionLookup: true}, func(entry *history.Entry) error { return visit(s.describeSettled(entry)) })
 }
 
 // ListExpiredExcept returns the expired files that known lacks. It does no I/O if known has the whole history.

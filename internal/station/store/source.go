@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"time"
 	"unique"
 
@@ -40,7 +42,7 @@ type source struct {
 	origin unique.Handle[string] // the result of encodeOrigin, which many files share
 	spool  *spoolFile
 	offset int64 // of the payload in the spool's content
-	// manifestBytes is the size of the encoded manifest, which follows the payload.
+	// manifestBytes is the size of the encoded manifest, which follows the payload, or 0 if each offer seals one.
 	manifestBytes int
 	// cachedManifest is nil after a restart and in a large backlog.
 	cachedManifest *manifest.Manifest
@@ -102,12 +104,25 @@ type spoolFile struct {
 	sources      []*source // those in Station.sources
 }
 
-// createSpool starts a spool file whose name sorts after all existing ones. The epoch keeps an
+// createSpoolFile starts a file in the spool directory whose name sorts after all existing ones. The epoch keeps an
 // index record from ever describing a later file of the same name.
+func (s *Station) createSpoolFile(suffix string) (string, *spool.Writer, error) {
+	name := fmt.Sprintf("%012d-%s%s", s.spoolNumber.Add(1), s.epoch, suffix)
+	writer, err := spool.Create(s.options.FS, s.getSpoolPath(name))
+	return name, writer, err
+}
+
 func (s *Station) createSpool() (*spoolFile, *spool.Writer, error) {
-	file := &spoolFile{name: fmt.Sprintf("%012d-%s%s", s.spoolNumber.Add(1), s.epoch, spoolSuffix)}
-	writer, err := spool.Create(s.options.FS, s.getSpoolPath(file.name))
-	return file, writer, err
+	name, writer, err := s.createSpoolFile(spoolSuffix)
+	return &spoolFile{name: name}, writer, err
+}
+
+// noteSpoolName makes later names sort after name.
+func (s *Station) noteSpoolName(name string) {
+	numberText, _, _ := strings.Cut(name, "-")
+	if number, err := strconv.ParseInt(numberText, 10, 64); err == nil {
+		s.spoolNumber.Store(max(number, s.spoolNumber.Load()))
+	}
 }
 
 func (s *Station) getSpoolPath(name string) string {

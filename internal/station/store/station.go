@@ -1,7 +1,8 @@
 // Package store is the store of a station: it accepts files durably, produces any of their pieces
 // on demand, and keeps them until they are settled.
 //
-// A file is accepted when its spool file is durable. The index and the parity cache are derived from
+// A file is accepted when its spool file is durable. It then either travels alone and has a source in memory, or is a
+// member of the [backlog.Backlog]. The index, the version table and the parity cache are derived from
 // the spool files, and the history lists what has been settled. docs/formats/station.md describes
 // them all.
 package store
@@ -26,6 +27,7 @@ import (
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/backlog"
 	"courier/internal/station/store/production"
 	"courier/internal/station/store/quota"
 	"courier/internal/station/store/tips"
@@ -65,6 +67,8 @@ type Options struct {
 	IsDelivered func(manifest.FileID) bool
 	// GetBasisReport is [custody.Ledger.GetBasisReport].
 	GetBasisReport func() custody.BasisReport
+	// GetSettlement returns [custody.Ledger.Settled] and [custody.Ledger.Delivered]. Only a store with members needs it.
+	GetSettlement func() backlog.Settlement
 	// HasExpiry is [custody.Ledger.HasExpiry].
 	HasExpiry func(manifest.FileID) bool
 	// CompareRuns, if not nil, is [custody.Ledger.CompareRuns] for this station.
@@ -93,6 +97,8 @@ type Station struct {
 	epoch   fleet.Epoch
 	index   *recordlog.Log
 	history *history.History
+	backlog *backlog.Backlog
+	members memberTable
 
 	// Acceptance.
 	codec             *compression.Codec
@@ -114,7 +120,7 @@ type Station struct {
 	batchSlots        concurrency.Semaphore
 	admissionMutex    sync.Mutex // makes the choice of a reservation and the reservation one step; taken before mutex
 	batchMutex        sync.Mutex
-	openBatch         *batch
+	openBatches       map[batchKey]*batch
 
 	producer *production.Producer
 
@@ -131,7 +137,6 @@ type Station struct {
 	isSalvaging       atomic.Bool
 	salvageWorker     sync.WaitGroup
 	stopSalvage       context.CancelFunc
-	unreadableSpools  []string // paths; constant after Open
 
 	mutex         sync.Mutex // guards the inventory below
 	sources       manifest.IDTable[*source]
@@ -145,6 +150,7 @@ type Station struct {
 	shrunkSpools       map[string]*spoolFile // candidates for compaction
 	obsoleteSpools     []string              // names of the files to delete
 	unindexedSpools    map[string]bool       // names of the files that have no durable index record
+	unreadableSpools   []string              // paths; only replaced
 	totals             inventoryTotals
 	reservedBytes      int64         // by acceptances in progress
 	reservationEnded   chan struct{} // nil while no acceptance waits
@@ -193,6 +199,9 @@ func Initialize(fileSystem vfs.FS, directory string) error {
 // new epoch. It reads no payload. If there is no store, the error wraps [fs.ErrNotExist].
 func Open(options Options) (*Station, error) {
 	options.SourceFS = cmp.Or(options.SourceFS, options.FS)
+	if options.GetSettlement == nil {
+		options.GetSettlement = func() backlog.Settlement { return backlog.Settlement{} }
+	}
 	s := &Station{
 		options:           options,
 		epoch:             cmp.Or(options.Epoch, fleet.GenerateEpoch()),
@@ -204,6 +213,8 @@ func Open(options Options) (*Station, error) {
 		urgentDescriptors: newDescriptorShare(urgentDescriptorDivisor),
 		salvageRequests:   concurrency.NewSignal(),
 		batchSlots:        concurrency.NewSemaphore(maxConcurrentBatches),
+		openBatches:       map[batchKey]*batch{},
+		members:           memberTable{added: concurrency.NewSignal()},
 		abandonedVersions: map[string]uint64{},
 		directoryCounts:   directoryCounts{},
 		lostSources:       map[manifest.FileID]*source{},
@@ -237,9 +248,14 @@ func (s *Station) loadStore() error {
 	if err := errors.Join(s.loadLegacyBasisPaths(), s.openHistory()); err != nil {
 		return err
 	}
+	if err := s.openBacklog(); err != nil {
+		return err
+	}
 	s.loadHookRecord()
 	return s.loadSpools(names)
 }
+
+func (s *Station) getPath(name string) string { return filepath.Join(s.options.Directory, name) }
 
 // Epoch returns the epoch of the files that this run accepts.
 func (s *Station) Epoch() fleet.Epoch { return s.epoch }
@@ -250,7 +266,7 @@ func (s *Station) Close() error {
 	s.salvageWorker.Wait()
 	s.producer.Close()
 	err := errors.Join(s.history.Sync(), s.index.Sync())
-	if vfs.IsNoSpace(err) {
+	if err = errors.Join(err, s.backlog.Maintain(func() error { return err })); vfs.IsNoSpace(err) {
 		s.options.Logger.Warn("disk is full; the next start reads the newest spool files instead of the index", "error", err)
 		err = nil
 	}
@@ -258,8 +274,13 @@ func (s *Station) Close() error {
 }
 
 func (s *Station) closeLogs() (err error) {
+	if s.backlog != nil {
+		if err = s.backlog.Close(); vfs.IsNoSpace(err) { // The table is a cache.
+			err = nil
+		}
+	}
 	if s.history != nil {
-		err = s.history.Close()
+		err = errors.Join(err, s.history.Close())
 	}
 	if s.index != nil {
 		err = errors.Join(err, s.index.Close())

@@ -36,11 +36,11 @@ func (s *Station) GetStatistics() Statistics {
 		Delivered:         s.history.GetTotal(history.Delivered),
 		Expired:           s.history.GetTotal(history.Expired),
 		RepairedPageCount: s.repairedPageCount.Load(),
-		UnreadableSpools:  s.unreadableSpools,
 	}
 	now := s.options.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	statistics.UnreadableSpools = s.unreadableSpools
 	statistics.Pending = history.Total{FileCount: s.totals.fileCount, SizeBytes: s.totals.pendingBytes, SavedBytes: s.totals.savedBytes}
 	usage.QuotaBytes = min(usage.QuotaBytes, s.countAvailableBytes(manifest.PriorityNormal, 0))
 	statistics.AvailableBytes = usage.FreeBytes()
@@ -51,7 +51,7 @@ func (s *Station) GetStatistics() Statistics {
 	statistics.FreeDiskBytes = max(s.spareDiskBytes.Load()+s.countReclaimableBytes()-s.deltas.replacementBytes, 0)
 	statistics.RetainedBytes = s.countRetainedBytes()
 	if s.hook.isRequired.Load() {
-		statistics.DroppedCopyCount = len(s.copies.dropped)
+		statistics.DroppedCopyCount = len(s.copies.dropped) + int(s.members.dropped.Len())
 	}
 	for _, src := range s.lostSources {
 		if src.isListed() {

@@ -67,6 +67,13 @@ func (s *Station) canEventuallyFit(sizeBytes int64, priority manifest.Priority) 
 	table := &s.waiters
 	if now := s.options.Now(); now.Sub(table.measuredAt).Abs() >= time.Minute {
 		table.stalledBytes, table.hasNonBulk, table.measuredAt = 0, false, now
+		for _, batch := range s.backlog.ListPendingBatches() {
+			if now.Sub(batch.AcceptedAt.UTC()).Abs() > stalledAge {
+				table.stalledBytes += batch.PendingBytes
+			} else if batch.Priority != manifest.PriorityBulk {
+				table.hasNonBulk = true
+			}
+		}
 		for _, src := range s.sources.All {
 			if src.isUnsettled() && (src.getLoss() != nil || now.Sub(src.AcceptedAt.UTC()).Abs() > stalledAge) {
 				table.stalledBytes += src.SizeBytes

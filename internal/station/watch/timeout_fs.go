@@ -123,6 +123,11 @@ func (t *TimeoutFS) runWithTimeout(path string, operation func() error) error {
 	return err
 }
 
+// RunWithTimeout implements [stationstore.TimedRunner].
+func (t *TimeoutFS) RunWithTimeout(path string, operation func(vfs.FS) error) error {
+	return t.runWithTimeout(path, func() error { return operation(t.FS) })
+}
+
 func (t *TimeoutFS) Stat(path string) (fs.FileInfo, error) {
 	return callWithTimeout(t, path, func() (fs.FileInfo, error) { return t.FS.Stat(path) })
 }

@@ -1,0 +1,87 @@
+package station
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/node"
+	"courier/internal/scheduler/bundling"
+	"courier/internal/station/store"
+)
+
+const (
+	// closeTimeout limits how long a contact waits for the last bundles. The rest close during it.
+	closeTimeout = 300 * time.Millisecond
+	// closePollInterval separates the checks of the bundling rule while members wait during a contact.
+	closePollInterval = 50 * time.Millisecond
+	// firstBundlingRelease is the minor version from which a base receives bundles.
+	firstBundlingRelease = 5
+	// canBaseReceiveBundles is false until the base of this release receives them; see journal/station-bundles.md.
+	canBaseReceiveBundles = false
+	// operationCloseBundles names the errors of closeBundles in the node's status.
+	operationCloseBundles = "close bundles"
+)
+
+// updateBundling gives the store the present conditions, and reports whether a contact is open. A station that has not
+// heard of its base counts on the order of upgrades. If the base then turns out to be older, the members travel alone.
+func (s *Service) updateBundling(ctx context.Context) (isConnected bool) {
+	conditions := store.Bundling{Policy: bundling.NewPolicy(), IsOnTrial: s.IsOnTrial != nil && s.IsOnTrial()}
+	if s.BundlingPolicy != nil {
+		conditions.Policy = *s.BundlingPolicy
+	}
+	s.Node.WithState(func(state *node.State) {
+		state.Scheduler.SetTime(state.Now())
+		for id, profile := range state.Ledger.Profiles() {
+			isServing := len(profile.Stations) == 0 || slices.Contains(profile.Stations, s.Identity.ID)
+			if profile.Role == fleet.RoleRelay && isServing && !state.Scheduler.IsMissing(id) {
+				conditions.Policy = conditions.LimitToRelay(profile.Usage.QuotaBytes)
+			}
+		}
+		conditions.IsBaseIncapable = getBaseSupport(state, firstBundlingRelease) == baseUnsupported || !canBaseReceiveBundles
+		isConnected = state.Scheduler.HasContacts()
+	})
+	if !s.hasFirstKey() {
+		conditions.Rejected = custody.NewIDSet(slices.DeleteFunc(slices.Clone(s.listRejectedPayloads(ctx)), isNotBundle)...)
+	}
+	s.store.SetBundling(conditions)
+	return isConnected
+}
+
+// closeBundles applies the bundling rule, and reports whether members still wait during a contact.
+func (s *Service) closeBundles(ctx context.Context, isContactStarting bool) (isAwaited bool) {
+	contact := bundling.Contact{IsOpen: s.updateBundling(context.WithoutCancel(ctx)), IsStarting: isContactStarting}
+	hadWaiting := s.store.HasWaitingMembers()
+	err := s.store.CloseBundles(ctx, contact)
+	s.Node.ReportResult(operationCloseBundles, err)
+	hasWaiting := s.store.HasWaitingMembers()
+	if hadWaiting && !hasWaiting { // A contact may now be done.
+		s.Node.WithState(func(state *node.State) { state.NotifyChange() })
+	}
+	return err == nil && contact.IsOpen && hasWaiting
+}
+
+// runBundling closes each bundle when it is due, until ctx ends.
+func (s *Service) runBundling(ctx context.Context) {
+	for ctx.Err() == nil {
+		pause, added := time.Second, s.store.WatchMembers()
+		if s.closeBundles(ctx, false) {
+			pause, added = closePollInterval, nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		case <-added:
+			time.Sleep(closePollInterval) // so that a burst of commits is checked once
+		}
+	}
+}
+
+// prepareBundles lets a contact start with every member in a bundle.
+func (s *Service) prepareBundles(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	s.closeBundles(ctx, true)
+}
