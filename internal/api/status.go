@@ -43,6 +43,12 @@ type Status struct {
 
 	Departure Departure `json:"departure"`
 	Contacts  []Contact `json:"contacts"`
+	// Trip is a relay's announced next stop, until it has arrived there.
+	Trip *Trip `json:"trip,omitempty"`
+	// StayCreditSeconds is what a relay has left of its budget for advised stays, if it has one.
+	StayCreditSeconds *int `json:"stay_credit_s,omitempty"`
+	// Uplink is set for a gateway.
+	Uplink *Uplink `json:"uplink,omitempty"`
 	// Totals is the traffic of all contacts, open or ended, since the daemon started.
 	Totals   Traffic   `json:"totals"`
 	Warnings []Warning `json:"warnings"`
@@ -107,6 +113,9 @@ type Departure struct {
 	Message string `json:"message"`
 	// RemainingSeconds is a relay's upper estimate of the transfer time left, or 0 if unknown.
 	RemainingSeconds int64 `json:"remaining_s,omitempty"`
+	// Advice is set while a relay with a budget for stays is transferring at a fixed node. StaySeconds is the longest stay that it advises.
+	Advice      Advice `json:"advice,omitempty"`
+	StaySeconds int64  `json:"stay_s,omitempty"`
 }
 
 // Traffic counts bytes on links. Payload is piece data; control is everything else.

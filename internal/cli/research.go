@@ -7,8 +7,8 @@ var researchFlags = map[string][]string{
 	"run":      {"policy"},
 	"demo":     {"policy"},
 	"emulate":  {"policy", "cooldown", "executable", "packet-level"},
-	"simulate": {"death-oracle", "index-blind", "tune", "reset-relay-clocks", "restart-relays"},
-	"compare":  {"tune", "reset-relay-clocks", "restart-relays"},
+	"simulate": {"death-oracle", "index-blind", "tune", "reset-relay-clocks", "restart-relays", "blind-stays", "no-ready-signal", "fixed-meetings"},
+	"compare":  {"tune", "reset-relay-clocks", "restart-relays", "blind-stays", "no-ready-signal", "fixed-meetings"},
 }
 
 const researchCommand = "scorecard"

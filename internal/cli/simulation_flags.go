@@ -20,6 +20,7 @@ type simulationFlags struct {
 	mergeBelow               config.Size
 	deadline                 config.Duration
 	isJSON                   bool
+	operations               operationsFlags
 }
 
 func (f *simulationFlags) addTo(command *cobra.Command) {
@@ -33,12 +34,14 @@ func (f *simulationFlags) addTo(command *cobra.Command) {
 	flags.BoolVar(&f.runner.ResetRelayClocks, "reset-relay-clocks", false, "set each relay's clock to 1970 between contacts")
 	flags.BoolVar(&f.runner.RestartRelays, "restart-relays", false, "reset each relay's clock and restart its daemon between contacts")
 	flags.BoolVar(&f.isJSON, "json", false, "print JSON")
+	f.operations.addTo(command)
 }
 
 func (f *simulationFlags) buildRunner() compare.Runner {
 	runner := f.runner
 	runner.MinPieceBytes = scenario.ScaleBytes(manifest.DefaultMinPieceBytes, f.scale)
 	runner.DeadlineSeconds = f.deadline.Seconds()
+	runner.Operations = f.operations.getOperations()
 	return runner
 }
 
@@ -53,6 +56,9 @@ func (f *simulationFlags) loadScenario(source scorecard.Source) (*scenario.Scena
 	}
 	if s = s.LimitOfferedDays(f.offeredDays); len(s.Files) == 0 || len(s.Contacts) == 0 {
 		return nil, fmt.Errorf("%s has %d offered files and %d contacts, expected at least 1 of each", source.Name, len(s.Files), len(s.Contacts))
+	}
+	if err := f.operations.check(s); err != nil {
+		return nil, err
 	}
 	if err := errors.Join(s.CheckFactor("--load", f.load), s.CheckFactor("--scale", f.scale)); err != nil {
 		return nil, usageError{err}

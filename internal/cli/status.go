@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,6 +62,15 @@ func printStatus(output io.Writer, status api.Status) error {
 	}
 	printRow("Node", "%s (%s), version %s, listening on %s", status.Name, status.Role, status.Version, status.ListenAddress)
 	printRow("Contact", "%s", status.Departure.Message)
+	if status.Trip != nil {
+		printRow("Trip", "%s", status.Trip)
+	}
+	if status.StayCreditSeconds != nil {
+		printRow("Stay budget", "%s left", display.FormatDuration(time.Duration(*status.StayCreditSeconds)*time.Second))
+	}
+	if status.Uplink != nil {
+		printRow("Uplink", "%s", status.Uplink.Describe(status.Time))
+	}
 	disk := formatDiskUse(status.UsedBytes, status.QuotaBytes)
 	if status.IsLimitedByDisk {
 		disk += " (free space limits the quota)"

@@ -17,6 +17,9 @@ const FileName = "courier.toml"
 // MaxLossTolerance is the largest accepted loss tolerance.
 const MaxLossTolerance = 15
 
+// The values of [Config.BacklogOrder]. An empty one is BacklogOldest.
+const BacklogOldest, BacklogNewest = "oldest", "newest"
+
 // DefaultContactTimeout is the default of [Config.ContactTimeout].
 const DefaultContactTimeout = 10 * time.Second
 
@@ -30,6 +33,9 @@ type Config struct {
 
 	Quota  Size   `toml:"quota" comment:"Disk space for undelivered data."`
 	Policy string `toml:"policy" comment:"Scheduling policy; empty selects the default."`
+	// These two are not written if they are empty, because release 0.4.0 refuses their keys.
+	BacklogOrder      string  `toml:"backlog_order,omitempty" comment:"Station: oldest or newest; which files travel first."`
+	StayBudgetPercent float64 `toml:"stay_budget_percent,omitempty" comment:"Relay: the driver may be advised to stay longer for this share of the contact time."`
 
 	LossTolerance int  `toml:"loss_tolerance" comment:"Station: number of lost relays that a protected file survives."`
 	MaxFileBytes  Size `toml:"max_file_bytes" comment:"Station: larger files are refused."`
@@ -112,6 +118,10 @@ func (c *Config) Validate() error {
 		return newKeyError("min_piece_bytes", "size %s is not positive", c.MinPieceBytes)
 	case c.LossTolerance < 0 || c.LossTolerance > MaxLossTolerance:
 		return newKeyError("loss_tolerance", "%d is outside the range 0 to %d", c.LossTolerance, MaxLossTolerance)
+	case c.BacklogOrder != "" && c.BacklogOrder != BacklogOldest && c.BacklogOrder != BacklogNewest:
+		return newKeyError("backlog_order", "unknown order %q: expected oldest or newest", c.BacklogOrder)
+	case !(c.StayBudgetPercent >= 0 && c.StayBudgetPercent <= 100):
+		return newKeyError("stay_budget_percent", "%g is outside the range 0 to 100", c.StayBudgetPercent)
 	case c.LogFormat != "text" && c.LogFormat != "json":
 		return newKeyError("log_format", "unknown format %q: expected text or json", c.LogFormat)
 	}

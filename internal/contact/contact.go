@@ -406,6 +406,7 @@ func (c *Contact) handleControl(m message) error {
 		c.streamer.peerBlocks.Store(&m)
 	case rankMessage:
 		c.sender.peerRank = m
+		c.node.WithState(func(*node.State) { c.plan.NotePeerRank(int32(min(max(m, noRank), -noRank-1))) })
 	case offerMessage:
 		return c.handleOffer(m)
 	case requestMessage:

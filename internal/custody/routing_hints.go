@@ -56,7 +56,13 @@ func (l *Ledger) ListTrips(relay fleet.NodeID) []Trip {
 }
 
 // StayAccount is what a vehicle has left of its budget for advised stays.
-type StayAccount struct{ CreditSeconds int }
+type StayAccount struct {
+	CreditSeconds int
+	// ShortestStopSeconds is the shortest time after which the driver has been ready to leave a fixed node, or 0.
+	ShortestStopSeconds int
+	// SignalledAt is when the driver last reported being ready to leave, or 0.
+	SignalledAt fleet.Time
+}
 
 // Kind implements [Body].
 func (*StayAccount) Kind() Kind { return KindStayAccount }
@@ -71,9 +77,13 @@ func (*StayAccount) Subject() Chunk { return Chunk{} }
 
 func (*StayAccount) isObsolete(IDSet) bool { return false }
 
-func (a *StayAccount) appendTo(b []byte) []byte { return wire.AppendUvarint(b, a.CreditSeconds) }
+func (a *StayAccount) appendTo(b []byte) []byte {
+	return wire.AppendVarint(wire.AppendUvarint(wire.AppendUvarint(b, a.CreditSeconds), a.ShortestStopSeconds), a.SignalledAt)
+}
 
-func readStayAccount(d *wire.Decoder) Body { return &StayAccount{d.ReadInt()} }
+func readStayAccount(d *wire.Decoder) Body {
+	return &StayAccount{d.ReadInt(), d.ReadInt(), readTime(d)}
+}
 
 // GetStayAccount returns a relay's account, or the zero value if it has published none.
 func (l *Ledger) GetStayAccount(relay fleet.NodeID) StayAccount {
@@ -121,8 +131,6 @@ func (l *Ledger) GetBacklogOrder(station fleet.NodeID) BacklogOrder {
 type Uplink struct {
 	// BytesPerSecond is the rate while the link is busy, or 0 if it has not been measured.
 	BytesPerSecond int64
-	// UpSeconds and DownSeconds are the recent times with and without the link, in which it had OutageCount outages.
-	UpSeconds, DownSeconds, OutageCount int
 	// IsUp is the link's state since ChangedAt.
 	IsUp      bool
 	ChangedAt fleet.Time
@@ -140,12 +148,11 @@ func (*Uplink) Subject() Chunk { return Chunk{} }
 func (*Uplink) isObsolete(IDSet) bool { return false }
 
 func (u *Uplink) appendTo(b []byte) []byte {
-	b = wire.AppendUvarint(wire.AppendUvarint(wire.AppendSize(b, u.BytesPerSecond), u.UpSeconds), u.DownSeconds)
-	return wire.AppendVarint(wire.AppendBool(wire.AppendUvarint(b, u.OutageCount), u.IsUp), u.ChangedAt)
+	return wire.AppendVarint(wire.AppendBool(wire.AppendSize(b, u.BytesPerSecond), u.IsUp), u.ChangedAt)
 }
 
 func readUplink(d *wire.Decoder) Body {
-	return &Uplink{d.ReadSize(), d.ReadInt(), d.ReadInt(), d.ReadInt(), d.ReadBool(), readTime(d)}
+	return &Uplink{d.ReadSize(), d.ReadBool(), readTime(d)}
 }
 
 // GetUplink returns a gateway's measurements, or nil if relay is not known to be one.

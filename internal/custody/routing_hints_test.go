@@ -13,9 +13,9 @@ import (
 func TestRoutingHintsSurviveEncodingAndARestart(t *testing.T) {
 	for name, hint := range map[string]Hint{
 		"trips":         &Trips{[]Trip{{7, 100, 0, 900}, {0, 200, 0, 0}}},
-		"stay account":  &StayAccount{CreditSeconds: 310},
+		"stay account":  &StayAccount{CreditSeconds: 310, SignalledAt: 12},
 		"backlog order": &BacklogOrder{IsNewestFirst: true, BacklogEnd: 1_800_000_000},
-		"uplink":        &Uplink{BytesPerSecond: 12e6, UpSeconds: 9000, DownSeconds: 70, OutageCount: 2, IsUp: true, ChangedAt: 55},
+		"uplink":        &Uplink{BytesPerSecond: 12e6, IsUp: true, ChangedAt: 55},
 		"plan":          &Plan{5, -3, []fleet.NodeID{1, 2, 3}, []PlannedContact{{0, 60, [2]uint16{0, 2}, 1e6}, {40, 0, [2]uint16{2, 1}, 1}}},
 	} {
 		t.Run(name, func(t *testing.T) {

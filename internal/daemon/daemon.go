@@ -181,6 +181,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	server := api.NewServer(d)
 	d.RegisterEndpoints(server)
 	api.DaysEndpoint.Handle(server, d.ListDays)
+	api.SignalReadyEndpoint.Handle(server, d.signalReady)
 	d.pushes.RegisterEndpoints(server)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()

@@ -67,7 +67,7 @@ func (d *daemon) bindStatusPage() {
 func (d *daemon) serveStatusPage(ctx context.Context) {
 	for {
 		if listener := d.statusPage.Load().listener; listener != nil {
-			if err := api.ServeHTTP(ctx, listener, statuspage.NewHandler(d, d.Config.StatusListen)); err != nil {
+			if err := api.ServeHTTP(ctx, listener, statuspage.NewHandler(d, d.getDriver(), d.Config.StatusListen)); err != nil {
 				d.Logger.Warn("status page stopped", "error", err)
 			}
 		}

@@ -13,15 +13,25 @@ const (
 	hookRetryInterval = 10 * time.Second
 )
 
+// hookState is the part of a departure whose change runs the hook.
+type hookState struct {
+	state  api.DepartureState
+	advice api.Advice
+}
+
+func getHookState(departure api.Departure) hookState {
+	return hookState{departure.State, departure.Advice}
+}
+
 // runContactHook runs the hook with the initial departure state and after each change, one call at
 // a time. At shutdown it reports "no-contact", so that a lamp does not keep showing "done".
 func (m *Monitor) runContactHook(ctx context.Context) {
-	var reported, failed api.DepartureState
+	var reported, failed hookState
 	hasRun := false
 	runHook := func(departure api.Departure) error {
 		report := func() error {
 			hasRun = true
-			return m.reportDeparture(ctx, departure, failed == departure.State)
+			return m.reportDeparture(ctx, departure, failed == getHookState(departure))
 		}
 		if hasRun { // A later call may stop the node on purpose, and cannot cause a restart loop.
 			return report()
@@ -32,16 +42,16 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 		delay := hookPollInterval
 		status := m.getLocalStatus()
 		m.addRemainingWork(&status)
-		if departure := describeDeparture(status, 0); departure.State != reported {
+		if departure := m.addStayAdvice(describeDeparture(status, 0), status); getHookState(departure) != reported {
 			if err := runHook(departure); err == nil {
 				m.hookWarning.Store(nil)
-				reported, failed = departure.State, ""
+				reported, failed = getHookState(departure), hookState{}
 			} else {
 				m.hookWarning.Store(new(api.NewWarning("contact_hook_failed", "contact_hook: %v", err)))
-				if failed != departure.State && ctx.Err() == nil {
+				if failed != getHookState(departure) && ctx.Err() == nil {
 					m.Node.Logger.Warn("contact hook failed", "state", departure.State, "error", err)
 				}
-				reported, failed, delay = "", departure.State, hookRetryInterval
+				reported, failed, delay = hookState{}, getHookState(departure), hookRetryInterval
 			}
 		}
 		select {
@@ -49,7 +59,7 @@ func (m *Monitor) runContactHook(ctx context.Context) {
 		case <-time.After(delay):
 		}
 	}
-	if reported != api.DepartureNoContact {
+	if reported.state != api.DepartureNoContact {
 		// The daemon stops regardless, after the hook's own timeout at the latest.
 		_ = m.reportDeparture(context.WithoutCancel(ctx), describeDeparture(api.Status{}, 0), false)
 	}
@@ -62,8 +72,10 @@ func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure, 
 		command.Logger = m.Node.Logger
 	}
 	return command.Run(ctx, map[string]string{
-		"COURIER_CONTACT_STATE":   string(departure.State),
-		"COURIER_CONTACT_REASON":  string(departure.ReasonCode),
-		"COURIER_CONTACT_MESSAGE": departure.Message,
+		"COURIER_CONTACT_STATE":        string(departure.State),
+		"COURIER_CONTACT_REASON":       string(departure.ReasonCode),
+		"COURIER_CONTACT_MESSAGE":      departure.Message,
+		"COURIER_CONTACT_ADVICE":       string(departure.Advice),
+		"COURIER_CONTACT_STAY_SECONDS": fmt.Sprint(departure.StaySeconds),
 	})
 }

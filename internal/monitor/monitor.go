@@ -72,6 +72,7 @@ func (m *Monitor) Run(ctx context.Context) {
 			// A peer derives its departure state from a relay's warnings, which change rarely.
 			if len(contacts) > 0 && m.Node.Identity.Role == fleet.RoleRelay {
 				m.PublishHealth()
+				m.adviseStay()
 			} else if len(contacts) > 0 && m.Node.Identity.Role == fleet.RoleStation {
 				healthKey = m.publishChangedHealth(healthKey)
 			}
@@ -119,7 +120,7 @@ func (m *Monitor) GetStatus() api.Status {
 		status.Warnings = append(status.Warnings, listFleetWarnings(status.Fleet)...)
 		status.Warnings = append(status.Warnings, snapshot.listClockWarnings()...)
 	}
-	status.Departure = describeDeparture(status, m.estimateRemainingTime(status))
+	status.Departure = m.addStayAdvice(describeDeparture(status, m.estimateRemainingTime(status)), status)
 	return status
 }
 

@@ -38,6 +38,9 @@ type Options struct {
 	Logger         *slog.Logger
 	// Policy names the scheduling policy. Empty selects the default.
 	Policy string
+	// StayShare and IsNewestFirst are those of [scheduler.Config].
+	StayShare     float64
+	IsNewestFirst bool
 	// OpenStore opens the store of the node's role, with the node as its [piece.Observer].
 	OpenStore func(*Node) (piece.Store, error)
 	// LineageDirectories each hold a complete record of what the store has done. A relay has none.
@@ -148,6 +151,7 @@ func Open(options Options) (*Node, error) {
 	n.state.Clock = clock.NewEstimator(options.Clock, self.Role, savedTime)
 	n.state.Scheduler = scheduler.New(scheduler.Config{
 		Self: self.ID, Role: self.Role, Kind: self.Kind, NewPolicy: newPolicy, Seed: uint64(epoch),
+		StayShare: options.StayShare, IsNewestFirst: options.IsNewestFirst,
 	}, ledger)
 	if self.Role == fleet.RoleBase {
 		n.WithState(func(*State) { n.resumeTakeover() })

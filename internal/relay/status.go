@@ -18,6 +18,7 @@ func (s *Service) AddStatus(status *api.Status) {
 		mark = state.Ledger.GetMark(s.Identity.ID).State
 		fileCount = state.Scheduler.FileCount()
 	})
+	s.addRoutingStatus(status)
 	if suspectCount > 0 {
 		status.AddWarning("pieces_unreadable", "the disk failed to read %s; the relay keeps reading to distinguish a bad sector from an outage",
 			display.FormatCount(suspectCount, "piece"))

@@ -43,6 +43,9 @@ type Contact struct {
 	offered  map[manifest.FileID]Transfer
 	declined map[*File]bool
 	holdings holdingsCache
+	// ownRank and peerRank are the quantized ranks of each end's latest offer. hasPeerOffer is set if the peer has not made that one yet.
+	ownRank, peerRank int32
+	hasPeerOffer      bool
 
 	admitted     map[manifest.FileID]reservation
 	conflictAges map[manifest.FileID]int
@@ -68,6 +71,8 @@ func (s *Scheduler) BeginContact(now fleet.Time, peer Peer) *Contact {
 		conflictAges: map[manifest.FileID]int{},
 	}
 	s.noteRole(peer.ID, peer.Role)
+	s.beginStayContact(now, peer)
+	s.publishBacklogOrder(now)
 	if c.isLimited() {
 		c.planner, s.isProfileDirty = RankFunc(rankLimited).NewPlanner(c), true
 	} else {
@@ -109,6 +114,7 @@ func (c *Contact) UpdatePeer(state PeerState) {
 func (c *Contact) End(now fleet.Time, linkBytes int64) {
 	s := c.scheduler
 	c.now, c.hasPlan = now, false
+	s.endStayContact(now, c.peer)
 	s.contacts = slices.DeleteFunc(s.contacts, func(other *Contact) bool { return other == c })
 	if !c.isLimited() {
 		s.endVisit(now, c.peer, c.earlierLinkBytes+linkBytes, len(c.offered)+len(c.admitted) > 0)

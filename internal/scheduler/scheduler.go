@@ -25,6 +25,10 @@ type Config struct {
 	// NewPolicy is called once, by [New]. Package policy looks it up by name.
 	NewPolicy PolicyFactory
 	Seed      uint64
+	// StayShare is the share of its contact time by which a vehicle may be advised to stay longer.
+	StayShare float64
+	// IsNewestFirst makes a station's newest files travel first.
+	IsNewestFirst bool
 }
 
 // Scheduler is the decision logic of one node.
@@ -57,6 +61,9 @@ type Scheduler struct {
 	// hopCounts caches computeHopCounts, and is nil after a profile has changed.
 	hopCounts map[fleet.NodeID]int
 	overdue   overdueCache
+
+	stay   stayState
+	uplink uplinkMeter
 }
 
 // New returns a scheduler with an empty inventory. It restores the contact history from ledger, so
@@ -74,6 +81,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 	s.noteRole(config.Self, config.Role)
 	s.restoreProfile()
 	s.restoreSplit()
+	s.restoreStayAccount()
 	ledger.Watch(s.handleRecord)
 	ledger.WatchSettled(s.removeSettled)
 	s.policy = config.NewPolicy(s)
@@ -92,7 +100,8 @@ func (s *Scheduler) Random() *rand.Rand { return s.random }
 // BaseID returns the ID of the base, or 0 until the node has heard of it.
 func (s *Scheduler) BaseID() fleet.NodeID { return s.baseID }
 
-// DirectiveCount increases whenever an operator's relay mark or request changes.
+// DirectiveCount increases whenever an operator's relay mark, request, plan or backlog order changes, or the
+// trip of this node or of a peer.
 func (s *Scheduler) DirectiveCount() int { return s.directiveCount }
 
 // SetUsage reports the store's disk use.
@@ -107,6 +116,7 @@ func (s *Scheduler) Publish(now fleet.Time) {
 	s.publishClaims(now) // first, so that the time in a profile vouches for the claims before it
 	s.publishProfile(now)
 	s.publishStranded(now)
+	s.publishUplink(now)
 	for _, chunk := range s.inventory.takeDirtyChunks() {
 		if s.config.Role != fleet.RoleStation {
 			s.ledger.PublishHoldings(chunk.id, chunk.listHoldings())
@@ -132,6 +142,11 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 		s.overdue = overdueCache{now: s.overdue.now}
 		s.discardPlans()
 		s.invalidateRoutes()
+	case *custody.Trips:
+		s.handleTrips(record.Author)
+	case *custody.Plan, *custody.BacklogOrder:
+		s.directiveCount++
+		s.discardPlans()
 	case *custody.Claims:
 		s.handleClaims()
 	case *custody.Stranded:

@@ -32,6 +32,9 @@ type Transfer struct {
 // [Contact.End]. It returns false when nothing is worth sending now; the caller calls again after
 // any change of the ledger or the inventory, and periodically.
 func (c *Contact) PlanTransfer(now fleet.Time) (Transfer, bool) {
+	if c.IsUplink() {
+		defer c.measureUplink(now)
+	}
 	if c.scheduler.config.Role == fleet.RoleBase || c.peer.Role == fleet.RoleStation || !c.scheduler.isInService(c.peer.ID) {
 		return Transfer{}, false
 	}
@@ -74,7 +77,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 		if c.peer.Role == fleet.RoleRelay { // the base selects indexes itself
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
 		}
-		c.offered[f.ID] = transfer
+		c.offered[f.ID], c.ownRank = transfer, QuantizeRank(transfer.Rank)
 		c.space.freeBytes -= transfer.estimateBytes(count)
 		c.plannedAt = c.now
 		return transfer, true
@@ -90,6 +93,9 @@ func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 	isCurrent := transfer.peerStateCount == c.peerStateCount
 	if isCurrent {
 		c.setPeerFreeBytes(c.space.freeBytes + transfer.estimateBytes(transfer.Count-admitted.Len()))
+	}
+	if c.IsUplink() {
+		s.uplink.noteSent(int64(admitted.Len()) * transfer.Header.PieceBytes())
 	}
 	f := s.inventory.find(transfer.Header.ID)
 	if f == nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"courier/internal/fleet"
 )
 
 var (
@@ -11,12 +13,8 @@ var (
 	tripsSchema = schema{"trips.csv", []string{"time_s", "node", "next", "depart_s", "arrive_s"}, nil}
 )
 
-// PlannedContact is a row of plan.csv. It names its ends, because a wrong plan may have nodes that do not exist.
-type PlannedContact struct {
-	StartSeconds, EndSeconds float64
-	NameA, NameB             string
-	MbitPerSecond            float64
-}
+// PlannedContact is a row of plan.csv.
+type PlannedContact = fleet.PlannedContact
 
 // Trip is a row of trips.csv: what the driver of Node believes at TimeSeconds about the next call at a fixed node.
 type Trip struct {
@@ -52,7 +50,9 @@ func sortPlan(plan []PlannedContact) {
 func (s *Scenario) ConvertToPlan(contacts []Contact) []PlannedContact {
 	plan := make([]PlannedContact, len(contacts))
 	for i, c := range contacts {
-		plan[i] = PlannedContact{c.StartSeconds, c.EndSeconds, s.Nodes[c.NodeA].Name, s.Nodes[c.NodeB].Name, c.MbitPerSecond}
+		plan[i] = PlannedContact{
+			StartSeconds: c.StartSeconds, EndSeconds: c.EndSeconds, NameA: s.Nodes[c.NodeA].Name, NameB: s.Nodes[c.NodeB].Name, MbitPerSecond: c.MbitPerSecond,
+		}
 	}
 	return plan
 }

@@ -8,6 +8,8 @@ package scenario
 import (
 	"cmp"
 	"slices"
+
+	"courier/internal/fleet"
 )
 
 // Lengths of time in seconds, the unit of every time in a scenario.
@@ -56,17 +58,12 @@ type Node struct {
 	DiskBytes int64
 }
 
-// The kinds of relay that have no driver.
-const (
-	KindDepot     = "depot"
-	KindGateway   = "gateway"
-	KindHut       = "hut"
-	KindSatellite = "satellite"
-)
+// KindSatellite is the kind of a relay that moves, but cannot stay longer.
+const KindSatellite = "satellite"
 
 // IsVehicle reports whether n is a relay that can stay longer at a stop.
 func (n Node) IsVehicle() bool {
-	return n.Role == RoleRelay && !slices.Contains([]string{KindDepot, KindGateway, KindHut, KindSatellite}, n.Kind)
+	return n.Role == RoleRelay && n.Kind != KindSatellite && !fleet.IsFixedKind(n.Kind)
 }
 
 // Contact is a row of contacts.csv: a half-duplex link that is cut without warning at EndSeconds.

@@ -46,6 +46,8 @@ type link struct {
 	idleSinceSeconds                 float64
 	// stepNumber identifies the scheduled step; an event with another number is obsolete.
 	stepNumber int
+	// stayedSeconds is by how much a stay has moved EndSeconds.
+	stayedSeconds float64
 }
 
 // endpoint is one node's side of a link.
@@ -90,7 +92,9 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 		l.sendControl(len(sim.summaryBuffer))
 	}
 	for i, e := range l.listEnds() {
-		e.links = append(e.links, l)
+		if e.links = append(e.links, l); len(e.links) == 1 {
+			e.linkedSinceSeconds = sim.nowSeconds
+		}
 		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind}, clocks[1-i], e.getUsage())
 		e.conflictsAgedSeconds = sim.nowSeconds
 		if e.role == fleet.RoleRelay && e.peer.role == fleet.RoleBase {
@@ -104,7 +108,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 		e.wakeLinks(l)
 	}
 	// The cut is queued now so that it precedes any contact of the pair that starts at the same time.
-	sim.scheduleEvent(l.EndSeconds, l.cut)
+	sim.scheduleEvent(l.EndSeconds, l.endWindow)
 	l.runStep()
 }
 
@@ -178,6 +182,7 @@ func (l *link) runStep() {
 
 	nextSeconds := nowSeconds + l.stepSeconds
 	l.fillQueue(min(nextSeconds, l.EndSeconds))
+	l.announceRanks()
 	if len(l.queue) > 0 {
 		nextSeconds = min(nextSeconds, l.busyUntilSeconds+l.RTTMilliseconds/1000+commitSeconds)
 		l.idleSinceSeconds = nextSeconds
@@ -238,6 +243,9 @@ func (l *link) cut() {
 		e.commit()
 		e.contact.End(e.getTime(), l.linkBytes)
 		e.links = slices.DeleteFunc(e.links, func(other *link) bool { return other == l })
+		if e.IsVehicle() && len(e.links) == 0 {
+			l.sim.recorder.VehicleContactSeconds += l.sim.nowSeconds - e.linkedSinceSeconds
+		}
 		e.scanProtection()
 		e.wakeLinks(nil)
 	}

@@ -41,6 +41,7 @@ type node struct {
 	clock         *clock.Estimator
 
 	stationState
+	driverState
 }
 
 func newNode(sim *simulation, description scenario.Node) (*node, error) {
@@ -49,7 +50,9 @@ func newNode(sim *simulation, description scenario.Node) (*node, error) {
 		return nil, err
 	}
 	id := fleet.ComputeNodeID(description.Name)
-	return &node{Node: description, sim: sim, id: id, role: role, store: newStore(), hardwareClock: hardwareClock{sim: sim}}, nil
+	n := &node{Node: description, sim: sim, id: id, role: role, store: newStore(), hardwareClock: hardwareClock{sim: sim}}
+	n.complies = sim.options.Complies(description)
+	return n, nil
 }
 
 // start begins a new run of the daemon from the store and the stored gossip records.
@@ -67,6 +70,9 @@ func (n *node) start(records []*custody.Record) {
 		n.hasNewAck = n.hasNewAck || added != nil && added.Body.Kind() == custody.KindAck
 	})
 	config := scheduler.Config{Self: n.id, Role: n.role, Kind: n.Kind, NewPolicy: n.sim.options.NewPolicy, Seed: n.sim.random.Uint64()}
+	if config.IsNewestFirst = n.sim.options.IsNewestFirst; n.IsVehicle() {
+		config.StayShare = n.sim.options.StayShare
+	}
 	n.scheduler = scheduler.New(config, n.ledger)
 	for _, stored := range n.store.files {
 		if n.role == fleet.RoleStation {

@@ -18,9 +18,11 @@ type recorder struct {
 	Diagnostics
 	traffic      scenario.Traffic
 	backlogBytes int64
-	timeline     []Sample
-	violations   []string
-	roundTrips   []*roundTrip
+	// stopSeconds is the unprolonged time of the complying vehicles at fixed nodes.
+	stopSeconds float64
+	timeline    []Sample
+	violations  []string
+	roundTrips  []*roundTrip
 }
 
 func (sim *simulation) reportViolation(format string, arguments ...any) {

@@ -50,6 +50,13 @@ type Diagnostics struct {
 	// distinct indexes.
 	DuplicateFiles int `json:"duplicate_files"`
 
+	// StaySeconds is the time by which all vehicles have stayed longer, and VehicleContactSeconds that in which they had any
+	// contact. StayShare is StaySeconds as a share of the stops that could be prolonged.
+	StaySeconds           float64 `json:"stay_s,omitempty"`
+	VehicleContactSeconds float64 `json:"vehicle_contact_s"`
+	StayShare             float64 `json:"stay_share,omitempty"`
+	*Recovery
+
 	Dropout *Dropout `json:"dropout,omitempty"`
 }
 
@@ -90,6 +97,8 @@ func (sim *simulation) buildResult(files []scenario.File, payloads scenario.Payl
 	}
 	result.ReadableP99 = scenario.MeasureReadableP99(files, readable)
 	result.Traffic = sim.recorder.traffic
+	result.StayShare = result.StaySeconds / max(sim.recorder.stopSeconds, 1)
+	result.Recovery = measureRecovery(sim.scenario, files, deliverySeconds)
 	result.Violations = append(result.Violations, sim.recorder.violations...)
 	result.ByteP999, result.ByteP99ByPriority = result.Latencies.ByteQuantile(0.999), map[scenario.Priority]scenario.Latency{}
 	for priority := range priorities {

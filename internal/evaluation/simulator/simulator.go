@@ -24,6 +24,7 @@ type Options struct {
 	// NewOracle, unless nil, replaces NewPolicy with a policy that knows the scenario and its true time.
 	NewOracle func(s *scenario.Scenario, getSeconds func() float64) scheduler.PolicyFactory
 	Seed      uint64
+	scenario.Operations
 	// MinPieceBytes determines each file's k. Zero selects [manifest.DefaultMinPieceBytes].
 	MinPieceBytes int64
 	// ResetRelayClocks sets a relay's clock to 1970 between contacts, as a power cut does to a
@@ -88,8 +89,11 @@ func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Res
 	sim.scheduleMeasurements()
 	sim.scheduleFaults()
 	sim.scheduleDeadlines()
+	if err := sim.scheduleOperations(); err != nil {
+		return nil, err
+	}
 	scheduleInOrder(sim, sim.files, func(f *file) float64 { return f.TimeSeconds }, sim.offerFile)
-	scheduleInOrder(sim, s.ListUsableContacts(), func(c *scenario.Contact) float64 { return c.StartSeconds }, sim.openLink)
+	scheduleInOrder(sim, s.ListUsableContacts(), func(c *scenario.Contact) float64 { return c.StartSeconds }, sim.beginContact)
 
 	for endSeconds := s.EndSeconds(); !sim.isFinished() && -sim.events.PeekRank() <= endSeconds; {
 		if err := ctx.Err(); err != nil {

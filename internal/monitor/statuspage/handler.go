@@ -1,4 +1,4 @@
-// Package statuspage serves a node's read-only web pages, its status as JSON and its metrics.
+// Package statuspage serves a node's web pages, its status as JSON and its metrics.
 // Pages are rendered on the server and load nothing from another host.
 package statuspage
 
@@ -39,15 +39,16 @@ type handler struct {
 }
 
 // NewHandler returns the handler of "/", "/files", "/drive", "/status.json" and "/metrics".
-// listenAddress is the HOST:PORT of the setting status_listen.
-func NewHandler(source Source, listenAddress string) http.Handler {
+// listenAddress is the HOST:PORT of the setting status_listen. A driver, unless nil, adds the forms "/trip" and "/ready".
+func NewHandler(source Source, driver Driver, listenAddress string) http.Handler {
 	functions := template.FuncMap{
-		"formatBytes":  display.FormatBytes,
-		"formatCount":  display.FormatCount,
-		"formatAge":    display.FormatAge,
-		"formatDays":   display.FormatDays,
-		"formatMinute": func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
-		"formatTime":   func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
+		"formatBytes":   display.FormatBytes,
+		"formatCount":   display.FormatCount,
+		"formatAge":     display.FormatAge,
+		"formatMinutes": formatExtraMinutes,
+		"formatDays":    display.FormatDays,
+		"formatMinute":  func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04") },
+		"formatTime":    func(t time.Time) string { return t.UTC().Format("2006-01-02 15:04:05 UTC") },
 	}
 	h := &handler{source: source, templates: template.Must(template.New("").Funcs(functions).ParseFS(templateFiles, "templates/*"))}
 	mux := http.NewServeMux()
@@ -61,6 +62,9 @@ func NewHandler(source Source, listenAddress string) http.Handler {
 	}))
 	mux.Handle("GET /metrics", metrics.NewHandler(source.GetStatus))
 	mux.Handle("GET /assets/", http.FileServerFS(assetFiles))
+	if driver != nil {
+		h.addDriverRoutes(mux, driver)
+	}
 	return protectHandler(mux, newHostPolicy(listenAddress))
 }
 

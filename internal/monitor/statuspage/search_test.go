@@ -39,7 +39,7 @@ func TestSearchPageParameters(t *testing.T) {
 		"q=a&page=9999999": `is not a number from 1`,
 	} {
 		response := httptest.NewRecorder()
-		NewHandler(endlessSource{}, "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/files?"+parameters, nil))
+		NewHandler(endlessSource{}, nil, "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/files?"+parameters, nil))
 		if !regexp.MustCompile(expected).Match(response.Body.Bytes()) {
 			t.Errorf("the page for %s does not match %s: %.300s", parameters, expected, response.Body)
 		}
@@ -71,7 +71,7 @@ func TestPageOfADayListsEachFileThatCountsOnItOnce(t *testing.T) {
 		{Path: "later.dat", State: fleet.FileAccepted, AcceptedAt: midnight.Add(9 * time.Hour), ModifiedAt: midnight.Add(9 * time.Hour)},
 	}}
 	response := httptest.NewRecorder()
-	NewHandler(source, "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/files?day=2027-01-05", nil))
+	NewHandler(source, nil, "").ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://localhost/files?day=2027-01-05", nil))
 	paths := regexp.MustCompile(`\w+\.dat`).FindAllString(response.Body.String(), -1)
 	if expected := []string{"growing.dat", "closed.dat", "delivered.dat"}; !slices.Equal(paths, expected) {
 		t.Errorf("the page lists %q, expected %q", paths, expected)

@@ -92,7 +92,7 @@ func TestHandlerIsReadOnlyAndChecksTheHost(t *testing.T) {
 		request := httptest.NewRequestWithContext(ctx, test.method, "/assets/style.css", nil)
 		request.Host = test.host
 		response := httptest.NewRecorder()
-		NewHandler(struct{ Source }{}, "base.example:8080").ServeHTTP(response, request)
+		NewHandler(struct{ Source }{}, nil, "base.example:8080").ServeHTTP(response, request)
 		if response.Code != test.expectedCode {
 			t.Errorf("%s on %s with Host %s: status %d, expected %d", test.method, test.localIP, test.host, response.Code, test.expectedCode)
 		}

@@ -38,8 +38,13 @@ func (h history) addContact(hours float64, a, b fleet.NodeID) {
 	}
 }
 
+type authoredHint struct {
+	author fleet.NodeID
+	hint   custody.Hint
+}
+
 // loadModel returns the model of a node that has just heard from every fixed node.
-func (h history) loadModel(nowHours float64) *Model {
+func (h history) loadModel(nowHours float64, hints ...authoredHint) *Model {
 	ledger, now := custody.NewLedger(999, 1, nil), convertHours(nowHours)
 	for id, visits := range h {
 		visits = slices.DeleteFunc(slices.Clone(visits), func(v custody.Visit) bool { return v.Start > now })
@@ -51,6 +56,11 @@ func (h history) loadModel(nowHours float64) *Model {
 		author := custody.NewLedger(id, 1, nil)
 		author.Watch(func(_, added *custody.Record) { ledger.Merge(added) })
 		author.Publish(profile)
+		for _, other := range hints {
+			if other.author == id {
+				author.Publish(other.hint)
+			}
+		}
 	}
 	newPolicy := func(*scheduler.Scheduler) scheduler.Policy { return nil }
 	m := new(Model)
@@ -58,8 +68,8 @@ func (h history) loadModel(nowHours float64) *Model {
 	return m
 }
 
-func (h history) fitModel(nowHours float64) *Model {
-	m := h.loadModel(nowHours)
+func (h history) fitModel(nowHours float64, hints ...authoredHint) *Model {
+	m := h.loadModel(nowHours, hints...)
 	m.fitAnalogs()
 	return m
 }

@@ -2,8 +2,8 @@
 // future contact graphs from the contact histories that the nodes publish.
 //
 // A vehicle's future is a replay of what followed a similar moment in its own history, or in that of a
-// similar vehicle. The package therefore has no model of routes, stays or timetables. All times are
-// hours relative to the time of [Model.Fit]. The future of a node begins at its last report, so a graph
+// similar vehicle. An announced trip or an imported plan overrides that replay as far as its source has been
+// right. All times are hours relative to the time of [Model.Fit]. The future of a node begins at its last report, so a graph
 // also contains the contacts that have probably happened since.
 package forecast
 
@@ -38,6 +38,8 @@ type Node struct {
 	HopCount int
 	// ReportTime is the time up to which the node's contacts are known.
 	ReportTime fleet.Time
+	// Uplink is nil unless the node is a gateway.
+	Uplink *Uplink
 	// Reach is zero until [Model.EstimateReach] sets it.
 	Reach Reach
 
@@ -57,6 +59,11 @@ type Node struct {
 	linkRate float32
 	route    routeSummary
 	analogs  []analog
+
+	announcements []custody.Trip
+	// trip and itinerary are nil unless the node has a current one.
+	trip      *trip
+	itinerary *itinerary
 }
 
 // event is a visit in a node's history.
@@ -92,6 +99,8 @@ type Model struct {
 	candidates []candidate
 	cycle      dailyCycle
 	sampler    sampler
+	plans      []planIndex
+	calls      []call
 }
 
 // Fit replaces the model with what s knows at now. The model includes peer even if it has no profile yet.
@@ -106,6 +115,7 @@ func (m *Model) Fit(s *scheduler.Scheduler, now fleet.Time, peer scheduler.Peer)
 		}
 	}
 	m.Base = m.indexes[s.BaseID()]
+	m.indexPlans(s.Ledger())
 	m.loadEvents()
 	m.findOpenEvents()
 	m.estimateCapacities()
@@ -115,6 +125,8 @@ func (m *Model) Fit(s *scheduler.Scheduler, now fleet.Time, peer scheduler.Peer)
 
 // fitAnalogs prepares the model for sampling, which takes most of the time of a fit.
 func (m *Model) fitAnalogs() {
+	m.fitTrips()
+	m.fitPlans(max(m.Stretch, 1) * Horizons[len(Horizons)-1])
 	m.fitDailyCycle()
 	m.describeVehicles()
 	m.analogs = m.analogs[:0]
@@ -140,15 +152,18 @@ func (m *Model) addNode(s *scheduler.Scheduler, id fleet.NodeID, profile *custod
 	clockLag := s.EstimateClockLag(id, m.now)
 	reportTime := min(s.GetLastReportTime(id, m.now)+clockLag, m.now)
 	m.Nodes = append(m.Nodes, Node{
-		ID:          id,
-		Role:        profile.Role,
-		profile:     profile,
-		clockLag:    clockLag,
-		Mark:        s.Ledger().GetMark(id),
-		ReportTime:  reportTime,
-		reportHours: max(m.convertTime(reportTime), -maxHistoryHours),
-		IsFixed:     profile.Role != fleet.RoleRelay,
+		ID:            id,
+		Role:          profile.Role,
+		profile:       profile,
+		clockLag:      clockLag,
+		Mark:          s.Ledger().GetMark(id),
+		ReportTime:    reportTime,
+		reportHours:   max(m.convertTime(reportTime), -maxHistoryHours),
+		announcements: s.Ledger().ListTrips(id),
 	})
+	n := &m.Nodes[len(m.Nodes)-1]
+	n.Uplink = m.newUplink(n, s.Ledger().GetUplink(id))
+	n.IsFixed = profile.Role != fleet.RoleRelay || n.Uplink != nil
 }
 
 // loadEvents converts the visits of all nodes. It omits those that a clock step has put out of order.

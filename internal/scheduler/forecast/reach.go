@@ -45,11 +45,12 @@ type sampledReach struct {
 // EstimateReach sets the Reach of every node to its mean over sampleCount futures. It omits the rest of
 // the open contact between the nodes in excluded. It is called at most once after each [Model.Fit].
 func (m *Model) EstimateReach(random *rand.Rand, sampleCount int, excluded [2]int32) {
-	m.fitAnalogs()
 	m.Stretch = cmp.Or(m.nextStretch, 1)
+	m.fitAnalogs()
 	sample := make([]sampledReach, len(m.Nodes))
-	for range sampleCount {
+	for index := range sampleCount {
 		clear(sample)
+		m.sampleUplinks((float32(index)+0.5)/float32(sampleCount), sample)
 		m.traceBackwards(m.sampleContacts(random, m.Stretch*Horizons[len(Horizons)-1], excluded), sample)
 		for i := range sample {
 			m.Nodes[i].Reach.addSample(&sample[i], 1/float32(sampleCount))
@@ -75,7 +76,7 @@ func (m *Model) updateStretch() {
 		if n := &m.Nodes[i]; n.Role == fleet.RoleStation {
 			var hours float32
 			for k := 1; k < len(Horizons); k++ {
-				hours += (Horizons[k] - Horizons[k-1]) * (1 - n.Reach.Indirect.Probability[k])
+				hours += (Horizons[k] - Horizons[k-1]) * (1 - n.Reach.Indirect.Probability[k] - n.Reach.Direct.Probability[k])
 			}
 			latencyHours.Add(m.Stretch*hours, 1)
 		}
@@ -102,6 +103,12 @@ func (m *Model) traceBackwards(contacts []contact, sample []sampledReach) {
 			other.addHandOff(relay.arrival, first, c.bytes)
 			relay.intakeBytes += c.bytes
 		default:
+			if u := m.Nodes[c.nodes[1]].Uplink; u != nil {
+				relayArrival := relay.arrival
+				m.addUplinkVisit(relay, u, c.hours, queueShare*u.QueueBytes, c.bytes)
+				other.addHandOff(relayArrival, first, c.bytes)
+				continue
+			}
 			relayArrival := relay.arrival
 			relay.addHandOff(other.arrival, first, c.bytes)
 			other.addHandOff(relayArrival, first, c.bytes)

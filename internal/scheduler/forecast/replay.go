@@ -115,7 +115,7 @@ func (s *sampler) followAnalog(vehicle int32, a analog, ownerShiftHours float32,
 		}
 		// A vehicle unloads as soon as it arrives, and loads until it leaves.
 		hours := e.endHours + shiftHours
-		if e.peer == s.Base {
+		if e.peer == s.Base || peer.Uplink != nil {
 			hours = e.startHours + shiftHours
 		}
 		if hours > s.horizonHours {

@@ -11,7 +11,7 @@ import (
 // stayHours is the time within which a vehicle's contacts count as simultaneous.
 const stayHours = 1
 
-// contact is a link between two nodes, which are indexes into [Model.Nodes]. The first is a relay.
+// contact is a link between two nodes, which are indexes into [Model.Nodes]. The first is a relay, or a station with a plan.
 type contact struct {
 	hours, bytes float32
 	nodes        [2]int32
@@ -47,12 +47,16 @@ func (m *Model) sampleContacts(random *rand.Rand, horizonHours float32, excluded
 	s.horizonHours = m.cycle.convertToActive(horizonHours)
 	s.visits = s.visits[:0]
 	for i := range m.Nodes {
-		if n := &m.Nodes[i]; n.Role == fleet.RoleRelay && n.Mark.State != custody.RelayLost {
-			s.continueOpenVisits(int32(i), excluded)
-			s.firstMergeable = len(s.visits)
-			s.replayVehicle(int32(i))
-			setLatestTimes(s.visits[s.firstMergeable:], s.horizonHours)
+		n := &m.Nodes[i]
+		if n.Mark.State == custody.RelayLost || n.Role != fleet.RoleRelay && n.itinerary == nil {
+			continue
 		}
+		if n.Role == fleet.RoleRelay {
+			s.continueOpenVisits(int32(i), excluded)
+		}
+		s.firstMergeable = len(s.visits)
+		s.addFuture(int32(i))
+		setLatestTimes(s.visits[s.firstMergeable:], s.horizonHours)
 	}
 	s.sortVisits()
 	s.pairVisits()
@@ -60,6 +64,19 @@ func (m *Model) sampleContacts(random *rand.Rand, horizonHours float32, excluded
 		s.contacts[i].hours = m.cycle.convertFromActive(s.contacts[i].hours)
 	}
 	return s.contacts
+}
+
+// addFuture adds the visits of a node from its plan, its trip or its history. An operator's mark overrides the first two.
+func (s *sampler) addFuture(node int32) {
+	n := &s.Nodes[node]
+	isAway := n.Mark.GetReturnTime(s.now) > s.now
+	switch {
+	case n.itinerary != nil && !isAway && s.random.Float32() < n.itinerary.trust:
+		s.followItinerary(node)
+	case n.trip != nil && !isAway && s.random.Float32() < n.trip.trust && s.replayTrip(node):
+	default:
+		s.replayVehicle(node)
+	}
 }
 
 // continueOpenVisits adds the rest of a relay's open contacts with fixed nodes. A contact that has
@@ -70,7 +87,10 @@ func (s *sampler) continueOpenVisits(relay int32, excluded [2]int32) {
 	for _, e := range n.openEvents {
 		peer := &s.Nodes[e.peer]
 		isAddedByPeer := n.IsFixed && peer.Role == fleet.RoleRelay && e.peer < relay
-		if !peer.IsFixed || isAddedByPeer || excluded == [2]int32{relay, e.peer} || excluded == [2]int32{e.peer, relay} {
+		if (n.Uplink == nil) != (peer.Uplink == nil) { // The gateway is the second node of a contact.
+			isAddedByPeer = n.Uplink != nil && peer.Role == fleet.RoleRelay
+		}
+		if !peer.IsFixed || isAddedByPeer || n.Uplink != nil && e.peer == s.Base || excluded == [2]int32{relay, e.peer} || excluded == [2]int32{e.peer, relay} {
 			continue
 		}
 		startHours, stepHours := max(e.endHours, peer.reportHours), max(s.horizonHours/maxStepCount, stayHours)

@@ -42,6 +42,10 @@ func (m *Model) countHops() {
 			if n.HopCount < NoRoute || n.Role != fleet.RoleRelay {
 				continue
 			}
+			if n.Uplink != nil { // The visits of vehicles can have displaced that of the base.
+				n.HopCount, hasGrown = 1, true
+				continue
+			}
 			events := n.events
 			if hopCount == 1 {
 				events = m.listLastRoundTrip(n)

@@ -35,6 +35,8 @@ type batch struct {
 	offsets offsetSet
 	// holderCount is the number of relays besides the peer that had pieces when the gain was computed.
 	holderCount int
+	// isNewestFirst reverses the order of offsets.
+	isNewestFirst bool
 }
 
 // getRank orders all classes, because it decides which end of a link sends.
@@ -61,10 +63,16 @@ func (b *batch) takeFile() (f *scheduler.File) {
 	if f, b.file = b.file, nil; f != nil {
 		return f
 	}
-	for offset := range b.offsets.All() {
-		b.offsets.Remove(offset)
-		if b.chunk[offset] != nil {
-			return b.chunk[offset]
+	for !b.offsets.IsEmpty() {
+		candidates := b.offsets
+		if b.isNewestFirst {
+			candidates = candidates.Subtract(candidates.TakeLowest(candidates.Len() - 1))
+		}
+		for offset := range candidates.All() {
+			b.offsets.Remove(offset)
+			if b.chunk[offset] != nil {
+				return b.chunk[offset]
+			}
 		}
 	}
 	return nil

@@ -42,16 +42,23 @@ func (p *planner) makePlan() {
 		vehicle = v.self
 	}
 	contactBytes, totalBytes := p.model.Nodes[vehicle].GetContactBytes(), float32(p.scheduler.FileBytes())
+	uplink := p.getOwnUplink()
+	if uplink != nil {
+		contactBytes = uplink.BytesPerHour * uplinkPlanHours
+	}
 	// A contact that outlasts its forecast is planned at geometric intervals.
 	p.budgetBytes = max(contactBytes*contactsPerPlan, p.sentBytes/2)
 	p.snapshot.groupFiles(c, &p.model, max(min(contactBytes, totalBytes)/cohortsPerContact, totalBytes/maxCohortCount))
 	p.disk = p.measurePeerDisk()
 	p.unpricedReason = p.findUnpricedReason(contactBytes)
 
-	cohorts := p.snapshot.cohorts
+	if uplink != nil && totalBytes > uplink.BytesPerHour*minUplinkQueueHours {
+		p.queueForUplink()
+		return
+	}
 	if p.unpricedReason == reasonDelivery || p.unpricedReason == reasonIdleLink {
-		for i := range cohorts {
-			p.queueByAge(&cohorts[i])
+		for _, cohort := range p.snapshot.listForQueueing() {
+			p.queueByAge(cohort)
 		}
 		return
 	}
@@ -89,14 +96,14 @@ func (p *planner) findUnpricedReason(contactBytes float32) scheduler.Reason {
 		return reasonRetired
 	case p.model.HistoryHours < minHistoryHours:
 		return reasonNoHistory
-	case !p.isStation() && demandBytes < idleShare*contactBytes && p.disk.hasSpareSpace(demandBytes):
+	case !p.isStation() && !p.scheduler.IsGateway() && demandBytes < idleShare*contactBytes && p.disk.hasSpareSpace(demandBytes):
 		return reasonIdleLink
 	}
 	return ""
 }
 
 func (p *planner) queueCohort(c *cohort, class scheduler.Class, reason scheduler.Reason, gain float32) {
-	p.queueBatch(batch{class: class, reason: reason, gain: gain, offsets: c.offsets, chunk: c.files, holderCount: c.holderCount})
+	p.queueBatch(batch{class: class, reason: reason, gain: gain, offsets: c.offsets, chunk: c.files, holderCount: c.holderCount, isNewestFirst: c.isNewestFirst})
 }
 
 // queueByAge queues c without a forecast. At the base, no other holder can be earlier than this one.
@@ -128,6 +135,9 @@ func (p *planner) queueByGain(c *cohort) {
 		return
 	}
 	reason := p.getGainReason(c)
+	if c.isNewestFirst {
+		gain = roundGain(gain)
+	}
 	p.queueCohort(c, scheduler.ClassGain, reason, gain)
 	if complement != whole && !complement.IsEmpty() {
 		if complementGain := v.computeGain(complement); complementGain > gain {

@@ -26,6 +26,12 @@ type cohort struct {
 	priority manifest.Priority
 	ageHours float32
 	members  []member
+	// isNewestFirst is the order of the cohort's station. It counts the files of its backlog as new, and keeps
+	// their true age in waitedHours.
+	isNewestFirst, isBacklog bool
+	waitedHours              float32
+	// sequence orders the cohorts of such a station that have one rounded time of acceptance. It is 0 for other stations.
+	sequence uint32
 
 	// missingCount and missingBytes are what the base lacks.
 	missingCount int
@@ -39,13 +45,19 @@ type cohort struct {
 // getPrecedence orders cohorts in a queue. It is the age at which a normal file is as pressing.
 func (c *cohort) getPrecedence() float32 {
 	const bulkAgeFactor, bulkDelayHours = 0.6, 6
+	hours := c.ageHours
+	if c.isNewestFirst { // A new file is as pressing as a day-old one of another station.
+		if hours = hoursPerDay * hoursPerDay / (hoursPerDay + c.waitedHours); c.isBacklog {
+			hours -= hoursPerDay
+		}
+	}
 	switch c.priority {
 	case manifest.PriorityUrgent:
-		return maxAgeHours + c.ageHours
+		return maxAgeHours + hours
 	case manifest.PriorityBulk:
-		return bulkAgeFactor*c.ageHours - bulkDelayHours
+		return min(bulkAgeFactor*hours, hours) - bulkDelayHours
 	}
-	return c.ageHours
+	return hours
 }
 
 // getBytes returns the size of pieceCount pieces of every file.
@@ -63,7 +75,8 @@ type member struct {
 
 // snapshot is every unsettled file that a node knows of, grouped into cohorts.
 type snapshot struct {
-	cohorts []cohort
+	cohorts        []cohort
+	hasNewestFirst bool
 
 	sorted  []*cohort
 	members []member
@@ -107,7 +120,8 @@ type cohortBuilder struct {
 	*snapshot
 	contact  *scheduler.Contact
 	model    *forecast.Model
-	station  fleet.NodeID
+	chunk    custody.Chunk
+	order    custody.BacklogOrder
 	maxBytes float32
 
 	// offerable has this node's files that the peer may have a demand for.
@@ -130,15 +144,30 @@ func (s *snapshot) groupFiles(c *scheduler.Contact, model *forecast.Model, maxBy
 		}
 	}
 	s.replaceFutureAges()
+	s.applyBacklogOrders()
 }
 
-// sortByPrecedence returns the cohorts, the most pressing first.
-func (s *snapshot) sortByPrecedence() []*cohort {
+func (s *snapshot) listCohorts() []*cohort {
 	s.sorted = s.sorted[:0]
 	for i := range s.cohorts {
 		s.sorted = append(s.sorted, &s.cohorts[i])
 	}
-	slices.SortFunc(s.sorted, func(a, b *cohort) int { return cmp.Compare(b.getPrecedence(), a.getPrecedence()) })
+	return s.sorted
+}
+
+// listForQueueing returns the cohorts in the order in which those of equal rank are sent.
+func (s *snapshot) listForQueueing() []*cohort {
+	if s.hasNewestFirst {
+		return s.sortByPrecedence()
+	}
+	return s.listCohorts()
+}
+
+// sortByPrecedence returns the cohorts, the most pressing first.
+func (s *snapshot) sortByPrecedence() []*cohort {
+	slices.SortFunc(s.listCohorts(), func(a, b *cohort) int {
+		return cmp.Or(cmp.Compare(b.getPrecedence(), a.getPrecedence()), cmp.Compare(b.sequence, a.sequence))
+	})
 	return s.sorted
 }
 
@@ -254,7 +283,7 @@ func (b *cohortBuilder) addChunk(chunk chunkView) {
 		return
 	}
 
-	b.station = chunk.id.Station
+	b.chunk, b.order = chunk.id, ledger.GetBacklogOrder(chunk.id.Station)
 	b.offerable = own
 	if b.peer != nil && b.base == nil {
 		b.offerable = own.Subtract(b.peer.Levels()[custody.LevelCount-1])
@@ -360,7 +389,10 @@ func (b *cohortBuilder) addCohort(c cohort, sizeBytes float32) {
 			b.members = append(b.members, member{node: relay.index, count: min(indexes.Len(), c.missingCount), indexes: indexes})
 		}
 	}
-	if node, isKnown := b.model.FindNode(b.station); isKnown {
+	if b.order.IsNewestFirst {
+		c.isNewestFirst, c.isBacklog, c.sequence = true, outline.AcceptedAt() < b.order.BacklogEnd, b.chunk.FileID(c.largest).Sequence
+	}
+	if node, isKnown := b.model.FindNode(b.chunk.Station); isKnown {
 		b.members = append(b.members, member{node: node, count: c.missingCount})
 	}
 	c.members = b.members[firstMember:]

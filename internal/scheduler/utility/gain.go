@@ -40,6 +40,8 @@ type holderQueue struct {
 	// A cohort's bytes are divided among its holders in proportion to their weights.
 	weight float32
 	bytes  float32
+	// foreignBytes is the part of a gateway's queue that this node knows no files of.
+	foreignBytes float32
 	// handOffTrust is the share of the node's indirect path that counts.
 	handOffTrust float32
 }
@@ -52,10 +54,15 @@ func (v *valuation) reset(p *parameters, baseReportHours float32, cohorts []coho
 		const minArrival = 0.02
 		reach, meanArrival := &v.model.Nodes[i].Reach, float32(minArrival)
 		for k := range forecast.Horizons {
-			meanArrival += (reach.Direct.Probability[k] + reach.Indirect.Probability[k]) / float32(len(forecast.Horizons))
+			direct := reach.Direct.Probability[k]
+			if uplink := v.model.Nodes[i].Uplink; uplink != nil {
+				direct *= computeUplinkArrival(reach.Direct.Bytes[k], uplink.QueueBytes)
+			}
+			meanArrival += (direct + reach.Indirect.Probability[k]) / float32(len(forecast.Horizons))
 		}
 		v.queues = append(v.queues, holderQueue{weight: meanArrival * meanArrival, handOffTrust: v.chooseTrust(int32(i))})
 	}
+	v.measureForeignQueues(cohorts)
 	// Any byte that this node sends advances its whole queue, so each counts as the last of it. By its own
 	// position, the newest file would gain most.
 	for i := range cohorts {
@@ -107,6 +114,13 @@ func (v *valuation) computeArrival(node int32, queuedBytes float32) (arrival for
 	direct, indirect := &v.model.Nodes[node].Reach.Direct, &v.model.Nodes[node].Reach.Indirect
 	directQueue, indirectQueue := 1+queuedBytes/v.directQueueRatio, 1+queuedBytes/v.indirectQueueRatio
 	handOffTrust := v.queues[node].handOffTrust
+	if v.model.Nodes[node].Uplink != nil {
+		for k := range arrival {
+			arrival[k] = uplinkTrust*direct.Probability[k]*computeUplinkArrival(direct.Bytes[k], knownQueueFactor*queuedBytes+v.queues[node].foreignBytes) +
+				handOffTrust*indirect.Probability[k]*indirect.Bytes[k]/(indirect.Bytes[k]+indirectQueue)
+		}
+		return arrival
+	}
 	for k := range arrival {
 		arrival[k] = visitTrust*direct.Probability[k]*direct.Bytes[k]/(direct.Bytes[k]+directQueue) +
 			handOffTrust*indirect.Probability[k]*indirect.Bytes[k]/(indirect.Bytes[k]+indirectQueue)
@@ -118,7 +132,11 @@ func (v *valuation) computeArrival(node int32, queuedBytes float32) (arrival for
 func (v *valuation) selectCohort(c *cohort) {
 	v.cohort = c
 	v.costs = v.computeCosts(c.ageHours)
-	v.peerArrival = v.computeArrival(v.peer, v.peerQueueWeight*v.queues[v.peer].bytes)
+	queueWeight := v.peerQueueWeight
+	if v.model.Nodes[v.peer].Uplink != nil {
+		queueWeight = uplinkQueueWeight
+	}
+	v.peerArrival = v.computeArrival(v.peer, queueWeight*v.queues[v.peer].bytes)
 	for k, hours := range &forecast.Horizons {
 		v.peerArrival[k] += unforeseenRate * hours
 		v.wholeRisk[k] = 1
@@ -192,8 +210,12 @@ func (v *valuation) computeFirstCopyGain() (gain float32) {
 
 // getWeight returns the cost of the cohort's latency, relative to a normal file's.
 func (c *cohort) getWeight() float32 {
-	if c.priority == manifest.PriorityBulk {
-		return bulkWeight
+	weight := float32(1)
+	if c.isBacklog && c.priority != manifest.PriorityUrgent {
+		weight = backlogWeight
 	}
-	return 1
+	if c.priority == manifest.PriorityBulk {
+		weight *= bulkWeight
+	}
+	return weight
 }

@@ -128,6 +128,8 @@ func (p *planner) takeProposal(q *batchQueue) (scheduler.Proposal, bool) {
 			continue
 		case p.isStation() && p.isLivePath:
 			p.limitToSlice(&proposal, b)
+		case p.contact.IsUplink():
+			p.limitToUplinkSlice(&proposal, b)
 		case p.isArriving(f):
 			p.isStale = true
 			continue

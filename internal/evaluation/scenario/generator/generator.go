@@ -11,13 +11,14 @@ import (
 	"slices"
 
 	"courier/internal/evaluation/scenario"
+	"courier/internal/fleet"
 )
 
 const (
 	baseName, stationName = "kessock", "govan"
 	baseSite, stationSite = "base", "station"
 	baseIndex             = 0
-	depotKind             = scenario.KindDepot
+	depotKind             = fleet.KindDepot
 
 	// Relays start this many days before time 0, so that the fleet is dispersed by then.
 	minWarmUpDays, maxWarmUpDays = 10, 17

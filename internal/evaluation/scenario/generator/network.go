@@ -6,6 +6,7 @@ import (
 
 	"courier/internal/evaluation/maxflow"
 	"courier/internal/evaluation/scenario"
+	"courier/internal/fleet"
 )
 
 // The values of [Network.Orbiting].
@@ -88,7 +89,7 @@ func (n *network) addFixedNodes() {
 	}
 	// A fixed relay has the disk of a station, because it buffers the loads of many vehicles.
 	gatewayCount := r.drawInteger(int(n.Network.GatewayCount[0]), int(n.Network.GatewayCount[1]))
-	if n.hubs = addNodes(gatewayCount, scenario.KindGateway, scenario.RoleRelay, scenario.KindGateway, int64(n.StationBytes)); gatewayCount == 0 {
+	if n.hubs = addNodes(gatewayCount, fleet.KindGateway, scenario.RoleRelay, fleet.KindGateway, int64(n.StationBytes)); gatewayCount == 0 {
 		n.hubs = []int{baseIndex}
 	}
 	n.uplinkCount = len(n.hubs)

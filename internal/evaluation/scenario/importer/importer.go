@@ -71,6 +71,8 @@ func Import(path string, options Options) (*scenario.Scenario, []string, error) 
 // converter is the state of one import.
 type converter struct {
 	Options
+	// keepsDates leaves Unix times as they are.
+	keepsDates  bool
 	windows     []window
 	scenario    scenario.Scenario
 	nodeIndexes map[string]int // by identifier in the input

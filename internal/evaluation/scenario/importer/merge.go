@@ -34,7 +34,7 @@ func (c *converter) buildContacts() error {
 	}
 	for _, group := range groups {
 		contact := c.mergeWindows(group)
-		if contact.EndSeconds > scenario.MaxSeconds/2 {
+		if contact.EndSeconds > scenario.MaxSeconds/2 && !c.keepsDates {
 			return fmt.Errorf("a contact ends at %g s, after the limit of %g s", contact.EndSeconds, scenario.MaxSeconds/2)
 		}
 		contact.NodeA, contact.NodeB = c.ensureNode(group[0].from), c.ensureNode(group[0].to)
@@ -63,7 +63,7 @@ func (c *converter) selectWindows() (selected []window) {
 		return cmp.Or(cmp.Compare(a.startSeconds, b.startSeconds), cmp.Compare(a.from, b.from), cmp.Compare(a.to, b.to))
 	})
 	originSeconds := 0.0
-	if len(c.windows) > 0 && c.windows[0].startSeconds >= minUnixSeconds {
+	if len(c.windows) > 0 && c.windows[0].startSeconds >= minUnixSeconds && !c.keepsDates {
 		originSeconds = math.Floor(c.windows[0].startSeconds/scenario.Day) * scenario.Day
 		c.addNote("times count from the start of %s", time.Unix(int64(originSeconds), 0).UTC().Format(time.DateOnly))
 	}

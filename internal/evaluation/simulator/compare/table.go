@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"courier/internal/evaluation/scenario"
 	"courier/internal/evaluation/simulator/bound"
 	"courier/internal/format/display"
 )
@@ -51,6 +52,13 @@ func (o *Outcome) ListDetails() [][]string {
 	addRow("refused", "%d files at stations; %d offers for space (completing: %d at relays, %d at the base)",
 		o.RefusedFiles, o.SpaceRefusals, o.RelayCompletingRefusals, o.BaseCompletingRefusals)
 	addRow("duplicates", "%d files reached the base as k or more pieces with fewer than k distinct", o.DuplicateFiles)
+	if o.StaySeconds > 0 {
+		addRow("stays", "%s in total: %.1f%% of the vehicles' contact time, and %.1f%% of the stops that could be prolonged",
+			scenario.Latency(o.StaySeconds), 100*o.StaySeconds/(o.VehicleContactSeconds-o.StaySeconds), 100*o.StayShare)
+	}
+	if r := o.Recovery; r != nil {
+		addRow("after the blackout", "new files: byte_p50 %s, byte_p99 %s; 99%% of all bytes within %s", r.FreshByteP50, r.FreshByteP99, r.Drain)
+	}
 	if d := o.Dropout; d != nil {
 		addRow("dropout", "%d relays; byte_p99 %s for the %d files that they held, %s for those of the next 48 h",
 			d.RelayCount, d.HeldByteP99, d.HeldFiles, d.OfferedByteP99)

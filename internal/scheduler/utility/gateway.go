@@ -1,0 +1,91 @@
+package utility
+
+import (
+	"courier/internal/format/manifest"
+	"courier/internal/scheduler"
+	"courier/internal/scheduler/forecast"
+)
+
+// journal/gateways.md has the effect of these values.
+const (
+	// uplinkTrust is the probability that an uplink which is up has no long outage.
+	uplinkTrust = 0.95
+	// foreignShare is the part of a gateway's unknown files that precede a known one.
+	foreignShare      = 0.5
+	knownQueueFactor  = 1
+	uplinkQueueWeight = 1
+	// A gateway plans for uplinkPlanHours of its link, and needs no forecast for a queue below minUplinkQueueHours.
+	uplinkPlanHours     = 1
+	minUplinkQueueHours = 0.5
+	// uplinkSliceSeconds is the link time of one offer.
+	uplinkSliceSeconds = 300
+)
+
+// computeUplinkArrival returns the probability that a link which can carry capacityBytes reaches the byte behind queuedBytes.
+// It is steeper than that of a vehicle's visits, because the capacity is better known.
+func computeUplinkArrival(capacityBytes, queuedBytes float32) float32 {
+	if capacityBytes <= 0 {
+		return 0
+	}
+	ratio := min(queuedBytes/capacityBytes, 1e6)
+	return 1 / (1 + ratio*ratio)
+}
+
+// measureForeignQueues finds the bytes that each gateway stores besides cohorts, such as those of other stations.
+func (v *valuation) measureForeignQueues(cohorts []cohort) {
+	hasGateway := false
+	for i := range v.queues {
+		if uplink := v.model.Nodes[i].Uplink; uplink != nil {
+			v.queues[i].foreignBytes, hasGateway = foreignShare*uplink.QueueBytes, true
+		}
+	}
+	for i := 0; i < len(cohorts) && hasGateway; i++ {
+		for _, holder := range cohorts[i].members {
+			q := &v.queues[holder.node]
+			q.foreignBytes = max(q.foreignBytes-foreignShare*cohorts[i].getBytes(holder.count), 0)
+		}
+	}
+}
+
+// getOwnUplink returns the model of the contact's link if that is a gateway's uplink, and otherwise nil.
+func (p *planner) getOwnUplink() *forecast.Uplink {
+	if !p.contact.IsUplink() {
+		return nil
+	}
+	return p.model.Nodes[p.valuation.self].Uplink
+}
+
+// queueForUplink orders a gateway's queue by the cost that each cohort risks without this link. The files that a
+// vehicle is taking to a faster gateway therefore go last.
+func (p *planner) queueForUplink() {
+	p.beginValuation(p.contact)
+	v := &p.valuation
+	for _, c := range p.snapshot.sortByPrecedence() {
+		if v.enqueueCohort(c); c.demand.Count == 0 {
+			continue
+		}
+		v.selectCohort(c)
+		var gain float32
+		for k, cost := range &v.costs {
+			gain += cost * v.wholeRisk[k] * v.shortfall[k]
+		}
+		class := scheduler.ClassGain
+		if c.priority == manifest.PriorityUrgent {
+			class = scheduler.ClassUrgent
+		}
+		p.queueCohort(c, class, reasonDelivery, c.getWeight()*gain)
+	}
+}
+
+// limitToUplinkSlice keeps a slow uplink from reserving at the base what a faster one could send sooner.
+func (p *planner) limitToUplinkSlice(proposal *scheduler.Proposal, b *batch) {
+	uplink := p.scheduler.Ledger().GetUplink(p.scheduler.Config().Self)
+	bytes := int64(sliceBytes)
+	if uplink != nil && uplink.BytesPerSecond > 0 {
+		bytes = min(uplink.BytesPerSecond, 1<<40) * uplinkSliceSeconds
+	}
+	if count := max(bytes/proposal.File.PieceBytes(), 1); count < int64(proposal.Count) {
+		proposal.Count = int(count)
+		p.deferRest(proposal.File, b)
+	}
+}
