@@ -187,6 +187,15 @@ MUTATIONS = {
         "push/readback.go", "config.FormatChanges(s.core.Config)", "config.FormatChanges(config.Default())", "the base shows", "push"),
     "enrollment-pushes-ignored": Mutation(
         "push/initial.go", "index < len(s.initial) &&", "false &&", "a replaced relay", "push,new-relay"),
+    "ack-before-group-commit": Mutation(
+        "base/group", "isRefused = r.node.Propose(p.command) != nil",
+        "r.output.Commands = append(r.output.Commands, Command{r.log.GetEnd().Index + 1, p.command}); isRefused = r.node.Propose(p.command) != nil",
+        "base/group.TestPromisesHoldInRandomHistories"),
+    "content-on-a-majority": Mutation(
+        "base/group", "len(p.description) > 0 && !isMajority(", "false && !isMajority(", "base/group.TestPromisesHoldInRandomHistories"),
+    "empty-member-votes": Mutation("base/group", "r.rejoin.floor = floor", "_ = floor", "base/group.TestPromisesHoldInRandomHistories"),
+    "image-trusted": Mutation(
+        "base/group", "case isLate && !state.IsStale:", "case !state.IsStale:", "base/group.TestMemberWithoutItsWritesElectsNobody"),
 }
 # The simulation tries this many seeds for a mutant, in batches.
 SEED_COUNT, BATCH_SEED_COUNT = 1000, 25
