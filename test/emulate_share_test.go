@@ -146,8 +146,8 @@ func TestSharesDeliverAndResumeAfterBeingKilled(t *testing.T) {
 		t.Errorf("%d files were delivered with %d faults and the violations %q, expected %d, %d and none",
 			result.DeliveredFiles, result.FaultCount, others, len(s.Files), len(s.Faults))
 	}
-	if count := result.Table.Machines[baseMachine].RestartCount; count != 1 || result.Table.SimulatedByteP99 == nil {
-		t.Errorf("restart_count = %d and simulated_byte_p99_s = %v, expected 1 and a latency", count, result.Table.SimulatedByteP99)
+	if count := result.Table.Machines[baseMachine].RestartCount; count != 1 || result.Table.Simulated == nil {
+		t.Errorf("restart_count = %d and simulated = %v, expected 1 and a result", count, result.Table.Simulated)
 	}
 	if remaining := clitest.SummarizeTree(t, filepath.Join(r.directory, "0/nodes/base/delivered")); len(remaining) > 0 {
 		t.Errorf("the base still has %v, expected no delivered file", remaining)

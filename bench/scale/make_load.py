@@ -36,7 +36,10 @@ def make_contact(start_seconds: float, end_seconds: float, relay: str, peer: str
 
 
 def write_bytes_scenario(arguments: argparse.Namespace) -> None:
-    """Each relay spends a window at the station, travels for a quarter of one, and spends a window at the base."""
+    """Each relay spends a window at the station, travels for a quarter of one, and spends a window at the base.
+
+    It also meets the base just before it returns, so that acks do not wait for a whole round of the relays.
+    """
     files: list[Row] = []
     total_bytes = 0
     with (arguments.source_scenario / "files.csv").open(newline="") as table:
@@ -53,9 +56,10 @@ def write_bytes_scenario(arguments: argparse.Namespace) -> None:
         start_seconds = number * window_seconds / arguments.concurrent_contacts
         if start_seconds + 2.25 * window_seconds > arguments.seconds:
             break
-        for peer, arrival_seconds in ("station", start_seconds), ("base", start_seconds + 1.25 * window_seconds):
-            end_seconds = arrival_seconds + window_seconds
-            contacts.append(make_contact(arrival_seconds, end_seconds, relays[number % len(relays)], peer, arguments.link_rate))
+        for peer, *offsets in ("base", -0.5, -0.25), ("station", 0, 1), ("base", 1.25, 2.25):
+            arrival_seconds, departure_seconds = (start_seconds + offset * window_seconds for offset in offsets)
+            if arrival_seconds >= 0:
+                contacts.append(make_contact(arrival_seconds, departure_seconds, relays[number % len(relays)], peer, arguments.link_rate))
     nodes: list[Row] = [("base", "base", quota_bytes), ("station", "station", quota_bytes)]
     write_scenario(arguments.output_directory, nodes + [(name, "relay", quota_bytes) for name in relays], contacts, files)
     print(f"{len(files)} files, {total_bytes / 1e9:.2f} GB, {len(contacts)} contacts")
@@ -108,8 +112,8 @@ def main() -> None:
         question.add_argument("--link-rate", type=float, default=question.get_default("link_rate"), help="of each contact")
         question.add_argument("--quota-bytes", type=float, default=question.get_default("quota_bytes"), help="of each node")
     arguments = parser.parse_args()
-    if arguments.write is write_bytes_scenario and arguments.relays < 2.5 * arguments.concurrent_contacts:
-        parser.error(f"--relays is {arguments.relays}, expected at least 2.5 times --concurrent-contacts")
+    if arguments.write is write_bytes_scenario and arguments.relays < 3 * arguments.concurrent_contacts:
+        parser.error(f"--relays is {arguments.relays}, expected at least 3 times --concurrent-contacts")
     arguments.write(arguments)
 
 

@@ -68,7 +68,7 @@ func printEmulationResult(output io.Writer, result emulator.Result) error {
 	if err := table.Flush(); err != nil || result.Table == nil {
 		return err
 	}
-	_, err := io.WriteString(output, result.Table.FormatMarkdown(result.ByteP99))
+	_, err := io.WriteString(output, result.Table.FormatMarkdown(result.Result))
 	return err
 }
 

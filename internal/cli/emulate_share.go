@@ -134,7 +134,7 @@ func addSimulatedLatency(command *cobra.Command, result *emulator.Result, played
 	flags.runner.Seed = 1
 	outcome, err := flags.buildRunner().EvaluatePolicy(command.Context(), played, policy.DefaultName)
 	if err == nil {
-		result.Table.SimulatedByteP99 = &outcome.ByteP99
+		result.Table.Simulated = &outcome.Result.Result
 	}
 	return err
 }

@@ -217,7 +217,7 @@ func TestTableMeasuresARecordedRun(t *testing.T) {
 		{StartSeconds: 5, EndSeconds: 10, Usage: part.Usage{DaemonCPUSeconds: 10}, Lag: part.Lag{OfferSeconds: 3}},
 	}
 	result := r.merge(t)
-	text := result.Table.FormatMarkdown(result.ByteP99)
+	text := result.Table.FormatMarkdown(result.Result)
 	for _, expected := range []string{
 		"took 5.0 s, which is 1.28 times", "| links | 3.9 | the contacts of base", "| disk | 2.0 |", "| CPU | 0.1 |",
 		"| deliver | 1 | 5.0 | 5.0 | 5.0 | machine 1: behind its schedule for 3 s; waiting for work 35%", "| ack | 1 | 8.0 |",

@@ -24,11 +24,12 @@ import (
 )
 
 const (
-	// The intervals, in real time, at which a share sets the daemons' clocks, collects deliveries, and measures
-	// its machine and syncs its part.
+	// The intervals, in real time, at which a share sets the daemons' clocks, collects deliveries, measures its
+	// machine and syncs its part.
 	clockInterval      = 5 * time.Millisecond
-	collectionInterval = 250 * time.Millisecond
+	collectionInterval = time.Second
 	sampleInterval     = time.Second
+	syncInterval       = 3 * time.Second
 	// maxSampledFiles is about how many files are followed on relays and until their ack.
 	maxSampledFiles = 20_000
 )
@@ -240,6 +241,7 @@ func (s *share) playScenario(ctx context.Context) error {
 	}
 	repeatTask(clockInterval, s.setClocks)
 	repeatTask(sampleInterval, s.newMeter().recordSample)
+	repeatTask(syncInterval, s.sync)
 	if s.uplink != nil {
 		repeatTask(collectionInterval, func() error { return s.uplink.collectDeliveries(s.getSeconds()) })
 	}

@@ -40,7 +40,7 @@ func readCPUSeconds(who int) float64 {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
 
-// recordSample adds what has happened since the last sample to the part, and syncs that.
+// recordSample adds what has happened since the last sample to the part.
 func (m *meter) recordSample() error {
 	s, usage := m.share, m.readUsage()
 	sample := part.Sample{StartSeconds: m.lastSeconds, EndSeconds: time.Since(s.origin).Seconds(), Usage: usage.Add(-1, m.last)}
@@ -49,7 +49,7 @@ func (m *meter) recordSample() error {
 	sample.Lag, s.lag = s.lag, part.Lag{}
 	s.mutex.Unlock()
 	s.writer.AddSample(sample)
-	return s.writer.Sync()
+	return nil
 }
 
 // measureHashRate returns the bytes that one core hashes in a second, by the fastest of a few trials.

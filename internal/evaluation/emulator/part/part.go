@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -234,8 +235,14 @@ func (w *Writer) AddEvent(event audit.Event) {
 	w.editFrame(func(last *frame) { w.encoder.addEvent(&last.Events, event) })
 }
 
-// AddSample queues sample for the next Sync.
+// AddSample queues sample, rounded to milliseconds, for the next Sync.
 func (w *Writer) AddSample(sample Sample) {
+	for _, seconds := range []*float64{
+		&sample.StartSeconds, &sample.EndSeconds, &sample.DaemonCPUSeconds, &sample.EmulatorCPUSeconds, &sample.MachineCPUSeconds,
+		&sample.DiskBusySeconds, &sample.Lag.LinkSeconds, &sample.Lag.OfferSeconds, &sample.Lag.FaultSeconds,
+	} {
+		*seconds = math.Round(*seconds*1000) / 1000
+	}
 	w.editFrame(func(last *frame) { last.Samples = append(last.Samples, sample) })
 }
 

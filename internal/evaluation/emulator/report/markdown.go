@@ -26,6 +26,14 @@ func (m *markdown) addRow(cells ...any) {
 	m.WriteString("|\n")
 }
 
+func (m *markdown) addComparison(name string, emulated, simulated scenario.Latency) {
+	difference := ""
+	if !emulated.IsInfinite() && !simulated.IsInfinite() && simulated > 0 {
+		difference = fmt.Sprintf("%+.0f%%", 100*float64(emulated/simulated-1))
+	}
+	m.addRow(name, emulated, simulated, difference)
+}
+
 func formatSeconds[Seconds ~float64](seconds Seconds) string {
 	if !isFinite(float64(seconds)) {
 		return "never"
@@ -33,8 +41,8 @@ func formatSeconds[Seconds ~float64](seconds Seconds) string {
 	return fmt.Sprintf("%.1f", seconds)
 }
 
-// FormatMarkdown returns the table as Markdown. byteP99 is that of the emulation.
-func (t *Table) FormatMarkdown(byteP99 scenario.Latency) string {
+// FormatMarkdown returns the table as Markdown. emulated has the measures of the same run.
+func (t *Table) FormatMarkdown(emulated scenario.Result) string {
 	m := new(markdown)
 	t.addLimits(m)
 	m.startTable("phase", "machines", "half in s", "90%", "last", "why the last one was last")
@@ -49,12 +57,11 @@ func (t *Table) FormatMarkdown(byteP99 scenario.Latency) string {
 	for _, latency := range t.Latencies {
 		m.addRow(latency.Name, latency.Count, latency.P50, latency.P99, fmt.Sprintf("%.2f, %.2f", float64(latency.P50)/t.Speed, float64(latency.P99)/t.Speed))
 	}
-	if simulated := t.SimulatedByteP99; simulated != nil {
-		fmt.Fprintf(m, "\n`byte_p99` is %s, and %s in the simulator", byteP99, simulated)
-		if !byteP99.IsInfinite() && !simulated.IsInfinite() && *simulated > 0 {
-			fmt.Fprintf(m, " (%+.0f%%)", 100*float64(byteP99 / *simulated - 1))
-		}
-		m.WriteString(".\n")
+	if simulated := t.Simulated; simulated != nil {
+		m.startTable("measure", "emulated", "simulated", "difference")
+		m.addComparison("`byte_p50`", emulated.ByteP50, simulated.ByteP50)
+		m.addComparison("`byte_p99`", emulated.ByteP99, simulated.ByteP99)
+		m.addRow("delivered", display.FormatBytes(emulated.DeliveredBytes), display.FormatBytes(simulated.DeliveredBytes), "")
 	}
 	t.addShares(m)
 	t.addLag(m)

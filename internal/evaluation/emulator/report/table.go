@@ -41,8 +41,8 @@ type Table struct {
 	// ShareSeconds is when 90% of the delivered bytes had arrived. The time shares cover the time until then.
 	ShareSeconds float64   `json:"share_seconds"`
 	Machines     []Machine `json:"machines"`
-	// SimulatedByteP99 is for the caller to set.
-	SimulatedByteP99 *scenario.Latency `json:"simulated_byte_p99_s,omitempty"`
+	// Simulated is for the caller to set.
+	Simulated *scenario.Result `json:"simulated,omitempty"`
 }
 
 // Phase has the times at which half, 90% and all of its machines, or of its bytes, had finished.
