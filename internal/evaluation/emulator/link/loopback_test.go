@@ -7,12 +7,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"syscall"
 	"testing"
 	"time"
 )
 
 // openConnectedLink returns a link and the sockets at its two ends.
-func openConnectedLink(t *testing.T, spec Spec) (Link, [2]net.Conn) {
+func openConnectedLink(t testing.TB, spec Spec) (Link, [2]net.Conn) {
 	t.Helper()
 	listener, err := net.Listen("tcp", anyLoopbackPort)
 	if err != nil {
@@ -121,5 +122,32 @@ func TestSplicedLinkIsNeverFasterThanItsSpecAndStopsWhenSilenced(t *testing.T) {
 	_ = ends[1].SetReadDeadline(time.Now().Add(100 * time.Millisecond))
 	if lateBytes, err := io.Copy(io.Discard, ends[1]); lateBytes > 2001 || !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the silenced link carried %d bytes and ended with %v, expected at most one frame and a timeout", lateBytes, err)
+	}
+}
+
+// BenchmarkRealTimeLink reports the CPU time of a link of 250 MB/s together with its sender and its receiver.
+func BenchmarkRealTimeLink(b *testing.B) {
+	readCPUSeconds := func() float64 {
+		var usage syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	}
+	for name, roundTrip := range map[string]time.Duration{"splice": 0, "delay line": minDelayedRoundTrip} {
+		b.Run(name, func(b *testing.B) {
+			_, ends := openConnectedLink(b, Spec{RealTime: true, BytesPerSecond: 250e6, RoundTripTime: roundTrip})
+			sent, received, startSeconds := make([]byte, 1<<20), make([]byte, 1<<20), readCPUSeconds()
+			go func() {
+				for err := error(nil); err == nil; {
+					_, err = ends[0].Write(sent)
+				}
+			}()
+			b.SetBytes(int64(len(received)))
+			for b.Loop() {
+				if _, err := io.ReadFull(ends[1], received); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric((readCPUSeconds()-startSeconds)/(float64(b.N*len(received))/1e9), "CPU-s/GB")
+		})
 	}
 }

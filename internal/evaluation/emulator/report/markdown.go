@@ -81,7 +81,7 @@ func (t *Table) addLimits(m *markdown) {
 	}
 }
 
-// addShares adds a row for the machines of each role, and one for the busiest of them.
+// addShares adds a row for the machines of each role that have a part, and one for the busiest of them.
 func (t *Table) addShares(m *markdown) {
 	fmt.Fprintf(m, "\nThe shares are of the first %.1f s, in which 90%% of the delivered bytes arrived.\n", t.ShareSeconds)
 	m.startTable(slices.Concat([]string{"machines", "nodes", "cores"}, ShareNames[:], []string{"disk bytes, operations", "contacts, unfinished"})...)
@@ -102,7 +102,7 @@ func (t *Table) addShares(m *markdown) {
 			fmt.Sprintf("%d, %d", sum.ContactCount, sum.UnfinishedContacts))...)
 	}
 	for _, role := range []scenario.Role{scenario.RoleBase, scenario.RoleStation, scenario.RoleRelay} {
-		machines := slices.DeleteFunc(slices.Clone(t.Machines), func(machine Machine) bool { return machine.Role != role })
+		machines := slices.DeleteFunc(slices.Clone(t.Machines), func(machine Machine) bool { return machine.Role != role || machine.CoreCount == 0 })
 		if len(machines) > 0 {
 			addGroup(fmt.Sprintf("%d with a %s", len(machines), role), machines)
 		}
