@@ -15,6 +15,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/identity"
+	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -26,6 +27,8 @@ type sourceList struct {
 	totalBytes int64
 	// excluded has the paths that are skipped or that cannot be sent.
 	excluded []api.File
+	// sidecars are the files that SQLite keeps beside a database.
+	sidecars []api.Source
 
 	ownDirectories config.OwnDirectories
 	secretFiles    []fs.FileInfo
@@ -54,7 +57,21 @@ func listSources(ctx context.Context, arguments []string, root, nodeDirectory st
 			list.addTree(ctx, sourcePath, path, fleet.FileFailed)
 		}
 	}
+	list.excludeSidecars()
 	return list, context.Cause(ctx)
+}
+
+// excludeSidecars skips each sidecar whose database is sent, and fails the others.
+func (l *sourceList) excludeSidecars() {
+	for _, sidecar := range l.sidecars {
+		databasePath, _ := snapshot.CutSidecarSuffix(string(sidecar.Path))
+		databaseSourcePath, _ := snapshot.CutSidecarSuffix(string(sidecar.SourcePath))
+		if l.sourceByPath[databasePath] == databaseSourcePath {
+			l.excludePath(string(sidecar.Path), fleet.FileSkipped, "an SQLite sidecar, which travels as a part of its database")
+		} else {
+			l.excludePath(string(sidecar.Path), fleet.FileFailed, fmt.Sprintf("an SQLite sidecar; send its database %q, whose copy includes it", databaseSourcePath))
+		}
+	}
 }
 
 // locateSource returns the path without links of the file that argument names.
@@ -123,6 +140,8 @@ func resolveArgument(argument, root string) (absolutePath, path string, err erro
 func (l *sourceList) addTree(ctx context.Context, sourcePath, path string, specialState fleet.FileState) {
 	info, err := os.Lstat(sourcePath)
 	switch {
+	case (err != nil || info.Mode().IsRegular()) && snapshot.IsSidecar(vfs.OS, sourcePath): // A journal can vanish at any time.
+		l.sidecars = append(l.sidecars, api.Source{SourcePath: api.Path(sourcePath), Path: api.Path(path)})
 	case err != nil:
 		l.excludePath(path, fleet.FileFailed, err.Error())
 	case slices.ContainsFunc(l.secretFiles, func(secret fs.FileInfo) bool { return os.SameFile(info, secret) }):

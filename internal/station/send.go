@@ -41,10 +41,14 @@ func (s *Service) AcceptFile(ctx context.Context, source api.Source, options api
 	for _, watcher := range s.watchers {
 		watcher.PrepareSend(string(source.Path))
 	}
-	result, err := s.store.Accept(ctx, store.Request{
+	request := store.Request{
 		FS: s.sourceFS, SourcePath: string(source.SourcePath), Path: string(source.Path), Priority: priority,
 		LossTolerance: uint8(lossTolerance), Again: options.Again, PrecedesRestore: s.precedesRestore, Progress: reportProgress,
-	})
+	}
+	result, err := s.store.Accept(ctx, request)
+	if err == nil && result.IsDatabase {
+		err = store.ClearSidecars(ctx, s.store, request, &result.File)
+	}
 	if err == nil {
 		err = s.reissueIfRevoked(ctx, &result)
 	}

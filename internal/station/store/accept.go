@@ -61,6 +61,8 @@ type Result struct {
 	File
 	// IsDuplicate reports that the file already had its ID before this call.
 	IsDuplicate bool
+	// IsDatabase reports an SQLite database. The caller must then call [ClearSidecars].
+	IsDatabase bool
 }
 
 // acceptance is one call of Accept that has to store a copy.
@@ -111,6 +113,7 @@ func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 func (s *Station) acceptFile(ctx context.Context, request Request) (result Result, err error) {
 	err = s.useInput(ctx, request, func(in *input) error {
 		result, err = s.acceptInput(in)
+		result.IsDatabase = in.isDatabase
 		return err
 	})
 	return result, err
@@ -138,14 +141,18 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 	}
 	defer releaseDescriptor()
 	return s.useSource(ctx, request, func(in *input) error {
-		if in.info.Size() > s.options.MaxFileBytes {
-			return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
+		if err := s.checkSize(in); err != nil {
+			return err
 		}
-		if in.IsGrowing || in.IsUnfinished {
-			return in.useFrozen(use)
-		}
-		return in.useUnchanged(use)
+		return s.useConsistent(in, use)
 	})
+}
+
+func (s *Station) checkSize(in *input) error {
+	if in.info.Size() > s.options.MaxFileBytes {
+		return fmt.Errorf("%w: %d bytes exceed max_file_bytes=%d", ErrTooLarge, in.info.Size(), s.options.MaxFileBytes)
+	}
+	return nil
 }
 
 func (s *Station) acceptInput(in *input) (Result, error) {

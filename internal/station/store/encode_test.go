@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -66,8 +67,9 @@ func TestFileThatOutgrowsItsEstimateIsRefusedOnce(t *testing.T) {
 	request.Expected, err = f.memory.Stat(request.SourcePath)
 	requireNoError(t, err)
 	for attempt := range 2 {
+		var readCount atomic.Int32 // The first read looks for SQLite's magic.
 		f.hook = func(op vfs.Op, path string) error {
-			if attempt > 0 && op == vfs.OpRead && path == request.SourcePath {
+			if attempt > 0 && op == vfs.OpRead && path == request.SourcePath && readCount.Add(1) > 1 {
 				t.Error("the second attempt reads the file again")
 			}
 			return nil

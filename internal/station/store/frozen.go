@@ -44,7 +44,22 @@ type frozenFile struct {
 	volatile map[int][]byte
 	tail     []byte
 	info     fs.FileInfo
+
+	// captureRelated, if not nil, is called between the two reads of each capture, to open other files at the same instant.
+	captureRelated func() error
+	// prepareRetry, if not nil, precedes each copy after the first.
+	prepareRetry func()
 }
+
+func newFrozenFile(file vfs.File) *frozenFile {
+	return &frozenFile{File: file, seed: maphash.MakeSeed(), volatile: map[int][]byte{}}
+}
+
+// An unusableInstantError makes a [frozenFile] choose a later instant, as errBlockChanged does.
+type unusableInstantError struct{ cause error }
+
+func (e unusableInstantError) Error() string   { return fmt.Sprintf("%v: %v", ErrChanged, e.cause) }
+func (e unusableInstantError) Unwrap() []error { return []error{e.cause, errBlockChanged} }
 
 // useUnchanged calls use with an input whose stamp must not change. A write through a mapping can leave the
 // stamp as it is, so the input is also frozen unless it has no writer. On a memory-backed file system, that
@@ -60,8 +75,11 @@ func (in *input) useUnchanged(use func(*input) error) error {
 	if err == nil && !space.IsMemoryBacked {
 		return use(in)
 	}
-	in.skipsQuietTime = !errors.Is(err, vfs.ErrHasWriter)
-	return in.useFrozen(func(frozen *input) error {
+	var quietTime time.Duration
+	if errors.Is(err, vfs.ErrHasWriter) {
+		quietTime = maxQuietTime
+	}
+	return newFrozenFile(in.file).useInstants(in, quietTime, func(frozen *input) error {
 		if err := in.checkUnchanged(); err != nil {
 			return err
 		}
@@ -72,16 +90,23 @@ func (in *input) useUnchanged(use func(*input) error) error {
 
 // useFrozen calls use with the input as it was at one instant. If a block is overwritten before use has read
 // it, useFrozen repeats the call with a later instant.
-func (in *input) useFrozen(use func(*input) error) (err error) {
-	frozen := &frozenFile{File: in.file, seed: maphash.MakeSeed(), volatile: map[int][]byte{}}
-	for range maxFreezeCount {
-		if err := frozen.hashBlocks(in.ctx); err != nil {
+func (in *input) useFrozen(use func(*input) error) error {
+	return newFrozenFile(in.file).useInstants(in, maxQuietTime, use)
+}
+
+// useInstants implements useFrozen. The first capture must stay valid for quietTime.
+func (f *frozenFile) useInstants(in *input, quietTime time.Duration, use func(*input) error) (err error) {
+	for attempt := range maxFreezeCount {
+		if attempt > 0 && f.prepareRetry != nil {
+			f.prepareRetry()
+		}
+		if err := f.hashBlocks(in.ctx); err != nil {
 			return err
 		}
-		if err := frozen.captureInstant(in); err != nil {
+		if err := f.captureInstant(quietTime); err != nil {
 			return err
 		}
-		err = use(&input{Request: in.Request, ctx: in.ctx, file: frozen, info: frozen.info})
+		err = use(&input{Request: in.Request, ctx: in.ctx, file: f, info: f.info, isDatabase: in.isDatabase})
 		if !errors.Is(err, errBlockChanged) {
 			break
 		}
@@ -132,8 +157,9 @@ func (f *frozenFile) selectVolatileBlocks(previousHashes []uint64) {
 
 // captureInstant sets f.info, f.tail and the values of f.volatile. The instant is that of the read that finds
 // the end of the file.
-func (f *frozenFile) captureInstant(in *input) error {
+func (f *frozenFile) captureInstant(quietTime time.Duration) error {
 	runs := f.allocateRuns()
+	var relatedErr error
 	for attempt := range maxCaptureCount {
 		for _, run := range runs {
 			if present, err := f.readSource(run.data, run.firstIndex); err != nil || len(present) < len(run.data) {
@@ -143,41 +169,32 @@ func (f *frozenFile) captureInstant(in *input) error {
 		if err := f.readTail(); err != nil {
 			return err
 		}
-		if !in.skipsQuietTime {
-			time.Sleep((maxQuietTime >> attempt).Truncate(time.Millisecond))
-		}
-		if hasSameSize, err := f.skipCommit(in); err != nil {
-			return err
-		} else if !hasSameSize {
+		time.Sleep((quietTime >> attempt).Truncate(time.Millisecond))
+		if relatedErr = f.checkRelated(); errors.Is(relatedErr, errBlockChanged) {
 			continue
+		} else if relatedErr != nil {
+			return relatedErr
 		}
 		if isEqual, err := f.matchCapture(runs); isEqual || err != nil {
 			return err
 		}
 	}
-	return fmt.Errorf("%w: it was overwritten between two reads in each of %d attempts", ErrChanged, maxCaptureCount)
+	return cmp.Or(relatedErr, fmt.Errorf("%w: it was overwritten between two reads in each of %d attempts", ErrChanged, maxCaptureCount))
 }
 
-// skipCommit moves the instant of an SQLite database to one between two commits, and reports whether the file still has
-// the captured size. Without a known writer, a journal may stay for ever, and travels as a file of its own.
-func (f *frozenFile) skipCommit(in *input) (hasSameSize bool, err error) {
-	start := f.volatile[0]
-	if start == nil {
-		start = f.tail
+// checkRelated calls f.captureRelated. The related files match the instant only if the file has not grown since.
+func (f *frozenFile) checkRelated() error {
+	if f.captureRelated == nil {
+		return nil
 	}
-	if in.skipsQuietTime || !bytes.HasPrefix(start, []byte(sqliteMagic)) {
-		return true, nil
-	}
-	if err := in.waitForCommit(); err != nil {
-		return false, err
-	}
-	if err = in.checkCheckpoint(); errors.Is(err, errLogChanged) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+	if err := f.captureRelated(); err != nil {
+		return err
 	}
 	info, err := f.File.Stat()
-	return err == nil && info.Size() == f.info.Size(), err
+	if err == nil && info.Size() != f.info.Size() {
+		return errBlockChanged
+	}
+	return err
 }
 
 // A blockRun is consecutive volatile blocks, which share a read.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/snapshot"
 	"courier/internal/station/store/tips"
 )
 
@@ -37,7 +38,11 @@ func (s *Station) NoteContactStart() { s.contactStartedAt.Store(new(s.options.No
 // next increment is not due, or if the station is half full.
 func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
 	request.IsGrowing = true
-	info, err := cmp.Or(request.FS, s.options.FS).Stat(request.SourcePath)
+	fileSystem := cmp.Or(request.FS, s.options.FS)
+	info, err := fileSystem.Stat(request.SourcePath)
+	if err == nil {
+		info = snapshot.GetState(fileSystem, request.SourcePath).AdjustInfo(info)
+	}
 	if usage := s.GetUsage(); err == nil && usage.UsedBytes <= usage.QuotaBytes/2 && s.isIncrementDue(request.Path, info) && !s.isBaseOutdated() {
 		err = s.useInput(ctx, request, func(in *input) error { return s.storeIncrement(&acceptance{input: in, sparesCopies: true}) })
 	}

@@ -23,10 +23,9 @@ type input struct {
 	file      vfs.File
 	info      fs.FileInfo // from before the first read
 	readBytes int64
-	// unfrozen, if not nil, is the input of which file is a [frozenFile], and its stamp must not change.
-	unfrozen *input
-	// skipsQuietTime omits the wait of maxQuietTime for a file that has no known writer.
-	skipsQuietTime bool
+	// unfrozen, if not nil, is the input from which file is derived, and its stamp must not change.
+	unfrozen   *input
+	isDatabase bool
 }
 
 // A StallRetrier is a [Request.FS] on which reads can hang.
@@ -44,7 +43,7 @@ func (s *Station) useSource(ctx context.Context, request Request, use func(*inpu
 		if err != nil {
 			return err
 		}
-		defer in.file.Close()
+		defer func() { in.file.Close() }() // includeSidecars may replace it.
 		return use(in)
 	}
 	if retrier, canStall := request.FS.(StallRetrier); canStall {

@@ -59,7 +59,7 @@ func (s *Station) restoreFromSource(ctx context.Context, old *source) error {
 	if old.secret.Delta != nil {
 		return s.replaceFromSource(ctx, request, old)
 	}
-	return s.useSource(ctx, request, func(in *input) error {
+	return s.useAcceptedContent(ctx, request, func(in *input) error {
 		a := &acceptance{input: newDerivedInput(ctx, request, in.file, old.getContentBytes(), old.secret.ModTime), lost: old}
 		a.checkContent = func(digest [sha256.Size]byte) error {
 			if a.encoded.Encoding != old.secret.Encoding || a.encoded.PayloadBytes != old.SizeBytes {

@@ -12,7 +12,7 @@ import (
 // FindVersion hashes the source of request, and returns the newest version of its path that has the same content and
 // modification time. No index has the expired versions, so without a match the result is an expired file with no ID.
 func (s *Station) FindVersion(ctx context.Context, request Request) (*File, error) {
-	in, err := openInput(ctx, s.options.FS, request)
+	in, err := s.openAcceptedContent(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -71,7 +71,7 @@ func (s *Station) replaceFromLayers(ctx context.Context, request Request, old *s
 
 // replaceFromSource also accepts a source that has grown since.
 func (s *Station) replaceFromSource(ctx context.Context, request Request, old *source) error {
-	return s.useSource(ctx, request, func(in *input) error {
+	return s.useAcceptedContent(ctx, request, func(in *input) error {
 		request.Expected = in.info // freed space may be kept for it, as for a watched file
 		_, err := s.storeReplacement(newDerivedInput(ctx, request, in.file, old.getContentBytes(), old.secret.ModTime), old)
 		return err

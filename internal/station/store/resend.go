@@ -317,7 +317,7 @@ func (s *Station) resendFromSource(ctx context.Context, request Request, plan *r
 
 func (s *Station) openUnchangedSource(ctx context.Context, request Request, plan *resendPlan) (*input, error) {
 	request.FS = s.options.SourceFS
-	in, err := openInput(ctx, s.options.FS, request)
+	in, err := s.openAcceptedContent(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"syscall"
 
+	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/vfs"
 )
 
@@ -72,7 +73,7 @@ func readShortFile(fileSystem vfs.FS, path string, expected fs.FileInfo) *shortF
 	sizeBytes := int(before.Size())
 	content := make([]byte, 2*sizeBytes+1)
 	first, second := content[:sizeBytes:sizeBytes], content[sizeBytes:]
-	if _, err := file.ReadAt(first, 0); err != nil || bytes.HasPrefix(first, []byte(sqliteMagic)) {
+	if _, err := file.ReadAt(first, 0); err != nil || snapshot.HasMagic(first) {
 		return nil
 	}
 	if readBytes, err := file.ReadAt(second, 0); !errors.Is(err, io.EOF) || !bytes.Equal(first, second[:readBytes]) {

@@ -2,12 +2,14 @@ package watch
 
 import (
 	"io/fs"
+	"path"
 	"time"
 
 	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
+	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/vfs"
 )
 
@@ -22,17 +24,23 @@ type observation struct {
 	info        fs.FileInfo
 	stamp       vfs.Stamp
 	fingerprint fingerprint
-	latest      *stationstore.File // the newest version of the path, or nil
-	isAccepted  bool
-	sample      sample
-	change      change
-	createdAt   fleet.Time // 0 if it is unknown or was not needed
+	// mainFingerprint differs from fingerprint for a database that is not self-contained.
+	mainFingerprint fingerprint
+	sidecars        snapshot.State
+	latest          *stationstore.File // the newest version of the path, or nil
+	isAccepted      bool
+	sample          sample
+	change          change
+	createdAt       fleet.Time // 0 if it is unknown or was not needed
 }
 
 // scanFile updates the state of a regular file, and adds it to s.due if it needs work.
 func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory) (err error) {
 	o := observation{info: info, stamp: vfs.GetStamp(info)}
 	o.fingerprint = computeFingerprint(relativePath, o.stamp, parent.isFAT)
+	if o.mainFingerprint = o.fingerprint; parent.sidecarOwners[path.Base(relativePath)] {
+		o.includeSidecars(snapshot.GetState(s.source, s.getSourcePath(relativePath)))
+	}
 	if parent.isMemoryBacked {
 		s.seenMemoryBytes += info.Size()
 	}
@@ -50,9 +58,7 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {
 		s.sampleCount++
 		o.sample, o.change = s.sampleFile(tracked, o.stamp)
-		if err := s.options.Station.EndTruncatedChain(s.ctx, s.newRequest(relativePath), o.stamp, o.stamp.SizeBytes < tracked.sizeBytes); err != nil && s.ctx.Err() == nil {
-			s.options.Logger.Warn("cannot record the truncation of a growing file", "path", s.getSourcePath(relativePath), "error", err)
-		}
+		s.endTruncatedChain(relativePath, &o, o.stamp.SizeBytes < tracked.sizeBytes)
 	}
 
 	s.mutex.Lock()
@@ -80,6 +86,15 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 		s.verified[o.fingerprint] = verified
 	}
 	return nil
+}
+
+func (s *scan) endTruncatedChain(relativePath string, o *observation, hasShrunk bool) {
+	if !hasShrunk && !o.sidecars.IsSelfContained() { // The increments of a database can be longer than its main file.
+		return
+	}
+	if err := s.options.Station.EndTruncatedChain(s.ctx, s.newRequest(relativePath), o.stamp, hasShrunk); err != nil && s.ctx.Err() == nil {
+		s.options.Logger.Warn("cannot record the truncation of a growing file", "path", s.getSourcePath(relativePath), "error", err)
+	}
 }
 
 // isFinal reports whether no later state of version can require work. An ack overrides an expiry, and then
@@ -121,7 +136,13 @@ func (s *scan) claimFile(relativePath string, current fingerprint, stamp vfs.Sta
 // updateTimers applies an observation to tracked.timers and tracked.state. The caller holds w.mutex.
 func (s *scan) updateTimers(tracked *trackedFile, o *observation, now time.Duration) {
 	before, wasTracked := tracked.timers, tracked.needsTracking()
-	if o.fingerprint != tracked.fingerprint {
+	// After a restart the fingerprint may be known, but not that of the main file.
+	if o.fingerprint == tracked.fingerprint && o.fingerprint != o.mainFingerprint && tracked.database == nil {
+		tracked.database = &databaseState{mainFingerprint: o.mainFingerprint}
+	}
+	if o.fingerprint != tracked.fingerprint && tracked.observeDatabase(o) {
+		tracked.fingerprint = o.fingerprint
+	} else if o.fingerprint != tracked.fingerprint {
 		s.recordChange(tracked, o, now)
 	}
 	switch {
@@ -167,7 +188,7 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 	}
 	hasSettled := o.isAccepted && tracked.fingerprint == 0 // A watcher forgets only the files that have.
 	tracked.fingerprint, tracked.changedAt, tracked.sample = o.fingerprint, now, o.sample
-	tracked.predatesState, tracked.hasPartialCheckpoint = s.isStateLost, false
+	tracked.predatesState, tracked.isDatabaseBusy = s.isStateLost, false
 	if hasSettled {
 		tracked.changedAt -= s.options.GetSettleTime()
 	}
@@ -185,7 +206,8 @@ func (s *scan) recordChange(tracked *trackedFile, o *observation, now time.Durat
 
 // updateAttributes requires w.mutex.
 func (s *scan) updateAttributes(tracked *trackedFile, o *observation) {
-	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.stamp.ModTime, o.stamp.Inode
+	tracked.sizeBytes, tracked.modTime, tracked.inode = o.stamp.SizeBytes, o.info.ModTime().UTC(), o.stamp.Inode
+	tracked.hasSidecars = !o.sidecars.IsSelfContained()
 	if o.createdAt > 0 {
 		createdAt := max(o.createdAt, s.convertTime(0)) // The instrument's clock may have been unset.
 		if createdAt < min(fleet.ConvertTime(tracked.modTime.Add(-minGrowthTime)), s.convertTime(tracked.waitingSince)) {

@@ -44,10 +44,10 @@ func TestLossOfAGrowingFileIsReportedUnlessItWasTemporary(t *testing.T) {
 	}
 }
 
-func TestDeletionOfADatabaseWithAPartialCheckpointIsReported(t *testing.T) {
+func TestDeletionOfABusyDatabaseIsReported(t *testing.T) {
 	f := newFixture(t, "")
 	missedCount := 0
-	f.acceptErr, f.options.ReportMissed = stationstore.ErrPartialCheckpoint, func(File) { missedCount++ }
+	f.acceptErr, f.options.ReportMissed = stationstore.ErrDatabaseBusy, func(File) { missedCount++ }
 	path := f.writeFile("db", "1")
 	f.advanceMinutes(10)
 	requireNoError(t, os.Remove(path))

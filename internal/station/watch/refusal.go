@@ -8,6 +8,7 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/format/wire"
+	"courier/internal/station/store/snapshot"
 )
 
 // isRefused reports whether the station has tried and failed to accept content that the base lacks, for any reason.
@@ -25,7 +26,8 @@ func (tracked *trackedFile) isOverdue() bool {
 		return false
 	}
 	hasGrown := tracked.pattern == patternLog && tracked.changedAt-tracked.waitingSince >= minGrowthTime
-	return (hasGrown || tracked.tornCount > 0) && !hasSidecarSuffix(tracked.relativePath)
+	_, mayBeSidecar := snapshot.CutSidecarSuffix(tracked.relativePath) // An encrypted database is not recognized.
+	return (hasGrown || tracked.tornCount > 0) && !mayBeSidecar
 }
 
 // saveRefusals queues each refusal that has begun or ended, and that of a growing file once a minute. It requires w.mutex.

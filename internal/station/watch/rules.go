@@ -4,7 +4,6 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"courier/internal/config"
 	"courier/internal/format/manifest"
@@ -57,11 +56,4 @@ func (w *Watcher) IsUrgent(sourcePath string) bool {
 	}
 	priority, _ := applyRules(w.rules, relativePath)
 	return priority == manifest.PriorityUrgent
-}
-
-// sidecarSuffixes name the files that SQLite keeps beside a database.
-var sidecarSuffixes = []string{"-wal", "-shm", "-journal"}
-
-func hasSidecarSuffix(path string) bool {
-	return slices.ContainsFunc(sidecarSuffixes, func(suffix string) bool { return strings.HasSuffix(path, suffix) })
 }

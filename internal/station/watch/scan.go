@@ -116,6 +116,8 @@ type directory struct {
 	isMountPoint, isFAT, isMemoryBacked bool
 	// volumeID is a hash of the relative path of the nearest mount point below the root, or 0.
 	volumeID uint64
+	// sidecarOwners is the result of listSidecarOwners.
+	sidecarOwners map[string]bool
 }
 
 // scanDirectory scans a subtree. It follows no symbolic link below the root.
@@ -140,6 +142,7 @@ func (s *scan) scanDirectory(d directory) error {
 		s.markSkipped(d.relativePath, fleet.FileIgnored, "a node directory or a copy of one")
 		return nil
 	}
+	d.sidecarOwners = listSidecarOwners(entries)
 	for batch := range slices.Chunk(entries, statBatchLength) {
 		if err := cmp.Or(s.scanBatch(d, batch), s.ctx.Err()); err != nil {
 			return err
@@ -192,6 +195,10 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 		return err
 	case info.Mode().IsRegular():
 		s.countGrowth(relativePath, info)
+		if s.isSidecar(relativePath) {
+			s.markSkipped(relativePath, fleet.FileIgnored, "an SQLite sidecar, which travels only as a part of its database")
+			return nil
+		}
 		return s.scanFile(relativePath, info, parent)
 	case info.Mode()&fs.ModeSymlink != 0:
 		return s.scanLink(relativePath)
@@ -200,7 +207,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case s.options.ExcludedDirectories.Contains(info):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
-		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID})
+		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID, nil})
 	}
 	return nil
 }

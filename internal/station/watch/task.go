@@ -117,6 +117,8 @@ type task struct {
 	*Watcher
 	file      trackedFile // a copy
 	startedAt time.Duration
+	// hasSidecars reports a database whose versions differ from its main file. Only its fingerprint shows a change.
+	hasSidecars bool
 
 	// The results.
 	version      *stationstore.File // has the file's content; nil if the task read nothing or removed the file
@@ -146,10 +148,11 @@ func (t *task) runAction(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	if !request.IsGrowing && computeFingerprint(t.file.relativePath, vfs.GetStamp(info), t.file.isFAT) != t.file.fingerprint {
+	if !request.IsGrowing && computeFingerprint(t.file.relativePath, vfs.GetStamp(info), t.file.isFAT) != t.file.getMainFingerprint() {
 		return stationstore.ErrChanged
 	}
 	request.Expected = info
+	t.hasSidecars = !t.getSidecars().IsSelfContained()
 	if t.file.action == actionCompare {
 		return t.compareContent(ctx, request)
 	}
@@ -166,7 +169,7 @@ func (t *task) runAction(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if t.file.action == actionRemove && !t.isUnfinished && latest != nil && !latest.IsUnfinished && latest.MatchesAttributes(info) && t.isRemovable(latest) {
+	if t.file.action == actionRemove && !t.isUnfinished && latest != nil && !latest.IsUnfinished && (t.hasSidecars || latest.MatchesAttributes(info)) && t.isRemovable(latest) {
 		return t.removeFile(ctx, latest, writerErr)
 	}
 	if isSuperseded && (t.isUnfinished || !latest.IsUnfinished) {
@@ -189,13 +192,14 @@ func (t *task) isClosedFrame(path string) bool {
 // acceptContent offers the file to the station, unless it equals latest, which may be nil.
 func (t *task) acceptContent(ctx context.Context, request stationstore.Request, latest *stationstore.File) (err error) {
 	info := request.Expected
-	if latest != nil && (latest.State != fleet.FileSourceLost && latest.MatchesAttributes(info) || info.Size() > latest.SizeBytes) {
+	if latest != nil && !t.hasSidecars && (latest.State != fleet.FileSourceLost && latest.MatchesAttributes(info) || info.Size() > latest.SizeBytes) {
 		if t.isAppend, err = stationstore.MatchPrefix(ctx, t.source, request, latest); err != nil {
 			return err
 		}
 		t.compared = latest
 	}
-	isSame := t.isAppend && latest.MatchesAttributes(info) && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
+	isSame := t.isAppend && latest.MatchesAttributes(info) || t.hasSidecars && latest != nil && !t.file.isWaiting()
+	isSame = isSame && (t.isUnfinished || !latest.IsUnfinished || latest.State == fleet.FileExpired)
 	// Under a new stamp, the content of a version from before a restore may follow versions that the store has lost.
 	isSame = isSame && (!t.file.isWaiting() || !request.PrecedesRestore(latest.GetPosition()))
 	if isSame && t.file.isWaiting() && t.options.Station.HasLaterIncrement(latest) { // Only a new version ends the base's growing file.
@@ -212,12 +216,12 @@ func (t *task) acceptContent(ctx context.Context, request stationstore.Request, 
 	t.isAppend = t.isAppend && info.Size() > latest.SizeBytes
 	if isSame {
 		t.version = latest
-		return nil
-	}
-	if err := t.clearDeletedSidecars(ctx); err != nil {
-		return err
+		return t.resumeClearingSidecars(ctx, request, latest)
 	}
 	result, err := t.options.Station.Accept(ctx, request)
+	if err == nil && result.IsDatabase {
+		err = stationstore.ClearSidecars(ctx, t.options.Station, request, &result.File)
+	}
 	if err == nil {
 		t.version, t.isNew = &result.File, true
 		t.options.Logger.Debug("accepted a watched file", "path", request.Path, "file_id", result.ID, "size_bytes", result.SizeBytes)
@@ -249,7 +253,7 @@ func (t *task) recordComparison(tracked *trackedFile) {
 // compareContent returns [stationstore.ErrChanged] unless the file still equals its version.
 func (t *task) compareContent(ctx context.Context, request stationstore.Request) error {
 	version, _, err := t.getVersion(t.file.relativePath, t.file.fingerprint)
-	if err != nil {
+	if err != nil || t.hasSidecars {
 		return err
 	}
 	if isEqual, err := t.matchVersion(ctx, request, request.Expected, version); isEqual || err != nil {
@@ -261,7 +265,9 @@ func (t *task) compareContent(ctx context.Context, request stationstore.Request)
 // removeFile takes the result of probeWriter. Where no lease is possible, it does not even rename the file.
 func (t *task) removeFile(ctx context.Context, latest *stationstore.File, writerErr error) error {
 	err := fmt.Errorf("%w: %w", errNoProof, writerErr)
-	if writerErr == nil {
+	if t.hasSidecars {
+		err = errNeedsSidecar
+	} else if writerErr == nil {
 		err = t.removeSource(ctx, t.file.relativePath, latest)
 	}
 	switch {
@@ -310,10 +316,10 @@ func (t *task) recordSuccess(tracked *trackedFile) {
 
 // recordFailure requires w.mutex.
 func (t *task) recordFailure(tracked *trackedFile, err error) {
-	tracked.tornCount, tracked.hasPartialCheckpoint = 0, errors.Is(err, stationstore.ErrPartialCheckpoint)
+	tracked.tornCount, tracked.isDatabaseBusy = 0, errors.Is(err, stationstore.ErrDatabaseBusy)
 	switch {
 	case errors.Is(err, errVanished): // the next scan forgets it
-	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot, errors.Is(err, stationstore.ErrPartialCheckpoint):
+	case errors.Is(err, stationstore.ErrChanged) && t.file.action == actionSnapshot, errors.Is(err, stationstore.ErrDatabaseBusy):
 		tracked.tornCount = min(t.file.tornCount+1, maxSettleDoublings)
 		pause := min(scanPauseFactor*(t.getTime()-t.startedAt), maxCopyPause)
 		tracked.retryAt = t.getTime() + max(t.options.GetSettleTime()<<tracked.tornCount, pause)

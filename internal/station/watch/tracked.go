@@ -128,12 +128,15 @@ type trackedFile struct {
 	// latestAcceptedAt is the time of the path's newest version, or 0.
 	latestAcceptedAt fleet.Time
 	retryAt          time.Duration
-	// hasPartialCheckpoint is the result of the last attempt on this fingerprint.
-	hasPartialCheckpoint bool
-	overwrittenAt        time.Duration
-	sample               sample
-	lastScan             uint32
-	volumeID             uint64 // [directory.volumeID]
+	// isDatabaseBusy is the result of the last attempt on this fingerprint.
+	isDatabaseBusy bool
+	// hasSidecars reports a database that is not self-contained, and database is nil if it never was one.
+	hasSidecars   bool
+	database      *databaseState
+	overwrittenAt time.Duration
+	sample        sample
+	lastScan      uint32
+	volumeID      uint64 // [directory.volumeID]
 	// createdAt is the birth time of a file without a version that may have grown between two distant scans, or 0.
 	createdAt fleet.Time
 	// savedRefusalMinute is the minute of modTime in the state file's refusal, or 0 if it has none.
@@ -202,7 +205,7 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 	isStable := w.isStable(tracked, now)
 	exceedsMaxDelay := tracked.isWaiting() && now-tracked.waitingSince >= w.options.GetMaxDelay()
 	switch {
-	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable || tracked.hasPartialCheckpoint):
+	case now < tracked.retryAt && (tracked.tornCount == 0 || !isStable || tracked.isDatabaseBusy):
 		return actionNone
 	case tracked.isWaiting() && (isStable || tracked.isFrameComplete(now)):
 		return actionAccept
@@ -227,5 +230,5 @@ func (w *Watcher) chooseAction(tracked *trackedFile, isRemovable bool, now time.
 
 // needsTracking reports whether an accepted file has more state than its verification.
 func (tracked *trackedFile) needsTracking() bool {
-	return tracked.phase != phaseFinished || tracked.isFrame() || tracked.appendCount > 0
+	return tracked.phase != phaseFinished || tracked.isFrame() || tracked.appendCount > 0 || tracked.hasSidecars
 }

@@ -194,6 +194,14 @@ func (f *injectedFile) PunchHole(offset, length int64) error {
 	return f.hook.runOperation(OpPunchHole, f.path, func() error { return f.inner.PunchHole(offset, length) })
 }
 
+func (f *injectedFile) IsRangeWriteLocked(offset, length int64) bool {
+	return f.inner.IsRangeWriteLocked(offset, length)
+}
+
+func (f *injectedFile) LockRangeShared(offset, length int64) error {
+	return f.hook.runOperation(OpLock, f.path, func() error { return f.inner.LockRangeShared(offset, length) })
+}
+
 func (f *injectedFile) Stat() (fs.FileInfo, error) {
 	return runQuery(f.hook, OpStat, f.path, f.inner.Stat)
 }

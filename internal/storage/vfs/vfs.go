@@ -74,6 +74,7 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	RangeLocker
 	// ReadBulkAt is ReadAt for data that will not be read again soon. It bypasses the page cache,
 	// and so has no read-ahead, if data has at least 128 KiB, comes from package buffer, and
 	// offset is a multiple of [BulkAlignmentBytes].

@@ -19,7 +19,7 @@ database = sqlite3.connect("data/log.db")
 database.executescript(f"pragma journal_mode = {'delete' if IS_CONTROL else 'wal'}; create table samples(data); insert into samples values (1);")
 for name in os.listdir("data"):
     os.utime("data/" + name, (get_time(), get_time()))
-require_condition(lambda: len(station.files("--state", "accepted")) == len(os.listdir("data")), "unfinished versions")
+require_condition(lambda: len(station.files("--state", "accepted") + station.files("--state", "ignored")) == len(os.listdir("data")), "unfinished versions")
 database.close()
 require_condition(lambda: len(station.files("--state", "accepted", "data/log.db")) == 2, "finished version")
 advance_to_next_noon()

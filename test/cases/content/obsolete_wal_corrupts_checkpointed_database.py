@@ -10,6 +10,7 @@ import os
 import shutil
 import sqlite3
 import tempfile
+import time
 from contextlib import closing
 
 from growth_harness import *
@@ -38,8 +39,7 @@ station = Node("station", "station", clock=True, config=format_watch())
 database = sqlite3.connect("data/log.db")
 database.executescript("pragma journal_mode = wal; create table samples(data);")
 insert_rows(100)
-wait_for_acceptance(station, ["data/log.db", "data/log.db-wal"])
-require_condition(lambda: meet(station, base) and os.path.isdir(OUTPUT_DIRECTORY) and count_delivered_rows() == 100, "first delivery")
+require_condition(lambda: advance(10) or meet(station, base) and os.path.isdir(OUTPUT_DIRECTORY) and count_delivered_rows() == 100, "first delivery")
 insert_rows(900)
 database.execute("pragma wal_checkpoint").fetchall()
 insert_rows(1)
@@ -47,15 +47,16 @@ insert_rows(1)
 
 def check_database_accepted() -> bool:
     insert_rows(1)
-    wait_for_scan(station, ["data/log.db-wal"])
+    time.sleep(SETTLE_SECONDS / 2)  # two scans
     advance(SETTLE_SECONDS / 2)
     return any(file["path"] == "data/log.db" for file in station.files("--state", "accepted"))
 
 
 require_condition(check_database_accepted, "acceptance of the database")
 if IS_CONTROL:
-    wait_for_acceptance(station, ["data/log.db-wal"])
-require_condition(lambda: meet(station, base) and read_file(OUTPUT_DIRECTORY + "/log.db") == read_file("data/log.db"), "second delivery")
+    require_condition(lambda: advance(10) or not station.files("--state", "changing"), "acceptance of the log")
+checkpointed_bytes = os.path.getsize("data/log.db")
+require_condition(lambda: meet(station, base) and os.path.getsize(OUTPUT_DIRECTORY + "/log.db") >= checkpointed_bytes, "second delivery")
 meet(station, base)
 row_count = count_delivered_rows()
 verdict(isinstance(row_count, int) and row_count >= 1000, f"rows: {row_count!r}, expected at least 1000")

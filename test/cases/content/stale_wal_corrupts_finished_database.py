@@ -35,7 +35,7 @@ def count_delivered_rows() -> int | str:
 
 
 insert_rows(100)
-wait_for_acceptance(station, ["data/log.db"] if IS_CONTROL else ["data/log.db", "data/log.db-wal"])
+require_condition(lambda: advance(10) or station.files("--state", "accepted") and not station.files("--state", "changing"), "first acceptance")
 meet(station, base)
 insert_rows(900)
 database.close()

@@ -16,6 +16,7 @@ const pageBytes = 16 << 10
 
 // file implements [vfs.File]. The bytes of a written page beyond sizeBytes are zero.
 type file struct {
+	vfs.NoRangeLocks
 	entry
 	overlay *FS
 	lower   vfs.File // nil if lowerBytes is 0
