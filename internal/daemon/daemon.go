@@ -21,6 +21,7 @@ import (
 	"courier/internal/push"
 	"courier/internal/role"
 	"courier/internal/scheduler/bundling"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
 )
 
@@ -148,6 +149,9 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 		if err := SyncNodeDirectory(d.Directory); err != nil {
 			return err
 		}
+	}
+	if d.FS == vfs.OS && d.identity.Role == fleet.RoleStation {
+		concurrency.AddSpareProcessors()
 	}
 	d.Service, err = openService(options)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"courier/internal/config"
 	"courier/internal/fleet"
 	"courier/internal/format/compression/jpeg/jpegtest"
+	"courier/internal/role/roletest"
 )
 
 // takePhoto has the station accept a new JPEG file, and reports whether it has recoded that.
@@ -77,4 +78,64 @@ func TestPendingPhotosAreSentAgainAfterTheBaseIsRolledBack(t *testing.T) {
 	if status := r.station.Monitor.GetStatus(); status.DeliveredFiles != 4 || status.PendingFiles != 0 {
 		t.Errorf("%d files are delivered and %d pending, expected 4 and 0", status.DeliveredFiles, status.PendingFiles)
 	}
+}
+
+// acceptImprovablePhoto accepts a photo before the base is known. The station improves it after [route.meetBase].
+func (r *route) acceptImprovablePhoto(name string) {
+	r.writeSource(name, 0, jpegtest.GeneratePhoto(rand.New(r.random), 1600, 1200))
+	r.settleFiles()
+}
+
+// meetBase brings news of the base on a relay that takes no piece, and waits for the improvement that this allows.
+func (r *route) meetBase() {
+	r.setQuota(r.relays[0], 1000)
+	r.relays[0].Visit(r.base, r.station)
+	roletest.WaitUntil(r.t, "the photo is recoded", func() bool {
+		status := r.station.Monitor.GetStatus()
+		return status.SavedBytes > status.PendingBytes/8
+	})
+	r.setQuota(r.relays[0], 1e9)
+}
+
+func TestImprovedPhotoArrivesUnderItsID(t *testing.T) {
+	r := newRoute(t)
+	r.acceptImprovablePhoto("a.jpg")
+	accepted := r.station.QueryFiles(api.FileQuery{})
+	r.meetBase()
+	r.deliverAll()
+	r.expectFinished("a.jpg")
+	for _, n := range []*roletest.Node{r.station, r.base} {
+		if files := n.QueryFiles(api.FileQuery{}); len(files) != 1 || files[0].ID != accepted[0].ID || files[0].State != fleet.FileDelivered {
+			t.Errorf("files = %+v, expected only %s as delivered", files, accepted[0].ID)
+		}
+	}
+}
+
+func TestDeltaRefersToAnImprovedPhoto(t *testing.T) {
+	r := newRoute(t)
+	r.acceptImprovablePhoto("a.jpg")
+	r.meetBase()
+	improvedBytes := r.station.Monitor.GetStatus().PendingBytes
+	r.writeRandom("a.jpg", len(r.readSource("a.jpg")), 1000)
+	r.settleFiles()
+	r.deliverAll()
+	r.expectFinished("a.jpg")
+	if sentBytes := r.sumPayloadBytes(); sentBytes > improvedBytes+10_000 {
+		t.Errorf("%d bytes have travelled, expected the %d of the photo and a delta", sentBytes, improvedBytes)
+	}
+}
+
+func TestBackupFromBeforeAnImprovementDeliversOnce(t *testing.T) {
+	r := newRoute(t)
+	r.acceptImprovablePhoto("a.jpg")
+	r.station.RestartWith(func(*config.Config) { r.copyStationTree("/node/store", "/backup") })
+	r.meetBase()
+	r.visitStation(r.relays[1])
+	r.station.RestartWith(func(*config.Config) {
+		r.station.RemoveTree("/node/store")
+		r.copyStationTree("/backup", "/node/store")
+	})
+	r.deliverAll()
+	r.expectFinished("a.jpg")
+	r.expectDeliveredRows(1)
 }

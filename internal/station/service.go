@@ -157,6 +157,7 @@ func (s *Service) Run(ctx context.Context) {
 	context.AfterFunc(ctx, s.sourceFS.StopWaiting)
 	group.Go(func() { repeatEverySecond(ctx, func() { s.checkRefusedSources(ctx) }) })
 	group.Go(func() { s.runBundling(ctx) })
+	group.Go(func() { s.store.RunImprovements(ctx) })
 	group.Go(func() { s.runDeltaReviews(ctx) })
 	group.Go(func() { s.runStallReviews(ctx) })
 	group.Go(func() { repeatEverySecond(ctx, func() { s.attemptResends(ctx) }) })

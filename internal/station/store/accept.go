@@ -15,6 +15,7 @@ import (
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/effort"
 	"courier/internal/station/store/tips"
 	"courier/internal/storage/vfs"
 )
@@ -73,17 +74,19 @@ type acceptance struct {
 	pathTip       *tips.Tip // set by continueChain; nil if the path has none
 	reservedBytes int64
 	encoded       compression.Result // set by encodeInput
+	improvement   *effort.Entry      // set by encodeInput, without an ID; nil if the payload is final
 	releaseSpace  func()             // requires Station.mutex
 
 	// checkContent, if not nil, replaces [input.finishReading]. It receives the hash of the input.
-	checkContent func(digest [sha256.Size]byte) error
-	replaced     *source // set if the input is a replacement
-	isReissue    bool    // the replacement is a file of its own; see [Station.ReissueRecoded]
-	version      uint64  // if not zero, replaces the next number of the path
-	sparesCopies bool    // no kept copy may be dropped for the input
-	isKeptCopy   bool
-	isMember     bool            // it gets no manifest, and its ID only at its commit
-	prefixID     manifest.FileID // set if the input is a prefix
+	checkContent  func(digest [sha256.Size]byte) error
+	replaced      *source // set if the input is a replacement
+	isReissue     bool    // the replacement is a file of its own; see [Station.ReissueRecoded]
+	version       uint64  // if not zero, replaces the next number of the path
+	sparesCopies  bool    // no kept copy may be dropped for the input
+	isKeptCopy    bool
+	isImprovement bool
+	isMember      bool            // it gets no manifest, and its ID only at its commit
+	prefixID      manifest.FileID // set if the input is a prefix
 	// replacementBytes is the disk space that must stay free for a replacement of the input's version.
 	replacementBytes int64
 	// If delta is not nil, the input is its literals, and contentDigest is the hash of the whole file.
@@ -100,6 +103,9 @@ func (a *acceptance) isReplacement() bool { return a.replaced != nil && !a.isRei
 // applies. Concurrent calls share commits, and their memory is bounded.
 func (s *Station) Accept(ctx context.Context, request Request) (Result, error) {
 	result, err := s.acceptFile(ctx, request)
+	for errors.Is(err, piece.ErrQuotaExceeded) && s.improvements.WaitForProgress(ctx) {
+		result, err = s.acceptFile(ctx, request)
+	}
 	if vfs.IsNoSpace(err) {
 		s.producer.EvictCache(s.producer.GetCacheBytes())
 		err = fmt.Errorf("disk %w: %w", piece.ErrQuotaExceeded, err)
@@ -124,7 +130,9 @@ func (s *Station) useInput(ctx context.Context, request Request, use func(*input
 	if err := manifest.ValidatePath(request.Path); err != nil {
 		return err
 	}
+	resumeImprovements := s.preemptImprovement(request.Path)
 	unlockPath, err := s.lockPath(ctx, request.Path)
+	resumeImprovements()
 	if err != nil {
 		return err
 	}
@@ -286,10 +294,18 @@ func (s *Station) storeFile(a *acceptance) (src *source, err error) {
 		a.releaseSpace()
 	}()
 	s.idleCallCount.Store(0)
-	if a.info.Size() <= maxSmallFileBytes {
-		return s.storeSmallFile(a)
+	if !a.isImprovement {
+		defer s.improvements.Pause()()
 	}
-	return s.storeLargeFile(a)
+	if a.info.Size() <= maxSmallFileBytes {
+		src, err = s.storeSmallFile(a)
+	} else {
+		src, err = s.storeLargeFile(a)
+	}
+	if err == nil {
+		s.queueImprovement(a, src)
+	}
+	return src, err
 }
 
 // chooseHeader returns the input's header, still without an ID and a time.

@@ -82,6 +82,7 @@ func (s *Station) storeLargeFile(a *acceptance) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
+	writer.ExpectBytes(a.reservedBytes)
 	src, err := s.encodeInput(a, writer)
 	if err != nil {
 		return nil, errors.Join(err, writer.Abort())

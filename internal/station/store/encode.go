@@ -20,14 +20,7 @@ func (s *Station) encodeInput(a *acceptance, destination io.Writer) (src *source
 	if a.delta.IsSpliced() {
 		destination = io.MultiWriter(destination, &checksum)
 	}
-	if a.lost != nil && a.lost.secret.Encoding.IsZero() { // its pieces on relays are of the plain bytes
-		a.encoded.PayloadBytes, err = io.CopyN(io.MultiWriter(destination, hasher), a, a.info.Size())
-	} else {
-		decision := recodingDecision{station: s, acceptance: a}
-		a.encoded, err = s.codec.Encode(a.ctx, destination, hasher, a, a.info.Size(), decision.mayRecode)
-		decision.setActive(false)
-	}
-	if err != nil {
+	if err := s.compressInput(a, destination, hasher); err != nil {
 		return nil, err
 	}
 	if a.delta.IsSpliced() && a.encoded.Encoding.IsZero() { // the file's SHA-256 cannot vouch for the payload alone

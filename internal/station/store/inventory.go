@@ -183,12 +183,14 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.improvements.RemoveEntry(id)
 	secret := src.secret
 	secret.HasSuccessor = false // See markSharedPayload.
 	if secret.Delta == nil {
 		s.mutex.Lock()
-		successor := s.deltas.successors[id]
-		secret.HasSuccessor = successor != nil && successor.secret.Delta.IsChained || s.deltas.claimedTips[id] && id.Epoch == s.epoch && !src.wasOfferedAlone
+		src.hasBeenOffered = true
+		successor := s.deltas.successors[src.getFileID()]
+		secret.HasSuccessor = successor != nil && successor.secret.Delta.IsChained || s.deltas.claimedTips[src.getFileID()] && id.Epoch == s.epoch && !src.wasOfferedAlone
 		src.wasOfferedAlone = src.wasOfferedAlone || !secret.HasSuccessor
 		s.mutex.Unlock()
 	}

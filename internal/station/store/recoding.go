@@ -1,97 +1,111 @@
 package store
 
 import (
-	"sync"
-	"time"
+	"io"
 
+	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
+	"courier/internal/station/spool"
+	"courier/internal/station/store/effort"
 )
 
-// The limits of a recodingMeter's delay. See journal/jpeg-recoding.md.
-const (
-	maxRecodingDelay = 2 * time.Minute
-	// A relay that has just arrived may soon leave. One that has stayed for long is likely to stay longer,
-	// so the limit grows by 1/contactAgeDivisor of the time since the last arrival.
-	contactRecodingDelay = 5 * time.Second
-	contactAgeDivisor    = 5
-)
+// This file applies the policy of package effort to one acceptance.
 
-// RecodingConditions is what decides, besides the station's load, whether JPEG files are recoded.
+// minDeferredBytes is the size from which an improvement saves more than its second manifest, commit and ack cost.
+const minDeferredBytes = 256 << 10
+
+// RecodingConditions is what decides, besides the station's load, how files are compressed.
 type RecodingConditions struct {
-	// IsBaseCapable reports that the base is known to decode them.
+	// IsBaseCapable reports that the base is known to decode recoded JPEG scans.
 	IsBaseCapable bool
 	// IsBaseOutdated reports that the base is known to decode neither them nor chained deltas.
 	IsBaseOutdated bool
-	// IsConnected reports an open contact.
+	// IsConnected and SlowestRate are those of [effort.Links].
 	IsConnected bool
+	SlowestRate float64
 }
 
-// A recodingMeter bounds how far recoding has delayed acceptance. The delay grows while any file is being
-// recoded, and shrinks at the same rate while none is. At its limit, recoding thus gets half of the time.
-type recodingMeter struct {
-	mutex       sync.Mutex
-	activeCount int
-	delay       time.Duration
-	updatedAt   time.Time
-}
-
-// updateDelay adds countChange to the number of files that are being recoded, and returns the delay.
-func (m *recodingMeter) updateDelay(countChange int) time.Duration {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	now := time.Now() // Options.Now may step
-	if elapsed := now.Sub(m.updatedAt); m.activeCount > 0 {
-		m.delay += elapsed
-	} else {
-		m.delay = max(min(m.delay, 2*maxRecodingDelay)-elapsed, 0) // a paused process is no reason for a long fallback
-	}
-	m.updatedAt = now
-	m.activeCount += countChange
-	return m.delay
-}
-
-// A recodingDecision applies the policy to one acceptance.
-type recodingDecision struct {
-	station    *Station
-	acceptance *acceptance
-	isActive   bool // counted in Station.recoding
-}
-
-// mayRecode is a [compression.RecodingPolicy].
-func (d *recodingDecision) mayRecode(chunkIndex int64) bool {
-	s, a := d.station, d.acceptance
-	if a.lost != nil { // the pieces on relays stay useful only if the payload is the same
-		return chunkIndex < a.lost.secret.Encoding.RecodedChunkCount
-	}
-	isAllowed := s.recoding.updateDelay(0) < s.chooseRecodingDelay(a)
-	d.setActive(isAllowed)
-	return isAllowed
-}
-
-func (d *recodingDecision) setActive(isActive bool) {
+// compressInput writes the payload of the input to payload and its content to digest. It sets a.encoded and a.improvement.
+func (s *Station) compressInput(a *acceptance, payload, digest io.Writer) (err error) {
+	codec, sizeBytes := s.codec, a.info.Size()
+	var policy compression.RecodingPolicy
 	switch {
-	case isActive && !d.isActive:
-		d.station.recoding.updateDelay(1)
-	case !isActive && d.isActive:
-		d.station.recoding.updateDelay(-1)
+	case a.lost != nil && a.lost.secret.Encoding.IsZero(): // The pieces on relays stay useful only if the payload is the same.
+		a.encoded, err = codec.Store(a.ctx, payload, digest, a, sizeBytes)
+		return err
+	case a.lost != nil:
+		policy = func(chunkIndex int64) bool { return chunkIndex < a.lost.secret.Encoding.RecodedChunkCount }
+	case a.isImprovement:
+		codec, policy = codec.WithLowPriority(), func(int64) bool { return s.mayRecode() }
+	case s.options.GetRecodingConditions == nil || a.isReissue || a.prefixID != manifest.FileID{}: // A prefix never crosses a link.
+	default:
+		return s.compressWithinBudget(a, payload, digest)
 	}
-	d.isActive = isActive
+	a.encoded, err = codec.Encode(a.ctx, payload, digest, a, sizeBytes, policy)
+	return err
 }
 
-// chooseRecodingDelay returns the delay from which a is not recoded.
-func (s *Station) chooseRecodingDelay(a *acceptance) time.Duration {
-	isPrefix := a.prefixID != manifest.FileID{} // it never crosses a link
-	if s.options.GetRecodingConditions == nil || isPrefix || a.isReissue {
-		return 0
+func (s *Station) compressWithinBudget(a *acceptance, payload, digest io.Writer) (err error) {
+	sizeBytes, mayDefer := a.info.Size(), s.mayDeferCompression(a)
+	refund, isAllowed := func(int64) {}, true
+	if mayDefer {
+		refund, isAllowed = s.budget.Spend(effort.Fast, sizeBytes, s.describeLinks(s.options.GetRecodingConditions()), true)
 	}
-	switch conditions := s.options.GetRecodingConditions(); {
-	case !conditions.IsBaseCapable:
-		return 0
-	case !conditions.IsConnected:
-		return maxRecodingDelay
-	case a.Priority == manifest.PriorityUrgent:
-		return 0
+	if isAllowed {
+		a.encoded, err = s.codec.Encode(a.ctx, payload, digest, a, sizeBytes, s.newRecodingPolicy(a, mayDefer))
+		refund(sizeBytes - a.encoded.CompressibleBytes)
+	} else {
+		a.encoded, err = s.codec.Store(a.ctx, payload, digest, a, sizeBytes)
 	}
+	switch mayShrink := !isAllowed && a.encoded.CompressibleBytes > sizeBytes/minImprovementDivisor; {
+	case mayDefer && a.encoded.HasUnrecodedScans && (!mayShrink || s.mayRecode()):
+		a.improvement = &effort.Entry{Method: effort.Recoding, ContentBytes: sizeBytes}
+	case mayShrink:
+		a.improvement = &effort.Entry{Method: effort.Fast, ContentBytes: sizeBytes}
+	}
+	a.isMember = a.isMember && a.improvement == nil // Only a file that travels alone can be replaced.
+	return err
+}
+
+// newRecodingPolicy decides about each chunk, or once about the rest of the file if an improvement would recode all of it.
+func (s *Station) newRecodingPolicy(a *acceptance, mayDefer bool) compression.RecodingPolicy {
+	var allowedBytes int64
+	return func(chunkIndex int64) bool {
+		offset := chunkIndex * compression.ChunkBytes
+		if offset < allowedBytes {
+			return true
+		}
+		conditions := s.options.GetRecodingConditions()
+		if !conditions.IsBaseCapable || conditions.IsConnected && a.Priority == manifest.PriorityUrgent {
+			return false
+		}
+		if allowedBytes = a.info.Size(); !mayDefer {
+			allowedBytes = min(allowedBytes, offset+compression.ChunkBytes)
+		}
+		_, isAllowed := s.budget.Spend(effort.Recoding, allowedBytes-offset, s.describeLinks(conditions), mayDefer)
+		return isAllowed
+	}
+}
+
+// mayDeferCompression reports whether an improvement could replace the payload of the input. A station that is half full
+// compresses at once, so that uncompressed payloads do not make it refuse files.
+func (s *Station) mayDeferCompression(a *acceptance) bool {
+	isPlainVersion := a.delta == nil && a.replaced == nil && a.ResendOf == manifest.FileID{} && !a.IsUnfinished
+	if !isPlainVersion || a.Priority == manifest.PriorityUrgent || a.info.Size() < minDeferredBytes || a.reservedBytes < a.info.Size() ||
+		s.isBaseOutdated() || s.countOptionalRoom() <= 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usedBytes := s.totals.pendingBytes + s.totals.retainedBytes + s.reservedBytes
+	return usedBytes <= s.options.QuotaBytes/2 && spool.EstimateFileBytes(usedBytes+s.reservedBytes) <= s.spareDiskBytes.Load()
+}
+
+func (s *Station) describeLinks(conditions RecodingConditions) effort.Links {
 	contactAge := s.options.Now().Sub(*s.contactStartedAt.Load()).Abs()
-	return min(contactRecodingDelay+contactAge/contactAgeDivisor, maxRecodingDelay)
+	return effort.Links{IsConnected: conditions.IsConnected, ContactAge: contactAge, SlowestRate: conditions.SlowestRate}
+}
+
+func (s *Station) mayRecode() bool {
+	return s.options.GetRecodingConditions != nil && s.options.GetRecodingConditions().IsBaseCapable
 }

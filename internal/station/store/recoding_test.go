@@ -10,6 +10,7 @@ import (
 
 	"courier/internal/format/compression/jpeg/jpegtest"
 	"courier/internal/format/manifest"
+	"courier/internal/station/store/effort"
 )
 
 var testPhoto = jpegtest.GeneratePhoto(rand.New(rand.NewPCG(1, 2)), 160, 120)
@@ -27,36 +28,47 @@ func (f *fixture) isRecoded(id manifest.FileID) bool {
 	return f.sources.Get(id).secret.Encoding.RecodedChunkCount > 0
 }
 
+// exhaustBudget uses the share of compression that applies under links.
+func (s *Station) exhaustBudget(links effort.Links) {
+	for isAllowed := true; isAllowed; {
+		_, isAllowed = s.budget.Spend(effort.Fast, 10_000, links, true)
+	}
+}
+
 func TestRecodingFallsBackAndResumes(t *testing.T) {
+	burst, overload := &effort.Links{}, &effort.Links{IsConnected: true, ContactAge: time.Hour}
 	for name, test := range map[string]struct {
-		contactAge, busyTime, idleTime time.Duration // a contactAge of 0 means no contact
-		priority                       manifest.Priority
-		expected                       bool
+		contactAge, idleTime time.Duration // a contactAge of 0 means no contact
+		load                 *effort.Links
+		slowestRate          float64
+		priority             manifest.Priority
+		expected             bool
 	}{
-		"burst":                   {busyTime: time.Minute, expected: true},
-		"overload":                {busyTime: 3 * time.Minute},
-		"after an overload":       {busyTime: time.Hour, idleTime: 3 * time.Minute, expected: true},
+		"burst":                   {load: burst, expected: true},
+		"overload":                {load: overload},
+		"after an overload":       {load: overload, idleTime: 3 * time.Minute, expected: true},
 		"one photo, new relay":    {contactAge: time.Second, expected: true},
-		"burst, new relay":        {contactAge: 10 * time.Second, busyTime: 10 * time.Second},
-		"burst, parked relay":     {contactAge: time.Hour, busyTime: time.Minute, expected: true},
-		"overload, parked relay":  {contactAge: time.Hour, busyTime: 3 * time.Minute},
+		"burst, new relay":        {contactAge: 10 * time.Second, load: burst},
+		"burst, slow leg":         {contactAge: 10 * time.Second, load: burst, slowestRate: 1e5, expected: true},
+		"burst, parked relay":     {contactAge: time.Hour, load: burst, expected: true},
+		"overload, parked relay":  {contactAge: time.Hour, load: overload},
 		"urgent":                  {priority: manifest.PriorityUrgent, expected: true},
 		"urgent during a contact": {contactAge: time.Hour, priority: manifest.PriorityUrgent},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true, IsConnected: test.contactAge > 0})
+			f := newRecodingFixture(t, &RecodingConditions{IsBaseCapable: true, IsConnected: test.contactAge > 0, SlowestRate: test.slowestRate})
 			f.NoteContactStart()
-			time.Sleep(test.contactAge - test.busyTime)
-			f.recoding.updateDelay(1)
-			time.Sleep(test.busyTime)
-			f.recoding.updateDelay(-1)
+			time.Sleep(test.contactAge)
+			if test.load != nil {
+				f.exhaustBudget(*test.load)
+			}
 			time.Sleep(test.idleTime)
 			request := newRequest("a")
 			request.Priority = test.priority
 			requireNoError(t, writeSource(f.memory, "a", testPhoto))
 			result := f.acceptRequest(request)
-			if f.isRecoded(result.ID) != test.expected || f.recoding.activeCount != 0 {
-				t.Errorf("%s: recoded = %t with %d files left active, expected %t and 0", name, f.isRecoded(result.ID), f.recoding.activeCount, test.expected)
+			if f.isRecoded(result.ID) != test.expected {
+				t.Errorf("%s: recoded = %t, expected %t", name, f.isRecoded(result.ID), test.expected)
 			}
 			requireNoError(t, checkRebuild(f.Station, result.ID, 1, testPhoto))
 		})

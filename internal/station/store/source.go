@@ -55,6 +55,8 @@ type source struct {
 type sourceState struct {
 	status  sourceStatus
 	wasSent bool
+	// hasBeenOffered reports that a manifest has been offered in this run.
+	hasBeenOffered bool
 	// wasOfferedAlone reports that a manifest has left without [manifest.Secret.HasSuccessor].
 	wasOfferedAlone   bool
 	isExpiryRequested bool

@@ -28,6 +28,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/station/store/backlog"
+	"courier/internal/station/store/effort"
 	"courier/internal/station/store/production"
 	"courier/internal/station/store/quota"
 	"courier/internal/station/store/tips"
@@ -73,7 +74,7 @@ type Options struct {
 	HasExpiry func(manifest.FileID) bool
 	// CompareRuns, if not nil, is [custody.Ledger.CompareRuns] for this station.
 	CompareRuns func(a, b fleet.Epoch) int
-	// GetRecodingConditions, if not nil, allows the recoding of JPEG files.
+	// GetRecodingConditions, if not nil, allows the recoding of JPEG files, and leaves compression to [Station.RunImprovements] in a burst.
 	GetRecodingConditions func() RecodingConditions
 	// GetArchival, if not nil, is [custody.Ledger.GetArchival]. A delivered file then stays until a statement releases it.
 	GetArchival func() custody.Archival
@@ -102,7 +103,9 @@ type Station struct {
 
 	// Acceptance.
 	codec             *compression.Codec
-	recoding          recodingMeter
+	budget            *effort.Budget
+	improvements      *effort.Backlog
+	improvedPaths     sync.Map      // from a path that an improvement has locked to its context.CancelFunc
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	partCount         atomic.Uint32
 	basisCount        atomic.Uint32
@@ -226,6 +229,7 @@ func Open(options Options) (*Station, error) {
 	}
 	s.contactStartedAt.Store(&time.Time{})
 	s.producer = s.newProducer()
+	s.budget, s.improvements = effort.NewBudget(s.codec.CountCoders()), s.openImprovements()
 	if err := s.loadStore(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open station store %s: %w", options.Directory, err), s.closeLogs())
 	}
