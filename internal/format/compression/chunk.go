@@ -29,6 +29,9 @@ const (
 	// A chunk is stored unless compression saves 1/minSavingDivisor of it, and its entry in the table.
 	minSavingDivisor = 128
 
+	// The trials of other methods would take three quarters of the time of a text up to maxShortTextBytes.
+	maxShortTextBytes = 4 << 10
+
 	// alignmentBytes is a whole number of items of every filter and every sampleFormat.
 	alignmentBytes = 840
 	// Methods are tried on sampleWindowCount windows of a chunk.
@@ -48,6 +51,7 @@ type chunkCoder struct {
 	sectionCoder
 	parts                          parts
 	records                        []steimRecord
+	repeatOffsets                  []int32 // the hash table of hasLongRepeats
 	huffman                        huff0.Scratch
 	sample, section, body, content []byte
 
@@ -98,6 +102,8 @@ func (c *chunkCoder) encodeChunk(scratch, content []byte, scans ...jpeg.Scan) []
 		return scratch[:0]
 	case len(scans) > 0:
 		return c.recodeChunk(scratch, content, scans)
+	case len(content) <= maxShortTextBytes && !slices.ContainsFunc(content, isBinaryByte):
+		return c.appendSection(append(scratch[:0], methodSection), content, noFilter, c.thorough)
 	}
 	b, sample := scratch[:0], c.takeSample(content)
 	if hasRecordHeader(content) {
@@ -130,6 +136,8 @@ func (c *chunkCoder) encodeChunk(scratch, content []byte, scans ...jpeg.Scan) []
 	return c.appendSection(append(b, methodSection), content, noFilter, c.thorough)
 }
 
+func isBinaryByte(b byte) bool { return b < '\t' }
+
 // tryArrays returns the guess that does best on sample, and whether it needs less than otherBytes there.
 func (c *chunkCoder) tryArrays(scratch, content, sample []byte, otherBytes int) (best arrayGuess, isSmaller bool) {
 	measureGuess := func(guess arrayGuess, effort series.Effort) int {
@@ -149,7 +157,7 @@ func (c *chunkCoder) tryArrays(scratch, content, sample []byte, otherBytes int) 
 // padding may still shrink. The result is empty if nothing suggests that.
 func (c *chunkCoder) encodeDense(b, content, sample []byte) []byte {
 	isUniform := hasUniformBytes(sample)
-	if isUniform && !hasPlainRegion(content) && !hasLongRepeats(content) {
+	if isUniform && !hasPlainRegion(content) && !c.hasLongRepeats(content) {
 		return b[:0]
 	}
 	b = c.appendSection(append(b[:0], methodSection), content, noFilter, c.fast)
@@ -167,11 +175,10 @@ func hasUniformBytes(sample []byte) bool {
 	return estimateEntropyBits(sample)/8 > float64(len(sample)-len(sample)/minSavingDivisor)
 }
 
-// mayShrink reports whether encodeChunk would try any method on content without scans. It needs no other memory of c than
-// the sample.
+// mayShrink reports whether encodeChunk would try any method on content without scans. It works on the zero value too.
 func (c *chunkCoder) mayShrink(content []byte) bool {
 	sample := c.takeSample(content)
-	return hasRecordHeader(content) || !isNoise(sample) || !hasUniformBytes(sample) || hasPlainRegion(content) || hasLongRepeats(content)
+	return hasRecordHeader(content) || !isNoise(sample) || !hasUniformBytes(sample) || hasPlainRegion(content) || c.hasLongRepeats(content)
 }
 
 // hasPlainRegion looks every KiB for 32 bytes of which nearly all are below 128, as in text, zeros and
@@ -192,7 +199,7 @@ func hasPlainRegion(content []byte) bool {
 // preferMatches replaces body with plain zstd if that is shorter, as it can be when content repeats
 // itself over longer distances than a sample shows.
 func (c *chunkCoder) preferMatches(body, content []byte) []byte {
-	if !hasLongRepeats(content) || c.measureFilter(content, noFilter) >= len(body) {
+	if !c.hasLongRepeats(content) || c.measureFilter(content, noFilter) >= len(body) {
 		return body
 	}
 	return c.appendSection(append(body[:0], methodSection), content, noFilter, c.thorough)
@@ -201,10 +208,13 @@ func (c *chunkCoder) preferMatches(body, content []byte) []byte {
 // hasLongRepeats reports whether a sixteenth of content may repeat earlier content. It records the strings
 // at multiples of one step and looks up those at multiples of another. The steps are coprime, so they
 // meet once in every spanBytes of a repeat at any distance.
-func hasLongRepeats(content []byte) bool {
-	const recordStep, lookupStep, stringBytes, tableBits = 63, 64, 32, 14
+func (c *chunkCoder) hasLongRepeats(content []byte) bool {
+	const recordStep, lookupStep, stringBytes, maxTableBits = 63, 64, 32, 14
 	const spanBytes = recordStep * lookupStep
-	var offsets [1 << tableBits]int32
+	tableBits := min(bits.Len(uint(len(content)/4)), maxTableBits)
+	c.repeatOffsets = slices.Grow(c.repeatOffsets[:0], 1<<tableBits)[:1<<tableBits]
+	offsets := c.repeatOffsets
+	clear(offsets)
 	getSlot := func(offset int) *int32 {
 		return &offsets[binary.LittleEndian.Uint64(content[offset:])*0x9e3779b97f4a7c15>>(64-tableBits)]
 	}

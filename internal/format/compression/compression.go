@@ -22,7 +22,6 @@ import (
 	"courier/internal/format/compression/jpeg"
 	"courier/internal/format/manifest"
 	"courier/internal/format/wire"
-	"courier/internal/storage/buffer"
 )
 
 const (
@@ -92,7 +91,7 @@ type chunkReader struct {
 }
 
 func (r *chunkReader) readChunk(c *chunk) error {
-	c.content = buffer.Acquire(c.contentBytes)
+	c.content = acquireBytes(c.contentBytes)
 	if _, err := io.ReadFull(r.content, c.content); err != nil || r.hasUnrecodedScans {
 		return err
 	}
@@ -120,7 +119,7 @@ func (codec *Codec) compressContent(c *chunk) error {
 	return codec.useCoder(func(coder *chunkCoder) error {
 		var body []byte
 		if body, c.roundTripErr = coder.compressChunk(c.content, c.scans...); body != nil {
-			c.body = append(buffer.Acquire(c.contentBytes)[:0], body...)
+			c.body = append(acquireBytes(c.contentBytes)[:0], body...)
 		}
 		return nil
 	})
@@ -149,7 +148,7 @@ func (e *encoder) writePayload(data []byte) error {
 }
 
 // Decode reverses [Codec.Encode] for an encoding that is not zero. It reads the table and then each chunk of
-// payload once, in order. It writes to content one chunk at a time, from memory of package buffer, and
+// payload once, in order. It writes to content one chunk at a time, from memory that suits direct I/O if the chunk is long, and
 // never more than encoding.ContentBytes. The caller checks the hash of the result.
 func (codec *Codec) Decode(ctx context.Context, content io.Writer, payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) error {
 	savedBytes, err := readTable(payload, payloadBytes, encoding)
@@ -158,7 +157,7 @@ func (codec *Codec) Decode(ctx context.Context, content io.Writer, payload io.Re
 	}
 	bodies := io.NewSectionReader(payload, 0, payloadBytes-int64(encoding.TableBytes))
 	readBody := func(c *chunk) error {
-		data := buffer.Acquire(c.contentBytes)[:c.contentBytes-savedBytes[c.index]]
+		data := acquireBytes(c.contentBytes)[:c.contentBytes-savedBytes[c.index]]
 		if len(data) == c.contentBytes {
 			c.content = data
 		} else {
@@ -206,7 +205,7 @@ func (codec *Codec) decodeBody(c *chunk) error {
 		if err != nil {
 			return fmt.Errorf("%w: chunk %d: %w", ErrMalformed, c.index, err)
 		}
-		c.content = append(buffer.Acquire(len(content))[:0], content...)
+		c.content = append(acquireBytes(len(content))[:0], content...)
 		return nil
 	})
 }

@@ -102,3 +102,16 @@ func BenchmarkDecode(b *testing.B) {
 		}
 	})
 }
+
+func BenchmarkEncodeSmallFile(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for kind, content := range map[string][]byte{"noise": generateNoise(random, 1000), "text": generateText(random, 1000)} {
+		b.Run(kind, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := testCodec.Encode(b.Context(), io.Discard, io.Discard, bytes.NewReader(content), int64(len(content)), allowRecoding); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

@@ -10,7 +10,7 @@ import (
 	"courier/internal/storage/buffer"
 )
 
-// A chunk is one step of a pipeline. Its content and body come from package buffer.
+// A chunk is one step of a pipeline. Its content and body come from acquireBytes.
 type chunk struct {
 	index        int64
 	contentBytes int
@@ -18,6 +18,25 @@ type chunk struct {
 	body         []byte      // nil if the chunk is stored
 	scans        []jpeg.Scan // those to recode
 	roundTripErr error
+}
+
+func (c *chunk) releaseMemory() {
+	releaseBytes(c.content)
+	releaseBytes(c.body)
+}
+
+// acquireBytes is [buffer.Acquire], except for a length that costs less to allocate than to recycle.
+func acquireBytes(length int) []byte {
+	if length < buffer.AlignmentBytes {
+		return make([]byte, length)
+	}
+	return buffer.Acquire(length)
+}
+
+func releaseBytes(data []byte) {
+	if cap(data) >= buffer.AlignmentBytes {
+		buffer.Release(data)
+	}
 }
 
 type stage func(*chunk) error
@@ -31,6 +50,9 @@ func getChunkBytes(index, contentBytes int64) int {
 // runPipeline passes every chunk through read, transform and each of writes. Only transform sees chunks
 // concurrently or out of order; different stages overlap. After an error, no stage of writes sees a later chunk.
 func (codec *Codec) runPipeline(ctx context.Context, contentBytes int64, read, transform stage, writes ...stage) error {
+	if countChunks(contentBytes) == 1 {
+		return codec.runSingleChunk(ctx, int(contentBytes), append([]stage{read, transform}, writes...))
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	runStage := func(s stage, c *chunk) {
@@ -60,12 +82,28 @@ func (codec *Codec) runPipeline(ctx context.Context, contentBytes int64, read, t
 				runStage(write, c)
 				nextTurns <- struct{}{}
 			}
-			buffer.Release(c.content)
-			buffer.Release(c.body)
+			c.releaseMemory()
 			codec.chunkSlots.Release()
 			ownSlots.Release(1)
 		})
 	}
 	running.Wait()
 	return context.Cause(ctx)
+}
+
+// runSingleChunk is runPipeline on the caller's goroutine. Starting another takes longer than encoding a small file.
+func (codec *Codec) runSingleChunk(ctx context.Context, contentBytes int, stages []stage) error {
+	codec.chunkSlots.Acquire()
+	defer codec.chunkSlots.Release()
+	c := &chunk{contentBytes: contentBytes}
+	defer c.releaseMemory()
+	for _, s := range stages {
+		if err := context.Cause(ctx); err != nil {
+			return err
+		}
+		if err := s(c); err != nil {
+			return err
+		}
+	}
+	return nil
 }

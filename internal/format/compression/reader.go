@@ -4,7 +4,6 @@ import (
 	"io"
 
 	"courier/internal/format/manifest"
-	"courier/internal/storage/buffer"
 )
 
 // reader decodes the chunks that are asked for, and keeps the last.
@@ -48,12 +47,12 @@ func (r *reader) loadChunk(index int64) error {
 		return nil
 	}
 	c := &chunk{index: index, contentBytes: getChunkBytes(index, r.contentBytes)}
-	data := buffer.Acquire(c.contentBytes)[:r.bodyOffsets[index+1]-r.bodyOffsets[index]]
+	data := acquireBytes(c.contentBytes)[:r.bodyOffsets[index+1]-r.bodyOffsets[index]]
 	if len(data) == c.contentBytes {
 		c.content = data
 	} else {
 		c.body = data
-		defer buffer.Release(data)
+		defer releaseBytes(data)
 	}
 	if _, err := io.ReadFull(io.NewSectionReader(r.payload, r.bodyOffsets[index], int64(len(data))), data); err != nil {
 		return err
@@ -62,7 +61,7 @@ func (r *reader) loadChunk(index int64) error {
 		return err
 	}
 	if r.decoded != nil {
-		buffer.Release(r.decoded.content)
+		releaseBytes(r.decoded.content)
 	}
 	r.decoded = c
 	return nil
