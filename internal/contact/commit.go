@@ -18,10 +18,15 @@ const (
 	minCommitInterval = 100 * time.Millisecond
 	// checkpointInterval separates the commits within an offer, and so limits what a power loss costs.
 	checkpointInterval = 300 * time.Millisecond
+	// On a slow disk, commits begin commitIntervalFactor times their duration apart, but at most maxCommitInterval. Each
+	// costs a hard disk five seeks and three cache flushes. See journal/long-runs.md.
+	commitIntervalFactor = 20
+	maxCommitInterval    = 2 * time.Second
 )
 
 type commitResult struct {
 	offerCount int
+	duration   time.Duration
 	err        error
 }
 
@@ -38,7 +43,18 @@ func (c *Contact) isCommitDue() bool {
 	case hasEndedOffers:
 		interval = minCommitInterval
 	}
+	interval = max(interval, r.getCommitSpacing())
 	return c.payload.byteCount.Load()-r.payloadBytesAtCommit >= minCommitBytes && time.Since(r.commitTime) >= interval
+}
+
+// isCheckpointDue is isCommitDue at a tick, which commits any amount: the finished pieces of an offer may take minutes.
+func (c *Contact) isCheckpointDue() bool {
+	r := &c.receiver
+	return r.expectsPayload() && !r.isCommitting && time.Since(r.commitTime) >= r.getCommitSpacing()
+}
+
+func (r *receiver) getCommitSpacing() time.Duration {
+	return min(commitIntervalFactor*r.commitDuration, maxCommitInterval)
 }
 
 // startCommit commits, in the background, the offers that have ended since the last commit began.
@@ -48,7 +64,11 @@ func (c *Contact) startCommit() {
 	r.isCommitting, r.commitTime, r.payloadBytesAtCommit = true, time.Now(), c.payload.byteCount.Load()
 	offerCount := r.endedCount - r.committedCount
 	files := listOfferedFiles(r.offers[r.committedCount:r.endedCount])
-	c.workers.Go(func() { c.commitResults <- commitResult{offerCount, c.commitStores(files)} })
+	c.workers.Go(func() {
+		start := time.Now()
+		err := c.commitStores(files)
+		c.commitResults <- commitResult{offerCount, time.Since(start), err}
+	})
 }
 
 func listOfferedFiles(offers []receivedOffer) (ids []manifest.FileID) {
@@ -60,7 +80,7 @@ func listOfferedFiles(offers []receivedOffer) (ids []manifest.FileID) {
 
 func (c *Contact) finishCommit(result commitResult) {
 	c.needsUpdate = true
-	c.receiver.isCommitting = false
+	c.receiver.isCommitting, c.receiver.commitDuration = false, result.duration
 	c.receiver.committedCount += result.offerCount
 	if result.err != nil {
 		c.reportStoreResult(result.err)

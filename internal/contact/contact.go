@@ -324,8 +324,8 @@ func (c *Contact) handleTick(now time.Time) error {
 	}
 	c.endBackoffIfDue(now)
 	c.sender.preemptIfDue(now)
-	if c.receiver.expectsPayload() && !c.receiver.isCommitting {
-		c.startCommit() // the finished pieces of an offer that takes minutes
+	if c.isCheckpointDue() {
+		c.startCommit()
 	}
 	return c.checkProgress(now)
 }

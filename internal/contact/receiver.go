@@ -34,6 +34,7 @@ type receiver struct {
 	// commitTime is when the latest commit began, and payloadBytesAtCommit what had been received.
 	commitTime           time.Time
 	payloadBytesAtCommit int64
+	commitDuration       time.Duration // of the latest commit that has ended
 }
 
 type unansweredOffer struct {
