@@ -102,6 +102,10 @@ func TestImprovedPhotoArrivesUnderItsID(t *testing.T) {
 	r.acceptImprovablePhoto("a.jpg")
 	accepted := r.station.QueryFiles(api.FileQuery{})
 	r.meetBase()
+	r.visitStation(r.relays[0])
+	if status := r.relays[0].Monitor.GetStatus(); status.PendingFiles != 1 || status.PendingBytes != r.station.Monitor.GetStatus().PendingBytes {
+		t.Errorf("the relay has %d pending files of %d bytes, expected the photo", status.PendingFiles, status.PendingBytes)
+	}
 	r.deliverAll()
 	r.expectFinished("a.jpg")
 	for _, n := range []*roletest.Node{r.station, r.base} {

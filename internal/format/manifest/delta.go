@@ -13,6 +13,8 @@ const (
 	// FirstPartSequence starts the IDs of parts. A part is an increment or a replacement. It travels like
 	// a file, but its ID names no version.
 	FirstPartSequence = 1 << 30
+	// FirstImprovementSequence starts the IDs of the replacements that only compress a version better. Relays count them as files.
+	FirstImprovementSequence = FirstPartSequence + 1<<27
 	// FirstBundleSequence starts the IDs of bundles. A bundle carries versions, and its own ID names none.
 	FirstBundleSequence = FirstPartSequence + 1<<28
 	// FirstBasisSequence starts the IDs of chains of deltas. A chain's basis is the base's copy of its
@@ -43,6 +45,11 @@ func ParseUnusable(mark FileID) (id FileID, isMark bool) {
 
 // IsFile reports whether id names a version of a path, as opposed to a part, a bundle or a basis.
 func (id FileID) IsFile() bool { return id.Sequence < FirstPartSequence }
+
+// IsImprovement reports whether id names a part that carries a version with better compression.
+func (id FileID) IsImprovement() bool {
+	return FirstImprovementSequence <= id.Sequence && id.Sequence < FirstBundleSequence
+}
 
 // IsBundle reports whether id names a bundle.
 func (id FileID) IsBundle() bool {

@@ -385,6 +385,8 @@ func (s *Station) issueID(a *acceptance) manifest.FileID {
 		return manifest.FileID{}
 	case a.prefixID != manifest.FileID{}:
 		return a.prefixID
+	case a.isImprovement:
+		id.Sequence = manifest.FirstImprovementSequence + s.improvementCount.Add(1) - 1
 	case !a.isReplacement() && (a.delta == nil || a.delta.IsSpliced()):
 		id.Sequence = s.fileCount.Add(1) - 1
 	default:

@@ -108,6 +108,7 @@ type Station struct {
 	improvedPaths     sync.Map      // from a path that an improvement has locked to its context.CancelFunc
 	fileCount         atomic.Uint32 // IDs issued in this epoch
 	partCount         atomic.Uint32
+	improvementCount  atomic.Uint32
 	basisCount        atomic.Uint32
 	tips              *tips.Cache
 	contactStartedAt  atomic.Pointer[time.Time] // of the last contact, or the zero time
