@@ -94,7 +94,7 @@ func (l *Ledger) ListCatalogueRecords() []*Record {
 			if f.station != a.id {
 				continue
 			}
-			for _, record := range f.records {
+			for record := range f.iterateRecords {
 				if kind := record.Body.Kind(); kind == KindCatalogue || kind == KindExceptions {
 					records = append(records, record)
 				}
@@ -148,7 +148,7 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 // HasCatalogueFeed reports whether the peer has, or has been sent, a hint of station about its files. Every
 // node gets the station's other hints.
 func (s *Summary) HasCatalogueFeed(station fleet.NodeID) bool {
-	return s.KnowsAuthor(station) && slices.ContainsFunc(s.authors[station].feeds, func(f feedCursor) bool { return f.station == station })
+	return s.KnowsAuthor(station) && slices.ContainsFunc(s.authors[station].feeds, func(f *feedCursor) bool { return f.station == station })
 }
 
 // GetCatalogueVersion returns the newest version in that feed. It requires [Summary.HasCatalogueFeed].

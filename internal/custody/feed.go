@@ -1,99 +1,116 @@
 package custody
 
 import (
-	"math"
 	"slices"
 	"sort"
 
 	"courier/internal/fleet"
-	"courier/internal/format/wire"
 )
 
-// feed is one author's hints about one station. They travel in counter order.
+// feed is one author's hints about one station. They are sent in counter order.
 type feed struct {
-	station  fleet.NodeID
-	counter  uint64    // the highest so far, even if its record has been removed
-	records  []*Record // ascending by counter
-	counters []uint64  // of records; immutable, and nil until listCounters is called
+	station fleet.NodeID
+	counter uint64      // the highest so far, even if its record has been removed
+	entries []feedEntry // ascending by counter
+	// digest is the sum of mixBits over the counters of entries.
+	digest uint64
+	// backfillRevision is the revision of the latest entry that did not join at the end.
+	backfillRevision uint64
 }
 
-// findCounter returns the index of the first record whose counter is at least counter.
-func (f *feed) findCounter(counter uint64) int {
-	return sort.Search(len(f.records), func(i int) bool { return f.records[i].Version.Counter >= counter })
+type feedEntry struct {
+	record   *Record
+	revision uint64 // of the ledger, before it had record
 }
 
-func (f *feed) insertRecord(record *Record) {
-	f.records, f.counters = slices.Insert(f.records, f.findCounter(record.Version.Counter), record), nil
+// mixBits is a bijection that scatters similar values, so that a sum of its results identifies a set.
+func mixBits(value uint64) uint64 {
+	for _, factor := range [...]uint64{0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9, 0x94d049bb133111eb} {
+		value = (value + 1) * factor
+		value ^= value >> 29
+	}
+	return value
+}
+
+// findAbove returns the index of the first entry whose counter exceeds counter.
+func (f *feed) findAbove(counter uint64) int {
+	return sort.Search(len(f.entries), func(i int) bool { return f.entries[i].record.Version.Counter > counter })
+}
+
+func (f *feed) insertRecord(record *Record, revision uint64) {
+	index := f.findAbove(record.Version.Counter)
+	if index < len(f.entries) {
+		f.backfillRevision = revision
+	}
+	f.entries, f.digest = slices.Insert(f.entries, index, feedEntry{record, revision}), f.digest+mixBits(record.Version.Counter)
 }
 
 func (f *feed) removeRecord(record *Record) {
-	index := f.findCounter(record.Version.Counter)
-	index += slices.Index(f.records[index:], record) // A faulty author may repeat a counter.
-	f.records, f.counters = slices.Delete(f.records, index, index+1), nil
+	index := f.findAbove(record.Version.Counter) - 1
+	for f.entries[index].record != record { // A faulty author may repeat a counter.
+		index--
+	}
+	if f.digest -= mixBits(record.Version.Counter); index < len(f.entries)/2 { // Acks remove the oldest entries first.
+		copy(f.entries[1:], f.entries[:index])
+		f.entries[0], f.entries = feedEntry{}, f.entries[1:]
+	} else {
+		f.entries = slices.Delete(f.entries, index, index+1)
+	}
 }
 
-func (f *feed) iterateRecords(yield func(*Record) bool) { slices.Values(f.records)(yield) }
-
-func (f *feed) listCounters() []uint64 {
-	if f.counters == nil {
-		f.counters = make([]uint64, len(f.records))
-		for i, record := range f.records {
-			f.counters[i] = record.Version.Counter
+func (f *feed) iterateRecords(yield func(*Record) bool) {
+	for _, entry := range f.entries {
+		if !yield(entry.record) {
+			return
 		}
 	}
-	return f.counters
 }
 
-// feedCursor is what a peer has of one feed. It lists every counter, because the highest alone would
-// let a relay hide the earlier hints by forwarding only the newest.
+// getLastRecord returns nil if f is empty.
+func (f *feed) getLastRecord() *Record {
+	if len(f.entries) == 0 {
+		return nil
+	}
+	return f.entries[len(f.entries)-1].record
+}
+
+func (f *feed) listCounters() (counters counterSet) {
+	for record := range f.iterateRecords {
+		counters = counters.addCounter(record.Version.Counter)
+	}
+	return counters
+}
+
+// feedCursor is what a peer has of one feed. The highest counter alone would not do, because a relay could hide the
+// earlier hints by forwarding only the newest.
 type feedCursor struct {
 	station fleet.NodeID
-	// Up to listedCounter, the peer has exactly the records in counters, which ascend. It has sent
-	// those from there to counter.
-	counters               []uint64
-	listedCounter, counter uint64
+	// counter is the highest that the peer has listed or sent.
+	counter uint64
+	// The peer needs neither the entries before syncedRevision nor the counters in known.
+	syncedRevision uint64
+	known          counterSet
 }
 
-func newFeedCursor(station fleet.NodeID, counters []uint64) feedCursor {
-	var highest uint64
-	if len(counters) > 0 {
-		highest = counters[len(counters)-1]
-	}
-	return feedCursor{station, counters, highest, highest}
-}
-
-// appendMissing appends the records of f that the peer lacks, and advances c over them. A peer that
+// appendMissing appends the records of f that the peer lacks, and advances c to the ledger's revision. A peer that
 // is ahead gets none until f has caught up, because it may have replaced them.
-func (c *feedCursor) appendMissing(missing []*Record, f *feed) []*Record {
+func (c *feedCursor) appendMissing(missing []*Record, f *feed, revision uint64) []*Record {
 	if f.counter < c.counter {
 		return missing
 	}
-	listed := c.counters
-	for i, counter := range f.listCounters() {
-		for len(listed) > 0 && listed[0] < counter {
-			listed = listed[1:]
+	entries := f.entries
+	if f.backfillRevision < c.syncedRevision {
+		start := len(entries)
+		for start > 0 && entries[start-1].revision >= c.syncedRevision {
+			start--
 		}
-		isListed, isReceived := len(listed) > 0 && listed[0] == counter, c.listedCounter < counter && counter <= c.counter
-		if !isListed && !isReceived {
-			missing = append(missing, f.records[i])
+		entries = entries[start:]
+	}
+	for _, entry := range entries {
+		if entry.revision >= c.syncedRevision && !c.known.contains(entry.record.Version.Counter) {
+			missing = append(missing, entry.record)
 		}
 	}
-	c.counters, c.listedCounter, c.counter = f.listCounters(), f.counter, f.counter
+	c.syncedRevision, c.known = revision, nil
 	return missing
-}
-
-func appendFeedCursor(b []byte, c feedCursor) []byte {
-	var previous uint64
-	return wire.AppendList(wire.AppendUint32(b, c.station), c.counters, func(b []byte, counter uint64) []byte {
-		b, previous = wire.AppendUvarint(b, counter-previous), counter
-		return b
-	})
-}
-
-func readFeedCursor(d *wire.Decoder, maxCount int) feedCursor {
-	var counter uint64
-	return newFeedCursor(readNodeID(d), wire.ReadBoundedList(d, maxCount, func(d *wire.Decoder) uint64 {
-		counter += d.ReadBounded(math.MaxUint64 - counter)
-		return counter
-	}))
 }

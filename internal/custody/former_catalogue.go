@@ -17,7 +17,7 @@ func (l *Ledger) retainCatalogue(a *author) {
 		sizeBytes += record.SizeBytes()
 	}
 	for _, f := range a.feeds {
-		for _, record := range f.records {
+		for record := range f.iterateRecords {
 			if record.Body.Kind() == KindCatalogue && sizeBytes+record.SizeBytes() <= maxFormerCatalogueBytes {
 				a.formerCatalogue, sizeBytes = append(a.formerCatalogue, record), sizeBytes+record.SizeBytes()
 			}
@@ -40,26 +40,17 @@ func (l *Ledger) listFormerCatalogue(a *author) []*Record {
 // or replaced, each once in a contact. The hint about the latest restore may arrive during that contact.
 func (l *Ledger) listForgottenCatalogue(peer *Summary) (records []*Record) {
 	runs := l.GetHint(peer.node, KindRestoredRuns, Chunk{})
-	if runs == nil || runs == peer.answeredRuns {
+	if runs == nil || runs == peer.forgotten.answeredRuns {
 		return nil
 	}
-	peer.answeredRuns = runs
+	peer.forgotten.answeredRuns = runs
 	for _, record := range l.listFormerCatalogue(l.authorByID[peer.node]) {
-		if _, isLost := l.FindRestoreAfter(peer.node, record.Body.(*Catalogue).First.Epoch); isLost && !peer.isReturned[record] {
+		if _, isLost := l.FindRestoreAfter(peer.node, record.Body.(*Catalogue).First.Epoch); isLost && !peer.forgotten.isReturned[record] {
 			records = append(records, record)
 		}
 	}
-	peer.markReturned(records)
+	peer.forgotten.markReturned(records)
 	return records
-}
-
-func (s *Summary) markReturned(records []*Record) {
-	if s.isReturned == nil {
-		s.isReturned = map[*Record]bool{}
-	}
-	for _, record := range records {
-		s.isReturned[record] = true
-	}
 }
 
 // ListFormerCatalogues returns the catalogue records that [Ledger.Records] omits. A ledger retains them again if

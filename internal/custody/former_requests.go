@@ -17,7 +17,7 @@ func (a *author) retainRequests() {
 		sizeBytes += record.SizeBytes()
 	}
 	for _, f := range a.feeds {
-		for _, record := range f.records {
+		for record := range f.iterateRecords {
 			if isOperatorRequest(record.Body.Kind()) && sizeBytes+record.SizeBytes() <= maxFormerRequestBytes {
 				a.formerRequests, sizeBytes = append(a.formerRequests, record), sizeBytes+record.SizeBytes()
 			}
@@ -29,13 +29,4 @@ func (a *author) retainRequests() {
 func (a *author) listFormerRequests() []*Record {
 	a.formerRequests = slices.DeleteFunc(a.formerRequests, func(record *Record) bool { return a.hints[getHintKey(record)] != nil })
 	return a.formerRequests
-}
-
-// listForgottenRequests returns the former requests of peer at the start of a contact.
-func (l *Ledger) listForgottenRequests(peer *Summary) []*Record {
-	a := l.authorByID[peer.node]
-	if a == nil || peer.listedRevision != 0 {
-		return nil
-	}
-	return a.listFormerRequests()
 }

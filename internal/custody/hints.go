@@ -13,7 +13,6 @@ import (
 // author is the hints of one node's newest known incarnation.
 type author struct {
 	id          fleet.NodeID
-	revision    uint64 // of the ledger, before the last hint was stored
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
 	hints       map[hintKey]*Record
@@ -187,7 +186,7 @@ func (l *Ledger) supersedeOwnHint(record *Record, hint Hint) {
 	if record.Version.Generation >= current.Generation && l.conflicts.admitConflict() {
 		var own []*Record
 		for _, f := range l.self.feeds {
-			own = append(own, f.records...)
+			own = slices.AppendSeq(own, f.iterateRecords)
 		}
 		l.resetAuthor(l.self, Incarnation{record.Version.Generation + 1, current.Epoch})
 		for _, previous := range own {
@@ -223,7 +222,6 @@ func (l *Ledger) shouldInherit(record *Record, hint Hint) bool {
 }
 
 func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
-	l.membershipRevision = l.revision
 	for _, f := range a.feeds {
 		for _, record := range slices.Backward(slices.Collect(f.iterateRecords)) {
 			l.removeHint(a, record)
@@ -245,10 +243,7 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	if f == nil || a != l.self && !l.reserveSpace(a, previous, record) {
 		return
 	}
-	a.revision = l.revision
-	if profile, ok := hint.(*Profile); ok && (previous == nil || !slices.Equal(profile.Stations, previous.Body.(*Profile).Stations)) {
-		l.membershipRevision = l.revision
-	}
+	l.logChange(topic{node: a.id, station: f.station})
 	f.counter = max(f.counter, record.Version.Counter)
 	if previous != nil {
 		f.removeRecord(previous)
@@ -256,7 +251,7 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	if hint.isObsolete(l.settled.IDSet) {
 		record = nil
 	} else {
-		f.insertRecord(record)
+		f.insertRecord(record, l.revision)
 	}
 	if previous != record {
 		l.indexHint(a, key, previous, record)

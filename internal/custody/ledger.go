@@ -12,7 +12,6 @@ import (
 	"cmp"
 	"iter"
 	"slices"
-	"sort"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -24,10 +23,9 @@ type Ledger struct {
 	self   *author
 	signer manifest.Signer
 
-	facts              []*Record // ascending by kind; none implies another
+	facts              []*Record // ascending by kind and subject
 	delivered, settled growingSet
 	marks              map[fleet.NodeID]Mark
-	certificateCounts  map[fleet.NodeID]int
 	ownRuns            []Run // the published RunOrder of this run; nil until DeclareRun
 	// restoredEpochs is the argument of DeclareRun.
 	restoredEpochs []fleet.Epoch
@@ -47,14 +45,11 @@ type Ledger struct {
 
 	counter   uint64
 	revision  uint64
+	changes   changeLog
 	conflicts conflictCounter
 	watchers  []func(removed, added *Record)
 
 	settledWatchers []func(added IDSet)
-
-	// membershipRevision is the revision before the last change of the certificates, or of the
-	// stations that some node serves.
-	membershipRevision uint64
 }
 
 // NewLedger returns an empty ledger for one run of the node self. With a nil signer, its records
@@ -65,7 +60,7 @@ func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Le
 	l.inherited = map[hintKey]*Record{}
 	l.requests.byRecipient = map[fleet.NodeID]Request{}
 	l.marks = map[fleet.NodeID]Mark{}
-	l.certificateCounts = map[fleet.NodeID]int{}
+	l.changes.start = 1
 	l.self = l.ensureAuthor(self)
 	l.self.incarnation = Incarnation{Generation: 1, Epoch: epoch}
 	return l
@@ -90,27 +85,16 @@ func (l *Ledger) notifyWatchers(removed, added *Record) {
 
 // HasExpiry reports whether an expiry names id, even if an ack does too.
 func (l *Ledger) HasExpiry(id manifest.FileID) bool {
-	return slices.ContainsFunc(l.listFacts(KindExpiry), func(record *Record) bool { return record.Body.(*Expiry).Files.Contains(id) })
+	containsID := func(record *Record) bool { return record.Body.(*Expiry).Files.Contains(id) }
+	return slices.ContainsFunc(l.listFactsAbout(KindExpiry, id.Station), containsID) || slices.ContainsFunc(l.listFactsAbout(KindExpiry, 0), containsID)
 }
 
 // ListOvertakenExpiries returns the files that have both an expiry and an ack.
 func (l *Ledger) ListOvertakenExpiries() (files IDSet) {
-	for _, record := range l.facts {
-		if expiry, ok := record.Body.(*Expiry); ok {
-			files = files.Union(expiry.Files)
-		}
+	for _, record := range l.listFacts(KindExpiry) {
+		files = files.Union(record.Body.(*Expiry).Files)
 	}
 	return files.Intersect(l.delivered.IDSet)
-}
-
-// Facts returns the facts in the order of their kinds. The slice is valid until the next change.
-func (l *Ledger) Facts() []*Record { return l.facts }
-
-// listFacts returns the part of [Ledger.Facts] that has one kind.
-func (l *Ledger) listFacts(kind Kind) []*Record {
-	start := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].Body.Kind() >= kind })
-	end := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].Body.Kind() > kind })
-	return l.facts[start:end]
 }
 
 // GetGeneration returns the generation in which this node publishes its hints.
@@ -144,55 +128,12 @@ func (l *Ledger) Acknowledge(files IDSet) {
 
 // Expire publishes an expiry of files, together with those that this node expired before.
 func (l *Ledger) Expire(files IDSet) {
-	for _, record := range l.facts {
+	for _, record := range l.listFacts(KindExpiry) {
 		if expiry, ok := record.Body.(*Expiry); ok && record.Author == l.self.id {
 			files = files.Union(expiry.Files)
 		}
 	}
 	if !files.IsEmpty() {
 		l.Merge(NewFact(l.self.id, &Expiry{files}, l.signer))
-	}
-}
-
-func (l *Ledger) mergeFact(record *Record, fact Fact) {
-	var redundant []*Record
-	for _, known := range l.facts {
-		switch {
-		case settlesPush(known.Body, fact):
-			return
-		case settlesPush(fact, known.Body):
-			redundant = append(redundant, known)
-		case known.Author != record.Author:
-		case known.factID == record.factID || known.Body.(Fact).implies(fact):
-			return
-		case fact.implies(known.Body) && !l.isOriginalMark(known, record):
-			redundant = append(redundant, known)
-		}
-	}
-	l.facts = slices.DeleteFunc(l.facts, func(known *Record) bool { return slices.Contains(redundant, known) })
-	position := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].Body.Kind() > fact.Kind() })
-	l.facts = slices.Insert(l.facts, position, record)
-
-	switch fact := fact.(type) {
-	case *Certificate:
-		l.certificateCounts[fact.Node]++
-		l.membershipRevision = l.revision
-	case *Ack:
-		l.delivered.addAll(fact.Files)
-		l.settleFiles(fact.Files)
-	case *Mark:
-		l.applyMark(fact)
-	case *Expiry:
-		l.settleFiles(fact.Files)
-	}
-	for _, known := range redundant {
-		l.notifyWatchers(known, nil)
-	}
-	l.notifyWatchers(nil, record)
-	if fact.Kind() == KindRunOrder && record.Author == l.self.id && l.ownRuns != nil {
-		l.publishRunOrder()
-	}
-	if mark, isMark := fact.(*Mark); isMark {
-		l.republishLaterMark(mark.Relay)
 	}
 }

@@ -90,8 +90,8 @@ func (l *Ledger) reserveSpace(a *author, removed, added *Record) bool {
 // dropLastHint removes the hint of a that peers send last, so that full nodes keep the same ones.
 func (l *Ledger) dropLastHint(a *author) {
 	for _, f := range slices.Backward(a.feeds) {
-		if len(f.records) > 0 {
-			l.removeHint(a, f.records[len(f.records)-1])
+		if last := f.getLastRecord(); last != nil {
+			l.removeHint(a, last)
 			return
 		}
 	}

@@ -101,10 +101,9 @@ func (l *Ledger) MarkRelay(relay fleet.NodeID, state RelayState, now, until flee
 
 func (l *Ledger) chooseMarkSequence(relay fleet.NodeID, now fleet.Time) uint64 {
 	sequence := uint64(max(now, 1))
-	for _, record := range l.listFacts(KindMark) {
-		if known := record.Body.(*Mark); known.Relay == relay {
-			sequence = max(sequence, known.Sequence+1, uint64(max(known.Time, 0))+1)
-		}
+	for _, record := range l.listFactsAbout(KindMark, relay) {
+		known := record.Body.(*Mark)
+		sequence = max(sequence, known.Sequence+1, uint64(max(known.Time, 0))+1)
 	}
 	return min(sequence, math.MaxInt64)
 }
@@ -117,12 +116,10 @@ func (l *Ledger) publishCopy(mark Mark) {
 
 // listMarks returns the marks of relay. own has this node's original mark, and then its copy of another, if any.
 func (l *Ledger) listMarks(relay fleet.NodeID) (own, others []*Mark) {
-	for _, record := range l.listFacts(KindMark) {
-		switch mark := record.Body.(*Mark); {
-		case mark.Relay != relay:
-		case record.Author == l.self.id:
+	for _, record := range l.listFactsAbout(KindMark, relay) {
+		if mark := record.Body.(*Mark); record.Author == l.self.id {
 			own = append(own, mark)
-		default:
+		} else {
 			others = append(others, mark)
 		}
 	}

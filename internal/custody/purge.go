@@ -15,7 +15,7 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 		return false
 	}
 	revision := l.revision
-	endsRevoked := func(f *feed) bool { return len(f.records) > 0 && isRevoked(f.records[len(f.records)-1]) }
+	endsRevoked := func(f *feed) bool { return len(f.entries) > 0 && isRevoked(f.getLastRecord()) }
 	if a := l.authorByID[node]; a != nil && slices.ContainsFunc(a.feeds, endsRevoked) {
 		l.resetAuthor(a, Incarnation{})
 	}

@@ -172,10 +172,3 @@ func (l *Ledger) GetSettledPushes() (pushes IDSet) {
 	}
 	return pushes
 }
-
-// settlesPush reports whether fact is a settlement that makes other redundant, whoever its author is.
-func settlesPush(fact, other Body) bool {
-	settlement, isSettlement := fact.(*PushSettlement)
-	push, isPush := other.(*Push)
-	return isSettlement && isPush && settlement.Pushes.Contains(push.ID)
-}

@@ -174,7 +174,10 @@ type Record struct {
 	// encoded ends with the signature. In the holdings of a ledger it has nothing else.
 	encoded   []byte
 	sizeBytes int
-	factID    factID
+	// The remaining fields are set in a fact.
+	factID  factID
+	subject fleet.NodeID
+	kind    Kind
 }
 
 // factID is a hash of a fact without its signature.
@@ -193,7 +196,7 @@ func newRecord(author fleet.NodeID, version Version, body Body, signer manifest.
 		message, signature := record.SplitSignature()
 		copy(signature, signer.Sign(message))
 	}
-	record.setFactID()
+	record.setFactKeys()
 	return record
 }
 
@@ -219,7 +222,7 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("decode record of kind %d: %w", kind, err)
 	}
-	record.setFactID()
+	record.setFactKeys()
 	return record, nil
 }
 
@@ -261,9 +264,9 @@ func (r *Record) SplitSignature() (message, signature []byte) {
 	return append([]byte("courier record\x00"), encoded[:offset]...), encoded[offset:]
 }
 
-func (r *Record) setFactID() {
+func (r *Record) setFactKeys() {
 	if r.IsFact() {
 		digest := sha256.Sum256(r.encoded[:len(r.encoded)-manifest.SignatureBytes])
-		r.factID = factID(binary.BigEndian.Uint64(digest[:]))
+		r.factID, r.kind, r.subject = factID(binary.BigEndian.Uint64(digest[:])), r.Body.Kind(), findFactSubject(r.Author, r.Body)
 	}
 }

@@ -62,10 +62,8 @@ func readRunOrder(d *wire.Decoder) Body {
 }
 
 func (l *Ledger) listRunOrders(station fleet.NodeID) (orders []*RunOrder) {
-	for _, record := range l.facts {
-		if order, ok := record.Body.(*RunOrder); ok && record.Author == station {
-			orders = append(orders, order)
-		}
+	for _, record := range l.listFactsAbout(KindRunOrder, station) {
+		orders = append(orders, record.Body.(*RunOrder))
 	}
 	return orders
 }

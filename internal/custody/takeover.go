@@ -132,9 +132,9 @@ func (l *Ledger) HasClearance(takeover TakeoverID) bool {
 
 // IsCleared reports whether the station of id has cleared it for takeover.
 func (l *Ledger) IsCleared(takeover TakeoverID, id manifest.FileID) bool {
-	return slices.ContainsFunc(l.listFacts(KindClearance), func(record *Record) bool {
+	return slices.ContainsFunc(l.listFactsAbout(KindClearance, id.Station), func(record *Record) bool {
 		clearance := record.Body.(*Clearance)
-		return record.Author == id.Station && clearance.Takeover == takeover &&
+		return clearance.Takeover == takeover &&
 			(clearance.Files.Contains(id) || l.CompareRuns(id.Station, id.Epoch, clearance.Epoch) > 0)
 	})
 }

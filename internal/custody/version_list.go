@@ -152,8 +152,8 @@ func (l *Ledger) GetTakeoverAnswer(station fleet.NodeID) (answer TakeoverAnswer)
 	if latest == nil {
 		return answer
 	}
-	for _, record := range l.listFacts(KindClearance) {
-		if clearance := record.Body.(*Clearance); record.Author == station && clearance.Takeover == latest.ID() {
+	for _, record := range l.listFactsAbout(KindClearance, station) {
+		if clearance := record.Body.(*Clearance); clearance.Takeover == latest.ID() {
 			answer.HasClearance = true
 			answer.Cleared = answer.Cleared.Union(clearance.Files)
 			for first, last := range clearance.Files.SelectFiles().Ranges() {
@@ -163,8 +163,8 @@ func (l *Ledger) GetTakeoverAnswer(station fleet.NodeID) (answer TakeoverAnswer)
 			}
 		}
 	}
-	for _, record := range l.listFacts(KindVersionList) {
-		if list := record.Body.(*VersionList); record.Author == station && list.Takeover == latest.ID() {
+	for _, record := range l.listFactsAbout(KindVersionList, station) {
+		if list := record.Body.(*VersionList); list.Takeover == latest.ID() {
 			answer.VersionLists = append(answer.VersionLists, list)
 		}
 	}

@@ -1,0 +1,136 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"courier/internal/fleet"
+)
+
+// findFactSubject returns the node that a fact is about, or 0 if it is about none or several. A fact replaces only those
+// of its own kind and subject.
+func findFactSubject(author fleet.NodeID, fact Body) fleet.NodeID {
+	var stations []fleet.NodeID
+	switch fact := fact.(type) {
+	case *Certificate:
+		return fact.Node
+	case *Revocation:
+		return fact.Node
+	case *Mark:
+		return fact.Relay
+	case *RunOrder, *Clearance, *VersionList:
+		return author
+	case *Ack:
+		stations = fact.Files.ListStations()
+	case *Expiry:
+		stations = fact.Files.ListStations()
+	case *Archival:
+		stations = slices.Compact(append(fact.Archived.ListStations(), fact.Exempt.ListStations()...))
+	}
+	if len(stations) != 1 {
+		return 0
+	}
+	return stations[0]
+}
+
+// Facts returns the facts in the order of their kinds. The slice is valid until the next change.
+func (l *Ledger) Facts() []*Record { return l.facts }
+
+// listFacts returns the part of [Ledger.Facts] that has one kind.
+func (l *Ledger) listFacts(kind Kind) []*Record {
+	start := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].kind >= kind })
+	end := sort.Search(len(l.facts), func(i int) bool { return l.facts[i].kind > kind })
+	return l.facts[start:end]
+}
+
+// locateFacts returns the bounds of the facts of one kind and subject.
+func (l *Ledger) locateFacts(kind Kind, subject fleet.NodeID) (start, end int) {
+	start = sort.Search(len(l.facts), func(i int) bool {
+		return cmp.Or(cmp.Compare(l.facts[i].kind, kind), cmp.Compare(l.facts[i].subject, subject)) >= 0
+	})
+	for end = start; end < len(l.facts) && l.facts[end].kind == kind && l.facts[end].subject == subject; {
+		end++
+	}
+	return start, end
+}
+
+// listFactsAbout returns the part of [Ledger.Facts] that has one kind and subject, oldest first.
+func (l *Ledger) listFactsAbout(kind Kind, subject fleet.NodeID) []*Record {
+	start, end := l.locateFacts(kind, subject)
+	return l.facts[start:end]
+}
+
+// listRedundantFacts returns the facts that record would replace, unless it is redundant itself.
+func (l *Ledger) listRedundantFacts(record *Record, fact Fact) (redundant []*Record, isNew bool) {
+	switch fact := fact.(type) {
+	case *Ack:
+		if fact.Files.IsEmpty() {
+			return nil, false
+		}
+	case *Push:
+		if l.GetSettledPushes().Contains(fact.ID) {
+			return nil, false
+		}
+	case *PushSettlement: // It replaces a push of any author.
+		for _, known := range l.listFacts(KindPush) {
+			if fact.Pushes.Contains(known.Body.(*Push).ID) {
+				redundant = append(redundant, known)
+			}
+		}
+	}
+	for _, known := range l.listFactsAbout(record.kind, record.subject) {
+		switch {
+		case known.Author != record.Author:
+		case known.factID == record.factID || known.Body.(Fact).implies(fact):
+			return nil, false
+		case fact.implies(known.Body) && !l.isOriginalMark(known, record):
+			redundant = append(redundant, known)
+		}
+	}
+	return redundant, true
+}
+
+// replaceFacts inserts record and removes redundant.
+func (l *Ledger) replaceFacts(redundant []*Record, record *Record) {
+	for _, known := range redundant {
+		start, end := l.locateFacts(known.kind, known.subject)
+		index := start + slices.Index(l.facts[start:end], known)
+		if isNewest := index == end-1 && known.kind == record.kind; isNewest { // No other fact moves.
+			l.facts[index] = record
+			return
+		}
+		l.facts = slices.Delete(l.facts, index, index+1)
+	}
+	_, end := l.locateFacts(record.kind, record.subject)
+	l.facts = slices.Insert(l.facts, end, record)
+}
+
+func (l *Ledger) mergeFact(record *Record, fact Fact) {
+	redundant, isNew := l.listRedundantFacts(record, fact)
+	if !isNew {
+		return
+	}
+	l.replaceFacts(redundant, record)
+	l.logChange(topic{kind: record.kind, node: record.subject})
+
+	switch fact := fact.(type) {
+	case *Ack:
+		l.delivered.addAll(fact.Files)
+		l.settleFiles(fact.Files)
+	case *Mark:
+		l.applyMark(fact)
+	case *Expiry:
+		l.settleFiles(fact.Files)
+	}
+	for _, known := range redundant {
+		l.notifyWatchers(known, nil)
+	}
+	l.notifyWatchers(nil, record)
+	if fact.Kind() == KindRunOrder && record.Author == l.self.id && l.ownRuns != nil {
+		l.publishRunOrder()
+	}
+	if mark, isMark := fact.(*Mark); isMark {
+		l.republishLaterMark(mark.Relay)
+	}
+}

@@ -1,0 +1,96 @@
+package custody
+
+import (
+	"cmp"
+	"slices"
+)
+
+// ListMissing returns the records that peer lacks and has a use for, and adds them to peer. urgent
+// has the facts and this node's hints, which precede any payload; other has the hints of third
+// nodes. Each list must be sent in order, and may be cut anywhere. After the first call, the work follows
+// the changes since the previous one.
+func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
+	m := listing{ledger: l, peer: peer}
+	l.collectForgotten(peer)
+	for _, selected := range m.selectTopics() {
+		if selected.kind != 0 {
+			m.facts = peer.appendMissingFacts(m.facts, l.listFactsAbout(selected.kind, selected.node))
+		} else {
+			m.addFeed(selected)
+		}
+	}
+	peer.forgetRedundantFacts(l.facts)
+	urgent, other = append(sortFacts(m.facts), peer.forgotten.urgent...), append(peer.forgotten.catalogue, m.other...)
+	peer.forgotten.urgent, peer.forgotten.catalogue = nil, nil
+	if !peer.IsBacklogged {
+		other = append(other, l.listForgottenCatalogue(peer)...)
+	}
+	return append(urgent, m.urgent...), other
+}
+
+// listing is one call of [Ledger.ListMissing].
+type listing struct {
+	ledger               *Ledger
+	peer                 *Summary
+	facts, urgent, other []*Record
+}
+
+// selectTopics returns the changed topics that the peer has a use for, in ascending order, and advances the peer's cursors.
+func (m *listing) selectTopics() (topics []topic) {
+	l, peer := m.ledger, m.peer
+	cursor := peer.logCursor
+	if peer.logCursor = l.changes.getEnd(); !peer.IsBacklogged {
+		cursor, peer.postponedCursor = peer.postponedCursor, peer.logCursor
+	}
+	l.visitChanges(cursor, func(changed topic) {
+		if isThirdNode := changed.node != l.self.id && changed.node != peer.node; changed.kind != 0 || !isThirdNode || !peer.IsBacklogged {
+			topics = l.appendFullTopics(topics, changed, peer)
+		}
+	})
+	slices.SortFunc(topics, compareTopics)
+	return slices.Compact(topics)
+}
+
+func (m *listing) addFeed(selected topic) {
+	l, peer := m.ledger, m.peer
+	a := l.authorByID[selected.node]
+	f := a.findFeed(selected.station)
+	if f == nil {
+		return
+	}
+	cursor := peer.ensureCursor(a.id, a.incarnation, f.station)
+	if cursor == nil {
+		return
+	}
+	list := &m.other
+	if isCatalogue := f.station == a.id; !isCatalogue && (a == l.self || a.id == peer.node) {
+		list = &m.urgent
+	}
+	peer.knownRangeCount -= len(cursor.known)
+	*list = cursor.appendMissing(*list, f, l.revision)
+	peer.knownRangeCount += len(cursor.known)
+}
+
+func (s *Summary) appendMissingFacts(missing, facts []*Record) []*Record {
+	for _, record := range facts {
+		if !s.facts[record.factID] {
+			missing, s.facts[record.factID] = append(missing, record), true
+		}
+	}
+	return missing
+}
+
+// sortFacts puts facts into the order in which they are sent.
+func sortFacts(facts []*Record) []*Record {
+	getRank := func(record *Record) int {
+		switch record.kind {
+		case KindArchival: // It precedes the acks, which would otherwise free the station's copies.
+			return 2*int(KindAck) - 1
+		case KindClearance: // It follows its version list, without which it looks like one of release 0.2.0.
+			return 2*int(KindVersionList) + 1
+		}
+		return 2 * int(record.kind)
+	}
+	slices.SortStableFunc(facts, func(a, b *Record) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return facts
+}
