@@ -51,35 +51,93 @@ func (a Archival) IsAwaited(id manifest.FileID) bool {
 	return a.IsRequired && !a.Archived.Contains(id) && !a.Exempt.Contains(id)
 }
 
-// GetArchival returns the latest statement, with the files of all. A restored base can have made several.
-func (l *Ledger) GetArchival() (merged Archival) {
-	var archived, exempt IDSet
-	isRequired := false
-	for index, record := range l.listFacts(KindArchival) {
-		archival := record.Body.(*Archival)
-		isRequired = isRequired || archival.HasHook
-		if archival.Sequence > merged.Sequence || archival.Sequence == merged.Sequence && archival.HasHook {
-			merged = *archival
-		}
-		if index == 0 { // saves a copy
-			archived, exempt = archival.Archived, archival.Exempt
-		} else {
-			archived, exempt = archived.Union(archival.Archived), exempt.Union(archival.Exempt)
-		}
+// hookState is what some statements say about the base's hook.
+type hookState struct {
+	// latest has the highest sequence, and withHook has HasHook. Either is nil if there is no such statement.
+	latest, withHook *Record
+}
+
+func (h *hookState) addStatement(record *Record) {
+	statement := record.Body.(*Archival)
+	if sequence := h.getArchival().Sequence; statement.Sequence > sequence || statement.Sequence == sequence && statement.HasHook {
+		h.latest = record
 	}
-	merged.Archived, merged.Exempt, merged.IsRequired = archived, exempt, isRequired
+	if statement.HasHook {
+		h.withHook = record
+	}
+}
+
+// getArchival returns the latest statement without its files.
+func (h *hookState) getArchival() (archival Archival) {
+	if h.latest != nil {
+		latest := h.latest.Body.(*Archival)
+		archival = Archival{Sequence: latest.Sequence, HasHook: latest.HasHook, Time: latest.Time}
+	}
+	archival.IsRequired = h.withHook != nil
+	return archival
+}
+
+// archivalIndex merges the statements in a ledger.
+type archivalIndex struct {
+	// fleetWide has only the statements about no single station, which every station gets.
+	all, fleetWide   hookState
+	archived, exempt growingSet
+}
+
+func (x *archivalIndex) addStatement(record *Record) {
+	if x.all.addStatement(record); record.subject == 0 {
+		x.fleetWide.addStatement(record)
+	}
+	x.archived.addAll(record.Body.(*Archival).Archived)
+	x.exempt.addAll(record.Body.(*Archival).Exempt)
+}
+
+// listHookStatements returns the statements that every station needs besides the fleet-wide ones. There are none unless
+// a node of release 0.4.0 has replaced those by a later statement about one station.
+func (x *archivalIndex) listHookStatements() (records []*Record) {
+	all, fleetWide := x.all.getArchival(), x.fleetWide.getArchival()
+	if all.IsRequired != fleetWide.IsRequired {
+		records = append(records, x.all.withHook)
+	}
+	if all.Sequence > 0 && (fleetWide.Sequence == 0 || all.HasHook != fleetWide.HasHook || len(records) > 0) {
+		records = append(records, x.all.latest)
+	}
+	return records
+}
+
+// GetArchival returns the latest statement, with the files of all.
+func (l *Ledger) GetArchival() Archival {
+	merged := l.archival.all.getArchival()
+	merged.Archived, merged.Exempt = l.archival.archived.takeSnapshot(), l.archival.exempt.takeSnapshot()
 	return merged
 }
 
-// PublishArchival adds statement, whose Sequence it ignores, to the known ones unless it says nothing new.
-// The first is new even without a hook, because stations keep their copies until they have one.
+// PublishArchival publishes what statement adds to the known ones, and ignores its Sequence. The files of each station have
+// their own facts. Every station also needs one without files, even without a hook, and keeps its copies until it has that.
 func (l *Ledger) PublishArchival(statement Archival) {
 	known := l.GetArchival()
-	if known.Sequence == 0 || known.HasHook != statement.HasHook || !known.containsFiles(&statement) {
-		statement.Sequence = known.Sequence + 1
-		statement.Archived = statement.Archived.Union(known.Archived)
-		statement.Exempt = statement.Exempt.Union(known.Exempt)
-		l.Merge(NewFact(l.self.id, &statement, l.signer))
+	publish := func(part Archival) {
+		part.Sequence, part.Time = l.archival.all.getArchival().Sequence+1, statement.Time
+		l.Merge(NewFact(l.self.id, &part, l.signer))
+	}
+	if known.IsRequired && l.archival.fleetWide.withHook == nil && !statement.HasHook {
+		publish(Archival{HasHook: true})
+	}
+	if fleetWide := l.archival.fleetWide.getArchival(); fleetWide.Sequence == 0 || fleetWide.HasHook != statement.HasHook || known.HasHook != statement.HasHook {
+		publish(Archival{HasHook: statement.HasHook})
+	}
+	planFiles := func(files, known IDSet, getFiles func(Body) IDSet) (segments []IDSet) {
+		for _, station := range files.Subtract(known).ListStations() {
+			total := known.SelectStation(station).Union(files.SelectStation(station))
+			segments = append(segments, planSegments(l.listOwnSegments(KindArchival, station, getFiles), total)...)
+		}
+		return segments
+	}
+	for _, segment := range planFiles(statement.Exempt, known.Exempt, func(fact Body) IDSet { return fact.(*Archival).Exempt }) {
+		publish(Archival{HasHook: statement.HasHook, Exempt: segment})
+	}
+	for _, segment := range planFiles(statement.Archived, known.Archived, func(fact Body) IDSet { return fact.(*Archival).Archived }) {
+		publish(Archival{HasHook: statement.HasHook, Archived: segment})
 	}
 }
 
@@ -103,7 +161,7 @@ func (p *Profile) RequiresArchival() bool {
 
 // PublishProfile publishes this node's profile. At a base it adds [Profile.RequiresArchival].
 func (l *Ledger) PublishProfile(profile Profile) {
-	if profile.Role == fleet.RoleBase && l.GetArchival().IsRequired {
+	if profile.Role == fleet.RoleBase && l.archival.all.withHook != nil {
 		profile.VehicleKind = hookVehicleKind
 	}
 	l.Publish(&profile)

@@ -148,11 +148,10 @@ func (l *Ledger) IterateMentionedFiles(station fleet.NodeID) iter.Seq[manifest.F
 // HasCatalogueFeed reports whether the peer has, or has been sent, a hint of station about its files. Every
 // node gets the station's other hints.
 func (s *Summary) HasCatalogueFeed(station fleet.NodeID) bool {
-	return s.KnowsAuthor(station) && slices.ContainsFunc(s.authors[station].feeds, func(f *feedCursor) bool { return f.station == station })
+	return s.findCursor(station, station) != nil
 }
 
 // GetCatalogueVersion returns the newest version in that feed. It requires [Summary.HasCatalogueFeed].
 func (s *Summary) GetCatalogueVersion(station fleet.NodeID) Version {
-	incarnation := s.authors[station].incarnation
-	return Version{incarnation, s.ensureCursor(station, incarnation, station).counter}
+	return Version{s.authors[station].incarnation, s.findCursor(station, station).counter}
 }

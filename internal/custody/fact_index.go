@@ -34,6 +34,11 @@ func findFactSubject(author fleet.NodeID, fact Body) fleet.NodeID {
 	return stations[0]
 }
 
+// ConcernsOtherStation reports whether fact is about one station, which this node does not serve.
+func (l *Ledger) ConcernsOtherStation(fact *Record) bool {
+	return fact.subject != 0 && fact.kind != KindCertificate && slices.Contains(stationFactKinds, fact.kind) && !slices.Contains(l.listOwnStations(), fact.subject)
+}
+
 // Facts returns the facts in the order of their kinds. The slice is valid until the next change.
 func (l *Ledger) Facts() []*Record { return l.facts }
 
@@ -115,9 +120,13 @@ func (l *Ledger) mergeFact(record *Record, fact Fact) {
 	l.logChange(topic{kind: record.kind, node: record.subject})
 
 	switch fact := fact.(type) {
+	case *Certificate:
+		l.indexCertificate(fact.Node)
 	case *Ack:
 		l.delivered.addAll(fact.Files)
 		l.settleFiles(fact.Files)
+	case *Archival:
+		l.archival.addStatement(record)
 	case *Mark:
 		l.applyMark(fact)
 	case *Expiry:

@@ -56,7 +56,7 @@ func readRevocation(d *wire.Decoder) Body {
 	return &Revocation{Node: fleet.NodeID(d.ReadUint32()), Statement: d.ReadBytes()}
 }
 
-// Ack lists every file of one station that the base has delivered so far.
+// Ack lists files of one station that the base has delivered.
 type Ack struct{ Files IDSet }
 
 // Kind implements [Body].

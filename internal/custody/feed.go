@@ -74,6 +74,14 @@ func (f *feed) getLastRecord() *Record {
 	return f.entries[len(f.entries)-1].record
 }
 
+// getHighestCounter returns 0 if f is empty.
+func (f *feed) getHighestCounter() uint64 {
+	if last := f.getLastRecord(); last != nil {
+		return last.Version.Counter
+	}
+	return 0
+}
+
 func (f *feed) listCounters() (counters counterSet) {
 	for record := range f.iterateRecords {
 		counters = counters.addCounter(record.Version.Counter)
@@ -90,12 +98,17 @@ type feedCursor struct {
 	// The peer needs neither the entries before syncedRevision nor the counters in known.
 	syncedRevision uint64
 	known          counterSet
+	// The peer has no memory for the holdings and catalogues before refusedRevision.
+	refusedRevision uint64
+	// head is what the peer has listed in place of its counters, until resolveHead has compared it.
+	head           *feedHead
+	awaitsCounters bool
 }
 
 // appendMissing appends the records of f that the peer lacks, and advances c to the ledger's revision. A peer that
 // is ahead gets none until f has caught up, because it may have replaced them.
 func (c *feedCursor) appendMissing(missing []*Record, f *feed, revision uint64) []*Record {
-	if f.counter < c.counter {
+	if f.counter < c.counter || c.awaitsCounters {
 		return missing
 	}
 	entries := f.entries
@@ -107,7 +120,8 @@ func (c *feedCursor) appendMissing(missing []*Record, f *feed, revision uint64) 
 		entries = entries[start:]
 	}
 	for _, entry := range entries {
-		if entry.revision >= c.syncedRevision && !c.known.contains(entry.record.Version.Counter) {
+		isRefused := entry.revision < c.refusedRevision && isBulkKind(entry.record.Body.Kind())
+		if entry.revision >= c.syncedRevision && !isRefused && !c.known.contains(entry.record.Version.Counter) {
 			missing = append(missing, entry.record)
 		}
 	}

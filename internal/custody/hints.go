@@ -16,8 +16,10 @@ type author struct {
 	incarnation Incarnation
 	feeds       []*feed // ascending by station
 	hints       map[hintKey]*Record
-	profile     *Profile  // the one in hints, which is read far more often than the others
-	usage       hintUsage // zero for this node, whose hints have no limit
+	profile     *Profile // the one in hints, which is read far more often than the others
+	// hasRefused reports that this node has skipped or dropped a hint since it last had room for those of the author.
+	hasRefused bool
+	hintBytes  int // zero for this node, whose hints have no limit
 	// formerCatalogue has the catalogue records of earlier incarnations, oldest first. Only their station gets them.
 	formerCatalogue []*Record
 	// expiredCatalogue has the results of retainExpiredCatalogue, oldest first. No peer gets them.
@@ -49,16 +51,19 @@ func (a *author) findFeed(station fleet.NodeID) *feed {
 	return nil
 }
 
-// ensureFeed returns nil if the feed is new and a already has maxFeedCount.
-func (a *author) ensureFeed(station fleet.NodeID) *feed {
-	i, isFound := a.searchFeed(station)
-	if !isFound {
-		if len(a.feeds) == maxFeedCount {
+// ensureFeed returns nil if the feed is new and a has reached maxFeedCount.
+func (l *Ledger) ensureFeed(a *author, station fleet.NodeID) *feed {
+	if f := a.findFeed(station); f != nil {
+		return f
+	}
+	if len(a.feeds) >= maxFeedCount && a != l.self && l.getAuthorRole(a) != fleet.RoleBase {
+		if a.feeds = slices.DeleteFunc(a.feeds, func(f *feed) bool { return len(f.entries) == 0 }); len(a.feeds) >= maxFeedCount {
 			return nil
 		}
-		a.feeds = slices.Insert(a.feeds, i, &feed{station: station})
 	}
-	return a.feeds[i]
+	index, _ := a.searchFeed(station)
+	a.feeds = slices.Insert(a.feeds, index, &feed{station: station})
+	return a.feeds[index]
 }
 
 func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
@@ -227,7 +232,7 @@ func (l *Ledger) resetAuthor(a *author, incarnation Incarnation) {
 			l.removeHint(a, record)
 		}
 	}
-	a.incarnation, a.feeds = incarnation, nil
+	a.incarnation, a.feeds, a.hasRefused = incarnation, nil, false
 }
 
 func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
@@ -239,8 +244,9 @@ func (l *Ledger) storeHint(a *author, record *Record, hint Hint) {
 	if record = l.compactHoldings(record); key.kind == KindHoldings {
 		defer l.releaseOutlines(key.subject)
 	}
-	f := a.ensureFeed(key.subject.Station)
+	f := l.ensureFeed(a, key.subject.Station)
 	if f == nil || a != l.self && !l.reserveSpace(a, previous, record) {
+		a.hasRefused = true
 		return
 	}
 	l.logChange(topic{node: a.id, station: f.station})
@@ -268,11 +274,13 @@ func (l *Ledger) removeHint(a *author, record *Record) {
 // indexHint replaces removed with added, either of which may be nil, in the lookup tables.
 func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	if a != l.self {
-		a.usage, l.usage = a.usage.replaceRecord(removed, added), l.usage.replaceRecord(removed, added)
+		addedBytes := estimateMemory(added) - estimateMemory(removed)
+		a.hintBytes, l.hintBytes = a.hintBytes+addedBytes, l.hintBytes+addedBytes
 	}
 	if a.hints[key] = added; added == nil {
 		delete(a.hints, key)
 	}
+	l.indexScope(a, key, removed, added)
 	l.requests.replaceRecord(key.kind, removed, added)
 	if key.kind == KindProfile {
 		a.profile, _ = l.GetHint(a.id, KindProfile, Chunk{}).(*Profile)

@@ -4,8 +4,8 @@
 // A [Fact] is permanent, and only facts can make a node delete data. A [Hint] describes its author's
 // present state; a wrong or stale hint costs time, never a file.
 //
-// Two ledgers synchronize by exchanging a [Summary], after which each sends the records that
-// [Ledger.ListMissing] returns and passes what it receives to [Ledger.Merge].
+// Two ledgers synchronize by building a [Summary] of each other with [Ledger.BeginExchange], after which each sends
+// the records that [Ledger.ListMissing] returns and passes what it receives to [Ledger.Merge].
 package custody
 
 import (
@@ -25,6 +25,7 @@ type Ledger struct {
 
 	facts              []*Record // ascending by kind and subject
 	delivered, settled growingSet
+	archival           archivalIndex
 	marks              map[fleet.NodeID]Mark
 	ownRuns            []Run // the published RunOrder of this run; nil until DeclareRun
 	// restoredEpochs is the argument of DeclareRun.
@@ -37,8 +38,17 @@ type Ledger struct {
 	inherited  map[hintKey]*Record // the hints of earlier runs that this run has published again
 	requests   requestIndex
 	successor  successorBase
-	usage      hintUsage // of the other nodes' hints
+	hintBytes  int // the memory of the other nodes' hints
 
+	// hintCounts has the number of hints about each station that has any.
+	hintCounts map[fleet.NodeID]int
+	// fleetWideNodes are those whose certificates every node gets: the bases, and the nodes that were replaced.
+	fleetWideNodes []fleet.NodeID
+	// scopeRevision is positive, and increases when a contact may have come to concern another station.
+	scopeRevision uint64
+
+	// FindRole returns the role in the certificate of node, or 0. It is set before the first merge.
+	FindRole func(node fleet.NodeID) fleet.Role
 	// IsEarlierRun, if not nil, reports whether this node's run a is known to precede its run b. Generations do
 	// not show that, because they start again after the loss of a store.
 	IsEarlierRun func(a, b fleet.Epoch) bool
@@ -60,7 +70,8 @@ func NewLedger(self fleet.NodeID, epoch fleet.Epoch, signer manifest.Signer) *Le
 	l.inherited = map[hintKey]*Record{}
 	l.requests.byRecipient = map[fleet.NodeID]Request{}
 	l.marks = map[fleet.NodeID]Mark{}
-	l.changes.start = 1
+	l.changes.start, l.scopeRevision, l.hintCounts = 1, 1, map[fleet.NodeID]int{}
+	l.FindRole = func(fleet.NodeID) fleet.Role { return 0 }
 	l.self = l.ensureAuthor(self)
 	l.self.incarnation = Incarnation{Generation: 1, Epoch: epoch}
 	return l
@@ -117,23 +128,4 @@ func (l *Ledger) Merge(record *Record) bool {
 		l.mergeHint(record, body)
 	}
 	return l.revision != revision
-}
-
-// Acknowledge publishes, for each station in files, an ack of everything delivered so far.
-func (l *Ledger) Acknowledge(files IDSet) {
-	for _, station := range files.Subtract(l.delivered.IDSet).ListStations() {
-		l.Merge(NewFact(l.self.id, &Ack{l.delivered.SelectStation(station).Union(files.SelectStation(station))}, l.signer))
-	}
-}
-
-// Expire publishes an expiry of files, together with those that this node expired before.
-func (l *Ledger) Expire(files IDSet) {
-	for _, record := range l.listFacts(KindExpiry) {
-		if expiry, ok := record.Body.(*Expiry); ok && record.Author == l.self.id {
-			files = files.Union(expiry.Files)
-		}
-	}
-	if !files.IsEmpty() {
-		l.Merge(NewFact(l.self.id, &Expiry{files}, l.signer))
-	}
 }

@@ -10,35 +10,26 @@ import (
 
 // The limits on the hints of other nodes. See journal/facts-and-hints.md.
 const (
-	// MaxAuthorBytes limits the memory that the hints of one author occupy.
+	// MaxAuthorBytes limits the memory that the hints of one relay occupy.
 	MaxAuthorBytes = 64 << 20
 	// maxRelayHintBytes limits the memory of all authors' hints on a relay, which has 256 MiB, and
 	// maxHintBytes on a station or the base.
 	maxRelayHintBytes = 64 << 20
 	maxHintBytes      = 1 << 30
-	// maxHintCount keeps a [Summary] within a frame.
-	maxHintCount = 1 << 18
-	// maxFeedCount limits the feeds of one author. Station 0 has a feed too.
+	// maxFeedCount limits the feeds of one station or relay. Station 0 has a feed too.
 	maxFeedCount = MaxStationCount + 1
 )
 
-// hintUsage sums a set of hints.
-type hintUsage struct{ memoryBytes, count int }
-
-// replaceRecord returns the usage after added has replaced removed. Either may be nil.
-func (u hintUsage) replaceRecord(removed, added *Record) hintUsage {
-	if removed != nil {
-		u = hintUsage{u.memoryBytes - estimateMemory(removed), u.count - 1}
-	}
-	if added != nil {
-		u = hintUsage{u.memoryBytes + estimateMemory(added), u.count + 1}
-	}
-	return u
-}
+// isBulkKind reports whether the hints of kind grow in number with the pending files. They give way to all others.
+func isBulkKind(kind Kind) bool { return kind == KindHoldings || kind == KindCatalogue }
 
 // estimateMemory returns the bytes that a record occupies with its index entries, apart from a shared outlineTable.
+// record may be nil.
 func estimateMemory(record *Record) int {
 	const fixedBytes = 256
+	if record == nil {
+		return 0
+	}
 	switch body := record.Body.(type) {
 	case *Holdings:
 		sizeBytes := fixedBytes + int(unsafe.Sizeof(*body)) + cap(body.entries)*int(unsafe.Sizeof(holdingEntry{})) +
@@ -53,46 +44,76 @@ func estimateMemory(record *Record) int {
 	return fixedBytes + 2*record.SizeBytes()
 }
 
-// getTotalUsage returns the usage of all other nodes' hints after added has replaced removed.
-func (l *Ledger) getTotalUsage(removed, added *Record) hintUsage {
-	usage := l.usage.replaceRecord(removed, added)
-	usage.memoryBytes += len(l.outlines) * int(unsafe.Sizeof(outlineTable{}))
-	return usage
+// getFreeHintBytes returns the memory that is left for the hints of other nodes.
+func (l *Ledger) getFreeHintBytes() int {
+	return l.getMaxHintBytes() - l.hintBytes - len(l.outlines)*int(unsafe.Sizeof(outlineTable{}))
 }
 
-// computeShare returns the fraction of this node's limits that usage occupies.
-func (l *Ledger) computeShare(usage hintUsage) float64 {
-	maxBytes := float64(maxHintBytes)
+func (l *Ledger) getMaxHintBytes() int {
 	if l.self.hasRole(fleet.RoleRelay) {
-		maxBytes = maxRelayHintBytes
+		return maxRelayHintBytes
 	}
-	return max(float64(usage.memoryBytes)/maxBytes, float64(usage.count)/maxHintCount)
+	return maxHintBytes
+}
+
+// getFreeAuthorBytes returns what is left of the limit of a alone. The catalogue of a station has none, because only
+// the base can list the files that it names.
+func (l *Ledger) getFreeAuthorBytes(a *author) int {
+	if role := l.getAuthorRole(a); role == fleet.RoleStation || role == fleet.RoleBase {
+		return maxHintBytes - a.hintBytes
+	}
+	return MaxAuthorBytes - a.hintBytes
 }
 
 // reserveSpace reports whether added may replace removed among the hints of another node a. At this
-// node's limits it drops hints of the author with the largest share, unless that would be a. A flood
+// node's limit it drops hints of the author with the largest share, unless that would be a. A flood
 // therefore cannot displace an author that has less than an equal share.
 func (l *Ledger) reserveSpace(a *author, removed, added *Record) bool {
-	usage := a.usage.replaceRecord(removed, added)
-	if usage.memoryBytes > MaxAuthorBytes {
-		return false
-	}
-	for l.computeShare(l.getTotalUsage(removed, added)) > 1 {
-		largest := slices.MaxFunc(l.authors, func(x, y *author) int { return cmp.Compare(l.computeShare(x.usage), l.computeShare(y.usage)) })
-		if l.computeShare(largest.usage) <= l.computeShare(usage) {
+	addedBytes, isBulk := estimateMemory(added)-estimateMemory(removed), isBulkKind(added.Body.Kind())
+	for addedBytes > min(l.getFreeAuthorBytes(a), l.getFreeHintBytes()) {
+		largest := slices.MaxFunc(l.authors, func(x, y *author) int { return cmp.Compare(x.hintBytes, y.hintBytes) })
+		if addedBytes > l.getFreeAuthorBytes(a) || largest.hintBytes <= a.hintBytes+addedBytes {
+			largest = a
+		}
+		dropped := largest.findLastHint(isBulkKind)
+		if dropped == nil && largest != a {
+			dropped = largest.findLastHint(func(Kind) bool { return true })
+		}
+		if dropped == nil || largest == a && isBulk {
 			return false
 		}
-		l.dropLastHint(largest)
+		l.removeHint(largest, dropped)
+		largest.hasRefused = true
 	}
 	return true
 }
 
-// dropLastHint removes the hint of a that peers send last, so that full nodes keep the same ones.
-func (l *Ledger) dropLastHint(a *author) {
+// findLastHint returns the hint of a selected kind that peers send last, so that full nodes keep the same ones, or nil.
+func (a *author) findLastHint(isSelected func(Kind) bool) *Record {
 	for _, f := range slices.Backward(a.feeds) {
-		if last := f.getLastRecord(); last != nil {
-			l.removeHint(a, last)
-			return
+		for _, entry := range slices.Backward(f.entries) {
+			if isSelected(entry.record.Body.Kind()) {
+				return entry.record
+			}
 		}
 	}
+	return nil
+}
+
+// isRefusing reports whether this node has lost hints of a to a limit, and has yet to regain a quarter of that limit.
+func (l *Ledger) isRefusing(a *author) bool {
+	if a.hasRefused && len(a.feeds) < maxFeedCount && l.getFreeHintBytes() > l.getMaxHintBytes()/4 && l.getFreeAuthorBytes(a) > MaxAuthorBytes/4 {
+		a.hasRefused = false
+	}
+	return a.hasRefused
+}
+
+// ListRefusedAuthors returns the nodes of which this node lacks holdings or catalogues, because it has no memory for them.
+func (l *Ledger) ListRefusedAuthors() (nodes []fleet.NodeID) {
+	for _, a := range l.authors {
+		if l.isRefusing(a) {
+			nodes = append(nodes, a.id)
+		}
+	}
+	return nodes
 }

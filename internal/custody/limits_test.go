@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
@@ -75,8 +76,8 @@ func TestFloodsShareTheLimitsOfANode(t *testing.T) {
 		role                 fleet.Role
 		fileCount, hintCount int
 	}{
-		"memory of a relay": {fleet.RoleRelay, ChunkSize, 5000},
-		"count at the base": {fleet.RoleBase, 1, maxHintCount/3 + 1000},
+		"memory of a relay":      {fleet.RoleRelay, ChunkSize, 5000},
+		"small hints on a relay": {fleet.RoleRelay, 1, 25_000},
 	} {
 		l, files := NewLedger(9, 1, nil), listIrregularFiles(test.fileCount)
 		l.Publish(&Profile{Role: test.role})
@@ -86,16 +87,16 @@ func TestFloodsShareTheLimitsOfANode(t *testing.T) {
 				l.Merge(newRecord(fleet.NodeID(1+author), Version{Counter: uint64(1 + index)}, NewHoldings(chunk, files), nil))
 			}
 		}
-		total := hintUsage{memoryBytes: l.getTotalUsage(nil, nil).memoryBytes - l.usage.memoryBytes}
+		totalBytes := len(l.outlines) * int(unsafe.Sizeof(outlineTable{}))
 		counts := make([]int, 4)
 		for record := range l.Records() {
 			if record.Author != l.self.id {
-				total = total.replaceRecord(nil, record)
+				totalBytes += estimateMemory(record)
 				counts[record.Author-1]++
 			}
 		}
-		if share := l.computeShare(total); share < 0.99 || share > 1 {
-			t.Errorf("%s: the hints occupy %+v, or %.3f of the limit, expected all of it", name, total, share)
+		if share := float64(totalBytes) / maxRelayHintBytes; share < 0.99 || share > 1 {
+			t.Errorf("%s: the hints occupy %d bytes, or %.3f of the limit, expected all of it", name, totalBytes, share)
 		}
 		if counts[3] != 100 || slices.Max(counts[:3])-slices.Min(counts[:3]) > 2 {
 			t.Errorf("%s: the authors have %v hints, expected three equal shares and 100", name, counts)

@@ -6,8 +6,8 @@ import (
 )
 
 // ListMissing returns the records that peer lacks and has a use for, and adds them to peer. urgent
-// has the facts and this node's hints, which precede any payload; other has the hints of third
-// nodes. Each list must be sent in order, and may be cut anywhere. After the first call, the work follows
+// has the facts and this node's hints, which precede any payload; other has the hints of third nodes and the facts
+// of other stations. Each list must be sent in order, and may be cut anywhere. After the first call, the work follows
 // the changes since the previous one.
 func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 	m := listing{ledger: l, peer: peer}
@@ -18,6 +18,10 @@ func (l *Ledger) ListMissing(peer *Summary) (urgent, other []*Record) {
 		} else {
 			m.addFeed(selected)
 		}
+	}
+	if peer.exchange != nil {
+		m.facts = peer.appendMissingFacts(m.facts, l.archival.listHookStatements())
+		m.other = append(m.other, l.listAllStationFacts(peer)...)
 	}
 	peer.forgetRedundantFacts(l.facts)
 	urgent, other = append(sortFacts(m.facts), peer.forgotten.urgent...), append(peer.forgotten.catalogue, m.other...)
@@ -42,9 +46,14 @@ func (m *listing) selectTopics() (topics []topic) {
 	if peer.logCursor = l.changes.getEnd(); !peer.IsBacklogged {
 		cursor, peer.postponedCursor = peer.postponedCursor, peer.logCursor
 	}
+	appendTopics := l.appendFullTopics
+	if x := peer.exchange; x != nil {
+		l.updateScope(peer)
+		appendTopics, topics, x.answeredFeeds = l.appendScopedTopics, x.answeredFeeds, nil
+	}
 	l.visitChanges(cursor, func(changed topic) {
 		if isThirdNode := changed.node != l.self.id && changed.node != peer.node; changed.kind != 0 || !isThirdNode || !peer.IsBacklogged {
-			topics = l.appendFullTopics(topics, changed, peer)
+			topics = appendTopics(topics, changed, peer)
 		}
 	})
 	slices.SortFunc(topics, compareTopics)
@@ -66,6 +75,7 @@ func (m *listing) addFeed(selected topic) {
 	if isCatalogue := f.station == a.id; !isCatalogue && (a == l.self || a.id == peer.node) {
 		list = &m.urgent
 	}
+	peer.resolveHead(cursor, a, f)
 	peer.knownRangeCount -= len(cursor.known)
 	*list = cursor.appendMissing(*list, f, l.revision)
 	peer.knownRangeCount += len(cursor.known)

@@ -31,6 +31,7 @@ func (l *Ledger) PurgeAuthor(node fleet.NodeID, isRevoked func(*Record) bool) bo
 func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 	var kept, removed []*Record
 	clear(l.marks)
+	l.archival = archivalIndex{}
 	l.settled = growingSet{l.delivered.takeSnapshot(), true}
 	for _, record := range l.facts {
 		if isRemoved(record) {
@@ -39,6 +40,8 @@ func (l *Ledger) removeFacts(isRemoved func(*Record) bool) {
 		}
 		kept = append(kept, record)
 		switch fact := record.Body.(type) {
+		case *Archival:
+			l.archival.addStatement(record)
 		case *Mark:
 			l.applyMark(fact)
 		case *Expiry:

@@ -30,6 +30,7 @@ type Summary struct {
 	logCursor, postponedCursor uint64
 
 	forgotten forgottenHints
+	exchange  *exchange // nil unless the peer speaks protocol version 3
 }
 
 type authorCursor struct {
@@ -64,7 +65,9 @@ func (s *Summary) Add(record *Record) {
 	}
 	if profile, ok := hint.(*Profile); ok && record.Author == s.node && !slices.Equal(s.stations, profile.Stations) {
 		s.stations = profile.Stations
-		s.rewindCursors()
+		if s.rewindCursors(); s.exchange != nil {
+			s.exchange.scope.revision = 0
+		}
 	}
 }
 
@@ -79,6 +82,16 @@ func (s *Summary) addKnownRange(cursor *feedCursor, added counterRange) {
 		cursor.known = cursor.known.addRange(added)
 		s.knownRangeCount += len(cursor.known)
 	}
+}
+
+// findCursor returns nil if there is none.
+func (s *Summary) findCursor(author, station fleet.NodeID) *feedCursor {
+	if cursor := s.authors[author]; cursor != nil {
+		if index, isFound := cursor.searchFeed(station); isFound {
+			return cursor.feeds[index]
+		}
+	}
+	return nil
 }
 
 // ensureCursor returns what the peer has of a feed, or nil if it knows a newer incarnation.

@@ -134,6 +134,7 @@ func Open(options Options) (*Node, error) {
 		},
 	}
 	ledger := n.state.Ledger
+	ledger.FindRole = n.findRole
 	ledger.Watch(n.countFact)
 	if n.archive, err = archive.Open(options.FS, filepath.Join(options.StoreDirectory, "gossip"), ledger, n.Keyring); err != nil {
 		return nil, err
@@ -169,6 +170,13 @@ func Open(options Options) (*Node, error) {
 		n.answerTakeover(clearance)
 	}
 	return n, nil
+}
+
+func (n *Node) findRole(node fleet.NodeID) fleet.Role {
+	if certificate, isKnown := n.Keyring.GetCertificate(node); isKnown {
+		return certificate.Role
+	}
+	return 0
 }
 
 // Close saves the ledger and closes the store. Contacts and [Node.Run] must have ended.

@@ -68,24 +68,28 @@ func (r *Reserve) isCopyOnWrite() bool {
 	return vfs.IsCopyOnWrite(file)
 }
 
-// ListReserved returns the records of ledger that a [Reserve] keeps, after the certificates of their authors.
-func ListReserved(ledger *custody.Ledger) []*custody.Record {
-	var certificates, records []*custody.Record
-	isAuthor := map[fleet.NodeID]bool{}
-	for _, kind := range []custody.Kind{custody.KindArchival, custody.KindAck, custody.KindExpiry} {
-		for _, record := range ledger.Facts() {
-			if record.Body.Kind() == kind {
-				records = append(records, record)
-				isAuthor[record.Author] = true
+// ListReserved returns the records of ledger that a [Reserve] keeps, after the certificates of their authors. Those of
+// other stations come last, because they may not fit and free nothing here.
+func ListReserved(ledger *custody.Ledger) (records []*custody.Record) {
+	isListed := map[fleet.NodeID]bool{}
+	for _, isOtherStation := range []bool{false, true} {
+		var facts []*custody.Record
+		isAuthor := map[fleet.NodeID]bool{}
+		for _, kind := range []custody.Kind{custody.KindArchival, custody.KindAck, custody.KindExpiry} {
+			for _, record := range ledger.Facts() {
+				if record.Body.Kind() == kind && ledger.ConcernsOtherStation(record) == isOtherStation {
+					facts, isAuthor[record.Author] = append(facts, record), true
+				}
 			}
 		}
-	}
-	for _, record := range ledger.Facts() {
-		if certificate, ok := record.Body.(*custody.Certificate); ok && isAuthor[certificate.Node] {
-			certificates = append(certificates, record)
+		for _, record := range ledger.Facts() {
+			if certificate, ok := record.Body.(*custody.Certificate); ok && isAuthor[certificate.Node] && !isListed[certificate.Node] {
+				records = append(records, record)
+			}
 		}
+		records, isListed = append(records, facts...), isAuthor
 	}
-	return append(certificates, records...)
+	return records
 }
 
 // SaveRecords durably replaces the content with as many of records as fit. Only the first call for a file

@@ -1,0 +1,203 @@
+package custody
+
+import (
+	"maps"
+	"slices"
+
+	"courier/internal/fleet"
+)
+
+// This file decides which records a peer of protocol version 3 has a use for. See docs/design.md.
+
+// maxSmallFleetCount is the number of stations up to which a relay without any carries the base's hints about all,
+// and the number of such relays up to which every node hears of them.
+const maxSmallFleetCount = 16
+
+// scope is what a peer is sent.
+type scope struct {
+	// servedStations are those whose hints the peer takes. The base takes all.
+	servedStations map[fleet.NodeID]bool
+	// planned has the section of each station that the two nodes compare, and compared those that the peer has answered.
+	planned, compared map[fleet.NodeID]sectionKind
+	hasUnassigned     bool
+	// revision is the ledger's scopeRevision from which planned was derived, or 0 if that is outdated.
+	revision uint64
+}
+
+func (x *exchange) takesHints(station fleet.NodeID) bool {
+	return x.receiverRole == fleet.RoleBase || x.servedStations[station]
+}
+
+// updateScope queues the sections of the stations that have come to concern the contact. None leaves the scope.
+func (l *Ledger) updateScope(peer *Summary) {
+	x := peer.exchange
+	if x.scope.revision == l.scopeRevision {
+		return
+	}
+	x.scope.revision = l.scopeRevision
+	for _, station := range l.listServedStations(peer) {
+		x.servedStations[station] = true
+	}
+	candidates := slices.Collect(maps.Keys(x.servedStations))
+	switch x.senderRole {
+	case fleet.RoleStation:
+		candidates = []fleet.NodeID{l.self.id}
+	case fleet.RoleRelay:
+		candidates = slices.AppendSeq(append(candidates, l.listOwnStations()...), maps.Keys(l.hintCounts))
+	default:
+		if x.receiverRole == fleet.RoleBase {
+			candidates = l.listKnownStations(len(l.facts) + len(l.authors))
+		}
+	}
+	slices.Sort(candidates)
+	for _, station := range slices.Compact(candidates) {
+		if kind, isShared := l.selectSection(station, x); isShared && kind > x.planned[station] {
+			x.planned[station], x.queuedSections = kind, append(x.queuedSections, section{kind, station})
+		}
+	}
+}
+
+// listServedStations returns the stations that peer serves, or is about to: a relay serves each station that it
+// meets, and without any it takes those of its peer.
+func (l *Ledger) listServedStations(peer *Summary) []fleet.NodeID {
+	switch x := peer.exchange; {
+	case x.receiverRole == fleet.RoleStation:
+		return []fleet.NodeID{peer.node}
+	case x.senderRole == fleet.RoleStation:
+		return []fleet.NodeID{l.self.id}
+	case len(peer.stations) > 0 || x.receiverRole == fleet.RoleBase:
+		return peer.stations
+	case x.senderRole == fleet.RoleRelay:
+		return l.listOwnStations()
+	}
+	return l.listKnownStations(maxSmallFleetCount)
+}
+
+// listKnownStations returns the stations that have a certificate or a profile, or nil if they exceed maxCount.
+func (l *Ledger) listKnownStations(maxCount int) (stations []fleet.NodeID) {
+	for _, a := range l.authors {
+		if a.hasRole(fleet.RoleStation) {
+			if stations = append(stations, a.id); len(stations) > maxCount {
+				return nil
+			}
+		}
+	}
+	for record := range l.iterateStationFacts(KindCertificate) {
+		stations = append(stations, record.subject)
+	}
+	slices.Sort(stations)
+	if stations = slices.Compact(stations); len(stations) > maxCount {
+		return nil
+	}
+	return stations
+}
+
+// selectSection returns how much of station the peer is sent at once. A relay that is offered pieces needs
+// their station's claims and facts first, even if it does not serve that station yet.
+func (l *Ledger) selectSection(station fleet.NodeID, x *exchange) (_ sectionKind, isShared bool) {
+	if !x.takesHints(station) {
+		own := l.self.findFeed(station)
+		return sectionStationReports, x.receiverRole == fleet.RoleRelay && own != nil && len(own.entries) > 0
+	}
+	if x.senderRole != fleet.RoleRelay || x.receiverRole == fleet.RoleStation || l.hintCounts[station] > 0 || slices.Contains(l.listOwnStations(), station) {
+		return sectionStationFiles, true
+	}
+	return sectionStationFacts, true
+}
+
+// queueOpening queues the sections that every contact compares first.
+func (l *Ledger) queueOpening(x *exchange) {
+	x.queuedSections = append(x.queuedSections, section{kind: sectionFleet}, section{kind: sectionParties})
+	count := 0
+	for range l.iterateUnassigned(x.direction) {
+		count++
+	}
+	// A peer lists its own in any case, so that it gets the reports of those that have since found a station.
+	if x.hasUnassigned = count <= maxSmallFleetCount || x.receiverRole == fleet.RoleBase; count > 0 || x.receiverRole != fleet.RoleBase {
+		x.queuedSections = append(x.queuedSections, section{kind: sectionUnassigned})
+	}
+}
+
+// appendScopedTopics appends the topics that peer needs after changed. Hints need their author's certificate and reports.
+func (l *Ledger) appendScopedTopics(topics []topic, changed topic, peer *Summary) []topic {
+	if changed.kind != 0 {
+		if l.areFactsInScope(changed, peer) {
+			return append(topics, changed)
+		}
+		return topics
+	}
+	if !l.isFeedInScope(l.authorByID[changed.node], changed.station, peer) {
+		return topics
+	}
+	return append(topics, topic{kind: KindCertificate, node: changed.node}, topic{node: changed.node}, changed)
+}
+
+func (l *Ledger) areFactsInScope(facts topic, peer *Summary) bool {
+	x := peer.exchange
+	switch {
+	case facts.node == 0 || x.compared[facts.node] != 0 || !slices.Contains(stationFactKinds, facts.kind):
+		return true
+	case facts.kind != KindCertificate:
+		return false
+	case facts.node == x.sender || facts.node == x.receiver || slices.Contains(l.fleetWideNodes, facts.node):
+		return true
+	}
+	return l.getRole(facts.node) != fleet.RoleStation && x.isRelayInScope(l.authorByID[facts.node])
+}
+
+func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) bool {
+	x := peer.exchange
+	switch {
+	case a.id == x.receiver:
+		return a.incarnation.Epoch != x.receiverEpoch && (station == 0 || x.takesHints(station))
+	case station != 0 && a == l.self: // Holdings cannot wait for a comparison, because they precede a confirmation.
+		return x.takesHints(station)
+	case station != 0:
+		return x.compared[station] == sectionStationFiles && !l.isWithheld(a, peer)
+	case peer.KnowsAuthor(a.id) || l.isRelevantToAll(a, x.direction): // Only newer reports can withdraw what the peer has.
+		return true
+	case l.getAuthorRole(a) == fleet.RoleStation:
+		return x.compared[a.id] >= sectionStationReports
+	}
+	return x.isRelayInScope(a)
+}
+
+// isRelayInScope reports whether the peer gets the certificate and the reports of a, which may be nil.
+func (x *exchange) isRelayInScope(a *author) bool {
+	for station := range a.iterateStations {
+		if x.compared[station] == sectionStationFiles {
+			return true
+		}
+	}
+	return x.hasUnassigned && !a.hasStation()
+}
+
+// indexCertificate is called after a certificate of node has entered the ledger.
+func (l *Ledger) indexCertificate(node fleet.NodeID) {
+	role := l.getRole(node)
+	if role == fleet.RoleStation && l.self.hasRole(fleet.RoleBase) {
+		l.scopeRevision++
+	}
+	if (role == fleet.RoleBase || l.hasSeveralKeys(node)) && !slices.Contains(l.fleetWideNodes, node) {
+		l.fleetWideNodes = append(l.fleetWideNodes, node)
+	}
+}
+
+// indexScope is called after added has replaced removed among the hints of a. Either may be nil.
+func (l *Ledger) indexScope(a *author, key hintKey, removed, added *Record) {
+	switch station := key.subject.Station; {
+	case key.kind == KindProfile && a == l.self:
+		if removed == nil || added == nil || !slices.Equal(removed.Body.(*Profile).Stations, added.Body.(*Profile).Stations) {
+			l.scopeRevision++
+		}
+	case station == 0 || removed != nil && added != nil:
+	case added != nil:
+		if l.hintCounts[station]++; !l.self.hasRole(fleet.RoleBase) && (l.hintCounts[station] == 1 || a == l.self && len(a.findFeed(station).entries) == 1) {
+			l.scopeRevision++
+		}
+	default:
+		if l.hintCounts[station]--; l.hintCounts[station] == 0 {
+			delete(l.hintCounts, station)
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package custody
+
+import (
+	"iter"
+	"slices"
+
+	"courier/internal/fleet"
+)
+
+// A section is a set of records that two nodes compare by one digest. What it has depends only on the section, on
+// which of the two would send it, and on the ledger, so that equal ledgers have equal digests.
+type section struct {
+	kind sectionKind
+	// subject is a station, or the [Kind] of sectionAllStations.
+	subject fleet.NodeID
+}
+
+// sectionKind is part of the wire format.
+type sectionKind uint8
+
+const (
+	// sectionFleet has the facts about no single station, and the certificates of bases and replaced nodes.
+	sectionFleet sectionKind = iota
+	// sectionParties has the certificates of both nodes, and the reports of the nodes that are relevant to all.
+	sectionParties
+	// sectionUnassigned has the certificates and reports of the relays that serve no station.
+	sectionUnassigned
+	// sectionAllStations has the facts of one kind about each station.
+	sectionAllStations
+
+	// Each of the following includes the previous one.
+
+	// sectionStationFacts has the facts about one station.
+	sectionStationFacts
+	// sectionStationReports adds its reports, which are its hints without a subject.
+	sectionStationReports
+	// sectionStationFiles adds all hints about it, and the certificates and reports of its relays.
+	sectionStationFiles
+)
+
+// stationFactKinds are the kinds whose subject is a station. That of a certificate may be another node.
+var stationFactKinds = []Kind{KindCertificate, KindAck, KindExpiry, KindRunOrder, KindClearance, KindVersionList, KindArchival}
+
+// direction names the two ends of a comparison.
+type direction struct {
+	sender, receiver fleet.NodeID
+	receiverRole     fleet.Role
+}
+
+// sectionItem is a fact, or a feed of an author.
+type sectionItem struct {
+	fact   *Record
+	author *author
+	feed   *feed
+}
+
+func (i sectionItem) computeDigest() uint64 {
+	switch {
+	case i.fact != nil:
+		return uint64(i.fact.factID)
+	case len(i.feed.entries) == 0:
+		return 0
+	}
+	digest := i.feed.digest
+	for _, value := range [...]uint64{uint64(i.author.id)<<32 | uint64(i.feed.station), i.author.incarnation.Generation, uint64(i.author.incarnation.Epoch)} {
+		digest = mixBits(digest ^ value)
+	}
+	return digest
+}
+
+// getRole returns 0 if the role of node is unknown.
+func (l *Ledger) getRole(node fleet.NodeID) fleet.Role {
+	if profile := l.GetProfile(node); profile != nil {
+		return profile.Role
+	}
+	return l.FindRole(node)
+}
+
+func (l *Ledger) getAuthorRole(a *author) fleet.Role {
+	if a.profile != nil {
+		return a.profile.Role
+	}
+	return l.FindRole(a.id)
+}
+
+// iterateStations yields, possibly twice, the stations that a serves or has hints about. a may be nil.
+func (a *author) iterateStations(yield func(fleet.NodeID) bool) {
+	if a == nil {
+		return
+	}
+	if a.profile != nil && slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return !yield(station) }) {
+		return
+	}
+	for _, f := range a.feeds {
+		if f.station != 0 && len(f.entries) > 0 && !yield(f.station) {
+			return
+		}
+	}
+}
+
+func (a *author) hasStation() bool {
+	for range a.iterateStations {
+		return true
+	}
+	return false
+}
+
+// isRelevantToAll reports whether the receiver gets the reports of a whichever stations it serves. An open
+// [PieceQuery] asks the relays of every station.
+func (l *Ledger) isRelevantToAll(a *author, d direction) bool {
+	role := l.getAuthorRole(a)
+	return a.id == d.sender || role == fleet.RoleBase ||
+		role == fleet.RoleStation && d.receiverRole != fleet.RoleStation && l.GetPieceQuery(a.id).Token != 0
+}
+
+// iterateUnassigned yields the third nodes that have a certificate or a report, and are not known to be
+// a station, a base or the relay of a station.
+func (l *Ledger) iterateUnassigned(d direction) iter.Seq[fleet.NodeID] {
+	isUnassigned := func(node fleet.NodeID, a *author) bool {
+		if node == d.sender || node == d.receiver || a.hasStation() {
+			return false
+		}
+		role := l.getRole(node)
+		return role != fleet.RoleStation && role != fleet.RoleBase
+	}
+	return func(yield func(fleet.NodeID) bool) {
+		for _, a := range l.authors {
+			if isUnassigned(a.id, a) && !yield(a.id) {
+				return
+			}
+		}
+		for _, record := range l.listFacts(KindCertificate) {
+			if l.authorByID[record.subject] == nil && isUnassigned(record.subject, nil) && !yield(record.subject) {
+				return
+			}
+		}
+	}
+}
+
+// sectionWalk is one call of visitSections.
+type sectionWalk struct {
+	ledger *Ledger
+	direction
+	visit func(index int, item sectionItem)
+}
+
+// visitSections calls visit with each item of each section, and the index of that section.
+func (l *Ledger) visitSections(sections []section, d direction, visit func(index int, item sectionItem)) {
+	w, indexByStation := sectionWalk{l, d, visit}, map[fleet.NodeID]int{}
+	for index, s := range sections {
+		switch s.kind {
+		case sectionFleet:
+			w.visitFleet(index)
+		case sectionParties:
+			w.visitParties(index)
+		case sectionUnassigned:
+			for node := range l.iterateUnassigned(d) {
+				w.visitNode(index, node)
+			}
+		case sectionAllStations:
+			for record := range l.iterateStationFacts(Kind(s.subject)) {
+				visit(index, sectionItem{fact: record})
+			}
+		default:
+			if w.visitStation(index, s); s.kind == sectionStationFiles {
+				indexByStation[s.subject] = index
+			}
+		}
+	}
+	if len(indexByStation) > 0 {
+		w.visitFiles(indexByStation)
+	}
+}
+
+// iterateStationFacts yields the facts of kind that are about one station.
+func (l *Ledger) iterateStationFacts(kind Kind) iter.Seq[*Record] {
+	return func(yield func(*Record) bool) {
+		for _, record := range l.listFacts(kind) {
+			if record.subject != 0 && (kind != KindCertificate || l.getRole(record.subject) == fleet.RoleStation) && !yield(record) {
+				return
+			}
+		}
+	}
+}
+
+func (w sectionWalk) visitFacts(index int, facts []*Record) {
+	for _, record := range facts {
+		w.visit(index, sectionItem{fact: record})
+	}
+}
+
+func (w sectionWalk) visitFleet(index int) {
+	l := w.ledger
+	for rest := l.facts; len(rest) > 0; {
+		kind := rest[0].kind
+		facts := l.listFacts(kind)
+		if rest = rest[len(facts):]; slices.Contains(stationFactKinds, kind) {
+			facts = l.listFactsAbout(kind, 0)
+		}
+		w.visitFacts(index, facts)
+	}
+	for _, node := range l.fleetWideNodes {
+		w.visitFacts(index, l.listFactsAbout(KindCertificate, node))
+	}
+}
+
+func (w sectionWalk) visitParties(index int) {
+	w.visitFacts(index, w.ledger.listFactsAbout(KindCertificate, w.receiver))
+	for _, a := range w.ledger.authors {
+		if a.id != w.receiver && w.ledger.isRelevantToAll(a, w.direction) {
+			w.visitNode(index, a.id)
+		}
+	}
+}
+
+// visitNode visits the certificates and reports of node.
+func (w sectionWalk) visitNode(index int, node fleet.NodeID) {
+	w.visitFacts(index, w.ledger.listFactsAbout(KindCertificate, node))
+	w.visitReports(index, node)
+}
+
+func (w sectionWalk) visitReports(index int, node fleet.NodeID) {
+	if a := w.ledger.authorByID[node]; a != nil && len(a.feeds) > 0 && a.feeds[0].station == 0 {
+		w.visit(index, sectionItem{author: a, feed: a.feeds[0]})
+	}
+}
+
+func (w sectionWalk) visitStation(index int, s section) {
+	for _, kind := range stationFactKinds {
+		w.visitFacts(index, w.ledger.listFactsAbout(kind, s.subject))
+	}
+	if s.kind >= sectionStationReports && s.subject != w.sender && s.subject != w.receiver {
+		w.visitReports(index, s.subject)
+	}
+}
+
+// visitFiles visits what sectionStationFiles adds.
+func (w sectionWalk) visitFiles(indexByStation map[fleet.NodeID]int) {
+	for _, a := range w.ledger.authors {
+		if a.id == w.receiver {
+			continue
+		}
+		var indexes []int
+		for _, f := range a.feeds {
+			if index, isCompared := indexByStation[f.station]; isCompared && f.station != 0 {
+				w.visit(index, sectionItem{author: a, feed: f})
+			}
+		}
+		if role := w.ledger.getAuthorRole(a); a.id == w.sender || role == fleet.RoleStation || role == fleet.RoleBase {
+			continue
+		}
+		for station := range a.iterateStations {
+			if index, isCompared := indexByStation[station]; isCompared {
+				indexes = append(indexes, index)
+			}
+		}
+		slices.Sort(indexes)
+		for _, index := range slices.Compact(indexes) {
+			w.visitNode(index, a.id)
+		}
+	}
+}
