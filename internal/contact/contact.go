@@ -138,6 +138,8 @@ type Contact struct {
 	peerEpoch fleet.Epoch
 	// lostFeedVersion is that of the last record that the peer returns of a lost store, or zero.
 	lostFeedVersion custody.Version
+	// allStationsAt is when the facts of all stations were last compared, or zero.
+	allStationsAt time.Time
 
 	nodeChanged     <-chan struct{}
 	isNodeFlushed   bool
@@ -195,9 +197,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 // returns, the connection is closed and all that was received has been committed.
 func (c *Contact) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	c.node.WithState(func(s *node.State) {
-		c.sendMessage(helloMessage{s.Clock.Read(), custody.AppendSummary(nil, s.Ledger.Summarize())})
-	})
+	c.node.WithState(func(s *node.State) { c.sendMessage(c.buildHello(s)) })
 	c.outbound.promoteControl() // The hello is the first frame.
 	if c.options.Version != Version2 {
 		c.updateTimeout()
@@ -306,9 +306,10 @@ func (c *Contact) handleEvents(first event) error {
 
 // advanceProtocol does what the latest events and messages have made due.
 func (c *Contact) advanceProtocol() {
-	if c.needsUpdate && c.plan != nil {
+	if c.needsUpdate && c.plan != nil && c.peerSummary.IsReady() {
 		c.updatePeer()
 	}
+	c.continueComparison()
 	c.sendRecords(nil, c.takeDueCatalogues(), false)
 	if c.isCommitDue() {
 		c.startCommit()
@@ -400,6 +401,8 @@ func (c *Contact) handleControl(m message) error {
 	switch m := m.(type) {
 	case helloMessage:
 		return c.handleHello(m)
+	case comparisonMessage:
+		return c.handleComparison(m)
 	case capacityMessage:
 		c.handleCapacity(m)
 	case partialBlocksMessage:

@@ -10,8 +10,8 @@ import (
 	"courier/internal/scheduler"
 )
 
-func (c *Contact) handleHello(hello helloMessage) (err error) {
-	if c.peerSummary, err = custody.DecodeSummary(c.peer.ID, hello.summary); err != nil {
+func (c *Contact) handleHello(hello helloMessage) error {
+	if err := c.decodeHello(hello); err != nil {
 		return fmt.Errorf("%w: %w", ErrProtocol, err)
 	}
 	self := c.node.Identity.ID
@@ -21,7 +21,10 @@ func (c *Contact) handleHello(hello helloMessage) (err error) {
 		c.resumeCatchUp()
 	}
 	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
-	c.node.WithState(func(s *node.State) { c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage) })
+	c.node.WithState(func(s *node.State) {
+		c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage)
+		c.sendQuestion(s)
+	})
 	c.node.RequestFlush() // a vehicle may lose its power before the contact ends
 	return nil
 }

@@ -31,6 +31,7 @@ const (
 	frameConfirm
 	frameIdle
 	frameRawBlock
+	frameComparison
 )
 
 // message is the decoded body of a frame.
@@ -160,6 +161,8 @@ func readMessage(d *wire.Decoder, kind frameType) message {
 		return helloMessage{clock.Reading{Time: fleet.Time(d.ReadVarint()), Quality: quality}, d.ReadRest()}
 	case frameRecords:
 		return recordsMessage(wire.ReadList(d, readEncodedRecord))
+	case frameComparison:
+		return comparisonMessage(bytes.Clone(d.ReadRest()))
 	case frameCapacity:
 		return capacityMessage{Usage: piece.ReadUsage(d), Prefixes: wire.ReadBoundedList(d, maxAnnouncedPrefixes, readPrefix)}
 	case frameRank:

@@ -49,7 +49,7 @@ func (c *Contact) publishStatus() {
 	counts := idleMessage{c.sentCount, c.receivedCount}
 	awaitsHello := c.plan == nil
 	isDrained := awaitsHello || c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
-	isIdle := isDrained && !awaitsHello && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged
+	isIdle := isDrained && !awaitsHello && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged && !c.isComparing()
 	if len(c.sender.offers) > 0 {
 		c.sourceWait = sourceWait{}
 	}

@@ -49,7 +49,7 @@ func (q *question) appendTo(b []byte) []byte {
 // readQuestion refuses repeated sections, so that the work of an answer is bounded by the size of the ledger.
 func readQuestion(d *wire.Decoder) (q question) {
 	for index := range d.ReadBoundedCount(maxQuestionSectionCount) {
-		s := section{sectionKind(d.ReadBounded(uint64(sectionStationFiles))), readNodeID(d)}
+		s := section{sectionKind(d.ReadBounded(uint64(sectionWholeStation))), readNodeID(d)}
 		isSubjectValid := s.subject == 0 || s.kind == sectionAllStations && s.subject == fleet.NodeID(Kind(s.subject)) || s.kind > sectionAllStations
 		if !isSubjectValid || index > 0 && compareGroups(q.sections[index-1], s) >= 0 {
 			d.Failf("section %d, of kind %d and subject %s, is invalid or out of order", index, s.kind, s.subject)

@@ -76,12 +76,7 @@ func (l *Ledger) BeginExchange(role fleet.Role, peer fleet.NodeID, peerRole flee
 	if err := d.Finish(); err != nil {
 		return nil, fmt.Errorf("decode hello: %w", err)
 	}
-	s.exchange = &exchange{
-		direction: direction{l.self.id, peer, peerRole}, senderRole: role, receiverEpoch: incarnation.Epoch,
-		scope: scope{servedStations: map[fleet.NodeID]bool{}, planned: map[fleet.NodeID]sectionKind{}, compared: map[fleet.NodeID]sectionKind{}},
-	}
-	l.queueOpening(s.exchange)
-	l.updateScope(s)
+	s.exchange = &exchange{direction: direction{l.self.id, peer, peerRole}, senderRole: role, receiverEpoch: incarnation.Epoch}
 	l.collectForgotten(s)
 	return s, nil
 }
@@ -92,9 +87,24 @@ func (s *Summary) IsReady() bool { return s.exchange == nil || s.exchange.isRead
 // AwaitsAnswer reports whether the peer has yet to answer a question.
 func (s *Summary) AwaitsAnswer() bool { return s.exchange != nil && s.exchange.asked != nil }
 
+// HasQuestion reports whether [Ledger.ListMissing] or [Summary.QueueAllStations] has left work for [Ledger.TakeQuestion].
+func (s *Summary) HasQuestion() bool {
+	x := s.exchange
+	return x != nil && x.asked == nil && len(x.queuedSections)+len(x.queuedFeeds) > 0
+}
+
 // CarriesAllStations reports whether [Summary.QueueAllStations] applies to the contact.
 func (s *Summary) CarriesAllStations() bool {
 	return s.exchange != nil && s.exchange.senderRole != fleet.RoleStation && s.exchange.receiverRole != fleet.RoleStation
+}
+
+// SendsAllStationsFirst reports whether the peer waits for this node's facts of all stations, which may replace its own.
+func (s *Summary) SendsAllStationsFirst() bool {
+	x := s.exchange
+	if isBase := x.senderRole == fleet.RoleBase; isBase != (x.receiverRole == fleet.RoleBase) {
+		return isBase
+	}
+	return x.sender < x.receiver
 }
 
 // QueueAllStations compares the facts of all stations once. [Ledger.ListMissing] otherwise sends only those of the
@@ -105,8 +115,8 @@ func (s *Summary) QueueAllStations() {
 	}
 }
 
-// TakeQuestion returns the next message for peer, or nil. It is due at the start of the contact, after each answer, and
-// after each [Ledger.ListMissing].
+// TakeQuestion returns the next message for peer, or nil. It is due at the start of the contact, after each answer until
+// [Summary.IsReady], and then whenever [Summary.HasQuestion].
 func (l *Ledger) TakeQuestion(peer *Summary) []byte {
 	x := peer.exchange
 	if x == nil || x.asked != nil {

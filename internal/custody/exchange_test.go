@@ -229,6 +229,22 @@ func TestRelayGetsTheClaimsOfPiecesThatItMayBeOffered(t *testing.T) {
 	}
 }
 
+func TestStationsThatShareARelayGetEachOthersClaimsButNotFacts(t *testing.T) {
+	base, stations, relays := buildFleet(t, 3)
+	carrier := startNode(2*firstTestRelayID, 1, stations[0].self.id, stations[1].self.id)
+	for index, station := range stations {
+		station.Publish(&Claims{Time: 1})
+		runContact(t, station, relays[index])
+		runContact(t, relays[index], base)
+	}
+	runContact(t, carrier, base)
+	runContact(t, carrier, relays[0])
+	runContact(t, relays[0], stations[0])
+	if l := stations[0]; l.GetClaims(stations[1].self.id) == nil || l.GetClaims(stations[2].self.id) != nil || l.Delivered().Len() != 1 {
+		t.Errorf("the station has the profiles of %v and %d acks, expected one neighbor and its own ack", listAuthors(l), l.Delivered().Len())
+	}
+}
+
 func TestRepeatedContactIsSmallAtAnySize(t *testing.T) {
 	const maxBytes = 8000
 	base, stations, relays := buildFleet(t, 500)
@@ -372,4 +388,36 @@ func FuzzHandleComparison(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestReplacementRelayPublishesAboveThePurgedHintsOfItsPredecessor(t *testing.T) {
+	base, replacement := startNode(testBaseID, 1), startNode(firstTestRelayID, 4)
+	runContact(t, startNode(firstTestRelayID, 5), base)
+	c := beginContact(t, replacement, base)
+	c.compareLedgers(0)
+	for _, record := range slices.Concat(replacement.ListMissing(c.peers[0])) { // The base ignores the hints of epoch 4.
+		base.Merge(record)
+	}
+	base.PurgeAuthor(firstTestRelayID, func(*Record) bool { return true })
+	if c.exchangeRecords(); base.GetProfile(firstTestRelayID) == nil {
+		t.Error("the base lacks the profile of the replacement")
+	}
+}
+
+func TestContactWithoutThirdRelaysNeitherListsNorSendsTheirHints(t *testing.T) {
+	const maxBytes = 400
+	base, stations, _ := buildFleet(t, 1)
+	for index := range fleet.NodeID(60) {
+		runContact(t, startNode(2*firstTestRelayID+index, 1, firstTestStationID), base)
+	}
+	var c *testContact
+	for range 2 {
+		c = beginContact(t, stations[0], base)
+		c.peers[0].OmitThirdRelays()
+		c.peers[1].OmitThirdRelays()
+		c.exchangeRecords()
+	}
+	if authors := listAuthors(stations[0]); len(authors) != 3 || c.sentBytes > maxBytes || stations[0].GetHint(testBaseID, KindRequest, Chunk{Station: firstTestStationID}) == nil {
+		t.Errorf("the station has the profiles of %v after a contact of %d bytes, expected 3, at most %d bytes, and its request", authors, c.sentBytes, maxBytes)
+	}
 }

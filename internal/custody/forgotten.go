@@ -17,18 +17,26 @@ type forgottenHints struct {
 	answeredRuns Body
 }
 
-// collectForgotten acts once in a contact. It must precede the peer's records, which withdraw those of its earlier run.
+// collectForgotten acts once in a contact. It must precede the peer's records, which withdraw those of its earlier run or key.
 func (l *Ledger) collectForgotten(peer *Summary) {
 	a, forgotten := l.authorByID[peer.node], &peer.forgotten
 	isDue := !forgotten.isCollected && a != nil
 	if forgotten.isCollected = true; !isDue {
 		return
 	}
+	peerIncarnation := a.incarnation
+	if cursor := peer.authors[a.id]; cursor != nil {
+		peerIncarnation = cursor.incarnation
+	}
 	for _, f := range a.feeds {
-		if !peer.mayHaveForgotten(a, f) || f.station != 0 && !peer.servesStation(f.station) {
-			continue
+		var records []*Record
+		switch {
+		case f.station != 0 && !peer.servesStation(f.station):
+		case peer.mayHaveForgotten(a, f):
+			records = slices.Collect(f.iterateRecords)
+		case a.incarnation.compare(peerIncarnation) > 0: // The peer must publish above them.
+			records = peer.ensureCursor(a.id, a.incarnation, f.station).appendMissing(nil, f, l.revision)
 		}
-		records := slices.Collect(f.iterateRecords)
 		if forgotten.markReturned(records); f.station == a.id {
 			forgotten.catalogue = append(forgotten.catalogue, records...)
 		} else {

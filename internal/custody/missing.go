@@ -67,6 +67,9 @@ func (m *listing) addFeed(selected topic) {
 	if f == nil {
 		return
 	}
+	if f.station == 0 && peer.exchange != nil {
+		peer.exchange.planNeighbors(a)
+	}
 	cursor := peer.ensureCursor(a.id, a.incarnation, f.station)
 	if cursor == nil {
 		return

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"courier/internal/fleet"
@@ -9,32 +10,43 @@ import (
 
 // This file decides which records a peer of protocol version 3 has a use for. See docs/design.md.
 
-// maxSmallFleetCount is the number of stations up to which a relay without any carries the base's hints about all,
-// and the number of such relays up to which every node hears of them.
+// maxSmallFleetCount bounds what a node gets besides the records of its own stations: the stations whose hints a relay
+// without any takes from the base, the relays without a station of which every node hears, and the neighbors through one relay.
 const maxSmallFleetCount = 16
 
 // scope is what a peer is sent.
 type scope struct {
-	// servedStations are those whose hints the peer takes. The base takes all.
+	// servedStations are those whose hints the peer takes. It is empty if that is the base, which takes all.
 	servedStations map[fleet.NodeID]bool
 	// planned has the section of each station that the two nodes compare, and compared those that the peer has answered.
-	planned, compared map[fleet.NodeID]sectionKind
-	hasUnassigned     bool
-	// revision is the ledger's scopeRevision from which planned was derived, or 0 if that is outdated.
-	revision uint64
+	planned, compared               map[fleet.NodeID]sectionKind
+	hasUnassigned, omitsThirdRelays bool
+	// plannedRevision is the ledger's scopeRevision from which planned was derived, or 0 if that is outdated.
+	plannedRevision uint64
 }
 
 func (x *exchange) takesHints(station fleet.NodeID) bool {
 	return x.receiverRole == fleet.RoleBase || x.servedStations[station]
 }
 
+// OmitThirdRelays leaves the hints of relays other than the two nodes out of a contact whose link cannot afford them. It
+// precedes the first [Ledger.TakeQuestion].
+func (s *Summary) OmitThirdRelays() {
+	if s.exchange != nil {
+		s.exchange.omitsThirdRelays = true
+	}
+}
+
 // updateScope queues the sections of the stations that have come to concern the contact. None leaves the scope.
 func (l *Ledger) updateScope(peer *Summary) {
 	x := peer.exchange
-	if x.scope.revision == l.scopeRevision {
+	if x.plannedRevision == l.scopeRevision {
 		return
 	}
-	x.scope.revision = l.scopeRevision
+	if x.plannedRevision = l.scopeRevision; x.planned == nil {
+		x.servedStations, x.planned, x.compared = map[fleet.NodeID]bool{}, map[fleet.NodeID]sectionKind{}, map[fleet.NodeID]sectionKind{}
+		l.queueOpening(x)
+	}
 	for _, station := range l.listServedStations(peer) {
 		x.servedStations[station] = true
 	}
@@ -46,13 +58,38 @@ func (l *Ledger) updateScope(peer *Summary) {
 		candidates = slices.AppendSeq(append(candidates, l.listOwnStations()...), maps.Keys(l.hintCounts))
 	default:
 		if x.receiverRole == fleet.RoleBase {
-			candidates = l.listKnownStations(len(l.facts) + len(l.authors))
+			candidates = l.listKnownStations(math.MaxInt)
 		}
 	}
 	slices.Sort(candidates)
 	for _, station := range slices.Compact(candidates) {
-		if kind, isShared := l.selectSection(station, x); isShared && kind > x.planned[station] {
-			x.planned[station], x.queuedSections = kind, append(x.queuedSections, section{kind, station})
+		x.planSection(station, l.selectSection(station, x))
+	}
+	if x.receiverRole != fleet.RoleBase {
+		for _, a := range l.authors {
+			x.planNeighbors(a)
+		}
+	}
+}
+
+func (x *exchange) planSection(station fleet.NodeID, kind sectionKind) {
+	if x.omitsThirdRelays {
+		kind &^= sectionStationRelays
+	}
+	if kind |= x.planned[station]; kind != x.planned[station] {
+		x.planned[station], x.queuedSections = kind, append(x.queuedSections, section{kind, station})
+	}
+}
+
+// planNeighbors adds the reports of the stations that share the relay a with one of the peer's. Their claims compete for
+// its disk, and the stations end a deadlock together. A relay of many stations would make the whole fleet neighbors.
+func (x *exchange) planNeighbors(a *author) {
+	if x.omitsThirdRelays || !a.hasRole(fleet.RoleRelay) || len(a.profile.Stations) > maxSmallFleetCount {
+		return
+	}
+	if slices.ContainsFunc(a.profile.Stations, func(station fleet.NodeID) bool { return x.servedStations[station] }) {
+		for _, station := range a.profile.Stations {
+			x.planSection(station, sectionStationReports)
 		}
 	}
 }
@@ -63,9 +100,11 @@ func (l *Ledger) listServedStations(peer *Summary) []fleet.NodeID {
 	switch x := peer.exchange; {
 	case x.receiverRole == fleet.RoleStation:
 		return []fleet.NodeID{peer.node}
+	case x.receiverRole == fleet.RoleBase:
+		return nil
 	case x.senderRole == fleet.RoleStation:
 		return []fleet.NodeID{l.self.id}
-	case len(peer.stations) > 0 || x.receiverRole == fleet.RoleBase:
+	case len(peer.stations) > 0:
 		return peer.stations
 	case x.senderRole == fleet.RoleRelay:
 		return l.listOwnStations()
@@ -73,7 +112,7 @@ func (l *Ledger) listServedStations(peer *Summary) []fleet.NodeID {
 	return l.listKnownStations(maxSmallFleetCount)
 }
 
-// listKnownStations returns the stations that have a certificate or a profile, or nil if they exceed maxCount.
+// listKnownStations returns the stations that have a certificate, a profile or a hint of this node, or nil if they exceed maxCount.
 func (l *Ledger) listKnownStations(maxCount int) (stations []fleet.NodeID) {
 	for _, a := range l.authors {
 		if a.hasRole(fleet.RoleStation) {
@@ -85,6 +124,7 @@ func (l *Ledger) listKnownStations(maxCount int) (stations []fleet.NodeID) {
 	for record := range l.iterateStationFacts(KindCertificate) {
 		stations = append(stations, record.subject)
 	}
+	stations = slices.AppendSeq(stations, l.self.iterateStations)
 	slices.Sort(stations)
 	if stations = slices.Compact(stations); len(stations) > maxCount {
 		return nil
@@ -94,20 +134,25 @@ func (l *Ledger) listKnownStations(maxCount int) (stations []fleet.NodeID) {
 
 // selectSection returns how much of station the peer is sent at once. A relay that is offered pieces needs
 // their station's claims and facts first, even if it does not serve that station yet.
-func (l *Ledger) selectSection(station fleet.NodeID, x *exchange) (_ sectionKind, isShared bool) {
+func (l *Ledger) selectSection(station fleet.NodeID, x *exchange) sectionKind {
 	if !x.takesHints(station) {
-		own := l.self.findFeed(station)
-		return sectionStationReports, x.receiverRole == fleet.RoleRelay && own != nil && len(own.entries) > 0
+		if own := l.self.findFeed(station); x.receiverRole == fleet.RoleRelay && own != nil && len(own.entries) > 0 {
+			return sectionStationFacts | sectionStationReports
+		}
+		return 0
 	}
 	if x.senderRole != fleet.RoleRelay || x.receiverRole == fleet.RoleStation || l.hintCounts[station] > 0 || slices.Contains(l.listOwnStations(), station) {
-		return sectionStationFiles, true
+		return sectionWholeStation
 	}
-	return sectionStationFacts, true
+	return sectionStationFacts
 }
 
 // queueOpening queues the sections that every contact compares first.
 func (l *Ledger) queueOpening(x *exchange) {
 	x.queuedSections = append(x.queuedSections, section{kind: sectionFleet}, section{kind: sectionParties})
+	if x.omitsThirdRelays {
+		return
+	}
 	count := 0
 	for range l.iterateUnassigned(x.direction) {
 		count++
@@ -135,7 +180,7 @@ func (l *Ledger) appendScopedTopics(topics []topic, changed topic, peer *Summary
 func (l *Ledger) areFactsInScope(facts topic, peer *Summary) bool {
 	x := peer.exchange
 	switch {
-	case facts.node == 0 || x.compared[facts.node] != 0 || !slices.Contains(stationFactKinds, facts.kind):
+	case facts.node == 0 || x.compared[facts.node]&sectionStationFacts != 0 || !slices.Contains(stationFactKinds, facts.kind):
 		return true
 	case facts.kind != KindCertificate:
 		return false
@@ -153,11 +198,12 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 	case station != 0 && a == l.self: // Holdings cannot wait for a comparison, because they precede a confirmation.
 		return x.takesHints(station)
 	case station != 0:
-		return x.compared[station] == sectionStationFiles && !l.isWithheld(a, peer)
+		return x.compared[station] == sectionWholeStation && !l.isWithheld(a, peer) ||
+			x.compared[station]&sectionStationFiles != 0 && !l.isThirdRelay(a, x.direction)
 	case peer.KnowsAuthor(a.id) || l.isRelevantToAll(a, x.direction): // Only newer reports can withdraw what the peer has.
 		return true
 	case l.getAuthorRole(a) == fleet.RoleStation:
-		return x.compared[a.id] >= sectionStationReports
+		return x.compared[a.id]&sectionStationReports != 0
 	}
 	return x.isRelayInScope(a)
 }
@@ -165,7 +211,7 @@ func (l *Ledger) isFeedInScope(a *author, station fleet.NodeID, peer *Summary) b
 // isRelayInScope reports whether the peer gets the certificate and the reports of a, which may be nil.
 func (x *exchange) isRelayInScope(a *author) bool {
 	for station := range a.iterateStations {
-		if x.compared[station] == sectionStationFiles {
+		if x.compared[station] == sectionWholeStation {
 			return true
 		}
 	}

@@ -27,15 +27,20 @@ const (
 	sectionUnassigned
 	// sectionAllStations has the facts of one kind about each station.
 	sectionAllStations
+)
 
-	// Each of the following includes the previous one.
-
-	// sectionStationFacts has the facts about one station.
-	sectionStationFacts
-	// sectionStationReports adds its reports, which are its hints without a subject.
+// The kind of a section about one station is a union of these.
+const (
+	// sectionStationFacts has the facts about the station.
+	sectionStationFacts sectionKind = 4 << iota
+	// sectionStationReports has its certificates and its reports, which are the hints without a subject.
 	sectionStationReports
-	// sectionStationFiles adds all hints about it, and the certificates and reports of its relays.
+	// sectionStationFiles has the hints about it, except those of third relays.
 	sectionStationFiles
+	// sectionStationRelays has those, and the certificates and reports of its relays.
+	sectionStationRelays
+
+	sectionWholeStation = sectionStationFacts | sectionStationReports | sectionStationFiles | sectionStationRelays
 )
 
 // stationFactKinds are the kinds whose subject is a station. That of a certificate may be another node.
@@ -162,13 +167,13 @@ func (l *Ledger) visitSections(sections []section, d direction, visit func(index
 				visit(index, sectionItem{fact: record})
 			}
 		default:
-			if w.visitStation(index, s); s.kind == sectionStationFiles {
+			if w.visitStation(index, s); s.kind&sectionStationFiles != 0 {
 				indexByStation[s.subject] = index
 			}
 		}
 	}
 	if len(indexByStation) > 0 {
-		w.visitFiles(indexByStation)
+		w.visitFiles(sections, indexByStation)
 	}
 }
 
@@ -227,30 +232,43 @@ func (w sectionWalk) visitReports(index int, node fleet.NodeID) {
 
 func (w sectionWalk) visitStation(index int, s section) {
 	for _, kind := range stationFactKinds {
-		w.visitFacts(index, w.ledger.listFactsAbout(kind, s.subject))
+		if kind == KindCertificate || s.kind&sectionStationFacts != 0 {
+			w.visitFacts(index, w.ledger.listFactsAbout(kind, s.subject))
+		}
 	}
-	if s.kind >= sectionStationReports && s.subject != w.sender && s.subject != w.receiver {
+	if s.kind&sectionStationReports != 0 && s.subject != w.sender && s.subject != w.receiver {
 		w.visitReports(index, s.subject)
 	}
 }
 
-// visitFiles visits what sectionStationFiles adds.
-func (w sectionWalk) visitFiles(indexByStation map[fleet.NodeID]int) {
+// isThirdRelay reports whether a is neither the sender, nor a station, nor a base.
+func (l *Ledger) isThirdRelay(a *author, d direction) bool {
+	role := l.getAuthorRole(a)
+	return a.id != d.sender && role != fleet.RoleStation && role != fleet.RoleBase
+}
+
+// visitFiles visits sectionStationFiles and sectionStationRelays of several stations.
+func (w sectionWalk) visitFiles(sections []section, indexByStation map[fleet.NodeID]int) {
+	var indexes []int
 	for _, a := range w.ledger.authors {
 		if a.id == w.receiver {
 			continue
 		}
-		var indexes []int
+		isThirdRelay := w.ledger.isThirdRelay(a, w.direction)
+		findSection := func(station fleet.NodeID) (index int, isCompared bool) {
+			index, isCompared = indexByStation[station]
+			return index, isCompared && station != 0 && (!isThirdRelay || sections[index].kind&sectionStationRelays != 0)
+		}
 		for _, f := range a.feeds {
-			if index, isCompared := indexByStation[f.station]; isCompared && f.station != 0 {
+			if index, isCompared := findSection(f.station); isCompared {
 				w.visit(index, sectionItem{author: a, feed: f})
 			}
 		}
-		if role := w.ledger.getAuthorRole(a); a.id == w.sender || role == fleet.RoleStation || role == fleet.RoleBase {
+		if indexes = indexes[:0]; !isThirdRelay {
 			continue
 		}
 		for station := range a.iterateStations {
-			if index, isCompared := indexByStation[station]; isCompared {
+			if index, isCompared := findSection(station); isCompared {
 				indexes = append(indexes, index)
 			}
 		}

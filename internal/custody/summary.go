@@ -66,7 +66,7 @@ func (s *Summary) Add(record *Record) {
 	if profile, ok := hint.(*Profile); ok && record.Author == s.node && !slices.Equal(s.stations, profile.Stations) {
 		s.stations = profile.Stations
 		if s.rewindCursors(); s.exchange != nil {
-			s.exchange.scope.revision = 0
+			s.exchange.plannedRevision = 0
 		}
 	}
 }

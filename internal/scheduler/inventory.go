@@ -126,7 +126,9 @@ type fileChunk struct {
 	id        custody.Chunk
 	files     [custody.ChunkSize]*File
 	fileCount int
-	isDirty   bool
+	// minStartBytes is the least result of estimateStartBytes so far.
+	minStartBytes int64
+	isDirty       bool
 }
 
 func (c *fileChunk) listHoldings() []custody.Holding {
@@ -168,12 +170,13 @@ func (v *inventory) add(header manifest.Header) *File {
 	chunkID, offset := custody.LocateFile(header.ID)
 	chunk := v.chunkByID[chunkID]
 	if chunk == nil {
-		chunk = &fileChunk{id: chunkID}
+		chunk = &fileChunk{id: chunkID, minStartBytes: math.MaxInt64}
 		v.chunkByID[chunkID] = chunk
 		v.chunks = slices.Insert(v.chunks, v.findPosition(chunkID), chunk)
 	}
 	chunk.files[offset] = &File{Header: header, outline: custody.NewOutline(header)}
 	chunk.fileCount++
+	chunk.minStartBytes = min(chunk.minStartBytes, estimateStartBytes(header))
 	v.fileCount++
 	v.completeBytes += estimateFileBytes(header)
 	v.maxFileBytes = max(v.maxFileBytes, estimateFileBytes(header))

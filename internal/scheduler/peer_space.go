@@ -3,6 +3,7 @@ package scheduler
 import (
 	"math"
 
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 )
@@ -42,13 +43,48 @@ func (c *Contact) countPeerBytes(id manifest.FileID) int64 {
 	return int64(min(pieceCount, 1)) * c.peerUsage.QuotaBytes
 }
 
+// estimateStartBytes returns the least free space with which a relay starts a file.
+func estimateStartBytes(header manifest.Header) int64 {
+	return int64(header.K) * estimatePieceBytes(header, 0)
+}
+
+// withholdAllForSpace reports whether withholdForSpace would withhold every file that the peer has a use for. It examines
+// chunks, so a full relay costs no plan of the whole backlog.
+func (c *Contact) withholdAllForSpace() bool {
+	s := c.scheduler
+	if c.peer.Role != fleet.RoleRelay || len(c.prefixes)+len(c.offered) > 0 || len(s.inventory.chunks) == 0 {
+		return false
+	}
+	minBytes := int64(math.MaxInt64)
+	for _, chunk := range s.inventory.chunks {
+		if minBytes = min(minBytes, chunk.minStartBytes); minBytes <= c.space.freeBytes || c.mayContinueFile(chunk.id) {
+			return false
+		}
+	}
+	if s.inventory.maxFileBytes > c.getPeerQuota()/2 { // A file that exceeds the quota is offered in any case.
+		return false
+	}
+	c.space.minWithheldBytes = minBytes
+	return true
+}
+
+// mayContinueFile reports whether the peer may need more pieces of a file in chunk that it has started, or that is split.
+func (c *Contact) mayContinueFile(chunk custody.Chunk) bool {
+	s := c.scheduler
+	if claims := s.ledger.GetClaims(chunk.Station); claims != nil && claims.Split.State != custody.SplitNone {
+		return true
+	}
+	held := s.ledger.GetHoldings(c.peer.ID, chunk)
+	return held != nil && (held.Levels()[0] != held.Levels()[custody.LevelCount-1] || s.ledger.GetHoldings(s.baseID, chunk) != nil)
+}
+
 // withholdForSpace reports whether the peer is a relay that has no room to start f. If so, the
 // contact plans again when the peer has announced enough. Nothing is withheld that the peer would admit.
 func (c *Contact) withholdForSpace(f *File) bool {
 	if c.peer.Role != fleet.RoleRelay || f.getClaim().SizeBytes > c.getPeerQuota() || c.scheduler.getActiveSplit(f.ID, c.now) != nil {
 		return false
 	}
-	sizeBytes, usableBytes := int64(f.K)*estimatePieceBytes(f.Header, 0), c.space.freeBytes
+	sizeBytes, usableBytes := estimateStartBytes(f.Header), c.space.freeBytes
 	if sizeBytes <= usableBytes {
 		usableBytes = c.GetUsableBytes(f)
 	}

@@ -13,6 +13,8 @@ const (
 	reconnectSeconds = 120
 	// profileRenewalSeconds is the age at which a node that has a contact publishes its profile again.
 	profileRenewalSeconds = 3600
+	// maxProfileCopiesPerSecond bounds the rate at which all contacts together get new profiles of this node, to 14 kB/s.
+	maxProfileCopiesPerSecond = 8
 )
 
 // HasContacts reports whether this node has any contact without a [LinkLimit].
@@ -67,8 +69,21 @@ func (s *Scheduler) isProfileOutdated(now fleet.Time) bool {
 		(max(ageSeconds, -ageSeconds) >= profileRenewalSeconds || max(addedBytes, -addedBytes) > s.profile.Usage.QuotaBytes/8)
 }
 
+// isProfileDeferred paces the profiles of a node with many contacts. Each contact changes the profile and gets
+// every version, which would cost the square of their number.
+func (s *Scheduler) isProfileDeferred(now fleet.Time) bool {
+	ageSeconds, published := now-s.profile.Time, s.ledger.GetProfile(s.config.Self)
+	return ageSeconds >= 0 && ageSeconds < fleet.Time(len(s.contacts)/maxProfileCopiesPerSecond) && published != nil && slices.Equal(published.Stations, s.profile.Stations)
+}
+
 func (s *Scheduler) publishProfile(now fleet.Time) {
-	if !s.isProfileDirty && !s.isProfileOutdated(now) {
+	if s.hasNewPeerProfile { // A contact that never ends must carry its stations' hints too.
+		for _, c := range s.contacts {
+			s.adoptStations(c.peer)
+		}
+		s.hasNewPeerProfile = false
+	}
+	if !s.isProfileDirty && !s.isProfileOutdated(now) || s.isProfileDeferred(now) {
 		return
 	}
 	s.profile.Time, s.profile.Usage, s.isProfileDirty = now, s.usage, false
@@ -125,12 +140,22 @@ func (s *Scheduler) endVisit(now fleet.Time, peer Peer, linkBytes int64, isCut b
 	case s.config.Role != fleet.RoleRelay:
 	case peer.Role == fleet.RoleStation:
 		s.profile.Stations = slices.DeleteFunc(s.profile.Stations, s.isFormerStation)
-	case len(s.profile.Stations) == 0 || peer.Role == fleet.RoleRelay && s.isCloser(s.config.Self, peer.ID):
-		// A relay serves the stations of the first relay that it meets, and of those that it carries for.
-		if profile := s.ledger.GetProfile(peer.ID); profile != nil {
-			for _, station := range profile.Stations {
-				s.addStation(station)
-			}
+	default:
+		s.adoptStations(peer)
+	}
+}
+
+// adoptStations makes a relay serve the stations of the first relay that it meets, and of those that it carries for.
+// A gateway carries for all that call at it.
+func (s *Scheduler) adoptStations(peer Peer) {
+	profile := s.ledger.GetProfile(peer.ID)
+	if profile == nil || s.config.Role != fleet.RoleRelay || peer.Role != fleet.RoleRelay {
+		return
+	}
+	isNew := func(station fleet.NodeID) bool { return !slices.Contains(s.profile.Stations, station) }
+	if slices.ContainsFunc(profile.Stations, isNew) && (len(s.profile.Stations) == 0 || s.IsGateway() || s.isCloser(s.config.Self, peer.ID)) {
+		for _, station := range profile.Stations {
+			s.addStation(station)
 		}
 	}
 }

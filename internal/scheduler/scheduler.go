@@ -55,9 +55,10 @@ type Scheduler struct {
 	routes        *routeMap
 	relayClaims   relayClaims
 
-	profile        custody.Profile
-	isProfileDirty bool
-	interrupted    interruptedVisits
+	profile           custody.Profile
+	isProfileDirty    bool
+	hasNewPeerProfile bool
+	interrupted       interruptedVisits
 	// hopCounts caches computeHopCounts, and is nil after a profile has changed.
 	hopCounts map[fleet.NodeID]int
 	overdue   overdueCache
@@ -155,6 +156,7 @@ func (s *Scheduler) handleRecord(removed, added *custody.Record) {
 	case *custody.Profile:
 		s.noteRole(record.Author, body.Role)
 		s.hopCounts = nil
+		s.hasNewPeerProfile = s.hasNewPeerProfile || s.config.Role == fleet.RoleRelay && s.IsConnected(record.Author)
 		s.overdue = overdueCache{now: s.overdue.now}
 		s.invalidateRoutes()
 		if body.Role == fleet.RoleBase && removed == nil {

@@ -45,6 +45,10 @@ func (c *Contact) PlanTransfer(now fleet.Time) (Transfer, bool) {
 			return transfer, ok
 		}
 	}
+	if c.withholdAllForSpace() {
+		c.hasPlan = false
+		return Transfer{}, false
+	}
 	c.hasPlan, c.plannedAt = true, now
 	c.retryDeclined()
 	c.planner.Reset()

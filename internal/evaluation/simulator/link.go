@@ -40,6 +40,8 @@ type link struct {
 	// overtakenSeconds is the total link time of control bytes, each of which delays all queued payload.
 	overtakenSeconds float64
 	linkBytes        int64
+	// allStationsDueSeconds is when the ends next compare the facts of all stations.
+	allStationsDueSeconds float64
 
 	stepSeconds                      float64
 	lastStepSeconds, nextStepSeconds float64
@@ -85,12 +87,11 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 	}
 	sim.recorder.recordContact(l.ends[0].node, l.ends[1].node, sim.nowSeconds)
 	var clocks [2]clock.Reading
-	for i, e := range l.listEnds() { // each end sends its hello before it has the peer's
+	for i, e := range l.listEnds() {
 		e.powerOn()
-		clocks[i], e.peer.peerSummary = e.clock.Read(), e.ledger.Summarize()
-		sim.summaryBuffer = custody.AppendSummary(sim.summaryBuffer[:0], e.peer.peerSummary)
-		l.sendControl(len(sim.summaryBuffer))
+		clocks[i] = e.clock.Read()
 	}
+	l.exchangeHellos()
 	for i, e := range l.listEnds() {
 		if e.links = append(e.links, l); len(e.links) == 1 {
 			e.linkedSinceSeconds = sim.nowSeconds
@@ -101,7 +102,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 			sim.recorder.recordPresentedPieces(e.store)
 		}
 	}
-	l.exchangeGossip()
+	l.openGossip()
 	for _, e := range l.listEnds() {
 		e.contact.TakeRetry() // the first state covers it
 		l.sendPeerState(e)
@@ -130,30 +131,6 @@ func (l *link) countBytes(controlBytes, payloadBytes int64) {
 	traffic := &l.sim.recorder.traffic
 	traffic.AddLinkBytes(l.ends[0].Role, l.ends[1].Role, controlBytes+payloadBytes)
 	traffic.ControlBytes += controlBytes
-}
-
-// exchangeGossip gives each end the records that it lacks, the urgent ones of both directions first.
-func (l *link) exchangeGossip() {
-	var urgent, other [2][]*custody.Record
-	for i, e := range l.listEnds() {
-		if e.gossipedRevision != e.ledger.Revision() {
-			e.gossipedRevision = e.ledger.Revision()
-			urgent[i], other[i] = e.ledger.ListMissing(e.peerSummary)
-		}
-	}
-	for _, lists := range [][2][]*custody.Record{urgent, other} {
-		for i, e := range l.listEnds() {
-			for _, record := range lists[i] {
-				if l.sendControl(frameBytes + record.SizeBytes()) {
-					e.peer.peerSummary.Add(record)
-					e.peer.ledger.Merge(record)
-				}
-			}
-		}
-	}
-	for _, e := range l.listEnds() {
-		e.removeSettled()
-	}
 }
 
 func (l *link) sendPeerState(receiver *endpoint) {

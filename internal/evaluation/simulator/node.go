@@ -59,6 +59,7 @@ func newNode(sim *simulation, description scenario.Node) (*node, error) {
 func (n *node) start(records []*custody.Record) {
 	n.epoch, n.nextSequence = fleet.Epoch(n.sim.random.Uint64())&fleet.MaxEpoch, 0
 	n.ledger = custody.NewLedger(n.id, n.epoch, nil)
+	n.ledger.FindRole = n.sim.findRole
 	n.ledger.Merge(custody.NewFact(fleet.Authority, &custody.Certificate{Node: n.id, DER: make([]byte, certificateBytes)}, nil))
 	for _, record := range records {
 		n.ledger.Merge(record)

@@ -57,7 +57,7 @@ type simulation struct {
 	unackedCount     int
 	undeliveredCount int
 	deadlineErr      error
-	summaryBuffer    []byte
+	roleByID         map[fleet.NodeID]fleet.Role
 
 	recorder recorder
 }
@@ -115,6 +115,7 @@ func (sim *simulation) isFinished() bool {
 
 func (sim *simulation) startNodes() error {
 	names := map[fleet.NodeID]string{}
+	sim.roleByID = map[fleet.NodeID]fleet.Role{}
 	for _, description := range sim.scenario.Nodes {
 		n, err := newNode(sim, description)
 		if err != nil {
@@ -124,7 +125,7 @@ func (sim *simulation) startNodes() error {
 			return fmt.Errorf("nodes %q and %q have the same ID %s: rename one", other, n.Name, n.id)
 		}
 		names[n.id] = n.Name
-		sim.nodes = append(sim.nodes, n)
+		sim.nodes, sim.roleByID[n.id] = append(sim.nodes, n), n.role
 		n.start(nil)
 	}
 	return nil

@@ -24,6 +24,16 @@ func NewFleet(test testing.TB) Fleet {
 	return Fleet{authority, test}
 }
 
+// OpenFleet returns the fleet whose keys are in directory.
+func OpenFleet(test testing.TB, directory string) Fleet {
+	test.Helper()
+	authority, err := identity.OpenFleet(directory)
+	if err != nil {
+		test.Fatal(err)
+	}
+	return Fleet{authority, test}
+}
+
 // EnrollNode enrolls name, or replaces it if it is already enrolled.
 func (f Fleet) EnrollNode(name string, role fleet.Role) *identity.Identity {
 	f.test.Helper()

@@ -61,8 +61,11 @@ type Fleet struct {
 }
 
 // NewFleet returns an empty fleet. The first node must be the base.
-func NewFleet(test testing.TB) *Fleet {
-	return &Fleet{Clock: &Clock{start: time.Now().Truncate(time.Second)}, test: test, authority: identitytest.NewFleet(test)}
+func NewFleet(test testing.TB) *Fleet { return JoinFleet(test, identitytest.NewFleet(test)) }
+
+// JoinFleet returns a fleet that enrolls its nodes with authority.
+func JoinFleet(test testing.TB, authority identitytest.Fleet) *Fleet {
+	return &Fleet{Clock: &Clock{start: time.Now().Truncate(time.Second)}, test: test, authority: authority}
 }
 
 // GetFleetKey returns the signer of the records that need the fleet key.
