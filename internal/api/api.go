@@ -44,7 +44,7 @@ type Condition string
 const (
 	// ConditionReady holds when the daemon serves requests.
 	ConditionReady Condition = "ready"
-	// ConditionContactDone holds when a peer is connected and every contact is done.
+	// ConditionContactDone holds when every contact is done, and a peer is connected or a link has just hung up.
 	ConditionContactDone Condition = "contact-done"
 	// ConditionDelivered holds when the node has no pending file.
 	ConditionDelivered Condition = "delivered"

@@ -18,6 +18,7 @@ const (
 // The reasons of pending files. The last two also apply to contacts.
 const (
 	ReasonAtStation      Reason = "at_station"
+	ReasonLinkBudget     Reason = "link_budget"
 	ReasonInTransit      Reason = "in_transit"
 	ReasonAtBase         Reason = "at_base"
 	ReasonAwaitsContent  Reason = "awaits_content"
@@ -37,6 +38,7 @@ const (
 	ReasonRelayRetired Reason = "relay_retired"
 	ReasonDeclined     Reason = "declined"
 	ReasonWithheld     Reason = "withheld"
+	ReasonLinkLimits   Reason = "link_limits"
 )
 
 // ReasonMessages has the default text of every [Reason].
@@ -47,6 +49,8 @@ var ReasonMessages = map[Reason]string{
 	ReasonStationFull:    "the station has no space",
 	ReasonExpired:        "expired by an operator, or sent again under another ID",
 	ReasonAtStation:      "waiting at the station for a relay",
+	ReasonLinkBudget:     "exceeds what is left of the link's budget, and waits for a relay or a refill",
+	ReasonLinkLimits:     "the link's limits leave them to relays",
 	ReasonInTransit:      "on relays, waiting for a contact with the base",
 	ReasonAtBase:         "the base has enough pieces and is verifying them",
 	ReasonAwaitsContent:  "at the base, waiting for earlier content that it refers to",

@@ -53,6 +53,7 @@ type Status struct {
 	Totals   Traffic   `json:"totals"`
 	Warnings []Warning `json:"warnings"`
 	Watches  []Watch   `json:"watches,omitempty"`
+	Links    []Link    `json:"links,omitempty"`
 	// Applied is what this node has done with its pushes, and Pushes are those of the fleet that are pending.
 	Applied PushOutcome `json:"applied,omitzero"`
 	Pushes  []Push      `json:"pushes,omitempty"`
@@ -133,6 +134,8 @@ type Contact struct {
 	StartedAt time.Time `json:"started_at"`
 	// Done reports that neither side has more that is worth sending and that all is fsynced.
 	Done bool `json:"done"`
+	// IsLimited reports a link with a budget or a minimum priority.
+	IsLimited bool `json:"limited,omitempty"`
 	// RemainingWork is zero unless Done is true.
 	RemainingWork
 	// IsBlocked reports that the remaining work is not part of normal operation.

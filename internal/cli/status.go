@@ -71,6 +71,11 @@ func printStatus(output io.Writer, status api.Status) error {
 	if status.Uplink != nil {
 		printRow("Uplink", "%s", status.Uplink.Describe(status.Time))
 	}
+	for _, link := range status.Links {
+		if !link.IsPeerOwned || len(status.Links) <= maxListedLinks {
+			printRow("Link", "%s", formatLink(link))
+		}
+	}
 	disk := formatDiskUse(status.UsedBytes, status.QuotaBytes)
 	if status.IsLimitedByDisk {
 		disk += " (free space limits the quota)"

@@ -58,6 +58,7 @@ type Config struct {
 	LogLevel     slog.Level `toml:"log_level" comment:"debug, info, warn or error."`
 	LogFormat    string     `toml:"log_format" comment:"text (key=value) or json."`
 
+	Links   []Link  `toml:"link,omitempty"`
 	Watches []Watch `toml:"watch,omitempty"`
 }
 
@@ -129,6 +130,9 @@ func (c *Config) Validate() error {
 		return newKeyError("policy", "%v", err)
 	}
 	if err := c.validateDelivery(); err != nil {
+		return err
+	}
+	if err := validateLinks(c.Links); err != nil {
 		return err
 	}
 	return validateWatches(c.Watches)

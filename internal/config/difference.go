@@ -36,14 +36,17 @@ func DescribePatch(document string, content []byte) (string, error) {
 	return cmp.Or(difference, "  no change\n"), errors.Join(err, beforeErr, afterErr, patch.CheckUnwatch(current))
 }
 
-// listEntries returns the TOML of each top-level key and of each watch.
+// listEntries returns the TOML of each top-level key and of each watch and link.
 func listEntries(settings Config) ([]string, error) {
-	const watchHeader = "[[watch]]\n"
 	encoded, err := toml.Marshal(settings)
-	tables := strings.Split(commentPattern.ReplaceAllString(string(encoded), ""), watchHeader)
-	entries := slices.Collect(strings.Lines(tables[0]))
-	for _, table := range tables[1:] {
-		entries = append(entries, watchHeader+table)
+	var entries []string
+	isTopLevel := true
+	for line := range strings.Lines(commentPattern.ReplaceAllString(string(encoded), "")) {
+		startsTable := line == "[[watch]]\n" || line == "[[link]]\n"
+		if isTopLevel = isTopLevel && !startsTable; isTopLevel || startsTable {
+			entries = append(entries, "")
+		}
+		entries[len(entries)-1] += line
 	}
 	return entries, err
 }

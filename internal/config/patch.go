@@ -86,7 +86,8 @@ func (p *Patch) mergeWatches(current []Watch) []Watch {
 }
 
 // ApplyPatch returns c with each top-level key that the [Patch] in content sets replaced. A [[watch]] table
-// replaces only the watch of its directory, and "watch = []" ends all watches. name appears in errors.
+// replaces only the watch of its directory, and "watch = []" ends all watches. The [[link]] tables replace all links.
+// name appears in errors.
 func (c *Config) ApplyPatch(name string, content []byte) (Config, error) {
 	patch, err := ParsePatch(name, content)
 	if err != nil {
@@ -94,7 +95,7 @@ func (c *Config) ApplyPatch(name string, content []byte) (Config, error) {
 	}
 	patched := *c
 	for field, value := range reflect.ValueOf(&patched).Elem().Fields() {
-		if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); patch.keyLines[key] > 0 {
+		if key, _, _ := strings.Cut(field.Tag.Get("toml"), ","); patch.keyLines[key] > 0 || patch.keyLines[key+"[0]"] > 0 {
 			value.Set(reflect.ValueOf(patch.values.Config).FieldByIndex(field.Index))
 		}
 	}
@@ -111,6 +112,7 @@ func (c *Config) ApplyPatch(name string, content []byte) (Config, error) {
 
 // HasSameNetwork reports whether c and other agree in the settings on which contacts depend.
 func (c *Config) HasSameNetwork(other Config) bool {
-	return c.Listen == other.Listen && slices.Equal(c.Peers, other.Peers) && c.Discovery == other.Discovery &&
+	return c.Listen == other.Listen && slices.Equal(c.Peers, other.Peers) && slices.Equal(c.ListLinkOptions(), other.ListLinkOptions()) &&
+		c.Discovery == other.Discovery &&
 		c.ContactTimeout == other.ContactTimeout && slices.Equal(c.ContactHook, other.ContactHook)
 }

@@ -81,7 +81,7 @@ func (c *Contact) continueComparison() {
 }
 
 func (c *Contact) isAllStationsDue(now time.Time) bool {
-	if !c.peerSummary.CarriesAllStations() {
+	if !c.carriesAllStations() {
 		return false
 	}
 	if !c.allStationsAt.IsZero() {
@@ -93,5 +93,5 @@ func (c *Contact) isAllStationsDue(now time.Time) bool {
 
 // isComparing reports whether a comparison may still reveal records to send.
 func (c *Contact) isComparing() bool {
-	return c.peerSummary.AwaitsAnswer() || c.peerSummary.CarriesAllStations() && c.allStationsAt.IsZero()
+	return c.peerSummary.AwaitsAnswer() || c.carriesAllStations() && c.allStationsAt.IsZero()
 }

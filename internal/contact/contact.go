@@ -35,11 +35,13 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/identity"
 	"courier/internal/node"
 	"courier/internal/scheduler"
 	"courier/internal/storage/concurrency"
+	"courier/internal/transport/link"
 )
 
 var (
@@ -74,6 +76,10 @@ type Options struct {
 	Timeout time.Duration
 	// HandshakeDuration, unless 0, is the first estimate of the link's speed.
 	HandshakeDuration time.Duration
+	// Link, unless nil, has the limits and the budget of the connection, whose bytes the caller charges to it.
+	Link *link.Session
+	// OnUnaffordable, unless nil, is called under the node's mutex with an urgent file that exceeds the budget.
+	OnUnaffordable func(manifest.Header)
 	// PartialBlocks, unless nil, keeps a cut block for the next contact.
 	PartialBlocks *PartialBlocks
 	// OnRelease, unless nil, is called if the ended contact keeps waiting for deliveries. The next contact with the
@@ -129,6 +135,8 @@ type Contact struct {
 	sender      sender
 	receiver    receiver
 	pushSender  pushSender
+	ration      ration
+	budget      fileBudget
 	catalogues  catalogueQueue
 	backoff     writeBackoff
 
@@ -182,12 +190,13 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		outbound: output,
 		streamer: streamer{
 			logger: logger, requests: make(chan *streamRequest, maxOpenOffers), output: output, readAheadSlots: self.ReadAheadSlots,
-			maxWindowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
+			session: options.Link, maxWindowBytes: min(max(windowPieceCount*options.MinPieceBytes, minWindowBytes), maxWindowBytes), windowOpened: concurrency.NewSignal(),
 		},
 		commitResults: make(chan commitResult, 1),
 		events:        make(chan event, maxQueuedEvents),
 		recordSlots:   concurrency.NewSemaphore(maxQueuedRecordFrames),
 		sender:        sender{source: source, announcedRank: noRank, peerRank: noRank},
+		ration:        ration{profileTimes: map[fleet.NodeID]time.Time{}},
 		receiver:      receiver{sink: sink},
 		backoff:       writeBackoff{delays: concurrency.Backoff{Min: minRetryDelay, Max: maxRetryDelay}},
 	}
@@ -202,7 +211,7 @@ func (c *Contact) Run(ctx context.Context) error {
 	if c.options.Version != Version2 {
 		c.updateTimeout()
 		if c.payload.cutBlocks = c.options.PartialBlocks.take(c.peer.ID); len(c.payload.cutBlocks) > 0 {
-			c.sendMessage(c.payload.cutBlocks.describe())
+			c.announcePartialBlocks(c.payload.cutBlocks.describe())
 		}
 	}
 	var connUsers sync.WaitGroup
@@ -328,7 +337,7 @@ func (c *Contact) handleTick(now time.Time) error {
 	if c.isCheckpointDue() {
 		c.startCommit()
 	}
-	return c.checkProgress(now)
+	return cmp.Or(c.checkProgress(now), c.checkHangUp(now))
 }
 
 // updatePeer brings the peer up to date with the node. The order of the messages matters: the peer
@@ -346,7 +355,9 @@ func (c *Contact) updatePeer() {
 		s.Scheduler.Publish(s.Now())
 		isStored = c.releaseCommitted(s)
 		c.updatePushes(s)
-		urgent, other = s.Ledger.ListMissing(c.peerSummary)
+		if c.isRoundDue() {
+			urgent, other = s.Ledger.ListMissing(c.peerSummary)
+		}
 		c.replanIfUrgent(s)
 		c.inviteDeferredOffers()
 		needsCapacity = c.plan.TakeRetry() || isFirst
@@ -405,6 +416,8 @@ func (c *Contact) handleControl(m message) error {
 		return c.handleComparison(m)
 	case capacityMessage:
 		c.handleCapacity(m)
+	case withholdingMessage:
+		c.ration.peerWithholds = true
 	case partialBlocksMessage:
 		c.streamer.peerBlocks.Store(&m)
 	case rankMessage:

@@ -7,7 +7,6 @@ import (
 	"courier/internal/custody/archive"
 	"courier/internal/fleet"
 	"courier/internal/node"
-	"courier/internal/scheduler"
 )
 
 func (c *Contact) handleHello(hello helloMessage) error {
@@ -20,7 +19,7 @@ func (c *Contact) handleHello(hello helloMessage) error {
 	if c.peerSummary.KnowsAuthor(c.peer.ID) {
 		c.resumeCatchUp()
 	}
-	usage, peer := c.node.Store.GetUsage(), scheduler.Peer{ID: c.peer.ID, Role: c.peer.Role, Kind: c.peer.Kind}
+	usage, peer := c.node.Store.GetUsage(), c.describePeer()
 	c.node.WithState(func(s *node.State) {
 		c.plan = s.Scheduler.AcceptHello(s.Clock, peer, hello.clock, usage)
 		c.sendQuestion(s)

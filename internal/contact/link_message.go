@@ -16,6 +16,7 @@ const (
 	frameFragment
 	frameRawFragment
 	framePartialBlocks
+	frameWithholding
 )
 
 const maxSealedBlockBytes = manifest.MaxBlockBytes + manifest.SealOverheadBytes
@@ -41,6 +42,8 @@ type (
 	rawFragmentMessage struct{ offset, length int }
 	// partialBlocksMessage lists the blocks of which its sender has a beginning. It replaces the previous list.
 	partialBlocksMessage []blockPrefix
+	// withholdingMessage says that its sender leaves out records on this contact, to save its link's budget.
+	withholdingMessage struct{}
 )
 
 func (pingMessage) requiresVersion3()          {}
@@ -48,6 +51,9 @@ func (pongMessage) requiresVersion3()          {}
 func (timeoutMessage) requiresVersion3()       {}
 func (fragmentMessage) requiresVersion3()      {}
 func (partialBlocksMessage) requiresVersion3() {}
+func (withholdingMessage) requiresVersion3()   {}
+
+func (withholdingMessage) appendTo(b []byte) []byte { return append(b, byte(frameWithholding)) }
 
 func (pingMessage) appendTo(b []byte) []byte { return append(b, byte(framePing)) }
 
@@ -83,6 +89,8 @@ func readLinkMessage(d *wire.Decoder, kind frameType) message {
 		return pingMessage{}
 	case framePong:
 		return pongMessage{}
+	case frameWithholding:
+		return withholdingMessage{}
 	case frameTimeout:
 		return timeoutMessage{readTimeout(), readTimeout()}
 	case frameFragment:

@@ -45,7 +45,11 @@ type timeoutAgreement struct {
 // updateTimeout follows a change of the round trip or of the peer's timeouts.
 func (c *Contact) updateTimeout() {
 	a := &c.timeouts
-	needed := min(max(c.options.Timeout, deriveTimeout(c.outbound.window.getBaseRoundTrip())), maxAgreedTimeout).Truncate(time.Millisecond)
+	needed := max(c.options.Timeout, deriveTimeout(c.outbound.window.getBaseRoundTrip()))
+	if c.options.Link != nil {
+		needed = max(needed, c.options.Link.GetTimeout())
+	}
+	needed = min(needed, maxAgreedTimeout).Truncate(time.Millisecond)
 	if own := (timeoutMessage{needed, max(needed, a.peer.needed)}); own != a.own {
 		a.own = own
 		c.outbound.announceTimeout(own)

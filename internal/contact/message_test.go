@@ -39,6 +39,7 @@ func listSampleMessages(t testing.TB) []message {
 		idleMessage{1 << 40, 2},
 		pingMessage{},
 		pongMessage{},
+		withholdingMessage{},
 		timeoutMessage{1500 * time.Millisecond, maxAgreedTimeout},
 		fragmentMessage{1300, []byte("fragment")},
 		rawFragmentMessage{1300, minRawBlockBytes},

@@ -45,6 +45,7 @@ type outbound struct {
 	// prompt messages precede the control messages, which wait for the first openingCount background messages.
 	prompt, control []message
 	background      []recordsMessage
+	backgroundBytes int64
 	openingCount    int
 	// heartbeatInterval is the one that the peer has been told, or is about to be told.
 	heartbeatInterval time.Duration
@@ -84,7 +85,7 @@ func (out *outbound) promoteControl() {
 
 func (out *outbound) queueBackground(messages ...recordsMessage) {
 	if len(messages) > 0 {
-		out.updateQueues(func() { out.background = append(out.background, messages...) })
+		out.updateQueues(func() { out.appendBackground(messages) })
 	}
 }
 
@@ -96,7 +97,7 @@ func (out *outbound) queueOpening(messages ...recordsMessage) {
 	}
 	out.promoteControl()
 	out.updateQueues(func() {
-		out.background = append(out.background, messages...)
+		out.appendBackground(messages)
 		out.openingCount = len(out.background)
 	})
 	time.AfterFunc(maxOpeningDelay, func() { out.updateQueues(func() { out.openingCount = 0 }) })
@@ -116,6 +117,27 @@ func (out *outbound) checkBacklog() error {
 	return nil
 }
 
+// countBackgroundBytes returns the size of the queued background records.
+func (out *outbound) countBackgroundBytes() int64 {
+	out.mutex.Lock()
+	defer out.mutex.Unlock()
+	return out.backgroundBytes
+}
+
+func (m recordsMessage) countBytes() (totalBytes int64) {
+	for _, encoded := range m {
+		totalBytes += int64(len(encoded))
+	}
+	return totalBytes
+}
+
+// appendBackground requires mutex.
+func (out *outbound) appendBackground(messages []recordsMessage) {
+	for _, m := range messages {
+		out.background, out.backgroundBytes = append(out.background, m), out.backgroundBytes+m.countBytes()
+	}
+}
+
 func (out *outbound) isBackgroundFull() bool {
 	out.mutex.Lock()
 	defer out.mutex.Unlock()
@@ -133,6 +155,7 @@ func (out *outbound) takeMessages(mayExceedWindow bool) (messages []message, hea
 	}
 	if len(out.background) > 0 && (mayExceedWindow || out.window == nil || out.window.isOpen(out.window.gossipMayProceed)) {
 		taken, rest := out.background[0].split(out.window.getFragmentBytes())
+		out.backgroundBytes -= taken.countBytes()
 		if messages, out.background[0] = append(messages, taken), rest; len(rest) == 0 {
 			out.background, out.openingCount = slices.Delete(out.background, 0, 1), max(out.openingCount-1, 0)
 		}

@@ -49,6 +49,8 @@ type expectedPayload struct {
 type payloadResult struct {
 	// hasRequestEnded is set after the last range of a request, and isAborted if the sender gave it up.
 	hasRequestEnded, isAborted bool
+	// totalBytes is the contact's payload at the end of the request.
+	totalBytes int64
 	// storeErr has cost one piece.
 	storeErr error
 	// partialBlocks, unless nil, is the new list for the peer.
@@ -100,7 +102,7 @@ func (p *payloadWriter) handleMessage(m message) (result payloadResult, err erro
 	p.current.ranges = p.current.ranges[1:]
 	if result.isAborted || len(p.current.ranges) == 0 {
 		p.current = nil
-		result.hasRequestEnded = true
+		result.hasRequestEnded, result.totalBytes = true, p.byteCount.Load()
 	}
 	return result, nil
 }

@@ -112,6 +112,8 @@ func (c *Contact) offerPush() {
 	for _, transfer := range p.offers {
 		id := transfer.Header.ID
 		isSuspended := p.offerCounts[id] >= maxPushOffers(transfer) || transfer.Indexes.Subtract(p.declinedIndexes[id]).IsEmpty()
+		isSuspended = isSuspended || !c.permitsPush(transfer.Header) ||
+			!c.canAffordPieces(transfer.Header, transfer.Indexes, min(transfer.Indexes.Len(), int(transfer.Header.K)))
 		if isSuspended || c.isDataWaiting() && p.sentBytes+countOfferedBytes(transfer) > shareBytes {
 			continue
 		}

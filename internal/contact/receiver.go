@@ -29,6 +29,10 @@ type receiver struct {
 	committedCount int
 	isCommitting   bool
 	pendingBytes   int64 // of the offers that have not ended
+	// payloadBytesAtRequestStart is what had been received when the latest request ended.
+	payloadBytesAtRequestStart int64
+	// partialBlocks is the list that the peer was last told.
+	partialBlocks partialBlocksMessage
 	// hasDeferredOffers is set from a refusal by maxPendingBytes until the peer is invited again.
 	hasDeferredOffers bool
 	// commitTime is when the latest commit began, and payloadBytesAtCommit what had been received.
@@ -99,14 +103,16 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 	case offer.err != nil:
 		c.reportInvalidData(offer.err)
 	case header.ID.IsPush():
-		received.admitted, ranges = c.admitPush(offer.offerMessage)
+		if c.permitsPush(header) {
+			received.admitted, ranges = c.admitPush(offer.offerMessage)
+		}
 	case c.backoff.isDiskFull: // the end of the backoff invites the offer again
 	case !r.mayRequestMore(header.Priority):
 		r.hasDeferredOffers = true
 	default:
 		received.admitted, ranges = c.admitRanges(offer.offerMessage)
 	}
-	if len(ranges) > 0 {
+	if received.admitted, ranges = c.limitRequest(header, received.admitted, ranges); len(ranges) > 0 {
 		received.requestedBytes = countRangeBytes(header, ranges)
 		r.pendingBytes += received.requestedBytes
 		c.payload.expected <- &expectedPayload{header, offer.createPiece, ranges} // it has room for all open offers
@@ -179,11 +185,17 @@ func (c *Contact) handlePayloadResult(result payloadResult) {
 		c.reportStoreResult(err)
 	}
 	if result.partialBlocks != nil {
-		c.sendMessage(result.partialBlocks)
+		c.announcePartialBlocks(result.partialBlocks)
 	}
 	if result.hasRequestEnded {
 		c.receiver.endRequest(result.isAborted)
+		c.receiver.payloadBytesAtRequestStart = result.totalBytes
 	}
+}
+
+func (c *Contact) announcePartialBlocks(blocks partialBlocksMessage) {
+	c.receiver.partialBlocks = blocks
+	c.sendMessage(blocks)
 }
 
 // endRequest notes that the oldest unfinished request expects no more payload.

@@ -12,6 +12,9 @@ const (
 
 // sendRecords sends urgent ahead of all payload, and other in turns with it.
 func (c *Contact) sendRecords(urgent, other []*custody.Record, isOpening bool) {
+	if c.isLimited() {
+		urgent, other = c.rationRecords(urgent, other)
+	}
 	c.sentCount += uint64(len(urgent) + len(other))
 	for _, group := range groupRecords(urgent) {
 		c.outbound.queueControl(group)

@@ -124,8 +124,9 @@ func (c *Contact) planNext() bool {
 func (c *Contact) sendOffer(offer sentOffer) {
 	transfer := offer.transfer
 	fileManifest, err := c.sender.source.GetManifest(transfer.Header.ID)
-	if err != nil {
-		if !errors.Is(err, piece.ErrNotFound) {
+	// The offers since its planning may have used up the budget.
+	if err != nil || !c.canAffordPieces(transfer.Header, transfer.Indexes, transfer.Count) {
+		if err != nil && !errors.Is(err, piece.ErrNotFound) {
 			c.logger.Error("manifest is unreadable", "file", transfer.Header.ID, "error", err)
 		}
 		c.node.WithState(func(*node.State) { c.plan.FinishTransfer(transfer, piece.IndexSet{}) })
@@ -147,6 +148,7 @@ func (c *Contact) queueOffer(offer sentOffer, fileManifest *manifest.Manifest) {
 
 func (c *Contact) handleCapacity(capacity capacityMessage) {
 	c.sender.isInvited = true
+	c.notePeerPrefixes(capacity.Prefixes)
 	capacity.Prefixes = c.streamer.getPeerBlocks().appendPieces(capacity.Prefixes)
 	c.node.WithState(func(*node.State) { c.plan.UpdatePeer(scheduler.PeerState(capacity)) })
 }

@@ -70,7 +70,7 @@ func (c *Contact) publishStatus() {
 	if isExchanged {
 		c.node.WithState(c.resetShortContactsIfSamePeer)
 	}
-	if isExchanged && c.node.IsCatchingUp() && c.isPeerInformed() {
+	if isExchanged && c.node.IsCatchingUp() && !c.ration.peerWithholds && c.isPeerInformed() {
 		c.node.MarkCaughtUp()
 	}
 	isDone := isExchanged && !awaitsAcceptance

@@ -10,6 +10,7 @@ import (
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 	"courier/internal/storage/concurrency"
+	"courier/internal/transport/link"
 )
 
 // minRawBlockBytes is the size from which a block bypasses TLS. Smaller blocks share system calls
@@ -21,6 +22,8 @@ type streamer struct {
 	logger   *slog.Logger
 	requests chan *streamRequest
 	output   *outbound
+	// session is [Options.Link].
+	session *link.Session
 	// readAheadSlots is [node.Node.ReadAheadSlots].
 	readAheadSlots concurrency.Semaphore
 
@@ -102,7 +105,7 @@ func (s *streamer) streamRanges(request *streamRequest, output *stream) {
 	}
 	output.appendMessage(abortMessage{})
 	s.releaseWindow(countRangeBytes(request.header, request.ranges) - output.payloadBytes)
-	if output.endTurn() == nil && !errors.Is(err, piece.ErrNotFound) && !errors.Is(err, errPreempted) {
+	if output.endTurn() == nil && !errors.Is(err, piece.ErrNotFound) && !errors.Is(err, errPreempted) && !errors.Is(err, errOverBudget) {
 		s.logger.Error("piece is unreadable", "file", request.header.ID, "error", err)
 	}
 }
@@ -154,6 +157,9 @@ func (s *stream) WriteBlock(sealed []byte) error {
 			return errPreempted
 		}
 		length := min(len(sealed)-offset, window.getFragmentBytes())
+		if session := s.streamer.session; session != nil && session.GetOverdraftBytes() < int64(length) {
+			return errOverBudget
+		}
 		if err := s.writePending(s.appendPayload(sealed, offset, length)); err != nil {
 			return err
 		}

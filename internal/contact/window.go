@@ -25,6 +25,8 @@ const (
 	// A full window hides changes of the base round trip. After this many target delays, it is therefore
 	// drained for one round trip, which costs 1% of the link.
 	targetsPerDrain = 40
+	// startupFactor speeds up the growth until the link first shows a queue, so that TCP's own startup sets the pace.
+	startupFactor = 2
 	// maxFlightBytes keeps the arithmetic of a window within range.
 	maxFlightBytes = 1 << 30
 )
@@ -44,6 +46,7 @@ type flightWindow struct {
 	// fullSince is when the samples last were far below the target delay, or the window was drained.
 	fullSince  time.Time
 	isDraining bool
+	hasQueued  bool
 	// flightBytes were written and are not known to have arrived. No ping follows the last unpingedBytes of them.
 	flightBytes, unpingedBytes int64
 	lastWriteTime              time.Time
@@ -192,9 +195,13 @@ func (w *flightWindow) applySample(sample delaySample) {
 		w.baseRoundTrip = sample.roundTrip
 	}
 	if sample.roundTrip <= w.getTargetDelay() {
+		if w.hasQueued = w.hasQueued || sample.roundTrip > w.getTargetDelay()*3/4; !w.hasQueued && sample.roundTrip <= w.baseRoundTrip*9/8 {
+			sample.flightBytes *= startupFactor
+		}
 		w.sizeBytes, w.slowest = max(w.sizeBytes, w.scaleToTarget(sample)), delaySample{}
 		return
 	}
+	w.hasQueued = true
 	// A delay that fewer bytes do not shorten is that of a longer path or of other traffic. If it was
 	// an outage instead, the next sample lowers the base again, because little is in flight.
 	isMinimal := sample.flightBytes < 2*minFragmentBytes

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -9,14 +10,17 @@ import (
 	"courier/internal/api"
 	"courier/internal/contact"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 )
 
 // contactSet is the open contacts, and the traffic of those that have ended.
 type contactSet struct {
-	mutex   sync.Mutex
-	open    []*openContact
-	ended   api.Traffic
-	changed chan struct{} // nil while nobody waits
+	mutex sync.Mutex
+	open  []*openContact
+	ended api.Traffic
+	// hasHungUp is set if the latest contact to end was done, and ended for that reason.
+	hasHungUp bool
+	changed   chan struct{} // nil while nobody waits
 
 	partialBlocks *contact.PartialBlocks // nil before the first contact
 }
@@ -47,13 +51,16 @@ type openContact struct {
 	ended     chan struct{}
 	// isReplaced is set, under the set's mutex, if a newer contact with the peer has started while this one waits for deliveries.
 	isReplaced bool
+	hasHungUp  bool
 }
 
 func (d *daemon) runContact(ctx context.Context, link Link) {
 	d.monitor.PublishHealth()
 	d.PrepareContact(ctx)
 	c := &openContact{link: link, startedAt: d.Clock.Now(), ended: make(chan struct{})}
-	c.Contact = contact.New(d.node, link.Peer, link.Conn, contact.Options{
+	options := contact.Options{
+		Link:              link.Session,
+		OnUnaffordable:    func(header manifest.Header) { d.links.unaffordable.Store(&unaffordableFile{header, link.Session}) },
 		Version:           link.Version,
 		HandshakeDuration: link.HandshakeDuration,
 		PartialBlocks:     d.contacts.getPartialBlocks(d.identity.Role),
@@ -65,7 +72,11 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 		IsPreparingFiles:  d.IsPreparingFiles,
 		OnStoreError:      d.monitor.PublishHealth,
 		GetAcceptance:     d.GetAcceptance,
-	})
+	}
+	if link.isLimited() {
+		options.GetAcceptance = nil // A station that never stops accepting must still hang up.
+	}
+	c.Contact = contact.New(d.node, link.Peer, link.Conn, options)
 	d.contacts.add(c)
 	defer d.contacts.remove(c)
 	defer d.FinishContact()
@@ -73,6 +84,7 @@ func (d *daemon) runContact(ctx context.Context, link Link) {
 
 	startUptime := d.Clock.Uptime()
 	reason := c.Run(ctx)
+	c.hasHungUp = errors.Is(reason, contact.ErrHungUp)
 	status := c.GetStatus()
 	d.Logger.Info("contact ended", "peer", link.Peer.Name, "duration_s", int((d.Clock.Uptime() - startUptime).Seconds()),
 		"sent_bytes", status.SentBytes, "received_bytes", status.ReceivedBytes, "first_block_ms", status.FirstBlockDelay.Milliseconds(),
@@ -84,7 +96,7 @@ func (c *openContact) describe() api.Contact {
 	hasUnreadBytes := c.link.HasUnreadBytes != nil && c.link.HasUnreadBytes()
 	status := c.GetStatus()
 	return api.Contact{
-		Peer: c.link.Peer.Name, PeerRole: c.link.Peer.Role.String(), StartedAt: c.startedAt,
+		Peer: c.link.Peer.Name, PeerRole: c.link.Peer.Role.String(), StartedAt: c.startedAt, IsLimited: c.link.isLimited(),
 		Done: status.IsDone, Drained: status.IsDrained && !hasUnreadBytes, AwaitsReservation: status.AwaitsReservation,
 		SentBytes: status.SentBytes, ReceivedBytes: status.ReceivedBytes,
 		Traffic: api.Traffic{
@@ -116,6 +128,7 @@ func (s *contactSet) remove(c *openContact) {
 	s.mutex.Lock()
 	s.open = slices.DeleteFunc(s.open, func(other *openContact) bool { return other == c })
 	addTraffic(&s.ended, c.describe().Traffic)
+	s.hasHungUp = c.hasHungUp
 	s.mutex.Unlock()
 	close(c.ended)
 	s.notifyChange()
@@ -148,6 +161,13 @@ func (s *contactSet) find(peerName string) *openContact {
 
 func areAllDone(contacts []api.Contact) bool {
 	return !slices.ContainsFunc(contacts, func(c api.Contact) bool { return !c.Done })
+}
+
+// hasLatestHungUp reports whether the latest contact has ended because it was done.
+func (s *contactSet) hasLatestHungUp() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.hasHungUp
 }
 
 func (s *contactSet) isIdle() bool {

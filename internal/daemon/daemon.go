@@ -56,6 +56,7 @@ type daemon struct {
 	node      *node.Node
 	transport Network
 	contacts  contactSet
+	links     linkState
 	// unflushedDisk names a disk of the node that fsync does not reach.
 	unflushedDisk string
 	pushes        *push.Service
@@ -168,6 +169,8 @@ func (d *daemon) serve(ctx context.Context, pushState *push.StateFile) (err erro
 		}
 	}
 
+	d.openLinks()
+	defer d.links.set.Save()
 	d.transport, err = d.listenForPeers()
 	if err != nil {
 		return err
@@ -187,6 +190,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 	api.DaysEndpoint.Handle(server, d.ListDays)
 	api.SignalReadyEndpoint.Handle(server, d.signalReady)
 	d.pushes.RegisterEndpoints(server)
+	api.ConnectLinkEndpoint.Handle(server, d.connectLink)
 	group, ctx := errgroup.WithContext(ctx)
 	d.prepareMonitoring()
 	group.Go(func() error { d.runMonitoring(ctx); return nil })
@@ -205,6 +209,7 @@ func (d *daemon) runServices(ctx context.Context) error {
 		group.Go(func() error { manageMemory(ctx); return nil })
 	}
 	group.Go(func() error { d.transport.Run(ctx); return nil })
+	group.Go(func() error { d.runLinks(ctx); return nil })
 	group.Go(func() error {
 		switch {
 		case d.Control != nil:

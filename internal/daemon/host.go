@@ -8,6 +8,7 @@ import (
 	"courier/internal/contact"
 	"courier/internal/identity"
 	"courier/internal/transport"
+	"courier/internal/transport/link"
 )
 
 // Host replaces the keys, sockets and programs of a node, so that a simulation can run a fleet in one
@@ -39,6 +40,8 @@ type Link struct {
 	Peer *identity.Certificate
 	// Version is the contact protocol version that both nodes have agreed on. The default is the newest.
 	Version int
+	// Session is nil unless one of the nodes has configured the connection as a link.
+	Session *link.Session
 	// HandshakeDuration is 0 if it is unknown.
 	HandshakeDuration time.Duration
 	// Release, unless nil, lets the next contact with Peer start before this one has ended.
@@ -48,6 +51,8 @@ type Link struct {
 	// HasUnreadBytes, unless nil, reports whether bytes have arrived that Conn has yet to read.
 	HasUnreadBytes func() bool
 }
+
+func (l Link) isLimited() bool { return l.Session != nil && l.Session.IsRestrictive() }
 
 func (o *Options) loadIdentity() (*identity.Identity, error) {
 	if o.Host != nil {
@@ -62,10 +67,10 @@ func (d *daemon) listenForPeers() (Network, error) {
 	}
 	return transport.Listen(transport.Options{
 		Address: d.Config.Listen, Peers: d.Config.Peers, Discovery: d.Config.Discovery, Versions: contact.ListVersions(),
-		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger,
+		Identity: d.identity, Keyring: d.node.Keyring, Logger: d.Logger, Links: d.links.set,
 		Handle: func(ctx context.Context, conn *transport.Conn) {
 			d.runContact(ctx, Link{
-				Conn: conn, Peer: conn.Peer, Version: conn.Version, HandshakeDuration: conn.HandshakeDuration, Release: conn.Release,
+				Conn: conn, Peer: conn.Peer, Version: conn.Version, HandshakeDuration: conn.HandshakeDuration, Release: conn.Release, Session: conn.Session,
 				CloseRead: conn.TCP.CloseRead, HasUnreadBytes: conn.HasUnreadBytes,
 			})
 		},

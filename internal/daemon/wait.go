@@ -49,7 +49,7 @@ func (d *daemon) checkContactsDone() (bool, <-chan struct{}) {
 		return false, changed
 	}
 	contacts, _ := d.contacts.list()
-	return len(contacts) > 0 && areAllDone(contacts) && !d.hasWriteError(), changed
+	return (len(contacts) > 0 || d.contacts.hasLatestHungUp()) && areAllDone(contacts) && !d.hasWriteError(), changed
 }
 
 // hasWriteError reports whether the latest write of pieces or of the ledger failed, except for lack of space.

@@ -35,6 +35,12 @@ func (m *Monitor) addRemainingWork(status *api.Status) {
 		if !described.Done {
 			continue
 		}
+		if described.IsLimited {
+			if self.Role != fleet.RoleBase && described.PeerRole != fleet.RoleStation.String() && status.PendingFiles > 0 {
+				described.RemainingWork = api.RemainingWork{ReasonCode: api.ReasonLinkLimits, RemainingFiles: status.PendingFiles}
+			}
+			continue
+		}
 		peer := fleet.ComputeNodeID(described.Peer)
 		if self.Role != fleet.RoleBase && described.PeerRole != fleet.RoleStation.String() {
 			var freeBytes int64

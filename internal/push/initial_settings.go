@@ -120,7 +120,7 @@ func (s *Service) listFallbackKeys(current config.Config, staged *trial, later [
 		skippedKeys = append(skippedKeys, earlier.Keys...)
 	}
 	skippedKeys = slices.DeleteFunc(skippedKeys, func(key string) bool { return !isSetLater(key) })
-	lacksAddress := slices.Contains(skippedKeys, "peers") || slices.Contains(skippedKeys, "listen")
+	lacksAddress := slices.Contains(skippedKeys, "peers") || slices.Contains(skippedKeys, "link") || slices.Contains(skippedKeys, "listen")
 	lacksWatch := slices.ContainsFunc(skippedKeys, func(key string) bool { return strings.HasPrefix(key, watchKeyPrefix) })
 	final := predictWatches(current, staged.Patch, later)
 	isFallback := func(key string) bool {

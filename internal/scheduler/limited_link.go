@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"courier/internal/fleet"
@@ -89,4 +90,20 @@ func rankLimited(c *Contact, f *File, demand Demand) (Proposal, bool) {
 		proposal.Class = ClassUrgent
 	}
 	return proposal, true
+}
+
+// SetBudgetCheck lets [Scheduler.ExceedsLinkBudget] ask the node's links. exceeds must be fast.
+func (s *Scheduler) SetBudgetCheck(exceeds func(priority manifest.Priority, payloadBytes int64) bool) {
+	s.exceedsLinkBudget = exceeds
+}
+
+// ExceedsLinkBudget reports whether a link would carry a file of the inventory if it had the budget.
+func (s *Scheduler) ExceedsLinkBudget(id manifest.FileID) bool {
+	f := s.inventory.find(id)
+	return f != nil && s.exceedsLinkBudget != nil && s.exceedsLinkBudget(s.GetPriority(f), f.SizeBytes) && !s.IsOnLimitedLink(id)
+}
+
+// IsOnLimitedLink reports whether a contact with a [LinkLimit] is transferring a file.
+func (s *Scheduler) IsOnLimitedLink(id manifest.FileID) bool {
+	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.isLimited() && c.offered[id].Count > 0 })
 }

@@ -13,6 +13,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/fleet"
+	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
 )
 
@@ -45,6 +46,9 @@ type Scheduler struct {
 	baseID             fleet.NodeID
 	directiveCount     int
 	urgentArrivalCount int
+
+	// exceedsLinkBudget is nil until SetBudgetCheck.
+	exceedsLinkBudget func(manifest.Priority, int64) bool
 
 	contacts []*Contact
 	// incomingBytes is the space for what all contacts have admitted and not released.

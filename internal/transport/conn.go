@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/identity"
+	"courier/internal/transport/link"
 )
 
 // Conn is an authenticated connection to a node of the same fleet.
@@ -24,20 +25,32 @@ type Conn struct {
 	// HandshakeDuration is the time from the dial or the accept to the admission.
 	HandshakeDuration time.Duration
 
+	// Session is nil unless one of the nodes has configured the connection's route as a link.
+	Session *link.Session
+
+	meter   *meteredSocket
 	monitor *silenceMonitor
+	// link is nil unless this node has configured it.
+	link *link.Link
+	// redialDelay is the pause that the peer has asked for.
+	redialDelay time.Duration
 	// startTime is when the dial began or the connection was accepted, and connectTime when TCP was established.
 	startTime, connectTime time.Time
-	isOutgoing             bool
+	// dialedAddress is empty if the peer has dialed.
+	dialedAddress string
 	// reportStart and release are set once the handshake is over, and may be called repeatedly.
 	reportStart, release func()
 }
 
-func newConn(socket *net.TCPConn, startTime time.Time, isOutgoing bool) *Conn {
+func newConn(socket *net.TCPConn, startTime time.Time, dialedAddress string) *Conn {
+	meter := &meteredSocket{TCPConn: socket}
 	return &Conn{
-		TCP: socket, monitor: &silenceMonitor{Conn: socket, readProgress: readTCPProgress},
-		startTime: startTime, connectTime: time.Now(), isOutgoing: isOutgoing,
+		TCP: socket, meter: meter, monitor: &silenceMonitor{Conn: meter, readProgress: func() tcpProgress { return readTCPProgress(socket) }},
+		startTime: startTime, connectTime: time.Now(), dialedAddress: dialedAddress,
 	}
 }
+
+func (c *Conn) isOutgoing() bool { return c.dialedAddress != "" }
 
 // Release lets the next contact with the peer start before this one's Handle call has returned.
 func (c *Conn) Release() { c.release() }
@@ -50,7 +63,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 
 // WriteRaw writes data to the socket between two TLS records, neither encrypted nor authenticated.
 // The preceding Write must tell the peer its length. After a timeout the rest can still be written.
-func (c *Conn) WriteRaw(data []byte) (int, error) { return c.TCP.Write(data) }
+func (c *Conn) WriteRaw(data []byte) (int, error) { return c.meter.Write(data) }
 
 // ReadRaw reads what the peer passed to WriteRaw, after Read has returned all that preceded it.
 func (c *Conn) ReadRaw(buffer []byte) (int, error) { return c.monitor.Read(buffer) }
@@ -88,7 +101,7 @@ type silenceMonitor struct {
 	readStart  atomic.Int64 // nanoseconds since processStart; 0 while no Read is in progress
 	lastRead   atomic.Int64 // the same for the latest Read that returned bytes
 
-	readProgress      func(net.Conn) tcpProgress
+	readProgress      func() tcpProgress
 	repairPacketCount atomic.Int64 // of packets between two checks of one Read
 }
 
@@ -117,7 +130,7 @@ func (m *silenceMonitor) readWithTimeout(buffer []byte, timeout time.Duration) (
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return count, err
 		}
-		progress := m.readProgress(m.Conn)
+		progress := m.readProgress()
 		hasProgressed := progress.ackedBytes >= m.ackedBytes+minProgressBytes
 		if addedCount := progress.dataPacketCount - previous.dataPacketCount; addedCount > 0 && !isFirstCheck {
 			m.repairPacketCount.Add(int64(addedCount))
@@ -154,4 +167,4 @@ func getRemoteAddress(socket net.Conn) netip.AddrPort {
 func getRemoteHost(socket net.Conn) string { return getRemoteAddress(socket).Addr().String() }
 
 // Close closes the socket without a TLS alert, whose write would block on a silent link.
-func (c *Conn) Close() error { return c.TCP.Close() }
+func (c *Conn) Close() error { return c.meter.Close() }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"courier/internal/fleet"
+	"courier/internal/transport/link"
 )
 
 // ErrReplaced is the cause with which a contact is canceled when its peer connects again.
@@ -64,17 +65,30 @@ func (t *contactTable) needsContactLocked(peer fleet.NodeID) bool {
 	return len(t.current) < t.limit
 }
 
-// isConnectedElsewhere reports whether peer has a contact whose other end is not at address. Only on
-// loopback do the ports of one host lead to different machines.
-func (t *contactTable) isConnectedElsewhere(peer fleet.NodeID, address netip.AddrPort) bool {
+// needsLink reports whether the peer of l lacks a live contact, or has one over a link with stricter limits.
+func (t *contactTable) needsLink(l *link.Link) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := l.GetPeer()
+	if t.needsContactLocked(peer) {
+		return true
+	}
+	current := t.current[peer]
+	return current != nil && current.conn.getLimits().IsStricterThan(l.Limits) && (current.conn.link == nil || current.conn.link.Address != l.Address)
+}
+
+// isConnectedElsewhere reports whether peer has a contact whose other end is not at address, and whether that
+// has limits. Only on loopback do the ports of one host lead to different machines.
+func (t *contactTable) isConnectedElsewhere(peer fleet.NodeID, address netip.AddrPort) (isElsewhere, isLimited bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.current[peer]
 	if current == nil {
-		return false
+		return false, false
 	}
 	remote := getRemoteAddress(current.conn.TCP)
-	return remote.Addr() != address.Addr() || current.conn.isOutgoing && remote.Addr().IsLoopback() && remote.Port() != address.Port()
+	isElsewhere = remote.Addr() != address.Addr() || current.conn.isOutgoing() && remote.Addr().IsLoopback() && remote.Port() != address.Port()
+	return isElsewhere, current.conn.getLimits().IsRestrictive()
 }
 
 // claimPeer selects one of the dial attempts that reach a peer at the same time, for example over
@@ -83,7 +97,8 @@ func (t *contactTable) claimPeer(conn *Conn) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer, now := conn.Peer.ID, time.Now()
-	if !t.needsContactLocked(peer) || now.Before(t.claims[peer]) {
+	isLimited := t.current[peer] != nil && t.current[peer].conn.getLimits().IsRestrictive()
+	if !t.needsContactLocked(peer) && !isLimited || now.Before(t.claims[peer]) {
 		return false
 	}
 	t.claims[peer] = now.Add(MinSilenceTimeout + 2*now.Sub(conn.startTime))
@@ -114,7 +129,7 @@ func (t *contactTable) admit(parent context.Context, candidate *contact) error {
 	case previous.instance != candidate.instance && isClone:
 		// Two clones would otherwise replace each other's connection without end.
 		return fmt.Errorf("node %q: %w", peer.Name, ErrClone)
-	case previous.instance == candidate.instance && t.losesTieBreak(candidate, previous):
+	case previous.instance == candidate.instance && t.isRedundant(candidate, previous):
 		return errDuplicate
 	}
 	candidate.admitTime = time.Now()
@@ -130,11 +145,20 @@ func (t *contactTable) admit(parent context.Context, candidate *contact) error {
 	return nil
 }
 
+// isRedundant reports whether a live contact is better than a new connection from the same process.
+func (t *contactTable) isRedundant(candidate, previous *contact) bool {
+	candidateLimits, previousLimits := candidate.conn.getLimits(), previous.conn.getLimits()
+	if candidate.isExplicit || previousLimits.IsStricterThan(candidateLimits) {
+		return false
+	}
+	return candidateLimits.IsStricterThan(previousLimits) || t.losesTieBreak(candidate, previous)
+}
+
 // losesTieBreak handles two nodes that dial each other at the same time. They may see the two
 // connections in opposite orders, so both keep the one that the lower node ID dialed.
 func (t *contactTable) losesTieBreak(candidate, previous *contact) bool {
-	isDialedByLowerID := func(c *contact) bool { return c.conn.isOutgoing == (t.self < c.conn.Peer.ID) }
-	return !candidate.isExplicit && time.Since(previous.admitTime) < MinSilenceTimeout+2*candidate.conn.HandshakeDuration &&
+	isDialedByLowerID := func(c *contact) bool { return c.conn.isOutgoing() == (t.self < c.conn.Peer.ID) }
+	return time.Since(previous.admitTime) < MinSilenceTimeout+2*candidate.conn.HandshakeDuration &&
 		isDialedByLowerID(previous) && !isDialedByLowerID(candidate)
 }
 

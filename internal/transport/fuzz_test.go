@@ -8,17 +8,22 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
+
+	"courier/internal/transport/link"
 )
 
 func FuzzReadHandshakeMessage(f *testing.F) {
-	f.Add([]byte{1, 2, 3, 4, 5, 6, 7, 8, 3})
-	f.Fuzz(func(t *testing.T, encoded []byte) {
-		message, err := readHandshakeMessage(bytes.NewReader(encoded))
+	f.Add([]byte{1, 2, 3, 4, 5, 6, 7, 8, 3}, 2)
+	terms := link.Terms{IsOwner: true, Limits: link.Limits{MaxBytesPerDay: 1e6}, RedialDelay: time.Hour}.Encode()
+	f.Add(append([]byte{1, 2, 3, 4, 5, 6, 7, 8, 3, byte(len(terms))}, terms...), 3)
+	f.Fuzz(func(t *testing.T, encoded []byte, version int) {
+		message, err := readHandshakeMessage(bytes.NewReader(encoded), version)
 		if err != nil {
 			return
 		}
 		var again bytes.Buffer
-		if err := writeHandshakeMessage(&again, message); err != nil || !bytes.HasPrefix(encoded, again.Bytes()) {
+		if err := writeHandshakeMessage(&again, version, message); err != nil || !bytes.HasPrefix(encoded, again.Bytes()) {
 			t.Errorf("%x encodes back to %x, %v", encoded, again.Bytes(), err)
 		}
 		if verdict := decodeVerdict(message.Code); (verdict == nil) != (message.Code == 0) {

@@ -12,20 +12,27 @@ import (
 
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/transport/link"
 )
 
 // Connect dials address once and returns the peer's certificate when Handle first writes or returns.
 // The new contact replaces any current one with that peer. ctx covers only the handshake.
 func (t *Transport) Connect(ctx context.Context, address string) (*identity.Certificate, error) {
-	conn, err := dialSocket(ctx, address, connectTimeout)
-	if err == nil {
-		err = t.authenticatePeer(ctx, conn)
+	return t.ConnectLink(ctx, link.Options{Address: address})
+}
+
+// ConnectLink is Connect with limits, in addition to those that are configured for the address.
+func (t *Transport) ConnectLink(ctx context.Context, options link.Options) (*identity.Certificate, error) {
+	l, err := t.options.Links.SelectLink(options), t.options.Links.CheckDial(options.Address)
+	if l != nil {
+		err = l.CheckDial()
 	}
+	var conn *Conn
 	if err == nil {
-		err = t.requestContact(ctx, conn, dialExplicit)
+		conn, err = t.dialOnce(ctx, options.Address, l, dialExplicit)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %w", address, err)
+		return nil, fmt.Errorf("connect to %s: %w", options.Address, err)
 	}
 	return conn.Peer, nil
 }
@@ -37,7 +44,7 @@ func dialSocket(ctx context.Context, address string, timeout time.Duration) (*Co
 	if err != nil {
 		return nil, err
 	}
-	return newConn(socket.(*net.TCPConn), startTime, true), nil
+	return newConn(socket.(*net.TCPConn), startTime, address), nil
 }
 
 // requestContact is the dialer's half of the handshake messages. It starts the contact or closes conn.
@@ -52,20 +59,27 @@ func (t *Transport) requestContact(ctx context.Context, conn *Conn, dialCode uin
 	if err := t.options.Keyring.CheckPeer(conn.Peer); err != nil {
 		return err
 	}
-	if err := writeHandshakeMessage(conn.Conn, handshakeMessage{t.instance, dialCode}); err != nil {
+	var terms link.Terms
+	if t.matchLink(ctx, conn); conn.link != nil {
+		terms = conn.link.GetTerms()
+	}
+	if err := writeHandshakeMessage(conn.Conn, conn.Version, handshakeMessage{t.instance, dialCode, terms}); err != nil {
 		return err
 	}
-	reply, err := readHandshakeMessage(conn)
+	reply, err := readHandshakeMessage(conn, conn.Version)
 	if err != nil {
 		return err
 	}
 	if err := t.checkPeer(conn.Peer, reply.Instance); err != nil {
 		return err
 	}
+	budgetErr := t.beginSession(conn, reply.Terms)
 	if err := decodeVerdict(reply.Code); err != nil {
 		err = fmt.Errorf("%q refused this node: %w", conn.Peer.Name, err)
 		t.recordKeyRefusal(conn.Peer, err)
 		return err
+	} else if budgetErr != nil {
+		return budgetErr
 	}
 	admitted := &contact{conn: conn, instance: reply.Instance, isExplicit: dialCode == dialExplicit}
 	if err := t.contacts.admit(t.lifetime, admitted); err != nil {
@@ -106,11 +120,11 @@ func (t *Transport) GetKeyRefusal() error {
 // or closes socket. It calls endHandshake when it no longer waits for the peer.
 func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) error {
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
-	conn := newConn(socket, time.Now(), false)
+	conn := newConn(socket, time.Now(), "")
 	err := t.authenticatePeer(t.lifetime, conn)
 	var request handshakeMessage
 	if err == nil {
-		request, err = readHandshakeMessage(conn)
+		request, err = readHandshakeMessage(conn, conn.Version)
 	}
 	endHandshake()
 	if err != nil {
@@ -120,11 +134,18 @@ func (t *Transport) acceptContact(socket *net.TCPConn, endHandshake func()) erro
 	admitted := &contact{conn: conn, instance: request.Instance, isExplicit: request.Code == dialExplicit}
 	refusal := t.checkPeer(conn.Peer, request.Instance)
 	if refusal == nil {
+		t.matchLink(t.lifetime, conn)
+		refusal = t.beginSession(conn, request.Terms)
+	}
+	if refusal == nil {
 		refusal = t.contacts.admit(t.lifetime, admitted)
 	}
-	err = cmp.Or(refusal, writeHandshakeMessage(conn.Conn, handshakeMessage{t.instance, encodeVerdict(refusal)}))
-	if err != nil {
-		socket.Close()
+	reply := handshakeMessage{Instance: t.instance, Code: encodeVerdict(refusal)}
+	if conn.Session != nil {
+		reply.Terms = conn.Session.GetTerms()
+	}
+	if err = cmp.Or(refusal, writeHandshakeMessage(conn.Conn, conn.Version, reply)); err != nil {
+		conn.Close()
 	}
 	if refusal == nil { // an admitted contact must run, if only to leave the table
 		go t.runContact(admitted)

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"courier/internal/identity"
+	"courier/internal/transport/link"
 )
 
 // Reasons for refusing an authenticated peer.
@@ -28,7 +29,11 @@ type handshakeMessage struct {
 	Instance instanceID
 	// Code is dialAutomatic or dialExplicit from the dialer; from the listener, an index of verdicts.
 	Code uint8
+	// Terms are absent before minTermsVersion.
+	Terms link.Terms
 }
+
+const minTermsVersion = 3
 
 const (
 	dialAutomatic = 0
@@ -45,6 +50,7 @@ var verdicts = []error{
 	5: ErrClone,
 	6: errSelf,
 	7: errStopped,
+	8: link.ErrBudgetExhausted,
 }
 
 const unknownVerdict = 255
@@ -65,16 +71,32 @@ func decodeVerdict(code uint8) error {
 	return verdicts[code]
 }
 
-func writeHandshakeMessage(writer io.Writer, message handshakeMessage) error {
-	if err := binary.Write(writer, binary.BigEndian, message); err != nil {
+func writeHandshakeMessage(writer io.Writer, version int, message handshakeMessage) error {
+	encoded := append(binary.BigEndian.AppendUint64(nil, uint64(message.Instance)), message.Code)
+	if terms := message.Terms.Encode(); version >= minTermsVersion {
+		encoded = append(append(encoded, byte(len(terms))), terms...)
+	}
+	if _, err := writer.Write(encoded); err != nil {
 		return fmt.Errorf("send handshake message: %w", err)
 	}
 	return nil
 }
 
-func readHandshakeMessage(reader io.Reader) (handshakeMessage, error) {
-	var message handshakeMessage
-	if err := binary.Read(reader, binary.BigEndian, &message); err != nil {
+func readHandshakeMessage(reader io.Reader, version int) (message handshakeMessage, err error) {
+	readBytes := func(count int) []byte {
+		data := make([]byte, count)
+		if err == nil {
+			_, err = io.ReadFull(reader, data)
+		}
+		return data
+	}
+	message.Instance, message.Code = instanceID(binary.BigEndian.Uint64(readBytes(8))), readBytes(1)[0]
+	if version >= minTermsVersion {
+		if terms := readBytes(int(readBytes(1)[0])); err == nil {
+			message.Terms, err = link.DecodeTerms(terms)
+		}
+	}
+	if err != nil {
 		return message, fmt.Errorf("receive handshake message: %w", err)
 	}
 	return message, nil

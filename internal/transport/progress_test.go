@@ -25,7 +25,7 @@ func TestReadOutlastsTheRepairOfALostPacket(t *testing.T) {
 				local, _ := net.Pipe()
 				defer local.Close()
 				start := time.Now()
-				monitor := &silenceMonitor{Conn: local, readProgress: func(net.Conn) tcpProgress {
+				monitor := &silenceMonitor{Conn: local, readProgress: func() tcpProgress {
 					seconds := min(time.Since(start), repairDuration) / time.Second
 					return tcpProgress{test.perSecond.ackedBytes * uint64(seconds), test.perSecond.dataPacketCount * uint32(seconds)}
 				}}

@@ -44,6 +44,8 @@ type redialer struct {
 	answer *answer
 	// handshakeDuration is that of the latest answer, or 0.
 	handshakeDuration time.Duration
+	// pausedUntil is set if the address belongs to a link.
+	pausedUntil time.Time
 }
 
 // answer says which node an address has led to.
@@ -53,8 +55,11 @@ type answer struct {
 	time    time.Time
 }
 
-// redialAddress runs a [redialer] until ctx is canceled.
+// redialAddress runs a [redialer] until ctx is canceled, unless address is that of a link.
 func (t *Transport) redialAddress(ctx context.Context, address string) {
+	if t.options.Links.FindLink(address) != nil {
+		return
+	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -101,12 +106,14 @@ func (r *redialer) beginAttempt(now time.Time) (timeout time.Duration, isDue boo
 
 // needsContact requires mutex.
 func (r *redialer) needsContact(now time.Time) bool {
-	if r.answer == nil || r.transport.contacts.needsContact(r.answer.peer.ID) {
+	if now.Before(r.pausedUntil) {
+		return false
+	} else if r.answer == nil || r.transport.contacts.needsContact(r.answer.peer.ID) {
 		return true
 	}
-	// The node may have moved, and left its address to another.
-	return now.Sub(r.answer.time) >= max(minProbeInterval, probeIntervalFactor*r.handshakeDuration) &&
-		r.transport.contacts.isConnectedElsewhere(r.answer.peer.ID, r.answer.address)
+	// The node may have moved, and left its address to another. This address may also be better than a limited link.
+	isElsewhere, isLimited := r.transport.contacts.isConnectedElsewhere(r.answer.peer.ID, r.answer.address)
+	return isElsewhere && (isLimited || now.Sub(r.answer.time) >= max(minProbeInterval, probeIntervalFactor*r.handshakeDuration))
 }
 
 // isHandshakeProgressing reports whether a handshake has received a byte recently, compared with how slow
@@ -137,11 +144,24 @@ func (r *redialer) attemptContact(ctx context.Context, timeout time.Duration) er
 		return err
 	}
 	r.noteAnswer(conn)
+	if t.matchLink(ctx, conn); conn.link != nil {
+		r.pause(linkAliasDelay)
+		conn.link.Spend(conn.meter.getTotalBytes())
+		return conn.Close()
+	}
 	if !t.contacts.claimPeer(conn) {
 		return conn.Close()
 	}
 	defer t.contacts.releasePeer(conn.Peer.ID)
-	return t.requestContact(ctx, conn, dialAutomatic)
+	err = t.requestContact(ctx, conn, dialAutomatic)
+	r.pause(conn.redialDelay)
+	return err
+}
+
+func (r *redialer) pause(duration time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.pausedUntil = time.Now().Add(duration)
 }
 
 // beginHandshake takes the result of a dial, and reports whether to continue with conn. If not, it closes it.

@@ -44,20 +44,26 @@ func allowAbsentAddress(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_FREEBIND, 1)
 }
 
-// readTCPProgress returns 0 for a counter that is unknown.
-func readTCPProgress(conn net.Conn) (progress tcpProgress) {
-	tcp, isTCP := conn.(*net.TCPConn)
-	if !isTCP {
-		return progress
-	}
-	if socket, err := tcp.SyscallConn(); err == nil {
-		_ = socket.Control(func(descriptor uintptr) { // It fails only on a closed socket.
-			if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				progress = tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in}
+// readTCPInfo returns zeros for a closed socket.
+func readTCPInfo(conn *net.TCPConn) (info unix.TCPInfo) {
+	if socket, err := conn.SyscallConn(); err == nil {
+		_ = socket.Control(func(descriptor uintptr) {
+			if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				info = *result
 			}
 		})
 	}
-	return progress
+	return info
+}
+
+func readTCPProgress(conn *net.TCPConn) tcpProgress {
+	info := readTCPInfo(conn)
+	return tcpProgress{info.Bytes_acked + uint64(info.Sacked+info.Dsack_dups)*uint64(info.Snd_mss), info.Data_segs_in}
+}
+
+func readTCPTraffic(conn *net.TCPConn) tcpTraffic {
+	info := readTCPInfo(conn)
+	return tcpTraffic{int64(info.Bytes_retrans), int64(info.Segs_in) + int64(info.Segs_out), info.Unacked > 0 || info.Notsent_bytes > 0}
 }
 
 // HasUnreadBytes reports whether the kernel holds received bytes that no read has returned yet.

@@ -29,7 +29,7 @@ func listProtocols(versions []int) []string {
 // authenticatePeer runs the TLS handshake. It sets the handshake deadline, and closes conn on failure.
 func (t *Transport) authenticatePeer(ctx context.Context, conn *Conn) error {
 	newTLSConn := tls.Server
-	if conn.isOutgoing {
+	if conn.isOutgoing() {
 		newTLSConn = tls.Client
 	}
 	self := t.options.Identity

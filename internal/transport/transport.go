@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"courier/internal/identity"
+	"courier/internal/transport/link"
 )
 
 // Limits and timeouts, also listed in docs/formats/protocol.md.
@@ -44,6 +45,8 @@ type Options struct {
 	Address string
 	// Peers are HOST:PORT addresses that are dialed whenever their node is not in contact.
 	Peers []string
+	// Links, unless nil, has the addresses that are dialed under limits, and counts the links of peers too.
+	Links *link.Set
 	// Discovery enables multicast beacons. It has no effect if Address is a loopback address.
 	Discovery bool
 	// MaxContacts limits simultaneous contacts. Further peers are refused and dial again.
@@ -121,6 +124,9 @@ func (t *Transport) Run(ctx context.Context) {
 	for _, address := range t.options.Peers {
 		loops.Go(func() { t.redialAddress(t.lifetime, address) })
 	}
+	for _, l := range t.options.Links.ListLinks() {
+		loops.Go(func() { t.dialLink(t.lifetime, l) })
+	}
 	if t.options.Discovery {
 		loops.Go(t.discoverPeers)
 	}
@@ -164,7 +170,9 @@ func (t *Transport) acceptConnections() {
 // runContact waits for the contact that current replaces, then calls Handle.
 func (t *Transport) runContact(current *contact) {
 	defer t.contacts.remove(current)
+	defer current.conn.Close() // It ends the session before the link can be dialed again.
 	defer current.cancel(nil)
+	current.conn.meter.isEnforced.Store(true)
 	t.relayRefusal.Store(nil)
 	go t.closeWhenInvalid(current)
 	if current.previousReleased != nil {

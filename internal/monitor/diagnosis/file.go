@@ -83,6 +83,8 @@ func DiagnoseFile(s *scheduler.Scheduler, file File, baseFreeBytes int64) Result
 		result.Reason = api.ReasonRelaysTooSmall
 	case base.CountMissing(file.K, published) <= 0:
 		result.Reason = api.ReasonHoldersMissing
+	case s.ExceedsLinkBudget(file.ID):
+		result.Reason = api.ReasonLinkBudget
 	case s.IsOverdue(file.ID.Station):
 		result.Reason = api.ReasonStationOverdue
 	default:

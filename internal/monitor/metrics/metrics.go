@@ -59,6 +59,12 @@ func (s statusCollector) Collect(output chan<- prometheus.Metric) {
 		w.writeGauge("waiting_files", "Pending files by reason.", float64(total.FileCount), "reason", string(total.Reason))
 		w.writeGauge("waiting_bytes", "Size of the pending files by reason.", float64(total.SizeBytes), "reason", string(total.Reason))
 	}
+	for _, link := range s.Links {
+		if !link.IsPeerOwned {
+			w.writeGauge("link_used_bytes", "Bytes of a metered link in the last 24 hours.", float64(link.UsedBytes), "address", link.Address)
+			w.writeGauge("link_budget_bytes", "The link's max_bytes_per_day, or 0.", float64(link.MaxBytesPerDay), "address", link.Address)
+		}
+	}
 	w.writeGauge("departure", "Always 1.", 1, "state", string(s.Departure.State), "reason", string(s.Departure.ReasonCode))
 	w.writeCounter("delivered_files_total", "Files known to be delivered.", int64(s.DeliveredFiles))
 	w.writeCounter("delivered_bytes_total", "Size of the delivered files.", s.DeliveredBytes)

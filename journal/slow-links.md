@@ -1,0 +1,1 @@
+# Contacts on slow links
