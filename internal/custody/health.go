@@ -3,6 +3,7 @@ package custody
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	"courier/internal/fleet"
 	"courier/internal/format/wire"
@@ -33,6 +34,20 @@ type Backlog struct {
 	// HoursUntilFull is negative if it is unknown.
 	HoursUntilFull int64
 }
+
+// bundleSuffix ends the SoftwareVersion of a base that receives bundles, because relays of release 0.4.0 drop a report with a new field.
+const bundleSuffix = "+bundles"
+
+// MarkBundleSupport makes [Health.SupportsBundles] true.
+func (h *Health) MarkBundleSupport() { h.SoftwareVersion += bundleSuffix }
+
+// SupportsBundles reports whether the author receives bundles, and cannot be rolled back by a trial. h may be nil.
+func (h *Health) SupportsBundles() bool {
+	return h != nil && strings.HasSuffix(h.SoftwareVersion, bundleSuffix)
+}
+
+// GetVersion returns SoftwareVersion without the mark of [Health.MarkBundleSupport].
+func (h *Health) GetVersion() string { return strings.TrimSuffix(h.SoftwareVersion, bundleSuffix) }
 
 // HasWarning reports whether h has the warning code. h may be nil.
 func (h *Health) HasWarning(code string) bool {

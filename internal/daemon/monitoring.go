@@ -33,7 +33,7 @@ type listenResult struct {
 // prepareMonitoring precedes the first contact and the first request. The caller must then call runMonitoring.
 func (d *daemon) prepareMonitoring() {
 	d.monitor = monitor.New(monitor.Options{
-		Node: d.node, Files: d.Service, Clock: d.Clock, GetStoreStatus: d.getStoreStatus, ListContacts: d.contacts.list,
+		Node: d.node, Files: d.Service, Clock: d.Clock, GetStoreStatus: d.getStoreStatus, ListContacts: d.contacts.list, IsOnTrial: d.GetCore().IsOnTrial,
 		ContactHook:      hook.Command{Arguments: d.Config.ContactHook, Directory: d.Directory, Timeout: contactHookTimeout},
 		ContactHookGuard: hook.OpenRestartGuard(d.FS, d.Directory, "contact_hook"),
 	})

@@ -83,7 +83,7 @@ func (r nodeRecords) describeMember(load relayLoad) api.Member {
 		}
 	}
 	if health := r.health; health != nil {
-		member.Version, member.WarningCodes, member.Backlog = health.SoftwareVersion, health.WarningCodes, decodeBacklog(health.Backlog)
+		member.Version, member.WarningCodes, member.Backlog = health.GetVersion(), health.WarningCodes, decodeBacklog(health.Backlog)
 		member.DamagedPieces, member.ClockSkewSeconds = health.DamagedPieces, health.ClockSkewSeconds
 	}
 	return member

@@ -30,6 +30,9 @@ func (m *Monitor) PublishHealth() {
 	if isStation {
 		health.Backlog = encodeBacklog(status.Backlog)
 	}
+	if m.Node.Identity.Role == fleet.RoleBase && (m.IsOnTrial == nil || !m.IsOnTrial()) {
+		health.MarkBundleSupport()
+	}
 	m.Node.WithState(func(s *node.State) {
 		if !reflect.DeepEqual(health, s.Ledger.GetHealth(m.Node.Identity.ID)) {
 			s.Ledger.Publish(health)

@@ -34,6 +34,8 @@ type Options struct {
 	GetStoreStatus func() api.Status
 	// ListContacts returns the open contacts and the traffic of all contacts so far.
 	ListContacts func() ([]api.Contact, api.Traffic)
+	// IsOnTrial is [role.Options.IsOnTrial].
+	IsOnTrial func() bool
 	// ContactHook runs when the departure state changes, unless it has no arguments.
 	ContactHook      hook.Command
 	ContactHookGuard *hook.RestartGuard

@@ -47,7 +47,7 @@ MUTATIONS = {
     "piece-fsync": Mutation(
         "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "relay/store.TestFaultsLoseNoConfirmedPiece"),
     "delivery-fsync": Mutation(
-        "base/store/staging", "return file.Sync()", "_ = file; return nil", "base/store.TestFaultAtEveryOperationDeliversExactlyOnce"),
+        "base/store/staging", "return sync(file)", "_ = file; return nil", "base/store.TestFaultAtEveryOperationDeliversExactlyOnce"),
     "read-back": Mutation(
         "base/store/tree", "err == nil && !hasExpectedHash", "false",
         "base/store.TestWriteThatOnlyThePageCacheHoldsIsNotDelivered"),
@@ -100,7 +100,7 @@ MUTATIONS = {
         "station/spool", "w.fileSystem.SyncDirectory(", "func(string) error { return nil }(", "P4 the station|P3 an accepted", "crash"),
     "simulated-piece-fsync": Mutation(
         "relay/pack", "pack.file.Sync()", "func() error { _ = pack; return nil }()", "P4 a node keeps its pieces", "crash"),
-    "simulated-delivery-fsync": Mutation("base/store/staging", "return file.Sync()", "_ = file; return nil", "P2 ", "crash"),
+    "simulated-delivery-fsync": Mutation("base/store/staging", "return sync(file)", "_ = file; return nil", "P2 ", "crash"),
     "simulated-basis-fsync": Mutation("base/store/basis/apply.go", "content.Sync()", "error(nil)", "P4 the base keeps|P2 growing/", "crash,growth"),
     "simulated-log-fsync": Mutation("storage/recordlog", "err := l.file.Sync();", "err := error(nil);", "P[234] ", "crash,moving-hook"),
 

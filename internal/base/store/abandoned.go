@@ -53,8 +53,12 @@ func (t *chainTable) isPrefix(c *chain, path string) (isPrefix bool) {
 }
 
 // noteDelivery updates the chains of the path of entry, and returns their abandoned files that entry may contain.
-func (t *chainTable) noteDelivery(entry *history.Entry) (prefixes []*history.Entry) {
-	for _, c := range t.listByPath(entry.PathKey()) {
+func (t *chainTable) noteDelivery(entry *history.Entry, hasGrowingTree bool) (prefixes []*history.Entry) {
+	chains := t.listByPath(entry.PathKey())
+	if len(chains) == 0 && !hasGrowingTree {
+		return nil
+	}
+	for _, c := range chains {
 		if view := t.getView(c.id); !view.isPinned && view.entry.ID != entry.ID {
 			continue
 		}

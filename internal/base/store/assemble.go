@@ -22,6 +22,9 @@ var errHashMismatch = errors.New("the pieces do not decode to the file's SHA-256
 // assembleFile makes the deliverable the complete file: durable, with its final attributes, and read
 // back from the device. Only a file that fails the read-back is examined block by block.
 func (s *Store) assembleFile(file *stagedFile) error {
+	if file.isMember() {
+		return s.expandFile(file)
+	}
 	if err := s.decodeMissingData(file); err != nil {
 		return err
 	}
@@ -32,14 +35,18 @@ func (s *Store) assembleFile(file *stagedFile) error {
 	if err != nil {
 		return err
 	}
-	// Decoding may overwrite received data blocks, so the pieces that replace them must be durable.
-	if err := s.commitFiles(func(other *stagedFile) bool { return other == file }); err != nil {
-		return err
-	}
-	if err := s.rebuildData(file, pieces); err != nil {
+	if err := s.replaceData(file, pieces); err != nil {
 		return err
 	}
 	return s.finishFile(file)
+}
+
+// replaceData may overwrite received data blocks, so it first makes the pieces that replace them durable.
+func (s *Store) replaceData(file *stagedFile, pieces []*staging.Piece) error {
+	if err := s.commitFiles(func(other *stagedFile) bool { return other == file }); err != nil {
+		return err
+	}
+	return s.rebuildData(file, pieces)
 }
 
 func (s *Store) decodeMissingData(file *stagedFile) error {
@@ -60,10 +67,7 @@ func (s *Store) finishFile(file *stagedFile) error {
 	if !file.isEncoded() {
 		return s.finishDeliverable(file)
 	}
-	if err := s.syncData(file); err != nil {
-		return err
-	}
-	return s.expandFile(file)
+	return s.expandFile(file) // The payload needs no fsync, so it reaches the disk only if the page cache is too small.
 }
 
 func (s *Store) syncData(file *stagedFile) error {
@@ -74,37 +78,6 @@ func (s *Store) syncData(file *stagedFile) error {
 		s.discardUnsynced(file)
 	}
 	return err
-}
-
-// finishDeliverable sets the attributes of the deliverable, syncs it and reads it back.
-func (s *Store) finishDeliverable(file *stagedFile) error {
-	deliverable := file.getDeliverable()
-	if err := deliverable.Write(func(data vfs.File) error { return s.setAttributes(file, data) }); err != nil {
-		return err
-	}
-	// The payload stays open from here on, because opening it again would reset a read-only mode.
-	return deliverable.Read(func(data vfs.File) error {
-		if file.isEncoded() {
-			if err := deliverable.Sync(); err != nil {
-				return err
-			}
-			return file.verifyStamped(data, s.readBackContent)
-		}
-		if err := s.syncData(file); err != nil {
-			return err
-		}
-		return file.verifyStamped(data, s.readBack)
-	})
-}
-
-// verifyStamped sets verifiedStamp and calls readBack, so that a write during the call also changes the stamp.
-func (f *stagedFile) verifyStamped(data vfs.File, readBack func(*stagedFile, vfs.File) error) error {
-	info, err := data.Stat()
-	if err != nil {
-		return err
-	}
-	f.verifiedStamp = vfs.GetStamp(info)
-	return readBack(f, data)
 }
 
 // listPieces returns the pieces in the order of their arrival.
@@ -131,7 +104,7 @@ func (s *Store) findMatchingOrder(file *stagedFile) ([]*staging.Piece, error) {
 	return nil, errHashMismatch
 }
 
-func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
+func (s *Store) setSizeAndMode(file *stagedFile, data vfs.File) error {
 	sizeBytes, err := data.Size()
 	if err == nil && sizeBytes != file.getContentBytes() {
 		err = data.Truncate(file.getContentBytes())
@@ -139,10 +112,7 @@ func (s *Store) setAttributes(file *stagedFile, data vfs.File) error {
 	if err != nil {
 		return err
 	}
-	if err := tree.IgnoreUnsupportedMode(s.fs.Chmod(file.getDeliverable().Path, s.options.FileMode)); err != nil {
-		return err
-	}
-	return s.fs.Chtimes(file.getDeliverable().Path, file.secret.ModTime)
+	return tree.IgnoreUnsupportedMode(s.fs.Chmod(file.getDeliverable().Path, s.options.FileMode))
 }
 
 func (s *Store) newDecoder(file *stagedFile, pieces []*staging.Piece) *staging.Decoder {
@@ -155,7 +125,9 @@ func (s *Store) newDecoder(file *stagedFile, pieces []*staging.Piece) *staging.D
 // rebuildData writes the data blocks that are not among the first k of pieces.
 func (s *Store) rebuildData(file *stagedFile, pieces []*staging.Piece) error {
 	decoder := s.newDecoder(file, pieces)
-	decoder.SyncData = func() error { return s.syncData(file) }
+	if !file.isEncoded() {
+		decoder.SyncData = func() error { return s.syncData(file) }
+	}
 	return decoder.ProcessStripes(s.lifetime, 0, file.StripeCount())
 }
 

@@ -1,48 +1,67 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime"
 	"syscall"
 
 	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
+	"courier/internal/format/manifest"
 	"courier/internal/storage/vfs"
 )
 
 const (
 	smallPoolBytes = 16 << 20
 
-	largePoolWorkers      = 8
+	// maxSmallPoolWorkers files are being written, or share their fsyncs.
+	maxSmallPoolWorkers = 2048
+	bundlePoolWorkers   = 64
+
+	minLargePoolWorkers   = 8
 	largePoolBytesPerCore = 16 << 20
 	maxLargePoolBytes     = 64 << 20
 )
 
-// An assemblyPool bounds the goroutines and the memory of assemblies. Files of one stripe have their
+// An assemblyPool bounds the goroutines and the memory of assemblies. Small files have their
 // own, so that they never wait for a large file.
 type assemblyPool struct {
 	maxWorkerCount int
 	memory         staging.Memory
 
 	// Guarded by Store.mutex.
-	queue       []*stagedFile
+	queues      [2][]*stagedFile // the urgent files, and the others
 	workerCount int
 }
 
-func newAssemblyPools() (small, large *assemblyPool) {
+func newAssemblyPools(coderCount int) (small, large, bundles *assemblyPool) {
 	newPool := func(maxWorkerCount int, memoryBytes int64) *assemblyPool {
 		return &assemblyPool{maxWorkerCount: maxWorkerCount, memory: staging.NewMemory(memoryBytes)}
 	}
 	largeBytes := min(int64(runtime.GOMAXPROCS(0))*largePoolBytesPerCore, maxLargePoolBytes)
 	// Small files mostly wait for their fsync, which many can share.
-	return newPool(vfs.MaxConcurrentSyncs, smallPoolBytes), newPool(largePoolWorkers, largeBytes)
+	small, large = newPool(min(vfs.GetDescriptorShare(8), maxSmallPoolWorkers), smallPoolBytes), newPool(max(minLargePoolWorkers, coderCount/2), largeBytes)
+	// A bundle waits for its members, which need the workers of the other pools.
+	return small, large, &assemblyPool{maxWorkerCount: min(vfs.GetDescriptorShare(64), bundlePoolWorkers), memory: large.memory}
+}
+
+// isSmall reports whether f is shorter than one run of the disk. It shares that run and its fsync with other files.
+func (f *stagedFile) isSmall() bool {
+	const maxStripeCount = staging.RunBytes / (manifest.DefaultK * manifest.DefaultBlockBytes)
+	return f.getContentBytes() <= staging.RunBytes && (f.isMember() || f.StripeCount() <= maxStripeCount)
 }
 
 func (s *Store) selectPool(file *stagedFile) *assemblyPool {
-	if file.StripeCount() == 1 && file.getContentBytes() <= max(file.SizeBytes, smallPoolBytes) {
+	switch {
+	case file.secret.IsBundle():
+		return s.bundlePool
+	case file.isSmall():
 		return s.smallPool
+	default:
+		return s.largePool
 	}
-	return s.largePool
 }
 
 // startAssemblyIfReady queues a file that accepts writes and has enough blocks. It requires mutex.
@@ -68,10 +87,19 @@ func (s *Store) startAssemblyIfReady(file *stagedFile) {
 	if file.state != statePostponed { // a failure stays visible while it is retried
 		file.err = nil
 	}
+	s.queueAssembly(file)
+}
+
+// queueAssembly requires mutex.
+func (s *Store) queueAssembly(file *stagedFile) {
 	file.needsRetry = false
 	s.setState(file, stateAssembling)
 	pool := s.selectPool(file)
-	pool.queue = append(pool.queue, file)
+	queue := &pool.queues[1]
+	if file.Priority == manifest.PriorityUrgent {
+		queue = &pool.queues[0]
+	}
+	*queue = append(*queue, file)
 	if pool.workerCount < pool.maxWorkerCount {
 		pool.workerCount++
 		s.workers.Go(func() {
@@ -95,13 +123,17 @@ func (s *Store) retryFiles(state fileState) {
 func (s *Store) takeQueued(pool *assemblyPool) *stagedFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(pool.queue) == 0 || s.lifetime.Err() != nil {
-		pool.queue = nil
+	queue := &pool.queues[0]
+	if len(*queue) == 0 {
+		queue = &pool.queues[1]
+	}
+	if len(*queue) == 0 || s.lifetime.Err() != nil {
+		clear(pool.queues[:])
 		pool.workerCount--
 		return nil
 	}
-	file := pool.queue[0]
-	pool.queue = pool.queue[1:]
+	file := (*queue)[0]
+	*queue = (*queue)[1:]
 	for file.accessCount > 0 {
 		s.stateChanged.Wait()
 	}
@@ -114,6 +146,10 @@ func (s *Store) runAssembly(file *stagedFile) {
 	switch {
 	case file.isAbandoned():
 		err = s.chains.assembleAbandonedFile(file)
+	case file.secret.IsBundle():
+		if err = s.assembleBundle(file); err == nil {
+			return
+		}
 	case !file.isIncrement():
 		err = s.chains.assembleVersion(file)
 	default:
@@ -132,6 +168,10 @@ func (s *Store) finishAssembly(file *stagedFile, err error) {
 	case file.state == stateRemoved || s.lifetime.Err() != nil:
 	case err == nil:
 		s.setState(file, stateVerified)
+	case errors.Is(err, errMembersWait):
+		s.stopDelivery(file, stateHeld, cmp.Or(s.checkBundleHold(file), errOtherCopy)) // Maintain retries the latter.
+	case file.isMember() && errors.Is(err, tree.ErrReadBack):
+		s.stopDelivery(file, stateMismatched, err)
 	case errors.Is(err, errUnusable):
 		s.dependencies.holdUnusable(file)
 	case errors.Is(err, errNotAbandoned):

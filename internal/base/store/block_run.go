@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"courier/internal/base/store/staging"
 	"courier/internal/storage/buffer"
@@ -70,7 +71,7 @@ func (s *Store) storeRun(run *blockRun) error {
 	if !isRequired {
 		return nil
 	}
-	err := run.target.Write(run.writeContent)
+	err := run.target.Write(func(target vfs.File) error { return s.writeRun(run, target) })
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -81,6 +82,10 @@ func (s *Store) storeRun(run *blockRun) error {
 	case err != nil:
 		return fmt.Errorf("stage file %s: %w", file.ID, err)
 	case file.syncFailureCount == syncFailureCount:
+		if file.unsyncedBytes == 0 {
+			file.unsyncedSince = time.Now()
+		}
+		file.unsyncedBytes += int64(len(run.content))
 		for _, b := range run.blocks {
 			s.setBlock(file, b.piece, b.stripe, staging.Block{Checksum: b.checksum, State: staging.BlockWritten})
 		}
@@ -88,14 +93,17 @@ func (s *Store) storeRun(run *blockRun) error {
 	return nil
 }
 
-// writeContent uses the page cache only for blocks that decoding may read (journal/base-assembly.md).
-func (run *blockRun) writeContent(file vfs.File) (err error) {
-	if run.isSequential {
-		_, err = file.WriteBulkAt(run.content, run.offset)
-	} else {
-		_, err = file.WriteAt(run.content, run.offset)
+// writeRun bypasses the page cache only for the content of a large file. Decoding or an expansion reads any other
+// block again, and small files are written back in batches.
+func (s *Store) writeRun(run *blockRun, target vfs.File) error {
+	if !run.isSequential || run.file.isEncoded() || run.file.isSmall() {
+		_, err := target.WriteAt(run.content, run.offset)
+		return err
 	}
-	return err
+	return s.disk.TakeTurn(func() error {
+		_, err := target.WriteBulkAt(run.content, run.offset)
+		return err
+	})
 }
 
 func (s *Store) closePieces(run *blockRun) {

@@ -4,22 +4,35 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"courier/internal/base/store/staging"
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/concurrency"
 	"courier/internal/storage/vfs"
+)
+
+// The blocks of a file that is arriving at minStreamingRate or more stay in the page cache for up to maxStreamingTime. It
+// will probably be complete by then, and its payload never be written. A power loss costs only that much of a transfer.
+const (
+	minStreamingRate = 4 << 20 // bytes a second
+	maxStreamingTime = 30 * time.Second
 )
 
 // Commit implements [piece.Sink]. A file whose delivery fails stays staged, and Maintain retries it.
 func (s *Store) Commit(awaitedFiles ...manifest.FileID) error {
 	s.flushWriters()
 	s.runs.WaitForStarted()
-	commitErr := s.commitChanges()
+	awaited := custody.NewIDSet(awaitedFiles...)
+	isDue := func(file *stagedFile) bool {
+		return file.needsCommit() && (awaited.Contains(file.ID) || !file.isStreaming())
+	}
+	commitErr := s.commitFiles(isDue)
 	hasUncommitted, deliveryErr := s.waitForDeliveries(awaitedFiles)
 	s.dependencies.reportUnusable()
 	if hasUncommitted {
-		commitErr = cmp.Or(commitErr, s.commitChanges())
+		commitErr = cmp.Or(commitErr, s.commitFiles(isDue))
 	}
 	if writeErr := s.writeErr.Swap(nil); writeErr != nil {
 		return *writeErr
@@ -36,8 +49,7 @@ func (s *Store) waitForDeliveries(ids []manifest.FileID) (hasUncommitted bool, e
 		if file == nil {
 			continue
 		}
-		for s.isDeliveryRunning(s.dependencies.findAwaitedFile(file)) {
-			s.stateChanged.Wait()
+		for s.isDeliveryRunning(s.dependencies.findAwaitedFile(file)) && s.waitForChange(s.dependencies.findAwaitedFile(file)) {
 		}
 		if file.state == statePostponed || file.state == stateRenamed {
 			err = cmp.Or(err, file.err)
@@ -72,7 +84,16 @@ func (s *Store) markUncommitted(file *stagedFile) {
 
 // commitChanges commits every file that is not on its way to delivery.
 func (s *Store) commitChanges() error {
-	return s.commitFiles(func(file *stagedFile) bool { return file.state.acceptsWrites() || file.state == stateDeferred })
+	return s.commitFiles((*stagedFile).needsCommit)
+}
+
+// needsCommit requires Store.mutex.
+func (f *stagedFile) needsCommit() bool { return f.state.acceptsWrites() || f.state == stateDeferred }
+
+// isStreaming requires Store.mutex.
+func (f *stagedFile) isStreaming() bool {
+	age := time.Since(f.unsyncedSince)
+	return f.HasWriter() && age < maxStreamingTime && float64(f.unsyncedBytes) > max(age.Seconds(), 0.1)*minStreamingRate
 }
 
 // commitFiles makes the written blocks of the selected files durable, and reports their pieces. The
@@ -119,6 +140,7 @@ func (s *Store) takeUncommitted(isSelected func(*stagedFile) bool) (files []*sta
 		}
 		delete(s.uncommitted, file.ID)
 		file.accessCount++
+		file.unsyncedBytes = 0
 		for _, p := range file.Pieces {
 			for stripe, b := range p.Blocks {
 				if b.State == staging.BlockWritten {

@@ -40,13 +40,14 @@ func (s *Store) isBeyondCutOff(file *stagedFile) bool {
 	return true
 }
 
-// retryCutOffFiles releases the files that a later cut-off includes, or that a newly staged delta needs.
+// retryCutOffFiles releases the files that a later cut-off includes, or that a newly staged delta needs. It
+// also retries the bundles that wait for another copy of a member, which may have failed.
 func (s *Store) retryCutOffFiles() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	released := fileSet{}
 	for id, file := range s.filesByState[stateHeld] {
-		if errors.Is(file.err, errBeyondCutOff) && !s.isBeyondCutOff(file) {
+		if file.secret.IsBundle() && errors.Is(file.err, errOtherCopy) || errors.Is(file.err, errBeyondCutOff) && (file.secret.IsBundle() || !s.isBeyondCutOff(file)) {
 			released[id] = file
 		}
 	}

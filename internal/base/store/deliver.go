@@ -4,13 +4,24 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"courier/internal/base/store/delivery"
 	"courier/internal/base/store/staging"
+	"courier/internal/base/store/tree"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
+)
+
+// A batch has five rounds of fsyncs, each of which interrupts the runs of a hard disk. While other files are being
+// assembled, a slow batch is therefore followed by a pause.
+const (
+	batchPauseFactor = 2
+	minBatchPause    = 100 * time.Millisecond
+	maxBatchPause    = 4 * time.Second
+	maxPausedFiles   = 8192
 )
 
 // runDeliverer delivers files as they become verified. Those that do so during one batch share the
@@ -21,9 +32,33 @@ func (s *Store) runDeliverer() {
 		case <-s.lifetime.Done():
 			return
 		case <-s.deliveryRequests:
-			s.deliverVerified()
+		}
+		start := time.Now()
+		s.deliverVerified()
+		s.waitForNextBatch(min(batchPauseFactor*time.Since(start), maxBatchPause))
+	}
+}
+
+// waitForNextBatch returns after pause, or once no assembly is running or an urgent file is verified.
+func (s *Store) waitForNextBatch(pause time.Duration) {
+	if pause < minBatchPause {
+		return
+	}
+	defer s.deliveryRequests.Notify() // The loop consumes the requests.
+	for end := time.Now().Add(pause); time.Now().Before(end) && s.mayBatchGrow(); {
+		select {
+		case <-s.lifetime.Done():
+			return
+		case <-s.deliveryRequests:
+		case <-time.After(minBatchPause):
 		}
 	}
+}
+
+func (s *Store) mayBatchGrow() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.smallPool.workerCount+s.largePool.workerCount > 0 && len(s.filesByState[stateVerified]) < maxPausedFiles && !s.hasUrgentVerified
 }
 
 func (s *Store) deliverVerified() {
@@ -54,6 +89,7 @@ func (s *Store) deliverVerified() {
 func (s *Store) listDeliverable() (queue []*delivery.Delivery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.hasUrgentVerified = false
 	for _, file := range s.filesByState[stateVerified].listSorted() {
 		if err := s.checkHold(file); err != nil {
 			s.stopDelivery(file, stateHeld, err)
@@ -126,13 +162,13 @@ func (s deliverer) LogIntents(batch []*delivery.Delivery) {
 	}
 }
 
-// appendIntent first records the data blocks, which the assembly has synced, so that a restart can
+// appendIntent first records the data blocks, if the assembly has synced them, so that a restart can
 // complete the delivery.
 func (s *Store) appendIntent(d *delivery.Delivery) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.files[d.StagedID]
-	dataPieces := slices.DeleteFunc(slices.Clone(file.Pieces), func(p *staging.Piece) bool { return p.Index >= file.K })
+	dataPieces := slices.DeleteFunc(slices.Clone(file.Pieces), func(p *staging.Piece) bool { return p.Index >= file.K || file.isEncoded() })
 	if err := s.journalBlocks(file, dataPieces, staging.BlockWritten); err != nil {
 		return err
 	}
@@ -161,15 +197,23 @@ func (s deliverer) FinishLogging(batch []*delivery.Delivery, err error) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	var smallMembers []*stagedFile
 	for _, d := range batch {
 		file := s.files[d.StagedID]
 		file.err = err
-		if err == nil {
+		if file.notifyChange(); err == nil {
 			s.setState(file, stateDelivered)
 			s.dependencies.acknowledgeIfReplaced(file.ID, d.Entry.ID)
 			s.dependencies.wakeDependents(file)
-			s.workers.Go(func() { s.removeDelivered(file) })
+			if file.isMember() && file.isSmall() {
+				smallMembers = append(smallMembers, file)
+			} else {
+				s.workers.Go(func() { s.removeDelivered(file) })
+			}
 		}
+	}
+	if len(smallMembers) > 0 {
+		s.workers.Go(func() { s.removeDelivered(smallMembers...) })
 	}
 	s.stateChanged.Broadcast()
 }
@@ -177,27 +221,31 @@ func (s deliverer) FinishLogging(batch []*delivery.Delivery, err error) {
 func (s deliverer) ResumeDeferred(isUnpinned bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isUnpinned {
-		for _, file := range s.filesByState[stateDeferred] {
-			if isBlocked, _ := s.deliveries.IsBlocked(file.delivery); !isBlocked {
-				s.setState(file, stateVerified)
-			}
+	for _, file := range s.filesByState[stateDeferred] {
+		if isBlocked, _ := s.deliveries.IsBlocked(file.delivery); isUnpinned && !isBlocked {
+			s.setState(file, stateVerified)
 		}
+		file.notifyChange()
 	}
 	s.stateChanged.Broadcast()
 }
 
 // removeDelivered runs beside the deliverer, because removing gigabytes of parity can take seconds.
-func (s *Store) removeDelivered(file *stagedFile) {
-	if file.delivery != nil {
-		s.deliveries.RetirePrefixes(file.delivery, s.chains.noteDelivery(&file.delivery.Entry))
-	}
-	if err := file.removePayloads(); err != nil {
-		s.options.Logger.Warn("payload of a delivered file stays in staging until the next start", "file", file.ID, "error", err)
+func (s *Store) removeDelivered(files ...*stagedFile) {
+	hasGrowingTree := !s.tree.IsAbsent(s.layout.JoinWorkPath(tree.GrowingDirectoryName))
+	for _, file := range files {
+		if d := file.delivery; d != nil {
+			s.deliveries.RetirePrefixes(d, s.chains.noteDelivery(&d.Entry, hasGrowingTree))
+		}
+		if err := file.removePayloads(); err != nil {
+			s.options.Logger.Warn("payload of a delivered file stays in staging until the next start", "file", file.ID, "error", err)
+		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.setState(file, stateRemoved)
+	for _, file := range files {
+		s.setState(file, stateRemoved)
+	}
 }
 
 func (s *Store) describeFile(file *stagedFile) (history.Entry, error) {

@@ -2,22 +2,28 @@ package store
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 
+	"courier/internal/base/store/basis"
 	"courier/internal/base/store/staging"
 	"courier/internal/base/store/tree"
 	"courier/internal/format/compression"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
 
+// copyChunkBytes bounds the buffer of each small member that is being copied.
+const copyChunkBytes = 64 << 10
+
 // isEncoded reports whether the pieces carry something else than the file's content. file.Data is then
 // expanded into file.content.
-func (f *stagedFile) isEncoded() bool { return f.secret.IsEncoded() }
+func (f *stagedFile) isEncoded() bool {
+	return f.secret.IsEncoded() || f.secret.IsBundle() || f.isMember()
+}
 
 // getDeliverable returns the staged file that delivery renames. Its name always ends in staging.DataSuffix.
 func (f *stagedFile) getDeliverable() *staging.Payload {
@@ -38,8 +44,13 @@ func (f *stagedFile) getContentBytes() int64 {
 // expandFile is finishFile for an encoded file.
 func (s *Store) expandFile(file *stagedFile) error {
 	// A delivery that was interrupted after its expansion may have consumed the payload.
-	if info, err := s.fs.Stat(file.content.Path); err == nil && info.Size() == file.getContentBytes() {
-		if err := s.finishDeliverable(file); !errors.Is(err, tree.ErrReadBack) {
+	if file.content.MayExist {
+		if info, err := s.fs.Stat(file.content.Path); err == nil && info.Size() == file.getContentBytes() {
+			if err := s.finishDeliverable(file); !errors.Is(err, tree.ErrReadBack) {
+				return err
+			}
+		}
+		if err := file.content.Write(func(content vfs.File) error { return content.Truncate(0) }); err != nil {
 			return err
 		}
 	}
@@ -67,36 +78,64 @@ func (s *Store) discardContent(file *stagedFile) error {
 
 // writeContent decodes file.Data. If that is not the file's payload, the error wraps [tree.ErrReadBack].
 func (s *Store) writeContent(file *stagedFile, content vfs.File) error {
-	if err := content.Truncate(0); err != nil {
-		return err
-	}
 	e := &expansion{store: s, file: file, content: content}
 	defer func() { s.expandingBytes.Add(-e.reservedBytes) }()
-	err := file.Data.Read(func(data vfs.File) error {
-		e.data = data
-		if err := e.reserveSpace(); err != nil {
-			return err
-		}
-		if e.isConsuming { // damage must be found while the other blocks can still be kept
-			if err := s.readBack(file, data); err != nil {
-				return err
-			}
-			consumer := staging.NewConsumingReader(data, 0)
-			defer func() { file.isPayloadConsumed = consumer.HasFreedBlocks() }()
-			e.data = consumer
-		}
-		if !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
-			return s.codec.Decode(s.lifetime, e, e, file.SizeBytes, file.secret.Encoding)
-		}
-		splicer := manifest.NewSplicer(e, file.known, file.secret.Delta)
-		if err := s.codec.Decode(s.lifetime, splicer, e, file.SizeBytes, file.secret.Encoding); err != nil {
-			return err
-		}
-		return splicer.Flush()
-	})
+	err := e.reserveSpace()
+	switch {
+	case err != nil:
+	case file.isMember():
+		err = e.decodeFrom(file.memberPayload)
+	default:
+		err = file.Data.Read(e.decodeStaged)
+	}
 	if errors.Is(err, compression.ErrMalformed) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) ||
 		errors.Is(err, fs.ErrNotExist) || vfs.IsUnreadable(e.readErr) {
 		return fmt.Errorf("%w: %w", tree.ErrReadBack, err)
+	}
+	return err
+}
+
+func (e *expansion) decodeStaged(data vfs.File) error {
+	if !e.isConsuming {
+		return e.decodeFrom(data)
+	}
+	// Damage must be found while the other blocks can still be kept.
+	if err := cmp.Or(e.store.syncData(e.file), data.DropCache()); err != nil {
+		return err
+	}
+	if err := e.store.readBackPayload(e.file, data); err != nil {
+		return err
+	}
+	consumer := staging.NewConsumingReader(data, 0)
+	defer func() { e.file.isPayloadConsumed = consumer.HasFreedBlocks() }()
+	return e.decodeFrom(consumer)
+}
+
+func (e *expansion) decodeFrom(payload io.ReaderAt) error {
+	s, file := e.store, e.file
+	if e.data = payload; !file.secret.Delta.IsSpliced() || file.hasOnlyLiterals {
+		return s.decodePayload(e, e, file.SizeBytes, file.secret.Encoding)
+	}
+	splicer := manifest.NewSplicer(e, file.known, file.secret.Delta)
+	if err := s.codec.Decode(s.lifetime, splicer, e, file.SizeBytes, file.secret.Encoding); err != nil {
+		return err
+	}
+	return splicer.Flush()
+}
+
+// decodePayload also accepts a payload that is its own content.
+func (s *Store) decodePayload(content io.Writer, payload io.ReaderAt, payloadBytes int64, encoding manifest.Encoding) error {
+	if !encoding.IsZero() {
+		return s.codec.Decode(s.lifetime, content, payload, payloadBytes, encoding)
+	}
+	if payloadBytes == 0 {
+		return nil
+	}
+	chunk := buffer.Acquire(int(min(payloadBytes, copyChunkBytes)))
+	defer buffer.Release(chunk)
+	copiedBytes, err := io.CopyBuffer(content, io.NewSectionReader(basis.Reader{Context: s.lifetime, Source: payload}, 0, payloadBytes), chunk)
+	if err == nil && copiedBytes < payloadBytes {
+		return io.ErrUnexpectedEOF
 	}
 	return err
 }
@@ -110,9 +149,10 @@ type expansion struct {
 	// isConsuming frees the payload as it is read, because the disk cannot hold both it and the content.
 	isConsuming bool
 
-	readErr       error
-	writtenBytes  int64
-	reservedBytes int64 // this expansion's part of Store.expandingBytes
+	readErr        error
+	writtenBytes   int64
+	submittedBytes int64 // of writtenBytes, to the device
+	reservedBytes  int64 // this expansion's part of Store.expandingBytes
 }
 
 // ReadAt reads the payload.
@@ -121,27 +161,15 @@ func (e *expansion) ReadAt(data []byte, offset int64) (byteCount int, err error)
 	return byteCount, e.readErr
 }
 
-// Write appends to the content.
+// Write appends to the content. The page cache collects the chunks, so that those of several files do not alternate on the disk.
 func (e *expansion) Write(data []byte) (int, error) {
-	byteCount, err := e.content.WriteBulkAt(data, e.writtenBytes)
-	e.writtenBytes += int64(byteCount)
+	byteCount, err := e.content.WriteAt(data, e.writtenBytes)
+	if e.writtenBytes += int64(byteCount); err == nil && e.writtenBytes-e.submittedBytes >= 2*staging.RunBytes {
+		err = e.store.disk.WriteBack(e.content, e.submittedBytes, e.writtenBytes-e.submittedBytes)
+		e.submittedBytes = e.writtenBytes
+	}
 	remainingBytes := min(e.reservedBytes, e.file.getContentBytes()-e.writtenBytes)
 	e.store.expandingBytes.Add(remainingBytes - e.reservedBytes)
 	e.reservedBytes = remainingBytes
 	return byteCount, err
-}
-
-// readBackContent is readBack for file.content. Its SHA-256 has no checkpoints, so one core follows it.
-func (s *Store) readBackContent(file *stagedFile, content vfs.File) error {
-	if err := content.DropCache(); err != nil {
-		return err
-	}
-	digest := sha256.New()
-	if file.hasOnlyLiterals {
-		splicer := manifest.NewSplicer(digest, file.known, file.secret.Delta)
-		err := cmp.Or(manifest.CopyExtent(splicer, content, manifest.Extent{End: file.getContentBytes()}), splicer.Flush())
-		return tree.ClassifyReadBackError(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
-	}
-	err := s.selectPool(file).hashRange(s.lifetime, content, 0, file.getContentBytes(), func(data []byte, _ int64) { digest.Write(data) })
-	return tree.ClassifyReadBackError(err, [sha256.Size]byte(digest.Sum(nil)) == file.secret.SHA256)
 }

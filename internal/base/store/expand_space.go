@@ -21,10 +21,10 @@ func (e *expansion) reserveSpace() error {
 	defer s.space.reserveMutex.Unlock()
 	availableBytes, _ := s.getAvailableSpace()
 	requiredBytes := e.file.getContentBytes()
-	if e.isConsuming = requiredBytes+e.file.basisBytes > availableBytes && s.space.canPunchHoles; e.isConsuming {
+	if e.isConsuming = requiredBytes+e.file.basisBytes > availableBytes && s.space.canPunchHoles && !e.file.isMember(); e.isConsuming {
 		requiredBytes -= e.file.SizeBytes
 	}
-	if err := s.makeRoom(e.file, requiredBytes+e.file.basisBytes); err != nil {
+	if err := s.makeRoomFrom(availableBytes, e.file, requiredBytes+e.file.basisBytes); err != nil {
 		e.file.expansionBytes = requiredBytes + e.file.basisBytes + e.file.SizeBytes
 		return err
 	}
@@ -37,7 +37,15 @@ func (e *expansion) reserveSpace() error {
 // makeRoom makes requiredBytes available to the assembly of file. Admission knows only the sizes of payloads, so
 // staging can fill with files of which none has room for its content. Some are then evicted.
 func (s *Store) makeRoom(file *stagedFile, requiredBytes int64) error {
-	availableBytes := s.chains.reclaimSpace(requiredBytes, file.getBasisID())
+	availableBytes, _ := s.getAvailableSpace()
+	return s.makeRoomFrom(availableBytes, file, requiredBytes)
+}
+
+// makeRoomFrom is makeRoom for a caller that has just read the available space.
+func (s *Store) makeRoomFrom(availableBytes int64, file *stagedFile, requiredBytes int64) error {
+	if availableBytes < requiredBytes {
+		availableBytes = s.chains.reclaimSpace(requiredBytes, file.getBasisID())
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if requiredBytes > availableBytes {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 
@@ -49,13 +50,19 @@ func (set fileSet) listSorted() []*stagedFile {
 
 // addFile returns a new file in stateReceiving. It requires mutex.
 func (s *Store) addFile(header manifest.Header, secret manifest.Secret) *stagedFile {
-	file := &stagedFile{
-		File:   staging.File{Header: header, Data: s.staging.NewPayload(header.ID, staging.DataSuffix), Parity: s.staging.NewPayload(header.ID, staging.ParitySuffix)},
-		secret: secret,
-	}
-	if file.isEncoded() {
-		file.Data = s.staging.NewPayload(header.ID, staging.EncodedSuffix)
-		file.content = s.staging.NewPayload(header.ID, staging.DataSuffix)
+	return s.addFileFrom(header, secret, nil)
+}
+
+// addFileFrom is addFile for a member of a bundle, unless memberPayload is nil.
+func (s *Store) addFileFrom(header manifest.Header, secret manifest.Secret, memberPayload io.ReaderAt) *stagedFile {
+	file := &stagedFile{File: staging.File{Header: header}, secret: secret}
+	file.memberPayload = memberPayload
+	*file.getDeliverable() = s.staging.NewPayload(header.ID, staging.DataSuffix)
+	if !file.isMember() {
+		file.Parity = s.staging.NewPayload(header.ID, staging.ParitySuffix)
+		if file.isEncoded() {
+			file.Data = s.staging.NewPayload(header.ID, staging.EncodedSuffix)
+		}
 	}
 	s.files[file.ID] = file
 	s.dependencies.setStaged(file, true)
@@ -90,9 +97,35 @@ func (s *Store) setState(file *stagedFile, state fileState) {
 		s.filesByState[state][file.ID] = file
 	}
 	if state == stateVerified {
+		s.hasUrgentVerified = s.hasUrgentVerified || file.Priority == manifest.PriorityUrgent
 		s.deliveryRequests.Notify()
 	}
+	file.notifyChange()
 	s.stateChanged.Broadcast()
+}
+
+// waitForChange releases mutex until the state or the error of file may have changed. It returns false at Close.
+func (s *Store) waitForChange(file *stagedFile) bool {
+	if file.changed == nil {
+		file.changed = make(chan struct{})
+	}
+	changed := file.changed
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	select {
+	case <-changed:
+		return true
+	case <-s.lifetime.Done():
+		return false
+	}
+}
+
+// notifyChange requires Store.mutex.
+func (f *stagedFile) notifyChange() {
+	if f.changed != nil {
+		close(f.changed)
+		f.changed = nil
+	}
 }
 
 func (s *Store) forgetBlocks(file *stagedFile) {
@@ -114,6 +147,10 @@ func (s *Store) releaseBlocks(file *stagedFile) {
 // stopDelivery returns a file to a state that accepts writes, where the next commit reports its
 // pieces. reason is nil for stateReceiving. It requires mutex.
 func (s *Store) stopDelivery(file *stagedFile, state fileState, reason error) {
+	if file.isMember() {
+		s.dropMember(file, state, reason)
+		return
+	}
 	// Decoding in place frees parity pieces, which are not damaged. The commit reports the remaining pieces.
 	if !file.reported.Subtract(file.FindCompletePieces(staging.BlockWritten)).IsEmpty() {
 		file.reported = piece.IndexSet{}
@@ -127,7 +164,10 @@ func (s *Store) stopDelivery(file *stagedFile, state fileState, reason error) {
 // postponeDelivery leaves a complete file for Maintain, which verifies it again. It requires mutex.
 func (s *Store) postponeDelivery(file *stagedFile, cause error) {
 	err := fmt.Errorf("deliver %q (%s): %w", file.secret.Path, file.ID, cause)
-	if s.findDeliveryError() == nil {
+	if file.secret.IsBundle() { // The error of a member has its path.
+		err = fmt.Errorf("bundle %s: %w", file.ID, cause)
+	}
+	if !file.isMember() && s.findDeliveryError() == nil {
 		s.options.Logger.Error("delivery failed", "error", err)
 	}
 	s.stopDelivery(file, statePostponed, err)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 
 	"courier/internal/base/store/delivery"
 	"courier/internal/base/store/staging"
@@ -35,6 +36,9 @@ var signerRecordPrefix = append(manifest.AppendFileID([]byte{recordBlocks}, mani
 // reason, and pull the file's pieces again.
 var extendedFilePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 1, 0, 0)
 
+// bundlePrefix is extendedFilePrefix for a bundle, whose secret release 0.4.0 rejects.
+var bundlePrefix = append(manifest.AppendFileID([]byte{recordBlocks}, manifest.FileID{}), 2, 0, 0)
+
 // hasOnlyBasicFields reports whether release 0.2.0 can decode secret.
 func hasOnlyBasicFields(secret manifest.Secret) bool {
 	return (secret.Delta == nil || !secret.Delta.IsChained) && secret.Encoding.RecodedChunkCount == 0 && secret == manifest.Secret{
@@ -54,7 +58,9 @@ func createJournalIfMissing(fileSystem vfs.FS, layout tree.Layout) error {
 
 func appendFileRecord(appendRecord recordlog.AppendFunc, file *stagedFile) error {
 	prefix := []byte{recordFile}
-	if !hasOnlyBasicFields(file.secret) {
+	if file.secret.IsBundle() {
+		prefix = bytes.Clone(bundlePrefix)
+	} else if !hasOnlyBasicFields(file.secret) {
 		prefix = bytes.Clone(extendedFilePrefix)
 	}
 	_, err := appendRecord(manifest.AppendSecret(manifest.AppendHeader(prefix, file.Header), file.secret))
@@ -115,8 +121,8 @@ func (s *Store) replayRecord(record []byte, intents map[manifest.FileID]history.
 		}
 		return d.Finish()
 	}
-	if body, isExtended := bytes.CutPrefix(record, extendedFilePrefix); isExtended {
-		d := wire.NewDecoder(body)
+	if bytes.HasPrefix(record, extendedFilePrefix) || bytes.HasPrefix(record, bundlePrefix) {
+		d := wire.NewDecoder(record[len(extendedFilePrefix):])
 		s.replayFile(d)
 		return d.Finish()
 	}
@@ -190,7 +196,7 @@ func (s *Store) compactJournal() error {
 	clear(s.intents)
 	s.needsCompaction = false
 	s.mutex.Unlock()
-	return s.removeSettledFiles()
+	return s.removeSettledFiles(maps.Values(s.files))
 }
 
 func (s *Store) appendLiveRecords(appendRecord recordlog.AppendFunc) error {
@@ -201,7 +207,7 @@ func (s *Store) appendLiveRecords(appendRecord recordlog.AppendFunc) error {
 		switch {
 		case file.state == stateRenamed:
 			err = appendIntentRecord(appendRecord, file.delivery)
-		case file.state.hasBlocks():
+		case file.state.hasBlocks() && !file.isMember():
 			err = errors.Join(appendFileRecord(appendRecord, file), appendBlockRecords(appendRecord, file.ID, file.Pieces, staging.BlockDurable))
 		}
 		if err != nil {

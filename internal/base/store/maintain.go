@@ -123,6 +123,11 @@ func (s *Store) scrubStripe(file *stagedFile, stripe int) (readBytes int, err er
 		defer s.mutex.Unlock()
 		s.endAccess(file)
 	}()
+	return s.checkStripe(file, stripe)
+}
+
+// checkStripe discards the damaged blocks of a stripe. The caller assembles the file or has begun an access.
+func (s *Store) checkStripe(file *stagedFile, stripe int) (readBytes int, err error) {
 	for _, p := range s.listPieces(file) {
 		content, err := s.loadBlock(file, p, stripe)
 		if err != nil {

@@ -20,6 +20,9 @@ func (s *Store) PrepareFile(m *manifest.Manifest) piece.CreateFunc {
 	if fileID := secret.GetFileID(m.Header); fileID != m.ID && (fileID.Station != m.ID.Station || !fileID.IsFile() || m.ID.IsFile()) {
 		err = fmt.Errorf("receive file %s: %w: it cannot replace %s", m.ID, piece.ErrCorrupt, fileID)
 	}
+	if err == nil && secret.IsBundle() != m.ID.IsBundle() {
+		err = fmt.Errorf("receive file %s: %w: only a bundle may have the ID of one", m.ID, piece.ErrCorrupt)
+	}
 	if err == nil {
 		offer.cipher, err = piece.NewCipher(m.Cipher, secret.Key)
 	}
@@ -45,7 +48,7 @@ func (s *Store) createWriter(m *manifest.Manifest, secret manifest.Secret, offer
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.files[m.ID]
-	if file != nil && (!file.state.hasBlocks() || file.isAbandoned()) || s.history.Contains(m.ID) || s.isSettled(m.ID) ||
+	if file != nil && (!file.state.hasBlocks() || file.isAbandoned() || file.isMember()) || s.history.Contains(m.ID) || s.isSettled(m.ID) ||
 		s.dependencies.acknowledgeIfReplaced(m.ID, secret.GetFileID(m.Header)) {
 		return piece.DiscardWriter{}, nil
 	}

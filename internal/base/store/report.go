@@ -51,7 +51,7 @@ func (s *Store) GetSummary() Summary {
 	summary.MismatchedFiles = len(s.filesByState[stateMismatched])
 	for _, file := range s.filesByState[stateHeld] {
 		if errors.Is(file.err, errHeld) {
-			summary.HeldFiles++
+			summary.HeldFiles += max(len(file.waitingMembers), 1)
 		}
 	}
 	summary.UnconfirmedFiles = int(s.deliveries.ListUnconfirmed().Len())
@@ -91,6 +91,10 @@ func (s *Store) ListPending(filter history.Filter) []PendingFile {
 	defer s.mutex.Unlock()
 	var pending []PendingFile
 	for id, file := range s.files {
+		if file.secret.IsBundle() {
+			pending = append(pending, s.listWaitingMembers(file, filter)...)
+			continue
+		}
 		if !file.state.hasBlocks() || file.isAbandoned() || !filter.Matches(file.getFileID(), file.AcceptedAt, file.secret.Path) {
 			continue
 		}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -13,6 +14,9 @@ var errHeld = errors.New(`another base may have delivered it; waiting for its ac
 // checkHold returns why a complete file must not be delivered yet, or nil. It is called before the
 // assembly and again before the rename. Whatever ends a hold calls retryFiles(stateHeld). It requires mutex.
 func (s *Store) checkHold(file *stagedFile) error {
+	if file.secret.IsBundle() {
+		return cmp.Or(s.checkBundleHold(file), s.checkExpansionHold(file))
+	}
 	if s.isBeyondCutOff(file) {
 		return errBeyondCutOff
 	}
@@ -28,7 +32,12 @@ func (s *Store) checkHold(file *stagedFile) error {
 // AcceptVersions durably confirms the delivered and the staged files in place of their stations.
 func (s *Store) AcceptVersions() error {
 	s.mutex.Lock()
-	stagedIDs := custody.NewIDSet(slices.Collect(maps.Keys(s.files))...)
+	ids := slices.Collect(maps.Keys(s.files))
+	for _, file := range s.files {
+		for _, member := range file.waitingMembers {
+			ids = append(ids, member.ID)
+		}
+	}
 	s.mutex.Unlock()
-	return s.deliveries.AcceptVersions(stagedIDs)
+	return s.deliveries.AcceptVersions(custody.NewIDSet(ids...))
 }

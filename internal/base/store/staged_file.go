@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"time"
 
 	"courier/internal/base/store/delivery"
 	"courier/internal/base/store/staging"
@@ -28,10 +29,14 @@ type stagedFile struct {
 	reported         piece.IndexSet     // what the observer knows
 	delivery         *delivery.Delivery // set in stateDeferred, and from stateRenamed on
 	syncFailureCount int
+	unsyncedBytes    int64 // received since the last commit of the file began
+	unsyncedSince    time.Time
+	changed          chan struct{} // nil unless a goroutine is in waitForChange
 	isJournaled      bool
 	signerGeneration uint64 // of the key that signed the manifest, or 0 if unknown
 
 	deltaProgress
+	bundleProgress
 }
 
 func (f *stagedFile) removePayloads() error {
@@ -96,4 +101,6 @@ func (s *Store) loadBlock(file *stagedFile, p *staging.Piece, stripe int) ([]byt
 }
 
 // isDecodable requires Store.mutex.
-func (f *stagedFile) isDecodable() bool { return f.isAbandoned() || f.HasEnoughBlocks() }
+func (f *stagedFile) isDecodable() bool {
+	return f.isAbandoned() || f.isMember() || f.HasEnoughBlocks()
+}

@@ -4,8 +4,9 @@
 //
 //	receive    authenticate each block and write it to staging, a data block at its final offset
 //	commit     fsync the blocks of incomplete files, record them in the journal, report their pieces
-//	assemble   once every stripe has k blocks, decode what is missing and fsync the file
-//	read back  check the SHA-256 of what the device holds
+//	assemble   once every stripe has k blocks, decode what is missing and write the content
+//	unpack     of a bundle, stage each member as a file whose payload is a section of the bundle's
+//	read back  fsync the content, and check the SHA-256 of what the device holds
 //	deliver    log an intent, rename into the output tree, log the delivery, report it
 //	notify     run the delivery hook
 //
@@ -25,7 +26,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,13 +108,15 @@ type Store struct {
 	codec      *compression.Codec
 	chains     *chainTable
 
-	lifetime             context.Context // ends at Close
-	endLifetime          context.CancelFunc
-	runs                 *concurrency.TaskGroup // the writes of received blocks
-	workers              sync.WaitGroup         // all other goroutines
-	queueMemory          *semaphore.Weighted
-	smallPool, largePool *assemblyPool
-	deliveryRequests     concurrency.Signal // wakes the deliverer
+	lifetime                         context.Context // ends at Close
+	endLifetime                      context.CancelFunc
+	runs                             *concurrency.TaskGroup // the writes of received blocks
+	workers                          sync.WaitGroup         // all other goroutines
+	queueMemory                      *semaphore.Weighted
+	smallPool, largePool, bundlePool *assemblyPool
+	tableMemory                      [2]staging.Memory // of the urgent bundles, and of the others
+	disk                             *staging.Disk
+	deliveryRequests                 concurrency.Signal // wakes the deliverer
 
 	maintenance maintenanceState
 	space       diskSpace
@@ -132,13 +137,14 @@ type Store struct {
 	// intents holds the undelivered files of which the journal may have an intent, whether or not it
 	// has their blocks. Recovery takes an intent without a data file as proof of delivery, so their
 	// data files must not be removed.
-	intents         map[manifest.FileID]bool
-	dataBytes       int64
-	parityBytes     int64
-	dependencies    *dependencyIndex
-	incomingBytes   int64 // of the pieces that have a writer
-	isSettled       func(manifest.FileID) bool
-	needsCompaction bool
+	intents           map[manifest.FileID]bool
+	dataBytes         int64
+	parityBytes       int64
+	dependencies      *dependencyIndex
+	incomingBytes     int64 // of the pieces that have a writer
+	isSettled         func(manifest.FileID) bool
+	needsCompaction   bool
+	hasUrgentVerified bool // since the deliverer last took the verified files
 }
 
 var _ piece.Sink = (*Store)(nil)
@@ -152,6 +158,8 @@ func Open(options Options) (*Store, error) {
 		fs:               options.FS,
 		codec:            compression.NewCodec(),
 		layout:           options.Layout,
+		disk:             staging.NewDisk(),
+		tableMemory:      [2]staging.Memory{staging.NewMemory(maxOpenTableBytes), staging.NewMemory(maxOpenTableBytes)},
 		runs:             concurrency.NewTaskGroup(maxRunCount),
 		queueMemory:      semaphore.NewWeighted(maxQueuedBytes),
 		staging:          staging.NewDirectory(options.FS, options.Layout.GetStagingDirectory()),
@@ -168,7 +176,7 @@ func Open(options Options) (*Store, error) {
 	for state := range s.filesByState {
 		s.filesByState[state] = fileSet{}
 	}
-	s.smallPool, s.largePool = newAssemblyPools()
+	s.smallPool, s.largePool, s.bundlePool = newAssemblyPools(s.codec.CountCoders())
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.tree = tree.New(s.lifetime, s.fs, s.layout, options.FileMode)
 	s.deliveries = delivery.New(s.lifetime, delivery.Options{
@@ -190,6 +198,31 @@ func Open(options Options) (*Store, error) {
 
 // RemoveSettled implements [piece.Store].
 func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
+	return s.applySettled(isSettled, maps.Values(s.files))
+}
+
+// RemoveNewlySettled is RemoveSettled if only files have become settled since the last call.
+func (s *Store) RemoveNewlySettled(files custody.IDSet, isSettled func(manifest.FileID) bool) error {
+	return s.applySettled(isSettled, func(yield func(*stagedFile) bool) {
+		if files.Len() >= int64(len(s.files)) {
+			maps.Values(s.files)(yield)
+			return
+		}
+		for id := range files.All() {
+			if file := s.files[id]; file != nil && !yield(file) {
+				return
+			}
+			for _, replacement := range s.dependencies.byReplaced[id] {
+				if !yield(replacement) {
+					return
+				}
+			}
+		}
+	})
+}
+
+// applySettled iterates over candidates under mutex.
+func (s *Store) applySettled(isSettled func(manifest.FileID) bool, candidates iter.Seq[*stagedFile]) error {
 	s.mutex.Lock()
 	s.isSettled = isSettled
 	s.mutex.Unlock()
@@ -198,15 +231,15 @@ func (s *Store) RemoveSettled(isSettled func(manifest.FileID) bool) error {
 	s.deliveries.LockTree()
 	defer s.deliveries.UnlockTree()
 	defer s.retryFiles(stateHeld)
-	return s.removeSettledFiles()
+	return s.removeSettledFiles(candidates)
 }
 
 // removeSettledFiles requires the lock of the output tree.
-func (s *Store) removeSettledFiles() error {
+func (s *Store) removeSettledFiles(candidates iter.Seq[*stagedFile]) error {
 	var settled []*stagedFile
 	s.mutex.Lock()
-	for id, file := range s.files {
-		if file.state.hasBlocks() && !file.isAbandoned() && !s.intents[id] && (s.isSettled(id) || s.dependencies.acknowledgeIfReplaced(id, file.getFileID())) {
+	for file := range candidates {
+		if id := file.ID; file.state.hasBlocks() && !file.isAbandoned() && !s.intents[id] && (s.isSettled(id) || s.dependencies.acknowledgeIfReplaced(id, file.getFileID())) {
 			s.setState(file, stateRemoved)
 			settled = append(settled, file)
 		}

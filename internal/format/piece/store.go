@@ -79,7 +79,8 @@ type Sink interface {
 	// [Observer]. Writers and other commits proceed meanwhile. Pieces that fail to become durable are
 	// dropped and never reported.
 	//
-	// The base delivers a complete file in the background, and Commit skips the pieces of such a file.
+	// The base delivers a complete file in the background, and Commit skips the pieces of such a file. For up
+	// to 30 s it also skips a file that is still arriving quickly, unless that is among awaitedFiles.
 	// It waits only for the deliveries of awaitedFiles, and returns their errors.
 	Commit(awaitedFiles ...manifest.FileID) error
 }

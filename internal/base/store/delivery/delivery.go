@@ -9,6 +9,7 @@ import (
 	"courier/internal/base/store/placement"
 	"courier/internal/base/store/tree"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/concurrency"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -18,6 +19,9 @@ const (
 	// outdated is planned again. After maxNameConflicts it goes to the versions directory.
 	maxDeliveryAttempts = 32
 	maxNameConflicts    = 3
+
+	filesPerRenamer = 64
+	maxRenamerCount = 4
 )
 
 // A Delivery is one verified file and the plan for it.
@@ -95,7 +99,13 @@ func (r *Registry) PublishBatch(batch []*Delivery) {
 	directoryErr := r.tree.SyncDirectories(directories)
 	runStep(func(*Delivery) error { return directoryErr })
 
-	runStep(r.publishFile)
+	// The kernel renames one file at a time, but the checks and the lookups of the paths can overlap.
+	concurrency.RunEach(min(1+len(batch)/filesPerRenamer, maxRenamerCount), batch, func(d *Delivery) error {
+		if d.Err == nil {
+			d.Err = r.publishFile(d)
+		}
+		return nil
+	})
 }
 
 // checkSource is the last step before the rename of d. It hashes a staged file again unless that has its VerifiedStamp,

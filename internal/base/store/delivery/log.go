@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"courier/internal/base/store/tree"
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
@@ -59,7 +61,9 @@ func (r *Registry) writeHistory(batch []*Delivery) (ids []manifest.FileID, err e
 			directories[r.layout.GetDeliveryPath(&d.Entry).GetParent()] = true
 		}
 	}
-	if err := errors.Join(r.tree.SyncDirectories(directories), r.fs.SyncDirectory(r.layout.GetStagingDirectory())); err != nil {
+	var group errgroup.Group // The fsyncs share one commit of the file system's journal.
+	group.Go(func() error { return r.fs.SyncDirectory(r.layout.GetStagingDirectory()) })
+	if err := errors.Join(r.tree.SyncDirectories(directories), group.Wait()); err != nil {
 		return nil, err
 	}
 	for _, d := range batch {

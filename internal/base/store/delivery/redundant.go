@@ -18,6 +18,9 @@ func (r *Registry) RetirePrefixes(d *Delivery, prefixes []*history.Entry) {
 	if d.mayDropSuperseded() && d.superseded.SHA256 != d.Entry.SHA256 {
 		prefixes = append(prefixes, d.superseded)
 	}
+	if len(prefixes) == 0 {
+		return
+	}
 	prefixes = slices.DeleteFunc(prefixes, func(old *history.Entry) bool { return !r.tree.StartsWith(r.LocateFile(&d.Entry), old) })
 	r.RemoveRedundantVersions(prefixes...)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -53,6 +54,7 @@ type Decoder struct {
 	// SyncData, if not nil, is called after each writebackStripeCount written stripes. Calls do not overlap.
 	SyncData func() error
 
+	isReadOnly   bool
 	isIncomplete atomic.Bool
 	syncSlot     concurrency.Semaphore
 
@@ -164,7 +166,7 @@ func (d *Decoder) decodeStripe(stripe int, buffers *[][]byte) ([][]byte, error) 
 	if err == nil {
 		err = transform.Apply(inputs, outputs)
 	}
-	for i := 0; i < len(outputs) && err == nil && d.Check == nil; i++ {
+	for i := 0; i < len(outputs) && err == nil && d.Check == nil && !d.isReadOnly; i++ {
 		err = d.File.writeDecoded(outputIndexes[i], stripe, outputs[i])
 		if err == nil && d.AddBlock != nil {
 			d.AddBlock(outputIndexes[i], stripe, outputs[i])
@@ -210,4 +212,38 @@ func GenerateOrders(pieces []*Piece, k, randomCount int) iter.Seq[[]*Piece] {
 			isTried[subset] = true
 		}
 	}
+}
+
+// NewReader returns the payload that d decodes to, without writing it. Calls of ReadAt must not overlap.
+func (d *Decoder) NewReader() io.ReaderAt {
+	d.isReadOnly, d.transforms = true, map[piece.IndexSet]*erasure.Transform{}
+	return &decodingReader{decoder: d}
+}
+
+// A decodingReader keeps the stripe that it decoded last.
+type decodingReader struct {
+	decoder *Decoder
+	stripe  int
+	blocks  [][]byte
+}
+
+func (r *decodingReader) ReadAt(data []byte, offset int64) (byteCount int, err error) {
+	file := r.decoder.File
+	for byteCount < len(data) {
+		position := offset + int64(byteCount)
+		if position >= file.SizeBytes {
+			return byteCount, io.EOF
+		}
+		index, stripe := uint8(position/file.PlainPieceBytes()), int(position%file.PlainPieceBytes()/int64(file.BlockBytes))
+		if r.blocks == nil || stripe != r.stripe {
+			r.stripe = stripe
+			if r.blocks, err = r.decoder.decodeStripe(stripe, new([][]byte)); r.blocks == nil || err != nil {
+				r.blocks = nil
+				return byteCount, cmp.Or(err, ErrTooFewBlocks)
+			}
+		}
+		start, sizeBytes := file.LocateData(index, stripe)
+		byteCount += copy(data[byteCount:], r.blocks[index][position-start:sizeBytes])
+	}
+	return byteCount, nil
 }

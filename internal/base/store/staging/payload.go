@@ -130,7 +130,10 @@ func (p *Payload) closeIfUnused() {
 }
 
 // Sync makes the completed writes durable. Calls must not overlap.
-func (p *Payload) Sync() error {
+func (p *Payload) Sync() error { return p.SyncWith(vfs.File.Sync) }
+
+// SyncWith is Sync with another implementation of the fsync.
+func (p *Payload) SyncWith(sync func(vfs.File) error) error {
 	p.mutex.Lock()
 	if !p.isDirty || p.isClosed {
 		p.mutex.Unlock()
@@ -141,7 +144,7 @@ func (p *Payload) Sync() error {
 	p.userCount++
 	p.mutex.Unlock()
 	defer p.releaseFile(false)
-	return file.Sync()
+	return sync(file)
 }
 
 // TruncateFile durably sets the size of the file, which it creates if necessary.
