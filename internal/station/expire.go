@@ -34,6 +34,9 @@ func (s *Service) ExpireFiles(ctx context.Context, texts []string) ([]api.File, 
 	if err := s.checkLostSuccessors(requested); err != nil {
 		return nil, err
 	}
+	if err := s.Node.CheckFactSpace(); err != nil {
+		return nil, fmt.Errorf("no file is expired, because the disk must first have room to record that: %w", err)
+	}
 	for _, id := range requested {
 		file, err := s.store.GetFile(id)
 		switch {
