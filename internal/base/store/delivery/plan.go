@@ -74,6 +74,13 @@ func (p *planner) planStagedFile(d *Delivery) error {
 	if d.IsAnsweredInquiry || p.registry.resends.duplicates.Load().Contains(d.Entry.ID) {
 		latest, err := p.registry.history.GetLatest(d.Entry.PathKey())
 		repeatsLatest := latest != nil && latest.SHA256 == d.Entry.SHA256
+		if repeatsLatest && !d.IsAnsweredInquiry { // A directory or a file may have taken the path since the answer.
+			isDisplaced, err := p.registry.IsDisplaced(latest)
+			if err != nil {
+				return err
+			}
+			repeatsLatest = !isDisplaced
+		}
 		if repeatsLatest {
 			d.Entry.ModTime = latest.ModTime // so that it is listed among the copies of latest
 		}
