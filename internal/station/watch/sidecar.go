@@ -65,9 +65,11 @@ func (tracked *trackedFile) observeDatabase(o *observation) (keepsSettleTime boo
 	if previous == nil && o.fingerprint == o.mainFingerprint {
 		return false
 	}
-	// The samples say nothing about the log, and a checkpoint overwrites no row that the next version lacks.
-	if tracked.inode == o.stamp.Inode && o.stamp.SizeBytes >= tracked.sizeBytes {
-		o.change = changeAppended
+	// A commit is no overwrite that loses data. A database with a log does not count as growing either: it gets a
+	// version for each checkpoint, and increments in between would make it travel whole.
+	isEdit := o.change == changeOverwritten && tracked.inode == o.stamp.Inode && o.stamp.SizeBytes >= tracked.sizeBytes
+	if isEdit || o.change == changeAppended && o.sidecars.LogStamp.SizeBytes > 0 {
+		o.change = changeUnknown
 	}
 	isMainChanged := o.mainFingerprint != tracked.getMainFingerprint()
 	hadCheckpoint := previous != nil && previous.hasCheckpoint && tracked.isWaiting()
