@@ -57,7 +57,6 @@ func TestRefusalOfALostStoreEndsWithTheDeliveryOfItsGrownFile(t *testing.T) {
 }
 
 func TestFileThatGrewDuringADowntimeCountsOnEachDayWithoutBirthTimes(t *testing.T) {
-	knownbug.Expect(t, "J5", "State:complete")
 	f := newCompleteFleet(t)
 	f.station.RestartWith(func(*config.Config) {
 		for _, content := range []string{"a", "ab", "abc"} {

@@ -53,6 +53,9 @@ func (s *scan) scanFile(relativePath string, info fs.FileInfo, parent directory)
 	o.isAccepted = o.latest != nil && (o.latest.State != fleet.FileSourceLost || isSuperseded) && shortenDigest(o.latest.SHA256) == verified.digest
 	if s.followsGap && o.latest == nil && tracked.createdAt == 0 {
 		o.createdAt = s.getBirthTime(relativePath, info)
+		if o.createdAt == 0 && s.scanNumber == 1 && !s.savedWallTime.IsZero() { // It may have grown for the whole downtime.
+			o.createdAt = fleet.ConvertTime(s.savedWallTime)
+		}
 	}
 	isKnown := tracked.fingerprint != 0
 	if !o.isAccepted && o.fingerprint != tracked.fingerprint && (isKnown || s.sampleCount < maxSamplesPerScan) {

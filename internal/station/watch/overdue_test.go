@@ -56,3 +56,18 @@ func TestDeletionOfABusyDatabaseIsReported(t *testing.T) {
 		t.Errorf("missedCount = %d, expected 1", missedCount)
 	}
 }
+
+func TestDeletionOfADueFileBeforeItsAcceptanceIsReported(t *testing.T) {
+	f := newFixture(t, "")
+	missedCount := 0
+	f.options.ReportMissed = func(File) { missedCount++ }
+	path := f.writeFile("frame", "1")
+	f.advanceMinutes(0)
+	f.queue.maxWorkerCount = 0 // as behind a backlog
+	f.scanAfter(time.Minute)
+	requireNoError(t, os.Remove(path))
+	f.advanceMinutes(1)
+	if missedCount != 1 {
+		t.Errorf("missedCount = %d, expected 1", missedCount)
+	}
+}

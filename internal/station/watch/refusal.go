@@ -19,15 +19,15 @@ func (tracked *trackedFile) isRefused() bool {
 	return tracked.state == fleet.FileRefused && tracked.novelty != noveltyPredatesStore
 }
 
-// isOverdue reports whether a waiting file that is not refused has had a torn copy, or has grown for minGrowthTime.
-// Any other may be temporary.
+// isOverdue reports whether a waiting file that is not refused was due, has had a torn copy, or has grown for
+// minGrowthTime. Any other may be temporary.
 func (tracked *trackedFile) isOverdue() bool {
 	if !tracked.isWaiting() || tracked.isRefused() || tracked.state == fleet.FileIgnored || tracked.novelty != noveltyNew || tracked.sizeBytes == 0 {
 		return false
 	}
-	hasGrown := tracked.pattern == patternLog && tracked.changedAt-tracked.waitingSince >= minGrowthTime
+	hasGrown := (tracked.pattern == patternLog || tracked.database != nil) && tracked.changedAt-tracked.waitingSince >= minGrowthTime
 	_, mayBeSidecar := snapshot.CutSidecarSuffix(tracked.relativePath) // An encrypted database is not recognized.
-	return (hasGrown || tracked.tornCount > 0) && !mayBeSidecar
+	return (hasGrown || tracked.isAwaited || tracked.tornCount > 0) && !mayBeSidecar
 }
 
 // saveRefusals queues each refusal that has begun or ended, and that of a growing file once a minute. It requires w.mutex.
