@@ -17,8 +17,7 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | When | ID | Test | Journal |
 | --- | --- | --- | --- |
-| A database is copied inside a commit | C10 | `TestSnapshotIsNotTakenInsideADatabaseCommit` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
-| SQLite after a crash in its first checkpoint | C10 | `TestSettledDatabaseIsNotAcceptedAfterAnInterruptedCheckpoint` | [C10-sqlite-commit](C10-sqlite-commit.md) |
+| A database other than SQLite is copied inside a commit | C10 | `TestSnapshotIsNotTakenInsideADatabaseCommit` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
 | A closed file is overwritten | C13 | `TestClosedFrameThatAScanHasSeenIsDelivered` | [C10-C13-H9-limits-of-watching](C10-C13-H9-limits-of-watching.md) |
 | A small rewrite of a growing file | C1 | `TestSmallUnscannedRewriteOfAGrowingFileKeepsItsAckedBytes` | [C1-rewritten-growing-file](C1-rewritten-growing-file.md) |
 | The new output disk is 90% full |  | `TestLastCopyOfAFileSurvivesANearlyFullNewOutputDisk` | [duplicate-of-lost-file](duplicate-of-lost-file.md) |
@@ -37,7 +36,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | Relays are full of a lost file | E8 | `TestStrandedPiecesBlockNoOtherFile` | [E8-F10-L5-open-fleet-limits](E8-F10-L5-open-fleet-limits.md) |
 | Or of one that the base cannot expand |  | `content/unexpandable_file_blocks_relays` | [unexpandable-file-blocks-relays](unexpandable-file-blocks-relays.md) |
 | The base holds the file's own start |  | `content/rewritten_header_is_blocked_by_acked_start` | [growing-file-blocked-by-its-start](growing-file-blocked-by-its-start.md) |
-| Every checkpoint is partial | C10 | `answers/database_torn_by_partial_checkpoint`, `answers/shrunk_database_is_torn_by_partial_checkpoint` | [C10-sqlite-commit](C10-sqlite-commit.md) |
 
 ## Contacts carry nothing
 
@@ -114,7 +112,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | A disk image | J2 | `TestRefusalOutlastsAnUndetectedRestore` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 | A revoked station of 0.3.0 | J2 | `TestRevokedStationWithoutCoverageCompletesNoDay` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 | A clock that is slightly ahead | J3 | `TestClockThatIsSlightlyAheadClosesNoDay` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
-| No birth times | J5 | `TestFileThatGrewDuringADowntimeCountsOnEachDayWithoutBirthTimes` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 | An unfinished file is renamed | J6 | `TestRenamedFileCompletesItsUnfinishedVersion`, `TestRenameDuringADowntimeCompletesAnUnfinishedVersion`, `ingest/renamed_open_file_keeps_day_incomplete`, `ingest/renamed_file_with_new_header_keeps_day_incomplete` | [J6-renamed-unfinished-file](J6-renamed-unfinished-file.md) |
 | A refused file has grown | J2 | `TestRefusalOfARemovedWatchEndsWithTheDeliveryOfItsGrownFile`, `TestRefusalOfALostStoreEndsWithTheDeliveryOfItsGrownFile` | [J2-forgotten-refusals](J2-forgotten-refusals.md) |
 
@@ -157,8 +154,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 
 | Test | Journal |
 | --- | --- |
-| `content/database_with_memory_journal_is_torn` | [database-with-memory-journal-is-torn](database-with-memory-journal-is-torn.md) |
-| `content/intact_recovered_database_is_refused` | [intact-recovered-database-is-refused](intact-recovered-database-is-refused.md) |
 | `recovery/standing_slash_pattern_cannot_be_cancelled` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
 | `upgrade/disk_sync_keeps_unreachable_peers` | [disk-sync-keeps-unreachable-peers](disk-sync-keeps-unreachable-peers.md) |
 | `upgrade/failed_upgrades_evict_upgrade_for_later_nodes` | [failed-upgrades-evict-upgrade-for-later-nodes](failed-upgrades-evict-upgrade-for-later-nodes.md) |
@@ -169,8 +164,6 @@ Each other name is a case in `test/cases/expected_failures.txt`. An ID is that o
 | `upgrade/restored_station_runs_obsolete_removal_of_pending_push` | [restored-station-runs-obsolete-removal-of-pending-push](restored-station-runs-obsolete-removal-of-pending-push.md) |
 | `upgrade/returned_relay_refuses_settings_before_their_program` | [returned-relay-refuses-settings-before-their-program](returned-relay-refuses-settings-before-their-program.md) |
 | `upgrade/small_file_during_replacement_drops_second_copies` | [open-finds-in-catch-up-and-second-bases](open-finds-in-catch-up-and-second-bases.md) |
-| `content/empty_wal_without_database_erases_delivered_rows` | [open-finds-in-days-and-sidecars](open-finds-in-days-and-sidecars.md) |
-| `content/obsolete_wal_corrupts_checkpointed_database` | [open-finds-in-days-and-sidecars](open-finds-in-days-and-sidecars.md) |
 
 ## Without a test that fails
 
