@@ -307,6 +307,11 @@ func (s *Station) HasWaitingMembers() bool { return !s.backlog.GetWaitingIDs().I
 // GetMemberIDs returns the pending members.
 func (s *Station) GetMemberIDs() custody.IDSet { return s.backlog.GetPendingIDs() }
 
+// ListQuietIDs returns the pending members, whose copies are not known to be lost, and the settled files.
+func (s *Station) ListQuietIDs() (members, settled custody.IDSet) {
+	return s.backlog.GetPendingIDs(), s.history.CollectIDs()
+}
+
 // GetBundleMembers returns the files that travel in the bundle id, or none.
 func (s *Station) GetBundleMembers(id manifest.FileID) custody.IDSet { return s.backlog.GetMembers(id) }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
@@ -32,6 +33,7 @@ type fixture struct {
 	restoredAt time.Time
 	// lookupCount counts the lookups of versions other than the newest.
 	lookupCount atomic.Int32
+	latestCount atomic.Int32 // of the calls of GetLatest
 
 	stationMutex   sync.Mutex
 	attemptCount   int
@@ -52,7 +54,7 @@ func newFixture(t testing.TB, keys string) *fixture {
 		PrecedesRestore: func(manifest.FileID) bool { return !f.restoredAt.IsZero() },
 		IsConnected:     func() bool { return true }, Removals: &Removals{}, Station: f, FS: vfs.OS, Clock: f, Logger: slog.New(slog.DiscardHandler)})
 	requireNoError(t, err)
-	t.Cleanup(func() { f.closeLog() })
+	t.Cleanup(func() { f.closeLog(); f.closeIndex() })
 	return f
 }
 
@@ -69,7 +71,21 @@ func (f *fixture) Uptime() time.Duration { return f.uptime }
 func (f *fixture) GetLatest(path string) (*stationstore.File, error) {
 	f.stationMutex.Lock()
 	defer f.stationMutex.Unlock()
+	f.latestCount.Add(1)
 	return f.latest[path], nil
+}
+
+func (f *fixture) ListQuietIDs() (members, settled custody.IDSet) {
+	f.stationMutex.Lock()
+	defer f.stationMutex.Unlock()
+	for _, file := range f.latest {
+		if file.State == fleet.FileAccepted {
+			members = members.Union(custody.NewIDSet(file.ID))
+		} else if file.IsSettled() {
+			settled = settled.Union(custody.NewIDSet(file.ID))
+		}
+	}
+	return members, settled
 }
 
 func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stationstore.Result, error) {
@@ -82,6 +98,7 @@ func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stati
 	}
 	file := stationstore.File{State: fleet.FileAccepted, Entry: history.Entry{SizeBytes: int64(len(content)), ModTime: request.Expected.ModTime(), SHA256: sha256.Sum256(content)}}
 	file.AcceptedAt, file.IsUnfinished = fleet.ConvertTime(f.Now()), request.IsUnfinished
+	file.ID.Sequence = uint32(f.attemptCount)
 	f.latest[request.Path], f.requests[request.Path] = &file, request
 	f.acceptedSizes = append(f.acceptedSizes, len(content))
 	return stationstore.Result{File: file}, nil
@@ -124,6 +141,7 @@ func (f *fixture) requireStates(expected map[string]fleet.FileState) {
 // restartWatcher replaces the watcher without a last sync, as a power cut does.
 func (f *fixture) restartWatcher(wallClockStep time.Duration) {
 	f.closeLog()
+	f.closeIndex()
 	f.wallOffset += f.uptime + wallClockStep
 	f.uptime = 0
 	var err error

@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -91,10 +92,14 @@ func (w *Watcher) HasScanned() bool {
 	return w.scanNumber > 1 || w.scanNumber == 1 && w.scanStartedAt.IsZero()
 }
 
-// GetScannedUntil returns the wall time at which the last finished scan began, or zero.
+// GetScannedUntil returns the wall time at which the last finished scan began, or zero. No list has the deferred files,
+// so the result precedes each of them.
 func (w *Watcher) GetScannedUntil() time.Time {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if deferred := w.overflow.deferred; deferred.fileCount > 0 && !deferred.oldestModTime.After(w.scannedUntil) {
+		return fleet.ClampTime(deferred.oldestModTime).Add(-time.Second)
+	}
 	return w.scannedUntil
 }
 
@@ -118,7 +123,7 @@ func (w *Watcher) getScanError() error {
 // Summary describes a watched directory.
 type Summary struct {
 	Directory, Prefix string
-	// FileCounts counts the results of [Watcher.ListFiles].
+	// FileCounts counts the results of [Watcher.ListFiles], and the deferred files as changing.
 	FileCounts map[fleet.FileState]int
 	// UnacceptedCount files have UnacceptedBytes that exist only in the directory.
 	UnacceptedCount int
@@ -141,24 +146,57 @@ func (w *Watcher) GetSummary() Summary {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	summary := Summary{
-		Directory: w.options.Directory, Prefix: w.options.GetPrefix(), FileCounts: map[fleet.FileState]int{},
+		Directory: w.options.Directory, Prefix: w.options.GetPrefix(),
 		NewDataAt: w.convertTime(w.totals.newDataAt), MissedCount: w.totals.missedCount, Err: w.getScanError(),
 	}
 	summary.IsIdle = w.options.GetMaxIdleTime() > 0 && w.getTime()-w.totals.newDataAt > w.options.GetMaxIdleTime()
 	if w.getTime()-w.totals.missedAt < missedWarningTime {
 		summary.MissedPath = w.totals.missedPath
 	}
-	for _, tracked := range w.files {
-		if tracked.state != "" {
-			summary.FileCounts[tracked.state]++
-		}
-		if tracked.isWaiting() && tracked.unacceptedBytes > 0 {
-			summary.UnacceptedCount++
-			summary.UnacceptedBytes += tracked.unacceptedBytes
-		}
-		if tracked.state == fleet.FileRefused && (summary.OldestRefused.IsZero() || tracked.modTime.Before(summary.OldestRefused)) {
-			summary.OldestRefused = fleet.ClampTime(tracked.modTime)
-		}
+	counted, deferred := w.countFiles(), w.overflow.deferred
+	summary.FileCounts, summary.OldestRefused = maps.Clone(counted.byState), counted.oldestRefused
+	summary.UnacceptedCount, summary.UnacceptedBytes = counted.unacceptedCount+deferred.fileCount, counted.unacceptedBytes+deferred.sizeBytes
+	if deferred.fileCount > 0 {
+		summary.FileCounts[fleet.FileChanging] += deferred.fileCount
 	}
 	return summary
+}
+
+const (
+	// From minCachedFileCount tracked files on, counting them takes at most 1/countPauseFactor of the time.
+	minCachedFileCount = 1 << 16
+	countPauseFactor   = 100
+)
+
+// countedFiles sums the tracked files.
+type countedFiles struct {
+	byState         map[fleet.FileState]int
+	unacceptedCount int
+	unacceptedBytes int64
+	oldestRefused   time.Time
+	validUntil      time.Time
+}
+
+// countFiles requires w.mutex.
+func (w *Watcher) countFiles() countedFiles {
+	start := time.Now()
+	if len(w.files) >= minCachedFileCount && start.Before(w.counted.validUntil) {
+		return w.counted
+	}
+	counted := countedFiles{byState: map[fleet.FileState]int{}}
+	for _, tracked := range w.files {
+		if tracked.state != "" {
+			counted.byState[tracked.state]++
+		}
+		if tracked.isWaiting() && tracked.unacceptedBytes > 0 {
+			counted.unacceptedCount++
+			counted.unacceptedBytes += tracked.unacceptedBytes
+		}
+		if tracked.state == fleet.FileRefused && (counted.oldestRefused.IsZero() || tracked.modTime.Before(counted.oldestRefused)) {
+			counted.oldestRefused = fleet.ClampTime(tracked.modTime)
+		}
+	}
+	counted.validUntil = start.Add(countPauseFactor * time.Since(start))
+	w.counted = counted
+	return counted
 }

@@ -49,6 +49,7 @@ type scan struct {
 	// followsGap reports that the previous scan is missing, was incomplete, or began over maxScanTime earlier.
 	followsGap bool
 	growth     growthMeter
+	overflowScan
 	// hasSettlingFiles reports a file that [Activity.ExpectsFiles] waits for.
 	hasSettlingFiles bool
 }
@@ -70,11 +71,13 @@ func (w *Watcher) scanTree(ctx context.Context) {
 		s.finishActivity()
 	}()
 	s.startGrowthMeter()
+	s.startOverflow()
 	err := s.scanRoot()
 	if ctx.Err() != nil {
 		return
 	}
 	s.isIncomplete = s.isIncomplete || err != nil
+	s.finishOverflow(time.Since(s.scanStartedAt))
 	w.mutex.Lock()
 	if err != nil && w.directoryErr == nil {
 		w.options.Logger.Error("cannot read the watched directory", "error", err)
@@ -118,6 +121,7 @@ type directory struct {
 	volumeID uint64
 	// sidecarOwners is the result of listSidecarOwners.
 	sidecarOwners map[string]bool
+	listing       *listing
 }
 
 // scanDirectory scans a subtree. It follows no symbolic link below the root.
@@ -143,6 +147,8 @@ func (s *scan) scanDirectory(d directory) error {
 		return nil
 	}
 	d.sidecarOwners = listSidecarOwners(entries)
+	d.listing = s.openListing(d)
+	defer s.endListing(d.listing)
 	for batch := range slices.Chunk(entries, statBatchLength) {
 		if err := cmp.Or(s.scanBatch(d, batch), s.ctx.Err()); err != nil {
 			return err
@@ -151,6 +157,7 @@ func (s *scan) scanDirectory(d directory) error {
 	if err != nil {
 		return err
 	}
+	d.listing.isComplete = true
 	return s.checkMounted(d, len(entries) == 0, s.changeCount > previousChangeCount)
 }
 
@@ -199,7 +206,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 			s.markSkipped(relativePath, fleet.FileIgnored, "an SQLite sidecar, which travels only as a part of its database")
 			return nil
 		}
-		return s.scanFile(relativePath, info, parent)
+		return s.scanRegularFile(relativePath, info, parent)
 	case info.Mode()&fs.ModeSymlink != 0:
 		return s.scanLink(relativePath)
 	case !info.IsDir():
@@ -207,7 +214,7 @@ func (s *scan) scanEntry(parent directory, relativePath string, info fs.FileInfo
 	case s.options.ExcludedDirectories.Contains(info):
 		s.markSkipped(relativePath, fleet.FileIgnored, "the node's own directory")
 	default:
-		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID, nil})
+		return s.scanDirectory(directory{relativePath, info, !vfs.IsSameDevice(info, parent.info), parent.isFAT, parent.isMemoryBacked, parent.volumeID, nil, nil})
 	}
 	return nil
 }

@@ -236,6 +236,7 @@ func (w *Watcher) syncState() {
 	if w.options.SaveReports != nil {
 		w.options.SaveReports()
 	}
+	indexErr := w.syncIndex()
 	w.mutex.Lock()
 	w.saveRefusals()
 	now := w.getTime()
@@ -254,7 +255,7 @@ func (w *Watcher) syncState() {
 	if err == nil {
 		err = w.log.Sync()
 	}
-	if err != nil && w.syncErr == nil {
+	if err = errors.Join(err, indexErr); err != nil && w.syncErr == nil {
 		w.options.Logger.Warn("cannot save the state of a watched directory", "error", err)
 	}
 	w.syncErr = err
@@ -319,6 +320,7 @@ func (w *Watcher) closeState() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.closeLog()
+	w.closeIndex()
 	w.closes.Close()
 }
 

@@ -18,7 +18,7 @@ import (
 
 const (
 	// maxWorkerCount is the number of files of one queue that can share a group commit.
-	maxWorkerCount        = 64
+	maxWorkerCount        = 384
 	maxArchiveWorkerCount = 4
 	failureRetryDelay     = time.Minute
 	// maxCopyPause limits the pause that the duration of a spoiled copy causes.

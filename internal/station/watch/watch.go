@@ -23,6 +23,7 @@ import (
 
 	"courier/internal/clock"
 	"courier/internal/config"
+	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
@@ -49,6 +50,7 @@ type Station interface {
 	GetLatest(path string) (*stationstore.File, error)
 	FindVersion(ctx context.Context, request stationstore.Request) (*stationstore.File, error)
 	GetFile(id manifest.FileID) (*stationstore.File, error)
+	ListQuietIDs() (members, settled custody.IDSet)
 }
 
 // Options configures [New]. Every field is required.
@@ -93,6 +95,8 @@ type Watcher struct {
 	scanMutex   sync.Mutex       // held during a scan; taken before mutex
 	closes      vfs.CloseMonitor // of the overwritten files; guarded by scanMutex
 	increments  incrementRequests
+	index       index
+	overflow    overflowState
 
 	// mutex guards the remaining fields. It is never held during an access to the watched directory.
 	mutex sync.Mutex
@@ -117,6 +121,7 @@ type Watcher struct {
 	// reasonCount is the number of refusals since the last scan.
 	reasonCount int
 	activity    activityState
+	counted     countedFiles
 	// Each queue has its own workers, so that less important files cannot occupy them all.
 	urgentQueue, queue, archiveQueue workQueue
 }
@@ -141,7 +146,9 @@ func New(options Options) (*Watcher, error) {
 		archiveQueue: workQueue{maxWorkerCount: maxArchiveWorkerCount},
 	}
 	w.increments.signal, w.scanRequest, w.saveRequest = concurrency.NewSignal(), concurrency.NewSignal(), concurrency.NewSignal()
+	w.overflow.limits = defaultLimits
 	w.loadState()
+	w.loadIndex()
 	w.observeClock()
 	return w, nil
 }
@@ -174,7 +181,7 @@ func (w *Watcher) Run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
+		case <-time.After(w.choosePause(pause)):
 		case <-w.scanRequest:
 		}
 	}

@@ -1,0 +1,355 @@
+package watch
+
+import (
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"courier/internal/config"
+	"courier/internal/custody"
+	"courier/internal/fleet"
+	"courier/internal/format/manifest"
+	"courier/internal/storage/vfs"
+)
+
+// This file keeps the memory of a watcher independent of the size of its tree. journal/large-watches.md has the alternatives.
+//   - Beyond maxVerifiedCount, verifications move to the index. A file in the index needs no lookup while its version is quiet.
+//   - Beyond maxWaitingCount, a new file is deferred: it is only counted. Once it has settled, a scan offers it at once,
+//     and waits for the workers instead of queueing more.
+//
+// A file that is refused or failed, or is on a memory-backed file system, stays tracked in any case.
+
+// limits are constant outside tests.
+type limits struct {
+	maxVerifiedCount, maxWaitingCount int
+	// maxDueCount is the number of due files at which a scan waits for the workers.
+	maxDueCount int
+	// minWorkTime is the least time for which one scan does that. It is also twice the time that it has spent on scanning.
+	minWorkTime time.Duration
+}
+
+var defaultLimits = limits{maxVerifiedCount: 1 << 16, maxWaitingCount: 1 << 15, maxDueCount: 1 << 13, minWorkTime: 10 * time.Second}
+
+const queuePollInterval = 2 * time.Millisecond
+
+// A watermark dates the changes in a directory with deferred files. Any later change gets a later time from the file
+// system, whatever its clock says. If that clock steps back, a file may be accepted early, and is accepted again when it changes.
+type watermark struct {
+	// No file whose times are up to settled has changed within the settle time.
+	settled time.Time
+	// newest is the latest time of a deferred file in the scan at seenAt.
+	newest time.Time
+	seenAt time.Duration
+}
+
+func getLastChange(stamp vfs.Stamp) time.Time {
+	if stamp.ModTime.After(stamp.ChangeTime) { // FAT has no change time.
+		return stamp.ModTime
+	}
+	return stamp.ChangeTime
+}
+
+// deferredTotal sums the deferred files of one scan.
+type deferredTotal struct {
+	fileCount     int
+	sizeBytes     int64
+	oldestModTime time.Time
+	// hasDueFiles reports files that the scan had no time for.
+	hasDueFiles bool
+}
+
+// overflowState is guarded by Watcher.scanMutex, and deferred by Watcher.mutex.
+type overflowState struct {
+	limits
+	watermarks map[directoryKey]watermark
+	deferred   deferredTotal
+	// deferredPredateState is [trackedFile.predatesState] for the deferred files.
+	deferredPredateState bool
+	// walkTime is the duration of the last scan without its waits for the workers.
+	walkTime time.Duration
+}
+
+// overflowScan is the part of a scan that this file maintains.
+type overflowScan struct {
+	isSpilling bool // verifications move to the index
+	// waitingCount estimates the tracked files that wait for their first attempt.
+	waitingCount int
+	// members and settled are the results of [Station.ListQuietIDs].
+	members, settled custody.IDSet
+	open             []*listing // the listings that may have candidates
+	nextWatermarks   map[directoryKey]watermark
+	total            deferredTotal
+	workTime         time.Duration
+}
+
+// A listing is one directory during a scan.
+type listing struct {
+	key      directoryKey
+	volumeID uint64
+	entries  []indexEntry // from the index
+	isSeen   []bool
+	// candidates may enter the index once their tasks have ended, and added have.
+	candidates []candidate
+	added      []indexEntry
+	mustWrite  bool
+	// isComplete reports that every entry of the directory was read, and isEnded that no more will be.
+	isComplete, isEnded bool
+	watermark           watermark
+	newestDeferred      time.Time
+}
+
+type candidate struct {
+	relativePath string
+	fingerprint  fingerprint
+}
+
+func (s *scan) startOverflow() {
+	s.mutex.Lock()
+	s.isSpilling = len(s.verified) > s.overflow.maxVerifiedCount
+	for _, tracked := range s.files {
+		if tracked.isWaiting() && tracked.state != fleet.FileRefused && tracked.state != fleet.FileFailed {
+			s.waitingCount++
+		}
+	}
+	s.mutex.Unlock()
+	s.nextWatermarks = map[directoryKey]watermark{}
+	if len(s.index.directories) > 0 {
+		s.members, s.settled = s.options.Station.ListQuietIDs()
+	}
+}
+
+func (s *scan) openListing(d directory) *listing {
+	l := &listing{key: computeDirectoryKey(d.relativePath), volumeID: d.volumeID}
+	l.entries, l.watermark = s.readEntries(l.key), s.overflow.watermarks[l.key]
+	l.isSeen = make([]bool, len(l.entries))
+	if !l.watermark.newest.IsZero() && s.getTime()-l.watermark.seenAt >= s.options.GetSettleTime() {
+		l.watermark = watermark{settled: l.watermark.newest}
+	}
+	s.open = append(s.open, l)
+	return l
+}
+
+func (s *scan) endListing(l *listing) {
+	if l.isEnded = true; !l.newestDeferred.IsZero() {
+		if l.watermark.newest.IsZero() {
+			l.watermark.newest, l.watermark.seenAt = l.newestDeferred, s.getTime()
+		}
+		s.nextWatermarks[l.key] = l.watermark
+	}
+	if len(l.candidates) == 0 || len(s.due) == 0 {
+		s.open = slices.DeleteFunc(s.open, func(other *listing) bool { return other == l })
+		s.saveListing(l)
+	}
+}
+
+// isQuiet reports whether a file with the content of the version id needs no work.
+func (s *scan) isQuiet(id manifest.FileID) bool {
+	return s.members.Contains(id) && s.options.RemoveWhen != config.RemoveWhenAccepted || s.settled.Contains(id) && !s.removesFiles()
+}
+
+// hasWorkTime reports whether the scan may take on more files that are due at once.
+func (s *scan) hasWorkTime() bool {
+	hasTime := s.workTime < max(s.overflow.minWorkTime, 2*s.overflow.walkTime)
+	s.total.hasDueFiles = s.total.hasDueFiles || !hasTime
+	return hasTime
+}
+
+// scanRegularFile is scanFile unless the file is quiet in the index, or is deferred.
+func (s *scan) scanRegularFile(relativePath string, info fs.FileInfo, parent directory) error {
+	if parent.sidecarOwners[path.Base(relativePath)] { // Its fingerprint depends on other files.
+		return s.scanFile(relativePath, info, parent)
+	}
+	l, stamp := parent.listing, vfs.GetStamp(info)
+	key := computeFingerprint(relativePath, stamp, parent.isFAT)
+	position, isIndexed := slices.BinarySearchFunc(l.entries, indexEntry{fingerprint: key}, compareEntries)
+	if isIndexed {
+		if l.isSeen[position] = true; s.isQuiet(l.entries[position].version) || !s.hasWorkTime() {
+			return nil
+		}
+	}
+	s.mutex.Lock()
+	_, isVerified := s.verified[key]
+	isNew := !isIndexed && !isVerified && s.files[relativePath] == nil
+	if isIndexed && !isVerified {
+		s.verified[key] = verification{digest: l.entries[position].digest, lastScan: s.scanNumber}
+	}
+	s.mutex.Unlock()
+
+	isOverflow := isIndexed
+	if isNew && !s.hasRoomFor(relativePath) {
+		if l.watermark.settled.IsZero() || getLastChange(stamp).After(l.watermark.settled) || !s.hasWorkTime() {
+			s.deferFile(l, stamp)
+			return nil
+		}
+		s.trackSettledFile(relativePath, key)
+		isOverflow, s.isSpilling = true, true
+	} else if isNew {
+		s.waitingCount++
+	}
+	err := s.scanFile(relativePath, info, parent)
+	if isIndexed && !s.returnToIndex(relativePath, l.entries[position]) {
+		l.isSeen[position], l.mustWrite = false, true
+	} else if !isIndexed && s.isSpilling && !parent.isFAT && !parent.isMemoryBacked {
+		l.candidates = append(l.candidates, candidate{relativePath, key})
+	}
+	if isOverflow && len(s.due) >= s.overflow.maxDueCount {
+		s.runDueFiles()
+	}
+	return err
+}
+
+// hasRoomFor reports whether a new file is tracked. Urgent files have room of their own.
+func (s *scan) hasRoomFor(relativePath string) bool {
+	if s.waitingCount < s.overflow.maxWaitingCount {
+		return true
+	}
+	priority, _ := applyRules(s.rules, relativePath)
+	return priority == manifest.PriorityUrgent && s.waitingCount < 2*s.overflow.maxWaitingCount
+}
+
+func (s *scan) deferFile(l *listing, stamp vfs.Stamp) {
+	if changedAt := getLastChange(stamp); l.newestDeferred.IsZero() || changedAt.After(l.newestDeferred) {
+		l.newestDeferred = changedAt
+	}
+	if s.total.fileCount == 0 || stamp.ModTime.Before(s.total.oldestModTime) {
+		s.total.oldestModTime = stamp.ModTime
+	}
+	s.total.fileCount++
+	s.total.sizeBytes += stamp.SizeBytes
+	s.changeCount++
+}
+
+// trackSettledFile starts the timers of a file that has not changed within the settle time.
+func (s *scan) trackSettledFile(relativePath string, key fingerprint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	tracked, since := s.trackPath(relativePath), s.getTime()-s.options.GetSettleTime()
+	tracked.timers = timers{fingerprint: key, changedAt: since, waitingSince: since, phase: phaseWaiting}
+	tracked.predatesState = s.overflow.deferredPredateState
+	s.changeCount++
+}
+
+// returnToIndex forgets a verification that came from entry, and reports whether that is still all there is to know.
+func (s *scan) returnToIndex(relativePath string, entry indexEntry) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isIndexable(relativePath, entry) {
+		s.forgetVerification(entry.fingerprint)
+		return true
+	}
+	if verified, isVerified := s.verified[entry.fingerprint]; isVerified {
+		s.saveVerification(entry.fingerprint, verified)
+	}
+	return false
+}
+
+// isIndexable reports whether entry can stand for all that the watcher knows of a file. It requires w.mutex.
+func (s *scan) isIndexable(relativePath string, entry indexEntry) bool {
+	verified, isVerified := s.verified[entry.fingerprint]
+	return isVerified && verified.digest == entry.digest && !verified.isVolatile && s.files[relativePath] == nil &&
+		s.superseded[entry.fingerprint] == nil && s.annotations[entry.fingerprint].graceStart == 0
+}
+
+// forgetVerification leaves the state file's records to its next rewrite. It requires w.mutex.
+func (s *scan) forgetVerification(key fingerprint) {
+	delete(s.verified, key)
+	delete(s.annotations, key)
+}
+
+// runDueFiles starts the tasks that are due so far, and waits until the workers have taken them all.
+func (s *scan) runDueFiles() {
+	start, due := time.Now(), s.due
+	s.mutex.Lock()
+	s.startTasks(s.ctx, due)
+	s.due = nil
+	for s.ctx.Err() == nil && len(s.urgentQueue.files)+len(s.queue.files)+len(s.archiveQueue.files) > 0 && s.hasWorkTime() {
+		s.mutex.Unlock()
+		time.Sleep(queuePollInterval)
+		s.workTime, start = s.workTime+time.Since(start), time.Now()
+		s.mutex.Lock()
+	}
+	for _, tracked := range due {
+		switch {
+		case tracked.isBusy || s.files[tracked.relativePath] != tracked:
+		case tracked.action != actionNone: // The end of the scan queues it again.
+			s.due = append(s.due, tracked)
+		case tracked.state == "" && !tracked.needsTracking() && !tracked.isMemoryBacked: // With remove_when it would stay until the next scan.
+			delete(s.files, tracked.relativePath)
+		}
+	}
+	s.mutex.Unlock()
+	s.saveListings()
+	s.syncState()
+	s.workTime += time.Since(start)
+}
+
+func (s *scan) saveListings() {
+	s.open = slices.DeleteFunc(s.open, func(l *listing) bool {
+		s.saveListing(l)
+		return l.isEnded
+	})
+}
+
+// saveListing moves the verifications of the candidates to l, and writes l if it has ended and changed enough.
+func (s *scan) saveListing(l *listing) {
+	for _, c := range l.candidates {
+		latest, err := s.options.Station.GetLatest(s.getDeliveredPath(c.relativePath))
+		if err != nil || latest == nil || latest.IsUnfinished || latest.State == fleet.FileSourceLost {
+			continue
+		}
+		s.mutex.Lock()
+		if entry := (indexEntry{c.fingerprint, shortenDigest(latest.SHA256), latest.ID}); s.isIndexable(c.relativePath, entry) {
+			l.added = append(l.added, entry)
+			s.forgetVerification(c.fingerprint)
+		}
+		s.mutex.Unlock()
+	}
+	if l.candidates = nil; !l.isEnded {
+		return
+	}
+	entries := l.added
+	for position, entry := range l.entries {
+		if l.isSeen[position] || !l.isComplete && !l.mustWrite {
+			entries = append(entries, entry)
+		}
+	}
+	// An obsolete entry does no harm for a while, so a directory whose oldest files are purged is not written by each scan.
+	if obsoleteCount := len(l.entries) + len(l.added) - len(entries); len(l.added) == 0 && !l.mustWrite && obsoleteCount <= len(l.entries)/8 {
+		return
+	}
+	if !s.writeEntries(l.key, l.volumeID, entries) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, entry := range l.added {
+			s.saveVerification(entry.fingerprint, verification{digest: entry.digest})
+		}
+	}
+}
+
+// finishOverflow ends a scan that took duration. The caller must not hold w.mutex.
+func (s *scan) finishOverflow(duration time.Duration) {
+	s.saveListings()
+	s.forgetUnseenDirectories()
+	s.overflow.watermarks, s.overflow.walkTime = s.nextWatermarks, duration-s.workTime
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.overflow.deferredPredateState = s.total.fileCount > 0 && (s.isStateLost || s.overflow.deferredPredateState)
+	if s.overflow.deferred = s.total; s.isSpilling { // A map does not shrink.
+		s.verified, s.annotations = maps.Collect(maps.All(s.verified)), maps.Collect(maps.All(s.annotations))
+	}
+}
+
+// choosePause returns the time until the next scan, which is ordinaryPause unless deferred files wait for it.
+func (w *Watcher) choosePause(ordinaryPause time.Duration) time.Duration {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch deferred := w.overflow.deferred; {
+	case deferred.hasDueFiles:
+		return minScanInterval
+	case deferred.fileCount > 0:
+		return w.getScanInterval()
+	}
+	return ordinaryPause
+}
