@@ -37,6 +37,7 @@ const (
 	featureRemoveWhen feature = "remove-when"
 	featureRequest    feature = "request"
 	featurePush       feature = "push"
+	featureBundles    feature = "bundles" // most files are members, although the backlog is short
 )
 
 // The faults.
@@ -64,7 +65,7 @@ var allFeatures = []feature{
 	featureLinkFault, featureCrash, featureFullDisk, featureBitRot, featureWrongClock, featureBlackout, featureHookFailure,
 	featureRelayLoss, featureStationLoss, featureStationDeath, featureBaseRestore,
 	featureGrowingHook, featureBaseDiskLoss, featureHookRemoval, featureNewRelay, featureNoRoster, featureSparseFiles,
-	featureEdits,
+	featureEdits, featureBundles,
 }
 
 // drawFeatures returns the features that seed and the flags select.

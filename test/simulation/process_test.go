@@ -15,6 +15,7 @@ import (
 	"courier/internal/daemon"
 	"courier/internal/fleet"
 	"courier/internal/identity"
+	"courier/internal/scheduler/bundling"
 	"courier/internal/storage/vfs"
 )
 
@@ -47,6 +48,11 @@ func (m *machine) startProcess() *process {
 	options := daemon.Options{
 		Directory: nodeDirectory, Config: m.loadSettings(), FS: vfs.Inject(disk, p.interceptOperation), Clock: m, Logger: logger, Host: p,
 		ApplyFlags: func(*config.Config) (*slog.Logger, error) { return logger, nil },
+	}
+	if m.trial.hasFeature(featureBundles) {
+		policy := bundling.NewPolicy()
+		policy.MaxSingleCount, policy.MaxMemberCount = int(m.trial.seed%3), 2+int(m.trial.seed%7)
+		options.BundlingPolicy = &policy
 	}
 	p.hasHook = len(options.Config.DeliveryHook) > 0
 	go func() {
