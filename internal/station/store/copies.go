@@ -224,6 +224,9 @@ func (s *Station) dropMembers(missingBytes int64, candidates []*source, spareByt
 	if drop.BatchCount == 0 {
 		return false
 	}
+	for id := range drop.Files.All() {
+		s.options.Logger.Debug("dropped a kept copy", "file_id", id)
+	}
 	s.options.Logger.Warn(droppedCopiesMessage, "file_count", drop.Files.Len())
 	s.mutex.Lock()
 	s.members.dropped = s.members.dropped.Union(drop.Files)

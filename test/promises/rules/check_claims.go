@@ -48,7 +48,7 @@ func (AuditEvent) applyTo(c *checker) {
 			}
 			var holders [][]int
 			for name, node := range c.nodes {
-				if indexes := node.getPieceIndexes(cmp.Or(line.ReplacementID, text)); len(indexes) > 0 && name != RoleBase {
+				if indexes := node.getPieceIndexes(cmp.Or(line.BundleID, line.ReplacementID, text)); len(indexes) > 0 && name != RoleBase {
 					holders = append(holders, indexes)
 				}
 			}

@@ -8,16 +8,21 @@ import (
 )
 
 // firstPartSequence is the lowest sequence number of an ID that names no version.
-const firstPartSequence = 1 << 30
+const (
+	firstPartSequence   = 1 << 30
+	firstBundleSequence = firstPartSequence + 1<<28
+)
 
-// isPartID reports whether text starts with the ID of a part.
-func isPartID(text string) bool {
+// isPartID reports whether text starts with the ID of a part or a bundle.
+func isPartID(text string) bool { return hasSequenceFrom(text, firstPartSequence) }
+
+func hasSequenceFrom(text string, firstSequence uint64) bool {
 	fields := strings.Split(text, "-")
 	if len(fields) < 3 {
 		return false
 	}
 	sequence, err := strconv.ParseUint(fields[2], 10, 32)
-	return err == nil && sequence >= firstPartSequence
+	return err == nil && sequence >= firstSequence
 }
 
 // growthState is content that the base had of a file that was still growing.
@@ -131,7 +136,9 @@ func (c *checker) checkRows(e ListingEvent) {
 			continue
 		}
 		isAbandoned := e.Role == RoleBase && line.State == StateDelivered && line.Unfinished
-		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned), "%s lists a part, or an ID twice: %+v", e.Node, line)
+		// A station that has lost its store cannot name the members.
+		isLostBundle := line.State == StateSourceLost && hasSequenceFrom(line.ID, firstBundleSequence)
+		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned || isLostBundle), "%s lists a part, or an ID twice: %+v", e.Node, line)
 		isListed[line.ID] = true
 		if file := c.files[line.GetKey()]; file != nil && line.isPending() {
 			rowCounts[version{file, line.Unfinished}]++

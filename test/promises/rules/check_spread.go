@@ -22,7 +22,7 @@ func (c *checker) recordSpread(station *nodeState, id *idState, line FileLine) {
 	for _, payload := range payloads {
 		var holders [][]int
 		for name, node := range c.nodes {
-			if indexes := node.getPieceIndexes(cmp.Or(payload.ReplacementID, payload.ID)); len(indexes) > 0 && name != RoleBase {
+			if indexes := node.getPieceIndexes(cmp.Or(payload.BundleID, payload.ReplacementID, payload.ID)); len(indexes) > 0 && name != RoleBase {
 				holders = append(holders, indexes)
 				names[name], startIndex = true, min(startIndex, node.listing.StartIndex)
 			}

@@ -86,6 +86,7 @@ type FileLine struct {
 	SizeBytes      int       `json:"size_bytes,omitempty"`
 	SHA256         string    `json:"sha256,omitempty"`
 	State          string    `json:"state"`
+	BundleID       string    `json:"bundle_id,omitempty"`
 	ReplacementID  string    `json:"replacement_id,omitempty"`
 	IsExpedited    bool      `json:"expedited,omitempty"`
 	Unfinished     bool      `json:"unfinished,omitempty"`
