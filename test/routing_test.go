@@ -13,6 +13,8 @@ import (
 	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/config"
+	"courier/internal/evaluation/scenario"
+	"courier/internal/evaluation/scenario/scenariotest"
 )
 
 func postForm(t *testing.T, node *clitest.Node, path string, form url.Values, site string) int {
@@ -125,4 +127,37 @@ func TestDriverWithoutCreditIsToldThatLeavingCostsLittle(t *testing.T) {
 	checkContains(t, relay.MustRun("stay", "--wait"), "leaving now costs little")
 	checkContains(t, fetchPage(t, relay, "drive"), "Go when you are ready")
 	checkContains(t, station.Run("stay").Stderr, "a relay")
+}
+
+func TestAdvisedStaySavesARoundTripOnRealProcesses(t *testing.T) {
+	t.Parallel()
+	b := scenariotest.NewBuilder().AddFile(0, 1050)
+	for start := 0.0; start < 50_000; start += 20_000 {
+		b.AddContact(start, 1000, "station", "truck").AddContact(start+1500, 2000, "truck", "base")
+	}
+	s := b.Build()
+	s.Plan = s.ConvertToPlan(s.Contacts)
+	s.Trips = []scenario.Trip{{Node: 2, Next: s.BaseIndex(), DepartureSeconds: 1000, ArrivalSeconds: 1500}}
+	result := emulateScenario(t, s, 1, "--scale", "0.02", "--stays", "0.1", "--trips", "--compliance", "1")
+	// The file needs 1,050 s on each link, and the stay delays the second.
+	if lateSeconds := float64(result.ByteP99) - 2550; result.StaySeconds < 50 || result.StaySeconds > 110 || lateSeconds < 40 || lateSeconds > 200 {
+		t.Errorf("after a stay of %g s the file took %g s, expected a stay of 50 to 110 s and a latency of 2,550 s plus about that", result.StaySeconds, result.ByteP99)
+	}
+}
+
+func TestVehicleTakesFilesFromASlowGatewayToAFastOne(t *testing.T) {
+	t.Parallel()
+	b := scenariotest.NewBuilder().AddContact(0, 1500, "base", "slow").AddContact(0, 1500, "base", "fast").
+		AddContact(100, 60, "station", "feeder").AddContact(300, 60, "feeder", "slow").
+		AddContact(900, 60, "slow", "carrier").AddContact(1200, 60, "carrier", "fast")
+	for range 10 {
+		b.AddFile(0, 2)
+	}
+	s := b.Build()
+	s.Contacts[0].MbitPerSecond = 0.02 // 8,000 s for all files
+	s.Nodes[2].Kind, s.Nodes[3].Kind = "gateway", "gateway"
+	result := emulateScenario(t, s, len(s.Files))
+	if result.ByteP99 > 1400 || result.BaseLinkBytes > 21.5e6 {
+		t.Errorf("the files took %g s and %d bytes of the uplinks, expected at most 1,400 s and their 20 MB once", result.ByteP99, result.BaseLinkBytes)
+	}
 }

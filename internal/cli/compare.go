@@ -29,9 +29,10 @@ func newCompareCommand() *cobra.Command {
 		Use:   "compare SCENARIO | compare --seeds LIST PRESET|DESCRIPTION.toml...",
 		Short: "Find a fleet's bottleneck, and compare policies or fleets",
 		Long: `Simulate the default policy, each baseline with its best parameters, and the bound.
-Print a table, say whether the fleet meets the deadline, name its bottleneck and the
-disk that each role needs under the first policy, and write one self-contained HTML
-report. --deadline 0 omits the search for sustained loads.
+Print a table, say whether the fleet meets the deadline, and write one self-contained HTML
+report. For the first policy, also name the bottleneck, the station that limits the
+fleet, the disk that each role needs, and what a depot, a gateway or advised stays would
+gain at the busiest sites. --deadline 0 omits the search for sustained loads.
 
 With --seeds, simulate only the first policy, on each fleet description with each seed,
 and print how each fleet differs from the first. No report is written.
@@ -114,7 +115,15 @@ func printComparison(command *cobra.Command, comparison *compare.Comparison, isJ
 	blank := [][]string{{}}
 	rows := slices.Concat(compare.BuildTable(comparison.Outcomes), blank, [][]string{{comparison.Summarize()}})
 	if sizing := comparison.Sizing; sizing != nil {
-		rows = slices.Concat(rows, [][]string{{sizing.DescribeBottleneck()}}, blank, sizing.BuildUpgradeTable(), blank, sizing.BuildDiskTable())
+		rows = append(rows, []string{sizing.DescribeBottleneck()})
+		if sentence := sizing.DescribeLimitingStation(); sentence != "" {
+			rows = append(rows, []string{sentence})
+		}
+		for _, table := range [][][]string{sizing.BuildUpgradeTable(), sizing.BuildSiteTable(), sizing.BuildDiskTable()} {
+			if table != nil {
+				rows = slices.Concat(rows, blank, table)
+			}
+		}
 	}
 	return printRows(command, slices.Concat(rows, blank, compare.Glossary))
 }

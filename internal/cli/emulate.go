@@ -25,6 +25,7 @@ func newEmulateCommand() *cobra.Command {
 	var (
 		options           = emulator.Options{Network: link.Loopback{}, InventoryIntervalSeconds: 12 * scenario.Hour}
 		share             shareFlags
+		operations        operationsFlags
 		offeredDays, days float64
 		isRealTime        bool
 		isJSON            bool
@@ -65,6 +66,10 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 			if err != nil {
 				return err
 			}
+			if err := operations.check(loaded); err != nil {
+				return err
+			}
+			options.Operations = operations.getOperations()
 			options.Scenario = loaded.LimitOfferedDays(offeredDays)
 			if days > 0 {
 				options.Scenario = emulator.LimitScenario(options.Scenario, days*scenario.Day)
@@ -106,6 +111,7 @@ Exit codes: 0 no promise was violated, 1 violation or failure, 2 invalid usage.`
 	flags.BoolVar(&isJSON, "json", false, "print the result as one JSON object")
 	addEmulatedNodeFlags(command, &options)
 	share.addTo(command, &options)
+	operations.addTo(command)
 	command.MarkFlagsMutuallyExclusive("speed", "real-time")
 	command.MarkFlagsMutuallyExclusive("speed", "packet-level")
 	command.MarkFlagsMutuallyExclusive("corpus", "content")

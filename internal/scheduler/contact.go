@@ -40,9 +40,11 @@ type Contact struct {
 	peerStateCount int
 	prefixes       map[manifest.FileID]piece.IndexSet
 	// offered has the unconfirmed transfer of each file; a file has at most one per contact.
-	offered  map[manifest.FileID]Transfer
-	declined map[*File]bool
-	holdings holdingsCache
+	offered map[manifest.FileID]Transfer
+	// offeredBytes is the payload of offered.
+	offeredBytes int64
+	declined     map[*File]bool
+	holdings     holdingsCache
 	// ownRank and peerRank are the quantized ranks of each end's latest offer. hasPeerOffer is set if the peer has not made that one yet.
 	ownRank, peerRank int32
 	hasPeerOffer      bool

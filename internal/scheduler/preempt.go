@@ -16,7 +16,7 @@ func (s *Scheduler) CountUrgentArrivals() int { return s.urgentArrivalCount + s.
 
 // WithdrawTransfer reverses [Contact.PlanTransfer] for a transfer that was not offered.
 func (c *Contact) WithdrawTransfer(transfer Transfer) {
-	delete(c.offered, transfer.Header.ID)
+	c.removeOffer(transfer.Header)
 	if transfer.peerStateCount == c.peerStateCount {
 		c.setPeerFreeBytes(c.space.freeBytes + transfer.estimateBytes(transfer.Count))
 	}

@@ -82,6 +82,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
 		}
 		c.offered[f.ID], c.ownRank = transfer, QuantizeRank(transfer.Rank)
+		c.offeredBytes += int64(count) * f.PieceBytes()
 		c.space.freeBytes -= transfer.estimateBytes(count)
 		c.plannedAt = c.now
 		return transfer, true
@@ -93,7 +94,7 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 // a part or stored nothing, the file is not offered again until something changes.
 func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 	s := c.scheduler
-	delete(c.offered, transfer.Header.ID)
+	c.removeOffer(transfer.Header)
 	isCurrent := transfer.peerStateCount == c.peerStateCount
 	if isCurrent {
 		c.setPeerFreeBytes(c.space.freeBytes + transfer.estimateBytes(transfer.Count-admitted.Len()))
@@ -120,6 +121,11 @@ func (c *Contact) FinishTransfer(transfer Transfer, admitted piece.IndexSet) {
 	} else {
 		c.reconsiderFile(f)
 	}
+}
+
+func (c *Contact) removeOffer(header manifest.Header) {
+	c.offeredBytes -= int64(c.offered[header.ID].Count) * header.PieceBytes()
+	delete(c.offered, header.ID)
 }
 
 func (c *Contact) reconsiderFile(f *File) {

@@ -10,6 +10,10 @@ import (
 const (
 	// A rate is measured over minUplinkSeconds to maxUplinkSeconds of busy time.
 	minUplinkSeconds, maxUplinkSeconds = 10, 2 * 3600
+	// uplinkSliceSeconds is the link time of one offer, and of half of all open ones.
+	uplinkSliceSeconds = 300
+	// firstSliceBytes doubles with each confirmation until the rate is known.
+	firstSliceBytes = 1 << 20
 )
 
 // uplinkMeter measures the rate of a gateway's link to the base.
@@ -38,6 +42,17 @@ func (c *Contact) measureUplink(now fleet.Time) {
 	if m.busySince = 0; len(c.offered) > 0 {
 		m.busySince = now
 	}
+}
+
+// GetUplinkSlice returns the size of an offer on the uplink, and whether the open offers leave room for another. The base
+// reserves what it admits, so a slow uplink would otherwise keep files from a faster one.
+func (c *Contact) GetUplinkSlice() (sliceBytes int64, hasRoom bool) {
+	s := c.scheduler
+	sliceBytes = firstSliceBytes + int64(s.uplink.sentBytes)
+	if uplink := s.ledger.GetUplink(s.config.Self); uplink != nil && uplink.BytesPerSecond > 0 {
+		sliceBytes = min(uplink.BytesPerSecond, 1<<40) * uplinkSliceSeconds
+	}
+	return sliceBytes, c.offeredBytes < 2*sliceBytes
 }
 
 // noteSent counts a confirmed transfer.

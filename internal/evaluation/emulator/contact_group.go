@@ -21,10 +21,13 @@ type contactGroup struct {
 	silenced   []*connection // cut, but not yet noticed by the daemons
 }
 
-// window is a contact of the scenario that has started and not ended.
+// window is a contact of the scenario whose scheduled start has passed, and that has not ended.
 type window struct {
+	// Contact is scheduled as stays have changed it.
 	scenario.Contact
-	connection *connection // nil while an end is down
+	scheduled           scenario.Contact
+	hasBegun, hasStayed bool
+	connection          *connection // nil while an end is down
 }
 
 func (e *emulation) playContactGroup(ctx context.Context, plan *contactGroupPlan) (err error) {
@@ -59,6 +62,9 @@ func (p *contactGroup) borrowNodes(ctx context.Context) error {
 
 // playStep applies all that is due now, plays one slice, and moves nowSeconds to the next step.
 func (p *contactGroup) playStep(ctx context.Context) error {
+	if err := p.prolongWindows(ctx); err != nil {
+		return err
+	}
 	p.cutLinks()
 	p.updateBasePresence()
 	var advances errgroup.Group
@@ -69,8 +75,9 @@ func (p *contactGroup) playStep(ctx context.Context) error {
 		return err
 	}
 	for len(p.future.contacts) > 0 && p.future.contacts[0].StartSeconds <= p.nowSeconds {
-		p.windows, p.future.contacts = append(p.windows, &window{Contact: p.future.contacts[0]}), p.future.contacts[1:]
+		p.windows, p.future.contacts = append(p.windows, &window{Contact: p.future.contacts[0], scheduled: p.future.contacts[0]}), p.future.contacts[1:]
 	}
+	p.delayWindows()
 	for _, phase := range []func(context.Context) error{p.disconnectSilenced, p.releaseNodes, p.openLinks} {
 		if err := phase(ctx); err != nil {
 			return err
@@ -158,7 +165,7 @@ func (p *contactGroup) updateBasePresence() {
 }
 
 func (p *contactGroup) canOpen(w *window) bool {
-	return w.connection == nil && p.nodes[w.NodeA].isUp() && p.nodes[w.NodeB].isUp()
+	return w.hasBegun && w.connection == nil && p.nodes[w.NodeA].isUp() && p.nodes[w.NodeB].isUp()
 }
 
 func (p *contactGroup) openLinks(ctx context.Context) (err error) {
@@ -200,7 +207,9 @@ func (p *contactGroup) getNextBoundarySeconds() float64 {
 		seconds = p.future.contacts[0].StartSeconds
 	}
 	for _, w := range p.windows {
-		seconds = min(seconds, w.EndSeconds)
+		if seconds = min(seconds, w.EndSeconds); w.StartSeconds > p.nowSeconds {
+			seconds = min(seconds, w.StartSeconds)
+		}
 	}
 	for _, c := range p.silenced {
 		seconds = min(seconds, c.cutSeconds+silenceSeconds)

@@ -44,6 +44,8 @@ type Options struct {
 	// FleetDirectory, unless empty, is a fleet directory that is copied. All machines of a run need the same one.
 	FleetDirectory string
 	ShareOptions
+	// Operations cannot have stays in a run with a speed.
+	scenario.Operations
 	// Policy is the nodes' scheduling policy; empty selects the default.
 	Policy string
 	// StatusListen is the address of the base's status page; empty disables it.
@@ -85,6 +87,8 @@ type Result struct {
 	ScenarioSeconds float64                           `json:"scenario_s"`
 	WallSeconds     float64                           `json:"wall_s"`
 	Resources       map[scenario.Role]audit.Resources `json:"resources"`
+	// StaySeconds is the time by which all vehicles have stayed longer.
+	StaySeconds float64 `json:"stay_s,omitempty"`
 	// Table is set for a run with a speed.
 	Table *report.Table `json:"table,omitempty"`
 }
@@ -135,6 +139,9 @@ func newEmulation(options Options) (_ *emulation, err error) {
 		return nil, err
 	}
 	e := &emulation{Options: options, content: contentSource{seed: options.Seed}}
+	if e.Speed != 0 && e.getSlackSeconds() > 0 {
+		return nil, errors.New("stays cannot be emulated at a fixed speed, because machines would disagree about the contacts")
+	}
 	e.Scenario = options.Scenario.Scale(options.Scale)
 	for _, directory := range []*string{&e.OutputDirectory, &e.SourceDirectory, &e.OffersDirectory} {
 		if *directory != "" {
@@ -196,6 +203,9 @@ func (e *emulation) runInSlices(ctx context.Context, historyPath string) (Result
 	}
 	result := recorder.getResult()
 	result.Resources = resources
+	for _, n := range e.nodes {
+		result.StaySeconds += n.driver.staySeconds
+	}
 	return result, nil
 }
 
@@ -256,6 +266,9 @@ func (e *emulation) startFleet(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := e.importPlan(ctx); err != nil {
+		return err
+	}
 	return e.forEachNode(ctx, (*node).recordInitialFootprint)
 }
 
@@ -298,7 +311,7 @@ func (e *emulation) forEachNode(ctx context.Context, visit func(*node, context.C
 func countWorkers() int { return 2 * runtime.GOMAXPROCS(0) }
 
 func (e *emulation) playContactGroups(ctx context.Context) error {
-	sessions := planSessions(e.Scenario)
+	sessions := planSessionsWithSlack(e.Scenario, e.getSlackSeconds())
 	group, ctx := errgroup.WithContext(ctx)
 	spawn := func(activity func() error) {
 		group.Go(func() error {

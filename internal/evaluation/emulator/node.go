@@ -53,6 +53,7 @@ type node struct {
 	sharesContactGroupWithBase bool
 
 	faults           faultState
+	driver           driver     // of a vehicle
 	offers           offerQueue // of a station
 	instrument       instrument // of a station
 	inventorySeconds float64    // of a relay: when its pieces were last listed
@@ -71,6 +72,7 @@ func newNode(e *emulation, index int) *node {
 		directory:  directory,
 		client:     api.NewClient(directory).WithDialer(dialDaemon),
 		faults:     faultState{actions: planFaultActions(e.Scenario.Faults, index)},
+		driver:     newDriver(e, index),
 		offers:     newOfferQueue(e.Scenario.Files, index),
 		instrument: newInstrument(e, index),
 	}
@@ -92,6 +94,7 @@ func (n *node) enroll(ctx context.Context) error {
 	}
 	n.settings.Quota = config.Size(n.DiskBytes)
 	n.settings.Policy = e.Policy
+	n.configureOperations()
 	n.settings.MinPieceBytes = config.Size(scenario.ScaleBytes(int64(n.settings.MinPieceBytes), e.Scale))
 	n.settings.MaxFileBytes = config.Size(scenario.ScaleBytes(int64(n.settings.MaxFileBytes), e.Scale))
 	n.settings.StatusListen = ""
@@ -252,5 +255,8 @@ func (n *node) applyDueActions(ctx context.Context) error {
 	if err := n.growFiles(ctx); err != nil {
 		return err
 	}
-	return n.applyDueFaults(ctx)
+	if err := n.applyDueFaults(ctx); err != nil {
+		return err
+	}
+	return n.announceDueTrip(ctx)
 }

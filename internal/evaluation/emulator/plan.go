@@ -24,7 +24,10 @@ type contactGroupPlan struct {
 }
 
 // planSessions groups the contacts into contact groups and returns each node's sessions in order.
-func planSessions(s *scenario.Scenario) [][]*session {
+func planSessions(s *scenario.Scenario) [][]*session { return planSessionsWithSlack(s, 0) }
+
+// planSessionsWithSlack is [planSessions] for contacts that may end up to slackSeconds late.
+func planSessionsWithSlack(s *scenario.Scenario, slackSeconds float64) [][]*session {
 	sessionsByNode := make([][]*session, len(s.Nodes))
 	var sessions []*session
 	coverContact := func(nodeIndex int, contact scenario.Contact) *session {
@@ -39,7 +42,7 @@ func planSessions(s *scenario.Scenario) [][]*session {
 			sessionsByNode[nodeIndex] = own
 		}
 		last := own[len(own)-1]
-		last.endSeconds = max(last.endSeconds, contact.EndSeconds+silenceSeconds)
+		last.endSeconds = max(last.endSeconds, contact.EndSeconds+slackSeconds+silenceSeconds)
 		return last
 	}
 

@@ -123,7 +123,7 @@ func (e *emulation) runShare(ctx context.Context) (err error) {
 // computeScenarioDigest identifies s, so that parts of different scenarios are not merged.
 func computeScenarioDigest(s *scenario.Scenario) string {
 	hash := sha256.New()
-	fmt.Fprint(hash, s.Nodes, s.Contacts, s.Faults)
+	fmt.Fprint(hash, s.Nodes, s.Contacts, s.Faults, s.Plan, s.Trips)
 	var row []byte
 	for index := range s.Files {
 		file := &s.Files[index]

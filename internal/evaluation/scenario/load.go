@@ -62,7 +62,7 @@ func Load(directory string) (*Scenario, error) {
 	}
 	var planErr error
 	l.Plan, planErr = ReadPlan(filepath.Join(directory, planSchema.fileName))
-	for _, err := range []error{read(faultsSchema, l.parseFault), planErr, read(tripsSchema, l.parseTrip)} {
+	for _, err := range []error{read(faultsSchema, l.parseFault), planErr, read(tripsSchema, l.parseTrip), read(stopsSchema, l.parseStop)} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}

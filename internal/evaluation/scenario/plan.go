@@ -11,6 +11,7 @@ import (
 var (
 	planSchema  = schema{"plan.csv", contactsSchema.required, nil}
 	tripsSchema = schema{"trips.csv", []string{"time_s", "node", "next", "depart_s", "arrive_s"}, nil}
+	stopsSchema = schema{"stops.csv", []string{"start_s", "end_s", "node", "site", "mbit_s"}, nil}
 )
 
 // PlannedContact is a row of plan.csv.
@@ -23,18 +24,19 @@ type Trip struct {
 	DepartureSeconds, ArrivalSeconds float64
 }
 
+// Stop is a row of stops.csv: the contact that Node would have with a relay at Site, if there were one.
+type Stop struct {
+	StartSeconds, EndSeconds float64
+	Node                     int
+	Site                     string
+	MbitPerSecond            float64
+}
+
 // ReadPlan reads a file with the columns of plan.csv, and returns its rows in ascending order of their starts.
 // An error names the file, and the line and value if one row is the cause.
 func ReadPlan(path string) (plan []PlannedContact, err error) {
-	getName := func(r *row, column string) string {
-		name := strings.ToLower(r.getText(column))
-		if !IsValidName(name) {
-			r.setError("%s is %q, expected only a-z, 0-9 and -", column, name)
-		}
-		return strings.Clone(name)
-	}
 	err = readTable(path, planSchema, func(r *row) {
-		c := PlannedContact{NameA: getName(r, "node_a"), NameB: getName(r, "node_b")}
+		c := PlannedContact{NameA: r.getName("node_a"), NameB: r.getName("node_b")}
 		c.StartSeconds, c.EndSeconds, c.MbitPerSecond = r.getWindow(c.NameA == c.NameB)
 		plan = append(plan, c)
 	})
@@ -68,4 +70,18 @@ func (l *loader) parseTrip(r *row) {
 		r.setError("node and next are both %q", r.getText("node"))
 	}
 	l.Trips = append(l.Trips, trip)
+}
+
+func (l *loader) parseStop(r *row) {
+	stop := Stop{Node: l.getNodeIndex(r, "node"), Site: r.getName("site")}
+	stop.StartSeconds, stop.EndSeconds, stop.MbitPerSecond = r.getWindow(false)
+	l.Stops = append(l.Stops, stop)
+}
+
+func (r *row) getName(column string) string {
+	name := strings.ToLower(r.getText(column))
+	if !IsValidName(name) {
+		r.setError("%s is %q, expected only a-z, 0-9 and -", column, name)
+	}
+	return strings.Clone(name)
 }

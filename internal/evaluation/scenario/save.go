@@ -11,13 +11,13 @@ import (
 	"strconv"
 )
 
-// Save writes the CSV files of s into directory, which it creates if necessary. It omits an empty plan.csv or trips.csv.
+// Save writes the CSV files of s into directory, which it creates if necessary. It omits an empty plan.csv, trips.csv or stops.csv.
 func (s *Scenario) Save(directory string) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	getName := func(index int) string { return s.Nodes[index].Name }
-	var planErr, tripsErr error
+	var planErr, tripsErr, stopsErr error
 	if len(s.Plan) > 0 {
 		planErr = writeTable(directory, planSchema, s.Plan, func(c PlannedContact) []string {
 			return []string{formatNumber(c.StartSeconds), formatNumber(c.EndSeconds), c.NameA, c.NameB, formatNumber(c.MbitPerSecond)}
@@ -28,7 +28,12 @@ func (s *Scenario) Save(directory string) error {
 			return []string{formatNumber(t.TimeSeconds), getName(t.Node), getName(t.Next), formatNumber(t.DepartureSeconds), formatNumber(t.ArrivalSeconds)}
 		})
 	}
-	return errors.Join(planErr, tripsErr,
+	if len(s.Stops) > 0 {
+		stopsErr = writeTable(directory, stopsSchema, s.Stops, func(stop Stop) []string {
+			return []string{formatNumber(stop.StartSeconds), formatNumber(stop.EndSeconds), getName(stop.Node), stop.Site, formatNumber(stop.MbitPerSecond)}
+		})
+	}
+	return errors.Join(planErr, tripsErr, stopsErr,
 		writeTable(directory, nodesSchema, s.Nodes, func(n Node) []string {
 			return []string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}
 		}),

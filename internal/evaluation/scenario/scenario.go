@@ -38,6 +38,8 @@ type Scenario struct {
 	// Plan and Trips are what operators can tell the nodes. Either may be wrong.
 	Plan  []PlannedContact
 	Trips []Trip
+	// Stops are the calls at sites without a node, from which a comparison tells what one would gain there.
+	Stops []Stop
 }
 
 // Role is the role column of nodes.csv.
@@ -61,10 +63,11 @@ type Node struct {
 // KindSatellite is the kind of a relay that moves, but cannot stay longer.
 const KindSatellite = "satellite"
 
+// IsFixed reports whether a vehicle can prolong a contact with n by staying.
+func (n Node) IsFixed() bool { return n.Role != RoleRelay || fleet.IsFixedKind(n.Kind) }
+
 // IsVehicle reports whether n is a relay that can stay longer at a stop.
-func (n Node) IsVehicle() bool {
-	return n.Role == RoleRelay && n.Kind != KindSatellite && !fleet.IsFixedKind(n.Kind)
-}
+func (n Node) IsVehicle() bool { return !n.IsFixed() && n.Kind != KindSatellite }
 
 // Contact is a row of contacts.csv: a half-duplex link that is cut without warning at EndSeconds.
 type Contact struct {
@@ -184,6 +187,7 @@ func (s *Scenario) Sort() {
 	slices.SortStableFunc(s.Contacts, func(a, b Contact) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	slices.SortStableFunc(s.Files, func(a, b File) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 	sortPlan(s.Plan)
+	slices.SortStableFunc(s.Stops, func(a, b Stop) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	slices.SortStableFunc(s.Trips, func(a, b Trip) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 }

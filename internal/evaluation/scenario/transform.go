@@ -36,6 +36,10 @@ func (s *Scenario) Scale(factor float64) *Scenario {
 	for i := range scaled.Plan {
 		scaled.Plan[i].MbitPerSecond *= factor
 	}
+	scaled.Stops = slices.Clone(s.Stops)
+	for i := range scaled.Stops {
+		scaled.Stops[i].MbitPerSecond *= factor
+	}
 	return scaled
 }
 

@@ -9,9 +9,6 @@ import (
 	"courier/internal/scheduler"
 )
 
-// stayStepSeconds is how often a driver who stays looks at the advice.
-const stayStepSeconds = 30
-
 // driverState is the part of a node that only a vehicle uses.
 type driverState struct {
 	complies bool
@@ -70,10 +67,10 @@ func (sim *simulation) beginContact(scheduled *scenario.Contact) {
 	}
 }
 
-// findVehicle returns the end of the link that could prolong it, or nil.
+// findVehicle returns the end of the link whose driver may prolong it, or nil.
 func (l *link) findVehicle() *endpoint {
 	for _, e := range l.listEnds() {
-		if e.IsVehicle() && e.contact.Peer().IsFixed() {
+		if e.complies && e.contact.Peer().IsFixed() && l.sim.options.MayStay(e.Node, e.peer.Node) {
 			return e
 		}
 	}
@@ -85,25 +82,21 @@ func (l *link) endWindow() {
 	if !slices.Contains(l.ends[0].links, l) {
 		return
 	}
-	vehicle, nowSeconds := l.findVehicle(), l.sim.nowSeconds
-	if vehicle != nil && l.stayedSeconds == 0 && vehicle.complies {
+	vehicle, nowSeconds, seconds := l.findVehicle(), l.sim.nowSeconds, 0.0
+	if vehicle != nil && l.stayedSeconds == 0 {
 		l.sim.recorder.stopSeconds += nowSeconds - l.StartSeconds
 	}
-	if vehicle == nil || !vehicle.complies {
+	if vehicle != nil && vehicle.stayEndSeconds <= nowSeconds {
+		seconds = vehicle.lateness.AddStay(nowSeconds, l.chooseStay(vehicle))
+	}
+	if seconds == 0 {
 		l.cut()
 		return
 	}
-	if seconds := l.chooseStay(vehicle); seconds > 0 && vehicle.stayEndSeconds <= nowSeconds {
-		vehicle.lateness.AddStay(nowSeconds, seconds)
-		vehicle.stayEndSeconds = nowSeconds + seconds
-		l.sim.recorder.StaySeconds += seconds
-		l.stayedSeconds += seconds
-		l.EndSeconds += seconds
-		l.sim.scheduleEvent(l.EndSeconds, l.endWindow)
-		l.runStep()
-		return
-	}
-	l.cut()
+	l.sim.recorder.StaySeconds += seconds
+	l.stayedSeconds, l.EndSeconds, vehicle.stayEndSeconds = l.stayedSeconds+seconds, l.EndSeconds+seconds, nowSeconds+seconds
+	l.sim.scheduleEvent(l.EndSeconds, l.endWindow)
+	l.runStep()
 }
 
 // chooseStay returns the seconds for which the driver of vehicle stays before deciding again.
@@ -115,7 +108,7 @@ func (l *link) chooseStay(vehicle *endpoint) float64 {
 	if l.stayedSeconds == 0 && !options.OmitsReadySignal {
 		vehicle.scheduler.SignalReady(now)
 	}
-	return float64(min(vehicle.scheduler.AdviseStay(now), stayStepSeconds))
+	return float64(min(vehicle.scheduler.AdviseStay(now), scenario.StayStepSeconds))
 }
 
 // announceRanks tells each end the rank of the other's next offer, and updates the advice as a daemon's monitor does.

@@ -56,6 +56,8 @@ type Diagnostics struct {
 	VehicleContactSeconds float64 `json:"vehicle_contact_s"`
 	StayShare             float64 `json:"stay_share,omitempty"`
 	*Recovery
+	// Stations is empty in a fleet with one station.
+	Stations []StationResult `json:"stations,omitempty"`
 
 	Dropout *Dropout `json:"dropout,omitempty"`
 }
@@ -98,6 +100,7 @@ func (sim *simulation) buildResult(files []scenario.File, payloads scenario.Payl
 	result.ReadableP99 = scenario.MeasureReadableP99(files, readable)
 	result.Traffic = sim.recorder.traffic
 	result.StayShare = result.StaySeconds / max(sim.recorder.stopSeconds, 1)
+	result.Stations = measureStations(sim.scenario.Nodes, files, deliverySeconds, result.ByteP99)
 	result.Recovery = measureRecovery(sim.scenario, files, deliverySeconds)
 	result.Violations = append(result.Violations, sim.recorder.violations...)
 	result.ByteP999, result.ByteP99ByPriority = result.Latencies.ByteQuantile(0.999), map[scenario.Priority]scenario.Latency{}

@@ -8,11 +8,11 @@ import (
 
 // journal/gateways.md has the effect of these values.
 const (
-	// queueShare is the part of a gateway's queue that precedes a byte which a vehicle brings.
-	queueShare = 0.7
+	// queueShare is the part of a gateway's queue that precedes a byte which a vehicle brings. It is small, because
+	// other gateways deliver most of the queue of a slow one.
+	queueShare = 0.2
 	// medianOutageHours is the median length of an outage that has just begun.
 	medianOutageHours = 1
-	uplinkShare       = 0.5
 )
 
 // Uplink is a gateway's link to the base: a queue with a rate and outages.
@@ -62,9 +62,6 @@ func (m *Model) sampleUplinks(quantile float32, sample []sampledReach) {
 func (m *Model) addUplinkVisit(r *sampledReach, u *Uplink, hours, queueBytes, maxBytes float32) {
 	for k := range Horizons {
 		if bytes := u.BytesPerHour*(m.Stretch*Horizons[k]-max(hours, u.upHours)) - queueBytes; bytes > 0 {
-			if maxBytes < math.MaxFloat32 {
-				bytes *= uplinkShare
-			}
 			r.directCount = max(r.directCount, len(Horizons)-k)
 			r.intakeBytes, r.arrival[k] = 0, 1
 			r.directBytes[k] += min(bytes, maxBytes)

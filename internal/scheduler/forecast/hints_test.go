@@ -86,9 +86,9 @@ func TestVehicleDeliversWhenItsGatewayHasWorkedOffItsQueue(t *testing.T) {
 		// The probability of an arrival by each of the horizons 5, 10, 18 and 30 h, to within 0.25.
 		expected [4]float32
 	}{
-		"idle":            {custody.Uplink{IsUp: true, BytesPerSecond: int64(math.Floor(gigabytePerHour))}, 0, [4]float32{1, 1, 1, 1}},
-		"25 hours behind": {custody.Uplink{IsUp: true, BytesPerSecond: int64(math.Floor(gigabytePerHour))}, 25e9, [4]float32{0, 0, 0, 1}},
-		"down for a day":  {custody.Uplink{ChangedAt: convertHours(216)}, 0, [4]float32{0.15, 0.3, 0.4, 0.55}},
+		"idle":             {custody.Uplink{IsUp: true, BytesPerSecond: int64(math.Floor(gigabytePerHour))}, 0, [4]float32{1, 1, 1, 1}},
+		"120 hours behind": {custody.Uplink{IsUp: true, BytesPerSecond: int64(math.Floor(gigabytePerHour))}, 120e9, [4]float32{0, 0, 0, 1}},
+		"down for a day":   {custody.Uplink{ChangedAt: convertHours(216)}, 0, [4]float32{0.15, 0.3, 0.4, 0.55}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := history{base: nil}

@@ -116,7 +116,7 @@ func (v *valuation) computeArrival(node int32, queuedBytes float32) (arrival for
 	handOffTrust := v.queues[node].handOffTrust
 	if v.model.Nodes[node].Uplink != nil {
 		for k := range arrival {
-			arrival[k] = uplinkTrust*direct.Probability[k]*computeUplinkArrival(direct.Bytes[k], knownQueueFactor*queuedBytes+v.queues[node].foreignBytes) +
+			arrival[k] = uplinkTrust*direct.Probability[k]*computeUplinkArrival(direct.Bytes[k], queuedBytes+v.queues[node].foreignBytes) +
 				handOffTrust*indirect.Probability[k]*indirect.Bytes[k]/(indirect.Bytes[k]+indirectQueue)
 		}
 		return arrival
@@ -134,7 +134,7 @@ func (v *valuation) selectCohort(c *cohort) {
 	v.costs = v.computeCosts(c.ageHours)
 	queueWeight := v.peerQueueWeight
 	if v.model.Nodes[v.peer].Uplink != nil {
-		queueWeight = uplinkQueueWeight
+		queueWeight = 1
 	}
 	v.peerArrival = v.computeArrival(v.peer, queueWeight*v.queues[v.peer].bytes)
 	for k, hours := range &forecast.Horizons {

@@ -11,14 +11,10 @@ const (
 	// uplinkTrust is the probability that an uplink which is up has no long outage.
 	uplinkTrust = 0.95
 	// foreignShare is the part of a gateway's unknown files that precede a known one.
-	foreignShare      = 0.5
-	knownQueueFactor  = 1
-	uplinkQueueWeight = 1
+	foreignShare = 0.5
 	// A gateway plans for uplinkPlanHours of its link, and needs no forecast for a queue below minUplinkQueueHours.
 	uplinkPlanHours     = 1
 	minUplinkQueueHours = 0.5
-	// uplinkSliceSeconds is the link time of one offer.
-	uplinkSliceSeconds = 300
 )
 
 // computeUplinkArrival returns the probability that a link which can carry capacityBytes reaches the byte behind queuedBytes.
@@ -77,13 +73,18 @@ func (p *planner) queueForUplink() {
 	}
 }
 
-// limitToUplinkSlice keeps a slow uplink from reserving at the base what a faster one could send sooner.
-func (p *planner) limitToUplinkSlice(proposal *scheduler.Proposal, b *batch) {
-	uplink := p.scheduler.Ledger().GetUplink(p.scheduler.Config().Self)
-	bytes := int64(sliceBytes)
-	if uplink != nil && uplink.BytesPerSecond > 0 {
-		bytes = min(uplink.BytesPerSecond, 1<<40) * uplinkSliceSeconds
+// isUplinkFull reports whether the contact is an uplink on which only urgent files may be offered.
+func (p *planner) isUplinkFull() bool {
+	if !p.contact.IsUplink() {
+		return false
 	}
+	_, hasRoom := p.contact.GetUplinkSlice()
+	return !hasRoom
+}
+
+// limitToUplinkSlice reduces a proposal from b to one slice, and at least one piece.
+func (p *planner) limitToUplinkSlice(proposal *scheduler.Proposal, b *batch) {
+	bytes, _ := p.contact.GetUplinkSlice()
 	if count := max(bytes/proposal.File.PieceBytes(), 1); count < int64(proposal.Count) {
 		proposal.Count = int(count)
 		p.deferRest(proposal.File, b)

@@ -86,6 +86,9 @@ func (p *planner) Next() (scheduler.Proposal, bool) {
 	}
 	shares := &p.shares[p.contact.Peer().Role]
 	for _, class := range shares.listClasses(p.isStation()) {
+		if class != scheduler.ClassUrgent && p.isUplinkFull() {
+			continue
+		}
 		proposal, ok := p.takeProposal(&p.queues[class])
 		if !ok {
 			shares.noteEmpty(class)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"courier/internal/evaluation/scenario"
 )
@@ -31,6 +32,7 @@ func (g *generator) generateContacts(fixedNodes map[string]int, visits []visit) 
 			}
 			continue
 		}
+		g.addStop(v, kind)
 		peerCount := 2
 		if kind == "truck" {
 			peerCount = 5
@@ -49,18 +51,36 @@ func (g *generator) generateContacts(fixedNodes map[string]int, visits []visit) 
 	}
 }
 
+// addStop adds the contact that a visit would have with a depot, with the relay at both ends.
+func (g *generator) addStop(v visit, kind string) {
+	site := strings.ToLower(v.site) + getRegionSuffix(v.region)
+	if scenario.IsValidName(site) {
+		g.stops = append(g.stops, openStop{g.drawContact(v.random.deriveStream("stop"), v.start, v.relay, v.relay, kind), site})
+	}
+}
+
+// openStop is a call at a site without a node.
+type openStop struct {
+	scenario.Contact
+	site string
+}
+
 func (g *generator) addContact(r *random, startSeconds float64, nodeA, nodeB int, kind string) {
+	g.scenario.Contacts = append(g.scenario.Contacts, g.drawContact(r, startSeconds, nodeA, nodeB, kind))
+}
+
+func (g *generator) drawContact(r *random, startSeconds float64, nodeA, nodeB int, kind string) scenario.Contact {
 	vehicle := g.Vehicles[kind]
 	rate := r.drawUniform(vehicle.MbitPerSecond[0], vehicle.MbitPerSecond[1]) * g.RateFactor
 	durationSeconds := r.drawUniform(vehicle.WindowMinutes[0], vehicle.WindowMinutes[1]) * scenario.Minute
-	g.scenario.Contacts = append(g.scenario.Contacts, scenario.Contact{
+	return scenario.Contact{
 		StartSeconds:    math.RoundToEven(startSeconds),
 		EndSeconds:      math.RoundToEven(startSeconds) + math.RoundToEven(durationSeconds),
 		NodeA:           nodeA,
 		NodeB:           nodeB,
 		MbitPerSecond:   roundRate(rate),
 		RTTMilliseconds: drawChoice[float64](r, 3, 5, 10, 30),
-	})
+	}
 }
 
 func roundRate(mbitPerSecond float64) float64 {
@@ -103,7 +123,7 @@ func (g *generator) removeImpossibleContacts() {
 	if len(g.BlackoutDays) > 0 {
 		excluded = append(excluded, interval{g.BlackoutDays[0] * scenario.Day, g.BlackoutDays[1] * scenario.Day})
 	}
-	g.scenario.Contacts = slices.DeleteFunc(g.scenario.Contacts, func(c scenario.Contact) bool {
+	isImpossible := func(c scenario.Contact) bool {
 		period := interval{c.StartSeconds, c.EndSeconds}
 		for _, node := range c.Pair() {
 			if period.overlaps(g.silences[node]) || slices.ContainsFunc(g.storms[g.scenario.Nodes[node].Kind], period.overlaps) {
@@ -111,8 +131,15 @@ func (g *generator) removeImpossibleContacts() {
 			}
 		}
 		return slices.ContainsFunc(excluded, period.overlaps)
-	})
-	g.scenario.Contacts = removeOverlaps(g.scenario.Contacts)
+	}
+	g.scenario.Contacts = removeOverlaps(slices.DeleteFunc(g.scenario.Contacts, isImpossible))
+	for _, stop := range g.stops {
+		if !isImpossible(stop.Contact) {
+			g.scenario.Stops = append(g.scenario.Stops, scenario.Stop{
+				StartSeconds: stop.StartSeconds, EndSeconds: stop.EndSeconds, Node: stop.NodeA, Site: stop.site, MbitPerSecond: stop.MbitPerSecond,
+			})
+		}
+	}
 }
 
 // removeOverlaps removes each of contacts, which ascend by start, that overlaps an earlier one of the same pair.

@@ -32,7 +32,8 @@ type generator struct {
 
 	storms   map[string][]interval // by vehicle kind
 	visits   [][]visit             // by region, the index of a station among the stations
-	silences map[int]interval      // by relay: when it is lost or away
+	stops    []openStop
+	silences map[int]interval // by relay: when it is lost or away
 }
 
 // Generate returns the scenario that d and seed determine.

@@ -21,6 +21,8 @@ type Network struct {
 	GatewayCount []float64 `toml:"gateway_count"`
 	DepotCount   int       `toml:"depot_count"`
 	VehicleCount int       `toml:"vehicle_count"`
+	// HubChoiceCount is the number of hubs nearest to its stations from which a line chooses.
+	HubChoiceCount int `toml:"hub_choice_count"`
 	// Orbiting is the role that satellites have, or empty if the vehicles follow lines.
 	Orbiting string `toml:"orbiting"`
 	// Skew is the load of the busiest station divided by the median.

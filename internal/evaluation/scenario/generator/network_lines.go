@@ -107,8 +107,8 @@ func (p *linePlanner) drawRoute(index int) []int {
 	first := slices.MinFunc(p.stations, p.compareNeeds)
 	neighbours := p.listNearest(first, p.stations, neighbourCount)
 	slices.SortStableFunc(neighbours, p.compareNeeds)
-	route := append([]int{drawChoice(r, p.listNearest(first, p.hubs, 3)...), first}, neighbours[:min(r.IntN(maxLineStations), len(neighbours))]...)
-	if second := drawChoice(r, p.listNearest(route[len(route)-1], p.hubs, 3)...); second != route[0] && r.drawEvent(transferShare) {
+	route := append([]int{drawChoice(r, p.listNearest(first, p.hubs, p.Network.HubChoiceCount)...), first}, neighbours[:min(r.IntN(maxLineStations), len(neighbours))]...)
+	if second := drawChoice(r, p.listNearest(route[len(route)-1], p.hubs, p.Network.HubChoiceCount)...); second != route[0] && r.drawEvent(transferShare) {
 		route = append(route, second)
 	}
 	return route

@@ -192,6 +192,7 @@ func (v *validator) checkNetwork(d *Description) {
 		minVehicleCount = d.StationCount + n.DepotCount
 	}
 	requireWithin(v, "network.vehicle_count", n.VehicleCount, minVehicleCount, maxRelayDays/max(dayCount, 1))
+	requireWithin(v, "network.hub_choice_count", n.HubChoiceCount, 1, 200)
 	requireWithin(v, "network.skew", n.Skew, 1, 1000)
 	v.requireInterval("network.uplink_mbit_s", n.UplinkMbitPerSecond, minMbitPerSecond, 1e6)
 	v.requireInterval("network.uplink_up_days", n.UplinkUpDays, 0.01, maxDays)

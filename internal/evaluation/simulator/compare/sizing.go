@@ -59,6 +59,7 @@ type Sizing struct {
 	// doubled is parallel to resources.
 	doubled                               []*Outcome
 	unchanged, allDoubled, unlimitedDisks *Outcome
+	sites                                 []*SiteGains
 }
 
 // startSizing runs the variations of s in group. The result is complete when group is.
@@ -77,6 +78,7 @@ func (r Runner) startSizing(ctx context.Context, group *errgroup.Group, s *scena
 	for index := range resources {
 		startRun(&z.doubled[index], 2, resources[index])
 	}
+	z.sites = r.startAdvice(ctx, group, s, policyName)
 	return z
 }
 
