@@ -139,6 +139,9 @@ func newEmulation(options Options) (_ *emulation, err error) {
 		return nil, err
 	}
 	e := &emulation{Options: options, content: contentSource{seed: options.Seed}}
+	if count := len(options.Scenario.MeteredContacts); count > 0 {
+		return nil, fmt.Errorf("%d contacts have a min_priority or max_bytes, which only the simulator supports", count)
+	}
 	if e.Speed != 0 && e.getSlackSeconds() > 0 {
 		return nil, errors.New("stays cannot be emulated at a fixed speed, because machines would disagree about the contacts")
 	}

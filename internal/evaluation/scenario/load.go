@@ -21,7 +21,7 @@ const (
 
 var (
 	nodesSchema    = schema{"nodes.csv", []string{"name", "role", "disk_bytes"}, []string{"kind"}}
-	contactsSchema = schema{"contacts.csv", []string{"start_s", "end_s", "node_a", "node_b", "mbit_s"}, []string{"rtt_ms", "loss_percent"}}
+	contactsSchema = schema{"contacts.csv", []string{"start_s", "end_s", "node_a", "node_b", "mbit_s"}, []string{"rtt_ms", "loss_percent", "min_priority", "max_bytes"}}
 	filesSchema    = schema{"files.csv", []string{"time_s", "station", "path", "size_bytes"}, []string{"content", "priority", "loss_tolerance", "compression_ratio", "growth_s"}}
 	faultsSchema   = schema{"faults.csv", []string{"time_s", "node", "fault"}, []string{"duration_s", "value"}}
 
@@ -117,7 +117,17 @@ func (l *loader) parseContact(r *row) {
 	contact.StartSeconds, contact.EndSeconds, contact.MbitPerSecond = r.getWindow(contact.NodeA == contact.NodeB)
 	contact.RTTMilliseconds = r.getOptionalNumber("rtt_ms", 0, MaxRTTMilliseconds, DefaultRTTMilliseconds)
 	contact.LossPercent = r.getOptionalNumber("loss_percent", 0, 100, 0)
-	l.Contacts = append(l.Contacts, contact)
+	metered := MeteredContact{Contact: contact, MinPriority: getChoice(r, "min_priority", PriorityBulk, PriorityBulk, PriorityNormal, PriorityUrgent, PriorityNone)}
+	if r.getText("max_bytes") != "" {
+		if metered.MaxBytes = r.getCount("max_bytes", MaxBytes); metered.MaxBytes == 0 {
+			r.setError("max_bytes is 0, expected a size above 0 or an empty cell")
+		}
+	}
+	if metered.MinPriority == PriorityBulk && metered.MaxBytes == 0 {
+		l.Contacts = append(l.Contacts, contact)
+	} else {
+		l.MeteredContacts = append(l.MeteredContacts, metered)
+	}
 }
 
 // getWindow returns the columns that contacts.csv and plan.csv share.

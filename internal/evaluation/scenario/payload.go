@@ -42,7 +42,7 @@ type Payloads struct {
 // ConvertToPayloads returns the payloads of s. If s has only finished files that do not compress, they
 // are the same as its files.
 func (s *Scenario) ConvertToPayloads() Payloads {
-	p := Payloads{Scenario: &Scenario{Nodes: s.Nodes, Contacts: s.Contacts, Faults: s.Faults, Plan: s.Plan, Trips: s.Trips}, original: s}
+	p := Payloads{Scenario: &Scenario{Nodes: s.Nodes, Contacts: s.Contacts, Faults: s.Faults, MeteredContacts: s.MeteredContacts, Plan: s.Plan, Trips: s.Trips}, original: s}
 	cutSeconds := map[int][]float64{} // by station
 	for index, file := range s.Files {
 		if file.GrowthSeconds > 0 && cutSeconds[file.Station] == nil {

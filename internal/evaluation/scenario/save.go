@@ -17,6 +17,10 @@ func (s *Scenario) Save(directory string) error {
 		return err
 	}
 	getName := func(index int) string { return s.Nodes[index].Name }
+	contacts := make([]MeteredContact, len(s.Contacts))
+	for index, contact := range s.Contacts {
+		contacts[index].Contact = contact
+	}
 	var planErr, tripsErr, stopsErr error
 	if len(s.Plan) > 0 {
 		planErr = writeTable(directory, planSchema, s.Plan, func(c PlannedContact) []string {
@@ -37,10 +41,11 @@ func (s *Scenario) Save(directory string) error {
 		writeTable(directory, nodesSchema, s.Nodes, func(n Node) []string {
 			return []string{n.Name, string(n.Role), strconv.FormatInt(n.DiskBytes, 10), n.Kind}
 		}),
-		writeTable(directory, contactsSchema, s.Contacts, func(c Contact) []string {
+		writeTable(directory, contactsSchema, append(contacts, s.MeteredContacts...), func(c MeteredContact) []string {
 			return []string{
 				formatNumber(c.StartSeconds), formatNumber(c.EndSeconds), getName(c.NodeA), getName(c.NodeB),
 				formatNumber(c.MbitPerSecond), formatNumber(c.RTTMilliseconds), formatNumber(c.LossPercent),
+				string(c.MinPriority), formatOptionalNumber(float64(c.MaxBytes)),
 			}
 		}),
 		writeTable(directory, filesSchema, s.Files, func(f File) []string {

@@ -35,6 +35,8 @@ type Scenario struct {
 	Contacts []Contact
 	Files    []File
 	Faults   []Fault
+	// MeteredContacts are not in Contacts. Only the simulator plays them.
+	MeteredContacts []MeteredContact
 	// Plan and Trips are what operators can tell the nodes. Either may be wrong.
 	Plan  []PlannedContact
 	Trips []Trip
@@ -187,6 +189,7 @@ func (s *Scenario) Sort() {
 	slices.SortStableFunc(s.Contacts, func(a, b Contact) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	slices.SortStableFunc(s.Files, func(a, b File) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 	sortPlan(s.Plan)
+	sortMeteredContacts(s.MeteredContacts)
 	slices.SortStableFunc(s.Stops, func(a, b Stop) int { return cmp.Compare(a.StartSeconds, b.StartSeconds) })
 	slices.SortStableFunc(s.Trips, func(a, b Trip) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.TimeSeconds, b.TimeSeconds) })

@@ -63,7 +63,7 @@ func (sim *simulation) beginContact(scheduled *scenario.Contact) {
 	case contact.StartSeconds > sim.nowSeconds || previous >= 0: // A stay that goes on can delay it further.
 		sim.scheduleEvent(contact.StartSeconds, func() { sim.beginContact(scheduled) })
 	case sim.nowSeconds == scheduled.StartSeconds || a.stopCount+b.stopCount == 0:
-		sim.openLink(&contact)
+		sim.openLink(&contact, nil)
 	}
 }
 

@@ -77,10 +77,11 @@ func (l *link) exchangeGossip() {
 	for i, e := range l.listEnds() {
 		urgent[i], other[i] = l.listMissing(e)
 	}
-	for _, lists := range [][2][]*custody.Record{urgent, other} {
-		for i, e := range l.listEnds() {
-			l.sendRecords(e, lists[i])
-		}
+	for i, e := range l.listEnds() {
+		l.sendRecords(e, urgent[i])
+	}
+	for i, e := range l.listEnds() {
+		l.sendRecords(e, l.meter.limitThirdPartyHints(other[i]))
 	}
 	if first := &l.ends[0]; first.peerSummary.CarriesAllStations() && l.sim.nowSeconds >= l.allStationsDueSeconds {
 		if l.allStationsDueSeconds = l.sim.nowSeconds + allStationsSeconds; !first.peerSummary.SendsAllStationsFirst() {

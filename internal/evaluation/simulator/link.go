@@ -30,6 +30,8 @@ type link struct {
 	*scenario.Contact
 	sim  *simulation
 	ends [2]endpoint
+	// meter is nil unless the link is metered.
+	meter *meter
 
 	// queue has the admitted transfers of both directions, in the order in which they use the link.
 	queue []*transfer
@@ -72,10 +74,11 @@ type endpoint struct {
 func (l *link) listEnds() [2]*endpoint { return [2]*endpoint{&l.ends[0], &l.ends[1]} }
 
 // openLink performs the handshake, unless the contact is too short for it.
-func (sim *simulation) openLink(contact *scenario.Contact) {
+func (sim *simulation) openLink(contact *scenario.Contact, meter *meter) {
 	l := &link{
 		Contact:          contact,
 		sim:              sim,
+		meter:            meter,
 		idleSinceSeconds: sim.nowSeconds,
 		busyUntilSeconds: sim.nowSeconds + HandshakeRoundTrips*contact.RTTMilliseconds/1000,
 		stepSeconds:      min(maxStepSeconds, (contact.EndSeconds-contact.StartSeconds)/minStepsPerContact),
@@ -96,7 +99,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 		if e.links = append(e.links, l); len(e.links) == 1 {
 			e.linkedSinceSeconds = sim.nowSeconds
 		}
-		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind}, clocks[1-i], e.getUsage())
+		e.contact = e.scheduler.AcceptHello(e.clock, scheduler.Peer{ID: e.peer.id, Role: e.peer.role, Kind: e.peer.Kind, Limit: meter.getLimit()}, clocks[1-i], e.getUsage())
 		e.conflictsAgedSeconds = sim.nowSeconds
 		if e.role == fleet.RoleRelay && e.peer.role == fleet.RoleBase {
 			sim.recorder.recordPresentedPieces(e.store)
@@ -117,7 +120,7 @@ func (sim *simulation) openLink(contact *scenario.Contact) {
 // before the cut. They overtake queued payload.
 func (l *link) sendControl(byteCount int) bool {
 	seconds := float64(byteCount) / l.BytesPerSecond()
-	if l.controlUntilSeconds = max(l.controlUntilSeconds, l.sim.nowSeconds) + seconds; l.controlUntilSeconds > l.EndSeconds {
+	if l.controlUntilSeconds = max(l.controlUntilSeconds, l.sim.nowSeconds) + seconds; l.controlUntilSeconds > l.EndSeconds || !l.meter.spendBytes(int64(byteCount)) {
 		return false
 	}
 	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + seconds
@@ -128,6 +131,9 @@ func (l *link) sendControl(byteCount int) bool {
 
 func (l *link) countBytes(controlBytes, payloadBytes int64) {
 	l.linkBytes += controlBytes + payloadBytes
+	if l.meter != nil {
+		l.sim.recorder.MeteredBytes += controlBytes + payloadBytes
+	}
 	traffic := &l.sim.recorder.traffic
 	traffic.AddLinkBytes(l.ends[0].Role, l.ends[1].Role, controlBytes+payloadBytes)
 	traffic.ControlBytes += controlBytes

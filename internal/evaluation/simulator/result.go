@@ -55,6 +55,8 @@ type Diagnostics struct {
 	StaySeconds           float64 `json:"stay_s,omitempty"`
 	VehicleContactSeconds float64 `json:"vehicle_contact_s"`
 	StayShare             float64 `json:"stay_share,omitempty"`
+	// MeteredBytes is the part of the link bytes that crossed metered contacts.
+	MeteredBytes int64 `json:"metered_bytes,omitempty"`
 	*Recovery
 	// Stations is empty in a fleet with one station.
 	Stations []StationResult `json:"stations,omitempty"`

@@ -94,6 +94,7 @@ func Run(ctx context.Context, offered *scenario.Scenario, options Options) (*Res
 	}
 	scheduleInOrder(sim, sim.files, func(f *file) float64 { return f.TimeSeconds }, sim.offerFile)
 	scheduleInOrder(sim, s.ListUsableContacts(), func(c *scenario.Contact) float64 { return c.StartSeconds }, sim.beginContact)
+	scheduleInOrder(sim, s.MeteredContacts, func(c *scenario.MeteredContact) float64 { return c.StartSeconds }, sim.beginMeteredContact)
 
 	for endSeconds := s.EndSeconds(); !sim.isFinished() && -sim.events.PeekRank() <= endSeconds; {
 		if err := ctx.Err(); err != nil {

@@ -78,6 +78,7 @@ func (l *link) queueTransfer(sender *endpoint, offer scheduler.Transfer) {
 	t.whole = readable.Subtract(resumable)
 	t.resumed = slices.DeleteFunc(t.resumed, func(r piece.Range) bool { return !readable.Contains(r.Index) })
 
+	l.meter.spendBytes(estimateTransferBytes(f.header, t.admitted.Len()))
 	controlBytes := int64(offerBytes + len(f.Path))
 	l.countBytes(controlBytes, 0)
 	l.busyUntilSeconds = max(l.busyUntilSeconds, l.sim.nowSeconds) + float64(controlBytes)/l.BytesPerSecond()

@@ -56,6 +56,9 @@ func (o *Outcome) ListDetails() [][]string {
 		addRow("stays", "%s in total: %.1f%% of the vehicles' contact time, and %.1f%% of the stops that could be prolonged",
 			scenario.Latency(o.StaySeconds), 100*o.StaySeconds/(o.VehicleContactSeconds-o.StaySeconds), 100*o.StayShare)
 	}
+	if o.MeteredBytes > 0 {
+		addRow("metered links", "%s", display.FormatBytes(o.MeteredBytes))
+	}
 	if r := o.Recovery; r != nil {
 		addRow("after the blackout", "new files: byte_p50 %s, byte_p99 %s; 99%% of all bytes within %s", r.FreshByteP50, r.FreshByteP99, r.Drain)
 	}
