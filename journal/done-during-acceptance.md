@@ -23,7 +23,8 @@ archive would never catch up in short contacts.
 ## Result
 
 `answers/done_while_station_is_accepting` sends two files in three ways. At the first `done`, release 0.4.0 had 1, 1 and 0 of them on
-the relay, and now it has both each time.
+the relay, and now it has both each time. In `bench/contacts/measure.py burst` with 600 MB and one core, `done` showed in 81% of the samples
+during a `send` with release 0.4.0, and now in none. With `--watch` both had none. Each is one run on a busy 32-core VM.
 
 The first version waited for every earlier file that was due within 45 s. Three fault cases then never saw `done`. One expects it while 30 s of
 the settle time remain, which is a fair reading of that setting. The other two run on the emulator's clock, which stands still during a contact, so a scan now waits for nothing if the clock has not moved.

@@ -53,6 +53,14 @@ therefore emptied, after the database is accepted and not before, which had eras
 and in the other two delivered files without their tables. Now all 54 copies were accepted at the first attempt and balanced, and no commit failed. Six expected failures pass. The parsers had 247 lines.
 SQLite adds 11 MB to the unstripped binary, which the version table needs anyway.
 
+Three harder variants ran once each. Every accepted copy balanced, and no commit failed.
+
+| Variant | Accepted |
+| --- | --- |
+| The writer never pauses; 413 copies | 91 to 100% of the attempts in the three log modes, `DELETE` and `TRUNCATE`; 37% with `PERSIST`, 34% with an exclusive lock, 23% with `MEMORY`, 1% with `OFF` |
+| 100,000 rows of 1 kB, and updates of the first 50 | the first attempt in every mode |
+| The same, with updates of any row | the first attempt in the log modes, and 0 of 10 in the others |
+
 ## Wrong guesses
 
 - I first let a database with a changing log send increments. With an index they [restart its chain](bugs/C1-growing-database-stalls.md): a 25.7 MB database over 15 contacts
