@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"courier/internal/format/manifest"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
@@ -31,8 +32,9 @@ type input struct {
 // A StallRetrier is a [Request.FS] on which reads can hang.
 type StallRetrier interface {
 	// RetryStalled calls attempt with a view of the file system on which a slow read fails early, so that attempt
-	// releases the streams and buffers that it shares with other sources. It calls attempt again once that read returns.
-	RetryStalled(ctx context.Context, attempt func(vfs.FS) error) error
+	// releases the streams and buffers that it shares with other sources. It calls attempt again once that read returns
+	// and the file at path has its turn on its device.
+	RetryStalled(ctx context.Context, path string, isUrgent bool, attempt func(vfs.FS) error) error
 }
 
 // useSource calls use with the open source of request, more than once if a read stalls.
@@ -47,7 +49,7 @@ func (s *Station) useSource(ctx context.Context, request Request, use func(*inpu
 		return use(in)
 	}
 	if retrier, canStall := request.FS.(StallRetrier); canStall {
-		return retrier.RetryStalled(ctx, attempt)
+		return retrier.RetryStalled(ctx, request.SourcePath, request.Priority == manifest.PriorityUrgent, attempt)
 	}
 	return attempt(request.FS)
 }

@@ -22,11 +22,25 @@ const (
 	stopTimeout = 2 * time.Second
 	// maxAbandonedCount limits the threads that wait for a file system.
 	maxAbandonedCount = 256
-	// maxReadBytes is the part of a read that has to finish within operationTimeout.
+	// maxReadBytes is the largest part of a read that has to finish within operationTimeout.
 	maxReadBytes = 256 << 10
+	// shortReadBytes is the most that an operation of [TimeoutFS.RunWithTimeout] reads.
+	shortReadBytes = 64 << 10
 )
 
 var errNoResponse = errors.New("the file system does not respond")
+
+func newTimeoutError(path string) error {
+	return &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+}
+
+func isTimeout(err error) bool { return errors.Is(err, errNoResponse) }
+
+// waitLimit ends a wait after timeout without progress. getProgressTime may be nil.
+type waitLimit struct {
+	timeout         time.Duration
+	getProgressTime func() time.Time
+}
 
 // TimeoutFS abandons the operations that do not return, as on a network share whose server
 // is down. No system call can cancel them, so each runs on its own goroutine.
@@ -35,6 +49,7 @@ type TimeoutFS struct {
 	timeout      time.Duration
 	stopped      chan struct{}
 	timeoutCount atomic.Int64
+	devices      deviceTable
 
 	mutex sync.Mutex
 	// abandoned has the paths whose operation timed out and has not returned. Further ones fail at once.
@@ -52,7 +67,18 @@ func (t *TimeoutFS) StopWaiting() { time.AfterFunc(stopTimeout, func() { close(t
 // callWithTimeout returns the result of operation, or an error that wraps errNoResponse. It closes a
 // result that arrives too late.
 func callWithTimeout[Result any](t *TimeoutFS, path string, operation func() (Result, error)) (Result, error) {
-	result, _, err := callWithin(t, t.timeout, path, operation)
+	result, _, err := callWithin(t, waitLimit{timeout: t.timeout}, path, operation)
+	return result, err
+}
+
+// callWithProgress is callWithTimeout for an operation of many steps. Its timeout starts again whenever it calls reportProgress.
+func callWithProgress[Result any](t *TimeoutFS, path string, operation func(reportProgress func()) (Result, error)) (Result, error) {
+	var progressOffset atomic.Int64
+	start := time.Now()
+	limit := waitLimit{t.timeout, func() time.Time { return start.Add(time.Duration(progressOffset.Load())) }}
+	result, _, err := callWithin(t, limit, path, func() (Result, error) {
+		return operation(func() { progressOffset.Store(int64(time.Since(start))) })
+	})
 	return result, err
 }
 
@@ -72,11 +98,11 @@ func (t *TimeoutFS) isBlocked(path string) bool {
 	return strings.HasPrefix(path, directory)
 }
 
-// callWithin is callWithTimeout with another timeout. If it abandons operation, it also returns a channel that is
+// callWithin is callWithTimeout with another limit. If it abandons operation, it also returns a channel that is
 // closed once path is usable again.
-func callWithin[Result any](t *TimeoutFS, timeout time.Duration, path string, operation func() (Result, error)) (zero Result, _ <-chan struct{}, _ error) {
+func callWithin[Result any](t *TimeoutFS, limit waitLimit, path string, operation func() (Result, error)) (zero Result, _ <-chan struct{}, _ error) {
 	if t.isBlocked(path) {
-		return zero, nil, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+		return zero, nil, newTimeoutError(path)
 	}
 	var result Result
 	var err error
@@ -85,7 +111,7 @@ func callWithin[Result any](t *TimeoutFS, timeout time.Duration, path string, op
 		defer close(done)
 		result, err = operation()
 	}()
-	if t.waitUntilDone(done, timeout) {
+	if t.waitUntilDone(done, limit) {
 		return result, nil, err
 	}
 	t.mutex.Lock()
@@ -102,20 +128,26 @@ func callWithin[Result any](t *TimeoutFS, timeout time.Duration, path string, op
 		defer t.mutex.Unlock()
 		delete(t.abandoned, path)
 	}()
-	return zero, returned, &fs.PathError{Op: "access", Path: path, Err: errNoResponse}
+	return zero, returned, newTimeoutError(path)
 }
 
-func (t *TimeoutFS) waitUntilDone(done <-chan struct{}, timeout time.Duration) (isDone bool) {
-	timer := time.NewTimer(timeout)
+func (t *TimeoutFS) waitUntilDone(done <-chan struct{}, limit waitLimit) (isDone bool) {
+	timer := time.NewTimer(limit.timeout)
 	defer timer.Stop()
-	select {
-	case <-done:
-		return true
-	case <-timer.C:
-	case <-t.stopped:
+	for {
+		select {
+		case <-done:
+			return true
+		case <-timer.C:
+			if limit.getProgressTime != nil && time.Since(limit.getProgressTime()) < limit.timeout {
+				timer.Reset(limit.timeout - time.Since(limit.getProgressTime()))
+				continue
+			}
+		case <-t.stopped:
+		}
+		t.timeoutCount.Add(1)
+		return false
 	}
-	t.timeoutCount.Add(1)
-	return false
 }
 
 func (t *TimeoutFS) runWithTimeout(path string, operation func() error) error {
@@ -125,7 +157,11 @@ func (t *TimeoutFS) runWithTimeout(path string, operation func() error) error {
 
 // RunWithTimeout implements [stationstore.TimedRunner].
 func (t *TimeoutFS) RunWithTimeout(path string, operation func(vfs.FS) error) error {
-	return t.runWithTimeout(path, func() error { return operation(t.FS) })
+	d, err := t.findDevice(path)
+	if err == nil {
+		_, err = callRead(t, d, nil, path, shortReadBytes, func() (struct{}, error) { return struct{}{}, operation(t.FS) })
+	}
+	return err
 }
 
 func (t *TimeoutFS) Stat(path string) (fs.FileInfo, error) {
@@ -137,7 +173,9 @@ func (t *TimeoutFS) Lstat(path string) (fs.FileInfo, error) {
 }
 
 func (t *TimeoutFS) ReadDir(path string) ([]fs.DirEntry, error) {
-	return callWithTimeout(t, path, func() ([]fs.DirEntry, error) { return t.FS.ReadDir(path) })
+	return callWithProgress(t, path, func(reportProgress func()) ([]fs.DirEntry, error) {
+		return vfs.ReadDirWithProgress(t.FS, path, reportProgress)
+	})
 }
 
 func (t *TimeoutFS) GetSpace(path string) (vfs.Space, error) {
@@ -161,17 +199,22 @@ func (t *TimeoutFS) Remove(path string) error {
 }
 
 func (t *TimeoutFS) OpenFile(path string, flag int, mode fs.FileMode) (vfs.File, error) {
+	d, err := t.findDevice(path)
+	if err != nil {
+		return nil, err
+	}
 	file, err := callWithTimeout(t, path, func() (vfs.File, error) { return t.FS.OpenFile(path, flag, mode) })
 	if err != nil {
 		return nil, err
 	}
-	return &timeoutFile{File: file, fileSystem: t, path: path}, nil
+	return &timeoutFile{File: file, fileSystem: t, device: d, path: path}, nil
 }
 
 // timeoutFile is a file of a [TimeoutFS] that is open for reading.
 type timeoutFile struct {
 	vfs.File
 	fileSystem *TimeoutFS
+	device     *device
 	path       string
 	view       *stallView // nil unless that has opened the file
 }
@@ -184,12 +227,12 @@ func (f *timeoutFile) Stat() (fs.FileInfo, error) {
 func (f *timeoutFile) ReadAt(data []byte, offset int64) (totalBytes int, err error) {
 	scratch := buffer.Acquire(min(len(data), maxReadBytes))
 	for totalBytes < len(data) && err == nil {
-		part, partOffset := scratch[:min(len(scratch), len(data)-totalBytes)], offset+int64(totalBytes)
+		part, partOffset := scratch[:min(len(scratch), len(data)-totalBytes, f.device.getReadBytes())], offset+int64(totalBytes)
 		var readBytes int
-		readBytes, err = callOnFile(f, func() (int, error) { return f.File.ReadAt(part, partOffset) })
+		readBytes, err = callRead(f.fileSystem, f.device, f.view, f.path, len(part), func() (int, error) { return f.File.ReadAt(part, partOffset) })
 		totalBytes += copy(data[totalBytes:], part[:readBytes])
 	}
-	if !errors.Is(err, errNoResponse) {
+	if !isTimeout(err) {
 		buffer.Release(scratch)
 	}
 	return totalBytes, err
@@ -202,6 +245,6 @@ func (f *timeoutFile) Close() error {
 		defer close(done)
 		f.File.Close()
 	}()
-	f.fileSystem.waitUntilDone(done, min(f.fileSystem.timeout, stopTimeout))
+	f.fileSystem.waitUntilDone(done, waitLimit{timeout: min(f.fileSystem.timeout, stopTimeout)})
 	return nil
 }

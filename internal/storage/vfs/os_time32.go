@@ -90,8 +90,12 @@ func (e widenedDirEntry) Info() (fs.FileInfo, error) {
 
 func (osFS) ReadDir(path string) ([]fs.DirEntry, error) {
 	entries, err := os.ReadDir(path)
+	return widenEntries(entries, path), err
+}
+
+func widenEntries(entries []fs.DirEntry, directory string) []fs.DirEntry {
 	for index, dirEntry := range entries {
-		entries[index] = widenedDirEntry{dirEntry, path}
+		entries[index] = widenedDirEntry{dirEntry, directory}
 	}
-	return entries, err
+	return entries
 }

@@ -23,4 +23,6 @@ func (osFS) Stat(path string) (fs.FileInfo, error)      { return os.Stat(path) }
 func (osFS) Lstat(path string) (fs.FileInfo, error)     { return os.Lstat(path) }
 func (osFS) ReadDir(path string) ([]fs.DirEntry, error) { return os.ReadDir(path) }
 
+func widenEntries(entries []fs.DirEntry, _ string) []fs.DirEntry { return entries }
+
 func statFile(file *os.File) (fs.FileInfo, error) { return file.Stat() }
