@@ -41,6 +41,10 @@ func (c *Contact) decodeHello(hello helloMessage) (err error) {
 	c.node.WithState(func(s *node.State) {
 		c.peerSummary, err = s.Ledger.BeginExchange(c.node.Identity.Role, c.peer.ID, c.peer.Role, hello.summary)
 	})
+	if err == nil && c.isLimited() && !c.options.Link.CarriesThirdPartyHints() {
+		c.peerSummary.OmitThirdRelays()
+		c.announceWithholding()
+	}
 	return err
 }
 

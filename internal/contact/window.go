@@ -49,7 +49,10 @@ type flightWindow struct {
 	hasQueued  bool
 	// flightBytes were written and are not known to have arrived. No ping follows the last unpingedBytes of them.
 	flightBytes, unpingedBytes int64
-	lastWriteTime              time.Time
+	// doubtfulBytes of those may have arrived, because the writer paused after them.
+	doubtfulBytes int64
+	// lastActivity is the time of the latest write or pong.
+	lastActivity time.Time
 	// pings are unanswered, oldest first.
 	pings []sentPing
 	// slowest is the slowest of the latest consecutive samples above the target delay, or zero.
@@ -59,7 +62,7 @@ type flightWindow struct {
 type sentPing struct {
 	sentAt time.Time
 	// flightBytes were in flight when the ping was written, and coveredBytes of them after the previous ping.
-	flightBytes, coveredBytes int64
+	flightBytes, coveredBytes, doubtfulBytes int64
 	// endsDrain is set if the ping was written to a drained link.
 	endsDrain bool
 }
@@ -145,18 +148,22 @@ func (w *flightWindow) noteWrite(now time.Time, byteCount int, forcesPing bool) 
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if len(w.pings) == 0 && now.Sub(w.lastWriteTime) > w.getTargetDelay() {
-		w.flightBytes, w.unpingedBytes = 0, 0 // The link has been idle.
+	switch pause := now.Sub(w.lastActivity); {
+	case len(w.pings) > 0:
+	case pause > w.getTargetDelay():
+		w.flightBytes, w.unpingedBytes, w.doubtfulBytes = 0, 0, 0
+	case pause > w.baseRoundTrip:
+		w.doubtfulBytes = w.flightBytes
 	}
-	w.lastWriteTime = now
+	w.lastActivity = now
 	w.flightBytes += int64(byteCount)
 	w.unpingedBytes += int64(byteCount)
 	isDue := w.unpingedBytes >= minFragmentBytes && (w.unpingedBytes >= w.sizeBytes/pingsPerWindow || w.isDraining)
 	if !isDue && !forcesPing {
 		return false
 	}
-	endsDrain := w.isDraining && len(w.pings) == 0
-	w.pings = append(w.pings, sentPing{now, w.flightBytes, w.unpingedBytes, endsDrain})
+	endsDrain := w.isDraining && len(w.pings) == 0 && w.flightBytes-int64(byteCount) < minFragmentBytes
+	w.pings = append(w.pings, sentPing{now, w.flightBytes, w.unpingedBytes, w.doubtfulBytes, endsDrain})
 	w.isDraining = w.isDraining && !endsDrain
 	w.unpingedBytes = 0
 	return true
@@ -171,12 +178,12 @@ func (w *flightWindow) notePong(now time.Time) error {
 	}
 	ping := w.pings[0]
 	w.pings = w.pings[1:]
-	w.flightBytes -= ping.coveredBytes
+	w.flightBytes, w.doubtfulBytes, w.lastActivity = w.flightBytes-ping.coveredBytes, 0, now
 	sample := delaySample{ping.flightBytes, now.Sub(ping.sentAt)}
 	if ping.endsDrain {
 		w.baseRoundTrip = sample.roundTrip
 	}
-	w.applySample(sample)
+	w.applySample(sample, ping.doubtfulBytes)
 	if target := w.getTargetDelay(); ping.endsDrain || w.fullSince.IsZero() || sample.roundTrip < target/2 {
 		w.fullSince = now
 	} else if now.Sub(w.fullSince) > targetsPerDrain*target {
@@ -190,11 +197,12 @@ func (w *flightWindow) notePong(now time.Time) error {
 }
 
 // applySample requires mutex. A quick sample never shrinks the window, because the writer may have had little to send.
-func (w *flightWindow) applySample(sample delaySample) {
+func (w *flightWindow) applySample(sample delaySample, doubtfulBytes int64) {
 	if w.baseRoundTrip == 0 || sample.roundTrip < w.baseRoundTrip {
 		w.baseRoundTrip = sample.roundTrip
 	}
 	if sample.roundTrip <= w.getTargetDelay() {
+		sample.flightBytes -= doubtfulBytes
 		if w.hasQueued = w.hasQueued || sample.roundTrip > w.getTargetDelay()*3/4; !w.hasQueued && sample.roundTrip <= w.baseRoundTrip*9/8 {
 			sample.flightBytes *= startupFactor
 		}
