@@ -13,11 +13,13 @@ import (
 
 // See journal/slow-sources.md for the values.
 const (
-	// Three reads of minReadBytes return within operationTimeout even at 32 kbit/s.
+	// Two reads of minReadBytes return within operationTimeout even at 32 kbit/s.
 	minReadBytes = 32 << 10
-	// minReadWindowBytes admits a second read beside any short one, so that one file that hangs does not look like a hung device.
-	minReadWindowBytes = shortReadBytes + 1
-	// maxReadWindowBytes is 128 short files or 32 whole reads.
+	// minSlotBytes is also what a short file counts as. It needs one answer, so its queue shows progress all the time.
+	minSlotBytes = 16 << 10
+	// minReadWindowBytes admits two reads, so that one file that hangs does not look like a hung device.
+	minReadWindowBytes = 2 * minReadBytes
+	// maxReadWindowBytes is 512 short files or 32 whole reads.
 	maxReadWindowBytes = 8 << 20
 	// slowTurnCount files of a slow device are accepted at once, and as many urgent ones.
 	slowTurnCount = 2
@@ -72,7 +74,7 @@ func (d *device) getReadBytes() int {
 func (d *device) requestSlot(sizeBytes int) *readSlot {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	slot := &readSlot{device: d, sizeBytes: int64(max(sizeBytes, minReadBytes))}
+	slot := &readSlot{device: d, sizeBytes: int64(max(sizeBytes, minSlotBytes))}
 	if len(d.waiters) == 0 && d.busyBytes < d.windowBytes {
 		slot.grantedAt, d.busyBytes = time.Now(), d.busyBytes+slot.sizeBytes
 	} else {

@@ -161,13 +161,14 @@ func (s *scan) scanDirectory(d directory) error {
 	return s.checkMounted(d, len(entries) == 0, s.changeCount > previousChangeCount)
 }
 
-// scanBatch examines the regular files under one timeout. Any other entry may be a mount point that hangs by itself.
+// scanBatch examines the regular files on one goroutine. Any other entry may be a mount point that hangs by itself.
 func (s *scan) scanBatch(d directory, entries []fs.DirEntry) error {
 	directoryPath := s.getSourcePath(d.relativePath)
-	infos, err := callWithTimeout(s.source, directoryPath, func() (infos [statBatchLength]fs.FileInfo, _ error) {
+	infos, err := callWithProgress(s.source, directoryPath, func(reportProgress func()) (infos [statBatchLength]fs.FileInfo, _ error) {
 		for index, entry := range entries {
 			if entry.Type().IsRegular() {
 				infos[index], _ = entry.Info() // scanEntry tries again
+				reportProgress()
 			}
 		}
 		return infos, nil

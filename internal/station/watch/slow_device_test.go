@@ -75,7 +75,7 @@ func acceptShare(t *testing.T, bytesPerSecond, sizeBytes int, names []string) (r
 			group.Go(func() {
 				defer endedCount.Add(1)
 				var err error
-				if sizeBytes <= shortReadBytes {
+				if sizeBytes <= 64<<10 {
 					err = source.RunWithTimeout("/"+name, readFile)
 				} else {
 					err = source.RetryStalled(t.Context(), "/"+name, false, func(fileSystem vfs.FS) error {

@@ -24,8 +24,6 @@ const (
 	maxAbandonedCount = 256
 	// maxReadBytes is the largest part of a read that has to finish within operationTimeout.
 	maxReadBytes = 256 << 10
-	// shortReadBytes is the most that an operation of [TimeoutFS.RunWithTimeout] reads.
-	shortReadBytes = 64 << 10
 )
 
 var errNoResponse = errors.New("the file system does not respond")
@@ -159,7 +157,7 @@ func (t *TimeoutFS) runWithTimeout(path string, operation func() error) error {
 func (t *TimeoutFS) RunWithTimeout(path string, operation func(vfs.FS) error) error {
 	d, err := t.findDevice(path)
 	if err == nil {
-		_, err = callRead(t, d, nil, path, shortReadBytes, func() (struct{}, error) { return struct{}{}, operation(t.FS) })
+		_, err = callRead(t, d, nil, path, minSlotBytes, func() (struct{}, error) { return struct{}{}, operation(t.FS) })
 	}
 	return err
 }
