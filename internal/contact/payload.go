@@ -142,7 +142,7 @@ func (p *payloadWriter) writeBlock(sealed []byte) error {
 		if err != nil {
 			return p.loseRange(err)
 		}
-		p.writer = writer
+		p.writer = addWriteBehind(writer, p.current.header, p.current.ranges[0])
 	}
 	if err := p.writer.WriteBlock(sealed); err != nil {
 		return p.loseRange(err)

@@ -1,0 +1,83 @@
+package contact
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"courier/internal/format/manifest"
+	"courier/internal/format/piece"
+	"courier/internal/storage/buffer"
+	"courier/internal/storage/concurrency"
+)
+
+const (
+	// A range is written on a second goroutine if it has minWriteBehindBytes and the node has minWriteBehindCores. With
+	// less, the copy and the wake-ups cost more than the overlap gains. See journal/long-runs.md.
+	minWriteBehindBytes = 1 << 20
+	minWriteBehindCores = 3
+	maxWriteBehindCount = 2
+)
+
+// A writeBehind lets a store hash and copy one block while the reading goroutine receives the next. It reports an error
+// of WriteBlock at a later call.
+type writeBehind struct {
+	store  piece.Writer
+	blocks chan []byte
+	worker sync.WaitGroup
+	err    atomic.Pointer[error]
+}
+
+// addWriteBehind returns the writer to use for the range r of store.
+func addWriteBehind(store piece.Writer, header manifest.Header, r piece.Range) piece.Writer {
+	if countRangeBytes(header, []piece.Range{r}) < minWriteBehindBytes || concurrency.CountCores() < minWriteBehindCores {
+		return store
+	}
+	return startWriteBehind(store)
+}
+
+func startWriteBehind(store piece.Writer) *writeBehind {
+	w := &writeBehind{store: store, blocks: make(chan []byte, maxWriteBehindCount)}
+	w.worker.Go(func() {
+		for sealed := range w.blocks {
+			if w.getError() == nil {
+				w.err.Store(new(store.WriteBlock(sealed)))
+			}
+			buffer.Release(sealed)
+		}
+	})
+	return w
+}
+
+func (w *writeBehind) getError() error {
+	if err := w.err.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// WriteBlock implements [piece.Writer].
+func (w *writeBehind) WriteBlock(sealed []byte) error {
+	w.blocks <- append(buffer.Acquire(len(sealed))[:0], sealed...)
+	return w.getError()
+}
+
+// Finish implements [piece.Writer].
+func (w *writeBehind) Finish(signature []byte) error {
+	w.waitForBlocks()
+	if err := w.getError(); err != nil {
+		w.store.Abort()
+		return err
+	}
+	return w.store.Finish(signature)
+}
+
+// Abort implements [piece.Writer].
+func (w *writeBehind) Abort() {
+	w.waitForBlocks()
+	w.store.Abort()
+}
+
+func (w *writeBehind) waitForBlocks() {
+	close(w.blocks)
+	w.worker.Wait()
+}
