@@ -167,8 +167,8 @@ func findLastFiles(ctx context.Context, client *api.Client, query api.FileQuery)
 func findLastIDs(ctx context.Context, client *api.Client, query api.FileQuery) ([]manifest.FileID, error) {
 	lastByEpoch := map[fleet.Epoch]manifest.FileID{}
 	err := client.ListFiles(ctx, query, func(file api.File) error {
-		// A refused file has no ID. An improvement is valid if its version is, and its ID would validate every increment.
-		if id, err := manifest.ParseFileID(file.ID); err == nil && !id.IsImprovement() && id.Sequence >= lastByEpoch[id.Epoch].Sequence {
+		// A refused file has no ID. An improvement or a bundle is valid if its versions are, and its own ID would validate too much.
+		if id, err := manifest.ParseFileID(file.ID); err == nil && id.IsFile() == id.CarriesFiles() && id.Sequence >= lastByEpoch[id.Epoch].Sequence {
 			lastByEpoch[id.Epoch] = id
 		}
 		return nil

@@ -10,7 +10,6 @@ import (
 	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/format/display"
-	"courier/internal/format/manifest"
 	"courier/internal/monitor/diagnosis"
 	"courier/internal/node"
 	"courier/internal/role"
@@ -114,11 +113,9 @@ func (m *Monitor) addBacklog(status *api.Status, report *backlogReport) {
 			status.ExposedFiles += watch.UnacceptedFiles
 			status.ExposedBytes += watch.UnacceptedBytes
 		}
-	case fleet.RoleRelay:
-		status.PendingFiles, status.PendingBytes, status.PieceCount = m.countInventory()
 	default:
 		status.PendingFiles, status.PendingBytes = report.Pending.FileCount, report.Pending.SizeBytes
-		_, _, status.PieceCount = m.countInventory()
+		_, status.PieceCount = m.countInventory()
 	}
 }
 
@@ -127,22 +124,19 @@ func (m *Monitor) addBacklog(status *api.Status, report *backlogReport) {
 func (m *Monitor) GetStatusWithInventory() api.Status {
 	status := m.GetStoreStatus()
 	if m.Node.Identity.Role != fleet.RoleStation {
-		status.PendingFiles, _, status.PieceCount = m.countInventory()
+		status.PendingFiles, status.PieceCount = m.countInventory()
 	}
 	return status
 }
 
-// carriesFiles reports whether a relay counts the payload id as a file. It cannot tell how many a bundle has.
-func carriesFiles(id manifest.FileID) bool { return id.IsFile() || id.IsImprovement() || id.IsBundle() }
-
-func (m *Monitor) countInventory() (fileCount int, sizeBytes int64, pieceCount int) {
+func (m *Monitor) countInventory() (fileCount, pieceCount int) {
 	role.ScanInventory(m.Node, func(_ *node.State, file *scheduler.File) {
 		pieceCount += file.Indexes.Len()
-		if carriesFiles(file.ID) {
-			fileCount, sizeBytes = fileCount+1, sizeBytes+file.SizeBytes
+		if file.ID.CarriesFiles() {
+			fileCount++
 		}
 	})
-	return fileCount, sizeBytes, pieceCount
+	return fileCount, pieceCount
 }
 
 func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
@@ -160,7 +154,7 @@ func (m *Monitor) measureRelayLoads() map[fleet.NodeID]relayLoad {
 		settledOffsets := settled.SelectChunk(holdings.Chunk)
 		for file := range holdings.All() {
 			if !settledOffsets.Contains(file.Offset) {
-				if carriesFiles(holdings.Chunk.FileID(file.Offset)) {
+				if holdings.Chunk.FileID(file.Offset).CarriesFiles() {
 					load.fileCount++
 				}
 				load.sizeBytes += int64(file.Outline.SizeBytes()) * int64(file.Indexes.Len()) / int64(max(file.Outline.K, 1))

@@ -109,6 +109,12 @@ func (n *Node) removeUnofferedFile() {
 	}
 }
 
+// IsUnoffered reports whether a station is known to have given no peer any part of a file.
+func (n *Node) IsUnoffered(id manifest.FileID) (isUnoffered bool) {
+	n.WithState(func(s *State) { isUnoffered = s.unoffered.getFiles().Contains(id) })
+	return isUnoffered
+}
+
 // saveUnoffered writes the set if it has changed. After an error the next call tries again.
 func (n *Node) saveUnoffered() {
 	file := &n.unofferedFile

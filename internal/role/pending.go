@@ -42,7 +42,7 @@ func ScanInventory(self *node.Node, visit func(*node.State, *scheduler.File)) {
 func (c *Core) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
 	baseFreeBytes := c.GetBaseFreeBytes()
 	ScanInventory(c.Node, func(state *node.State, stored *scheduler.File) {
-		if file := (diagnosis.File{Header: stored.Header}); file.ID.IsFile() {
+		if file := (diagnosis.File{Header: stored.Header}); file.ID.CarriesFiles() {
 			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
 		}
 	})
@@ -76,7 +76,7 @@ func (c *Core) AddDiagnosisLocked(state *node.State, file *api.File, pending dia
 	} else if isCarrier {
 		file.ReplacementID = pending.ID.String()
 	}
-	if !pending.ID.IsFile() && !isCarrier {
+	if !pending.ID.CarriesFiles() && !isCarrier {
 		file.State = fleet.FilePartial
 	} else if result.IsProtected && file.State == fleet.FileAccepted {
 		file.State = fleet.FileProtected

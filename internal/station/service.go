@@ -124,6 +124,7 @@ func (s *Service) openStore(self *node.Node) (_ piece.Store, err error) {
 		},
 		IsResendRequested:     func(id manifest.FileID) bool { return self.IsResendRequested(id) || s.mayMatchQuery(self, id) },
 		GetArchival:           func() custody.Archival { return collectArchival(self) },
+		IsUnoffered:           self.IsUnoffered,
 		GetRecodingConditions: s.getRecodingConditions,
 
 		IsRestored:    self.WasRestored(),

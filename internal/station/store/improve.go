@@ -10,7 +10,8 @@ import (
 )
 
 // An improvement compresses a version that was accepted with less effort. The result is a replacement, which has a new ID of
-// this run. So no ID ever names two payloads, even if the store returns from a backup that predates the improvement.
+// this run. So no ID ever names two payloads, even if the store returns from a backup that predates the improvement. The old
+// payload is never expired: either no peer has it, or such a restore has hidden that, and its pieces still protect the file.
 
 const (
 	improvementFileName = "improvements"
@@ -48,6 +49,33 @@ func (s *Station) preemptImprovement(path string) (resume func()) {
 	return s.improvements.Pause()
 }
 
+// markOffered ends any improvement of id, and reports whether id may be offered.
+func (s *Station) markOffered(id manifest.FileID) bool {
+	s.mutex.Lock()
+	src := s.sources.Get(id)
+	isAllowed := src != nil && !src.isImproved
+	if isAllowed {
+		src.hasBeenOffered = true
+	}
+	s.mutex.Unlock()
+	if isAllowed {
+		s.improvements.RemoveEntry(id)
+	}
+	return isAllowed
+}
+
+// setImproved sets the flag that blocks offers of id. It reports false if there has been one.
+func (s *Station) setImproved(id manifest.FileID, isImproved bool) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	src := s.sources.Get(id)
+	if src == nil || src.hasBeenOffered {
+		return false
+	}
+	src.isImproved = isImproved
+	return true
+}
+
 // findImprovable returns the source of id, or nil if it has been offered or no longer travels.
 func (s *Station) findImprovable(id manifest.FileID) *source {
 	s.mutex.Lock()
@@ -61,7 +89,8 @@ func (s *Station) findImprovable(id manifest.FileID) *source {
 // improvePayload is [effort.Options.Improve].
 func (s *Station) improvePayload(ctx context.Context, entry effort.Entry) (remaining []effort.Entry, _ error) {
 	old := s.findImprovable(entry.ID)
-	if old == nil || s.isBaseOutdated() {
+	isUnoffered := entry.ID.Epoch == s.epoch || s.options.IsUnoffered != nil && s.options.IsUnoffered(entry.ID)
+	if old == nil || !isUnoffered || s.isBaseOutdated() {
 		return nil, nil
 	}
 	unlockPath, err := s.lockPath(ctx, old.secret.Path)
@@ -83,6 +112,7 @@ func (s *Station) improvePayload(ctx context.Context, entry effort.Entry) (remai
 	case s.findImprovable(entry.ID) == nil: // It was offered or settled, or its loss is already reported.
 		return nil, nil
 	default:
+		s.setImproved(entry.ID, false)
 		return nil, err
 	}
 	if a.encoded.HasUnrecodedScans {
@@ -110,16 +140,22 @@ func (s *Station) storeImprovement(ctx context.Context, a *acceptance, id manife
 		if a.encoded.PayloadBytes > old.SizeBytes-old.SizeBytes/minImprovementDivisor {
 			return errNoImprovement
 		}
-		return errors.Join(ctx.Err(), expectDigest(old.secret.SHA256)(digest))
+		if digest != old.secret.SHA256 {
+			return errContentDiffers
+		}
+		if !s.setImproved(id, true) {
+			return context.Canceled
+		}
+		return nil
 	}
 	return s.storeFile(a)
 }
 
-// removeImproved frees a replaced payload that no peer can have. [Station.ReviewDeltas] expires any other.
+// removeImproved frees a replaced payload at once, for an acceptance that may be waiting for its space.
 func (s *Station) removeImproved(id manifest.FileID) {
 	s.mutex.Lock()
 	old := s.sources.Get(id)
-	isRemoved := old != nil && old.status == statusObsolete && !old.hasBeenOffered && id.Epoch == s.epoch
+	isRemoved := old != nil && old.status == statusRetained && s.findSource(old.getFileID()) != old
 	if isRemoved {
 		s.removeSource(old)
 		s.appendIndexRecord(old.spool)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,19 +90,42 @@ func TestBurstIsStoredAsItIsAndImprovedUntilOffered(t *testing.T) {
 	})
 }
 
-func TestPayloadOfAnEarlierRunIsImprovedAndExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f, content := newBurstFixture(t, &RecodingConditions{}), generateTable("a", 300_000)
-		id := f.acceptContent("a", content).ID
-		resume := f.improvements.Pause()
-		f.startImprovements()()
-		resume()
-		f.restartStation()
-		f.startImprovements()()
-		if header := f.requirePayload(id, content); header.ID.Epoch != f.epoch || !slices.Contains(f.reviewDeltas(), id) {
-			t.Errorf("payload %s, expected an ID of this run and the expiry of %s, which relays may hold", header.ID, id)
-		}
-	})
+func TestPayloadOfAnEarlierRunIsImprovedOnlyIfNoPeerHasIt(t *testing.T) {
+	for _, isUnoffered := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			f, content := newBurstFixture(t, &RecodingConditions{}), generateTable("a", 300_000)
+			id := f.acceptContent("a", content).ID
+			f.improvements.Pause()
+			f.startImprovements()()
+			f.restartStation()
+			f.options.IsUnoffered = func(manifest.FileID) bool { return isUnoffered }
+			f.startImprovements()()
+			if header, expired := f.requirePayload(id, content), f.reviewDeltas(); header.ID.Epoch == f.epoch != isUnoffered || len(expired) > 0 {
+				t.Errorf("isUnoffered = %t: %s travels as %s, and %v are expired", isUnoffered, id, header.ID, expired)
+			}
+		})
+	}
+}
+
+func TestPayloadIsNotOfferedDuringTheCommitOfItsImprovement(t *testing.T) {
+	for _, commitErr := range []error{nil, syscall.EIO} {
+		synctest.Test(t, func(t *testing.T) {
+			f, content := newBurstFixture(t, &RecodingConditions{}), generateTable("a", 300_000)
+			id := f.acceptContent("a", content).ID
+			var offerErr error
+			f.hook = func(op vfs.Op, path string) error {
+				if op != vfs.OpRename || !strings.Contains(path, spoolSuffix) {
+					return nil
+				}
+				_, offerErr = f.GetManifest(id)
+				return commitErr
+			}
+			f.startImprovements()()
+			if header := f.requirePayload(id, content); !errors.Is(offerErr, piece.ErrNotFound) || header.ID == id != (commitErr != nil) {
+				t.Errorf("commit error %v: the offer gave %v, and %s travels as %s", commitErr, offerErr, id, header.ID)
+			}
+		})
+	}
 }
 
 func TestPhotoIsRecodedOnceTheBaseIsKnown(t *testing.T) {
@@ -180,6 +204,10 @@ func TestImprovementKeepsTheFileUnderEveryFault(t *testing.T) {
 			carrier := s.GetPayload(id)
 			if carrier == nil {
 				return fmt.Errorf("accepted file %s is lost", id)
+			}
+			selectNone := func(manifest.FileID) bool { return false }
+			if review := s.ReviewDeltas(context.Background(), News{IsDelivered: selectNone, IsUnusable: selectNone, IsGivenUp: selectNone}); len(review.Expired) > 0 {
+				return fmt.Errorf("%v are expired, expected none", review.Expired)
 			}
 			payload, secret, err := rebuildPayload(s, carrier.ID, 1)
 			if earlier, isKnown := payloads[carrier.ID]; err != nil || isKnown && !bytes.Equal(payload, earlier) {

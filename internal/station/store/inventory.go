@@ -93,10 +93,15 @@ func (s *Station) addSource(src *source) {
 		src.status = statusRetained
 	case carrier == nil:
 		s.intake.AddBytes(src.AcceptedAt, src.SizeBytes, src.Priority)
+	case !src.isReplacement() && carrier.ID.IsImprovement(): // It needs no expiry, because no peer has it.
+		src.status = statusRetained
 	case !src.isReplacement():
 		src.status = statusObsolete
 	case carrier.status == statusPending:
 		s.setStatus(carrier, statusObsolete)
+		if src.ID.IsImprovement() {
+			s.setStatus(carrier, statusRetained)
+		}
 	default:
 		s.setStatus(carrier, statusRetained)
 	}
@@ -183,12 +188,13 @@ func (s *Station) GetManifest(id manifest.FileID) (*manifest.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.improvements.RemoveEntry(id)
+	if !s.markOffered(id) {
+		return nil, fmt.Errorf("file %s has a better payload: %w", id, piece.ErrNotFound)
+	}
 	secret := src.secret
 	secret.HasSuccessor = false // See markSharedPayload.
 	if secret.Delta == nil {
 		s.mutex.Lock()
-		src.hasBeenOffered = true
 		successor := s.deltas.successors[src.getFileID()]
 		secret.HasSuccessor = successor != nil && successor.secret.Delta.IsChained || s.deltas.claimedTips[src.getFileID()] && id.Epoch == s.epoch && !src.wasOfferedAlone
 		src.wasOfferedAlone = src.wasOfferedAlone || !secret.HasSuccessor

@@ -55,8 +55,9 @@ type source struct {
 type sourceState struct {
 	status  sourceStatus
 	wasSent bool
-	// hasBeenOffered reports that a manifest has been offered in this run.
-	hasBeenOffered bool
+	// hasBeenOffered reports that a manifest has left in this run, and isImproved that none may because a better payload is
+	// being committed. At most one of them is set.
+	hasBeenOffered, isImproved bool
 	// wasOfferedAlone reports that a manifest has left without [manifest.Secret.HasSuccessor].
 	wasOfferedAlone   bool
 	isExpiryRequested bool

@@ -76,6 +76,8 @@ type Options struct {
 	CompareRuns func(a, b fleet.Epoch) int
 	// GetRecodingConditions, if not nil, allows the recoding of JPEG files, and leaves compression to [Station.RunImprovements] in a burst.
 	GetRecodingConditions func() RecodingConditions
+	// IsUnoffered, if not nil, reports a payload of an earlier run that no peer can have, and that may thus be improved.
+	IsUnoffered func(manifest.FileID) bool
 	// GetArchival, if not nil, is [custody.Ledger.GetArchival]. A delivered file then stays until a statement releases it.
 	GetArchival func() custody.Archival
 	// IsResendRequested, if not nil, reports whether the base asks for a file again.

@@ -9,8 +9,9 @@ import (
 
 // firstPartSequence is the lowest sequence number of an ID that names no version.
 const (
-	firstPartSequence   = 1 << 30
-	firstBundleSequence = firstPartSequence + 1<<28
+	firstPartSequence        = 1 << 30
+	firstImprovementSequence = firstPartSequence + 1<<27
+	firstBundleSequence      = firstPartSequence + 1<<28
 )
 
 // isPartID reports whether text starts with the ID of a part or a bundle.
@@ -138,7 +139,9 @@ func (c *checker) checkRows(e ListingEvent) {
 		isAbandoned := e.Role == RoleBase && line.State == StateDelivered && line.Unfinished
 		// A station that has lost its store cannot name the members.
 		isLostBundle := line.State == StateSourceLost && hasSequenceFrom(line.ID, firstBundleSequence)
-		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned || isLostBundle), "%s lists a part, or an ID twice: %+v", e.Node, line)
+		// A relay knows an improved version or a bundle only by the ID of its payload.
+		isCarried := e.Role == RoleRelay && hasSequenceFrom(line.ID, firstImprovementSequence)
+		c.checkRule(ruleRows, !isListed[line.ID] && (!isPartID(line.ID) || isAbandoned || isLostBundle || isCarried), "%s lists a part, or an ID twice: %+v", e.Node, line)
 		isListed[line.ID] = true
 		if file := c.files[line.GetKey()]; file != nil && line.isPending() {
 			rowCounts[version{file, line.Unfinished}]++
