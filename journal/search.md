@@ -27,7 +27,7 @@ only. That gave 0.64, 1.1 and 1.2 s, and I removed it.
 That row was not about the text. The base was still doing two other things, and the benchmark's first whole search met both.
 
 - **It decoded the whole history to find the unfinished versions**, which the list by day needs and waited for. The
-  [summary](../docs/formats/history.md#summary) now has their offsets. Each append keeps that set exact, and pays a lookup only if
+  [summary](../docs/formats/history.md#checkpoint) now has their offsets. Each append keeps that set exact, and pays a lookup only if
   its entry, or another of its path, is unfinished.
 - **It fitted the arrival estimates**, to every file that was accepted after a point 30 days ago. The benchmark's history began on
   1 January 2027, a week before the machine's date, so the fit read 3.65 million files instead of 300,000. That was an error of the

@@ -191,7 +191,7 @@ func copyLink(source, destination string) error {
 	return nil
 }
 
-// isRebuilt reports a temporary file, a table of the history, which might not match the copy of its log, or the
+// isRebuilt reports a temporary file, the version table, which might not match the copy of its log, or the
 // access file, through which a command for the copy would reach the running base.
 func isRebuilt(name string) bool {
 	return strings.HasSuffix(name, vfs.TemporarySuffix) || strings.HasPrefix(name, "index.log.table") || name == api.AccessFileName

@@ -218,7 +218,7 @@ func TestIndexDamagedWhileRunningIsRepaired(t *testing.T) {
 	x.expectTree(map[string]*sourceFile{first.versionName("a"): first, second.outputName(): second})
 }
 
-// A start reads none of the entries that the history's tables cover, except to log a delivery.
+// A start reads none of the entries that the history's table covers, except to log a delivery.
 func TestInterruptedDeliveryIsLoggedDespiteASummarizedDamagedEntry(t *testing.T) {
 	const summarizedCount = 8192
 	x, first, second := newMemoryFixture(t), newSource(1, "a", 10), newSource(2, "a", 20)
@@ -227,7 +227,7 @@ func TestInterruptedDeliveryIsLoggedDespiteASummarizedDamagedEntry(t *testing.T)
 		requireSuccess(t, x.store.history.Append(history.Entry{ID: manifest.FileID{Sequence: sequence}, Outcome: history.Duplicate}))
 	}
 	x.runMaintenance()
-	requireValue(x.fs.Stat(memoryLayout.ListHistoryPaths()[0] + ".table0"))
+	requireValue(x.fs.Stat(memoryLayout.ListHistoryPaths()[0] + ".table"))
 	withoutSecond := requireValue(vfs.ReadFile(x.fs, memoryLayout.ListHistoryPaths()[0]))
 	x.sendFiles(second)
 	x.closeStore()

@@ -1,7 +1,7 @@
 // Package history is the permanent record of the files that a station or the base has settled.
 //
 // Entries stay on disk in an append-only log, of which there may be several replicas that restore
-// each other. Sorted tables of hashes, which are only a cache, locate the entries, so neither memory
+// each other. The version table, which is only a cache, locates the entries, so neither memory
 // nor a start grows much with their number. docs/formats/history.md describes the files.
 package history
 
@@ -14,6 +14,7 @@ import (
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
+	"courier/internal/storage/database"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
@@ -30,8 +31,8 @@ type Options struct {
 	ReportLoss func() error
 	Logger     *slog.Logger
 
-	// Tests set these to get tables of few entries, and merges of several steps.
-	recentRows, stepCost int
+	// recentRows entries cause an update of the table. Only tests set it.
+	recentRows int
 }
 
 // History is an open history. It is safe for concurrent use.
@@ -39,11 +40,11 @@ type History struct {
 	isDamaged atomic.Bool // a read has failed its checksum since the logs were opened
 
 	// Locks are taken in the order of their declaration, and all are held while state is replaced.
-	maintenanceMutex sync.Mutex   // guards merging and the scrub
+	maintenanceMutex sync.Mutex   // guards callsUntilUpdate, the updates of the table and the scrub
 	logsMutex        sync.RWMutex // held for reading during a sync
 	mutex            sync.RWMutex // guards the index and appends
 	*state
-	merging mergeRunner
+	callsUntilUpdate int
 }
 
 // Create durably creates an empty replica at path, replacing any existing file.
@@ -57,14 +58,13 @@ func IsIntact(fileSystem vfs.FS, path string) (bool, error) {
 }
 
 // Open reads the replicas, and restores each that is missing, old or damaged from the others. If
-// they match their tables, it reads only their newest entries and leaves the rest to
+// they match the version table, it reads only their newest entries and leaves the rest to
 // [History.Maintain]. It creates no directory.
 func Open(options Options) (*History, error) {
 	options.recentRows = cmp.Or(options.recentRows, segmentRows)
-	options.stepCost = cmp.Or(options.stepCost, defaultStepCost)
 	loaded, err := resumeState(options)
 	if err != nil {
-		options.Logger.Info("reading the whole history instead of its tables", "error", err)
+		options.Logger.Info("reading the whole history instead of its table", "error", err)
 		if loaded, err = rebuildState(options); err != nil {
 			return nil, err
 		}
@@ -123,30 +123,40 @@ func (h *History) GetEntry(id manifest.FileID) (*Entry, error) {
 	if !h.Contains(id) {
 		return nil, nil
 	}
-	return h.findEntry(computeIDKey(id), func(entry *Entry) bool { return entry.ID == id })
+	return h.findEntry(getIDKey(id), func(entry *Entry) bool { return entry.ID == id })
 }
 
 // GetLatest returns the [Delivered] or [Expired] entry of a path that has the highest version, or nil.
 func (h *History) GetLatest(key PathKey) (*Entry, error) {
-	return h.findEntry(key.computeKey(), func(entry *Entry) bool { return entry.PathKey() == key })
+	return h.findEntry(key.getKey(), func(entry *Entry) bool { return entry.PathKey() == key })
 }
 
 // ListCopies returns the entries with key that are not [Expired], in no particular order.
 func (h *History) ListCopies(key ContentKey) ([]*Entry, error) {
-	return h.findEntries(key.computeKey(), func(entry *Entry) bool { return entry.ContentKey() == key })
+	return h.findEntries(key.getKey(), func(entry *Entry) bool { return entry.ContentKey() == key && entry.Outcome != Expired })
 }
 
 // SelectUrgent returns those of ids whose entries have [manifest.PriorityUrgent].
 func (h *History) SelectUrgent(ids custody.IDSet) (custody.IDSet, error) {
-	var urgent []manifest.FileID
-	for id := range ids.All() {
-		if entry, err := h.GetEntry(id); err != nil {
-			return custody.IDSet{}, err
-		} else if entry != nil && entry.Priority == manifest.PriorityUrgent {
-			urgent = append(urgent, id)
-		}
+	if ids.IsEmpty() {
+		return ids, nil
 	}
-	return custody.NewIDSet(urgent...), nil
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	var urgent []manifest.FileID
+	for _, generation := range h.index.recent {
+		urgent = append(urgent, generation.urgentIDs...)
+	}
+	err := h.index.table.transact(func(tx *database.Tx) error {
+		for id, last := range ids.Ranges() {
+			for row := range tx.Query("SELECT sequence FROM versions INDEXED BY urgent_versions WHERE priority = 1 AND station = ? AND epoch = ? AND sequence BETWEEN ? AND ?",
+				id.Station, id.Epoch, id.Sequence, last.Sequence) {
+				urgent = append(urgent, manifest.FileID{Station: id.Station, Epoch: id.Epoch, Sequence: uint32(row.GetInt(0))})
+			}
+		}
+		return nil
+	})
+	return custody.NewIDSet(urgent...).Intersect(ids), h.noteDamage(err)
 }
 
 // CollectIDs returns the IDs of all entries. It does no I/O.
@@ -181,6 +191,5 @@ func (h *History) ListDayTotals() []DayTotal {
 func (h *History) Close() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
-	h.merging.stopMerge()
 	return h.closeFiles()
 }

@@ -24,7 +24,7 @@ func requireSuccess(t testing.TB, errs ...error) {
 
 func openHistory(t testing.TB, fileSystem vfs.FS, paths ...string) (h *History, hasLoss bool) {
 	t.Helper()
-	h, err := Open(Options{FS: fileSystem, Paths: paths, Logger: slog.New(slog.DiscardHandler), recentRows: 100, stepCost: 50_000, ReportLoss: func() error {
+	h, err := Open(Options{FS: fileSystem, Paths: paths, Logger: slog.New(slog.DiscardHandler), recentRows: 100, ReportLoss: func() error {
 		hasLoss = true
 		return nil
 	}})

@@ -1,43 +1,67 @@
 package history
 
 import (
-	"errors"
+	"cmp"
 	"slices"
+	"strings"
 
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 	"courier/internal/storage/recordlog"
 )
 
-// An index locates the entries of a log. Tables on disk have the keys of all but the most recent entries.
+// An index locates the entries of a log. Its table has all but the most recent.
 type index struct {
-	log    *recordlog.Log
-	tables []*table // oldest first
+	log     *recordlog.Log
+	table   *table
+	anchors []anchor // of the table's checkpoint
 
-	recent    recentKeys
-	recentIDs idTable
-	// summary describes every entry, except that its ids lack recentIDs.
+	// recent has at least one generation, the oldest first. Only the last grows, and an update takes all but that.
+	recent []*recentEntries
+	// summary describes every entry, except that its ids lack the last generation.
 	summary summary
 }
 
-func newIndex(tables []*table) *index {
-	x := &index{tables: tables, recent: newRecentKeys(), summary: newSummary()}
-	if len(tables) > 0 {
-		x.summary = tables[len(tables)-1].summary.clone()
+func newIndex(t *table, covered checkpoint) *index {
+	return &index{table: t, anchors: covered.anchors, recent: []*recentEntries{newRecentEntries()}, summary: covered.summary}
+}
+
+func (x *index) getNewest() *recentEntries { return x.recent[len(x.recent)-1] }
+
+func (x *index) countRecent() (entryCount int) {
+	for _, generation := range x.recent {
+		entryCount += len(generation.byID)
 	}
-	return x
+	return entryCount
 }
 
 func (x *index) containsID(id manifest.FileID) bool {
-	return x.recentIDs.Get(id) || x.summary.ids.Contains(id)
+	_, isRecent := x.getNewest().byID[id]
+	return isRecent || x.summary.ids.Contains(id)
 }
 
-func (x *index) collectIDs() custody.IDSet {
-	recent := make([]manifest.FileID, 0, x.recentIDs.Len())
-	for id := range x.recentIDs.All {
-		recent = append(recent, id)
+func (x *index) collectIDs() custody.IDSet { return x.summary.ids.Union(x.getNewest().collectIDs()) }
+
+// planUpdate starts a new generation. anchors follow the last entry, which ends at end in the first replica.
+func (x *index) planUpdate(anchors []anchor, end int64) *update {
+	x.summary.ids = x.collectIDs()
+	u := &update{checkpoint: checkpoint{anchors, x.summary.clone()}, log: x.log, end: end}
+	if len(x.anchors) > 0 {
+		u.start = x.anchors[0].offset
 	}
-	return x.summary.ids.Union(custody.NewIDSet(recent...))
+	for _, generation := range x.recent {
+		for _, claims := range generation.claims {
+			u.claims = append(u.claims, claims...)
+		}
+	}
+	slices.SortFunc(u.claims, func(a, b claim) int { return cmp.Or(cmp.Compare(a.offset, b.offset), strings.Compare(a.Path, b.Path)) })
+	x.recent = append(x.recent, newRecentEntries())
+	return u
+}
+
+// finishUpdate forgets the generations that the last update has covered.
+func (x *index) finishUpdate(u *update) {
+	x.anchors, x.recent = u.anchors, []*recentEntries{x.getNewest()}
 }
 
 // addEntry indexes entry at the offset that store returns, unless its ID is already indexed and it is
@@ -51,18 +75,7 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 	} else if x.containsID(entry.ID) {
 		return nil
 	}
-	keys := entry.listKeys()
-	predecessors := make([][]storedEntry, len(keys))
-	for i, k := range keys {
-		if !k.keepsOnlyLatest() {
-			continue
-		}
-		if predecessors[i], err = x.readEntries(x.recent.appendOffsets(nil, k)); err != nil {
-			return err
-		}
-	}
-	pathKey := entry.PathKey().computeKey()
-	unfinishedOffsets, isUnfinished, err := x.selectUnfinished(pathKey, entry)
+	unfinishedOffsets, isUnfinished, err := x.selectUnfinished(entry)
 	if err != nil {
 		return err
 	}
@@ -73,19 +86,8 @@ func (x *index) addEntry(entry *Entry, store func() (offset int64, err error)) (
 	if isUnfinished {
 		unfinishedOffsets = append(unfinishedOffsets, offset)
 	}
-	x.summary.setUnfinished(pathKey, unfinishedOffsets)
-	for i, k := range keys {
-		if len(predecessors[i]) == 0 {
-			x.recent.addOffset(k, offset)
-			continue
-		}
-		x.recent.deleteKey(k)
-		for _, latest := range k.selectLatest(append(predecessors[i], storedEntry{entry, offset})) {
-			x.recent.addOffset(k, latest.offset)
-		}
-	}
-	x.recent.addClaims(entry, offset)
-	x.recentIDs.Set(entry.ID, true)
+	x.summary.setUnfinished(entry.PathKey(), unfinishedOffsets)
+	x.getNewest().addEntry(entry, offset)
 	x.summary.addEntry(entry, offset)
 	return nil
 }
@@ -110,14 +112,17 @@ func (x *index) readEntries(offsets []int64) (entries []storedEntry, err error) 
 	return entries, nil
 }
 
-// findOffsets returns the offsets that have k. It reads about one page of each table.
-func (x *index) findOffsets(k key) (offsets []int64, err error) {
-	for _, t := range x.tables {
-		if offsets, err = t.appendOffsets(offsets, k); err != nil {
-			return nil, err
-		}
+// findOffsets returns the offsets that k selects, in ascending order.
+func (x *index) findOffsets(k key) ([]int64, error) {
+	offsets, err := x.table.appendOffsets(nil, k)
+	if err != nil {
+		return nil, err
 	}
-	return x.recent.appendOffsets(offsets, k), nil
+	for _, generation := range x.recent {
+		offsets = generation.appendOffsets(offsets, k)
+	}
+	slices.Sort(offsets)
+	return slices.DeleteFunc(slices.Compact(offsets), func(offset int64) bool { return offset == 0 }), nil
 }
 
 // findEntries returns the entries that the lookup of k selects and that isMatch accepts.
@@ -127,8 +132,8 @@ func (x *index) findEntries(k key, isMatch func(*Entry) bool) (matches []*Entry,
 		return nil, err
 	}
 	candidates, err := x.readEntries(offsets)
-	if k.keepsOnlyLatest() {
-		candidates = k.selectLatest(candidates)
+	if k.kind == byPath {
+		candidates = selectLatest(candidates)
 	}
 	for _, candidate := range candidates {
 		if !isMatch(candidate.Entry) {
@@ -139,7 +144,7 @@ func (x *index) findEntries(k key, isMatch func(*Entry) bool) (matches []*Entry,
 		} else if isReplaced {
 			continue
 		}
-		if k.getKind() != byPath {
+		if k.kind != byPath {
 			if err := x.markIfSuperseded(candidate); err != nil {
 				return nil, err
 			}
@@ -158,7 +163,7 @@ func (x *index) isReplaced(entry *Entry) (bool, error) {
 }
 
 func (x *index) hasRevision(id manifest.FileID) (bool, error) {
-	offsets, err := x.findOffsets(computeIDKey(id))
+	offsets, err := x.findOffsets(getIDKey(id))
 	if err != nil {
 		return false, err
 	}
@@ -171,27 +176,11 @@ func (x *index) markIfSuperseded(entry storedEntry) error {
 	if !entry.Outcome.isVersion() {
 		return nil
 	}
-	k := entry.PathKey().computeKey()
-	offsets, err := x.findOffsets(k)
-	if err == nil && slices.Contains(offsets, entry.offset) {
-		offsets, err = x.pruneOffsets(k, offsets)
-	}
-	entry.IsSuperseded = !slices.Contains(offsets, entry.offset)
-	return err
-}
-
-// pruneOffsets returns those offsets of k that a lookup can return.
-func (x *index) pruneOffsets(k key, offsets []int64) ([]int64, error) {
-	if len(offsets) == 1 || !k.keepsOnlyLatest() {
-		return offsets, nil
+	offsets, err := x.findOffsets(entry.PathKey().getKey())
+	if entry.IsSuperseded = !slices.Contains(offsets, entry.offset); entry.IsSuperseded || len(offsets) == 1 {
+		return err
 	}
 	entries, err := x.readEntries(offsets)
-	return listOffsets(k.selectLatest(entries)), err
-}
-
-func closeTables(tables []*table) (err error) {
-	for _, t := range tables {
-		err = errors.Join(err, t.file.Close())
-	}
+	entry.IsSuperseded = err != nil || selectLatest(entries)[0].offset != entry.offset
 	return err
 }

@@ -2,7 +2,6 @@ package history
 
 import (
 	"errors"
-	"iter"
 
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
@@ -11,72 +10,44 @@ import (
 // scrubBytesPerCall of each replica, at one call a second, cover 3.65 million entries in five minutes.
 const scrubBytesPerCall = 2 << 20
 
-// mergeRetryCalls of Maintain pass after a merge has failed.
-const mergeRetryCalls = 60
+// updateRetryCalls of Maintain pass after an update of the table has failed.
+const updateRetryCalls = 60
 
-// mergeRunner runs one merge at a time, as a coroutine of Maintain.
-type mergeRunner struct {
-	resume          func() (_ struct{}, isPaused bool) // nil without a merge
-	stop            func()
-	err             error // of the last merge
-	callsUntilRetry int
-}
-
-// Maintain moves recent keys to the tables, verifies the next of the records that [Open] skipped, and
+// Maintain moves recent entries to the table, verifies the next of the records that [Open] skipped, and
 // repairs the replicas if any read has found damage. With none of that to do, it does no I/O.
 func (h *History) Maintain() error {
 	h.maintenanceMutex.Lock()
 	defer h.maintenanceMutex.Unlock()
-	return errors.Join(h.advanceMerge(), h.scrubReplicas(), h.repairDamage())
+	return errors.Join(h.updateTable(), h.scrubReplicas(), h.repairDamage())
 }
 
-// advanceMerge runs one step of a merge. A full disk only postpones it.
-func (h *History) advanceMerge() error {
-	r := &h.merging
-	r.callsUntilRetry = max(r.callsUntilRetry-1, 0)
-	if r.resume == nil {
-		h.mutex.RLock()
-		isDue := h.isMergeDue()
-		h.mutex.RUnlock()
-		if !isDue || r.callsUntilRetry > 0 {
-			return nil
-		}
-		r.resume, r.stop = iter.Pull(func(yield func(struct{}) bool) {
-			r.err = h.runMerge(func() bool { return yield(struct{}{}) })
-		})
-	}
-	if _, isPaused := r.resume(); isPaused {
-		return nil
-	}
-	r.resume = nil
-	if r.err == nil || isDamage(h.noteDamage(r.err)) {
-		return nil
-	}
-	r.callsUntilRetry = mergeRetryCalls
-	return ignoreNoSpace(r.err)
-}
-
-func (r *mergeRunner) stopMerge() {
-	if r.resume != nil {
-		r.stop()
-		r.resume = nil
-	}
-}
-
-func (h *History) runMerge(pause func() bool) error {
+// updateTable moves the recent entries to the table, if they are enough. A full disk only postpones that.
+func (h *History) updateTable() error {
+	h.callsUntilUpdate = max(h.callsUntilUpdate-1, 0)
 	h.mutex.RLock()
-	m := h.planMerge(h.listAnchors())
+	isDue, recentCount := h.isUpdateDue(), h.index.countRecent()
 	h.mutex.RUnlock()
-	if err := h.Sync(); err != nil {
-		return err
-	}
-	if err := m.writeOutput(pause); err != nil {
-		return err
+	if !isDue || h.callsUntilUpdate > 0 || !h.index.table.hasRoom(recentCount) {
+		return nil
 	}
 	h.mutex.Lock()
-	m.installOutput()
+	u := h.index.planUpdate(h.listAnchors(), h.index.log.Size())
 	h.mutex.Unlock()
-	return m.removeInputs()
+	err := h.Sync()
+	if err == nil {
+		err = h.index.table.apply(u)
+	}
+	if err == nil {
+		h.mutex.Lock()
+		h.index.finishUpdate(u)
+		h.mutex.Unlock()
+		err = h.index.table.sync()
+	}
+	if err == nil || isDamage(h.noteDamage(err)) {
+		return nil
+	}
+	h.callsUntilUpdate = updateRetryCalls
+	return ignoreNoSpace(err)
 }
 
 func (h *History) scrubReplicas() (err error) {
@@ -94,7 +65,6 @@ func (h *History) repairDamage() error {
 	if !h.isDamaged.Load() {
 		return nil
 	}
-	h.merging.stopMerge()
 	h.logsMutex.Lock()
 	defer h.logsMutex.Unlock()
 	h.mutex.Lock()
@@ -102,6 +72,7 @@ func (h *History) repairDamage() error {
 	if err := h.syncReplicas(); err != nil {
 		return err
 	}
+	h.index.table.close()
 	rebuilt, err := rebuildState(h.options)
 	if err != nil {
 		return err

@@ -15,8 +15,8 @@ import (
 	"courier/internal/storage/vfs"
 )
 
-// A replica is one copy of the history. Its tail is the records that no table covered when it
-// was opened, which without tables is all of them.
+// A replica is one copy of the history. Its tail is the records that the table did not cover when it
+// was opened, which without a table is all of them.
 type replica struct {
 	path        string
 	log         *recordlog.Log // nil if the file is missing
@@ -29,8 +29,6 @@ type replica struct {
 	recordCount int
 	isDamaged   bool
 }
-
-type idTable = manifest.IDTable[bool]
 
 func readRecordID(record []byte) manifest.FileID { return manifest.ReadFileID(wire.NewDecoder(record)) }
 

@@ -10,15 +10,17 @@ import (
 
 	"courier/internal/format/manifest"
 
+	"courier/internal/storage/recordlog"
 	"courier/internal/storage/vfs"
 )
 
 const (
-	// A start that reads many entries writes a table whenever it has startFactor times the usual number in memory.
+	// A start that reads many entries updates the table whenever it has startFactor times the usual number in memory.
 	startFactor = 16
-	// obsoleteSummarySuffix names the cache of release 0.1.0.
-	obsoleteSummarySuffix = ".summary"
 )
+
+// obsoleteSuffixes name the caches of releases up to 0.4.0, which rebuild them after a rollback.
+var obsoleteSuffixes = []string{".summary", ".table0", ".table1", ".table2", ".table3", ".table4", ".table5"}
 
 // A state is the open files of a history and their index. A repair replaces it as a whole.
 type state struct {
@@ -27,25 +29,26 @@ type state struct {
 	index    *index
 }
 
-func (o *Options) getTablePath(level int) string { return fmt.Sprintf("%s.table%d", o.Paths[0], level) }
-
-// resumeState reads the trailers of the tables and the entries that follow them. It fails if that is
+// resumeState reads the table's checkpoint and the entries that follow it. It fails if that is
 // not enough to make the replicas equal and intact.
 func resumeState(options Options) (*state, error) {
-	tables, err := openTables(options)
-	if err != nil {
-		return nil, errors.Join(err, closeTables(tables))
+	t := &table{fileSystem: options.FS, logPath: options.Paths[0]}
+	covered, err := t.load()
+	if err == nil && len(covered.anchors) > 0 && len(covered.anchors) != len(options.Paths) {
+		err = errors.New("the version table lacks an anchor for each replica")
 	}
-	return loadState(options, tables)
+	if err != nil {
+		t.close()
+		return nil, err
+	}
+	return loadState(options, newIndex(t, covered))
 }
 
-// rebuildState discards the tables and reads every replica in full.
+// rebuildState discards the table, which must be closed, and reads every replica in full.
 func rebuildState(options Options) (s *state, err error) {
-	for level := range levelCount {
-		err = errors.Join(err, removeDurably(options.FS, options.getTablePath(level)))
-	}
-	if err == nil {
-		s, err = loadState(options, nil)
+	t := &table{fileSystem: options.FS, logPath: options.Paths[0]}
+	if err = t.remove(); err == nil {
+		s, err = loadState(options, newIndex(t, checkpoint{summary: newSummary()}))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open history: %w", err)
@@ -53,28 +56,7 @@ func rebuildState(options Options) (s *state, err error) {
 	return s, nil
 }
 
-// openTables returns the tables that continue each other from the first entry on, also after an error.
-// It removes the others, which an interrupted merge has left.
-func openTables(options Options) (tables []*table, err error) {
-	for level := levelCount - 1; level >= 0 && err == nil; level-- {
-		t := &table{level: level, path: options.getTablePath(level)}
-		_, last := getTablesEnd(tables)
-		switch err = t.openFile(options.FS); {
-		case errors.Is(err, fs.ErrNotExist):
-			err = nil
-		case err == nil && t.previous == last:
-			tables = append(tables, t)
-		case err == nil:
-			err = errors.Join(t.file.Close(), removeDurably(options.FS, t.path))
-		}
-	}
-	if err == nil && len(tables) > 0 && len(tables[len(tables)-1].anchors) != len(options.Paths) {
-		err = errors.New("the newest table lacks an anchor for each replica")
-	}
-	return tables, err
-}
-
-// removeDurably ensures that no table outlives a rewrite of a replica.
+// removeDurably ensures that no cache outlives a rewrite of a replica.
 func removeDurably(fileSystem vfs.FS, path string) error {
 	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -82,16 +64,19 @@ func removeDurably(fileSystem vfs.FS, path string) error {
 	return errors.Join(fileSystem.Remove(path), fileSystem.SyncDirectory(filepath.Dir(path)))
 }
 
-// loadState takes ownership of tables.
-func loadState(options Options, tables []*table) (*state, error) {
-	s := &state{options: options, index: newIndex(tables)}
+// loadState takes ownership of x.
+func loadState(options Options, x *index) (*state, error) {
+	s := &state{options: options, index: x}
 	for i, path := range options.Paths {
 		s.replicas = append(s.replicas, &replica{path: path})
-		if len(tables) > 0 {
-			s.replicas[i].last = tables[len(tables)-1].anchors[i]
+		if len(x.anchors) > 0 {
+			s.replicas[i].last = x.anchors[i]
 		}
 	}
-	err := removeDurably(options.FS, options.Paths[0]+obsoleteSummarySuffix)
+	var err error
+	for _, suffix := range obsoleteSuffixes {
+		err = errors.Join(err, removeDurably(options.FS, options.Paths[0]+suffix))
+	}
 	if err == nil {
 		err = restoreReplicas(options, s.replicas)
 	}
@@ -104,7 +89,7 @@ func loadState(options Options, tables []*table) (*state, error) {
 	return s, nil
 }
 
-// indexTail adds the entries that the tables lack.
+// indexTail adds the entries that the table lacks.
 func (s *state) indexTail() error {
 	for _, r := range s.replicas {
 		r.ids = manifest.IDTable[recordTypes]{}
@@ -116,23 +101,25 @@ func (s *state) indexTail() error {
 		if err == nil {
 			err = s.index.addEntry(&entry, func() (int64, error) { return offset, nil })
 		}
-		if err != nil || !hasSpace || s.index.recentIDs.Len() < startFactor*s.options.recentRows {
+		if err != nil || !hasSpace || s.index.countRecent() < startFactor*s.options.recentRows {
 			return err
 		}
-		m := s.planMerge([]anchor{{offset, entry.ID}})
-		if err := m.writeOutput(func() bool { return true }); err != nil {
+		if hasSpace = s.index.table.hasRoom(s.index.countRecent()); !hasSpace {
+			return nil
+		}
+		u := s.index.planUpdate([]anchor{{offset, entry.ID}}, offset+recordlog.FrameBytes+int64(len(record)))
+		if err := s.index.table.apply(u); err != nil {
 			hasSpace = false
 			return ignoreNoSpace(err)
 		}
-		m.installOutput()
-		return m.removeInputs()
+		s.index.finishUpdate(u)
+		return nil
 	})
 }
 
-// isMergeDue also holds after a start that has left a table from which the next cannot resume.
-func (s *state) isMergeDue() bool {
-	tables := s.index.tables
-	return s.index.recentIDs.Len() >= s.options.recentRows || len(tables) > 0 && len(tables[len(tables)-1].anchors) < len(s.replicas)
+// isUpdateDue also holds after a start that has left a checkpoint from which the next cannot resume.
+func (s *state) isUpdateDue() bool {
+	return s.index.countRecent() >= s.options.recentRows || len(s.index.anchors) > 0 && len(s.index.anchors) < len(s.replicas)
 }
 
 func (s *state) listAnchors() (anchors []anchor) {
@@ -151,7 +138,7 @@ func (s *state) syncReplicas() error {
 }
 
 func (s *state) closeFiles() (err error) {
-	err = closeTables(s.index.tables)
+	s.index.table.close()
 	for _, r := range s.replicas {
 		if r.log != nil {
 			err = errors.Join(err, r.log.Close())

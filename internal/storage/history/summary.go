@@ -51,8 +51,8 @@ type summary struct {
 	dayTotals map[DayGroup]Total
 	segments  []segment
 	rowCount  int
-	// unfinished has the offsets of the results of [History.ListUnfinished], by the key of their path.
-	unfinished map[key][]int64
+	// unfinished has the offsets of the results of [History.ListUnfinished], by their path.
+	unfinished map[PathKey][]int64
 }
 
 // A segment is segmentRows consecutive entries.
@@ -89,7 +89,7 @@ func (s *summary) addTotal(group DayGroup, total Total) {
 	s.dayTotals[group] = total
 }
 
-func (s *summary) setUnfinished(k key, offsets []int64) {
+func (s *summary) setUnfinished(k PathKey, offsets []int64) {
 	if len(offsets) == 0 {
 		delete(s.unfinished, k)
 	} else {
@@ -97,18 +97,8 @@ func (s *summary) setUnfinished(k key, offsets []int64) {
 	}
 }
 
-func (s *summary) listUnfinished() (items []item) {
-	for k, offsets := range s.unfinished {
-		for _, offset := range offsets {
-			items = append(items, item{k, offset})
-		}
-	}
-	slices.SortFunc(items, func(a, b item) int { return cmp.Compare(a.offset, b.offset) })
-	return items
-}
-
 func newSummary() summary {
-	return summary{dayTotals: map[DayGroup]Total{}, unfinished: map[key][]int64{}}
+	return summary{dayTotals: map[DayGroup]Total{}, unfinished: map[PathKey][]int64{}}
 }
 
 func (s summary) clone() summary {
@@ -134,7 +124,9 @@ func appendSummary(b []byte, s *summary) []byte {
 		b = append(wire.AppendVarint(wire.AppendUint32(b, t.Station), int64(t.Day)), byte(t.Outcome))
 		return wire.AppendSize(wire.AppendSize(wire.AppendUvarint(b, t.FileCount), t.SizeBytes), t.SavedBytes)
 	})
-	b = wire.AppendList(b, s.listUnfinished(), appendItem)
+	b = wire.AppendList(b, slices.SortedFunc(maps.Keys(s.unfinished), comparePaths), func(b []byte, path PathKey) []byte {
+		return wire.AppendList(wire.AppendBytes(wire.AppendUint32(b, path.Station), path.Path), s.unfinished[path], wire.AppendSize)
+	})
 	return wire.AppendList(b, s.segments, func(b []byte, s segment) []byte {
 		return wire.AppendVarint(wire.AppendVarint(wire.AppendSize(b, s.startOffset), s.oldestTime), s.newestTime)
 	})
@@ -148,8 +140,8 @@ func readSummary(d *wire.Decoder) summary {
 		s.addTotal(group, Total{d.ReadInt(), d.ReadSize(), d.ReadSize()})
 	}
 	for range d.ReadCount() {
-		it := getItem(d.ReadFixed(itemBytes), 0)
-		s.unfinished[it.key] = append(s.unfinished[it.key], it.offset)
+		path := PathKey{fleet.NodeID(d.ReadUint32()), d.ReadString()}
+		s.unfinished[path] = wire.ReadList(d, (*wire.Decoder).ReadSize)
 	}
 	s.segments = wire.ReadList(d, func(d *wire.Decoder) segment {
 		return segment{d.ReadSize(), fleet.Time(d.ReadVarint()), fleet.Time(d.ReadVarint())}

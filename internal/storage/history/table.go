@@ -1,214 +1,213 @@
 package history
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"slices"
-	"sort"
-	"sync"
+	"io/fs"
+	"iter"
+	"path/filepath"
+	"sync/atomic"
 
-	"courier/internal/format/piece"
 	"courier/internal/format/wire"
+	"courier/internal/storage/database"
 	"courier/internal/storage/recordlog"
 	"courier/internal/storage/statefile"
 	"courier/internal/storage/vfs"
 )
 
-const (
-	trailerFormat statefile.Format = "courier history table 3"
+// schema is described in docs/formats/history.md. A position is the offset of an entry in the first replica. No tree is
+// ordered by a hash, whose inserts would each change another page.
+var schema = []string{`
+CREATE TABLE versions (
+	station INTEGER, epoch INTEGER, sequence INTEGER, is_revision INTEGER, priority INTEGER NOT NULL, position INTEGER NOT NULL,
+	PRIMARY KEY (station, epoch, sequence, is_revision)) WITHOUT ROWID;
+CREATE INDEX urgent_versions ON versions (station, epoch, sequence) WHERE priority = 1;
+CREATE TABLE paths (
+	station INTEGER, path TEXT, first_position INTEGER NOT NULL, first_content INTEGER NOT NULL, owner_version INTEGER, owner_position INTEGER,
+	PRIMARY KEY (station, path)) WITHOUT ROWID;
+CREATE TABLE contents (first_position INTEGER, content INTEGER, position INTEGER, PRIMARY KEY (first_position, content, position)) WITHOUT ROWID;
+CREATE TABLE claims (
+	station INTEGER, name TEXT, epoch INTEGER, sequence INTEGER NOT NULL, position INTEGER NOT NULL,
+	PRIMARY KEY (station, name, epoch)) WITHOUT ROWID;
+CREATE TABLE checkpoint (id INTEGER PRIMARY KEY, state BLOB NOT NULL)`}
 
-	// An item is a key and an offset of 48 bits each. A page is its items and a checksum.
-	itemBytes     = 12
-	pageItemCount = 170
-	pageBytes     = 2048
+const (
+	tableCacheBytes = 8 << 20
+	// The suffixes follow the name of the first replica. Earlier releases omit names that start so from a backup.
+	tableSuffix  = ".table"
+	originSuffix = ".table-origin"
+	// originFormat names a file that shows whether the table is a copy. A copy of a running database may be torn.
+	originFormat statefile.Format = "courier history origin 1"
+	// maxRowBytes is the disk space that an entry with a path of usual length takes in the table and its log.
+	maxRowBytes = 512
 )
 
-var pagePool = sync.Pool{New: func() any { return new([pageBytes]byte) }}
-
-type item struct {
-	key    key
-	offset int64
-}
-
-func getItem(page []byte, index int) item {
-	b := page[index*itemBytes:][:itemBytes]
-	return item{key(binary.BigEndian.Uint64(b) >> 16), int64(binary.BigEndian.Uint64(b[4:]) << 16 >> 16)}
-}
-
-func appendItem(b []byte, it item) []byte {
-	return wire.AppendUint32(wire.AppendUint64(b, it.key<<16|key(it.offset>>32)), uint32(it.offset))
-}
-
-// computePageChecksum covers the page's number, so that a misdirected write is noticed.
-func computePageChecksum(page []byte, pageNumber int) uint64 {
-	return uint64(pageNumber)<<32 | uint64(piece.ComputeChecksum(page[:pageItemCount*itemBytes]))
-}
-
-// A table is an immutable file with the sorted keys of consecutive entries. It is a cache, which can be
-// rebuilt from the log. It is safe for concurrent use.
+// A table is the version table: a cache that locates the entries up to a checkpoint. It is safe for concurrent use.
 type table struct {
-	level int
-	path  string
-	file  vfs.File
-	trailer
+	fileSystem vfs.FS
+	logPath    string
+	db         atomic.Pointer[database.DB] // nil until the first checkpoint
 }
 
-// A trailer follows the pages of a table.
-type trailer struct {
-	// previous is the record of the first replica that precedes the table's entries, or zero.
-	previous anchor
-	// anchors has, for each replica, the record up to which it holds exactly the entries of this and the
-	// earlier tables. It has only that of the first replica where the others may differ in order.
+// A checkpoint describes the entries that a table covers.
+type checkpoint struct {
+	// anchors has, for each replica, the record up to which it holds exactly those entries. It has only that of the
+	// first replica where the others may differ in order.
 	anchors []anchor
-	// summary describes the entries of this and the earlier tables.
-	summary   summary
-	itemCount int64
-	lastKeys  []key // of each page
+	summary summary
 }
 
-func (t *trailer) encode() []byte {
-	b := wire.AppendList(appendAnchor(nil, t.previous), t.anchors, appendAnchor)
-	b = wire.AppendSize(appendSummary(b, &t.summary), t.itemCount)
-	return wire.AppendList(b, t.lastKeys, wire.AppendUint64)
+func (c *checkpoint) encode() []byte {
+	return appendSummary(wire.AppendList(nil, c.anchors, appendAnchor), &c.summary)
 }
 
-func decodeTrailer(encoded []byte) (trailer, error) {
+func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 	d := wire.NewDecoder(encoded)
-	t := trailer{previous: readAnchor(d), anchors: wire.ReadList(d, readAnchor), summary: readSummary(d), itemCount: d.ReadSize()}
-	t.lastKeys = make([]key, d.ReadCount())
-	for i := range t.lastKeys {
-		t.lastKeys[i] = key(d.ReadUint64())
+	c := checkpoint{wire.ReadList(d, readAnchor), readSummary(d)}
+	if len(c.anchors) == 0 {
+		d.Failf("no anchor")
 	}
-	if len(t.anchors) == 0 || int64(len(t.lastKeys)) != (t.itemCount+pageItemCount-1)/pageItemCount {
-		d.Failf("%d anchors, and %d pages for %d items", len(t.anchors), len(t.lastKeys), t.itemCount)
-	}
-	return t, d.Finish()
+	return c, d.Finish()
 }
 
-// openFile opens t.path and reads its trailer, which the page count in the last 8 bytes locates.
-func (t *table) openFile(fileSystem vfs.FS) (err error) {
-	if t.file, err = fileSystem.OpenFile(t.path, os.O_RDONLY, 0); err != nil {
+// load opens an existing table. The checkpoint has no anchors if there is none.
+func (t *table) load() (c checkpoint, err error) {
+	c.summary = newSummary()
+	if _, err := t.fileSystem.Stat(t.logPath + tableSuffix); errors.Is(err, fs.ErrNotExist) {
+		return c, nil
+	}
+	if _, isOriginal, err := originFormat.ReadOriginal(t.fileSystem, t.logPath+originSuffix); !isOriginal {
+		return c, cmp.Or(err, errors.New("the version table is a copy"))
+	}
+	if err := t.open(); err != nil {
+		return c, err
+	}
+	err = t.transact(func(tx *database.Tx) (err error) {
+		for row := range tx.Query("SELECT state FROM checkpoint") {
+			c, err = decodeCheckpoint(row.GetBytes(0))
+		}
 		return err
-	}
-	if t.trailer, err = readTrailer(t.file); err != nil {
-		return errors.Join(fmt.Errorf("read the trailer of %s: %w", t.path, err), t.file.Close())
-	}
-	return nil
+	})
+	return c, err
 }
 
-func readTrailer(file vfs.File) (trailer, error) {
-	sizeBytes, err := file.Size()
-	if err != nil {
-		return trailer{}, err
-	}
-	var end [8]byte
-	if _, err := file.ReadAt(end[:], max(sizeBytes-8, 0)); err != nil {
-		return trailer{}, err
-	}
-	// The count is stored twice, because a wrong one could make this read the whole file into memory.
-	pageCount, complement := binary.BigEndian.Uint32(end[:]), binary.BigEndian.Uint32(end[4:])
-	offset := int64(pageCount) * pageBytes
-	if pageCount != ^complement || offset > sizeBytes {
-		return trailer{}, recordlog.ErrDamaged
-	}
-	encoded := make([]byte, sizeBytes-offset)
-	if _, err := file.ReadAt(encoded, offset); err != nil {
-		return trailer{}, err
-	}
-	body, isIntact := trailerFormat.Decode(encoded)
-	if !isIntact {
-		return trailer{}, recordlog.ErrDamaged
-	}
-	return decodeTrailer(body)
+func (t *table) open() error {
+	db, err := database.Open(t.fileSystem, t.logPath+tableSuffix, database.Options{Migrations: schema, CacheBytes: tableCacheBytes})
+	t.db.Store(db)
+	return err
 }
 
-// readPages fills pages from the page firstNumber on. If they are damaged, the error wraps [recordlog.ErrDamaged].
-func (t *table) readPages(pages []byte, firstNumber int) error {
-	_, err := t.file.ReadAt(pages, int64(firstNumber)*pageBytes)
-	if errors.Is(err, io.EOF) || vfs.IsUnreadable(err) {
-		err = fmt.Errorf("%w: %w", recordlog.ErrDamaged, err)
+// transact does nothing if the table is empty. An error from damage wraps [recordlog.ErrDamaged].
+func (t *table) transact(body func(*database.Tx) error) error {
+	db := t.db.Load()
+	if db == nil {
+		return nil
 	}
-	for i := 0; err == nil && i < len(pages)/pageBytes; i++ {
-		if page := pages[i*pageBytes:]; binary.BigEndian.Uint64(page[pageBytes-8:]) != computePageChecksum(page, firstNumber+i) {
-			err = recordlog.ErrDamaged
-		}
+	err := db.Transact(body)
+	if errors.Is(err, database.ErrDamaged) || errors.Is(err, fs.ErrClosed) { // A repair closes it.
+		return fmt.Errorf("%w: %w", recordlog.ErrDamaged, err)
 	}
-	if err != nil {
-		return fmt.Errorf("read %s from page %d: %w", t.path, firstNumber, err)
-	}
-	return nil
+	return err
 }
 
-func (t *table) countPageItems(pageNumber int) int {
-	return int(min(t.itemCount-int64(pageNumber)*pageItemCount, pageItemCount))
+// close may lose the checkpoints that a full disk has kept in memory, which the next start repeats.
+func (t *table) close() {
+	if db := t.db.Load(); db != nil {
+		_ = db.Close()
+	}
 }
 
-// appendOffsets appends the offsets that have k.
+// remove deletes a closed table, so that it outlives no rewrite of a replica.
+func (t *table) remove() error {
+	if _, err := t.fileSystem.Stat(t.logPath + tableSuffix); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return database.Remove(t.fileSystem, t.logPath+tableSuffix)
+}
+
+// appendOffsets appends the positions that k selects.
 func (t *table) appendOffsets(offsets []int64, k key) ([]int64, error) {
-	page := pagePool.Get().(*[pageBytes]byte)
-	defer pagePool.Put(page)
-	for number, _ := slices.BinarySearch(t.lastKeys, k); number < len(t.lastKeys); number++ {
-		if err := t.readPages(page[:], number); err != nil {
-			return nil, err
+	err := t.transact(func(tx *database.Tx) error {
+		var rows iter.Seq[database.Row]
+		switch k.kind {
+		case byID:
+			rows = tx.Query("SELECT position FROM versions WHERE station = ? AND epoch = ? AND sequence = ?", k.Station, k.epoch, k.number)
+		case byPath:
+			rows = tx.Query("SELECT owner_position FROM paths WHERE station = ? AND path = ? AND owner_position NOT NULL", k.Station, k.Path)
+		case byContent:
+			rows = tx.Query(`SELECT first_position FROM paths WHERE station = ?1 AND path = ?2 AND first_content = ?3
+				UNION ALL SELECT position FROM paths JOIN contents USING (first_position) WHERE station = ?1 AND path = ?2 AND content = ?3`, k.Station, k.Path, k.number)
+		case byClaim:
+			rows = tx.Query("SELECT position FROM claims WHERE station = ? AND name = ?", k.Station, k.Path)
 		}
-		itemCount := t.countPageItems(number)
-		for i := sort.Search(itemCount, func(i int) bool { return getItem(page[:], i).key >= k }); i < itemCount; i++ {
-			it := getItem(page[:], i)
-			if it.key != k {
-				return offsets, nil
+		for row := range rows {
+			offsets = append(offsets, row.GetInt(0))
+		}
+		return nil
+	})
+	return offsets, err
+}
+
+// An update takes a table from one checkpoint to the next, in one transaction.
+type update struct {
+	checkpoint
+	log        *recordlog.Log
+	start, end int64 // of the entries in log, of which the table may have the first
+	claims     []claim
+}
+
+// hasRoom keeps an update with entryCount entries from filling the disk under a delivery.
+func (t *table) hasRoom(entryCount int) bool {
+	space, err := t.fileSystem.GetSpace(filepath.Dir(t.logPath))
+	return err != nil || space.FreeBytes >= int64(entryCount)*maxRowBytes // The update reports an error.
+}
+
+// apply requires the entries of u to be durable.
+func (t *table) apply(u *update) error {
+	if t.db.Load() == nil {
+		if err := originFormat.WriteOriginal(t.fileSystem, t.logPath+originSuffix, nil); err != nil {
+			return err
+		}
+		if err := t.open(); err != nil {
+			return err
+		}
+	}
+	return t.transact(func(tx *database.Tx) error {
+		for _, c := range u.claims {
+			tx.Exec(`INSERT INTO claims VALUES (?, ?, ?, ?, ?)
+				ON CONFLICT DO UPDATE SET sequence = excluded.sequence, position = excluded.position WHERE excluded.sequence >= sequence`,
+				c.Station, c.Path, c.position.Epoch, c.position.Sequence, c.offset)
+		}
+		tx.Exec("REPLACE INTO checkpoint VALUES (0, ?)", u.encode())
+		return u.log.ScanRange(u.start, u.end, func(offset int64, record []byte) error {
+			entry, err := DecodeEntry(record)
+			if err == nil {
+				insertEntry(tx, &entry, offset)
 			}
-			offsets = append(offsets, it.offset)
-		}
+			return cmp.Or(err, tx.Err())
+		})
+	})
+}
+
+func insertEntry(tx *database.Tx, entry *Entry, offset int64) {
+	id, content := entry.ID, entry.ContentKey().getKey().number
+	if tx.Exec("INSERT OR IGNORE INTO versions VALUES (?, ?, ?, ?, ?, ?)", id.Station, id.Epoch, id.Sequence, entry.IsRevision, entry.Priority, offset) == 0 {
+		return
 	}
-	return offsets, nil
-}
-
-// A tableWriter writes items, which it receives in order, and then a trailer.
-type tableWriter struct {
-	file    vfs.File
-	trailer *trailer
-	pending []byte // from the start of a page
-	offset  int64
-	lastKey key
-}
-
-func (w *tableWriter) addItem(it item) {
-	w.pending = appendItem(w.pending, it)
-	w.lastKey = it.key
-	w.trailer.itemCount++
-	if w.trailer.itemCount%pageItemCount == 0 {
-		w.finishPage()
+	var version, position any // NULL unless the entry can own its path
+	if entry.Outcome.isVersion() {
+		version, position = entry.Version, offset
+	}
+	if tx.Exec("INSERT OR IGNORE INTO paths VALUES (?, ?, ?, ?, ?, ?)", id.Station, entry.Path, offset, content, version, position) == 1 {
+		return
+	}
+	tx.Exec("INSERT INTO contents SELECT first_position, ?, ? FROM paths WHERE station = ? AND path = ?", content, offset, id.Station, entry.Path)
+	if version != nil { // SQLite reads a version from 2^63 on as negative.
+		tx.Exec(`UPDATE paths SET owner_version = ?1, owner_position = ?2 WHERE station = ?3 AND path = ?4
+			AND (owner_version IS NULL OR (owner_version < 0, owner_version) < (?1 < 0, ?1))`, version, offset, id.Station, entry.Path)
 	}
 }
 
-func (w *tableWriter) finishPage() {
-	start := len(w.pending) - len(w.pending)%pageBytes
-	w.pending = append(w.pending, make([]byte, start+pageItemCount*itemBytes-len(w.pending))...)
-	w.pending = wire.AppendUint64(w.pending, computePageChecksum(w.pending[start:], len(w.trailer.lastKeys)))
-	w.trailer.lastKeys = append(w.trailer.lastKeys, w.lastKey)
-}
-
-// flushPages writes the complete pages.
-func (w *tableWriter) flushPages() error {
-	sizeBytes := len(w.pending) - len(w.pending)%pageBytes
-	_, err := w.file.WriteAt(w.pending[:sizeBytes], w.offset)
-	if err == nil {
-		err = w.file.StartWriteback(w.offset, int64(sizeBytes))
-	}
-	w.offset += int64(sizeBytes)
-	w.pending = append(w.pending[:0], w.pending[sizeBytes:]...)
-	return err
-}
-
-func (w *tableWriter) writeTrailer() error {
-	if len(w.pending)%pageBytes > 0 {
-		w.finishPage()
-	}
-	pageCount := uint32(len(w.trailer.lastKeys))
-	end := wire.AppendUint32(wire.AppendUint32(trailerFormat.Encode(w.trailer.encode()), pageCount), ^pageCount)
-	_, err := w.file.WriteAt(append(w.pending, end...), w.offset)
-	return err
-}
+// sync makes the last checkpoint durable.
+func (t *table) sync() error { return t.db.Load().Sync() }

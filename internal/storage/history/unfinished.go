@@ -7,26 +7,27 @@ import "slices"
 func (h *History) ListUnfinished() (entries []*Entry, err error) {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	for _, it := range h.index.summary.listUnfinished() {
-		entry, err := h.index.readEntry(it.offset)
+	for _, offsets := range h.index.summary.unfinished {
+		stored, err := h.index.readEntries(offsets)
 		if err != nil {
 			return nil, h.noteDamage(err)
 		}
-		entries = append(entries, entry)
+		for _, entry := range stored {
+			entries = append(entries, entry.Entry)
+		}
 	}
 	slices.SortFunc(entries, func(a, b *Entry) int { return a.ID.Compare(b.ID) })
 	return entries, nil
 }
 
-// selectUnfinished returns those offsets of x.summary.unfinished[k] that remain once entry is added, and
-// whether entry belongs among them. k is the key of entry's path.
-func (x *index) selectUnfinished(k key, entry *Entry) (offsets []int64, includesEntry bool, err error) {
-	candidates, err := x.readEntries(x.summary.unfinished[k])
+// selectUnfinished returns the offsets of the unfinished entries of the path of entry that remain once that is added,
+// and whether it belongs among them.
+func (x *index) selectUnfinished(entry *Entry) (offsets []int64, includesEntry bool, err error) {
+	candidates, err := x.readEntries(x.summary.unfinished[entry.PathKey()])
 	if err != nil || len(candidates) == 0 && !entry.IsUnfinished {
 		return nil, false, err
 	}
-	hasSamePath := func(other *Entry) bool { return other.PathKey() == entry.PathKey() }
-	versions, err := x.findEntries(k, hasSamePath)
+	versions, err := x.findEntries(entry.PathKey().getKey(), func(*Entry) bool { return true })
 	if err != nil {
 		return nil, false, err
 	}
@@ -37,11 +38,12 @@ func (x *index) selectUnfinished(k key, entry *Entry) (offsets []int64, includes
 	if entry.Outcome.isVersion() && (latest == nil || entry.Version > latest.Version) {
 		latest = entry
 	}
-	candidates = slices.DeleteFunc(candidates, func(other storedEntry) bool {
-		isRevised := other.ID == entry.ID
-		return isRevised || hasSamePath(other.Entry) && !other.lacksFinishedVersion(latest)
-	})
-	return listOffsets(candidates), entry.lacksFinishedVersion(latest), nil
+	for _, other := range candidates {
+		if isRevised := other.ID == entry.ID; !isRevised && other.lacksFinishedVersion(latest) {
+			offsets = append(offsets, other.offset)
+		}
+	}
+	return offsets, entry.lacksFinishedVersion(latest), nil
 }
 
 // lacksFinishedVersion reports whether e is unfinished and not older than latest, which is the result of

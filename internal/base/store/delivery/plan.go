@@ -15,6 +15,7 @@ import (
 type planner struct {
 	registry       *Registry
 	newestVersions map[history.PathKey]*history.Entry
+	isUnrelated    map[history.PathKey]bool // a result of [history.History.SelectUnrelated]
 	hasContent     map[history.ContentKey]bool
 	directories    tree.DirectorySet // found to be directories, not symbolic links
 	completeness   map[fleet.NodeID]*placement.Completeness
@@ -35,11 +36,14 @@ func (r *Registry) IsNewer(a, b *history.Entry) bool {
 // PlanBatch splits queue into the deliveries that have a plan or an error, and those that must wait.
 func (r *Registry) PlanBatch(queue []*Delivery) (batch, waiting []*Delivery) {
 	p := r.newPlanner()
-	for _, d := range queue {
+	paths := make([]history.PathKey, len(queue))
+	for index, d := range queue {
+		paths[index] = d.Entry.PathKey()
 		if newest := p.newestVersions[d.Entry.PathKey()]; d.Entry.ID.IsFile() && (newest == nil || r.IsNewer(&d.Entry, newest)) {
 			p.newestVersions[d.Entry.PathKey()] = &d.Entry
 		}
 	}
+	p.isUnrelated, _ = r.history.SelectUnrelated(paths) // The lookups of each file report an error.
 	for i, d := range queue {
 		if d.Err == nil {
 			d.Err = p.planStagedFile(d)
@@ -183,6 +187,10 @@ func (p *planner) readHistory(candidate *history.Entry) (in placement.Input, err
 	// No node can ever confirm such a resend, and it would not be archived while it is unconfirmed.
 	if candidate.HasPosition() && in.GapAfterCandidate.NeedsConfirmation() && p.getCompleteness(candidate.ID.Station).HasUnexplainedAcks() {
 		in.GapAfterCandidate = placement.KnownGap
+	}
+	if p.isUnrelated[candidate.PathKey()] {
+		in.IsPathRecorded = in.WasRestored && p.getCompleteness(candidate.ID.Station).IsPathRecorded(nil, candidate)
+		return in, nil
 	}
 	if in.Copies, err = p.listCopies(candidate, candidate.ID); err != nil {
 		return in, err
