@@ -19,6 +19,7 @@ const catalogueCreditInterval = 5 * time.Second
 type catalogueQueue struct {
 	records   []*custody.Record
 	sentBytes int64
+	hasOpened bool
 	// invitationDelay is the latest result of invitationStall.
 	invitationDelay time.Duration
 	invitationStall stallTimer
@@ -51,7 +52,9 @@ func (c *Contact) queueCatalogues(hints []*custody.Record) (others []*custody.Re
 func (c *Contact) takeDueCatalogues() []*custody.Record {
 	q, s := &c.catalogues, &c.sender
 	awaitsInvitation := !s.isInvited && c.peerIdle == nil
-	mayHavePayload := s.source != nil && c.peer.Role != fleet.RoleStation && (awaitsInvitation || len(s.offers) > 0 || s.next != nil)
+	isOpening := !q.hasOpened // The invitation can precede the first update, whose offers follow its records.
+	q.hasOpened = !c.updatedAt.IsZero()
+	mayHavePayload := s.source != nil && c.peer.Role != fleet.RoleStation && (isOpening || awaitsInvitation || len(s.offers) > 0 || s.next != nil)
 	creditBytes := catalogueCreditBytes * int64(1+q.invitationDelay/catalogueCreditInterval)
 	maxBytes := creditBytes + c.streamer.sentBytes.Load() + c.payload.byteCount.Load()
 	count := 0

@@ -16,6 +16,8 @@ import (
 
 var archiveFormat = recordlog.Format{Name: "gossip", Version: 1}
 
+const maxUnsyncedBytes = 2 << 20
+
 // Archive keeps a ledger across restarts. It follows the ledger as a peer would, through a
 // [custody.Summary]. Peers have copies of its records, so damage to it needs no repair. It is not
 // safe for concurrent use.
@@ -97,10 +99,18 @@ func (a *Archive) writeBatch(batch Batch) error {
 			return err
 		}
 		a.liveBytes = a.log.Size()
-	} else if err := batch.appendRecords(a.log.Append); err != nil {
+	} else if err := batch.appendRecords(a.appendRecord); err != nil {
 		return err
 	}
 	return a.log.Sync()
+}
+
+// appendRecord syncs a long batch in parts, because the log buffers what is not synced.
+func (a *Archive) appendRecord(encoded []byte) (offset int64, err error) {
+	if offset, err = a.log.Append(encoded); err == nil && offset/maxUnsyncedBytes != a.log.Size()/maxUnsyncedBytes {
+		err = a.log.Sync()
+	}
+	return offset, err
 }
 
 func (b Batch) appendRecords(appendRecord recordlog.AppendFunc) error {
