@@ -149,13 +149,14 @@ type Contact struct {
 	// allStationsAt is when the facts of all stations were last compared, or zero.
 	allStationsAt time.Time
 
-	nodeChanged     <-chan struct{}
-	isNodeFlushed   bool
-	hasConflict     bool // the result of [scheduler.Contact.HasConflict] at updatedAt
-	needsUpdate     bool
-	updatedAt       time.Time
-	conflictsAgedAt time.Time
-	sourceWait      sourceWait
+	nodeChanged, wakeup <-chan struct{}
+	flushWait           flushWait
+	isNodeFlushed       bool
+	hasConflict         bool // the result of [scheduler.Contact.HasConflict] at updatedAt
+	needsUpdate         bool
+	updatedAt           time.Time
+	conflictsAgedAt     time.Time
+	sourceWait          sourceWait
 
 	sentCount, receivedCount   uint64
 	sentIdle                   idleMessage
@@ -286,7 +287,7 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 			c.answerVerifiedOffers()
 		case result := <-c.commitResults:
 			c.finishCommit(result)
-		case <-c.nodeChanged:
+		case <-c.wakeup:
 			c.needsUpdate = true
 		case <-c.streamer.windowOpened:
 			c.sendOffers()
@@ -362,7 +363,8 @@ func (c *Contact) updatePeer() {
 		c.inviteDeferredOffers()
 		needsCapacity = c.plan.TakeRetry() || isFirst
 		c.hasConflict = c.plan.HasConflict()
-		c.nodeChanged, c.isNodeFlushed = s.Changed(), s.IsFlushed()
+		c.nodeChanged, c.wakeup = s.Changed(), s.NextWakeup()
+		c.isNodeFlushed = c.flushWait.checkFlushed(s, c.receivedCount, isStored || len(urgent)+len(other) > 0)
 	})
 	c.needsUpdate, c.updatedAt = false, time.Now()
 	if isStored {

@@ -82,3 +82,16 @@ func (c *Contact) handleRecords(encodedRecords recordsMessage) {
 		}
 	}
 }
+
+// flushWait has the facts that must be durable before a contact is done: all up to its latest activity. Those that
+// other contacts add later would keep it open for as long as the node is busy.
+type flushWait struct{ factCount, receivedCount uint64 }
+
+// checkFlushed is called in each update. receivedCount is that of the contact, and isActive reports that the update
+// has stored pieces or has records to send.
+func (w *flushWait) checkFlushed(s *node.State, receivedCount uint64, isActive bool) bool {
+	if isActive || receivedCount != w.receivedCount {
+		*w = flushWait{s.CountFacts(), receivedCount}
+	}
+	return s.HasFlushed(w.factCount)
+}

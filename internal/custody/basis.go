@@ -57,7 +57,7 @@ type BasisReport struct {
 
 // GetBasisReport returns what the base has told station about its basis files.
 func (l *Ledger) GetBasisReport(station fleet.NodeID) BasisReport {
-	for _, a := range l.authors {
+	for _, a := range l.requesters {
 		if l.GetHint(a.id, KindBasisAllowance, Chunk{}) != nil {
 			return BasisReport{true, findBaseRequest[BasisAllowance](l, 0).SizeBytes, findBaseRequest[BasisList](l, station).Contents}
 		}

@@ -7,7 +7,7 @@ import (
 	"courier/internal/format/wire"
 )
 
-// This file has the questions and answers of exchange.go. docs/formats/records.md describes them.
+// This file has the questions and answers of exchange.go. docs/formats/gossip.md describes them.
 
 const (
 	maxQuestionSectionCount = 2 * MaxStationCount

@@ -66,12 +66,21 @@ func (l *Ledger) ensureFeed(a *author, station fleet.NodeID) *feed {
 	return a.feeds[index]
 }
 
+// insertAuthor adds a to authors, which ascend by ID, unless it is there.
+func insertAuthor(authors []*author, a *author) []*author {
+	index := sort.Search(len(authors), func(i int) bool { return authors[i].id >= a.id })
+	if index < len(authors) && authors[index] == a {
+		return authors
+	}
+	return slices.Insert(authors, index, a)
+}
+
 func (l *Ledger) ensureAuthor(id fleet.NodeID) *author {
 	a := l.authorByID[id]
 	if a == nil {
 		a = &author{id: id, hints: map[hintKey]*Record{}}
 		l.authorByID[id] = a
-		l.authors = slices.Insert(l.authors, sort.Search(len(l.authors), func(i int) bool { return l.authors[i].id > id }), a)
+		l.authors = insertAuthor(l.authors, a)
 	}
 	return a
 }
@@ -279,6 +288,14 @@ func (l *Ledger) indexHint(a *author, key hintKey, removed, added *Record) {
 	}
 	if a.hints[key] = added; added == nil {
 		delete(a.hints, key)
+	}
+	if added != nil {
+		switch added.Body.(type) {
+		case interface{ isBaseRequest() }:
+			l.requesters = insertAuthor(l.requesters, a)
+		case *PieceQuery:
+			l.queriers = insertAuthor(l.queriers, a)
+		}
 	}
 	l.indexScope(a, key, removed, added)
 	l.requests.replaceRecord(key.kind, removed, added)

@@ -33,12 +33,14 @@ type Ledger struct {
 
 	authors    []*author // ascending by ID
 	authorByID map[fleet.NodeID]*author
-	holders    map[Chunk][]*Record
-	outlines   map[Chunk]*outlineTable
-	inherited  map[hintKey]*Record // the hints of earlier runs that this run has published again
-	requests   requestIndex
-	successor  successorBase
-	hintBytes  int // the memory of the other nodes' hints
+	// requesters have had a baseRequest, and queriers a [PieceQuery]. Both ascend by ID.
+	requesters, queriers []*author
+	holders              map[Chunk][]*Record
+	outlines             map[Chunk]*outlineTable
+	inherited            map[hintKey]*Record // the hints of earlier runs that this run has published again
+	requests             requestIndex
+	successor            successorBase
+	hintBytes            int // the memory of the other nodes' hints
 
 	// hintCounts has the number of hints about each station that has any.
 	hintCounts map[fleet.NodeID]int

@@ -208,7 +208,7 @@ func (l *Ledger) ListWaitingDeltas(station fleet.NodeID, token uint64) (deltas [
 
 // ListUnansweredStations returns the stations for which this relay or base must call [Ledger.AnswerPieceQuery].
 func (l *Ledger) ListUnansweredStations() (stations []fleet.NodeID) {
-	for _, a := range l.authors {
+	for _, a := range l.queriers {
 		query, own := l.GetPieceQuery(a.id), l.getPieceReport(l.self.id, a.id)
 		hasNewRelays := query.Token != 0 && l.self.hasRole(fleet.RoleBase) && len(l.ListPieceReporters(a.id, query.Token)) > len(own.Relays)+1
 		if own.Token != query.Token || hasNewRelays {

@@ -14,6 +14,8 @@ import (
 // baseRequest is embedded in each hint by which the base selects files.
 type baseRequest struct{}
 
+func (baseRequest) isBaseRequest() {}
+
 // IsAuthorized implements [Body].
 func (baseRequest) IsAuthorized(_ fleet.NodeID, role fleet.Role) bool { return role == fleet.RoleBase }
 
@@ -28,7 +30,7 @@ func findBaseRequest[T any, P interface {
 }](l *Ledger, recipient fleet.NodeID) (request T) {
 	var latest TakeoverID
 	isFound := false
-	for _, a := range l.authors {
+	for _, a := range l.requesters {
 		hint, exists := l.GetHint(a.id, P(nil).Kind(), Chunk{Station: recipient}).(P)
 		if !exists {
 			continue

@@ -8,7 +8,7 @@ import (
 	"courier/internal/fleet"
 )
 
-// This file decides which records a peer of protocol version 3 has a use for. See docs/design.md.
+// This file decides which records a peer of protocol version 3 has a use for. See docs/formats/gossip.md.
 
 // maxSmallFleetCount bounds what a node gets besides the records of its own stations: the stations whose hints a relay
 // without any takes from the base, the relays without a station of which every node hears, and the neighbors through one relay.

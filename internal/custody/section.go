@@ -115,7 +115,7 @@ func (a *author) hasStation() bool {
 func (l *Ledger) isRelevantToAll(a *author, d direction) bool {
 	role := l.getAuthorRole(a)
 	return a.id == d.sender || role == fleet.RoleBase ||
-		role == fleet.RoleStation && d.receiverRole != fleet.RoleStation && l.GetPieceQuery(a.id).Token != 0
+		role == fleet.RoleStation && d.receiverRole != fleet.RoleStation && slices.Contains(l.queriers, a) && l.GetPieceQuery(a.id).Token != 0
 }
 
 // iterateUnassigned yields the third nodes that have a certificate or a report, and are not known to be

@@ -186,7 +186,13 @@ func (n *Node) saveBatch(batch archive.Batch) error {
 
 // IsFlushed reports whether [Node.Flush] has run since the newest fact arrived. If it failed,
 // [State.ListErrors] says so.
-func (s *State) IsFlushed() bool { return s.flushedFactCount == s.factCount }
+func (s *State) IsFlushed() bool { return s.HasFlushed(s.factCount) }
+
+// CountFacts returns the number of facts that the ledger has gained so far.
+func (s *State) CountFacts() uint64 { return s.factCount }
+
+// HasFlushed is [State.IsFlushed] for the facts up to an earlier result of [State.CountFacts].
+func (s *State) HasFlushed(factCount uint64) bool { return s.flushedFactCount >= factCount }
 
 // ReportResult records the result of an operation on the store, and logs the start and the end of a
 // series of failures.

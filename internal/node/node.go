@@ -89,7 +89,8 @@ type State struct {
 	InformedPeers map[fleet.NodeID]fleet.Epoch
 
 	changed           chan struct{} // nil while nobody waits
-	factCount         uint64        // facts merged so far
+	wakeups           wakeupPacer
+	factCount         uint64 // facts merged so far
 	flushedFactCount  uint64
 	needsRemoval      bool              // the store may hold settled files
 	overtaken         []manifest.FileID // those that it has reported since the last flush
@@ -133,6 +134,7 @@ func Open(options Options) (*Node, error) {
 			prerequisiteCount: 1,
 		},
 	}
+	n.state.wakeups.withState = n.WithState
 	ledger := n.state.Ledger
 	ledger.FindRole = n.findRole
 	ledger.Watch(n.countFact)
@@ -293,4 +295,5 @@ func (s *State) NotifyChange() {
 		close(s.changed)
 		s.changed = nil
 	}
+	s.scheduleWakeup()
 }

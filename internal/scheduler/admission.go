@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"cmp"
+	"slices"
 
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
@@ -145,18 +146,23 @@ func (s *Scheduler) countHeldBytes(id manifest.FileID) int64 {
 	if f := s.inventory.find(id); f != nil {
 		held.indexes, held.pieceBytes = f.Indexes, f.estimatePieceBytes()
 	}
-	for _, c := range s.contacts {
-		if admitted, isAdmitted := c.admitted[id]; isAdmitted {
-			held.indexes, held.pieceBytes = held.indexes.Union(admitted.indexes), admitted.pieceBytes
-		}
+	for _, c := range s.reservingContacts[id] {
+		held.indexes, held.pieceBytes = held.indexes.Union(c.admitted[id].indexes), c.admitted[id].pieceBytes
 	}
 	return held.countBytes()
 }
 
 func (c *Contact) setReservation(r reservation) {
-	c.scheduler.incomingBytes += r.countBytes() - c.admitted[r.header.ID].countBytes()
-	if c.admitted[r.header.ID] = r; r.indexes.IsEmpty() {
-		delete(c.admitted, r.header.ID)
+	s, id := c.scheduler, r.header.ID
+	s.incomingBytes += r.countBytes() - c.admitted[id].countBytes()
+	reserving := slices.DeleteFunc(s.reservingContacts[id], func(other *Contact) bool { return other == c })
+	if c.admitted[id] = r; r.indexes.IsEmpty() {
+		delete(c.admitted, id)
+	} else {
+		reserving = append(reserving, c)
+	}
+	if s.reservingContacts[id] = reserving; len(reserving) == 0 {
+		delete(s.reservingContacts, id)
 	}
 }
 

@@ -273,7 +273,7 @@ func (c *Contact) planEviction(forFile manifest.FileID, shortfallBytes int64, is
 func (f *File) countStoredBytes() int64 { return int64(f.Indexes.Len()) * f.PieceBytes() }
 
 func (s *Scheduler) isEvictable(f *File, isForCompletion bool) bool {
-	isArriving := slices.ContainsFunc(s.contacts, func(c *Contact) bool { return !c.admitted[f.ID].indexes.IsEmpty() })
+	isArriving := len(s.reservingContacts[f.ID]) > 0
 	if isArriving || f.Indexes.Len() >= int(f.K)+int(f.extraCount) {
 		return false
 	}

@@ -37,7 +37,7 @@ func (c *Contact) HasConflict() bool {
 
 // getConflictingIndexes returns the reservations of other contacts that c has to respect.
 func (c *Contact) getConflictingIndexes(id manifest.FileID) (indexes piece.IndexSet) {
-	for _, other := range c.scheduler.contacts {
+	for _, other := range c.scheduler.reservingContacts[id] {
 		if other != c && c.conflictAges[id] < maxConflictAge {
 			indexes = indexes.Union(other.admitted[id].indexes)
 		}

@@ -22,6 +22,9 @@ func (s *Scheduler) HasContacts() bool {
 	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return !c.isLimited() })
 }
 
+// CountContacts returns the number of open contacts.
+func (s *Scheduler) CountContacts() int { return len(s.contacts) }
+
 // IsConnected reports whether this node has a contact with node that has no [LinkLimit].
 func (s *Scheduler) IsConnected(node fleet.NodeID) bool {
 	return slices.ContainsFunc(s.contacts, func(c *Contact) bool { return c.peer.ID == node && !c.isLimited() })

@@ -53,11 +53,13 @@ type Scheduler struct {
 	contacts []*Contact
 	// incomingBytes is the space for what all contacts have admitted and not released.
 	incomingBytes int64
-	baseSpace     baseSpace
-	claims        claimsWriter
-	scan          scanState
-	routes        *routeMap
-	relayClaims   relayClaims
+	// reservingContacts has the contacts whose admitted lists each file.
+	reservingContacts map[manifest.FileID][]*Contact
+	baseSpace         baseSpace
+	claims            claimsWriter
+	scan              scanState
+	routes            *routeMap
+	relayClaims       relayClaims
 
 	profile           custody.Profile
 	isProfileDirty    bool
@@ -80,6 +82,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
 	}
+	s.reservingContacts = map[manifest.FileID][]*Contact{}
 	for id, profile := range ledger.Profiles() {
 		s.noteRole(id, profile.Role)
 	}
