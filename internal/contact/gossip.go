@@ -2,6 +2,7 @@ package contact
 
 import (
 	"fmt"
+	"slices"
 
 	"courier/internal/custody"
 	"courier/internal/custody/archive"
@@ -57,9 +58,17 @@ func (c *Contact) isPeerInformed() (isInformed bool) {
 	return isInformed
 }
 
-// handleRecords skips invalid records without ending the contact: an honest peer may be forwarding
-// those of a newer version, or of an author whose revocation it has not seen.
+// handleRecords decodes a few records at a time, because holdings take many times their size until they are merged.
 func (c *Contact) handleRecords(encodedRecords recordsMessage) {
+	const maxRecordCount = 512
+	for group := range slices.Chunk(encodedRecords, maxRecordCount) {
+		c.mergeRecords(group)
+	}
+}
+
+// mergeRecords skips invalid records without ending the contact: an honest peer may be forwarding
+// those of a newer version, or of an author whose revocation it has not seen.
+func (c *Contact) mergeRecords(encodedRecords recordsMessage) {
 	var records []*custody.Record
 	for _, encoded := range encodedRecords {
 		if record, err := custody.DecodeRecord(encoded); err != nil {

@@ -44,7 +44,7 @@ type outbound struct {
 	mutex sync.Mutex
 	// prompt messages precede the control messages, which wait for the first openingCount background messages.
 	prompt, control []message
-	background      []recordsMessage
+	background      []recordBatch
 	backgroundBytes int64
 	openingCount    int
 	// heartbeatInterval is the one that the peer has been told, or is about to be told.
@@ -83,7 +83,7 @@ func (out *outbound) promoteControl() {
 	out.updateQueues(func() { out.prompt, out.control = append(out.prompt, out.control...), nil })
 }
 
-func (out *outbound) queueBackground(messages ...recordsMessage) {
+func (out *outbound) queueBackground(messages ...recordBatch) {
 	if len(messages) > 0 {
 		out.updateQueues(func() { out.appendBackground(messages) })
 	}
@@ -91,7 +91,7 @@ func (out *outbound) queueBackground(messages ...recordsMessage) {
 
 // queueOpening is queueBackground for messages that also precede later control messages, if the link
 // carries them within maxOpeningDelay.
-func (out *outbound) queueOpening(messages ...recordsMessage) {
+func (out *outbound) queueOpening(messages ...recordBatch) {
 	if len(messages) == 0 {
 		return
 	}
@@ -124,15 +124,8 @@ func (out *outbound) countBackgroundBytes() int64 {
 	return out.backgroundBytes
 }
 
-func (m recordsMessage) countBytes() (totalBytes int64) {
-	for _, encoded := range m {
-		totalBytes += int64(len(encoded))
-	}
-	return totalBytes
-}
-
 // appendBackground requires mutex.
-func (out *outbound) appendBackground(messages []recordsMessage) {
+func (out *outbound) appendBackground(messages []recordBatch) {
 	for _, m := range messages {
 		out.background, out.backgroundBytes = append(out.background, m), out.backgroundBytes+m.countBytes()
 	}
@@ -156,21 +149,12 @@ func (out *outbound) takeMessages(mayExceedWindow bool) (messages []message, hea
 	if len(out.background) > 0 && (mayExceedWindow || out.window == nil || out.window.isOpen(out.window.gossipMayProceed)) {
 		taken, rest := out.background[0].split(out.window.getFragmentBytes())
 		out.backgroundBytes -= taken.countBytes()
-		if messages, out.background[0] = append(messages, taken), rest; len(rest) == 0 {
+		if messages, out.background[0] = append(messages, taken), rest; len(rest.records) == 0 {
 			out.background, out.openingCount = slices.Delete(out.background, 0, 1), max(out.openingCount-1, 0)
 		}
 		out.queued.Notify()
 	}
 	return messages, out.heartbeatInterval
-}
-
-// split returns the first records of m that fit in maxBytes, but at least one, and the others.
-func (m recordsMessage) split(maxBytes int) (first, rest recordsMessage) {
-	count := 1
-	for totalBytes := len(m[0]); count < len(m) && totalBytes+len(m[count]) <= maxBytes; count++ {
-		totalBytes += len(m[count])
-	}
-	return m[:count], m[count:]
 }
 
 // run writes the queued messages until ctx ends or any write fails.

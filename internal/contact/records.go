@@ -1,6 +1,10 @@
 package contact
 
-import "courier/internal/custody"
+import (
+	"slices"
+
+	"courier/internal/custody"
+)
 
 const (
 	// gossipFrameBytes is the size at which a frame of records is closed.
@@ -16,10 +20,10 @@ func (c *Contact) sendRecords(urgent, other []*custody.Record, isOpening bool) {
 		urgent, other = c.rationRecords(urgent, other)
 	}
 	c.sentCount += uint64(len(urgent) + len(other))
-	for _, group := range groupRecords(urgent) {
+	for _, group := range c.groupRecords(urgent) {
 		c.outbound.queueControl(group)
 	}
-	background := groupRecords(other)
+	background := c.groupRecords(other)
 	if isOpening {
 		count := min(len(background), openingFrameCount)
 		c.outbound.queueOpening(background[:count]...)
@@ -28,14 +32,51 @@ func (c *Contact) sendRecords(urgent, other []*custody.Record, isOpening bool) {
 	c.outbound.queueBackground(background...)
 }
 
-// groupRecords packs records into messages of about gossipFrameBytes.
-func groupRecords(records []*custody.Record) (groups []recordsMessage) {
-	rest := make(recordsMessage, len(records))
-	for i, record := range records {
-		rest[i] = record.Encode()
+// recordBatch is a recordsMessage that is encoded when it is written, because a ledger has holdings in less memory.
+type recordBatch struct {
+	records  []*custody.Record
+	isPacked bool
+}
+
+func (m recordBatch) appendTo(b []byte) []byte {
+	encoded := make(recordsMessage, len(m.records))
+	for i, record := range m.records {
+		if m.isPacked {
+			encoded[i] = record.Pack()
+		} else {
+			encoded[i] = record.Encode()
+		}
 	}
-	for len(rest) > 0 {
-		var group recordsMessage
+	return encoded.appendTo(b)
+}
+
+func (m recordBatch) measureRecord(index int) int {
+	if m.isPacked {
+		return m.records[index].PackedBytes()
+	}
+	return m.records[index].SizeBytes()
+}
+
+func (m recordBatch) countBytes() (totalBytes int64) {
+	for index := range m.records {
+		totalBytes += int64(m.measureRecord(index))
+	}
+	return totalBytes
+}
+
+// split returns the first records of m that fit in maxBytes, but at least one, and the others.
+func (m recordBatch) split(maxBytes int) (first, rest recordBatch) {
+	count := 1
+	for totalBytes := m.measureRecord(0); count < len(m.records) && totalBytes+m.measureRecord(count) <= maxBytes; count++ {
+		totalBytes += m.measureRecord(count)
+	}
+	return recordBatch{m.records[:count], m.isPacked}, recordBatch{m.records[count:], m.isPacked}
+}
+
+// groupRecords returns messages of about gossipFrameBytes.
+func (c *Contact) groupRecords(records []*custody.Record) (groups []recordBatch) {
+	for rest := (recordBatch{slices.Clone(records), c.options.Version != Version2}); len(rest.records) > 0; {
+		var group recordBatch
 		group, rest = rest.split(gossipFrameBytes)
 		groups = append(groups, group)
 	}

@@ -14,7 +14,10 @@ type topic struct {
 }
 
 func compareTopics(a, b topic) int {
-	return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.node, b.node), cmp.Compare(a.station, b.station))
+	if x, y := uint64(a.kind)<<32|uint64(a.node), uint64(b.kind)<<32|uint64(b.node); x != y {
+		return cmp.Compare(x, y)
+	}
+	return cmp.Compare(a.station, b.station)
 }
 
 // changeLog has the topics of the latest additions, so that a contact examines only those since its cursor.

@@ -88,13 +88,13 @@ func (c *testContact) exchangeRecords() *testContact {
 		isBusy = hasAsked[0] || hasAsked[1] || len(lists[0])+len(lists[1]) > 0
 		for i, records := range lists {
 			for _, record := range records[:min(len(records), c.remainingCount)] {
-				decoded, err := DecodeRecord(record.Encode())
+				decoded, err := DecodeRecord(record.Pack())
 				if err != nil {
 					c.t.Fatal(err)
 				}
 				c.ledgers[1-i].Merge(decoded)
 				c.peers[1-i].Add(decoded)
-				c.sent, c.sentBytes, c.remainingCount = append(c.sent, record), c.sentBytes+record.SizeBytes(), c.remainingCount-1
+				c.sent, c.sentBytes, c.remainingCount = append(c.sent, record), c.sentBytes+record.PackedBytes(), c.remainingCount-1
 			}
 		}
 		isBusy = c.compareLedgers(0) || c.compareLedgers(1) || isBusy

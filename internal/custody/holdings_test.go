@@ -55,5 +55,34 @@ func TestStoredHoldingsKeepTheirFilesAndSignedBytes(t *testing.T) {
 		if encoded := record.Encode(); !bytes.Equal(encoded, expectedBytes[record.Author]) || record.SizeBytes() != len(encoded) {
 			t.Errorf("the encoding of the holdings of %s has changed", record.Author)
 		}
+		packed := record.Pack()
+		if unpacked, err := DecodeRecord(packed); err != nil || !bytes.Equal(unpacked.Encode(), expectedBytes[record.Author]) || record.PackedBytes() != len(packed) {
+			t.Errorf("the holdings of %s do not survive packing: %v", record.Author, err)
+		}
+	}
+}
+
+func TestPackedHoldingsTakeAboutOneByteForAFile(t *testing.T) {
+	for name, test := range map[string]struct {
+		indexes  piece.IndexSet
+		maxBytes int
+	}{
+		"consecutive indexes": {piece.NewIndexRange(16, 16), ChunkSize + 200},
+		// The packed form would expand by more than maxPackingRatio, which no receiver accepts.
+		"scattered indexes": {piece.NewIndexSet(0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26), 40 * ChunkSize},
+	} {
+		l, files := NewLedger(1, 1, nil), make([]Holding, ChunkSize)
+		for offset := range files {
+			header := manifest.Header{K: 16, SizeBytes: int64(1+offset) << 20, BlockBytes: 1 << 16, AcceptedAt: fleet.Time(1e9 + 30*offset)}
+			files[offset] = Holding{Offset: uint8(offset), Indexes: test.indexes, Outline: NewOutline(header)}
+		}
+		l.PublishHoldings(Chunk{Station: 1}, files)
+		record := l.ListHolders(Chunk{Station: 1})[0]
+		if _, err := DecodeRecord(record.Pack()); err != nil || record.PackedBytes() > test.maxBytes {
+			t.Errorf("%s: %d bytes and the error %v, expected at most %d", name, record.PackedBytes(), err, test.maxBytes)
+		}
+		if _, err := DecodeRecord(record.appendPacked(nil)); (err == nil) != (record.PackedBytes() < record.SizeBytes()) {
+			t.Errorf("%s: decoding the packed form of %d bytes returns %v", name, record.SizeBytes(), err)
+		}
 	}
 }

@@ -283,6 +283,9 @@ func FuzzDecodeRecord(f *testing.F) {
 	kinds := map[Kind]bool{}
 	for record := range seeds.Records() {
 		f.Add(record.Encode())
+		if record.Body.Kind() == KindHoldings {
+			f.Add(record.appendPacked(nil))
+		}
 		kinds[record.Body.Kind()] = true
 	}
 	if len(kinds) != len(bodyReaders) {
@@ -298,7 +301,7 @@ func FuzzDecodeRecord(f *testing.F) {
 			t.Fatalf("%+v does not survive encoding: %v", record.Body, err)
 		}
 		l := generateLedger()
-		if stored := l.compactHoldings(record); !bytes.Equal(stored.Encode(), encoded) {
+		if stored := l.compactHoldings(record); !bytes.Equal(stored.Encode(), record.Encode()) {
 			t.Errorf("a ledger changes the signed bytes of %+v", record.Body)
 		}
 		if l.Merge(record); l.Merge(record) {

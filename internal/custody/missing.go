@@ -46,16 +46,18 @@ func (m *listing) selectTopics() (topics []topic) {
 	if peer.logCursor = l.changes.getEnd(); !peer.IsBacklogged {
 		cursor, peer.postponedCursor = peer.postponedCursor, peer.logCursor
 	}
+	var answered []topic
 	appendTopics := l.appendFullTopics
 	if x := peer.exchange; x != nil {
 		l.updateScope(peer)
-		appendTopics, topics, x.answeredFeeds = l.appendScopedTopics, x.answeredFeeds, nil
+		appendTopics, answered, x.answeredFeeds = l.appendScopedTopics, x.answeredFeeds, nil
 	}
 	l.visitChanges(cursor, func(changed topic) {
 		if isThirdNode := changed.node != l.self.id && changed.node != peer.node; changed.kind != 0 || !isThirdNode || !peer.IsBacklogged {
 			topics = appendTopics(topics, changed, peer)
 		}
 	})
+	topics = append(topics, answered...)
 	slices.SortFunc(topics, compareTopics)
 	return slices.Compact(topics)
 }

@@ -173,7 +173,9 @@ type Record struct {
 
 	// encoded ends with the signature. In the holdings of a ledger it has nothing else.
 	encoded   []byte
-	sizeBytes int
+	sizeBytes int32
+	// packedBytes is 0 unless [Record.Pack] differs from [Record.Encode].
+	packedBytes int32
 	// The remaining fields are set in a fact.
 	factID  factID
 	subject fleet.NodeID
@@ -191,7 +193,7 @@ func NewFact(author fleet.NodeID, fact Fact, signer manifest.Signer) *Record {
 func newRecord(author fleet.NodeID, version Version, body Body, signer manifest.Signer) *Record {
 	record := &Record{Author: author, Version: version, Body: body}
 	record.encoded = append(record.appendUnsigned(nil), make([]byte, manifest.SignatureBytes)...)
-	record.sizeBytes = len(record.encoded)
+	record.sizeBytes = int32(len(record.encoded))
 	if signer != nil {
 		message, signature := record.SplitSignature()
 		copy(signature, signer.Sign(message))
@@ -200,12 +202,16 @@ func newRecord(author fleet.NodeID, version Version, body Body, signer manifest.
 	return record
 }
 
-// DecodeRecord parses encoded and retains it. It does not check the signature.
+// DecodeRecord parses a result of [Record.Encode] or [Record.Pack], and may retain it. It does not check the signature.
 func DecodeRecord(encoded []byte) (*Record, error) {
 	d := wire.NewDecoder(encoded)
 	formatVersion, kind := d.ReadUint8(), Kind(d.ReadUint8())
 	readBody := bodyReaders[kind]
-	if formatVersion != recordFormatVersion || readBody == nil || len(encoded) > MaxRecordBytes {
+	isPacked := formatVersion == packedFormatVersion && kind == KindHoldings
+	if isPacked {
+		readBody = readPackedHoldings
+	}
+	if formatVersion != recordFormatVersion && !isPacked || readBody == nil || len(encoded) > MaxRecordBytes {
 		return nil, fmt.Errorf("decode record: %w: version %d, kind %d, %d bytes",
 			wire.ErrMalformed, formatVersion, kind, len(encoded))
 	}
@@ -213,9 +219,14 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 		Author:  fleet.NodeID(d.ReadUint32()),
 		Version: Version{readIncarnation(d), d.ReadUvarint()},
 		Body:    readBody(d),
-		encoded: encoded, sizeBytes: len(encoded),
+		encoded: encoded, sizeBytes: int32(len(encoded)),
 	}
-	d.ReadFixed(manifest.SignatureBytes)
+	if signature := d.ReadFixed(manifest.SignatureBytes); isPacked {
+		record.encoded = append(record.appendUnsigned(make([]byte, 0, 8*len(encoded))), signature...)
+		if record.sizeBytes = int32(len(record.encoded)); !isPackingValid(len(encoded), record.SizeBytes()) {
+			d.Failf("%d packed bytes expand to %d", len(encoded), record.sizeBytes)
+		}
+	}
 	if record.IsFact() != (record.Version == Version{}) {
 		d.Failf("version %v does not fit the kind", record.Version)
 	}
@@ -226,9 +237,13 @@ func DecodeRecord(encoded []byte) (*Record, error) {
 	return record, nil
 }
 
+func (r *Record) appendHeader(b []byte, formatVersion byte) []byte {
+	b = wire.AppendUint32(append(b, formatVersion, byte(r.Body.Kind())), r.Author)
+	return wire.AppendUvarint(appendIncarnation(b, r.Version.Incarnation), r.Version.Counter)
+}
+
 func (r *Record) appendUnsigned(b []byte) []byte {
-	b = wire.AppendUint32(append(b, recordFormatVersion, byte(r.Body.Kind())), r.Author)
-	return r.Body.appendTo(wire.AppendUvarint(appendIncarnation(b, r.Version.Incarnation), r.Version.Counter))
+	return r.Body.appendTo(r.appendHeader(b, recordFormatVersion))
 }
 
 // Encode returns the form that is stored and sent, which the caller must not modify.
@@ -240,14 +255,17 @@ func (r *Record) Encode() []byte {
 }
 
 // SizeBytes returns the length of [Record.Encode].
-func (r *Record) SizeBytes() int { return r.sizeBytes }
+func (r *Record) SizeBytes() int { return int(r.sizeBytes) }
 
-func (r *Record) isCompact() bool { return len(r.encoded) < r.sizeBytes }
+func (r *Record) isCompact() bool { return len(r.encoded) < r.SizeBytes() }
 
 // compact returns a copy of r that keeps only the signature of its encoding. body equals r.Body.
 func (r *Record) compact(body Body) *Record {
 	compacted := *r
 	compacted.Body, compacted.encoded = body, bytes.Clone(r.encoded[len(r.encoded)-manifest.SignatureBytes:])
+	if packedBytes := len(compacted.appendPacked(nil)); isPackingValid(packedBytes, r.SizeBytes()) {
+		compacted.packedBytes = int32(packedBytes)
+	}
 	return &compacted
 }
 

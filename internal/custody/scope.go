@@ -174,7 +174,13 @@ func (l *Ledger) appendScopedTopics(topics []topic, changed topic, peer *Summary
 	if !l.isFeedInScope(l.authorByID[changed.node], changed.station, peer) {
 		return topics
 	}
-	return append(topics, topic{kind: KindCertificate, node: changed.node}, topic{node: changed.node}, changed)
+	if last := len(topics) - 1; last < 0 || topics[last].kind != 0 || topics[last].node != changed.node {
+		topics = append(topics, topic{kind: KindCertificate, node: changed.node}, topic{node: changed.node})
+	}
+	if changed.station != 0 {
+		topics = append(topics, changed)
+	}
+	return topics
 }
 
 func (l *Ledger) areFactsInScope(facts topic, peer *Summary) bool {

@@ -64,7 +64,7 @@ func (l *link) listMissing(e *endpoint) (urgent, other []*custody.Record) {
 
 func (l *link) sendRecords(e *endpoint, records []*custody.Record) {
 	for _, record := range records {
-		if l.sendControl(frameBytes + record.SizeBytes()) {
+		if l.sendControl(frameBytes + record.PackedBytes()) {
 			e.peer.peerSummary.Add(record)
 			e.peer.ledger.Merge(record)
 		}
