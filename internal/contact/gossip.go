@@ -77,11 +77,12 @@ func (c *Contact) mergeRecords(encodedRecords recordsMessage) {
 			records = append(records, record)
 		}
 	}
+	known, records := c.node.SeparateKnownFacts(records)
 	records, err := c.node.MergeRecords(records...)
 	if err != nil && !archive.IsKeyWithdrawn(err) {
 		c.reportInvalidData(err)
 	}
-	for _, record := range records {
+	for _, record := range append(known, records...) {
 		c.peerSummary.Add(record)
 		if profile, isProfile := record.Body.(*custody.Profile); isProfile && profile.Role == fleet.RoleBase {
 			c.hasReceivedBaseProfile = true

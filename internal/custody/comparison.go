@@ -97,7 +97,7 @@ func readFeedListing(d *wire.Decoder) feedListing {
 	if f.isRefused = flags&listingIsRefused != 0; flags&listingHasHead != 0 {
 		f.head = &feedHead{d.ReadUvarint(), d.ReadUint64()}
 	} else {
-		f.counters = readCounterSet(d, maxKnownRangeCount)
+		f.counters = readCounterSet(d, maxKnownCount)
 	}
 	return f
 }

@@ -96,6 +96,16 @@ func (l *Ledger) listRedundantFacts(record *Record, fact Fact) (redundant []*Rec
 	return redundant, true
 }
 
+// HasFact reports whether record is a fact that the ledger has or implies, so that merging it changes nothing.
+func (l *Ledger) HasFact(record *Record) bool {
+	fact, isFact := record.Body.(Fact)
+	if !isFact {
+		return false
+	}
+	_, isNew := l.listRedundantFacts(record, fact)
+	return !isNew
+}
+
 // replaceFacts inserts record and removes redundant.
 func (l *Ledger) replaceFacts(redundant []*Record, record *Record) {
 	for _, known := range redundant {

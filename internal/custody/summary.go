@@ -7,8 +7,8 @@ import (
 	"courier/internal/fleet"
 )
 
-// maxKnownRangeCount bounds the memory of the counters in a [Summary].
-const maxKnownRangeCount = 1 << 19
+// maxKnownCount bounds the facts, and the ranges of counters, that a [Summary] notes of those that the peer sends.
+const maxKnownCount = 1 << 19
 
 // Summary says which records a peer has. During a contact it is the cursor of the gossip:
 // [Ledger.ListMissing] advances it over what is sent, and [Summary.Add] over what is received.
@@ -57,7 +57,9 @@ func (s *Summary) GetEpoch(node fleet.NodeID) fleet.Epoch { return s.authors[nod
 func (s *Summary) Add(record *Record) {
 	hint, isHint := record.Body.(Hint)
 	if !isHint {
-		s.facts[record.factID] = true
+		if len(s.facts) < maxKnownCount {
+			s.facts[record.factID] = true
+		}
 		return
 	}
 	if cursor := s.ensureStatedCursor(record.Author, record.Version.Incarnation, hint.Subject().Station); cursor != nil {
@@ -74,10 +76,10 @@ func (s *Summary) Add(record *Record) {
 // rewindCursors makes the next listing examine every topic.
 func (s *Summary) rewindCursors() { s.logCursor, s.postponedCursor = 0, 0 }
 
-// addKnownRange notes counters that the peer has. Beyond maxKnownRangeCount the peer may get them again.
+// addKnownRange notes counters that the peer has. Beyond maxKnownCount the peer may get them again.
 func (s *Summary) addKnownRange(cursor *feedCursor, added counterRange) {
 	cursor.counter = max(cursor.counter, added.last)
-	if s.knownRangeCount < maxKnownRangeCount {
+	if s.knownRangeCount < maxKnownCount {
 		s.knownRangeCount -= len(cursor.known)
 		cursor.known = cursor.known.addRange(added)
 		s.knownRangeCount += len(cursor.known)

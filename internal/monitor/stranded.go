@@ -27,15 +27,11 @@ func (m *Monitor) listStrandedWarnings() []api.Warning {
 	if stranded.SizeBytes == 0 {
 		return nil
 	}
-	name := relay.String()
-	if certificate, isKnown := m.Node.Keyring.GetCertificate(relay); isKnown {
-		name = certificate.Name
-	}
 	cause := "its station no longer sends it; check it with 'courier files', and if its source is lost,"
 	if stranded.ExceedsBase {
 		cause = "it exceeds the space at the base; give the base more space, or"
 	}
 	return []api.Warning{api.NewWarning("pieces_stranded",
 		"%s of pieces on %s cannot be delivered, and keep other files out. Most belong to file %s: %s give it up with 'courier expire'",
-		display.FormatBytes(stranded.SizeBytes), name, stranded.Largest, cause)}
+		display.FormatBytes(stranded.SizeBytes), m.getNodeName(relay), stranded.Largest, cause)}
 }

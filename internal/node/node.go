@@ -204,6 +204,21 @@ func (n *Node) WithState(use func(*State)) {
 	}
 }
 
+// SeparateKnownFacts returns the facts among records that the ledger implies, and the other records. The former need no
+// check of their signatures, and every relay returns outdated acks to a busy base.
+func (n *Node) SeparateKnownFacts(records []*custody.Record) (known, others []*custody.Record) {
+	n.WithState(func(s *State) {
+		for _, record := range records {
+			if s.Ledger.HasFact(record) {
+				known = append(known, record)
+			} else {
+				others = append(others, record)
+			}
+		}
+	})
+	return known, others
+}
+
 // MergeRecords verifies records in order, merges the valid ones and returns them. The error
 // describes the first that is not valid.
 func (n *Node) MergeRecords(records ...*custody.Record) (valid []*custody.Record, firstErr error) {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"courier/internal/api"
 	"courier/internal/cli/clitest"
 	"courier/internal/clock"
 	"courier/internal/config"
@@ -186,6 +187,9 @@ func TestFloodOfHintsFitsInARelaysMemory(t *testing.T) {
 	for index := range authorCount {
 		mock := r.enrollMockRelay(fmt.Sprint("mock-", index))
 		mock.spreadRecords(r.relay, mock.signHints(mock.ID, hints...)...)
+	}
+	if codes := api.ListWarningCodes(r.relay.GetStatus().Warnings); !slices.Contains(codes, "hints_refused") {
+		t.Errorf("the relay has the warnings %v, expected hints_refused", codes)
 	}
 	r.requireDelivery(1)
 	peakBytes, err := r.relay.ReadPeakResidentBytes()
