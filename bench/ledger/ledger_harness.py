@@ -1,0 +1,20 @@
+"""The harness of ../count, and the program in preload/, which gives a node the records of peers that never run."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+DIRECTORY = Path(__file__).resolve().parent
+sys.path.insert(0, str(DIRECTORY.parent / "count"))
+
+from scale_harness import WORK_DIRECTORY, Node, measure_contact, measure_disk_mib, measure_seconds, print_figures, wait_until, write_files  # noqa: E402
+
+__all__ = ["WORK_DIRECTORY", "Node", "measure_contact", "measure_disk_mib", "measure_seconds", "print_figures", "run_preload", "wait_until", "write_files"]
+
+
+def run_preload(mode: str, node: Node, *arguments: Any) -> None:
+    """Appends records to the archive of the stopped node. COURIER_PRELOAD may name a built program."""
+    program = [os.environ["COURIER_PRELOAD"]] if "COURIER_PRELOAD" in os.environ else ["go", "run", "./preload"]
+    subprocess.run([*program, mode, "-fleet", WORK_DIRECTORY / "fleet", "-node", node.directory, *map(str, arguments)], cwd=DIRECTORY, check=True)
