@@ -126,8 +126,9 @@ type Contact struct {
 	commitResults chan commitResult
 	snapshot      atomic.Pointer[snapshot]
 
-	// The reader owns timeouts.
-	timeouts timeoutAgreement
+	// The reader owns these.
+	timeouts    timeoutAgreement
+	startupHold startupHold
 
 	// The event loop owns the remaining fields. The peer's hello sets the first two.
 	plan        *scheduler.Contact

@@ -45,7 +45,7 @@ type timeoutAgreement struct {
 // updateTimeout follows a change of the round trip or of the peer's timeouts.
 func (c *Contact) updateTimeout() {
 	a := &c.timeouts
-	needed := max(c.options.Timeout, deriveTimeout(c.outbound.window.getBaseRoundTrip()))
+	needed := max(c.options.Timeout, deriveTimeout(c.outbound.window.getState().baseRoundTrip))
 	if c.options.Link != nil {
 		needed = max(needed, c.options.Link.GetTimeout())
 	}
@@ -72,6 +72,9 @@ func (c *Contact) handleLinkMessage(m message) error {
 	case pongMessage:
 		if err := c.outbound.window.notePong(time.Now()); err != nil {
 			return err
+		}
+		if conn, canLimit := c.conn.(rateLimiter); canLimit {
+			c.startupHold.update(time.Now(), c.outbound.window.getState(), conn)
 		}
 		c.streamer.windowOpened.Notify() // The offer window grows with the flight window.
 	case timeoutMessage:

@@ -43,7 +43,7 @@ type flightWindow struct {
 	sizeBytes int64
 	// baseRoundTrip is that of an empty link.
 	baseRoundTrip time.Duration
-	// fullSince is when the samples last were far below the target delay, or the window was drained.
+	// fullSince is when the samples last were far below the target delay, or the link was idle or drained.
 	fullSince  time.Time
 	isDraining bool
 	hasQueued  bool
@@ -120,12 +120,6 @@ func (w *flightWindow) getFragmentBytesLocked() int {
 	return int(max(w.sizeBytes/fragmentsPerWindow/minFragmentBytes, 1) * minFragmentBytes)
 }
 
-func (w *flightWindow) getBaseRoundTrip() time.Duration {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.baseRoundTrip
-}
-
 // isOpen reports whether payload or background gossip may be written. If not, a pong will notify mayProceed.
 func (w *flightWindow) isOpen(mayProceed concurrency.Signal) bool {
 	w.mutex.Lock()
@@ -151,7 +145,7 @@ func (w *flightWindow) noteWrite(now time.Time, byteCount int, forcesPing bool) 
 	switch pause := now.Sub(w.lastActivity); {
 	case len(w.pings) > 0:
 	case pause > w.getTargetDelay():
-		w.flightBytes, w.unpingedBytes, w.doubtfulBytes = 0, 0, 0
+		w.flightBytes, w.unpingedBytes, w.doubtfulBytes, w.fullSince = 0, 0, 0, now
 	case pause > w.baseRoundTrip:
 		w.doubtfulBytes = w.flightBytes
 	}

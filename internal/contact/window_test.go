@@ -1,6 +1,7 @@
 package contact
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -87,6 +88,26 @@ func TestTimeoutFollowsTheRoundTrip(t *testing.T) {
 	} {
 		if timeout := deriveTimeout(roundTrip); timeout != expected {
 			t.Errorf("deriveTimeout(%s) = %s, expected %s", roundTrip, timeout, expected)
+		}
+	}
+}
+
+// recordedRates is a [rateLimiter].
+type recordedRates []int64
+
+func (r *recordedRates) LimitRate(bytesPerSecond int64) { *r = append(*r, bytesPerSecond) }
+
+func TestSocketIsHeldOnceAndOnlyWhenTheWindowHasStoppedGrowing(t *testing.T) {
+	for baseRoundTrip, expected := range map[time.Duration]recordedRates{750 * time.Millisecond: {900 << 10 / 2, 0}, 30 * time.Millisecond: nil} {
+		var hold startupHold
+		var rates recordedRates
+		window := windowState{sizeBytes: 1000, baseRoundTrip: baseRoundTrip, targetDelay: 2 * time.Second}
+		for second := range int64(100) {
+			window.sizeBytes = min(2*window.sizeBytes, 1000<<10)
+			hold.update(time.Unix(second, 0), window, &rates)
+		}
+		if !slices.Equal(rates, expected) {
+			t.Errorf("round trip %s: rates %v, expected %v", baseRoundTrip, rates, expected)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"net"
 	"os"
 	"strconv"
@@ -75,4 +76,17 @@ func (c *Conn) HasUnreadBytes() bool {
 		})
 	}
 	return unreadBytes > 0
+}
+
+// LimitRate limits the pace at which the socket sends, or removes that limit if bytesPerSecond is 0.
+func (c *Conn) LimitRate(bytesPerSecond int64) {
+	value := int(min(bytesPerSecond, math.MaxInt32))
+	if value == 0 {
+		value = -1
+	}
+	if socket, err := c.TCP.SyscallConn(); err == nil {
+		_ = setSocketOptions(socket, func(descriptor int) error { // It fails only on a closed socket.
+			return unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, value)
+		})
+	}
 }
