@@ -5,18 +5,21 @@
     compare_builds.py mixed 11-12 courier-0.4.0 'bin/courier --stays 0.1' 'bin/courier --blind-stays {stay_share}'
 
 A variant is a courier binary and options of its command "simulate". An option may name a key of the previous variant's
-result on the same fleet in braces. Fleets and results are kept in the work directory, the results by the hash of the
-binary. Seeds 1 to 10 are for tuning, and those from 11 for reporting.
+result on the same fleet in braces. The option --wrong-plan is this script's: the plan of an even seed is 7 hours late,
+and in that of an odd seed the relays have exchanged their names. Fleets and results are kept in the work directory, the
+results by the hash of the binary. Seeds 1 to 10 are for tuning, and those from 11 for reporting.
 """
 
 from __future__ import annotations
 
 import argparse
+import csv
 import functools
 import hashlib
 import json
 import math
 import os
+import random
 import shlex
 import shutil
 import statistics
@@ -75,6 +78,24 @@ def generate_fleet(family: Family, seed: int, binary: str, work_directory: Path)
     return directory
 
 
+def falsify_plan(fleet: Path, seed: int) -> Path:
+    """Return a scenario that differs from fleet only in its plan."""
+    directory = fleet.with_name(fleet.name + "-wrong")
+    shutil.rmtree(directory, ignore_errors=True)
+    shutil.copytree(fleet, directory, copy_function=os.link, ignore=shutil.ignore_patterns("plan.csv"))
+    nodes, plan = (list(csv.DictReader((fleet / name).read_text().splitlines())) for name in ("nodes.csv", "plan.csv"))
+    names = [node["name"] for node in nodes if node["role"] == "relay" and node["kind"] not in ("depot", "gateway", "hut")]
+    new_names = dict(zip(names, random.Random(seed).sample(names, len(names)))) if seed % 2 else {}
+    delay = 0 if seed % 2 else 7 * 3600
+    with (directory / "plan.csv").open("w", newline="") as output:
+        writer = csv.writer(output)
+        writer.writerow(["start_s", "end_s", "node_a", "node_b", "mbit_s"])
+        for row in plan:
+            ends = [new_names.get(row[key], row[key]) for key in ("node_a", "node_b")]
+            writer.writerow([float(row["start_s"]) + delay, float(row["end_s"]) + delay, *ends, row["mbit_s"]])
+    return directory
+
+
 @functools.cache
 def hash_binary(binary: str) -> str:
     return hashlib.sha256(Path(shutil.which(binary) or binary).read_bytes()).hexdigest()
@@ -95,7 +116,10 @@ def run_simulation(command: Sequence[str], fleet: Path, work_directory: Path) ->
             raise SystemExit(f"{shlex.join(command)} exited with {process.returncode} on {fleet}")
         path.parent.mkdir(exist_ok=True)
         path.write_text(json.dumps({**json.loads(output), "cpu_s": usage.ru_utime + usage.ru_stime}))
-    return json.loads(path.read_text())
+    result: Result = json.loads(path.read_text())
+    if "stay_s" in result:
+        result["budget_share"] = result["stay_s"] / (result["vehicle_contact_s"] - result["stay_s"])
+    return result
 
 
 def run_variants(family: Family, seed: int, arguments: argparse.Namespace) -> list[Result]:
@@ -104,7 +128,9 @@ def run_variants(family: Family, seed: int, arguments: argparse.Namespace) -> li
     results: list[Result] = []
     for binary, *options in commands:
         options = [option.format_map(results[-1] if results else {}) for option in options]
-        results.append(run_simulation([binary, "--merge-below", arguments.merge_below, *options], fleet, arguments.work_directory))
+        scenario = falsify_plan(fleet, seed) if "--wrong-plan" in options else fleet
+        options = [option for option in options if option != "--wrong-plan"]
+        results.append(run_simulation([binary, "--merge-below", arguments.merge_below, *options], scenario, arguments.work_directory))
     return results
 
 

@@ -87,7 +87,8 @@ func newPlanListCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "list",
 		Short: "List the plans that a node knows, and how far it trusts them",
-		Long: `KEPT is how many of each node's latest planned calls at fixed nodes have happened.
+		Long: `NODE is where the plan was imported.
+KEPT is how many of each node's latest planned calls at fixed nodes have happened.
 TRUST is the share of the forecasts in which a node follows the plan.`,
 		Example: "  courier plan list -d station",
 		Args:    cobra.NoArgs,
@@ -103,7 +104,7 @@ TRUST is the share of the forecasts in which a node follows the plan.`,
 			if isJSON {
 				return printJSON(command.OutOrStdout(), append([]api.Plan{}, plans...))
 			}
-			rows := [][]string{{"IMPORTED AT", "CONTACTS", "FROM", "TO", "KEPT", "TRUST"}}
+			rows := [][]string{{"NODE", "CONTACTS", "FROM", "TO", "KEPT", "TRUST"}}
 			for _, plan := range plans {
 				rows = append(rows, []string{
 					plan.ImportedBy, fmt.Sprint(plan.ContactCount), plan.StartsAt.Format(time.RFC3339), plan.EndsAt.Format(time.RFC3339),

@@ -2,6 +2,8 @@
 package relay
 
 import (
+	"sync/atomic"
+
 	"courier/internal/fleet"
 	"courier/internal/format/piece"
 	"courier/internal/node"
@@ -13,6 +15,8 @@ import (
 // Service implements [role.Service] for a relay.
 type Service struct {
 	role.Core
+	// nextStopName is that of the latest trip of this run, whose node may have no certificate here yet.
+	nextStopName atomic.Pointer[string]
 }
 
 // Initialize creates the empty store in a node directory, and leaves an existing one unchanged.

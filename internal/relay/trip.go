@@ -34,11 +34,12 @@ func (s *Service) AnnounceTrip(_ context.Context, request api.TripRequest) (api.
 	}
 	s.Node.WithState(func(state *node.State) { state.Scheduler.AnnounceTrip(now, trip) })
 	trip.AnnouncedAt = now
+	s.nextStopName.Store(&request.Next)
 	response := api.TripResponse{Trip: convertTrip(trip, request.Next)}
 	switch next, isKnown := s.Node.Keyring.GetCertificate(trip.Next); {
 	case request.Next == "":
 	case !isKnown:
-		response.Warning = fmt.Sprintf("%q has not heard of a node named %q; check the spelling", s.Identity.Name, request.Next)
+		response.Warning = fmt.Sprintf("%q has not heard of a node named %q yet; the trip counts if one exists", s.Identity.Name, request.Next)
 	case next.Role == fleet.RoleRelay && !fleet.IsFixedKind(next.Kind):
 		response.Warning = fmt.Sprintf("%q is not a station, the base, a gateway or a depot; the trip counts only if that relay does not move", request.Next)
 	}
@@ -106,7 +107,11 @@ func (s *Service) addRoutingStatus(status *api.Status) {
 			status.Uplink = &api.Uplink{IsUp: uplink.IsUp, ChangedAt: uplink.ChangedAt.UTC(), BytesPerSecond: uplink.BytesPerSecond}
 		}
 	})
-	if trip.Next != 0 {
-		status.Trip = new(convertTrip(trip, s.GetNodeName(trip.Next)))
+	if trip.Next == 0 {
+		return
+	}
+	status.Trip = new(convertTrip(trip, s.GetNodeName(trip.Next)))
+	if name := s.nextStopName.Load(); name != nil && fleet.ComputeNodeID(*name) == trip.Next {
+		status.Trip.Next = *name
 	}
 }

@@ -62,3 +62,11 @@ func TestRecoveryCountsFromTheEndOfTheBlackout(t *testing.T) {
 	}
 	checkLatency(t, newest.Drain, 420)
 }
+
+func TestLossDuringAStayEndsTheLink(t *testing.T) {
+	s := scenariotest.NewBuilder().AddFile(0, 500).AddContact(0, 100, "station", "truck").AddContact(5000, 600, "station", "base").
+		AddFault(150, "truck", scenario.FaultDestroy, 0, 0).Build()
+	if result := runOperations(t, s, scenario.Operations{BlindStayShare: 3}); result.StationLinkBytes < 149e6 || result.StationLinkBytes > 151e6 {
+		t.Errorf("the link carried %d bytes, expected the 150 MB before the loss", result.StationLinkBytes)
+	}
+}

@@ -215,6 +215,7 @@ func (l *link) cut() {
 	if !slices.Contains(l.ends[0].links, l) {
 		return
 	}
+	l.stepNumber++ // A fault can end a delayed or prolonged link before its next step.
 	unconfirmed := l.receiveTransfers()
 	if len(l.queue) > 0 {
 		l.queue[0].keepPrefix()

@@ -21,15 +21,9 @@ const (
 	maxCallHours = 6
 	// priorSkill is the share of a new plan's calls that are expected to be kept, beyond chance.
 	priorSkill = 0.6
-)
-
-const (
-	planFloor   = 0.25
-	planCeiling = 0.6
-	missFactor  = 0.4
-	planNoise   = 1
-	planCancel  = 1
-	planExtra   = 1
+	// The trust in a plan rises from 0 to 1 between these shares. Each missed call since the last kept one multiplies it by missFactor.
+	minSkill, maxSkill = 0.25, 0.6
+	missFactor         = 0.4
 )
 
 // planIndex lists the contacts of each node of an imported plan. It outlasts a fit.
@@ -325,7 +319,7 @@ func (it *itinerary) combineRecords(fleetRecord *planRecord) {
 	const priorLatenessHours = 0.25
 	chance := it.chance.shrink(fleetRecord.chance.shrink(0))
 	it.keptShare = it.kept.shrink(fleetRecord.kept.shrink(priorSkill))
-	it.trust = computeTrust((it.keptShare-chance)/(1-chance), planFloor, planCeiling) * float32(math.Pow(float64(missFactor), float64(it.missCount)))
+	it.trust = computeTrust((it.keptShare-chance)/(1-chance), minSkill, maxSkill) * float32(math.Pow(missFactor, float64(it.missCount)))
 	it.unplannedShare = it.unplanned.shrink(fleetRecord.unplanned.shrink(0))
 	it.encounterRatio = it.encounters.shrink(fleetRecord.encounters.shrink(1))
 	it.bytesRatio = fleetRecord.capacities.shrink(1)
@@ -347,7 +341,7 @@ func (s *sampler) followItinerary(node int32) {
 		kept := slices.DeleteFunc(s.visits[first:], func(v replayedVisit) bool {
 			share := 1 - it.encounterRatio
 			if v.label >= groupCount {
-				share = planExtra * it.unplannedShare
+				share = it.unplannedShare
 			}
 			return v.hours < endHours && s.random.Float32() >= share
 		})
@@ -360,9 +354,9 @@ func (s *sampler) followItinerary(node int32) {
 		if peer.IsFixed {
 			memory := approximateExp(-max(c.startHours-previousHours, 0) / memoryHours)
 			noise := float32(math.Sqrt(float64(max(1-memory*memory, 0))) * s.random.NormFloat64())
-			latenessHours = it.meanLatenessHours + memory*(latenessHours-it.meanLatenessHours) + planNoise*it.deviationHours*noise
+			latenessHours = it.meanLatenessHours + memory*(latenessHours-it.meanLatenessHours) + it.deviationHours*noise
 			if previousHours = c.startHours; s.random.Float32() > memory {
-				isCancelled = s.random.Float32() < planCancel*(1-it.keptShare)
+				isCancelled = s.random.Float32() > it.keptShare
 			}
 		}
 		// A vehicle unloads as soon as it arrives, and loads until it leaves.

@@ -65,12 +65,30 @@ func (m *Model) EstimateReach(random *rand.Rand, sampleCount int, excluded [2]in
 		}
 	}
 	m.updateStretch()
+	for i := range m.Nodes {
+		m.Nodes[i].discountReach(m.Stretch)
+	}
+}
+
+// discountReach allows for a delay that breaks a trip. Sampling it would make a backup depend on whether one of a
+// few futures happens to have it.
+func (n *Node) discountReach(stretch float32) {
+	if n.trip == nil {
+		return
+	}
+	risk := n.trip.trust * n.trip.brokenShare
+	for k, hours := range &Horizons {
+		factor := 1 - risk*(lossOdds+medianStallHours/(medianStallHours+stretch*hours/2))/(1+lossOdds)
+		n.Reach.Direct.Probability[k] *= factor
+		n.Reach.Indirect.Probability[k] *= factor
+	}
 }
 
 // updateStretch moves the next forecast's horizons towards those that suit the latency from the stations.
 // It averages over about a day.
 func (m *Model) updateStretch() {
-	const unitLatencyHours, minStretch, maxStretch = 20, 0.6, 16
+	const unitLatencyHours, maxStretch = 20, 16
+	const minStretch = 0.6
 	var latencyHours Mean
 	for i := range m.Nodes {
 		if n := &m.Nodes[i]; n.Role == fleet.RoleStation {

@@ -17,12 +17,8 @@ const (
 	priorKeptShare, priorTripError = 0.8, 0.15
 	// priorCount is the number of observations that a prior is worth. A vehicle's prior is the fleet's record.
 	priorCount = 4
-)
-
-const (
-	tripFloor   = 0.25
-	tripCeiling = 0.9
-	tripNoise   = 1
+	// The trust in a trip rises from 0 to 1 between these shares of kept trips.
+	minKeptShare, maxKeptShare = 0.25, 0.9
 )
 
 // trip is an announcement in the model's terms. An hour that was not announced is NaN.
@@ -32,6 +28,8 @@ type trip struct {
 	announcedHours, departureHours, arrivalHours float32
 	// trust is the share of the futures that follow the trip, and deviation that of its relative error.
 	trust, deviation float32
+	// brokenShare is the probability that the vehicle does not keep it.
+	brokenShare float32
 }
 
 type tripOutcome uint8
@@ -86,7 +84,8 @@ func (m *Model) fitTrips() {
 	}
 	for i := range records {
 		if t := m.Nodes[i].trip; t != nil {
-			t.trust = computeTrust(records[i].keptShare.shrink(fleetRecord.keptShare.shrink(priorKeptShare)), tripFloor, tripCeiling)
+			keptShare := records[i].keptShare.shrink(fleetRecord.keptShare.shrink(priorKeptShare))
+			t.trust, t.brokenShare = computeTrust(keptShare, minKeptShare, maxKeptShare), 1-keptShare
 			t.deviation = float32(math.Sqrt(float64(records[i].squaredError.shrink(fleetRecord.squaredError.shrink(priorTripError * priorTripError)))))
 		}
 	}
@@ -177,7 +176,7 @@ func (s *sampler) replayTrip(vehicle int32) bool {
 	const maxAttemptCount = 4
 	n, first := &s.Nodes[vehicle], len(s.visits)
 	t := n.trip
-	factor := float32(math.Exp(float64(tripNoise*t.deviation) * s.random.NormFloat64()))
+	factor := float32(math.Exp(float64(t.deviation) * s.random.NormFloat64()))
 	convertHours := func(hours float32) float32 {
 		if !isAnnounced(hours) {
 			return hours
