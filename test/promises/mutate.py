@@ -62,7 +62,7 @@ MUTATIONS = {
         "base/store/placement", "recorded.ContentKey() == candidate.ContentKey() &&", "false &&", "P2 a file is delivered once"),
     "restored-base": Mutation("base/store/restore.go", "s.options.Restore.IsHeld(id)", "false", "P2 a file is delivered once"),
     "early-ack": Mutation(
-        "base/store", "s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))",
+        "base/store/deliver.go", "s.options.Observer.MarkDelivered(custody.NewIDSet(ids...))",
         "for _, id := range ids { next := id; next.Sequence++; s.options.Observer.MarkDelivered(custody.NewIDSet(id, next)) }", "P2 an ack follows"),
     "hook-destination": Mutation(
         "base/store/upload", "Destination: source,", "Destination: source[:0] + n.layout.GetOutputPath(entry).String(),", "P2 the hook's file"),
@@ -177,7 +177,7 @@ MUTATIONS = {
         "base/store/upload", "recordResult(entry, false)", "recordResult(entry, true)", "P4 an unarchived file",
         scenario="RecoverFetchesASupersededVersion"),
     "unconfirmed-upload-archived": Mutation(
-        "base/store/upload", "if isUnconfirmed {\n\t\t\treturn n.archival", "if false {\n\t\t\treturn n.archival", "P5 the newest version is current",
+        "base/store/upload", "if isUnconfirmed {\n\t\t\treturn r.archival", "if false {\n\t\t\treturn r.archival", "P5 the newest version is current",
         scenario="DiskLossAfterTheUploadOfAnUnconfirmedVersion"),
     "lost-resend-stays-unarchived": Mutation("base/outlook.go", "s.archiveResentFiles()", "", "a node serves", scenario="SecondDiskLossTakesTheResends"),
     "lost-resend-unreported": Mutation(
