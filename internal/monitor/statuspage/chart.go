@@ -16,6 +16,8 @@ const (
 
 	maxGridIntervalCount = 4
 
+	// minBucketSeconds divides the length of every bucket.
+	minBucketSeconds = 5
 	// The plot area within a chart's SVG view box of 360 by 170.
 	plotLeft, plotWidth    = 50.0, 306.0
 	plotBottom, plotHeight = 148.0, 138.0
@@ -30,7 +32,7 @@ type timeAxis struct {
 // newTimeAxis returns the finest axis with round bucket boundaries that covers earliest to now.
 func newTimeAxis(earliest, now int64) (axis timeAxis) {
 	earliest = min(max(earliest, now-int64(maxWindow.Seconds())), now)
-	for _, step := range []int64{5, 15, 60, 300, 900, 1800, 3600, 2 * 3600, 3 * 3600, 6 * 3600, 12 * 3600} {
+	for _, step := range []int64{minBucketSeconds, 15, 60, 300, 900, 1800, 3600, 2 * 3600, 3 * 3600, 6 * 3600, 12 * 3600} {
 		count := max(now/step-earliest/step+1, minBucketCount)
 		if axis = (timeAxis{(now/step + 1 - count) * step, step, int(count)}); count <= maxBucketCount {
 			break

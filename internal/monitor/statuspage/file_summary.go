@@ -45,7 +45,7 @@ func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 			s.spans = append(s.spans, fileSpan{file.AcceptedAt.Unix(), file.DeliveredAt.Unix(), file.SizeBytes})
 		}
 	case file.ID != "":
-		s.spans = append(s.spans, fileSpan{acceptedAt: file.AcceptedAt.Unix(), sizeBytes: file.SizeBytes})
+		s.addPendingSpan(file)
 		s.InTransitCount++
 		s.InTransitBytes += file.SizeBytes
 		if file.State != fleet.FileProtected {
@@ -53,6 +53,16 @@ func (s *fileSummary) addFile(file api.File, windowStart time.Time) {
 		}
 	case file.State == fleet.FileRefused, file.State == fleet.FileFailed, file.State == fleet.FileChanging:
 		s.addFileAtRisk(file)
+	}
+}
+
+// addPendingSpan joins consecutive files that no chart can separate.
+func (s *fileSummary) addPendingSpan(file api.File) {
+	acceptedAt := file.AcceptedAt.Truncate(minBucketSeconds * time.Second).Unix()
+	if last := len(s.spans) - 1; last >= 0 && s.spans[last].acceptedAt == acceptedAt && s.spans[last].deliveredAt == 0 {
+		s.spans[last].sizeBytes += file.SizeBytes
+	} else {
+		s.spans = append(s.spans, fileSpan{acceptedAt: acceptedAt, sizeBytes: file.SizeBytes})
 	}
 }
 
