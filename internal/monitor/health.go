@@ -30,10 +30,12 @@ func (m *Monitor) PublishHealth() {
 	if isStation {
 		health.Backlog = encodeBacklog(status.Backlog)
 	}
-	if m.Node.Identity.Role == fleet.RoleBase && (m.IsOnTrial == nil || !m.IsOnTrial()) {
-		health.MarkBundleSupport()
-	}
+	isOnTrial := m.IsOnTrial != nil && m.IsOnTrial()
 	m.Node.WithState(func(s *node.State) {
+		// The binary before a trial receives bundles if it has said so. A station that hears otherwise unbundles its whole backlog.
+		if m.Node.Identity.Role == fleet.RoleBase && (!isOnTrial || s.Ledger.GetHealth(m.Node.Identity.ID).SupportsBundles()) {
+			health.MarkBundleSupport()
+		}
 		if !reflect.DeepEqual(health, s.Ledger.GetHealth(m.Node.Identity.ID)) {
 			s.Ledger.Publish(health)
 		}

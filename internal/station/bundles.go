@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"courier/internal/custody"
 	"courier/internal/fleet"
 	"courier/internal/node"
 	"courier/internal/scheduler/bundling"
@@ -17,10 +16,6 @@ const (
 	closeTimeout = 300 * time.Millisecond
 	// closePollInterval separates the checks of the bundling rule while members wait during a contact.
 	closePollInterval = 50 * time.Millisecond
-	// firstBundlingRelease is the minor version from which a base receives bundles.
-	firstBundlingRelease = 5
-	// canBaseReceiveBundles is false until the base of this release receives them; see journal/station-bundles.md.
-	canBaseReceiveBundles = false
 	// operationCloseBundles names the errors of closeBundles in the node's status.
 	operationCloseBundles = "close bundles"
 )
@@ -40,11 +35,12 @@ func (s *Service) updateBundling(ctx context.Context) (isConnected bool) {
 				conditions.Policy = conditions.LimitToRelay(profile.Usage.QuotaBytes)
 			}
 		}
-		conditions.IsBaseIncapable = getBaseSupport(state, firstBundlingRelease) == baseUnsupported || !canBaseReceiveBundles
+		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
+		conditions.IsBaseIncapable = health != nil && !health.SupportsBundles()
 		isConnected = state.Scheduler.HasContacts()
 	})
 	if !s.hasFirstKey() {
-		conditions.Rejected = custody.NewIDSet(slices.DeleteFunc(slices.Clone(s.listRejectedPayloads(ctx)), isNotBundle)...)
+		conditions.Rejected = s.listRejectedMembers(ctx)
 	}
 	s.store.SetBundling(conditions)
 	return isConnected

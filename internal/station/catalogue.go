@@ -121,8 +121,18 @@ func (s *Service) publishNextRange() bool {
 	if isPublished {
 		return true
 	}
-	var entries []catalogue.Entry
-	files, err := s.store.ListRange(catalogue.LocateRange(id), catalogue.RangeSize)
+	listEntries := s.listFileEntries
+	if id.IsBundle() {
+		listEntries = s.listBundleEntries
+	}
+	if entries := listEntries(catalogue.LocateRange(id)); len(entries) > 0 {
+		s.publishSealed(catalogue.SealRange(entries, s.Identity.BasePublicKey))
+	}
+	return true
+}
+
+func (s *Service) listFileEntries(first manifest.FileID) (entries []catalogue.Entry) {
+	files, err := s.store.ListRange(first, catalogue.RangeSize)
 	if err != nil {
 		s.Logger.Warn("the base may not learn the name of every pending file", "error", err)
 	}
@@ -136,10 +146,21 @@ func (s *Service) publishNextRange() bool {
 		}
 		entries = append(entries, entry)
 	}
-	if len(entries) > 0 {
-		s.publishSealed(catalogue.SealRange(entries, s.Identity.BasePublicKey))
+	return entries
+}
+
+// listBundleEntries returns entries without a path. They are how a station that loses its store learns that relays may
+// still deliver its members.
+func (s *Service) listBundleEntries(first manifest.FileID) (entries []catalogue.Entry) {
+	for _, bundle := range s.store.ListBundles() {
+		if catalogue.LocateRange(bundle.ID) == first {
+			entries = append(entries, catalogue.Entry{
+				ID: bundle.ID, SizeBytes: bundle.SizeBytes, ModTime: bundle.AcceptedAt, AcceptedAt: bundle.AcceptedAt,
+				K: bundle.K, LossTolerance: bundle.LossTolerance, Priority: bundle.Priority, State: fleet.FileAccepted,
+			})
+		}
 	}
-	return true
+	return entries
 }
 
 func (s *Service) publishSealed(hint custody.Hint, sealErr error) {

@@ -89,10 +89,10 @@ func (s *Service) reviewDeltas(ctx context.Context) {
 	var expired []manifest.FileID
 	if current := s.getRevisions(); current != s.review.revisions || s.review.hasWorkLeft {
 		news, reported := s.collectNews()
-		var support baseSupport
-		s.Node.WithState(func(state *node.State) { support = getBaseSupport(state, firstRecodingRelease) })
+		var support recodingSupport
+		s.Node.WithState(func(state *node.State) { support = getRecodingSupport(state) })
 		review := s.store.ReviewDeltas(ctx, news)
-		if support == baseUnsupported {
+		if support == recodingUnsupported {
 			reissue := s.store.ReissueRecoded(ctx, news)
 			review.Expired = append(review.Expired, reissue.Expired...)
 			review.HasWorkLeft = review.HasWorkLeft || reissue.HasWorkLeft

@@ -31,6 +31,8 @@ type rejectedPayloads struct {
 	// keyringChanged is closed when ids is outdated. It is nil before the first search.
 	keyringChanged <-chan struct{}
 	ids            []manifest.FileID
+	// members is [store.Bundling.Rejected]. Each search makes a new map.
+	members map[manifest.FileID]custody.IDSet
 	// retryUptime is zero unless the last search was incomplete.
 	retryUptime time.Duration
 	// reissueMutex serializes the reissues.
@@ -53,15 +55,36 @@ func (s *Service) listRejectedPayloads(ctx context.Context) []manifest.FileID {
 	}
 	keyring := s.Node.Keyring
 	r.keyringChanged, r.ids, r.retryUptime = keyring.WatchChanges(), nil, 0
+	r.members = map[manifest.FileID]custody.IDSet{}
 	err := s.store.VisitEarlierManifests(ctx, s.isSignedByOwnKey, func(m *manifest.Manifest) {
-		if m.Verify(keyring) != nil {
+		isValid := m.Verify(keyring) == nil
+		if !isValid {
 			r.ids = append(r.ids, m.ID)
 		}
+		if !m.ID.IsBundle() {
+			return
+		}
+		// Relays carry any bundle of a revoked key, and the base applies the cut-off to each member.
+		var members custody.IDSetBuilder
+		generation := keyring.FindSignerGeneration(m)
+		for id := range s.store.GetBundleMembers(m.ID).All() {
+			if !isValid || keyring.IsBeyondCutOff(id, generation) {
+				members.AddRange(id, 1)
+			}
+		}
+		r.members[m.ID] = members.Build()
 	})
 	if err != nil {
 		r.retryUptime = s.Clock.Uptime() + rejectionRetryInterval
 	}
 	return r.ids
+}
+
+func (s *Service) listRejectedMembers(ctx context.Context) map[manifest.FileID]custody.IDSet {
+	s.listRejectedPayloads(ctx)
+	s.rejected.mutex.Lock()
+	defer s.rejected.mutex.Unlock()
+	return s.rejected.members
 }
 
 func (s *Service) isSignedByOwnKey(m *manifest.Manifest) bool {

@@ -134,6 +134,9 @@ func (x *Index) summarizeRecord(record *custody.Record) *summary {
 	s := &summary{record: record}
 	var ids []manifest.FileID
 	for _, entry := range x.openRecord(record, history.Filter{}) {
+		if entry.ID.IsBundle() { // Its entry is only for a station that has lost its store.
+			continue
+		}
 		if !isOrdinary(&entry) {
 			s.deltas = append(s.deltas, entry)
 			continue

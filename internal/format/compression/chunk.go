@@ -140,6 +140,11 @@ func isBinaryByte(b byte) bool { return b < '\t' }
 
 // tryArrays returns the guess that does best on sample, and whether it needs less than otherBytes there.
 func (c *chunkCoder) tryArrays(scratch, content, sample []byte, otherBytes int) (best arrayGuess, isSmaller bool) {
+	// The trials take 200 us even for a few bytes, which is more than the rest of a small file's acceptance.
+	const minOtherBytes = 128
+	if otherBytes < minOtherBytes && len(sample) == len(content) {
+		return best, false
+	}
 	measureGuess := func(guess arrayGuess, effort series.Effort) int {
 		c.parts.splitArray(sample, guess)
 		return len(c.appendParts(scratch[:0], effort)) * 31 / 32 // the chunk has fewer discontinuities than its sample

@@ -34,9 +34,9 @@ type Bundling struct {
 	IsBaseIncapable bool
 	// IsOnTrial reports that the node may yet return to its previous binary, which may know no bundles.
 	IsOnTrial bool
-	// Rejected has the bundles that a revoked key has signed. The present key signs their members only after
-	// [Station.ApproveMembers].
-	Rejected custody.IDSet
+	// Rejected has, by bundle, the members that are beyond the cut-off of the revoked key that has signed it. The present
+	// key signs them only after [Station.ApproveMembers].
+	Rejected map[manifest.FileID]custody.IDSet
 }
 
 // memberTable is the store's part of the state of the members.

@@ -573,7 +573,7 @@ func TestOversizeBundleGivesWayToSmallerOnes(t *testing.T) {
 func TestMembersOfARejectedBundleAwaitApproval(t *testing.T) {
 	f := newMemberFixture(t)
 	results := f.acceptMembers("a", 3, 100)
-	f.conditions.Rejected = custody.NewIDSet(f.closeBundles()[0].ID)
+	f.conditions.Rejected = map[manifest.FileID]custody.IDSet{f.closeBundles()[0].ID: f.GetMemberIDs()}
 	f.SetBundling(f.conditions)
 	f.ApproveMembers(custody.NewIDSet(results[0].ID))
 	for range 2 {

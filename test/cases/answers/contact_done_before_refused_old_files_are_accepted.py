@@ -31,7 +31,9 @@ require_condition(lambda: station.status()["refused_files"] == FILE_COUNT, "the 
 link, start_time = Link(relay, station), time.monotonic()
 relay.cli("wait", "--until", "contact-done", "--timeout", "180s")
 link.shut()
-duration_seconds, carried_count = time.monotonic() - start_time, len(relay.files())
+duration_seconds = time.monotonic() - start_time
+carried_ids = {payload["id"] for payload in relay.files() + relay.files("--state", "partial")}  # A relay cannot see into a bundle.
+carried_count = sum(file.get("bundle_id", file.get("id")) in carried_ids for file in station.files("data"))
 verdict(
     carried_count >= FILE_COUNT or duration_seconds >= 60,
     f"done after {duration_seconds:.1f} s with {carried_count} of {FILE_COUNT} files on board",

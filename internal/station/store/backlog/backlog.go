@@ -129,8 +129,9 @@ type Backlog struct {
 	// kept has the members of the batches that have no pending one.
 	kept    custody.IDSet
 	bundles map[manifest.FileID]*closedBundle
-	// rejected has bundles, and held has members; see [Backlog.SetRejected].
-	rejected, held custody.IDSet
+	// rejected and held belong to [Backlog.SetRejected].
+	rejected map[manifest.FileID]custody.IDSet
+	held     custody.IDSet
 	// unreadable has the batches that a rebuilt table lacks.
 	unreadable []*batch
 	// revision counts the changes of pending and of bundles.

@@ -1,30 +1,30 @@
 package backlog
 
 import (
+	"maps"
+
 	"courier/internal/custody"
 	"courier/internal/format/manifest"
 )
 
-// A member is held if the last bundle that has it is rejected, because a revoked key has signed it. An operator may have
-// cut that key off on purpose, so the present key must not sign the member without an approval.
+// A member is held if the fleet rejects it in the last bundle that has it, which a revoked key has signed. An operator may
+// have cut it off on purpose, so the present key must not sign the member without an approval.
 
-// SetRejected sets the bundles that the fleet rejects.
-func (b *Backlog) SetRejected(bundleIDs custody.IDSet) {
+// SetRejected sets the members that the fleet rejects, by the ID of their bundle. The map must not change afterwards.
+func (b *Backlog) SetRejected(rejected map[manifest.FileID]custody.IDSet) {
 	b.mutex.Lock()
-	isUnchanged := bundleIDs.Equal(b.rejected)
+	isUnchanged := maps.EqualFunc(rejected, b.rejected, custody.IDSet.Equal)
 	b.mutex.Unlock()
 	if isUnchanged {
 		return
 	}
 	var held custody.IDSet
 	for _, closed := range b.listClosed() {
-		if held = held.Subtract(closed.Members); bundleIDs.Contains(closed.ID) {
-			held = held.Union(closed.Members)
-		}
+		held = held.Subtract(closed.Members).Union(rejected[closed.ID])
 	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.rejected, b.held = bundleIDs, held
+	b.rejected, b.held = rejected, held
 }
 
 // GetHeldIDs returns the pending members that are held.
