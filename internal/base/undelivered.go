@@ -72,6 +72,9 @@ func (s *Service) readUndelivered(filter history.Filter) *undeliveredList {
 	indexes := map[manifest.FileID]int{}
 	var specialIDs []manifest.FileID
 	for _, staged := range stagedFiles {
+		if _, isKnown := indexes[staged.ManifestID]; isKnown { // A member can be staged in several bundles.
+			continue
+		}
 		entry := &catalogue.Entry{
 			ID: staged.ManifestID, Path: staged.Path, SizeBytes: staged.SizeBytes, AcceptedAt: staged.AcceptedAt,
 			K: staged.K, LossTolerance: staged.LossTolerance, Priority: staged.Priority, State: fleet.FileAccepted,
