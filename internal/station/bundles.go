@@ -35,6 +35,7 @@ func (s *Service) updateBundling(ctx context.Context) (isConnected bool) {
 				conditions.Policy = conditions.LimitToRelay(profile.Usage.QuotaBytes)
 			}
 		}
+		conditions.Policy = conditions.LimitToContacts(state.Scheduler.Visits())
 		health := state.Ledger.GetHealth(state.Scheduler.BaseID())
 		conditions.IsBaseIncapable = health != nil && !health.SupportsBundles()
 		isConnected = state.Scheduler.HasContacts()

@@ -6,8 +6,10 @@
 package bundling
 
 import (
+	"slices"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 )
 
@@ -16,6 +18,12 @@ const (
 	relayShareDivisor = 8
 	// MinRelayBytes is the capacity below which a relay has no influence on bundles, because it carries next to nothing.
 	MinRelayBytes = 64 << 10
+	// recentVisitCount contacts show whether the station's contacts are short.
+	recentVisitCount = 8
+	// shortContactBundleCount is the number of offered bundles that fills over a hundred short contacts.
+	shortContactBundleCount = 1024
+	// MemberOverheadBytes is about what a member adds to the member table, without its path.
+	MemberOverheadBytes = 48
 )
 
 // Policy has the limits of the rule.
@@ -25,9 +33,11 @@ type Policy struct {
 	MaxSingleCount int
 	// MaxMemberBytes is the size above which a file always travels alone.
 	MaxMemberBytes int64
-	// MaxBundleBytes and MaxMemberCount limit the payloads of a bundle's members, and their number.
+	// MaxBundleBytes and MaxMemberCount limit the size of a bundle and the number of its members.
 	MaxBundleBytes int64
 	MaxMemberCount int
+	// MaxOfferedCount, unless it is 0, is the number of offered bundles from which no other closes.
+	MaxOfferedCount int
 	// MinInterval and MinUrgentInterval separate the bundles of one class that close during a contact before they are full.
 	MinInterval, MinUrgentInterval time.Duration
 }
@@ -49,15 +59,34 @@ func (p Policy) LimitToRelay(capacityBytes int64) Policy {
 	return p
 }
 
+// LimitToContacts returns p for a station whose contacts were visits. If most of the recent ones were cut, a bundle is
+// as small a part of the longest as of a relay, because no member arrives before its whole bundle. Only some of those small
+// bundles close, so that the others can still be large if the link improves.
+func (p Policy) LimitToContacts(visits []custody.Visit) Policy {
+	var linkBytes int64
+	var endedCount, cutCount int
+	for _, visit := range slices.Backward(visits) {
+		if linkBytes = max(linkBytes, visit.LinkBytes); visit.LinkBytes > 0 && endedCount < recentVisitCount {
+			if endedCount++; visit.IsCut {
+				cutCount++
+			}
+		}
+	}
+	if limitBytes := max(linkBytes, MinRelayBytes) / relayShareDivisor; 2*cutCount > endedCount && limitBytes < p.MaxBundleBytes {
+		p.MaxBundleBytes, p.MaxOfferedCount = limitBytes, shortContactBundleCount
+	}
+	return p
+}
+
 // IsMember reports whether a file of sizeBytes becomes a member at a station that has pendingCount pending files.
 func (p Policy) IsMember(sizeBytes int64, pendingCount int) bool {
 	return sizeBytes <= p.MaxMemberBytes && pendingCount >= p.MaxSingleCount
 }
 
 // IsOversize reports whether a closed bundle must give way to smaller ones, because one of its pieces would take
-// half of the smallest relay.
-func (p Policy) IsOversize(bundle manifest.Header) bool {
-	return bundle.PlainPieceBytes() > p.MaxBundleBytes*relayShareDivisor/2
+// half of the smallest relay or of the longest contact.
+func (p Policy) IsOversize(bundle manifest.Header, memberCount int64) bool {
+	return memberCount > 1 && bundle.PlainPieceBytes() > p.MaxBundleBytes*relayShareDivisor/2
 }
 
 // Class is what the members of a bundle have in common.
@@ -68,7 +97,8 @@ type Class struct {
 
 // Queue sums members of one class.
 type Queue struct {
-	MemberCount  int
+	MemberCount int
+	// PayloadBytes includes what they add to the member table.
 	PayloadBytes int64
 }
 

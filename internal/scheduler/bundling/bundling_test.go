@@ -1,9 +1,11 @@
 package bundling
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"courier/internal/custody"
 	"courier/internal/format/manifest"
 )
 
@@ -49,7 +51,26 @@ func TestSmallestRelayLimitsBundlesAndMembers(t *testing.T) {
 		t.Error("HasRoom must admit any first member, and others up to MaxBundleBytes")
 	}
 	fitting := manifest.Header{SizeBytes: 64 << 20, K: 16, BlockBytes: manifest.DefaultBlockBytes}
-	if policy.IsOversize(fitting) || !policy.LimitToRelay(7<<20).IsOversize(fitting) {
-		t.Error("pieces of 4 MiB must be oversize exactly for relays below 8 MiB")
+	if smaller := policy.LimitToRelay(7 << 20); policy.IsOversize(fitting, 2) || !smaller.IsOversize(fitting, 2) || smaller.IsOversize(fitting, 1) {
+		t.Error("pieces of 4 MiB must be oversize exactly for relays below 8 MiB, and unless the bundle has one member")
+	}
+}
+
+func TestShortContactsLimitBundles(t *testing.T) {
+	cut, done := func(linkBytes int64) custody.Visit { return custody.Visit{LinkBytes: linkBytes, IsCut: true} }, custody.Visit{LinkBytes: 2000}
+	for name, test := range map[string]struct {
+		visits        []custody.Visit
+		expectedBytes int64
+	}{
+		"no contact":                     {nil, 64 << 20},
+		"contacts with little to send":   {[]custody.Visit{done, done, cut(1e5)}, 64 << 20},
+		"short contacts and an open one": {[]custody.Visit{cut(8e5), cut(1e5), done, {}}, 1e5},
+		"very short contacts":            {[]custody.Visit{cut(1000)}, MinRelayBytes / 8},
+		"short ones after a long one":    {append([]custody.Visit{cut(1e9)}, slices.Repeat([]custody.Visit{cut(1e5)}, 20)...), 64 << 20},
+	} {
+		policy := NewPolicy().LimitToContacts(test.visits)
+		if isLimited := test.expectedBytes < 64<<20; policy.MaxBundleBytes != test.expectedBytes || isLimited != (policy.MaxOfferedCount > 0) {
+			t.Errorf("%s: policy = %+v, expected bundles of %d bytes", name, policy, test.expectedBytes)
+		}
 	}
 }

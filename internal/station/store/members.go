@@ -39,6 +39,10 @@ type Bundling struct {
 	Rejected map[manifest.FileID]custody.IDSet
 }
 
+func (b *Bundling) isOversize(bundle backlog.Bundle) bool {
+	return b.IsOversize(bundle.Header, bundle.Members.Len())
+}
+
 // memberTable is the store's part of the state of the members.
 type memberTable struct {
 	bundling atomic.Pointer[Bundling] // nil until the first call of SetBundling
@@ -293,7 +297,7 @@ func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) er
 	case conditions.IsBaseIncapable:
 		return s.backlog.Unbundle(s.backlog.GetPendingIDs().Subtract(s.backlog.GetHeldIDs()), math.MaxInt)
 	}
-	s.backlog.RetireBundles(conditions.IsOversize)
+	s.backlog.RetireBundles(conditions.isOversize)
 	err := s.backlog.CloseBundles(ctx, conditions.Policy, contact)
 	if err != nil && (contact.IsOpen || contact.IsStarting) {
 		err = errors.Join(err, s.backlog.Unbundle(s.backlog.GetWaitingIDs(), s.countOptionalRoom()))
@@ -302,7 +306,10 @@ func (s *Station) CloseBundles(ctx context.Context, contact bundling.Contact) er
 }
 
 // HasWaitingMembers reports whether some files need a call of [Station.CloseBundles] before they can travel.
-func (s *Station) HasWaitingMembers() bool { return !s.backlog.GetWaitingIDs().IsEmpty() }
+func (s *Station) HasWaitingMembers() bool {
+	conditions := s.members.bundling.Load()
+	return conditions != nil && s.backlog.HasClosable(conditions.Policy)
+}
 
 // GetMemberIDs returns the pending members.
 func (s *Station) GetMemberIDs() custody.IDSet { return s.backlog.GetPendingIDs() }
@@ -373,7 +380,7 @@ func (s *Station) ListExpirableBundles(news News) (ids []manifest.FileID) {
 			continue
 		}
 		hasLost, hasUnprotected := s.classifySingles(bundle.Members.Subtract(elsewhere), news)
-		isUseful := !conditions.IsBaseIncapable && !conditions.IsOversize(bundle.Header) && news.MayArrive(bundle.Header)
+		isUseful := !conditions.IsBaseIncapable && !conditions.isOversize(bundle) && news.MayArrive(bundle.Header)
 		if !hasLost && (!isUseful || !hasUnprotected && bundle.Members.Intersect(unprotected).IsEmpty()) {
 			ids = append(ids, bundle.ID)
 		}

@@ -707,3 +707,22 @@ func TestRandomHistoriesKeepEveryMember(t *testing.T) {
 		})
 	}
 }
+
+func TestBundlesStopClosingAtTheirLimitsAndNeverInALoop(t *testing.T) {
+	f := newMemberFixture(t)
+	f.acceptMembers("large", 1, 300e3)
+	f.acceptMembers("empty", 600, 0)
+	f.conditions.Policy = f.conditions.LimitToContacts([]custody.Visit{{LinkBytes: 1, IsCut: true}})
+	f.conditions.MaxOfferedCount = 3
+	f.SetBundling(f.conditions)
+	for range 3 {
+		requireNoError(t, f.CloseBundles(t.Context(), startingContact))
+	}
+	bundles := f.ListBundles()
+	if len(bundles) != 3 || bundles[2].SizeBytes > f.conditions.MaxBundleBytes || f.HasWaitingMembers() {
+		t.Fatalf("bundles = %+v, has_waiting=%t, expected the large file and two small bundles", bundles, f.HasWaitingMembers())
+	}
+	if f.acknowledgeBundles(bundles[0]); !f.HasWaitingMembers() {
+		t.Error("an ack has made no room for another bundle")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/station/store/backlog"
 )
 
 // VisitEarlierManifests visits the readable manifests of the pending payloads that another key may have signed.
@@ -72,7 +73,7 @@ func (s *Station) listPendingSources(ids []manifest.FileID) (versions []*source,
 // Calls must not overlap with each other or with [Station.ReviewDeltas].
 func (s *Station) ReplacePayloads(ctx context.Context, ids []manifest.FileID) Review {
 	selected := custody.NewIDSet(ids...)
-	s.backlog.RetireBundles(func(bundle manifest.Header) bool { return selected.Contains(bundle.ID) })
+	s.backlog.RetireBundles(func(bundle backlog.Bundle) bool { return selected.Contains(bundle.ID) })
 	versions, incrementIDs := s.listPendingSources(ids)
 	var refused *source
 	for _, version := range s.selectReplaceable(versions) {

@@ -129,6 +129,8 @@ type Backlog struct {
 	// kept has the members of the batches that have no pending one.
 	kept    custody.IDSet
 	bundles map[manifest.FileID]*closedBundle
+	// offeredCounts counts the offered bundles by priority.
+	offeredCounts [manifest.PriorityBulk + 1]int
 	// rejected and held belong to [Backlog.SetRejected].
 	rejected map[manifest.FileID]custody.IDSet
 	held     custody.IDSet

@@ -53,6 +53,7 @@ func (b *Backlog) addWaiting(ids custody.IDSet) {
 // markOffered requires b.mutex.
 func (b *Backlog) markOffered(closed *closedBundle) {
 	closed.isOffered = true
+	b.offeredCounts[closed.Priority]++
 	for r := range b.iterateRuns(closed.Members) {
 		if !slices.Contains(r.carriers, closed) {
 			r.carriers = append(r.carriers, closed)
@@ -68,6 +69,7 @@ func (b *Backlog) retireBundle(closed *closedBundle) {
 	}
 	b.mutex.Lock()
 	closed.isOffered = false
+	b.offeredCounts[closed.Priority]--
 	for r := range b.iterateRuns(closed.Members) {
 		r.carriers = slices.DeleteFunc(r.carriers, func(other *closedBundle) bool { return other == closed })
 	}
@@ -78,11 +80,11 @@ func (b *Backlog) retireBundle(closed *closedBundle) {
 }
 
 // RetireBundles retires the offered bundles for which isSelected is true.
-func (b *Backlog) RetireBundles(isSelected func(manifest.Header) bool) {
+func (b *Backlog) RetireBundles(isSelected func(Bundle) bool) {
 	b.changeMutex.Lock()
 	defer b.changeMutex.Unlock()
 	for _, closed := range b.listClosed() {
-		if closed.isOffered && isSelected(closed.Header) {
+		if closed.isOffered && isSelected(closed.describe()) {
 			b.retireBundle(closed)
 		}
 	}
@@ -142,17 +144,37 @@ func (b *Backlog) GetWaitingIDs() (ids custody.IDSet) {
 	return ids.Subtract(b.held)
 }
 
+// selectClosable returns the members of class that policy lets enter a bundle. It requires b.mutex.
+func (b *Backlog) selectClosable(class bundling.Class, policy bundling.Policy) custody.IDSet {
+	if policy.MaxOfferedCount > 0 && b.offeredCounts[class.Priority] >= policy.MaxOfferedCount {
+		return custody.IDSet{}
+	}
+	return b.waiting[class].Subtract(b.held)
+}
+
+// HasClosable reports whether the start of a contact would close a bundle.
+func (b *Backlog) HasClosable(policy bundling.Policy) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for class := range b.waiting {
+		if !b.selectClosable(class, policy).IsEmpty() {
+			return true
+		}
+	}
+	return false
+}
+
 // listOldestWaiting returns about as many waiting members of class as fill a bundle, and an estimate of their size.
 func (b *Backlog) listOldestWaiting(class bundling.Class, policy bundling.Policy) (runs []run, queue bundling.Queue) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for r := range b.iterateRuns(b.waiting[class].Subtract(b.held)) {
+	for r := range b.iterateRuns(b.selectClosable(class, policy)) {
 		if !policy.HasRoom(queue, 1) {
 			break
 		}
 		runs = append(runs, r)
 		queue.MemberCount += r.count
-		queue.PayloadBytes += r.PayloadBytes * int64(r.count) / int64(r.Count)
+		queue.PayloadBytes += r.PayloadBytes*int64(r.count)/int64(r.Count) + int64(r.count)*bundling.MemberOverheadBytes
 	}
 	return runs, queue
 }
@@ -199,14 +221,15 @@ func (b *Backlog) selectMembers(runs []run, policy bundling.Policy) (members []b
 		for index := range entries {
 			entry := &entries[index]
 			pathBytes += len(entry.Secret.Path)
-			if !policy.HasRoom(queue, entry.SizeBytes) || pathBytes > bundle.MaxTotalPathBytes || pathBytes+(len(members)+1)*maxMemberTableBytes > bundle.MaxTableBytes {
+			sizeBytes := entry.SizeBytes + bundling.MemberOverheadBytes + int64(len(entry.Secret.Path))
+			if !policy.HasRoom(queue, sizeBytes) || pathBytes > bundle.MaxTotalPathBytes || pathBytes+(len(members)+1)*maxMemberTableBytes > bundle.MaxTableBytes {
 				return members, extents, true, nil
 			}
 			if index == 0 {
 				extents = append(extents, extent{fileName: r.SpoolName, first: entry.ID, offset: entry.Offset})
 			}
 			extents[len(extents)-1].sizeBytes += entry.SizeBytes
-			queue.MemberCount, queue.PayloadBytes = queue.MemberCount+1, queue.PayloadBytes+entry.SizeBytes
+			queue.MemberCount, queue.PayloadBytes = queue.MemberCount+1, queue.PayloadBytes+sizeBytes
 			members = append(members, newMember(entry))
 		}
 	}
@@ -228,6 +251,8 @@ type Bundle struct {
 	IsOffered bool
 }
 
+func (c *closedBundle) describe() Bundle { return Bundle{c.Header, c.Members, c.isOffered} }
+
 // ListBundles returns the bundles in the order in which they closed.
 func (b *Backlog) ListBundles() []Bundle {
 	closed := b.listClosed()
@@ -235,7 +260,7 @@ func (b *Backlog) ListBundles() []Bundle {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for index, c := range closed {
-		bundles[index] = Bundle{c.Header, c.Members, c.isOffered}
+		bundles[index] = c.describe()
 	}
 	return bundles
 }

@@ -40,5 +40,5 @@ func (b *Backlog) ApproveMembers(ids custody.IDSet) {
 	ids = ids.Intersect(b.held)
 	b.held = b.held.Subtract(ids)
 	b.mutex.Unlock()
-	b.RetireBundles(func(bundle manifest.Header) bool { return !b.GetMembers(bundle.ID).Intersect(ids).IsEmpty() })
+	b.RetireBundles(func(bundle Bundle) bool { return !bundle.Members.Intersect(ids).IsEmpty() })
 }
