@@ -1,6 +1,7 @@
-# Members and bundles at the station
+# Bundles at the station
 
-The store of release 0.4.0 has a `source` of about 640 bytes in memory for each pending file, and seals and signs a manifest for each.
-300,000 files of 128 bytes took 569 MiB at the peak and 620 us of CPU each.
+A station keeps the small files of a long backlog as rows of a table and sends them in bundles. [The format page](../docs/formats/station.md) describes its files.
 
-The backlog is complete and tested, and stays off (`canBaseReceiveBundles`) until the base receives bundles.
+## Measurements
+
+See [the current figures](../docs/measurements.md#many-small-files).
