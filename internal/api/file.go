@@ -46,7 +46,7 @@ type File struct {
 	AwaitsArchive bool `json:"awaits_archive,omitempty"`
 	// ResendOf is, at the base, the ID of the file that this delivery repeats.
 	ResendOf string `json:"resend_of,omitempty"`
-	// BundleID is the ID under which relays carry a pending file together with others. Only the station knows it.
+	// BundleID is the ID under which relays carry a pending file together with others.
 	BundleID string `json:"bundle_id,omitempty"`
 	// ReplacementID is the ID under which relays carry a pending file whose delta was unusable.
 	ReplacementID string `json:"replacement_id,omitempty"`

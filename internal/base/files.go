@@ -40,7 +40,7 @@ func (s *Service) listFiles(ctx context.Context, filter history.Filter, needsHis
 		var files []undeliveredFile
 		var batch []api.File
 		return s.scanInBatches(undelivered.iterateAll, func(state *node.State, file undeliveredFile) {
-			files, batch = append(files, file), append(batch, s.describeUndelivered(state, archival, file, baseFreeBytes))
+			files, batch = append(files, file), append(batch, s.describeUndelivered(state, archival, undelivered, file, baseFreeBytes))
 		}, func() error {
 			for index, file := range files {
 				described := &batch[index]
@@ -100,7 +100,7 @@ func (s *Service) describeDelivery(archival custody.Archival, entry *history.Ent
 	return file
 }
 
-func (s *Service) describeUndelivered(state *node.State, archival custody.Archival, undelivered undeliveredFile, baseFreeBytes int64) api.File {
+func (s *Service) describeUndelivered(state *node.State, archival custody.Archival, list *undeliveredList, undelivered undeliveredFile, baseFreeBytes int64) api.File {
 	file := api.File{
 		Path: api.Path(undelivered.Path), SizeBytes: undelivered.SizeBytes, State: undelivered.state,
 		Station: s.GetNodeName(undelivered.ID.Station),
@@ -119,7 +119,8 @@ func (s *Service) describeUndelivered(state *node.State, archival custody.Archiv
 	}
 	file.Reason = undelivered.Reason
 	if undelivered.isPending() {
-		s.AddDiagnosisLocked(state, &file, undelivered.convertToPending(), baseFreeBytes)
+		carrier, _ := list.findCarrier(state, undelivered, baseFreeBytes)
+		s.AddDiagnosisLocked(state, &file, carrier, baseFreeBytes)
 		s.addOutlook(&file, undelivered)
 		if undelivered.isInquiry() && file.State != fleet.FileSourceLost {
 			file.State = fleet.FileReconciling

@@ -40,13 +40,29 @@ func (f undeliveredFile) isPending() bool {
 
 func (f undeliveredFile) convertToPending() diagnosis.File {
 	return diagnosis.File{
-		Header: manifest.Header{
-			ID: f.ID, SizeBytes: f.SizeBytes, AcceptedAt: f.AcceptedAt, Priority: f.Priority, K: f.K, LossTolerance: f.LossTolerance,
-		},
+		Header:       f.ConvertToHeader(),
 		IsSourceLost: f.State == fleet.FileSourceLost,
 		HasReference: f.HasReference,
 		IsBlocked:    f.staged != nil && f.staged.Err != nil,
 	}
+}
+
+// findCarrier returns file, or the unsettled bundle that has it as a member if more of that has left the station.
+func (l *undeliveredList) findCarrier(state *node.State, file undeliveredFile, baseFreeBytes int64) (diagnosis.File, diagnosis.Result) {
+	carrier := file.convertToPending()
+	result := diagnosis.DiagnoseFile(state.Scheduler, carrier, baseFreeBytes)
+	for header := range l.view.IterateBundles(file.ID) {
+		if state.Ledger.Settled().Contains(header.ID) {
+			continue
+		}
+		bundle := carrier
+		bundle.Header = header
+		other := diagnosis.DiagnoseFile(state.Scheduler, bundle, baseFreeBytes)
+		if other.DistinctPieceCount*int(carrier.K) >= result.DistinctPieceCount*int(bundle.K) {
+			carrier, result = bundle, other
+		}
+	}
+	return carrier, result
 }
 
 // An undeliveredList is the undelivered files that match a filter. Nearly all of a large backlog are ordinary entries
@@ -249,14 +265,15 @@ func (s *Service) publishStagedFiles(pending []undeliveredFile) {
 
 // ScanPendingFiles implements [role.Service]. It includes the files of which the base has no piece.
 func (s *Service) ScanPendingFiles(visit func(diagnosis.File, diagnosis.Result)) {
-	baseFreeBytes, latest := s.GetBaseFreeBytes(), s.outlook.Load()
-	_ = s.scanInBatches(s.readUndelivered(history.Filter{}).iterateAll, func(state *node.State, undelivered undeliveredFile) {
+	baseFreeBytes, latest, list := s.GetBaseFreeBytes(), s.outlook.Load(), s.readUndelivered(history.Filter{})
+	_ = s.scanInBatches(list.iterateAll, func(state *node.State, undelivered undeliveredFile) {
 		id, settled := undelivered.ID, state.Ledger.Settled()
 		isSettled := state.Ledger.Delivered().Contains(id) || settled.Contains(id) && !settled.Contains(manifest.MarkUnusable(id))
 		if undelivered.isPending() && undelivered.isVersion() && !isSettled {
-			file := undelivered.convertToPending()
-			_, file.IsStalled = latest.findStall(file.ID)
-			visit(file, diagnosis.DiagnoseFile(state.Scheduler, file, baseFreeBytes))
+			file, result := list.findCarrier(state, undelivered, baseFreeBytes)
+			file.ID, file.SizeBytes, file.AcceptedAt = id, undelivered.SizeBytes, undelivered.AcceptedAt
+			_, file.IsStalled = latest.findStall(id)
+			visit(file, result)
 		}
 	}, func() error { return nil })
 }

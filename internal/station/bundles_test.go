@@ -94,6 +94,23 @@ func TestCommandsSpeakOfMembersAsFiles(t *testing.T) {
 	})
 }
 
+func TestBaseKnowsTheHoldersOfAMember(t *testing.T) {
+	runBacklogTest(t, func(f *backlogFleet) {
+		messenger := f.StartNode("messenger", fleet.RoleRelay, 1)
+		f.relay.Visit(f.base, f.station)
+		for range 8 { // More reports than make a file stalled that has not left its station.
+			messenger.Visit(f.station, f.base)
+			time.Sleep(time.Minute)
+		}
+		f.requireMemberStates(f.base, fleet.FileProtected)
+		actual, expected := f.base.GetFile("member/0"), f.station.GetFile("member/0")
+		if actual.BundleID != expected.BundleID || len(actual.Holders) != 1 || actual.ReasonCode != api.ReasonInTransit ||
+			actual.SizeBytes != expected.SizeBytes || !actual.StalledSince.IsZero() {
+			f.Errorf("the base has %+v, expected it in transit as in %+v", actual, expected)
+		}
+	})
+}
+
 func TestDayWithAPendingMemberIsIncompleteAtTheBase(t *testing.T) {
 	runBacklogTest(t, func(f *backlogFleet) {
 		var ids []string

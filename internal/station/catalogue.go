@@ -149,13 +149,13 @@ func (s *Service) listFileEntries(first manifest.FileID) (entries []catalogue.En
 	return entries
 }
 
-// listBundleEntries returns entries without a path. They are how a station that loses its store learns that relays may
-// still deliver its members.
+// listBundleEntries returns entries with the members in place of a path. They tell the base who holds a member, and a
+// station that loses its store that relays may still deliver its members.
 func (s *Service) listBundleEntries(first manifest.FileID) (entries []catalogue.Entry) {
 	for _, bundle := range s.store.ListBundles() {
 		if catalogue.LocateRange(bundle.ID) == first {
 			entries = append(entries, catalogue.Entry{
-				ID: bundle.ID, SizeBytes: bundle.SizeBytes, ModTime: bundle.AcceptedAt, AcceptedAt: bundle.AcceptedAt,
+				ID: bundle.ID, Path: catalogue.EncodeMembers(bundle.Members), SizeBytes: bundle.SizeBytes, ModTime: bundle.AcceptedAt, AcceptedAt: bundle.AcceptedAt,
 				K: bundle.K, LossTolerance: bundle.LossTolerance, Priority: bundle.Priority, State: fleet.FileAccepted,
 			})
 		}

@@ -58,6 +58,7 @@ type summary struct {
 	ids         custody.IDSet
 	first, last position
 	deltas      []catalogue.Entry
+	bundles     []*announcedBundle
 }
 
 // isOrdinary reports whether entry is a version that depends on no other, and travels under its own ID.
@@ -134,7 +135,8 @@ func (x *Index) summarizeRecord(record *custody.Record) *summary {
 	s := &summary{record: record}
 	var ids []manifest.FileID
 	for _, entry := range x.openRecord(record, history.Filter{}) {
-		if entry.ID.IsBundle() { // Its entry is only for a station that has lost its store.
+		if entry.ID.IsBundle() {
+			s.bundles = append(s.bundles, newAnnouncedBundle(&entry))
 			continue
 		}
 		if !isOrdinary(&entry) {

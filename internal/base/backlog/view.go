@@ -21,18 +21,23 @@ type stationView struct {
 	ranges []*summary // those with ordinary entries, by their first
 	ids    custody.IDSet
 	deltas []catalogue.Entry
+	// bundles has the bundles with members in each range of [catalogue.LocateRange].
+	bundles map[manifest.FileID][]*announcedBundle
 }
 
 func (s *stationIndex) buildView() *stationView {
 	view := &stationView{}
 	var sets []custody.IDSet
+	var bundles []*announcedBundle
 	for _, r := range s.ranges {
+		bundles = append(bundles, r.bundles...)
 		if view.deltas = append(view.deltas, r.deltas...); !r.ids.IsEmpty() {
 			view.ranges, sets = append(view.ranges, r), append(sets, r.ids)
 		}
 	}
 	slices.SortFunc(view.ranges, func(a, b *summary) int { return a.first.compare(b.first) })
 	view.ids = uniteSets(sets)
+	view.indexBundles(bundles)
 	return view
 }
 

@@ -95,6 +95,11 @@ func (e *Entry) HasID() bool {
 	return e.State != fleet.FileRefused && e.State != fleet.FileFailed && e.State != fleet.FileChanging && e.State != StateDirectory
 }
 
+// ConvertToHeader returns those fields of the manifest's header that e has.
+func (e *Entry) ConvertToHeader() manifest.Header {
+	return manifest.Header{ID: e.ID, SizeBytes: e.SizeBytes, AcceptedAt: e.AcceptedAt, Priority: e.Priority, K: e.K, LossTolerance: e.LossTolerance}
+}
+
 // A compressor allocates about 1 MB.
 var compressors = sync.Pool{New: func() any {
 	writer, _ := flate.NewWriter(nil, flate.DefaultCompression) // It fails only on an invalid level.
