@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import copy
 import filecmp
 import http.client
 import json
@@ -31,6 +32,16 @@ def limit_link_rate(rate_mbit: int) -> None:
     subprocess.run(["tc", "qdisc", "del", "dev", "lo", "root"], capture_output=True)
     if rate_mbit:
         run_command("tc", "qdisc", "add", "dev", "lo", "root", "tbf", "rate", f"{rate_mbit}mbit", "burst", "512kb", "latency", "20ms")
+
+
+def limit_port_rates(ports: list[int], rate_mbit: int) -> None:
+    """Caps the connections to each of ports separately, like links that share nothing."""
+    commands = ["qdisc replace dev lo root handle 1: htb"]
+    for index, port in enumerate(ports, 1):
+        commands.append(f"class add dev lo parent 1: classid 1:{index:x} htb rate {rate_mbit}mbit burst 256kb quantum 65536")
+        for field in ("sport", "dport"):
+            commands.append(f"filter add dev lo parent 1: protocol ip prio 1 u32 match ip {field} {port} 0xffff flowid 1:{index:x}")
+    run_command("tc", "-batch", "-", input="\n".join(commands) + "\n")
 
 
 def run_command(*arguments: object, **options: Any) -> str:
@@ -141,6 +152,12 @@ class Node:
         if "error" in frame:
             raise SystemExit(f"{self.name}: {endpoint}: {frame['error']}")
         return frame.get("item")
+
+    def open_client(self) -> Self:
+        """Returns this node with an API connection of its own, for another thread."""
+        client = copy.copy(self)
+        client.connection = None
+        return client
 
     def get_status(self) -> dict[str, Any]:
         return self.call_api("status", {})

@@ -19,12 +19,14 @@ import convoy
 import disk_baseline
 import disks
 import fast_link
+import first_copy
 import mix
 import peers
 import phases
+import unloading
 from harness import run_command
 
-BENCHMARKS = [burst, codec, contention, convoy, disk_baseline, disks, fast_link, mix, peers, phases]
+BENCHMARKS = [burst, codec, contention, convoy, disk_baseline, disks, fast_link, first_copy, mix, peers, phases, unloading]
 NAMESPACE_VARIABLE = "COURIER_BENCH_NAMESPACE"
 
 

@@ -140,6 +140,7 @@ type Contact struct {
 	budget      fileBudget
 	catalogues  catalogueQueue
 	backoff     writeBackoff
+	turn        turnState
 
 	peerKnewNode, peerKnewEarlierStore bool // before this contact
 	hasReceivedBaseProfile             bool // The peer sends only one that this node lacks.
@@ -200,6 +201,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		sender:        sender{source: source, announcedRank: noRank, peerRank: noRank},
 		ration:        ration{profileTimes: map[fleet.NodeID]time.Time{}},
 		receiver:      receiver{sink: sink},
+		turn:          turnState{changed: concurrency.NewSignal()},
 		backoff:       writeBackoff{delays: concurrency.Backoff{Min: minRetryDelay, Max: maxRetryDelay}},
 	}
 }
@@ -284,8 +286,10 @@ func (c *Contact) runEventLoop(ctx context.Context) error {
 		case e := <-c.events:
 			err = c.handleEvents(e)
 		case <-c.payload.progressed:
-		case <-c.receiver.watchVerification():
+		case <-c.watchVerification():
 			c.answerVerifiedOffers()
+		case <-c.turn.changed:
+			c.applyTurn()
 		case result := <-c.commitResults:
 			c.finishCommit(result)
 		case <-c.wakeup:
@@ -331,7 +335,7 @@ func (c *Contact) advanceProtocol() {
 func (c *Contact) handleTick(now time.Time) error {
 	c.needsUpdate = c.needsUpdate || now.Sub(c.updatedAt) >= replanInterval
 	if c.plan != nil {
-		c.needsUpdate = c.needsUpdate || c.peerSummary.IsBacklogged
+		c.needsUpdate = c.needsUpdate || c.peerSummary.IsBacklogged || c.turn.isRoundDeferred
 		c.ageConflictsIfDue(now)
 	}
 	c.endBackoffIfDue(now)
@@ -357,7 +361,7 @@ func (c *Contact) updatePeer() {
 		s.Scheduler.Publish(s.Now())
 		isStored = c.releaseCommitted(s)
 		c.updatePushes(s)
-		if c.isRoundDue() {
+		if !c.deferRound(time.Now()) && c.isRoundDue() {
 			urgent, other = s.Ledger.ListMissing(c.peerSummary)
 		}
 		c.replanIfUrgent(s)
@@ -398,6 +402,8 @@ func (c *Contact) handleEvent(e event) error {
 		return e.err
 	case idleMessage:
 		c.peerIdle = &m
+	case yieldMessage:
+		c.handleYield(m)
 	case recordsMessage:
 		c.receivedCount += uint64(len(m))
 		c.needsUpdate = true

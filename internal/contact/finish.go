@@ -27,6 +27,7 @@ func (c *Contact) finish() {
 			}
 		}
 	}
+	c.leaveTurns()
 	c.waitForCommit()
 	usage, status := c.node.Store.GetUsage(), c.GetStatus()
 	c.node.WithState(func(s *node.State) {

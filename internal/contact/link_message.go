@@ -85,6 +85,8 @@ func readLinkMessage(d *wire.Decoder, kind frameType) message {
 		return time.Duration(d.ReadBounded(uint64(maxAgreedTimeout.Milliseconds()))) * time.Millisecond
 	}
 	switch kind {
+	case frameYield:
+		return yieldMessage(d.ReadBool())
 	case framePing:
 		return pingMessage{}
 	case framePong:

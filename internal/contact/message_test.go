@@ -40,6 +40,7 @@ func listSampleMessages(t testing.TB) []message {
 		pingMessage{},
 		pongMessage{},
 		withholdingMessage{},
+		yieldMessage(true),
 		timeoutMessage{1500 * time.Millisecond, maxAgreedTimeout},
 		fragmentMessage{1300, []byte("fragment")},
 		rawFragmentMessage{1300, minRawBlockBytes},

@@ -51,19 +51,23 @@ type contactPair struct {
 // connectNodes starts a contact. pushes is empty, or has an element for each node.
 func connectNodes(t *testing.T, first, second *roletest.Node, bytesPerSecond int, pushes ...contact.Pushes) *contactPair {
 	firstConn, secondConn := net.Pipe()
-	nodes, pair := [2]*roletest.Node{first, second}, &contactPair{}
+	return runContact(t, [2]*roletest.Node{first, second}, [2]contact.Conn{slowLink{firstConn, bytesPerSecond}, slowLink{secondConn, bytesPerSecond}}, pushes)
+}
+
+func runContact(t *testing.T, nodes [2]*roletest.Node, conns [2]contact.Conn, pushes []contact.Pushes) *contactPair {
+	pair := &contactPair{}
 	var group sync.WaitGroup
-	for i, conn := range []net.Conn{firstConn, secondConn} {
+	for i, conn := range conns {
 		peer := &nodes[1-i].GetCore().Identity.Certificate
 		options := contact.Options{Timeout: contactTimeout}
 		if len(pushes) > 0 {
 			options.Pushes = pushes[i]
 		}
-		pair.sides[i] = contact.New(nodes[i].GetCore().Node, peer, slowLink{conn, bytesPerSecond}, options)
+		pair.sides[i] = contact.New(nodes[i].GetCore().Node, peer, conn, options)
 		group.Go(func() { _ = pair.sides[i].Run(context.Background()) }) // It always returns the reason for its end.
 	}
 	pair.cutLink = func() {
-		firstConn.Close()
+		conns[0].Close()
 		group.Wait()
 	}
 	t.Cleanup(pair.cutLink)

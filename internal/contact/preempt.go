@@ -19,6 +19,7 @@ var errPreempted = errors.New("preempted by an urgent file")
 func (c *Contact) replanIfUrgent(s *node.State) {
 	if next := c.sender.next; next != nil && !next.isUrgent && next.urgentCount != s.Scheduler.CountUrgentArrivals() {
 		c.plan.WithdrawTransfer(next.transfer)
+		c.turn.unofferedBytes.Add(-countOfferedBytes(next.transfer))
 		c.sender.next = nil
 	}
 }

@@ -49,6 +49,8 @@ type unansweredOffer struct {
 	err         error
 }
 
+func (o *unansweredOffer) countBytes() int64 { return int64(o.count) * o.manifest.PieceBytes() }
+
 type receivedOffer struct {
 	manifest *manifest.Manifest
 	admitted piece.IndexSet
@@ -65,7 +67,8 @@ func (c *Contact) handleOffer(m offerMessage) error {
 		return fmt.Errorf("%w: offer to a %s with %d open offers", ErrProtocol, c.node.Identity.Role, openCount)
 	}
 	offer := &unansweredOffer{offerMessage: m, verified: make(chan struct{})}
-	r.unanswered = append(r.unanswered, offer)
+	r.unanswered, c.turn.isHolding = append(r.unanswered, offer), false
+	c.turn.unansweredBytes.Add(offer.countBytes())
 	c.workers.Go(func() {
 		defer close(offer.verified)
 		if offer.err = m.manifest.Verify(c.node.Keyring); offer.err == nil {
@@ -76,18 +79,23 @@ func (c *Contact) handleOffer(m offerMessage) error {
 }
 
 // watchVerification returns a channel that is ready when the oldest unanswered offer can be answered.
-func (r *receiver) watchVerification() <-chan struct{} {
-	if len(r.unanswered) == 0 {
+func (c *Contact) watchVerification() <-chan struct{} {
+	if len(c.receiver.unanswered) == 0 || c.turn.isHolding {
 		return nil
 	}
-	return r.unanswered[0].verified
+	return c.receiver.unanswered[0].verified
 }
 
 func (c *Contact) answerVerifiedOffers() {
 	for r := &c.receiver; ; r.unanswered = r.unanswered[1:] {
 		select {
-		case <-r.watchVerification():
+		case <-c.watchVerification():
+			if c.turn.isHolding = !c.mayAnswer(); c.turn.isHolding {
+				return
+			}
 			c.answerOffer(r.unanswered[0])
+			c.publishExpectedBytes()
+			c.turn.unansweredBytes.Add(-r.unanswered[0].countBytes())
 		default:
 			return
 		}
@@ -190,6 +198,7 @@ func (c *Contact) handlePayloadResult(result payloadResult) {
 	if result.hasRequestEnded {
 		c.receiver.endRequest(result.isAborted)
 		c.receiver.payloadBytesAtRequestStart = result.totalBytes
+		c.publishExpectedBytes()
 	}
 }
 

@@ -78,11 +78,12 @@ func (c *Contact) sendOffers() {
 	if !s.isInvited || s.source == nil {
 		return
 	}
-	for c.planNext() && quantizeRank(s.next) >= s.peerRank && c.isWindowOpen() {
+	for c.planNext() && quantizeRank(s.next) >= s.peerRank && c.isWindowOpen() && s.next.transfer.MayStart(c.getTurn()) {
 		offer := *s.next
 		s.next = nil
 		offer.precedesUrgent = c.planNext() && s.next.isUrgent && s.next.urgentCount == offer.urgentCount
 		c.sendOffer(offer)
+		c.turn.unofferedBytes.Add(-countOfferedBytes(offer.transfer))
 	}
 	if rank := quantizeRank(s.next); rank != s.announcedRank && c.receiver.sink != nil {
 		s.announcedRank = rank
@@ -112,6 +113,7 @@ func (c *Contact) planNext() bool {
 	if c.sender.next == nil {
 		c.node.WithState(func(s *node.State) {
 			if transfer, ok := c.plan.PlanTransfer(s.Now()); ok {
+				c.turn.unofferedBytes.Add(countOfferedBytes(transfer))
 				c.sender.next = &sentOffer{
 					transfer: transfer, isUrgent: s.Scheduler.IsUrgent(transfer.Header.ID), urgentCount: s.Scheduler.CountUrgentArrivals(),
 				}
@@ -175,6 +177,9 @@ func (c *Contact) handleRequest(ranges requestMessage) error {
 		return nil
 	}
 	offer.request = &streamRequest{source: c.getSource(transfer.Header.ID), header: transfer.Header, ranges: ranges}
+	if !transfer.IsPrimary && !transfer.Header.ID.IsPush() && c.getTurn().MustAbort {
+		offer.request.isPreempted.Store(true)
+	}
 	if offer.isUrgent && c.outbound.window != nil {
 		s.preemptIfSlow(c.outbound.window.getSizeBytes())
 	}

@@ -57,7 +57,7 @@ func (c *Contact) publishStatus() {
 	if isIdle {
 		awaitsPreparation, awaitsAcceptance = c.checkSourceWait(time.Now())
 	}
-	isIdle = isIdle && !awaitsPreparation && !c.hasUnplannedChange()
+	isIdle = isIdle && !awaitsPreparation && !c.turn.isRoundDeferred && !c.hasUnplannedChange()
 	awaitsReservation := isIdle && c.hasConflict && !awaitsAcceptance
 	isIdle = isIdle && !c.hasConflict
 	// An acceptance can take hours, and adds nothing to what the peer knows.

@@ -101,6 +101,7 @@ type State struct {
 	prerequisiteCount, savedPrerequisiteCount uint64
 	// expectsOtherRuns is set while the base's takeover is recent, so that unknown runs are its predecessors.
 	expectsOtherRuns bool
+	turnClock        turnClock
 }
 
 // Open restores a node from disk. The caller starts [Node.Run] before any contact.

@@ -48,6 +48,7 @@ type Contact struct {
 	// ownRank and peerRank are the quantized ranks of each end's latest offer. hasPeerOffer is set if the peer has not made that one yet.
 	ownRank, peerRank int32
 	hasPeerOffer      bool
+	turn              turnState
 
 	admitted     map[manifest.FileID]reservation
 	conflictAges map[manifest.FileID]int

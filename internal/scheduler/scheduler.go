@@ -15,6 +15,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	"courier/internal/format/piece"
+	"courier/internal/scheduler/turns"
 )
 
 // Config describes the node that a [Scheduler] runs on.
@@ -51,6 +52,7 @@ type Scheduler struct {
 	exceedsLinkBudget func(manifest.Priority, int64) bool
 
 	contacts []*Contact
+	arbiter  *turns.Arbiter
 	// incomingBytes is the space for what all contacts have admitted and not released.
 	incomingBytes int64
 	// reservingContacts has the contacts whose admitted lists each file.
@@ -79,6 +81,7 @@ func New(config Config, ledger *custody.Ledger) *Scheduler {
 	s := &Scheduler{
 		config:    config,
 		ledger:    ledger,
+		arbiter:   newArbiter(config.Role),
 		random:    rand.New(rand.NewPCG(config.Seed, uint64(config.Self))),
 		inventory: inventory{chunkByID: map[custody.Chunk]*fileChunk{}},
 	}

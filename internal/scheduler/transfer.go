@@ -23,6 +23,8 @@ type Transfer struct {
 	Reason  Reason
 	// Rank orders the transfers of both directions of a link; the higher one goes first.
 	Rank float64
+	// IsPrimary makes the transfer precede the others of all contacts. Only a contact that has joined the turns derives it.
+	IsPrimary bool
 
 	// peerStateCount identifies the PeerState under which the transfer was planned.
 	peerStateCount int
@@ -77,7 +79,8 @@ func (c *Contact) takeProposal() (Transfer, bool) {
 		if count <= 0 {
 			continue
 		}
-		transfer := Transfer{f.Header, demand.Indexes, count, proposal.Class, proposal.Reason, proposal.Rank, c.peerStateCount}
+		transfer := Transfer{f.Header, demand.Indexes, count, proposal.Class, proposal.Reason, proposal.Rank, false, c.peerStateCount}
+		c.classifyTransfer(&transfer, f)
 		if c.peer.Role == fleet.RoleRelay { // the base selects indexes itself
 			transfer.Indexes = c.selectIndexes(f, demand.Indexes, count)
 		}

@@ -17,6 +17,7 @@ const (
 	reasonOldest     scheduler.Reason = "oldest"
 	reasonAged       scheduler.Reason = "aged"
 	reasonLivePath   scheduler.Reason = "live-path"
+	reasonHelp       scheduler.Reason = "help"
 	reasonHedge      scheduler.Reason = "hedge"
 	reasonRetired    scheduler.Reason = "retired"
 	reasonNoHistory  scheduler.Reason = "no-history"

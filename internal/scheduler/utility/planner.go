@@ -21,6 +21,7 @@ type planner struct {
 	queues    [scheduler.ClassCount]batchQueue
 	// sliced has the files whose next slice follows when the last one is confirmed.
 	sliced map[*scheduler.File]batch
+	help   helpState
 
 	// The remaining fields describe the latest plan.
 	plannedAt      fleet.Time
@@ -79,8 +80,8 @@ func (p *planner) deferRest(f *scheduler.File, b *batch) {
 	p.sliced[f] = batch{class: b.class, reason: b.reason, gain: b.gain, holderCount: b.holderCount}
 }
 
-// Next implements [scheduler.Planner].
-func (p *planner) Next() (scheduler.Proposal, bool) {
+// takeBest returns the best proposal of the plan.
+func (p *planner) takeBest() (scheduler.Proposal, bool) {
 	if p.isPlanDue() {
 		p.makePlan()
 	}

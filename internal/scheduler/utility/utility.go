@@ -42,6 +42,8 @@ type policy struct {
 	// shares has the account of the link time for each role of peer. It belongs to the node, so that it
 	// also works across short contacts.
 	shares [fleet.RoleBase + 1]linkShares
+	// largeFirstCopies are those that a station may still be sending, oldest first.
+	largeFirstCopies []*scheduler.File
 }
 
 // New is the [scheduler.PolicyFactory] of the utility policy.

@@ -1,0 +1,93 @@
+"""Lets many relays arrive at the base at once, each with the files of its own station.
+
+--rate-mbit is shared by all contacts, and --link-mbit limits each relay alone. The last line is the typical relay's wait divided by the last one's.
+"""
+
+import argparse
+import os
+import random
+import shutil
+import signal
+import statistics
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from harness import Fleet, Node, PhaseMeter, limit_link_rate, limit_port_rates, remove_node, run_contact, wait_until
+
+
+def generate_content(station_name: str, file_index: int, file_bytes: int) -> bytes:
+    return random.Random(f"{station_name}/{file_index}").randbytes(file_bytes)
+
+
+def load_relay(relay: Node, station: Node, file_count: int, file_bytes: int, cores: list[int]) -> None:
+    input_directory = station.directory.with_suffix(".input")
+    input_directory.mkdir()
+    for index in range(file_count):
+        (input_directory / str(index)).write_bytes(generate_content(station.name, index, file_bytes))
+    station.start(cores).run_cli("send", input_directory)
+    run_contact(relay.start(cores), station)
+    remove_node(station)
+    shutil.rmtree(input_directory)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--relay-count", type=int, default=240)
+    parser.add_argument("--file-count", type=int, default=3, help="files per relay")
+    parser.add_argument("--file-bytes", type=int, default=3_700_000)
+    parser.add_argument("--uneven", action="store_true", help="every tenth relay has five times the files")
+    parser.add_argument("--link-mbit", type=int, default=0, help="rate of each relay's own link, in place of --rate-mbit")
+    parser.add_argument("--stalled-count", type=int, default=0, help="relays that freeze as soon as they send; they are not measured")
+
+
+def run_benchmark(args: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(16) as pool:
+        fleet = Fleet(args.binary, Path(name), args.policy)
+        try:
+            measure_unloading(args, fleet, pool)
+        finally:
+            list(pool.map(Node.stop, fleet.nodes))
+
+
+def measure_unloading(args: argparse.Namespace, fleet: Fleet, pool: ThreadPoolExecutor) -> None:
+    cores = sorted(os.sched_getaffinity(0))
+    base, relay_cores = fleet.add_node("base", "base").start(cores[: args.cores]), cores[args.cores :] or cores
+    relays = [fleet.add_node(f"relay{index}", "relay") for index in range(args.relay_count)]
+    stations = [fleet.add_node(f"station{index}", "station") for index in range(args.relay_count)]
+    file_counts = [args.file_count * (5 if args.uneven and index % 10 == 0 else 1) for index in range(args.relay_count)]
+    list(pool.map(lambda relay, station, count: load_relay(relay, station, count, args.file_bytes, relay_cores), relays, stations, file_counts))
+    if args.link_mbit:
+        limit_port_rates([relay.port for relay in relays], args.link_mbit)
+    else:
+        limit_link_rate(args.rate_mbit)
+
+    def list_delivered(station: Node) -> list[Path]:
+        return list(base.directory.glob(f"delivered/{station.name}/*/*"))
+
+    stalled, waits_s = relays[: args.stalled_count], {}
+    measured = list(zip(stations, file_counts))[args.stalled_count :]
+    try:
+        for relay in stalled:
+            base.connect_to(relay)
+            wait_until(lambda: any(contact["sent_payload_bytes"] for contact in relay.get_contacts()), 10, 0.001)  # noqa: B023
+            os.kill(relay.get_process_id(), signal.SIGSTOP)
+        with PhaseMeter("unloading", [base]) as meter:
+            list(pool.map(lambda relay: base.open_client().connect_to(relay), relays[args.stalled_count :]))
+            connected_s = meter.get_elapsed_s()
+            while len(waits_s) < len(measured):
+                time.sleep(0.1)
+                for station, file_count in measured:
+                    if station.name not in waits_s and len(list_delivered(station)) == file_count:
+                        waits_s[station.name] = meter.get_elapsed_s()
+    finally:
+        for relay in stalled:
+            os.kill(relay.get_process_id(), signal.SIGCONT)
+    for station, _ in measured:
+        for path in list_delivered(station):
+            if path.read_bytes() != generate_content(station.name, int(path.name), args.file_bytes):
+                raise SystemExit(f"{path} differs from its source")
+    deciles = statistics.quantiles(waits_s.values(), n=10)
+    meter.print_report(sum(count for _, count in measured) * args.file_bytes)
+    print(f"    connected in {connected_s:.1f} s; half, 90% and all relays were delivered after {deciles[4]:.1f}, {deciles[8]:.1f} and {meter.wall_s:.1f} s")
+    print(f"{deciles[4] / meter.wall_s:.2f}")

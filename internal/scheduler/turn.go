@@ -1,0 +1,126 @@
+package scheduler
+
+import (
+	"courier/internal/fleet"
+	"courier/internal/format/piece"
+	"courier/internal/scheduler/turns"
+)
+
+const (
+	// baseSlotCount relays always unload together, which keeps the base's cores and its disk queue full.
+	baseSlotCount = 8
+	// The base serves the smallest load first, but counts a load only as a later arrival, so that none waits for ever.
+	// A load of halfDelayBytes counts as half of maxLoadDelaySeconds.
+	maxLoadDelaySeconds, halfDelayBytes = 120, 256 << 20
+)
+
+// Flow is the payload of one direction of a contact.
+type Flow struct {
+	// WaitingBytes need this node's offer or answer. StartedBytes have had it, and are not yet among MovedBytes.
+	WaitingBytes, StartedBytes, MovedBytes int64
+}
+
+// turnState is the part of a [Contact] that competes with the node's other contacts.
+type turnState struct {
+	// member is nil unless the contact has joined.
+	member   *turns.Member
+	joinedAt fleet.Time
+	// secondaryBytes have been planned since the last primary transfer.
+	secondaryBytes int64
+}
+
+func newArbiter(role fleet.Role) *turns.Arbiter {
+	if role == fleet.RoleBase { // It counts received bytes, which no buffer inflates, so it can rely on a smaller gain.
+		return turns.New(turns.Options{MinSlotCount: baseSlotCount, MinGainShare: 0.25, AsksPeersToYield: true})
+	}
+	return turns.New(turns.Options{MinSlotCount: 1, MinGainShare: 0.5, AsksPeersToYield: role == fleet.RoleStation})
+}
+
+// Turns returns the arbiter of the contacts that have called [Contact.JoinTurns].
+func (s *Scheduler) Turns() *turns.Arbiter { return s.arbiter }
+
+// JoinTurns makes the contact compete with the node's others until [Contact.LeaveTurns]. The base's turns apply to the offers
+// that it answers, and those of the other roles to their own offers.
+func (c *Contact) JoinTurns(getFlows func() (out, in Flow), onChange func()) *turns.Member {
+	c.turn.joinedAt = c.now
+	c.turn.member = c.scheduler.arbiter.Join(func() turns.Demand { return c.describeDemand(getFlows()) }, onChange)
+	return c.turn.member
+}
+
+// LeaveTurns follows the end of the link. [Contact.End] can be much later, because it waits for the store.
+func (c *Contact) LeaveTurns() {
+	if c.turn.member != nil {
+		c.scheduler.arbiter.Leave(c.turn.member)
+	}
+}
+
+// describeDemand makes primary what no other link could do later: a station's first copies, and the unloading of a relay.
+func (c *Contact) describeDemand(out, in Flow) turns.Demand {
+	switch {
+	case c.scheduler.config.Role == fleet.RoleBase:
+		loadBytes := float64(max(c.peerUsage.UsedBytes, 0))
+		order := float64(c.turn.joinedAt) + maxLoadDelaySeconds*loadBytes/(loadBytes+halfDelayBytes)
+		return turns.Demand{PrimaryBytes: in.StartedBytes + in.WaitingBytes, StartedBytes: in.StartedBytes, Order: order, MovedBytes: in.MovedBytes}
+	case c.peer.Role == fleet.RoleStation:
+		return describeExempt(in)
+	case c.peer.Role == fleet.RoleBase:
+		return describeExempt(out)
+	}
+	secondaryBytes := min(c.turn.secondaryBytes, out.StartedBytes+out.WaitingBytes)
+	primaryBytes := out.StartedBytes + out.WaitingBytes - secondaryBytes
+	return turns.Demand{
+		PrimaryBytes: primaryBytes, SecondaryBytes: secondaryBytes, StartedBytes: min(primaryBytes, out.StartedBytes),
+		Order: -float64(c.ownRank), MovedBytes: out.MovedBytes,
+	}
+}
+
+// describeExempt is the demand of a flow whose turns the peer assigns.
+func describeExempt(flow Flow) turns.Demand {
+	return turns.Demand{PrimaryBytes: flow.StartedBytes + flow.WaitingBytes, StartedBytes: flow.StartedBytes, IsExempt: true, MovedBytes: flow.MovedBytes}
+}
+
+// classifyTransfer sets [Transfer.IsPrimary]. It precedes the reservation of the transfer.
+func (c *Contact) classifyTransfer(transfer *Transfer, f *File) {
+	if c.turn.member == nil {
+		return
+	}
+	s := c.scheduler
+	switch {
+	case transfer.Class == ClassUrgent, transfer.Class == ClassAged, c.peer.Role == fleet.RoleBase:
+		transfer.IsPrimary = true
+	case s.config.Role == fleet.RoleStation:
+		transfer.IsPrimary = s.lacksFirstCopy(f)
+	default:
+		transfer.IsPrimary = c.peer.IsFixed()
+	}
+	if c.turn.secondaryBytes += int64(transfer.Count) * f.PieceBytes(); transfer.IsPrimary {
+		c.turn.secondaryBytes = 0
+	}
+}
+
+// lacksFirstCopy reports whether the base, the relays that are not missing, and the unconfirmed transfers have fewer than k pieces of f.
+func (s *Scheduler) lacksFirstCopy(f *File) bool {
+	var indexes piece.IndexSet
+	for holder := range s.Holders(f.ID) {
+		if !s.IsMissing(holder.ID) {
+			indexes = indexes.Union(holder.Indexes)
+		}
+	}
+	base := s.GetBaseHolding(f.ID)
+	return base.CountMissing(f.K, indexes.Union(base.Indexes)) > 0
+}
+
+// ListOfferedIndexes returns the indexes of each unconfirmed transfer of f to a relay.
+func (s *Scheduler) ListOfferedIndexes(f *File) (offers []piece.IndexSet) {
+	for _, c := range s.contacts {
+		if transfer, isOffered := c.offered[f.ID]; isOffered && c.peer.Role == fleet.RoleRelay && !c.isLimited() {
+			offers = append(offers, transfer.Indexes)
+		}
+	}
+	return offers
+}
+
+// MayStart reports whether a turn permits the offer of t. An urgent transfer needs no turn.
+func (t Transfer) MayStart(turn turns.Turn) bool {
+	return t.Class == ClassUrgent || turn.MayStartSecondary || t.IsPrimary && turn.MayStartPrimary
+}
