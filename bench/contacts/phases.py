@@ -24,10 +24,13 @@ from harness import (
 
 def deliver_pieces(relay: Node, base: Node, content_bytes: int, file_count: int) -> float:
     samples = []
+    ack_estimates: dict[int, int] = {}
     with PhaseMeter("relay->base->ack", [relay, base]) as meter:
         relay.connect_to(base)
         while True:
             base_status, relay_status = base.get_status(), relay.get_status()
+            if relay_status["departure"].get("unloaded"):
+                ack_estimates[int(meter.get_elapsed_s())] = relay_status["departure"].get("remaining_s", 0)
             samples.append(
                 (
                     meter.get_elapsed_s(),
@@ -47,6 +50,9 @@ def deliver_pieces(relay: Node, base: Node, content_bytes: int, file_count: int)
         f"    last of {payload_bytes / 1e6:.0f} MB arrived at {link_end[0]:.1f} s, when {1 - link_end[3] / pending_bytes:.0%} of the payload was acked on the relay; "
         f"25/50/75/100% acked at {'/'.join(f'{t:.1f}' for t in ack_times)} s; link idle for the last {meter.wall_s - link_end[0]:.1f} s"
     )
+    if ack_estimates:
+        pairs = [f"{estimate_s}/{meter.wall_s - time_s:.0f}" for time_s, estimate_s in ack_estimates.items()]
+        print(f"    announced/actual seconds until the last ack: {' '.join(pairs[:: len(pairs) // 12 + 1])}")
     return meter.wall_s
 
 

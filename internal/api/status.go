@@ -114,6 +114,9 @@ type Departure struct {
 	Message string `json:"message"`
 	// RemainingSeconds is a relay's upper estimate of the transfer time left, or 0 if unknown.
 	RemainingSeconds int64 `json:"remaining_s,omitempty"`
+	// IsUnloaded is set while the state is transferring only because the base's acks are outstanding. RemainingSeconds
+	// is then the base's estimate for those.
+	IsUnloaded bool `json:"unloaded,omitempty"`
 	// Advice is set while a relay with a budget for stays is transferring at a fixed node. StaySeconds is the longest stay that it advises.
 	Advice      Advice `json:"advice,omitempty"`
 	StaySeconds int64  `json:"stay_s,omitempty"`
@@ -145,6 +148,10 @@ type Contact struct {
 	Drained bool `json:"drained"`
 	// AwaitsReservation reports an idle link whose peer has offered pieces that another contact has reserved.
 	AwaitsReservation bool `json:"awaits_reservation,omitempty"`
+	// IsUnloaded reports that the base has received everything, and is verifying it. AckWaitSeconds is its estimate
+	// of the time until the last ack, or 0 if unknown.
+	IsUnloaded     bool  `json:"unloaded,omitempty"`
+	AckWaitSeconds int64 `json:"ack_wait_s,omitempty"`
 	// SentBytes and ReceivedBytes count all bytes of the contact protocol.
 	SentBytes     int64 `json:"sent_bytes"`
 	ReceivedBytes int64 `json:"received_bytes"`

@@ -82,6 +82,7 @@ func (c *Contact) finishCommit(result commitResult) {
 	c.needsUpdate = true
 	c.receiver.isCommitting, c.receiver.commitDuration = false, result.duration
 	c.receiver.committedCount += result.offerCount
+	c.updateAckQueue(time.Now())
 	if result.err != nil {
 		c.reportStoreResult(result.err)
 	}

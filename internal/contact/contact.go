@@ -141,6 +141,7 @@ type Contact struct {
 	catalogues  catalogueQueue
 	backoff     writeBackoff
 	turn        turnState
+	ackWait     ackWait
 
 	peerKnewNode, peerKnewEarlierStore bool // before this contact
 	hasReceivedBaseProfile             bool // The peer sends only one that this node lacks.
@@ -339,6 +340,7 @@ func (c *Contact) handleTick(now time.Time) error {
 		c.ageConflictsIfDue(now)
 	}
 	c.endBackoffIfDue(now)
+	c.announceUnloaded(now)
 	c.sender.preemptIfDue(now)
 	if c.isCheckpointDue() {
 		c.startCommit()
@@ -402,6 +404,10 @@ func (c *Contact) handleEvent(e event) error {
 		return e.err
 	case idleMessage:
 		c.peerIdle = &m
+	case unloadedMessage:
+		if c.peer.Role == fleet.RoleBase {
+			c.sender.unloaded = m
+		}
 	case yieldMessage:
 		c.handleYield(m)
 	case recordsMessage:

@@ -29,6 +29,7 @@ func (c *Contact) finish() {
 	}
 	c.leaveTurns()
 	c.waitForCommit()
+	c.finishAckWait(time.Now(), 0)
 	usage, status := c.node.Store.GetUsage(), c.GetStatus()
 	c.node.WithState(func(s *node.State) {
 		c.countShortContact(s)

@@ -85,6 +85,8 @@ func readLinkMessage(d *wire.Decoder, kind frameType) message {
 		return time.Duration(d.ReadBounded(uint64(maxAgreedTimeout.Milliseconds()))) * time.Millisecond
 	}
 	switch kind {
+	case frameUnloaded:
+		return readUnloaded(d)
 	case frameYield:
 		return yieldMessage(d.ReadBool())
 	case framePing:
@@ -118,10 +120,10 @@ type blockPrefix struct {
 	checksum uint32
 }
 
-// isLinkMessage reports whether m only keeps the link alive or measures it.
+// isLinkMessage reports whether m is no progress: it only keeps the link alive, measures it, or reports a wait.
 func isLinkMessage(m message) bool {
 	switch m.(type) {
-	case heartbeatMessage, pingMessage, pongMessage, timeoutMessage:
+	case heartbeatMessage, pingMessage, pongMessage, timeoutMessage, unloadedMessage:
 		return true
 	}
 	return false

@@ -41,6 +41,7 @@ func listSampleMessages(t testing.TB) []message {
 		pongMessage{},
 		withholdingMessage{},
 		yieldMessage(true),
+		unloadedMessage{1 << 40, 90},
 		timeoutMessage{1500 * time.Millisecond, maxAgreedTimeout},
 		fragmentMessage{1300, []byte("fragment")},
 		rawFragmentMessage{1300, minRawBlockBytes},

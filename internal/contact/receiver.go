@@ -127,6 +127,7 @@ func (c *Contact) answerOffer(offer *unansweredOffer) {
 	}
 	r.offers = append(r.offers, received)
 	r.skipDeclinedOffers()
+	c.ackWait.answeredCount++
 	c.sendMessage(requestMessage(ranges))
 }
 
@@ -196,6 +197,7 @@ func (c *Contact) handlePayloadResult(result payloadResult) {
 		c.announcePartialBlocks(result.partialBlocks)
 	}
 	if result.hasRequestEnded {
+		c.queueForAck(c.receiver.offers[c.receiver.endedCount])
 		c.receiver.endRequest(result.isAborted)
 		c.receiver.payloadBytesAtRequestStart = result.totalBytes
 		c.publishExpectedBytes()

@@ -33,6 +33,7 @@ type sender struct {
 	answeredCount int
 	// totalAnsweredCount includes the confirmed offers.
 	totalAnsweredCount int64
+	unloaded           unloadedMessage
 
 	announcedRank, peerRank rankMessage
 }

@@ -11,6 +11,10 @@ type Status struct {
 	IsDrained bool
 	// AwaitsReservation reports that this side is idle, except that another contact has reserved pieces that the peer offered.
 	AwaitsReservation bool
+	// IsUnloaded reports that the base has received all that this side has to send, and has yet to ack some of it.
+	// AckWait is how long the base expects that to take, or 0 if it does not know.
+	IsUnloaded bool
+	AckWait    time.Duration
 	// SentBytes and ReceivedBytes count all frames; the payload counts include only blocks.
 	SentBytes, SentPayloadBytes         int64
 	ReceivedBytes, ReceivedPayloadBytes int64
@@ -24,6 +28,8 @@ type snapshot struct {
 	awaitsReservation bool
 	eventCount        uint64
 	nodeChanged       <-chan struct{}
+	unloaded          unloadedMessage
+	isUnloaded        bool
 }
 
 // GetStatus is safe for concurrent use. A contact stops being done at the instant that its node
@@ -33,6 +39,7 @@ func (c *Contact) GetStatus() Status {
 	status.SentBytes, status.ReceivedBytes = c.outbound.byteCount.Load(), c.inbound.byteCount.Load()
 	status.SentPayloadBytes = min(c.streamer.sentBytes.Load(), status.SentBytes)
 	if last := c.snapshot.Load(); last != nil {
+		status.IsUnloaded, status.AckWait = last.isUnloaded, time.Duration(last.unloaded.waitSeconds)*time.Second
 		select {
 		case <-last.nodeChanged:
 		default:
@@ -74,7 +81,8 @@ func (c *Contact) publishStatus() {
 		c.node.MarkCaughtUp()
 	}
 	isDone := isExchanged && !awaitsAcceptance
-	c.snapshot.Store(&snapshot{isDone, isDrained, awaitsReservation, c.handledEventCount, c.nodeChanged})
+	unloaded, isUnloaded := c.sender.getUnloaded()
+	c.snapshot.Store(&snapshot{isDone, isDrained, awaitsReservation, c.handledEventCount, c.nodeChanged, unloaded, isUnloaded})
 	if isDone && c.options.OnDone != nil {
 		c.options.OnDone()
 	}

@@ -98,6 +98,7 @@ func (c *openContact) describe() api.Contact {
 	return api.Contact{
 		Peer: c.link.Peer.Name, PeerRole: c.link.Peer.Role.String(), StartedAt: c.startedAt, IsLimited: c.link.isLimited(),
 		Done: status.IsDone, Drained: status.IsDrained && !hasUnreadBytes, AwaitsReservation: status.AwaitsReservation,
+		IsUnloaded: status.IsUnloaded, AckWaitSeconds: int64(status.AckWait.Seconds()),
 		SentBytes: status.SentBytes, ReceivedBytes: status.ReceivedBytes,
 		Traffic: api.Traffic{
 			SentPayloadBytes:     status.SentPayloadBytes,

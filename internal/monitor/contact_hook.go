@@ -17,10 +17,12 @@ const (
 type hookState struct {
 	state  api.DepartureState
 	advice api.Advice
+	// hasAckWait is set once an unloaded relay knows how long its acks will take.
+	isUnloaded, hasAckWait bool
 }
 
 func getHookState(departure api.Departure) hookState {
-	return hookState{departure.State, departure.Advice}
+	return hookState{departure.State, departure.Advice, departure.IsUnloaded, departure.IsUnloaded && departure.RemainingSeconds > 0}
 }
 
 // runContactHook runs the hook with the initial departure state and after each change, one call at
@@ -71,11 +73,17 @@ func (m *Monitor) reportDeparture(ctx context.Context, departure api.Departure, 
 	if !isRetry {
 		command.Logger = m.Node.Logger
 	}
+	unloaded := "0"
+	if departure.IsUnloaded {
+		unloaded = "1"
+	}
 	return command.Run(ctx, map[string]string{
-		"COURIER_CONTACT_STATE":        string(departure.State),
-		"COURIER_CONTACT_REASON":       string(departure.ReasonCode),
-		"COURIER_CONTACT_MESSAGE":      departure.Message,
-		"COURIER_CONTACT_ADVICE":       string(departure.Advice),
-		"COURIER_CONTACT_STAY_SECONDS": fmt.Sprint(departure.StaySeconds),
+		"COURIER_CONTACT_UNLOADED":          unloaded,
+		"COURIER_CONTACT_REMAINING_SECONDS": fmt.Sprint(departure.RemainingSeconds),
+		"COURIER_CONTACT_STATE":             string(departure.State),
+		"COURIER_CONTACT_REASON":            string(departure.ReasonCode),
+		"COURIER_CONTACT_MESSAGE":           departure.Message,
+		"COURIER_CONTACT_ADVICE":            string(departure.Advice),
+		"COURIER_CONTACT_STAY_SECONDS":      fmt.Sprint(departure.StaySeconds),
 	})
 }

@@ -36,6 +36,8 @@ func describeDeparture(status api.Status, remaining time.Duration) api.Departure
 		return api.Departure{State: api.DepartureTransferring, Message: "transferring with " + joinPeerNames(status.Contacts) + ", checking the disk"}
 	case len(transferring) == 0:
 		return describeFinishedContacts(status)
+	case len(transferring) == 1 && transferring[0].IsUnloaded && !status.IsCheckingStore():
+		return describeUnloaded(transferring[0])
 	}
 	departure := api.Departure{State: api.DepartureTransferring, Message: "transferring with " + joinPeerNames(transferring)}
 	if remaining > 0 {
@@ -43,6 +45,16 @@ func describeDeparture(status api.Status, remaining time.Duration) api.Departure
 		departure.Message += fmt.Sprintf(", up to %s left", display.FormatDuration(max(remaining, time.Second)))
 	}
 	return departure
+}
+
+// describeUnloaded keeps the state transferring, because an autopilot that left without the acks would keep its disk
+// and the station's full for another round trip.
+func describeUnloaded(base api.Contact) api.Departure {
+	message := fmt.Sprintf("transferring with %s: all is unloaded, waiting for the acks", base.Peer)
+	if base.AckWaitSeconds > 0 {
+		message += fmt.Sprintf(", about %s left", display.FormatDuration(time.Duration(base.AckWaitSeconds)*time.Second))
+	}
+	return api.Departure{State: api.DepartureTransferring, Message: message, RemainingSeconds: base.AckWaitSeconds, IsUnloaded: true}
 }
 
 // describeFinishedContacts reports the most serious remaining work of status.Contacts, which are all done.

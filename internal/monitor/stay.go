@@ -30,7 +30,9 @@ func (m *Monitor) addStayAdvice(departure api.Departure, status api.Status) api.
 	if !hasAdvice || departure.State != api.DepartureTransferring || len(transferring) == 0 {
 		return departure
 	}
-	departure.Advice, departure.Message = api.AdviceLeave, "transferring with "+joinPeerNames(transferring)
+	if departure.Advice = api.AdviceLeave; !departure.IsUnloaded {
+		departure.Message = "transferring with " + joinPeerNames(transferring)
+	}
 	if seconds == 0 {
 		departure.Message += "; leaving now costs little"
 		return departure

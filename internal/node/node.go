@@ -59,6 +59,7 @@ type Node struct {
 	// ReadAheadSlots limits the requests that all contacts together read from the store while they send
 	// an earlier one. Reading ahead hides the disk's latency, and costs several MiB for each request.
 	ReadAheadSlots concurrency.Semaphore
+	AckQueue       AckQueue
 
 	unofferedFile unofferedFile
 	archiveTimes  archiveTimes
