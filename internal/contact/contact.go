@@ -202,6 +202,7 @@ func New(self *node.Node, peer *identity.Certificate, conn Conn, options Options
 		sender:        sender{source: source, announcedRank: noRank, peerRank: noRank},
 		ration:        ration{profileTimes: map[fleet.NodeID]time.Time{}},
 		receiver:      receiver{sink: sink},
+		ackWait:       newAckWait(self),
 		turn:          turnState{changed: concurrency.NewSignal()},
 		backoff:       writeBackoff{delays: concurrency.Backoff{Min: minRetryDelay, Max: maxRetryDelay}},
 	}

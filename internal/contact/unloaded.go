@@ -33,17 +33,26 @@ func readUnloaded(d *wire.Decoder) unloadedMessage {
 
 // ackWait is the base's account of the payload that one contact has in the [node.AckQueue].
 type ackWait struct {
+	// queue is nil except at the base.
+	queue                 *node.AckQueue
 	queuedBytes, position int64
 	answeredCount         int64
 	queuedAt              time.Time
 }
 
+func newAckWait(self *node.Node) ackWait {
+	if self.Identity.Role != fleet.RoleBase {
+		return ackWait{}
+	}
+	return ackWait{queue: &self.AckQueue}
+}
+
 // queueForAck follows the end of a request.
 func (c *Contact) queueForAck(offer receivedOffer) {
-	if c.node.Identity.Role == fleet.RoleBase {
+	if c.ackWait.queue != nil {
 		c.ackWait.queuedBytes += offer.requestedBytes
 		c.ackWait.queuedAt = time.Now()
-		c.ackWait.position = c.node.AckQueue.Add(c.ackWait.queuedAt, offer.requestedBytes)
+		c.ackWait.position = c.ackWait.queue.Add(c.ackWait.queuedAt, offer.requestedBytes)
 	}
 }
 
@@ -64,8 +73,10 @@ func (c *Contact) updateAckQueue(now time.Time) {
 }
 
 func (c *Contact) finishAckWait(now time.Time, remainingBytes int64) {
-	c.node.AckQueue.Finish(now, c.ackWait.queuedBytes-remainingBytes)
-	c.ackWait.queuedBytes = remainingBytes
+	if w := &c.ackWait; w.queuedBytes > remainingBytes {
+		w.queue.Finish(now, w.queuedBytes-remainingBytes)
+		w.queuedBytes = remainingBytes
+	}
 }
 
 // announceUnloaded tells a peer that has nothing on its way how long its acks will take.
@@ -74,7 +85,7 @@ func (c *Contact) announceUnloaded(now time.Time) {
 	w, r := &c.ackWait, &c.receiver
 	isWaiting := w.queuedBytes > 0 && !r.expectsPayload() && len(r.unanswered) == 0 && now.Sub(w.queuedAt) >= minAckWait
 	if isWaiting && c.options.Version != Version2 && !c.isLimited() {
-		wait := c.node.AckQueue.EstimateWait(now, w.position, w.queuedBytes)
+		wait := w.queue.EstimateWait(now, w.position, w.queuedBytes)
 		c.outbound.queueControl(unloadedMessage{w.answeredCount, int64(math.Ceil(wait.Seconds()))})
 	}
 }

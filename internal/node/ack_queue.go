@@ -33,9 +33,6 @@ func (q *AckQueue) Add(now time.Time, byteCount int64) (position int64) {
 
 // Finish removes payload that has been acked, or stored as a part of an incomplete file.
 func (q *AckQueue) Finish(now time.Time, byteCount int64) {
-	if byteCount == 0 {
-		return
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	seconds := now.Sub(q.progressTime).Seconds()
