@@ -3,6 +3,7 @@ package forecast
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 
 	"courier/internal/fleet"
 )
@@ -88,7 +89,10 @@ func (n *Node) discountReach(stretch float32) {
 // It averages over about a day.
 func (m *Model) updateStretch() {
 	const unitLatencyHours, maxStretch = 20, 16
-	const minStretch = 0.6
+	minStretch := float32(0.6)
+	if slices.ContainsFunc(m.Nodes, func(n Node) bool { return n.Uplink != nil }) {
+		minStretch = 0.25 // The next gateway can be an hour away.
+	}
 	var latencyHours Mean
 	for i := range m.Nodes {
 		if n := &m.Nodes[i]; n.Role == fleet.RoleStation {

@@ -42,8 +42,7 @@ func (p *planner) makePlan() {
 		vehicle = v.self
 	}
 	contactBytes, totalBytes := p.model.Nodes[vehicle].GetContactBytes(), float32(p.scheduler.FileBytes())
-	uplink := p.getOwnUplink()
-	if uplink != nil {
+	if uplink := p.getOwnUplink(); uplink != nil {
 		contactBytes = uplink.BytesPerHour * uplinkPlanHours
 	}
 	// A contact that outlasts its forecast is planned at geometric intervals.
@@ -52,10 +51,6 @@ func (p *planner) makePlan() {
 	p.disk = p.measurePeerDisk()
 	p.unpricedReason = p.findUnpricedReason(contactBytes)
 
-	if uplink != nil && totalBytes > uplink.BytesPerHour*minUplinkQueueHours {
-		p.queueForUplink()
-		return
-	}
 	if p.unpricedReason == reasonDelivery || p.unpricedReason == reasonIdleLink {
 		for _, cohort := range p.snapshot.listForQueueing() {
 			p.queueByAge(cohort)

@@ -1,7 +1,6 @@
 package utility
 
 import (
-	"courier/internal/format/manifest"
 	"courier/internal/scheduler"
 	"courier/internal/scheduler/forecast"
 )
@@ -12,9 +11,8 @@ const (
 	uplinkTrust = 0.95
 	// foreignShare is the part of a gateway's unknown files that precede a known one.
 	foreignShare = 0.5
-	// A gateway plans for uplinkPlanHours of its link, and needs no forecast for a queue below minUplinkQueueHours.
-	uplinkPlanHours     = 1
-	minUplinkQueueHours = 0.5
+	// uplinkPlanHours is the link time for which a gateway plans.
+	uplinkPlanHours = 1
 )
 
 // computeUplinkArrival returns the probability that a link which can carry capacityBytes reaches the byte behind queuedBytes.
@@ -49,28 +47,6 @@ func (p *planner) getOwnUplink() *forecast.Uplink {
 		return nil
 	}
 	return p.model.Nodes[p.valuation.self].Uplink
-}
-
-// queueForUplink orders a gateway's queue by the cost that each cohort risks without this link. The files that a
-// vehicle is taking to a faster gateway therefore go last.
-func (p *planner) queueForUplink() {
-	p.beginValuation(p.contact)
-	v := &p.valuation
-	for _, c := range p.snapshot.sortByPrecedence() {
-		if v.enqueueCohort(c); c.demand.Count == 0 {
-			continue
-		}
-		v.selectCohort(c)
-		var gain float32
-		for k, cost := range &v.costs {
-			gain += cost * v.wholeRisk[k] * v.shortfall[k]
-		}
-		class := scheduler.ClassGain
-		if c.priority == manifest.PriorityUrgent {
-			class = scheduler.ClassUrgent
-		}
-		p.queueCohort(c, class, reasonDelivery, c.getWeight()*gain)
-	}
 }
 
 // isUplinkFull reports whether the contact is an uplink on which only urgent files may be offered.
