@@ -147,7 +147,7 @@ func TestAdvisedStaySavesARoundTripOnRealProcesses(t *testing.T) {
 
 func TestVehicleTakesFilesFromASlowGatewayToAFastOne(t *testing.T) {
 	t.Parallel()
-	b := scenariotest.NewBuilder().AddContact(0, 1500, "base", "slow").AddContact(0, 1500, "base", "fast").
+	b := scenariotest.NewBuilder().AddContact(0, 3000, "base", "slow").AddContact(0, 3000, "base", "fast").
 		AddContact(100, 60, "station", "feeder").AddContact(300, 60, "feeder", "slow").
 		AddContact(900, 60, "slow", "carrier").AddContact(1200, 60, "carrier", "fast")
 	for range 10 {
@@ -157,7 +157,8 @@ func TestVehicleTakesFilesFromASlowGatewayToAFastOne(t *testing.T) {
 	s.Contacts[0].MbitPerSecond = 0.02 // 8,000 s for all files
 	s.Nodes[2].Kind, s.Nodes[3].Kind = "gateway", "gateway"
 	result := emulateScenario(t, s, len(s.Files))
-	if result.ByteP99 > 1400 || result.BaseLinkBytes > 21.5e6 {
-		t.Errorf("the files took %g s and %d bytes of the uplinks, expected at most 1,400 s and their 20 MB once", result.ByteP99, result.BaseLinkBytes)
+	// The slow uplink finishes what it has reserved: two slices of 300 s, each rounded up to a piece of 115 s.
+	if result.ByteP99 > 1260+2*(300+115) || result.BaseLinkBytes > 21.5e6 {
+		t.Errorf("the files took %g s and %d bytes of the uplinks, expected at most 2,090 s and their 20 MB once", result.ByteP99, result.BaseLinkBytes)
 	}
 }
