@@ -69,7 +69,7 @@ Three harder variants ran once each. Every accepted copy balanced, and no commit
 
 ## What remains
 
-- A block that changes and changes back between its two reads goes unnoticed, as for any frozen file.
+- A block that changed and changed back between its two reads went unnoticed. That tore 11 of 64 copies, and [is fixed](bugs/second-test-of-done-snapshots-and-hooks.md) at a cost to the second variant above.
 - A writer without a journal leaves no evidence if it crashes or takes no POSIX locks. One that holds its lock beside an unused `-journal` file is taken to use that file.
 - Between the arrival of a database and that of the empty version of its old log, a program at the base can apply that log. Closing this needs a flag in the manifest, on which the base would move the sidecars away.
 - The tests ran on amd64, and those of the package also on 386. The macOS build only compiles.

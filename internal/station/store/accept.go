@@ -45,6 +45,8 @@ type Request struct {
 	Expected fs.FileInfo
 	// IsGrowing allows changes during the copy. The station accepts the content that the file had at one instant.
 	IsGrowing bool
+	// isIncrement is set by [Station.AcceptIncrement].
+	isIncrement bool
 	// IsUnfinished is [manifest.Secret.IsUnfinished].
 	IsUnfinished bool
 	// PredatesStore reports that an earlier store may have sent the file, and that it will stay where it is.

@@ -86,6 +86,12 @@ func (s *Station) useDatabase(in *input, use func(*input) error) error {
 		releaseCheckpoints()
 		releaseCheckpoints = in.getSource().HoldCheckpoints(in.ctx)
 	}
+	if !in.isIncrement { // An increment is no delivery, and is the only way out for a large database that never pauses.
+		frozen.startRead = func() (func() error, error) {
+			mark, err := snapshot.NewMark(in.getSource())
+			return mark.Check, err
+		}
+	}
 	err := frozen.useInstants(in, 0, func(main *input) error {
 		database, err := s.applySidecars(main, sidecars)
 		if errors.Is(err, snapshot.ErrDamaged) && sidecars.IsIdle() {

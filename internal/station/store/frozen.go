@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/buffer"
 	"courier/internal/storage/vfs"
 )
@@ -28,6 +29,10 @@ const (
 	// Each of the maxCaptureCount attempts halves that time.
 	maxQuietTime    = 16 * time.Millisecond
 	maxCaptureCount = 64
+	// A first read is checked after each checkedBlockCount blocks, so that its repeat starts right after a commit.
+	checkedBlockCount = 128
+	// Such repeats end after maxCaptureCount, or when they have read the file maxFreezeCount times and minRepeatBytes.
+	minRepeatBytes = 256 << 20
 )
 
 var errBlockChanged = fmt.Errorf("%w: it was overwritten during the copy", ErrChanged)
@@ -40,6 +45,8 @@ type frozenFile struct {
 	vfs.File
 	seed   maphash.Seed
 	hashes []uint64 // of each block before the tail
+	// hashedBytes is the total of all first reads.
+	hashedBytes int64
 	// volatile has the first and the last block, and those that are expected to change, by index.
 	volatile map[int][]byte
 	tail     []byte
@@ -47,8 +54,11 @@ type frozenFile struct {
 
 	// captureRelated, if not nil, is called between the two reads of each capture, to open other files at the same instant.
 	captureRelated func() error
-	// prepareRetry, if not nil, precedes each copy after the first.
+	// prepareRetry, if not nil, precedes each read after the first.
 	prepareRetry func()
+	// startRead, if not nil, precedes the first read of a copy. It returns a check that fails unless the bytes that
+	// have been read since are those of the present instant. The copy then does not depend on two equal reads.
+	startRead func() (check func() error, err error)
 }
 
 func newFrozenFile(file vfs.File) *frozenFile {
@@ -97,13 +107,7 @@ func (in *input) useFrozen(use func(*input) error) error {
 // useInstants implements useFrozen. The first capture must stay valid for quietTime.
 func (f *frozenFile) useInstants(in *input, quietTime time.Duration, use func(*input) error) (err error) {
 	for attempt := range maxFreezeCount {
-		if attempt > 0 && f.prepareRetry != nil {
-			f.prepareRetry()
-		}
-		if err := f.hashBlocks(in.ctx); err != nil {
-			return err
-		}
-		if err := f.captureInstant(quietTime); err != nil {
+		if err := f.findInstant(in, quietTime, attempt > 0); err != nil {
 			return err
 		}
 		err = use(&input{Request: in.Request, ctx: in.ctx, file: f, info: f.info, isDatabase: in.isDatabase})
@@ -114,24 +118,53 @@ func (f *frozenFile) useInstants(in *input, quietTime time.Duration, use func(*i
 	return err
 }
 
+// findInstant makes the first read of a copy, and repeats it while its check fails.
+func (f *frozenFile) findInstant(in *input, quietTime time.Duration, isRetry bool) (err error) {
+	maxHashedBytes := f.hashedBytes + max(maxFreezeCount*in.info.Size(), minRepeatBytes)
+	for attempt := 0; attempt < maxCaptureCount && f.hashedBytes < maxHashedBytes; attempt++ {
+		if (isRetry || attempt > 0) && f.prepareRetry != nil {
+			f.prepareRetry()
+		}
+		check := func() error { return nil }
+		if f.startRead != nil {
+			if check, err = f.startRead(); err != nil {
+				return err
+			}
+		}
+		if err = f.hashBlocks(in.ctx, check); err == nil {
+			err = f.captureInstant(quietTime, check)
+		}
+		if !errors.Is(err, snapshot.ErrCommitted) {
+			return err
+		}
+		time.Sleep(time.Millisecond) // The writes of one commit must not use up the attempts.
+	}
+	return fmt.Errorf("%w: %w", ErrChanged, err)
+}
+
 // hashBlocks sets f.hashes and the keys of f.volatile.
-func (f *frozenFile) hashBlocks(ctx context.Context) error {
+func (f *frozenFile) hashBlocks(ctx context.Context, check func() error) error {
 	scratch := buffer.Acquire(frozenReadBytes)
 	defer buffer.Release(scratch)
-	previous := f.hashes
-	f.hashes = make([]uint64, 0, len(previous))
+	hashes := make([]uint64, 0, len(f.hashes))
 	for data := scratch; len(data) == len(scratch); {
-		if err := ctx.Err(); err != nil {
+		err := ctx.Err()
+		if err == nil && len(hashes) > 0 && len(hashes)%checkedBlockCount == 0 {
+			err = check()
+		}
+		if err != nil {
 			return err
 		}
-		var err error
-		if data, err = f.readSource(scratch, len(f.hashes)); err != nil {
+		if data, err = f.readSource(scratch, len(hashes)); err != nil {
 			return err
 		}
+		f.hashedBytes += int64(len(data))
 		for block := range slices.Chunk(data[:len(data)-len(data)%frozenBlockBytes], frozenBlockBytes) {
-			f.hashes = append(f.hashes, maphash.Bytes(f.seed, block))
+			hashes = append(hashes, maphash.Bytes(f.seed, block))
 		}
 	}
+	previous := f.hashes
+	f.hashes = hashes
 	f.selectVolatileBlocks(previous)
 	return nil
 }
@@ -157,7 +190,7 @@ func (f *frozenFile) selectVolatileBlocks(previousHashes []uint64) {
 
 // captureInstant sets f.info, f.tail and the values of f.volatile. The instant is that of the read that finds
 // the end of the file.
-func (f *frozenFile) captureInstant(quietTime time.Duration) error {
+func (f *frozenFile) captureInstant(quietTime time.Duration, check func() error) error {
 	runs := f.allocateRuns()
 	var relatedErr error
 	for attempt := range maxCaptureCount {
@@ -170,7 +203,11 @@ func (f *frozenFile) captureInstant(quietTime time.Duration) error {
 			return err
 		}
 		time.Sleep((quietTime >> attempt).Truncate(time.Millisecond))
-		if relatedErr = f.checkRelated(); errors.Is(relatedErr, errBlockChanged) {
+		relatedErr = f.checkRelated()
+		if err := check(); err != nil {
+			return err
+		}
+		if errors.Is(relatedErr, errBlockChanged) {
 			continue
 		} else if relatedErr != nil {
 			return relatedErr

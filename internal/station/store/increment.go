@@ -37,7 +37,7 @@ func (s *Station) NoteContactStart() { s.contactStartedAt.Store(new(s.options.No
 // the base show the file so far. It accepts no version. It does nothing if the file has not changed, if its
 // next increment is not due, or if the station is half full.
 func (s *Station) AcceptIncrement(ctx context.Context, request Request) error {
-	request.IsGrowing = true
+	request.IsGrowing, request.isIncrement = true, true
 	fileSystem := cmp.Or(request.FS, s.options.FS)
 	info, err := fileSystem.Stat(request.SourcePath)
 	if err == nil {

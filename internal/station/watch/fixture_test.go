@@ -20,6 +20,7 @@ import (
 	"courier/internal/fleet"
 	"courier/internal/format/manifest"
 	stationstore "courier/internal/station/store"
+	"courier/internal/station/store/snapshot"
 	"courier/internal/storage/history"
 	"courier/internal/storage/vfs"
 )
@@ -101,7 +102,7 @@ func (f *fixture) Accept(_ context.Context, request stationstore.Request) (stati
 	file.ID.Sequence = uint32(f.attemptCount)
 	f.latest[request.Path], f.requests[request.Path] = &file, request
 	f.acceptedSizes = append(f.acceptedSizes, len(content))
-	return stationstore.Result{File: file}, nil
+	return stationstore.Result{File: file, IsDatabase: snapshot.HasMagic(content)}, nil
 }
 
 func (f *fixture) writeFile(relativePath, content string) string {

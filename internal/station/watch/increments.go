@@ -90,7 +90,8 @@ func (w *Watcher) storeIncrements(ctx context.Context) {
 // hasIncrements is false for a new or overwritten file within its first minute or settle time, in which it is
 // probably just being copied. The caller holds w.mutex.
 func (w *Watcher) hasIncrements(tracked *trackedFile) bool {
-	if tracked.state != fleet.FileChanging {
+	// A database that is too busy for a version still gets its rows to the base in this way.
+	if isTorn := tracked.state == fleet.FileFailed && tracked.tornCount > 0; tracked.state != fleet.FileChanging && !isTorn {
 		return false
 	}
 	isGrowing := tracked.isGrowing() && max(tracked.waitingSince, tracked.overwrittenAt) <= w.getTime()-min(w.options.GetSettleTime(), time.Minute)

@@ -63,6 +63,33 @@ func TestDatabaseGetsAVersionAfterAPauseOrACheckpoint(t *testing.T) {
 	}
 }
 
+func TestDeliveredSidecarGetsAnEmptyVersionAfterItsDatabase(t *testing.T) {
+	for content, expectedBytes := range map[string]int64{databaseHeader: 0, "a file in another format": 3} {
+		f := newFixture(t, "")
+		logPath := f.writeFile("db-wal", "log")
+		f.advanceMinutes(2)
+		requireNoError(t, os.Remove(logPath))
+		f.writeFile("db", content)
+		f.advanceMinutes(2)
+		if actual := f.latest["db-wal"].SizeBytes; actual != expectedBytes || f.latest["db"] == nil {
+			t.Errorf("after %q, db-wal has %d bytes, expected %d; db = %v", content, actual, expectedBytes, f.latest["db"])
+		}
+	}
+}
+
+func TestDatabaseThatIsTooBusyForAVersionKeepsItsIncrements(t *testing.T) {
+	f := newFixture(t, "max_delay = '5m'")
+	f.acceptErr = stationstore.ErrDatabaseBusy
+	for rowCount := range 90 {
+		f.writeFile("db", databaseHeader+strings.Repeat("x", rowCount))
+		f.scanAfter(20 * time.Second)
+	}
+	f.requireStates(map[string]fleet.FileState{"db": fleet.FileFailed})
+	if paths := f.listGrowingFiles(); len(paths) != 1 {
+		t.Errorf("listGrowingFiles() = %q, expected the database", paths)
+	}
+}
+
 func TestInterruptedClearingOfSidecarsIsResumed(t *testing.T) {
 	for name, test := range map[string]struct {
 		keys, content string

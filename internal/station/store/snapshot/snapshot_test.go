@@ -77,18 +77,20 @@ func TestSnapshotHasTheLastCommit(t *testing.T) {
 	const log, exclusive = "PRAGMA journal_mode = wal; PRAGMA wal_autocheckpoint = 0;", "PRAGMA locking_mode = exclusive;"
 	const commit, openTransaction = "UPDATE samples SET gain = 2;", "BEGIN; UPDATE samples SET gain = 3; INSERT INTO samples SELECT * FROM samples;"
 	for name, test := range map[string]struct{ script, expected string }{
-		"no sidecar":                     {createRows, "ok 300 1"},
-		"rows only in the log":           {log + createRows, "ok 300 1"},
-		"restarted log":                  {log + createRows + "PRAGMA wal_checkpoint; DELETE FROM samples WHERE rowid > 290;", "ok 290 1"},
-		"uncommitted frames":             {log + createRows + commit + openTransaction, "ok 300 2"},
-		"log without an index":           {exclusive + log + createRows + commit + openTransaction, "ok 300 2"},
-		"log that shrinks the file":      {log + createRows + "PRAGMA wal_checkpoint(truncate); DELETE FROM samples WHERE rowid > 5; VACUUM;", "ok 5 1"},
-		"largest page":                   {"PRAGMA page_size = 65536;" + log + createRows + commit, "ok 300 2"},
-		"uncommitted pages":              {createRows + commit + openTransaction, "ok 300 2"},
-		"journal with several segments":  {createRows + "PRAGMA synchronous = full;" + openTransaction, "ok 300 1"},
-		"persistent journal":             {"PRAGMA journal_mode = persist;" + createRows + commit, "ok 300 2"},
-		"exclusive lock between commits": {exclusive + createRows + commit, "ok 300 2"},
-		"transaction only in memory":     {"PRAGMA journal_mode = memory;" + createRows + "BEGIN; UPDATE samples SET gain = 3 WHERE rowid = 1;", "ok 300 1"},
+		"no sidecar":                      {createRows, "ok 300 1"},
+		"rows only in the log":            {log + createRows, "ok 300 1"},
+		"restarted log":                   {log + createRows + "PRAGMA wal_checkpoint; DELETE FROM samples WHERE rowid > 290;", "ok 290 1"},
+		"uncommitted frames":              {log + createRows + commit + openTransaction, "ok 300 2"},
+		"log without an index":            {exclusive + log + createRows + commit + openTransaction, "ok 300 2"},
+		"log that shrinks the file":       {log + createRows + "PRAGMA wal_checkpoint(truncate); DELETE FROM samples WHERE rowid > 5; VACUUM;", "ok 5 1"},
+		"largest page":                    {"PRAGMA page_size = 65536;" + log + createRows + commit, "ok 300 2"},
+		"uncommitted pages":               {createRows + commit + openTransaction, "ok 300 2"},
+		"journal with several segments":   {createRows + "PRAGMA synchronous = full;" + openTransaction, "ok 300 1"},
+		"persistent journal":              {"PRAGMA journal_mode = persist;" + createRows + commit, "ok 300 2"},
+		"truncated journal":               {"PRAGMA journal_mode = truncate;" + createRows + commit, "ok 300 2"},
+		"transaction only in the journal": {createRows + "BEGIN; UPDATE samples SET gain = 3 WHERE rowid = 1;", "ok 300 1"},
+		"exclusive lock between commits":  {exclusive + createRows + commit, "ok 300 2"},
+		"transaction only in memory":      {"PRAGMA journal_mode = memory;" + createRows + "BEGIN; UPDATE samples SET gain = 3 WHERE rowid = 1;", "ok 300 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := openWriter(t, test.script)
