@@ -39,4 +39,4 @@ written to is hashed again. 9 of the 13 sequences in the test archived a changed
 
 A writer that changes the bytes and restores them within one run is seen only by the modification time. That does not change on tmpfs after a read of the
 page, or on any file system if the page was dirty before the run. A hook that opens the file for writing, writes nothing, and then overwrites it with a stub
-looks like a mapping, so its file is not archived and the station keeps its copy.
+looks like a mapping. Its file was never archived, until [that run was repeated](bugs/second-test-of-done-snapshots-and-hooks.md) with the upload copy.

@@ -12,4 +12,7 @@ const (
 	// ChangeRead: a process has read the file, through any hard link, after it was written or replaced.
 	// A write through a mapping also counts, because no event shows its time.
 	ChangeRead
+	// ChangeUnverifiable: as ChangeUnread, but a process had the file open for writing without a visible write, as touch
+	// and sqlite3 do. It may have written through a mapping, and the bytes that would show that are overwritten.
+	ChangeUnverifiable
 )

@@ -101,7 +101,12 @@ func (m *ChangeMonitor) FinishWatch(hasContent func(io.ReaderAt) bool) ChangeEvi
 	m.removeWatches()
 	defer m.original.closeFile()
 	switch {
-	case m.evidence == ChangeRead || m.original.hasUnreportedChange(writerErr, m.hasLostEvents, hasContent):
+	case m.evidence == ChangeRead:
+		return ChangeRead
+	case m.original.hasUnreportedChange(writerErr, m.hasLostEvents, hasContent):
+		if m.original.isModified && !m.hasLostEvents && !errors.Is(writerErr, ErrHasWriter) {
+			return ChangeUnverifiable
+		}
 		return ChangeRead
 	case m.hasLostEvents:
 		return ChangeUnknown

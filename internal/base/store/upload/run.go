@@ -17,6 +17,9 @@ import (
 	"courier/internal/storage/vfs"
 )
 
+// errUnverifiable counts as an interruption, so the run is repeated with the upload copy.
+var errUnverifiable = errors.New("a program had the file open for writing before it was overwritten, so the hook runs again with a private copy")
+
 // A run is one attempt to announce one file. Its methods require Notifier.mutex.
 type run struct {
 	*Notifier
@@ -156,6 +159,12 @@ func (r *run) checkUploadedContent(file Notification, location string, verifiedS
 			return err == nil && [sha256.Size]byte(digest.Sum(nil)) == file.SHA256
 		})
 	})
+	if evidence == vfs.ChangeUnverifiable {
+		if file.Destination == location {
+			return errUnverifiable
+		}
+		evidence = vfs.ChangeUnread // Only the hook knows the upload copy, so it was the writer.
+	}
 	if evidence == vfs.ChangeRead { // A write through a mapping can leave the stamp unchanged.
 		verifiedStamp = vfs.Stamp{}
 	}

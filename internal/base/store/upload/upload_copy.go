@@ -178,7 +178,8 @@ func isInterruption(ctx context.Context, runErr error) bool {
 		return false
 	}
 	exit, hasStatus := errors.AsType[*exec.ExitError](runErr)
-	return ctx.Err() != nil || errors.Is(runErr, context.DeadlineExceeded) || hasStatus && (!exit.Exited() || exit.ExitCode() > signalStatusOffset)
+	return ctx.Err() != nil || errors.Is(runErr, errUnverifiable) || errors.Is(runErr, context.DeadlineExceeded) ||
+		hasStatus && (!exit.Exited() || exit.ExitCode() > signalStatusOffset)
 }
 
 // reviewUploadCopy follows a run with the result runErr, and closes original, the result of prepareUploadCopy.
