@@ -28,4 +28,4 @@ with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(len(SEEDS)) 
     exit_codes = list(pool.map(lambda seed: run_checker("run", "--seed", str(seed), "--seconds", "30", "--disable", "disk-full", "--keep", directory), SEEDS))
     self_test_code = exit_codes[0] or run_checker("self-test", f"{directory}/seed-{SEEDS[0]}/record.jsonl")
 print(f"exit codes of the seeds {SEEDS}: {exit_codes}; of the self-test: {self_test_code}")
-sys.exit(max(*exit_codes, self_test_code))
+sys.exit(max(map(abs, [*exit_codes, self_test_code])))  # A signal gives a negative code.
