@@ -31,5 +31,5 @@ the settle time remain, which is a fair reading of that setting. The other two r
 
 ## Cost and limits
 
-At a station whose instrument writes a file at least every 10 s, a contact with default settings is done after 70 s at the earliest. Each contact starts
+At a station whose instrument writes a file at least every 10 s, a contact with default settings was done after 70 s at the earliest, which [a later rule](bugs/second-test-of-done-snapshots-and-hooks.md) cut to about 10 s. Each contact starts
 one scan, unless a scan takes over 1 s. Between two separate `send` commands the station knows of no work, so `done` can appear there.

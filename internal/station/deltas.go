@@ -33,6 +33,7 @@ func (s *Service) isConnected() (isConnected bool) {
 // prepareIncrements lets a contact start with what the growing files have gained.
 func (s *Service) prepareIncrements(ctx context.Context) {
 	s.store.NoteContactStart()
+	s.sends.renewWait()
 	s.review.needsPartQuery.Store(true)
 	s.noteRefusingWatchers()
 	for _, watcher := range s.watchers {

@@ -43,6 +43,17 @@ type activityState struct {
 	reported Activity
 }
 
+// settlingFiles is what a scan has found of the new files that are not due yet. An empty file counts as one byte.
+type settlingFiles struct {
+	// nextBytes is the size of those from before the latest contact that settle within maxSettleWait.
+	// laterBytes is the size of those that have appeared since the start of that contact.
+	nextBytes, laterBytes int64
+}
+
+// isWorthWaiting is false at an instrument that writes at a constant rate, where a later departure leaves as much behind.
+// The factor allows for scans of unequal intervals.
+func (f settlingFiles) isWorthWaiting() bool { return f.nextBytes > 2*f.laterBytes }
+
 // GetActivity takes constant time.
 func (w *Watcher) GetActivity() Activity {
 	w.mutex.Lock()
@@ -87,8 +98,12 @@ func (s *scan) noteActivity(tracked *trackedFile, now time.Duration) {
 	isLog := s.hasIncrements(tracked) || tracked.needsPrefixComparison || tracked.extendsVersion
 	isSettling := isNew && !tracked.isAwaited && tracked.tornCount == 0 && !isLog
 	isClockRunning := now > s.activity.contactStartedAt // The emulator's clock stands still until the contact is done.
-	if isSettling && isClockRunning && tracked.changedAt <= s.activity.contactCutoff && s.isStable(tracked, now+maxSettleWait) {
-		s.hasSettlingFiles = true
+	switch {
+	case !isSettling || !isClockRunning:
+	case tracked.changedAt > s.activity.contactCutoff:
+		s.settling.laterBytes += tracked.sizeBytes + 1
+	case s.isStable(tracked, now+maxSettleWait):
+		s.settling.nextBytes += tracked.sizeBytes + 1
 	}
 }
 
@@ -99,5 +114,5 @@ func (s *scan) finishActivity() {
 		a.contactCutoff = s.getTime()
 	}
 	a.isScanning = false
-	a.expectsFiles = a.expectsFiles && (s.hasSettlingFiles || s.scanNumber < a.contactScanNumber)
+	a.expectsFiles = a.contactScanNumber > 0 && (s.settling.isWorthWaiting() || s.scanNumber < a.contactScanNumber)
 }

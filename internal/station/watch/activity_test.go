@@ -1,6 +1,8 @@
 package watch
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,5 +74,35 @@ func TestDueFileCountsAsAcceptingUnlessItWasRefused(t *testing.T) {
 		resume()
 		f.workers.Wait()
 		f.expectActivity("after the copy", Activity{NewFileCount: 1})
+	}
+}
+
+func TestContactThatPrecedesTheFirstBatchWaitsBetweenTheBatches(t *testing.T) {
+	f := newFixture(t, "")
+	f.writeFile("first batch", "1")
+	f.scanAfter(0)
+	f.writeFile("second batch", "22")
+	f.scanAfter(10 * time.Second)
+	f.NoteContactStart()
+	f.scanAfter(time.Second)
+	f.expectActivity("49 s before the first batch", Activity{})
+	f.scanAfter(50 * time.Second)
+	f.expectActivity("between the batches", Activity{ExpectsFiles: true, NewFileCount: 1})
+}
+
+func TestOnlyABurstHoldsAContactAtAConstantWriter(t *testing.T) {
+	for _, burstBytes := range []int{0, 1000} {
+		f := newFixture(t, "")
+		for step := range 9 {
+			if step == 7 {
+				f.NoteContactStart()
+			}
+			f.writeFile(fmt.Sprint("frame", step), fmt.Sprint("content", step))
+			if step == 3 && burstBytes > 0 {
+				f.writeFile("burst", strings.Repeat("x", burstBytes))
+			}
+			f.scanAfter(10 * time.Second)
+		}
+		f.expectActivity(fmt.Sprintf("one scan into the contact, with a burst of %d bytes", burstBytes), Activity{ExpectsFiles: burstBytes > 0, NewFileCount: 3})
 	}
 }

@@ -50,8 +50,7 @@ type scan struct {
 	followsGap bool
 	growth     growthMeter
 	overflowScan
-	// hasSettlingFiles reports a file that [Activity.ExpectsFiles] waits for.
-	hasSettlingFiles bool
+	settling settlingFiles
 }
 
 // scanTree updates the tracked files from the disk, and starts the work that is due.
