@@ -162,3 +162,11 @@ func TestVehicleTakesFilesFromASlowGatewayToAFastOne(t *testing.T) {
 		t.Errorf("the files took %g s and %d bytes of the uplinks, expected at most 2,090 s and their 20 MB once", result.ByteP99, result.BaseLinkBytes)
 	}
 }
+
+func TestEmulatorAdvancesALinkThatNeedsManySlicesForItsFirstComparison(t *testing.T) {
+	t.Parallel()
+	s := scenariotest.NewBuilder().AddFile(0, 1).AddContact(0, 3000, "base", "truck").
+		AddContact(3100, 100, "station", "truck").AddContact(3300, 100, "truck", "base").Build()
+	s.Contacts[0].MbitPerSecond = 0.00002 // 75 bytes a slice
+	emulateScenario(t, s, 1)
+}

@@ -54,7 +54,7 @@ func (c *Contact) GetStatus() Status {
 // and agree on the number of messages in each direction, so that none is on its way.
 func (c *Contact) publishStatus() {
 	counts := idleMessage{c.sentCount, c.receivedCount}
-	awaitsHello := c.plan == nil
+	awaitsHello := c.plan == nil || !c.peerSummary.IsReady() // Nothing is stored before the first comparison has ended.
 	isDrained := awaitsHello || c.isNodeFlushed && !c.receiver.isCommitting && len(c.receiver.unanswered) == 0
 	isIdle := isDrained && !awaitsHello && len(c.receiver.offers) == 0 && len(c.sender.offers) == 0 && c.sender.next == nil && !c.peerSummary.IsBacklogged && !c.isComparing()
 	if len(c.sender.offers) > 0 {

@@ -42,6 +42,9 @@ type planner struct {
 
 // Reset implements [scheduler.Planner].
 func (p *planner) Reset() {
+	if p.hasGains && p.isUplinkFull() { // The link is busy, not idle.
+		return
+	}
 	hasMoreSpace := p.contact.PeerUsage().FreeBytes() > p.peerFreeBytes+p.peerFreeBytes/8
 	if !p.hasGains || p.unpricedReason != "" || hasMoreSpace || p.directiveCount != p.scheduler.DirectiveCount() ||
 		p.isLivePath != p.contact.IsLivePath() || isOlderThan(p.plannedAt, p.contact.Now(), planSeconds) {
